@@ -1,0 +1,39 @@
+// Package disk names what the protocol stores: a few logs, each a sequence of opaque frames.
+// Package wal puts them in files, and the simulator fakes them.
+package disk
+
+// Kind is what a log is for.
+type Kind uint8
+
+// The kinds of log.
+const (
+	Edge    Kind = iota + 1 // this edge's reservations; N is zero
+	Plan                    // the newest plan; N is zero
+	Replica                 // one steward's Raft state; N is the steward
+	Backup                  // a copy of another edge's log; N is that node
+)
+
+// LogID names one log of a node.
+type LogID struct {
+	Kind Kind
+	N    uint32
+}
+
+// Frame is the unit of writing: after a crash it is there whole or not at all, and so is
+// every frame before it.
+//
+// A log is compacted from inside. Its writer sets Base on a frame, restates all that is
+// still true in that frame and the following ones, and sets Trim on the last of them. Once
+// that one is saved, the frames before the latest Base are dropped. One frame may have both.
+type Frame struct {
+	_    struct{} `cbor:",toarray"`
+	Base bool
+	Trim bool
+	Data []byte
+}
+
+// Contents is a log as found at start.
+type Contents struct {
+	Frames  []Frame // from the last Base that a Trim completed, or else from the beginning
+	Damaged bool    // saved frames were unreadable; Frames is empty and the log starts afresh
+}

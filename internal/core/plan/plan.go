@@ -1,0 +1,73 @@
+// Package plan is the cluster's shared description of itself: the topology with its names
+// turned into stable numbers, and who stewards and backs up what.
+package plan
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// Arbiter is the steward that puts changes of the plan in order. It is needed for nothing else.
+const Arbiter unit.StewardID = 0
+
+// Plan is one version of the description. It is never modified once shared. A later version
+// only appends to Nodes, Links and Stewards, so ids stay valid.
+type Plan struct {
+	Cluster  string // random identity, made by init
+	Version  Version
+	MaxTTL   time.Duration
+	Lease    time.Duration
+	Nodes    []Node
+	Links    []Link
+	Stewards []Steward
+}
+
+// Version orders plans. Each change adds one; the first is 1.
+type Version uint64
+
+// NodeState is how far a node is from leaving the cluster.
+type NodeState uint8
+
+// The states of a node, in the order it passes through them.
+const (
+	Active   NodeState = iota
+	Draining           // has no paths, admits nothing, returns quota and hands over its replicas
+	Retired            // is turned away by its peers
+)
+
+// Node is one edge process.
+type Node struct {
+	Name     string
+	Region   string
+	PeerAddr string // host:port
+	APIAddr  string // host:port
+	State    NodeState
+	Paths    []Path        // sorted by name
+	Backups  []unit.NodeID // hold copies of its log and witness it
+	Peers    []unit.NodeID // compare clocks and plan versions with it; includes Backups
+}
+
+// Path is a named route from an edge.
+type Path struct {
+	Name  string
+	Links []unit.LinkID
+}
+
+// Link is one shared resource.
+type Link struct {
+	Name     string
+	Capacity unit.Kbps // zero once removed
+	Steward  unit.StewardID
+	Sharers  []unit.NodeID // edges with a path over it, sorted
+	Former   []unit.NodeID // edges that once had one and are not retired, sorted
+}
+
+// Steward is one Raft group and the ledger that it keeps.
+type Steward struct {
+	Name       string
+	Region     string // empty for a core steward
+	Generation unit.Generation
+	Founders   []unit.NodeID // this generation's first members
+	FoundedAt  unit.Time     // when this generation was ordered; never zero
+}

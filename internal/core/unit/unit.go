@@ -1,0 +1,87 @@
+// Package unit holds the quantities and identifiers that every other package shares.
+package unit
+
+import (
+	"math"
+	"time"
+)
+
+// Kbps is a bandwidth in decimal kilobits a second.
+type Kbps int64
+
+// Larger units of bandwidth.
+const (
+	Mbps Kbps = 1000
+	Gbps      = 1000 * Mbps
+	Tbps      = 1000 * Gbps
+)
+
+// Time is an instant of calendar time, in nanoseconds since the Unix epoch.
+type Time int64
+
+// TimeOf converts from the standard library's time.
+func TimeOf(t time.Time) Time { return Time(t.UnixNano()) }
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// Std converts to the standard library's time, in UTC.
+func (t Time) Std() time.Time { return time.Unix(0, int64(t)).UTC() }
+
+// Mono is a reading of one process's monotonic clock, in nanoseconds. It is never negative,
+// and means nothing to another process.
+type Mono int64
+
+// Never is later than every reading.
+const Never Mono = math.MaxInt64
+
+// Add returns m+d.
+func (m Mono) Add(d time.Duration) Mono { return m + Mono(d) }
+
+// Sub returns m-n.
+func (m Mono) Sub(n Mono) time.Duration { return time.Duration(m - n) }
+
+// Instant is both of a machine's clocks, read together.
+type Instant struct {
+	Wall Time
+	Mono Mono
+}
+
+// NodeID is an index into the plan's nodes. It is never reused.
+type NodeID uint32
+
+// LinkID is an index into the plan's links. It is never reused.
+type LinkID uint32
+
+// StewardID is an index into the plan's stewards.
+type StewardID uint32
+
+// Generation counts how often a steward has been refounded.
+type Generation uint32
+
+// Term is a Raft term: one leader's time in office.
+type Term uint64
+
+// Epoch numbers the periods of an account. Totals start from zero in each; the first is 1.
+type Epoch uint32
+
+// LifeID names an unbroken history of one edge's disk. It is random and never zero.
+type LifeID uint64
+
+// RunID names one start of one edge's process. It is random and never zero.
+type RunID uint64
+
+// Position counts the frames of an edge's log.
+type Position uint64
+
+// Mark is a point in an edge's history, as a witness remembers it. The zero Mark means
+// that the witness has heard nothing.
+type Mark struct {
+	_    struct{} `cbor:",toarray"`
+	Life LifeID
+	Run  RunID
+	Pos  Position
+}

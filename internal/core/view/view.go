@@ -1,0 +1,116 @@
+// Package view is what a node shows of itself to operators and to the simulator's checker.
+package view
+
+import (
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Rejects counts an edge's rejections in this run, indexed by call.Reason.
+type Rejects [call.Reasons]uint64
+
+// Edge is one edge's own state.
+type Edge struct {
+	Node        unit.NodeID
+	Plan        plan.Version
+	Ready       bool   // checked in with every steward, so it can admit on every path
+	Waiting     string // what it is waiting for, if it is not ready
+	Clock       Clock
+	Saved       unit.Mark // the end of its synced log
+	DiskStalled bool
+	Live        int // reservations, Restored among them
+	Restored    int
+	DoubtUntil  unit.Time // until when an unknown id may be one that was lost with a disk
+	Admits      uint64
+	Rejects     Rejects
+	Admitted    unit.Kbps // the sum of all rates admitted in this run
+	Moved       unit.Kbps // the sum of all quota received and returned in this run
+	Accounts    []Account
+	Backups     []Backup
+}
+
+// Clock is a node's opinion of the time.
+type Clock struct {
+	Now     unit.Time
+	Trusted bool
+	Offset  time.Duration // the peers' median time less Now
+}
+
+// Account is an edge's standing with one steward, as the edge sees it.
+type Account struct {
+	Steward   unit.StewardID
+	Leader    unit.NodeID // a guess, unless CheckedIn and not CutOff
+	CheckedIn bool
+	CutOff    bool
+	Epoch     unit.Epoch
+	Horizon   unit.Time
+	Fenced    bool // the steward still holds a fence for this edge
+	Links     []Share
+}
+
+// Share is an edge's part of one link.
+type Share struct {
+	Link        unit.LinkID
+	Quota, Used unit.Kbps
+	Full        bool // as far as the edge knows
+}
+
+// Backup is how far one backup has copied an edge's log.
+type Backup struct {
+	Node     unit.NodeID
+	Has      unit.Mark
+	CaughtUp bool // it lags by no more than shipping takes
+}
+
+// Steward is one replica's committed ledger. Fields marked "leader" are zero on the others.
+type Steward struct {
+	Steward    unit.StewardID
+	Generation unit.Generation
+	Term       unit.Term
+	Leading    bool
+	Leader     unit.NodeID // valid if HasLeader
+	HasLeader  bool
+	Voters     []unit.NodeID
+	Learners   []unit.NodeID
+	Plan       plan.Version
+	Links      []Link
+	Edges      []Standing
+}
+
+// Link is one link's books. Quota, Fenced and Pool add up to Capacity, unless it is draining.
+type Link struct {
+	Link     unit.LinkID
+	Capacity unit.Kbps
+	Quota    unit.Kbps
+	Fenced   unit.Kbps
+	Pool     unit.Kbps
+	Reserved unit.Kbps // leader: the part of Quota last reported as used
+	Silent   unit.Kbps // leader: the part of Quota held by edges that do not answer
+	Holders  []Holder  // only on request
+}
+
+// Holder is an edge's quota on a link, or a fence.
+type Holder struct {
+	Node     unit.NodeID
+	Quota    unit.Kbps
+	Reserved unit.Kbps // leader
+	Fence    bool
+	Unowned  bool      // a refounded steward's fence for the edges that have not reported; Node is unset
+	Silent   bool      // leader
+	Horizon  unit.Time // it returns to the pool soon after this, unless the edge reports
+}
+
+// Standing is an account as its steward sees it.
+type Standing struct {
+	Node    unit.NodeID
+	Epoch   unit.Epoch
+	Heard   unit.Mark
+	Horizon unit.Time
+	Quota   unit.Kbps // over all of the steward's links
+	Fenced  bool
+	Silent  bool    // leader
+	Rejects Rejects // leader: as of its last renewal
+}

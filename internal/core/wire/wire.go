@@ -1,0 +1,76 @@
+// Package wire defines the messages that nodes send each other, and their encoding.
+// A message never names its sender: the transport authenticates that.
+package wire
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// MaxBytes bounds an encoded message.
+const MaxBytes = 32 << 20
+
+// Message is a pointer to one of this package's message types.
+type Message interface {
+	Class() Class
+	kind() kind
+}
+
+// Class is what a message is for, so that traffic can be counted by purpose.
+type Class uint8
+
+// The classes.
+const (
+	ClassRebalance Class = iota // asks, grants, returns and recalls
+	ClassUpkeep                 // check-ins, horizon renewals, clocks and plans
+	ClassRaft
+	ClassBackup
+	Classes // one more than the last
+)
+
+func (c Class) String() string { return [...]string{"rebalance", "upkeep", "raft", "backup"}[c] }
+
+// kind is a message's first byte. A changed layout takes a new kind.
+type kind byte
+
+// blank makes an empty message of each kind.
+var blank = map[kind]func() Message{}
+
+func register[T any, P interface {
+	*T
+	Message
+}]() {
+	blank[P(nil).kind()] = func() Message { return P(new(T)) }
+}
+
+// Append encodes m onto b.
+func Append(b []byte, m Message) []byte {
+	return append(append(b, byte(m.kind())), Marshal(m)...)
+}
+
+// Decode reads one message. The result does not refer to b.
+func Decode(b []byte) (Message, error) {
+	if len(b) == 0 || len(b) > MaxBytes {
+		return nil, errors.New("peer message is empty or too large")
+	}
+	create, ok := blank[kind(b[0])]
+	if !ok {
+		return nil, fmt.Errorf("peer message is of unknown kind %d", b[0])
+	}
+	m := create()
+	return m, Unmarshal(b[1:], m)
+}
+
+// Marshal encodes one of the protocol's own structures, for a message or a log.
+func Marshal(v any) []byte {
+	b, err := cbor.Marshal(v)
+	if err != nil {
+		panic(err) // only a type that cannot be encoded gets here
+	}
+	return b
+}
+
+// Unmarshal is the inverse of Marshal.
+func Unmarshal(b []byte, v any) error { return cbor.Unmarshal(b, v) }
