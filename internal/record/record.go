@@ -1,0 +1,72 @@
+// Package record is what a run's clients sent and got back, and what was done to the cluster
+// meanwhile. Real clients and the simulator both write one; package judge reads nothing else.
+//
+// Every instant is a time.Duration from the run's zero, on the client's monotonic clock.
+// Standing reservations are placed at negative instants.
+package record
+
+import (
+	"math"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Never is the instant of something that did not happen.
+const Never time.Duration = math.MaxInt64
+
+// Record is one run, or the part of it that one machine's clients saw.
+type Record struct {
+	Header
+	Requests []Request // in any order
+	Reads    []Read
+}
+
+// Header is everything in a record but its rows.
+type Header struct {
+	Name     string // the workload or scenario
+	Source   string // what ran it, in a few words for the report
+	Network  Network
+	Start    unit.Time     // the calendar time of zero
+	Duration time.Duration // how long the trace lasts
+	Focus    string        // the link to plot; empty lets the judge choose
+	HotEdge  string        // the edge to report apart; empty lets the judge choose
+	Retries  RetryMode
+
+	// ReadBack says that the clients set out to read every live reservation at the end.
+	// Without it, nothing is known about lost or revived ones, and the report says so.
+	ReadBack bool
+
+	Parts       []Part
+	Events      []Event
+	Samples     []Sample     // in order of time for each edge
+	LinkSamples []LinkSample // in order of time for each link
+}
+
+// Part is the clients that shared one clock.
+type Part struct {
+	Edges      []unit.NodeID // nil means all
+	Planned    int           // rows of the trace for those edges, standing ones included
+	ClockError time.Duration // the most by which its instants can differ from the common clock
+}
+
+// Sample is a node's own counters, which count from the start of its process. They are
+// reported as extras. A simulator may give the whole fleet's sums as edge 0.
+type Sample struct {
+	At       time.Duration
+	Edge     unit.NodeID
+	Messages [wire.Classes]uint64 // sent
+	Moved    unit.Kbps            // quota received and returned
+	Admitted unit.Kbps
+	CPU      time.Duration
+	Memory   int64 // resident bytes
+	Peers    int   // open connections
+}
+
+// LinkSample is a steward's books for one link. What it does not list is the edges' quota.
+type LinkSample struct {
+	At           time.Duration
+	Link         unit.LinkID
+	Pool, Fenced unit.Kbps
+}
