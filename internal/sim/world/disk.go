@@ -1,0 +1,217 @@
+package world
+
+import (
+	"cmp"
+	"slices"
+
+	"headroom/internal/core/disk"
+)
+
+// Health is how a disk treats writes.
+type Health uint8
+
+// The states of a disk.
+const (
+	Healthy Health = iota
+	Stalled        // takes writes and syncs none, so a crash may keep some
+	Full           // takes no writes, so a crash keeps none of them
+)
+
+// Disk is a machine's data folder.
+type Disk struct {
+	machine *Machine
+	logs    []*log // sorted by id
+	health  Health
+	founder bool
+	copied  bool
+}
+
+// log is one log. Its frames are never modified in place, so images can share them.
+type log struct {
+	id      disk.LogID
+	saved   []disk.Frame
+	pending []disk.Frame
+	taken   int // how many of pending have reached the disk's cache
+	syncing bool
+	damaged bool
+	retired bool // replaced at a crash, so that a sync still in flight does nothing
+}
+
+func compareIDs(a, b disk.LogID) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.N, b.N))
+}
+
+func (d *Disk) find(id disk.LogID) (int, bool) {
+	return slices.BinarySearchFunc(d.logs, id, func(l *log, id disk.LogID) int { return compareIDs(l.id, id) })
+}
+
+func (d *Disk) open(id disk.LogID) *log {
+	i, found := d.find(id)
+	if !found {
+		d.logs = slices.Insert(d.logs, i, &log{id: id})
+	}
+	return d.logs[i]
+}
+
+func (d *Disk) write(id disk.LogID, f disk.Frame) {
+	l := d.open(id)
+	if d.machine.world.Forgetful {
+		f = disk.Frame{}
+	}
+	l.pending = append(l.pending, f)
+	d.startSync(l)
+}
+
+func (d *Disk) startSync(l *log) {
+	if d.health != Full {
+		l.taken = len(l.pending)
+	}
+	if l.syncing || len(l.pending) == 0 || d.health != Healthy {
+		return
+	}
+	w := d.machine.world
+	l.syncing = true
+	takes, frames := w.Sync, len(l.pending)
+	if l.id.Kind == disk.Backup {
+		takes, frames = w.BackupSync, everything
+	}
+	w.queue.push(w.now+takes.Draw(w.Rand), event{syncEvent, d.machine, input{log: l, count: frames}})
+}
+
+// everything is the size of a sync that covers whatever has been written when it ends.
+const everything = -1
+
+func (d *Disk) finishSync(l *log, frames int) {
+	l.syncing = false
+	if l.retired || d.health != Healthy {
+		return
+	}
+	if frames == everything {
+		frames = len(l.pending)
+	}
+	d.persist(l, frames)
+	if l.id.Kind == disk.Edge {
+		d.founder, d.copied = false, false
+	}
+	d.startSync(l)
+	d.machine.give(&input{log: l, count: frames})
+}
+
+func (d *Disk) persist(l *log, frames int) {
+	if !d.machine.world.Forgetful {
+		l.saved = appendFrames(l.saved, l.pending[:frames])
+	}
+	l.pending = slices.Delete(l.pending, 0, frames)
+	l.taken -= frames
+}
+
+// appendFrames adds frames to a log, and drops what each Trim among them lets go.
+func appendFrames(to, frames []disk.Frame) []disk.Frame {
+	for _, f := range frames {
+		to = append(to, f)
+		for i := len(to) - 1; f.Trim && i > 0; i-- {
+			if to[i].Base {
+				to = slices.Clone(to[i:])
+				break
+			}
+		}
+	}
+	return to
+}
+
+func (d *Disk) read(id disk.LogID) disk.Contents {
+	l := d.open(id)
+	return disk.Contents{Frames: appendFrames(slices.Clone(l.saved), l.pending)}
+}
+
+// crash keeps, of each log's unsynced frames that reached the cache, as many as keep says.
+func (d *Disk) crash(keep func(id disk.LogID, unsynced int) int) {
+	for i, l := range d.logs {
+		d.persist(l, keep(l.id, l.taken))
+		l.retired = true
+		d.logs[i] = &log{id: l.id, saved: l.saved}
+	}
+}
+
+// contents is what a starting process finds. Damage is reported once.
+func (d *Disk) contents() map[disk.LogID]disk.Contents {
+	logs := make(map[disk.LogID]disk.Contents, len(d.logs))
+	for _, l := range d.logs {
+		if l.damaged || len(l.saved) > 0 {
+			logs[l.id] = disk.Contents{Frames: slices.Clone(l.saved), Damaged: l.damaged}
+		}
+		l.damaged = false
+	}
+	return logs
+}
+
+// Health is how the disk treats writes now.
+func (d *Disk) Health() Health { return d.health }
+
+// SetHealth breaks or mends the disk.
+func (d *Disk) SetHealth(h Health) {
+	d.health = h
+	for _, l := range d.logs {
+		d.startSync(l)
+	}
+}
+
+// Logs lists the logs that have synced frames.
+func (d *Disk) Logs() []disk.LogID {
+	var ids []disk.LogID
+	for _, l := range d.logs {
+		if len(l.saved) > 0 {
+			ids = append(ids, l.id)
+		}
+	}
+	return ids
+}
+
+// Synced returns the synced frames of a log, which the caller must not modify.
+func (d *Disk) Synced(id disk.LogID) []disk.Frame {
+	if i, found := d.find(id); found {
+		return d.logs[i].saved
+	}
+	return nil
+}
+
+// Corrupt makes a log unreadable. The machine must be down.
+func (d *Disk) Corrupt(id disk.LogID) {
+	l := d.open(id)
+	l.saved, l.damaged = nil, true
+}
+
+// Wipe empties the disk. The machine must be down.
+func (d *Disk) Wipe() { *d = Disk{machine: d.machine} }
+
+// Image is the synced contents of a disk at one instant.
+type Image struct {
+	logs    []log
+	founder bool
+	copied  bool
+}
+
+// Image copies the disk.
+func (d *Disk) Image() *Image {
+	im := &Image{founder: d.founder, copied: d.copied}
+	for _, l := range d.logs {
+		im.logs = append(im.logs, log{id: l.id, saved: slices.Clip(l.saved), damaged: l.damaged})
+	}
+	return im
+}
+
+// RollBack puts an image back in place, as reverting a virtual machine does, so that the
+// folder's identity is unchanged. The machine must be down.
+func (d *Disk) RollBack(im *Image) {
+	*d = Disk{machine: d.machine, founder: im.founder, copied: im.copied}
+	for _, l := range im.logs {
+		d.logs = append(d.logs, &l)
+	}
+}
+
+// Restore replaces the folder with a copy of an image, which the node can tell from the
+// original. The machine must be down.
+func (d *Disk) Restore(im *Image) {
+	d.RollBack(im)
+	d.copied = true
+}

@@ -1,0 +1,89 @@
+package world
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Trap interrupts a process in the middle of a step.
+type Trap struct {
+	// When is asked before each write (with a nil message) and each send. Once it is true,
+	// that one and the rest of the step's are held back.
+	When func(m wire.Message) bool
+	// Then runs when the step ends. It must crash the machine, which drops what was held,
+	// or pause it, which delays that until it resumes.
+	Then func()
+
+	sprung bool
+}
+
+// SetTrap arms a trap on a running machine, in place of any other. Nil disarms it.
+func (m *Machine) SetTrap(t *Trap) { m.trap = t }
+
+func (m *Machine) trapped(message wire.Message) bool {
+	t := m.trap
+	if t == nil {
+		return false
+	}
+	t.sprung = t.sprung || t.When(message)
+	return t.sprung
+}
+
+// effects is a machine as its process sees it.
+type effects struct{ *Machine }
+
+func (e effects) Send(to unit.NodeID, m wire.Message) {
+	if e.trapped(m) {
+		e.held = append(e.held, func() { e.Send(to, m) })
+		return
+	}
+	e.world.Net.send(e.Machine, to, m)
+}
+
+func (e effects) Write(log disk.LogID, f disk.Frame) {
+	if e.trapped(nil) {
+		e.held = append(e.held, func() { e.Write(log, f) })
+		return
+	}
+	w := e.world
+	if w.Trace != nil {
+		w.Logf("n%d writes %d bytes to %s (base %t, trim %t)", e.ID, len(f.Data), logName(log), f.Base, f.Trim)
+	}
+	w.mix(xxh3.Hash(f.Data))
+	e.Disk.write(log, f)
+}
+
+func (e effects) Read(log disk.LogID) {
+	if e.trap != nil && e.trap.sprung { // it must see the writes held before it
+		e.held = append(e.held, func() { e.Read(log) })
+		return
+	}
+	w, run, contents := e.world, e.Starts, e.Disk.read(log)
+	w.After(w.Sync.Draw(w.Rand), func() {
+		if e.Starts == run {
+			e.Do(func() { e.Process.Loaded(log, contents) })
+		}
+	})
+}
+
+// Answer is never held by a trap: an answer that a client may have had binds the node
+// at least as much as one that it did not.
+func (e effects) Answer(t call.Ticket, a *call.Answer) {
+	w := e.world
+	w.mix(uint64(t)<<8 ^ uint64(a.Outcome) ^ uint64(a.Reservation.Expires))
+	if w.Answered != nil {
+		w.Answered(e.Machine, t, a)
+	}
+}
+
+func (e effects) Note(event string, args ...any) {
+	w := e.world
+	w.Logf("n%d notes %q %v", e.ID, event, args)
+	if w.Noted != nil {
+		w.Noted(e.Machine, event)
+	}
+}

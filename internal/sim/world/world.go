@@ -1,0 +1,171 @@
+// Package world is the simulator's engine: machines with fake clocks and disks, joined by a
+// fake network. Everything happens on one goroutine in an order fixed by a seed, so a run
+// replays exactly. Packages replay and chaos put load and faults on it.
+package world
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Origin is the true calendar time at which every world begins.
+var Origin = unit.TimeOf(time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC))
+
+// Process is the state machine that a machine runs: node.Node, or a rival to it.
+type Process interface {
+	Advance(now unit.Instant)
+	Submit(t call.Ticket, r *call.Request)
+	Receive(from unit.NodeID, m wire.Message)
+	Saved(log disk.LogID, frames int)
+	Loaded(log disk.LogID, c disk.Contents)
+	Flush() unit.Mono
+}
+
+// Boot is what a process finds when its machine starts it.
+type Boot struct {
+	Self    unit.NodeID
+	Rand    *rand.Rand
+	Founder bool
+	Copied  bool
+	Env     env.Env
+	Logs    map[disk.LogID]disk.Contents
+	Now     unit.Instant
+}
+
+// Span is a range of durations, drawn from evenly.
+type Span struct{ Min, Max time.Duration }
+
+// Draw picks a duration.
+func (s Span) Draw(r *rand.Rand) time.Duration {
+	if s.Max <= s.Min {
+		return s.Min
+	}
+	return s.Min + time.Duration(r.Int64N(int64(s.Max-s.Min)))
+}
+
+// Config describes a world. Only Open is required.
+type Config struct {
+	Seed uint64
+	Open func(Boot) (Process, error)
+
+	Sync       Span // how long a sync takes
+	BackupSync Span // how long a Backup log waits for its sync
+	Gather     Span // how long inputs collect before a process wakes to them as one batch
+	// Forgetful disks keep no frames, which saves memory when nothing will restart.
+	Forgetful bool
+
+	Answered func(m *Machine, t call.Ticket, a *call.Answer)
+	Noted    func(m *Machine, event string)
+	Stepped  func(m *Machine) // after each batch of inputs and its Flush
+	Crashed  func(m *Machine)
+	Trace    io.Writer // gets a line for everything that happens
+}
+
+// World is a set of machines and the true time.
+type World struct {
+	Config
+	Rand     *rand.Rand
+	Net      Network
+	Machines []*Machine
+	Steps    uint64
+
+	now    time.Duration
+	queue  queue
+	digest uint64
+	halted bool
+}
+
+// New makes a world with no machines.
+func New(c Config) *World {
+	w := &World{Config: c, Rand: rand.New(rand.NewPCG(c.Seed, 0x776f726c64))}
+	w.Net.world = w
+	return w
+}
+
+// Add makes the next machine. It is down, and its disk is as init leaves it.
+func (w *World) Add() *Machine {
+	m := &Machine{ID: unit.NodeID(len(w.Machines)), world: w}
+	m.Clock.world = w
+	m.Disk = Disk{machine: m, founder: true}
+	w.Machines = append(w.Machines, m)
+	return m
+}
+
+// Now is the true time since the world began.
+func (w *World) Now() time.Duration { return w.now }
+
+// Time is the true calendar time.
+func (w *World) Time() unit.Time { return Origin.Add(w.now) }
+
+// After calls f once d has passed.
+func (w *World) After(d time.Duration, f func()) {
+	w.queue.push(w.now+d, event{kind: callEvent, input: input{do: f}})
+}
+
+// RunUntil plays every event up to the true time t.
+func (w *World) RunUntil(t time.Duration) {
+	for !w.halted && w.queue.due(t) {
+		var e event
+		w.now, e = w.queue.pop()
+		w.play(&e)
+	}
+	if !w.halted {
+		w.now = max(w.now, t)
+	}
+}
+
+// Run plays the next d of true time.
+func (w *World) Run(d time.Duration) { w.RunUntil(w.now + d) }
+
+// Await runs until done is true, asking every tick, and reports whether that came within limit.
+func (w *World) Await(limit, tick time.Duration, done func() bool) bool {
+	for end := w.now + limit; !w.halted; w.Run(tick) {
+		if done() {
+			return true
+		}
+		if w.now >= end {
+			break
+		}
+	}
+	return false
+}
+
+// Halt stops time for good.
+func (w *World) Halt() { w.halted = true }
+
+func (w *World) play(e *event) {
+	switch e.kind {
+	case callEvent:
+		e.do()
+	case messageEvent:
+		w.Net.arrive(e.machine, &e.input)
+	case wakeEvent:
+		e.machine.ring()
+	case syncEvent:
+		e.machine.Disk.finishSync(e.log, e.count)
+	}
+}
+
+// Digest sums up all that has happened: the time and node of every step, and every frame,
+// answer and encoded message. Two runs that differ anywhere differ in it.
+func (w *World) Digest() uint64 { return w.digest }
+
+func (w *World) mix(v uint64) {
+	const prime = 0x100000001b3
+	w.digest = (w.digest ^ v ^ w.digest>>29) * prime
+}
+
+// Logf adds a line to the trace, if there is one.
+func (w *World) Logf(format string, args ...any) {
+	if w.Trace != nil {
+		_, _ = fmt.Fprintf(w.Trace, "%11.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
