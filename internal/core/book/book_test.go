@@ -1,0 +1,288 @@
+package book
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"testing"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// twin drives a Book and two plain maps together.
+type twin struct {
+	*testing.T
+	book *Book
+	rand *rand.Rand
+	ids  int
+	now  unit.Time
+	live map[Key]Entry
+	dead map[Key]unit.Time
+	name map[Key]string
+
+	// What a scan in progress must still visit, and what it must not visit again.
+	owed, done map[Key]bool
+}
+
+func newTwin(t *testing.T, seed uint64, ids int) *twin {
+	return &twin{T: t, book: New(), rand: rand.New(rand.NewPCG(seed, 1)), ids: ids,
+		live: map[Key]Entry{}, dead: map[Key]unit.Time{}, name: map[Key]string{}}
+}
+
+func (w *twin) left(k Key) {
+	delete(w.owed, k)
+	delete(w.done, k)
+}
+
+func (w *twin) change(k Key) {
+	_, live := w.live[k]
+	_, dead := w.dead[k]
+	switch n := w.rand.IntN(10); {
+	case n < 5:
+		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), n == 0}
+		w.book.Put(k, w.name[k], e)
+		w.live[k] = e
+		if dead {
+			delete(w.dead, k)
+			w.left(k)
+		}
+	case n < 9:
+		until := w.now + unit.Time(w.ids/2+w.rand.IntN(20))
+		w.book.End(k, until)
+		w.dead[k] = max(w.dead[k], until)
+		if live {
+			delete(w.live, k)
+			w.left(k)
+		}
+	default:
+		w.book.Drop(k)
+		if live {
+			delete(w.live, k)
+			w.left(k)
+		}
+	}
+}
+
+func (w *twin) step() {
+	w.now++
+	n := w.rand.IntN(w.ids)
+	id := fmt.Sprint(n, strings.Repeat("x", call.MaxIDBytes))[:6+n%(call.MaxIDBytes-5)]
+	k := KeyOf(id)
+	w.name[k] = id
+	w.check(k)
+	w.change(k)
+	w.check(k)
+}
+
+func (w *twin) check(k Key) {
+	want := Unknown
+	if _, ok := w.live[k]; ok {
+		want = Live
+	} else if _, ok := w.dead[k]; ok {
+		want = Dead
+	}
+	if e, state := w.book.Find(k); state != want || e != w.live[k] {
+		w.Fatalf("Find(%q) = %v, %v; want %v, %v", w.name[k], e, state, w.live[k], want)
+	}
+	if w.book.Live() != len(w.live) || w.book.Dead() != len(w.dead) {
+		w.Fatalf("%d live and %d dead; want %d and %d", w.book.Live(), w.book.Dead(), len(w.live), len(w.dead))
+	}
+}
+
+func (w *twin) forget(most int) bool {
+	before := len(w.dead)
+	more := w.book.Forget(w.now, most)
+	for k, until := range w.dead {
+		if _, state := w.book.Find(k); state == Unknown {
+			if until > w.now {
+				w.Fatalf("%q forgotten at %d, before %d", w.name[k], w.now, until)
+			}
+			delete(w.dead, k)
+			w.left(k)
+		}
+	}
+	if before-len(w.dead) > most {
+		w.Fatalf("forgot %d, more than %d", before-len(w.dead), most)
+	}
+	return more
+}
+
+func (w *twin) visited(k Key) {
+	if w.done[k] {
+		w.Fatalf("%q visited twice", w.name[k])
+	}
+	w.done[k] = true
+	delete(w.owed, k)
+	if w.rand.IntN(4) == 0 {
+		w.change(k)
+	}
+}
+
+// scan runs one whole scan, with changes between its calls.
+func scan[V any](w *twin, present map[Key]V, slice func(cursor uint64, most int) uint64) {
+	w.owed, w.done = map[Key]bool{}, map[Key]bool{}
+	for k := range present {
+		w.owed[k] = true
+	}
+	most := 1 + w.ids/40
+	for cursor := slice(0, most); cursor != 0; cursor = slice(cursor, most) {
+		for range 2 * most {
+			w.step()
+		}
+		w.forget(most)
+	}
+	if len(w.owed) > 0 {
+		w.Fatalf("a scan missed %d keys", len(w.owed))
+	}
+}
+
+func (w *twin) scanLive(cursor uint64, most int) uint64 {
+	return w.book.Scan(cursor, most, func(k Key, id []byte, e Entry) {
+		if want, ok := w.live[k]; !ok || e != want {
+			w.Fatalf("Scan gave %v for %q; want %v", e, id, want)
+		}
+		w.visited(k)
+		if string(id) != w.name[k] {
+			w.Fatalf("Scan gave id %q; want %q", id, w.name[k])
+		}
+	})
+}
+
+func (w *twin) scanDead(cursor uint64, most int) uint64 {
+	return w.book.ScanDead(cursor, most, func(k Key, until unit.Time) {
+		if until != w.dead[k] {
+			w.Fatalf("ScanDead gave %d for %q; want %d", until, w.name[k], w.dead[k])
+		}
+		w.visited(k)
+	})
+}
+
+func (w *twin) drain() {
+	for last := unit.Time(0); len(w.live) > 0; {
+		k, e, ok := w.book.Earliest()
+		if !ok || e != w.live[k] || e.Expires < last {
+			w.Fatalf("Earliest = %v, %v after %d; the entry is %v", e, ok, last, w.live[k])
+		}
+		last = e.Expires
+		w.book.Drop(k)
+		delete(w.live, k)
+	}
+	w.now += unit.Time(w.ids + 20)
+	for w.forget(1 + w.ids/10) {
+		continue
+	}
+	if _, _, ok := w.book.Earliest(); ok || w.book.Dead() != 0 {
+		w.Fatalf("%d live and %d dead are left", w.book.Live(), w.book.Dead())
+	}
+}
+
+func TestAgreesWithMaps(t *testing.T) {
+	for seed, ids := range []int{3, 40, 700, 5000, 30000} {
+		w := newTwin(t, uint64(seed), ids)
+		for range 2 {
+			for range 2 * ids {
+				w.step()
+			}
+			for range 2 {
+				scan(w, w.live, w.scanLive)
+				scan(w, w.dead, w.scanDead)
+			}
+			w.drain()
+		}
+	}
+}
+
+func TestKeysNeverChange(t *testing.T) {
+	// The published XXH3 128-bit hash of no input.
+	if got, want := KeyOf(""), (Key{0x99aa06d3014798d8, 0x6001c324468d497f}); got != want {
+		t.Fatalf("KeyOf = %x; want %x", got, want)
+	}
+}
+
+func TestCollidingKeys(t *testing.T) {
+	b := New()
+	key := func(i uint64) Key { return Key{i << 32, i} } // all with one tag
+	for i := range uint64(4000) {
+		b.Put(key(i), "", Entry{Terms: i})
+	}
+	for i := range uint64(4000) {
+		if e, state := b.Find(key(i)); state != Live || e.Terms != i {
+			t.Fatalf("key %d: %v, %v", i, e, state)
+		}
+	}
+	if n := len(b.index.directory); n > 1024 {
+		t.Fatalf("the directory grew to %d entries", n)
+	}
+}
+
+func TestFarTombstoneHoldsUpOnlyItsRow(t *testing.T) {
+	b := New()
+	b.End(Key{}, math.MaxInt64)
+	for i := range uint64(10 * rowSize) {
+		b.End(Key{1, i}, 1)
+	}
+	if b.Forget(1, math.MaxInt) || b.Dead() != rowSize {
+		t.Fatalf("%d tombstones are left; want %d", b.Dead(), rowSize)
+	}
+}
+
+func TestAnyCursorIsHarmless(t *testing.T) {
+	b := New()
+	b.Put(Key{1}, "a", Entry{})
+	b.End(Key{2}, 1)
+	for _, cursor := range []uint64{5, 1 << 32, math.MaxUint64} {
+		visits := 0
+		next := b.Scan(cursor, 9, func(Key, []byte, Entry) { visits++ })
+		next += b.ScanDead(cursor, 9, func(Key, unit.Time) { visits++ })
+		if next != 0 || visits != 2 {
+			t.Fatalf("cursor %d: %d visits, next %d", cursor, visits, next)
+		}
+	}
+}
+
+const uuid = "123e4567-e89b-12d3-a456-426614174000"
+
+// turnover admits one reservation and releases the one that is live places older.
+func turnover(b *Book, i, live, dead uint64) {
+	b.Put(Key{i}, uuid, Entry{Expires: unit.Time(i + i*7919%live)})
+	if i >= live {
+		b.End(Key{i - live}, unit.Time(i+dead))
+	}
+	b.Forget(unit.Time(i), 2)
+}
+
+func TestSteadyTurnoverReusesMemory(t *testing.T) {
+	b, i := New(), uint64(0)
+	round := func() {
+		for range 50_000 {
+			turnover(b, i, 10_000, 10_000)
+			i++
+		}
+	}
+	round()
+	if n := testing.AllocsPerRun(3, round); n > 0 {
+		t.Fatalf("%v allocations in 50,000 reservations", n)
+	}
+}
+
+func BenchmarkTurnover(b *testing.B) {
+	for _, size := range [][2]uint64{{15_000, 7_500}, {1_500_000, 7_500}, {15_000, 10_000_000}} {
+		b.Run(fmt.Sprintf("live=%d,dead=%d", size[0], size[1]), func(b *testing.B) {
+			book, i := New(), uint64(0)
+			for ; i < 2*(size[0]+size[1]); i++ {
+				turnover(book, i, size[0], size[1])
+			}
+			runtime.GC()
+			var m runtime.MemStats
+			runtime.ReadMemStats(&m)
+			for b.Loop() {
+				turnover(book, i, size[0], size[1])
+				i++
+			}
+			b.ReportMetric(float64(m.HeapAlloc)/float64(size[0]+size[1]), "B/entry")
+		})
+	}
+}

@@ -1,0 +1,123 @@
+package book
+
+import (
+	"math"
+
+	"headroom/internal/core/unit"
+)
+
+const (
+	rowSize = 1024
+
+	// cancelled marks a tombstone whose key is live again.
+	cancelled unit.Time = math.MinInt64
+)
+
+type grave struct {
+	key   Key
+	until unit.Time
+}
+
+// row is a queue of tombstones, in the order in which they were made.
+type row struct {
+	graves     *[rowSize]grave // nil while the row is unused
+	head, tail uint32
+}
+
+// graveyard keeps tombstones at 24 bytes each. Their times nearly always rise, so a queue would
+// do, but one time far in the future would then hold up all behind it. With many short queues it
+// holds up only its own row.
+type graveyard struct {
+	rows   []row
+	unused []uint32
+	open   uint32          // the number, plus one, of the row being filled
+	order  dueHeap         // of rows in use; never later than the time of the row's head
+	spare  *[rowSize]grave // one is enough for steady turnover; a burst's memory goes back
+	count  int
+}
+
+func (y *graveyard) at(n uint32) *grave { return &y.rows[n/rowSize].graves[n%rowSize] }
+
+func (y *graveyard) add(k Key, until unit.Time) uint32 {
+	if y.open == 0 || y.rows[y.open-1].tail == rowSize {
+		y.openRow(until)
+	}
+	r := &y.rows[y.open-1]
+	r.graves[r.tail] = grave{k, max(until, cancelled+1)}
+	r.tail++
+	y.count++
+	return (y.open-1)*rowSize + r.tail - 1
+}
+
+func (y *graveyard) openRow(until unit.Time) {
+	n := uint32(len(y.rows))
+	if last := len(y.unused) - 1; last >= 0 {
+		n, y.unused = y.unused[last], y.unused[:last]
+	} else {
+		y.rows = append(y.rows, row{})
+	}
+	if y.spare == nil {
+		y.spare = new([rowSize]grave)
+	}
+	y.rows[n].graves, y.spare = y.spare, nil
+	y.order.add(n, until)
+	y.open = n + 1
+}
+
+func (y *graveyard) cancel(n uint32) {
+	y.at(n).until = cancelled
+	y.count--
+}
+
+func (y *graveyard) due(now unit.Time) bool {
+	return y.order.size > 0 && y.order.first().when <= now
+}
+
+// take does one step of forgetting, and returns the tombstone that it removed, if any.
+func (y *graveyard) take(now unit.Time) (k Key, n uint32, ok bool) {
+	number := y.order.first().item
+	r := &y.rows[number]
+	g := r.graves[r.head]
+	if g.until > now {
+		y.order.move(number, g.until)
+		return Key{}, 0, false
+	}
+	n, ok = number*rowSize+r.head, g.until != cancelled
+	if ok {
+		y.count--
+	}
+	r.head++
+	if r.head == r.tail {
+		y.closeRow(number)
+	} else if next := r.graves[r.head].until; next > now {
+		y.order.move(number, next)
+	}
+	return g.key, n, ok
+}
+
+func (y *graveyard) closeRow(number uint32) {
+	y.order.remove(number)
+	y.spare, y.rows[number] = y.rows[number].graves, row{}
+	y.unused = append(y.unused, number)
+	if y.open == number+1 {
+		y.open = 0
+	}
+}
+
+func (y *graveyard) scan(cursor uint64, most int, visit func(Key, unit.Time)) uint64 {
+	left := scanFrom(cursor, uint32(len(y.rows))*rowSize)
+	for most = max(most, 1); most > 0 && left > 0; most-- {
+		number := (left - 1) / rowSize
+		r, start := y.rows[number], number*rowSize
+		left = min(left, start+r.tail)
+		if left <= start+r.head {
+			left = start
+			continue
+		}
+		left--
+		if g := r.graves[left-start]; g.until != cancelled {
+			visit(g.key, g.until)
+		}
+	}
+	return uint64(left)
+}

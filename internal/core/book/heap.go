@@ -1,0 +1,69 @@
+package book
+
+import "headroom/internal/core/unit"
+
+// fanOut halves the depth of a binary heap, and so its cache misses.
+const fanOut = 4
+
+type dueItem struct {
+	when unit.Time
+	item uint32
+}
+
+// dueHeap orders small numbers by a time. Unlike with container/heap, nothing is boxed.
+type dueHeap struct {
+	nodes chunked[dueItem]
+	place chunked[uint32] // by item: where it is in nodes
+	size  uint32
+}
+
+func (h *dueHeap) first() dueItem { return *h.nodes.at(0) }
+
+func (h *dueHeap) add(item uint32, when unit.Time) {
+	h.size++
+	h.nodes.extend(h.size)
+	h.place.extend(item + 1)
+	h.settle(h.size-1, dueItem{when, item})
+}
+
+func (h *dueHeap) move(item uint32, when unit.Time) {
+	h.settle(*h.place.at(item), dueItem{when, item})
+}
+
+func (h *dueHeap) remove(item uint32) {
+	h.size--
+	if i := *h.place.at(item); i < h.size {
+		h.settle(i, *h.nodes.at(h.size))
+	}
+}
+
+// settle fills the hole at i, and puts d where it belongs.
+func (h *dueHeap) settle(i uint32, d dueItem) {
+	for i > 0 {
+		parent := (i - 1) / fanOut
+		above := *h.nodes.at(parent)
+		if above.when <= d.when {
+			break
+		}
+		h.put(i, above)
+		i = parent
+	}
+	for {
+		least, below := i, d
+		for c := i*fanOut + 1; c <= i*fanOut+fanOut && c < h.size; c++ {
+			if n := h.nodes.at(c); n.when < below.when {
+				least, below = c, *n
+			}
+		}
+		h.put(i, below)
+		if least == i {
+			return
+		}
+		i = least
+	}
+}
+
+func (h *dueHeap) put(i uint32, d dueItem) {
+	*h.nodes.at(i) = d
+	*h.place.at(d.item) = i
+}

@@ -1,0 +1,84 @@
+package book
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"strings"
+	"testing"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// rewriter encodes again what it reads.
+type rewriter struct {
+	out []byte
+	err error
+}
+
+func (w *rewriter) Put(id []byte, e Entry) error {
+	w.out = AppendPut(w.out, id, e)
+	return w.err
+}
+
+func (w *rewriter) End(k Key, until unit.Time) { w.out = AppendEnd(w.out, k, until) }
+
+func (w *rewriter) Note(tag byte, body []byte) error {
+	w.out = AppendNote(w.out, tag, body)
+	return w.err
+}
+
+func samples() [][]byte {
+	return [][]byte{
+		AppendPut(nil, "r1", Entry{Rate: 8000, Route: 3, Expires: 0x0102, Terms: 0x0304}),
+		AppendPut(nil, []byte("r2"), Entry{Rate: 1, Route: 300, Expires: -1, Restored: true}),
+		AppendEnd(nil, Key{5, 6}, 7),
+		AppendNote(nil, 9, []byte("hi")),
+	}
+}
+
+func TestRecordFormatIsStable(t *testing.T) {
+	const want = "01027231c03e0302010000000000000403000000000000" +
+		"0202723201ac02ffffffffffffffff0000000000000000" +
+		"03050000000000000006000000000000000700000000000000" +
+		"0409026869"
+	data := bytes.Join(samples(), nil)
+	var w rewriter
+	if err := Read(data, &w); err != nil || hex.EncodeToString(data) != want || !bytes.Equal(w.out, data) {
+		t.Fatalf("wrote %x, read back %x, %v; want %s", data, w.out, err, want)
+	}
+}
+
+func TestMalformedRecordsAreNotDelivered(t *testing.T) {
+	bad := [][]byte{{0}, {99}, AppendPut(nil, strings.Repeat("x", call.MaxIDBytes+1), Entry{})}
+	for _, record := range samples() {
+		for n := 1; n < len(record); n++ {
+			bad = append(bad, record[:n])
+		}
+	}
+	for _, data := range bad {
+		var w rewriter
+		if err := Read(data, &w); !errors.Is(err, ErrMalformed) || len(w.out) > 0 {
+			t.Errorf("Read(%x) = %v, and delivered %x", data, err, w.out)
+		}
+	}
+}
+
+func TestReadStopsAtReadersError(t *testing.T) {
+	w := rewriter{err: errors.New("no such route")}
+	if err := Read(bytes.Join(samples(), nil), &w); !errors.Is(err, w.err) || !bytes.Equal(w.out, samples()[0]) {
+		t.Fatalf("Read = %v after %x", err, w.out)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(bytes.Join(samples(), nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second rewriter
+		_ = Read(data, &first) // what came before an error must be sound too
+		if err := Read(first.out, &second); err != nil || !bytes.Equal(first.out, second.out) {
+			t.Fatalf("%x read back as %x, %v", first.out, second.out, err)
+		}
+	})
+}
