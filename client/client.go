@@ -1,0 +1,180 @@
+// Package client talks to one Headroom edge over gRPC. Client's methods retry what is safe to
+// retry; Stream carries many operations at once; the raw stubs are there for everything else.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"net/url"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+)
+
+// DefaultPatience is Options.Patience when that is zero.
+const DefaultPatience = 2 * time.Second
+
+// Options are a client's settings. The zero value suits an edge on loopback.
+type Options struct {
+	// TLS is used for an https address. Nil trusts the system's roots.
+	TLS *tls.Config
+	// Token is the client credential. It is sent in the clear only to a loopback address.
+	Token string
+	// Patience is how long a call may keep retrying. A negative value turns retries off.
+	// It does not cut an attempt short: the context does that.
+	Patience time.Duration
+}
+
+// Client is a connection to one edge. It is safe for concurrent use, and reconnects by itself.
+type Client struct {
+	// Admission and Status make single attempts.
+	Admission v1.AdmissionServiceClient
+	Status    v1.StatusServiceClient
+
+	conn     *grpc.ClientConn
+	patience time.Duration
+}
+
+// ParseAddress reads an edge's address: http://host:port, https://host:port, or host:port,
+// which means http on loopback and https elsewhere.
+func ParseAddress(address string) (*url.URL, error) {
+	text := strings.TrimSuffix(strings.TrimSpace(address), "/")
+	bare := !strings.Contains(text, "://")
+	if bare {
+		text = "https://" + text
+	}
+	u, err := url.Parse(text)
+	if err != nil || u.Port() == "" || u.Path != "" || (u.Scheme != "http" && u.Scheme != "https") {
+		return nil, fmt.Errorf("%q is not an edge's address, such as http://127.0.0.1:7101", address)
+	}
+	if bare && api.IsLoopback(u.Hostname()) {
+		u.Scheme = "http"
+	}
+	return u, nil
+}
+
+// New makes a client for an address that ParseAddress accepts. It connects on first use.
+func New(address string, o Options) (*Client, error) {
+	u, err := ParseAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	transport := insecure.NewCredentials()
+	if u.Scheme == "https" {
+		transport = credentials.NewTLS(o.TLS)
+	} else if o.Token != "" && !api.IsLoopback(u.Hostname()) {
+		return nil, fmt.Errorf("refusing to send a token to %s without TLS: use https", u.Host)
+	}
+	dial := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{}), grpc.MaxCallRecvMsgSize(64<<20)),
+		// Fixed windows turn off gRPC's bandwidth probes, which double the cost of sparse calls.
+		grpc.WithStaticStreamWindowSize(1 << 20),
+		grpc.WithStaticConnWindowSize(4 << 20),
+		// An edge is back within a second of a restart; gRPC's default waits up to two minutes.
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	}
+	if o.Token != "" {
+		dial = append(dial, grpc.WithPerRPCCredentials(bearer{"authorization": "Bearer " + o.Token}))
+	}
+	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), u.Port()), dial...)
+	if err != nil {
+		return nil, err
+	}
+	if o.Patience == 0 {
+		o.Patience = DefaultPatience
+	}
+	return &Client{
+		Admission: v1.NewAdmissionServiceClient(conn),
+		Status:    v1.NewStatusServiceClient(conn),
+		conn:      conn,
+		patience:  o.Patience,
+	}, nil
+}
+
+// Close ends the connection, and the calls and streams on it.
+func (c *Client) Close() error { return c.conn.Close() }
+
+type bearer map[string]string
+
+func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return b, nil
+}
+
+func (bearer) RequireTransportSecurity() bool { return false } // New has checked
+
+// Reserve returns the reservation, a *RejectedError, or a gRPC status error. After the last
+// kind the reservation may exist: repeat the call, or release the id.
+func (c *Client) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.Reservation, error) {
+	return decide(ctx, c, c.Admission.Reserve, r)
+}
+
+// Extend returns the reservation with its new expiry, or an error as Reserve does.
+func (c *Client) Extend(ctx context.Context, r *v1.ExtendRequest) (*v1.Reservation, error) {
+	return decide(ctx, c, c.Admission.Extend, r)
+}
+
+// Modify returns the changed reservation, or an error as Reserve does.
+func (c *Client) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservation, error) {
+	return decide(ctx, c, c.Admission.Modify, r)
+}
+
+// Release ends a reservation. An unknown id is no error.
+func (c *Client) Release(ctx context.Context, id string) error {
+	_, err := retry(ctx, c.patience, func() (*v1.ReleaseResponse, error) {
+		return c.Admission.Release(ctx, &v1.ReleaseRequest{Id: id})
+	})
+	return err
+}
+
+// Get reads a live reservation. The error has codes.NotFound if the edge knows of none.
+func (c *Client) Get(ctx context.Context, id string) (*v1.Reservation, error) {
+	answer, err := retry(ctx, c.patience, func() (*v1.GetResponse, error) {
+		return c.Admission.Get(ctx, &v1.GetRequest{Id: id})
+	})
+	return answer.GetReservation(), err
+}
+
+// ErrIncomplete ends a listing from an edge that may not know all of its reservations.
+var ErrIncomplete = errors.New("the edge is catching up or has lost its disk, so some reservations may be missing")
+
+// List yields every live reservation. An error, if any, comes last.
+func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Reservation, error] {
+	return func(yield func(*v1.Reservation, error) bool) {
+		request := &v1.ListRequest{PageSize: 1000}
+		incomplete := false
+		for {
+			page, err := retry(ctx, c.patience, func() (*v1.ListResponse, error) { return c.Admission.List(ctx, request) })
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, r := range page.Reservations {
+				if !yield(r, nil) {
+					return
+				}
+			}
+			incomplete = incomplete || page.Incomplete
+			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+				break
+			}
+		}
+		if incomplete {
+			yield(nil, ErrIncomplete)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+)
+
+// RejectedError is an edge's refusal to admit. Nothing was taken.
+type RejectedError struct {
+	Reason     v1.Reason
+	Link       string
+	RetryAfter time.Duration
+}
+
+func (e *RejectedError) Error() string {
+	return fmt.Sprintf("rejected on link %q: %s; retry after %s", e.Link, e.Reason, e.RetryAfter)
+}
+
+type decision interface {
+	GetAdmitted() *v1.Reservation
+	GetRejected() *v1.Rejection
+}
+
+func decide[Q any, A decision](ctx context.Context, c *Client, call func(context.Context, Q, ...grpc.CallOption) (A, error), request Q) (*v1.Reservation, error) {
+	return retry(ctx, c.patience, func() (*v1.Reservation, error) {
+		answer, err := call(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if r := answer.GetRejected(); r != nil {
+			return nil, &RejectedError{Reason: r.Reason, Link: r.Link, RetryAfter: r.RetryAfter.AsDuration()}
+		}
+		return answer.GetAdmitted(), nil
+	})
+}
+
+// retry repeats attempt while waiting can help and the wait fits within both patience and the
+// context. It returns the last attempt's result, which says more than a time-out would.
+func retry[T any](ctx context.Context, patience time.Duration, attempt func() (T, error)) (T, error) {
+	giveUp := time.Now().Add(patience)
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(giveUp) {
+		giveUp = deadline
+	}
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+		result, err := attempt()
+		wait, again := retryWait(err, pause)
+		if !again || time.Until(giveUp) < wait {
+			return result, err
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return result, err
+		}
+	}
+}
+
+// retryWait says whether err will soon pass, and how long to give it. A full link or a
+// partition may last for hours, so those go straight to the caller.
+func retryWait(err error, pause time.Duration) (time.Duration, bool) {
+	jittered := pause/2 + rand.N(pause/2)
+	if rejected, ok := errors.AsType[*RejectedError](err); ok {
+		passing := rejected.Reason == v1.Reason_REASON_QUOTA_ON_ITS_WAY || rejected.Reason == v1.Reason_REASON_CATCHING_UP
+		return max(rejected.RetryAfter, jittered), passing
+	}
+	code := status.Code(err)
+	return jittered, code == codes.Unavailable || code == codes.ResourceExhausted
+}
