@@ -12,25 +12,29 @@ import (
 
 // Backend is the running node behind the API. Its methods are safe for concurrent use.
 type Backend interface {
-	// Submit queues requests for the node, in order, and does not block: the server bounds
-	// how many are in flight. It calls to.Answer exactly once for each, from one goroutine at
-	// a time, with call.Unavailable if the node stops first.
+	Self() unit.NodeID
+
+	// Plan is the node's current plan.
+	Plan() *plan.Plan
+
+	// Submit runs requests on the node, in order, and keeps no reference to them. It calls
+	// to.Answer exactly once for each, before it returns or later, never concurrently, and with
+	// call.Unavailable if the node stops first.
 	Submit(requests []call.Request, to Answerer)
 
-	// Inspect runs f on the node's goroutine and waits for it. After an error f has not run
-	// and never will.
-	Inspect(ctx context.Context, f func(Core)) error
+	// Do runs f with the node to itself. Requests wait meanwhile, so f must be quick.
+	Do(f func(Core))
 
-	// Ask passes a question to Server.Reply on another node and returns that method's result.
-	Ask(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error)
+	// Call passes a question to Server.ServePeer on a node, which may be this one, and returns
+	// that method's result.
+	Call(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error)
 
-	// Traffic counts the node's exchanges with its peers since it started.
 	Traffic() Traffic
 }
 
 // Answerer receives the answer to the i'th request of a Submit. It must not block, and the
 // answer is valid only during the call.
-type Answerer interface {
+type Answerer = interface {
 	Answer(i int, a *call.Answer)
 }
 
@@ -44,9 +48,10 @@ type Core interface {
 	EndFences() error
 }
 
-// Traffic is a node's peer traffic. Messages that it sends to itself are not counted.
+// Traffic counts a node's exchanges with its peers since it started.
 type Traffic struct {
 	Sent        [wire.Classes]uint64 // messages
 	SentBytes   [wire.Classes]uint64
-	Connections int // open now
+	Dropped     [wire.Classes]uint64 // messages
+	Connections int                  // open now
 }
