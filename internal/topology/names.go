@@ -1,0 +1,57 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+var (
+	edgeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	hostPattern   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+)
+
+// checkEdgeID is stricter than checkName, because an edge's id names its folder and its certificate.
+func checkEdgeID(id string) error {
+	switch {
+	case len(id) > MaxEdgeIDBytes:
+		return fmt.Errorf("is longer than %d bytes", MaxEdgeIDBytes)
+	case !edgeIDPattern.MatchString(id):
+		return errors.New("must be ASCII letters, digits, '.', '_' and '-', starting with a letter or digit")
+	}
+	return nil
+}
+
+// checkName keeps out what a terminal, a log reader or a spreadsheet would take for more than text.
+func checkName(name string) error {
+	first, _ := utf8.DecodeRuneInString(name)
+	switch {
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("is longer than %d bytes", MaxNameBytes)
+	case !unicode.IsLetter(first) && !unicode.IsDigit(first):
+		return errors.New("must start with a letter or digit")
+	case strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return errors.New("has a character that does not print")
+	}
+	return nil
+}
+
+func checkAddress(addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return errors.New("must be host:port, such as 10.0.0.7:7100")
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return errors.New("needs a port from 1 to 65535")
+	}
+	if _, err := netip.ParseAddr(host); err != nil && !hostPattern.MatchString(host) {
+		return errors.New("needs a host name or an IP address before the port")
+	}
+	return nil
+}

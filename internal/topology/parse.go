@@ -1,0 +1,219 @@
+package topology
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"headroom/internal/core/unit"
+)
+
+// Load reads and checks a topology file. If its content is at fault, the error is a *FileError.
+func Load(path string) (*Topology, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, MaxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, data)
+}
+
+// Parse checks the text of a topology, in YAML or JSON. The name stands for it in the error,
+// which is a *FileError with every problem found.
+func Parse(name string, data []byte) (*Topology, error) {
+	root, problem := decode(data)
+	if root == nil {
+		return nil, &FileError{File: name, Problems: []Problem{problem}}
+	}
+	p := parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, addressLines: map[string]int{}}
+	p.file(root)
+	if len(p.problems) > 0 {
+		slices.SortStableFunc(p.problems, func(a, b Problem) int { return a.Line - b.Line })
+		return nil, &FileError{File: name, Problems: slices.Compact(p.problems)}
+	}
+	return &p.out, nil
+}
+
+var syntaxErrorPattern = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line ([0-9]+): )?(.*)`)
+
+// decode returns the root of the file's one document, or else why there is none.
+func decode(data []byte) (*yaml.Node, Problem) {
+	if len(data) > MaxFileBytes {
+		return nil, Problem{Cause: fmt.Sprintf("the file is larger than the limit of %d MiB", MaxFileBytes>>20)}
+	}
+	var root *yaml.Node
+	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
+		var doc yaml.Node
+		switch err := decoder.Decode(&doc); {
+		case errors.Is(err, io.EOF):
+			return root, Problem{Cause: "the file is empty; it needs max_ttl, links and edges"}
+		case err != nil:
+			m := syntaxErrorPattern.FindStringSubmatch(err.Error())
+			line, _ := strconv.Atoi(m[1]) // zero if the library gives none
+			return nil, Problem{Line: line, Cause: "not valid YAML or JSON: " + m[2]}
+		case doc.Content[0].Tag == "!!null":
+		case root != nil:
+			return nil, Problem{Line: doc.Line, Cause: "a second document starts here; a topology is one"}
+		default:
+			root = doc.Content[0]
+		}
+	}
+}
+
+type parser struct {
+	walker
+	out          Topology
+	links        map[string]unit.LinkID
+	linkLines    []int
+	edgeLines    map[string]int // by id in lower case, since some file systems ignore case
+	addressLines map[string]int
+	hops         int
+}
+
+func (p *parser) file(root *yaml.Node) {
+	f := p.fields(root, "the topology", []string{"max_ttl", "links", "edges"}, "lease")
+	p.out.MaxTTL = p.duration(f["max_ttl"], "max_ttl")
+	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
+	for _, n := range p.list(f["links"], "links", MaxLinks) {
+		p.link(n)
+	}
+	for _, n := range p.list(f["edges"], "edges", MaxEdges) {
+		p.edge(n)
+	}
+}
+
+func (p *parser) duration(n *yaml.Node, key string) time.Duration {
+	s, ok := p.text(n, key)
+	if !ok {
+		return 0
+	}
+	d, err := ParseDuration(s)
+	if err != nil {
+		p.fail(n, "%s: %v", key, err)
+	} else if d < MinDuration || d > MaxDuration {
+		p.fail(n, "%s: %.40q is not between %v and %d days", key, s, MinDuration, MaxDuration/(24*time.Hour))
+	}
+	return d
+}
+
+func (p *parser) link(n *yaml.Node) {
+	f := p.fields(n, "a link", []string{"id", "capacity"})
+	var link Link
+	link.ID, _ = p.checked(f["id"], "link id", checkName)
+	if s, ok := p.text(f["capacity"], "capacity"); ok {
+		var err error
+		if link.Capacity, err = ParseCapacity(s); err != nil {
+			p.fail(f["capacity"], "capacity of link %.70q: %v", link.ID, err)
+		}
+	}
+	if link.ID == "" {
+		return
+	}
+	if first, twice := p.links[link.ID]; twice {
+		p.fail(f["id"], "link id %.70q is repeated; it is first on line %d", link.ID, p.linkLines[first])
+		return
+	}
+	// A faulty link is kept too, or every path over it would be reported as well.
+	p.links[link.ID] = unit.LinkID(len(p.out.Links))
+	p.linkLines = append(p.linkLines, f["id"].Line)
+	p.out.Links = append(p.out.Links, link)
+}
+
+func (p *parser) edge(n *yaml.Node) {
+	f := p.fields(n, "an edge", []string{"id"}, "region", "paths", "peer", "api")
+	id, ok := p.checked(f["id"], "edge id", checkEdgeID)
+	if ok {
+		p.unique(p.edgeLines, strings.ToLower(id), f["id"], "edge id", id)
+	}
+	region, _ := p.checked(f["region"], "region", checkName)
+	p.out.Edges = append(p.out.Edges, Edge{
+		ID:     id,
+		Region: cmp.Or(region, DefaultRegion),
+		Peer:   p.address(f["peer"], "peer address"),
+		API:    p.address(f["api"], "api address"),
+		Paths:  p.paths(f["paths"]),
+	})
+}
+
+func (p *parser) unique(lines map[string]int, key string, n *yaml.Node, what, typed string) {
+	if line, twice := lines[key]; twice {
+		p.fail(n, "%s %q is repeated; it is first on line %d", what, typed, line)
+	} else {
+		lines[key] = n.Line
+	}
+}
+
+func (p *parser) address(n *yaml.Node, what string) string {
+	addr, ok := p.checked(n, what, checkAddress)
+	// Peers dial a peer address, so it names one node. Every machine may serve its API on 0.0.0.0:7101.
+	if ok && what == "peer address" {
+		p.unique(p.addressLines, strings.ToLower(addr), n, what, addr)
+	}
+	return addr
+}
+
+func (p *parser) paths(n *yaml.Node) []Path {
+	entries, _ := p.entries(n, "paths", "a mapping from names to lists of links, such as iptv: [up-1, core-1]")
+	if len(entries) > MaxPaths {
+		p.fail(n, "the edge has %d paths; the limit is %d", len(entries), MaxPaths)
+		return nil
+	}
+	var paths []Path
+	lines := make(map[string]int, len(entries))
+	for _, e := range entries {
+		name, ok := p.checked(e.key, "path name", checkName)
+		if ok {
+			p.unique(lines, name, e.key, "path name", name)
+		}
+		paths = append(paths, Path{Name: name, Links: p.route(e.value, fmt.Sprintf("path %.70q", name))})
+	}
+	SortPaths(paths)
+	return paths
+}
+
+func (p *parser) route(n *yaml.Node, what string) []unit.LinkID {
+	var links []unit.LinkID
+	for _, hop := range p.list(n, what, MaxPathLinks) {
+		if p.hops++; p.hops == MaxHops+1 {
+			p.fail(hop, "the paths have more than %d links in all", MaxHops)
+		}
+		name, ok := p.text(hop, "a link in a path")
+		if !ok || len(p.links) == 0 { // the lack of links is reported once, not on every path
+			continue
+		}
+		switch id, known := p.links[name]; {
+		case !known:
+			p.fail(hop, "%s goes over unknown link %.70q%s", what, name, p.otherCase(name))
+		case slices.Contains(links, id):
+			p.fail(hop, "%s has link %.70q twice", what, name)
+		default:
+			links = append(links, id)
+		}
+	}
+	return links
+}
+
+func (p *parser) otherCase(name string) string {
+	if len(p.problems) < maxShown {
+		for _, l := range p.out.Links {
+			if strings.EqualFold(l.ID, name) {
+				return fmt.Sprintf("; letter case matters, and there is a link %.70q", l.ID)
+			}
+		}
+	}
+	return ""
+}

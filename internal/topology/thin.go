@@ -1,0 +1,43 @@
+package topology
+
+import "headroom/internal/core/unit"
+
+// PromisedFill is the share of a link that must be reserved before a request may be rejected.
+const PromisedFill = 0.95
+
+// DefaultLargestRequest is the request size that thinness is judged by, unless a caller knows better.
+const DefaultLargestRequest = 25 * unit.Mbps
+
+// requestsInHand is how many of the largest requests each sharer holds as slack: one to admit,
+// and one to cover the time that a refill takes.
+const requestsInHand = 2
+
+// ThinLink is a link whose last 5% is too small for every sharer to keep large requests in hand.
+// Deciding locally, an edge may then reject a request while the link is under 95% reserved.
+type ThinLink struct {
+	Link    unit.LinkID
+	Sharers int
+	Fill    float64 // up to which the promise holds; at least 0 and under PromisedFill
+}
+
+// IsThin reports whether a link is thin for requests of up to the given size.
+func IsThin(capacity unit.Kbps, sharers int, largest unit.Kbps) bool {
+	return sharers > 1 && capacity < 20*inHand(sharers, largest)
+}
+
+// ThinLinks returns the links that are thin for requests of up to the given size, in file order.
+func (t *Topology) ThinLinks(largest unit.Kbps) []ThinLink {
+	var thin []ThinLink
+	for i, sharers := range t.Sharers() {
+		capacity, n := t.Links[i].Capacity, len(sharers)
+		if IsThin(capacity, n, largest) {
+			fill := float64(max(0, capacity-inHand(n, largest))) / float64(capacity)
+			thin = append(thin, ThinLink{Link: unit.LinkID(i), Sharers: n, Fill: fill})
+		}
+	}
+	return thin
+}
+
+func inHand(sharers int, largest unit.Kbps) unit.Kbps {
+	return requestsInHand * largest * unit.Kbps(sharers)
+}

@@ -1,0 +1,97 @@
+// Package topology reads, checks and writes the file in which an operator describes a network:
+// its links, its edges and their paths. Package placement turns one into a cluster's plan.
+package topology
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// Limits on a topology.
+const (
+	MaxFileBytes   = 32 << 20
+	MaxEdges       = 10_000
+	MaxLinks       = 100_000
+	MaxPaths       = 10_000 // of one edge
+	MaxPathLinks   = call.MaxLinks
+	MaxHops        = 2_000_000 // the lengths of all paths, added up
+	MaxEdgeIDBytes = 63
+	MaxNameBytes   = 128 // of a link, a path or a region
+	MaxCapacity    = call.MaxRate
+	MinDuration    = time.Second
+	MaxDuration    = 366 * 24 * time.Hour
+)
+
+// Defaults for keys that a file leaves out.
+const (
+	DefaultLease  = 10 * time.Minute
+	DefaultRegion = "default"
+)
+
+// Topology is a network, with links and edges in file order. The plan of a new cluster numbers
+// them the same way, so an index here is that plan's unit.LinkID or unit.NodeID.
+type Topology struct {
+	MaxTTL time.Duration
+	Lease  time.Duration
+	Links  []Link
+	Edges  []Edge
+}
+
+// Link is one shared resource.
+type Link struct {
+	ID       string
+	Capacity unit.Kbps
+}
+
+// Edge is one access node.
+type Edge struct {
+	ID     string
+	Region string // never empty
+	Peer   string // host:port, or empty
+	API    string // host:port, or empty
+	Paths  []Path // sorted by name
+}
+
+// Path is a named route from an edge.
+type Path struct {
+	Name  string
+	Links []unit.LinkID // indexes into Topology.Links
+}
+
+// SortPaths puts an edge's paths in the order that Edge.Paths requires.
+func SortPaths(paths []Path) {
+	slices.SortFunc(paths, func(a, b Path) int { return strings.Compare(a.Name, b.Name) })
+}
+
+// Sharers returns, for each link, the edges that have a path over it, sorted.
+func (t *Topology) Sharers() [][]unit.NodeID {
+	sharers := make([][]unit.NodeID, len(t.Links))
+	for i, e := range t.Edges {
+		id := unit.NodeID(i)
+		for _, p := range e.Paths {
+			for _, l := range p.Links {
+				if s := sharers[l]; len(s) == 0 || s[len(s)-1] != id {
+					sharers[l] = append(s, id)
+				}
+			}
+		}
+	}
+	return sharers
+}
+
+// Regions returns the names of the regions, in order of first appearance.
+func (t *Topology) Regions() []string {
+	var names []string
+	seen := map[string]bool{}
+	for _, e := range t.Edges {
+		if !seen[e.Region] {
+			seen[e.Region] = true
+			names = append(names, e.Region)
+		}
+	}
+	return names
+}
