@@ -1,0 +1,204 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"headroom/internal/pki"
+)
+
+const (
+	// A node that refuses is dialled again after a pause that doubles from the first to the last.
+	firstRedial = 25 * time.Millisecond
+	redialEvery = 400 * time.Millisecond
+
+	// The long limits are for a busy start, when a node may be sent a thousand handshakes at once.
+	// Giving up sooner would only put the same work at the back of its queue.
+	connectTimeout   = 10 * time.Second
+	handshakeTimeout = 30 * time.Second
+
+	// A connection is dead once the other machine's kernel has acknowledged nothing for this long.
+	// A process that is merely slow or paused does not count.
+	deadInHandshake = 5 * time.Second
+	deadAfter       = 1500 * time.Millisecond
+
+	// maxHandshakes bounds the memory that strangers can take. The rest wait in the kernel.
+	maxHandshakes = 256
+)
+
+func (t *Transport) accept(l net.Listener) {
+	config := t.identity.AcceptConfig()
+	config.NextProtos = []string{protocol}
+	slots := make(chan struct{}, maxHandshakes)
+	for {
+		slots <- struct{}{}
+		raw, err := l.Accept()
+		if err != nil {
+			<-slots
+			if !t.sleep(firstRedial) {
+				return
+			}
+			t.complain("cannot accept peers", "error", err)
+			continue
+		}
+		go func() {
+			defer func() { <-slots }()
+			secure := tls.Server(raw, config)
+			if err := t.welcome(secure); err != nil {
+				t.refuse(secure, err)
+				_ = raw.Close()
+			}
+		}()
+	}
+}
+
+func (t *Transport) welcome(secure *tls.Conn) error {
+	if err := t.handshake(secure); err != nil {
+		return err
+	}
+	id, err := pki.NodeOf(secure.ConnectionState().PeerCertificates[0])
+	if err != nil {
+		return err
+	}
+	if t.isRetired(id) {
+		return fmt.Errorf("%s is retired", t.plan.Load().Nodes[id].Name)
+	}
+	t.link(id).adopt(secure)
+	return nil
+}
+
+func (t *Transport) handshake(secure *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	tune(secure.NetConn(), deadInHandshake)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	if secure.ConnectionState().NegotiatedProtocol != protocol {
+		return errors.New("it does not speak " + protocol)
+	}
+	tune(secure.NetConn(), deadAfter)
+	return nil
+}
+
+// tune sets the options that only make failures quicker to see, so it reports no error.
+func tune(c net.Conn, dead time.Duration) {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { setSocketOptions(int(fd), dead) })
+		}
+	}
+}
+
+func (t *Transport) refuse(c net.Conn, why error) {
+	t.complain("turned a peer away", "from", c.RemoteAddr().String(), "error", why)
+}
+
+// complain logs at most a line a second, since whoever can reach the port can cause one.
+func (t *Transport) complain(message string, args ...any) {
+	if now := time.Now().Unix(); t.lastComplaint.Swap(now) != now && t.ctx.Err() == nil {
+		t.log.Warn(message, args...)
+	}
+}
+
+// dial makes one attempt to connect. It gives way if the other node connects first.
+func (l *link) dial() {
+	if time.Since(l.lastDial) > staleAfter {
+		l.dialPause = 0
+	}
+	select {
+	case <-l.connected:
+		return
+	case <-l.t.ctx.Done():
+		return
+	case <-time.After(l.dialPause - time.Since(l.lastDial)):
+	}
+	l.lastDial, l.dialPause = time.Now(), min(max(2*l.dialPause, firstRedial), redialEvery)
+
+	nodes := l.t.plan.Load().Nodes
+	if int(l.peer) >= len(nodes) {
+		l.t.calls.fail(l.peer, errors.New("its address is not known yet"))
+		return
+	}
+	node := &nodes[l.peer]
+	done := make(chan error, 1)
+	ctx, cancel := context.WithTimeout(l.t.ctx, connectTimeout)
+	defer cancel()
+	go func() { done <- l.connect(ctx, node.PeerAddr) }()
+	var err error
+	select {
+	case err = <-done:
+	case <-l.connected:
+	}
+	if err != nil {
+		l.t.calls.fail(l.peer, err)
+	}
+	if down := err != nil; down != l.down && l.t.ctx.Err() == nil {
+		l.down = down
+		if down {
+			l.t.log.Info("cannot reach a peer", "peer", node.Name, "error", err)
+		} else {
+			l.t.log.Info("reached a peer again", "peer", node.Name)
+		}
+	}
+}
+
+// connect heeds ctx only until TCP is up. The other end may start to use a connection before
+// this end has finished the handshake, so one that has begun is seen through.
+func (l *link) connect(ctx context.Context, address string) error {
+	raw, err := dialEagerly(ctx, address)
+	if err != nil {
+		return err
+	}
+	config := l.t.identity.DialConfig(l.peer)
+	config.NextProtos = []string{protocol}
+	secure := tls.Client(raw, config)
+	if err := l.t.handshake(secure); err != nil {
+		_ = raw.Close()
+		return err
+	}
+	l.adopt(secure)
+	return nil
+}
+
+// dialEagerly runs one patient attempt, which gets through a slow network, and beside it a
+// series of short ones, which see a healed partition sooner than the kernel's back-off would.
+func dialEagerly(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	results := make(chan result)
+	attempt := func(patience time.Duration, last bool) {
+		c, err := (&net.Dialer{Timeout: patience, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+		if err != nil && !last {
+			return
+		}
+		select {
+		case results <- result{c, err}:
+		case <-ctx.Done():
+			if c != nil {
+				_ = c.Close()
+			}
+		}
+	}
+	go attempt(0, true)
+	tick := time.NewTicker(redialEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case r := <-results:
+			return r.conn, r.err
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no answer from %s: %w", address, ctx.Err())
+		case <-tick.C:
+			go attempt(redialEvery, false)
+		}
+	}
+}

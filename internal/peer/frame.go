@@ -1,0 +1,174 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"headroom/internal/core/wire"
+)
+
+// protocol is offered in the TLS handshake. A change to this file's layout takes a new name.
+const protocol = "headroom-peer/1"
+
+// A connection is a sequence of frames: a shape byte, a two-byte length, and that many bytes.
+// A small body is one frame. A large one is cut into pieces, between which small ones may pass.
+type shape byte
+
+const (
+	shapeWhole shape = iota + 1
+	shapePiece
+	shapeLastPiece
+)
+
+// kind is a body's first byte.
+type kind byte
+
+const (
+	kindMessage kind = iota + 1 // then a wire.Message
+	kindCall                    // then a call's number and its request
+	kindReply                   // then that number and the reply
+	kindFailure                 // then that number and an error's text
+)
+
+const (
+	headerBytes = 3
+	pieceBytes  = 16<<10 - headerBytes // a frame fills one TLS record
+	maxBody     = wire.MaxBytes + callHeaderBytes
+
+	// A lane takes nothing more once it holds this much, so it can always take one body.
+	expressLimit = 1 << 20
+	bulkLimit    = 8 << 20
+)
+
+// class is a wire.Class, or classCall. Bodies of one class arrive in order.
+type class uint8
+
+const (
+	classCall = class(wire.Classes)
+	classes   = classCall + 1
+)
+
+type parcel struct {
+	class class
+	body  []byte
+}
+
+// outbox is what waits to go to one node.
+type outbox struct {
+	express   []byte // whole frames
+	inExpress [classes]int
+
+	bulk      []parcel
+	inBulk    [classes]int
+	bulkBytes int
+	offset    int // how much of bulk[0] has been taken
+}
+
+func (o *outbox) empty() bool { return len(o.express) == 0 && len(o.bulk) == 0 }
+
+// put reports whether there was room.
+func (o *outbox) put(p parcel) bool {
+	if len(p.body) <= pieceBytes && o.inBulk[p.class] == 0 {
+		if len(o.express) >= expressLimit {
+			return false
+		}
+		o.express = appendFrame(o.express, shapeWhole, p.body)
+		o.inExpress[p.class]++
+		return true
+	}
+	if o.bulkBytes >= bulkLimit || len(p.body) > maxBody {
+		return false
+	}
+	o.bulk = append(o.bulk, p)
+	o.inBulk[p.class]++
+	o.bulkBytes += len(p.body)
+	return true
+}
+
+// take appends the next write to b: everything small, then about one piece of the rest.
+func (o *outbox) take(b []byte) []byte {
+	b = append(b, o.express...)
+	o.express, o.inExpress = keepIfSmall(o.express), [classes]int{}
+	for start := len(b); len(o.bulk) > 0 && len(b)-start < pieceBytes; {
+		p := o.bulk[0]
+		rest := p.body[o.offset:]
+		if len(rest) > pieceBytes {
+			o.offset += pieceBytes
+			return appendFrame(b, shapePiece, rest[:pieceBytes])
+		}
+		b = appendFrame(b, shapeLastPiece, rest)
+		o.bulk[0] = parcel{}
+		o.bulk, o.offset = o.bulk[1:], 0
+		o.inBulk[p.class]--
+		o.bulkBytes -= len(p.body)
+	}
+	return b
+}
+
+// keepIfSmall empties a buffer for reuse. A node has up to a thousand links, so none may
+// hold on to the room that one burst needed.
+func keepIfSmall(b []byte) []byte {
+	if cap(b) > 2<<10 {
+		return nil
+	}
+	return b[:0]
+}
+
+func appendFrame(b []byte, s shape, data []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(append(b, byte(s)), uint16(len(data))), data...)
+}
+
+// inbox puts frames together again.
+type inbox struct {
+	r      *bufio.Reader
+	whole  []byte
+	pieces []byte
+}
+
+func newInbox(r io.Reader) *inbox { return &inbox{r: bufio.NewReaderSize(r, 2<<10)} }
+
+// ready reports whether next can return without waiting.
+func (in *inbox) ready() bool {
+	if in.r.Buffered() < headerBytes {
+		return false
+	}
+	header, _ := in.r.Peek(headerBytes)
+	return in.r.Buffered() >= headerBytes+int(binary.BigEndian.Uint16(header[1:]))
+}
+
+var errBadFrame = errors.New("malformed frame")
+
+// next reads one frame, and returns the body that it completes, if any. The body is valid
+// until the next call.
+func (in *inbox) next() ([]byte, error) {
+	in.whole = keepIfSmall(in.whole)
+	header, err := in.r.Peek(headerBytes)
+	if err != nil {
+		return nil, err
+	}
+	s, size := shape(header[0]), int(binary.BigEndian.Uint16(header[1:]))
+	if s < shapeWhole || s > shapeLastPiece || size == 0 || size > pieceBytes {
+		return nil, errBadFrame
+	}
+	_, _ = in.r.Discard(headerBytes)
+	into := &in.pieces
+	if s == shapeWhole {
+		into = &in.whole
+	}
+	have := len(*into)
+	if have+size > maxBody {
+		return nil, errBadFrame
+	}
+	*into = slices.Grow(*into, size)[:have+size]
+	if _, err := io.ReadFull(in.r, (*into)[have:]); err != nil || s == shapePiece {
+		return nil, err
+	}
+	body := *into
+	if s == shapeLastPiece {
+		in.pieces = nil
+	}
+	return body, nil
+}

@@ -1,0 +1,13 @@
+package peer
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func setSocketOptions(fd int, dead time.Duration) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(math.Ceil(dead.Seconds())))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*pieceBytes)
+}

@@ -1,0 +1,193 @@
+// Package peer carries messages between the nodes of one cluster, over mutual TLS.
+//
+// It promises little, because the protocol needs little: a message may be lost, and sending
+// never blocks. What it does promise is that the sender is the node its certificate names.
+package peer
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/pki"
+)
+
+// sweepEvery is how long a connection may carry nothing before it is closed, at the least.
+const sweepEvery = time.Minute
+
+// Config is what a Transport needs.
+type Config struct {
+	Identity *pki.Identity
+	Plan     *plan.Plan
+	Log      *slog.Logger
+}
+
+// Handler takes what arrives. Its methods are called from many goroutines.
+type Handler interface {
+	// Receive takes the messages that arrived together. The slice is reused afterwards.
+	Receive(from unit.NodeID, batch []wire.Message)
+
+	// ServePeer answers another node's Call.
+	ServePeer(ctx context.Context, from unit.NodeID, request []byte) ([]byte, error)
+}
+
+// Traffic counts messages since the start, by wire.Class.
+type Traffic struct {
+	Sent, Received, SentBytes, Dropped [wire.Classes]uint64
+	Connections                        int
+}
+
+type counters struct{ sent, received, sentBytes, dropped atomic.Uint64 }
+
+// Transport is one node's end of all its connections.
+type Transport struct {
+	identity *pki.Identity
+	log      *slog.Logger
+	handler  Handler
+	started  chan struct{} // closed once handler is set
+	ctx      context.Context
+	cancel   context.CancelFunc
+
+	plan    atomic.Pointer[plan.Plan]
+	blocked atomic.Pointer[map[unit.NodeID]bool]
+	counts  [classes]counters
+	calls   calls
+
+	lastComplaint atomic.Int64 // Unix seconds
+
+	mu    sync.Mutex
+	links map[unit.NodeID]*link
+}
+
+// New makes a transport. It can send at once, and receives from Start on.
+func New(c Config) *Transport {
+	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.plan.Store(c.Plan)
+	t.Block(nil)
+	return t
+}
+
+// Start accepts connections until Close, which also closes the listener.
+func (t *Transport) Start(l net.Listener, h Handler) {
+	t.handler = h
+	close(t.started)
+	context.AfterFunc(t.ctx, func() { _ = l.Close() })
+	go t.accept(l)
+	go t.sweep()
+}
+
+// Close ends every connection. What is still queued is lost.
+func (t *Transport) Close() {
+	t.cancel()
+	for _, l := range t.allLinks() {
+		l.disconnect()
+	}
+}
+
+// Send queues a message for another node, or drops it if too much is queued already.
+func (t *Transport) Send(to unit.NodeID, m wire.Message) {
+	class := class(m.Class())
+	count := &t.counts[class]
+	if !t.canReach(to) {
+		count.dropped.Add(1)
+		return
+	}
+	body := wire.Append(append(make([]byte, 0, 128), byte(kindMessage)), m)
+	if !t.link(to).send(parcel{class, body}) {
+		count.dropped.Add(1)
+		return
+	}
+	count.sent.Add(1)
+	count.sentBytes.Add(uint64(len(body)))
+}
+
+// SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires.
+func (t *Transport) SetPlan(p *plan.Plan) {
+	t.plan.Store(p)
+	for _, l := range t.allLinks() {
+		if t.isRetired(l.peer) {
+			l.disconnect()
+		}
+	}
+}
+
+// Block drops everything to and from these nodes, in place of any blocked before.
+// It is how a local cluster is partitioned.
+func (t *Transport) Block(nodes []unit.NodeID) {
+	set := map[unit.NodeID]bool{}
+	for _, id := range nodes {
+		set[id] = true
+	}
+	t.blocked.Store(&set)
+}
+
+// Traffic returns the counts so far.
+func (t *Transport) Traffic() Traffic {
+	var out Traffic
+	for class := range wire.Classes {
+		c := &t.counts[class]
+		out.Sent[class], out.Received[class] = c.sent.Load(), c.received.Load()
+		out.SentBytes[class], out.Dropped[class] = c.sentBytes.Load(), c.dropped.Load()
+	}
+	for _, l := range t.allLinks() {
+		out.Connections += l.connections()
+	}
+	return out
+}
+
+// isRetired is false beyond the plan: such a node was added by a version not yet seen here.
+func (t *Transport) isRetired(id unit.NodeID) bool {
+	nodes := t.plan.Load().Nodes
+	return int(id) < len(nodes) && nodes[id].State == plan.Retired
+}
+
+// canReach is false for a node that nothing may be sent to or taken from.
+func (t *Transport) canReach(id unit.NodeID) bool {
+	return !(*t.blocked.Load())[id] && !t.isRetired(id)
+}
+
+func (t *Transport) link(id unit.NodeID) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[id]
+	if l == nil {
+		l = &link{t: t, peer: id, connected: make(chan struct{}, 1)}
+		t.links[id] = l
+	}
+	return l
+}
+
+func (t *Transport) allLinks() []*link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all := make([]*link, 0, len(t.links))
+	for _, l := range t.links {
+		all = append(all, l)
+	}
+	return all
+}
+
+func (t *Transport) sweep() {
+	for t.sleep(sweepEvery) {
+		for _, l := range t.allLinks() {
+			l.closeIdle()
+		}
+	}
+}
+
+// sleep reports false if the transport closed first.
+func (t *Transport) sleep(d time.Duration) bool {
+	select {
+	case <-t.ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
