@@ -1,0 +1,117 @@
+package placement
+
+import (
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+const (
+	replicas = 5
+	// mostInRegion is how many of a core steward's replicas one region can take with it and still
+	// leave a majority.
+	mostInRegion = (replicas - 1) / 2
+)
+
+// foundStewards picks the founders of the stewards that are new. Regional ones pick first, since
+// they have the least choice.
+func (d *draft) foundStewards(now unit.Time) {
+	h := newHosts(d.next, activeNodes(d.next), len(d.old.Nodes))
+	for _, regional := range []bool{true, false} {
+		for id := len(d.old.Stewards); id < len(d.next.Stewards); id++ {
+			if s := &d.next.Stewards[id]; regional == (s.Region != "") {
+				s.Founders, s.FoundedAt = h.founders(s.Region), max(now, 1)
+			}
+		}
+	}
+}
+
+// hosts spreads replicas over nodes. It knows only who founded each steward, not who has
+// replaced a dead replica since.
+type hosts struct {
+	nodes      []plan.Node
+	candidates []unit.NodeID
+	running    int // nodes from this id on are new, and may not be started for a while
+	hosted     []int
+	led        []int
+}
+
+func newHosts(p *plan.Plan, candidates []unit.NodeID, running int) *hosts {
+	h := &hosts{
+		nodes: p.Nodes, candidates: candidates, running: running,
+		hosted: make([]int, len(p.Nodes)), led: make([]int, len(p.Nodes)),
+	}
+	for _, s := range p.Stewards {
+		h.count(s.Founders)
+	}
+	return h
+}
+
+func (h *hosts) count(founders []unit.NodeID) {
+	for i, id := range founders {
+		h.hosted[id]++
+		if i == 0 {
+			h.led[id]++
+		}
+	}
+}
+
+// founders picks the members of a region's steward, or with "" of a core one. The first is meant
+// to lead, so that place is spread most carefully.
+func (h *hosts) founders(region string) []unit.NodeID {
+	var picked []unit.NodeID
+	inRegion := map[string]int{}
+	for range min(replicas, len(h.candidates)) {
+		id, _ := cheapest(h.candidates, picked, func(id unit.NodeID) cost {
+			r := h.nodes[id].Region
+			misplaced, led := one(r != region), 0
+			if region == "" {
+				misplaced = max(0, inRegion[r]+1-mostInRegion)
+			}
+			if len(picked) == 0 {
+				led = h.led[id]
+			}
+			return cost{misplaced, one(int(id) >= h.running), led, h.hosted[id], inRegion[r], h.scatter(id)}
+		})
+		picked = append(picked, id)
+		inRegion[h.nodes[id].Region]++
+	}
+	h.count(picked)
+	return picked
+}
+
+// scatter breaks ties apart from file order, where neighbours often share a site or a machine.
+func (h *hosts) scatter(id unit.NodeID) int { return mix(id, unit.NodeID(h.hosted[id])) }
+
+// cost ranks a choice. Earlier entries outweigh all later ones.
+type cost [6]int
+
+// cheapest returns the best of the candidates that are not taken.
+func cheapest(candidates, taken []unit.NodeID, costOf func(unit.NodeID) cost) (best unit.NodeID, found bool) {
+	var least cost
+	for _, id := range candidates {
+		if slices.Contains(taken, id) {
+			continue
+		}
+		if c := costOf(id); !found || slices.Compare(c[:], least[:]) < 0 {
+			best, least, found = id, c, true
+		}
+	}
+	return best, found
+}
+
+func one(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// mix is a fixed hash of two ids, to pick among equals without a pattern.
+func mix(a, b unit.NodeID) int {
+	const golden = 0x9e3779b97f4a7c15
+	x := (uint64(a)<<32 | uint64(b) + 1) * golden
+	x = (x ^ x>>32) * golden
+	return int(x >> 33)
+}

@@ -1,0 +1,81 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+const (
+	backups = 2
+	peers   = 4
+	// mostChosen is how many nodes may pick one node for the sake of its region. Without it a region
+	// of one would keep a backup for the whole rest of the cluster.
+	mostChosen = 6
+)
+
+// assignNeighbours replaces backups and peers that are leaving, and gives new nodes theirs.
+func (d *draft) assignNeighbours() {
+	nodes, active := d.next.Nodes, activeNodes(d.next)
+	isActive := func(id unit.NodeID) bool { return nodes[id].State == plan.Active }
+	for id := range nodes {
+		nodes[id].Backups = keep(nodes[id].Backups, isActive)
+	}
+	d.complete(active, backups, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
+
+	// A ring through all nodes makes the peer graph connected. The other peers, being scattered,
+	// make its diameter logarithmic.
+	ring := slices.Clone(active)
+	slices.SortStableFunc(ring, func(a, b unit.NodeID) int { return strings.Compare(nodes[a].Region, nodes[b].Region) })
+	successor := map[unit.NodeID][]unit.NodeID{}
+	for i, id := range ring {
+		successor[id] = []unit.NodeID{ring[(i+1)%len(ring)]}
+	}
+	for i := range nodes {
+		n, self := &nodes[i], unit.NodeID(i)
+		var list []unit.NodeID
+		for _, id := range slices.Concat(n.Backups, successor[self], n.Peers) {
+			if isActive(id) && id != self && len(list) < peers && !slices.Contains(list, id) {
+				list = append(list, id)
+			}
+		}
+		n.Peers = list
+	}
+	d.complete(active, peers, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
+}
+
+// complete fills a list of every node that is not retired, half from its own region and half from
+// outside, with the nodes that are on the fewest such lists.
+func (d *draft) complete(active []unit.NodeID, size int, listOf func(*plan.Node) *[]unit.NodeID) {
+	nodes := d.next.Nodes
+	chosen := make([]int, len(nodes))
+	region := make([]int, len(nodes))
+	numbers := map[string]int{}
+	for id := range nodes {
+		for _, other := range *listOf(&nodes[id]) {
+			chosen[other]++
+		}
+		region[id] = cmp.Or(numbers[nodes[id].Region], len(numbers)+1)
+		numbers[nodes[id].Region] = region[id]
+	}
+	for length := range size {
+		for i := range nodes {
+			list, self := listOf(&nodes[i]), unit.NodeID(i)
+			if nodes[i].State == plan.Retired || len(*list) > length {
+				continue
+			}
+			inside := len(keep(*list, func(id unit.NodeID) bool { return region[id] == region[self] }))
+			wantInside := 2*inside <= len(*list)
+			id, found := cheapest(active, append([]unit.NodeID{self}, *list...), func(id unit.NodeID) cost {
+				return cost{one(chosen[id] >= mostChosen), one((region[id] == region[self]) != wantInside), chosen[id], mix(self, id)}
+			})
+			if found {
+				*list = append(*list, id)
+				chosen[id]++
+			}
+		}
+	}
+}
