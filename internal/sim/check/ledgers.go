@@ -1,0 +1,135 @@
+package check
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// position is a point in a steward's committed history.
+type position struct {
+	generation unit.Generation
+	index      uint64
+}
+
+func (p position) after(q position) bool {
+	return p.generation > q.generation || p.generation == q.generation && p.index > q.index
+}
+
+// steward is the record of one steward.
+type steward struct {
+	at      position
+	view    view.Steward
+	digests map[position]uint64
+}
+
+// readLedger compares a replica's ledger with the others', if it has moved.
+func (c *Checker) readLedger(e *edge, n Node, id unit.StewardID) {
+	var at position
+	at.generation, at.index = n.Applied(id)
+	if at.index == 0 || e.applied[id] == at {
+		return
+	}
+	e.applied[id] = at
+	v, _ := n.Steward(id, true)
+	s, sum := c.stewards[id], digest(&v)
+	if known, ok := s.digests[at]; ok && known != sum {
+		c.Fail(LedgersDiffer, "n%d has another ledger of s%d at index %d than was shown before: %+v", e.id, id, at.index, v)
+	}
+	s.digests[at] = sum
+	if at.after(s.at) {
+		if at.generation == s.at.generation {
+			c.compare(&s.view, &v)
+		}
+		s.at, s.view = at, v
+		for i := range v.Links {
+			c.book(&v, &v.Links[i])
+		}
+	}
+}
+
+// digest sums up the committed part of a ledger.
+func digest(v *view.Steward) uint64 {
+	sum := uint64(v.Plan)
+	mix := func(values ...int64) {
+		for _, x := range values {
+			sum = (sum ^ uint64(x) ^ sum>>31) * 0x9e3779b97f4a7c15
+		}
+	}
+	for _, l := range v.Links {
+		mix(int64(l.Link), int64(l.Capacity), int64(l.Quota), int64(l.Fenced), int64(l.Pool))
+		for _, h := range l.Holders {
+			if h.Quota != 0 {
+				mix(int64(h.Node), int64(h.Quota), int64(h.Horizon))
+			}
+		}
+	}
+	for _, s := range v.Edges {
+		mix(int64(s.Node), int64(s.Epoch), int64(s.Horizon), int64(s.Quota))
+	}
+	return sum
+}
+
+// book takes a link's figures from the latest ledger.
+func (c *Checker) book(v *view.Steward, books *view.Link) {
+	l := c.links[books.Link]
+	for i := range l.stakes {
+		l.stakes[i].held = 0
+	}
+	l.booked, l.changed, l.shrunk, l.pool, l.unowned = true, true, true, books.Pool, 0
+	for _, h := range books.Holders {
+		if h.Unowned {
+			l.unowned += h.Quota
+		} else {
+			l.stake(h.Node).held += h.Quota
+		}
+	}
+	if books.Quota+books.Fenced > books.Capacity || l.unowned > 0 {
+		return
+	}
+	for len(l.limits) > 1 && l.limits[1].version <= v.Plan {
+		if l.limits[1].capacity < l.limits[0].capacity {
+			c.Counts.Drains++
+		}
+		l.limits = l.limits[1:]
+	}
+}
+
+// compare checks a ledger against its own earlier state.
+func (c *Checker) compare(old, v *view.Steward) {
+	if len(old.Voters) > 0 && slices.ContainsFunc(v.Voters, func(n unit.NodeID) bool { return !slices.Contains(old.Voters, n) }) {
+		c.Counts.Replacements++
+	}
+	for _, now := range v.Links {
+		i := slices.IndexFunc(old.Links, func(l view.Link) bool { return l.Link == now.Link })
+		if i < 0 {
+			continue
+		}
+		was := old.Links[i]
+		if now.Quota != was.Quota {
+			c.Counts.Transfers++
+		}
+		// Several entries may be applied in a step, so a grant may have come just before a lower capacity.
+		if taken := now.Quota + now.Fenced; taken > max(now.Capacity, was.Capacity, was.Quota+was.Fenced) && c.links[now.Link].unowned == 0 && v.Plan <= old.Plan+1 {
+			c.Fail(Unbalanced, "the ledger has handed out %d kbps of %s, whose capacity is %d", taken, c.plan.Links[now.Link].Name, now.Capacity)
+		}
+	}
+	for _, now := range v.Edges {
+		i := slices.IndexFunc(old.Edges, func(s view.Standing) bool { return s.Node == now.Node })
+		if i < 0 {
+			continue
+		}
+		switch was := old.Edges[i]; {
+		case now.Epoch == was.Epoch && now.Horizon < was.Horizon:
+			c.Fail(EarlyReclaim, "s%d lowered the horizon of n%d by %v", v.Steward, now.Node, was.Horizon.Sub(now.Horizon))
+		case now.Epoch == was.Epoch || was.Quota == 0:
+		case now.Fenced:
+			c.Counts.Fences++
+		case c.world.Time() >= was.Horizon:
+			c.Counts.Reclaims++
+		case now.Heard == was.Heard:
+			c.Fail(EarlyReclaim, "s%d took the quota of the silent n%d %v before its horizon", v.Steward, now.Node, was.Horizon.Sub(c.world.Time()))
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package check
+
+import (
+	"fmt"
+	"time"
+)
+
+// Name is the kind of a violation.
+type Name string
+
+// Promise 1, and the books that it rests on.
+const (
+	Overbooked    Name = "overbooked"     // live reservations exceed a link's capacity
+	OverGranted   Name = "over-granted"   // so would they, if the edges spent the quota they have
+	UnbackedQuota Name = "unbacked-quota" // an edge has more than the committed ledger gives it
+	Unbalanced    Name = "unbalanced"     // a ledger handed out more than the capacity, or grew while draining
+	LedgersDiffer Name = "ledgers-differ" // two replicas disagree at one index
+)
+
+// Promise 2, and the rest of what callers are told.
+const (
+	Lost          Name = "lost"           // a live reservation is missing after a restart
+	EndedEarly    Name = "ended-early"    // or without one
+	Revived       Name = "revived"        // an ended reservation reads as live
+	Shortened     Name = "shortened"      // an expiry is earlier than was asked for or stated
+	Altered       Name = "altered"        // a reservation reads as no request made it
+	RepeatDiffers Name = "repeat-differs" // a repeated Reserve was not answered as the first was
+	StaleDisk     Name = "stale-disk"     // an edge vouches for what it read from an old disk
+	NeedlessDoubt Name = "needless-doubt" // an edge that never lost its disk acts as if it had
+	BadAnswer     Name = "bad-answer"     // a request was answered twice or never, or a listing repeats
+)
+
+// Promise 4.
+const (
+	EarlyReclaim Name = "early-reclaim" // the ledger took back what an edge may still be using
+)
+
+// Failures of the run as a whole.
+const (
+	Panic     Name = "panic"
+	Stuck     Name = "stuck"      // the healed cluster did not come back into order
+	Leaked    Name = "leaked"     // the healed cluster cannot use all of a link
+	EmptyPass Name = "empty-pass" // too little happened for a pass to mean anything
+)
+
+// Violation is a broken promise.
+type Violation struct {
+	Name   Name          `json:"name"`
+	At     time.Duration `json:"atNanos"`
+	Detail string        `json:"detail"`
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%s at %.6fs: %s", v.Name, v.At.Seconds(), v.Detail)
+}
