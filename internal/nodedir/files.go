@@ -1,0 +1,152 @@
+// Package nodedir lays out the folders that `headroom init` makes: one for the cluster, which
+// stays with the operator, and in it a self-contained one for each node.
+//
+//	cluster folder                     node folder
+//	  headroom.json  identity            node.json  identity
+//	  plan.cbor      newest plan seen    plan.cbor  the plan when the folder was made
+//	  ca.crt ca.key                      ca.crt
+//	  admin.json admin.token             node.pem   key and certificate
+//	  client.json client.token           data/      all that the node writes
+//	  nodes/EDGE/    node folders          stamp.json, log/
+package nodedir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/wire"
+)
+
+// Names that operators and other commands use.
+const (
+	DefaultDir = "headroom-data"
+	AdminFile  = "admin.json"
+	ClientFile = "client.json"
+)
+
+const (
+	clusterFile = "headroom.json"
+	nodeFile    = "node.json"
+	planFile    = "plan.cbor"
+	caCertFile  = "ca.crt"
+	caKeyFile   = "ca.key"
+	certFile    = "node.pem"
+	nodesDir    = "nodes"
+	dataDir     = "data"
+	stampFile   = "stamp.json"
+	logDir      = "log"
+
+	public  = 0o644
+	private = 0o600
+)
+
+// format is the version of every file's layout here.
+const format = 1
+
+var errFormat = errors.New("written by another version of headroom")
+
+// versioned starts each stored structure.
+type versioned struct {
+	Format int `json:"format"`
+}
+
+func current() versioned { return versioned{Format: format} }
+
+// load reads a file, looking at its version before trusting the rest to fit v.
+func load(path string, unmarshal func([]byte, any) error, v any) error {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var head versioned
+	if err = unmarshal(b, &head); err == nil && head.Format > format {
+		return fmt.Errorf("%s was %w: it has format %d, and this one reads %d", path, errFormat, head.Format, format)
+	}
+	if err = errors.Join(err, unmarshal(b, v)); err != nil || head.Format != format {
+		return fmt.Errorf("%s is damaged", path)
+	}
+	return nil
+}
+
+func jsonOf(v any) []byte {
+	b, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		panic(err) // only a type that cannot be encoded gets here
+	}
+	return append(b, '\n')
+}
+
+type storedPlan struct {
+	versioned
+	Plan plan.Plan
+}
+
+func encodePlan(p *plan.Plan) []byte { return wire.Marshal(storedPlan{current(), *p}) }
+
+func loadPlan(dir, cluster string) (*plan.Plan, error) {
+	var stored storedPlan
+	path := filepath.Join(dir, planFile)
+	if err := load(path, wire.Unmarshal, &stored); err != nil {
+		return nil, err
+	}
+	if stored.Plan.Cluster != cluster {
+		return nil, fmt.Errorf("%s belongs to another cluster", path)
+	}
+	return &stored.Plan, nil
+}
+
+type file struct {
+	name string
+	mode os.FileMode
+	data []byte
+}
+
+// save replaces files in a folder, each whole or not at all, and syncs them.
+func save(dir string, files ...file) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if err := renameio.WriteFile(filepath.Join(dir, f.name), f.data, f.mode, renameio.WithTempDir(dir)); err != nil {
+			return err
+		}
+	}
+	return syncDir(dir)
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}
+
+// ErrLocked says that another process is using a folder.
+var ErrLocked = errors.New("in use by another headroom process")
+
+// Lock keeps other processes from locking a folder, until the result is closed or this one ends.
+func Lock(dir string) (*os.File, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		_ = f.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("%s is %w", dir, ErrLocked)
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func waitForLock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX) }

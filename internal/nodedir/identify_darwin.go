@@ -1,0 +1,17 @@
+package nodedir
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"headroom/internal/core/unit"
+)
+
+func identify(path string) (fileIdentity, error) {
+	var s unix.Stat_t
+	if err := unix.Stat(path, &s); err != nil {
+		return fileIdentity{}, &os.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return fileIdentity{s.Ino, unit.Time(s.Btim.Nano())}, nil
+}
