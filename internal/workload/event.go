@@ -71,7 +71,7 @@ func Resolve(t *topology.Topology, target string) ([]unit.NodeID, error) {
 	}
 	if n := len(RegionPrefix); len(target) >= n && strings.EqualFold(target[:n], RegionPrefix) {
 		regions, name := t.Regions(), strings.TrimSpace(target[n:])
-		i, ok := newIndex(regions).find([]byte(name))
+		i, ok := newIndex(regions).find(name)
 		if !ok {
 			return nil, fmt.Errorf("no edge is in region %.70q", name)
 		}

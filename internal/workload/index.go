@@ -1,9 +1,6 @@
 package workload
 
-import (
-	"bytes"
-	"strings"
-)
+import "strings"
 
 // index finds a name's position in a list: as it is spelled, or else in another letter case
 // if that is not ambiguous.
@@ -26,10 +23,10 @@ func newIndex(names []string) index {
 	return x
 }
 
-func (x index) find(name []byte) (int, bool) {
-	if i, ok := x.exact[string(name)]; ok {
+func (x index) find(name string) (int, bool) {
+	if i, ok := x.exact[name]; ok {
 		return i, true
 	}
-	i, ok := x.folded[string(bytes.ToLower(name))]
+	i, ok := x.folded[strings.ToLower(name)]
 	return i, ok && i >= 0
 }
