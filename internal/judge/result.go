@@ -230,6 +230,9 @@ type Clock struct {
 	Parts int    `json:"parts"`
 	Error Millis `json:"error_ms"` // the worst part's
 
+	// Assumed says that some part could not measure its error, and was given one.
+	Assumed bool `json:"assumed"`
+
 	// The fullest link's peak was between these, whatever the clocks' true offsets.
 	PeakAtLeast float64 `json:"peak_fill_at_least"`
 	PeakAtMost  float64 `json:"peak_fill_at_most"`

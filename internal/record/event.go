@@ -4,26 +4,29 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/workload"
 )
 
 // Action is something done to the cluster. The judge takes one that is not listed here
 // for a marker, like Shift.
-type Action string
+type Action = workload.Action
 
 // The actions that the judge understands.
 const (
-	Kill    Action = "kill" // also a crash or a loss of power
-	Restart Action = "restart"
-	Pause   Action = "pause"
-	Resume  Action = "resume"
-	Cut     Action = "cut"
-	Heal    Action = "heal"
-	Wipe    Action = "wipe"
-	Restore Action = "restore" // a killed node gets an old copy of its disk
+	Kill    = workload.Kill // also a crash or a loss of power
+	Restart = workload.Restart
+	Pause   = workload.Pause
+	Resume  = workload.Resume
+	Cut     = workload.Cut
+	Slow    = workload.Slow // also a lossy network
+	Heal    = workload.Heal
+	Wipe    = workload.Wipe
+	Restore = workload.Restore
+	Shift   = workload.Shift
+
 	Unfence Action = "unfence" // an operator ends the edges' fences
-	Impair  Action = "impair"  // any other fault, such as a full disk or a clock step; the edges may give errors
+	Impair  Action = "impair"  // a fault under which the edges may give errors, such as a full disk
 	Repair  Action = "repair"  // ends Impair
-	Shift   Action = "shift"
 )
 
 // Event is an action as it really happened.

@@ -49,6 +49,9 @@ type Part struct {
 	Edges      []unit.NodeID // nil means all
 	Planned    int           // rows of the trace for those edges, standing ones included
 	ClockError time.Duration // the most by which its instants can differ from the common clock
+
+	// ClockAssumed says that ClockError was given, not measured.
+	ClockAssumed bool
 }
 
 // Sample is a node's own counters, which count from the start of its process. They are

@@ -1,0 +1,166 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/record"
+)
+
+// fault is a kind of condition that an edge can be in. Kinds combine as a set.
+type fault uint8
+
+const (
+	killed fault = 1 << iota
+	paused
+	cut
+	slowed
+	impaired
+	fenced
+
+	down = killed | paused
+)
+
+// The fault that each action begins, and those that it ends.
+var (
+	begins = map[record.Action]fault{
+		record.Kill: killed, record.Pause: paused, record.Cut: cut, record.Slow: slowed, record.Impair: impaired,
+		record.Wipe: fenced, record.Restore: fenced,
+	}
+	ends = map[record.Action]fault{
+		record.Restart: down, record.Resume: paused, record.Heal: cut | slowed, record.Repair: impaired, record.Unfence: fenced,
+	}
+)
+
+// window is a span of time, both ends included.
+type window struct{ from, until time.Duration }
+
+func (w window) overlaps(v window) bool { return w.from <= v.until && v.from <= w.until }
+
+// spell is a fault's time in force on one edge.
+type spell struct {
+	window
+	fault fault
+}
+
+// diskLoss is a wipe, or a return to an old copy.
+type diskLoss struct {
+	crash time.Duration // the kill before it
+	at    time.Duration
+}
+
+// history answers what state the cluster was in at any time.
+type history struct {
+	events    []record.Event // in order
+	spells    [][]spell      // by edge
+	losses    [][]diskLoss   // by edge, in order
+	unsettled []window       // in order and apart
+	skew      []time.Duration
+}
+
+func newHistory(rec *record.Record, skew []time.Duration) *history {
+	n := len(rec.Network.Edges)
+	h := &history{events: slices.Clone(rec.Events), spells: make([][]spell, n), losses: make([][]diskLoss, n), skew: skew}
+	slices.SortStableFunc(h.events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
+	var unsettled []window
+	for i := range h.events {
+		ev := &h.events[i]
+		unsettled = append(unsettled, window{ev.At, ev.End() + settleTime})
+		for _, e := range ev.Edges {
+			h.apply(ev, e, &rec.Network)
+		}
+	}
+	for _, spells := range h.spells {
+		for _, s := range spells {
+			unsettled = append(unsettled, s.window)
+		}
+	}
+	slices.SortFunc(unsettled, func(a, b window) int { return cmp.Compare(a.from, b.from) })
+	for _, w := range unsettled {
+		if last := len(h.unsettled) - 1; last >= 0 && w.overlaps(h.unsettled[last]) {
+			h.unsettled[last].until = max(h.unsettled[last].until, w.until)
+		} else {
+			h.unsettled = append(h.unsettled, w)
+		}
+	}
+	return h
+}
+
+func (h *history) apply(ev *record.Event, e unit.NodeID, net *record.Network) {
+	crash := ev.At
+	for i := range h.spells[e] {
+		s := &h.spells[e][i]
+		if s.fault == killed && s.until == record.Never {
+			crash = min(crash, s.from)
+		}
+		if s.fault&ends[ev.Action] == 0 {
+			continue
+		}
+		until := ev.End()
+		if s.fault == killed {
+			until += restartTime
+		}
+		s.until = min(s.until, until)
+	}
+	f, until := begins[ev.Action], record.Never
+	if f == fenced {
+		until = ev.End() + net.MaxTTL + net.Lease
+		h.losses[e] = append(h.losses[e], diskLoss{crash, ev.End()})
+	}
+	if f != 0 {
+		h.spells[e] = append(h.spells[e], spell{window{ev.At, until}, f})
+	}
+}
+
+// suffered reports whether an edge had any of some faults during a window on its client's clock.
+func (h *history) suffered(e unit.NodeID, faults fault, w window) bool {
+	w = window{w.from - h.skew[e], min(w.until, record.Never-h.skew[e]) + h.skew[e]}
+	for _, s := range h.spells[e] {
+		if s.fault&faults != 0 && s.overlaps(w) {
+			return true
+		}
+	}
+	return false
+}
+
+// backupsInDoubt reports whether an edge's backups may have been out of its reach during a
+// window. Clients do not know which nodes those are, so a fault on any other node counts.
+func (h *history) backupsInDoubt(e unit.NodeID, w window) bool {
+	for other := range h.spells {
+		faults := down | cut | slowed | impaired
+		if unit.NodeID(other) == e {
+			faults &^= killed
+		}
+		if h.suffered(unit.NodeID(other), faults, w) {
+			return true
+		}
+	}
+	return false
+}
+
+// lossWithin finds the first loss of an edge's disk during a window.
+func (h *history) lossWithin(e unit.NodeID, w window) (diskLoss, bool) {
+	for _, l := range h.losses[e] {
+		if w.overlaps(window{l.at - h.skew[e], l.at + h.skew[e]}) {
+			return l, true
+		}
+	}
+	return diskLoss{}, false
+}
+
+// settled reports whether no fault or fence is in force and the last event is long enough ago.
+func (h *history) settled(at time.Duration) bool {
+	i, _ := slices.BinarySearchFunc(h.unsettled, at, func(w window, at time.Duration) int { return cmp.Compare(w.until, at) })
+	return i == len(h.unsettled) || h.unsettled[i].from > at
+}
+
+// settledTime is how much of a run of some length was settled.
+func (h *history) settledTime(run time.Duration) time.Duration {
+	left := run
+	for _, w := range h.unsettled {
+		left -= max(0, min(w.until, run)-max(w.from, 0))
+	}
+	return left
+}

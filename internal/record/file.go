@@ -1,0 +1,183 @@
+package record
+
+import (
+	"bufio"
+	"compress/gzip"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// A file is the line magic, then gzip of: a line of JSON with the header and the numbers of
+// rows, then the requests and the reads as varints. A changed layout takes a new version.
+const (
+	magic   = "headroom record "
+	version = 1
+)
+
+// Limits on a record.
+const (
+	MaxRows        = 200_000_000
+	MaxDuration    = 24 * time.Hour
+	maxHeaderBytes = 256 << 20
+)
+
+type preamble struct {
+	Header
+	Requests, Reads int
+}
+
+// Encode writes the record in its file form.
+func (r *Record) Encode(w io.Writer) error {
+	if _, err := fmt.Fprintf(w, "%s%d\n", magic, version); err != nil {
+		return err
+	}
+	z, err := gzip.NewWriterLevel(w, gzip.BestSpeed)
+	if err != nil {
+		return err
+	}
+	c := &codec{out: bufio.NewWriterSize(z, 64<<10)}
+	if err := json.NewEncoder(c.out).Encode(preamble{r.Header, len(r.Requests), len(r.Reads)}); err != nil {
+		return err
+	}
+	for _, row := range r.Requests {
+		c.request(&row)
+	}
+	for _, row := range r.Reads {
+		c.read(&row)
+	}
+	return errors.Join(c.out.Flush(), z.Close())
+}
+
+// Decode reads a record in its file form, and checks that it is whole and makes sense.
+func Decode(in io.Reader) (*Record, error) {
+	raw := bufio.NewReader(in)
+	var found int
+	if _, err := fmt.Fscanf(raw, magic+"%d\n", &found); err != nil {
+		return nil, errors.New("not a record written by headroom bench or headroom sim")
+	}
+	if found != version {
+		return nil, fmt.Errorf("the record is of version %d, and this program reads version %d", found, version)
+	}
+	r, err := decodeBody(raw)
+	if err != nil {
+		return nil, fmt.Errorf("the record is damaged or incomplete: %w", err)
+	}
+	return r, nil
+}
+
+func decodeBody(raw io.Reader) (*Record, error) {
+	z, err := gzip.NewReader(raw)
+	if err != nil {
+		return nil, err
+	}
+	var p preamble
+	head := json.NewDecoder(io.LimitReader(z, maxHeaderBytes))
+	if err := head.Decode(&p); err != nil {
+		return nil, err
+	}
+	if min(p.Requests, p.Reads) < 0 || max(p.Requests, p.Reads) > MaxRows {
+		return nil, fmt.Errorf("it claims more than %d rows", MaxRows)
+	}
+	c := &codec{in: bufio.NewReaderSize(io.MultiReader(head.Buffered(), z), 64<<10)}
+	_, c.err = c.in.Discard(len("\n"))
+	r := &Record{Header: p.Header}
+	r.Requests = decodeRows(c, p.Requests, c.request)
+	r.Reads = decodeRows(c, p.Reads, c.read)
+	if c.err != nil {
+		return nil, c.err
+	}
+	// gzip checks its checksum on reaching the end.
+	if _, err := c.in.ReadByte(); !errors.Is(err, io.EOF) {
+		return nil, errors.Join(err, errors.New("it does not end after its last row"))
+	}
+	return r, r.validate()
+}
+
+// decodeRows grows its result as rows arrive, so a false count takes no memory.
+func decodeRows[T any](c *codec, n int, decode func(*T)) []T {
+	var rows []T
+	for len(rows) < n && c.err == nil {
+		if len(rows) == cap(rows) {
+			rows = append(make([]T, 0, min(n, 4*len(rows)+4096)), rows...)
+		}
+		rows = rows[:len(rows)+1]
+		decode(&rows[len(rows)-1])
+	}
+	return rows
+}
+
+// codec moves a row's fields in one direction, so that their order is written down once.
+type codec struct {
+	out *bufio.Writer
+	in  *bufio.Reader
+	err error
+
+	due, sent time.Duration // of the last request and read, which the next are counted from
+}
+
+func (c *codec) request(r *Request) {
+	c.instant(&r.Due, c.due)
+	c.due = r.Due
+	c.instant(&r.TTL, 0)
+	c.instant(&r.Hold, 0)
+	c.instant(&r.Sent, r.Due)
+	c.instant(&r.Answered, r.Sent)
+	c.instant(&r.Admitted, r.Answered)
+	c.instant(&r.Expires, r.Admitted+r.TTL)
+	c.instant(&r.ReleaseSent, r.HoldEnds())
+	c.instant(&r.ReleaseAcked, r.ReleaseSent)
+	number(c, &r.Rate)
+	number(c, &r.Path)
+	r.Link++ // NoLink becomes zero
+	number(c, &r.Link)
+	r.Link--
+	number(c, &r.First)
+	number(c, &r.Reason)
+	number(c, &r.Last)
+	c.flag(&r.Retried)
+}
+
+func (c *codec) read(r *Read) {
+	c.instant(&r.Sent, c.sent)
+	c.sent = r.Sent
+	c.instant(&r.Answered, r.Sent)
+	number(c, &r.Request)
+	number(c, &r.Outcome)
+	c.flag(&r.Unconfirmed)
+	c.flag(&r.Altered)
+}
+
+// instant codes a time by its distance from one that is usually near. Overflow cancels out.
+func (c *codec) instant(t *time.Duration, near time.Duration) {
+	never := *t == Never
+	if c.flag(&never); never {
+		*t = Never
+		return
+	}
+	d := *t - near
+	number(c, &d)
+	*t = near + d
+}
+
+func (c *codec) flag(b *bool) {
+	var n uint8
+	if *b {
+		n = 1
+	}
+	number(c, &n)
+	*b = n != 0
+}
+
+func number[T ~int64 | ~uint32 | ~uint8](c *codec, n *T) {
+	if c.out != nil {
+		_, _ = c.out.Write(binary.AppendVarint(c.out.AvailableBuffer(), int64(*n))) // Flush reports an error
+	} else if c.err == nil {
+		var v int64
+		v, c.err = binary.ReadVarint(c.in)
+		*n = T(v)
+	}
+}
