@@ -1,0 +1,59 @@
+package metrics
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"headroom/internal/core/call"
+)
+
+var opNames = [...]string{
+	0: "unknown", call.Reserve: "reserve", call.Release: "release", call.Extend: "extend",
+	call.Modify: "modify", call.Get: "get", call.List: "list",
+}
+
+var outcomeNames = [...]string{
+	call.OK: "ok", call.Rejected: "rejected", call.Invalid: "invalid", call.Exists: "exists",
+	call.Ended: "ended", call.Frozen: "frozen", call.NotFound: "not_found", call.MaybeLost: "maybe_lost",
+	call.Unavailable: "unavailable", call.Overloaded: "overloaded",
+}
+
+var (
+	operations = counter("operations_total", "Operations answered, alone or in batches.", "op")
+	answers    = counter("answers_total", "The same operations, by outcome.", "outcome")
+)
+
+// Calls counts what the API answers. It is cheap enough for every operation.
+type Calls struct {
+	ops      [len(opNames)]atomic.Uint64
+	outcomes [len(outcomeNames)]atomic.Uint64
+	seconds  prometheus.Histogram
+}
+
+func newCalls() *Calls {
+	return &Calls{seconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    "headroom_call_duration_seconds",
+		Help:    "Time from handing a call or batch to the edge until its last answer is durable.",
+		Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .1, 1},
+	})}
+}
+
+// Answered counts one operation.
+func (c *Calls) Answered(op call.Op, outcome call.Outcome) {
+	c.ops[op].Add(1)
+	c.outcomes[outcome].Add(1)
+}
+
+// Took times one call or batch.
+func (c *Calls) Took(d time.Duration) { c.seconds.Observe(d.Seconds()) }
+
+func (c *Calls) collect(out chan<- prometheus.Metric) {
+	for op, name := range opNames {
+		emit(out, operations, c.ops[op].Load(), name)
+	}
+	for outcome := call.OK; int(outcome) < len(outcomeNames); outcome++ {
+		emit(out, answers, c.outcomes[outcome].Load(), outcomeNames[outcome])
+	}
+}

@@ -1,0 +1,65 @@
+package operator
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/view"
+)
+
+// GetEdge implements StatusService.
+func (s *Service) GetEdge(ctx context.Context, r *v1.GetEdgeRequest) (*v1.GetEdgeResponse, error) {
+	p, id := s.node.Plan(), s.node.Self()
+	if r.Id != "" {
+		var err error
+		if id, err = FindNode(p, r.Id); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	answer, err := s.ask(ctx, id, question{Topic: topicEdge})
+	if err != nil {
+		return nil, err
+	}
+	return describeEdge(p, answer.Edge), nil
+}
+
+func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
+	out := &v1.GetEdgeResponse{
+		Id:           nodeName(p, e.Node),
+		PlanVersion:  uint32(e.Plan),
+		Ready:        e.Ready,
+		Waiting:      e.Waiting,
+		ClockTrusted: e.Clock.Trusted,
+		ClockOffset:  durationpb.New(e.Clock.Offset),
+		DiskStalled:  e.DiskStalled,
+		Reservations: uint32(e.Live),
+		Restored:     uint32(e.Restored),
+		Admits:       float64(e.Admits),
+		Rejects:      describeRejects(e.Rejects),
+	}
+	if e.DoubtUntil > e.Clock.Now {
+		out.DoubtUntil = timestamp(e.DoubtUntil)
+	}
+	for _, a := range e.Accounts {
+		for _, share := range a.Links {
+			if int(share.Link) >= len(p.Links) {
+				continue
+			}
+			link := &p.Links[share.Link]
+			out.Shares = append(out.Shares, &v1.Share{
+				Link: link.Name, Steward: p.Stewards[link.Steward].Name,
+				QuotaKbps: float64(share.Quota), ReservedKbps: float64(share.Used), Full: share.Full,
+				CheckedIn: a.CheckedIn, CutOff: a.CutOff, Fenced: a.Fenced, Horizon: timestamp(a.Horizon),
+			})
+		}
+	}
+	for _, b := range e.Backups {
+		out.Backups = append(out.Backups, &v1.Backup{Edge: nodeName(p, b.Node), CaughtUp: b.CaughtUp})
+	}
+	return out
+}

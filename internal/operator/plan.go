@@ -1,0 +1,202 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const (
+	changeTimeout = 10 * time.Second
+	pollInterval  = 20 * time.Millisecond
+)
+
+var errRaced = status.Error(codes.Aborted, "another change to the cluster came first")
+
+// GetPlan implements AdminService.
+func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
+	out := &v1.GetPlanResponse{}
+	var from unit.NodeID
+	var err error
+	if r.Survey {
+		all := s.survey(ctx, plan.Arbiter)
+		from = s.newest(all)
+		for _, h := range all {
+			if h.err != nil {
+				out.Unreachable = append(out.Unreachable, nodeName(s.node.Plan(), h.from))
+			}
+		}
+	} else if from, err = s.arbiter(ctx); err != nil {
+		return nil, err
+	}
+	p, err := s.planOf(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	out.Plan = wire.Marshal(p)
+	return out, nil
+}
+
+// arbiter finds the leader that orders plans. Its steward may have no links, and so no sharers
+// to ask, once its founders are gone.
+func (s *Service) arbiter(ctx context.Context) (unit.NodeID, error) {
+	h, err := s.askLeader(ctx, question{Topic: topicLeader, Steward: plan.Arbiter})
+	if err == nil {
+		return h.from, nil
+	}
+	if leader, ok := leaderAmong(s.survey(ctx, plan.Arbiter)); ok {
+		s.leaders.Store(plan.Arbiter, leader)
+		return leader, nil
+	}
+	return 0, status.Errorf(codes.Unavailable, "%s, and every change to the cluster needs it", status.Convert(err).Message())
+}
+
+// newest picks a node that has the highest version of the plan.
+func (s *Service) newest(all []heard) unit.NodeID {
+	best, version := s.node.Self(), s.node.Plan().Version
+	for _, h := range all {
+		if h.err == nil && h.Version > version {
+			best, version = h.from, h.Version
+		}
+	}
+	return best
+}
+
+func (s *Service) planOf(ctx context.Context, node unit.NodeID) (*plan.Plan, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	r, err := s.ask(ctx, node, question{Topic: topicPlan})
+	return r.Plan, err
+}
+
+// ProposePlan implements AdminService.
+func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v1.ProposePlanResponse, error) {
+	next := new(plan.Plan)
+	if err := wire.Unmarshal(r.Plan, next); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "the plan cannot be read: %v", err)
+	}
+	own := s.node.Plan()
+	if next.Cluster != own.Cluster || len(next.Stewards) == 0 {
+		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
+	}
+
+	var to unit.NodeID
+	var err error
+	if refounds(own, next, plan.Arbiter) {
+		to = s.newest(s.survey(ctx, plan.Arbiter))
+	} else if to, err = s.arbiter(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
+	defer cancel()
+	if _, err := s.ask(ctx, to, question{Topic: topicPropose, Plan: next, Token: tokenOf(ctx)}); err != nil {
+		return nil, err
+	}
+	return &v1.ProposePlanResponse{}, nil
+}
+
+func refounds(current, next *plan.Plan, id unit.StewardID) bool {
+	return next.Stewards[id].Generation > current.Stewards[id].Generation
+}
+
+// commit runs on the node that can adopt the plan. The node's ProposePlan is the
+// compare-and-swap; this adds the checks that need other nodes' word, and waits for the outcome.
+func (s *Service) commit(ctx context.Context, next *plan.Plan) error {
+	if next == nil {
+		return status.Error(codes.InvalidArgument, "no plan was given")
+	}
+	if current := s.node.Plan(); next.Version > current.Version {
+		if err := s.vet(ctx, current, next); err != nil {
+			return err
+		}
+		var err error
+		s.node.Do(func(c Core) { err = c.ProposePlan(next) })
+		if err != nil && s.node.Plan().Version < next.Version {
+			return status.Errorf(codes.Unavailable, "the change was not taken: %v", err)
+		}
+	}
+	if !await(ctx, func() bool { return s.node.Plan().Version >= next.Version }) {
+		return status.Error(codes.Unavailable, "the change is not committed yet, but may still be")
+	}
+	if !bytes.Equal(wire.Marshal(s.node.Plan()), wire.Marshal(next)) {
+		return errRaced
+	}
+	return nil
+}
+
+// vet refuses the changes that would harm a healthy cluster.
+func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
+	if next.Version != current.Version+1 {
+		return status.Errorf(codes.Unavailable, "version %d of the plan cannot follow version %d", next.Version, current.Version)
+	}
+	if len(next.Nodes) < len(current.Nodes) || len(next.Links) < len(current.Links) || len(next.Stewards) < len(current.Stewards) {
+		return status.Error(codes.InvalidArgument, "the plan drops nodes, links or stewards")
+	}
+	for i := range current.Stewards {
+		if id := unit.StewardID(i); refounds(current, next, id) {
+			if leader, ok := leaderAmong(s.survey(ctx, id)); ok {
+				return status.Errorf(codes.FailedPrecondition, "steward %q has a leader, %q, so it needs no refounding",
+					current.Stewards[i].Name, nodeName(current, leader))
+			}
+		}
+	}
+	for i := range current.Nodes {
+		if next.Nodes[i].State == plan.Retired && current.Nodes[i].State != plan.Retired {
+			if err := s.checkUnneeded(ctx, current, unit.NodeID(i)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkUnneeded fails unless every steward's leader says that it has nothing to do with a node.
+func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.NodeID) error {
+	needed := func(format string, args ...any) error {
+		return status.Errorf(codes.FailedPrecondition, format, args...)
+	}
+	name := p.Nodes[node].Name
+	if p.Nodes[node].State != plan.Draining {
+		return needed("%q must be drained first", name)
+	}
+	for i, h := range s.gather(ctx, p) {
+		steward := p.Stewards[i].Name
+		switch {
+		case h.err != nil:
+			return needed("%s", status.Convert(h.err).Message())
+		case h.Books.Plan < p.Version:
+			return needed("steward %q has not taken up the newest topology", steward)
+		case slices.Contains(h.Books.Voters, node) || slices.Contains(h.Books.Learners, node):
+			return needed("%q is still a member of steward %q", name, steward)
+		}
+		for _, e := range h.Books.Edges {
+			if e.Node == node && (e.Quota > 0 || e.Fenced) {
+				return needed("%q still holds quota from steward %q, until its reservations end", name, steward)
+			}
+		}
+	}
+	return nil
+}
+
+// await polls until done, for at most changeTimeout.
+func await(ctx context.Context, done func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for !done() {
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}

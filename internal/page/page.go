@@ -1,0 +1,28 @@
+// Package page is the read-only live page. It is three static files; the script polls
+// StatusService.GetCluster, which is where credentials are checked.
+package page
+
+import (
+	"embed"
+	"net/http"
+)
+
+//go:embed index.html page.css page.js
+var files embed.FS
+
+// policy lets the page load nothing from elsewhere and run no inline script.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// Register serves the page at /.
+func Register(mux *http.ServeMux) {
+	static := http.FileServerFS(files)
+	for _, pattern := range []string{"GET /{$}", "GET /page.css", "GET /page.js"} {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Security-Policy", policy)
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			w.Header().Set("Cache-Control", "no-cache")
+			static.ServeHTTP(w, r)
+		})
+	}
+}

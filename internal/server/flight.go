@@ -1,0 +1,105 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"headroom/internal/core/call"
+)
+
+// Work in flight is counted in operations. Past maxLoad only releases are taken, since they
+// are what makes room; past maxReleaseLoad, nothing is.
+const (
+	maxLoad        = 16384
+	maxReleaseLoad = 2 * maxLoad
+	callLoad       = 7 // what a call's goroutine and buffers add to its operations
+)
+
+var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge has too much work in flight; try again shortly"}
+
+// flight is one call's or batch's operations on their way through the node.
+type flight struct {
+	to      *admission
+	ops     []call.Op     // all of them
+	answers []call.Answer // one for each of ops
+
+	requests []call.Request // those that go to the node
+	slots    []int          // each request's index in ops
+
+	overloaded, full bool
+	load             int64
+	started          time.Time
+	unanswered       atomic.Int32
+	landed           chan struct{}
+}
+
+var flights = sync.Pool{New: func() any { return &flight{landed: make(chan struct{}, 1)} }}
+
+func (a *admission) newFlight() *flight {
+	f := flights.Get().(*flight)
+	load := a.load.Load()
+	f.to, f.overloaded, f.full = a, load >= maxLoad, load >= maxReleaseLoad
+	return f
+}
+
+// add appends an operation, or its refusal if it has a flaw or there is no room.
+func (f *flight) add(r call.Request, flaw flaw) {
+	f.ops = append(f.ops, r.Op)
+	switch {
+	case flaw != "":
+		f.answers = append(f.answers, call.Answer{Outcome: call.Invalid, Cause: string(flaw)})
+	case f.full || (f.overloaded && r.Op != call.Release):
+		f.answers = append(f.answers, overloaded)
+	default:
+		f.slots = append(f.slots, len(f.answers))
+		f.requests = append(f.requests, r)
+		f.answers = append(f.answers, call.Answer{})
+	}
+}
+
+func (f *flight) launch() {
+	if len(f.requests) == 0 {
+		f.landed <- struct{}{}
+		return
+	}
+	f.load, f.started = int64(len(f.requests)+callLoad), time.Now()
+	f.to.load.Add(f.load)
+	f.unanswered.Store(int32(len(f.requests)))
+	f.to.backend.Submit(f.requests, f)
+}
+
+// Answer implements Answerer. The load is given back here and not by the caller, so that
+// callers who give up on a stalled disk cannot pile up more work behind it.
+func (f *flight) Answer(i int, a *call.Answer) {
+	f.answers[f.slots[i]] = *a
+	if f.unanswered.Add(-1) == 0 {
+		f.to.load.Add(-f.load)
+		f.to.calls.Took(time.Since(f.started))
+		f.landed <- struct{}{}
+	}
+}
+
+// wait returns once every answer is in. After an error the node still holds the flight, so it
+// must not be recycled.
+func (f *flight) wait(ctx context.Context) error {
+	select {
+	case <-f.landed:
+		for i, op := range f.ops {
+			f.to.calls.Answered(op, f.answers[i].Outcome)
+		}
+		return nil
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+func (f *flight) recycle() {
+	clear(f.answers)
+	clear(f.requests)
+	f.ops, f.answers, f.requests, f.slots = f.ops[:0], f.answers[:0], f.requests[:0], f.slots[:0]
+	flights.Put(f)
+}

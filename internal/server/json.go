@@ -1,0 +1,44 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// jsonCodec replaces Connect's own, which ignores unknown fields: a mistyped "kpbs" in a Modify
+// would quietly do something else. It also shows zeros, so that readers need not guess them.
+type jsonCodec string
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Marshal(m any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(b []byte, m any) error {
+	b = bytes.TrimPrefix(b, []byte("\uFEFF"))
+	if len(b) == 0 {
+		return nil
+	}
+	err := protojson.Unmarshal(b, m.(proto.Message))
+	if err != nil && strings.Contains(err.Error(), "google.protobuf.Duration") {
+		return fmt.Errorf(`%w; give seconds as a string, such as "3600s"`, err)
+	}
+	return err
+}
+
+// isRPC reports whether a content type is JSON, protobuf or gRPC. A web page can send none of
+// them to another origin without first asking leave, which this server never gives.
+func isRPC(contentType string) bool {
+	contentType = strings.ToLower(contentType)
+	for _, prefix := range []string{"application/json", "application/proto", "application/grpc"} {
+		if strings.HasPrefix(contentType, prefix) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/operator"
+)
+
+// routes serves the gRPC services' own methods over HTTP/1.1, in the Connect protocol.
+type routes struct {
+	mux   *http.ServeMux
+	guard guard
+}
+
+func (r routes) admission(a *admission) {
+	forClients(r, v1.AdmissionService_Reserve_FullMethodName, a.Reserve)
+	forClients(r, v1.AdmissionService_Release_FullMethodName, a.Release)
+	forClients(r, v1.AdmissionService_Extend_FullMethodName, a.Extend)
+	forClients(r, v1.AdmissionService_Modify_FullMethodName, a.Modify)
+	forClients(r, v1.AdmissionService_Get_FullMethodName, a.Get)
+	forClients(r, v1.AdmissionService_List_FullMethodName, a.List)
+	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.Batch)
+	r.mux.HandleFunc("POST "+v1.AdmissionService_BatchStream_FullMethodName, func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, r, status.Error(codes.Unimplemented, "BatchStream needs gRPC; over plain HTTP, call Batch"))
+	})
+}
+
+func (r routes) operator(o *operator.Service) {
+	forClients(r, v1.StatusService_GetCluster_FullMethodName, o.GetCluster)
+	forClients(r, v1.StatusService_GetLink_FullMethodName, o.GetLink)
+	forClients(r, v1.StatusService_GetEdge_FullMethodName, o.GetEdge)
+	forAdmin(r, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
+	forAdmin(r, v1.AdminService_ProposePlan_FullMethodName, o.ProposePlan)
+	forAdmin(r, v1.AdminService_EndFences_FullMethodName, o.EndFences)
+}
+
+func (r routes) health(h *health) {
+	r.mux.Handle("GET /healthz", h)
+	r.mux.Handle("POST "+healthCheck, unary(healthCheck, h.Check, api.MaxMessageBytes))
+}
+
+func forClients[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {
+	r.mux.Handle("POST "+name, r.guard.client(unary(name, method, api.MaxMessageBytes)))
+}
+
+func forAdmin[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {
+	r.mux.Handle("POST "+name, r.guard.admin(unary(name, method, maxAdminBytes)))
+}
+
+var (
+	codecs      = connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+	errorWriter = connect.NewErrorWriter(codecs)
+)
+
+func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), maxBytes int) http.Handler {
+	handler := connect.NewUnaryHandlerSimple(name,
+		func(ctx context.Context, request *Q) (*A, error) {
+			answer, err := method(ctx, request)
+			if err != nil {
+				return nil, connectError(err)
+			}
+			return answer, nil
+		},
+		codecs,
+		connect.WithReadMaxBytes(maxBytes),
+		connect.WithCompressMinBytes(math.MaxInt), // gzip would take the one core from admissions
+	)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The library refuses other content types too, but with an empty body.
+		if contentType := r.Header.Get("Content-Type"); !isRPC(contentType) {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusUnsupportedMediaType)
+			_, _ = w.Write([]byte(`{"code":"invalid_argument","message":"send the header Content-Type: application/json"}`))
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// connectError converts a gRPC status. The two protocols number their codes alike.
+func connectError(err error) *connect.Error {
+	s := status.Convert(err)
+	return connect.NewError(connect.Code(s.Code()), errors.New(s.Message()))
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	_ = errorWriter.Write(w, r, connectError(err)) // it fails only if the caller has gone
+}

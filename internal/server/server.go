@@ -1,0 +1,140 @@
+// Package server is an edge's face to clients and operators: gRPC, JSON, metrics and the
+// live page, all on one port.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/unit"
+	"headroom/internal/metrics"
+	"headroom/internal/operator"
+	"headroom/internal/page"
+)
+
+// Limits on what clients can tie up.
+const (
+	maxConnections  = 4096
+	maxCallsPerConn = 4096
+	maxHeaderBytes  = 16 << 10
+	maxAdminBytes   = 16 << 20
+	greetingTimeout = 10 * time.Second
+)
+
+// Config is what a server needs.
+type Config struct {
+	Backend  Backend
+	TLS      *tls.Config             // nil means plain text, which is allowed only on loopback
+	IsClient func(token string) bool // nil asks clients for no token, which is allowed only on loopback
+	IsAdmin  func(token string) bool // the admin token also serves as a client's
+	Log      *slog.Logger
+}
+
+// Server serves one node's API.
+type Server struct {
+	config   Config
+	operator *operator.Service
+	grpc     *grpc.Server
+	http     *http.Server
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// New prepares a server. Nothing runs until Serve.
+func New(c Config) (*Server, error) {
+	if c.IsAdmin == nil {
+		return nil, errors.New("the API needs an admin credential")
+	}
+	s := &Server{config: c, operator: operator.New(c.Backend, c.IsAdmin)}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	registry := metrics.New(c.Backend, c.Backend.Traffic)
+	admission := &admission{backend: c.Backend, calls: registry.Calls, stopping: s.stopping.Done()}
+	guard := guard{isClient: c.IsClient, isAdmin: c.IsAdmin}
+	health := &health{backend: c.Backend, stopping: s.stopping}
+
+	s.grpc = grpc.NewServer(
+		grpc.ForceServerCodecV2(api.Codec{}),
+		grpc.InTapHandle(guard.tap),
+		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.MaxConcurrentStreams(maxCallsPerConn),
+		grpc.ConnectionTimeout(greetingTimeout),
+		// Fixed windows turn off gRPC's bandwidth probes, which double the cost of sparse calls.
+		grpc.StaticStreamWindowSize(api.MaxMessageBytes),
+		grpc.StaticConnWindowSize(4<<20),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	v1.RegisterAdmissionServiceServer(s.grpc, admission)
+	v1.RegisterStatusServiceServer(s.grpc, s.operator)
+	healthpb.RegisterHealthServer(s.grpc, health)
+	reflection.Register(s.grpc)
+
+	mux := http.NewServeMux()
+	routes := routes{mux: mux, guard: guard}
+	routes.admission(admission)
+	routes.operator(s.operator)
+	routes.health(health)
+	mux.Handle("GET /metrics", guard.client(registry.Handler()))
+	page.Register(mux)
+	s.http = &http.Server{
+		Handler:           guard.againstBrowsers(mux),
+		ReadHeaderTimeout: greetingTimeout,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
+	}
+	return s, nil
+}
+
+// Serve answers on l until Shutdown, and closes it.
+func (s *Server) Serve(l net.Listener) error {
+	defer l.Close()
+	host, _, _ := net.SplitHostPort(l.Addr().String())
+	if !api.IsLoopback(host) && (s.config.TLS == nil || s.config.IsClient == nil) {
+		return fmt.Errorf("refusing to serve the API on %s without TLS and client credentials", l.Addr())
+	}
+	p := newPort(l, s.config.TLS, s.config.Log)
+	var servers sync.WaitGroup
+	// Each returns only when its side of the port is closed.
+	servers.Go(func() { _ = s.grpc.Serve(p.http2) })
+	servers.Go(func() { _ = s.http.Serve(p.http1) })
+	p.run(s.stopping)
+	servers.Wait()
+	return nil
+}
+
+// Shutdown takes no more calls, and waits for those under way until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stop()
+	defer context.AfterFunc(ctx, s.grpc.Stop)()
+	var servers sync.WaitGroup
+	servers.Go(s.grpc.GracefulStop)
+	err := s.http.Shutdown(ctx)
+	if err != nil {
+		err = errors.Join(err, s.http.Close())
+	}
+	servers.Wait()
+	return err
+}
+
+// ServePeer answers another node's Backend.Call.
+func (s *Server) ServePeer(ctx context.Context, _ unit.NodeID, question []byte) ([]byte, error) {
+	return s.operator.ServePeer(ctx, question)
+}

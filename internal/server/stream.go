@@ -1,0 +1,93 @@
+package server
+
+import (
+	"errors"
+	"io"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+)
+
+const (
+	maxStreams = 256
+	// streamWindow is how far one stream is read ahead of its responses, counted as maxLoad
+	// is. Responses go in order, so refusing more would free nothing: the sender is made to wait.
+	streamWindow = 4096
+)
+
+// pipeline is one stream's batches between being read and being answered.
+type pipeline struct {
+	window  *semaphore.Weighted
+	flights chan *flight
+	ended   error // why reading ended; set before flights is closed
+}
+
+func (a *admission) BatchStream(stream v1.AdmissionService_BatchStreamServer) error {
+	defer a.streams.Add(-1)
+	if a.streams.Add(1) > maxStreams {
+		return status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", maxStreams)
+	}
+	p := &pipeline{window: semaphore.NewWeighted(streamWindow), flights: make(chan *flight, streamWindow/callLoad+1)}
+	go func() {
+		defer close(p.flights)
+		p.ended = a.read(stream, p)
+	}()
+	for {
+		f, err := p.next(a.stopping)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		response, err := landBatch(stream.Context(), f)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		p.window.Release(int64(len(response.Results) + callLoad))
+	}
+}
+
+// read ends with the stream's context, at the latest, which ends when BatchStream returns.
+func (a *admission) read(stream v1.AdmissionService_BatchStreamServer, p *pipeline) error {
+	for {
+		m, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-a.stopping:
+			return errStopping
+		default:
+		}
+		f, err := a.launchBatch(m)
+		if err != nil {
+			return err
+		}
+		if err := p.window.Acquire(stream.Context(), int64(len(m.Operations)+callLoad)); err != nil {
+			return status.FromContextError(err).Err()
+		}
+		p.flights <- f // the window leaves room
+	}
+}
+
+// next returns the oldest batch. A stopping edge first answers those that it has taken.
+func (p *pipeline) next(stopping <-chan struct{}) (*flight, error) {
+	if len(p.flights) > 0 {
+		return <-p.flights, nil
+	}
+	select {
+	case f, open := <-p.flights:
+		if !open {
+			return nil, p.ended
+		}
+		return f, nil
+	case <-stopping:
+		return nil, errStopping
+	}
+}
