@@ -1,0 +1,102 @@
+package rival
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/workload"
+)
+
+// floor is the instant floor, which cannot be built. Before every request, all of a link's free
+// capacity is dealt out with no delay, busiest edge first, each getting enough for its largest
+// request. It knows from the whole trace who is busiest and what is largest.
+type floor struct {
+	static
+	node     *Node
+	free     []unit.Kbps // by link; shared by all nodes
+	ahead    []unit.Kbps // by share: what busier edges are dealt first
+	promised map[book.Key]bool
+}
+
+// appetite is what one edge asks of one link during the run proper.
+type appetite struct {
+	requests int
+	largest  unit.Kbps
+}
+
+func prepareFloor(c Config) (sharing, error) {
+	appetites, err := readAppetites(c.Workload)
+	if err != nil {
+		return nil, err
+	}
+	free := make([]unit.Kbps, len(c.Plan.Links))
+	ahead := make([]map[unit.NodeID]unit.Kbps, len(free))
+	for id, l := range c.Plan.Links {
+		free[id], ahead[id] = l.Capacity, map[unit.NodeID]unit.Kbps{}
+		of := appetites[id]
+		var dealt unit.Kbps
+		for _, node := range slices.SortedStableFunc(slices.Values(l.Sharers), func(a, b unit.NodeID) int {
+			return cmp.Compare(of[b].requests, of[a].requests)
+		}) {
+			ahead[id][node] = dealt
+			dealt += of[node].largest
+		}
+	}
+	return func(n *Node) mover {
+		f := &floor{node: n, free: free, promised: map[book.Key]bool{}}
+		for _, s := range n.shares {
+			f.ahead = append(f.ahead, ahead[s.link][n.self])
+		}
+		return f
+	}, nil
+}
+
+// readAppetites returns them by link, then by edge.
+func readAppetites(w *workload.Workload) ([][]appetite, error) {
+	all := make([][]appetite, len(w.Topology.Links))
+	for i := range all {
+		all[i] = make([]appetite, len(w.Topology.Edges))
+	}
+	rows, err := w.Open()
+	if err != nil {
+		return nil, err
+	}
+	for row, ok := rows.Next(); ok; row, ok = rows.Next() {
+		if row.Standing() {
+			continue
+		}
+		for _, link := range w.Links(row) {
+			a := &all[link][row.Edge]
+			a.requests, a.largest = a.requests+1, max(a.largest, row.Rate)
+		}
+	}
+	return all, cmp.Or(rows.Err(), rows.Close())
+}
+
+// refuses lets a second try have whatever is free, so that standing reservations get placed.
+func (f *floor) refuses(s *share, id book.Key, rate unit.Kbps) (call.Reason, time.Duration) {
+	switch free := f.free[s.link]; {
+	case rate > free:
+		return call.LinkFull, 0
+	case rate > free-f.ahead[s.index] && !f.promised[id]:
+		return call.QuotaOnItsWay, time.Microsecond
+	}
+	return 0, 0
+}
+
+func (f *floor) rejected(_ *share, id book.Key, _ unit.Kbps, _, hopeless bool) {
+	if !hopeless {
+		f.promised[id] = true
+	}
+}
+
+func (f *floor) admitted(s *share, rate unit.Kbps) {
+	f.free[s.link] -= rate
+	f.node.move(s, rate)
+}
+
+func (f *floor) freed(s *share, rate unit.Kbps) { f.admitted(s, -rate) }

@@ -1,0 +1,98 @@
+package policy
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+const (
+	// remembered is how many events an estimate rests on. Counting events, not seconds, serves
+	// an edge with one request a minute as well as one with thousands a second.
+	remembered = 32
+	// A stretch of this many events that is surprise times shorter or longer than expected
+	// means that demand has changed. Steady random arrivals do that once in 200 stretches.
+	stretch  = 8
+	surprise = 3
+)
+
+// pace estimates how often something happens.
+type pace struct {
+	count, span float64 // events, and the seconds up to the last of them
+	last, mark  unit.Mono
+	sinceMark   int
+}
+
+func (p *pace) start(now unit.Mono) { p.last, p.mark = now, now }
+
+func (p *pace) tick(now unit.Mono, refill time.Duration) {
+	if p.count >= remembered && p.span > 10*refill.Seconds() {
+		p.span -= p.span / p.count
+		p.count--
+	}
+	p.count++
+	p.span += now.Sub(p.last).Seconds()
+	p.last = now
+	if p.sinceMark++; p.sinceMark < stretch {
+		return
+	}
+	took, expected := now.Sub(p.mark).Seconds(), stretch*p.span/p.count
+	if took*surprise < expected && expected > refill.Seconds() || took > expected*surprise {
+		p.count, p.span = stretch, took
+	}
+	p.mark, p.sinceMark = now, 0
+}
+
+// perSecond is never zero: what has not happened yet is merely ever less likely. Nothing
+// quicker than a refill matters, so a clump of events counts as spread over one.
+func (p *pace) perSecond(now unit.Mono, refill time.Duration) float64 {
+	span := p.span + now.Sub(p.last).Seconds()
+	if p.count == 0 {
+		return 0.5 / (span + 1)
+	}
+	return p.count / (span + refill.Seconds())
+}
+
+func perThousandSeconds(perSecond float64) uint32 { return uint32(min(perSecond*1000, math.MaxUint32)) }
+
+// sizes remembers the sizes of recent requests.
+type sizes struct {
+	recent     [remembered]float32
+	seen       uint64
+	peak, past unit.Kbps // the largest of this era of requests, and of the one before
+}
+
+const era = 4 * remembered
+
+func (s *sizes) add(rate unit.Kbps) {
+	s.recent[s.seen%remembered] = float32(rate)
+	if s.seen++; s.seen%era == 0 {
+		s.peak, s.past = 0, s.peak
+	}
+	s.peak = max(s.peak, rate)
+}
+
+func (s *sizes) largest() unit.Kbps { return max(s.peak, s.past) }
+
+func (s *sizes) summary() Sizes {
+	n := int(min(s.seen, remembered))
+	if n == 0 {
+		return Sizes{}
+	}
+	copied := s.recent
+	sorted := copied[:n]
+	slices.Sort(sorted)
+	var sum float64
+	for _, size := range sorted {
+		sum += float64(size)
+	}
+	return Sizes{
+		Samples: uint8(n),
+		Mean:    unit.Kbps(sum / float64(n)),
+		Usual:   unit.Kbps(sorted[(n-1)*3/4]),
+		Large:   unit.Kbps(sorted[n-1-n/remembered]),
+		Peak:    s.largest(),
+	}
+}

@@ -1,0 +1,219 @@
+package policy
+
+import (
+	"math"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// stale is the age at which advice on how full a link is must be confirmed.
+const stale = time.Second
+
+// Gauge watches one edge's demand on one link. The zero Gauge is ready to use.
+//
+// Tell it of every event, then call Review before the next message could leave. Several events
+// may share one Review. Call Review too when quota changes, and at the time it last named.
+type Gauge struct {
+	started         bool
+	requests, frees pace
+	sizes           sizes
+	refill          time.Duration
+
+	advice    Advice
+	advisedAt unit.Mono
+	owed      float64 // rejections that the toll has called for and not yet had
+	tolled    bool    // the toll refused the request now being decided
+
+	holds []hold // oldest first
+	need  unit.Kbps
+	news  bool // the steward should hear from this edge at once
+
+	toldUsed     unit.Kbps // the last Signal's figures
+	toldRequests float64
+	asking       bool
+	askedAt      unit.Mono
+	pleadAfter   unit.Mono
+}
+
+// hold is slack set aside for the retry of a rejected request.
+type hold struct {
+	rate  unit.Kbps
+	until unit.Mono
+}
+
+// mostHolds bounds the memory and time spent on a flood of rejections.
+const mostHolds = 64
+
+// Allows reports whether a request may be admitted. Call it once for each request.
+func (g *Gauge) Allows(now unit.Mono, rate, slack unit.Kbps) bool {
+	g.tolled = false
+	if g.advice.Toll == 0 || g.asking && now.Sub(g.askedAt) > g.RetryAfter() {
+		return rate <= slack // a steward that does not answer cannot end its toll
+	}
+	// Carrying the remainder from request to request gives the odds without drawing lots.
+	g.owed += 1 - math.Exp(-float64(rate)/float64(g.advice.Toll))
+	g.tolled = g.owed > 0.5
+	if g.tolled || rate > slack {
+		g.owed = max(g.owed-1, -K.Credit)
+		return false
+	}
+	return true
+}
+
+// Hopeless reports whether a request that Allows has just refused failed because the link is
+// full, as far as this edge knows, so that no quota is on its way for it.
+func (g *Gauge) Hopeless(now unit.Mono, rate unit.Kbps) bool {
+	return g.tolled || g.advice.Free < rate && (g.advice.Full || now.Sub(g.advisedAt) < stale)
+}
+
+// Admitted notes that rate was taken from slack.
+func (g *Gauge) Admitted(now unit.Mono, rate unit.Kbps) {
+	g.note(now, rate)
+	for i, h := range g.holds {
+		if h.rate == rate && now >= h.until.Add(-g.grace()) {
+			g.holds = append(g.holds[:i], g.holds[i+1:]...)
+			g.need -= rate
+			return
+		}
+	}
+}
+
+// Rejected notes a rejected request; call it for every link of the path. short says that this
+// link refused it. hopeless says that it was Hopeless on some link that did, this or another.
+func (g *Gauge) Rejected(now unit.Mono, rate unit.Kbps, short, hopeless bool) {
+	if hopeless && !(short && g.Hopeless(now, rate)) {
+		return // quota here would only lie idle
+	}
+	g.note(now, rate)
+	switch {
+	case g.tolled:
+		g.news = g.news || now.Sub(g.advisedAt) > stale && !g.asking
+		return
+	case short && (hopeless || g.advice.Toll > 0):
+		if now < g.pleadAfter {
+			return
+		}
+		g.pleadAfter = now.Add(time.Duration(K.Plead) * g.RetryAfter())
+	}
+	if len(g.holds) < mostHolds {
+		g.holds = append(g.holds, hold{rate, now.Add(g.RetryAfter() + g.grace())})
+		g.need += rate
+		g.news = g.news || short && (!g.asking || len(g.holds) <= 4)
+	}
+}
+
+// Freed notes that rate went back into slack, by a release or an expiry.
+func (g *Gauge) Freed(now unit.Mono, _ unit.Kbps) {
+	g.start(now)
+	g.frees.tick(now, g.refillTime())
+}
+
+// Advised takes the Advice of a line from the steward. Pass lines in order, dropping stale ones.
+// refill is the time from an urgent report to its answer, or zero if that is not known.
+func (g *Gauge) Advised(now unit.Mono, a Advice, refill time.Duration) {
+	a.Low, a.Free, a.Toll = sane(a.Low), sane(a.Free), sane(a.Toll)
+	a.Keep = max(sane(a.Keep), a.Low)
+	a.High = max(sane(a.High), a.Keep)
+	g.advice, g.advisedAt, g.asking = a, now, false
+	if refill > 0 {
+		g.refill = min(max(refill, shortestRefill), longestRefill)
+	}
+}
+
+// Review says what to do, given the link's figures. slack is quota less used.
+func (g *Gauge) Review(now unit.Mono, used, slack unit.Kbps) Move {
+	for len(g.holds) > 0 && g.holds[0].until <= now {
+		g.need -= g.holds[0].rate
+		g.holds = g.holds[1:]
+	}
+	m := Move{Next: unit.Never}
+	if len(g.holds) > 0 {
+		m.Next = g.holds[0].until
+	}
+	a, spare := &g.advice, slack-g.need
+	if spare > a.High || a.Trim && spare > a.Keep {
+		m.Return, m.Send = spare-a.Keep, Quiet
+	}
+	a.Trim = false
+	if g.news || g.runningLow(used, spare) || g.surging(now, spare) {
+		m.Send = Urgent
+		if !g.asking {
+			g.asking, g.askedAt = true, now
+		}
+		g.news = false
+	}
+	return m
+}
+
+// runningLow reports whether slack is below the band and the steward does not know. A steward
+// that does know sends more as soon as it can, so there is no call to ask twice.
+func (g *Gauge) runningLow(used, spare unit.Kbps) bool {
+	unreported := used - g.toldUsed
+	return spare < g.advice.Low && unreported > 0 && (!g.asking || unreported >= spare)
+}
+
+// surging reports whether demand has outgrown what the band was made for.
+func (g *Gauge) surging(now unit.Mono, spare unit.Kbps) bool {
+	if g.requests.last != now || g.requests.count < stretch {
+		return false
+	}
+	rate := g.requests.perSecond(now, g.refillTime())
+	soon := (2 + 4*rate*g.refillTime().Seconds()) * float64(g.sizes.largest())
+	return rate > 2.5*g.toldRequests && (float64(spare) < soon || g.advice.Full)
+}
+
+// Signal is what to put in the link's line. Call it whenever a line is sent, for any reason,
+// with the figures that the line carries, so after any return.
+func (g *Gauge) Signal(now unit.Mono, used, _ unit.Kbps) Signal {
+	g.start(now)
+	refill := g.refillTime()
+	g.toldUsed, g.toldRequests = used, g.requests.perSecond(now, refill)
+	s := Signal{
+		Requests: perThousandSeconds(g.toldRequests),
+		Refill:   micros(refill),
+		Sizes:    g.sizes.summary(),
+		Need:     g.need,
+		Least:    g.need,
+	}
+	if g.frees.count > 0 {
+		s.Frees = perThousandSeconds(g.frees.perSecond(now, refill))
+	}
+	for _, h := range g.holds {
+		s.Least = min(s.Least, h.rate)
+	}
+	return s
+}
+
+// Full reports whether the link is full, as far as this edge knows.
+func (g *Gauge) Full() bool { return g.advice.Full }
+
+// RetryAfter is when a request that has just been refused here is worth repeating: after an ask,
+// a recall from other edges and a grant. Answer with the longest over the links that refused.
+func (g *Gauge) RetryAfter() time.Duration {
+	return 2*g.refillTime() + 2*max(g.refillTime(), refillOf(g.advice.Trip)) + 10*time.Millisecond
+}
+
+// grace is how long after RetryAfter a retry is still expected.
+func (g *Gauge) grace() time.Duration { return g.RetryAfter() }
+
+func (g *Gauge) refillTime() time.Duration {
+	if g.refill == 0 {
+		return firstRefill
+	}
+	return g.refill
+}
+
+func (g *Gauge) note(now unit.Mono, rate unit.Kbps) {
+	g.start(now)
+	g.requests.tick(now, g.refillTime())
+	g.sizes.add(rate)
+}
+
+func (g *Gauge) start(now unit.Mono) {
+	if !g.started {
+		g.started = true
+		g.requests.start(now)
+		g.frees.start(now)
+	}
+}

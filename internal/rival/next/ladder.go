@@ -1,0 +1,163 @@
+package policy
+
+import (
+	"math"
+
+	"headroom/internal/core/unit"
+)
+
+// A grade says how many false rejects a second one more kbps of slack would prevent, on a
+// logarithmic scale. Higher is worth more.
+type grade uint8
+
+const (
+	grades       = 256
+	gradesPerE   = 4   // grades to a factor of e
+	lowestWorth  = -52 // the natural logarithm of grade 0's worth
+	cushionRungs = 5
+)
+
+func gradeOf(worth float64) grade {
+	return grade(min(max((math.Log(worth)-lowestWorth)*gradesPerE, 0), grades-1))
+}
+
+// rung is an amount of slack, on top of the rungs below it.
+type rung struct {
+	size  unit.Kbps
+	grade grade
+}
+
+// ladder is what slack is worth to one edge.
+type ladder struct {
+	rungs [3 + cushionRungs]rung
+	// sway is how widely its slack wanders. With a band of width w, a random walk of variance v
+	// a second sends messages in proportion to v/w², so the fewest are sent in all when widths
+	// follow the cube root of v.
+	sway float64
+}
+
+// demand is a Signal made safe to compute with.
+type demand struct {
+	requests, frees          float64 // a second
+	refill                   float64 // seconds
+	mean, usual, large, peak float64 // kbps; positive, and rising from usual to peak
+}
+
+// newLadder values slack for the given demand. The first rungs let the next request in,
+// whatever its size. The cushion above them covers those that come before a refill does.
+func newLadder(d demand) ladder {
+	var l ladder
+	top := grade(grades - 1)
+	set := func(i int, size, share float64) {
+		if size >= 1 {
+			top = min(top, gradeOf(d.requests*share/size))
+			l.rungs[i] = rung{unit.Kbps(min(size, float64(most))), top}
+		}
+	}
+	first := 0.8
+	if d.large == d.usual {
+		first = 1
+	}
+	set(0, d.usual, first)
+	set(1, d.large-d.usual, 0.2)
+	set(2, d.peak-d.large, 0.03)
+
+	during := d.requests * d.refill * K.Margin
+	square := d.mean * (d.mean + d.large) / 2
+	step := max(d.large, math.Sqrt(during*square))
+	drift := (during + max(d.requests-d.frees, 0)*d.refill) * d.mean
+	overlap := during * d.mean / d.large // in large requests
+	share := min(overlap, 1) * K.Share
+	for i := range cushionRungs {
+		set(3+i, step+drift, share)
+		drift, share = 0, share*min(overlap, 0.7)/float64(i+2)
+	}
+	l.sway = math.Cbrt(2 * d.requests * square)
+	return l
+}
+
+// stock is the slack that is worth holding at a level.
+func (l *ladder) stock(at level) unit.Kbps {
+	var sum unit.Kbps
+	for _, r := range l.rungs {
+		switch {
+		case r.grade > at.grade:
+			sum += r.size
+		case r.grade == at.grade:
+			sum += unit.Kbps(float64(r.size) * at.part)
+		}
+	}
+	return sum
+}
+
+// gradeAt is what more slack is worth to an edge that has so much.
+func (l *ladder) gradeAt(slack unit.Kbps) grade {
+	for _, r := range l.rungs {
+		if slack -= r.size; slack < 0 {
+			return r.grade
+		}
+	}
+	return 0
+}
+
+// risk is the false rejects a second that slack of from has and slack of to has not.
+func (l *ladder) risk(from, to unit.Kbps) float64 {
+	var sum float64
+	var foot unit.Kbps
+	for _, r := range l.rungs {
+		if covered := min(foot+r.size, to) - max(foot, from); covered > 0 {
+			sum += float64(covered) * worths[r.grade]
+		}
+		foot += r.size
+	}
+	return sum
+}
+
+// level is how far down the ladders a link's free capacity reaches.
+type level struct {
+	grade grade   // rungs above this are filled
+	part  float64 // and this much of those at it
+	width float64 // half a band's width, for each unit of sway
+}
+
+// market is the sum of a link's ladders.
+type market struct {
+	wanted [grades]unit.Kbps
+	sway   float64
+}
+
+func (m *market) add(l *ladder, sign unit.Kbps) {
+	for _, r := range l.rungs {
+		m.wanted[r.grade] += sign * r.size
+	}
+	m.sway = max(m.sway+float64(sign)*l.sway, 0)
+}
+
+// clear finds the level at which rungs and bands use up the budget. Bands get only the given
+// share of what they are charged for; the rest stays in the pool.
+func (m *market) clear(budget unit.Kbps, share float64) level {
+	left, sway := float64(budget), m.sway/share+1
+	for g := grades - 1; g > 0; g-- {
+		wanted := float64(m.wanted[g])
+		narrow, wide := widths[g]*K.Msg, widths[g-1]*K.Msg
+		if left-wanted < sway*wide {
+			part := max(left-sway*narrow, 0) / (wanted + sway*(wide-narrow))
+			return level{grade(g), part, min(narrow+part*(wide-narrow), left/sway)}
+		}
+		left -= wanted
+	}
+	return level{0, 0, left / sway}
+}
+
+// worths is each grade's worth. widths is the half-width, for each unit of sway, at which a wider
+// band would save messages worth as much as that.
+var worths, widths = func() (worths, widths [grades]float64) {
+	for g := range grades {
+		worths[g] = math.Exp(lowestWorth + float64(g)/gradesPerE)
+		widths[g] = math.Cbrt(3 * messageCost / worths[g])
+	}
+	return worths, widths
+}()
+
+// messageCost is how many false rejects it is worth risking to save one message.
+const messageCost = 1e-4

@@ -1,0 +1,105 @@
+// Package policy decides who should hold how much of a link. The ledger decides who may, and
+// clamps every grant to the pool, so a mistake here can cost a false reject but never overbook.
+//
+// Each edge keeps a Gauge for each of its links, and a steward's leader keeps a Dealer for each
+// of its links. They talk in Signals and Advice, which ride beside the running totals. Both are
+// soft state: they may be thrown away at any time, and any values in a message are harmless.
+//
+// The Gauge measures how often requests come, how large they are and how long a refill takes.
+// The Dealer turns that into a ladder: successive amounts of slack, each with the false rejects
+// it would prevent. Free capacity goes to the most valuable rungs of all ladders first, and
+// what is left widens the band within which an edge stays silent. When demand exceeds a link, a
+// toll makes every edge turn requests away with the odds that one central counter would give.
+package policy
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// Signal is what an edge tells a steward about its demand on one link.
+type Signal struct {
+	_        struct{} `cbor:",toarray"`
+	Requests uint32   // in a thousand seconds, rejected ones included
+	Frees    uint32   // releases and expiries in a thousand seconds
+	Refill   uint32   // microseconds
+	Sizes    Sizes
+	Need     unit.Kbps // slack that rejected requests will come back for
+	Least    unit.Kbps // the smallest of those requests
+}
+
+// Sizes sums up an edge's recent requests.
+type Sizes struct {
+	_       struct{} `cbor:",toarray"`
+	Samples uint8
+	Mean    unit.Kbps
+	Usual   unit.Kbps // covers three in four
+	Large   unit.Kbps // covers nearly all
+	Peak    unit.Kbps
+}
+
+// Advice is what a steward tells an edge about one link.
+type Advice struct {
+	_    struct{}  `cbor:",toarray"`
+	Low  unit.Kbps // ask when slack is below this
+	Keep unit.Kbps // what an ask or a return brings slack to
+	High unit.Kbps // hand back when slack is above this
+	Trim bool      // hand back what is above Keep now
+	Free unit.Kbps // what nobody has reserved, as far as the steward knows
+	Full bool      // the steward will say when this ends
+	Toll unit.Kbps // if not zero, admit a request with the odds exp(-rate/Toll)
+	Trip uint32    // the longest refill among the link's sharers, in microseconds
+}
+
+// Urgency is whether and how a link's line is to be sent.
+type Urgency uint8
+
+// The urgencies, in rising order.
+const (
+	Silent Urgency = iota // nothing to send
+	Quiet                 // send once; it is not answered
+	Urgent                // send until it is answered
+)
+
+// Move is what a Gauge wants done.
+type Move struct {
+	Return unit.Kbps // slack to hand back now; never more than there is
+	Send   Urgency   // at least Quiet if Return is positive
+	Next   unit.Mono // when to call Review again if nothing happens; may be unit.Never
+}
+
+// Books are a link's figures as they will stand once everything proposed so far is committed:
+// returns that have been heard are in Pool, and grants that have been ordered are not.
+type Books struct {
+	Capacity unit.Kbps // the figure being drained to, if that is lower
+	Fenced   unit.Kbps
+	Pool     unit.Kbps // negative while the link is draining
+}
+
+// Order is a line that a Dealer wants sent to one edge, once its Grant is committed.
+type Order struct {
+	Node   unit.NodeID
+	Grant  unit.Kbps // more quota; may be zero
+	Advice Advice
+	Send   Urgency // Urgent is a recall: the edge answers it with the link's line
+}
+
+// most bounds every figure taken from a message, so that sums over all sharers cannot overflow.
+const most = 1000 * unit.Tbps
+
+func sane(k unit.Kbps) unit.Kbps { return min(max(k, 0), most) }
+
+const (
+	// firstRefill stands in for the refill time until one has been measured.
+	firstRefill = 10 * time.Millisecond
+	// A refill is taken to last between these. The shortest allows for a scheduler's hiccup.
+	shortestRefill = 4 * time.Millisecond
+	longestRefill  = 2 * time.Second
+)
+
+func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }
+
+func refillOf(micros uint32) time.Duration {
+	return min(max(time.Duration(micros)*time.Microsecond, shortestRefill), longestRefill)
+}

@@ -1,0 +1,185 @@
+package rival
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+// mover is what rivals differ in: how quota gets to an edge.
+type mover interface {
+	// refuses says why a link cannot take a request, or zero if it can.
+	refuses(s *share, id book.Key, rate unit.Kbps) (why call.Reason, retryAfter time.Duration)
+	// rejected is called for every link of the path. hopeless means that one was full.
+	rejected(s *share, id book.Key, rate unit.Kbps, short, hopeless bool)
+	admitted(s *share, rate unit.Kbps)
+	freed(s *share, rate unit.Kbps)
+	receive(from unit.NodeID, m wire.Message)
+	flush() unit.Mono
+}
+
+// share is an edge's part of one link.
+type share struct {
+	index       int // among the node's shares
+	link        unit.LinkID
+	quota, used unit.Kbps
+}
+
+func (s *share) slack() unit.Kbps { return s.quota - s.used }
+
+// rebalancing is embedded in a rival's messages, which are counted but never encoded.
+type rebalancing struct{ wire.Message }
+
+// Class implements wire.Message.
+func (rebalancing) Class() wire.Class { return wire.ClassRebalance }
+
+// Node is an edge that serves Reserve, Release and Get from memory. Its methods are node.Node's.
+type Node struct {
+	self  unit.NodeID
+	plan  *plan.Plan
+	rand  *rand.Rand
+	env   env.Env
+	mover mover
+	now   unit.Instant
+
+	book   *book.Book
+	shares []*share
+	byLink map[unit.LinkID]*share
+	routes [][]*share
+	byName map[string]book.Route
+	short  []bool
+
+	carried, moved unit.Kbps
+}
+
+func newNode(self unit.NodeID, p *plan.Plan, r *rand.Rand, e env.Env) *Node {
+	n := &Node{
+		self: self, plan: p, rand: r, env: e,
+		book: book.New(), byLink: map[unit.LinkID]*share{}, byName: map[string]book.Route{},
+	}
+	for i, path := range p.Nodes[self].Paths {
+		var route []*share
+		for _, link := range path.Links {
+			if n.byLink[link] == nil {
+				n.byLink[link] = &share{index: len(n.shares), link: link}
+				n.shares = append(n.shares, n.byLink[link])
+			}
+			route = append(route, n.byLink[link])
+		}
+		n.routes, n.byName[path.Name] = append(n.routes, route), book.Route(i)
+	}
+	return n
+}
+
+// splitEvenly gives the node an equal part of each of its links.
+func (n *Node) splitEvenly() {
+	for _, s := range n.shares {
+		l := &n.plan.Links[s.link]
+		s.quota = l.Capacity / unit.Kbps(len(l.Sharers))
+	}
+}
+
+// move changes a share's quota.
+func (n *Node) move(s *share, by unit.Kbps) {
+	s.quota += by
+	n.moved += max(by, -by)
+}
+
+// Advance sets the time and ends what has expired.
+func (n *Node) Advance(now unit.Instant) {
+	n.now = now
+	for key, e, ok := n.book.Earliest(); ok && e.Expires <= now.Wall; key, e, ok = n.book.Earliest() {
+		n.end(key, e)
+	}
+}
+
+// Submit answers a request at once.
+func (n *Node) Submit(t call.Ticket, r *call.Request) {
+	key := book.KeyOf(r.ID)
+	entry, state := n.book.Find(key)
+	a := call.Answer{Outcome: call.OK, Reservation: call.Reservation{Rate: entry.Rate, Expires: entry.Expires}}
+	switch live := state == book.Live; {
+	case r.Op == call.Reserve && !live:
+		a = n.reserve(key, r)
+	case r.Op == call.Release && live:
+		n.end(key, entry)
+	case r.Op == call.Get && !live:
+		a.Outcome = call.NotFound
+	}
+	n.env.Answer(t, &a)
+}
+
+func (n *Node) reserve(key book.Key, r *call.Request) call.Answer {
+	route := n.byName[r.Path]
+	a := call.Answer{Outcome: call.Rejected}
+	n.short = n.short[:0]
+	for _, s := range n.routes[route] {
+		why, retryAfter := n.mover.refuses(s, key, r.Rate)
+		n.short = append(n.short, why != 0)
+		if why != 0 && (a.Reason == 0 || why < a.Reason) {
+			a.Reason, a.Link = why, n.plan.Links[s.link].Name
+		}
+		a.RetryAfter = max(a.RetryAfter, retryAfter)
+	}
+	if slices.Contains(n.short, true) {
+		for i, s := range n.routes[route] {
+			n.mover.rejected(s, key, r.Rate, n.short[i], a.Reason == call.LinkFull)
+		}
+		return a
+	}
+	for _, s := range n.routes[route] {
+		s.used += r.Rate
+		n.mover.admitted(s, r.Rate)
+	}
+	n.carried += r.Rate
+	expires := n.now.Wall.Add(r.TTL)
+	n.book.Put(key, "", book.Entry{Rate: r.Rate, Route: route, Expires: expires})
+	return call.Answer{Outcome: call.OK, Reservation: call.Reservation{Rate: r.Rate, Expires: expires}}
+}
+
+func (n *Node) end(key book.Key, e book.Entry) {
+	n.book.Drop(key)
+	for _, s := range n.routes[e.Route] {
+		s.used -= e.Rate
+		n.mover.freed(s, e.Rate)
+	}
+}
+
+// Receive takes another node's message.
+func (n *Node) Receive(from unit.NodeID, m wire.Message) { n.mover.receive(from, m) }
+
+// Saved is never called: a rival writes nothing.
+func (n *Node) Saved(disk.LogID, int) {}
+
+// Loaded is never called: a rival reads nothing.
+func (n *Node) Loaded(disk.LogID, disk.Contents) {}
+
+// Flush sends what is due and says when to wake.
+func (n *Node) Flush() unit.Mono {
+	wake := n.mover.flush()
+	if _, e, ok := n.book.Earliest(); ok {
+		wake = min(wake, n.now.Mono.Add(e.Expires.Sub(n.now.Wall)))
+	}
+	return wake
+}
+
+// Edge shows the node's shares, all as one account.
+func (n *Node) Edge() view.Edge {
+	account := view.Account{CheckedIn: true}
+	for _, s := range n.shares {
+		account.Links = append(account.Links, view.Share{Link: s.link, Quota: s.quota, Used: s.used})
+	}
+	return view.Edge{
+		Node: n.self, Ready: true, Live: n.book.Live(), Admitted: n.carried, Moved: n.moved,
+		Accounts: []view.Account{account},
+	}
+}

@@ -1,0 +1,187 @@
+package rival
+
+import (
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	policy "headroom/internal/rival/next"
+)
+
+// gauge and dealer are the two halves of a steward's policy, as package policy describes them.
+type gauge interface {
+	Allows(now unit.Mono, rate, slack unit.Kbps) bool
+	Hopeless(now unit.Mono, rate unit.Kbps) bool
+	Admitted(now unit.Mono, rate unit.Kbps)
+	Rejected(now unit.Mono, rate unit.Kbps, short, hopeless bool)
+	Freed(now unit.Mono, rate unit.Kbps)
+	Advised(now unit.Mono, a policy.Advice, refill time.Duration)
+	Review(now unit.Mono, used, slack unit.Kbps) policy.Move
+	Signal(now unit.Mono, used, slack unit.Kbps) policy.Signal
+	RetryAfter() time.Duration
+}
+
+type dealer interface {
+	Hear(now unit.Mono, node unit.NodeID, sig policy.Signal, used, quota unit.Kbps, urgent bool)
+	Deal(now unit.Mono, b policy.Books, sharers int, orders []policy.Order) ([]policy.Order, unit.Mono)
+}
+
+// report and statement hold one line for each link with news, as the node's messages do.
+type report struct {
+	rebalancing
+	lines  []reportLine
+	sentAt unit.Mono
+}
+
+type reportLine struct {
+	link           unit.LinkID
+	returned, used unit.Kbps
+	signal         policy.Signal
+	urgent         bool
+}
+
+type statement struct {
+	rebalancing
+	lines   []statementLine
+	askedAt unit.Mono // of the report that it answers, or zero
+}
+
+type statementLine struct {
+	link unit.LinkID
+	policy.Order
+}
+
+// client is an edge that gets its quota from stewards. Each steward is a single node, where a
+// commit is a fixed delay.
+type client struct {
+	node    *Node
+	steward *steward
+	watches []watch
+	dirty   []*share
+	wake    unit.Mono
+	reports outbox[report]
+}
+
+type watch struct {
+	gauge
+	leader     unit.NodeID
+	dirty, owe bool // it needs a Review; it must send a line
+	next       unit.Mono
+}
+
+func stewarded(newGauge func() gauge, newDealer func() dealer) func(Config) (sharing, error) {
+	return func(config Config) (sharing, error) {
+		return func(n *Node) mover {
+			c := &client{node: n, steward: newSteward(n, config.Commit, newDealer), wake: unit.Never}
+			for _, s := range n.shares {
+				c.watches = append(c.watches, watch{gauge: newGauge(), leader: leaderOf(n, s.link), owe: true})
+				c.touch(s)
+			}
+			return c
+		}, nil
+	}
+}
+
+func leaderOf(n *Node, link unit.LinkID) unit.NodeID {
+	return n.plan.Stewards[n.plan.Links[link].Steward].Founders[0]
+}
+
+func (c *client) touch(s *share) *watch {
+	w := &c.watches[s.index]
+	if !w.dirty {
+		w.dirty, c.dirty = true, append(c.dirty, s)
+	}
+	return w
+}
+
+func (c *client) refuses(s *share, _ book.Key, rate unit.Kbps) (call.Reason, time.Duration) {
+	switch w, now := &c.watches[s.index], c.node.now.Mono; {
+	case w.Allows(now, rate, s.slack()):
+		return 0, 0
+	case w.Hopeless(now, rate):
+		return call.LinkFull, w.RetryAfter()
+	default:
+		return call.QuotaOnItsWay, w.RetryAfter()
+	}
+}
+
+func (c *client) rejected(s *share, _ book.Key, rate unit.Kbps, short, hopeless bool) {
+	c.touch(s).Rejected(c.node.now.Mono, rate, short, hopeless)
+}
+
+func (c *client) admitted(s *share, rate unit.Kbps) { c.touch(s).Admitted(c.node.now.Mono, rate) }
+func (c *client) freed(s *share, rate unit.Kbps)    { c.touch(s).Freed(c.node.now.Mono, rate) }
+
+func (c *client) receive(from unit.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *report:
+		c.steward.hear(from, m)
+	case *statement:
+		var refill time.Duration
+		if m.askedAt != 0 {
+			refill = c.node.now.Mono.Sub(m.askedAt)
+		}
+		for _, line := range m.lines {
+			s := c.node.byLink[line.link]
+			c.node.move(s, line.Grant)
+			w := c.touch(s)
+			w.Advised(c.node.now.Mono, line.Advice, refill)
+			w.owe = w.owe || line.Send == policy.Urgent
+		}
+	}
+}
+
+func (c *client) flush() unit.Mono {
+	now := c.node.now.Mono
+	if now >= c.wake {
+		c.wake = unit.Never
+		for _, s := range c.node.shares {
+			if next := c.watches[s.index].next; next <= now {
+				c.touch(s)
+			} else {
+				c.wake = min(c.wake, next)
+			}
+		}
+	}
+	for _, s := range c.dirty {
+		w := &c.watches[s.index]
+		move := w.Review(now, s.used, s.slack())
+		c.node.move(s, -move.Return)
+		if move.Send != policy.Silent || w.owe {
+			r := c.reports.to(w.leader)
+			r.sentAt = now
+			r.lines = append(r.lines, reportLine{s.link, move.Return, s.used, w.Signal(now, s.used, s.slack()), move.Send == policy.Urgent})
+		}
+		w.dirty, w.owe, w.next = false, false, move.Next
+		c.wake = min(c.wake, move.Next)
+	}
+	c.dirty = c.dirty[:0]
+	c.reports.drain(func(to unit.NodeID, r *report) { c.node.env.Send(to, r) })
+	return min(c.wake, c.steward.flush())
+}
+
+// outbox gathers one message for each peer.
+type outbox[M any] struct {
+	peers    []unit.NodeID
+	messages map[unit.NodeID]*M
+}
+
+func (o *outbox[M]) to(peer unit.NodeID) *M {
+	if o.messages == nil {
+		o.messages = map[unit.NodeID]*M{}
+	}
+	if o.messages[peer] == nil {
+		o.peers, o.messages[peer] = append(o.peers, peer), new(M)
+	}
+	return o.messages[peer]
+}
+
+func (o *outbox[M]) drain(send func(unit.NodeID, *M)) {
+	for _, peer := range o.peers {
+		send(peer, o.messages[peer])
+		delete(o.messages, peer)
+	}
+	o.peers = o.peers[:0]
+}
