@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"headroom/internal/core/wire"
+)
+
+const (
+	maxCounter = 1 << 62 // keeps terms and indexes far from overflow
+	maxMembers = 32
+)
+
+// plausible tells whether a working replica could have sent a message. The library trusts its
+// input, and panics on much that is not.
+func plausible(m wire.RaftMessage) bool {
+	switch m := m.(type) {
+	case *wire.Raft:
+		return validID(m.Route.From) && plausibleRaft(m)
+	case *wire.RaftSurvey:
+		return m.Jump < maxCounter
+	case *wire.RaftStanding:
+		invalid := func(r wire.Roster) bool { return !validRoster(r) }
+		return m.Term < maxCounter && m.Last.Term <= m.Term && validRoster(m.Roster) &&
+			len(m.Pending) <= maxMembers && !slices.ContainsFunc(m.Pending, invalid)
+	case *wire.RaftNotice:
+		return m.Roster.Index == 0 || validRoster(m.Roster)
+	case *wire.RaftInvite:
+		return validRoster(m.Roster)
+	}
+	return validID(m.Routing().From)
+}
+
+func plausibleRaft(m *wire.Raft) bool {
+	if m.Term == 0 || m.Term >= maxCounter || m.Entry.Index >= maxCounter || m.Entry.Term > m.Term {
+		return false
+	}
+	switch pb.MessageType(m.Type) {
+	case pb.MsgApp:
+		term := max(m.Entry.Term, 1)
+		for _, e := range m.Entries {
+			if e.Term < term {
+				return false
+			}
+			term = e.Term
+		}
+		return term <= m.Term && m.Entry.Index >= foundingIndex
+	case pb.MsgSnap:
+		return m.Snapshot != nil && validSnapshot(m.Snapshot) && m.Snapshot.Last.Term <= m.Term
+	case pb.MsgHeartbeat:
+		return m.Commit == 0 || m.Commit <= m.Entry.Index && m.Entry.Term != 0
+	case pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgTimeoutNow:
+		return true
+	}
+	return false
+}
+
+func validSnapshot(s *wire.RaftSnapshot) bool {
+	return s.Last.Term > 0 && s.Last.Index < maxCounter && validRoster(s.Roster) && s.Roster.Index <= s.Last.Index
+}
+
+func validRoster(r wire.Roster) bool {
+	all := members(r)
+	slices.Sort(all)
+	invalid := func(id wire.ReplicaID) bool { return !validID(id) }
+	return r.Index > 0 && len(r.Voters) > 0 && len(all) <= maxMembers && !slices.ContainsFunc(all, invalid) &&
+		len(slices.Compact(all)) == len(r.Voters)+len(r.Learners)
+}
+
+// validID excludes the ids that the library keeps for itself: zero and the very highest.
+func validID(id wire.ReplicaID) bool { return id != 0 && id < 1<<63 }

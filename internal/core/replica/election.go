@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const (
+	heartbeatEvery  = 100 * time.Millisecond
+	loyalty         = 300 * time.Millisecond // after a leader's last word, in which no rival is helped
+	electionTimeout = 350 * time.Millisecond
+	turn            = 50 * time.Millisecond  // between one voter's campaign and the next one's
+	retryAfter      = 150 * time.Millisecond // to twice that, doubling with each election that fails
+	maxDoublings    = 4
+	resurveyEvery   = time.Second
+)
+
+// reluctance is how much longer a replica waits before it campaigns, by Fitness.
+var reluctance = [...]time.Duration{Fit: 0, Busy: 4 * turn, Unfit: time.Second}
+
+// election is a replica's timers while it does not lead.
+type election struct {
+	heardAt      unit.Mono // from the leader
+	electAt      unit.Mono
+	resurveyAt   unit.Mono
+	ballots      int  // cast since there was a leader
+	gaveWay      bool // to another's campaign, since there was a leader
+	awaitingDisk bool // for the term and vote; the timer starts once they are saved
+}
+
+func (g *Group) led(within time.Duration) bool {
+	return g.office != nil || g.leader != 0 && g.since(g.heardAt) < within
+}
+
+func (g *Group) heardLeader() {
+	now := g.host.now
+	g.election = election{heardAt: now, resurveyAt: now.Add(resurveyEvery)}
+	g.awaitTurn(electionTimeout)
+}
+
+// awaitTurn schedules a campaign. Voters go in the roster's order, which splits fewer votes than
+// random waits do.
+func (g *Group) awaitTurn(wait time.Duration) {
+	for _, id := range g.roster.Voters {
+		if id == g.id {
+			break
+		}
+		if id != g.leader {
+			wait += turn
+		}
+	}
+	g.electAt = g.host.now.Add(wait + reluctance[g.slot.fitness()])
+}
+
+func (g *Group) retryLater(doublings int) {
+	wait := retryAfter << min(doublings, maxDoublings)
+	g.electAt = g.host.now.Add(wait + g.host.jitter(wait) + reluctance[g.slot.fitness()])
+}
+
+func (g *Group) termChanged() {
+	if g.hard.Vote != 0 {
+		g.ballots++
+	}
+	g.awaitingDisk = true
+	g.retryLater(0)
+}
+
+// termWasSaved starts the wait for an election's outcome. It grows with each that fails, or
+// voters with slow disks would never answer in time.
+func (g *Group) termWasSaved() {
+	g.awaitingDisk = false
+	if g.hard.Vote != 0 {
+		g.retryLater(max(g.ballots-1, 0))
+	}
+}
+
+func (g *Group) mayCampaign() bool {
+	return slices.Contains(g.roster.Voters, g.id) && g.caveat.allows(g.hard.Term+1, g.log.last())
+}
+
+// leaderless runs when the election timer does.
+func (g *Group) leaderless() {
+	g.retryLater(0)
+	if g.survey == nil && g.host.now >= g.resurveyAt {
+		g.beginSurvey(0) // it may have been removed, or be waiting for a log that died with its holder
+	}
+	if !g.awaitingDisk {
+		g.campaign()
+	}
+}
+
+func (g *Group) campaign() {
+	if g.caveat != nil && g.mayCampaign() {
+		g.step(&pb.Message{Type: pb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}
+
+func (g *Group) fromCandidate(m *wire.Raft) {
+	answer := pb.MsgVoteResp
+	if pb.MessageType(m.Type) == pb.MsgPreVote {
+		if g.led(loyalty) && m.Route.From != g.leader {
+			return
+		}
+		// With this, no replica stands in a term unless a majority has saved the one before.
+		// That is how a survey bounds the term of a candidate that it cannot reach.
+		g.reachTerm(m.Term - 1)
+		answer = pb.MsgPreVoteResp
+	}
+	switch {
+	case g.blank():
+	case !g.caveat.allows(m.Term, m.Entry):
+		g.sendRaft(g.termSaved, &pb.Message{Type: answer.Enum(), To: new(uint64(m.Route.From)), Term: new(uint64(g.hard.Term)), Reject: new(true)})
+	default:
+		// Only once, or a candidate that can send but not hear would hold off all the others.
+		if !g.gaveWay && m.Term > g.hard.Term && compareLogs(m.Entry, g.log.last()) >= 0 {
+			g.gaveWay = true
+			g.electAt = max(g.electAt, g.host.now.Add(retryAfter))
+		}
+		g.step(fromWire(m))
+	}
+}

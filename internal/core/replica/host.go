@@ -1,0 +1,217 @@
+// Package replica runs one node's share of the stewards' Raft groups. It is a pure state machine:
+// time, messages and finished writes go in, and messages and frames come out through env.Env.
+//
+// On top of the Raft library it adds what a fleet with unreliable disks needs. A replica that
+// restarts cannot know that its disk is current, so it surveys the others before it takes part
+// (survey.go). One that is found stale or empty gives up its id for good. The leader replaces
+// members that are gone, silent or misplaced (repair.go). Timers are kept here too, because the
+// library draws its own from a source that cannot be seeded (election.go).
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Machine is the state that a group replicates. Any method of Host may call it.
+// It must not modify the bytes that it is given.
+type Machine interface {
+	// Apply delivers the committed entries in order.
+	Apply(entry []byte)
+	// Snapshot encodes the effect of every entry applied so far.
+	Snapshot() []byte
+	// Restore replaces the whole state. It is never called on a leader.
+	Restore(snapshot []byte) error
+	// Lead says that this replica is the leader, and has applied everything from earlier terms.
+	// Until Follow, Apply delivers exactly what this replica proposes, in order.
+	Lead(term unit.Term)
+	// Follow ends what Lead began. It also comes before a leading replica is dropped.
+	Follow()
+}
+
+// Unborn is the Born of a disk whose age is not known yet. It founds nothing.
+const Unborn = unit.Time(math.MaxInt64)
+
+// Config is what a Host needs from its node.
+type Config struct {
+	Self unit.NodeID
+	Env  env.Env
+	Rand *rand.Rand // must differ at every start: replica ids come from it
+	// Born is when this disk's history began; zero for a disk made by init. A disk founds only
+	// the groups ordered after that, since an earlier disk may have founded the others.
+	Born       unit.Time
+	Copied     bool                   // every replica found on disk is stale
+	NewMachine func(g *Group) Machine // a blank machine; all state comes through Apply and Restore
+}
+
+// Fitness is how suitable a node is to lead. Lower is better.
+type Fitness uint8
+
+// The degrees of fitness.
+const (
+	Fit   Fitness = iota
+	Busy          // hands leadership to a Fit member, if there is one
+	Unfit         // hands it to any other member, and campaigns only as a last resort
+)
+
+// lateness is how long after its wake-up time a process may run before it counts as having been paused.
+const lateness = 50 * time.Millisecond
+
+// Host holds all of a node's replicas.
+type Host struct {
+	Config
+	plan    *plan.Plan
+	fitness Fitness
+	slots   []*slot  // sorted by steward
+	groups  []*Group // those that hold data, sorted by steward
+
+	// The host's clock leaves out the time for which the process was paused. What it did not
+	// hear meanwhile says nothing of its peers, and must not start elections or replacements.
+	now, wake unit.Mono
+	paused    time.Duration
+}
+
+// Open recovers the replicas in logs, and founds those that the plan orders.
+// It fails only on a log written by a later version of the program.
+func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
+	h := &Host{Config: c, plan: p, now: now, wake: unit.Never}
+	byNumber := func(a, b disk.LogID) int { return cmp.Compare(a.N, b.N) }
+	for _, id := range slices.SortedFunc(maps.Keys(logs), byNumber) {
+		if id.Kind != disk.Replica {
+			continue
+		}
+		if err := h.slot(unit.StewardID(id.N)).recover(logs[id]); err != nil {
+			return nil, fmt.Errorf("the replica of steward %d: %w", id.N, err)
+		}
+	}
+	h.SetPlan(p)
+	return h, nil
+}
+
+// SetPlan adopts a newer plan.
+func (h *Host) SetPlan(p *plan.Plan) {
+	h.plan = p
+	for i := range p.Stewards {
+		id := unit.StewardID(i)
+		if _, ok := h.find(id); ok || slices.Contains(p.Stewards[i].Founders, h.Self) {
+			h.slot(id).obey(&p.Stewards[i])
+		}
+	}
+}
+
+// SetBorn sets Config.Born.
+func (h *Host) SetBorn(t unit.Time) {
+	if t != h.Born {
+		h.Born = t
+		h.SetPlan(h.plan)
+	}
+}
+
+// SetFitness says how suitable this node is to lead.
+func (h *Host) SetFitness(f Fitness) { h.fitness = f }
+
+// Advance sets the time. The timers that are due run in Flush, after the messages that waited.
+func (h *Host) Advance(now unit.Mono) {
+	now = max(h.now, now.Add(-h.paused))
+	// The pause may have begun at any time since the last call, so only a heartbeat's worth counts.
+	if counted := h.now.Add(heartbeatEvery); now.Sub(max(h.wake, h.now)) > lateness && now > counted {
+		h.paused += now.Sub(counted)
+		now = counted
+	}
+	h.now = now
+}
+
+// Receive handles a message of wire.ClassRaft, and ignores any other.
+func (h *Host) Receive(from unit.NodeID, m wire.Message) {
+	routed, ok := m.(wire.RaftMessage)
+	if !ok {
+		return
+	}
+	r := routed.Routing()
+	if from == h.Self || r.From.Node() != from || r.To.Node() != h.Self || !plausible(routed) ||
+		int(r.Steward) >= len(h.plan.Stewards) || r.Generation != h.plan.Stewards[r.Steward].Generation {
+		return
+	}
+	h.slot(r.Steward).receive(routed)
+}
+
+// Saved reports that more frames of a log are synced.
+func (h *Host) Saved(log disk.LogID, frames int) {
+	if i, ok := h.find(unit.StewardID(log.N)); ok && log.Kind == disk.Replica {
+		s := h.slots[i]
+		s.saved += frameCount(frames)
+		s.waitingSince = h.now
+	}
+}
+
+// Flush runs timers, applies what is committed, and emits writes and messages.
+// It returns when it next has work to do.
+func (h *Host) Flush() unit.Mono {
+	h.wake = unit.Never
+	for _, s := range h.slots {
+		if s.group != nil {
+			h.wake = min(h.wake, s.group.flush())
+		}
+	}
+	if h.wake == unit.Never {
+		return unit.Never
+	}
+	return h.wake.Add(h.paused)
+}
+
+// Groups returns the replicas on this node, sorted by steward. The caller must not modify it.
+func (h *Host) Groups() []*Group { return h.groups }
+
+// Group returns this node's replica of a steward, or nil.
+func (h *Host) Group(id unit.StewardID) *Group {
+	for _, g := range h.groups {
+		if g.ID() == id {
+			return g
+		}
+	}
+	return nil
+}
+
+// relist makes a new list, since a caller may be ranging over the old one.
+func (h *Host) relist() {
+	h.groups = nil
+	for _, s := range h.slots {
+		if s.group != nil && !s.group.blank() {
+			h.groups = append(h.groups, s.group)
+		}
+	}
+}
+
+func (h *Host) find(id unit.StewardID) (int, bool) {
+	return slices.BinarySearchFunc(h.slots, id, func(s *slot, id unit.StewardID) int { return cmp.Compare(s.steward, id) })
+}
+
+func (h *Host) slot(id unit.StewardID) *slot {
+	i, ok := h.find(id)
+	if !ok {
+		h.slots = slices.Insert(h.slots, i, &slot{host: h, steward: id})
+	}
+	return h.slots[i]
+}
+
+// node describes a node. One that only a newer plan knows is taken to be active.
+func (h *Host) node(id unit.NodeID) *plan.Node {
+	if int(id) >= len(h.plan.Nodes) {
+		return &plan.Node{}
+	}
+	return &h.plan.Nodes[id]
+}
+
+// jitter returns a random duration below d.
+func (h *Host) jitter(d time.Duration) time.Duration { return time.Duration(h.Rand.Int64N(int64(d))) }

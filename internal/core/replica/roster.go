@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+func members(r wire.Roster) []wire.ReplicaID { return slices.Concat(r.Voters, r.Learners) }
+
+func isMember(r wire.Roster, id wire.ReplicaID) bool {
+	return slices.Contains(r.Voters, id) || slices.Contains(r.Learners, id)
+}
+
+func nodesOf(ids []wire.ReplicaID) []unit.NodeID {
+	nodes := make([]unit.NodeID, len(ids))
+	for i, id := range ids {
+		nodes[i] = id.Node()
+	}
+	return nodes
+}
+
+func without(ids []wire.ReplicaID, id wire.ReplicaID) []wire.ReplicaID {
+	return slices.DeleteFunc(slices.Clone(ids), func(other wire.ReplicaID) bool { return other == id })
+}
+
+func majority(n int) int { return n/2 + 1 }
+
+// changed returns the roster after an entry, and the change in it. The change is nil if the entry
+// holds none that can be made, which every replica judges alike.
+func changed(r wire.Roster, e *pb.Entry) (wire.Roster, *pb.ConfChange) {
+	if e.GetType() != pb.EntryConfChange {
+		return r, nil
+	}
+	change := new(pb.ConfChange)
+	if proto.Unmarshal(e.GetData(), change) != nil {
+		return r, nil
+	}
+	id := wire.ReplicaID(change.GetNodeId())
+	next := wire.Roster{Index: e.GetIndex(), Voters: without(r.Voters, id), Learners: without(r.Learners, id)}
+	switch change.GetType() {
+	case pb.ConfChangeAddLearnerNode:
+		next.Learners = append(next.Learners, id)
+	case pb.ConfChangeAddNode:
+		next.Voters = append(next.Voters, id)
+	case pb.ConfChangeRemoveNode:
+	default:
+		return r, nil
+	}
+	if !validRoster(next) {
+		return r, nil
+	}
+	return next, change
+}
+
+// pendingRosters lists the memberships that the unapplied part of the log leads through.
+func (g *Group) pendingRosters() (pending []wire.Roster) {
+	r := g.roster
+	for _, e := range g.log.after(g.applied) {
+		if next, change := changed(r, e); change != nil {
+			r = next
+			pending = append(pending, r)
+		}
+	}
+	return pending
+}
+
+// removedBy discards this replica if another's roster shows that it has been removed. A replica
+// never does so on its own word: until some other knows of the change, they may need its vote.
+func (g *Group) removedBy(r wire.Roster) bool {
+	if g.blank() || r.Index < g.roster.Index || isMember(r, g.id) {
+		return false
+	}
+	g.slot.discard("it was removed from the group", r)
+	return true
+}
+
+// turnAway tells a sender that it has been removed, if that is certain from the index of its
+// roster. A stranger with a later roster than ours joined in entries that we have yet to apply.
+func (g *Group) turnAway(from wire.ReplicaID, roster uint64) bool {
+	if roster > g.roster.Index || isMember(g.roster, from) {
+		return false
+	}
+	g.sendAfter(g.rosterSaved, &wire.RaftNotice{Route: g.route(from), Roster: g.roster})
+	return true
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// frameCount counts the frames written to one log in this run.
+type frameCount uint64
+
+// stallAfter is how long a disk may save nothing before its replica is Unfit.
+const stallAfter = time.Second
+
+// The number in every founder's id, and the entry that stands for a group's blank machine.
+const (
+	founderNumber = 1
+	foundingIndex = 1
+)
+
+// slot is one steward's log on this node. It outlives the replicas that are kept in it.
+type slot struct {
+	host    *Host
+	steward unit.StewardID
+	group   *Group
+	dormant *durable // found on disk, and waiting for the plan to reach its generation
+
+	used       bool // the log holds a replica or a tombstone of this generation
+	generation unit.Generation
+	tombstone  wire.Roster // the last membership that a discarded replica knew
+
+	written, saved frameCount
+	waitingSince   unit.Mono
+}
+
+// recover takes in the log as it was found at start.
+func (s *slot) recover(c disk.Contents) error {
+	if len(c.Frames) == 0 && !c.Damaged {
+		return nil
+	}
+	d, err := replay(c.Frames)
+	if errors.Is(err, errVersion) {
+		return err
+	}
+	if err != nil {
+		if stewards := s.host.plan.Stewards; int(s.steward) < len(stewards) {
+			s.generation = stewards[s.steward].Generation
+		}
+		s.discard("its log is damaged", wire.Roster{})
+		return nil
+	}
+	s.used, s.generation = true, d.generation
+	switch {
+	case d.id == 0:
+		s.tombstone = d.snapshot.Roster
+	case s.host.Copied:
+		s.discard("its data folder is a copy", d.snapshot.Roster)
+	default:
+		s.dormant = d
+	}
+	return nil
+}
+
+// obey drops, starts or founds the replica, as the plan has it.
+func (s *slot) obey(st *plan.Steward) {
+	if s.generation < st.Generation {
+		if s.dormant != nil || s.group != nil && !s.group.blank() {
+			s.discard("the steward was refounded", wire.Roster{})
+		}
+		s.group, s.used, s.generation, s.tombstone = nil, false, st.Generation, wire.Roster{}
+	}
+	switch {
+	case s.generation > st.Generation:
+	case s.dormant != nil:
+		d := s.dormant
+		s.dormant = nil
+		s.start(d)
+	case s.unfounded(st) && s.host.Born < st.FoundedAt:
+		s.found(st)
+	}
+}
+
+func (s *slot) unfounded(st *plan.Steward) bool {
+	return !s.used && slices.Contains(st.Founders, s.host.Self)
+}
+
+func (s *slot) found(st *plan.Steward) {
+	first := wire.RaftSnapshot{Last: wire.EntryID{Term: 1, Index: foundingIndex}, Roster: wire.Roster{Index: foundingIndex}}
+	for _, n := range st.Founders {
+		first.Roster.Voters = append(first.Roster.Voters, wire.NewReplicaID(n, founderNumber))
+	}
+	id := wire.NewReplicaID(s.host.Self, founderNumber)
+	d := &durable{generation: st.Generation, id: id, hard: hardState{Term: 1, Commit: foundingIndex}, snapshot: first}
+	d.log.reset(first.Last)
+	s.write(&record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first})
+	s.start(d)
+}
+
+// start runs a replica that may have forgotten something. That includes a founder, whose disk
+// may have been put back to how init made it.
+func (s *slot) start(d *durable) {
+	g := newGroup(s, d)
+	s.group = g
+	if g.restore(&d.snapshot) {
+		g.beginSurvey(0)
+		g.absorb()
+	}
+}
+
+// discard gives up the replica's id and data for good. The tombstone keeps the node from founding
+// the group again, and lets it point replicas that are further behind to the later members.
+func (s *slot) discard(why string, last wire.Roster) {
+	if s.group != nil {
+		s.group.follow()
+	}
+	s.group, s.dormant, s.tombstone = nil, nil, last
+	s.write(&record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Roster: last}})
+	s.host.relist()
+	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)
+}
+
+// write appends a record to the log. One with a snapshot replaces all before it.
+func (s *slot) write(r *record) {
+	if s.written == s.saved {
+		s.waitingSince = s.host.now
+	}
+	s.used = true
+	s.written++
+	whole, data := r.Snapshot != nil, r.encode()
+	s.host.Env.Write(disk.LogID{Kind: disk.Replica, N: uint32(s.steward)}, disk.Frame{Base: whole, Trim: whole, Data: data})
+}
+
+// fitness is the node's, made worse by what is known of this steward and its log.
+func (s *slot) fitness() Fitness {
+	h := s.host
+	self, region := h.node(h.Self), h.plan.Stewards[s.steward].Region
+	switch {
+	case self.State != plan.Active, s.saved < s.written && h.now.Sub(s.waitingSince) > stallAfter:
+		return Unfit
+	case region != "" && region != self.Region:
+		return max(h.fitness, Busy)
+	}
+	return h.fitness
+}
+
+func (s *slot) receive(m wire.RaftMessage) {
+	r, st := m.Routing(), &s.host.plan.Stewards[s.steward]
+	s.obey(st)
+	if s.generation != r.Generation {
+		return
+	}
+	if invite, ok := m.(*wire.RaftInvite); ok {
+		s.invited(invite)
+		return
+	}
+	if s.group != nil && s.group.id == r.To {
+		s.group.receive(m)
+	}
+	_, isNotice := m.(*wire.RaftNotice)
+	mayYetFound := s.unfounded(st) && s.host.Born == Unborn && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
+	if isNotice || mayYetFound || s.group != nil && s.group.id == r.To {
+		return
+	}
+	r.From, r.To = r.To, r.From
+	if s.group == nil || s.group.blank() {
+		s.host.Env.Send(r.To.Node(), &wire.RaftNotice{Route: r, Gone: true, Roster: s.tombstone})
+	} else {
+		s.group.sendAfter(s.group.rosterSaved, &wire.RaftNotice{Route: r, Gone: true, Roster: s.group.roster})
+	}
+}
+
+// invited offers the leader an empty replica. The node draws the id itself and keeps it only in
+// memory until it has data, so no message can ever talk it into an id that it used before.
+func (s *slot) invited(m *wire.RaftInvite) {
+	h := s.host
+	if s.group != nil && !s.group.blank() && !s.group.removedBy(m.Roster) || s.fitness() == Unfit {
+		return
+	}
+	if s.group == nil {
+		const numbers = 1<<39 - founderNumber - 1
+		id := wire.NewReplicaID(h.Self, founderNumber+1+h.Rand.Uint64N(numbers))
+		s.group = newGroup(s, &durable{generation: s.generation, id: id})
+	}
+	h.Env.Send(m.Route.From.Node(), &wire.RaftOffer{Route: s.group.route(m.Route.From)})
+}

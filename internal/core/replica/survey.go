@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// A replica whose disk was rolled back has forgotten acks and votes that others still count on, and
+// cannot tell. So after every start it first asks the other voters for their terms and logs, and
+// then behaves as if it had voted in the highest term and held the best log.
+//
+// If they all answer, that covers the leader or candidate that holds its forgotten word. If one is
+// silent, it may be that very one, and may yet complete a majority with members that have already
+// answered. A second round prevents this: enough members to block every majority move past any term
+// that the silent one can be in, save that, and only then answer.
+
+const (
+	askEvery    = 100 * time.Millisecond
+	askAtLeast  = 500 * time.Millisecond // however long it has gone unanswered
+	askAgainIn  = 10 * time.Millisecond  // once a silent member shows that it is up
+	waitForLast = 250 * time.Millisecond // before a second round, which costs the group an election
+)
+
+// caveat is what a survey leaves behind: limits on what this replica may vote for, itself included.
+type caveat struct {
+	term unit.Term
+	log  wire.EntryID
+}
+
+func (c *caveat) allows(term unit.Term, log wire.EntryID) bool {
+	return term > c.term && compareLogs(log, c.log) >= 0
+}
+
+// survey is one round of questions.
+type survey struct {
+	nonce        uint64
+	jump         unit.Term // zero in the first round
+	began, askAt unit.Mono
+	live, gone   []wire.ReplicaID // who has answered
+
+	term    unit.Term
+	log     wire.EntryID
+	led     bool
+	roster  wire.Roster   // the newest seen; this replica's own may be as old as its disk
+	pending []wire.Roster // in the best log
+}
+
+func (g *Group) beginSurvey(jump unit.Term) {
+	now := g.host.now
+	g.survey = &survey{nonce: g.host.Rand.Uint64(), jump: jump, began: now, askAt: now, term: g.hard.Term, roster: g.roster}
+}
+
+func (g *Group) answerSurvey(m *wire.RaftSurvey) {
+	wasLeading := g.office != nil
+	g.reachTerm(m.Jump)
+	frame := g.rosterSaved
+	if m.Jump != 0 {
+		frame = max(frame, g.termSaved)
+	}
+	g.sendAfter(frame, &wire.RaftStanding{
+		Route: g.route(m.Route.From), Nonce: m.Nonce, Term: g.hard.Term, Last: g.log.last(), Applied: g.applied,
+		Led: g.led(loyalty), Roster: g.roster, Pending: g.pendingRosters(),
+	})
+	if wasLeading && g.office == nil {
+		g.campaign() // nothing was wrong with it, so it need not wait
+	}
+	if s := g.survey; s != nil && g.caveat == nil && s.jump == 0 && !s.answered(m.Route.From) {
+		s.askAt = min(s.askAt, g.host.now.Add(askAgainIn))
+	}
+}
+
+func (g *Group) surveyed(m *wire.RaftStanding) {
+	s := g.survey
+	if s.answered(m.Route.From) || m.Term < s.jump || g.foundEmpty(m.Applied) {
+		return
+	}
+	s.live = append(s.live, m.Route.From)
+	s.term, s.led = max(s.term, m.Term), s.led || m.Led
+	if compareLogs(m.Last, s.log) > 0 {
+		s.log, s.pending = m.Last, m.Pending
+	}
+	g.learnRoster(m.Roster)
+}
+
+func (g *Group) surveyedGone(m *wire.RaftNotice) {
+	if s := g.survey; !s.answered(m.Route.From) && !g.foundEmpty(m.Roster.Index) {
+		s.gone = append(s.gone, m.Route.From)
+		g.learnRoster(m.Roster)
+	}
+}
+
+func (g *Group) learnRoster(r wire.Roster) {
+	if s := g.survey; r.Index > s.roster.Index {
+		s.roster, s.askAt = r, g.host.now
+	}
+	g.judgeSurvey()
+}
+
+// foundEmpty discards a founder that has never held an entry, if the group has committed some.
+// It may only be late, but it looks just the same as a lost disk set up again from init's files.
+func (g *Group) foundEmpty(committed uint64) bool {
+	if g.caveat != nil || g.log.last().Index > foundingIndex || committed <= foundingIndex {
+		return false
+	}
+	g.slot.discard("it is empty, and the group is already running", g.roster)
+	return true
+}
+
+func (s *survey) answered(id wire.ReplicaID) bool {
+	return slices.Contains(s.live, id) || slices.Contains(s.gone, id)
+}
+
+// electorates lists the memberships under which this replica's forgotten word may count.
+func (g *Group) electorates() []wire.Roster {
+	s := g.survey
+	pending := s.pending
+	if compareLogs(g.log.last(), s.log) > 0 {
+		pending = g.pendingRosters()
+	}
+	newest := s.roster
+	if g.roster.Index > newest.Index {
+		newest = g.roster
+	}
+	all := []wire.Roster{newest}
+	for _, r := range pending {
+		if r.Index > newest.Index {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+// pursueSurvey asks those who have not answered.
+func (g *Group) pursueSurvey() {
+	g.judgeSurvey()
+	s := g.survey
+	if s == nil || g.host.now < s.askAt {
+		return
+	}
+	s.askAt = g.host.now.Add(min(max(askEvery, g.since(s.began)/8), askAtLeast))
+	if lastCall := s.began.Add(waitForLast); g.host.now < lastCall {
+		s.askAt = min(s.askAt, lastCall)
+	}
+	asked := []wire.ReplicaID{g.id}
+	for _, r := range g.electorates() {
+		for _, id := range r.Voters {
+			if !s.answered(id) && !slices.Contains(asked, id) {
+				asked = append(asked, id)
+				if id.Node() == g.host.Self {
+					s.gone = append(s.gone, id) // an earlier replica in this same slot
+					continue
+				}
+				g.host.Env.Send(id.Node(), &wire.RaftSurvey{Route: g.route(id), Nonce: s.nonce, Roster: g.roster.Index, Jump: s.jump})
+			}
+		}
+	}
+}
+
+// judgeSurvey ends the round if it has heard enough.
+func (g *Group) judgeSurvey() {
+	s := g.survey
+	allLive, allAnswered, enough := true, true, true
+	for _, r := range g.electorates() {
+		others, live, answered := without(r.Voters, g.id), 0, 0
+		for _, id := range others {
+			if slices.Contains(s.live, id) {
+				live++
+			}
+			if s.answered(id) {
+				answered++
+			}
+		}
+		allLive = allLive && live == len(others)
+		allAnswered = allAnswered && answered == len(others)
+		// More than a minority shares a member with every majority. And once all have answered,
+		// there is nothing more to learn, even if some had lost their data.
+		enough = enough && (live > len(r.Voters)-majority(len(r.Voters)) || answered == len(others))
+	}
+	switch {
+	case allLive, enough && s.jump != 0:
+		g.endSurvey(&caveat{term: s.term, log: s.log})
+	case !allAnswered && g.since(s.began) < waitForLast:
+	case g.caveat != nil && (s.led || g.office != nil || compareLogs(g.log.last(), g.caveat.log) >= 0):
+		g.endSurvey(g.caveat) // the old one is in nobody's way, so a new one is not worth an election
+	case enough:
+		// A candidate is at most one term ahead of a majority, so two is past it.
+		g.beginSurvey(s.term + 2)
+		g.survey.roster = s.roster
+	case g.caveat != nil && g.since(s.began) > resurveyEvery:
+		g.endSurvey(g.caveat) // the next one starts from fresh answers
+	}
+}
+
+func (g *Group) endSurvey(c *caveat) {
+	first, led := g.caveat == nil, g.survey.led
+	g.survey, g.caveat = nil, c
+	g.resurveyAt = g.host.now.Add(resurveyEvery)
+	g.reachTerm(c.term)
+	g.awaitingDisk = g.awaitingDisk && !first
+	switch {
+	case !first:
+	case led:
+		g.awaitTurn(electionTimeout)
+	case len(g.roster.Voters) == 1:
+		g.electAt = g.host.now
+	default:
+		g.awaitTurn(turn)
+	}
+}
