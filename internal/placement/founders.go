@@ -17,7 +17,12 @@ const (
 // foundStewards picks the founders of the stewards that are new. Regional ones pick first, since
 // they have the least choice.
 func (d *draft) foundStewards(now unit.Time) {
-	h := newHosts(d.next, activeNodes(d.next), len(d.old.Nodes))
+	// A node that joins a running cluster starts with an empty disk, which can found nothing.
+	candidates := activeNodes(d.next)
+	if len(d.old.Nodes) > 0 {
+		candidates = keep(candidates, func(id unit.NodeID) bool { return int(id) < len(d.old.Nodes) })
+	}
+	h := newHosts(d.next, candidates)
 	for _, regional := range []bool{true, false} {
 		for id := len(d.old.Stewards); id < len(d.next.Stewards); id++ {
 			if s := &d.next.Stewards[id]; regional == (s.Region != "") {
@@ -32,14 +37,13 @@ func (d *draft) foundStewards(now unit.Time) {
 type hosts struct {
 	nodes      []plan.Node
 	candidates []unit.NodeID
-	running    int // nodes from this id on are new, and may not be started for a while
 	hosted     []int
 	led        []int
 }
 
-func newHosts(p *plan.Plan, candidates []unit.NodeID, running int) *hosts {
+func newHosts(p *plan.Plan, candidates []unit.NodeID) *hosts {
 	h := &hosts{
-		nodes: p.Nodes, candidates: candidates, running: running,
+		nodes: p.Nodes, candidates: candidates,
 		hosted: make([]int, len(p.Nodes)), led: make([]int, len(p.Nodes)),
 	}
 	for _, s := range p.Stewards {
@@ -72,7 +76,7 @@ func (h *hosts) founders(region string) []unit.NodeID {
 			if len(picked) == 0 {
 				led = h.led[id]
 			}
-			return cost{misplaced, one(int(id) >= h.running), led, h.hosted[id], inRegion[r], h.scatter(id)}
+			return cost{misplaced, led, h.hosted[id], inRegion[r], h.scatter(id)}
 		})
 		picked = append(picked, id)
 		inRegion[h.nodes[id].Region]++
@@ -85,7 +89,7 @@ func (h *hosts) founders(region string) []unit.NodeID {
 func (h *hosts) scatter(id unit.NodeID) int { return mix(id, unit.NodeID(h.hosted[id])) }
 
 // cost ranks a choice. Earlier entries outweigh all later ones.
-type cost [6]int
+type cost [5]int
 
 // cheapest returns the best of the candidates that are not taken.
 func cheapest(candidates, taken []unit.NodeID, costOf func(unit.NodeID) cost) (best unit.NodeID, found bool) {

@@ -26,6 +26,9 @@ func Found(t *topology.Topology, cluster string, now unit.Time) *plan.Plan {
 func Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*plan.Plan, Diff, error) {
 	d := newDraft(old)
 	d.follow(t)
+	if stay := activeNodes(d.next); int(stay[0]) >= len(old.Nodes) {
+		return nil, nil, errors.New("no present edge is in the new topology; add the new edges first, and remove the old ones once those run")
+	}
 	if err := d.checkAddresses(); err != nil {
 		return nil, nil, err
 	}
@@ -80,7 +83,7 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 	if len(alive) == 0 {
 		return nil, errors.New("no edge is left to found the steward on")
 	}
-	s.Founders = newHosts(next, alive, len(next.Nodes)).founders(s.Region)
+	s.Founders = newHosts(next, alive).founders(s.Region)
 	s.Generation++
 	s.FoundedAt = max(now, s.FoundedAt+1)
 	return next, nil
