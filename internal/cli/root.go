@@ -18,6 +18,10 @@ const (
 
 func commands() []*cobra.Command {
 	return []*cobra.Command{
+		newUpCommand(),
+		newInitCommand(),
+		newFaultCommand(),
+		newCertCommand(),
 		newVersionCommand(),
 	}
 }

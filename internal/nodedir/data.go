@@ -35,6 +35,7 @@ type fileIdentity struct {
 type Data struct {
 	Founder bool // it is as init made it, and has never been started
 	Copied  bool // it is not the folder that this node last wrote to
+	Stamped bool // it has a stamp from an earlier run, and is no copy
 
 	dir  string
 	mine stamp
@@ -76,7 +77,7 @@ func (d *Data) inspect() error {
 		return nil
 	}
 	actual, err := identify(path)
-	d.Copied = actual != found.File
+	d.Copied, d.Stamped = actual != found.File, actual == found.File
 	return err
 }
 

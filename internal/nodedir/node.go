@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 
+	"headroom/api"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/pki"
@@ -63,3 +65,9 @@ func (n *Node) Identity(log *slog.Logger) (*pki.Identity, error) {
 
 // DataDir returns the part of a node's folder that the node writes to.
 func DataDir(nodeDir string) string { return filepath.Join(nodeDir, dataDir) }
+
+// IsLoopback reports whether a host:port can only be reached from its own machine.
+func IsLoopback(addr string) bool {
+	host, _, err := net.SplitHostPort(addr)
+	return err == nil && api.IsLoopback(host)
+}

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"headroom/internal/local"
+	"headroom/internal/nodedir"
+	"headroom/internal/topology"
+	"headroom/internal/workload"
+)
+
+func newFaultCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "fault ACTION TARGET [DELAY]",
+		Short: "Break or repair part of a cluster that 'headroom up' is running",
+		Long: `Do something to a local cluster, and return once it is in force. The target is an edge,
+region:NAME or all. Nodes started with 'headroom edge' accept no such command.
+
+  kill      end the process at once; it stays down until restart
+  restart   start it again, killing it first if it runs
+  pause     freeze the process, until resume
+  cut       drop its traffic with nodes outside the target, until heal; clients still reach it.
+            With all, every edge is cut from every other
+  slow      add DELAY to what it sends to other nodes, until heal
+  wipe      empty the disk of a killed edge
+  copy      save a copy of its data
+  restore   put that copy back in place of a killed edge's data`,
+		Example: "  headroom fault cut region:north\n  headroom fault heal all --dir /tmp/trial",
+		Args:    cobra.RangeArgs(2, 3),
+		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) (words []string, _ cobra.ShellCompDirective) {
+			switch len(args) {
+			case 0:
+				for _, action := range workload.Actions {
+					words = append(words, string(action))
+				}
+			case 1:
+				edges, _ := local.ReadEdges(dir) // without a cluster there is nothing to offer
+				for _, edge := range edges {
+					words = append(words, edge.ID)
+				}
+			}
+			return words, cobra.ShellCompDirectiveNoFileComp
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			action, err := workload.ParseAction(args[0])
+			if err != nil {
+				return usageError{err}
+			}
+			event := workload.Event{Action: action, Target: args[1]}
+			switch hasAmount := len(args) == 3; {
+			case hasAmount && !action.TakesAmount():
+				return usagef("%s takes one target and nothing more", action)
+			case hasAmount:
+				if event.Amount, err = topology.ParseDuration(args[2]); err != nil {
+					return usageError{fmt.Errorf("the delay: %w", err)}
+				}
+			}
+			return local.SendFault(cmd.Context(), dir, event)
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
+	return cmd
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/local"
+	"headroom/internal/nodedir"
+	"headroom/internal/pki"
+	"headroom/internal/placement"
+	"headroom/internal/topology"
+)
+
+func newInitCommand() *cobra.Command {
+	var file, dir string
+	cmd := &cobra.Command{
+		Use:   "init --topology FILE",
+		Short: "Found a cluster: its identity, its certificates and a folder for each node",
+		Long: `Found a cluster in a missing or empty folder. Move each nodes/EDGE in it to that edge's machine
+and run 'headroom edge' there. Keep the rest safe: ca.key signs certificates, admin.json changes
+the cluster, and client.json makes reservations.
+
+Each edge needs a peer and an api address in the topology. If none has one off loopback, the
+missing ones are free ports on this machine.`,
+		Example: "  headroom init --topology network.yaml --dir prod",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			t, err := topology.Load(file)
+			if err != nil {
+				return err
+			}
+			p := placement.Found(t, nodedir.NewClusterID(), unit.TimeOf(time.Now()))
+			if err := local.AssignAddresses(nil, p); err != nil {
+				return err
+			}
+			cluster, err := nodedir.Found(dir, p, pki.DefaultValidity)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s, with a folder for each edge in %s.\nMove each to its machine and start it there, like this:\n  headroom edge --dir %s\n",
+				p.Cluster, filepath.Dir(cluster.NodeDir(0)), cluster.NodeDir(0))
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&file, "topology", "", "the network's `file`")
+	cmd.Flags().StringVar(&dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
+	cobra.CheckErr(cmd.MarkFlagRequired("topology"))
+	return cmd
+}

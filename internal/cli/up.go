@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"headroom/internal/local"
+	"headroom/internal/nodedir"
+	"headroom/internal/topology"
+)
+
+func newUpCommand() *cobra.Command {
+	var config local.Config
+	var file string
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: `Start one process for each edge, on loopback, and stay in the foreground until SIGINT or
+SIGTERM, which stops them all.
+
+If the folder is missing or empty, a new cluster is founded in it. Otherwise the one there is
+resumed, with its reservations and its addresses. Once every edge can admit, their addresses
+are written to cluster.json in the folder. Each edge logs to nodes/EDGE/edge.log.`,
+		Example: "  headroom up\n  headroom up --topology network.yaml --dir /tmp/trial",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if file != "" {
+				if config.Topology, err = topology.Load(file); err != nil {
+					return err
+				}
+			}
+			ctx := cmd.Context()
+			config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			cluster, err := local.Start(ctx, config)
+			if err != nil {
+				if ctx.Err() != nil {
+					return nil //nolint:nilerr // it was told to stop, and has
+				}
+				return err
+			}
+			edges := cluster.Edges()
+			fmt.Fprintf(cmd.OutOrStdout(), "Every edge can admit (%d in all).\n  Addresses  %s\n  %-9s  %s\n  Live page  %s/\nPress Ctrl-C to stop.\n",
+				len(edges), filepath.Join(config.Dir, local.EdgesFile), edges[0].ID, edges[0].API, edges[0].API)
+			<-ctx.Done()
+			return cluster.Stop()
+		},
+	}
+	cmd.Flags().StringVar(&file, "topology", "", "the network's `file` (default: a small built-in network)")
+	cmd.Flags().StringVar(&config.Dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
+	return cmd
+}

@@ -1,0 +1,167 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/nodedir"
+)
+
+// Ports are handed out in blocks, below those that systems pick for outgoing connections.
+// A running cluster listens on the first port of each of its blocks. That claims the block
+// against other clusters, also while the edge that has one of its ports is down.
+const (
+	firstPort  = 10_240
+	blockPorts = 64
+	blocks     = 340
+	loopback   = "127.0.0.1"
+)
+
+type block int
+
+func (b block) port(i int) int { return firstPort + int(b)*blockPorts + i }
+
+func address(port int) string { return net.JoinHostPort(loopback, strconv.Itoa(port)) }
+
+// blockOf reports false for an address that this file would not hand out.
+func blockOf(addr string) (block, bool) {
+	parsed, err := netip.ParseAddrPort(addr)
+	offset := int(parsed.Port()) - firstPort
+	ours := err == nil && parsed.Addr().String() == loopback && offset > 0 && offset < blocks*blockPorts
+	return block(offset / blockPorts), ours && offset%blockPorts != 0
+}
+
+func isLocal(p *plan.Plan) bool {
+	return !slices.ContainsFunc(addresses(p), func(addr *string) bool { return !nodedir.IsLoopback(*addr) })
+}
+
+func addresses(p *plan.Plan) []*string {
+	var all []*string
+	for i := range p.Nodes {
+		if n := &p.Nodes[i]; n.State != plan.Retired {
+			all = append(all, &n.APIAddr, &n.PeerAddr)
+		}
+	}
+	return all
+}
+
+// claims are the blocks that this process holds.
+type claims map[block]net.Listener
+
+func (c claims) take(b block) error {
+	if c[b] != nil {
+		return nil
+	}
+	l, err := net.Listen("tcp", address(b.port(0)))
+	if err == nil {
+		c[b] = l
+	}
+	return err
+}
+
+func (c claims) release() {
+	for b, l := range c {
+		_ = l.Close()
+		delete(c, b)
+	}
+}
+
+// takeAll claims the blocks of the addresses that p has.
+func (c claims) takeAll(p *plan.Plan) error {
+	for _, addr := range addresses(p) {
+		if b, ok := blockOf(*addr); ok {
+			if err := c.take(b); err != nil {
+				return fmt.Errorf("this cluster's ports %d to %d are taken, perhaps by another local cluster: %w", b.port(0), b.port(blockPorts-1), err)
+			}
+		}
+	}
+	return nil
+}
+
+// fill gives a free port to each empty address of p: first from blocks that p has already, then
+// from new ones. Those are drawn at random, which makes it unlikely that a stopped cluster finds
+// its ports gone.
+func (c claims) fill(p *plan.Plan) error {
+	var empty []*string
+	var own []block
+	used := map[string]bool{}
+	for _, addr := range addresses(p) {
+		used[*addr] = true
+		if b, ok := blockOf(*addr); ok && !slices.Contains(own, b) {
+			own = append(own, b)
+		} else if *addr == "" {
+			empty = append(empty, addr)
+		}
+	}
+	handOut := func(b block) {
+		for i := 1; i < blockPorts && len(empty) > 0; i++ {
+			if addr := address(b.port(i)); !used[addr] && isFree(addr) {
+				*empty[0], empty, used[addr] = addr, empty[1:], true
+			}
+		}
+	}
+	for _, b := range own {
+		handOut(b)
+	}
+	for _, b := range rand.Perm(blocks) {
+		if len(empty) > 0 && c.take(block(b)) == nil {
+			handOut(block(b))
+		}
+	}
+	if len(empty) > 0 {
+		return errors.New("this machine has too few free loopback ports for so many edges")
+	}
+	return nil
+}
+
+func isFree(addr string) bool {
+	l, err := net.Listen("tcp", addr)
+	return err == nil && l.Close() == nil
+}
+
+// AssignAddresses completes the plan that follows old, or a first plan if old is nil. A cluster
+// that is all on loopback stays there, and edges without addresses get free ports. In any other
+// cluster every edge must have its addresses already.
+func AssignAddresses(old, next *plan.Plan) error {
+	switch {
+	case old != nil && isLocal(old):
+		confine(old, next)
+	case old != nil || slices.ContainsFunc(addresses(next), func(addr *string) bool { return *addr != "" && !nodedir.IsLoopback(*addr) }):
+		return requireAddresses(next)
+	}
+	c := claims{}
+	defer c.release()
+	return c.fill(next)
+}
+
+// confine drops the addresses that are not on loopback, so that a production topology can be
+// tried on one machine as it is.
+func confine(old, next *plan.Plan) {
+	for i := range next.Nodes {
+		n, was := &next.Nodes[i], plan.Node{}
+		if old != nil && i < len(old.Nodes) {
+			was = old.Nodes[i]
+		}
+		if !nodedir.IsLoopback(n.APIAddr) {
+			n.APIAddr = was.APIAddr
+		}
+		if !nodedir.IsLoopback(n.PeerAddr) {
+			n.PeerAddr = was.PeerAddr
+		}
+	}
+}
+
+func requireAddresses(p *plan.Plan) error {
+	for _, n := range p.Nodes {
+		if n.State != plan.Retired && (n.PeerAddr == "" || n.APIAddr == "") {
+			return fmt.Errorf("edge %s needs both a peer and an api address, because the cluster is not all on one machine", n.Name)
+		}
+	}
+	return nil
+}
