@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// fileSystem is all that the package asks of the machine. Tests use one that fails and loses power.
+type fileSystem interface {
+	MkdirAll(dir string) error
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+	Create(path string) (file, error)
+	Open(path string) (file, error)
+	ReadFile(path string) ([]byte, error)
+	Rename(from, to string) error
+	RemoveAll(path string) error
+}
+
+type file interface {
+	io.WriterAt
+	io.Closer
+	Sync() error
+}
+
+// makeDir makes sure that dir exists, also after a power cut.
+func makeDir(fs fileSystem, dir string) error {
+	if err := fs.MkdirAll(dir); err != nil {
+		return err
+	}
+	return fs.SyncDir(filepath.Dir(dir))
+}
+
+type osFileSystem struct{}
+
+type osFile struct{ *os.File }
+
+func (osFileSystem) MkdirAll(dir string) error            { return os.MkdirAll(dir, 0o700) }
+func (osFileSystem) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }
+func (osFileSystem) Rename(from, to string) error         { return os.Rename(from, to) }
+func (osFileSystem) RemoveAll(path string) error          { return os.RemoveAll(path) }
+
+func (osFileSystem) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+func (osFileSystem) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (osFileSystem) Create(path string) (file, error) {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return osFile{f}, err
+}
+
+func (osFileSystem) Open(path string) (file, error) {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	return osFile{f}, err
+}

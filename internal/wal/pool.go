@@ -1,0 +1,172 @@
+package wal
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+const (
+	minSegment = 64 << 10
+	maxSegment = 4 << 20
+)
+
+// pool holds a log's spare segments. The writer takes and gives them without touching the disk;
+// tend, on another goroutine, makes and deletes them.
+//
+// It aims to own half as much again as the log needs now, or needed just before its last trim.
+// So a busier log has more in hand, and one whose live data is not growing can go on being
+// written and compacted on a disk with no space left.
+type pool struct {
+	fs   fileSystem
+	dir  string
+	wake signal
+
+	// For tend alone.
+	lastNumber uint64
+	dirMade    bool
+
+	mu      sync.Mutex
+	spares  []*segment // oldest first
+	used    int        // bytes of segments that the writer holds
+	peak    int        // used, before the last trim; zero until there is one
+	wanted  int        // bytes that the writer is waiting for
+	failure error
+}
+
+func sizeOf(segments []*segment) (size int) {
+	for _, s := range segments {
+		size += s.size
+	}
+	return size
+}
+
+// claim hands the writer the segments that it had before a restart.
+func (p *pool) claim(live []*segment) {
+	p.spares = slices.DeleteFunc(p.spares, func(s *segment) bool { return s.last != 0 })
+	p.used = sizeOf(live)
+}
+
+// take returns empty segments with room for that many full pieces, or none.
+func (p *pool) take(pieces int) []*segment {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	room := 0
+	for i, s := range p.spares {
+		s.end, s.last = segmentOverhead, 0
+		if room += s.room() / maxPiece; room >= pieces {
+			taken := slices.Clone(p.spares[:i+1])
+			p.spares = slices.Delete(p.spares, 0, i+1)
+			p.used, p.wanted = p.used+sizeOf(taken), 0
+			p.wake.raise()
+			return taken
+		}
+	}
+	if p.wanted != pieces*maxPiece {
+		p.wanted = pieces * maxPiece
+		p.wake.raise()
+	}
+	return nil
+}
+
+// give takes segments back.
+func (p *pool) give(segments []*segment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.spares = append(p.spares, segments...)
+	p.used -= sizeOf(segments)
+}
+
+// trim takes back the segments that a compaction has freed.
+func (p *pool) trim(segments []*segment) {
+	p.mu.Lock()
+	p.peak = p.used
+	p.mu.Unlock()
+	p.give(segments)
+	p.wake.raise()
+}
+
+// err says why the last try to make or delete a segment failed.
+func (p *pool) err() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.failure
+}
+
+// tend makes or deletes one segment, if need be.
+func (p *pool) tend() (changed bool, err error) {
+	var made *segment
+	size, surplus := p.review()
+	switch {
+	case size > 0:
+		made, err = p.grow(size)
+	case surplus != nil:
+		surplus.close()
+		err = errors.Join(p.fs.RemoveAll(surplus.path), p.fs.SyncDir(p.dir))
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if made != nil {
+		p.spares = append(p.spares, made)
+	}
+	p.failure = err
+	return err == nil && (made != nil || surplus != nil), err
+}
+
+// review returns the size of a segment to make, or takes out one to delete.
+func (p *pool) review() (size int, surplus *segment) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	goal := max(p.used+p.wanted, p.peak) * 3 / 2
+	size = min((goal/8/minSegment+1)*minSegment, maxSegment)
+
+	// Large segments from a busier time are replaced, or the log could never shrink below two of them.
+	outgrown := func(s *segment) bool { return p.peak > 0 && s.size > 2*size }
+	owned := p.used
+	for _, s := range p.spares {
+		if !outgrown(s) {
+			owned += s.size
+		}
+	}
+	if owned < goal {
+		return size, nil
+	}
+	// The margin keeps a log whose cycles vary from making and deleting segments in turn.
+	for i, s := range p.spares {
+		if outgrown(s) || p.peak > 0 && owned-s.size >= goal*4/3+2*minSegment {
+			p.spares = slices.Delete(p.spares, i, i+1)
+			return 0, s
+		}
+	}
+	return 0, nil
+}
+
+func (p *pool) grow(size int) (*segment, error) {
+	if !p.dirMade {
+		if err := makeDir(p.fs, p.dir); err != nil {
+			return nil, err
+		}
+		p.dirMade = true
+	}
+	s, err := p.create(size)
+	if errors.Is(err, syscall.ENOSPC) && p.dropEvidence() == nil {
+		return p.create(minSegment)
+	}
+	return s, err
+}
+
+func (p *pool) create(size int) (*segment, error) {
+	p.lastNumber++
+	return createSegment(p.fs, filepath.Join(p.dir, segmentName(p.lastNumber)), size)
+}
+
+// dropEvidence frees the space of a damaged log's files. Their folder stays, as the verdict.
+func (p *pool) dropEvidence() error {
+	names, err := p.fs.List(p.dir + damagedSuffix)
+	for _, name := range names {
+		err = errors.Join(err, p.fs.RemoveAll(filepath.Join(p.dir+damagedSuffix, name)))
+	}
+	return unlessMissing(err)
+}

@@ -1,0 +1,117 @@
+package wal
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+const (
+	segmentSuffix    = ".seg"
+	unfinishedSuffix = ".new"
+
+	// fillStep is how many zeros are synced at a time. Other files' syncs queue behind them.
+	fillStep = 256 << 10
+
+	readTries = 3
+)
+
+var zeros [fillStep]byte
+
+// segment is one file of a log. Its number says nothing of its place in the log.
+type segment struct {
+	path   string
+	file   file
+	marker marker
+	size   int
+
+	end  int    // where the next piece goes
+	last uint64 // none of the log's pieces in it has a higher number
+}
+
+func segmentName(number uint64) string { return fmt.Sprintf("%06d%s", number, segmentSuffix) }
+
+func segmentNumber(name string) (uint64, bool) {
+	n, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64)
+	return n, err == nil && name == segmentName(n)
+}
+
+// room always leaves space for a seal.
+func (s *segment) room() int { return s.size - s.end - pieceOverhead }
+
+func (s *segment) writeAt(b []byte, offset int) error {
+	_, err := s.file.WriteAt(b, int64(offset))
+	return err
+}
+
+// close ignores errors: all that matters was synced before.
+func (s *segment) close() { _ = s.file.Close() }
+
+// createSegment gives the file its name only once it is whole, so a bad header is always damage.
+func createSegment(fs fileSystem, path string, size int) (*segment, error) {
+	unfinished := path + unfinishedSuffix
+	f, err := fs.Create(unfinished)
+	if err != nil {
+		return nil, err
+	}
+	s := &segment{path: path, file: f, size: size}
+	_, _ = rand.Read(s.marker[:]) // never fails
+	if err = s.fill(); err == nil {
+		err = fs.Rename(unfinished, path)
+	}
+	if err == nil {
+		err = fs.SyncDir(filepath.Dir(path))
+	}
+	if err != nil {
+		s.close()
+		return nil, errors.Join(err, fs.RemoveAll(unfinished), fs.RemoveAll(path))
+	}
+	return s, nil
+}
+
+func (s *segment) fill() error {
+	if err := s.writeAt(segmentHeader(formatVersion, s.marker, s.size), 0); err != nil {
+		return err
+	}
+	for at := 0; at < s.size; at += fillStep {
+		from := max(at, segmentOverhead)
+		if err := s.writeAt(zeros[:min(at+fillStep, s.size)-from], from); err != nil {
+			return err
+		}
+		if err := s.file.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func openSegment(fs fileSystem, path string) (*segment, []byte, error) {
+	content, err := readSegment(fs, path)
+	if err != nil {
+		return nil, nil, err
+	}
+	m, err := parseSegmentHeader(content)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	f, err := fs.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &segment{path: path, file: f, marker: m, size: len(content)}, content, nil
+}
+
+// readSegment calls a file damaged only if the device fails on it again and again, since that
+// verdict fences the edge's quota for hours.
+func readSegment(fs fileSystem, path string) (content []byte, err error) {
+	for range readTries {
+		if content, err = fs.ReadFile(path); !errors.Is(err, syscall.EIO) {
+			return content, err
+		}
+	}
+	return nil, fmt.Errorf("%w: %w", errDamaged, err)
+}

@@ -1,0 +1,170 @@
+// Package wal keeps a node's logs in files.
+//
+// Each log is a folder of segments. A segment is filled with zeros before it is used, and used again
+// once its frames are trimmed, so saving a frame changes no metadata and claims no new space.
+// format.go describes the bytes, and history.go how a torn end is told from damage.
+//
+// The package assumes that a sync which succeeds has saved what was written since the last one,
+// and that a power cut in mid-write does not harm a sector's other bytes.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"headroom/internal/core/disk"
+)
+
+// Config is what Open needs. The callbacks come from the store's goroutines, in order for each
+// log, and may call Write and Read.
+type Config struct {
+	Dir    string // made if missing; the caller sees to it that only one process uses it
+	Saved  func(log disk.LogID, frames int)
+	Loaded func(log disk.LogID, c disk.Contents)
+	Log    *slog.Logger // nil for the default
+}
+
+// Store is a node's logs. It is safe for concurrent use.
+type Store struct {
+	config Config
+	fs     fileSystem
+	done   sync.WaitGroup
+
+	mu      sync.Mutex
+	workers map[disk.LogID]*worker
+	closed  bool
+}
+
+// Open reads every log in the folder, and returns those that have frames or are damaged.
+// All that it returns is synced. It needs no free space, unless the folder is new.
+func Open(c Config) (*Store, map[disk.LogID]disk.Contents, error) {
+	return open(c, osFileSystem{})
+}
+
+func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error) {
+	if c.Log == nil {
+		c.Log = slog.Default()
+	}
+	c.Dir = filepath.Clean(c.Dir)
+	ids, err := listLogs(fs, c.Dir)
+	if err != nil {
+		return nil, nil, fmt.Errorf("opening logs: %w", err)
+	}
+	s := &Store{config: c, fs: fs, workers: map[disk.LogID]*worker{}}
+	logs := map[disk.LogID]disk.Contents{}
+	writers := map[disk.LogID]*writer{}
+	for id := range ids {
+		w, contents, err := openLog(fs, s.dirOf(id), c.Log)
+		if err != nil {
+			for _, w := range writers {
+				w.close()
+			}
+			return nil, nil, fmt.Errorf("opening log %s: %w", nameOf(id), err)
+		}
+		writers[id] = w
+		if contents.Damaged || len(contents.Frames) > 0 {
+			logs[id] = contents
+		}
+	}
+	for id, w := range writers {
+		s.start(id, w)
+	}
+	return s, logs, nil
+}
+
+func listLogs(fs fileSystem, dir string) (map[disk.LogID]bool, error) {
+	if err := makeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	ids := map[disk.LogID]bool{}
+	for _, name := range names {
+		if id, ok := parseName(strings.TrimSuffix(name, damagedSuffix)); ok {
+			ids[id] = true
+		}
+	}
+	return ids, fs.SyncDir(dir)
+}
+
+var kindNames = map[disk.Kind]string{disk.Edge: "edge", disk.Plan: "plan", disk.Replica: "replica", disk.Backup: "backup"}
+
+func nameOf(id disk.LogID) string { return fmt.Sprintf("%s-%d", kindNames[id.Kind], id.N) }
+
+func parseName(name string) (disk.LogID, bool) {
+	_, number, _ := strings.Cut(name, "-")
+	n, err := strconv.ParseUint(number, 10, 32)
+	for kind := range kindNames {
+		if id := (disk.LogID{Kind: kind, N: uint32(n)}); err == nil && nameOf(id) == name {
+			return id, true
+		}
+	}
+	return disk.LogID{}, false
+}
+
+func (s *Store) dirOf(id disk.LogID) string { return filepath.Join(s.config.Dir, nameOf(id)) }
+
+func (s *Store) start(id disk.LogID, w *writer) {
+	k := newWorker(id, w, s.config)
+	s.workers[id] = k
+	s.done.Go(k.run)
+}
+
+// worker returns nil once the store is closed.
+func (s *Store) worker(id disk.LogID) *worker {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return nil
+	}
+	if s.workers[id] == nil {
+		s.start(id, newWriter(s.fs, s.dirOf(id)))
+	}
+	return s.workers[id]
+}
+
+// Write queues a frame, and never blocks. Config.Saved reports it once it is synced, however
+// many tries that takes. The caller must not change the frame's data.
+func (s *Store) Write(log disk.LogID, f disk.Frame) {
+	if k := s.worker(log); k != nil {
+		k.write(f)
+	}
+}
+
+// Read asks for a log's frames up to the last one given to Write. Config.Loaded delivers them.
+func (s *Store) Read(log disk.LogID) {
+	if k := s.worker(log); k != nil {
+		k.read()
+	}
+}
+
+// Err says why frames are not being saved just now. It is nil when all is well.
+func (s *Store) Err() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var errs []error
+	for _, k := range s.workers {
+		errs = append(errs, k.err())
+	}
+	return errors.Join(errs...)
+}
+
+// Close makes one more try to save what is queued, and returns an error if something is left.
+// It may call Config.Saved. Later calls of Write and Read do nothing.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	s.closed = true
+	for _, k := range s.workers {
+		k.stop()
+	}
+	s.mu.Unlock()
+	s.done.Wait()
+	return s.Err()
+}

@@ -1,0 +1,231 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"headroom/internal/core/disk"
+)
+
+const (
+	backupSyncGap = time.Second
+	firstPause    = 5 * time.Millisecond
+	longestPause  = 500 * time.Millisecond
+)
+
+// signal wakes one goroutine, now or when it next waits.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// backoff is the pause before the next try. It is zero while things work.
+type backoff time.Duration
+
+func (b *backoff) next() time.Duration {
+	*b = backoff(min(max(2*time.Duration(*b), firstPause), longestPause))
+	return time.Duration(*b)
+}
+
+// worker drives one log: it writes on one goroutine, and prepares segments on another.
+type worker struct {
+	id     disk.LogID
+	writer *writer
+	config Config
+	wake   signal
+
+	syncGap  time.Duration
+	nextSync time.Time
+	retry    time.Time
+	pause    backoff
+
+	mu       sync.Mutex
+	inbox    []disk.Frame
+	reads    []int // for each Read, how much of the inbox came before it
+	stopping bool
+	failure  error
+}
+
+func newWorker(id disk.LogID, w *writer, c Config) *worker {
+	k := &worker{id: id, writer: w, config: c, wake: newSignal()}
+	if id.Kind == disk.Backup {
+		k.syncGap = backupSyncGap
+	}
+	return k
+}
+
+func (k *worker) write(f disk.Frame) {
+	k.mu.Lock()
+	k.inbox = append(k.inbox, f)
+	k.mu.Unlock()
+	k.wake.raise()
+}
+
+func (k *worker) read() {
+	k.mu.Lock()
+	k.reads = append(k.reads, len(k.inbox))
+	k.mu.Unlock()
+	k.wake.raise()
+}
+
+func (k *worker) stop() {
+	k.mu.Lock()
+	k.stopping = true
+	k.mu.Unlock()
+	k.wake.raise()
+}
+
+func (k *worker) err() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.failure
+}
+
+func (k *worker) run() {
+	quit := make(chan struct{})
+	var stocker sync.WaitGroup
+	stocker.Go(func() { k.stock(quit) })
+
+	timer := time.NewTimer(0)
+	for !k.collect() {
+		if wait := k.step(time.Now()); wait > 0 {
+			timer.Reset(wait)
+		}
+		if len(k.wake) == 0 {
+			k.writer.seal()
+		}
+		select {
+		case <-k.wake:
+		case <-timer.C:
+		}
+	}
+	close(quit)
+	stocker.Wait()
+	k.finish()
+}
+
+// collect empties the inbox, answers reads, and reports whether to stop.
+func (k *worker) collect() bool {
+	k.mu.Lock()
+	before, reads, stopping := len(k.writer.unsaved), k.reads, k.stopping
+	k.writer.unsaved = append(k.writer.unsaved, k.inbox...)
+	clear(k.inbox)
+	k.inbox, k.reads = k.inbox[:0], nil
+	k.mu.Unlock()
+
+	for _, n := range reads {
+		contents, err := k.writer.read(before + n)
+		if err != nil {
+			k.config.Log.Error("a log cannot be read back", "log", nameOf(k.id), "cause", err)
+		}
+		k.config.Loaded(k.id, contents)
+	}
+	return stopping
+}
+
+// step writes and syncs what is due. It returns how long until more is due, or zero to wait for news.
+func (k *worker) step(now time.Time) time.Duration {
+	if now.Before(k.retry) {
+		return k.retry.Sub(now)
+	}
+	w := k.writer
+	err := w.write()
+	if err == nil && w.written > 0 {
+		if now.Before(k.nextSync) {
+			return k.nextSync.Sub(now)
+		}
+		k.nextSync = now.Add(k.syncGap)
+		err = k.sync()
+	}
+	if err != nil {
+		k.report(err)
+		pause := k.pause.next()
+		k.retry = time.Now().Add(pause)
+		return pause
+	}
+	k.pause = 0
+	if len(w.unsaved) == 0 {
+		k.report(nil)
+	} else if err := w.pool.err(); err != nil {
+		k.report(err)
+	}
+	return 0
+}
+
+func (k *worker) sync() error {
+	saved, err := k.writer.sync()
+	if err != nil {
+		return err
+	}
+	k.config.Saved(k.id, saved)
+	if len(k.writer.unsaved) > 0 {
+		k.wake.raise() // a trim may have made room for them
+	}
+	return nil
+}
+
+func (k *worker) report(err error) {
+	if err != nil {
+		err = fmt.Errorf("log %s: %w", nameOf(k.id), err)
+	}
+	k.mu.Lock()
+	old := k.failure
+	k.failure = err
+	k.mu.Unlock()
+	switch {
+	case old == nil && err != nil:
+		k.config.Log.Error("the disk is not saving", "cause", err)
+	case old != nil && err == nil:
+		k.config.Log.Info("the disk is saving again", "log", nameOf(k.id))
+	}
+}
+
+// stock keeps the pool of spare segments at its size.
+func (k *worker) stock(quit <-chan struct{}) {
+	pool := k.writer.pool
+	for pause := backoff(0); ; {
+		var retry <-chan time.Time
+		changed, err := pool.tend()
+		if changed || err != nil {
+			k.wake.raise()
+		}
+		if err != nil {
+			retry = time.After(pause.next())
+		} else {
+			pause = 0
+		}
+		if changed {
+			pool.wake.raise()
+		}
+		select {
+		case <-pool.wake:
+		case <-retry:
+		case <-quit:
+			return
+		}
+	}
+}
+
+// finish saves what is left, up to the first error.
+func (k *worker) finish() {
+	w := k.writer
+	var err error
+	for err == nil && len(w.unsaved) > 0 {
+		if err = w.write(); err == nil && w.written > 0 {
+			err = k.sync()
+		} else if err == nil {
+			_, err = w.pool.tend()
+		}
+	}
+	w.seal()
+	k.report(errors.Join(err, w.syncSeal()))
+	w.close()
+}

@@ -1,0 +1,227 @@
+package wal
+
+import (
+	"slices"
+
+	"headroom/internal/core/disk"
+)
+
+// writeStep bounds the buffer, which would otherwise grow to the size of the largest frame.
+const writeStep = 256 << 10
+
+// progress is how far a log has got.
+type progress struct {
+	tip   pieceName
+	base  uint64 // the first piece of the latest Base
+	start uint64 // the first piece still needed
+}
+
+func (g *progress) advance(p *piece) {
+	g.tip = p.name
+	if p.flags&flagBase != 0 {
+		g.base = p.name.seq
+	}
+	if p.flags&flagTrim != 0 {
+		g.start = g.base
+	}
+}
+
+// writer appends to one log. It has no goroutine or clock of its own.
+type writer struct {
+	pool    *pool
+	run     uint32
+	attempt uint32
+	lost    bool // the log was damaged, and nothing has been saved since
+
+	unsaved []disk.Frame
+	written int // how many of them are in segments
+	progress
+	live  []*segment // the last is being filled
+	dirty []*segment
+	buf   []byte // pieces that go just before the last segment's end
+
+	// As of the last sync.
+	saved     progress
+	savedLive int
+	savedEnd  int
+
+	sealed  bool
+	suspect bool // the last segment has failed, so prefer another
+}
+
+func newWriter(fs fileSystem, dir string) *writer {
+	return &writer{pool: &pool{fs: fs, dir: dir, wake: newSignal()}, run: 1}
+}
+
+func (w *writer) current() *segment { return w.live[len(w.live)-1] }
+
+// write puts unsaved frames into segments, for as long as there is room.
+func (w *writer) write() error {
+	var err error
+	for room := true; room && err == nil && w.written < len(w.unsaved); {
+		room, err = w.writeFrame(w.unsaved[w.written])
+	}
+	if err == nil {
+		err = w.flush()
+	}
+	if err != nil {
+		w.rewind()
+	}
+	return err
+}
+
+// writeFrame starts a frame in a new segment unless all of it fits the current one,
+// so that most frames need only one file synced.
+func (w *writer) writeFrame(f disk.Frame) (room bool, err error) {
+	pieces := piecesFor(len(f.Data))
+	fits := len(w.live) > 0 && len(f.Data)+pieces*pieceOverhead <= w.current().room()
+	var fresh []*segment
+	if !fits || w.suspect {
+		if fresh = w.pool.take(pieces); fresh == nil && !fits {
+			return false, nil
+		}
+		w.suspect = false
+	}
+	for i := range pieces {
+		turn := len(fresh) > 0 && (i == 0 || w.current().room() < maxPiece)
+		if turn || len(w.buf) >= writeStep {
+			if err := w.flush(); err != nil {
+				w.pool.give(fresh)
+				return false, err
+			}
+		}
+		if turn {
+			w.live, fresh = append(w.live, fresh[0]), fresh[1:]
+		}
+		w.addPiece(f, i, pieces)
+	}
+	w.written++
+	return true, nil
+}
+
+func (w *writer) addPiece(f disk.Frame, i, pieces int) {
+	p := piece{
+		name:    pieceName{w.run, w.tip.seq + 1},
+		prevRun: w.tip.run,
+		synced:  w.saved.tip,
+		attempt: w.attempt,
+		data:    f.Data[i*maxPieceData : min((i+1)*maxPieceData, len(f.Data))],
+	}
+	if f.Base && i == 0 {
+		p.flags |= flagBase
+	}
+	if i < pieces-1 {
+		p.flags |= flagMore
+	} else if f.Trim {
+		p.flags |= flagTrim
+	}
+	s := w.current()
+	w.buf = p.appendTo(w.buf, s.marker)
+	s.end, s.last = s.end+pieceOverhead+len(p.data), p.name.seq
+	w.advance(&p)
+}
+
+func (w *writer) flush() error {
+	if len(w.buf) == 0 {
+		return nil
+	}
+	s, buf := w.current(), w.buf
+	if !slices.Contains(w.dirty, s) {
+		w.dirty = append(w.dirty, s)
+	}
+	w.buf, w.sealed = buf[:0], false
+	return s.writeAt(buf, s.end-len(buf))
+}
+
+// sync saves the written frames, and returns how many they were.
+func (w *writer) sync() (int, error) {
+	for _, s := range w.dirty {
+		if err := s.file.Sync(); err != nil {
+			w.rewind()
+			return 0, err
+		}
+	}
+	frames, left, trimmed := w.written, w.savedLive-1, w.start > w.saved.start
+	w.unsaved, w.lost = slices.Delete(w.unsaved, 0, frames), false
+	w.saved = w.progress
+	if left >= 0 && w.live[left] != w.current() {
+		// With this, the log is not taken to end here if the next segment goes missing.
+		w.sealIn(w.live[left])
+	}
+	if trimmed {
+		freed := slices.IndexFunc(w.live, func(s *segment) bool { return s.last >= w.start })
+		w.pool.trim(w.live[:freed])
+		w.live = slices.Delete(w.live, 0, freed)
+	}
+	w.commit()
+	return frames, nil
+}
+
+// commit makes the present state the one to rewind to.
+func (w *writer) commit() {
+	w.saved, w.savedLive, w.written, w.dirty = w.progress, len(w.live), 0, w.dirty[:0]
+	if len(w.live) > 0 {
+		w.savedEnd = w.current().end
+	}
+}
+
+// rewind forgets all that was written since the last sync, so that it is written again. After a
+// failure the kernel may have dropped those pages, and a second sync would succeed without them.
+func (w *writer) rewind() {
+	w.pool.give(w.live[w.savedLive:])
+	w.live = w.live[:w.savedLive]
+	if len(w.live) > 0 {
+		w.current().end, w.current().last = w.savedEnd, w.saved.tip.seq
+	}
+	w.progress, w.buf, w.suspect = w.saved, w.buf[:0], true
+	w.attempt++
+	w.commit()
+}
+
+// seal notes that the last frame was synced, as the next frame would, which goes in its place.
+// Without it, corruption in a quiet log's last frame would pass for a torn end.
+func (w *writer) seal() {
+	if !w.sealed && w.written == 0 && len(w.live) > 0 {
+		w.sealIn(w.current())
+		w.sealed = true
+	}
+}
+
+// sealIn needs no sync and ignores errors, since a log is whole without its seals.
+func (w *writer) sealIn(s *segment) {
+	p := piece{name: pieceName{run: w.run}, synced: w.saved.tip}
+	_ = s.writeAt(p.appendTo(w.buf, s.marker), s.end)
+}
+
+func (w *writer) syncSeal() error {
+	if len(w.live) == 0 {
+		return nil
+	}
+	return w.current().file.Sync()
+}
+
+// read returns the saved frames and that many unsaved ones. An error says why the result is Damaged.
+func (w *writer) read(unsaved int) (disk.Contents, error) {
+	if w.lost && unsaved == 0 {
+		return disk.Contents{Damaged: true}, nil
+	}
+	h := newHistory()
+	for _, s := range w.live[:w.savedLive] {
+		content, err := readSegment(w.pool.fs, s.path)
+		if err != nil {
+			return disk.Contents{Damaged: true}, err
+		}
+		h.add(s, content)
+	}
+	chain, err := h.chainTo(w.saved.tip)
+	if err != nil {
+		return disk.Contents{Damaged: true}, err
+	}
+	return disk.Contents{Frames: afterTrim(append(framesOf(chain), w.unsaved[:unsaved]...))}, nil
+}
+
+func (w *writer) close() {
+	for _, s := range slices.Concat(w.live, w.pool.spares) {
+		s.close()
+	}
+}
