@@ -22,6 +22,8 @@ func commands() []*cobra.Command {
 		newInitCommand(),
 		newFaultCommand(),
 		newCertCommand(),
+		newCheckCommand(),
+		newScenarioCommand(),
 		newVersionCommand(),
 	}
 }

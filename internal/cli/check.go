@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/topology"
+	"headroom/internal/workload"
+)
+
+func newCheckCommand() *cobra.Command {
+	var largestText string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "check FILE",
+		Short: "Validate a topology or a workload folder, and list its thin links",
+		Long: `Validates a topology file, or a whole workload folder, and exits non-zero if it is bad.
+
+Headroom promises to reject a request only if a link on its path is at least 95% reserved.
+On a thin link the last 5% is too small for every sharing edge to keep two of the largest
+requests in hand, so the promise holds only up to the fill shown. Above that fill a first try
+may be rejected with a time at which to try again. A thin link is never overbooked.`,
+		Example: "  headroom check topology.yaml --largest 50Mbps",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var largest unit.Kbps
+			if cmd.Flags().Changed("largest") {
+				var err error
+				if largest, err = topology.ParseCapacity(largestText); err != nil {
+					return usagef("--largest: %w", err)
+				}
+			}
+			result, err := checkInput(args[0], largest)
+			if asJSON {
+				encoder := json.NewEncoder(cmd.OutOrStdout())
+				encoder.SetIndent("", "  ")
+				return errors.Join(err, encoder.Encode(result))
+			}
+			if err != nil {
+				return err
+			}
+			return result.print(cmd.OutOrStdout(), args[0])
+		},
+	}
+	cmd.Flags().StringVar(&largestText, "largest", "",
+		"the largest request that clients make (default "+topology.FormatCapacity(topology.DefaultLargestRequest)+", or the trace's largest)")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, also for a bad file")
+	return cmd
+}
+
+type checkResult struct {
+	Valid    bool           `json:"valid"`
+	Problems []checkProblem `json:"problems,omitempty"`
+	*checkSummary
+}
+
+type checkProblem struct {
+	File string `json:"file"`
+	topology.Problem
+}
+
+type checkSummary struct {
+	Edges    int            `json:"edges"`
+	Regions  int            `json:"regions"`
+	Links    int            `json:"links"`
+	Paths    int            `json:"paths"`
+	Workload *checkWorkload `json:"workload,omitempty"`
+	Largest  unit.Kbps      `json:"largest_request_kbps"`
+	Thin     []checkThin    `json:"thin_links"` // thinnest first
+}
+
+type checkWorkload struct {
+	Standing int64   `json:"standing_rows"`
+	Timed    int64   `json:"timed_rows"`
+	Events   int     `json:"events"`
+	Seconds  float64 `json:"duration_s"`
+}
+
+type checkThin struct {
+	ID       string    `json:"id"`
+	Capacity unit.Kbps `json:"capacity_kbps"`
+	Sharers  int       `json:"sharers"`
+	Fill     float64   `json:"promise_holds_up_to"`
+}
+
+func checkInput(path string, largest unit.Kbps) (checkResult, error) {
+	t, w, err := loadForCheck(path)
+	if err != nil {
+		return checkResult{Problems: checkProblems(path, err)}, err
+	}
+	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
+	for _, e := range t.Edges {
+		s.Paths += len(e.Paths)
+	}
+	if w != nil {
+		s.Workload = &checkWorkload{w.Size.Standing, w.Size.Timed, len(w.Events), w.Duration.Seconds()}
+		largest = cmp.Or(largest, w.Largest)
+	}
+	s.Largest = cmp.Or(largest, topology.DefaultLargestRequest)
+	for _, thin := range t.ThinLinks(s.Largest) {
+		l := t.Links[thin.Link]
+		// Rounded down, so that the figure shown is itself a promise.
+		s.Thin = append(s.Thin, checkThin{l.ID, l.Capacity, thin.Sharers, math.Floor(thin.Fill*1000+1e-9) / 1000})
+	}
+	slices.SortStableFunc(s.Thin, func(a, b checkThin) int { return cmp.Compare(a.Fill, b.Fill) })
+	return checkResult{Valid: true, checkSummary: s}, nil
+}
+
+func loadForCheck(path string) (*topology.Topology, *workload.Workload, error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		t, err := topology.Load(path)
+		return t, nil, err
+	}
+	w, err := workload.Load(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	return w.Topology, w, nil
+}
+
+func checkProblems(path string, err error) (problems []checkProblem) {
+	if several, ok := err.(interface{ Unwrap() []error }); ok {
+		for _, err := range several.Unwrap() {
+			problems = append(problems, checkProblems(path, err)...)
+		}
+		return problems
+	}
+	bad, ok := errors.AsType[*topology.FileError](err)
+	if !ok {
+		return []checkProblem{{path, topology.Problem{Cause: err.Error()}}}
+	}
+	for _, p := range bad.Problems {
+		problems = append(problems, checkProblem{bad.File, p})
+	}
+	return problems
+}
+
+func (s *checkSummary) print(out io.Writer, path string) error {
+	fmt.Fprintf(out, "%s is valid. Edges: %d, regions: %d, links: %d, paths: %d.\n", path, s.Edges, s.Regions, s.Links, s.Paths)
+	if w := s.Workload; w != nil {
+		fmt.Fprintf(out, "Standing rows: %d, timed rows: %d over %.1f s, events: %d.\n", w.Standing, w.Timed, w.Seconds, w.Events)
+	}
+	largest := topology.FormatCapacity(s.Largest)
+	if len(s.Thin) == 0 {
+		_, err := fmt.Fprintf(out, "No link is thin for requests of up to %s.\n", largest)
+		return err
+	}
+	fmt.Fprintf(out, "Thin links for requests of up to %s: %d.\n\n", largest, len(s.Thin))
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "LINK\tCAPACITY\tSHARERS\tPROMISE HOLDS UP TO")
+	for _, l := range s.Thin {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%.1f%%\n", l.ID, topology.FormatCapacity(l.Capacity), l.Sharers, 100*l.Fill)
+	}
+	return table.Flush()
+}
