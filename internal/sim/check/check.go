@@ -95,7 +95,7 @@ func (c *Checker) edge(id unit.NodeID) *edge {
 // Stepped checks promises 1 and 4 after a step of one node.
 func (c *Checker) Stepped(id unit.NodeID, n Node) {
 	e := c.edge(id)
-	if e.plan = n.Plan(); e.plan.Version > c.plan.Version {
+	if e.plan = n.Plan(); e.plan.Rank().After(c.plan.Rank()) {
 		c.adopt(e.plan)
 	}
 	e.view = n.Edge()

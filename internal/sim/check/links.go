@@ -59,6 +59,11 @@ func (l *link) ceiling() unit.Kbps {
 }
 
 func (c *Checker) adopt(p *plan.Plan) {
+	// Refounding the Arbiter may use a version's number again, and a ledger shows only the number.
+	version := p.Version
+	if c.plan != nil {
+		version = max(version, c.plan.Version+1)
+	}
 	c.plan = p
 	for i, pl := range p.Links {
 		if i == len(c.links) {
@@ -66,7 +71,7 @@ func (c *Checker) adopt(p *plan.Plan) {
 		}
 		l := c.links[i]
 		if n := len(l.limits); n == 0 || l.limits[n-1].capacity != pl.Capacity {
-			l.limits = append(l.limits, limit{p.Version, pl.Capacity})
+			l.limits = append(l.limits, limit{version, pl.Capacity})
 		}
 	}
 	for len(c.stewards) < len(p.Stewards) {

@@ -175,6 +175,14 @@ func (d *Disk) Synced(id disk.LogID) []disk.Frame {
 	return nil
 }
 
+// Unsynced counts the frames of a log that a crash might lose.
+func (d *Disk) Unsynced(id disk.LogID) int {
+	if i, found := d.find(id); found {
+		return len(d.logs[i].pending)
+	}
+	return 0
+}
+
 // Corrupt makes a log unreadable. The machine must be down.
 func (d *Disk) Corrupt(id disk.LogID) {
 	l := d.open(id)

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -17,6 +16,8 @@ type Machine struct {
 	Disk    Disk
 	Process Process // nil while the machine is down
 	Starts  int
+	Lag     time.Duration        // added to what it sends to other machines
+	Sent    [wire.Classes]uint64 // to other machines, since it last started
 
 	world       *World
 	inbox       []input
@@ -60,6 +61,7 @@ func (m *Machine) Start() error {
 	w := m.world
 	w.Logf("n%d starts", m.ID)
 	m.Starts++
+	clear(m.Sent[:])
 	m.Clock.zero = w.now - Span{0, time.Minute}.Draw(w.Rand)
 	m.wakeAt, m.alarmAt = never, never
 	p, err := w.Open(Boot{
@@ -128,11 +130,6 @@ func (m *Machine) Resume() {
 		effect()
 	}
 	m.wakeBy(m.world.now)
-}
-
-// Submit gives a request to the process. It does nothing if the machine is down.
-func (m *Machine) Submit(t call.Ticket, r call.Request) {
-	m.Do(func() { m.Process.Submit(t, &r) })
 }
 
 // Do calls f within a step of the process, between Advance and Flush. If the process is

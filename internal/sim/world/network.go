@@ -25,7 +25,6 @@ type Network struct {
 	// Blocked says whether a partition stops a message. It is asked when the message leaves.
 	Blocked func(from, to unit.NodeID, m wire.Message) bool
 
-	Sent                    [wire.Classes]uint64 // to other machines
 	Lost, Repeated, Delayed uint64
 
 	world *World
@@ -43,7 +42,7 @@ func (n *Network) send(from *Machine, to unit.NodeID, m wire.Message) {
 		w.queue.push(w.now+selfHop, event{messageEvent, from, input{from: to, message: m}})
 		return
 	}
-	n.Sent[m.Class()]++
+	from.Sent[m.Class()]++
 	if n.Blocked != nil && n.Blocked(from.ID, to, m) {
 		return
 	}
@@ -61,7 +60,7 @@ func (n *Network) send(from *Machine, to unit.NodeID, m wire.Message) {
 
 func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
 	w := n.world
-	at := w.now + n.Hop.Draw(w.Rand)
+	at := w.now + n.Hop.Draw(w.Rand) + from.Lag
 	if n.Ordered {
 		if missing := int(to) + 1 - len(from.lastArrival); missing > 0 {
 			from.lastArrival = append(from.lastArrival, make([]time.Duration, missing)...)
