@@ -18,7 +18,8 @@ const protocol = "headroom-peer/1"
 type shape byte
 
 const (
-	shapeWhole shape = iota + 1
+	shapeWhole      shape = iota + 1
+	shapeFirstPiece       // also abandons a body that was left unfinished
 	shapePiece
 	shapeLastPiece
 )
@@ -94,12 +95,15 @@ func (o *outbox) take(b []byte) []byte {
 	o.express, o.inExpress = keepIfSmall(o.express), [classes]int{}
 	for start := len(b); len(o.bulk) > 0 && len(b)-start < pieceBytes; {
 		p := o.bulk[0]
-		rest := p.body[o.offset:]
+		rest, more, last := p.body[o.offset:], shapePiece, shapeLastPiece
+		if o.offset == 0 {
+			more, last = shapeFirstPiece, shapeWhole
+		}
 		if len(rest) > pieceBytes {
 			o.offset += pieceBytes
-			return appendFrame(b, shapePiece, rest[:pieceBytes])
+			return appendFrame(b, more, rest[:pieceBytes])
 		}
-		b = appendFrame(b, shapeLastPiece, rest)
+		b = appendFrame(b, last, rest)
 		o.bulk[0] = parcel{}
 		o.bulk, o.offset = o.bulk[1:], 0
 		o.inBulk[p.class]--
@@ -155,15 +159,20 @@ func (in *inbox) next() ([]byte, error) {
 	}
 	_, _ = in.r.Discard(headerBytes)
 	into := &in.pieces
-	if s == shapeWhole {
+	switch {
+	case s == shapeWhole:
 		into = &in.whole
+	case s == shapeFirstPiece:
+		in.pieces = nil
+	case in.pieces == nil:
+		return nil, errBadFrame
 	}
 	have := len(*into)
 	if have+size > maxBody {
 		return nil, errBadFrame
 	}
 	*into = slices.Grow(*into, size)[:have+size]
-	if _, err := io.ReadFull(in.r, (*into)[have:]); err != nil || s == shapePiece {
+	if _, err := io.ReadFull(in.r, (*into)[have:]); err != nil || s == shapeFirstPiece || s == shapePiece {
 		return nil, err
 	}
 	body := *into

@@ -1,0 +1,32 @@
+#!/bin/sh
+# Builds an archive for each platform, and their checksums.
+# Usage: scripts/release.sh [OUTPUT_FOLDER [OS/ARCH...]]
+set -eu
+
+root=$(cd "$(dirname "$0")/.." && pwd)
+out=${1:-$root/dist}
+[ $# -eq 0 ] || shift
+[ $# -gt 0 ] || set -- linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+mkdir -p "$out"
+out=$(cd "$out" && pwd)
+stage=$(mktemp -d)
+trap 'rm -rf "$stage"' EXIT
+
+cd "$root"
+archives=
+for platform; do
+	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
+		go build -trimpath -ldflags=-s -o "$stage/headroom" ./cmd/headroom
+	# The toolchain stamps the tag or commit into the binary, and `headroom version` prints the same.
+	version=$(go version -m "$stage/headroom" | awk '$1 == "mod" { print $3 }' | tr -d '()')
+	name=headroom-$version-${platform%/*}-${platform#*/}
+	mkdir "$stage/$name"
+	mv "$stage/headroom" "$stage/$name/"
+	cp -R LICENSE README.md deploy docs proto "$stage/$name/"
+	tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
+	archives="$archives $name.tar.gz"
+	echo "$out/$name.tar.gz"
+done
+cd "$out"
+# shellcheck disable=SC2086 # one word for each archive
+shasum -a 256 $archives >SHA256SUMS
