@@ -18,6 +18,7 @@ type Plan struct {
 	Version  Version
 	MaxTTL   time.Duration
 	Lease    time.Duration
+	Reach    time.Duration // the greatest MaxTTL+Lease of any earlier version
 	Nodes    []Node
 	Links    []Link
 	Stewards []Steward

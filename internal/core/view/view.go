@@ -71,6 +71,7 @@ type Steward struct {
 	Generation unit.Generation
 	Term       unit.Term
 	Leading    bool
+	Applied    uint64      // counts the operations that the ledger reflects; the same on every replica
 	Leader     unit.NodeID // valid if HasLeader
 	HasLeader  bool
 	Voters     []unit.NodeID
@@ -87,7 +88,7 @@ type Link struct {
 	Quota    unit.Kbps
 	Fenced   unit.Kbps
 	Pool     unit.Kbps
-	Reserved unit.Kbps // leader: the part of Quota last reported as used
+	Reserved unit.Kbps // leader: the part of Quota that edges which answer last reported as used
 	Silent   unit.Kbps // leader: the part of Quota held by edges that do not answer
 	Holders  []Holder  // only on request
 }

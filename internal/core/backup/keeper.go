@@ -1,0 +1,189 @@
+// Package backup copies an edge's log to other nodes, off the answer path. A Shipper sends
+// the log, a Keeper stores other edges' logs without reading them, and a Fetcher gets one back.
+package backup
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const (
+	format     = 1
+	headerSize = 1 + 3*8 // the format, then the mark at which the frame ends
+
+	maxUnsaved = 64 << 20 // bytes of one copy waiting for a slow disk
+	chunkBytes = 256 << 10
+	loanTime   = 10 * time.Second // how long a copy stays in memory after its last Fetch
+)
+
+// Keeper holds this node's copies of other edges' logs.
+type Keeper struct {
+	env    env.Env
+	self   unit.NodeID
+	plan   *plan.Plan
+	copies map[unit.NodeID]*stored
+	lent   []*stored // those that are in memory
+}
+
+// stored is the copy of one edge's log.
+type stored struct {
+	log          disk.LogID
+	end          unit.Mark
+	unsaved      []int // the size of each frame not yet synced
+	unsavedBytes int
+
+	reading bool
+	loan    []disk.Frame // the copy in memory, while its edge fetches it
+	loanEnd unit.Mark
+	loanDue unit.Mono
+}
+
+// NewKeeper returns a keeper of the backup logs found on disk.
+func NewKeeper(self unit.NodeID, p *plan.Plan, e env.Env, logs map[disk.LogID]disk.Contents) (*Keeper, error) {
+	k := &Keeper{env: e, self: self, plan: p, copies: map[unit.NodeID]*stored{}}
+	for id, c := range logs {
+		if id.Kind != disk.Backup || len(c.Frames) == 0 {
+			continue
+		}
+		end, err := endOf(c.Frames[len(c.Frames)-1])
+		if err != nil {
+			return nil, fmt.Errorf("backup of node %d: %w", id.N, err)
+		}
+		k.copies[unit.NodeID(id.N)] = &stored{log: id, end: end}
+	}
+	return k, nil
+}
+
+// SetPlan empties the copies that this node no longer has to keep.
+func (k *Keeper) SetPlan(p *plan.Plan) {
+	k.plan = p
+	for _, owner := range slices.Sorted(maps.Keys(k.copies)) {
+		if s := k.copies[owner]; int(owner) < len(p.Nodes) && !k.keeps(owner) && s.end != (unit.Mark{}) {
+			k.write(s, wire.Part{Frame: disk.Frame{Base: true, Trim: true}})
+		}
+	}
+}
+
+func (k *Keeper) keeps(owner unit.NodeID) bool {
+	return int(owner) < len(k.plan.Nodes) && slices.Contains(k.plan.Nodes[owner].Backups, k.self)
+}
+
+// Store takes frames from their edge.
+func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
+	if !k.keeps(owner) {
+		return
+	}
+	s := k.copies[owner]
+	if s == nil {
+		s = &stored{log: disk.LogID{Kind: disk.Backup, N: uint32(owner)}}
+		k.copies[owner] = s
+	}
+	if len(m.Parts) > 0 && s.unsavedBytes > maxUnsaved {
+		return
+	}
+	refused := m.Prev != s.end
+	if !refused {
+		for _, part := range m.Parts {
+			k.write(s, part)
+		}
+	}
+	if refused || m.Confirm {
+		k.env.Send(owner, &wire.Receipt{Attempt: m.Attempt, Has: s.end, Refused: refused})
+	}
+}
+
+func (k *Keeper) write(s *stored, p wire.Part) {
+	data := append(make([]byte, 0, headerSize+len(p.Frame.Data)), format)
+	for _, v := range []uint64{uint64(p.End.Life), uint64(p.End.Run), uint64(p.End.Pos)} {
+		data = binary.LittleEndian.AppendUint64(data, v)
+	}
+	p.Frame.Data = append(data, p.Frame.Data...)
+	s.end, s.unsaved, s.unsavedBytes = p.End, append(s.unsaved, len(p.Frame.Data)), s.unsavedBytes+len(p.Frame.Data)
+	k.env.Write(s.log, p.Frame)
+}
+
+func endOf(f disk.Frame) (unit.Mark, error) {
+	if len(f.Data) < headerSize || f.Data[0] != format {
+		return unit.Mark{}, fmt.Errorf("it is not of format %d", format)
+	}
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(f.Data[1+8*i:]) }
+	return unit.Mark{Life: unit.LifeID(word(0)), Run: unit.RunID(word(1)), Pos: unit.Position(word(2))}, nil
+}
+
+// Saved notes that frames of a copy are synced.
+func (k *Keeper) Saved(log disk.LogID, frames int) {
+	s := k.copies[unit.NodeID(log.N)]
+	for _, size := range s.unsaved[:frames] {
+		s.unsavedBytes -= size
+	}
+	s.unsaved = s.unsaved[frames:]
+}
+
+// Lend answers an edge that wants its log back, reading it from disk first if need be.
+func (k *Keeper) Lend(now unit.Mono, owner unit.NodeID, m *wire.Fetch) {
+	s := k.copies[owner]
+	switch {
+	case s == nil:
+		k.env.Send(owner, &wire.Chunk{Last: true})
+	case slices.Contains(k.lent, s) && s.loanEnd == s.end:
+		k.sendChunk(now, s, m.From)
+	case !s.reading:
+		s.reading = true
+		k.env.Read(s.log)
+	}
+}
+
+// Loaded takes a copy that Lend asked the disk for.
+func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
+	s := k.copies[unit.NodeID(log.N)]
+	s.reading, s.loan, s.loanEnd = false, nil, unit.Mark{}
+	for _, f := range c.Frames {
+		end, err := endOf(f)
+		if err != nil {
+			c.Damaged = true
+			break
+		}
+		f.Data = f.Data[headerSize:]
+		s.loan, s.loanEnd = append(s.loan, f), end
+	}
+	if c.Damaged {
+		s.loan, s.loanEnd = nil, unit.Mark{}
+		k.write(s, wire.Part{Frame: disk.Frame{Base: true, Trim: true}})
+	}
+	if !slices.Contains(k.lent, s) {
+		k.lent = append(k.lent, s)
+	}
+	k.sendChunk(now, s, 0)
+}
+
+func (k *Keeper) sendChunk(now unit.Mono, s *stored, from int) {
+	if from < 0 || from > len(s.loan) {
+		from = 0
+	}
+	to := from
+	for size := 0; to < len(s.loan) && size < chunkBytes; to++ {
+		size += len(s.loan[to].Data)
+	}
+	s.loanDue = now.Add(loanTime)
+	k.env.Send(unit.NodeID(s.log.N), &wire.Chunk{Copy: s.loanEnd, From: from, Frames: s.loan[from:to], Last: to == len(s.loan)})
+}
+
+// Tidy frees copies that nobody is fetching any more.
+func (k *Keeper) Tidy(now unit.Mono) {
+	k.lent = slices.DeleteFunc(k.lent, func(s *stored) bool {
+		if now < s.loanDue {
+			return false
+		}
+		s.loan = nil
+		return true
+	})
+}

@@ -1,0 +1,252 @@
+package backup
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/env"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+const (
+	// shipPeriod leaves 60 ms of the promised 100 for the network.
+	shipPeriod    = 40 * time.Millisecond
+	confirmPeriod = 500 * time.Millisecond
+	idlePeriod    = 5 * time.Second // between checks that a quiet backup still has its copy
+	firstProbe    = 50 * time.Millisecond
+	absentAfter   = 2 * time.Second
+
+	// TailBytes is how much of the log's end is kept in memory for backups that lag.
+	TailBytes = 4 << 20
+	tailParts = 1 << 13
+	shipBytes = 128 << 10
+)
+
+// Shipper streams an edge's synced frames to its backups.
+type Shipper struct {
+	env     env.Env
+	run     unit.RunID
+	targets []*target
+
+	tail    []wire.Part // consecutive frames
+	offsets []int       // for each, the bytes ever appended before it
+	total   int
+	before  unit.Mark // where the log stood before tail[0]
+}
+
+// target is the stream to one backup.
+type target struct {
+	node    unit.NodeID
+	attempt uint32
+	heard   bool // it has answered this run
+	cleared bool // the edge needs nothing more from its copy, so it may be written to
+	has     unit.Mark
+	sent    unit.Mark     // where its copy ends if all has arrived
+	next    unit.Position // the frame to send next; zero while waiting for a base
+	start   unit.Position // the frame that this attempt began with
+
+	shipAt, askAt unit.Mono
+	askedAt       unit.Mono // of the oldest request for a receipt still unanswered, or Never
+	probe         time.Duration
+}
+
+// NewShipper returns a shipper with no backups and an empty tail.
+func NewShipper(e env.Env) *Shipper { return &Shipper{env: e} }
+
+// Begin starts over for a new run: every backup must be heard again.
+func (s *Shipper) Begin(run unit.RunID, backups []unit.NodeID) {
+	s.run, s.targets = run, nil
+	s.SetBackups(backups)
+}
+
+// SetBackups changes the backups, leaving streams to those that stay as they are.
+func (s *Shipper) SetBackups(backups []unit.NodeID) {
+	targets := make([]*target, len(backups))
+	for i, node := range backups {
+		if targets[i] = s.target(node); targets[i] == nil {
+			targets[i] = &target{node: node, probe: firstProbe, askedAt: unit.Never}
+		}
+	}
+	s.targets = targets
+}
+
+func (s *Shipper) target(node unit.NodeID) *target {
+	if i := slices.IndexFunc(s.targets, func(t *target) bool { return t.node == node }); i >= 0 {
+		return s.targets[i]
+	}
+	return nil
+}
+
+// Append takes the log's next synced frame.
+func (s *Shipper) Append(p wire.Part) {
+	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
+	s.total += len(p.Frame.Data)
+	for len(s.tail) > 1 && (s.total-s.offsets[1] > TailBytes || len(s.tail) > tailParts || s.everywhere(s.tail[0].End.Pos)) {
+		s.before, s.tail[0] = s.tail[0].End, wire.Part{}
+		s.tail, s.offsets = s.tail[1:], s.offsets[1:]
+	}
+}
+
+func (s *Shipper) everywhere(pos unit.Position) bool {
+	return s.run != 0 && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.confirmed() < pos })
+}
+
+// confirmed is the last frame that the backup does not need.
+func (t *target) confirmed() unit.Position {
+	switch {
+	case t.next == 0:
+		return 0
+	case t.has.Life == t.sent.Life:
+		return max(t.has.Pos, t.start-1)
+	}
+	return t.start - 1
+}
+
+// index returns a frame's place in the tail, which is negative if it has been dropped.
+func (s *Shipper) index(pos unit.Position) int { return int(pos) - int(s.tail[0].End.Pos) }
+
+func (s *Shipper) bytesFrom(pos unit.Position) int {
+	if i := max(0, s.index(pos)); i < len(s.tail) {
+		return s.total - s.offsets[i]
+	}
+	return 0
+}
+
+// Hear takes a backup's receipt. If it returns true, the stream is stopped until Clear.
+func (s *Shipper) Hear(from unit.NodeID, r *wire.Receipt) (stopped bool) {
+	t := s.target(from)
+	if t == nil || r.Attempt != (wire.Attempt{Run: s.run, N: t.attempt}) {
+		return false
+	}
+	t.has, t.askedAt, t.probe = r.Has, unit.Never, firstProbe
+	if r.Refused || !t.heard {
+		t.heard, t.cleared, t.sent, t.next = true, false, r.Has, 0
+		t.attempt++
+	}
+	return !t.cleared
+}
+
+// Clear lets the stream to a backup go on, writing over whatever else its copy holds.
+func (s *Shipper) Clear(node unit.NodeID) {
+	if t := s.target(node); t != nil && t.heard {
+		t.cleared = true
+	}
+}
+
+// Cleared counts the backups that have answered this run and been cleared, and those that have not.
+func (s *Shipper) Cleared() (yes, no int) {
+	for _, t := range s.targets {
+		if t.cleared {
+			yes++
+		}
+	}
+	return yes, len(s.targets) - yes
+}
+
+func (t *target) absent(now unit.Mono) bool { return now.Sub(t.askedAt) > absentAfter }
+
+// NeedsBase reports whether a backup that is answering can be served only by restating the log.
+func (s *Shipper) NeedsBase(now unit.Mono) bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.cleared && t.next == 0 && !t.absent(now) })
+}
+
+// Congested reports whether a backup that is answering is in danger of falling off the tail.
+func (s *Shipper) Congested(now unit.Mono) bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool {
+		return t.next != 0 && !t.absent(now) && s.bytesFrom(t.confirmed()+1) > TailBytes/4
+	})
+}
+
+// Flush sends what is due, and returns when more will be.
+func (s *Shipper) Flush(now unit.Mono) unit.Mono {
+	wake := unit.Never
+	for _, t := range s.targets {
+		if t.cleared && len(s.tail) > 0 {
+			wake = min(wake, s.ship(now, t))
+		}
+		if now >= t.askAt {
+			s.send(now, t, nil, true)
+		}
+		wake = min(wake, t.askAt)
+	}
+	return wake
+}
+
+func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
+	if t.next == 0 || s.index(t.next) < 0 {
+		s.resume(t)
+	}
+	for t.next != 0 && !t.absent(now) && s.index(t.next) < len(s.tail) {
+		bulk := s.bytesFrom(t.next) >= shipBytes
+		if now < t.shipAt && !bulk {
+			return t.shipAt
+		}
+		t.shipAt = now.Add(shipPeriod)
+		t.askAt = min(t.askAt, now.Add(confirmPeriod))
+		s.send(now, t, s.gather(t), bulk || t.askAt.Sub(now) < 2*shipPeriod)
+	}
+	return unit.Never
+}
+
+// resume finds where in the tail a backup's stream can go on: right after its copy's end,
+// or else at a base of the present life.
+func (s *Shipper) resume(t *target) {
+	t.next = 0
+	last := s.tail[len(s.tail)-1].End
+	i := s.index(t.sent.Pos)
+	if t.sent.Life == last.Life && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
+		t.next = t.sent.Pos + 1
+	} else if i := slices.IndexFunc(s.tail, func(p wire.Part) bool { return p.Frame.Base && p.End.Life == last.Life }); i >= 0 {
+		t.next = s.tail[i].End.Pos
+	}
+	t.start = t.next
+}
+
+// gather joins a backup's next frames into as few parts as their Base and Trim flags allow.
+func (s *Shipper) gather(t *target) (parts []wire.Part) {
+	size := 0
+	for _, p := range s.tail[s.index(t.next):] {
+		if len(parts) == 0 || p.Frame.Base || parts[len(parts)-1].Frame.Trim {
+			p.Frame.Data = slices.Clip(p.Frame.Data)
+			parts = append(parts, p)
+		} else {
+			last := &parts[len(parts)-1]
+			last.End, last.Frame.Trim, last.Frame.Data = p.End, p.Frame.Trim, append(last.Frame.Data, p.Frame.Data...)
+		}
+		t.next++
+		if size += len(p.Frame.Data); size >= shipBytes {
+			break
+		}
+	}
+	return parts
+}
+
+func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
+	s.env.Send(t.node, &wire.Ship{Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, Confirm: confirm})
+	if len(parts) > 0 {
+		t.sent = parts[len(parts)-1].End
+	}
+	if !confirm {
+		return
+	}
+	switch {
+	case !t.heard:
+		t.askAt, t.probe = now.Add(t.probe), min(2*t.probe, confirmPeriod)
+	case t.has == t.sent && t.cleared && t.askedAt == unit.Never:
+		t.askAt = now.Add(idlePeriod)
+	default:
+		t.askAt = now.Add(confirmPeriod)
+	}
+	t.askedAt = min(t.askedAt, now)
+}
+
+// View describes the backups.
+func (s *Shipper) View(now unit.Mono) (backups []view.Backup) {
+	for _, t := range s.targets {
+		caughtUp := t.next != 0 && !t.absent(now) && t.has.Life == t.sent.Life && s.bytesFrom(t.next) < shipBytes
+		backups = append(backups, view.Backup{Node: t.node, Has: t.has, CaughtUp: caughtUp})
+	}
+	return backups
+}

@@ -1,0 +1,236 @@
+// Package clock keeps a node's time. It runs on the monotonic clock, so a step of the wall
+// clock does not move it, and it takes the wall clock's word only when peers agree.
+//
+// Now is always safe for ending reservations: it is never ahead of the true time by more than
+// Tolerance. It may be far behind, after a start or a suspension, and then it is not Trusted.
+package clock
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+// Tolerance is how far two nodes' times may differ and still agree.
+const Tolerance = 200 * time.Millisecond
+
+const (
+	jump        = Tolerance / 2 // a leap of the wall clock that may mean the node was suspended
+	sampleLife  = 10 * time.Second
+	calmPeriod  = time.Second // between pings, to one peer at a time
+	firstPeriod = 50 * time.Millisecond
+	slowPeriod  = 400 * time.Millisecond // between pings to all peers, while not trusted
+)
+
+// origin is the calendar time at which the monotonic clock read zero. Each opinion of the
+// time is kept as one, so that it stays comparable as time passes.
+type origin = unit.Time
+
+// sample is what one peer said.
+type sample struct {
+	peer    unit.NodeID
+	taken   bool
+	at      unit.Mono
+	origin  origin
+	margin  time.Duration // half the round trip
+	trusted bool
+}
+
+// Clock is one node's time.
+type Clock struct {
+	rand    *rand.Rand
+	mono    unit.Mono
+	now     unit.Time
+	origin  origin
+	wall    origin
+	settled origin // the wall clock's origin when peers were last asked afresh
+	adopted bool   // origin came from a wall clock that peers confirmed
+	trusted bool
+
+	samples []sample
+	nonce   uint64
+	turn    int
+	period  time.Duration
+	pingAt  unit.Mono
+	pingAll bool
+}
+
+// New returns a clock that knows only that the time is at least floor.
+func New(now unit.Instant, floor unit.Time, rng *rand.Rand) *Clock {
+	c := &Clock{rand: rng, mono: now.Mono, now: floor, origin: floor - unit.Time(now.Mono), wall: now.Wall - unit.Time(now.Mono)}
+	c.askAfresh()
+	return c
+}
+
+// SetPeers names the nodes to compare with.
+func (c *Clock) SetPeers(peers []unit.NodeID) {
+	c.samples = make([]sample, len(peers))
+	for i, p := range peers {
+		c.samples[i].peer = p
+	}
+	c.askAfresh()
+	c.decide()
+}
+
+// Advance takes a new reading of the machine's clocks.
+func (c *Clock) Advance(now unit.Instant) {
+	c.mono, c.wall = now.Mono, now.Wall-unit.Time(now.Mono)
+	if moved := c.wall.Sub(c.settled); moved.Abs() > jump {
+		// A leap ahead is either a step or a suspension that the monotonic clock missed. Only peers can tell.
+		c.trusted = c.trusted && (moved < 0 || c.wall.Sub(c.origin) <= jump)
+		c.askAfresh()
+		c.decide()
+	}
+	c.now = max(c.now, c.origin+unit.Time(c.mono))
+}
+
+// Now is the node's time. It never goes back.
+func (c *Clock) Now() unit.Time { return c.now }
+
+// Mono is the latest monotonic reading.
+func (c *Clock) Mono() unit.Mono { return c.mono }
+
+// At returns the monotonic reading at which Now will reach t.
+func (c *Clock) At(t unit.Time) unit.Mono { return unit.Mono(t - c.origin) }
+
+// Trusted reports whether Now is within Tolerance of the peers' time, as far as is known.
+func (c *Clock) Trusted() bool { return c.trusted }
+
+// Latest is the latest time that there is any reason to think it may be.
+func (c *Clock) Latest() unit.Time {
+	if c.trusted {
+		return c.now
+	}
+	return max(c.now.Add(max(0, c.offset())), c.wall+unit.Time(c.mono))
+}
+
+// View describes the clock.
+func (c *Clock) View() view.Clock {
+	return view.Clock{Now: c.now, Trusted: c.trusted, Offset: c.offset()}
+}
+
+// Disputed reports whether the clock is untrusted although peers have answered.
+func (c *Clock) Disputed() bool {
+	_, against := c.votes(c.wall)
+	return !c.trusted && (c.adopted || against > 0)
+}
+
+// Poll sends the pings that are due, and returns when the next one is.
+func (c *Clock) Poll(send func(unit.NodeID, *wire.Ping)) unit.Mono {
+	if len(c.samples) == 0 {
+		return unit.Never
+	}
+	if c.mono < c.pingAt {
+		return c.pingAt
+	}
+	c.turn = (c.turn + 1) % len(c.samples)
+	for i, s := range c.samples {
+		if c.pingAll || !c.trusted || i == c.turn {
+			send(s.peer, &wire.Ping{Nonce: c.nonce, Sent: c.mono})
+		}
+	}
+	c.pingAll, c.pingAt = false, c.mono.Add(calmPeriod)
+	if !c.trusted {
+		c.pingAt, c.period = c.mono.Add(c.period), min(2*c.period, slowPeriod)
+	}
+	return c.pingAt
+}
+
+// Answer returns the reply to a ping. A node that is unsure offers its wall clock, or a
+// cluster in which every node has just started could never agree.
+func (c *Clock) Answer(p *wire.Ping) *wire.Pong {
+	pong := &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: c.now, Trusted: c.trusted}
+	if !c.trusted {
+		pong.Time = c.wall + unit.Time(c.mono)
+	}
+	return pong
+}
+
+// Hear takes a peer's reply.
+func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
+	i := slices.IndexFunc(c.samples, func(s sample) bool { return s.peer == from })
+	if i < 0 || p.Nonce != c.nonce || p.Sent < 0 || p.Sent > c.mono || p.Time <= 0 {
+		return
+	}
+	margin := c.mono.Sub(p.Sent) / 2
+	s := sample{peer: from, taken: true, at: c.mono, origin: p.Time.Add(margin) - unit.Time(c.mono), margin: margin, trusted: p.Trusted}
+	if old := c.samples[i]; c.trusted && s.disputes(c.origin) && c.fresh(old) && !old.disputes(c.origin) {
+		c.askAfresh() // if this node was frozen, what the others said before is wrong as well
+	}
+	c.samples[i] = s
+	c.decide()
+	c.now = max(c.now, c.origin+unit.Time(c.mono))
+}
+
+func (c *Clock) askAfresh() {
+	for i := range c.samples {
+		c.samples[i].taken = false
+	}
+	c.settled, c.nonce = c.wall, c.rand.Uint64()
+	c.pingAt, c.pingAll, c.period = c.mono, true, firstPeriod
+}
+
+func (c *Clock) fresh(s sample) bool { return s.taken && c.mono.Sub(s.at) < sampleLife }
+
+func (s sample) confirms(o origin) bool { return s.origin.Sub(o).Abs() <= Tolerance-s.margin }
+func (s sample) disputes(o origin) bool { return s.origin.Sub(o).Abs() > Tolerance+s.margin }
+
+func (c *Clock) votes(o origin) (with, against int) {
+	for _, s := range c.samples {
+		switch {
+		case !c.fresh(s):
+		case s.confirms(o):
+			with++
+		case s.disputes(o):
+			against++
+		}
+	}
+	return with, against
+}
+
+func (c *Clock) decide() {
+	// The wall clock cannot be right if it is behind what this node has already lived through.
+	plausible := (c.wall + unit.Time(c.mono)).Add(Tolerance) >= c.now
+	if len(c.samples) == 0 { // a cluster of one has only its wall clock at start to go by
+		if !c.adopted && plausible {
+			c.origin, c.adopted = c.wall, true
+		}
+		c.trusted = c.adopted
+		return
+	}
+	with, against := c.votes(c.origin)
+	if w, a := c.votes(c.wall); plausible && w > 0 && w >= a && (!c.adopted || w > with) {
+		c.origin, c.adopted, with, against = c.wall, true, w, a
+	}
+	switch {
+	case with > 0 && with >= against:
+		c.trusted = c.adopted
+	case against > max(with, 1), with == 0 && c.overtaken():
+		c.trusted = false
+	}
+}
+
+// overtaken reports whether a trusted peer is ahead. Trusted times never run ahead, so one such peer is enough.
+func (c *Clock) overtaken() bool {
+	return slices.ContainsFunc(c.samples, func(s sample) bool {
+		return c.fresh(s) && s.trusted && s.origin > c.origin && s.disputes(c.origin)
+	})
+}
+
+func (c *Clock) offset() time.Duration {
+	var offsets []time.Duration
+	for _, s := range c.samples {
+		if c.fresh(s) {
+			offsets = append(offsets, (s.origin + unit.Time(c.mono)).Sub(c.now))
+		}
+	}
+	if len(offsets) == 0 {
+		return 0
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
+}

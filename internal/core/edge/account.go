@@ -1,0 +1,155 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/exchange"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// maxOutbox stops reports from piling up behind a stalled disk.
+const maxOutbox = 16
+
+// account is this edge's standing with one steward. None of it is logged: each run's check-in
+// fetches it from the ledger, which from then on ignores earlier runs.
+type account struct {
+	group  wire.Group
+	shares []*share
+	contact
+
+	checkedIn bool
+	stocked   bool // the steward has answered its first report
+	epoch     unit.Epoch
+	horizon   unit.Time
+	fenced    bool
+	endFences bool // an operator wants its fences ended
+
+	end     exchange.End
+	news    bool // some share is pending
+	renewAt unit.Mono
+	wake    unit.Mono
+
+	gate   unit.Position // the frame that must be synced before the next message leaves
+	outbox []outgoing
+}
+
+type outgoing struct {
+	after   unit.Position
+	to      unit.NodeID
+	message wire.Message
+}
+
+// reset forgets all but which links the account covers.
+func (a *account) reset(p *plan.Plan, id unit.StewardID) {
+	s := &p.Stewards[id]
+	*a = account{
+		group: wire.Group{Steward: id, Generation: s.Generation}, shares: a.shares,
+		contact: contact{leader: s.Founders[0], voters: s.Founders},
+	}
+	a.enter(0)
+}
+
+// enter begins an epoch, whose totals start from zero.
+func (a *account) enter(epoch unit.Epoch) {
+	a.epoch, a.checkedIn, a.horizon = epoch, false, 0
+	for _, s := range a.shares {
+		s.granted, s.returned, s.draining, s.gauge = 0, 0, false, policy.Gauge{}
+	}
+}
+
+// serve sends what the account has to send.
+func (e *Edge) serve(now unit.Mono, a *account) {
+	switch {
+	case len(a.outbox) >= maxOutbox:
+		a.wake = unit.Never
+	case !a.checkedIn:
+		a.wake = e.checkIn(now, a)
+	default:
+		if a.news || a.end.Due(now) || now >= a.renewAt {
+			e.report(now, a)
+		}
+		a.wake = min(a.end.Wake(), a.renewAt)
+	}
+	n := 0
+	for ; n < len(a.outbox) && a.outbox[n].after <= e.log.saved; n++ {
+		e.env.Send(a.outbox[n].to, a.outbox[n].message)
+	}
+	if n > 0 && len(a.outbox) >= maxOutbox {
+		a.wake = now
+	}
+	a.outbox = slices.Delete(a.outbox, 0, n)
+}
+
+func (a *account) post(to unit.NodeID, m wire.Message) {
+	a.outbox = append(a.outbox, outgoing{after: a.gate, to: to, message: m})
+}
+
+func (e *Edge) report(now unit.Mono, a *account) {
+	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.state.Lineage.Head().Run, Pos: e.log.saved, EndFences: a.endFences}
+	renew, to := now >= a.renewAt, a.leader
+	if renew {
+		// The spread keeps edges that started together from renewing together.
+		period := e.plan.Renewal()
+		a.renewAt = now.Add(period - time.Duration(e.rand.Int64N(int64(period/4))))
+		rejects := e.rejects
+		r.Rejects, r.Routine = &rejects, !a.news && !a.end.Due(now)
+	}
+	if a.end.Overdue(now) {
+		to = e.nextContact(a, a.end.Tries())
+	}
+	r.Header = a.end.Next(now, renew || slices.ContainsFunc(a.shares, func(s *share) bool { return s.urgent }))
+	for _, s := range a.shares {
+		if s.pending || r.Header.Full || renew && s.used != s.told {
+			r.Lines = append(r.Lines, s.line(now))
+		}
+	}
+	a.news = false
+	a.post(to, r)
+}
+
+func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
+	a := e.account(m.Group)
+	if a == nil || m.Run != e.state.Lineage.Head().Run || m.Epoch < a.epoch || m.Term < a.term || !e.witness.vouched {
+		return
+	}
+	if m.Epoch > a.epoch {
+		a.enter(m.Epoch)
+	}
+	if !a.checkedIn && !m.Header.Full {
+		return
+	}
+	now := e.clock.Mono()
+	if a.follow(from, m.Term) || !a.checkedIn {
+		a.end.Restart()
+	}
+	fresh, answered := a.end.Receive(now, m.Header)
+	var refill time.Duration
+	if answered {
+		refill, a.stocked = a.end.Trip(), true
+	}
+	a.horizon, a.wake = max(a.horizon, m.Horizon), 0
+	for i := range m.Lines {
+		l := &m.Lines[i]
+		s := e.shares[l.Link]
+		if s == nil || s.account != a || l.Returned < 0 || l.Granted < l.Returned {
+			continue
+		}
+		if a.checkedIn {
+			e.moved += max(0, l.Granted-s.granted)
+		}
+		s.granted, s.returned = max(s.granted, l.Granted), max(s.returned, l.Returned)
+		if e.touch(s); fresh {
+			e.advise(now, s, l, refill)
+		}
+	}
+	if fresh {
+		a.fenced, a.endFences = m.Fenced, a.endFences && m.Fenced
+	}
+	if !a.checkedIn {
+		e.welcome(a)
+	}
+}

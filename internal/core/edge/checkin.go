@@ -1,0 +1,132 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const (
+	firstHello = 100 * time.Millisecond
+	slowHello  = 800 * time.Millisecond
+)
+
+// contact is what an edge knows of where a steward's leader is.
+type contact struct {
+	leader     unit.NodeID
+	term       unit.Term
+	voters     []unit.NodeID
+	turn       int
+	redirected bool // leader is on another node's word, and has not been tried yet
+	deaf       bool // one redirect is followed for each message sent, or two nodes could keep it going
+
+	standing *wire.Standing // still to be answered with a check-in
+	hellos   int
+	helloAt  unit.Mono
+}
+
+// follow notes that a node leads in a term, and reports whether the term is new.
+func (c *contact) follow(leader unit.NodeID, term unit.Term) (elected bool) {
+	elected = term > c.term
+	c.leader, c.term, c.deaf = leader, term, false
+	return elected
+}
+
+// nextContact picks whom to try after some tries that went unanswered: by turns the last known
+// leader, and anyone who may know of a new one.
+func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
+	if a.redirected {
+		a.redirected = false
+		return a.leader
+	}
+	a.deaf = false
+	if tries%2 == 0 {
+		return a.leader
+	}
+	others := slices.Concat(a.voters, e.plan.Nodes[e.self].Peers)
+	a.turn = (a.turn + 1) % len(others)
+	return others[a.turn]
+}
+
+// Leader returns a steward's leader, if this edge is in touch with it.
+func (e *Edge) Leader(g wire.Group) (unit.NodeID, bool) {
+	a := e.account(g)
+	if a == nil || !a.checkedIn || a.end.Tries() > 0 {
+		return 0, false
+	}
+	return a.leader, true
+}
+
+func (e *Edge) hearRedirect(m *wire.Redirect) {
+	a := e.account(m.Group)
+	if a == nil || a.deaf || int(m.Leader) >= len(e.plan.Nodes) {
+		return
+	}
+	a.leader, a.redirected, a.deaf = m.Leader, true, true
+	a.helloAt, a.wake = 0, 0
+	a.end.Hurry(e.clock.Mono())
+}
+
+func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
+	a := e.account(m.Group)
+	if a == nil {
+		return
+	}
+	if e.hearWitness(from, m.Mark) == lineage.Former && m.Open && !a.checkedIn {
+		e.doubtUntil(m.Horizon)
+	}
+	if m.Term < a.term || m.Epoch < a.epoch {
+		return
+	}
+	a.follow(from, m.Term)
+	if len(m.Voters) > 0 {
+		a.voters = m.Voters
+	}
+	if m.Epoch > a.epoch {
+		a.enter(m.Epoch)
+	}
+	if a.wake = 0; a.checkedIn {
+		a.end.Restart()
+	} else {
+		a.standing = m
+	}
+}
+
+// checkIn takes the next step toward being the account's current run, and returns when to take another.
+func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
+	switch {
+	case a.standing != nil && !e.witness.vouched:
+		return unit.Never // vouch wakes it
+	case a.standing != nil:
+		c := &wire.CheckIn{
+			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
+			Mark: e.state.Lineage.Head(), InDoubt: e.inDoubt(),
+		}
+		for _, s := range a.shares {
+			if s.used > 0 && c.SeenEpoch == 0 {
+				c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used})
+			}
+		}
+		// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
+		a.gate, a.standing = max(e.log.needed, e.log.written), nil
+		a.post(a.leader, c)
+		a.helloAt = now.Add(slowHello / 2)
+	case now >= a.helloAt:
+		a.post(e.nextContact(a, a.hellos), &wire.Hello{Group: a.group})
+		a.helloAt = now.Add(min(firstHello<<min(a.hellos/2, 3), slowHello))
+		a.hellos++
+	}
+	return a.helloAt
+}
+
+// welcome completes a check-in.
+func (e *Edge) welcome(a *account) {
+	a.checkedIn, a.standing, a.hellos, a.renewAt = true, nil, 0, 0
+	for _, s := range a.shares {
+		e.touch(s)
+	}
+	e.confirm()
+}

@@ -1,0 +1,66 @@
+package edge
+
+import (
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// Allowance is how long after its expiry a reservation's capacity stays held, in case this
+// node's clock is ahead.
+const Allowance = 250 * time.Millisecond
+
+const (
+	expirySlice = 256                   // entries ended between two looks at the requests
+	expiryGrain = 10 * time.Millisecond // expiries this close together share a wake-up and a sync
+)
+
+// expire frees what has expired, and returns when to look again. Expiries need no records:
+// each frame's watermark implies them.
+func (e *Edge) expire(now unit.Mono) unit.Mono {
+	if !e.witness.vouched {
+		return unit.Never // a backup may know of an extension
+	}
+	if len(e.undated) == 0 && e.book.Forget(e.clock.Now(), expirySlice) {
+		e.expireSlice()
+		return now
+	}
+	return e.expireSlice()
+}
+
+func (e *Edge) expireSlice() unit.Mono {
+	for range expirySlice {
+		k, entry, ok := e.book.Earliest()
+		if !ok {
+			return unit.Never
+		}
+		due := entry.Expires.Add(Allowance)
+		if due > e.clock.Now() {
+			return e.clock.At(due).Add(expiryGrain)
+		}
+		if due > e.watermark {
+			e.log.changed()
+		}
+		e.free(entry)
+		if entry.Restored {
+			e.book.Drop(k)
+			k = lapsedKey(k)
+		}
+		e.book.End(k, due.Add(call.DeadTime))
+	}
+	return e.clock.Mono()
+}
+
+// lapsedKey is where a restored reservation leaves its tombstone when it expires. A delayed
+// Reserve must not bring it back, yet the id stays unknown: it may have been extended.
+func lapsedKey(k book.Key) book.Key { return book.Key{k[0], ^k[1]} }
+
+func (e *Edge) lapsed(k book.Key) bool {
+	if !e.state.Lost {
+		return false
+	}
+	_, state := e.book.Find(lapsedKey(k))
+	return state == book.Dead
+}

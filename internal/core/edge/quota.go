@@ -1,0 +1,141 @@
+package edge
+
+import (
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file joins the edge to the policy. Safety rests on three lines of it: lacks never
+// allows more than slack, a return never exceeds slack, and a return waits for the sync of
+// the releases and expiries that made it slack.
+
+// lacks reports whether the share cannot take on this much more.
+func (s *share) lacks(now unit.Mono, more unit.Kbps) bool {
+	return more > s.slack() || more > 0 && (s.draining || !s.gauge.Allows(now, more, s.slack()))
+}
+
+// fitQuota checks every link's slack, and tells the gauges of a rejection.
+func (e *Edge) fitQuota(r *route, entry, old book.Entry) (refusal call.Answer, ok bool) {
+	now := e.clock.Mono()
+	var short [call.MaxLinks]bool
+	blame := -1
+	for i, s := range r.shares {
+		if short[i] = s.lacks(now, entry.Rate-e.held(old, s)); short[i] && (blame < 0 || s.full() && !r.shares[blame].full()) {
+			blame = i
+		}
+	}
+	if blame < 0 {
+		return refusal, true
+	}
+	hopeless := r.shares[blame].full()
+	refusal = rejection(call.QuotaOnItsWay, r.names[blame], 0)
+	if hopeless {
+		refusal.Reason = call.LinkFull
+	}
+	for i, s := range r.shares {
+		s.gauge.Rejected(now, max(0, entry.Rate-e.held(old, s)), short[i], hopeless)
+		e.touch(s)
+		switch {
+		case !short[i]:
+		case s.account.end.Silent(now):
+			refusal = rejection(call.CutOff, r.names[i], max(refusal.RetryAfter, retryLater))
+		default:
+			refusal.RetryAfter = max(refusal.RetryAfter, s.gauge.RetryAfter())
+		}
+	}
+	return refusal, false
+}
+
+func (s *share) full() bool { return s.draining || s.gauge.Full() }
+
+// use changes what is used of a link.
+func (e *Edge) use(s *share, more unit.Kbps) {
+	s.used += more
+	switch {
+	case more > 0:
+		s.gauge.Admitted(e.clock.Mono(), more)
+	case more < 0:
+		s.gauge.Freed(e.clock.Mono(), -more)
+		e.log.freed = true
+	}
+	e.touch(s)
+}
+
+func (e *Edge) touch(s *share) {
+	if !s.touched {
+		s.touched, e.touched = true, append(e.touched, s)
+	}
+}
+
+// review asks the gauges that have news, or whose time has come, what to do.
+func (e *Edge) review(now unit.Mono) unit.Mono {
+	if now >= e.reviewAt {
+		e.reviewAt = unit.Never
+		for _, a := range e.accounts {
+			for _, s := range a.shares {
+				if now >= s.reviewAt {
+					e.touch(s)
+				} else {
+					e.reviewAt = min(e.reviewAt, s.reviewAt)
+				}
+			}
+		}
+	}
+	for _, s := range e.touched {
+		s.touched, s.reviewAt = false, unit.Never
+		if s.checkedIn() {
+			e.reviewShare(now, s)
+		}
+	}
+	e.touched = e.touched[:0]
+	return e.reviewAt
+}
+
+func (e *Edge) reviewShare(now unit.Mono, s *share) {
+	move := policy.Move{Return: s.slack(), Next: unit.Never}
+	if !s.leaving && !s.draining {
+		move = s.gauge.Review(now, s.used, s.slack())
+	} else if move.Return > 0 {
+		move.Send = policy.Urgent // nobody is going to recall it if the message is lost
+	}
+	if back := min(move.Return, s.slack()); back > 0 {
+		s.returned += back
+		e.moved += back
+		s.account.gate = max(s.account.gate, e.log.lastFree())
+		move.Send = max(move.Send, policy.Quiet)
+	}
+	s.reviewAt, e.reviewAt = move.Next, min(e.reviewAt, move.Next)
+	if move.Send != policy.Silent {
+		s.mention(move.Send == policy.Urgent)
+	}
+}
+
+// mention puts the share in its account's next report.
+func (s *share) mention(urgent bool) {
+	s.pending, s.urgent = true, s.urgent || urgent
+	s.account.news, s.account.wake = true, 0
+}
+
+// line is the share's part of a report.
+func (s *share) line(now unit.Mono) wire.ReportLine {
+	l := wire.ReportLine{
+		Link: s.link, Returned: s.returned, Used: s.used, Leaving: s.leaving, Urgent: s.urgent,
+		Signal: s.gauge.Signal(now, s.used, s.slack()),
+	}
+	s.pending, s.urgent, s.told = false, false, s.used
+	return l
+}
+
+// advise takes the soft part of a statement's line. refill is the round trip, if this answers an urgent report.
+func (e *Edge) advise(now unit.Mono, s *share, l *wire.StatementLine, refill time.Duration) {
+	s.draining = l.Draining
+	s.gauge.Advised(now, l.Advice, refill)
+	if l.Urgent {
+		s.mention(false)
+	}
+}

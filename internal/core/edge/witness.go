@@ -1,0 +1,210 @@
+package edge
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// witnessWait is how long a start waits for the other backups once one has answered.
+const witnessWait = 250 * time.Millisecond
+
+// ancient is the birth time of a disk that init made: before any steward was founded.
+const ancient unit.Time = 1
+
+// witnessState is how far this run has got in learning whether its disk is current.
+type witnessState struct {
+	unused    bool      // this life began in this run and has yet to be vouched for, so it can serve as the new one after a loss
+	vouchAt   unit.Mono // when to stop waiting for more backups; zero until one has answered
+	vouched   bool      // backups have answered, and what they hold has been restored
+	confirmed bool      // every steward has checked the run in as well
+
+	fetchers []*backup.Fetcher
+	merged   *merged
+}
+
+// begin starts the run, and a new life too unless the disk is this node's own.
+func (e *Edge) begin(c Config, stored disk.Contents) {
+	if len(stored.Frames) == 0 {
+		e.state = state{Format: format, Lost: stored.Damaged}
+		if c.Founder && !stored.Damaged {
+			e.state.Born = ancient
+		}
+		e.beginRun(e.newLife())
+		e.log.buf, e.sweep.wanted = nil, true
+		e.planSweep(e.clock.Mono())
+		return
+	}
+	head := e.state.Lineage.Head()
+	e.log.written, e.log.saved = head.Pos, head.Pos
+	if c.Copied {
+		e.env.Note("the data folder is a copy, so its quota is fenced and its reservations restored from backups")
+		e.loseDisk()
+	} else {
+		e.beginRun(head.Life)
+	}
+	for _, r := range e.routes.byNumber { // replay numbered them afresh
+		e.log.buf = appendRoute(e.log.buf, r)
+	}
+}
+
+func (e *Edge) newLife() unit.LifeID {
+	e.witness = witnessState{unused: true}
+	return unit.LifeID(e.rand.Uint64() | 1)
+}
+
+func (e *Edge) beginRun(life unit.LifeID) {
+	run := unit.RunID(e.rand.Uint64() | 1)
+	e.state.Lineage = e.state.Lineage.Begin(unit.Mark{Life: life, Run: run, Pos: e.log.written})
+	e.shipper.Begin(run, e.plan.Nodes[e.self].Backups)
+	e.saveState()
+}
+
+// loseDisk ends the disk's life. Checking in under a new one fences the quota of the old.
+func (e *Edge) loseDisk() {
+	s := &e.state
+	if i := slices.IndexFunc(s.Lineage, func(m unit.Mark) bool { return m.Run == s.Vouched }); i >= 0 {
+		s.Basis = s.Lineage[i]
+	}
+	s.Lost, s.Born, s.Vouched = true, 0, 0
+	e.markRestored()
+	e.beginRun(e.newLife())
+	for _, a := range e.accounts {
+		a.reset(e.plan, a.group.Steward)
+	}
+	e.sweep.wanted = true
+}
+
+// hearWitness acts on what another node remembers of this edge, however late it speaks up.
+func (e *Edge) hearWitness(from unit.NodeID, m unit.Mark) lineage.Verdict {
+	verdict := e.state.Lineage.Judge(m)
+	if verdict != lineage.Behind {
+		return verdict
+	}
+	if !e.witness.unused || !e.state.Lost {
+		e.env.Note("the disk is empty or out of date, so its quota is fenced and its reservations restored from backups", "witness", from)
+	}
+	if !e.witness.unused || m.Life == e.state.Lineage.Head().Life {
+		e.loseDisk()
+		e.recount()
+	}
+	e.state.Lost, e.state.Born, e.state.Lineage = true, 0, e.state.Lineage.Acknowledge(m)
+	e.saveState()
+	return lineage.Former
+}
+
+func (e *Edge) hearReceipt(from unit.NodeID, r *wire.Receipt) {
+	if !slices.Contains(e.plan.Nodes[e.self].Backups, from) {
+		return
+	}
+	e.hearWitness(from, r.Has)
+	if e.shipper.Hear(from, r) {
+		e.settle(from, r.Has)
+	}
+}
+
+// catchUp does what waits on the clock and the backups, and returns when to look again.
+func (e *Edge) catchUp(now unit.Mono) unit.Mono {
+	if e.clock.Trusted() {
+		e.date()
+	}
+	wake, w := e.restore(now), &e.witness
+	if w.vouched || !e.clock.Trusted() {
+		return wake
+	}
+	heard, unheard := e.shipper.Cleared()
+	if heard > 0 && w.vouchAt == 0 {
+		w.vouchAt = now.Add(witnessWait)
+	}
+	busy := w.merged != nil || slices.ContainsFunc(w.fetchers, func(f *backup.Fetcher) bool { return !f.Stuck(now) })
+	switch {
+	case busy, heard == 0 && unheard > 0:
+	case unheard > 0 && now < w.vouchAt:
+		return min(wake, w.vouchAt)
+	default:
+		e.vouch()
+	}
+	return wake
+}
+
+// date fills in the times that had to wait for a trusted clock.
+func (e *Edge) date() {
+	if e.state.Born == 0 {
+		e.state.Born = e.clock.Now()
+		e.state.DoubtUntil = max(e.state.DoubtUntil, e.state.Born.Add(e.plan.MaxTTL+Allowance))
+		e.saveState()
+	}
+	for _, k := range e.undated {
+		if _, state := e.book.Find(k); state == book.Dead {
+			e.book.End(k, e.deadUntil())
+			e.log.buf = book.AppendEnd(e.log.buf, k, e.deadUntil())
+			e.log.changed()
+		}
+	}
+	e.undated = nil
+}
+
+func (e *Edge) vouch() {
+	e.witness.vouched, e.witness.unused = true, false
+	e.state.Vouched = e.state.Lineage.Head().Run
+	e.saveState()
+	for _, a := range e.accounts {
+		a.wake = 0
+	}
+	e.confirm()
+}
+
+func (e *Edge) confirm() {
+	e.witness.confirmed = e.witness.confirmed || e.witness.vouched && e.unchecked() == nil
+}
+
+// unchecked returns an account that has not checked in, or nil.
+func (e *Edge) unchecked() *account {
+	if i := slices.IndexFunc(e.accounts, func(a *account) bool { return !a.checkedIn }); i >= 0 {
+		return e.accounts[i]
+	}
+	return nil
+}
+
+// restoring reports whether the book is known to be out of date, with backups still to be heard.
+func (e *Edge) restoring() bool { return e.state.Lost && e.state.Vouched == 0 }
+
+// inDoubt reports whether a reservation that this disk knows nothing of may still be live.
+func (e *Edge) inDoubt() bool {
+	return e.state.Lost && (e.state.Born == 0 || e.clock.Now() < e.state.DoubtUntil)
+}
+
+func (e *Edge) doubtUntil(t unit.Time) {
+	if t > e.state.DoubtUntil {
+		e.state.DoubtUntil = t
+		e.saveState()
+	}
+}
+
+// EndFences ends every restored reservation and gives the fenced quota back. The operator
+// attests that the old process is gone, and that nothing it admitted is still in use.
+func (e *Edge) EndFences() error {
+	if !e.witness.vouched || e.unchecked() != nil || !e.clock.Trusted() {
+		return errors.New("the edge is waiting for " + e.waiting())
+	}
+	until := e.clock.Now().Add(call.DeadTime)
+	e.clearRestored(until)
+	e.recount()
+	e.log.buf = appendClear(e.log.buf, until)
+	e.state.Lost, e.state.DoubtUntil = false, 0
+	e.saveState()
+	for _, a := range e.accounts {
+		if a.fenced {
+			a.endFences, a.gate, a.renewAt, a.wake = true, e.log.needed, 0, 0
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+// Package exchange keeps an edge and a steward's leader up to date with each other over a
+// network that loses and reorders, with no message spent on acknowledgements alone.
+//
+// Each side sends only what has changed, and numbers its messages. An urgent message is
+// answered, and repeated until it is. A quiet one is not: if it is lost, the next message
+// shows a gap, and the receiver asks for everything again. Safety rests on none of this.
+package exchange
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+const (
+	minPatience = 100 * time.Millisecond
+	maxPatience = 500 * time.Millisecond
+
+	// silence is how long an urgent message goes unanswered before the other side counts as unreachable.
+	silence = time.Second
+)
+
+// Header leads every message.
+type Header struct {
+	_      struct{} `cbor:",toarray"`
+	Seq    uint64
+	Ack    uint64 // the highest Seq received
+	Full   bool   // this message says everything, not only what changed
+	Urgent bool   // answer now
+	Resend bool   // answer with a full message
+}
+
+// End is one side's state. The zero End has sent and heard nothing.
+type End struct {
+	sent, got uint64
+	whole     bool // nothing is missing up to got
+	owed      bool // an answer is due
+	full      bool // the next message must be full
+	resend    bool // the next message must ask for a full one
+
+	awaited  uint64    // the oldest urgent message not yet answered, or zero
+	latest   uint64    // the newest urgent message
+	since    unit.Mono // when awaited was sent
+	deadline unit.Mono
+	tries    int
+	trip     time.Duration
+}
+
+// Restart forgets the other side, which has been replaced, and begins a full exchange with the new one.
+func (e *End) Restart() {
+	*e = End{sent: e.sent, trip: e.trip, owed: true, full: true, resend: true}
+}
+
+// Receive notes a message, and reports whether it is newer than all before it, and
+// whether it answers an urgent one.
+func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
+	if h.Seq <= e.got {
+		return false, false
+	}
+	e.whole = h.Full || e.whole && h.Seq == e.got+1
+	e.got = h.Seq
+	e.owed = e.owed || h.Urgent || h.Resend
+	e.full = e.full || h.Resend
+	if answer = e.awaited != 0 && h.Ack >= e.awaited; answer {
+		e.answered(now, h.Ack)
+	}
+	e.resend = !e.whole && e.awaited == 0
+	return true, answer
+}
+
+func (e *End) answered(now unit.Mono, ack uint64) {
+	if e.tries == 0 && e.since != 0 {
+		e.measure(now.Sub(e.since))
+	}
+	e.awaited, e.tries = 0, 0
+	if ack < e.latest {
+		// When the next oldest was sent is not known, so it yields no measurement.
+		e.awaited, e.since, e.deadline = e.latest, 0, now.Add(e.patience())
+	}
+}
+
+// measure follows slow trips faster than quick ones: an answer that needed no commit is
+// quicker than a refill.
+func (e *End) measure(trip time.Duration) {
+	switch {
+	case e.trip == 0:
+		e.trip = trip
+	case trip > e.trip:
+		e.trip += (min(trip, 4*e.trip) - e.trip) / 4
+	default:
+		e.trip += (trip - e.trip) / 16
+	}
+}
+
+// Trip is the usual time from an urgent message to its answer, or zero before the first.
+func (e *End) Trip() time.Duration { return e.trip }
+
+func (e *End) patience() time.Duration {
+	return max(min(minPatience<<min(e.tries, 3), maxPatience), min(4*e.trip, 2*silence))
+}
+
+// Overdue reports whether an urgent message has gone unanswered for so long that it must be repeated.
+func (e *End) Overdue(now unit.Mono) bool { return e.awaited != 0 && now >= e.deadline }
+
+// Due reports whether a message must be sent even if nothing has changed.
+func (e *End) Due(now unit.Mono) bool { return e.owed || e.resend || e.Overdue(now) }
+
+// Tries counts the repeats since the last answer.
+func (e *End) Tries() int { return e.tries }
+
+// Silent reports whether the other side seems unreachable.
+func (e *End) Silent(now unit.Mono) bool { return e.tries > 1 && now.Sub(e.since) >= silence }
+
+// Wake is when Overdue will next turn true.
+func (e *End) Wake() unit.Mono {
+	if e.awaited == 0 {
+		return unit.Never
+	}
+	return e.deadline
+}
+
+// Next returns the header of a message that is about to be sent.
+func (e *End) Next(now unit.Mono, urgent bool) Header {
+	overdue := e.Overdue(now)
+	e.sent++
+	h := Header{Seq: e.sent, Ack: e.got, Full: e.full || overdue, Resend: e.resend || overdue}
+	h.Urgent = urgent || h.Resend
+	e.owed, e.full, e.resend = false, false, false
+	if h.Urgent {
+		e.latest = e.sent
+	}
+	switch {
+	case overdue:
+		if e.tries++; e.since == 0 {
+			e.since = now
+		}
+		e.deadline = now.Add(e.patience())
+	case h.Urgent && e.awaited == 0:
+		e.awaited, e.since, e.deadline = e.sent, now, now.Add(e.patience())
+	}
+	return h
+}
+
+// Hurry makes a full message due now, as when the last went to the wrong node.
+func (e *End) Hurry(now unit.Mono) {
+	e.full, e.resend = true, true
+	e.deadline = now
+}

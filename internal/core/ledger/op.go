@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Op is one change to the ledger. Exactly one field is set.
+type Op struct {
+	Grant     *Transfer      `cbor:"1,keyasint,omitempty"`
+	Return    *Transfer      `cbor:"2,keyasint,omitempty"`
+	Tick      *time.Duration `cbor:"3,keyasint,omitempty"` // the stopwatch's new reading
+	Renew     *Renew         `cbor:"4,keyasint,omitempty"`
+	CheckIn   *CheckIn       `cbor:"5,keyasint,omitempty"`
+	Reclaim   *Reclaim       `cbor:"6,keyasint,omitempty"`
+	Lapse     *unit.Time     `cbor:"7,keyasint,omitempty"` // end the fences that are due at this time
+	EndFences *Caller        `cbor:"8,keyasint,omitempty"` // end this edge's fences on an operator's word
+	Adopt     *Adopt         `cbor:"9,keyasint,omitempty"`
+	Order     *plan.Plan     `cbor:"10,keyasint,omitempty"` // make this the next plan
+}
+
+// Caller is the run that an operation is for. Operations for any but an account's current
+// epoch and run do nothing.
+type Caller struct {
+	_     struct{} `cbor:",toarray"`
+	Node  unit.NodeID
+	Epoch unit.Epoch
+	Run   unit.RunID
+	Pos   unit.Position // how far its log is known to have got
+}
+
+// Transfer raises a running total.
+type Transfer struct {
+	_      struct{} `cbor:",toarray"`
+	Caller Caller
+	Link   unit.LinkID
+	Total  unit.Kbps
+}
+
+// Term is a horizon, given as a length from the leader's time.
+type Term struct {
+	_      struct{} `cbor:",toarray"`
+	Now    unit.Time
+	Length time.Duration
+}
+
+// Renew raises a horizon.
+type Renew struct {
+	_      struct{} `cbor:",toarray"`
+	Caller Caller
+	Term   Term
+}
+
+// CheckIn makes a run the account's current one, if the account is still as the edge saw it.
+type CheckIn struct {
+	Node    unit.NodeID
+	Request wire.CheckIn
+	Term    Term
+}
+
+// Reclaim ends a silent edge's epoch, if its horizon is still this one and has passed.
+type Reclaim struct {
+	Node    unit.NodeID
+	Horizon unit.Time
+	Now     unit.Time
+}
+
+// Adopt takes over the steward's part of a plan.
+type Adopt struct {
+	Plan  plan.Rank
+	Links []Setting
+	Term  Term // on refounding: how long reservations under the old ledger can last
+}
+
+// Setting is a link as a plan has it.
+type Setting struct {
+	_        struct{} `cbor:",toarray"`
+	Link     unit.LinkID
+	Capacity unit.Kbps
+	Awaited  []unit.NodeID // on refounding: who may hold quota from the old ledger
+}
+
+// Encode packs operations into a Raft entry.
+func Encode(ops []Op) []byte { return append([]byte{format}, wire.Marshal(ops)...) }
+
+// Decode unpacks a Raft entry.
+func Decode(entry []byte) (ops []Op, err error) {
+	if len(entry) == 0 || entry[0] != format {
+		return nil, fmt.Errorf("ledger entry is not of format %d", format)
+	}
+	return ops, wire.Unmarshal(entry[1:], &ops)
+}

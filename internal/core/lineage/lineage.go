@@ -1,0 +1,71 @@
+// Package lineage is the ancestry of an edge's disk: which runs wrote it, and how far each got.
+// It is compared with what witnesses remember to tell a current disk from an old one. Length
+// alone cannot: an old disk that has run for a while is as long as the one it replaced.
+package lineage
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// maxRuns bounds the ancestry. A witness that remembers an older run ends the epoch, which is safe.
+const maxRuns = 1024
+
+// Lineage lists runs by the mark at which each ended. The last is the one now writing.
+// Runs of earlier lives are there if their records were restored, or a witness named them.
+type Lineage []unit.Mark
+
+// Verdict is what a witness's mark says about the disk.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Current Verdict = iota // the disk holds all that the witness heard
+	Former                 // the witness heard from an earlier life, which is known to be lost
+	Behind                 // the witness heard something that this disk knows nothing of
+)
+
+// Head is the mark of the run now writing. The lineage must not be empty.
+func (l Lineage) Head() unit.Mark { return l[len(l)-1] }
+
+// Reach records how far the run now writing has got.
+func (l Lineage) Reach(pos unit.Position) { l[len(l)-1].Pos = pos }
+
+// Begin adds a run, which starts at the given mark.
+func (l Lineage) Begin(m unit.Mark) Lineage {
+	return append(slices.Clone(l[max(0, len(l)-maxRuns+1):]), m)
+}
+
+// Judge compares a witness's mark with the ancestry.
+func (l Lineage) Judge(m unit.Mark) Verdict {
+	switch {
+	case m == unit.Mark{}, m.Life == l.Head().Life && l.Includes(m):
+		return Current
+	case m.Life != l.Head().Life && slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Life == m.Life }):
+		return Former
+	}
+	return Behind
+}
+
+// Includes reports whether everything written up to the mark is reflected on this disk.
+func (l Lineage) Includes(m unit.Mark) bool {
+	return m.Pos == 0 || slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Run == m.Run && r.Pos >= m.Pos })
+}
+
+// Acknowledge records that the mark's life existed, without claiming any of its records.
+func (l Lineage) Acknowledge(m unit.Mark) Lineage {
+	return l.Absorb(Lineage{{Life: m.Life, Run: m.Run}})
+}
+
+// Absorb adds the runs of another ancestry, whose records have been restored.
+func (l Lineage) Absorb(other Lineage) Lineage {
+	for _, m := range other {
+		if i := slices.IndexFunc(l, func(r unit.Mark) bool { return r.Run == m.Run }); i < 0 {
+			l = slices.Insert(l, len(l)-1, m)
+		} else if m.Life != l.Head().Life {
+			l[i].Pos = max(l[i].Pos, m.Pos)
+		}
+	}
+	return l
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/replica"
+	"headroom/internal/core/unit"
+)
+
+const (
+	// An edge is hot above this many requests a second, and cool again below half of it.
+	hotRate    = 1500
+	ratePeriod = time.Second
+)
+
+// duty is what decides whether this node should lead stewards.
+type duty struct {
+	born     unit.Time
+	fitness  replica.Fitness
+	stopping bool
+	hot      bool
+	requests int
+	since    unit.Mono
+}
+
+// Stop begins handing over leadership. The node must be driven as before until Stopped.
+func (n *Node) Stop() { n.duty.stopping = true }
+
+// Stopped reports whether the node leads no steward that another could lead.
+func (n *Node) Stopped() bool {
+	return !slices.ContainsFunc(n.host.Groups(), func(g *replica.Group) bool {
+		leader, known := g.Leader()
+		return known && leader == n.self && len(g.Voters()) > 1
+	})
+}
+
+func (n *Node) updateDuty() {
+	d, now := &n.duty, n.clock.Mono()
+	if elapsed := now.Sub(d.since); elapsed >= ratePeriod {
+		rate := float64(d.requests) / elapsed.Seconds()
+		d.hot, d.requests, d.since = rate > hotRate || d.hot && rate > hotRate/2, 0, now
+	}
+	fitness := replica.Fit
+	switch {
+	case d.stopping, n.edge.Stalled(), n.clock.Disputed():
+		fitness = replica.Unfit
+	case d.hot:
+		fitness = replica.Busy
+	}
+	if fitness != d.fitness {
+		d.fitness = fitness
+		n.host.SetFitness(fitness)
+	}
+	if born := n.born(); born != d.born {
+		d.born = born
+		n.host.SetBorn(born)
+	}
+}

@@ -1,0 +1,221 @@
+// Package node is everything that one process does, as a single state machine: its edge, the
+// steward replicas that it hosts, and the backups that it keeps. It has no goroutines, clocks
+// or sockets. The daemon and the simulator drive it in the same way: at each wake-up Advance,
+// then any inputs, then Flush.
+package node
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/call"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/edge"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/replica"
+	"headroom/internal/core/steward"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+// Config is what a node is started with.
+type Config struct {
+	Self    unit.NodeID
+	Plan    *plan.Plan // from the node's folder; a newer one in its log wins
+	Rand    *rand.Rand // must differ at every start
+	Founder bool       // the data folder is as init made it, and has never been started
+	Copied  bool       // the data folder is a copy
+}
+
+// Node is the state machine.
+type Node struct {
+	self   unit.NodeID
+	env    env.Env
+	clock  *clock.Clock
+	site   *steward.Site
+	edge   *edge.Edge
+	host   *replica.Host
+	keeper *backup.Keeper
+	plans  plans
+	duty   duty
+}
+
+// Open starts a node on the logs that its disk holds.
+func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Node, error) {
+	p, err := newestPlan(c.Plan, logs[planLog])
+	if err != nil {
+		return nil, err
+	}
+	if int(c.Self) >= len(p.Nodes) {
+		return nil, fmt.Errorf("the plan has no node %d", c.Self)
+	}
+	n := &Node{self: c.Self, env: e, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
+	config := edge.Config{Self: c.Self, Plan: p, Env: e, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied}
+	if n.edge, err = edge.Open(config, logs[disk.LogID{Kind: disk.Edge}], now); err != nil {
+		return nil, err
+	}
+	if n.keeper, err = backup.NewKeeper(c.Self, p, e, logs); err != nil {
+		return nil, err
+	}
+	n.clock = n.edge.Clock()
+	n.clock.SetPeers(p.Nodes[c.Self].Peers)
+	n.site = &steward.Site{Env: e, Clock: n.clock, Plan: p}
+	n.duty.born = n.born()
+	n.host, err = replica.Open(replica.Config{
+		Self: c.Self, Env: e, Rand: c.Rand, Born: n.duty.born, Copied: c.Copied,
+		NewMachine: func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
+	}, p, logs, now.Mono)
+	return n, err
+}
+
+// born is when the disk's history began. Until that is known, the node founds no steward.
+func (n *Node) born() unit.Time {
+	if t := n.edge.Born(); t != 0 {
+		return t
+	}
+	return replica.Unborn
+}
+
+// Advance tells the node the time.
+func (n *Node) Advance(now unit.Instant) {
+	n.clock.Advance(now)
+	n.host.Advance(now.Mono)
+}
+
+// Submit decides a request. Its answer comes now, or from a later call.
+func (n *Node) Submit(t call.Ticket, r *call.Request) {
+	n.duty.requests++
+	n.edge.Submit(t, r)
+}
+
+// Receive takes a message from another node, or from this one.
+func (n *Node) Receive(from unit.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Hello:
+		n.forSteward(from, m.Group, m)
+	case *wire.CheckIn:
+		n.forSteward(from, m.Group, m)
+	case *wire.Report:
+		n.forSteward(from, m.Group, m)
+	case *wire.Ping:
+		pong := n.clock.Answer(m)
+		pong.Plan = n.Plan().Rank()
+		n.env.Send(from, pong)
+		n.comparePlans(from, m.Plan)
+	case *wire.Pong:
+		n.clock.Hear(from, m)
+		n.comparePlans(from, m.Plan)
+	case *wire.NewPlan:
+		n.savePlan(&m.Plan)
+	case *wire.Ship:
+		n.keeper.Store(from, m)
+	case *wire.Fetch:
+		n.keeper.Lend(n.clock.Mono(), from, m)
+	default:
+		if m.Class() == wire.ClassRaft {
+			n.host.Receive(from, m)
+		} else {
+			n.edge.Receive(from, m)
+		}
+	}
+}
+
+// forSteward hands an edge's message to the steward if it leads here, or else says where it does.
+func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
+	leader, known := n.edge.Leader(name)
+	if g := n.host.Group(name.Steward); g != nil && g.Generation() == name.Generation {
+		if s := stewardOf(g); s.Leading() {
+			s.Receive(from, m)
+			return
+		}
+		leader, known = g.Leader()
+	}
+	if known && leader != n.self {
+		n.env.Send(from, &wire.Redirect{Group: name, Leader: leader})
+	}
+}
+
+func stewardOf(g *replica.Group) *steward.Steward {
+	return g.Machine().(*steward.Steward) //nolint:forcetypeassert // NewMachine makes nothing else
+}
+
+// Saved tells the node that more frames of a log are synced.
+func (n *Node) Saved(log disk.LogID, frames int) {
+	switch log.Kind {
+	case disk.Edge:
+		n.edge.Saved()
+	case disk.Plan:
+		n.planSaved(frames)
+	case disk.Replica:
+		n.host.Saved(log, frames)
+	case disk.Backup:
+		n.keeper.Saved(log, frames)
+	}
+}
+
+// Loaded delivers a log that the node asked to read.
+func (n *Node) Loaded(log disk.LogID, c disk.Contents) { n.keeper.Loaded(n.clock.Mono(), log, c) }
+
+// Flush emits writes and messages, and returns when to wake the node if nothing happens.
+func (n *Node) Flush() unit.Mono {
+	wake := min(n.edge.Flush(), n.clock.Poll(n.ping))
+	n.keeper.Tidy(n.clock.Mono())
+	n.updateDuty()
+	raftWake := n.host.Flush()
+	leading := false
+	for _, g := range n.host.Groups() {
+		s := stewardOf(g)
+		wake, leading = min(wake, s.Flush()), leading || s.Leading()
+		if p := s.Ordered(); p != nil {
+			n.savePlan(p)
+		}
+	}
+	if leading {
+		raftWake = n.host.Flush()
+	}
+	return min(wake, raftWake)
+}
+
+func (n *Node) ping(to unit.NodeID, p *wire.Ping) {
+	p.Plan = n.Plan().Rank()
+	n.env.Send(to, p)
+}
+
+// Edge describes this node's edge.
+func (n *Node) Edge() view.Edge { return n.edge.View() }
+
+// EndFences ends this edge's restored reservations and its fences, on an operator's word.
+func (n *Node) EndFences() error { return n.edge.EndFences() }
+
+// Hosted lists the stewards that have a replica here.
+func (n *Node) Hosted() (ids []unit.StewardID) {
+	for _, g := range n.host.Groups() {
+		ids = append(ids, g.ID())
+	}
+	return ids
+}
+
+// Applied is view.Steward's Generation and Applied, without the cost of the rest.
+func (n *Node) Applied(id unit.StewardID) (unit.Generation, uint64) {
+	g := n.host.Group(id)
+	if g == nil {
+		return 0, 0
+	}
+	return g.Generation(), stewardOf(g).Applied()
+}
+
+// Steward describes this node's replica of a steward, if it has one.
+func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
+	g := n.host.Group(id)
+	if g == nil {
+		return view.Steward{}, false
+	}
+	v := stewardOf(g).View(holders)
+	v.Term, v.Voters, v.Learners = g.Term(), append(v.Voters, g.Voters()...), append(v.Learners, g.Learners()...)
+	v.Leader, v.HasLeader = g.Leader()
+	return v, true
+}

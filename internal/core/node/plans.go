@@ -1,0 +1,117 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Why a proposed plan was not taken.
+var (
+	ErrNotLeader = errors.New("this node does not lead the steward that orders changes")
+	ErrStalePlan = errors.New("another change came first")
+)
+
+const (
+	planFormat = 1
+	tellPeriod = time.Second // between two copies of a plan to one peer
+)
+
+var planLog = disk.LogID{Kind: disk.Plan}
+
+// plans is the state of spreading and saving plans.
+type plans struct {
+	saving   []*plan.Plan
+	toldAt   map[unit.NodeID]unit.Mono
+	rejected *plan.Plan
+}
+
+func newestPlan(first *plan.Plan, stored disk.Contents) (*plan.Plan, error) {
+	if len(stored.Frames) == 0 {
+		return first, nil
+	}
+	data := stored.Frames[len(stored.Frames)-1].Data
+	if len(data) == 0 || data[0] != planFormat {
+		return nil, fmt.Errorf("the stored plan is not of format %d", planFormat)
+	}
+	p := new(plan.Plan)
+	if err := wire.Unmarshal(data[1:], p); err != nil {
+		return nil, fmt.Errorf("the stored plan: %w", err)
+	}
+	if p.Cluster != first.Cluster {
+		return nil, errors.New("the data folder belongs to another cluster")
+	}
+	if p.Rank().After(first.Rank()) {
+		return p, nil
+	}
+	return first, nil
+}
+
+// Plan returns the current plan.
+func (n *Node) Plan() *plan.Plan { return n.site.Plan }
+
+// ProposePlan asks that next follow the current plan. It has, once Plan returns it; a racing
+// proposal may win instead. Only the Arbiter's leader can be asked, except for a plan that
+// refounds the Arbiter, which has nobody left to order it.
+func (n *Node) ProposePlan(next *plan.Plan) error {
+	current := n.Plan()
+	if err := next.Follows(current); err != nil {
+		return err
+	}
+	if next.Rank().Arbiter > current.Rank().Arbiter {
+		n.savePlan(next)
+		return nil
+	}
+	g := n.host.Group(plan.Arbiter)
+	if g == nil || !stewardOf(g).Leading() {
+		return ErrNotLeader
+	}
+	if next.Version != current.Version+1 || next.Rank().Arbiter != g.Generation() || !stewardOf(g).Order(next) {
+		return ErrStalePlan
+	}
+	return nil
+}
+
+func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
+	now := n.clock.Mono()
+	if at, told := n.plans.toldAt[peer]; n.Plan().Rank().After(theirs) && (!told || now.Sub(at) >= tellPeriod) {
+		n.plans.toldAt[peer] = now
+		n.env.Send(peer, &wire.NewPlan{Plan: *n.Plan()})
+	}
+}
+
+// savePlan writes a plan if it is the newest so far. It is adopted once it is saved, since the
+// edge's log will refer to its links.
+func (n *Node) savePlan(p *plan.Plan) {
+	newest := n.Plan()
+	if k := len(n.plans.saving); k > 0 {
+		newest = n.plans.saving[k-1]
+	}
+	if len(p.Stewards) == 0 || !p.Rank().After(newest.Rank()) || p == n.plans.rejected {
+		return
+	}
+	if err := p.Follows(newest); err != nil {
+		n.plans.rejected = p
+		n.env.Note("refused a plan", "version", p.Version, "error", err)
+		return
+	}
+	n.plans.saving = append(n.plans.saving, p)
+	n.env.Write(planLog, disk.Frame{Base: true, Trim: true, Data: append([]byte{planFormat}, wire.Marshal(p)...)})
+}
+
+func (n *Node) planSaved(frames int) {
+	p := n.plans.saving[frames-1]
+	n.plans.saving = n.plans.saving[frames:]
+	n.site.Plan = p
+	n.edge.SetPlan(p)
+	n.keeper.SetPlan(p)
+	n.host.SetPlan(p)
+	n.clock.SetPeers(p.Nodes[n.self].Peers) // which pings them all, and so spreads the plan
+	clear(n.plans.toldAt)
+	n.env.Note("adopted a plan", "version", p.Version)
+}

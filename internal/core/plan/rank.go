@@ -1,0 +1,74 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// Rank orders plans. Refounding the Arbiter outranks whatever its old members may have committed.
+type Rank struct {
+	_       struct{} `cbor:",toarray"`
+	Arbiter unit.Generation
+	Version Version
+}
+
+// Rank returns the plan's place in the order.
+func (p *Plan) Rank() Rank { return Rank{Arbiter: p.Stewards[Arbiter].Generation, Version: p.Version} }
+
+// After reports whether r supersedes o.
+func (r Rank) After(o Rank) bool {
+	return r.Arbiter > o.Arbiter || r.Arbiter == o.Arbiter && r.Version > o.Version
+}
+
+// Renewal is how often an edge renews its horizons.
+func (p *Plan) Renewal() time.Duration {
+	return min(max(p.Lease/8, 250*time.Millisecond), 10*time.Second)
+}
+
+// Holders lists the edges that may hold quota on the link.
+func (l *Link) Holders() []unit.NodeID { return slices.Concat(l.Sharers, l.Former) }
+
+// Follows checks that p may replace old: it is of the same cluster, and every id in either is valid in p.
+func (p *Plan) Follows(old *Plan) error {
+	if p.Cluster != old.Cluster {
+		return errors.New("the plan belongs to another cluster")
+	}
+	if len(p.Nodes) < len(old.Nodes) || len(p.Links) < len(old.Links) || len(p.Stewards) < len(old.Stewards) {
+		return errors.New("the plan drops nodes, links or stewards")
+	}
+	for i := range old.Links {
+		if p.Links[i].Steward != old.Links[i].Steward {
+			return fmt.Errorf("the plan moves link %q to another steward", old.Links[i].Name)
+		}
+	}
+	if p.MaxTTL <= 0 || p.Lease <= 0 || !p.closed() {
+		return errors.New("the plan is malformed")
+	}
+	return nil
+}
+
+// closed reports whether the plan refers only to what it lists.
+func (p *Plan) closed() bool {
+	for _, n := range p.Nodes {
+		if !below(n.Backups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||
+			slices.ContainsFunc(n.Paths, func(r Path) bool { return !below(r.Links, len(p.Links)) }) {
+			return false
+		}
+	}
+	for _, l := range p.Links {
+		if l.Capacity < 0 || int(l.Steward) >= len(p.Stewards) || !below(l.Holders(), len(p.Nodes)) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(p.Stewards, func(s Steward) bool {
+		return len(s.Founders) == 0 || !below(s.Founders, len(p.Nodes))
+	})
+}
+
+func below[ID ~uint32](ids []ID, limit int) bool {
+	return !slices.ContainsFunc(ids, func(id ID) bool { return int(id) >= limit })
+}

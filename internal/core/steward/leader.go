@@ -1,0 +1,160 @@
+package steward
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const (
+	maxInFlight   = 4       // entries; more operations wait, and so share one
+	maxBacklog    = 1 << 16 // operations or held messages, past which edges are ignored
+	maxEntryOps   = 1 << 12
+	proposeRetry  = 20 * time.Millisecond
+	patrolPeriod  = 250 * time.Millisecond
+	stopwatchSave = 500 * time.Millisecond
+)
+
+// leader is a steward in office. It works on a ledger that runs ahead of the committed one,
+// so that it need not wait for one entry before deciding the next. What it tells an edge is
+// held back until the entries behind it are committed.
+type leader struct {
+	site  *Site
+	group Group
+	name  wire.Group
+	term  unit.Term
+	plan  *plan.Plan // the one it last adopted
+
+	ahead    *ledger.Ledger
+	zero     time.Duration // the monotonic reading at which the stopwatch read zero
+	ops      []ledger.Op   // applied to ahead, but not proposed yet
+	inFlight [][]ledger.Op
+	done     uint64 // the operations committed; compare with ahead.Applied
+	held     []heldMessage
+
+	sessions map[unit.NodeID]*session
+	roster   []*session // the same, in a fixed order
+	due      []*session // those with something to send
+	retryAt  unit.Mono  // the earliest that a session must repeat itself
+	patrolAt unit.Mono
+
+	tables  map[unit.LinkID]*table
+	dealing dealing
+}
+
+type heldMessage struct {
+	after   uint64
+	to      unit.NodeID
+	message wire.Message
+}
+
+func newLeader(site *Site, g Group, term unit.Term, ahead *ledger.Ledger, zero time.Duration) *leader {
+	return &leader{
+		site: site, group: g, name: wire.Group{Steward: g.ID(), Generation: g.Generation()}, term: term,
+		ahead: ahead, zero: zero, done: ahead.Applied,
+		sessions: map[unit.NodeID]*session{}, tables: map[unit.LinkID]*table{},
+	}
+}
+
+// do applies an operation ahead of its commit, and reports whether the ledger allowed it.
+func (l *leader) do(op ledger.Op) bool {
+	if !l.ahead.Apply(op) {
+		return false
+	}
+	l.ops = append(l.ops, op)
+	return true
+}
+
+func (l *leader) stopwatch() time.Duration { return time.Duration(l.site.Clock.Mono()) - l.zero }
+
+// tick brings the ledger's stopwatch up to date. Whatever sets or passes a deadline needs that first.
+func (l *leader) tick() {
+	if reading := l.stopwatch(); reading > l.ahead.Stopwatch {
+		l.do(ledger.Op{Tick: &reading})
+	}
+}
+
+// committed returns the operations of the entry that has just been committed, and sends what waited for it.
+func (l *leader) committed() []ledger.Op {
+	ops := l.inFlight[0]
+	l.inFlight = slices.Delete(l.inFlight, 0, 1)
+	l.done += uint64(len(ops))
+	l.held = slices.DeleteFunc(l.held, func(h heldMessage) bool {
+		if h.after > l.done {
+			return false
+		}
+		l.site.Env.Send(h.to, h.message)
+		return true
+	})
+	return ops
+}
+
+// send passes a message to an edge once every change to its account is committed.
+func (l *leader) send(s *session, m wire.Message) {
+	if s.gate <= l.done {
+		l.site.Env.Send(s.node, m)
+	} else if len(l.held) < maxBacklog {
+		l.held = append(l.held, heldMessage{after: s.gate, to: s.node, message: m})
+	}
+}
+
+func (l *leader) flush() unit.Mono {
+	now := l.site.Clock.Mono()
+	l.adopt()
+	if now >= l.patrolAt {
+		l.patrol(now)
+	}
+	wake := min(l.deal(now), l.answer(now), l.patrolAt)
+	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight {
+		n := min(len(l.ops), maxEntryOps)
+		if !l.group.Propose(ledger.Encode(l.ops[:n])) {
+			return min(wake, now.Add(proposeRetry))
+		}
+		l.inFlight, l.ops = append(l.inFlight, l.ops[:n:n]), l.ops[n:]
+	}
+	return wake
+}
+
+// adopt brings the ledger and the leader up to the node's plan.
+func (l *leader) adopt() {
+	p := l.site.Plan
+	refounding := l.name.Generation > 0 && l.ahead.Plan.Version == 0
+	if l.plan == p || refounding && !l.site.Clock.Trusted() {
+		return
+	}
+	l.plan = p
+	op := &ledger.Adopt{Plan: p.Rank()}
+	if refounding {
+		l.tick()
+		op.Term = ledger.Term{Now: l.site.Clock.Now(), Length: max(p.Reach, p.MaxTTL+p.Lease)}
+	}
+	for i := range p.Links {
+		link := &p.Links[i]
+		if link.Steward != l.name.Steward {
+			continue
+		}
+		setting, holders := ledger.Setting{Link: unit.LinkID(i), Capacity: link.Capacity}, link.Holders()
+		if refounding {
+			setting.Awaited = holders
+		}
+		op.Links = append(op.Links, setting)
+		for _, node := range holders {
+			l.session(node)
+		}
+	}
+	l.do(ledger.Op{Adopt: op})
+	for _, a := range l.ahead.Accounts {
+		l.session(a.Node)
+	}
+	l.setTables()
+	l.patrolAt = 0
+}
+
+// horizon is the term that a horizon set now should have.
+func (l *leader) horizon() ledger.Term {
+	return ledger.Term{Now: l.site.Clock.Now(), Length: l.plan.MaxTTL + l.plan.Lease}
+}

@@ -1,0 +1,76 @@
+package steward
+
+import (
+	"time"
+
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Hails tell edges that are out of touch where the leader is.
+const (
+	firstHail = 250 * time.Millisecond
+	slowHail  = 2 * time.Second
+)
+
+// patrol looks for edges that have gone quiet, and for quota whose horizon has passed.
+func (l *leader) patrol(now unit.Mono) {
+	if l.patrolAt = now.Add(patrolPeriod); l.plan == nil {
+		return
+	}
+	waiting := len(l.ahead.Fences) > 0 || l.ahead.Unowned.Horizon != 0
+	if waiting && l.site.Clock.Trusted() {
+		l.endFences()
+	}
+	for _, s := range l.roster {
+		if s.inTouch && now.Sub(s.heardAt) > 2*l.plan.Renewal()+time.Second {
+			l.loseTouch(s)
+		}
+		if a := l.ahead.Account(s.node); a != nil && a.Open {
+			waiting = waiting || !s.inTouch
+			l.reclaim(s, a)
+		}
+		if !s.inTouch && now >= s.hailAt && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
+			l.sendStanding(s)
+			s.hailAt = now.Add(min(firstHail<<min(s.hails, 3), slowHail))
+			s.hails++
+		}
+	}
+	// Saving the stopwatch as it runs keeps restarts from putting a reclaim off for ever.
+	if waiting && l.stopwatch()-l.ahead.Stopwatch >= stopwatchSave {
+		l.tick()
+	}
+}
+
+func (l *leader) passed(d ledger.Deadline) bool {
+	return l.site.Clock.Trusted() && d.Left(l.site.Clock.Now(), l.stopwatch()) <= 0
+}
+
+func (l *leader) reclaim(s *session, a *ledger.Account) {
+	if !l.passed(a.Deadline) {
+		return
+	}
+	l.tick()
+	if l.change(s, ledger.Op{Reclaim: &ledger.Reclaim{Node: s.node, Horizon: a.Deadline.Horizon, Now: l.site.Clock.Now()}}) {
+		l.site.Env.Note("reclaiming a silent edge's quota", "steward", l.name.Steward, "edge", s.node)
+		l.loseTouch(s)
+	}
+}
+
+func (l *leader) endFences() {
+	due := l.ahead.Unowned.Horizon != 0 && l.passed(l.ahead.Unowned)
+	for _, f := range l.ahead.Fences {
+		due = due || l.passed(f.Deadline)
+	}
+	if now := l.site.Clock.Now(); due {
+		l.tick()
+		l.do(ledger.Op{Lapse: &now})
+		l.redealAll()
+	}
+}
+
+func (l *leader) loseTouch(s *session) {
+	s.inTouch, s.hailAt = false, 0
+	l.reseat(s)
+}

@@ -1,0 +1,180 @@
+package steward
+
+import (
+	"headroom/internal/core/exchange"
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+// session is the leader's conversation with one edge.
+type session struct {
+	node   unit.NodeID
+	caller ledger.Caller // its run, once that has spoken to this leader
+	gate   uint64        // the operations that must be committed before it is told anything
+	end    exchange.End
+	seats  []*seat
+
+	inTouch bool
+	heardAt unit.Mono
+	hailAt  unit.Mono
+	hails   int
+	rejects view.Rejects
+
+	listed  bool // it is in leader.due
+	news    bool // some seat is pending
+	routine bool // all that is owed is the answer to a renewal
+}
+
+func (l *leader) session(node unit.NodeID) *session {
+	s := l.sessions[node]
+	if s == nil {
+		s = &session{node: node}
+		l.sessions[node], l.roster = s, append(l.roster, s)
+	}
+	return s
+}
+
+// change is do for an operation that the edge must not hear of before it is committed.
+func (l *leader) change(s *session, op ledger.Op) bool {
+	if !l.do(op) {
+		return false
+	}
+	s.gate = l.ahead.Applied
+	return true
+}
+
+func (l *leader) list(s *session) {
+	if !s.listed {
+		s.listed, l.due = true, append(l.due, s)
+	}
+}
+
+func (l *leader) receive(from unit.NodeID, m wire.Message) {
+	if l.adopt(); l.plan == nil || int(from) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog {
+		return
+	}
+	s := l.session(from)
+	switch m := m.(type) {
+	case *wire.Hello:
+		l.sendStanding(s)
+	case *wire.CheckIn:
+		l.checkIn(s, m)
+	case *wire.Report:
+		l.hear(s, m)
+	}
+}
+
+func (l *leader) sendStanding(s *session) {
+	m := &wire.Standing{Group: l.name, Term: l.term, Voters: append([]unit.NodeID(nil), l.group.Voters()...)}
+	if a := l.ahead.Account(s.node); a != nil {
+		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon
+	}
+	l.send(s, m)
+}
+
+func (l *leader) checkIn(s *session, m *wire.CheckIn) {
+	if !l.site.Clock.Trusted() {
+		return
+	}
+	a := l.ahead.Account(s.node)
+	if a == nil || !a.Open || a.Mark.Run != m.Mark.Run {
+		l.tick()
+		if !l.change(s, ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizon()}}) {
+			l.sendStanding(s)
+			return
+		}
+		a = l.ahead.Account(s.node)
+		l.reseat(s)
+	}
+	l.greet(s, ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: a.Mark.Run})
+}
+
+// greet begins a full exchange with the account's current run.
+func (l *leader) greet(s *session, c ledger.Caller) {
+	s.caller, s.inTouch, s.hails, s.heardAt = c, true, 0, l.site.Clock.Mono()
+	s.end.Restart()
+	l.list(s)
+}
+
+func (l *leader) hear(s *session, m *wire.Report) {
+	c := ledger.Caller{Node: s.node, Epoch: m.Epoch, Run: m.Run, Pos: m.Pos}
+	a := l.ahead.Current(c)
+	if a == nil {
+		l.sendStanding(s)
+		return
+	}
+	if !s.inTouch {
+		l.greet(s, c)
+	}
+	now := l.site.Clock.Mono()
+	s.caller, s.heardAt = c, now
+	s.routine = m.Routine && !s.listed
+	fresh, _ := s.end.Receive(now, m.Header)
+	for i := range m.Lines {
+		l.hearLine(now, s, a, &m.Lines[i], fresh)
+	}
+	if m.Rejects != nil {
+		s.rejects = *m.Rejects
+	}
+	if m.EndFences && l.change(s, ledger.Op{EndFences: &c}) {
+		l.redealAll()
+	}
+	term := l.horizon()
+	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 {
+		l.tick()
+		l.change(s, ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
+	}
+	l.list(s)
+}
+
+// answer sends the statements that are due, and returns when one may have to be repeated.
+func (l *leader) answer(now unit.Mono) unit.Mono {
+	if now >= l.retryAt {
+		l.retryAt = unit.Never
+		for _, s := range l.roster {
+			if s.inTouch && s.end.Wake() != unit.Never {
+				l.list(s)
+			}
+		}
+	}
+	for _, s := range l.due {
+		if s.listed = false; !s.inTouch {
+			continue
+		}
+		if s.end.Silent(now) {
+			l.loseTouch(s)
+			continue
+		}
+		if s.news || s.end.Due(now) {
+			l.sendStatement(now, s)
+		}
+		l.retryAt = min(l.retryAt, s.end.Wake())
+	}
+	l.due = l.due[:0]
+	if len(l.dealing.due) > 0 {
+		return now
+	}
+	return l.retryAt
+}
+
+func (l *leader) sendStatement(now unit.Mono, s *session) {
+	a := l.ahead.Account(s.node)
+	m := &wire.Statement{
+		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
+		Fenced: l.ahead.HasFence(s.node), Routine: s.routine && !s.news,
+	}
+	urgent := false
+	for _, seat := range s.seats {
+		urgent = urgent || seat.urgent
+	}
+	m.Header = s.end.Next(now, urgent)
+	for _, seat := range s.seats {
+		if seat.pending || m.Header.Full {
+			m.Lines = append(m.Lines, seat.line(a))
+		}
+	}
+	s.news, s.routine = false, false
+	l.send(s, m)
+}

@@ -1,0 +1,111 @@
+// Package steward runs a ledger on a Raft group. Every replica applies the committed
+// operations; the leader also talks to the edges, deals quota and reclaims it.
+package steward
+
+import (
+	"time"
+
+	"headroom/internal/core/clock"
+	"headroom/internal/core/env"
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// Group is the Raft group that a steward runs on.
+type Group interface {
+	ID() unit.StewardID
+	Generation() unit.Generation
+	Voters() []unit.NodeID
+	Propose(entry []byte) bool
+}
+
+// Site is what all the stewards on one node share.
+type Site struct {
+	Env   env.Env
+	Clock *clock.Clock
+	Plan  *plan.Plan // the node's current plan
+}
+
+// Steward is one replica's state machine.
+type Steward struct {
+	site      *Site
+	group     Group
+	committed *ledger.Ledger
+	tickedAt  unit.Mono // when the committed stopwatch was last set, by this node's clock
+	leader    *leader   // nil on a follower
+}
+
+// New returns a steward with an empty ledger.
+func New(site *Site, g Group) *Steward {
+	return &Steward{site: site, group: g, committed: ledger.New(), tickedAt: site.Clock.Mono()}
+}
+
+// Apply implements replica.Machine.
+func (s *Steward) Apply(entry []byte) {
+	if s.leader != nil {
+		s.apply(s.leader.committed())
+		return
+	}
+	ops, err := ledger.Decode(entry)
+	if err != nil {
+		panic(err) // skipping a committed entry would let replicas differ
+	}
+	s.apply(ops)
+}
+
+func (s *Steward) apply(ops []ledger.Op) {
+	for _, op := range ops {
+		if s.committed.Apply(op); op.Tick != nil {
+			s.tickedAt = s.site.Clock.Mono()
+		}
+	}
+}
+
+// Snapshot implements replica.Machine.
+func (s *Steward) Snapshot() []byte { return s.committed.Snapshot() }
+
+// Restore implements replica.Machine.
+func (s *Steward) Restore(snapshot []byte) error {
+	l, err := ledger.Restore(snapshot)
+	if err == nil {
+		s.committed, s.tickedAt = l, s.site.Clock.Mono()
+	}
+	return err
+}
+
+// Lead implements replica.Machine. The stopwatch goes on from what this replica has seen pass
+// since its last reading, so an election neither loses that time nor adds any.
+func (s *Steward) Lead(term unit.Term) {
+	s.leader = newLeader(s.site, s.group, term, s.committed.Clone(), time.Duration(s.tickedAt)-s.committed.Stopwatch)
+}
+
+// Follow implements replica.Machine.
+func (s *Steward) Follow() { s.leader = nil }
+
+// Leading reports whether this replica serves edges.
+func (s *Steward) Leading() bool { return s.leader != nil }
+
+// Applied counts the operations that have been committed.
+func (s *Steward) Applied() uint64 { return s.committed.Applied }
+
+// Ordered returns the newest plan that this steward has committed as the Arbiter, or nil.
+func (s *Steward) Ordered() *plan.Plan { return s.committed.Ordered }
+
+// Order proposes the next plan, and reports whether it follows the last. Only a leader may be asked.
+func (s *Steward) Order(next *plan.Plan) bool {
+	s.leader.adopt()
+	return s.leader.do(ledger.Op{Order: next})
+}
+
+// Receive takes an edge's message. Only a leader may be given one.
+func (s *Steward) Receive(from unit.NodeID, m wire.Message) { s.leader.receive(from, m) }
+
+// Flush does a leader's work, and returns when to call it again.
+func (s *Steward) Flush() unit.Mono {
+	if s.leader == nil {
+		return unit.Never
+	}
+	return s.leader.flush()
+}

@@ -1,0 +1,160 @@
+package wire
+
+import (
+	"headroom/internal/core/exchange"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// Group names one generation of a steward.
+type Group struct {
+	_          struct{} `cbor:",toarray"`
+	Steward    unit.StewardID
+	Generation unit.Generation
+}
+
+// Hello is an edge asking a steward's leader for its Standing.
+type Hello struct {
+	Group Group
+}
+
+// Redirect tells an edge which node to try instead.
+type Redirect struct {
+	Group  Group
+	Leader unit.NodeID
+}
+
+// Standing is an account as the ledger has it. A leader sends it to any edge that is not in
+// touch: one that has not checked in, has been reclaimed, or has yet to hear of the election.
+type Standing struct {
+	Group   Group
+	Term    unit.Term
+	Voters  []unit.NodeID
+	Epoch   unit.Epoch
+	Mark    unit.Mark
+	Open    bool
+	Horizon unit.Time
+}
+
+// CheckIn asks that a run become the account's current one, if its Standing is still as seen.
+// A Mark of another life than SeenMark's fences the account's quota.
+type CheckIn struct {
+	Group     Group
+	SeenEpoch unit.Epoch
+	SeenMark  unit.Mark
+	Mark      unit.Mark
+	Claims    []Claim // what the edge is using; only a refounded steward takes its word
+	InDoubt   bool    // it may have admitted more than it knows
+}
+
+// Claim is an edge's use of a link.
+type Claim struct {
+	_    struct{} `cbor:",toarray"`
+	Link unit.LinkID
+	Used unit.Kbps
+}
+
+// Claim returns what the edge says it uses of a link.
+func (c *CheckIn) Claim(link unit.LinkID) unit.Kbps {
+	for _, claim := range c.Claims {
+		if claim.Link == link {
+			return min(claim.Used, maxAmount)
+		}
+	}
+	return 0
+}
+
+// maxAmount is beyond any link, and small enough that sums of it cannot overflow.
+const maxAmount = 1000 * unit.Tbps
+
+// Report is what a checked-in edge tells its steward.
+type Report struct {
+	_         struct{} `cbor:",toarray"`
+	Group     Group
+	Header    exchange.Header
+	Epoch     unit.Epoch
+	Run       unit.RunID
+	Pos       unit.Position
+	Lines     []ReportLine
+	Rejects   *view.Rejects // set once each renewal period
+	Routine   bool          // only the time for a renewal prompted this report
+	EndFences bool
+}
+
+// ReportLine is an edge's news of one link.
+type ReportLine struct {
+	_        struct{} `cbor:",toarray"`
+	Link     unit.LinkID
+	Returned unit.Kbps
+	Used     unit.Kbps
+	Leaving  bool // the edge has no path over the link any more
+	Urgent   bool // answer with this link's line
+	Signal   policy.Signal
+}
+
+// Statement is what a steward tells a checked-in edge. All its totals are committed.
+type Statement struct {
+	_       struct{} `cbor:",toarray"`
+	Group   Group
+	Header  exchange.Header
+	Term    unit.Term
+	Epoch   unit.Epoch
+	Run     unit.RunID
+	Horizon unit.Time
+	Lines   []StatementLine
+	Fenced  bool
+	Routine bool // only a renewal prompted this statement
+}
+
+// StatementLine is a steward's news of one link.
+type StatementLine struct {
+	_        struct{} `cbor:",toarray"`
+	Link     unit.LinkID
+	Granted  unit.Kbps
+	Returned unit.Kbps
+	Draining bool // the link is above a lowered capacity: admit nothing, and return all slack
+	Urgent   bool // a recall: answer with this link's line
+	Advice   policy.Advice
+}
+
+func init() {
+	register[Hello]()
+	register[Redirect]()
+	register[Standing]()
+	register[CheckIn]()
+	register[Report]()
+	register[Statement]()
+}
+
+func (*Hello) kind() kind     { return 1 }
+func (*Redirect) kind() kind  { return 2 }
+func (*Standing) kind() kind  { return 3 }
+func (*CheckIn) kind() kind   { return 4 }
+func (*Report) kind() kind    { return 5 }
+func (*Statement) kind() kind { return 6 }
+
+// Class implements Message.
+func (*Hello) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*Redirect) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*Standing) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*CheckIn) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (r *Report) Class() Class { return accountClass(r.Routine) }
+
+// Class implements Message.
+func (s *Statement) Class() Class { return accountClass(s.Routine) }
+
+func accountClass(routine bool) Class {
+	if routine {
+		return ClassUpkeep
+	}
+	return ClassRebalance
+}

@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Ping asks a peer for its time. It and its Pong also compare plans.
+type Ping struct {
+	_     struct{} `cbor:",toarray"`
+	Nonce uint64
+	Sent  unit.Mono
+	Plan  plan.Rank
+}
+
+// Pong answers a Ping.
+type Pong struct {
+	_       struct{} `cbor:",toarray"`
+	Nonce   uint64
+	Sent    unit.Mono
+	Plan    plan.Rank
+	Time    unit.Time
+	Trusted bool // the sender's own peers have confirmed Time
+}
+
+// NewPlan brings a peer up to date.
+type NewPlan struct {
+	Plan plan.Plan
+}
+
+func init() {
+	register[Ping]()
+	register[Pong]()
+	register[NewPlan]()
+}
+
+func (*Ping) kind() kind    { return 10 }
+func (*Pong) kind() kind    { return 11 }
+func (*NewPlan) kind() kind { return 12 }
+
+// Class implements Message.
+func (*Ping) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*Pong) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*NewPlan) Class() Class { return ClassUpkeep }
