@@ -194,8 +194,11 @@ func TestFaultAtEachOperation(t *testing.T) {
 // restartEveryWay checks that what a restart reads from the page cache survives a power cut,
 // and that the log goes on from there.
 func (r *rig) restartEveryWay() {
-	if r.fs.rand.IntN(2) == 0 {
+	if way := r.fs.rand.IntN(4); way > 0 {
 		r.mustOpen()
+		if way > 1 {
+			r.useEverySpare()
+		}
 	}
 	r.fs.root.losePower()
 	r.mustOpen()
@@ -203,6 +206,18 @@ func (r *rig) restartEveryWay() {
 	r.mustSave()
 	r.fs.root.losePower()
 	r.mustOpen()
+}
+
+// useEverySpare overwrites whatever the log thinks it can do without.
+func (r *rig) useEverySpare() {
+	for len(r.w.pool.spares) > 0 {
+		r.give(minSegment/2, false, false)
+		err := r.w.write()
+		n, syncErr := r.w.sync()
+		if r.saved += n; err != nil || syncErr != nil {
+			r.failf("saving: %v", errors.Join(err, syncErr))
+		}
+	}
 }
 
 func TestFaultsOnTopOfFaults(t *testing.T) {
@@ -287,5 +302,22 @@ func TestFailedFramesGoToAnotherSegment(t *testing.T) {
 	r.give(100, false, false)
 	if r.mustSave(); r.w.attempt != 1 || r.w.current() == failed {
 		t.Fatalf("after %d failures the log is in %s", r.w.attempt, r.w.current().path)
+	}
+}
+
+// The copies that failed to sync stay in the page cache, where a restart finds them beside the good ones.
+func TestRestartKeepsTheCopyThatWasSynced(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed)
+		r.give(100, false, false)
+		r.mustSave()
+		r.fs.fault = faultAt(r.fs.ops+2, 1, 1000)
+		r.give(3000, false, false)
+		r.give(3000, false, false)
+		r.mustSave()
+		r.mustOpen()
+		r.useEverySpare()
+		r.fs.root.losePower()
+		r.mustOpen()
 	}
 }
