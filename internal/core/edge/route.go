@@ -37,7 +37,8 @@ func (t *routeTable) intern(path string, links []unit.LinkID) (r *route, isNew b
 	for _, l := range links {
 		key = binary.AppendUvarint(key, uint64(l))
 	}
-	t.scratch = append(key, path...)
+	key = append(key, path...)
+	t.scratch = key
 	if r := t.byKey[string(t.scratch)]; r != nil {
 		return r, false
 	}

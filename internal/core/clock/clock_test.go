@@ -1,0 +1,101 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const year = 365 * 24 * time.Hour
+
+// bench is a clock with three peers that know the true time.
+type bench struct {
+	*Clock
+	truth   unit.Time
+	reading unit.Instant
+}
+
+func newBench(wallError time.Duration) *bench {
+	b := &bench{truth: 1.8e18}
+	b.reading.Wall = b.truth.Add(wallError)
+	b.Clock = New(b.reading, b.truth.Add(-time.Hour), rand.New(rand.NewPCG(1, 2)))
+	b.SetPeers([]unit.NodeID{1, 2, 3})
+	return b
+}
+
+func (b *bench) run(d time.Duration, connected bool) {
+	const step = 50 * time.Millisecond
+	for range d / step {
+		b.truth, b.reading = b.truth.Add(step), unit.Instant{Wall: b.reading.Wall.Add(step), Mono: b.reading.Mono.Add(step)}
+		b.Advance(b.reading)
+		var pongs []wire.Pong
+		var from []unit.NodeID
+		b.Poll(func(to unit.NodeID, p *wire.Ping) {
+			pongs, from = append(pongs, wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: b.truth, Trusted: true}), append(from, to)
+		})
+		for i := range pongs {
+			if connected {
+				b.Hear(from[i], &pongs[i])
+			}
+		}
+	}
+}
+
+func (b *bench) expect(t *testing.T, trusted bool) {
+	t.Helper()
+	if off := b.Now().Sub(b.truth); b.Trusted() != trusted || off > Tolerance || trusted && off < -Tolerance {
+		t.Fatalf("trusted = %v, want %v; off by %v", b.Trusted(), trusted, off)
+	}
+}
+
+func TestStartNeedsAPeer(t *testing.T) {
+	b := newBench(0)
+	b.run(time.Second, false)
+	b.expect(t, false)
+	b.run(time.Second, true)
+	b.expect(t, true)
+	b.run(time.Minute, false)
+	b.expect(t, true)
+}
+
+func TestStepWhileDownIsDisputedUntilCorrected(t *testing.T) {
+	for _, step := range []time.Duration{year, -year, time.Second, -time.Second} {
+		b := newBench(step)
+		b.run(time.Second, true)
+		if b.expect(t, false); !b.Disputed() {
+			t.Fatalf("a step of %v is not disputed", step)
+		}
+		b.reading.Wall = b.truth
+		b.run(time.Second, true)
+		b.expect(t, true)
+	}
+}
+
+func TestStepWhileRunningIsIgnored(t *testing.T) {
+	for _, step := range []time.Duration{year, -year} {
+		b := newBench(0)
+		b.run(time.Second, true)
+		b.reading.Wall = b.reading.Wall.Add(step)
+		b.run(time.Second, false)
+		b.expect(t, step < 0) // a leap ahead could be a suspension
+		b.run(time.Second, true)
+		b.expect(t, true)
+	}
+}
+
+func TestSuspensionIsNoticed(t *testing.T) {
+	for _, wallRan := range []bool{true, false} {
+		b := newBench(0)
+		b.run(5*time.Second, true)
+		if b.truth = b.truth.Add(time.Hour); wallRan {
+			b.reading.Wall = b.truth
+		}
+		b.run(2*time.Second, true)
+		if b.expect(t, wallRan); b.Latest() < b.truth.Add(-Tolerance) {
+			t.Fatalf("Latest is %v behind", b.truth.Sub(b.Latest()))
+		}
+	}
+}
