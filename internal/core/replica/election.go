@@ -31,6 +31,7 @@ type election struct {
 	resurveyAt   unit.Mono
 	ballots      int  // cast since there was a leader
 	gaveWay      bool // to another's campaign, since there was a leader
+	withdrawn    bool // from its own, in favour of one that began at the same time
 	awaitingDisk bool // for the term and vote; the timer starts once they are saved
 }
 
@@ -97,6 +98,7 @@ func (g *Group) leaderless() {
 
 func (g *Group) campaign() {
 	if g.caveat != nil && g.mayCampaign() {
+		g.withdrawn = false
 		g.step(&pb.Message{Type: pb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
@@ -117,11 +119,25 @@ func (g *Group) fromCandidate(m *wire.Raft) {
 	case !g.caveat.allows(m.Term, m.Entry):
 		g.sendRaft(g.termSaved, &pb.Message{Type: answer.Enum(), To: new(uint64(m.Route.From)), Term: new(uint64(g.hard.Term)), Reject: new(true)})
 	default:
-		// Only once, or a candidate that can send but not hear would hold off all the others.
-		if !g.gaveWay && m.Term > g.hard.Term && compareLogs(m.Entry, g.log.last()) >= 0 {
-			g.gaveWay = true
-			g.electAt = max(g.electAt, g.host.now.Add(retryAfter))
+		if order := compareLogs(m.Entry, g.log.last()); m.Term > g.hard.Term && order >= 0 {
+			g.giveWay(order > 0 || m.Route.From < g.id)
 		}
-		g.step(fromWire(m))
+		g.stepPeer(m)
+	}
+}
+
+func (g *Group) fromVoter(m *wire.Raft) {
+	trial := pb.MessageType(m.Type) == pb.MsgPreVoteResp
+	if m.Reject || trial && !g.withdrawn || !trial && m.Ballot == g.ballot {
+		g.stepPeer(m)
+	}
+}
+
+// giveWay keeps this replica from splitting the vote with a candidate that it is about to support.
+func (g *Group) giveWay(outranked bool) {
+	g.withdrawn = g.withdrawn || outranked
+	if !g.gaveWay { // only once, or a candidate that can send but not hear would hold off all the others
+		g.gaveWay = true
+		g.electAt = max(g.electAt, g.host.now.Add(retryAfter))
 	}
 }

@@ -27,7 +27,9 @@ type Group struct {
 	generation unit.Generation
 	id         wire.ReplicaID
 	raft       *raft.RawNode
-	machine    Machine // nil until the replica has data
+	ballot     uint64     // random; marks the votes that this run asked for
+	answering  *wire.Raft // while the library handles it
+	machine    Machine    // nil until the replica has data
 
 	hard    hardState
 	log     entryLog
@@ -45,7 +47,7 @@ type Group struct {
 
 func newGroup(s *slot, d *durable) *Group {
 	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, hard: d.hard, log: d.log, roster: d.snapshot.Roster}
-	g.unwritten = g.log.last().Index
+	g.ballot, g.unwritten = s.host.Rand.Uint64(), g.log.last().Index
 	g.termSaved, g.rosterSaved = s.written, s.written
 	for _, e := range g.log.entries {
 		g.grown += len(e.GetData()) + entryOverhead
@@ -123,6 +125,12 @@ func (g *Group) step(m *pb.Message) {
 	g.absorb()
 }
 
+func (g *Group) stepPeer(m *wire.Raft) {
+	g.answering = m
+	g.step(fromWire(m))
+	g.answering = nil
+}
+
 // reachTerm moves on to a later term, with no leader and no vote cast.
 func (g *Group) reachTerm(t unit.Term) {
 	if t > g.hard.Term {
@@ -164,10 +172,10 @@ func (g *Group) receiveRaft(m *wire.Raft) {
 		g.fromCandidate(m)
 	case pb.MsgTimeoutNow:
 		if g.mayCampaign() && g.slot.fitness() != Unfit {
-			g.step(fromWire(m))
+			g.stepPeer(m)
 		}
 	default:
-		g.step(fromWire(m))
+		g.fromVoter(m)
 	}
 }
 
@@ -178,9 +186,7 @@ func (g *Group) fromLeader(m *wire.Raft) {
 		return
 	}
 	if heartbeat || len(g.held) < maxHeld {
-		g.quiet = m.Quiet
-		g.step(fromWire(m))
-		g.quiet = false
+		g.stepPeer(m)
 	}
 	if current && g.leader == m.Route.From {
 		g.heardLeader()

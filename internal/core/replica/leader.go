@@ -115,7 +115,7 @@ func (g *Group) fromFollower(m *wire.Raft) {
 		p.heardAt, p.answered, p.fitness = g.host.now, true, min(Fitness(m.Fitness), Unfit)
 		p.probe = pb.MessageType(m.Type) == pb.MsgHeartbeatResp || m.Reject
 	}
-	g.step(fromWire(m))
+	g.stepPeer(m)
 }
 
 // govern runs the leader's timers.

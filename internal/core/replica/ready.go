@@ -24,8 +24,6 @@ type saving struct {
 	termSaved   frameCount // holds the current term and vote
 	rosterSaved frameCount // holds the commit index of the current roster
 	held        []heldMessage
-
-	quiet bool // the heartbeat being handled wants no answer
 }
 
 // heldMessage waits for a frame to be saved. It is for a peer, or else for the library.
@@ -179,10 +177,18 @@ func (g *Group) dispatch(m *pb.Message) {
 }
 
 func (g *Group) sendRaft(frame frameCount, m *pb.Message) {
-	to := wire.ReplicaID(m.GetTo())
+	to, ballot := wire.ReplicaID(m.GetTo()), uint64(0)
 	switch m.GetType() {
+	case pb.MsgVote:
+		// Were it to wait for a slow disk, all the others would stand meanwhile. If the term is
+		// lost in a crash, the ballot keeps the next run from counting this one's votes.
+		frame, ballot = 0, g.ballot
+	case pb.MsgVoteResp:
+		if g.answering != nil {
+			ballot = g.answering.Ballot
+		}
 	case pb.MsgHeartbeatResp:
-		if g.quiet || frame > g.slot.saved {
+		if g.answering.Quiet || frame > g.slot.saved {
 			return
 		}
 	case pb.MsgApp:
@@ -191,7 +197,7 @@ func (g *Group) sendRaft(frame frameCount, m *pb.Message) {
 		}
 	}
 	w := toWire(m)
-	w.Route, w.Roster, w.Fitness = g.route(to), g.roster.Index, uint8(g.slot.fitness())
+	w.Route, w.Roster, w.Fitness, w.Ballot = g.route(to), g.roster.Index, uint8(g.slot.fitness()), ballot
 	// Nothing counts as committed until the leader has saved it too, which it has if it is applied.
 	// So a survey that the leader answers shows every entry that a forgotten ack has helped to commit.
 	w.Commit = min(w.Commit, g.applied)

@@ -183,8 +183,8 @@ func (g *Group) judgeSurvey() {
 	case allLive, enough && s.jump != 0:
 		g.endSurvey(&caveat{term: s.term, log: s.log})
 	case !allAnswered && g.since(s.began) < waitForLast:
-	case g.caveat != nil && (s.led || g.office != nil || compareLogs(g.log.last(), g.caveat.log) >= 0):
-		g.endSurvey(g.caveat) // the old one is in nobody's way, so a new one is not worth an election
+	case g.caveat != nil && (s.led || !g.awaitsLostLog()):
+		g.endSurvey(g.caveat) // a new one is not worth an election
 	case enough:
 		// A candidate is at most one term ahead of a majority, so two is past it.
 		g.beginSurvey(s.term + 2)
@@ -194,14 +194,25 @@ func (g *Group) judgeSurvey() {
 	}
 }
 
+// awaitsLostLog tells whether the caveat names a log that nobody within reach has.
+func (g *Group) awaitsLostLog() bool {
+	return compareLogs(g.log.last(), g.caveat.log) < 0 && compareLogs(g.survey.log, g.caveat.log) < 0
+}
+
 func (g *Group) endSurvey(c *caveat) {
-	first, led := g.caveat == nil, g.survey.led
-	g.survey, g.caveat = nil, c
-	g.resurveyAt = g.host.now.Add(resurveyEvery)
+	led := g.survey.led
+	g.survey, g.resurveyAt = nil, g.host.now.Add(resurveyEvery)
+	if old := g.caveat; old != nil {
+		// Nothing has been forgotten since the first survey, so a later one can only ease it.
+		if compareLogs(c.log, old.log) < 0 {
+			old.log = c.log
+		}
+		return
+	}
+	g.caveat = c
 	g.reachTerm(c.term)
-	g.awaitingDisk = g.awaitingDisk && !first
+	g.awaitingDisk = false
 	switch {
-	case !first:
 	case led:
 		g.awaitTurn(electionTimeout)
 	case len(g.roster.Voters) == 1:

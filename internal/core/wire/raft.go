@@ -94,6 +94,7 @@ type Raft struct {
 	Snapshot *RaftSnapshot
 	Roster   uint64 // the Index of the sender's
 	Fitness  uint8  // the sender's
+	Ballot   uint64 // in a request for a vote and its answer, tells the candidate's runs apart
 	Quiet    bool   // a heartbeat that needs no answer
 }
 

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+var seeds = flag.Uint64("seeds", 100, "how many seeds TestChaos runs; TestFailover runs a quarter of them")
+
+func TestChaos(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			chaos(t, seed)
+		})
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	if a, b := chaos(t, 3), chaos(t, 3); a.trace != b.trace {
+		t.Fatal("two runs of one seed sent different messages")
+	}
+}
+
+// chaos runs rounds of random faults, each with at most one spoilt disk, and demands
+// a whole group after each.
+func chaos(t *testing.T, seed uint64) *cluster {
+	regions := []string{"abc", "abcc", "aabbc", "aabbcc", "aaabbbcc", "aabbbbbb"}[seed%6]
+	c := running(t, seed, regions, func(c *cluster) {
+		c.padding, c.proposeEvery = c.rand.IntN(2)*3000, 30*ms
+		if c.rand.IntN(2) == 0 {
+			regional(c)
+		}
+	})
+	for range 3 {
+		c.loss = []float64{0, 0.05, 0.3}[c.rand.IntN(3)]
+		c.spread, c.syncTime = c.upTo(60*ms), c.upTo(30*ms)
+		victim := c.nodes[c.rand.IntN(len(c.nodes))]
+		old, spoilAt := victim.frames, c.rand.IntN(20)
+		for step := range 20 {
+			if step == spoilAt {
+				c.spoil(victim, old)
+			} else if c.rand.IntN(4) == 0 {
+				old = victim.frames
+			}
+			c.randomFault()
+			c.run(c.upTo([]time.Duration{50 * ms, time.Second, time.Second, 8 * time.Second}[c.rand.IntN(4)]))
+		}
+		c.heal()
+		c.run(3 * time.Second) // the longest that a stall or a delayed message lasts
+		c.awaitCommit(5 * time.Second)
+		c.run(time.Second)
+		c.awaitVoters(15*time.Second, func(v []unit.NodeID) bool { return len(v) == min(groupSize, len(c.nodes)) })
+		c.run(time.Second)
+	}
+	return c
+}
+
+func (c *cluster) upTo(d time.Duration) time.Duration {
+	return 1 + time.Duration(c.rand.Int64N(int64(d)))
+}
+
+func (c *cluster) spoil(n *testNode, old []disk.Frame) {
+	n.crash()
+	switch c.rand.IntN(8) {
+	case 0:
+		n.wipe()
+	case 1:
+		n.frames, n.copied = old, true
+	case 2:
+		n.frames, n.damaged = nil, true
+	case 3:
+		n.frames = nil
+	case 4, 5:
+		n.frames = n.frames[:max(len(n.frames)-1-c.rand.IntN(3), 0)]
+	default:
+		n.frames = old
+	}
+	n.frames = slices.Clone(n.frames)
+	n.start()
+}
+
+func (c *cluster) randomFault() {
+	n := c.nodes[c.rand.IntN(len(c.nodes))]
+	if leader := c.leader(); leader != nil && c.rand.IntN(3) == 0 {
+		n = leader
+	}
+	switch c.rand.IntN(12) {
+	case 0:
+		n.crash()
+	case 1:
+		n.crash()
+		n.start()
+	case 2:
+		n.paused = n.host != nil
+	case 3:
+		n.stalledUntil = c.now.Add(c.upTo(3 * time.Second))
+	case 4:
+		c.isolate(n.id, unit.NodeID(c.rand.IntN(len(c.nodes))))
+	case 5:
+		cuts := c.rand.Uint64() & c.rand.Uint64()
+		c.blocked = func(from, to unit.NodeID, _ wire.Message) bool { return cuts>>(from*8+to)&1 == 1 }
+	case 6:
+		n.handle(func() { n.host.SetFitness(Fitness(c.rand.IntN(3))) })
+	case 7:
+		for _, n := range c.nodes {
+			n.crash()
+		}
+		for _, n := range c.nodes {
+			n.start()
+		}
+	case 8:
+		c.blocked = nil
+	default:
+		c.revive(n)
+	}
+}
+
+func (c *cluster) revive(n *testNode) {
+	if n.resume(); n.host == nil {
+		n.start()
+	}
+}
+
+func (c *cluster) heal() {
+	c.blocked, c.loss, c.spread, c.syncTime = nil, 0, 2*ms, ms
+	for _, n := range c.nodes {
+		c.revive(n)
+		n.host.SetFitness(Fit)
+	}
+}

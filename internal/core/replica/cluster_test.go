@@ -1,0 +1,423 @@
+package replica
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const ms = time.Millisecond
+
+var replicaLog = disk.LogID{Kind: disk.Replica}
+
+// cluster runs one steward's hosts on a fake clock, network and disk, and checks that
+// every machine applies the same history and that no term has two leaders.
+type cluster struct {
+	t      testing.TB
+	rand   *rand.Rand
+	now    unit.Mono
+	queue  events
+	serial int
+	plan   *plan.Plan
+	nodes  []*testNode
+
+	delay, spread, syncTime time.Duration
+	loss                    float64
+	blocked                 func(from, to unit.NodeID, m wire.Message) bool
+	proposeEvery            time.Duration
+	padding                 int
+
+	history   map[unit.Generation][]uint64 // a running digest of the committed entries
+	leaders   map[[2]uint64]unit.NodeID
+	appliedAt unit.Mono // when history last grew
+	sent      int
+	violation string
+	tolerant  bool // a violation is expected
+	trace     uint64
+}
+
+type event struct {
+	at     unit.Mono
+	serial int
+	do     func()
+}
+
+type events []event
+
+func (q events) Len() int      { return len(q) }
+func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q events) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
+}
+func (q *events) Push(e any) { *q = append(*q, e.(event)) }
+func (q *events) Pop() any {
+	e := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return e
+}
+
+// newCluster starts a node for each letter of regions. The first five found a core steward.
+func newCluster(t testing.TB, seed uint64, regions string, adjust ...func(*cluster)) *cluster {
+	c := &cluster{
+		t: t, rand: rand.New(rand.NewPCG(seed, 0)), delay: 2 * ms, spread: 2 * ms, syncTime: ms, proposeEvery: 20 * ms,
+		plan:    &plan.Plan{Version: 1, Stewards: []plan.Steward{{FoundedAt: 1}}},
+		history: map[unit.Generation][]uint64{}, leaders: map[[2]uint64]unit.NodeID{},
+	}
+	for i, region := range regions {
+		c.plan.Nodes = append(c.plan.Nodes, plan.Node{Region: string(region)})
+		c.nodes = append(c.nodes, &testNode{c: c, id: unit.NodeID(i)})
+		if i < groupSize {
+			c.plan.Stewards[0].Founders = append(c.plan.Stewards[0].Founders, unit.NodeID(i))
+		}
+	}
+	for _, f := range adjust {
+		f(c)
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.after(0, c.offerLoad)
+	return c
+}
+
+func (c *cluster) after(d time.Duration, do func()) {
+	c.serial++
+	heap.Push(&c.queue, event{c.now.Add(d), c.serial, do})
+}
+
+func (c *cluster) run(d time.Duration) { c.runUntil(d, func() bool { return false }) }
+
+func (c *cluster) runUntil(limit time.Duration, done func() bool) bool {
+	end := c.now.Add(limit)
+	for len(c.queue) > 0 && c.queue[0].at <= end {
+		e := heap.Pop(&c.queue).(event)
+		c.now = e.at
+		if e.do(); done() {
+			return true
+		}
+	}
+	c.now = end
+	return false
+}
+
+func (c *cluster) await(what string, limit time.Duration, done func() bool) {
+	c.t.Helper()
+	if !c.runUntil(limit, done) {
+		c.t.Fatalf("%s: not within %v of simulated time\n%s", what, limit, c)
+	}
+}
+
+// awaitCommit runs until one more entry is committed, and returns how long that took.
+func (c *cluster) awaitCommit(limit time.Duration) time.Duration {
+	c.t.Helper()
+	began := c.now
+	c.await("a commit", limit, func() bool { return c.appliedAt > began })
+	return c.now.Sub(began)
+}
+
+// awaitVoters runs until the leader's group is whole, with voters that satisfy a condition.
+func (c *cluster) awaitVoters(limit time.Duration, ok func(voters []unit.NodeID) bool) {
+	c.t.Helper()
+	c.await("the wanted voters", limit, func() bool {
+		n := c.leader()
+		if n == nil || len(n.group().roster.Learners) > 0 {
+			return false
+		}
+		for _, id := range n.group().roster.Voters {
+			if g := c.nodes[id.Node()].group(); g == nil || g.id != id || g.caveat == nil {
+				return false
+			}
+		}
+		return ok(slices.Sorted(slices.Values(n.group().Voters())))
+	})
+}
+
+func exactly(want ...unit.NodeID) func([]unit.NodeID) bool {
+	return func(got []unit.NodeID) bool { return slices.Equal(got, want) }
+}
+
+func (c *cluster) offerLoad() {
+	for _, n := range c.nodes {
+		if n.leading() && c.proposeEvery > 0 {
+			n.handle(n.propose)
+		}
+	}
+	c.after(max(c.proposeEvery, ms), c.offerLoad)
+}
+
+// leader is the running node that leads in the highest term.
+func (c *cluster) leader() (best *testNode) {
+	for _, n := range c.nodes {
+		if n.leading() && (best == nil || n.group().Term() > best.group().Term()) {
+			best = n
+		}
+	}
+	return best
+}
+
+func (c *cluster) changePlan(change func(p *plan.Plan)) {
+	p := *c.plan
+	p.Version, p.Nodes, p.Stewards = p.Version+1, slices.Clone(p.Nodes), slices.Clone(p.Stewards)
+	change(&p)
+	c.plan = &p
+	for _, n := range c.nodes {
+		n.handle(func() { n.host.SetPlan(c.plan) })
+	}
+}
+
+// isolate cuts the given nodes off from the rest.
+func (c *cluster) isolate(side ...unit.NodeID) {
+	c.blocked = func(from, to unit.NodeID, _ wire.Message) bool {
+		return slices.Contains(side, from) != slices.Contains(side, to)
+	}
+}
+
+func (c *cluster) violate(format string, args ...any) {
+	if c.violation = fmt.Sprintf(format, args...); !c.tolerant {
+		c.t.Fatalf("at %v: %s\n%s", time.Duration(c.now), c.violation, c)
+	}
+}
+
+func (c *cluster) String() (s string) {
+	for _, n := range c.nodes {
+		s += fmt.Sprintf("node %d: up=%v paused=%v", n.id, n.host != nil, n.paused)
+		if g := n.group(); g != nil {
+			s += fmt.Sprintf(" id=%d %v term=%d last=%v applied=%d roster=%v caveat=%v survey=%v",
+				g.id, g.role, g.hard.Term, g.log.last(), g.applied, g.roster, g.caveat, g.survey)
+		}
+		s += fmt.Sprintf(" discards=%q\n", n.discards)
+	}
+	return s
+}
+
+type testNode struct {
+	c    *cluster
+	id   unit.NodeID
+	host *Host // nil while down
+
+	born            unit.Time
+	copied, damaged bool
+	frames          []disk.Frame // synced
+	unsynced        []disk.Frame
+	syncing         bool
+	stalledUntil    unit.Mono
+
+	paused   bool
+	backlog  []func()
+	wake     unit.Mono
+	discards []string
+}
+
+func (n *testNode) group() *Group {
+	if n.host == nil {
+		return nil
+	}
+	return n.host.Group(0)
+}
+
+func (n *testNode) machine() *testMachine { return n.group().Machine().(*testMachine) }
+
+func (n *testNode) leading() bool { return !n.paused && n.group() != nil && n.machine().leading }
+
+func (n *testNode) propose() {
+	if n.leading() {
+		entry := binary.BigEndian.AppendUint64(make([]byte, n.c.padding), n.c.rand.Uint64())
+		if m := n.machine(); n.group().Propose(entry) {
+			m.proposed = append(m.proposed, entry)
+		}
+	}
+}
+
+func (n *testNode) start() {
+	c := n.c
+	h, err := Open(Config{
+		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Born: n.born, Copied: n.copied,
+		NewMachine: func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },
+	}, c.plan, map[disk.LogID]disk.Contents{replicaLog: {Frames: n.frames, Damaged: n.damaged}}, c.now)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	n.host, n.copied, n.damaged, n.wake = h, false, false, unit.Never
+	n.handle(func() {})
+}
+
+// crash keeps some of the frames that were not synced.
+func (n *testNode) crash() {
+	n.keep(n.c.rand.IntN(len(n.unsynced) + 1))
+	n.host, n.unsynced, n.syncing, n.paused, n.backlog = nil, nil, false, false, nil
+}
+
+func (n *testNode) wipe() {
+	n.crash()
+	n.frames, n.born = nil, unit.Time(n.c.now)+2
+}
+
+func (n *testNode) resume() {
+	backlog := n.backlog
+	n.paused, n.backlog = false, nil
+	for _, do := range backlog {
+		n.handle(do)
+	}
+}
+
+func (n *testNode) keep(frames int) {
+	for _, f := range n.unsynced[:frames] {
+		if f.Trim {
+			n.frames = nil
+		}
+		n.frames = append(n.frames, f)
+	}
+	n.unsynced = n.unsynced[frames:]
+}
+
+func (n *testNode) handle(do func()) {
+	c, h := n.c, n.host
+	if h == nil {
+		return
+	}
+	if n.paused {
+		n.backlog = append(n.backlog, do)
+		return
+	}
+	h.Advance(c.now)
+	do()
+	if wake := h.Flush(); wake < n.wake {
+		n.wake = wake
+		c.after(max(wake.Sub(c.now), time.Microsecond), func() {
+			if n.host == h && n.wake == wake {
+				n.wake = unit.Never
+				n.handle(func() {})
+			}
+		})
+	}
+}
+
+func (n *testNode) Send(to unit.NodeID, m wire.Message) {
+	c, encoded := n.c, wire.Append(nil, m)
+	c.sent++
+	c.trace = digest(c.trace+uint64(c.now), encoded)
+	if c.blocked != nil && c.blocked(n.id, to, m) {
+		return
+	}
+	for copies := 1; copies > 0; copies-- {
+		if c.rand.Float64() < c.loss {
+			return
+		}
+		delay := c.delay + time.Duration(c.rand.Int64N(int64(c.spread)))
+		if c.rand.Float64() < c.loss/4 {
+			delay += time.Duration(c.rand.Int64N(int64(2 * time.Second)))
+			copies += c.rand.IntN(2)
+		}
+		c.after(delay, func() { c.deliver(n.id, to, encoded) })
+	}
+}
+
+func (c *cluster) deliver(from, to unit.NodeID, encoded []byte) {
+	m, err := wire.Decode(encoded)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	if int(to) < len(c.nodes) {
+		c.nodes[to].handle(func() { c.nodes[to].host.Receive(from, m) })
+	}
+}
+
+func (n *testNode) Write(_ disk.LogID, f disk.Frame) {
+	n.unsynced = append(n.unsynced, f)
+	n.c.after(0, n.sync)
+}
+
+func (n *testNode) sync() {
+	c, h, frames := n.c, n.host, len(n.unsynced)
+	if n.syncing || frames == 0 {
+		return
+	}
+	n.syncing = true
+	c.after(max(c.syncTime, n.stalledUntil.Sub(c.now)), func() {
+		if n.host == h {
+			n.keep(frames)
+			n.syncing = false
+			n.handle(func() { h.Saved(replicaLog, frames) })
+			n.sync()
+		}
+	})
+}
+
+func (n *testNode) Read(disk.LogID)                  { n.c.t.Fatal("a replica read a log") }
+func (n *testNode) Answer(call.Ticket, *call.Answer) { n.c.t.Fatal("a replica answered a request") }
+
+func (n *testNode) Note(event string, args ...any) {
+	if event == "replica discarded" {
+		n.discards = append(n.discards, args[len(args)-1].(string))
+	}
+}
+
+func digest(previous uint64, data []byte) uint64 {
+	h := fnv.New64a()
+	_, _ = h.Write(binary.BigEndian.AppendUint64(nil, previous))
+	_, _ = h.Write(data)
+	return h.Sum64()
+}
+
+// testMachine digests what it applies, and holds its host to the contract of Machine.
+type testMachine struct {
+	n          *testNode
+	generation unit.Generation
+	count, sum uint64
+	leading    bool
+	proposed   [][]byte
+}
+
+func (m *testMachine) Apply(entry []byte) {
+	c := m.n.c
+	if m.leading {
+		if len(m.proposed) == 0 || !slices.Equal(entry, m.proposed[0]) {
+			c.t.Fatalf("leader %d applied an entry that is not its next proposal", m.n.id)
+		}
+		m.proposed = m.proposed[1:]
+	}
+	m.count, m.sum = m.count+1, digest(m.sum, entry)
+	if history := c.history[m.generation]; m.count > uint64(len(history)) {
+		c.history[m.generation], c.appliedAt = append(history, m.sum), c.now
+	} else if history[m.count-1] != m.sum {
+		c.violate("histories differ: node %d applied another entry %d", m.n.id, m.count)
+	}
+}
+
+func (m *testMachine) Snapshot() []byte { return wire.Marshal([2]uint64{m.count, m.sum}) }
+
+func (m *testMachine) Restore(snapshot []byte) error {
+	if m.leading {
+		m.n.c.t.Fatalf("leader %d was restored", m.n.id)
+	}
+	var state [2]uint64
+	err := wire.Unmarshal(snapshot, &state)
+	m.count, m.sum = state[0], state[1]
+	return err
+}
+
+func (m *testMachine) Lead(term unit.Term) {
+	c, office := m.n.c, [2]uint64{uint64(m.generation), uint64(term)}
+	if other, ok := c.leaders[office]; ok || m.leading {
+		c.violate("two leaders: %d and %d in term %d", other, m.n.id, term)
+	}
+	c.leaders[office], m.leading, m.proposed = m.n.id, true, nil
+}
+
+func (m *testMachine) Follow() {
+	if !m.leading {
+		m.n.c.t.Fatalf("node %d was told to follow twice", m.n.id)
+	}
+	m.leading = false
+}

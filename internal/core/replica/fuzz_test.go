@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// FuzzReceive feeds a running group nonsense that is addressed well enough to get inside it.
+// Nonsense from a member may cost the group its data, but must not stop the node.
+func FuzzReceive(f *testing.F) {
+	for seed := range uint64(100) {
+		f.Add(seed, wire.Append(nil, &wire.Raft{}))
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, encoded []byte) {
+		c := newCluster(t, seed, "aabbcc", func(c *cluster) { c.tolerant = true })
+		c.run(200 * ms)
+		if m, err := wire.Decode(encoded); err == nil {
+			c.nodes[0].handle(func() { c.nodes[0].host.Receive(1, m) })
+		}
+		for range 300 {
+			n, from := c.nodes[c.rand.IntN(len(c.nodes))], unit.NodeID(c.rand.IntN(len(c.nodes)+1))
+			if s := n.host.slot(0); s.group != nil {
+				m := nonsense{c.rand, s.group}.message(from)
+				n.handle(func() { n.host.Receive(from, m) })
+			}
+			if c.run(c.upTo(5 * ms)); c.rand.IntN(100) == 0 {
+				n.crash()
+				n.start()
+			}
+		}
+	})
+}
+
+// FuzzReplay opens a log with one frame replaced.
+func FuzzReplay(f *testing.F) {
+	frames := running(f, 1, "a").nodes[0].frames[:4]
+	for i := range frames {
+		f.Add(uint8(i), frames[(i+1)%len(frames)].Data)
+	}
+	f.Fuzz(func(t *testing.T, at uint8, data []byte) {
+		spoilt := append([]disk.Frame(nil), frames...)
+		spoilt[int(at)%len(spoilt)].Data = append([]byte{formatVersion}, data[min(len(data), 1):]...)
+		c := newCluster(t, 1, "a", func(c *cluster) { c.nodes[0].frames, c.tolerant = spoilt, true })
+		c.run(100 * ms)
+		if _, err := replay(spoilt); err != nil {
+			c.wantDiscard(0, "damaged")
+		}
+	})
+}
+
+// nonsense draws messages whose values lie near a replica's own, or at the extremes.
+type nonsense struct {
+	*rand.Rand
+	g *Group
+}
+
+func (r nonsense) near(n uint64) uint64 {
+	return []uint64{n, n, n, n, n + 1, n - 1, n + 2, n - 5, 0, math.MaxUint64}[r.IntN(10)]
+}
+
+func (r nonsense) term() unit.Term { return unit.Term(r.near(uint64(r.g.Term()))) }
+
+func (r nonsense) entry() wire.EntryID {
+	last := r.g.log.last()
+	return wire.EntryID{Term: unit.Term(r.near(uint64(last.Term))), Index: r.near(last.Index)}
+}
+
+func (r nonsense) roster() (out wire.Roster) {
+	out.Index = r.near(r.g.roster.Index)
+	for _, id := range members(r.g.roster) {
+		switch r.IntN(20) {
+		case 0:
+			out.Learners = append(out.Learners, id)
+		case 1:
+			out.Voters = append(out.Voters, wire.ReplicaID(r.near(uint64(id))))
+		default:
+			out.Voters = append(out.Voters, id)
+		}
+	}
+	return out
+}
+
+func (r nonsense) message(from unit.NodeID) wire.Message {
+	route := wire.Route{From: wire.NewReplicaID(from, r.near(founderNumber)), To: r.g.id}
+	switch r.IntN(30) {
+	case 0:
+		return &wire.RaftSurvey{Route: route, Jump: r.term()}
+	case 1:
+		m := &wire.RaftStanding{Route: route, Term: r.term(), Last: r.entry(), Roster: r.roster(), Pending: []wire.Roster{r.roster()}}
+		if r.g.survey != nil {
+			m.Nonce = r.g.survey.nonce
+		}
+		return m
+	case 2:
+		return &wire.RaftNotice{Route: route, Gone: r.IntN(2) == 0, Roster: r.roster()}
+	case 3:
+		return &wire.RaftInvite{Route: route, Roster: r.roster()}
+	case 4:
+		return &wire.RaftOffer{Route: route}
+	}
+	m := &wire.Raft{
+		Route: route, Type: uint8(r.IntN(25)), Term: r.term(), Entry: r.entry(), Commit: r.entry().Index, Reject: r.IntN(2) == 0,
+		Hint: r.entry().Index, Roster: r.roster().Index, Fitness: uint8(r.IntN(5)), Ballot: r.g.ballot,
+	}
+	for range r.IntN(3) {
+		change, _ := proto.Marshal(&pb.ConfChange{Type: pb.ConfChangeType(r.IntN(5)).Enum(), NodeId: new(r.near(uint64(r.g.id)))})
+		m.Entries = append(m.Entries, wire.RaftEntry{Term: r.term(), Change: r.IntN(2) == 0, Data: change[r.IntN(2):]})
+	}
+	if r.IntN(2) == 0 {
+		m.Snapshot = &wire.RaftSnapshot{Last: r.entry(), Roster: r.roster(), State: wire.Marshal([2]uint64{})[r.IntN(2):]}
+	}
+	return m
+}
