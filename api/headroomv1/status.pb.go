@@ -36,7 +36,6 @@ const (
 	Health_HEALTH_FENCED Health = 3
 	// It was removed from the topology and waits to be retired.
 	Health_HEALTH_DRAINING Health = 4
-	Health_HEALTH_RETIRED  Health = 5
 )
 
 // Enum value maps for Health.
@@ -47,7 +46,6 @@ var (
 		2: "HEALTH_SILENT",
 		3: "HEALTH_FENCED",
 		4: "HEALTH_DRAINING",
-		5: "HEALTH_RETIRED",
 	}
 	Health_value = map[string]int32{
 		"HEALTH_UNSPECIFIED": 0,
@@ -55,7 +53,6 @@ var (
 		"HEALTH_SILENT":      2,
 		"HEALTH_FENCED":      3,
 		"HEALTH_DRAINING":    4,
-		"HEALTH_RETIRED":     5,
 	}
 )
 
@@ -1252,14 +1249,13 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\ahorizon\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\ahorizon\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*~\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*j\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tHEALTH_OK\x10\x01\x12\x11\n" +
 	"\rHEALTH_SILENT\x10\x02\x12\x11\n" +
 	"\rHEALTH_FENCED\x10\x03\x12\x13\n" +
-	"\x0fHEALTH_DRAINING\x10\x04\x12\x12\n" +
-	"\x0eHEALTH_RETIRED\x10\x052\xea\x01\n" +
+	"\x0fHEALTH_DRAINING\x10\x042\xea\x01\n" +
 	"\rStatusService\x12M\n" +
 	"\n" +
 	"GetCluster\x12\x1e.headroom.v1.GetClusterRequest\x1a\x1f.headroom.v1.GetClusterResponse\x12D\n" +

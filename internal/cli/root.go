@@ -24,6 +24,18 @@ func commands() []*cobra.Command {
 		newCertCommand(),
 		newCheckCommand(),
 		newScenarioCommand(),
+		newReserveCommand(),
+		newReleaseCommand(),
+		newListCommand(),
+		newStatusCommand(),
+		newLinkCommand(),
+		newApplyCommand(),
+		newRetireCommand(),
+		newFenceCommand(),
+		newRefoundCommand(),
+		newSimCommand(),
+		newBenchCommand(),
+		newJudgeCommand(),
 		newVersionCommand(),
 	}
 }

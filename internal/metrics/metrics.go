@@ -4,6 +4,7 @@ package metrics
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -27,8 +28,8 @@ type Registry struct {
 	registry *prometheus.Registry
 }
 
-// New reads the node and its traffic at each scrape.
-func New(node operator.Node, traffic func() Traffic) *Registry {
+// New reads the node and the two functions at each scrape.
+func New(node operator.Node, traffic func() Traffic, certExpires func() time.Time) *Registry {
 	r := &Registry{Calls: newCalls(), registry: prometheus.NewRegistry()}
 	r.registry.MustRegister(
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "headroom"}),
@@ -36,6 +37,7 @@ func New(node operator.Node, traffic func() Traffic) *Registry {
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 			r.Calls.collect(out)
 			collectTraffic(out, traffic())
+			emit(out, certExpiry, certExpires().Unix())
 		}),
 		nodeCollector{node},
 	)
@@ -77,6 +79,7 @@ var (
 	messagesSent    = counter("messages_sent_total", "Messages sent to peers.", "class")
 	bytesSent       = counter("message_bytes_sent_total", "Bytes of messages sent to peers.", "class")
 	messagesDropped = counter("messages_dropped_total", "Messages dropped because a peer was unreachable or slow.", "class")
+	certExpiry      = gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.")
 	connections     = gauge("peer_connections", "Open connections with peers.")
 )
 

@@ -15,7 +15,7 @@ func (s *Service) GetEdge(ctx context.Context, r *v1.GetEdgeRequest) (*v1.GetEdg
 	p, id := s.node.Plan(), s.node.Self()
 	if r.Id != "" {
 		var err error
-		if id, err = FindNode(p, r.Id); err != nil {
+		if id, err = findNode(p, r.Id); err != nil {
 			return nil, err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 // EndFences implements AdminService.
 func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.EndFencesResponse, error) {
-	id, err := FindNode(s.node.Plan(), r.Edge)
+	id, err := findNode(s.node.Plan(), r.Edge)
 	if err != nil {
 		return nil, err
 	}

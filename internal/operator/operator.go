@@ -13,6 +13,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/placement"
 )
 
 // Node is the running node. Its methods are safe for concurrent use.
@@ -70,15 +71,15 @@ func tokenOf(ctx context.Context) string {
 	return token
 }
 
-// FindNode looks an edge up by name. A name can be used again after its edge is retired, so
-// the newest wins.
-func FindNode(p *plan.Plan, name string) (unit.NodeID, error) {
-	for i := len(p.Nodes) - 1; i >= 0; i-- {
-		if p.Nodes[i].Name == name {
-			return unit.NodeID(i), nil
-		}
+func findNode(p *plan.Plan, name string) (unit.NodeID, error) {
+	id, ok := placement.NodeNamed(p, name)
+	if !ok {
+		return 0, status.Errorf(codes.NotFound, "the cluster has no edge %.128q", name)
 	}
-	return 0, status.Errorf(codes.NotFound, "the cluster has no edge %.128q", name)
+	if p.Nodes[id].State == plan.Retired {
+		return 0, status.Errorf(codes.NotFound, "edge %q is retired", name)
+	}
+	return id, nil
 }
 
 // Another node's plan may be ahead of ours, so its ids are looked up with care.

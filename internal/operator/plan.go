@@ -60,12 +60,13 @@ func (s *Service) arbiter(ctx context.Context) (unit.NodeID, error) {
 	return 0, status.Errorf(codes.Unavailable, "%s, and every change to the cluster needs it", status.Convert(err).Message())
 }
 
-// newest picks a node that has the highest version of the plan.
+// newest picks the first node that has the newest plan. Operators who race to refound the
+// Arbiter therefore meet at one node, which takes only one of their plans.
 func (s *Service) newest(all []heard) unit.NodeID {
-	best, version := s.node.Self(), s.node.Plan().Version
+	best, rank := s.node.Self(), plan.Rank{}
 	for _, h := range all {
-		if h.err == nil && h.Version > version {
-			best, version = h.from, h.Version
+		if h.err == nil && h.Rank.After(rank) {
+			best, rank = h.from, h.Rank
 		}
 	}
 	return best
@@ -138,8 +139,8 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
 	if next.Version != current.Version+1 {
 		return status.Errorf(codes.Unavailable, "version %d of the plan cannot follow version %d", next.Version, current.Version)
 	}
-	if len(next.Nodes) < len(current.Nodes) || len(next.Links) < len(current.Links) || len(next.Stewards) < len(current.Stewards) {
-		return status.Error(codes.InvalidArgument, "the plan drops nodes, links or stewards")
+	if err := next.Follows(current); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	for i := range current.Stewards {
 		if id := unit.StewardID(i); refounds(current, next, id) {

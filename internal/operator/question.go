@@ -39,7 +39,7 @@ type reply struct {
 	Code    codes.Code // with Message, the answer is this error
 	Message string
 
-	Version plan.Version
+	Rank    plan.Rank
 	Leading bool
 	Hints   []unit.NodeID // nodes that may lead, or know who does
 	Books   *view.Steward
@@ -126,7 +126,7 @@ func (s *Service) aboutSteward(q question) reply {
 		hosted bool
 	)
 	s.node.Do(func(c Core) {
-		r.Version = c.Plan().Version
+		r.Rank = c.Plan().Rank()
 		if books, hosted = c.Steward(q.Steward, false); books.Leading && q.Topic == topicLink {
 			books, _ = c.Steward(q.Steward, true)
 		}

@@ -37,11 +37,12 @@ const (
 
 // Config is what a server needs.
 type Config struct {
-	Backend  Backend
-	TLS      *tls.Config             // nil means plain text, which is allowed only on loopback
-	IsClient func(token string) bool // nil asks clients for no token, which is allowed only on loopback
-	IsAdmin  func(token string) bool // the admin token also serves as a client's
-	Log      *slog.Logger
+	Backend     Backend
+	TLS         *tls.Config             // nil means plain text, which is allowed only on loopback
+	IsClient    func(token string) bool // nil asks clients for no token, which is allowed only on loopback
+	IsAdmin     func(token string) bool // the admin token also serves as a client's
+	CertExpires func() time.Time        // of the node's certificate, for the metrics
+	Log         *slog.Logger
 }
 
 // Server serves one node's API.
@@ -56,12 +57,12 @@ type Server struct {
 
 // New prepares a server. Nothing runs until Serve.
 func New(c Config) (*Server, error) {
-	if c.IsAdmin == nil {
-		return nil, errors.New("the API needs an admin credential")
+	if c.IsAdmin == nil || c.CertExpires == nil {
+		return nil, errors.New("the API needs an admin credential and the node's certificate")
 	}
 	s := &Server{config: c, operator: operator.New(c.Backend, c.IsAdmin)}
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	registry := metrics.New(c.Backend, c.Backend.Traffic)
+	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires)
 	admission := &admission{backend: c.Backend, calls: registry.Calls, stopping: s.stopping.Done()}
 	guard := guard{isClient: c.IsClient, isAdmin: c.IsAdmin}
 	health := &health{backend: c.Backend, stopping: s.stopping}

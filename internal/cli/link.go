@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/unit"
+	"headroom/internal/nodedir"
+	"headroom/internal/topology"
+)
+
+const linkHolders = 20
+
+func newLinkCommand() *cobra.Command {
+	var (
+		to  target
+		all bool
+	)
+	cmd := &cobra.Command{
+		Use:   "link ID",
+		Short: "Show who holds a link's capacity, and when frozen quota comes back",
+		Long: `Show a link's books as its steward's leader has them: frozen holders first, then the largest.
+
+A silent edge keeps its quota until it reports, or until all that it could have admitted has
+expired. A fence is the quota of an edge that lost its disk. Both return to the pool at the
+time shown, at the latest.`,
+		Example: "  headroom link core-1",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			edge, err := to.anyEdge(cmd.Context())
+			if err != nil {
+				return err
+			}
+			defer edge.Close()
+			ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
+			defer cancel()
+			link, err := edge.Status.GetLink(ctx, &v1.GetLinkRequest{Id: args[0]})
+			if err != nil {
+				return plainError(err)
+			}
+			if to.json {
+				return printMessage(cmd.OutOrStdout(), link)
+			}
+			return printLink(cmd.OutOrStdout(), link, all)
+		},
+	}
+	to.register(cmd, nodedir.ClientFile, anyEdgeUsage)
+	cmd.Flags().BoolVar(&all, "all", false, "list every holder")
+	return cmd
+}
+
+func printLinks(w io.Writer, links []*v1.Link) error {
+	t := newTable(w, "LINK", "STEWARD", "CAPACITY", "RESERVED", "FROZEN", "SLACK", "POOL")
+	for _, l := range links {
+		part := func(kbps float64) string {
+			if kbps == 0 {
+				return "0"
+			}
+			return fmt.Sprintf("%s (%.1f%%)", roundedRate(kbps), 100*kbps/(l.CapacityKbps+l.ExcessKbps))
+		}
+		capacity := "removed"
+		if l.CapacityKbps > 0 {
+			capacity = topology.FormatCapacity(unit.Kbps(l.CapacityKbps))
+		}
+		if l.ExcessKbps > 0 {
+			capacity += ", " + roundedRate(l.ExcessKbps) + " to drain"
+		}
+		t.row(l.Id, l.Steward, capacity, part(l.ReservedKbps), part(l.FrozenKbps), part(l.SlackKbps), part(l.PoolKbps))
+	}
+	return t.end()
+}
+
+func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
+	if err := printLinks(w, []*v1.Link{l.Link}); err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "\n%s\n\n", linkOutlook(l.Link))
+
+	var frozen, others []*v1.Holder
+	for _, h := range l.Holders {
+		if h.Health == v1.Health_HEALTH_OK {
+			others = append(others, h)
+		} else {
+			frozen = append(frozen, h)
+		}
+	}
+	holders := slices.Concat(frozen, others)
+	if !all {
+		holders = holders[:min(len(holders), linkHolders)]
+	}
+	t := newTable(w, "HOLDER", "QUOTA", "RESERVED", "STATE", "RETURNS")
+	for _, h := range holders {
+		reserved := roundedRate(h.ReservedKbps)
+		if h.Health != v1.Health_HEALTH_OK {
+			reserved = "unknown"
+		}
+		t.row(cmp.Or(h.Edge, "(edges not yet heard)"), roundedRate(h.QuotaKbps), reserved, healthInWords[h.Health], moment(h.ReturnsAt))
+	}
+	err := t.end()
+	if len(holders) < len(l.Holders) {
+		fmt.Fprintf(w, "\nShowing %d of %d holders; --all shows the rest.\n", len(holders), len(l.Holders))
+	}
+	return err
+}
+
+// linkOutlook says in a sentence why a request on the link might be rejected.
+func linkOutlook(l *v1.Link) string {
+	free := l.SlackKbps + l.PoolKbps
+	tight := free <= (1-topology.PromisedFill)*l.CapacityKbps
+	switch {
+	case l.ExcessKbps > 0:
+		return fmt.Sprintf("Edges hold %s more than the capacity. Requests are rejected until that has drained.", roundedRate(l.ExcessKbps))
+	case tight && l.ReservedKbps < topology.PromisedFill*l.CapacityKbps && l.FrozenKbps > 0:
+		return fmt.Sprintf("Requests may be rejected because %s is frozen; %s is free.", roundedRate(l.FrozenKbps), roundedRate(free))
+	case tight:
+		return fmt.Sprintf("Requests may be rejected because the link is full; %s is free.", roundedRate(free))
+	}
+	return fmt.Sprintf("%s is free. If an edge rejects a smaller request here, 'headroom status EDGE' says why.", roundedRate(free))
+}

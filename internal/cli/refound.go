@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/nodedir"
+	"headroom/internal/placement"
+)
+
+func newRefoundCommand() *cobra.Command {
+	var (
+		to  target
+		yes bool
+	)
+	cmd := &cobra.Command{
+		Use:   "refound STEWARD",
+		Short: "Start a steward afresh after it has lost most of its members for good",
+		Long: `A steward without a majority grants nothing. If its members cannot be brought back, this founds
+it again on edges that answer. It rebuilds its books from their reports, and fences the rest of
+each link until all that the other edges could have admitted has expired.
+
+It is refused while the steward has a leader. The first steward in 'headroom status' orders all
+changes, so if that one is lost too, refound it first.`,
+		Example: "  headroom refound north",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return withAdmin(cmd, &to, func(a *admin) error { return a.refound(args[0], yes) })
+		},
+	}
+	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	cmd.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
+	return cmd
+}
+
+func (a *admin) refound(name string, yes bool) error {
+	seen, unreachable, err := a.getPlan(true)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, s := range seen.Stewards {
+		names = append(names, s.Name)
+	}
+	id := slices.Index(names, name)
+	if id < 0 {
+		return fmt.Errorf("the cluster has no steward %q; it has %s", name, someOf(names))
+	}
+	// The cluster checks this too. Doing it here spares the operator a needless attestation.
+	if leader := a.leaderOf(name); leader != "" {
+		return fmt.Errorf("steward %s has a leader, %s, so it needs no refounding", name, leader)
+	}
+	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
+Edges that do not answer: %s.
+You attest that:
+  - most of the steward's members are gone for good, and not merely cut off from here;
+  - nobody is refounding it from the other side of a partition.
+If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none")))
+	if err != nil {
+		return err
+	}
+
+	_, err = a.change(true, func(old *plan.Plan, unreachable []string) (*plan.Plan, error) {
+		if id >= len(old.Stewards) {
+			return nil, fmt.Errorf("the edges that know of steward %s no longer answer", name)
+		}
+		if old.Stewards[id].Generation > seen.Stewards[id].Generation {
+			return old, nil
+		}
+		var dead []unit.NodeID
+		for _, name := range unreachable {
+			if node, ok := placement.NodeNamed(old, name); ok {
+				dead = append(dead, node)
+			}
+		}
+		return placement.Refound(old, unit.StewardID(id), dead, unit.TimeOf(time.Now()))
+	})
+	if err == nil {
+		a.say("Steward %s is refounded. 'headroom status' shows when it has a leader.\n", name)
+	}
+	return err
+}
+
+// leaderOf is empty if no leader is found.
+func (a *admin) leaderOf(steward string) string {
+	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
+	defer cancel()
+	cluster, _ := a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1})
+	for _, s := range cluster.GetStewards() {
+		if s.Id == steward {
+			return s.Leader
+		}
+	}
+	return ""
+}

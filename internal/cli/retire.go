@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/nodedir"
+	"headroom/internal/placement"
+)
+
+func newRetireCommand() *cobra.Command {
+	var (
+		to   target
+		wait time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "retire EDGE",
+		Short: "Drain an edge and remove it from the cluster for good",
+		Long: `Stop an edge from admitting, wait until its quota is back and its stewards' replicas have
+moved, then retire it. Its peers turn it away from then on.
+
+Its reservations run to their end, so this can take as long as max_ttl; for a dead edge, max_ttl
+plus the lease. It is safe to interrupt and to repeat. Until it finishes, applying a topology that
+has the edge brings it back. Afterwards, take the edge out of your topology file.`,
+		Example: "  headroom retire edge-006",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !cmd.Flags().Changed("wait") {
+				wait = math.MaxInt64
+			}
+			to.avoid = args[0]
+			return withAdmin(cmd, &to, func(a *admin) error { return a.retire(args[0], wait) })
+		},
+	}
+	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	cmd.Flags().DurationVar(&wait, "wait", 0, "give up waiting after this `DURATION`, and leave the edge draining (default no limit)")
+	return cmd
+}
+
+func (a *admin) retire(name string, wait time.Duration) error {
+	var id unit.NodeID
+	_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
+		var ok bool
+		if id, ok = placement.NodeNamed(old, name); !ok {
+			return nil, fmt.Errorf("the cluster has no edge %q", name)
+		}
+		return placement.Drain(old, id, unit.TimeOf(time.Now()))
+	})
+	if err != nil {
+		return err
+	}
+
+	var said string
+	err = persist(a.cmd.Context(), wait, func() error {
+		_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.Retire(old, id) })
+		if s := status.Convert(err); s.Code() == codes.FailedPrecondition && s.Message() != said {
+			said = s.Message()
+			a.cmd.PrintErrf("Waiting: %s.\n", said)
+		}
+		return err
+	}, codes.FailedPrecondition, codes.Unavailable)
+	if err != nil {
+		return fmt.Errorf("%s is not retired yet, and the same command carries on from here: %w", name, plainError(err))
+	}
+	a.say("%s is retired, and its process can be stopped.\n", name)
+	return nil
+}

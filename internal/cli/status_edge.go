@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	v1 "headroom/api/headroomv1"
+)
+
+// edgeStatus goes to the edge itself unless told otherwise, since one that is cut off from its
+// peers can still say so.
+func edgeStatus(cmd *cobra.Command, to *target, name string) error {
+	if to.api == "" {
+		to.edge = cmp.Or(to.edge, name)
+	}
+	edge, err := to.oneEdge()
+	if err != nil {
+		return err
+	}
+	defer edge.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
+	defer cancel()
+	e, err := edge.Status.GetEdge(ctx, &v1.GetEdgeRequest{Id: name})
+	if err != nil {
+		return plainError(err)
+	}
+	if to.json {
+		return printMessage(cmd.OutOrStdout(), e)
+	}
+	return printEdge(cmd.OutOrStdout(), e)
+}
+
+func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
+	state := "ready"
+	if !e.Ready {
+		state = "not ready: " + e.Waiting
+	}
+	fmt.Fprintf(w, "%s is %s. Topology version %d.\n", e.Id, state, e.PlanVersion)
+	if e.DiskStalled {
+		fmt.Fprintln(w, "Its disk is not saving, so it confirms nothing.")
+	}
+	if !e.ClockTrusted {
+		fmt.Fprintf(w, "Its clock is not confirmed by its peers (offset %s), so it admits nothing.\n", e.ClockOffset.AsDuration().Round(time.Millisecond))
+	}
+	if e.DoubtUntil != nil {
+		fmt.Fprintf(w, "It lost its disk. Until %s an unknown id may be one that was lost.\n", moment(e.DoubtUntil))
+	}
+	fmt.Fprintf(w, "Reservations: %d", e.Reservations)
+	if e.Restored > 0 {
+		fmt.Fprintf(w, ", of which %d restored from a backup", e.Restored)
+	}
+	fmt.Fprintf(w, ".\nAdmits since it started: %s. Rejects: %s.\n", wholeNumber(e.Admits), rejectsInWords(e.Rejects))
+	var backups []string
+	for _, b := range e.Backups {
+		if b.CaughtUp {
+			backups = append(backups, b.Edge)
+		} else {
+			backups = append(backups, b.Edge+" (behind)")
+		}
+	}
+	fmt.Fprintf(w, "Backups: %s.\n\n", cmp.Or(strings.Join(backups, ", "), "none"))
+
+	t := newTable(w, "LINK", "STEWARD", "QUOTA", "RESERVED", "SLACK", "STATE")
+	for _, s := range e.Shares {
+		t.row(s.Link, s.Steward, roundedRate(s.QuotaKbps), roundedRate(s.ReservedKbps), roundedRate(max(s.QuotaKbps-s.ReservedKbps, 0)), shareState(s))
+	}
+	return t.end()
+}
+
+func shareState(s *v1.Share) string {
+	state := "ok"
+	switch {
+	case !s.CheckedIn:
+		state = "catching up: admits nothing"
+	case s.CutOff:
+		state = "cut off: admits only from slack, to expire by " + moment(s.Horizon)
+	case s.Full:
+		state = "link full: admits only from slack"
+	}
+	if s.Fenced {
+		state += "; old quota is fenced"
+	}
+	return state
+}
