@@ -313,7 +313,7 @@ func TestRestartKeepsTheCopyThatWasSynced(t *testing.T) {
 		r.mustSave()
 		r.fs.fault = faultAt(r.fs.ops+2, 1, 1000)
 		r.give(3000, false, false)
-		r.give(3000, false, false)
+		r.give(3000, true, true)
 		r.mustSave()
 		r.mustOpen()
 		r.useEverySpare()
