@@ -54,7 +54,7 @@ func NewKeeper(self unit.NodeID, p *plan.Plan, e env.Env, logs map[disk.LogID]di
 		if id.Kind != disk.Backup || len(c.Frames) == 0 {
 			continue
 		}
-		end, err := endOf(c.Frames[len(c.Frames)-1])
+		end, err := EndOf(c.Frames[len(c.Frames)-1])
 		if err != nil {
 			return nil, fmt.Errorf("backup of node %d: %w", id.N, err)
 		}
@@ -111,7 +111,8 @@ func (k *Keeper) write(s *stored, p wire.Part) {
 	k.env.Write(s.log, p.Frame)
 }
 
-func endOf(f disk.Frame) (unit.Mark, error) {
+// EndOf returns the point in its edge's history at which a frame of a copy ends.
+func EndOf(f disk.Frame) (unit.Mark, error) {
 	if len(f.Data) < headerSize || f.Data[0] != format {
 		return unit.Mark{}, fmt.Errorf("it is not of format %d", format)
 	}
@@ -147,7 +148,7 @@ func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
 	s := k.copies[unit.NodeID(log.N)]
 	s.reading, s.loan, s.loanEnd = false, nil, unit.Mark{}
 	for _, f := range c.Frames {
-		end, err := endOf(f)
+		end, err := EndOf(f)
 		if err != nil {
 			c.Damaged = true
 			break

@@ -36,6 +36,9 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 			c.missing(o, r, "is rejected when repeated")
 		}
 	case call.MaybeLost, call.Frozen:
+		if a.Outcome == call.Frozen && o.edge.plan.Version > 1 {
+			break // it may be on a link that the edge no longer has
+		}
 		c.Counts.Doubts++
 		c.missing(o, r, "is in doubt")
 		if !o.edge.lostDisk {

@@ -73,6 +73,7 @@ const anyTicket = ^call.Ticket(0)
 // Submitted notes that an edge, whose plan is p, is taking a request, and returns its ticket.
 func (c *Checker) Submitted(id unit.NodeID, p *plan.Plan, req call.Request) call.Ticket {
 	e := c.edge(id)
+	e.plan = p
 	o := &op{Request: req, ticket: call.Ticket(len(c.ops)), at: c.world.Time(), edge: e}
 	c.ops = append(c.ops, o)
 	if req.Op == call.List {

@@ -132,3 +132,11 @@ func (c *Checker) checkLink(l *link) {
 		}
 	}
 }
+
+// Live is the bandwidth of a link's live reservations.
+func (c *Checker) Live(id unit.LinkID) (live unit.Kbps) {
+	for _, s := range c.links[id].stakes {
+		live += s.live
+	}
+	return live
+}

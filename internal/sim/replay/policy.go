@@ -2,10 +2,9 @@ package replay
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
+	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/rival"
 	"headroom/internal/sim/world"
@@ -27,12 +26,10 @@ func policyName(name string) string {
 
 // opener returns what starts a machine's process. A commit takes the given time.
 func opener(name string, p *plan.Plan, w *workload.Workload, commit time.Duration) (func(world.Boot) (world.Process, error), error) {
-	name = policyName(name)
-	switch {
-	case name == Shipped:
-		return shipped(p)
-	case !slices.Contains(Policies(), name):
-		return nil, fmt.Errorf("unknown policy %.40q; the policies are %s", name, strings.Join(Policies(), ", "))
+	if policyName(name) == Shipped {
+		return func(b world.Boot) (world.Process, error) {
+			return node.Open(node.Config{Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied}, b.Env, b.Logs, b.Now)
+		}, nil
 	}
 	for _, e := range w.Events {
 		if e.Action != workload.Shift && e.Action != workload.Slow && e.Action != workload.Heal {
@@ -41,8 +38,4 @@ func opener(name string, p *plan.Plan, w *workload.Workload, commit time.Duratio
 	}
 	open, err := rival.New(name, rival.Config{Plan: p, Workload: w, Commit: commit})
 	return func(b world.Boot) (world.Process, error) { return open(b.Self, b.Rand, b.Env), nil }, err
-}
-
-func shipped(*plan.Plan) (func(world.Boot) (world.Process, error), error) {
-	return nil, fmt.Errorf("the node has not landed")
 }

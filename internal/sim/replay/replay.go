@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"headroom/internal/core/call"
@@ -37,6 +38,17 @@ type Options struct {
 	Progress func(rows int)
 }
 
+// Check finds an option that is out of range.
+func (o Options) Check() error {
+	if o.Refill < MinRefill || o.Refill > MaxRefill {
+		return fmt.Errorf("a refill must take from %v to %v", MinRefill, MaxRefill)
+	}
+	if !slices.Contains(Policies(), policyName(o.Policy)) {
+		return fmt.Errorf("unknown policy %.40q; the policies are %s", o.Policy, strings.Join(Policies(), ", "))
+	}
+	return nil
+}
+
 const (
 	startLimit = time.Minute
 	rest       = time.Second     // between the last standing reservation and the clock's zero
@@ -64,8 +76,11 @@ type player struct {
 
 // Run plays a workload to its end.
 func Run(ctx context.Context, w *workload.Workload, o Options) (*record.Record, error) {
-	if o.Refill < MinRefill || o.Refill > MaxRefill {
-		return nil, fmt.Errorf("a refill must take from %v to %v", MinRefill, MaxRefill)
+	if err := o.Check(); err != nil {
+		return nil, err
+	}
+	if w.Duration > record.MaxDuration || w.Size.Rows() > record.MaxRows {
+		return nil, fmt.Errorf("a run is limited to %v and %d rows", record.MaxDuration, record.MaxRows)
 	}
 	p := &player{Options: o, plan: placement.Found(w.Topology, "simulated", world.Origin), rec: &record.Record{Header: record.HeaderOf(w)}}
 	if err := errors.Join(p.build(w), p.chooseFocus(w)); err != nil {

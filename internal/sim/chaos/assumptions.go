@@ -1,0 +1,92 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+	"headroom/internal/sim/world"
+)
+
+// This file is every limit on the faults, and so everything that the promises are assumed to
+// need. Whatever is not ruled out here may happen, in any number and order: crashes, pauses,
+// partitions, and disks that stall, fill, are corrupted, wiped or replaced by copies.
+
+// Sound clocks are a little wrong.
+const (
+	maxSkew  = 20 * time.Millisecond // of a wall clock, either way
+	maxDrift = 100                   // of a monotonic clock, in parts a million
+)
+
+// mayStepClock allows one node at a time to have a clock that is worse than that, if it has
+// a peer to compare with.
+func (t *trial) mayStepClock(m *world.Machine) bool {
+	return len(t.Plan().Nodes[m.ID].Peers) > 0 && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].clockWrong })
+}
+
+// mayRollBack limits the one loss that a node cannot see for itself, a disk put back in place.
+//
+//   - Either the edge log has not changed since the image, or some backup has a copy of it and
+//     every backup that has one has saved past the image.
+//   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one.
+//   - It brings back no replica that an operator has attested is gone.
+func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
+	n := t.nodes[m.ID]
+	if im.attested || !t.mayLoseCopies(m) || !im.current(m) && !t.witnessed(m.ID, im) {
+		return false
+	}
+	for _, s := range replicasIn(slices.Concat(im.logs, m.Disk.Logs())) {
+		if voters := t.voters(s); len(voters) == 1 || im.fewestVoters == 1 {
+			return false
+		}
+		for r, h := range t.harmed {
+			if r.steward == s && r.node != m.ID && h.rolledBack {
+				return false
+			}
+		}
+	}
+	return n.rolledBack == nil
+}
+
+func (t *trial) witnessed(id unit.NodeID, im *image) bool {
+	some := false
+	for _, keeper := range t.Plan().Nodes[id].Backups {
+		frames := t.Machines[keeper].Disk.Synced(disk.LogID{Kind: disk.Backup, N: uint32(id)})
+		if len(frames) == 0 {
+			continue
+		}
+		has, _ := backup.EndOf(frames[len(frames)-1])
+		if has == (unit.Mark{}) {
+			continue
+		}
+		if t.nodes[id].saves[has] <= im.saves {
+			return false
+		}
+		some = true
+	}
+	return some
+}
+
+// mayLoseCopies keeps that true until the rolled-back node has noticed: its backups keep their disks.
+func (t *trial) mayLoseCopies(m *world.Machine) bool {
+	for id, n := range t.nodes {
+		if n.rolledBack != nil && slices.Contains(t.Plan().Nodes[id].Backups, m.ID) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayChangePlan keeps the backups and peers that the two rules above count on in their places.
+func (t *trial) mayChangePlan() bool {
+	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.rolledBack != nil })
+}
+
+// Operators attest truthfully:
+//
+//   - Before ending a fence, they have torn down all that the edge admitted before it lost its disk.
+//   - They retire only an edge that holds no quota and no replica.
+//   - They refound only a steward of whose voters no more than this many still have their data.
+func survivorsAllowed(voters int) int { return (voters - 1) / 2 }

@@ -1,0 +1,145 @@
+// Package chaos runs small simulated clusters through random faults, under the checker.
+// A seed fixes everything: the network, the load, which kinds of fault occur at all, and when.
+// Leaving most kinds out of each run finds more than mixing all of them into every run, where
+// the common ones would drown the rare. assumptions.go says what the faults never do.
+package chaos
+
+import (
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/sim/check"
+	"headroom/internal/sim/rig"
+	"headroom/internal/sim/world"
+)
+
+// Outcome is what came of one seed.
+type Outcome struct {
+	Seed      uint64           `json:"seed"`
+	Violation *check.Violation `json:"violation,omitempty"`
+	Digest    uint64           `json:"digest"`
+	Counts    Counts           `json:"-"`
+}
+
+// trial is one seed's run.
+type trial struct {
+	*rig.Cluster
+	rand   *rand.Rand
+	counts Counts
+	nodes  []*machineState
+	named  int  // for ids and names that must be new
+	calm   bool // the faults are over
+	quiet  bool // so is the load
+
+	lostData   bool // some disk has lost something
+	harmed     map[replica]harm
+	leaderless map[founding]time.Duration // since when, after the faults
+}
+
+// machineState is what the faults remember of one machine.
+type machineState struct {
+	recent      []request // Reserves that clients may follow up
+	pauses      int
+	saves       map[unit.Mark]int // the order in which its edge log reached each mark
+	saved       unit.Mark
+	lives       map[unit.LifeID]int
+	images      []image
+	imageWanted bool
+	// rolledBack is the image that was put in place of a later edge log, until the node notices.
+	rolledBack *image
+	clockWrong bool
+}
+
+// Run plays one seed. If trace is not nil, it gets a line for everything that happens.
+func Run(seed uint64, trace io.Writer) Outcome {
+	r := rand.New(rand.NewPCG(seed, 0x6368616f73))
+	t := &trial{rand: r, counts: Counts{}, harmed: map[replica]harm{}, leaderless: map[founding]time.Duration{}}
+	t.Cluster = rig.New(t.drawTopology(), world.Config{
+		Seed:       seed,
+		Sync:       world.Span{Min: 200 * time.Microsecond, Max: pick[time.Duration](r, 1, 1, 5, 40) * time.Millisecond},
+		BackupSync: world.Span{Min: time.Millisecond, Max: time.Second},
+		Gather:     world.Span{Max: pick[time.Duration](r, 0, 0, 1, 4) * time.Millisecond},
+		Trace:      trace,
+	})
+	t.Watch = t.watch
+	violation := t.Play(t.script)
+	t.tally()
+	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts}
+}
+
+func (t *trial) script() {
+	r := t.rand
+	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: pick[time.Duration](r, 1, 3, 3, 10, 30) * time.Millisecond}
+	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
+	t.Logf("plan %+v", *t.Plan())
+	t.enrol(t.Machines, pick[time.Duration](r, 1, 100, 1000)*time.Millisecond)
+	t.startClients()
+
+	length := t.between(4*time.Second, 20*time.Second)
+	if t.chance(0.03) {
+		length += time.Minute // long enough for ended ids to be forgotten
+	}
+	t.After(pick[time.Duration](r, 0, 1, 1, 1)*time.Second, t.startFaults)
+	t.Run(length)
+	t.heal()
+}
+
+// enrol gives new machines their clocks' small errors, and starts them within a while.
+func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
+	for _, m := range machines {
+		t.nodes = append(t.nodes, &machineState{saves: map[unit.Mark]int{}, lives: map[unit.LifeID]int{}})
+		m.Clock.Skew = world.Span{Min: -maxSkew, Max: maxSkew}.Draw(t.rand)
+		m.Clock.Drift = t.rand.Int64N(2*maxDrift+1) - maxDrift
+		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })
+	}
+}
+
+// watch follows each step, to learn when a fault has run its course.
+func (t *trial) watch(m *world.Machine) {
+	if len(t.Plan().Nodes) > len(t.Machines) {
+		t.enrol(t.Grow(), t.spell())
+	}
+	t.watchDisk(m)
+	t.watchClock(m)
+}
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+func (t *trial) chance(p float64) bool { return t.rand.Float64() < p }
+
+// between draws a duration whose order of magnitude is even over a range.
+func (t *trial) between(least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), t.rand.Float64()))
+}
+
+// spell draws how long a fault lasts: often past every time-out and horizon.
+func (t *trial) spell() time.Duration {
+	if p := t.Plan(); t.chance(0.25) {
+		return p.MaxTTL + p.Lease + t.between(300*time.Millisecond, 8*time.Second)
+	}
+	return t.between(5*time.Millisecond, 4*time.Second)
+}
+
+// every calls f at random times, about gap apart, until stop is set.
+func (t *trial) every(gap time.Duration, stop *bool, f func()) {
+	var next func()
+	next = func() {
+		if !*stop {
+			f()
+			t.After(time.Duration(t.rand.ExpFloat64()*float64(gap)), next)
+		}
+	}
+	next()
+}
+
+// later calls f after d, unless the faults are over by then.
+func (t *trial) later(d time.Duration, f func()) {
+	t.After(d, func() {
+		if !t.calm {
+			f()
+		}
+	})
+}

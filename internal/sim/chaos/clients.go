@@ -1,0 +1,123 @@
+package chaos
+
+import (
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+type request = call.Request
+
+// remembered is how many of an edge's latest Reserves its clients come back to.
+const remembered = 12
+
+// startClients sends requests to every edge, with a hot one that keeps changing so that quota must move.
+func (t *trial) startClients() {
+	r := t.rand
+	var hot unit.NodeID
+	t.every(time.Second, &t.quiet, func() { hot = t.anyMachine().ID })
+	t.every(pick[time.Duration](r, 10, 25, 25, 60)*time.Millisecond, &t.quiet, func() {
+		edge := pick(r, hot, t.anyMachine().ID)
+		for range pick(r, 1, 1, 1, 1, 1, 4) {
+			t.send(edge, t.drawRequest(edge))
+		}
+	})
+}
+
+// send asks, and sometimes asks again: as a client that retries, or as a copy that was delayed.
+func (t *trial) send(edge unit.NodeID, r request) {
+	if t.chance(0.1) {
+		t.After(t.between(100*time.Microsecond, 10*time.Second), func() {
+			if !t.quiet {
+				t.Ask(edge, r, nil)
+			}
+		})
+	}
+	t.Ask(edge, r, func(a *call.Answer) {
+		switch {
+		case t.quiet:
+		case a.Page != nil && a.Page.Next != 0:
+			r.Cursor = a.Page.Next
+			t.send(edge, r)
+		case a.Reason == call.QuotaOnItsWay && t.chance(0.7):
+			t.After(a.RetryAfter, func() { t.send(edge, r) })
+		}
+	})
+}
+
+func (t *trial) drawRequest(edge unit.NodeID) request {
+	r, n := t.rand, t.nodes[edge]
+	kind := r.IntN(100)
+	if kind < 40 || len(n.recent) == 0 {
+		fresh := request{Op: call.Reserve, ID: t.name("id"), Rate: t.drawRate(), TTL: t.drawTTL()}
+		t.drawRoute(edge, &fresh)
+		if len(n.recent) == remembered {
+			n.recent = n.recent[1:]
+		}
+		n.recent = append(n.recent, fresh)
+		if kind == 0 { // a Release that overtakes its Reserve
+			return request{Op: call.Release, ID: fresh.ID}
+		}
+		return fresh
+	}
+	old := pick(r, n.recent...)
+	change := request{ID: old.ID}
+	switch {
+	case kind < 56:
+		change.Op = call.Release
+	case kind < 62:
+		change.Op, change.TTL = call.Extend, t.drawTTL()
+	case kind < 66:
+		change.Op, change.Until = call.Extend, t.Time().Add(t.drawTTL())
+	case kind < 72:
+		change.Op, change.Rate = call.Modify, t.drawRate()
+	case kind < 76:
+		change.Op, change.Rate = call.Modify, pick(r, 0, t.drawRate())
+		t.drawRoute(edge, &change)
+	case kind < 89:
+		change.Op = call.Get
+	case kind < 92:
+		return request{Op: call.List, Limit: pick(r, 2, call.MaxPageSize)}
+	case kind < 98:
+		return old
+	default:
+		old.Rate++
+		return old
+	}
+	return change
+}
+
+func (t *trial) drawRate() unit.Kbps {
+	return pick[unit.Kbps](t.rand, 1, 2, 5, 8, 8, 12, 25, 35)*unit.Mbps + unit.Kbps(t.rand.IntN(2)*t.rand.IntN(1000))
+}
+
+func (t *trial) drawTTL() time.Duration {
+	longest := t.Plan().MaxTTL
+	return pick(t.rand, longest, t.between(50*time.Millisecond, longest))
+}
+
+// drawRoute names one of an edge's paths, or some links of one. The edge may have another plan.
+func (t *trial) drawRoute(edge unit.NodeID, r *request) {
+	p := t.Plan()
+	if len(p.Nodes[edge].Paths) == 0 {
+		r.Path = "a"
+		return
+	}
+	path := pick(t.rand, p.Nodes[edge].Paths...)
+	if t.chance(0.8) {
+		r.Path = path.Name
+		return
+	}
+	for _, l := range path.Links[t.rand.IntN(len(path.Links)):] {
+		r.Links = append(r.Links, p.Links[l].Name)
+	}
+}
+
+// audit reads back what an edge was last asked for, as its clients would after a fault.
+func (t *trial) audit(edge unit.NodeID) {
+	for _, r := range t.nodes[edge].recent {
+		t.Ask(edge, request{Op: call.Get, ID: r.ID}, nil)
+	}
+	t.Ask(edge, request{Op: call.List, Limit: call.MaxPageSize}, nil)
+}

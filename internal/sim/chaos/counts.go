@@ -1,0 +1,49 @@
+package chaos
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Counts says how often each thing happened, by a name fit for people.
+type Counts map[string]uint64
+
+const (
+	faultPrefix = "fault: "
+	rescued     = "refoundings after chance losses"
+	tornFrames  = "unsynced frames lost"
+)
+
+func (t *trial) tally() {
+	seen := t.Check.Counts
+	maps.Copy(t.counts, Counts{
+		"steps":             t.Steps,
+		"simulated seconds": uint64(t.Now() / time.Second),
+		"admits":            seen.Admits,
+		"rejects":           seen.Rejects,
+		"repeats":           seen.Repeats,
+		"releases":          seen.Releases,
+		"extends":           seen.Extends,
+		"modifies":          seen.Modifies,
+		"reads":             seen.Reads,
+		"answers in doubt":  seen.Doubts,
+		"transfers":         seen.Transfers,
+		"reclaims":          seen.Reclaims,
+		"fences":            seen.Fences,
+		"replicas replaced": seen.Replacements,
+		"drains":            seen.Drains,
+		"plans adopted":     uint64(t.Plan().Version - 1),
+		"messages lost":     t.Net.Lost,
+		"messages repeated": t.Net.Repeated,
+		"messages delayed":  t.Net.Delayed,
+		rescued:             t.counts[rescued],
+		tornFrames:          t.counts[tornFrames],
+	})
+	for _, f := range faults {
+		t.counts[faultPrefix+f.name] += 0
+	}
+}
+
+// Names lists what is counted, in order.
+func (c Counts) Names() []string { return slices.Sorted(maps.Keys(c)) }

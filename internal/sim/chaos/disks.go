@@ -1,0 +1,216 @@
+package chaos
+
+import (
+	"maps"
+	"slices"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/sim/world"
+)
+
+var edgeLog = disk.LogID{Kind: disk.Edge}
+
+// keptImages is how many old images of each disk there are to go back to.
+const keptImages = 4
+
+// image is a disk as it once was.
+type image struct {
+	*world.Image
+	logs         []disk.LogID
+	edge         []disk.Frame
+	saves        int  // how many marks its edge log had reached
+	fewestVoters int  // among the stewards, at the time
+	attested     bool // an operator has since sworn that its replicas are gone
+}
+
+// current reports whether the machine's edge log is still as in the image.
+func (im *image) current(m *world.Machine) bool {
+	return m.Disk.Unsynced(edgeLog) == 0 &&
+		slices.EqualFunc(im.edge, m.Disk.Synced(edgeLog), func(a, b disk.Frame) bool { return slices.Equal(a.Data, b.Data) })
+}
+
+// replica is one node's part in one steward.
+type replica struct {
+	steward unit.StewardID
+	node    unit.NodeID
+}
+
+// harm is a replica's loss of data, until it has caught up or been replaced.
+type harm struct {
+	generation unit.Generation
+	index      uint64 // that the steward had committed
+	rolledBack bool
+}
+
+func replicasIn(logs []disk.LogID) []unit.StewardID {
+	var ids []unit.StewardID
+	for _, l := range logs {
+		if l.Kind == disk.Replica {
+			ids = append(ids, unit.StewardID(l.N))
+		}
+	}
+	return ids
+}
+
+// voters is a steward's latest committed membership.
+func (t *trial) voters(s unit.StewardID) []unit.NodeID {
+	st, v := t.Plan().Stewards[s], t.Check.Ledger(s)
+	if v.Generation != st.Generation || len(v.Voters) == 0 {
+		return st.Founders
+	}
+	return v.Voters
+}
+
+// replica is a node's own view of a steward, if it is up and hosts the present generation.
+func (t *trial) replica(id unit.NodeID, s unit.StewardID) (view.Steward, bool) {
+	if !t.Machines[id].Up() {
+		return view.Steward{}, false
+	}
+	v, hosted := t.Node(id).Steward(s, false)
+	return v, hosted && v.Generation == t.Plan().Stewards[s].Generation
+}
+
+// orderImage has a disk copied at the end of its node's next step, when the node has heard of all that is synced.
+func (t *trial) orderImage() {
+	if m := t.anyMachine(); m.Up() {
+		t.nodes[m.ID].imageWanted = true
+	} else {
+		t.takeImage(m)
+	}
+}
+
+func (t *trial) takeImage(m *world.Machine) {
+	n := t.nodes[m.ID]
+	n.imageWanted = false
+	im := image{Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog), saves: len(n.saves), fewestVoters: maxMachines}
+	for _, s := range replicasIn(im.logs) {
+		im.fewestVoters = min(im.fewestVoters, len(t.voters(s)))
+	}
+	if len(n.images) < keptImages {
+		n.images = append(n.images, im)
+	} else {
+		n.images[t.rand.IntN(keptImages)] = im
+	}
+}
+
+func (t *trial) breakDisk(h world.Health) bool {
+	m := t.victim()
+	t.Logf("n%d has a disk that saves nothing", m.ID)
+	m.Disk.SetHealth(h)
+	t.later(t.spell(), func() {
+		t.Logf("n%d has a sound disk", m.ID)
+		m.Disk.SetHealth(world.Healthy)
+	})
+	return true
+}
+
+func (t *trial) corrupt() bool {
+	m := t.victim()
+	logs := m.Disk.Logs()
+	if len(logs) == 0 || !t.mayLoseCopies(m) {
+		return false
+	}
+	t.takeDown(m, t.spell())
+	for range 1 + t.rand.IntN(2) {
+		t.corruptLog(m, pick(t.rand, logs...))
+	}
+	return true
+}
+
+func (t *trial) corruptLog(m *world.Machine, log disk.LogID) {
+	t.Logf("n%d has log %v corrupted", m.ID, log)
+	t.lose(m, []disk.LogID{log}, false)
+	m.Disk.Corrupt(log)
+}
+
+func (t *trial) wipe() bool {
+	m := t.victim()
+	if !t.mayLoseCopies(m) {
+		return false
+	}
+	t.takeDown(m, t.spell())
+	t.wipeDisk(m)
+	return true
+}
+
+func (t *trial) wipeDisk(m *world.Machine) {
+	t.Logf("n%d is wiped", m.ID)
+	t.lose(m, append(m.Disk.Logs(), edgeLog), false)
+	m.Disk.Wipe()
+}
+
+func (t *trial) withImage() (*world.Machine, *image) {
+	m := t.victim()
+	if images := t.nodes[m.ID].images; len(images) > 0 {
+		return m, new(pick(t.rand, images...))
+	}
+	return m, nil
+}
+
+func (t *trial) restoreCopy() bool {
+	m, im := t.withImage()
+	if im == nil || !t.mayLoseCopies(m) {
+		return false
+	}
+	t.takeDown(m, t.spell())
+	t.Logf("n%d gets an old copy of its disk", m.ID)
+	t.lose(m, append(m.Disk.Logs(), edgeLog), false)
+	m.Disk.Restore(im.Image)
+	return true
+}
+
+func (t *trial) rollBack() bool {
+	m, im := t.withImage()
+	if im == nil || !t.mayRollBack(m, im) {
+		return false
+	}
+	n, lost := t.nodes[m.ID], slices.Concat(im.logs, m.Disk.Logs())
+	lost = slices.DeleteFunc(lost, func(l disk.LogID) bool { return l == edgeLog })
+	if !im.current(m) {
+		lost, n.rolledBack = append(lost, edgeLog), im
+	}
+	t.takeDown(m, t.spell())
+	t.Logf("n%d has its disk rolled back in place", m.ID)
+	t.lose(m, lost, true)
+	m.Disk.RollBack(im.Image)
+	return true
+}
+
+// lose notes that logs of a machine that is down are gone or old.
+func (t *trial) lose(m *world.Machine, logs []disk.LogID, rolledBack bool) {
+	t.lostData = true
+	if slices.Contains(logs, edgeLog) {
+		t.Check.LostDisk(m.ID)
+	}
+	for _, s := range replicasIn(logs) {
+		v := t.Check.Ledger(s)
+		t.harmed[replica{s, m.ID}] = harm{v.Generation, v.Applied, rolledBack}
+	}
+}
+
+// watchDisk follows a node's edge log, and sees when it has got over a loss.
+func (t *trial) watchDisk(m *world.Machine) {
+	n, e := t.nodes[m.ID], t.Check.Edge(m.ID)
+	if e.Saved != n.saved {
+		n.saved = e.Saved
+		if n.saves[e.Saved] == 0 {
+			n.saves[e.Saved] = len(n.saves) + 1
+		}
+		if n.lives[e.Saved.Life] == 0 {
+			n.lives[e.Saved.Life], n.rolledBack = len(n.lives)+1, nil
+		}
+	}
+	if n.imageWanted {
+		t.takeImage(m)
+	}
+	maps.DeleteFunc(t.harmed, func(r replica, h harm) bool {
+		if r.node != m.ID || m.Disk.Unsynced(disk.LogID{Kind: disk.Replica, N: uint32(r.steward)}) > 0 {
+			return false
+		}
+		generation, index := t.Node(m.ID).Applied(r.steward)
+		gone := index == 0 && t.Node(m.ID).Plan().Rank() == t.Plan().Rank() && !slices.Contains(t.voters(r.steward), m.ID)
+		return gone || generation > h.generation || generation == h.generation && index > h.index
+	})
+}

@@ -1,0 +1,87 @@
+package rig
+
+import (
+	"fmt"
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// Others lists every machine but the given ones.
+func (c *Cluster) Others(but ...unit.NodeID) []unit.NodeID {
+	var ids []unit.NodeID
+	for _, m := range c.Machines {
+		if !slices.Contains(but, m.ID) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// Active lists the nodes that are not leaving.
+func (c *Cluster) Active() []unit.NodeID {
+	return slices.DeleteFunc(c.Others(), func(id unit.NodeID) bool { return c.Plan().Nodes[id].State != plan.Active })
+}
+
+// Disorder names something that a cluster with no faults in force would not have, or is empty.
+func (c *Cluster) Disorder() string {
+	p := c.Plan()
+	for id := range p.Stewards {
+		_, v, ok := c.Leader(unit.StewardID(id))
+		switch {
+		case !ok || v.Generation != p.Stewards[id].Generation:
+			return fmt.Sprintf("s%d has no leader", id)
+		case v.Plan != p.Version:
+			return fmt.Sprintf("s%d has plan %d, not %d", id, v.Plan, p.Version)
+		}
+		for _, l := range v.Links {
+			if l.Fenced > 0 || l.Quota > l.Capacity {
+				return fmt.Sprintf("%s is fenced or draining: %+v", p.Links[l.Link].Name, l)
+			}
+		}
+	}
+	for _, id := range c.Active() {
+		switch e := c.Check.Edge(id); {
+		case !e.Ready:
+			return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
+		case c.Node(id).Plan().Rank() != p.Rank():
+			return fmt.Sprintf("n%d has plan %d, not %d", id, e.Plan, p.Version)
+		}
+	}
+	return ""
+}
+
+// Weakness names a steward that is short of voters or has one that is leaving, or is empty.
+func (c *Cluster) Weakness() string {
+	const replicas = 5
+	active := c.Active()
+	for id := range c.Plan().Stewards {
+		_, v, _ := c.Leader(unit.StewardID(id))
+		staying := slices.DeleteFunc(slices.Clone(v.Voters), func(n unit.NodeID) bool { return !slices.Contains(active, n) })
+		if len(staying) < len(v.Voters) || len(staying) < min(replicas, len(active)) {
+			return fmt.Sprintf("s%d has voters %v and learners %v among the active nodes %v", id, v.Voters, v.Learners, active)
+		}
+	}
+	return ""
+}
+
+// Share is an edge's own view of its part of a link.
+func (c *Cluster) Share(edge unit.NodeID, link unit.LinkID) view.Share {
+	for _, a := range c.Check.Edge(edge).Accounts {
+		if i := slices.IndexFunc(a.Links, func(s view.Share) bool { return s.Link == link }); i >= 0 {
+			return a.Links[i]
+		}
+	}
+	return view.Share{}
+}
+
+// Books is a link as the latest committed ledger has it.
+func (c *Cluster) Books(link unit.LinkID) view.Link {
+	links := c.Check.Ledger(c.Plan().Links[link].Steward).Links
+	if i := slices.IndexFunc(links, func(l view.Link) bool { return l.Link == link }); i >= 0 {
+		return links[i]
+	}
+	return view.Link{}
+}
