@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
@@ -196,7 +195,7 @@ func (c *Checker) record(o *op, r *reservation, route []unit.LinkID, got *call.R
 	}
 	k := r.claim
 	if got.Expires != k.expires {
-		c.world.After(max(got.Expires.Sub(c.world.Time()), time.Duration(0)), func() { c.recount(r) })
+		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}
 	k.route, k.rate, k.expires, k.latest = route, got.Rate, got.Expires, o.ticket
 	// The answer settles what came of every change before it, a Release that a crash lost too.

@@ -153,7 +153,7 @@ func (m *Machine) give(in *input) {
 }
 
 func (m *Machine) wakeBy(t time.Duration) {
-	m.wakeAt = min(m.wakeAt, t)
+	m.wakeAt = max(min(m.wakeAt, t), m.world.now)
 	if m.wakeAt < m.alarmAt {
 		m.alarmAt = m.wakeAt
 		m.world.queue.push(m.alarmAt, event{kind: wakeEvent, machine: m})

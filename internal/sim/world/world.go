@@ -107,7 +107,7 @@ func (w *World) Time() unit.Time { return Origin.Add(w.now) }
 
 // After calls f once d has passed.
 func (w *World) After(d time.Duration, f func()) {
-	w.queue.push(w.now+d, event{kind: callEvent, input: input{do: f}})
+	w.queue.push(w.now+max(d, 0), event{kind: callEvent, input: input{do: f}})
 }
 
 // RunUntil plays every event up to the true time t.
