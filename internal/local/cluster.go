@@ -241,7 +241,7 @@ func (c *Cluster) reported(p *process, r tether.Report) {
 
 func (c *Cluster) exited(p *process) {
 	c.signalActivity()
-	if err := p.surprise(); err != nil {
+	if err := p.surprise(); err != nil && !p.cmd.ProcessState.Success() {
 		c.log.Error(err.Error())
 	}
 }

@@ -205,9 +205,10 @@ func (p *process) pause(ctx context.Context) (bool, error) {
 	was := p.paused
 	p.paused = true
 	p.mu.Unlock()
-	if was || p.cmd.Process.Signal(syscall.SIGSTOP) != nil {
+	if was {
 		return false, nil
 	}
+	_ = p.cmd.Process.Signal(syscall.SIGSTOP) // fails only if the process is gone
 	for tick := time.Tick(time.Millisecond); p.running() && !hasStopped(p.cmd.Process.Pid); {
 		select {
 		case <-tick:

@@ -196,7 +196,7 @@ func TestBlockWorksBothWays(t *testing.T) {
 	a, b := c.nodes[0], c.nodes[1]
 	a.Block([]unit.NodeID{1})
 	a.Send(1, &wire.Ping{Nonce: 1})
-	raw := c.dial(1, 0, protocol)
+	raw := c.dial(protocol)
 	_, _ = raw.Write(appendFrame(nil, shapeWhole, wire.Append([]byte{byte(kindMessage)}, &wire.Ping{})))
 	_, _ = raw.Write(make([]byte, headerBytes)) // the hang-up shows that all before it was read
 	_, _ = io.Copy(io.Discard, raw)
@@ -207,10 +207,11 @@ func TestBlockWorksBothWays(t *testing.T) {
 	}
 }
 
-func (c *testCluster) dial(as, to unit.NodeID, protocols ...string) net.Conn {
-	config := c.identity(as).DialConfig(to)
+// dial connects as node 1 to node 0, without a Transport.
+func (c *testCluster) dial(protocols ...string) net.Conn {
+	config := c.identity(1).DialConfig(0)
 	config.NextProtos = protocols
-	raw := must(net.Dial("tcp", c.plan.Nodes[to].PeerAddr))
+	raw := must(net.Dial("tcp", c.plan.Nodes[0].PeerAddr))
 	c.t.Cleanup(func() { _ = raw.Close() })
 	return tls.Client(raw, config)
 }
@@ -218,7 +219,7 @@ func (c *testCluster) dial(as, to unit.NodeID, protocols ...string) net.Conn {
 func TestOtherProtocolsAreTurnedAway(t *testing.T) {
 	c := newCluster(t, 1)
 	ping := appendFrame(nil, shapeWhole, wire.Append([]byte{byte(kindMessage)}, &wire.Ping{}))
-	for _, raw := range []net.Conn{c.dial(1, 0), c.dial(1, 0, "headroom-peer/2")} {
+	for _, raw := range []net.Conn{c.dial(), c.dial("headroom-peer/2")} {
 		_, _ = raw.Write(ping)
 		_, _ = io.Copy(io.Discard, raw) // until it hangs up
 	}
@@ -227,7 +228,7 @@ func TestOtherProtocolsAreTurnedAway(t *testing.T) {
 	}
 
 	// A message of an unknown kind costs only itself.
-	_, _ = c.dial(1, 0, protocol).Write(append(appendFrame(nil, shapeWhole, []byte{byte(kindMessage), 255}), ping...))
+	_, _ = c.dial(protocol).Write(append(appendFrame(nil, shapeWhole, []byte{byte(kindMessage), 255}), ping...))
 	if a := <-c.nodes[0].arrivals; a.from != 1 {
 		t.Errorf("got %+v", a)
 	}

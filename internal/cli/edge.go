@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"headroom/internal/daemon"
+	"headroom/internal/local/tether"
+)
+
+func newEdgeCommand() *cobra.Command {
+	var config daemon.Config
+	var tethered bool
+	var format string
+	cmd := &cobra.Command{
+		Use:   "edge --dir NODE_FOLDER",
+		Short: "Run one node of a cluster on this machine",
+		Long: `Run one node from the folder that 'headroom init' made for it, until SIGINT or SIGTERM.
+It then hands over the stewards that it leads, and exits.
+
+It listens at its addresses in the topology, or on every interface if they are host names.
+Off loopback the API uses TLS and asks clients for a token. Logs go to standard error.`,
+		Example: "  headroom edge --dir /var/lib/headroom",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			logs := daemon.NewLogQueue(cmd.ErrOrStderr())
+			defer logs.Flush()
+			switch format {
+			case "text":
+				config.Log = slog.New(slog.NewTextHandler(logs, nil))
+			case "json":
+				config.Log = slog.New(slog.NewJSONHandler(logs, nil))
+			default:
+				return usagef("--log-format is text or json, not %.40q", format)
+			}
+			if tethered {
+				config.TetherIn, config.TetherOut = cmd.InOrStdin(), cmd.OutOrStdout()
+			}
+			return daemon.Run(cmd.Context(), config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Dir, "dir", "", "the node's `folder`")
+	flags.StringVar(&config.PeerListen, "peer-listen", "", "listen for other nodes at this `host:port`, such as behind NAT")
+	flags.StringVar(&config.APIListen, "api-listen", "", "listen for clients at this `host:port`")
+	flags.StringVar(&format, "log-format", "text", "text or json")
+	flags.BoolVar(&tethered, tether.Flag, false, "take orders from the 'headroom up' that started this process")
+	cobra.CheckErr(flags.MarkHidden(tether.Flag))
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	return cmd
+}
