@@ -16,7 +16,7 @@ func (t *trial) replayIdeal() {
 		}
 	}
 
-	var steps []step
+	steps := t.scratch
 	var carried, carriedNew carriage
 	for i := range t.Requests {
 		r := &t.Requests[i]

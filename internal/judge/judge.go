@@ -43,6 +43,7 @@ type trial struct {
 
 	idealAdmit []bool // by request
 	uncalled   []bool // by request: rejected while its path had room and was under 95%
+	scratch    []step // empty, with room for two steps a request; each sweep reuses it
 }
 
 // Judge judges a record, which it does not modify. The record must be valid, as one from
@@ -79,6 +80,7 @@ func newTrial(rec *record.Record) *trial {
 	for _, l := range newShares(net).link {
 		t.sharers[l]++
 	}
+	t.scratch = make([]step, 0, 2*len(rec.Requests))
 	t.readParts()
 	t.history = newHistory(rec, t.skew)
 	t.chooseFocus()

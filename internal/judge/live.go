@@ -36,7 +36,7 @@ func (t *trial) sweep(lean time.Duration, visit func(step)) {
 		from, until = r.Admitted+margin, r.LiveUntil()-margin
 		return from, until, from < until
 	}
-	var steps []step
+	steps := t.scratch
 	first, last := time.Duration(0), t.Duration
 	for i := range t.Requests {
 		r := &t.Requests[i]

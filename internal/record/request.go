@@ -1,6 +1,9 @@
 package record
 
 import (
+	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"headroom/internal/core/call"
@@ -25,7 +28,22 @@ const (
 	RetryNone
 )
 
-func (m RetryMode) String() string { return [...]string{"probe", "keep", "none"}[m] }
+var retryModes = []string{"probe", "keep", "none"}
+
+func (m RetryMode) String() string { return retryModes[m] }
+
+// Set reads a mode's name. With Type, it makes a mode a command-line flag.
+func (m *RetryMode) Set(name string) error {
+	i := slices.Index(retryModes, strings.ToLower(name))
+	if i < 0 {
+		return errors.New("want probe, keep or none")
+	}
+	*m = RetryMode(i)
+	return nil
+}
+
+// Type names the flag's value in help.
+func (RetryMode) Type() string { return "MODE" }
 
 // Request is one row of the trace and all that became of it. Make one with NewRequest.
 type Request struct {

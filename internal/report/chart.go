@@ -83,7 +83,7 @@ func tickStep(span float64) float64 {
 	return 10 * power
 }
 
-func escape(s string) string { return html.EscapeString(printable(s)) }
+func escape(s string) string { return html.EscapeString(Printable(s)) }
 
 func (v *canvas) printf(format string, args ...any) { _, _ = fmt.Fprintf(v, format+"\n", args...) }
 

@@ -52,8 +52,8 @@ func latency(l judge.Latency) string {
 	return fmt.Sprintf("p50 %.2f, p99 %.2f, p99.9 %.2f, max %.1f ms", l.P50, l.P99, l.P999, l.Max)
 }
 
-// printable keeps names from a workload from driving the terminal.
-func printable(s string) string {
+// Printable keeps names from a workload from driving the terminal.
+func Printable(s string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsControl(r) {
 			return unicode.ReplacementChar

@@ -12,7 +12,7 @@ import (
 func Text(w io.Writer, res *judge.Result) error {
 	const linksShown = 3
 	var b strings.Builder
-	say := func(format string, args ...any) { b.WriteString(printable(fmt.Sprintf(format, args...)) + "\n") }
+	say := func(format string, args ...any) { b.WriteString(Printable(fmt.Sprintf(format, args...)) + "\n") }
 	say("%s: %s", res.Name, headline(res))
 	for _, s := range summarise(res, linksShown) {
 		say("%s", s.Title)

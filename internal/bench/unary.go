@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+)
+
+// unaryConn makes a call of its own for each operation.
+type unaryConn struct {
+	ctx  context.Context
+	call func(context.Context, *v1.Operation) (proto.Message, error)
+}
+
+func (c unaryConn) submit(op *v1.Operation, done callback) {
+	go func() { done(resultOf(c.call(c.ctx, op))) }()
+}
+
+// resultOf puts a call's response in the form that the stream gives.
+func resultOf(response proto.Message, err error) *v1.Result {
+	if err != nil {
+		s := status.Convert(err)
+		switch s.Code() {
+		case codes.Unknown, codes.Canceled, codes.DeadlineExceeded:
+			return nil
+		}
+		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(s.Code()), Message: s.Message()}}}
+	}
+	switch r := response.(type) {
+	case *v1.ReserveResponse:
+		if r.GetAdmitted() != nil {
+			return &v1.Result{Result: &v1.Result_Admitted{Admitted: r.GetAdmitted()}}
+		}
+		return &v1.Result{Result: &v1.Result_Rejected{Rejected: r.GetRejected()}}
+	case *v1.GetResponse:
+		return &v1.Result{Result: &v1.Result_Reservation{Reservation: r.GetReservation()}}
+	}
+	return &v1.Result{Result: &v1.Result_Released{}}
+}
+
+func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Message, error) {
+	// A deadline would travel with the call and cost the edge a timer.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(giveUp, cancel).Stop()
+	switch {
+	case op.GetReserve() != nil:
+		return e.client.Admission.Reserve(ctx, op.GetReserve())
+	case op.GetRelease() != nil:
+		return e.client.Admission.Release(ctx, op.GetRelease())
+	}
+	return e.client.Admission.Get(ctx, op.GetGet())
+}
+
+func (e *endpoint) callJSON(ctx context.Context, op *v1.Operation) (proto.Message, error) {
+	switch {
+	case op.GetReserve() != nil:
+		return e.post(ctx, v1.AdmissionService_Reserve_FullMethodName, op.GetReserve(), new(v1.ReserveResponse))
+	case op.GetRelease() != nil:
+		return e.post(ctx, v1.AdmissionService_Release_FullMethodName, op.GetRelease(), new(v1.ReleaseResponse))
+	}
+	return e.post(ctx, v1.AdmissionService_Get_FullMethodName, op.GetGet(), new(v1.GetResponse))
+}
+
+func (e *endpoint) post(ctx context.Context, method string, request, response proto.Message) (proto.Message, error) {
+	body, err := protojson.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url+method, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := e.doHTTP(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(resp.Body, api.MaxMessageBytes)); err != nil {
+		return nil, err
+	}
+	if resp.StatusCode == http.StatusOK {
+		return response, protojson.Unmarshal(body, response)
+	}
+	failure := struct {
+		Code    connect.Code
+		Message string
+	}{Code: connect.CodeUnknown}
+	if err := json.Unmarshal(body, &failure); err != nil {
+		return nil, err
+	}
+	return nil, status.Error(codes.Code(failure.Code), failure.Message)
+}

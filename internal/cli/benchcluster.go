@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+
+	"headroom/internal/bench"
+	"headroom/internal/local"
+	"headroom/internal/pki"
+	"headroom/internal/workload"
+)
+
+// benchCluster is the cluster that bench runs against: a running one, or one of its own.
+type benchCluster struct {
+	file, credential string
+	dir              string
+	skipFaults       bool
+
+	own       *local.Cluster
+	temporary bool
+}
+
+func (c *benchCluster) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&c.file, "cluster", "", "use the running, empty cluster whose addresses are in this `FILE`: its cluster.json or its topology")
+	flags.StringVar(&c.credential, "credential", "", "that cluster's client.json `FILE`, needed off loopback")
+	flags.StringVar(&c.dir, "dir", "", "keep the new cluster's data and logs in this `DIR` (default: a temporary one in the user's cache)")
+	flags.BoolVar(&c.skipFaults, "skip-faults", false, "leave out the workload's faults, as when they are made from outside")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "dir")
+}
+
+// open says in cfg how to reach the cluster.
+func (c *benchCluster) open(cmd *cobra.Command, cfg *bench.Config) error {
+	reach := c.start
+	if c.file != "" {
+		reach = c.find
+	}
+	edges, err := reach(cmd, cfg)
+	cfg.Addresses = map[string]string{}
+	for _, e := range edges {
+		cfg.Addresses[e.ID] = e.API
+	}
+	if c.skipFaults {
+		cfg.Fault = nil
+	}
+	return err
+}
+
+func (c *benchCluster) start(cmd *cobra.Command, cfg *bench.Config) ([]local.Edge, error) {
+	if err := c.makeDir(); err != nil {
+		return nil, err
+	}
+	t := cfg.Workload.Topology
+	cmd.PrintErrf("Starting %d edge processes that share %d links\n", len(t.Edges), len(t.Links))
+	cluster, err := local.Start(cmd.Context(), local.Config{Dir: c.dir, Topology: t})
+	if err != nil {
+		return nil, err
+	}
+	c.own, cfg.Fault = cluster, cluster.Fault
+	return cluster.Edges(), nil
+}
+
+func (c *benchCluster) makeDir() error {
+	if c.dir != "" {
+		if entries, _ := os.ReadDir(c.dir); len(entries) > 0 {
+			return usagef("%s is not empty; to use a cluster that runs there, give --cluster %s", c.dir, filepath.Join(c.dir, local.EdgesFile))
+		}
+		return nil
+	}
+	// The system's temporary folder is often in memory, where a sync would cost nothing.
+	cache, err := os.UserCacheDir()
+	if err == nil {
+		err = os.MkdirAll(cache, 0o700)
+	}
+	if err == nil {
+		c.dir, err = os.MkdirTemp(cache, "headroom-bench-")
+	}
+	c.temporary = err == nil
+	return err
+}
+
+func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]local.Edge, error) {
+	// A topology has these same keys among its others, and JSON is YAML.
+	var list struct{ Edges []local.Edge }
+	if err := readInput(c.file, func(file *os.File) error { return yaml.NewDecoder(file).Decode(&list) }); err != nil {
+		return nil, err
+	}
+	if c.credential != "" {
+		credential, err := pki.LoadCredential(c.credential)
+		if err != nil {
+			return nil, err
+		}
+		cfg.Client.TLS, cfg.Client.Token = credential.TLS(), credential.Token
+	}
+	dir := filepath.Dir(c.file)
+	cfg.Fault = func(ctx context.Context, ev workload.Event) error { return local.SendFault(ctx, dir, ev) }
+	if c.skipFaults || !slices.ContainsFunc(cfg.Workload.Events, func(ev workload.Event) bool { return ev.Action != workload.Shift }) {
+		return list.Edges, nil
+	}
+	if err := cfg.Fault(context.Background(), workload.Event{Action: workload.Shift}); err != nil {
+		return nil, fmt.Errorf("the workload has faults, which only a cluster of 'headroom up' accepts; give --skip-faults (%w)", err)
+	}
+	return list.Edges, nil
+}
+
+func (c *benchCluster) stop() error {
+	if c.own == nil {
+		return nil
+	}
+	return c.own.Stop()
+}
+
+// discard removes a temporary folder, unless its logs may explain a failure.
+func (c *benchCluster) discard(cmd *cobra.Command, failure error) {
+	if !c.temporary {
+		return
+	}
+	if failure != nil && cmd.Context().Err() == nil {
+		cmd.PrintErrf("The edges' data and logs are kept in %s\n", c.dir)
+	} else if err := os.RemoveAll(c.dir); err != nil {
+		cmd.PrintErrln(err)
+	}
+}

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"headroom/internal/record"
+	"headroom/internal/scenario"
+	"headroom/internal/workload"
+)
+
+// workloadFlags say what to replay, and how its clients retry. bench and sim share them.
+type workloadFlags struct {
+	dir, scenario string
+	options       scenario.Options
+	retries       record.RetryMode
+}
+
+func (f *workloadFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "workload", "", "replay the topology, trace and events in this `DIR`")
+	flags.StringVar(&f.scenario, "scenario", "", "replay the built-in scenario of this `NAME`")
+	flags.Var(&f.retries, "retries", `after "quota on its way": probe (retry once, release at once), keep (retry once) or none`)
+	f.options.AddFlags(flags)
+	for _, name := range []string{"scenario", "edges", "rate", "duration", "hold", "skew"} {
+		cmd.MarkFlagsMutuallyExclusive("workload", name)
+	}
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenario.Names(), cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func (f *workloadFlags) load() (*workload.Workload, error) {
+	switch {
+	case f.dir != "":
+		return workload.Load(f.dir)
+	case f.scenario == "":
+		return nil, usagef("say what to replay, such as --scenario stadium or --workload DIR")
+	}
+	w, err := scenario.New(f.scenario, f.options)
+	if err != nil {
+		return nil, usagef("%w", err)
+	}
+	return w, nil
+}
