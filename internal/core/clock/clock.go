@@ -74,6 +74,7 @@ func (c *Clock) SetPeers(peers []unit.NodeID) {
 	}
 	c.askAfresh()
 	c.decide()
+	c.tick()
 }
 
 // Advance takes a new reading of the machine's clocks.
@@ -85,8 +86,10 @@ func (c *Clock) Advance(now unit.Instant) {
 		c.askAfresh()
 		c.decide()
 	}
-	c.now = max(c.now, c.origin+unit.Time(c.mono))
+	c.tick()
 }
+
+func (c *Clock) tick() { c.now = max(c.now, c.origin+unit.Time(c.mono)) }
 
 // Now is the node's time. It never goes back.
 func (c *Clock) Now() unit.Time { return c.now }
@@ -163,7 +166,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	}
 	c.samples[i] = s
 	c.decide()
-	c.now = max(c.now, c.origin+unit.Time(c.mono))
+	c.tick()
 }
 
 func (c *Clock) askAfresh() {

@@ -34,8 +34,8 @@ type witnessState struct {
 // begin starts the run, and a new life too unless the disk is this node's own.
 func (e *Edge) begin(c Config, stored disk.Contents) {
 	if len(stored.Frames) == 0 {
-		e.state = state{Format: format, Lost: stored.Damaged}
-		if c.Founder && !stored.Damaged {
+		e.state = state{Format: format, Lost: stored.Damaged || !c.Founder}
+		if !e.state.Lost {
 			e.state.Born = ancient
 		}
 		e.beginRun(e.newLife())

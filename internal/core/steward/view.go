@@ -17,7 +17,7 @@ func (s *Steward) View(holders bool) view.Steward {
 	for i, k := range l.Links {
 		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool()}
 		links[k.ID] = &v.Links[i]
-		if holders && k.Unowned > 0 {
+		if holders && len(k.Awaited) > 0 {
 			v.Links[i].Holders = []view.Holder{{Quota: k.Unowned, Fence: true, Unowned: true, Horizon: l.Unowned.Horizon}}
 		}
 	}
