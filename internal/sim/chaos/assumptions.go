@@ -27,6 +27,7 @@ func (t *trial) mayStepClock(m *world.Machine) bool {
 }
 
 // mayRollBack limits the one loss that a node cannot see for itself, a disk put back in place.
+// A fresh copy of the folder that init made counts as one.
 //
 //   - Either the edge log has not changed since the image, or some backup has a copy of it and
 //     every backup that has one has saved past the image.

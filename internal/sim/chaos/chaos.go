@@ -50,6 +50,7 @@ type machineState struct {
 	imageWanted bool
 	// rolledBack is the image that was put in place of a later edge log, until the node notices.
 	rolledBack *image
+	frozen     time.Duration // how long its monotonic clock has stood still since it was last right
 	clockWrong bool
 }
 
@@ -64,7 +65,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		Gather:     world.Span{Max: pick[time.Duration](r, 0, 0, 1, 4) * time.Millisecond},
 		Trace:      trace,
 	})
-	t.Watch = t.watch
+	t.Watch, t.Check.Blind = t.watch, t.blind
 	violation := t.Play(t.script)
 	t.tally()
 	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts}

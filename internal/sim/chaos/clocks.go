@@ -3,6 +3,7 @@ package chaos
 import (
 	"time"
 
+	"headroom/internal/core/unit"
 	"headroom/internal/sim/world"
 )
 
@@ -57,14 +58,20 @@ func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
 	}
 	m.Suspend()
 	t.nodes[m.ID].clockWrong = true
+	t.nodes[m.ID].frozen += d
 	t.resumeAfter(m, d)
 	return true
+}
+
+// blind is how far behind the later of a node's two clocks may be.
+func (t *trial) blind(id unit.NodeID) time.Duration {
+	return max(0, min(t.nodes[id].frozen, -t.Machines[id].Clock.Step))
 }
 
 // watchClock ends a clock fault once the wall clock is right and the node's own time is too.
 func (t *trial) watchClock(m *world.Machine) {
 	n, own := t.nodes[m.ID], t.Check.Edge(m.ID).Clock
 	if n.clockWrong && m.Clock.Step == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= 2*maxSkew {
-		n.clockWrong = false
+		n.clockWrong, n.frozen = false, 0
 	}
 }

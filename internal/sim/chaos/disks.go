@@ -151,7 +151,7 @@ func (t *trial) withImage() (*world.Machine, *image) {
 
 func (t *trial) restoreCopy() bool {
 	m, im := t.withImage()
-	if im == nil || !t.mayLoseCopies(m) {
+	if im == nil || im.Founder() || !t.mayLoseCopies(m) {
 		return false
 	}
 	t.takeDown(m, t.spell())

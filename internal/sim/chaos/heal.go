@@ -83,13 +83,12 @@ func (t *trial) rescue() {
 		if _, v, ok := t.Leader(s); ok && v.Generation == st.Generation || t.leaderless[watched] == 0 {
 			t.leaderless[watched] = t.Now()
 		}
-		if t.Now()-t.leaderless[watched] < operatorWait || !t.lostData || t.hasMajority(s) || !t.destroy(s) {
+		if t.Now()-t.leaderless[watched] < operatorWait || !t.lostData || t.hasMajority(s) {
 			continue
 		}
 		t.Logf("s%d has lost its majority", s)
 		t.counts[rescued]++
 		t.leaderless[watched] = t.Now() + patience
-		t.mend()
 		t.refound(s, st.Generation)
 	}
 }

@@ -43,7 +43,7 @@ func (t *trial) propose(next *plan.Plan) {
 
 func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 	m.Do(func() {
-		if t.Node(m.ID).ProposePlan(next) == nil {
+		if n := t.Node(m.ID); next.Version == n.Plan().Version+1 && n.ProposePlan(next) == nil {
 			t.Logf("n%d is offered plan %+v", m.ID, *next)
 		}
 	})

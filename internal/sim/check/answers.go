@@ -125,7 +125,7 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) bool {
 	switch {
 	case r.ended != nil && r.ended.ticket < o.ticket:
 		c.Fail(Revived, "%s on n%d reads as live after request %d showed it ended", r.id, o.edge.id, r.ended.ticket)
-	case !got.Unconfirmed && o.at.Sub(got.Expires) > Allowance:
+	case !got.Unconfirmed && o.at.Sub(got.Expires) > Allowance+o.blind:
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
 	case r.claim == nil && r.forgettable && got.Unconfirmed:
 		// It may be the old one, restored. That is a ghost, if it is live at all.
@@ -153,7 +153,7 @@ func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
 			continue
 		}
 		if made {
-			earliest = min(earliest, change.target().Add(-Allowance))
+			earliest = min(earliest, change.target().Add(-Allowance-change.blind))
 		}
 		if made || change.Op == call.Extend {
 			latest = max(latest, change.target().Add(Allowance))
@@ -167,7 +167,7 @@ func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
 	case o.Op == call.Extend && o.Until != 0:
 		earliest = max(earliest, o.Until)
 	case o.Op == call.Extend:
-		earliest = max(earliest, o.target().Add(-Allowance))
+		earliest = max(earliest, o.target().Add(-Allowance-o.blind))
 	case o.Op == call.Modify:
 		rateOK = rateOK && (o.Rate == 0 || o.Rate == got.Rate)
 		routeOK = routeOK && (o.route == nil || sameLinks(o.route, route))

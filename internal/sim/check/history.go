@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -14,6 +15,7 @@ type op struct {
 	call.Request
 	ticket call.Ticket
 	at     unit.Time
+	blind  time.Duration
 	edge   *edge
 	about  *reservation  // nil for List
 	route  []unit.LinkID // that it names, if it names one that the edge knows
@@ -76,6 +78,9 @@ func (c *Checker) Submitted(id unit.NodeID, p *plan.Plan, req call.Request) call
 	e.plan = p
 	o := &op{Request: req, ticket: call.Ticket(len(c.ops)), at: c.world.Time(), edge: e}
 	c.ops = append(c.ops, o)
+	if c.Blind != nil {
+		o.blind = c.Blind(id)
+	}
 	if req.Op == call.List {
 		return o.ticket
 	}

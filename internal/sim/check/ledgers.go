@@ -77,15 +77,15 @@ func (c *Checker) book(v *view.Steward, books *view.Link) {
 	for i := range l.stakes {
 		l.stakes[i].held = 0
 	}
-	l.booked, l.changed, l.shrunk, l.pool, l.unowned = true, true, true, books.Pool, 0
+	l.booked, l.changed, l.shrunk, l.pool, l.awaited = true, true, true, books.Pool, false
 	for _, h := range books.Holders {
 		if h.Unowned {
-			l.unowned += h.Quota
+			l.awaited = true
 		} else {
 			l.stake(h.Node).held += h.Quota
 		}
 	}
-	if books.Quota+books.Fenced > books.Capacity || l.unowned > 0 {
+	if books.Quota+books.Fenced > books.Capacity || l.awaited {
 		return
 	}
 	for len(l.limits) > 1 && l.limits[1].version <= v.Plan {
@@ -111,7 +111,7 @@ func (c *Checker) compare(old, v *view.Steward) {
 			c.Counts.Transfers++
 		}
 		// Several entries may be applied in a step, so a grant may have come just before a lower capacity.
-		if taken := now.Quota + now.Fenced; taken > max(now.Capacity, was.Capacity, was.Quota+was.Fenced) && c.links[now.Link].unowned == 0 && v.Plan <= old.Plan+1 {
+		if taken := now.Quota + now.Fenced; taken > max(now.Capacity, was.Capacity, was.Quota+was.Fenced) && !c.links[now.Link].awaited && v.Plan <= old.Plan+1 {
 			c.Fail(Unbalanced, "the ledger has handed out %d kbps of %s, whose capacity is %d", taken, c.plan.Links[now.Link].Name, now.Capacity)
 		}
 	}

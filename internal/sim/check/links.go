@@ -15,7 +15,7 @@ type link struct {
 	// From the latest committed ledger.
 	booked  bool
 	pool    unit.Kbps
-	unowned unit.Kbps
+	awaited bool // a refounded steward has yet to hear what some edges hold
 	shrunk  bool // in the step being checked
 }
 
@@ -119,7 +119,7 @@ func (c *Checker) checkLink(l *link) {
 	l.changed, l.shrunk = false, false
 	switch {
 	case !l.booked:
-	case l.unowned > 0:
+	case l.awaited:
 		if l.pool > 0 && spoken+l.pool > ceiling {
 			c.Fail(failure, "the refounded ledger offers %d kbps of %s, but %d of its %d is taken", l.pool, name, spoken, ceiling)
 		}

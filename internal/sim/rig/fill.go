@@ -12,9 +12,9 @@ import (
 
 const fillTick = 50 * time.Millisecond
 
-// FillEveryLink demands that within limit each link is reserved to its last kilobit, so quota
-// that is stranded anywhere fails it. Each edge reserves the slack that it has, and one asks
-// for the rest: how readily a policy moves slack between edges is not the point here.
+// FillEveryLink demands that within limit each link is reserved past 95%, with every other
+// kilobit in its pool, so quota that is stranded anywhere fails it. Each edge reserves the slack
+// that it has, and one asks for the rest: how readily a policy moves slack is not the point here.
 func (c *Cluster) FillEveryLink(limit time.Duration) {
 	p := c.Plan()
 	var open []unit.LinkID
@@ -38,7 +38,10 @@ func (c *Cluster) FillEveryLink(limit time.Duration) {
 		c.Ask(edge, r, keep)
 	}
 	filled := c.Await(limit, fillTick, func() bool {
-		open = slices.DeleteFunc(open, func(l unit.LinkID) bool { return c.Check.Live(l) == p.Links[l].Capacity })
+		open = slices.DeleteFunc(open, func(l unit.LinkID) bool {
+			pool, capacity := c.Books(l).Pool, p.Links[l].Capacity
+			return c.Check.Live(l)+pool == capacity && pool <= capacity/20
+		})
 		for _, l := range open {
 			sharers, rest := p.Links[l].Sharers, p.Links[l].Capacity
 			for _, edge := range sharers {

@@ -199,6 +199,10 @@ type Image struct {
 	copied  bool
 }
 
+// Founder reports whether the folder had never been started. A copy of such a folder is how
+// every node is installed, so putting one back is the same as a rollback in place.
+func (im *Image) Founder() bool { return im.founder }
+
 // Image copies the disk.
 func (d *Disk) Image() *Image {
 	im := &Image{founder: d.founder, copied: d.copied}
@@ -221,5 +225,5 @@ func (d *Disk) RollBack(im *Image) {
 // original. The machine must be down.
 func (d *Disk) Restore(im *Image) {
 	d.RollBack(im)
-	d.copied = true
+	d.copied = !d.founder
 }
