@@ -103,14 +103,15 @@ func (a *admission) List(ctx context.Context, m *v1.ListRequest) (*v1.ListRespon
 }
 
 func (a *admission) Batch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	f, err := a.launchBatch(m)
+	f, err := a.boardBatch(m)
 	if err != nil {
 		return nil, err
 	}
+	f.launch()
 	return landBatch(ctx, f)
 }
 
-func (a *admission) launchBatch(m *v1.BatchRequest) (*flight, error) {
+func (a *admission) boardBatch(m *v1.BatchRequest) (*flight, error) {
 	if len(m.Operations) > api.MaxBatch {
 		return nil, status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", len(m.Operations), api.MaxBatch)
 	}
@@ -118,7 +119,6 @@ func (a *admission) launchBatch(m *v1.BatchRequest) (*flight, error) {
 	for _, op := range m.Operations {
 		f.add(operationRequest(op))
 	}
-	f.launch()
 	return f, nil
 }
 

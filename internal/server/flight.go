@@ -33,7 +33,7 @@ type flight struct {
 	overloaded, full bool
 	load             int64
 	started          time.Time
-	unanswered       atomic.Int32
+	awaited          atomic.Int32
 	landed           chan struct{}
 }
 
@@ -68,15 +68,22 @@ func (f *flight) launch() {
 	}
 	f.load, f.started = int64(len(f.requests)+callLoad), time.Now()
 	f.to.load.Add(f.load)
-	f.unanswered.Store(int32(len(f.requests)))
+	// Submit counts too, as it may still read the requests after their last answer.
+	f.awaited.Store(int32(len(f.requests) + 1))
 	f.to.backend.Submit(f.requests, f)
+	f.arrive()
 }
 
-// Answer implements Answerer. The load is given back here and not by the caller, so that
-// callers who give up on a stalled disk cannot pile up more work behind it.
+// Answer implements Answerer.
 func (f *flight) Answer(i int, a *call.Answer) {
 	f.answers[f.slots[i]] = *a
-	if f.unanswered.Add(-1) == 0 {
+	f.arrive()
+}
+
+// arrive gives the load back here and not in wait, so that callers who give up on a stalled
+// disk cannot pile up more work behind it.
+func (f *flight) arrive() {
+	if f.awaited.Add(-1) == 0 {
 		f.to.load.Add(-f.load)
 		f.to.calls.Took(time.Since(f.started))
 		f.landed <- struct{}{}

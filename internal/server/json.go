@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -19,14 +20,17 @@ func (jsonCodec) Marshal(m any) ([]byte, error) {
 	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m.(proto.Message))
 }
 
+// badDuration finds a ttl written as 3600 or "1h", for which the library's message is no help.
+var badDuration = regexp.MustCompile(`"ttl"\s*:\s*(\d|"[\d.]*([^\d.s]|s[^"]))`)
+
 func (jsonCodec) Unmarshal(b []byte, m any) error {
 	b = bytes.TrimPrefix(b, []byte("\uFEFF"))
 	if len(b) == 0 {
 		return nil
 	}
 	err := protojson.Unmarshal(b, m.(proto.Message))
-	if err != nil && strings.Contains(err.Error(), "google.protobuf.Duration") {
-		return fmt.Errorf(`%w; give seconds as a string, such as "3600s"`, err)
+	if err != nil && badDuration.Match(b) {
+		return fmt.Errorf(`%w; a ttl is seconds in a string, such as "3600s"`, err)
 	}
 	return err
 }

@@ -65,7 +65,7 @@ func (a *admission) read(stream v1.AdmissionService_BatchStreamServer, p *pipeli
 			return errStopping
 		default:
 		}
-		f, err := a.launchBatch(m)
+		f, err := a.boardBatch(m)
 		if err != nil {
 			return err
 		}
@@ -73,14 +73,12 @@ func (a *admission) read(stream v1.AdmissionService_BatchStreamServer, p *pipeli
 			return status.FromContextError(err).Err()
 		}
 		p.flights <- f // the window leaves room
+		f.launch()
 	}
 }
 
 // next returns the oldest batch. A stopping edge first answers those that it has taken.
 func (p *pipeline) next(stopping <-chan struct{}) (*flight, error) {
-	if len(p.flights) > 0 {
-		return <-p.flights, nil
-	}
 	select {
 	case f, open := <-p.flights:
 		if !open {
@@ -88,6 +86,9 @@ func (p *pipeline) next(stopping <-chan struct{}) (*flight, error) {
 		}
 		return f, nil
 	case <-stopping:
+		if len(p.flights) > 0 {
+			return <-p.flights, nil
+		}
 		return nil, errStopping
 	}
 }

@@ -1,0 +1,128 @@
+# Prometheus alert rules for Headroom. Scrape every edge's /metrics as the job "headroom".
+# Each alert has a section of the same name in docs/operating.md.
+groups:
+  - name: headroom-edges
+    rules:
+      - alert: HeadroomEdgeDown
+        expr: up{job="headroom"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, so its clients cannot reserve."
+
+      - alert: HeadroomEdgeNotReady
+        expr: headroom_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not checked in with all of its stewards."
+
+      - alert: HeadroomDiskStalled
+        expr: headroom_disk_stalled == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save, so it confirms nothing."
+
+      - alert: HeadroomClockSuspect
+        expr: headroom_clock_trusted == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No peer agrees with the clock of {{ $labels.instance }}, so it admits nothing."
+
+      - alert: HeadroomEdgeCutOff
+        expr: headroom_account_cut_off == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach steward {{ $labels.steward }}, and admits only from its slack."
+
+      - alert: HeadroomLeaseRunOut
+        expr: headroom_account_lease_seconds < 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} can no longer grant max_ttl on the links of steward {{ $labels.steward }}."
+
+      - alert: HeadroomEdgeFenced
+        expr: max without (steward) (headroom_account_fenced) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lost its disk, and its old quota is fenced."
+
+      - alert: HeadroomNoBackup
+        expr: headroom_backups_caught_up == 0 and headroom_backups > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has the log of {{ $labels.instance }}."
+
+      - alert: HeadroomOverloaded
+        expr: rate(headroom_answers_total{outcome="overloaded"}[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is shedding requests."
+
+      - alert: HeadroomSlowAnswers
+        expr: >
+          rate(headroom_call_duration_seconds_bucket{le="0.005"}[5m])
+          / ignoring (le) rate(headroom_call_duration_seconds_count[5m]) < 0.99
+          and rate(headroom_call_duration_seconds_count[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the answers of {{ $labels.instance }} take over 5 ms."
+
+      - alert: HeadroomCertificateExpiring
+        expr: headroom_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+
+  - name: headroom-cluster
+    rules:
+      - alert: HeadroomStewardLeaderless
+        # The second part catches a steward all of whose members are down.
+        expr: >
+          max by (job, steward) (headroom_steward_leading) == 0
+          or (0 * max by (job, steward) (headroom_account_cut_off) unless max by (job, steward) (headroom_steward_leading))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Steward {{ $labels.steward }} has no leader, so no quota moves on its links."
+
+      - alert: HeadroomQuotaLagging
+        expr: >
+          sum by (job) (rate(headroom_rejects_total{reason="quota_on_its_way"}[5m]))
+          > 0.001 * sum by (job) (rate(headroom_operations_total{op="reserve"}[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 0.1% of reserves are rejected while quota is on its way."
+
+      - alert: HeadroomLinkFull
+        expr: >
+          max by (job, link) (headroom_link_kbps{state="reserved"})
+          / max by (job, link) (headroom_link_capacity_kbps > 0) >= 0.95
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} is at least 95% reserved."
+
+      - alert: HeadroomLinkFrozen
+        expr: >
+          max by (job, link) (headroom_link_kbps{state="frozen"})
+          / max by (job, link) (headroom_link_capacity_kbps > 0) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 5% of link {{ $labels.link }} is held by silent edges or fenced."
+
+      - alert: HeadroomTopologyNotSpreading
+        expr: max by (job) (headroom_plan_version) > min by (job) (headroom_plan_version)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some edges still follow an old version of the topology."

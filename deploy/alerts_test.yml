@@ -1,0 +1,240 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: "HeadroomEdgeDown: a blip on b stays quiet"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="headroom", instance="a"}', values: 0x30}
+      - {series: 'up{job="headroom", instance="b"}', values: 1x18 0 0}
+    alert_rule_test:
+      - alertname: HeadroomEdgeDown
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: critical}
+            exp_annotations: {summary: "a does not answer, so its clients cannot reserve."}
+
+  - name: "HeadroomEdgeNotReady: b has only just restarted"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_ready{job="headroom", instance="a"}', values: 0x30}
+      - {series: 'headroom_ready{job="headroom", instance="b"}', values: 1x18 0 0}
+    alert_rule_test:
+      - alertname: HeadroomEdgeNotReady
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: critical}
+            exp_annotations: {summary: "a has not checked in with all of its stewards."}
+
+  - name: "HeadroomDiskStalled"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_disk_stalled{job="headroom", instance="a"}', values: 1x30}
+      - {series: 'headroom_disk_stalled{job="headroom", instance="b"}', values: 0x30}
+    alert_rule_test:
+      - alertname: HeadroomDiskStalled
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: critical}
+            exp_annotations: {summary: "a cannot save, so it confirms nothing."}
+
+  - name: "HeadroomClockSuspect"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_clock_trusted{job="headroom", instance="a"}', values: 0x30}
+      - {series: 'headroom_clock_trusted{job="headroom", instance="b"}', values: 1x30}
+    alert_rule_test:
+      - alertname: HeadroomClockSuspect
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: critical}
+            exp_annotations: {summary: "No peer agrees with the clock of a, so it admits nothing."}
+
+  - name: "HeadroomEdgeCutOff"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_account_cut_off{job="headroom", instance="a", steward="north"}', values: 1x30}
+      - {series: 'headroom_account_cut_off{job="headroom", instance="b", steward="north"}', values: 0x30}
+    alert_rule_test:
+      - alertname: HeadroomEdgeCutOff
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, steward: north, severity: warning}
+            exp_annotations: {summary: "a cannot reach steward north, and admits only from its slack."}
+
+  - name: "HeadroomLeaseRunOut"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_account_lease_seconds{job="headroom", instance="a", steward="north"}', values: 600-60x30}
+      - {series: 'headroom_account_lease_seconds{job="headroom", instance="b", steward="north"}', values: 600x30}
+    alert_rule_test:
+      - alertname: HeadroomLeaseRunOut
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, steward: north, severity: critical}
+            exp_annotations: {summary: "a can no longer grant max_ttl on the links of steward north."}
+
+  - name: "HeadroomEdgeFenced: one alert for all of its stewards"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_account_fenced{job="headroom", instance="a", steward="north"}', values: 1x30}
+      - {series: 'headroom_account_fenced{job="headroom", instance="a", steward="core"}', values: 1x30}
+      - {series: 'headroom_account_fenced{job="headroom", instance="b", steward="north"}', values: 0x30}
+    alert_rule_test:
+      - alertname: HeadroomEdgeFenced
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: warning}
+            exp_annotations: {summary: "a lost its disk, and its old quota is fenced."}
+
+  - name: "HeadroomNoBackup: b is alone, and needs none"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_backups_caught_up{job="headroom", instance="a"}', values: 0x30}
+      - {series: 'headroom_backups{job="headroom", instance="a"}', values: 2x30}
+      - {series: 'headroom_backups_caught_up{job="headroom", instance="b"}', values: 0x30}
+      - {series: 'headroom_backups{job="headroom", instance="b"}', values: 0x30}
+    alert_rule_test:
+      - alertname: HeadroomNoBackup
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: warning}
+            exp_annotations: {summary: "No backup has the log of a."}
+
+  - name: "HeadroomOverloaded: b was overloaded once"
+    interval: 15s
+    input_series:
+      - {series: 'headroom_answers_total{job="headroom", instance="a", outcome="overloaded"}', values: 0+100x80}
+      - {series: 'headroom_answers_total{job="headroom", instance="b", outcome="overloaded"}', values: 100x80}
+    alert_rule_test:
+      - alertname: HeadroomOverloaded
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: warning, outcome: overloaded}
+            exp_annotations: {summary: "a is shedding requests."}
+
+  - name: "HeadroomSlowAnswers: b is as slow, but nearly idle"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_call_duration_seconds_bucket{job="headroom", instance="a", le="0.005"}', values: 0+950x30}
+      - {series: 'headroom_call_duration_seconds_count{job="headroom", instance="a"}', values: 0+1000x30}
+      - {series: 'headroom_call_duration_seconds_bucket{job="headroom", instance="b", le="0.005"}', values: 0+9x30}
+      - {series: 'headroom_call_duration_seconds_count{job="headroom", instance="b"}', values: 0+10x30}
+    alert_rule_test:
+      - alertname: HeadroomSlowAnswers
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: warning}
+            exp_annotations: {summary: "More than 1% of the answers of a take over 5 ms."}
+
+  - name: "HeadroomCertificateExpiring"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_certificate_expiry_timestamp_seconds{job="headroom", instance="a"}', values: 864000x30}
+      - {series: 'headroom_certificate_expiry_timestamp_seconds{job="headroom", instance="b"}', values: 8640000x30}
+    alert_rule_test:
+      - alertname: HeadroomCertificateExpiring
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: warning}
+            exp_annotations: {summary: "The certificate of a expires within 14 days."}
+
+  - name: "HeadroomStewardLeaderless: no member leads"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_steward_leading{job="headroom", instance="a", steward="north"}', values: 0x30}
+      - {series: 'headroom_steward_leading{job="headroom", instance="a", steward="core"}', values: 0x30}
+      - {series: 'headroom_steward_leading{job="headroom", instance="b", steward="core"}', values: 1x30}
+    alert_rule_test:
+      - alertname: HeadroomStewardLeaderless
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, steward: north, severity: critical}
+            exp_annotations: {summary: "Steward north has no leader, so no quota moves on its links."}
+
+  - name: "HeadroomStewardLeaderless: no member is left"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_account_cut_off{job="headroom", instance="a", steward="north"}', values: 1x30}
+      - {series: 'headroom_account_cut_off{job="headroom", instance="a", steward="core"}', values: 1x30}
+      - {series: 'headroom_steward_leading{job="headroom", instance="b", steward="core"}', values: 1x30}
+    alert_rule_test:
+      - alertname: HeadroomStewardLeaderless
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, steward: north, severity: critical}
+            exp_annotations: {summary: "Steward north has no leader, so no quota moves on its links."}
+
+  - name: "HeadroomQuotaLagging"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="quota_on_its_way"}', values: 0+20x30}
+      - {series: 'headroom_operations_total{job="headroom", instance="a", op="reserve"}', values: 0+10000x30}
+    alert_rule_test:
+      - alertname: HeadroomQuotaLagging
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, severity: warning}
+            exp_annotations: {summary: "More than 0.1% of reserves are rejected while quota is on its way."}
+
+  - name: "HeadroomQuotaLagging: a full link is no lag"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="quota_on_its_way"}', values: 0+5x30}
+      - {series: 'headroom_rejects_total{job="headroom", instance="a", reason="link_full"}', values: 0+5000x30}
+      - {series: 'headroom_operations_total{job="headroom", instance="a", op="reserve"}', values: 0+10000x30}
+    alert_rule_test:
+      - alertname: HeadroomQuotaLagging
+        eval_time: 19m
+        exp_alerts: []
+
+  - name: "HeadroomLinkFull: a change of leader does not restart the wait"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="core-1", state="reserved"}', values: 96x17 stale}
+      - {series: 'headroom_link_kbps{job="headroom", instance="b", link="core-1", state="reserved"}', values: _x18 96x12}
+      - {series: 'headroom_link_capacity_kbps{job="headroom", instance="a", link="core-1"}', values: 100x30}
+      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="removed", state="reserved"}', values: 5x30}
+      - {series: 'headroom_link_capacity_kbps{job="headroom", instance="a", link="removed"}', values: 0x30}
+    alert_rule_test:
+      - alertname: HeadroomLinkFull
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, link: core-1, severity: warning}
+            exp_annotations: {summary: "Link core-1 is at least 95% reserved."}
+
+  - name: "HeadroomLinkFrozen"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="core-1", state="frozen"}', values: 6x30}
+      - {series: 'headroom_link_capacity_kbps{job="headroom", instance="a", link="core-1"}', values: 100x30}
+      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="core-2", state="frozen"}', values: 4x30}
+      - {series: 'headroom_link_capacity_kbps{job="headroom", instance="a", link="core-2"}', values: 100x30}
+    alert_rule_test:
+      - alertname: HeadroomLinkFrozen
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, link: core-1, severity: warning}
+            exp_annotations: {summary: "More than 5% of link core-1 is held by silent edges or fenced."}
+
+  - name: "HeadroomTopologyNotSpreading"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_plan_version{job="headroom", instance="a"}', values: 2x30}
+      - {series: 'headroom_plan_version{job="headroom", instance="b"}', values: 1x30}
+    alert_rule_test:
+      - alertname: HeadroomTopologyNotSpreading
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, severity: warning}
+            exp_annotations: {summary: "Some edges still follow an old version of the topology."}
+
+  - name: "HeadroomTopologyNotSpreading: b catches up"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_plan_version{job="headroom", instance="a"}', values: 2x30}
+      - {series: 'headroom_plan_version{job="headroom", instance="b"}', values: 1 1 2x28}
+    alert_rule_test:
+      - alertname: HeadroomTopologyNotSpreading
+        eval_time: 19m
+        exp_alerts: []

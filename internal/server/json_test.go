@@ -1,0 +1,119 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+func sameJSON(t *testing.T, got, want string) {
+	t.Helper()
+	var g, w any
+	if json.Unmarshal([]byte(got), &g) != nil || json.Unmarshal([]byte(want), &w) != nil || !reflect.DeepEqual(g, w) {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestJSONShapes(t *testing.T) {
+	f := start(t, Config{})
+	const reservation = `{"id":"r1","path":"iptv","links":["core-1"],"kbps":8000,"expiresAt":"2030-05-01T12:00:00Z","unconfirmed":false}`
+	_, body := f.post("Reserve", goodReserve)
+	sameJSON(t, body, `{"admitted":`+reservation+`}`)
+	_, body = f.post("Reserve", "\uFEFF"+goodReserve+"\r\n", "Content-Type", "application/json; charset=UTF-8")
+	sameJSON(t, body, `{"admitted":`+reservation+`}`)
+	_, body = f.post("Release", `{"id":"r1"}`)
+	sameJSON(t, body, `{}`)
+	_, body = f.post("List", ``)
+	sameJSON(t, body, `{"reservations":[],"nextPageToken":"","incomplete":false}`)
+	_, body = f.post("Batch", `{"operations":[{"reserve":`+goodReserve+`},{},{"release":{"id":"r1"}}]}`)
+	sameJSON(t, body, `{"results":[{"admitted":`+reservation+`},
+		{"error":{"code":3,"message":"an operation needs one of reserve, release, extend, modify and get"}},{"released":{}}]}`)
+
+	f.node.answerWith(func(call.Request) call.Answer {
+		return call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay, Link: "core-1", RetryAfter: 20 * time.Millisecond}
+	})
+	for method, request := range map[string]string{"Reserve": goodReserve, "Extend": `{"id":"r1","ttl":"9s"}`, "Modify": `{"id":"r1","kbps":1}`} {
+		code, body := f.post(method, request)
+		sameJSON(t, body, `{"rejected":{"reason":"REASON_QUOTA_ON_ITS_WAY","link":"core-1","retryAfter":"0.020s"}}`)
+		if code != http.StatusOK {
+			t.Errorf("%s: a rejection has status %d", method, code)
+		}
+	}
+}
+
+func TestRequestsReachTheEdgeAsGiven(t *testing.T) {
+	f := start(t, Config{})
+	for i, c := range []struct {
+		method, body string
+		want         call.Request
+	}{
+		{"Reserve", goodReserve, call.Request{Op: call.Reserve, ID: "r1", Path: "iptv", Rate: 8000, TTL: time.Hour}},
+		{"Reserve", `{"id":"é","links":["a","b"],"kbps":"7","ttl":"0.5s"}`, call.Request{Op: call.Reserve, ID: "é", Links: []string{"a", "b"}, Rate: 7, TTL: time.Second / 2}},
+		{"Extend", `{"id":"r1","ttl":"60s"}`, call.Request{Op: call.Extend, ID: "r1", TTL: time.Minute}},
+		{"Extend", `{"id":"r1","expiresAt":"2030-05-01T14:00:00+02:00"}`, call.Request{Op: call.Extend, ID: "r1", Until: unit.TimeOf(expiry)}},
+		{"Modify", `{"id":"r1","path":"call"}`, call.Request{Op: call.Modify, ID: "r1", Path: "call"}},
+		{"Get", `{"id":"r1"}`, call.Request{Op: call.Get, ID: "r1"}},
+		{"List", `{}`, call.Request{Op: call.List, Limit: defaultPageSize}},
+		{"List", `{"page_size":5,"pageToken":"` + pageToken(1<<63) + `"}`, call.Request{Op: call.List, Limit: 5, Cursor: 1 << 63}},
+	} {
+		if code, body := f.post(c.method, c.body); code != http.StatusOK {
+			t.Fatalf("%s: %s", c.body, body)
+		}
+		if got := f.node.await(i + 1)[i]; !reflect.DeepEqual(got, c.want) {
+			t.Errorf("%s became %+v", c.body, got)
+		}
+	}
+}
+
+func TestBadRequestsNameTheirCause(t *testing.T) {
+	f := start(t, Config{})
+	for _, c := range []struct{ method, body, code, cause string }{
+		{"Modify", `{"id":"r1","kpbs":9}`, "invalid_argument", "kpbs"},
+		{"Modify", `{"id":"r1","kbps":0,"path":"call"}`, "invalid_argument", "kbps must be above zero"},
+		{"Reserve", `{"id":"r1","kbps":-5}`, "invalid_argument", "kbps"},
+		{"Reserve", `{"id":"r1","kbps":1.5}`, "invalid_argument", "kbps"},
+		{"Reserve", `{"id":"r1","kbps":4294967296}`, "invalid_argument", "kbps"},
+		{"Reserve", `{"id":"r1","id":"r2"}`, "invalid_argument", "duplicate"},
+		{"Reserve", `{"id":"r1","ttl":"1h"}`, "invalid_argument", "3600s"},
+		{"Reserve", `{"id":"r1","ttl":3600}`, "invalid_argument", "3600s"},
+		{"Reserve", `{"id":"r1","kbps":1,"path":"iptv"}`, "invalid_argument", "ttl is missing"},
+		{"Reserve", `{"id":"r1"`, "invalid_argument", "EOF"},
+		{"Reserve", `{"ttl":"1s","links":[` + strings.Repeat(`"a",`, 64) + `"a"]}`, "invalid_argument", "the limit is 64"},
+		{"Release", `{"id":"` + strings.Repeat("x", 129) + `"}`, "invalid_argument", "the limit is 128"},
+		{"Release", `{"id":"` + strings.Repeat("x", 300_000) + `"}`, "resource_exhausted", "262144"},
+		{"Extend", `{"id":"r1"}`, "invalid_argument", "either ttl or expiresAt"},
+		{"Extend", `{"id":"r1","ttl":"0s"}`, "invalid_argument", "above zero"},
+		{"Extend", `{"id":"r1","expiresAt":"9999-01-01T00:00:00Z"}`, "invalid_argument", "2262"},
+		{"List", `{"pageSize":1001}`, "invalid_argument", "the limit is 1000"},
+		{"List", `{"pageToken":"?"}`, "invalid_argument", "pageToken"},
+		{"Batch", `{"operations":[` + strings.Repeat("{},", 1000) + `{}]}`, "invalid_argument", "the limit is 1000"},
+		{"BatchStream", `{}`, "unimplemented", "call Batch"},
+	} {
+		_, body := f.post(c.method, c.body)
+		if !strings.Contains(body, `"`+c.code+`"`) || !strings.Contains(body, c.cause) {
+			t.Errorf("%s %.60s: got %s, want %s naming %q", c.method, c.body, body, c.code, c.cause)
+		}
+	}
+	if seen := f.node.await(0); len(seen) > 0 {
+		t.Errorf("the edge was given %+v", seen)
+	}
+}
+
+func TestOutcomesBecomeCodes(t *testing.T) {
+	f := start(t, Config{})
+	for outcome, code := range map[call.Outcome]string{
+		call.Invalid: "invalid_argument", call.Exists: "already_exists", call.Ended: "failed_precondition",
+		call.Frozen: "failed_precondition", call.NotFound: "not_found", call.MaybeLost: "data_loss",
+		call.Unavailable: "unavailable", call.Overloaded: "resource_exhausted",
+	} {
+		f.node.answerWith(func(call.Request) call.Answer { return call.Answer{Outcome: outcome, Cause: "why"} })
+		_, body := f.post("Get", `{"id":"r1"}`)
+		sameJSON(t, body, `{"code":"`+code+`","message":"why"}`)
+	}
+}
