@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -73,7 +74,7 @@ func (d *Diff) add(verb Verb, kind, name, detail string) {
 
 func (d *Diff) altered(kind, name, what, was, is string) {
 	if was != is {
-		d.add(Alter, kind, name, strings.TrimSpace(what+" "+was)+" -> "+is)
+		d.add(Alter, kind, name, strings.TrimSpace(what+" "+cmp.Or(was, "none"))+" -> "+is)
 	}
 }
 

@@ -18,7 +18,7 @@ var (
 	videoMix = mix{{2 * unit.Mbps, .25}, {4 * unit.Mbps, .25}, {8 * unit.Mbps, .25}, {15 * unit.Mbps, .15}, {25 * unit.Mbps, .1}}
 	wideMix  = mix{
 		{64, .3}, {500, .2}, {2 * unit.Mbps, .2}, {8 * unit.Mbps, .15},
-		{25 * unit.Mbps, .11}, {100 * unit.Mbps, .035}, {unit.Gbps, .005},
+		{25 * unit.Mbps, .12}, {100 * unit.Mbps, .029}, {unit.Gbps, .001},
 	}
 )
 

@@ -15,7 +15,7 @@ import (
 const (
 	hotEdge   unit.NodeID = 0
 	focusPath             = "event"
-	// crowdShare of the rate makes the link about 450 Gbps at full size: not thin for 301 sharers,
+	// crowdShare of the rate makes the link about 500 Gbps at full size: not thin for 301 sharers,
 	// but not far from it.
 	crowdShare = 0.1
 	shorter    = 12 // than the mean hold elsewhere
@@ -57,7 +57,7 @@ func step(b *builder) {
 
 func release(b *builder) {
 	const dropped = 0.4
-	l, edges := b.addLink("shared", sizing{fill: standingFill, excess: 0.8}), b.others()
+	l, edges := b.addLink("shared", sizing{fill: standingFill, excess: 2}), b.others()
 	leaving, staying := edges[:(len(edges)+2)/3], edges[(len(edges)+2)/3:]
 	at := b.mark(b.at(1.0/3), "mass-release")
 	for _, f := range b.addCrowd(leaving, focusPath, dropped*b.crowdRate(), l) {
@@ -70,7 +70,7 @@ func release(b *builder) {
 
 func wake(b *builder) {
 	l, _ := b.addShared(sizing{fill: 0.8})
-	b.addHot(l, 0.25*b.crowdRate(), shape{{0, 0}, {b.mark(b.at(1.0/3), "path-wakes"), 1}}, b.addLink("unused", roomy))
+	b.addHot(l, 0.4*b.crowdRate(), shape{{0, 0}, {b.mark(b.at(1.0/3), "path-wakes"), 1}}, b.addLink("unused", roomy))
 	b.tree()
 }
 

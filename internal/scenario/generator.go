@@ -111,10 +111,7 @@ func (g *generator) timedWindow() []workload.Row {
 	g.made, g.keys, g.sorted = g.made[:0], g.keys[:0], g.sorted[:0]
 	for i := range g.streams {
 		for s := &g.streams[i]; s.next < g.now; s.advance(g.b.Duration) {
-			row := g.row(s, s.next, g.b.sizes.draw(s.rand, math.MaxInt64), milliseconds(s.holds.draw(s.rand)))
-			if s.rand.Float64() < unreleasedShare && row.Hold != workload.Never {
-				row.TTL, row.Hold = max(row.Hold.Round(time.Second), time.Second), workload.Never
-			}
+			row := g.timedRow(s)
 			// A window's nanoseconds fit in 32 bits. Ties fall in order of flow, whichever flows there are.
 			g.keys = append(g.keys, uint64(row.At-start)<<32|uint64(len(g.made)))
 			g.made = append(g.made, row)
@@ -125,6 +122,18 @@ func (g *generator) timedWindow() []workload.Row {
 		g.sorted = append(g.sorted, g.made[uint32(key)])
 	}
 	return g.sorted
+}
+
+func (g *generator) timedRow(s *stream) workload.Row {
+	hold, unreleased := milliseconds(s.holds.draw(s.rand)), s.rand.Float64() < unreleasedShare
+	if unreleased {
+		hold = max(hold.Round(time.Second), time.Second)
+	}
+	row := g.row(s, s.next, g.b.sizes.draw(s.rand, math.MaxInt64), hold)
+	if unreleased && row.Hold != workload.Never {
+		row.TTL, row.Hold = hold, workload.Never
+	}
+	return row
 }
 
 func (g *generator) row(s *stream, at time.Duration, size unit.Kbps, hold time.Duration) workload.Row {

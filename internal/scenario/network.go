@@ -12,13 +12,18 @@ import (
 const (
 	linksPerEdge  = 5
 	edgesPerMetro = 5
-	// callShare of each edge's requests go over a gateway that about a hundred edges share.
-	// With so little traffic for each sharer, the gateways are the network's thin links.
-	callShare       = 0.005
-	edgesPerGateway = 100
 )
 
-// services are the paths that every edge has, besides "call". The last two stay in its region.
+// lightServices go from the uplink straight to a gateway that many edges share. Little traffic for
+// each sharer is what makes a link hard to keep full: at full size the first one's gateways are
+// thin, and the second one's only just are not.
+var lightServices = []struct {
+	name            string
+	share           float64 // of each edge's requests
+	edgesPerGateway int
+}{{"call", 0.005, 100}, {"meet", 0.011, 200}}
+
+// services are the other paths that every edge has. The last two stay in its region.
 var services = []string{"iptv", "vod", "live", "cloud", "game", "vpn", "cache", "local"}
 
 const regionalServices = 2
@@ -58,7 +63,7 @@ func (b *builder) linksLeft() int { return linksPerEdge*b.Edges - len(b.links) }
 // tree adds the everyday traffic, on paths that climb from an uplink through a metro link and
 // a regional one to the core. It returns those flows, which take what is left of the rate.
 func (b *builder) tree() []*flow {
-	gateways := b.addGateways()
+	special := b.addLightServices()
 	core := b.addPool("core", max(1, b.Edges/4), 1)
 	regional, metro := make([]*pool, b.Edges), make([]*pool, b.Edges)
 	for r, edges := range b.regions {
@@ -77,7 +82,7 @@ func (b *builder) tree() []*flow {
 			}
 		}
 	}
-	return b.addEveryday(gateways, core, func(e unit.NodeID, service int) []unit.LinkID {
+	return b.addServices(special, core, func(e unit.NodeID, service int) []unit.LinkID {
 		links := []unit.LinkID{metro[e].next(), regional[e].next()}
 		if service < len(services)-regionalServices {
 			links = append(links, core.next())
@@ -88,9 +93,9 @@ func (b *builder) tree() []*flow {
 
 // web is like tree, but each path goes on from its uplink over two to five links from anywhere.
 func (b *builder) web() []*flow {
-	gateways := b.addGateways()
+	special := b.addLightServices()
 	all := b.addPool("core", b.linksLeft(), 0.8)
-	return b.addEveryday(gateways, all, func(unit.NodeID, int) (links []unit.LinkID) {
+	return b.addServices(special, all, func(unit.NodeID, int) (links []unit.LinkID) {
 		for want := min(2+b.rand.IntN(4), len(all.links)); len(links) < want; {
 			if l := all.next(); !slices.Contains(links, l) {
 				links = append(links, l)
@@ -100,26 +105,32 @@ func (b *builder) web() []*flow {
 	})
 }
 
-func (b *builder) addGateways() []unit.LinkID {
-	gateways := b.addPool("gateway", max(1, b.Edges/edgesPerGateway), 0).links
+// addLightServices starts the everyday flows, and returns how many special ones came before.
+func (b *builder) addLightServices() (special int) {
+	special = len(b.flows)
 	fills := []sizing{{fill: 0.94}, full, {fill: 0.85}, {fill: 0.6}}
-	for i, l := range gateways {
-		b.links[l].sizing = fills[i%len(fills)]
+	for _, s := range lightServices {
+		gateways := b.addPool(s.name+"-gw", max(1, b.Edges/s.edgesPerGateway), 0).links
+		for i, l := range gateways {
+			b.links[l].sizing = fills[i%len(fills)]
+		}
+		for e, share := range b.shares {
+			b.addFlow(unit.NodeID(e), s.name, share*s.share, gateways[e%len(gateways)])
+		}
 	}
-	return gateways
+	return special
 }
 
-func (b *builder) addEveryday(gateways []unit.LinkID, core *pool, route func(e unit.NodeID, service int) []unit.LinkID) []*flow {
-	special := len(b.flows)
+// addServices adds the rest of the everyday flows, settles how full each link is, and returns them all.
+func (b *builder) addServices(special int, core *pool, route func(e unit.NodeID, service int) []unit.LinkID) []*flow {
 	weights := make([][]float64, b.Edges)
-	for i, share := range b.shares {
-		weights[i] = shuffled(b.rand, zipf(len(services), 1))
-		b.addFlow(unit.NodeID(i), "call", share*callShare, gateways[i%len(gateways)])
+	for e := range weights {
+		weights[e] = shuffled(b.rand, zipf(len(services), 1))
 	}
 	for s, name := range services {
 		for _, i := range b.rand.Perm(b.Edges) {
 			e := unit.NodeID(i)
-			b.addFlow(e, name, b.shares[e]*(1-callShare)*weights[e][s], route(e, s)...)
+			b.addFlow(e, name, b.shares[e]*weights[e][s], route(e, s)...)
 		}
 	}
 	everyday := slices.Clone(b.flows[special:])

@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 
 	"headroom/internal/core/unit"
 )
@@ -48,8 +46,6 @@ func Parse(name string, data []byte) (*Topology, error) {
 	return &p.out, nil
 }
 
-var syntaxErrorPattern = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line ([0-9]+): )?(.*)`)
-
 // decode returns the root of the file's one document, or else why there is none.
 func decode(data []byte) (*yaml.Node, Problem) {
 	if len(data) > MaxFileBytes {
@@ -62,9 +58,7 @@ func decode(data []byte) (*yaml.Node, Problem) {
 		case errors.Is(err, io.EOF):
 			return root, Problem{Cause: "the file is empty; it needs max_ttl, links and edges"}
 		case err != nil:
-			m := syntaxErrorPattern.FindStringSubmatch(err.Error())
-			line, _ := strconv.Atoi(m[1]) // zero if the library gives none
-			return nil, Problem{Line: line, Cause: "not valid YAML or JSON: " + m[2]}
+			return nil, syntaxProblem(data, err)
 		case doc.Content[0].Tag == "!!null":
 		case root != nil:
 			return nil, Problem{Line: doc.Line, Cause: "a second document starts here; a topology is one"}
@@ -72,6 +66,20 @@ func decode(data []byte) (*yaml.Node, Problem) {
 			root = doc.Content[0]
 		}
 	}
+}
+
+func syntaxProblem(data []byte, err error) Problem {
+	e, ok := errors.AsType[*yaml.LoadError](err)
+	switch {
+	case !ok:
+		return Problem{Cause: "not valid YAML or JSON: " + err.Error()}
+	case e.Stage == yaml.ReaderStage: // which knows only the offset
+		line := 1 + bytes.Count(data[:min(e.Mark.Index, len(data))], []byte("\n"))
+		return Problem{Line: line, Cause: "not text in UTF-8, nor in UTF-16 with a byte order mark: " + e.Message}
+	case e.ContextMark.Line > 0 && e.ContextMark.Line != e.Mark.Line:
+		return Problem{Line: e.Mark.Line, Cause: fmt.Sprintf("not valid YAML or JSON: %s, %s from line %d", e.Message, e.ContextMsg, e.ContextMark.Line)}
+	}
+	return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: " + e.Message}
 }
 
 type parser struct {

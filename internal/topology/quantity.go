@@ -79,16 +79,18 @@ func unitOf(k unit.Kbps) (size unit.Kbps, name string) {
 }
 
 var (
-	durationWords = strings.NewReplacer(" ", "",
+	durationWords = strings.NewReplacer(
 		"seconds", "s", "second", "s", "secs", "s", "sec", "s",
 		"minutes", "m", "minute", "m", "mins", "m", "min", "m",
 		"hours", "h", "hour", "h", "hrs", "h", "hr", "h", "days", "d", "day", "d")
-	daysPattern = regexp.MustCompile(`^([0-9]{1,4})d`)
+	// A space goes only beside a unit, or "1 30m" would read as 130m.
+	spacedUnitPattern = regexp.MustCompile(` *([a-z]+) *`)
+	daysPattern       = regexp.MustCompile(`^([0-9]{1,4})d`)
 )
 
 // ParseDuration reads a length of time as people type it: 90s, 10 min, 1h30m, 2 days.
 func ParseDuration(s string) (time.Duration, error) {
-	text := durationWords.Replace(strings.ToLower(s))
+	text := durationWords.Replace(spacedUnitPattern.ReplaceAllString(strings.ToLower(s), "$1"))
 	if m := daysPattern.FindStringSubmatch(text); m != nil {
 		days, _ := strconv.Atoi(m[1]) // the pattern admits only digits
 		text = strconv.Itoa(24*days) + "h" + text[len(m[0]):]

@@ -3,7 +3,7 @@ package topology
 import (
 	"io"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // Write writes the topology as YAML that Parse reads back unchanged.

@@ -26,7 +26,11 @@ var mayBeThousands = regexp.MustCompile(`^[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 // maxScaled leaves room to add a time and a hold without overflow.
 const maxScaled = 1 << 60
 
-func (n *numbers) parse(s string, scale float64) (int64, error) {
+// parse returns the number times scale, which is a power of ten, rounded.
+func (n *numbers) parse(s string, scale int64) (int64, error) {
+	if v, ok := n.plain(s, scale); ok {
+		return v, nil
+	}
 	if n.decimal != '.' {
 		var err error
 		if s, err = n.withDecimalPoint(s); err != nil {
@@ -39,10 +43,30 @@ func (n *numbers) parse(s string, scale float64) (int64, error) {
 		return 0, errors.New("is empty")
 	case err != nil || math.IsNaN(f):
 		return 0, errors.New("is not a plain number, with no unit or thousands separator")
-	case math.Abs(f*scale) > maxScaled:
+	case math.Abs(f*float64(scale)) > maxScaled:
 		return 0, errors.New("is too large")
 	}
-	return int64(math.Round(f * scale)), nil
+	return int64(math.Round(f * float64(scale))), nil
+}
+
+// plain reads the usual number, a few digits that need no rounding, much faster than strconv.
+func (n *numbers) plain(s string, scale int64) (v int64, ok bool) {
+	const mostWhole = 9 // digits, so that it cannot overflow at a scale of up to 1e9
+	i := 0
+	for ; i < len(s) && i < mostWhole && s[i]-'0' <= 9; i++ {
+		v = 10*v + int64(s[i]-'0')
+	}
+	if v *= scale; i == 0 || i == len(s) {
+		return v, i > 0
+	}
+	if s[i] != n.decimal || n.decimal == 0 {
+		return 0, false
+	}
+	for i++; i < len(s) && scale > 1 && s[i]-'0' <= 9; i++ {
+		scale /= 10
+		v += scale * int64(s[i]-'0')
+	}
+	return v, i == len(s)
 }
 
 func (n *numbers) withDecimalPoint(s string) (string, error) {

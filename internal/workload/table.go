@@ -176,7 +176,7 @@ func (t *table) field(column int) string {
 }
 
 // number returns a column of the current row, times scale and rounded.
-func (t *table) number(column int, scale float64) (int64, error) {
+func (t *table) number(column int, scale int64) (int64, error) {
 	n, err := t.numbers.parse(t.field(column), scale)
 	if err != nil {
 		return 0, t.problem("%s %.40q %v", t.names[column], t.field(column), err)

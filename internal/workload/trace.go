@@ -124,7 +124,7 @@ func (r *traceReader) row() (row Row, wanted bool, err error) {
 }
 
 func (t *table) duration(column int, of time.Duration) (time.Duration, error) {
-	n, err := t.number(column, float64(of))
+	n, err := t.number(column, int64(of))
 	return time.Duration(n), err
 }
 
