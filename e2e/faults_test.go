@@ -52,7 +52,7 @@ func (tr *trial) at(second float64, target string, actions ...workload.Action) {
 	}
 }
 
-func (tr *trial) region(i int) string { return workload.RegionPrefix + tr.load.Topology.Regions()[i] }
+func (tr *trial) region() string { return workload.RegionPrefix + tr.load.Topology.Regions()[0] }
 
 // run fails the test unless the judge passes the run and every edge can admit again afterwards.
 func (tr *trial) run() *record.Record {
@@ -133,19 +133,19 @@ func TestWholeClusterKilled(t *testing.T) {
 
 func TestRegionKilled(t *testing.T) {
 	tr := newTrial(t, "steady", 6*time.Second)
-	tr.at(1, tr.region(0), workload.Kill)
-	tr.at(4, tr.region(0), workload.Restart)
+	tr.at(1, tr.region(), workload.Kill)
+	tr.at(4, tr.region(), workload.Restart)
 	tr.run()
 	tr.expectLostDisks()
 }
 
 func TestRegionCut(t *testing.T) {
 	tr := newTrial(t, "steady", 7*time.Second)
-	tr.at(1, tr.region(0), workload.Cut)
+	tr.at(1, tr.region(), workload.Cut)
 	inside := tr.load.Events[0].Edges
 	restarted := tr.names[inside[0]]
 	tr.at(2, restarted, workload.Restart)
-	tr.at(5, tr.region(0), workload.Heal)
+	tr.at(5, tr.region(), workload.Heal)
 	tr.instead[workload.Heal] = func(target string) error {
 		// The cut has outlasted the restart, so that edge cannot have checked in with the core.
 		var state *v1.GetEdgeResponse

@@ -178,7 +178,7 @@ func (c *Cluster) enroll(id unit.NodeID) error {
 			return err
 		}
 	}
-	return errors.Join(c.writeNode(dir, id, encodePlan(c.Plan), pki.DefaultValidity, false), lock.Sync())
+	return errors.Join(c.writeNode(dir, id, encodePlan(c.Plan), pki.DefaultValidity, true), lock.Sync())
 }
 
 // Issue makes a fresh folder for a node in a missing or empty dir. The node starts from it as

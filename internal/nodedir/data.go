@@ -33,7 +33,7 @@ type fileIdentity struct {
 
 // Data is a node's data folder, locked against other processes.
 type Data struct {
-	Founder bool // it is as init made it, and has never been started
+	Founder bool // it is as init or apply made it, and has never been started
 	Copied  bool // it is not the folder that this node last wrote to
 	Stamped bool // it has a stamp from an earlier run, and is no copy
 

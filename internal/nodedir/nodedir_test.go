@@ -134,7 +134,7 @@ func TestNodesCheckTokensWithoutHoldingThem(t *testing.T) {
 	}
 }
 
-func TestLaterFoldersAreNotFounders(t *testing.T) {
+func TestLaterFolders(t *testing.T) {
 	c := must(OpenCluster(found(t).Dir))
 	racer := must(OpenCluster(c.Dir))
 	next := *c.Plan
@@ -156,7 +156,8 @@ func TestLaterFoldersAreNotFounders(t *testing.T) {
 	check(c.Issue(spare, 0, time.Hour))
 	for _, dir := range append(made, spare) {
 		must(must(OpenNode(dir)).Identity(slog.Default()))
-		if got := run(dir, true); got != (past{}) {
+		// An added edge has no past, but a replacement has one that it cannot see.
+		if got := run(dir, true); got != (past{founder: dir != spare}) {
 			t.Errorf("%s: got %+v", dir, got)
 		}
 	}
