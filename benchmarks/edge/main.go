@@ -1,0 +1,88 @@
+//go:build linux
+
+// Command edge measures one edge on one core.
+//
+// It starts a real cluster of five, pins one edge to a core, and keeps the others and itself off that
+// core. Each experiment sends the edge an open-loop trace of reserves and releases in phases, some with
+// other work beside them, and fails if the judge finds a wrong answer in the record.
+//
+//	go build -o /tmp/headroom ./cmd/headroom
+//	go run ./benchmarks/edge -binary /tmp/headroom top
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"time"
+
+	"headroom/internal/bench"
+)
+
+// options are the flags.
+type options struct {
+	binary, dir    string
+	core           int
+	transport      bench.Transport
+	live           int
+	from, step, to int
+	window         time.Duration
+}
+
+var experiments = map[string]func(context.Context, *rig) error{
+	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint,
+}
+
+const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
+
+  top        the highest rate of reserves, each later released, with p99 within 5 ms
+  calls      Get, Extend, Modify, List, compaction and a mass expiry, and the admits beside them
+  restart    from kill -9 to the first admit
+  overload   a flood of reserves, and the releases beside it
+  footprint  memory and CPU at an average edge's load, and when idle
+
+`
+
+func main() {
+	log.SetFlags(0)
+	if binary := os.Getenv(binaryVariable); binary != "" {
+		log.Fatal(becomeEdge(binary))
+	}
+	var o options
+	flag.StringVar(&o.binary, "binary", "", "the headroom program")
+	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
+	flag.IntVar(&o.core, "core", 0, "the measured edge's core")
+	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json")
+	flag.IntVar(&o.live, "live", 15_000, "standing reservations")
+	flag.IntVar(&o.from, "from", 20_000, "top: the first rate")
+	flag.IntVar(&o.step, "step", 20_000, "top: the rise from one rate to the next")
+	flag.IntVar(&o.to, "to", 240_000, "top: the last rate")
+	flag.DurationVar(&o.window, "window", 3*time.Second, "the measured time of a phase")
+	flag.Usage = func() {
+		fmt.Fprint(os.Stderr, usage)
+		flag.PrintDefaults()
+	}
+	flag.Parse()
+	experiment := experiments[flag.Arg(0)]
+	if experiment == nil || flag.NArg() != 1 || o.binary == "" || min(o.live, o.from, o.step) < 1 || o.to < o.from {
+		flag.Usage()
+		os.Exit(2)
+	}
+	if err := run(o, experiment); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(o options, experiment func(context.Context, *rig) error) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	r, err := newRig(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	return experiment(ctx, r)
+}

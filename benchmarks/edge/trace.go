@@ -1,0 +1,92 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/topology"
+	"headroom/internal/workload"
+)
+
+const (
+	measured = "edge-0"
+	edges    = 5
+	paths    = 16
+	hops     = 4
+	tier     = 8 // links at each hop
+	maxTTL   = 4 * time.Hour
+)
+
+func pathName(n int) string { return fmt.Sprintf("path-%02d", n) }
+
+// network has room for everything, so that every request takes the dearer path of an admit.
+func network() *topology.Topology {
+	t := &topology.Topology{MaxTTL: maxTTL, Lease: topology.DefaultLease}
+	for l := range hops * tier {
+		t.Links = append(t.Links, topology.Link{ID: fmt.Sprintf("link-%02d", l), Capacity: 500 * unit.Tbps})
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for n := range edges {
+		e := topology.Edge{ID: fmt.Sprint("edge-", n), Region: topology.DefaultRegion}
+		for p := range paths {
+			path := topology.Path{Name: pathName(p)}
+			for hop := range hops {
+				path.Links = append(path.Links, unit.LinkID(hop*tier+random.IntN(tier)))
+			}
+			e.Paths = append(e.Paths, path)
+		}
+		t.Edges = append(t.Edges, e)
+	}
+	return t
+}
+
+// trace has Poisson arrivals at each phase's rate, Zipf paths, sizes of 2 to 25 Mbps,
+// and holds from 0.1 to 1.5 s that average half a second.
+type trace struct {
+	phases []phase
+	random *rand.Rand
+	paths  *rand.Zipf
+	at     time.Duration
+}
+
+func (r *rig) workload(phases []phase) *workload.Workload {
+	w := &workload.Workload{
+		Name: "one edge", Topology: r.network, Duration: phases[len(phases)-1].end(), Largest: 25 * unit.Mbps,
+		Source: func([]bool) (workload.Source, error) {
+			random := rand.New(rand.NewPCG(2, 2))
+			return &trace{phases: phases, random: random, paths: rand.NewZipf(random, 1.1, 1, paths-1)}, nil
+		},
+	}
+	for _, p := range phases {
+		w.Size.Timed += int64(float64(p.rate) * (warmUp + p.length).Seconds())
+	}
+	return w
+}
+
+func (t *trace) Read(rows []workload.Row) (int, error) {
+	for n := 0; n < len(rows); {
+		if len(t.phases) == 0 {
+			return n, io.EOF
+		}
+		p := &t.phases[0]
+		if t.at += time.Duration(t.random.ExpFloat64() * float64(time.Second) / float64(p.rate)); t.at >= p.end() {
+			t.at, t.phases = p.end(), t.phases[1:]
+			continue
+		}
+		rows[n] = workload.Row{
+			At: t.at, TTL: time.Hour + time.Duration(t.random.IntN(3600))*time.Second,
+			Hold: time.Duration(float64(100*time.Millisecond) * math.Pow(15, t.random.Float64())),
+			Rate: unit.Kbps(2+t.random.IntN(24)) * unit.Mbps, Path: uint16(t.paths.Uint64()),
+		}
+		n++
+	}
+	return len(rows), nil
+}
+
+func (t *trace) Close() error { return nil }
