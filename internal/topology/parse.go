@@ -76,10 +76,19 @@ func syntaxProblem(data []byte, err error) Problem {
 	case e.Stage == yaml.ReaderStage: // which knows only the offset
 		line := 1 + bytes.Count(data[:min(e.Mark.Index, len(data))], []byte("\n"))
 		return Problem{Line: line, Cause: "not text in UTF-8, nor in UTF-16 with a byte order mark: " + e.Message}
+	case e.Stage == yaml.ScannerStage && indentedByTab(data, e.Mark.Line):
+		return Problem{Line: e.Mark.Line, Cause: "not valid YAML, which is indented with spaces, never tabs"}
 	case e.ContextMark.Line > 0 && e.ContextMark.Line != e.Mark.Line:
 		return Problem{Line: e.Mark.Line, Cause: fmt.Sprintf("not valid YAML or JSON: %s, %s from line %d", e.Message, e.ContextMsg, e.ContextMark.Line)}
 	}
 	return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: " + e.Message}
+}
+
+// indentedByTab is false of JSON, where tabs are allowed.
+func indentedByTab(data []byte, line int) bool {
+	lines := bytes.SplitN(data, []byte("\n"), line+1)
+	return line > 0 && line <= len(lines) && !bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) &&
+		bytes.HasPrefix(bytes.TrimLeft(lines[line-1], " "), []byte("\t"))
 }
 
 type parser struct {
@@ -90,6 +99,7 @@ type parser struct {
 	edgeLines    map[string]int // by id in lower case, since some file systems ignore case
 	addressLines map[string]int
 	hops         int
+	regionless   []*yaml.Node // edges
 }
 
 func (p *parser) file(root *yaml.Node) {
@@ -101,6 +111,12 @@ func (p *parser) file(root *yaml.Node) {
 	}
 	for _, n := range p.list(f["edges"], "edges", MaxEdges) {
 		p.edge(n)
+	}
+	// A forgotten region would quietly become one of its own, with stewards and backups to match.
+	if len(p.regionless) < len(p.out.Edges) {
+		for _, n := range p.regionless {
+			p.fail(n, "this edge has no region, but others have one")
+		}
 	}
 }
 
@@ -146,6 +162,9 @@ func (p *parser) edge(n *yaml.Node) {
 	id, ok := p.checked(f["id"], "edge id", checkEdgeID)
 	if ok {
 		p.unique(p.edgeLines, strings.ToLower(id), f["id"], "edge id", id)
+	}
+	if f != nil && f["region"] == nil {
+		p.regionless = append(p.regionless, n)
 	}
 	region, _ := p.checked(f["region"], "region", checkName)
 	p.out.Edges = append(p.out.Edges, Edge{

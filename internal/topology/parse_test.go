@@ -63,7 +63,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 }
 
 func TestEachMistakeGivesItsLineAndCause(t *testing.T) {
-	second := sample + "  - id: edge-002\n"
+	second := sample + "  - id: edge-002\n    region: south\n"
 	for _, c := range []struct {
 		text  string
 		line  int
@@ -73,7 +73,8 @@ func TestEachMistakeGivesItsLineAndCause(t *testing.T) {
 		{"# nothing\n", 0, "empty"},
 		{"- a\n", 1, "must be a mapping"},
 		{sample + "---\n" + sample, 11, "second document"},
-		{edited("    region", "\tregion"), 7, "not valid YAML"},
+		{edited("    region", "\tregion"), 7, "never tabs"},
+		{edited("[core-1]\n", "[core-1\n"), 11, "not valid YAML"},
 		{edited("north", "n\xf8rth"), 7, "not text in UTF-8"},
 		{edited("north", "n\x00rth"), 7, "control character"},
 		{edited("max_ttl: 4h\n", ""), 1, "no max_ttl"},
@@ -97,11 +98,12 @@ func TestEachMistakeGivesItsLineAndCause(t *testing.T) {
 		{edited("edge-001", strings.Repeat("e", 64)), 6, "longer than 63"},
 		{edited("north", `"north\e[2J"`), 7, "does not print"},
 		{edited("north", `"=1+1"`), 7, "start with a letter or digit"},
-		{sample + "  - id: EDGE-001\n", 11, "repeated; it is first on line 6"},
-		{second + "    peer: http://a:1\n", 12, "host:port"},
-		{second + "    api: a:70000\n", 12, "port from 1 to 65535"},
-		{second + "    peer: :7100\n", 12, "host name"},
-		{second + "    peer: a:1\n  - {id: edge-003, peer: A:1}\n", 13, "repeated; it is first on line 12"},
+		{sample + "  - {id: EDGE-001, region: r}\n", 11, "repeated; it is first on line 6"},
+		{sample + "  - id: edge-002\n", 11, "no region, but others"},
+		{second + "    peer: http://a:1\n", 13, "host:port"},
+		{second + "    api: a:70000\n", 13, "port from 1 to 65535"},
+		{second + "    peer: :7100\n", 13, "host name"},
+		{second + "    peer: a:1\n  - {id: edge-003, region: r, peer: A:1}\n", 14, "repeated; it is first on line 13"},
 		{strings.Repeat("#", MaxFileBytes+1), 0, "32 MiB"},
 	} {
 		_, err := Parse("t.yaml", []byte(c.text))

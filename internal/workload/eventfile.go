@@ -108,7 +108,7 @@ func (e *Event) readAmount(text string) (err error) {
 	case text == "":
 		return fmt.Errorf("%s needs a duration, such as 200ms, in a column named amount", e.Action)
 	}
-	if e.Amount, err = topology.ParseDuration(text); err == nil && e.Action == Slow && e.Amount < 0 {
+	if e.Amount, err = topology.ParseDuration(text); err == nil && e.Action == Slow && e.Amount <= 0 {
 		return fmt.Errorf("%s cannot delay by %v", Slow, e.Amount)
 	}
 	return err

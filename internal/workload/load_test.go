@@ -109,7 +109,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"CRLF":             replacing("\n", "\r\n"),
 		"no final newline": strings.TrimSpace,
 		"blank rows":       replacing("\n", "\n\n  \n,,,\n"),
-		"comments":         replacing("\n", "\n# \"so\n"),
+		"comments":         replacing("\n", "\n# at_ms,edge,path\n#1,a,tv,1,1,1\n"),
 		"title":            func(s string) string { return "\nsep=,\nFriday's peak,,\n" + s },
 		"spaces":           replacing(",", " , "),
 		"letter case":      func(s string) string { return replacing("KICK-OFF", "kick-off")(strings.ToUpper(s)) },
@@ -138,6 +138,13 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestALaterNumberSettlesTheDecimalMark(t *testing.T) {
+	w, err := load(t, "at_ms;edge;path;kbps;ttl_s;hold_s\n1,250;a;tv;1;1;\n2,5;a;tv;1;1;\n", "")
+	if err != nil || rowsOf(t, w)[0].At != 1250*time.Microsecond {
+		t.Errorf("got %v, %v", w, err)
+	}
+}
+
 func TestBadTraces(t *testing.T) {
 	header := strings.Join(traceColumns, ",")
 	for want, change := range map[string]func(string) string{
@@ -158,7 +165,8 @@ func TestBadTraces(t *testing.T) {
 		`line 2: kbps "8.5" is not a whole number`:      replacing("8000", "8.5"),
 		`line 2: kbps "8.000" may have decimals or`:     replacing("8000", "8.000"),
 		`line 2: kbps "8,000" is not a plain number`:    replacing("8000", `"8,000"`),
-		`line 2: kbps "8,000" may have decimals or`:     replacing(",", ";", "8000", "8,000"),
+		`line 2: kbps "8,000" may have decimals or`:     replacing(",", ";", "8000", "8,000", "0.", ""),
+		`line 2: at_ms "#N/A" is not a plain number`:    replacing("-1", "#N/A"),
 		`line 3: kbps "2.000" has a point, but`:         replacing(",", ";", ".", ",", "2000", "2.000"),
 		"line 2: the row has 7 fields":                  replacing("8000", "8,000"),
 		"line 3: the row has 5 fields":                  replacing("60,\n", "60\n"),
@@ -252,7 +260,7 @@ func FuzzPlainNumbersMatchStrconv(f *testing.F) {
 		f.Add(s)
 	}
 	f.Fuzz(func(t *testing.T, s string) {
-		n := numbersSeparatedBy(',')
+		n := numbers{decimal: '.'}
 		got, ok := n.plain(s, 1e6)
 		if want, err := strconv.ParseFloat(s, 64); ok && (err != nil || got != int64(math.Round(want*1e6))) {
 			t.Errorf("%q: got %d, want %v, %v", s, got, want*1e6, err)

@@ -9,25 +9,35 @@ import (
 )
 
 // numbers reads the numbers of one file. Where commas do not separate fields they may mark
-// decimals, and then 1,234 and 1.234 each have two meanings until another number settles it.
+// decimals, and then 1,234 and 1.234 each have two meanings unless another number settles it.
 type numbers struct {
-	decimal byte // '.', ',' or zero while unknown
+	decimal byte // '.', ',' or zero if unknown
 }
 
-func numbersSeparatedBy(separator rune) numbers {
+var (
+	mayBeThousands = regexp.MustCompile(`^[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
+	hasOneMark     = regexp.MustCompile(`^[-+]?[0-9]+[.,][0-9]+$`)
+)
+
+// numbersOf finds a file's decimal mark from its separator and its first rows.
+func numbersOf(separator rune, start string) numbers {
 	if separator == ',' {
 		return numbers{decimal: '.'}
 	}
+	start = start[:strings.LastIndexByte(start, '\n')+1] // the last number may be cut short
+	for field := range strings.FieldsFuncSeq(start, func(r rune) bool { return r == separator || r == '\n' }) {
+		if field = strings.Trim(field, "\" \r"); hasOneMark.MatchString(field) && !mayBeThousands.MatchString(field) {
+			return numbers{decimal: field[strings.IndexAny(field, ".,")]}
+		}
+	}
 	return numbers{}
 }
-
-var mayBeThousands = regexp.MustCompile(`^[-+]?[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 
 // maxScaled leaves room to add a time and a hold without overflow.
 const maxScaled = 1 << 60
 
 // parse returns the number times scale, which is a power of ten, rounded.
-func (n *numbers) parse(s string, scale int64) (int64, error) {
+func (n numbers) parse(s string, scale int64) (int64, error) {
 	if v, ok := n.plain(s, scale); ok {
 		return v, nil
 	}
@@ -50,7 +60,7 @@ func (n *numbers) parse(s string, scale int64) (int64, error) {
 }
 
 // plain reads the usual number, a few digits that need no rounding, much faster than strconv.
-func (n *numbers) plain(s string, scale int64) (v int64, ok bool) {
+func (n numbers) plain(s string, scale int64) (v int64, ok bool) {
 	const mostWhole = 9 // digits, so that it cannot overflow at a scale of up to 1e9
 	i := 0
 	for ; i < len(s) && i < mostWhole && s[i]-'0' <= 9; i++ {
@@ -69,17 +79,15 @@ func (n *numbers) plain(s string, scale int64) (v int64, ok bool) {
 	return v, i == len(s)
 }
 
-func (n *numbers) withDecimalPoint(s string) (string, error) {
+func (n numbers) withDecimalPoint(s string) (string, error) {
 	i := strings.LastIndexAny(s, ".,")
 	switch {
 	case i < 0:
 		return s, nil
 	case n.decimal == 0 && mayBeThousands.MatchString(s):
 		return "", errors.New("may have decimals or thousands; save numbers with no thousands separator, in a file separated by commas")
-	case n.decimal == 0:
-		n.decimal = s[i]
-	case n.decimal != s[i]:
-		return "", errors.New("has a point, but earlier numbers have a decimal comma; remove any thousands separator")
+	case n.decimal != 0 && n.decimal != s[i]:
+		return "", errors.New("has a point, but other numbers have a decimal comma; remove any thousands separator")
 	}
 	return s[:i] + "." + s[i+1:], nil
 }

@@ -22,6 +22,11 @@ const (
 	maxTitleLines = 20 // above the header
 )
 
+const (
+	readAhead  = 16 << 10
+	lineBudget = MaxLineBytes + readAhead
+)
+
 // table reads a CSV file by the names of its columns, however a spreadsheet has saved it.
 type table struct {
 	file    *os.File
@@ -56,10 +61,10 @@ func (t *table) Close() error { return t.file.Close() }
 
 // readHeader finds the first line that names a column, which also shows the separator.
 func (t *table) readHeader(required int) error {
-	lines := bufio.NewReader(&t.budget)
+	lines := bufio.NewReaderSize(&t.budget, readAhead)
 	wanted := "the header must name the columns " + strings.Join(t.names[:required], ",")
 	for titles := 0; titles <= maxTitleLines; {
-		t.budget.N = MaxLineBytes
+		t.budget.N = lineBudget
 		line, err := lines.ReadString('\n')
 		t.skipped++
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -72,9 +77,11 @@ func (t *table) readHeader(required int) error {
 			return t.problemAt(t.skipped, "this is not UTF-8 text, nor UTF-16 with a byte order mark; save it as CSV")
 		}
 		for _, separator := range ",;\t|" {
-			if header, _ := newCSV(strings.NewReader(line), separator).Read(); t.namesColumns(header) {
+			if header, _ := newCSV(strings.NewReader(line), separator).Read(); !comment(line) && t.namesColumns(header) {
 				t.csv = newCSV(lines, separator)
-				t.numbers = numbersSeparatedBy(separator)
+				t.budget.N = lineBudget
+				start, _ := lines.Peek(readAhead) // an error comes again when those rows are read
+				t.numbers = numbersOf(separator, string(start))
 				return t.locate(header, required, wanted)
 			}
 		}
@@ -92,7 +99,7 @@ func (t *table) readHeader(required int) error {
 
 func newCSV(r io.Reader, separator rune) *csv.Reader {
 	c := csv.NewReader(r)
-	c.Comma, c.Comment, c.FieldsPerRecord, c.ReuseRecord = separator, '#', -1, true
+	c.Comma, c.FieldsPerRecord, c.ReuseRecord = separator, -1, true
 	c.TrimLeadingSpace = separator != '\t' // it would swallow empty fields
 	return c
 }
@@ -132,13 +139,13 @@ func (t *table) locate(header []string, required int, wanted string) error {
 // After any other error, reading goes on with the next row or ends.
 func (t *table) next() error {
 	for t.budget.N > 0 {
-		t.budget.N = MaxLineBytes
+		t.budget.N = lineBudget
 		var err error
 		if t.record, err = t.csv.Read(); err != nil || t.budget.N == 0 {
 			return t.readProblem(err)
 		}
 		switch n := len(t.record); {
-		case blank(t.record):
+		case blank(t.record) || comment(t.record[0]):
 		case n < t.needed:
 			return t.problem("the row has %d fields, but the header has %d", n, t.width)
 		case n > t.width && !blank(t.record[t.width:]):
@@ -161,6 +168,13 @@ func (t *table) readProblem(err error) error {
 		return t.problemAt(0, "more than %d KiB go by without a row", MaxLineBytes>>10)
 	}
 	return t.problem("the line is longer than %d KiB", MaxLineBytes>>10)
+}
+
+// comment is true of "# a note" and "#100,kill,a", but not of a spreadsheet's #N/A, #REF! or ####,
+// which stand for a value that is missing.
+func comment(start string) bool {
+	rest, marked := strings.CutPrefix(start, "#")
+	return marked && (rest == "" || rest[0] != '#' && (rest[0] < 'A' || rest[0] > 'Z'))
 }
 
 func blank(fields []string) bool {

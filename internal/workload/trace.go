@@ -101,8 +101,7 @@ func (r *traceReader) row() (row Row, wanted bool, err error) {
 	if !ok {
 		return row, false, r.problem("edge %.70q is not in the topology", r.field(columnEdge))
 	}
-	// Another edge's row is skipped, unless it may be the one that shows the file's decimal mark.
-	if wanted = r.wanted == nil || r.wanted[edge]; !wanted && r.numbers.decimal != 0 {
+	if r.wanted != nil && !r.wanted[edge] {
 		return row, false, nil
 	}
 	path, ok := r.trace.paths[edge].find(r.field(columnPath))
@@ -120,7 +119,7 @@ func (r *traceReader) row() (row Row, wanted bool, err error) {
 		return row, false, err
 	}
 	row.Hold, err = r.hold()
-	return row, wanted, err
+	return row, true, err
 }
 
 func (t *table) duration(column int, of time.Duration) (time.Duration, error) {

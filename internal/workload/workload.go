@@ -38,7 +38,7 @@ type Focus struct {
 	Edge unit.NodeID // the hot edge, which shares Link
 }
 
-// Size counts a workload's rows: exactly for a folder, and to within a few percent for a scenario.
+// Size counts a workload's rows: exactly for a folder, and as expected values for a scenario.
 type Size struct {
 	Standing int64
 	Timed    int64
