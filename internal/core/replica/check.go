@@ -23,12 +23,12 @@ func plausible(m wire.RaftMessage) bool {
 		return m.Jump < maxCounter
 	case *wire.RaftStanding:
 		invalid := func(r wire.Roster) bool { return !validRoster(r) }
-		return m.Term < maxCounter && m.Last.Term <= m.Term && validRoster(m.Roster) &&
+		return m.Term < maxCounter && m.Last.Term <= m.Term && validRoster(m.Settled.Roster) &&
 			len(m.Pending) <= maxMembers && !slices.ContainsFunc(m.Pending, invalid)
 	case *wire.RaftNotice:
-		return m.Roster.Index == 0 || validRoster(m.Roster)
+		return m.Settled.Roster.Index == 0 || validRoster(m.Settled.Roster)
 	case *wire.RaftInvite:
-		return validRoster(m.Roster)
+		return validRoster(m.Settled.Roster)
 	}
 	return validID(m.Routing().From)
 }

@@ -88,21 +88,23 @@ func (r nonsense) roster() (out wire.Roster) {
 	return out
 }
 
+func (r nonsense) settled() wire.Settled { return wire.Settled{Entry: r.entry(), Roster: r.roster()} }
+
 func (r nonsense) message(from unit.NodeID) wire.Message {
 	route := wire.Route{From: wire.NewReplicaID(from, r.near(founderNumber)), To: r.g.id}
 	switch r.IntN(30) {
 	case 0:
 		return &wire.RaftSurvey{Route: route, Jump: r.term()}
 	case 1:
-		m := &wire.RaftStanding{Route: route, Term: r.term(), Last: r.entry(), Roster: r.roster(), Pending: []wire.Roster{r.roster()}}
+		m := &wire.RaftStanding{Route: route, Term: r.term(), Last: r.entry(), Settled: r.settled(), Pending: []wire.Roster{r.roster()}}
 		if r.g.survey != nil {
 			m.Nonce = r.g.survey.nonce
 		}
 		return m
 	case 2:
-		return &wire.RaftNotice{Route: route, Gone: r.IntN(2) == 0, Roster: r.roster()}
+		return &wire.RaftNotice{Route: route, Gone: r.IntN(2) == 0, Settled: r.settled()}
 	case 3:
-		return &wire.RaftInvite{Route: route, Roster: r.roster()}
+		return &wire.RaftInvite{Route: route, Settled: r.settled()}
 	case 4:
 		return &wire.RaftOffer{Route: route}
 	}

@@ -101,7 +101,9 @@ func (g *Group) Learners() []unit.NodeID { return nodesOf(g.roster.Learners) }
 // unless Follow comes first. If false, as during a handover, it may be offered again later.
 func (g *Group) Propose(entry []byte) bool {
 	o := g.office
-	if o == nil || !o.announced || o.unapplied >= maxUnapplied || g.raft.Propose(append([]byte{proposal}, entry...)) != nil {
+	// No entry follows a change of members until it is applied. So whoever holds a later entry
+	// knows of the change, and a survey can tell whose acks may have counted.
+	if o == nil || !o.announced || o.changing || o.unapplied >= maxUnapplied || g.raft.Propose(append([]byte{proposal}, entry...)) != nil {
 		return false
 	}
 	o.unapplied++
@@ -150,11 +152,11 @@ func (g *Group) receive(m wire.RaftMessage) {
 			g.answerSurvey(m)
 		}
 	case *wire.RaftStanding:
-		if g.survey != nil && m.Nonce == g.survey.nonce && !g.removedBy(m.Roster) {
+		if g.survey != nil && m.Nonce == g.survey.nonce && !g.removedBy(m.Settled) {
 			g.surveyed(m)
 		}
 	case *wire.RaftNotice:
-		if !g.removedBy(m.Roster) && m.Gone {
+		if !g.removedBy(m.Settled) && m.Gone {
 			g.memberGone(m)
 		}
 	case *wire.RaftOffer:
@@ -182,7 +184,7 @@ func (g *Group) receiveRaft(m *wire.Raft) {
 func (g *Group) fromLeader(m *wire.Raft) {
 	heartbeat, current := pb.MessageType(m.Type) == pb.MsgHeartbeat, m.Term >= g.hard.Term
 	if heartbeat && current && g.forgot(m.Entry) {
-		g.slot.discard("it has lost entries that it acknowledged", g.roster)
+		g.slot.discard("it has lost entries that it acknowledged", g.settled())
 		return
 	}
 	if heartbeat || len(g.held) < maxHeld {

@@ -119,7 +119,7 @@ func (g *Group) restore(s *wire.RaftSnapshot) bool {
 	}
 	err := g.machine.Restore(s.State)
 	if err != nil {
-		g.slot.discard("its snapshot is unreadable: "+err.Error(), s.Roster)
+		g.slot.discard("its snapshot is unreadable: "+err.Error(), settledIn(s))
 	}
 	return err == nil
 }

@@ -155,7 +155,7 @@ func (g *Group) recruit(beside []wire.ReplicaID, limit int) {
 	for ; n < min(inviteAtOnce, len(s.queue)) && s.queue[n].cost == s.queue[0].cost; n++ {
 		node := s.queue[n].node
 		s.invited = append(s.invited, node)
-		g.sendAfter(g.rosterSaved, &wire.RaftInvite{Route: g.route(wire.NewReplicaID(node, 0)), Roster: g.roster})
+		g.sendAfter(g.rosterSaved, &wire.RaftInvite{Route: g.route(wire.NewReplicaID(node, 0)), Settled: g.settled()})
 		if len(s.invited) == 1 {
 			n++
 			break // the best has a head start
@@ -209,7 +209,7 @@ func (g *Group) rosterChanged(change *pb.ConfChange) {
 	o.changing, o.beatAt = false, g.host.now // the others should not stay under the old roster for long
 	g.listPeers()
 	if change.GetType() == pb.ConfChangeRemoveNode {
-		g.sendAfter(g.rosterSaved, &wire.RaftNotice{Route: g.route(id), Roster: g.roster})
+		g.sendAfter(g.rosterSaved, &wire.RaftNotice{Route: g.route(id), Settled: g.settled()})
 	}
 	g.host.Env.Note("members changed", "steward", g.ID(), "voters", g.Voters(), "learners", g.Learners())
 }

@@ -69,13 +69,33 @@ func (g *Group) pendingRosters() (pending []wire.Roster) {
 	return pending
 }
 
+// votes tells whether this replica knows that it is a voter.
+func (g *Group) votes() bool {
+	r := g.roster
+	for _, next := range g.pendingRosters() {
+		if next.Index <= g.hard.Commit {
+			r = next
+		}
+	}
+	return slices.Contains(r.Voters, g.id)
+}
+
+func (g *Group) settled() wire.Settled {
+	entry, _ := g.log.id(g.hard.Commit)
+	return wire.Settled{Entry: entry, Roster: g.roster}
+}
+
+func settledIn(s *wire.RaftSnapshot) wire.Settled {
+	return wire.Settled{Entry: s.Last, Roster: s.Roster}
+}
+
 // removedBy discards this replica if another's roster shows that it has been removed. A replica
 // never does so on its own word: until some other knows of the change, they may need its vote.
-func (g *Group) removedBy(r wire.Roster) bool {
-	if g.blank() || r.Index < g.roster.Index || isMember(r, g.id) {
+func (g *Group) removedBy(s wire.Settled) bool {
+	if g.blank() || s.Roster.Index < g.roster.Index || isMember(s.Roster, g.id) {
 		return false
 	}
-	g.slot.discard("it was removed from the group", r)
+	g.slot.discard("it was removed from the group", s)
 	return true
 }
 
@@ -85,6 +105,6 @@ func (g *Group) turnAway(from wire.ReplicaID, roster uint64) bool {
 	if roster > g.roster.Index || isMember(g.roster, from) {
 		return false
 	}
-	g.sendAfter(g.rosterSaved, &wire.RaftNotice{Route: g.route(from), Roster: g.roster})
+	g.sendAfter(g.rosterSaved, &wire.RaftNotice{Route: g.route(from), Settled: g.settled()})
 	return true
 }

@@ -32,7 +32,7 @@ type slot struct {
 
 	used       bool // the log holds a replica or a tombstone of this generation
 	generation unit.Generation
-	tombstone  wire.Roster // the last membership that a discarded replica knew
+	tombstone  wire.Settled // what a discarded replica last knew
 
 	written, saved frameCount
 	waitingSince   unit.Mono
@@ -51,15 +51,15 @@ func (s *slot) recover(c disk.Contents) error {
 		if stewards := s.host.plan.Stewards; int(s.steward) < len(stewards) {
 			s.generation = stewards[s.steward].Generation
 		}
-		s.discard("its log is damaged", wire.Roster{})
+		s.discard("its log is damaged", wire.Settled{})
 		return nil
 	}
 	s.used, s.generation = true, d.generation
 	switch {
 	case d.id == 0:
-		s.tombstone = d.snapshot.Roster
+		s.tombstone = settledIn(&d.snapshot)
 	case s.host.Copied:
-		s.discard("its data folder is a copy", d.snapshot.Roster)
+		s.discard("its data folder is a copy", settledIn(&d.snapshot))
 	default:
 		s.dormant = d
 	}
@@ -70,9 +70,9 @@ func (s *slot) recover(c disk.Contents) error {
 func (s *slot) obey(st *plan.Steward) {
 	if s.generation < st.Generation {
 		if s.dormant != nil || s.group != nil && !s.group.blank() {
-			s.discard("the steward was refounded", wire.Roster{})
+			s.discard("the steward was refounded", wire.Settled{})
 		}
-		s.group, s.used, s.generation, s.tombstone = nil, false, st.Generation, wire.Roster{}
+		s.group, s.used, s.generation, s.tombstone = nil, false, st.Generation, wire.Settled{}
 	}
 	switch {
 	case s.generation > st.Generation:
@@ -114,12 +114,12 @@ func (s *slot) start(d *durable) {
 
 // discard gives up the replica's id and data for good. The tombstone keeps the node from founding
 // the group again, and lets it point replicas that are further behind to the later members.
-func (s *slot) discard(why string, last wire.Roster) {
+func (s *slot) discard(why string, last wire.Settled) {
 	if s.group != nil {
 		s.group.follow()
 	}
 	s.group, s.dormant, s.tombstone = nil, nil, last
-	s.write(&record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Roster: last}})
+	s.write(&record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)
 }
@@ -168,9 +168,9 @@ func (s *slot) receive(m wire.RaftMessage) {
 	}
 	r.From, r.To = r.To, r.From
 	if s.group == nil || s.group.blank() {
-		s.host.Env.Send(r.To.Node(), &wire.RaftNotice{Route: r, Gone: true, Roster: s.tombstone})
+		s.host.Env.Send(r.To.Node(), &wire.RaftNotice{Route: r, Gone: true, Settled: s.tombstone})
 	} else {
-		s.group.sendAfter(s.group.rosterSaved, &wire.RaftNotice{Route: r, Gone: true, Roster: s.group.roster})
+		s.group.sendAfter(s.group.rosterSaved, &wire.RaftNotice{Route: r, Gone: true, Settled: s.group.settled()})
 	}
 }
 
@@ -178,7 +178,7 @@ func (s *slot) receive(m wire.RaftMessage) {
 // memory until it has data, so no message can ever talk it into an id that it used before.
 func (s *slot) invited(m *wire.RaftInvite) {
 	h := s.host
-	if s.group != nil && !s.group.blank() && !s.group.removedBy(m.Roster) || s.fitness() == Unfit {
+	if s.group != nil && !s.group.blank() && !s.group.removedBy(m.Settled) || s.fitness() == Unfit {
 		return
 	}
 	if s.group == nil {

@@ -44,13 +44,13 @@ type survey struct {
 	term    unit.Term
 	log     wire.EntryID
 	led     bool
-	roster  wire.Roster   // the newest seen; this replica's own may be as old as its disk
+	settled wire.Settled  // the most that any answer showed; this replica's roster may be as old as its disk
 	pending []wire.Roster // in the best log
 }
 
 func (g *Group) beginSurvey(jump unit.Term) {
 	now := g.host.now
-	g.survey = &survey{nonce: g.host.Rand.Uint64(), jump: jump, began: now, askAt: now, term: g.hard.Term, roster: g.roster}
+	g.survey = &survey{nonce: g.host.Rand.Uint64(), jump: jump, began: now, askAt: now, term: g.hard.Term, settled: g.settled()}
 }
 
 func (g *Group) answerSurvey(m *wire.RaftSurvey) {
@@ -60,10 +60,11 @@ func (g *Group) answerSurvey(m *wire.RaftSurvey) {
 	if m.Jump != 0 {
 		frame = max(frame, g.termSaved)
 	}
-	g.sendAfter(frame, &wire.RaftStanding{
-		Route: g.route(m.Route.From), Nonce: m.Nonce, Term: g.hard.Term, Last: g.log.last(), Applied: g.applied,
-		Led: g.led(loyalty), Roster: g.roster, Pending: g.pendingRosters(),
-	})
+	answer := &wire.RaftStanding{Route: g.route(m.Route.From), Nonce: m.Nonce, Term: g.hard.Term, Led: g.led(loyalty), Settled: g.settled()}
+	if g.votes() { // or the others could wait for ever on a log whose holder cannot stand
+		answer.Last, answer.Pending = g.log.last(), g.pendingRosters()
+	}
+	g.sendAfter(frame, answer)
 	if wasLeading && g.office == nil {
 		g.campaign() // nothing was wrong with it, so it need not wait
 	}
@@ -74,7 +75,7 @@ func (g *Group) answerSurvey(m *wire.RaftSurvey) {
 
 func (g *Group) surveyed(m *wire.RaftStanding) {
 	s := g.survey
-	if s.answered(m.Route.From) || m.Term < s.jump || g.foundEmpty(m.Applied) {
+	if s.answered(m.Route.From) || m.Term < s.jump || g.foundEmpty(m.Settled) {
 		return
 	}
 	s.live = append(s.live, m.Route.From)
@@ -82,31 +83,42 @@ func (g *Group) surveyed(m *wire.RaftStanding) {
 	if compareLogs(m.Last, s.log) > 0 {
 		s.log, s.pending = m.Last, m.Pending
 	}
-	g.learnRoster(m.Roster)
+	g.learn(m.Settled)
 }
 
 func (g *Group) surveyedGone(m *wire.RaftNotice) {
-	if s := g.survey; !s.answered(m.Route.From) && !g.foundEmpty(m.Roster.Index) {
+	if s := g.survey; !s.answered(m.Route.From) && !g.foundEmpty(m.Settled) {
 		s.gone = append(s.gone, m.Route.From)
-		g.learnRoster(m.Roster)
+		g.learn(m.Settled)
 	}
 }
 
-func (g *Group) learnRoster(r wire.Roster) {
-	if s := g.survey; r.Index > s.roster.Index {
-		s.roster, s.askAt = r, g.host.now
+func (g *Group) learn(known wire.Settled) {
+	s := g.survey
+	if known.Roster.Index > s.settled.Roster.Index {
+		s.settled.Roster, s.askAt = known.Roster, g.host.now
+	}
+	if known.Entry.Index > s.settled.Entry.Index {
+		s.settled.Entry = known.Entry
 	}
 	g.judgeSurvey()
 }
 
 // foundEmpty discards a founder that has never held an entry, if the group has committed some.
 // It may only be late, but it looks just the same as a lost disk set up again from init's files.
-func (g *Group) foundEmpty(committed uint64) bool {
-	if g.caveat != nil || g.log.last().Index > foundingIndex || committed <= foundingIndex {
+func (g *Group) foundEmpty(known wire.Settled) bool {
+	if g.caveat != nil || g.log.last().Index > foundingIndex || known.Entry.Index <= foundingIndex {
 		return false
 	}
-	g.slot.discard("it is empty, and the group is already running", g.roster)
+	g.slot.discard("it is empty, and the group is already running", known)
 	return true
+}
+
+func (s *survey) bestLog() wire.EntryID {
+	if compareLogs(s.settled.Entry, s.log) > 0 {
+		return s.settled.Entry
+	}
+	return s.log
 }
 
 func (s *survey) answered(id wire.ReplicaID) bool {
@@ -120,7 +132,7 @@ func (g *Group) electorates() []wire.Roster {
 	if compareLogs(g.log.last(), s.log) > 0 {
 		pending = g.pendingRosters()
 	}
-	newest := s.roster
+	newest := s.settled.Roster
 	if g.roster.Index > newest.Index {
 		newest = g.roster
 	}
@@ -181,14 +193,14 @@ func (g *Group) judgeSurvey() {
 	}
 	switch {
 	case allLive, enough && s.jump != 0:
-		g.endSurvey(&caveat{term: s.term, log: s.log})
+		g.endSurvey(&caveat{term: s.term, log: s.bestLog()})
 	case !allAnswered && g.since(s.began) < waitForLast:
 	case g.caveat != nil && (s.led || !g.awaitsLostLog()):
 		g.endSurvey(g.caveat) // a new one is not worth an election
 	case enough:
 		// A candidate is at most one term ahead of a majority, so two is past it.
 		g.beginSurvey(s.term + 2)
-		g.survey.roster = s.roster
+		g.survey.settled = s.settled
 	case g.caveat != nil && g.since(s.began) > resurveyEvery:
 		g.endSurvey(g.caveat) // the next one starts from fresh answers
 	}
@@ -196,7 +208,7 @@ func (g *Group) judgeSurvey() {
 
 // awaitsLostLog tells whether the caveat names a log that nobody within reach has.
 func (g *Group) awaitsLostLog() bool {
-	return compareLogs(g.log.last(), g.caveat.log) < 0 && compareLogs(g.survey.log, g.caveat.log) < 0
+	return compareLogs(g.log.last(), g.caveat.log) < 0 && compareLogs(g.survey.bestLog(), g.caveat.log) < 0
 }
 
 func (g *Group) endSurvey(c *caveat) {

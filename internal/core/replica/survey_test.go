@@ -202,3 +202,30 @@ func TestFormerMembersDoNotFormAGroup(t *testing.T) {
 		t.Fatalf("the rolled-back member leads\n%s", c)
 	}
 }
+
+// A learner cannot stand until it knows of its promotion, however good its log is.
+func TestVotersDoNotWaitForALearnersLog(t *testing.T) {
+	c := running(t, 1, "aabbcc")
+	c.changePlan(drain(4))
+	leader, learner := c.nodes[0], c.nodes[5]
+	c.await("the learner", time.Second, func() bool { return learner.group() != nil })
+	c.proposeEvery = 0
+	c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
+		return to != learner.id && isType(m, pb.MsgApp) && len(m.(*wire.Raft).Entries) > 0 && leader.group().office.changing
+	}
+	c.await("its promotion", time.Second, func() bool { return len(learner.group().pendingRosters()) > 0 })
+	leader.handle(leader.propose)
+	c.blocked = func(_, to unit.NodeID, m wire.Message) bool { return isType(m, pb.MsgApp) }
+	c.run(10 * ms)
+
+	// Only the learner and the old leader have the promotion. The leader is slow to stand again.
+	for _, n := range c.nodes {
+		n.crash()
+	}
+	leader.frames = leader.frames[:len(leader.frames)-1]
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.blocked, c.proposeEvery = nil, 20*ms
+	c.awaitCommit(3 * time.Second)
+}

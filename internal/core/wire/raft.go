@@ -64,6 +64,13 @@ type EntryID struct {
 	Index uint64
 }
 
+// Settled is what a replica knows to be committed. It stays true whatever becomes of the replica.
+type Settled struct {
+	_      struct{} `cbor:",toarray"`
+	Entry  EntryID
+	Roster Roster
+}
+
 // RaftEntry is a log entry. Its index follows from its place.
 type RaftEntry struct {
 	_      struct{} `cbor:",toarray"`
@@ -113,26 +120,25 @@ type RaftStanding struct {
 	Route   Route
 	Nonce   uint64
 	Term    unit.Term
-	Last    EntryID
-	Applied uint64
-	Led     bool // it has a live leader
-	Roster  Roster
+	Last    EntryID // of its log; zero unless it is a voter
+	Led     bool    // it has a live leader
+	Settled Settled
 	Pending []Roster // what the changes still unapplied in its log lead to
 }
 
 // RaftNotice corrects a replica that is out of date about who the members are.
 type RaftNotice struct {
-	_      struct{} `cbor:",toarray"`
-	Route  Route
-	Gone   bool   // the replica Route.From no longer exists
-	Roster Roster // the newest that the sending node knows
+	_       struct{} `cbor:",toarray"`
+	Route   Route
+	Gone    bool    // the replica Route.From no longer exists
+	Settled Settled // the most that the sending node knows
 }
 
 // RaftInvite asks the node of Route.To for a new replica.
 type RaftInvite struct {
-	_      struct{} `cbor:",toarray"`
-	Route  Route
-	Roster Roster
+	_       struct{} `cbor:",toarray"`
+	Route   Route
+	Settled Settled
 }
 
 // RaftOffer answers a RaftInvite: Route.From is an empty replica, ready to be a learner.
