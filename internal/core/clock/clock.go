@@ -80,9 +80,9 @@ func (c *Clock) SetPeers(peers []unit.NodeID) {
 // Advance takes a new reading of the machine's clocks.
 func (c *Clock) Advance(now unit.Instant) {
 	c.mono, c.wall = now.Mono, now.Wall-unit.Time(now.Mono)
-	if moved := c.wall.Sub(c.settled); moved.Abs() > jump {
+	if c.wall.Sub(c.settled).Abs() > jump {
 		// A leap ahead is either a step or a suspension that the monotonic clock missed. Only peers can tell.
-		c.trusted = c.trusted && (moved < 0 || c.wall.Sub(c.origin) <= jump)
+		c.trusted = c.trusted && c.wall.Sub(c.origin) <= jump
 		c.askAfresh()
 		c.decide()
 	}

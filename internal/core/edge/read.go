@@ -6,8 +6,9 @@ import (
 )
 
 var (
-	notFound  = call.Answer{Outcome: call.NotFound, Cause: "no live reservation has this id"}
-	maybeLost = call.Answer{Outcome: call.MaybeLost, Cause: "this edge lost its disk, and the id may have been lost with it; its bandwidth stays held until it would have expired"}
+	notFound   = call.Answer{Outcome: call.NotFound, Cause: "no live reservation has this id"}
+	planBehind = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for the cluster's current plan"}
+	maybeLost  = call.Answer{Outcome: call.MaybeLost, Cause: "this edge lost its disk, and the id may have been lost with it; its bandwidth stays held until it would have expired"}
 )
 
 // find looks a key up as clients are to see it: an expired entry is dead, although its
@@ -78,7 +79,11 @@ func (e *Edge) list(r *call.Request) call.Answer {
 	}
 	latest := e.clock.Latest()
 	next := e.book.Scan(r.Cursor&half, limit, func(_ book.Key, id []byte, entry book.Entry) {
-		if !e.expired(entry) && entry.Expires > latest {
+		switch {
+		case e.expired(entry), entry.Expires <= latest:
+		case !e.named(entry):
+			page.Incomplete = true
+		default:
 			page.Reservations = append(page.Reservations, e.reservation(string(id), entry))
 		}
 	})

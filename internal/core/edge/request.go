@@ -228,6 +228,9 @@ func (e *Edge) describe(id string, entry book.Entry) call.Answer {
 	if entry.Expires <= e.clock.Latest() || e.restoring() {
 		return e.catchingUp()
 	}
+	if !e.named(entry) {
+		return planBehind
+	}
 	return call.Answer{Outcome: call.OK, Reservation: e.reservation(strings.Clone(id), entry)}
 }
 

@@ -103,6 +103,11 @@ func (e *Edge) bind(r *route) {
 	}
 }
 
+// named reports whether the plan knows every link of an entry. It may not, after the plan's log was lost.
+func (e *Edge) named(entry book.Entry) bool {
+	return !slices.Contains(e.routes.byNumber[entry.Route].names, "")
+}
+
 // resolve finds the route that a request names, or else the error to answer with.
 func (e *Edge) resolve(r *call.Request) (*route, *call.Answer) {
 	switch {
