@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/sim/world"
 )
@@ -32,14 +33,15 @@ func (t *trial) mayStepClock(m *world.Machine) bool {
 //   - Either the edge log has not changed since the image, or some backup has a copy of it and
 //     every backup that has one has saved past the image.
 //   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one.
+//     If others have lost their data too, they and it are a minority.
 //   - It brings back no replica that an operator has attested is gone.
 func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 	n := t.nodes[m.ID]
-	if im.attested || !t.mayLoseCopies(m) || !im.current(m) && !t.witnessed(m.ID, im) {
+	if im.attested || !t.mayLoseDisks(m) || !im.current(m) && !t.witnessed(m.ID, im) {
 		return false
 	}
 	for _, s := range replicasIn(slices.Concat(im.logs, m.Disk.Logs())) {
-		if voters := t.voters(s); len(voters) == 1 || im.fewestVoters == 1 {
+		if len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, m) {
 			return false
 		}
 		for r, h := range t.harmed {
@@ -49,6 +51,10 @@ func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 		}
 	}
 	return n.rolledBack == nil
+}
+
+func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
+	return t.spoilt(s, more...) <= max(1, survivorsAllowed(len(t.voters(s))))
 }
 
 func (t *trial) witnessed(id unit.NodeID, im *image) bool {
@@ -70,14 +76,24 @@ func (t *trial) witnessed(id unit.NodeID, im *image) bool {
 	return some
 }
 
-// mayLoseCopies keeps that true until the rolled-back node has noticed: its backups keep their disks.
-func (t *trial) mayLoseCopies(m *world.Machine) bool {
-	for id, n := range t.nodes {
-		if n.rolledBack != nil && slices.Contains(t.Plan().Nodes[id].Backups, m.ID) {
+// mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.
+// It also leaves the newest plan on some node, since a cluster that has forgotten a plan
+// cannot know how much was admitted under it, nor for how long.
+func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
+	for r, h := range t.harmed {
+		if h.rolledBack && !t.outvoted(r.steward, lost...) {
 			return false
 		}
 	}
-	return true
+	p, planKept := t.Plan(), t.Plan().Version == 1
+	for id, n := range t.nodes {
+		isLost := func(id unit.NodeID) bool { return slices.Contains(lost, t.Machines[id]) }
+		if n.rolledBack != nil && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {
+			return false
+		}
+		planKept = planKept || n.plan == p.Rank() && p.Nodes[id].State != plan.Retired && !isLost(unit.NodeID(id))
+	}
+	return planKept
 }
 
 // mayChangePlan keeps the backups and peers that the two rules above count on in their places.

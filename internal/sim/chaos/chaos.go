@@ -10,7 +10,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/sim/check"
 	"headroom/internal/sim/rig"
 	"headroom/internal/sim/world"
@@ -35,6 +37,8 @@ type trial struct {
 	quiet  bool // so is the load
 
 	lostData   bool // some disk has lost something
+	noted      bool // in the present step
+	rosters    map[founding]view.Steward
 	harmed     map[replica]harm
 	leaderless map[founding]time.Duration // since when, after the faults
 }
@@ -42,6 +46,7 @@ type trial struct {
 // machineState is what the faults remember of one machine.
 type machineState struct {
 	recent      []request // Reserves that clients may follow up
+	plan        plan.Rank // that its disk holds
 	pauses      int
 	saves       map[unit.Mark]int // the order in which its edge log reached each mark
 	saved       unit.Mark
@@ -51,18 +56,23 @@ type machineState struct {
 	// rolledBack is the image that was put in place of a later edge log, until the node notices.
 	rolledBack *image
 	frozen     time.Duration // how long its monotonic clock has stood still since it was last right
+	stopped    time.Duration // the same of its wall clock
 	clockWrong bool
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Outcome {
 	r := rand.New(rand.NewPCG(seed, 0x6368616f73))
-	t := &trial{rand: r, counts: Counts{}, harmed: map[replica]harm{}, leaderless: map[founding]time.Duration{}}
+	t := &trial{
+		rand: r, counts: Counts{},
+		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, leaderless: map[founding]time.Duration{},
+	}
 	t.Cluster = rig.New(t.drawTopology(), world.Config{
 		Seed:       seed,
 		Sync:       world.Span{Min: 200 * time.Microsecond, Max: pick[time.Duration](r, 1, 1, 5, 40) * time.Millisecond},
 		BackupSync: world.Span{Min: time.Millisecond, Max: time.Second},
 		Gather:     world.Span{Max: pick[time.Duration](r, 0, 0, 1, 4) * time.Millisecond},
+		Noted:      func(*world.Machine) { t.noted = true },
 		Trace:      trace,
 	})
 	t.Watch, t.Check.Blind = t.watch, t.blind
@@ -103,7 +113,12 @@ func (t *trial) watch(m *world.Machine) {
 	if len(t.Plan().Nodes) > len(t.Machines) {
 		t.enrol(t.Grow(), t.spell())
 	}
+	if t.noted {
+		t.noted = false
+		t.watchRosters(m)
+	}
 	t.watchDisk(m)
+	t.watchReplicas(m)
 	t.watchClock(m)
 }
 

@@ -30,11 +30,11 @@ func (t *trial) stepClock() bool {
 
 func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
 	t.Logf("n%d has its wall clock off by %v", m.ID, step)
-	m.Clock.Step, t.nodes[m.ID].clockWrong = step, true
+	m.Clock.Step, t.nodes[m.ID].clockWrong, t.nodes[m.ID].stopped = step, true, 0
 	t.later(d, func() {
 		if m.Clock.Step == step {
 			t.Logf("n%d has its wall clock put right", m.ID)
-			m.Clock.Step = 0
+			m.Clock.Step, t.nodes[m.ID].stopped = 0, 0
 		}
 	})
 }
@@ -47,7 +47,9 @@ func (t *trial) suspend() bool {
 		return false
 	}
 	if t.chance(0.3) {
+		stopped := t.nodes[m.ID].stopped + d
 		t.setStep(m, m.Clock.Step-d, d+t.spell())
+		t.nodes[m.ID].stopped = stopped
 	}
 	return true
 }
@@ -63,9 +65,10 @@ func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
 	return true
 }
 
-// blind is how far behind the later of a node's two clocks may be.
+// blind is how much time has passed that neither of a node's clocks shows.
 func (t *trial) blind(id unit.NodeID) time.Duration {
-	return max(0, min(t.nodes[id].frozen, -t.Machines[id].Clock.Step))
+	n := t.nodes[id]
+	return min(n.frozen, max(n.stopped, -t.Machines[id].Clock.Step))
 }
 
 // watchClock ends a clock fault once the wall clock is right and the node's own time is too.

@@ -11,6 +11,7 @@ type Counts map[string]uint64
 
 const (
 	faultPrefix = "fault: "
+	replaced    = "replicas replaced"
 	rescued     = "refoundings after chance losses"
 	tornFrames  = "unsynced frames lost"
 )
@@ -31,7 +32,7 @@ func (t *trial) tally() {
 		"transfers":         seen.Transfers,
 		"reclaims":          seen.Reclaims,
 		"fences":            seen.Fences,
-		"replicas replaced": seen.Replacements,
+		replaced:            t.counts[replaced],
 		"drains":            seen.Drains,
 		"plans adopted":     uint64(t.Plan().Version - 1),
 		"messages lost":     t.Net.Lost,

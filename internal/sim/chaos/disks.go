@@ -1,12 +1,10 @@
 package chaos
 
 import (
-	"maps"
 	"slices"
 
 	"headroom/internal/core/disk"
-	"headroom/internal/core/unit"
-	"headroom/internal/core/view"
+	"headroom/internal/core/plan"
 	"headroom/internal/sim/world"
 )
 
@@ -29,47 +27,6 @@ type image struct {
 func (im *image) current(m *world.Machine) bool {
 	return m.Disk.Unsynced(edgeLog) == 0 &&
 		slices.EqualFunc(im.edge, m.Disk.Synced(edgeLog), func(a, b disk.Frame) bool { return slices.Equal(a.Data, b.Data) })
-}
-
-// replica is one node's part in one steward.
-type replica struct {
-	steward unit.StewardID
-	node    unit.NodeID
-}
-
-// harm is a replica's loss of data, until it has caught up or been replaced.
-type harm struct {
-	generation unit.Generation
-	index      uint64 // that the steward had committed
-	rolledBack bool
-}
-
-func replicasIn(logs []disk.LogID) []unit.StewardID {
-	var ids []unit.StewardID
-	for _, l := range logs {
-		if l.Kind == disk.Replica {
-			ids = append(ids, unit.StewardID(l.N))
-		}
-	}
-	return ids
-}
-
-// voters is a steward's latest committed membership.
-func (t *trial) voters(s unit.StewardID) []unit.NodeID {
-	st, v := t.Plan().Stewards[s], t.Check.Ledger(s)
-	if v.Generation != st.Generation || len(v.Voters) == 0 {
-		return st.Founders
-	}
-	return v.Voters
-}
-
-// replica is a node's own view of a steward, if it is up and hosts the present generation.
-func (t *trial) replica(id unit.NodeID, s unit.StewardID) (view.Steward, bool) {
-	if !t.Machines[id].Up() {
-		return view.Steward{}, false
-	}
-	v, hosted := t.Node(id).Steward(s, false)
-	return v, hosted && v.Generation == t.Plan().Stewards[s].Generation
 }
 
 // orderImage has a disk copied at the end of its node's next step, when the node has heard of all that is synced.
@@ -109,7 +66,7 @@ func (t *trial) breakDisk(h world.Health) bool {
 func (t *trial) corrupt() bool {
 	m := t.victim()
 	logs := m.Disk.Logs()
-	if len(logs) == 0 || !t.mayLoseCopies(m) {
+	if len(logs) == 0 || !t.mayLoseDisks(m) {
 		return false
 	}
 	t.takeDown(m, t.spell())
@@ -127,7 +84,7 @@ func (t *trial) corruptLog(m *world.Machine, log disk.LogID) {
 
 func (t *trial) wipe() bool {
 	m := t.victim()
-	if !t.mayLoseCopies(m) {
+	if !t.mayLoseDisks(m) {
 		return false
 	}
 	t.takeDown(m, t.spell())
@@ -151,7 +108,7 @@ func (t *trial) withImage() (*world.Machine, *image) {
 
 func (t *trial) restoreCopy() bool {
 	m, im := t.withImage()
-	if im == nil || im.Founder() || !t.mayLoseCopies(m) {
+	if im == nil || im.Founder() || !t.mayLoseDisks(m) {
 		return false
 	}
 	t.takeDown(m, t.spell())
@@ -181,6 +138,9 @@ func (t *trial) rollBack() bool {
 // lose notes that logs of a machine that is down are gone or old.
 func (t *trial) lose(m *world.Machine, logs []disk.LogID, rolledBack bool) {
 	t.lostData = true
+	if slices.Contains(logs, disk.LogID{Kind: disk.Plan}) {
+		t.nodes[m.ID].plan = plan.Rank{}
+	}
 	if slices.Contains(logs, edgeLog) {
 		t.Check.LostDisk(m.ID)
 	}
@@ -190,9 +150,10 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, rolledBack bool) {
 	}
 }
 
-// watchDisk follows a node's edge log, and sees when it has got over a loss.
+// watchDisk follows a node's edge log, and sees when it has noticed a rollback.
 func (t *trial) watchDisk(m *world.Machine) {
 	n, e := t.nodes[m.ID], t.Check.Edge(m.ID)
+	n.plan = t.Node(m.ID).Plan().Rank()
 	if e.Saved != n.saved {
 		n.saved = e.Saved
 		if n.saves[e.Saved] == 0 {
@@ -205,12 +166,4 @@ func (t *trial) watchDisk(m *world.Machine) {
 	if n.imageWanted {
 		t.takeImage(m)
 	}
-	maps.DeleteFunc(t.harmed, func(r replica, h harm) bool {
-		if r.node != m.ID || m.Disk.Unsynced(disk.LogID{Kind: disk.Replica, N: uint32(r.steward)}) > 0 {
-			return false
-		}
-		generation, index := t.Node(m.ID).Applied(r.steward)
-		gone := index == 0 && t.Node(m.ID).Plan().Rank() == t.Plan().Rank() && !slices.Contains(t.voters(r.steward), m.ID)
-		return gone || generation > h.generation || generation == h.generation && index > h.index
-	})
 }

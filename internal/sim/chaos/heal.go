@@ -93,12 +93,6 @@ func (t *trial) rescue() {
 	}
 }
 
-// founding is one generation of a steward.
-type founding struct {
-	steward    unit.StewardID
-	generation unit.Generation
-}
-
 func (t *trial) hasMajority(s unit.StewardID) bool {
 	voters := t.voters(s)
 	intact := slices.DeleteFunc(slices.Clone(voters), func(id unit.NodeID) bool {

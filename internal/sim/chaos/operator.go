@@ -71,8 +71,8 @@ func (t *trial) retire() bool {
 func (t *trial) holdsNothing(id unit.NodeID) bool {
 	p := t.Plan()
 	for s := range p.Stewards {
-		v := t.Check.Ledger(unit.StewardID(s))
-		if v.Plan != p.Version || v.Generation != p.Stewards[s].Generation || slices.Contains(v.Voters, id) || slices.Contains(v.Learners, id) ||
+		v, members := t.Check.Ledger(unit.StewardID(s)), t.roster(unit.StewardID(s))
+		if v.Plan != p.Version || v.Generation != p.Stewards[s].Generation || slices.Contains(members.Voters, id) || slices.Contains(members.Learners, id) ||
 			slices.ContainsFunc(v.Edges, func(e view.Standing) bool { return e.Node == id && e.Quota > 0 }) {
 			return false
 		}
@@ -109,23 +109,15 @@ func (t *trial) destroyAndRefound() bool {
 
 // destroy leaves too few of a steward's voters with their data for it ever to commit again.
 func (t *trial) destroy(s unit.StewardID) bool {
-	// Members may have changed since the last commit that the checker saw, so count every holder.
-	log, size := disk.LogID{Kind: disk.Replica, N: uint32(s)}, len(t.voters(s))
+	log := disk.LogID{Kind: disk.Replica, N: uint32(s)}
 	var holders []*world.Machine
-	for _, i := range t.rand.Perm(len(t.Machines)) {
-		m := t.Machines[i]
-		v, hosted := t.replica(m.ID, s)
-		if hosted {
-			size = min(size, len(v.Voters))
-		}
-		if hosted || slices.Contains(t.voters(s), m.ID) || !m.Up() && slices.Contains(m.Disk.Logs(), log) {
-			holders = append(holders, m)
-		}
+	for _, i := range t.rand.Perm(len(t.voters(s))) {
+		holders = append(holders, t.Machines[t.voters(s)[i]])
 	}
-	if slices.ContainsFunc(holders, func(m *world.Machine) bool { return !t.mayLoseCopies(m) }) {
+	if holders = holders[survivorsAllowed(len(holders)):]; !t.mayLoseDisks(holders...) {
 		return false
 	}
-	for _, m := range holders[survivorsAllowed(size):] {
+	for _, m := range holders {
 		_, hosted := t.replica(m.ID, s)
 		if t.takeDown(m, t.spell()); hosted && t.chance(0.5) {
 			t.corruptLog(m, log)
@@ -153,7 +145,7 @@ func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
 	switch {
 	case err != nil:
 	case s == plan.Arbiter:
-		if m := t.anyMachine(); m.Running() && p.Nodes[m.ID].State == plan.Active {
+		if m := t.anyMachine(); m.Running() && p.Nodes[m.ID].State != plan.Retired {
 			t.proposeTo(m, next)
 		}
 	default:

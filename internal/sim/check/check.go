@@ -30,7 +30,7 @@ type Node interface {
 // Counts are the things that the checker saw happen.
 type Counts struct {
 	Admits, Rejects, Repeats, Releases, Extends, Modifies, Reads, Doubts uint64
-	Transfers, Reclaims, Fences, Replacements, Drains                    uint64
+	Transfers, Reclaims, Fences, Drains                                  uint64
 }
 
 // Checker watches one world. The first violation halts it.

@@ -98,9 +98,6 @@ func (c *Checker) book(v *view.Steward, books *view.Link) {
 
 // compare checks a ledger against its own earlier state.
 func (c *Checker) compare(old, v *view.Steward) {
-	if len(old.Voters) > 0 && slices.ContainsFunc(v.Voters, func(n unit.NodeID) bool { return !slices.Contains(old.Voters, n) }) {
-		c.Counts.Replacements++
-	}
 	for _, now := range v.Links {
 		i := slices.IndexFunc(old.Links, func(l view.Link) bool { return l.Link == now.Link })
 		if i < 0 {

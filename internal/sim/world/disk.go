@@ -103,6 +103,7 @@ func (d *Disk) persist(l *log, frames int) {
 	}
 	l.pending = slices.Delete(l.pending, 0, frames)
 	l.taken -= frames
+	l.damaged = l.damaged && frames == 0
 }
 
 // appendFrames adds frames to a log, and drops what each Trim among them lets go.
@@ -129,18 +130,17 @@ func (d *Disk) crash(keep func(id disk.LogID, unsynced int) int) {
 	for i, l := range d.logs {
 		d.persist(l, keep(l.id, l.taken))
 		l.retired = true
-		d.logs[i] = &log{id: l.id, saved: l.saved}
+		d.logs[i] = &log{id: l.id, saved: l.saved, damaged: l.damaged}
 	}
 }
 
-// contents is what a starting process finds. Damage is reported once.
+// contents is what a starting process finds. Damage is reported until the log has saved a frame again.
 func (d *Disk) contents() map[disk.LogID]disk.Contents {
 	logs := make(map[disk.LogID]disk.Contents, len(d.logs))
 	for _, l := range d.logs {
 		if l.damaged || len(l.saved) > 0 {
 			logs[l.id] = disk.Contents{Frames: slices.Clone(l.saved), Damaged: l.damaged}
 		}
-		l.damaged = false
 	}
 	return logs
 }

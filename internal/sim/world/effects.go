@@ -84,6 +84,6 @@ func (e effects) Note(event string, args ...any) {
 	w := e.world
 	w.Logf("n%d notes %q %v", e.ID, event, args)
 	if w.Noted != nil {
-		w.Noted(e.Machine, event)
+		w.Noted(e.Machine)
 	}
 }

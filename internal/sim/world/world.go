@@ -63,7 +63,7 @@ type Config struct {
 	Forgetful bool
 
 	Answered func(m *Machine, t call.Ticket, a *call.Answer)
-	Noted    func(m *Machine, event string)
+	Noted    func(m *Machine)
 	Stepped  func(m *Machine) // after each batch of inputs and its Flush
 	Crashed  func(m *Machine)
 	Trace    io.Writer // gets a line for everything that happens

@@ -1,0 +1,9 @@
+package chaos
+
+import "testing"
+
+func BenchmarkSeed(b *testing.B) {
+	for seed := range uint64(b.N) {
+		Run(seed, nil)
+	}
+}
