@@ -3,8 +3,8 @@ package rival
 import (
 	"time"
 
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
-	policy "headroom/internal/rival/next"
 )
 
 // bandGauge and bandDealer are the plain band policy. Each edge gets what covers one refill, then
@@ -19,18 +19,25 @@ type bandGauge struct {
 	askAfter  unit.Mono
 }
 
-func (g *bandGauge) Allows(_ unit.Mono, rate, slack unit.Kbps) bool { return rate <= slack }
-func (g *bandGauge) Hopeless(unit.Mono, unit.Kbps) bool             { return g.advice.Full }
-func (g *bandGauge) Admitted(now unit.Mono, rate unit.Kbps)         { g.note(now, rate) }
-func (g *bandGauge) Freed(unit.Mono, unit.Kbps)                     {}
-func (g *bandGauge) RetryAfter() time.Duration                      { return 4 * g.refill }
+func (g *bandGauge) Decide(_ unit.Mono, rate, slack unit.Kbps) policy.Verdict {
+	switch {
+	case rate <= slack:
+		return policy.Fits
+	case g.advice.Full:
+		return policy.NoRoom
+	}
+	return policy.Short
+}
 
-func (g *bandGauge) Rejected(now unit.Mono, rate unit.Kbps, short, hopeless bool) {
-	if hopeless && !short {
+func (g *bandGauge) Admitted(now unit.Mono, rate unit.Kbps) { g.note(now, rate) }
+func (g *bandGauge) Freed(unit.Mono, unit.Kbps)             {}
+func (g *bandGauge) RetryAfter() time.Duration              { return 4 * g.refill }
+
+func (g *bandGauge) Rejected(now unit.Mono, rate unit.Kbps, own, worst policy.Verdict) {
+	if worst.Full() && own == policy.Fits {
 		return
 	}
-	g.note(now, rate)
-	if short && (!hopeless || g.advice.Full) {
+	if g.note(now, rate); own == worst {
 		g.need, g.needUntil = rate, now.Add(4*g.RetryAfter())
 	}
 }

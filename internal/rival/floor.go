@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/workload"
 )
@@ -77,19 +77,19 @@ func readAppetites(w *workload.Workload) ([][]appetite, error) {
 	return all, cmp.Or(rows.Err(), rows.Close())
 }
 
-// refuses lets a second try have whatever is free, so that standing reservations get placed.
-func (f *floor) refuses(s *share, id book.Key, rate unit.Kbps) (call.Reason, time.Duration) {
+// decide lets a second try have whatever is free, so that standing reservations get placed.
+func (f *floor) decide(s *share, id book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
 	switch free := f.free[s.link]; {
 	case rate > free:
-		return call.LinkFull, 0
+		return policy.NoRoom, 0
 	case rate > free-f.ahead[s.index] && !f.promised[id]:
-		return call.QuotaOnItsWay, time.Microsecond
+		return policy.Short, time.Microsecond
 	}
-	return 0, 0
+	return policy.Fits, 0
 }
 
-func (f *floor) rejected(_ *share, id book.Key, _ unit.Kbps, _, hopeless bool) {
-	if !hopeless {
+func (f *floor) rejected(_ *share, id book.Key, _ unit.Kbps, _, worst policy.Verdict) {
+	if !worst.Full() {
 		f.promised[id] = true
 	}
 }

@@ -2,7 +2,6 @@ package rival
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"headroom/internal/core/book"
@@ -10,6 +9,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -17,10 +17,9 @@ import (
 
 // mover is what rivals differ in: how quota gets to an edge.
 type mover interface {
-	// refuses says why a link cannot take a request, or zero if it can.
-	refuses(s *share, id book.Key, rate unit.Kbps) (why call.Reason, retryAfter time.Duration)
-	// rejected is called for every link of the path. hopeless means that one was full.
-	rejected(s *share, id book.Key, rate unit.Kbps, short, hopeless bool)
+	decide(s *share, id book.Key, rate unit.Kbps) (v policy.Verdict, retryAfter time.Duration)
+	// rejected is called for every link of the path, with its verdict and the worst of them all.
+	rejected(s *share, id book.Key, rate unit.Kbps, own, worst policy.Verdict)
 	admitted(s *share, rate unit.Kbps)
 	freed(s *share, rate unit.Kbps)
 	receive(from unit.NodeID, m wire.Message)
@@ -51,15 +50,20 @@ type Node struct {
 	mover mover
 	now   unit.Instant
 
-	book   *book.Book
-	shares []*share
-	byLink map[unit.LinkID]*share
-	routes [][]*share
-	byName map[string]book.Route
-	short  []bool
+	speaksAt unit.Mono
+
+	book     *book.Book
+	shares   []*share
+	byLink   map[unit.LinkID]*share
+	routes   [][]*share
+	byName   map[string]book.Route
+	verdicts []policy.Verdict
 
 	carried, moved unit.Kbps
 }
+
+// startUp is how long a node waits for the others to start. No rival repeats a lost message.
+const startUp = 250 * time.Millisecond
 
 func newNode(self unit.NodeID, p *plan.Plan, r *rand.Rand, e env.Env) *Node {
 	n := &Node{
@@ -96,7 +100,9 @@ func (n *Node) move(s *share, by unit.Kbps) {
 
 // Advance sets the time and ends what has expired.
 func (n *Node) Advance(now unit.Instant) {
-	n.now = now
+	if n.now = now; n.speaksAt == 0 {
+		n.speaksAt = now.Mono.Add(startUp)
+	}
 	for key, e, ok := n.book.Earliest(); ok && e.Expires <= now.Wall; key, e, ok = n.book.Earliest() {
 		n.end(key, e)
 	}
@@ -120,19 +126,23 @@ func (n *Node) Submit(t call.Ticket, r *call.Request) {
 
 func (n *Node) reserve(key book.Key, r *call.Request) call.Answer {
 	route := n.byName[r.Path]
-	a := call.Answer{Outcome: call.Rejected}
-	n.short = n.short[:0]
+	a, worst := call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay}, policy.Fits
+	n.verdicts = n.verdicts[:0]
 	for _, s := range n.routes[route] {
-		why, retryAfter := n.mover.refuses(s, key, r.Rate)
-		n.short = append(n.short, why != 0)
-		if why != 0 && (a.Reason == 0 || why < a.Reason) {
-			a.Reason, a.Link = why, n.plan.Links[s.link].Name
+		v, retryAfter := n.mover.decide(s, key, r.Rate)
+		if n.verdicts = append(n.verdicts, v); v > worst {
+			worst, a.Link = v, n.plan.Links[s.link].Name
 		}
-		a.RetryAfter = max(a.RetryAfter, retryAfter)
+		if v != policy.Fits {
+			a.RetryAfter = max(a.RetryAfter, retryAfter)
+		}
 	}
-	if slices.Contains(n.short, true) {
+	if worst != policy.Fits {
 		for i, s := range n.routes[route] {
-			n.mover.rejected(s, key, r.Rate, n.short[i], a.Reason == call.LinkFull)
+			n.mover.rejected(s, key, r.Rate, n.verdicts[i], worst)
+		}
+		if worst.Full() {
+			a.Reason = call.LinkFull
 		}
 		return a
 	}
@@ -165,6 +175,9 @@ func (n *Node) Loaded(disk.LogID, disk.Contents) {}
 
 // Flush sends what is due and says when to wake.
 func (n *Node) Flush() unit.Mono {
+	if n.now.Mono < n.speaksAt {
+		return n.speaksAt
+	}
 	wake := n.mover.flush()
 	if _, e, ok := n.book.Earliest(); ok {
 		wake = min(wake, n.now.Mono.Add(e.Expires.Sub(n.now.Wall)))
@@ -179,7 +192,7 @@ func (n *Node) Edge() view.Edge {
 		account.Links = append(account.Links, view.Share{Link: s.link, Quota: s.quota, Used: s.used})
 	}
 	return view.Edge{
-		Node: n.self, Ready: true, Live: n.book.Live(), Admitted: n.carried, Moved: n.moved,
+		Node: n.self, Ready: n.now.Mono >= n.speaksAt, Live: n.book.Live(), Admitted: n.carried, Moved: n.moved,
 		Accounts: []view.Account{account},
 	}
 }

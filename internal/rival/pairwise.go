@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -63,14 +63,14 @@ func newPairwise(n *Node) mover {
 	return p
 }
 
-func (p *pairwise) refuses(s *share, _ book.Key, rate unit.Kbps) (call.Reason, time.Duration) {
+func (p *pairwise) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
 	switch {
 	case rate <= s.slack():
-		return 0, 0
+		return policy.Fits, 0
 	case p.traders[s.index].failures > patientAsks:
-		return call.LinkFull, 4 * p.trip
+		return policy.NoRoom, 4 * p.trip
 	}
-	return call.QuotaOnItsWay, 4 * p.trip
+	return policy.Short, 4 * p.trip
 }
 
 // patientAsks is how many donors are tried before backing off.
@@ -82,8 +82,8 @@ func (p *pairwise) admitted(s *share, rate unit.Kbps) {
 	p.dirty = append(p.dirty, s)
 }
 
-func (p *pairwise) rejected(s *share, _ book.Key, rate unit.Kbps, short, _ bool) {
-	if short {
+func (p *pairwise) rejected(s *share, _ book.Key, rate unit.Kbps, own, _ policy.Verdict) {
+	if own != policy.Fits {
 		p.admitted(s, rate)
 		p.traders[s.index].need = rate
 	}

@@ -13,8 +13,8 @@ import (
 
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
-	policy "headroom/internal/rival/next"
 	"headroom/internal/workload"
 )
 

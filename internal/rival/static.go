@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -17,15 +17,15 @@ func newStatic(n *Node) mover {
 	return static{}
 }
 
-func (static) refuses(s *share, _ book.Key, rate unit.Kbps) (call.Reason, time.Duration) {
+func (static) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
 	if rate > s.slack() {
-		return call.LinkFull, 0
+		return policy.NoRoom, 0
 	}
-	return 0, 0
+	return policy.Fits, 0
 }
 
-func (static) rejected(*share, book.Key, unit.Kbps, bool, bool) {}
-func (static) admitted(*share, unit.Kbps)                       {}
-func (static) freed(*share, unit.Kbps)                          {}
-func (static) receive(unit.NodeID, wire.Message)                {}
-func (static) flush() unit.Mono                                 { return unit.Never }
+func (static) rejected(*share, book.Key, unit.Kbps, policy.Verdict, policy.Verdict) {}
+func (static) admitted(*share, unit.Kbps)                                           {}
+func (static) freed(*share, unit.Kbps)                                              {}
+func (static) receive(unit.NodeID, wire.Message)                                    {}
+func (static) flush() unit.Mono                                                     { return unit.Never }

@@ -3,8 +3,8 @@ package rival
 import (
 	"time"
 
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
-	policy "headroom/internal/rival/next"
 )
 
 // steward keeps the books of the links that one node leads.

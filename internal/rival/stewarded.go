@@ -4,18 +4,16 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
-	policy "headroom/internal/rival/next"
 )
 
 // gauge and dealer are the two halves of a steward's policy, as package policy describes them.
 type gauge interface {
-	Allows(now unit.Mono, rate, slack unit.Kbps) bool
-	Hopeless(now unit.Mono, rate unit.Kbps) bool
+	Decide(now unit.Mono, rate, slack unit.Kbps) policy.Verdict
 	Admitted(now unit.Mono, rate unit.Kbps)
-	Rejected(now unit.Mono, rate unit.Kbps, short, hopeless bool)
+	Rejected(now unit.Mono, rate unit.Kbps, own, worst policy.Verdict)
 	Freed(now unit.Mono, rate unit.Kbps)
 	Advised(now unit.Mono, a policy.Advice, refill time.Duration)
 	Review(now unit.Mono, used, slack unit.Kbps) policy.Move
@@ -96,19 +94,13 @@ func (c *client) touch(s *share) *watch {
 	return w
 }
 
-func (c *client) refuses(s *share, _ book.Key, rate unit.Kbps) (call.Reason, time.Duration) {
-	switch w, now := &c.watches[s.index], c.node.now.Mono; {
-	case w.Allows(now, rate, s.slack()):
-		return 0, 0
-	case w.Hopeless(now, rate):
-		return call.LinkFull, w.RetryAfter()
-	default:
-		return call.QuotaOnItsWay, w.RetryAfter()
-	}
+func (c *client) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
+	w := &c.watches[s.index]
+	return w.Decide(c.node.now.Mono, rate, s.slack()), w.RetryAfter()
 }
 
-func (c *client) rejected(s *share, _ book.Key, rate unit.Kbps, short, hopeless bool) {
-	c.touch(s).Rejected(c.node.now.Mono, rate, short, hopeless)
+func (c *client) rejected(s *share, _ book.Key, rate unit.Kbps, own, worst policy.Verdict) {
+	c.touch(s).Rejected(c.node.now.Mono, rate, own, worst)
 }
 
 func (c *client) admitted(s *share, rate unit.Kbps) { c.touch(s).Admitted(c.node.now.Mono, rate) }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -67,17 +67,17 @@ func newToken(n *Node) mover {
 	return r
 }
 
-func (r *ring) refuses(s *share, _ book.Key, rate unit.Kbps) (call.Reason, time.Duration) {
+func (r *ring) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
 	if rate > s.slack() {
-		return call.QuotaOnItsWay, r.lap + time.Millisecond
+		return policy.Short, r.lap + time.Millisecond
 	}
-	return 0, 0
+	return policy.Fits, 0
 }
 
-func (r *ring) rejected(s *share, _ book.Key, rate unit.Kbps, short, _ bool) {
+func (r *ring) rejected(s *share, _ book.Key, rate unit.Kbps, own, _ policy.Verdict) {
 	r.admitted(s, rate)
-	if short {
-		r.visits[s.index].need = max(r.visits[s.index].need, rate)
+	if own != policy.Fits {
+		r.visits[s.index].need += rate
 	}
 }
 
@@ -108,7 +108,7 @@ func (r *ring) serve(s *share, p *purse) {
 	weight, growth := weigh(r.demand(s)), max(s.used-v.used, 0)
 	p.used, p.weight = p.used+s.used-v.used, p.weight+weight-v.weight
 	free := r.node.plan.Links[s.link].Capacity - p.used
-	want := max(unit.Kbps(0.9*float64(free)*weight/p.weight), v.need, min(2*growth, s.slack()+p.pool/2))
+	want := max(unit.Kbps(0.9*float64(free)*weight/p.weight), min(v.need, s.slack()+p.pool), min(2*growth, s.slack()+p.pool/2))
 	take := min(want-s.slack(), p.pool)
 	p.pool -= take
 	r.node.move(s, take)

@@ -10,38 +10,51 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// This file joins the edge to the policy. Safety rests on three lines of it: lacks never
+// This file joins the edge to the policy. Safety rests on three lines of it: decide never
 // allows more than slack, a return never exceeds slack, and a return waits for the sync of
 // the releases and expiries that made it slack.
 
-// lacks reports whether the share cannot take on this much more.
-func (s *share) lacks(now unit.Mono, more unit.Kbps) bool {
-	return more > s.slack() || more > 0 && (s.draining || !s.gauge.Allows(now, more, s.slack()))
+// decide says whether the share can take on this much more.
+func (s *share) decide(now unit.Mono, more unit.Kbps) policy.Verdict {
+	v := policy.Fits
+	switch {
+	case more <= 0:
+	case s.draining:
+		v = policy.NoRoom
+	default:
+		v = s.gauge.Decide(now, more, s.slack())
+	}
+	if more > s.slack() {
+		return max(v, policy.Short)
+	}
+	return v
 }
 
 // fitQuota checks every link's slack, and tells the gauges of a rejection.
 func (e *Edge) fitQuota(r *route, entry, old book.Entry) (refusal call.Answer, ok bool) {
 	now := e.clock.Mono()
-	var short [call.MaxLinks]bool
-	blame := -1
+	var verdicts [call.MaxLinks]policy.Verdict
+	blame := 0
 	for i, s := range r.shares {
-		if short[i] = s.lacks(now, entry.Rate-e.held(old, s)); short[i] && (blame < 0 || s.full() && !r.shares[blame].full()) {
+		if verdicts[i] = s.decide(now, entry.Rate-e.held(old, s)); verdicts[i] > verdicts[blame] {
 			blame = i
 		}
 	}
-	if blame < 0 {
+	worst := verdicts[blame]
+	if worst == policy.Fits {
 		return refusal, true
 	}
-	hopeless := r.shares[blame].full()
 	refusal = rejection(call.QuotaOnItsWay, r.names[blame], 0)
-	if hopeless {
+	if worst.Full() {
 		refusal.Reason = call.LinkFull
 	}
 	for i, s := range r.shares {
-		s.gauge.Rejected(now, max(0, entry.Rate-e.held(old, s)), short[i], hopeless)
-		e.touch(s)
+		if more := entry.Rate - e.held(old, s); more > 0 {
+			s.gauge.Rejected(now, more, verdicts[i], worst)
+			e.touch(s)
+		}
 		switch {
-		case !short[i]:
+		case verdicts[i] == policy.Fits:
 		case s.account.end.Silent(now):
 			refusal = rejection(call.CutOff, r.names[i], max(refusal.RetryAfter, retryLater))
 		default:

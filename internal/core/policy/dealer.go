@@ -1,8 +1,10 @@
 package policy
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"headroom/internal/core/unit"
 )
@@ -14,43 +16,66 @@ import (
 // Call Deal too when the Books change, and at the time it last named. It counts its own grants
 // into each sharer's quota; call Seat if quota changes in any way that it was not told of.
 type Dealer struct {
-	seats   []*seat // in order of arrival
-	byNode  map[unit.NodeID]*seat
-	waiting []*seat
+	seats  []*seat // in order of arrival
+	byNode map[unit.NodeID]*seat
+	queue  []*seat // heard since the last Deal, or waiting for the pool
+	common Sizes
+	trip   time.Duration
 
-	taken  unit.Kbps // used by those who answer, and all the quota of those who do not
-	base   unit.Kbps
-	weight float64
-	dealt  unit.Kbps // the free capacity that the widest bands now in force came from
+	// Sums over the seats.
+	market   market
+	taken    unit.Kbps // used by those who answer, and all the quota of those who do not
+	needs    unit.Kbps
+	comfort  unit.Kbps
+	turnover unit.Kbps
+	asked    unit.Kbps
+	live     int
+
+	terms     terms
+	sweptAt   unit.Mono
+	auditedAt unit.Mono
+	audit     bool
+	lowPool   unit.Kbps // the least since the last sweep
+	orders    []Order
+	ordered   []*seat
+	scratch   []*seat
 }
 
-type seat struct {
-	node        unit.NodeID
-	quota, used unit.Kbps
-	signal      Signal
-	high        unit.Kbps
-	live        bool
-	waiting     bool
+// terms are what the link's state means for every sharer.
+type terms struct {
+	capacity, free, pool unit.Kbps
+	reserve              unit.Kbps // what the pool should hold
+	level                level
+	full                 bool
+	cost                 float64
+	toll                 unit.Kbps
 }
 
 // Seat notes a sharer that holds quota and has not been heard: one that a new leader finds in the
 // ledger, or one that has gone silent. All of its quota counts as used, and it gets no orders.
 func (d *Dealer) Seat(node unit.NodeID, quota unit.Kbps) {
-	d.update(node, func(s *seat) { s.quota, s.used, s.signal, s.live = quota, quota, Signal{}, false })
+	s := d.seat(node)
+	d.count(s, -1)
+	*s = seat{node: node, quota: quota, used: quota, queued: s.queued}
+	d.count(s, 1)
 }
 
 // Hear takes an edge's line, also the first one after a check-in. quota is the ledger's figure,
 // after this line's return and with every grant ordered so far. If urgent, the next Deal has an
 // Order for the edge.
-func (d *Dealer) Hear(_ unit.Mono, node unit.NodeID, sig Signal, used, quota unit.Kbps, urgent bool) {
-	d.update(node, func(s *seat) {
-		if (urgent || !s.live) && !s.waiting {
-			s.waiting = true
-			d.waiting = append(d.waiting, s)
-		}
-		s.quota, s.used, s.live = quota, min(sane(used), quota), true
-		s.signal = Signal{Rate: sane(sig.Rate), Base: sane(sig.Base), Need: sane(sig.Need)}
-	})
+func (d *Dealer) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quota unit.Kbps, urgent bool) {
+	s := d.seat(node)
+	d.count(s, -1)
+	if sig.Sizes.Samples >= min(d.common.Samples, remembered) {
+		d.common = sig.Sizes
+	}
+	d.trip = max(refillOf(sig.Refill), d.trip-d.trip/64)
+	s.answer = s.answer || urgent || !s.live
+	s.live, s.recalled, s.heardAt, s.fade, s.need = true, false, now, 1, 0
+	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
+	s.appraise(d.common)
+	d.count(s, 1)
+	d.enqueue(s)
 }
 
 // Leave forgets a sharer whose quota has gone: reclaimed, fenced or retired.
@@ -63,59 +88,201 @@ func (d *Dealer) Leave(node unit.NodeID) {
 // Deal appends what to send to orders, at most one for each edge, and says when to call it again
 // if nothing happens. sharers is how many edges have a path over the link, heard or not.
 // The grants add up to no more than the pool.
-func (d *Dealer) Deal(_ unit.Mono, b Books, sharers int, orders []Order) ([]Order, unit.Mono) {
-	free := max(b.Capacity-b.Fenced-d.taken, 0)
-	var wanted unit.Kbps
-	for _, s := range d.waiting {
-		wanted += max(s.used+s.signal.Need-s.quota, 0)
+func (d *Dealer) Deal(now unit.Mono, b Books, sharers int, orders []Order) ([]Order, unit.Mono) {
+	d.orders = orders
+	t := &d.terms
+	t.capacity, t.pool, t.free = b.Capacity, max(b.Pool, 0), max(b.Capacity-b.Fenced-d.taken, 0)
+	for _, s := range d.queue {
+		d.weighNeed(now, s)
 	}
-	pool := max(b.Pool, 0)
-	if wanted > pool && wanted <= free {
-		free -= wanted
-		d.dealt = most
+	since := now.Sub(d.sweptAt)
+	routine := since > 250*time.Millisecond
+	if routine {
+		d.age(now)
 	}
-	band := func(s *seat) Advice { return d.band(s, free, b.Capacity, sharers) }
+	wasFull := t.full
+	d.settle(sharers)
+	short := d.serve()
 
-	if free < d.dealt/2 {
-		d.dealt = free
-		for _, s := range d.seats {
-			if a := band(s); s.live && !s.waiting && a.High < s.high {
-				s.high = a.High
-				orders = append(orders, Order{Node: s.node, Advice: a, Send: Urgent})
-			}
+	next := unit.Never
+	d.lowPool = min(d.lowPool, t.pool)
+	grown := t.pool-d.lowPool > max(t.free/8, d.common.Usual/2) && t.pool > t.reserve
+	if routine || short > 0 || t.pool < t.reserve/4 || grown || d.audit || wasFull && !t.full {
+		// A sweep looks at every seat, so the more there are, the rarer it must be.
+		if gap := time.Duration(len(d.seats)) * 10 * time.Microsecond; since < gap && wasFull == t.full {
+			next = d.sweptAt.Add(gap)
+		} else {
+			d.sweep(now, short)
 		}
 	}
-	for _, s := range d.waiting {
-		s.waiting = false
+	for _, s := range d.ordered {
+		s.order = 0
+	}
+	orders, d.orders, d.ordered = d.orders, nil, d.ordered[:0]
+	return orders, next
+}
+
+// weighNeed decides how much to fetch for an edge's retries: nothing for a request that would
+// not fit anyway, which would only strip the other edges.
+func (d *Dealer) weighNeed(now unit.Mono, s *seat) {
+	free, least := d.terms.free, sane(s.signal.Least)
+	need := min(sane(s.signal.Need), max(least, free/2, s.slack()))
+	switch {
+	case now >= s.needEnds(d.trip):
+		need = 0
+	case least > free:
+		need = 0
+		// Edges keep quiet about what they free within their bands, so there may be room after all.
+		d.audit = d.audit || s.answer && least < 3*free && d.terms.toll == 0 && now.Sub(d.auditedAt) > stale
+	}
+	d.needs += need - s.need
+	s.need = need
+}
+
+// age discounts what was heard long ago.
+func (d *Dealer) age(now unit.Mono) {
+	for _, s := range d.seats {
 		if !s.live {
 			continue
 		}
-		a := band(s)
-		grant := min(max(s.used+max((a.Low+a.High)/2, s.signal.Need)-s.quota, 0), pool)
-		pool -= grant
-		s.quota += grant
-		s.high = a.High
-		d.dealt = max(d.dealt, free)
-		orders = append(orders, Order{Node: s.node, Grant: grant, Advice: a, Send: Quiet})
+		d.weighNeed(now, s)
+		fade := s.faded(now)
+		if fade < 0.8*s.fade || s.signal.Sizes.Samples < remembered && s.demand.large < float64(d.common.Large) {
+			d.count(s, -1)
+			s.fade = fade
+			s.appraise(d.common)
+			d.count(s, 1)
+		}
 	}
-	d.waiting = d.waiting[:0]
-	return orders, unit.Never
 }
 
-// band gives each edge what covers one refill, then a part of the rest by the root of its rate.
-func (d *Dealer) band(s *seat, free, capacity unit.Kbps, sharers int) Advice {
-	budget := float64(free) / 2
-	target := float64(s.signal.Base) * min(1, budget/float64(d.base+1))
-	unheard := float64(max(sharers-len(d.seats), 0)) * weigh(Signal{})
-	spare := max(budget-float64(d.base), 0) / 2 * weigh(s.signal) / (d.weight + unheard)
-	target += min(spare, float64(capacity)/16)
-	return Advice{Low: unit.Kbps(target / 2), High: unit.Kbps(target * 3 / 2), Full: free <= capacity/20}
+// settle works out the terms.
+func (d *Dealer) settle(sharers int) {
+	t := &d.terms
+	free, capacity := float64(t.free), float64(max(t.capacity, 1))
+	if t.full {
+		t.full = free < 0.04*capacity
+	} else {
+		t.full = free < 0.025*capacity
+	}
+
+	// The toll holds free capacity near the mark. One edge alone needs none, nor does a link on
+	// which nothing ends, so either can be filled to the brim.
+	mark := min(float64(d.comfort)-K.Comfort*float64(d.common.Large), float64(d.turnover)*K.TollT, K.TollCap*capacity)
+	t.toll = 0
+	if end := min(2.5*mark, 0.04*capacity); t.full && free < end && d.live > 1 {
+		even := min(float64(d.turnover)/float64(d.asked+1), 1)
+		odds := even * free / mark
+		if free > mark {
+			odds = even + (1-even)*math.Pow((free-mark)/(end-mark), K.Pow)
+		}
+		if odds < 0.99 {
+			typical := float64(sane(d.common.Mean)+sane(d.common.Large)) / 2
+			t.toll = unit.Kbps(typical/-math.Log(max(odds, 0.01))) + 1
+		}
+	}
+
+	budget := max(t.free-d.needs, 0)
+	if unheard := sharers - len(d.seats); unheard > 0 {
+		budget = unit.Kbps(float64(budget) * float64(len(d.seats)) / float64(sharers))
+	}
+	// The emptier the link, the more stays in the pool, for a surge or a very large request.
+	share := K.Tight - (K.Tight-0.4)*min(free/capacity/0.3, 1)
+	t.reserve = unit.Kbps(float64(budget) * K.Reserve)
+	t.cost = K.Msg * math.Pow(K.FullMsg/K.Msg, min(max((0.045-free/capacity)/0.02, 0), 1))
+	t.level = d.market.clear(budget-t.reserve, share, t.cost)
+	t.reserve += unit.Kbps(t.level.width * d.market.sway * (1/share - 1))
 }
 
-func weigh(s Signal) float64 { return math.Sqrt(float64(s.Rate + 10*unit.Mbps)) }
+// advise gives a seat's band under the present terms.
+func (d *Dealer) advise(s *seat) Advice {
+	t := &d.terms
+	// A dead edge strands its slack, and one that lost its disk needs some pool to start again.
+	limit := max(t.free/2, t.capacity/10, min(unit.Kbps(s.demand.peak), t.free))
+	stock := min(s.ladder.stock(t.level), limit)
+	half := min(t.level.width*s.ladder.sway, float64(t.capacity/8), float64(limit-stock))
+	// Once a band is wide enough to be quiet, more slack is better spent below it, against a surge.
+	below := unit.Kbps(half * half / (half + K.Below*s.demand.large) / 2)
+	keep := stock + unit.Kbps(half)
+	return Advice{
+		Low: stock + below, Keep: keep, High: keep + unit.Kbps(half) - below,
+		Free: t.free, Full: t.full, Toll: t.toll, Trip: micros(d.trip),
+	}
+}
 
-// update changes a seat and keeps the sums true.
-func (d *Dealer) update(node unit.NodeID, change func(*seat)) {
+// serve answers the queue from the pool: retries first, then whoever has most use for more.
+// It returns how much the pool lacked.
+func (d *Dealer) serve() (short unit.Kbps) {
+	t := &d.terms
+	for _, s := range d.queue {
+		if lack := -s.spare(); lack > 0 && t.pool > 0 {
+			d.tell(s, min(lack, t.pool), Quiet)
+		}
+	}
+	if len(d.queue) > 1 && t.pool > 0 {
+		slices.SortStableFunc(d.queue, func(a, b *seat) int {
+			return cmp.Compare(b.ladder.gradeAt(b.spare()), a.ladder.gradeAt(a.spare()))
+		})
+	}
+	waiting := d.queue[:0]
+	for _, s := range d.queue {
+		if s.queued = false; !s.live {
+			continue
+		}
+		a := d.advise(s)
+		lack := a.Keep - s.spare()
+		switch {
+		case s.answer || s.order > 0 || d.starved(s, a) && t.pool >= min(lack, unit.Kbps(s.demand.usual)/2):
+			d.tell(s, min(max(lack, 0), t.pool), Quiet)
+		case outdated(s.told, a):
+			d.tell(s, 0, Quiet)
+		}
+		if s.spare() < 0 || d.starved(s, a) {
+			short += a.Low - s.spare()
+			s.queued = true
+			waiting = append(waiting, s)
+		}
+	}
+	clear(d.queue[len(waiting):])
+	d.queue = waiting
+	return short
+}
+
+// starved reports whether a seat's slack is so far below its band that a message is worth sending.
+func (d *Dealer) starved(s *seat, a Advice) bool {
+	spare := s.spare()
+	return spare < a.Low && (spare < a.Low/2 && s.ladder.gradeAt(spare) > d.terms.level.grade+8 || s.ladder.risk(spare, a.Low) > K.Push*d.terms.cost*s.demand.requests)
+}
+
+// outdated reports whether an edge that has just spoken does so on terms that no longer hold.
+func outdated(told, a Advice) bool {
+	return a.High-a.Low > 2*(told.High-told.Low)+a.Low/4 || told.Full && !a.Full ||
+		told.Toll > 0 && (a.Toll == 0 || a.Toll > told.Toll*3/2)
+}
+
+// tell orders a line for a seat, or adds to the one that it has.
+func (d *Dealer) tell(s *seat, grant unit.Kbps, send Urgency) {
+	if s.order == 0 {
+		d.orders, d.ordered = append(d.orders, Order{Node: s.node}), append(d.ordered, s)
+		s.order = len(d.orders)
+	}
+	o := &d.orders[s.order-1]
+	s.quota += grant
+	d.terms.pool -= grant
+	s.told, s.answer = d.advise(s), false
+	o.Grant, o.Send, o.Advice = o.Grant+grant, max(o.Send, send), s.told
+	s.recalled = s.recalled || send == Urgent
+	o.Advice.Trim = s.recalled
+}
+
+func (d *Dealer) enqueue(s *seat) {
+	if !s.queued {
+		s.queued = true
+		d.queue = append(d.queue, s)
+	}
+}
+
+func (d *Dealer) seat(node unit.NodeID) *seat {
 	s := d.byNode[node]
 	if s == nil {
 		if d.byNode == nil {
@@ -125,15 +292,18 @@ func (d *Dealer) update(node unit.NodeID, change func(*seat)) {
 		d.byNode[node] = s
 		d.seats = append(d.seats, s)
 	}
-	d.count(s, -1)
-	change(s)
-	d.count(s, 1)
+	return s
 }
 
+// count adds a seat to the sums, or takes it out.
 func (d *Dealer) count(s *seat, sign unit.Kbps) {
 	d.taken += sign * s.used
-	d.base += sign * s.signal.Base
 	if s.live {
-		d.weight += float64(sign) * weigh(s.signal)
+		d.live += int(sign)
+		d.needs += sign * s.need
+		d.comfort += sign * s.comfort()
+		d.asked += sign * s.asked()
+		d.turnover += sign * s.turnover()
+		d.market.add(&s.ladder, sign)
 	}
 }

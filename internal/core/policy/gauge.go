@@ -7,93 +7,207 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// memory is how long demand is remembered.
-const memory = time.Second
+// stale is the age at which advice on how full a link is must be confirmed.
+const stale = time.Second
 
 // Gauge watches one edge's demand on one link. The zero Gauge is ready to use.
 //
 // Tell it of every event, then call Review before the next message could leave. Several events
 // may share one Review. Call Review too when quota changes, and at the time it last named.
 type Gauge struct {
+	started         bool
+	requests, frees pace
+	sizes           sizes
+	freedSize       float64 // the recent mean
+	refill          time.Duration
+
 	advice    Advice
-	refill    time.Duration
-	rate      float64 // Kbps a second, as of at
-	at        unit.Mono
-	size      unit.Kbps // the largest recent request
-	need      unit.Kbps
-	needUntil unit.Mono
-	askAfter  unit.Mono
+	advisedAt unit.Mono
+	owed      float64 // rejections that the toll has called for and not yet had
+
+	holds []hold // oldest first
+	need  unit.Kbps
+	news  bool // the steward should hear from this edge at once
+
+	toldUsed     unit.Kbps // the last Signal's figures
+	toldRequests float64
+	toldFreed    unit.Kbps
+	mayReturn    unit.Kbps
+	asking       bool
+	askedAt      unit.Mono
+	pleadAfter   unit.Mono
 }
 
-// Allows reports whether a request that fits in slack may be admitted. Treat a refusal as Short.
-func (g *Gauge) Allows(_ unit.Mono, rate, slack unit.Kbps) bool { return rate <= slack }
+// hold is slack set aside for the retry of a rejected request.
+type hold struct {
+	rate       unit.Kbps
+	due, until unit.Mono
+}
+
+// mostHolds bounds the memory and time spent on a flood of rejections.
+const mostHolds = 64
+
+// Decide says whether a request may take rate from slack. Call it once for each request and link.
+func (g *Gauge) Decide(now unit.Mono, rate, slack unit.Kbps) Verdict {
+	a := &g.advice
+	// A steward that does not answer cannot end its toll, so the toll lapses.
+	if a.Toll > 0 && !g.unanswered(now) {
+		// Carrying the remainder from request to request gives the odds without drawing lots.
+		g.owed += 1 - math.Exp(-float64(rate)/float64(a.Toll))
+		if g.owed <= 0.5 && rate <= slack {
+			return Fits
+		}
+		if g.owed = max(g.owed-1, -K.Credit); g.owed > -K.Behind || now < g.pleadAfter {
+			return Tolled
+		}
+	}
+	switch {
+	case rate <= slack:
+		return Fits
+	case rate > a.Free && (a.Full || now.Sub(g.advisedAt) < stale):
+		return NoRoom
+	}
+	return Short
+}
+
+func (g *Gauge) unanswered(now unit.Mono) bool {
+	return g.asking && now.Sub(g.askedAt) > g.RetryAfter()
+}
 
 // Admitted notes that rate was taken from slack.
-func (g *Gauge) Admitted(now unit.Mono, rate unit.Kbps) { g.note(now, rate) }
+func (g *Gauge) Admitted(now unit.Mono, rate unit.Kbps) {
+	g.note(now, rate)
+	for i, h := range g.holds {
+		if h.rate == rate && now >= h.due {
+			g.holds = append(g.holds[:i], g.holds[i+1:]...)
+			g.need -= rate
+			return
+		}
+	}
+}
 
-// Rejected notes a rejected request; call it for every link of the path. short says that this
-// link lacked the slack. hopeless says that some link which lacked it, this or another, is Full.
-func (g *Gauge) Rejected(now unit.Mono, rate unit.Kbps, short, hopeless bool) {
-	if hopeless && !short {
-		return
+// Rejected notes a rejected request; call it for every link of the path, with this link's verdict
+// and the worst of them all.
+func (g *Gauge) Rejected(now unit.Mono, rate unit.Kbps, own, worst Verdict) {
+	if worst.Full() && !own.Full() {
+		return // quota here would only lie idle
 	}
 	g.note(now, rate)
-	if short && (!hopeless || g.advice.Full) {
-		g.need, g.needUntil = rate, now.Add(4*g.RetryAfter())
+	switch {
+	case own == Tolled:
+		g.news = g.news || now.Sub(g.advisedAt) > stale && !g.asking
+		return
+	case own == NoRoom || own == Short && g.advice.Toll > 0:
+		if now < g.pleadAfter {
+			return
+		}
+		g.pleadAfter = now.Add(time.Duration(K.Plead) * g.RetryAfter())
+	}
+	if len(g.holds) < mostHolds {
+		due := now.Add(g.RetryAfter())
+		g.holds = append(g.holds, hold{rate, due, due.Add(max(g.RetryAfter(), time.Duration(K.Grace)*time.Millisecond))})
+		g.need += rate
+		g.news = g.news || own != Fits && (!g.asking || len(g.holds) <= 4)
 	}
 }
 
 // Freed notes that rate went back into slack, by a release or an expiry.
-func (g *Gauge) Freed(unit.Mono, unit.Kbps) {}
+func (g *Gauge) Freed(now unit.Mono, rate unit.Kbps) {
+	g.start(now)
+	g.freedSize += (float64(rate) - g.freedSize) / min(g.frees.count+1, remembered)
+	g.frees.tick(now, g.refillTime())
+}
 
 // Advised takes the Advice of a line from the steward. Pass lines in order, dropping stale ones.
-// refill is the time from an urgent report to this answer, or zero if this is no such answer.
+// refill is the time from an urgent report to its answer, or zero if that is not known.
 func (g *Gauge) Advised(now unit.Mono, a Advice, refill time.Duration) {
-	g.advice = Advice{Low: sane(a.Low), High: sane(a.High), Full: a.Full}
+	a.Low, a.Free, a.Toll = sane(a.Low), sane(a.Free), sane(a.Toll)
+	a.Keep = max(sane(a.Keep), a.Low)
+	a.High = max(sane(a.High), a.Keep)
+	g.advice, g.advisedAt, g.asking = a, now, false
+	g.mayReturn = min(unit.Kbps(K.May)*(a.High-a.Keep+g.sizes.largest()), unit.Kbps(K.MayT)*g.toldFreed)
 	if refill > 0 {
-		g.refill = g.refillTime() + (min(refill, time.Second)-g.refillTime())/4
-		g.askAfter = now.Add(g.refill)
+		g.refill = min(max(refill, shortestRefill), longestRefill)
 	}
 }
 
 // Review says what to do, given the link's figures. slack is quota less used.
-func (g *Gauge) Review(now unit.Mono, _, slack unit.Kbps) Move {
-	m := Move{Next: unit.Never}
-	if now >= g.needUntil {
-		g.need = 0
-	} else {
-		m.Next = g.needUntil
+func (g *Gauge) Review(now unit.Mono, used, slack unit.Kbps) Move {
+	for len(g.holds) > 0 && g.holds[0].until <= now {
+		g.need -= g.holds[0].rate
+		g.holds = g.holds[1:]
 	}
-	switch {
-	case slack > max(g.advice.High, g.need):
-		m.Return, m.Send = slack-max((g.advice.Low+g.advice.High)/2, g.need), Quiet
-	case slack >= max(g.advice.Low, g.need):
-	case now >= g.askAfter:
+	m := Move{Next: unit.Never}
+	if len(g.holds) > 0 {
+		m.Next = g.holds[0].until
+	}
+	a, spare := &g.advice, slack-g.need
+	if spare > a.High || a.Trim && spare > a.Keep {
+		// What an edge hands back while cut off is lost to it, so it risks little without an answer.
+		if back := spare - a.Keep; now.Sub(g.advisedAt) < g.refillTime() || back <= g.mayReturn {
+			m.Return, m.Send = back, Quiet
+			g.mayReturn = max(g.mayReturn-back, 0)
+		} else {
+			g.news = g.news || !g.asking
+		}
+	}
+	a.Trim = false
+	if g.news || g.runningLow(used, spare) || g.surging(now, spare) {
 		m.Send = Urgent
-		g.askAfter = now.Add(4 * g.refillTime())
-	default:
-		m.Next = min(m.Next, g.askAfter)
+		if !g.asking {
+			g.asking, g.askedAt = true, now
+		}
+		g.news = false
 	}
 	return m
 }
 
+// runningLow reports whether slack is below the band and the steward does not know. A steward
+// that does know sends more as soon as it can, so there is no call to ask twice.
+func (g *Gauge) runningLow(used, spare unit.Kbps) bool {
+	unreported := used - g.toldUsed
+	return spare < g.advice.Low && unreported > 0 && (!g.asking || float64(unreported) >= K.Pipe*float64(spare))
+}
+
+// surging reports whether demand has outgrown what the band was made for.
+func (g *Gauge) surging(now unit.Mono, spare unit.Kbps) bool {
+	if g.requests.last != now || g.requests.count < stretch {
+		return false
+	}
+	rate := g.requests.perSecond(now, g.refillTime())
+	soon := (2 + 4*rate*g.refillTime().Seconds()) * float64(g.sizes.largest())
+	return rate > 2.5*g.toldRequests && (float64(spare) < soon || g.advice.Full)
+}
+
 // Signal is what to put in the link's line. Call it whenever a line is sent, for any reason,
 // with the figures that the line carries, so after any return.
-func (g *Gauge) Signal(now unit.Mono, _, _ unit.Kbps) Signal {
-	g.decay(now)
-	return Signal{
-		Rate: unit.Kbps(g.rate),
-		Base: 2*g.size + unit.Kbps(2*g.rate*g.refillTime().Seconds()),
-		Need: g.need,
+func (g *Gauge) Signal(now unit.Mono, used, _ unit.Kbps) Signal {
+	g.start(now)
+	refill := g.refillTime()
+	g.toldUsed, g.toldRequests = used, g.requests.perSecond(now, refill)
+	s := Signal{
+		Requests: perThousandSeconds(g.toldRequests),
+		Freed:    unit.Kbps(min(g.frees.perSecond(now, refill)*g.freedSize, float64(most))),
+		Refill:   micros(refill),
+		Sizes:    g.sizes.summary(),
+		Need:     g.need,
+		Least:    g.need,
 	}
+	g.toldFreed = s.Freed
+	for _, h := range g.holds {
+		s.Least = min(s.Least, h.rate)
+	}
+	return s
 }
 
 // Full reports whether the link is full, as far as this edge knows.
 func (g *Gauge) Full() bool { return g.advice.Full }
 
-// RetryAfter is when a request that has just been Rejected as short here is worth repeating.
-// Answer with the longest over the short links.
-func (g *Gauge) RetryAfter() time.Duration { return 4 * g.refillTime() }
+// RetryAfter is when a request that has just been refused here is worth repeating: after an ask,
+// a recall from other edges and a grant. Answer with the longest over the links that refused.
+func (g *Gauge) RetryAfter() time.Duration {
+	return 2*g.refillTime() + 2*max(g.refillTime(), refillOf(g.advice.Trip)) + 10*time.Millisecond
+}
 
 func (g *Gauge) refillTime() time.Duration {
 	if g.refill == 0 {
@@ -103,12 +217,15 @@ func (g *Gauge) refillTime() time.Duration {
 }
 
 func (g *Gauge) note(now unit.Mono, rate unit.Kbps) {
-	g.decay(now)
-	g.rate += float64(rate) / memory.Seconds()
-	g.size = max(rate, g.size-g.size/64)
+	g.start(now)
+	g.requests.tick(now, g.refillTime())
+	g.sizes.add(rate)
 }
 
-func (g *Gauge) decay(now unit.Mono) {
-	g.rate *= math.Exp(-float64(now.Sub(g.at)) / float64(memory))
-	g.at = now
+func (g *Gauge) start(now unit.Mono) {
+	if !g.started {
+		g.started = true
+		g.requests.start(now)
+		g.frees.start(now)
+	}
 }

@@ -4,6 +4,12 @@
 // Each edge keeps a Gauge for each of its links, and a steward's leader keeps a Dealer for each
 // of its links. They talk in Signals and Advice, which ride beside the running totals. Both are
 // soft state: they may be thrown away at any time, and any values in a message are harmless.
+//
+// The Gauge measures how often requests come, how large they are and how long a refill takes.
+// The Dealer turns that into a ladder: successive amounts of slack, each with the false rejects
+// it would prevent. Free capacity goes to the most valuable rungs of all ladders first, and
+// what is left widens the band within which an edge stays silent. When demand exceeds a link, a
+// toll makes every edge turn requests away with the odds that one central counter would give.
 package policy
 
 import (
@@ -14,19 +20,51 @@ import (
 
 // Signal is what an edge tells a steward about its demand on one link.
 type Signal struct {
-	_    struct{}  `cbor:",toarray"`
-	Rate unit.Kbps // bandwidth requested each second, rejected requests included
-	Base unit.Kbps // slack that covers one refill
-	Need unit.Kbps // slack that a rejected request is waiting for
+	_        struct{}  `cbor:",toarray"`
+	Requests uint32    // in a thousand seconds, rejected ones included
+	Freed    unit.Kbps // by releases and expiries, in a second
+	Refill   uint32    // microseconds
+	Sizes    Sizes
+	Need     unit.Kbps // slack that rejected requests will come back for
+	Least    unit.Kbps // the smallest of those requests
 }
 
-// Advice is what a steward tells an edge about one link: the band for its slack.
+// Sizes sums up an edge's recent requests.
+type Sizes struct {
+	_       struct{} `cbor:",toarray"`
+	Samples uint8
+	Mean    unit.Kbps
+	Usual   unit.Kbps // covers three in four
+	Large   unit.Kbps // covers nearly all
+	Peak    unit.Kbps
+}
+
+// Advice is what a steward tells an edge about one link.
 type Advice struct {
 	_    struct{}  `cbor:",toarray"`
-	Low  unit.Kbps // ask below this
-	High unit.Kbps // hand back above this
-	Full bool
+	Low  unit.Kbps // ask when slack is below this
+	Keep unit.Kbps // what an ask or a return brings slack to
+	High unit.Kbps // hand back when slack is above this
+	Trim bool      // hand back what is above Keep now
+	Free unit.Kbps // what nobody has reserved, as far as the steward knows
+	Full bool      // the steward will say when this ends
+	Toll unit.Kbps // if not zero, admit a request with the odds exp(-rate/Toll)
+	Trip uint32    // the longest refill among the link's sharers, in microseconds
 }
+
+// Verdict is one link's answer to a request. Later ones are worse.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Fits   Verdict = iota
+	Short          // the link has room, and quota is being fetched
+	NoRoom         // the link has no room, as far as the edge knows
+	Tolled         // demand exceeds the link, and this request is among those turned away
+)
+
+// Full reports whether a caller is to be told that the link is full.
+func (v Verdict) Full() bool { return v >= NoRoom }
 
 // Urgency is whether and how a link's line is to be sent.
 type Urgency uint8
@@ -66,5 +104,16 @@ const most = 1000 * unit.Tbps
 
 func sane(k unit.Kbps) unit.Kbps { return min(max(k, 0), most) }
 
-// firstRefill stands in for the refill time until one has been measured.
-const firstRefill = 20 * time.Millisecond
+const (
+	// firstRefill stands in for the refill time until one has been measured.
+	firstRefill = 10 * time.Millisecond
+	// A refill is taken to last between these. The shortest allows for a scheduler's hiccup.
+	shortestRefill = 4 * time.Millisecond
+	longestRefill  = 2 * time.Second
+)
+
+func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }
+
+func refillOf(micros uint32) time.Duration {
+	return min(max(time.Duration(micros)*time.Microsecond, shortestRefill), longestRefill)
+}

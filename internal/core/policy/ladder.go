@@ -29,7 +29,7 @@ type rung struct {
 
 // ladder is what slack is worth to one edge.
 type ladder struct {
-	rungs [3 + cushionRungs]rung
+	rungs [3 + 2*cushionRungs]rung
 	// sway is how widely its slack wanders. With a band of width w, a random walk of variance v
 	// a second sends messages in proportion to v/w², so the fewest are sent in all when widths
 	// follow the cube root of v.
@@ -38,7 +38,8 @@ type ladder struct {
 
 // demand is a Signal made safe to compute with.
 type demand struct {
-	requests, frees          float64 // a second
+	requests                 float64 // a second
+	freed                    float64 // kbps a second
 	refill                   float64 // seconds
 	mean, usual, large, peak float64 // kbps; positive, and rising from usual to peak
 }
@@ -65,12 +66,13 @@ func newLadder(d demand) ladder {
 	during := d.requests * d.refill * K.Margin
 	square := d.mean * (d.mean + d.large) / 2
 	step := max(d.large, math.Sqrt(during*square))
-	drift := (during + max(d.requests-d.frees, 0)*d.refill) * d.mean
+	drift := max(d.requests*d.mean-d.freed, 0) * d.refill
 	overlap := during * d.mean / d.large // in large requests
 	share := min(overlap, 1) * K.Share
 	for i := range cushionRungs {
-		set(3+i, step+drift, share)
-		drift, share = 0, share*min(overlap, 0.7)/float64(i+2)
+		set(3+2*i, step*K.A+drift, share*K.B)
+		set(4+2*i, step*(1-K.A), share*(1-K.B))
+		drift, share = 0, share*min(overlap*K.C, K.D)/float64(i+2)
 	}
 	l.sway = math.Cbrt(2 * d.requests * square)
 	return l
@@ -135,11 +137,12 @@ func (m *market) add(l *ladder, sign unit.Kbps) {
 
 // clear finds the level at which rungs and bands use up the budget. Bands get only the given
 // share of what they are charged for; the rest stays in the pool.
-func (m *market) clear(budget unit.Kbps, share float64) level {
+func (m *market) clear(budget unit.Kbps, share, cost float64) level {
+	scale := math.Cbrt(3 * cost)
 	left, sway := float64(budget), m.sway/share+1
 	for g := grades - 1; g > 0; g-- {
 		wanted := float64(m.wanted[g])
-		narrow, wide := widths[g]*K.Msg, widths[g-1]*K.Msg
+		narrow, wide := widths[g]*scale, widths[g-1]*scale
 		if left-wanted < sway*wide {
 			part := max(left-sway*narrow, 0) / (wanted + sway*(wide-narrow))
 			return level{grade(g), part, min(narrow+part*(wide-narrow), left/sway)}
@@ -154,10 +157,7 @@ func (m *market) clear(budget unit.Kbps, share float64) level {
 var worths, widths = func() (worths, widths [grades]float64) {
 	for g := range grades {
 		worths[g] = math.Exp(lowestWorth + float64(g)/gradesPerE)
-		widths[g] = math.Cbrt(3 * messageCost / worths[g])
+		widths[g] = math.Cbrt(1 / worths[g])
 	}
 	return worths, widths
 }()
-
-// messageCost is how many false rejects it is worth risking to save one message.
-const messageCost = 1e-4

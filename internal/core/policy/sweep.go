@@ -68,7 +68,7 @@ func (d *Dealer) push() {
 		case s.told.Full && !a.Full:
 			takers = append(takers, s)
 		case s.recalled || t.pool <= t.reserve/2:
-		case a.Low > 4*s.told.Low+unit.Kbps(s.demand.large), s.ladder.risk(s.told.Low, a.Low) > K.Push*s.demand.requests && a.Low-s.told.Low >= unit.Kbps(s.demand.usual/2):
+		case a.Low > 4*s.told.Low+unit.Kbps(s.demand.large), s.ladder.risk(s.told.Low, a.Low) > K.Push*t.cost*s.demand.requests && a.Low-s.told.Low >= unit.Kbps(s.demand.usual/2):
 			takers = append(takers, s)
 		}
 	}

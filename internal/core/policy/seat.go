@@ -44,7 +44,7 @@ func (s *seat) appraise(common Sizes) {
 	}
 	d := demand{
 		requests: float64(max(s.signal.Requests, 1)) / 1000 * s.fade,
-		frees:    float64(s.signal.Frees) / 1000 * s.fade,
+		freed:    float64(sane(s.signal.Freed)) * s.fade,
 		refill:   refillOf(s.signal.Refill).Seconds(),
 		mean:     float64(max(sane(z.Mean), 1)),
 		usual:    float64(max(sane(z.Usual), 1)),
@@ -71,10 +71,15 @@ func (s *seat) comfort() unit.Kbps {
 
 // turnover is the bandwidth it frees in a second.
 func (s *seat) turnover() unit.Kbps {
-	return unit.Kbps(min(s.demand.frees*s.demand.mean, float64(most)))
+	return unit.Kbps(s.demand.freed)
+}
+
+// asked is the bandwidth it is asked for in a second.
+func (s *seat) asked() unit.Kbps {
+	return unit.Kbps(min(s.demand.requests*s.demand.mean, float64(most)))
 }
 
 // needEnds is when the edge will have stopped waiting for a retry.
 func (s *seat) needEnds(trip time.Duration) unit.Mono {
-	return s.heardAt.Add(8*trip + 20*time.Millisecond)
+	return s.heardAt.Add(8*trip + time.Duration(K.Grace+20)*time.Millisecond)
 }
