@@ -71,34 +71,34 @@ func (m *meter) note(ev workload.Event) {
 	m.second.events = append(m.second.events, report.Printable(name))
 }
 
-// showProgress prints a line for each second of the run.
+// showProgress prints a line for each second of the run. A part leaves out what it cannot know.
 func (b *Bench) showProgress(ctx context.Context) {
-	const row = "%5s %9s %9s %7s %7s %9s %9s  %s"
 	link, _ := b.rec.Network.FindLink(b.rec.Focus)
-	capacity := b.rec.Network.Links[link].Capacity
-	heading := ""
-	if b.whole() {
-		heading = b.rec.Focus + " reserved"
+	row := func(at, requests, rejected, errors, p99, hotRequests, hotAdmitted, fill string, events ...string) {
+		text := fmt.Sprintf("%5s %9s %9s %7s %7s", at, requests, rejected, errors, p99)
+		if b.whole() {
+			text += fmt.Sprintf(" %10s %9s  %s", hotRequests, hotAdmitted, fill)
+		}
+		b.say("%s", strings.Join(append([]string{text}, events...), "  "))
 	}
-	b.say("\n%5s %-35s %s", "", " all edges", " hot edge, "+b.rec.HotEdge)
-	b.say(row, "time", "requests", "rejected", "errors", "p99 ms", "requests", "admitted", heading)
+	if b.say(""); b.whole() {
+		b.say("%6s %-35s %s", "", "all edges", b.rec.HotEdge+" alone")
+	}
+	row("time", "requests", "rejected", "errors", "p99 ms", "requests", "admitted", "link "+b.rec.Focus)
 	for at := time.Second; at < b.rec.Duration+time.Second && sleep(ctx, min(at, b.rec.Duration)-b.now()); at += time.Second {
 		b.mu.Lock()
 		s, live := b.meter.second, b.meter.focus
 		b.meter.second = second{}
 		b.mu.Unlock()
-		if b.whole() {
-			s.events = append([]string{bar(float64(live) / float64(capacity))}, s.events...)
-		}
 		n := report.Count[int]
-		b.say(row, fmt.Sprintf("%d s", at/time.Second), n(s.answers), n(s.rejects), n(s.errors),
-			fmt.Sprintf("%.1f", s.latency.Summary().P99), n(s.hotAnswers), n(s.hotAdmits), strings.Join(s.events, "  "))
+		row(fmt.Sprintf("%d s", at/time.Second), n(s.answers), n(s.rejects), n(s.errors), fmt.Sprintf("%.1f", s.latency.Summary().P99),
+			n(s.hotAnswers), n(s.hotAdmits), bar(float64(live)/float64(b.rec.Network.Links[link].Capacity)), s.events...)
 	}
 	b.say("")
 }
 
 func bar(fill float64) string {
-	const width = 20
+	const width = 12
 	n := min(max(int(fill*width), 0), width)
 	return fmt.Sprintf("%s%s %5.1f%%", strings.Repeat("#", n), strings.Repeat(".", width-n), 100*fill)
 }
