@@ -1,0 +1,47 @@
+# Whose word a restart needs
+
+## The problem
+
+An edge whose disk went back in time has forgotten admits, and will spend their quota again. The starting design names
+witnesses (backups and stewards) but leaves open whose answer a restart must wait for. Every choice trades a hole
+against an outage. These were weighed by argument and then attacked in the simulator.
+
+| Rule | Hole | Outage |
+| --- | --- | --- |
+| The link's steward alone | It hears a position only with a return or a renewal, up to 10 s old. | None |
+| Every backup | None | One dead backup stops the restart: 19% of restarts while a tenth of the fleet is down. |
+| One backup, then the steward alone after a time-out | The time-out is a switch that turns safety off. | None |
+| One backup, then fence everything after a time-out | None | Hours of lost capacity for what was probably a healthy disk. |
+| **One backup, and up to 250 ms for the other** (chosen) | The backup that answers was itself behind, and the disk went back in place. | Both backups dead: 1% while a tenth is down. |
+
+One backup is in the edge's region and one outside, so a region that is cut off and a region that is killed each
+leave one. Copies and wipes never depend on this rule: file identity and emptiness show them.
+
+## Things that were not obvious
+
+- **Check-in must wait for the backup too**, not only admission. A rolled-back edge that checks in first sees its
+  forgotten admits as slack, and hands them back to the pool.
+- **So must expiry.** An old disk would end a reservation whose extension only a backup knows, and its tombstone would
+  then beat the restored record.
+- **Runs are not enough; a life is needed.** After a wipe, each steward remembers a different run of the old disk. With
+  only runs to compare, every late steward looked like a new loss, and each would have fenced the fresh quota again.
+  Marks carry a life id, and a life that is known to be lost is not news.
+- **A restored reservation that expires is still unknown.** Its extension may have been in the 40 ms that were lost. It
+  leaves a tombstone under a second key, so a delayed Reserve is refused while Get says "may have been lost".
+- **A late backup can revive.** It may come back minutes after the restore with a record that was released meanwhile. Ids
+  that end while a backup is unheard are kept for the whole 10 minutes in which a copy is still accepted.
+- **Wrong guess:** an empty disk was first taken as lost only if a witness remembered something. The simulator showed an
+  edge saying "not found" for live ids after its witnesses had lost their memory too. Any empty disk that `init` did not
+  make is now lost.
+
+## Backups do not sync each frame
+
+At 25 shipments a second to two backups, 400 edges on one test disk would add 20,000 syncs a second to a disk that does
+12,000. A backup writes at once and syncs within a second. That loses admits only if the owner's disk is destroyed in
+the same second that both backups lose power, and their bandwidth is fenced even then.
+
+## Refounding
+
+A refounded steward fences each link whole and lets each edge claim what it uses. Two details matter. An edge that is
+itself in doubt may claim, but cannot lift the fence, since the old ledger's fence for it is gone. And a capacity raised
+while claims are outstanding goes into the fence, because the old ledger may have been draining from that higher figure.

@@ -1,0 +1,38 @@
+# Time: a lower bound, and whether to trust it
+
+## The problem
+
+A step of any size on one node, running, suspended or down, must neither overbook nor end a reservation early. A node
+cannot tell a step of the wall clock from a suspension that its monotonic clock missed, and at start it has only the
+wall clock.
+
+## Options
+
+- **Use the wall clock, and check it against peers now and then.** A step of a year ends every reservation before the
+  first check.
+- **Take the peers' median as the time.** More available: a node with a bad clock would carry on. But the cluster's time
+  then floats free of any real clock, and nobody is told to fix the machine.
+- **Keep a time that is always a lower bound, plus a flag** (chosen). It starts at the log's watermark and runs on the
+  monotonic clock. It jumps to the wall clock only when a peer confirms that. Expiry uses it at all times, because late is
+  safe. Admits, horizons and reclaims need the flag as well.
+
+The lower bound gives a useful asymmetry: one trusted peer that is *ahead* proves that this node is behind, while it takes
+two to outvote it otherwise.
+
+A forward leap of the wall clock drops the flag until a peer answers, which is one round trip. On an edge that is also cut
+off, that lasts until the heal. We chose the outage: the other reading of the same evidence is that the machine slept,
+and then each admit would be granted a ttl that has already run out.
+
+## The reclaim stopwatch
+
+Reclaim needs monotonic time as well, counted so that elections neither shorten nor restart the wait. Restarting the
+count at each election is safe but, with `max_ttl` at four hours, may never end. So the ledger holds a stopwatch. The
+leader writes its reading before it sets a horizon, and twice a second while anybody is silent. A follower adds what it has seen
+pass since it applied the last reading. That can only lag, by one commit per election plus any time in which all replicas
+were down.
+
+## Wrong guess
+
+`Now` was refreshed only when the clocks were read. A cluster of one adopts its wall clock when it learns that it has no peers, so for
+one step it was trusted while still reading 1970. The simulator found a wiped single node that dated its disk then, and
+founded its steward a second time.
