@@ -89,7 +89,8 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 }
 
 func (e *Edge) report(now unit.Mono, a *account) {
-	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.state.Lineage.Head().Run, Pos: e.log.saved, EndFences: a.endFences}
+	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.state.Lineage.Head().Run, EndFences: a.endFences}
+	r.Pos = max(e.log.saved, a.gate) // synced by the time it leaves, and past the releases behind its returns
 	renew, to := now >= a.renewAt, a.leader
 	if renew {
 		// The spread keeps edges that started together from renewing together.

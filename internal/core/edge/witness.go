@@ -139,8 +139,11 @@ func (e *Edge) catchUp(now unit.Mono) unit.Mono {
 func (e *Edge) date() {
 	if e.state.Born == 0 {
 		e.state.Born = e.clock.Now()
-		e.state.DoubtUntil = max(e.state.DoubtUntil, e.state.Born.Add(e.plan.MaxTTL+Allowance))
 		e.saveState()
+	}
+	if e.inDoubt() || e.state.Lost && !e.witness.confirmed {
+		// Checked again and again, since a wiped node may learn only later that max_ttl was once higher.
+		e.doubtUntil(e.state.Born.Add(max(e.plan.MaxTTL, e.plan.Reach) + Allowance))
 	}
 	for _, k := range e.undated {
 		if _, state := e.book.Find(k); state == book.Dead {
