@@ -76,7 +76,7 @@ type AdmissionServiceClient interface {
 	// Batch applies operations in order. It is no transaction: each has its own result.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// BatchStream is Batch without waiting, and the fastest way in. Batches are applied in the
-	// order sent, and each gets one response, in that order. gRPC only.
+	// order sent, and each gets one response, in that order. It needs HTTP/2.
 	BatchStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error)
 }
 
@@ -218,7 +218,7 @@ type AdmissionServiceServer interface {
 	// Batch applies operations in order. It is no transaction: each has its own result.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// BatchStream is Batch without waiting, and the fastest way in. Batches are applied in the
-	// order sent, and each gets one response, in that order. gRPC only.
+	// order sent, and each gets one response, in that order. It needs HTTP/2.
 	BatchStream(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error
 	mustEmbedUnimplementedAdmissionServiceServer()
 }

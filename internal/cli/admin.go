@@ -191,5 +191,6 @@ func (a *admin) attest(yes bool, name, statement string) error {
 		}
 	case <-a.cmd.Context().Done():
 	}
+	a.cmd.PrintErrln()
 	return errors.New("not attested, so nothing was changed; a script can attest with --yes")
 }

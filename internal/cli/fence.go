@@ -55,11 +55,11 @@ func (a *admin) endFences(name string, yes bool) error {
 		a.say("%s has no fence.\n", name)
 		return nil
 	}
-	err = a.attest(yes, name, fmt.Sprintf(`This drops the %d reservations that %s restored, and returns its fenced quota to the pools.
+	err = a.attest(yes, name, fmt.Sprintf(`This returns the fenced quota of %s to the pools, and drops its restored reservations (%d).
 You attest that:
   - the process that ran from its old disk is gone, and will never run again;
   - no traffic still flows under any reservation that it admitted, listed or not.
-If either is untrue, links can be overbooked.`, edge.Restored, name))
+If either is untrue, links can be overbooked.`, name, edge.Restored))
 	if err != nil {
 		return err
 	}

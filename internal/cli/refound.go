@@ -30,7 +30,7 @@ each link until all that the other edges could have admitted has expired.
 
 It is refused while the steward has a leader. The first steward in 'headroom status' orders all
 changes, so if that one is lost too, refound it first.`,
-		Example: "  headroom refound north",
+		Example: "  headroom refound north-s1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return withAdmin(cmd, &to, func(a *admin) error { return a.refound(args[0], yes) })

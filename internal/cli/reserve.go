@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
@@ -88,7 +89,7 @@ func reserve(cmd *cobra.Command, to *target, request *v1.ReserveRequest) error {
 	reservation, err := edge.Reserve(ctx, request)
 	if rejected, ok := errors.AsType[*client.RejectedError](err); ok {
 		err = fmt.Errorf("rejected at link %s: %s. Try again after %s; 'headroom link %[1]s' shows who holds it",
-			printable(rejected.Link), reasonsInWords[rejected.Reason], rejected.RetryAfter)
+			printable(rejected.Link), reasonsInWords[rejected.Reason], rejected.RetryAfter.Round(time.Millisecond))
 		if to.json {
 			rejection := &v1.Rejection{Reason: rejected.Reason, Link: rejected.Link, RetryAfter: durationpb.New(rejected.RetryAfter)}
 			err = errors.Join(err, printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection}}))

@@ -82,7 +82,7 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	}
 	fmt.Fprintf(w, "Topology version %d, seen from %s.\n", c.PlanVersion, c.SeenFrom)
 	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", strings.Join(healths, ", "), c.LinkCount)
-	fmt.Fprintf(w, "Rejects since edges started: %s.\n\n", rejectsInWords(c.Rejects))
+	fmt.Fprintf(w, "Rejects since edges started, as last reported: %s.\n\n", rejectsInWords(c.Rejects))
 
 	stewards := newTable(w, "STEWARD", "LEADER", "MEMBERS")
 	for _, s := range c.Stewards {

@@ -4,6 +4,7 @@ package operator
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -97,6 +98,7 @@ func nodeNames(p *plan.Plan, ids []unit.NodeID) []string {
 	for i, id := range ids {
 		names[i] = nodeName(p, id)
 	}
+	slices.Sort(names)
 	return names
 }
 

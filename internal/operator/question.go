@@ -127,9 +127,7 @@ func (s *Service) aboutSteward(q question) reply {
 	)
 	s.node.Do(func(c Core) {
 		r.Rank = c.Plan().Rank()
-		if books, hosted = c.Steward(q.Steward, false); books.Leading && q.Topic == topicLink {
-			books, _ = c.Steward(q.Steward, true)
-		}
+		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
 	})
 	r.Leading = hosted && books.Leading
 	switch {

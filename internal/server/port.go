@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,22 +13,19 @@ import (
 	"golang.org/x/net/netutil"
 )
 
-// http2Greeting begins every HTTP/2 connection, and no HTTP/1 request.
-const http2Greeting = "PRI "
-
-// port splits one listener's connections by HTTP version, so that gRPC gets grpc-go's own
-// transport, which is several times as fast as net/http's HTTP/2.
+// port splits one listener's connections by their first request, so that gRPC gets grpc-go's
+// own transport, which is several times as fast as net/http's HTTP/2.
 type port struct {
-	listener     net.Listener
-	tls          *tls.Config
-	log          *slog.Logger
-	http1, http2 *side
+	listener  net.Listener
+	tls       *tls.Config
+	log       *slog.Logger
+	web, grpc *side
 }
 
 func newPort(l net.Listener, config *tls.Config, log *slog.Logger) *port {
 	if config != nil {
-		// The server's order decides. curl and browsers offer both and get HTTP/1.1; gRPC
-		// clients offer only h2.
+		// The server's order decides. Browsers offer both and must get HTTP/1.1: they connect
+		// ahead of need, and on HTTP/2 that would pass for gRPC.
 		config = config.Clone()
 		config.NextProtos = []string{"http/1.1", "h2"}
 	}
@@ -37,15 +33,15 @@ func newPort(l net.Listener, config *tls.Config, log *slog.Logger) *port {
 		listener: netutil.LimitListener(l, maxConnections),
 		tls:      config,
 		log:      log,
-		http1:    newSide(l.Addr()),
-		http2:    newSide(l.Addr()),
+		web:      newSide(l.Addr()),
+		grpc:     newSide(l.Addr()),
 	}
 }
 
 // run accepts connections until ctx ends or the listener is closed.
 func (p *port) run(ctx context.Context) {
-	defer p.http1.Close()
-	defer p.http2.Close()
+	defer p.web.Close()
+	defer p.grpc.Close()
 	defer context.AfterFunc(ctx, func() { _ = p.listener.Close() })()
 	for {
 		conn, err := p.listener.Accept()
@@ -70,8 +66,8 @@ func (p *port) route(ctx context.Context, conn net.Conn) {
 	if p.tls != nil {
 		conn = tls.Server(conn, p.tls)
 	}
-	greeting := make([]byte, len(http2Greeting))
-	if _, err := io.ReadFull(conn, greeting); err != nil {
+	isGRPC, first, err := sniff(conn)
+	if err != nil {
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 			_, _ = io.WriteString(raw, "HTTP/1.0 400 Bad Request\r\n\r\nThis edge serves TLS: use https.\n")
 		}
@@ -80,28 +76,15 @@ func (p *port) route(ctx context.Context, conn net.Conn) {
 	if !inTime() {
 		return
 	}
-	to := p.http1
-	if string(greeting) == http2Greeting {
-		to = p.http2
+	to := p.web
+	if isGRPC {
+		to = p.grpc
 	}
 	select {
-	case to.conns <- &greeted{Conn: conn, greeting: *bytes.NewReader(greeting)}:
+	case to.conns <- &replayed{Conn: conn, first: first}:
 	case <-to.closed:
 		_ = raw.Close()
 	}
-}
-
-// greeted is a connection whose first bytes are put back.
-type greeted struct {
-	net.Conn
-	greeting bytes.Reader
-}
-
-func (c *greeted) Read(b []byte) (int, error) {
-	if c.greeting.Len() > 0 {
-		return c.greeting.Read(b)
-	}
-	return c.Conn.Read(b)
 }
 
 // side is the net.Listener that one of the two servers sees.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
@@ -15,7 +16,7 @@ import (
 	"headroom/internal/operator"
 )
 
-// routes serves the gRPC services' own methods over HTTP/1.1, in the Connect protocol.
+// routes serves the gRPC services' own methods through net/http, in the Connect protocol.
 type routes struct {
 	mux   *http.ServeMux
 	guard guard
@@ -29,9 +30,7 @@ func (r routes) admission(a *admission) {
 	forClients(r, v1.AdmissionService_Get_FullMethodName, a.Get)
 	forClients(r, v1.AdmissionService_List_FullMethodName, a.List)
 	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.Batch)
-	r.mux.HandleFunc("POST "+v1.AdmissionService_BatchStream_FullMethodName, func(w http.ResponseWriter, r *http.Request) {
-		refuse(w, r, status.Error(codes.Unimplemented, "BatchStream needs gRPC; over plain HTTP, call Batch"))
-	})
+	r.mux.Handle("POST "+v1.AdmissionService_BatchStream_FullMethodName, r.guard.client(streaming(a)))
 }
 
 func (r routes) operator(o *operator.Service) {
@@ -57,8 +56,12 @@ func forAdmin[Q, A any](r routes, name string, method func(context.Context, *Q) 
 }
 
 var (
-	codecs      = connect.WithHandlerOptions(connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
-	errorWriter = connect.NewErrorWriter(codecs)
+	options = connect.WithHandlerOptions(
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithCompressMinBytes(math.MaxInt), // gzip would take the one core from admissions
+	)
+	errorWriter = connect.NewErrorWriter(options)
 )
 
 func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), maxBytes int) http.Handler {
@@ -70,9 +73,7 @@ func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), 
 			}
 			return answer, nil
 		},
-		codecs,
-		connect.WithReadMaxBytes(maxBytes),
-		connect.WithCompressMinBytes(math.MaxInt), // gzip would take the one core from admissions
+		options, connect.WithReadMaxBytes(maxBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The library refuses other content types too, but with an empty body.
@@ -86,8 +87,40 @@ func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), 
 	})
 }
 
+type connectStream struct {
+	*connect.BidiStream[v1.BatchRequest, v1.BatchResponse]
+	ctx context.Context
+}
+
+func (s connectStream) Context() context.Context        { return s.ctx }
+func (s connectStream) Recv() (*v1.BatchRequest, error) { return s.Receive() }
+
+func streaming(a *admission) http.Handler {
+	handler := connect.NewBidiStreamHandler(v1.AdmissionService_BatchStream_FullMethodName,
+		func(ctx context.Context, s *connect.BidiStream[v1.BatchRequest, v1.BatchResponse]) error {
+			if err := a.serveStream(connectStream{s, ctx}); err != nil {
+				return connectError(err)
+			}
+			return nil
+		},
+		options, connect.WithReadMaxBytes(api.MaxMessageBytes),
+	)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The server's time limits are for single calls.
+		control := http.NewResponseController(w)
+		if r.ProtoMajor < 2 || errors.Join(control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})) != nil {
+			refuse(w, r, status.Error(codes.Unimplemented, "BatchStream needs HTTP/2; over HTTP/1.1, call Batch"))
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
 // connectError converts a gRPC status. The two protocols number their codes alike.
 func connectError(err error) *connect.Error {
+	if own, ok := errors.AsType[*connect.Error](err); ok {
+		return own
+	}
 	s := status.Convert(err)
 	return connect.NewError(connect.Code(s.Code()), errors.New(s.Message()))
 }

@@ -100,7 +100,10 @@ func New(c Config) (*Server, error) {
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
+		Protocols:         new(http.Protocols),
 	}
+	s.http.Protocols.SetHTTP1(true)
+	s.http.Protocols.SetUnencryptedHTTP2(true) // the port has already taken off any TLS
 	return s, nil
 }
 
@@ -114,8 +117,8 @@ func (s *Server) Serve(l net.Listener) error {
 	p := newPort(l, s.config.TLS, s.config.Log)
 	var servers sync.WaitGroup
 	// Each returns only when its side of the port is closed.
-	servers.Go(func() { _ = s.grpc.Serve(p.http2) })
-	servers.Go(func() { _ = s.http.Serve(p.http1) })
+	servers.Go(func() { _ = s.grpc.Serve(p.grpc) })
+	servers.Go(func() { _ = s.http.Serve(p.web) })
 	p.run(s.stopping)
 	servers.Wait()
 	return nil

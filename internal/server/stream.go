@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io"
 
@@ -25,7 +26,18 @@ type pipeline struct {
 	ended   error // why reading ended; set before flights is closed
 }
 
+// batchStream is what gRPC's and Connect's streams have in common.
+type batchStream interface {
+	Context() context.Context
+	Recv() (*v1.BatchRequest, error)
+	Send(*v1.BatchResponse) error
+}
+
 func (a *admission) BatchStream(stream v1.AdmissionService_BatchStreamServer) error {
+	return a.serveStream(stream)
+}
+
+func (a *admission) serveStream(stream batchStream) error {
 	defer a.streams.Add(-1)
 	if a.streams.Add(1) > maxStreams {
 		return status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", maxStreams)
@@ -53,8 +65,8 @@ func (a *admission) BatchStream(stream v1.AdmissionService_BatchStreamServer) er
 	}
 }
 
-// read ends with the stream's context, at the latest, which ends when BatchStream returns.
-func (a *admission) read(stream v1.AdmissionService_BatchStreamServer, p *pipeline) error {
+// read ends with the stream's context, at the latest, which ends when serveStream returns.
+func (a *admission) read(stream batchStream, p *pipeline) error {
 	for {
 		m, err := stream.Recv()
 		if err != nil {

@@ -1,0 +1,93 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// http2Greeting begins every HTTP/2 connection, and no HTTP/1 request.
+	http2Greeting = "PRI "
+	// firstRequestWait is how long an HTTP/2 connection may stay unclaimed. Only gRPC clients
+	// connect before they have a request to send.
+	firstRequestWait = 2 * time.Second
+	maxSniffedBytes  = 256 << 10
+	frameHeaderBytes = 9
+	hpackTableBytes  = 4096
+	http2FrameBytes  = 16 << 10
+)
+
+// sniff reads just enough to tell whether a connection's first request is gRPC. It returns
+// the bytes that the chosen server must be shown first.
+func sniff(conn net.Conn) (isGRPC bool, replay []byte, err error) {
+	var seen bytes.Buffer
+	in := io.TeeReader(io.LimitReader(conn, maxSniffedBytes), &seen)
+	if _, err := io.CopyN(io.Discard, in, int64(len(http2Greeting))); err != nil || seen.String() != http2Greeting {
+		return false, seen.Bytes(), err
+	}
+	if _, err := io.CopyN(io.Discard, in, int64(len(http2.ClientPreface)-len(http2Greeting))); err != nil {
+		return false, nil, err
+	}
+
+	framer := http2.NewFramer(conn, in)
+	framer.ReadMetaHeaders = hpack.NewDecoder(hpackTableBytes, nil)
+	framer.MaxHeaderListSize = maxHeaderBytes
+	framer.SetMaxReadFrameSize(http2FrameBytes)
+	// gRPC clients send no request until they have the server's settings. These change nothing.
+	if err := errors.Join(framer.WriteSettings(), conn.SetReadDeadline(time.Now().Add(firstRequestWait))); err != nil {
+		return false, nil, err
+	}
+	// net/http hangs up at the acknowledgement of settings that it did not send, so that is
+	// awaited and cut out. grpc-go ignores it.
+	requested, ackEnd := false, 0
+	for !requested || ackEnd == 0 {
+		frame, err := framer.ReadFrame()
+		if errors.Is(err, os.ErrDeadlineExceeded) && !requested {
+			return true, seen.Bytes(), conn.SetReadDeadline(time.Time{})
+		} else if err != nil {
+			return false, nil, err
+		}
+		switch f := frame.(type) {
+		case *http2.SettingsFrame:
+			if f.IsAck() {
+				ackEnd = seen.Len()
+			}
+		case *http2.MetaHeadersFrame:
+			if err := conn.SetReadDeadline(time.Time{}); err != nil || !requested && slices.ContainsFunc(f.Fields, saysGRPC) {
+				return true, seen.Bytes(), err
+			}
+			requested = true
+		}
+	}
+	return false, slices.Delete(seen.Bytes(), ackEnd-frameHeaderBytes, ackEnd), nil
+}
+
+func saysGRPC(f hpack.HeaderField) bool {
+	return f.Name == "content-type" && (f.Value == "application/grpc" || strings.HasPrefix(f.Value, "application/grpc+proto"))
+}
+
+// replayed is a connection whose first bytes are put back.
+type replayed struct {
+	net.Conn
+	first []byte
+}
+
+func (c *replayed) Read(b []byte) (int, error) {
+	if len(c.first) == 0 {
+		return c.Conn.Read(b)
+	}
+	n := copy(b, c.first)
+	if c.first = c.first[n:]; len(c.first) == 0 {
+		c.first = nil // frees the buffer
+	}
+	return n, nil
+}
