@@ -196,26 +196,28 @@ func (c *Clock) votes(o origin) (with, against int) {
 }
 
 func (c *Clock) decide() {
-	// The wall clock cannot be right if it is behind what this node has already lived through.
-	plausible := (c.wall + unit.Time(c.mono)).Add(Tolerance) >= c.now
 	if len(c.samples) == 0 { // a cluster of one has only its wall clock at start to go by
-		if !c.adopted && plausible {
+		if !c.adopted && c.plausible(c.wall) {
 			c.origin, c.adopted = c.wall, true
 		}
 		c.trusted = c.adopted
 		return
 	}
 	with, against := c.votes(c.origin)
-	if w, a := c.votes(c.wall); plausible && w > 0 && w >= a && (!c.adopted || w > with) {
+	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with) {
 		c.origin, c.adopted, with, against = c.wall, true, w, a
 	}
 	switch {
 	case with > 0 && with >= against:
-		c.trusted = c.adopted
+		c.trusted = c.adopted && c.plausible(c.origin)
 	case against > max(with, 1), with == 0 && c.overtaken():
 		c.trusted = false
 	}
 }
+
+// plausible reports whether an opinion is not behind what this node has already lived through.
+// If peers confirm one that is, Now stands still until it has caught up.
+func (c *Clock) plausible(o origin) bool { return (o + unit.Time(c.mono)).Add(Tolerance) >= c.now }
 
 // overtaken reports whether a trusted peer is ahead. Trusted times never run ahead, so one such peer is enough.
 func (c *Clock) overtaken() bool {
