@@ -21,10 +21,10 @@ const (
 	maxDrift = 100                   // of a monotonic clock, in parts a million
 )
 
-// mayStepClock allows one node at a time to have a clock that is worse than that, if it has
-// a peer to compare with.
+// mayStepClock allows one node at a time to have a clock that is worse than that, in a cluster
+// whose every plan gives each node a peer to compare with.
 func (t *trial) mayStepClock(m *world.Machine) bool {
-	return len(t.Plan().Nodes[m.ID].Peers) > 0 && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].clockWrong })
+	return !t.lonely && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].clockWrong })
 }
 
 // mayRollBack limits the one loss that a node cannot see for itself, a disk put back in place.
@@ -96,9 +96,13 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 	return planKept
 }
 
-// mayChangePlan keeps the backups and peers that the two rules above count on in their places.
-func (t *trial) mayChangePlan() bool {
-	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.rolledBack != nil })
+// mayPropose keeps the backups and peers that those rules count on.
+func (t *trial) mayPropose(next *plan.Plan) bool {
+	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.rolledBack != nil || n.clockWrong && lonely(next) })
+}
+
+func lonely(p *plan.Plan) bool {
+	return slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.State != plan.Retired && len(n.Peers) == 0 })
 }
 
 // Operators attest truthfully:

@@ -36,6 +36,7 @@ type trial struct {
 	calm   bool // the faults are over
 	quiet  bool // so is the load
 
+	lonely     bool // some plan has left a node without peers
 	lostData   bool // some disk has lost something
 	noted      bool // in the present step
 	rosters    map[founding]view.Steward
@@ -85,6 +86,7 @@ func (t *trial) script() {
 	r := t.rand
 	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: pick[time.Duration](r, 1, 3, 3, 10, 30) * time.Millisecond}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
+	t.lonely = lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())
 	t.enrol(t.Machines, pick[time.Duration](r, 1, 100, 1000)*time.Millisecond)
 	t.startClients()

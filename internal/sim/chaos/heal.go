@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (t *trial) heal() {
 
 	t.await("order", func() string {
 		t.rescue()
-		return t.Disorder()
+		return cmp.Or(t.Disorder(), t.Weakness())
 	})
 	if t.Check.Counts.Admits < leastAdmits { // the faults left no room for the load, so it gets some now
 		t.quiet = false
@@ -49,7 +50,6 @@ func (t *trial) heal() {
 		t.Check.Fail(check.EmptyPass, "there were only %d admits and %d transfers", seen.Admits, seen.Transfers)
 	}
 	t.FillEveryLink(patience)
-	t.await("full strength", t.Weakness)
 	t.await("every answer", func() string {
 		if id, r, owed := t.Check.Unanswered(); owed {
 			return t.Plan().Nodes[id].Name + " has not answered for " + r.ID

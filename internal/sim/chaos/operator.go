@@ -17,7 +17,7 @@ func (t *trial) changePlan() bool {
 	proposed := false
 	for range pick(t.rand, 1, 1, 2) {
 		m := t.anyMachine()
-		if !m.Up() || !t.mayChangePlan() {
+		if !m.Up() {
 			continue
 		}
 		old := t.Node(m.ID).Plan()
@@ -36,6 +36,10 @@ func (t *trial) changePlan() bool {
 
 // propose offers a plan to every node, so to deposed leaders of the Arbiter too.
 func (t *trial) propose(next *plan.Plan) {
+	if !t.mayPropose(next) {
+		return
+	}
+	t.lonely = t.lonely || lonely(next)
 	for _, m := range t.Machines {
 		t.proposeTo(m, next)
 	}
@@ -52,9 +56,6 @@ func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 // retire takes out an edge that has drained, or else starts one draining.
 func (t *trial) retire() bool {
 	p := t.Plan()
-	if !t.mayChangePlan() {
-		return false
-	}
 	for id, n := range p.Nodes {
 		if n.State == plan.Draining && t.holdsNothing(unit.NodeID(id)) {
 			next, err := placement.Retire(p, unit.NodeID(id))
