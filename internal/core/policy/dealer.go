@@ -66,9 +66,7 @@ func (d *Dealer) Seat(node unit.NodeID, quota unit.Kbps) {
 func (d *Dealer) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quota unit.Kbps, urgent bool) {
 	s := d.seat(node)
 	d.count(s, -1)
-	if sig.Sizes.Samples >= min(d.common.Samples, remembered) {
-		d.common = sig.Sizes
-	}
+	d.learn(sig.Sizes)
 	d.trip = max(refillOf(sig.Refill), d.trip-d.trip/64)
 	s.answer = s.answer || urgent || !s.live
 	s.live, s.recalled, s.heardAt, s.fade, s.need = true, false, now, 1, 0
@@ -122,6 +120,18 @@ func (d *Dealer) Deal(now unit.Mono, b Books, sharers int, orders []Order) ([]Or
 	return orders, next
 }
 
+// learn keeps up what requests on the link are like, for the edges that have seen few. A peak that
+// all of them could not hold at once is left to the edge that saw it.
+func (d *Dealer) learn(z Sizes) {
+	c := &d.common
+	if z.Samples >= min(c.Samples, remembered) {
+		c.Samples, c.Mean, c.Usual, c.Large = z.Samples, sane(z.Mean), sane(z.Usual), sane(z.Large)
+	}
+	if z.Peak >= c.Peak && z.Peak <= d.terms.capacity/4/unit.Kbps(len(d.seats)) {
+		c.Peak, c.PeakEvery = z.Peak, min(z.PeakEvery, era)
+	}
+}
+
 // weighNeed decides how much to fetch for an edge's retries: nothing for a request that would
 // not fit anyway, which would only strip the other edges.
 func (d *Dealer) weighNeed(now unit.Mono, s *seat) {
@@ -141,13 +151,19 @@ func (d *Dealer) weighNeed(now unit.Mono, s *seat) {
 
 // age discounts what was heard long ago.
 func (d *Dealer) age(now unit.Mono) {
+	d.common.Peak = 0
+	for _, s := range d.seats {
+		if s.signal.Sizes.Peak > d.common.Peak {
+			d.learn(Sizes{Peak: s.signal.Sizes.Peak, PeakEvery: s.signal.Sizes.PeakEvery})
+		}
+	}
 	for _, s := range d.seats {
 		if !s.live {
 			continue
 		}
 		d.weighNeed(now, s)
 		fade := s.faded(now)
-		if fade < 0.8*s.fade || s.signal.Sizes.Samples < remembered && s.demand.large < float64(d.common.Large) {
+		if fade < 0.8*s.fade || s.signal.Sizes.Samples < remembered && s.demand.large < float64(d.common.Large) || s.demand.peak < float64(d.common.Peak) {
 			d.count(s, -1)
 			s.fade = fade
 			s.appraise(d.common)
@@ -160,17 +176,21 @@ func (d *Dealer) age(now unit.Mono) {
 func (d *Dealer) settle(sharers int) {
 	t := &d.terms
 	free, capacity := float64(t.free), float64(max(t.capacity, 1))
+	// What is freed before the edges can be told must not take the link below the promised fill.
+	soon := float64(d.turnover) * d.trip.Seconds() * 2
+	swing := min(float64(sane(d.common.Large))*K.Swing, float64(d.turnover)) + math.Sqrt(soon*float64(sane(d.common.Large)))*K.Swing
+	leave := min(0.04*capacity, 0.05*capacity-swing)
 	if t.full {
-		t.full = free < 0.04*capacity
+		t.full = free < leave
 	} else {
-		t.full = free < 0.025*capacity
+		t.full = free < leave*5/8
 	}
 
 	// The toll holds free capacity near the mark. One edge alone needs none, nor does a link on
 	// which nothing ends, so either can be filled to the brim.
-	mark := min(float64(d.comfort)-K.Comfort*float64(d.common.Large), float64(d.turnover)*K.TollT, K.TollCap*capacity)
+	mark := min(float64(d.comfort)-K.Comfort*float64(d.common.Large), float64(d.turnover)*K.TollT, K.TollCap/0.04*leave)
 	t.toll = 0
-	if end := min(2.5*mark, 0.04*capacity); t.full && free < end && d.live > 1 {
+	if end := min(2.5*mark, leave); t.full && free < end && d.live > 1 {
 		even := min(float64(d.turnover)/float64(d.asked+1), 1)
 		odds := even * free / mark
 		if free > mark {
@@ -198,7 +218,7 @@ func (d *Dealer) settle(sharers int) {
 func (d *Dealer) advise(s *seat) Advice {
 	t := &d.terms
 	// A dead edge strands its slack, and one that lost its disk needs some pool to start again.
-	limit := max(t.free/2, t.capacity/10, min(unit.Kbps(s.demand.peak), t.free))
+	limit := max(t.free/2, t.capacity/10, min(unit.Kbps(s.demand.peak), t.free*4/5))
 	stock := min(s.ladder.stock(t.level), limit)
 	half := min(t.level.width*s.ladder.sway, float64(t.capacity/8), float64(limit-stock))
 	// Once a band is wide enough to be quiet, more slack is better spent below it, against a surge.
@@ -206,7 +226,7 @@ func (d *Dealer) advise(s *seat) Advice {
 	keep := stock + unit.Kbps(half)
 	return Advice{
 		Low: stock + below, Keep: keep, High: keep + unit.Kbps(half) - below,
-		Free: t.free, Full: t.full, Toll: t.toll, Trip: micros(d.trip),
+		TooLarge: t.free + 1, Turnover: d.turnover, Full: t.full, Toll: t.toll, Trip: micros(d.trip),
 	}
 }
 

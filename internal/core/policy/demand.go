@@ -57,24 +57,36 @@ func (p *pace) perSecond(now unit.Mono, refill time.Duration) float64 {
 
 func perThousandSeconds(perSecond float64) uint32 { return uint32(min(perSecond*1000, math.MaxUint32)) }
 
-// sizes remembers the sizes of recent requests.
+// sizes remembers the sizes of recent requests, and for much longer the largest.
 type sizes struct {
-	recent     [remembered]float32
-	seen       uint64
-	peak, past unit.Kbps // the largest of this era of requests, and of the one before
+	recent [remembered]float32
+	seen   uint64
+	peak   unit.Kbps
+	// Requests since the first and since the last that came near the peak, and how many did.
+	sinceFirst, sinceLast, near uint32
 }
 
-const era = 4 * remembered
+// era is after how many smaller requests a peak is forgotten.
+const era = 2048
 
 func (s *sizes) add(rate unit.Kbps) {
 	s.recent[s.seen%remembered] = float32(rate)
-	if s.seen++; s.seen%era == 0 {
-		s.peak, s.past = 0, s.peak
+	s.seen++
+	s.sinceFirst++
+	s.sinceLast++
+	switch {
+	case rate > 2*s.peak || s.sinceLast > era:
+		s.peak, s.sinceFirst, s.sinceLast, s.near = rate, uint32(min(s.seen, era)), 0, 1
+	case 2*rate > s.peak:
+		s.peak, s.sinceLast = max(s.peak, rate), 0
+		s.near++
 	}
-	s.peak = max(s.peak, rate)
+	if s.sinceFirst > 2*era {
+		s.sinceFirst, s.near = s.sinceFirst/2, (s.near+1)/2
+	}
 }
 
-func (s *sizes) largest() unit.Kbps { return max(s.peak, s.past) }
+func (s *sizes) latest() unit.Kbps { return unit.Kbps(s.recent[(s.seen-1)%remembered]) }
 
 func (s *sizes) summary() Sizes {
 	n := int(min(s.seen, remembered))
@@ -89,10 +101,11 @@ func (s *sizes) summary() Sizes {
 		sum += float64(size)
 	}
 	return Sizes{
-		Samples: uint8(n),
-		Mean:    unit.Kbps(sum / float64(n)),
-		Usual:   unit.Kbps(sorted[(n-1)*3/4]),
-		Large:   unit.Kbps(sorted[n-1-n/remembered]),
-		Peak:    s.largest(),
+		Samples:   uint16(min(s.seen, era)),
+		PeakEvery: uint16(s.sinceFirst / s.near),
+		Mean:      unit.Kbps(sum / float64(n)),
+		Usual:     unit.Kbps(sorted[(n-1)*3/4]),
+		Large:     unit.Kbps(sorted[n-1-n/remembered]),
+		Peak:      s.peak,
 	}
 }

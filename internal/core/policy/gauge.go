@@ -29,13 +29,13 @@ type Gauge struct {
 	need  unit.Kbps
 	news  bool // the steward should hear from this edge at once
 
-	toldUsed     unit.Kbps // the last Signal's figures
-	toldRequests float64
-	toldFreed    unit.Kbps
-	mayReturn    unit.Kbps
-	asking       bool
-	askedAt      unit.Mono
-	pleadAfter   unit.Mono
+	toldUsed             unit.Kbps // the last Signal's figures
+	toldRequests         float64
+	toldFreed, toldLarge unit.Kbps
+	mayReturn            unit.Kbps
+	asking               bool
+	askedAt              unit.Mono
+	pleadAfter           unit.Mono
 }
 
 // hold is slack set aside for the retry of a rejected request.
@@ -64,10 +64,20 @@ func (g *Gauge) Decide(now unit.Mono, rate, slack unit.Kbps) Verdict {
 	switch {
 	case rate <= slack:
 		return Fits
-	case rate > a.Free && (a.Full || now.Sub(g.advisedAt) < stale):
+	case g.noRoom(now, rate):
 		return NoRoom
 	}
 	return Short
+}
+
+// noRoom reports whether it is safe to say that a request would not fit even if quota were fetched.
+func (g *Gauge) noRoom(now unit.Mono, rate unit.Kbps) bool {
+	a, age := &g.advice, now.Sub(g.advisedAt)
+	if a.TooLarge == 0 || rate < a.TooLarge {
+		return false
+	}
+	freed := float64(a.Turnover) * (age + 2*g.refillTime()).Seconds()
+	return a.Full || age < stale && freed < K.Sure*float64(rate)
 }
 
 func (g *Gauge) unanswered(now unit.Mono) bool {
@@ -121,11 +131,14 @@ func (g *Gauge) Freed(now unit.Mono, rate unit.Kbps) {
 // Advised takes the Advice of a line from the steward. Pass lines in order, dropping stale ones.
 // refill is the time from an urgent report to its answer, or zero if that is not known.
 func (g *Gauge) Advised(now unit.Mono, a Advice, refill time.Duration) {
-	a.Low, a.Free, a.Toll = sane(a.Low), sane(a.Free), sane(a.Toll)
+	if a.TooLarge <= 0 {
+		return // a new leader, or one that has yet to hear from this run
+	}
+	a.Low, a.Turnover, a.Toll = sane(a.Low), sane(a.Turnover), sane(a.Toll)
 	a.Keep = max(sane(a.Keep), a.Low)
 	a.High = max(sane(a.High), a.Keep)
 	g.advice, g.advisedAt, g.asking = a, now, false
-	g.mayReturn = min(unit.Kbps(K.May)*(a.High-a.Keep+g.sizes.largest()), unit.Kbps(K.MayT)*g.toldFreed)
+	g.mayReturn = min(unit.Kbps(K.May)*(a.High-a.Keep+g.toldLarge), unit.Kbps(K.MayT)*g.toldFreed)
 	if refill > 0 {
 		g.refill = min(max(refill, shortestRefill), longestRefill)
 	}
@@ -142,7 +155,7 @@ func (g *Gauge) Review(now unit.Mono, used, slack unit.Kbps) Move {
 		m.Next = g.holds[0].until
 	}
 	a, spare := &g.advice, slack-g.need
-	if spare > a.High || a.Trim && spare > a.Keep {
+	if a.TooLarge > 0 && spare > a.High || a.Trim && spare > a.Keep {
 		// What an edge hands back while cut off is lost to it, so it risks little without an answer.
 		if back := spare - a.Keep; now.Sub(g.advisedAt) < g.refillTime() || back <= g.mayReturn {
 			m.Return, m.Send = back, Quiet
@@ -175,7 +188,7 @@ func (g *Gauge) surging(now unit.Mono, spare unit.Kbps) bool {
 		return false
 	}
 	rate := g.requests.perSecond(now, g.refillTime())
-	soon := (2 + 4*rate*g.refillTime().Seconds()) * float64(g.sizes.largest())
+	soon := (2 + 4*rate*g.refillTime().Seconds()) * float64(max(g.toldLarge, g.sizes.latest()))
 	return rate > 2.5*g.toldRequests && (float64(spare) < soon || g.advice.Full)
 }
 
@@ -193,7 +206,7 @@ func (g *Gauge) Signal(now unit.Mono, used, _ unit.Kbps) Signal {
 		Need:     g.need,
 		Least:    g.need,
 	}
-	g.toldFreed = s.Freed
+	g.toldFreed, g.toldLarge = s.Freed, s.Sizes.Large
 	for _, h := range g.holds {
 		s.Least = min(s.Least, h.rate)
 	}

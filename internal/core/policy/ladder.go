@@ -42,6 +42,7 @@ type demand struct {
 	freed                    float64 // kbps a second
 	refill                   float64 // seconds
 	mean, usual, large, peak float64 // kbps; positive, and rising from usual to peak
+	peakShare                float64
 }
 
 // newLadder values slack for the given demand. The first rungs let the next request in,
@@ -61,7 +62,7 @@ func newLadder(d demand) ladder {
 	}
 	set(0, d.usual, first)
 	set(1, d.large-d.usual, 0.2)
-	set(2, d.peak-d.large, 0.03)
+	set(2, d.peak-d.large, d.peakShare)
 
 	during := d.requests * d.refill * K.Margin
 	square := d.mean * (d.mean + d.large) / 2

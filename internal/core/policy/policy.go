@@ -31,25 +31,27 @@ type Signal struct {
 
 // Sizes sums up an edge's recent requests.
 type Sizes struct {
-	_       struct{} `cbor:",toarray"`
-	Samples uint8
-	Mean    unit.Kbps
-	Usual   unit.Kbps // covers three in four
-	Large   unit.Kbps // covers nearly all
-	Peak    unit.Kbps
+	_         struct{} `cbor:",toarray"`
+	Samples   uint16
+	Mean      unit.Kbps
+	Usual     unit.Kbps // covers three in four
+	Large     unit.Kbps // covers nearly all
+	Peak      unit.Kbps
+	PeakEvery uint16 // one request in so many comes near Peak
 }
 
-// Advice is what a steward tells an edge about one link.
+// Advice is what a steward tells an edge about one link. The zero Advice says nothing.
 type Advice struct {
-	_    struct{}  `cbor:",toarray"`
-	Low  unit.Kbps // ask when slack is below this
-	Keep unit.Kbps // what an ask or a return brings slack to
-	High unit.Kbps // hand back when slack is above this
-	Trim bool      // hand back what is above Keep now
-	Free unit.Kbps // what nobody has reserved, as far as the steward knows
-	Full bool      // the steward will say when this ends
-	Toll unit.Kbps // if not zero, admit a request with the odds exp(-rate/Toll)
-	Trip uint32    // the longest refill among the link's sharers, in microseconds
+	_        struct{}  `cbor:",toarray"`
+	Low      unit.Kbps // ask when slack is below this
+	Keep     unit.Kbps // what an ask or a return brings slack to
+	High     unit.Kbps // hand back when slack is above this
+	Trim     bool      // hand back what is above Keep now
+	TooLarge unit.Kbps // a request of this size or more would not fit, wherever it came; never zero
+	Turnover unit.Kbps // how much that could grow in a second
+	Full     bool      // the steward will say when this ends
+	Toll     unit.Kbps // if not zero, admit a request with the odds exp(-rate/Toll)
+	Trip     uint32    // the longest refill among the link's sharers, in microseconds
 }
 
 // Verdict is one link's answer to a request. Later ones are worse.

@@ -40,7 +40,10 @@ func (s *seat) appraise(common Sizes) {
 		z.Mean, z.Usual = common.Mean, common.Usual
 	}
 	if z.Samples < remembered {
-		z.Large, z.Peak = max(z.Large, common.Large), max(z.Peak, common.Peak)
+		z.Large = max(z.Large, common.Large)
+	}
+	if common.Peak > z.Peak {
+		z.Peak, z.PeakEvery = common.Peak, max(common.PeakEvery, 1)+min(z.Samples, era)
 	}
 	d := demand{
 		requests: float64(max(s.signal.Requests, 1)) / 1000 * s.fade,
@@ -49,6 +52,7 @@ func (s *seat) appraise(common Sizes) {
 		mean:     float64(max(sane(z.Mean), 1)),
 		usual:    float64(max(sane(z.Usual), 1)),
 	}
+	d.peakShare = min(1/float64(z.PeakEvery), 0.05)
 	d.large = max(float64(sane(z.Large)), d.usual)
 	d.peak = max(float64(sane(z.Peak)), d.large)
 	s.demand, s.ladder = d, newLadder(d)
@@ -58,7 +62,7 @@ func (s *seat) appraise(common Sizes) {
 // that it has gone quiet, but one that is as busy as it said soon leaves its band.
 func (s *seat) faded(now unit.Mono) float64 {
 	steps := float64(s.told.High-s.told.Low) / (s.demand.mean + s.demand.large)
-	patience := float64(s.signal.Sizes.Samples) + 1 + steps*steps
+	patience := float64(min(s.signal.Sizes.Samples, remembered)) + 1 + steps*steps
 	expected := float64(s.signal.Requests) / 1000 * now.Sub(s.heardAt).Seconds()
 	return 1 / (1 + expected/patience)
 }
