@@ -12,7 +12,7 @@ import (
 	"headroom/internal/workload"
 )
 
-var fullSize = flag.Bool("full", false, "also check fullness at 400 edges and 50,000 reserves a second, which takes about 2 GiB")
+var fullSize = flag.Bool("full", false, "also check fullness at 400 edges and 50,000 reserves a second, which takes gigabytes")
 
 // ideal judges a run in which nothing was answered, for what the ideal broker made of the trace.
 func ideal(t *testing.T, w *workload.Workload) *judge.Result {

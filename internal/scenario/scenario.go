@@ -8,7 +8,9 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -49,7 +51,11 @@ func (o *Options) AddFlags(f *pflag.FlagSet) {
 	f.Float64Var(&o.Rate, "rate", o.Rate, "reserves a second over all edges (default 125 an edge, rising to 250 at 1000 edges)")
 	f.DurationVar(&o.Duration, "duration", o.Duration, "length of the scenario (default 30s; stadium 20s, faults 60s)")
 	f.DurationVar(&o.Hold, "hold", o.Hold, "mean time until a release (default 128s, falling to 64s at 1000 edges)")
-	f.Float64Var(&o.Skew, "skew", cmp.Or(o.Skew, defaultSkew), "Zipf exponent of the edges' shares of the rate")
+	f.Func("skew", "Zipf `exponent` of the edges' shares of the rate; 0 makes them equal (default 0.5)", func(text string) error {
+		skew, err := strconv.ParseFloat(text, 64)
+		o.Skew = cmp.Or(skew, math.SmallestNonzeroFloat64) // a typed zero is not the default
+		return err
+	})
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the scenario's network and requests")
 }
 
