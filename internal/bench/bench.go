@@ -156,14 +156,15 @@ func (b *Bench) Close() {
 // Replay runs the trace from a start time, reads the reservations back, and returns the
 // record. The start is given on this process's monotonic clock and on the common calendar.
 func (b *Bench) Replay(ctx context.Context, start time.Time, calendar unit.Time) (*record.Record, error) {
+	// A slightly late start shows as latency. A very late one would make the figures nonsense.
+	if late := time.Since(start); late > patience {
+		return nil, fmt.Errorf("the start time passed %v before the standing reservations were placed", late.Round(time.Millisecond))
+	}
 	// On a core shared with an edge, every collection is latency. This makes them rare.
 	ballast := make([]byte, 64<<20)
 	defer runtime.KeepAlive(ballast)
 	runtime.GC()
 
-	if late := time.Since(start); late > 0 {
-		return nil, fmt.Errorf("the start time passed %v before the standing reservations were placed", late.Round(time.Millisecond))
-	}
 	b.moveZero(start, calendar)
 	if err := b.play(ctx); err != nil {
 		return nil, err

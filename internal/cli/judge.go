@@ -37,7 +37,7 @@ times as RFC 3339 or Unix seconds. The exit code is 1 if the run failed.`,
 		Example: `  headroom judge run.record --report run.html
   headroom judge --listen :7099 --parts 400 --record run.record
   headroom judge run.record --events faults.csv`,
-		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args) },
+		RunE: f.run,
 	}
 	f.out.register(cmd)
 	flags := cmd.Flags()

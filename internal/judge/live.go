@@ -27,12 +27,12 @@ const (
 // sweep calls visit for every start and end of a live reservation, and every first rejection,
 // in order of time. Starts that come before everything else come in any order, which spares
 // sorting the standing reservations.
-func (t *trial) sweep(lean time.Duration, visit func(step)) {
+func (t *trial) sweep(lean int, visit func(step)) {
 	span := func(r *record.Request) (from, until time.Duration, ok bool) {
 		if r.Admitted == record.Never {
 			return 0, 0, false
 		}
-		margin := lean * t.skew[t.edgeOf(r)]
+		margin := time.Duration(lean) * t.skew[t.edgeOf(r)]
 		from, until = r.Admitted+margin, r.LiveUntil()-margin
 		return from, until, from < until
 	}
