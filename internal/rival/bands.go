@@ -19,9 +19,9 @@ type bandGauge struct {
 	askAfter  unit.Mono
 }
 
-func (g *bandGauge) Decide(_ unit.Mono, rate, slack unit.Kbps) policy.Verdict {
+func (g *bandGauge) Decide(_ unit.Mono, req policy.Request, slack unit.Kbps) policy.Verdict {
 	switch {
-	case rate <= slack:
+	case req.Rate <= slack:
 		return policy.Fits
 	case g.advice.Full:
 		return policy.NoRoom
@@ -29,16 +29,16 @@ func (g *bandGauge) Decide(_ unit.Mono, rate, slack unit.Kbps) policy.Verdict {
 	return policy.Short
 }
 
-func (g *bandGauge) Admitted(now unit.Mono, rate unit.Kbps) { g.note(now, rate) }
-func (g *bandGauge) Freed(unit.Mono, unit.Kbps)             {}
-func (g *bandGauge) RetryAfter() time.Duration              { return 4 * g.refill }
+func (g *bandGauge) Admitted(now unit.Mono, req policy.Request) { g.note(now, req.Rate) }
+func (g *bandGauge) Freed(unit.Mono, unit.Kbps)                 {}
+func (g *bandGauge) RetryAfter() time.Duration                  { return 4 * g.refill }
 
-func (g *bandGauge) Rejected(now unit.Mono, rate unit.Kbps, own, worst policy.Verdict) {
+func (g *bandGauge) Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, _ time.Duration) {
 	if worst.Full() && own == policy.Fits {
 		return
 	}
-	if g.note(now, rate); own == worst {
-		g.need, g.needUntil = rate, now.Add(4*g.RetryAfter())
+	if g.note(now, req.Rate); own == worst {
+		g.need, g.needUntil = req.Rate, now.Add(4*g.RetryAfter())
 	}
 }
 

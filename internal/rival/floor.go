@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"headroom/internal/core/book"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/workload"
@@ -19,7 +18,7 @@ type floor struct {
 	node     *Node
 	free     []unit.Kbps // by link; shared by all nodes
 	ahead    []unit.Kbps // by share: what busier edges are dealt first
-	promised map[book.Key]bool
+	promised map[uint64]bool
 }
 
 // appetite is what one edge asks of one link during the run proper.
@@ -47,7 +46,7 @@ func prepareFloor(c Config) (sharing, error) {
 		}
 	}
 	return func(n *Node) mover {
-		f := &floor{node: n, free: free, promised: map[book.Key]bool{}}
+		f := &floor{node: n, free: free, promised: map[uint64]bool{}}
 		for _, s := range n.shares {
 			f.ahead = append(f.ahead, ahead[s.link][n.self])
 		}
@@ -78,25 +77,25 @@ func readAppetites(w *workload.Workload) ([][]appetite, error) {
 }
 
 // decide lets a second try have whatever is free, so that standing reservations get placed.
-func (f *floor) decide(s *share, id book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
+func (f *floor) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
 	switch free := f.free[s.link]; {
-	case rate > free:
+	case req.Rate > free:
 		return policy.NoRoom, 0
-	case rate > free-f.ahead[s.index] && !f.promised[id]:
+	case req.Rate > free-f.ahead[s.index] && !f.promised[req.ID]:
 		return policy.Short, time.Microsecond
 	}
 	return policy.Fits, 0
 }
 
-func (f *floor) rejected(_ *share, id book.Key, _ unit.Kbps, _, worst policy.Verdict) {
+func (f *floor) rejected(_ *share, req policy.Request, _, worst policy.Verdict, _ time.Duration) {
 	if !worst.Full() {
-		f.promised[id] = true
+		f.promised[req.ID] = true
 	}
 }
 
-func (f *floor) admitted(s *share, rate unit.Kbps) {
-	f.free[s.link] -= rate
-	f.node.move(s, rate)
+func (f *floor) admitted(s *share, req policy.Request) {
+	f.free[s.link] -= req.Rate
+	f.node.move(s, req.Rate)
 }
 
-func (f *floor) freed(s *share, rate unit.Kbps) { f.admitted(s, -rate) }
+func (f *floor) freed(s *share, rate unit.Kbps) { f.admitted(s, policy.Request{Rate: -rate}) }

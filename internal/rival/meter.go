@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 )
 
@@ -43,6 +44,8 @@ type metered struct {
 
 func newMetered(n *Node) metered { return metered{node: n, meters: make([]meter, len(n.shares))} }
 
-func (m *metered) admitted(s *share, rate unit.Kbps) { m.meters[s.index].note(m.node.now.Mono, rate) }
+func (m *metered) admitted(s *share, req policy.Request) {
+	m.meters[s.index].note(m.node.now.Mono, req.Rate)
+}
 
 func (m *metered) demand(s *share) float64 { return m.meters[s.index].perSecond(m.node.now.Mono) }

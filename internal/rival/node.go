@@ -17,10 +17,10 @@ import (
 
 // mover is what rivals differ in: how quota gets to an edge.
 type mover interface {
-	decide(s *share, id book.Key, rate unit.Kbps) (v policy.Verdict, retryAfter time.Duration)
+	decide(s *share, req policy.Request) (v policy.Verdict, retryAfter time.Duration)
 	// rejected is called for every link of the path, with its verdict and the worst of them all.
-	rejected(s *share, id book.Key, rate unit.Kbps, own, worst policy.Verdict)
-	admitted(s *share, rate unit.Kbps)
+	rejected(s *share, req policy.Request, own, worst policy.Verdict, retryAfter time.Duration)
+	admitted(s *share, req policy.Request)
 	freed(s *share, rate unit.Kbps)
 	receive(from unit.NodeID, m wire.Message)
 	flush() unit.Mono
@@ -125,11 +125,11 @@ func (n *Node) Submit(t call.Ticket, r *call.Request) {
 }
 
 func (n *Node) reserve(key book.Key, r *call.Request) call.Answer {
-	route := n.byName[r.Path]
+	route, req := n.byName[r.Path], policy.Request{ID: key[0], Rate: r.Rate}
 	a, worst := call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay}, policy.Fits
 	n.verdicts = n.verdicts[:0]
 	for _, s := range n.routes[route] {
-		v, retryAfter := n.mover.decide(s, key, r.Rate)
+		v, retryAfter := n.mover.decide(s, req)
 		if n.verdicts = append(n.verdicts, v); v > worst {
 			worst, a.Link = v, n.plan.Links[s.link].Name
 		}
@@ -139,7 +139,7 @@ func (n *Node) reserve(key book.Key, r *call.Request) call.Answer {
 	}
 	if worst != policy.Fits {
 		for i, s := range n.routes[route] {
-			n.mover.rejected(s, key, r.Rate, n.verdicts[i], worst)
+			n.mover.rejected(s, req, n.verdicts[i], worst, a.RetryAfter)
 		}
 		if worst.Full() {
 			a.Reason = call.LinkFull
@@ -148,7 +148,7 @@ func (n *Node) reserve(key book.Key, r *call.Request) call.Answer {
 	}
 	for _, s := range n.routes[route] {
 		s.used += r.Rate
-		n.mover.admitted(s, r.Rate)
+		n.mover.admitted(s, req)
 	}
 	n.carried += r.Rate
 	expires := n.now.Wall.Add(r.TTL)

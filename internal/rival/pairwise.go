@@ -3,7 +3,6 @@ package rival
 import (
 	"time"
 
-	"headroom/internal/core/book"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -63,9 +62,9 @@ func newPairwise(n *Node) mover {
 	return p
 }
 
-func (p *pairwise) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
+func (p *pairwise) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
 	switch {
-	case rate <= s.slack():
+	case req.Rate <= s.slack():
 		return policy.Fits, 0
 	case p.traders[s.index].failures > patientAsks:
 		return policy.NoRoom, 4 * p.trip
@@ -76,16 +75,16 @@ func (p *pairwise) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict,
 // patientAsks is how many donors are tried before backing off.
 const patientAsks = 3
 
-func (p *pairwise) admitted(s *share, rate unit.Kbps) {
-	p.metered.admitted(s, rate)
+func (p *pairwise) admitted(s *share, req policy.Request) {
+	p.metered.admitted(s, req)
 	p.traders[s.index].need = 0
 	p.dirty = append(p.dirty, s)
 }
 
-func (p *pairwise) rejected(s *share, _ book.Key, rate unit.Kbps, own, _ policy.Verdict) {
+func (p *pairwise) rejected(s *share, req policy.Request, own, _ policy.Verdict, _ time.Duration) {
 	if own != policy.Fits {
-		p.admitted(s, rate)
-		p.traders[s.index].need = rate
+		p.admitted(s, req)
+		p.traders[s.index].need = req.Rate
 	}
 }
 

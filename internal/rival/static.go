@@ -3,7 +3,6 @@ package rival
 import (
 	"time"
 
-	"headroom/internal/core/book"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -17,15 +16,15 @@ func newStatic(n *Node) mover {
 	return static{}
 }
 
-func (static) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
-	if rate > s.slack() {
+func (static) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+	if req.Rate > s.slack() {
 		return policy.NoRoom, 0
 	}
 	return policy.Fits, 0
 }
 
-func (static) rejected(*share, book.Key, unit.Kbps, policy.Verdict, policy.Verdict) {}
-func (static) admitted(*share, unit.Kbps)                                           {}
-func (static) freed(*share, unit.Kbps)                                              {}
-func (static) receive(unit.NodeID, wire.Message)                                    {}
-func (static) flush() unit.Mono                                                     { return unit.Never }
+func (static) rejected(*share, policy.Request, policy.Verdict, policy.Verdict, time.Duration) {}
+func (static) admitted(*share, policy.Request)                                                {}
+func (static) freed(*share, unit.Kbps)                                                        {}
+func (static) receive(unit.NodeID, wire.Message)                                              {}
+func (static) flush() unit.Mono                                                               { return unit.Never }

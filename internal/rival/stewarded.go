@@ -3,7 +3,6 @@ package rival
 import (
 	"time"
 
-	"headroom/internal/core/book"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -11,9 +10,9 @@ import (
 
 // gauge and dealer are the two halves of a steward's policy, as package policy describes them.
 type gauge interface {
-	Decide(now unit.Mono, rate, slack unit.Kbps) policy.Verdict
-	Admitted(now unit.Mono, rate unit.Kbps)
-	Rejected(now unit.Mono, rate unit.Kbps, own, worst policy.Verdict)
+	Decide(now unit.Mono, req policy.Request, slack unit.Kbps) policy.Verdict
+	Admitted(now unit.Mono, req policy.Request)
+	Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, retryAfter time.Duration)
 	Freed(now unit.Mono, rate unit.Kbps)
 	Advised(now unit.Mono, a policy.Advice, refill time.Duration)
 	Review(now unit.Mono, used, slack unit.Kbps) policy.Move
@@ -94,17 +93,17 @@ func (c *client) touch(s *share) *watch {
 	return w
 }
 
-func (c *client) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
+func (c *client) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
 	w := &c.watches[s.index]
-	return w.Decide(c.node.now.Mono, rate, s.slack()), w.RetryAfter()
+	return w.Decide(c.node.now.Mono, req, s.slack()), w.RetryAfter()
 }
 
-func (c *client) rejected(s *share, _ book.Key, rate unit.Kbps, own, worst policy.Verdict) {
-	c.touch(s).Rejected(c.node.now.Mono, rate, own, worst)
+func (c *client) rejected(s *share, req policy.Request, own, worst policy.Verdict, retryAfter time.Duration) {
+	c.touch(s).Rejected(c.node.now.Mono, req, own, worst, retryAfter)
 }
 
-func (c *client) admitted(s *share, rate unit.Kbps) { c.touch(s).Admitted(c.node.now.Mono, rate) }
-func (c *client) freed(s *share, rate unit.Kbps)    { c.touch(s).Freed(c.node.now.Mono, rate) }
+func (c *client) admitted(s *share, req policy.Request) { c.touch(s).Admitted(c.node.now.Mono, req) }
+func (c *client) freed(s *share, rate unit.Kbps)        { c.touch(s).Freed(c.node.now.Mono, rate) }
 
 func (c *client) receive(from unit.NodeID, m wire.Message) {
 	switch m := m.(type) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"headroom/internal/core/book"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -67,17 +66,17 @@ func newToken(n *Node) mover {
 	return r
 }
 
-func (r *ring) decide(s *share, _ book.Key, rate unit.Kbps) (policy.Verdict, time.Duration) {
-	if rate > s.slack() {
+func (r *ring) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+	if req.Rate > s.slack() {
 		return policy.Short, r.lap + time.Millisecond
 	}
 	return policy.Fits, 0
 }
 
-func (r *ring) rejected(s *share, _ book.Key, rate unit.Kbps, own, _ policy.Verdict) {
-	r.admitted(s, rate)
+func (r *ring) rejected(s *share, req policy.Request, own, _ policy.Verdict, _ time.Duration) {
+	r.admitted(s, req)
 	if own != policy.Fits {
-		r.visits[s.index].need += rate
+		r.visits[s.index].need += req.Rate
 	}
 }
 

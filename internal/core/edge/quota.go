@@ -15,14 +15,14 @@ import (
 // the releases and expiries that made it slack.
 
 // decide says whether the share can take on this much more.
-func (s *share) decide(now unit.Mono, more unit.Kbps) policy.Verdict {
+func (s *share) decide(now unit.Mono, k book.Key, more unit.Kbps) policy.Verdict {
 	v := policy.Fits
 	switch {
 	case more <= 0:
 	case s.draining:
 		v = policy.NoRoom
 	default:
-		v = s.gauge.Decide(now, more, s.slack())
+		v = s.gauge.Decide(now, policy.Request{ID: k[0], Rate: more}, s.slack())
 	}
 	if more > s.slack() {
 		return max(v, policy.Short)
@@ -31,12 +31,12 @@ func (s *share) decide(now unit.Mono, more unit.Kbps) policy.Verdict {
 }
 
 // fitQuota checks every link's slack, and tells the gauges of a rejection.
-func (e *Edge) fitQuota(r *route, entry, old book.Entry) (refusal call.Answer, ok bool) {
+func (e *Edge) fitQuota(k book.Key, r *route, entry, old book.Entry) (refusal call.Answer, ok bool) {
 	now := e.clock.Mono()
 	var verdicts [call.MaxLinks]policy.Verdict
 	blame := 0
 	for i, s := range r.shares {
-		if verdicts[i] = s.decide(now, entry.Rate-e.held(old, s)); verdicts[i] > verdicts[blame] {
+		if verdicts[i] = s.decide(now, k, entry.Rate-e.held(old, s)); verdicts[i] > verdicts[blame] {
 			blame = i
 		}
 	}
@@ -49,10 +49,6 @@ func (e *Edge) fitQuota(r *route, entry, old book.Entry) (refusal call.Answer, o
 		refusal.Reason = call.LinkFull
 	}
 	for i, s := range r.shares {
-		if more := entry.Rate - e.held(old, s); more > 0 {
-			s.gauge.Rejected(now, more, verdicts[i], worst)
-			e.touch(s)
-		}
 		switch {
 		case verdicts[i] == policy.Fits:
 		case s.account.end.Silent(now):
@@ -61,21 +57,33 @@ func (e *Edge) fitQuota(r *route, entry, old book.Entry) (refusal call.Answer, o
 			refusal.RetryAfter = max(refusal.RetryAfter, s.gauge.RetryAfter())
 		}
 	}
+	for i, s := range r.shares {
+		if more := entry.Rate - e.held(old, s); more > 0 {
+			s.gauge.Rejected(now, policy.Request{ID: k[0], Rate: more}, verdicts[i], worst, refusal.RetryAfter)
+			e.touch(s)
+		}
+	}
 	return refusal, false
 }
 
 func (s *share) full() bool { return s.draining || s.gauge.Full() }
 
-// use changes what is used of a link.
-func (e *Edge) use(s *share, more unit.Kbps) {
-	s.used += more
+// use changes what a reservation takes of a link.
+func (e *Edge) use(s *share, k book.Key, more unit.Kbps) {
 	switch {
 	case more > 0:
-		s.gauge.Admitted(e.clock.Mono(), more)
+		s.used += more
+		s.gauge.Admitted(e.clock.Mono(), policy.Request{ID: k[0], Rate: more})
+		e.touch(s)
 	case more < 0:
-		s.gauge.Freed(e.clock.Mono(), -more)
-		e.log.freed = true
+		e.vacate(s, -more)
 	}
+}
+
+func (e *Edge) vacate(s *share, less unit.Kbps) {
+	s.used -= less
+	s.gauge.Freed(e.clock.Mono(), less)
+	e.log.freed = true
 	e.touch(s)
 }
 

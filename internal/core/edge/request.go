@@ -122,7 +122,7 @@ func (e *Edge) reserve(r *call.Request) call.Answer {
 		return overloaded
 	}
 	entry = book.Entry{Rate: r.Rate, Route: route.number, Expires: e.clock.Now().Add(r.TTL), Terms: terms}
-	if a, ok := e.fit(entry, book.Entry{}); !ok {
+	if a, ok := e.fit(k, entry, book.Entry{}); !ok {
 		return a
 	}
 	e.admits++
@@ -200,7 +200,7 @@ func (e *Edge) change(id string, edit func(*book.Entry)) call.Answer {
 	case old.Restored:
 		return frozen
 	}
-	if a, ok := e.fit(entry, old); !ok {
+	if a, ok := e.fit(k, entry, old); !ok {
 		return a
 	}
 	return e.put(k, id, entry, old)
@@ -208,7 +208,7 @@ func (e *Edge) change(id string, edit func(*book.Entry)) call.Answer {
 
 // put admits an entry in place of old, which is zero for a new reservation.
 func (e *Edge) put(k book.Key, id string, entry, old book.Entry) call.Answer {
-	e.take(entry, old)
+	e.take(k, entry, old)
 	e.book.Put(k, id, entry)
 	e.log.buf = book.AppendPut(e.log.buf, id, entry)
 	e.log.changed()

@@ -133,7 +133,7 @@ func rejection(reason call.Reason, link string, retry time.Duration) call.Answer
 
 // fit decides whether entry may stand in place of old: on every link it must use quota of the
 // current epoch, and expire by the horizon.
-func (e *Edge) fit(entry, old book.Entry) (refusal call.Answer, ok bool) {
+func (e *Edge) fit(k book.Key, entry, old book.Entry) (refusal call.Answer, ok bool) {
 	r := e.routes.byNumber[entry.Route]
 	switch {
 	case e.clock.Trusted():
@@ -154,14 +154,14 @@ func (e *Edge) fit(entry, old book.Entry) (refusal call.Answer, ok bool) {
 			return rejection(call.LinkFull, r.names[i], retryLater), false
 		}
 	}
-	return e.fitQuota(r, entry, old)
+	return e.fitQuota(k, r, entry, old)
 }
 
 // take moves use from old to entry, which fits.
-func (e *Edge) take(entry, old book.Entry) {
+func (e *Edge) take(k book.Key, entry, old book.Entry) {
 	r := e.routes.byNumber[entry.Route]
 	for _, s := range r.shares {
-		e.use(s, entry.Rate-e.held(old, s))
+		e.use(s, k, entry.Rate-e.held(old, s))
 	}
 	r.live++
 	if old.Rate == 0 {
@@ -170,7 +170,7 @@ func (e *Edge) take(entry, old book.Entry) {
 	was := e.routes.byNumber[old.Route]
 	for _, s := range was.shares {
 		if !slices.Contains(r.shares, s) {
-			e.use(s, -old.Rate)
+			e.vacate(s, old.Rate)
 		}
 	}
 	was.live--
@@ -185,6 +185,6 @@ func (e *Edge) free(entry book.Entry) {
 		return
 	}
 	for _, s := range r.shares {
-		e.use(s, -entry.Rate)
+		e.vacate(s, entry.Rate)
 	}
 }

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -31,6 +32,7 @@ type Gauge struct {
 
 	toldUsed             unit.Kbps // the last Signal's figures
 	toldRequests         float64
+	spurned              bool
 	toldFreed, toldLarge unit.Kbps
 	mayReturn            unit.Kbps
 	asking               bool
@@ -40,7 +42,7 @@ type Gauge struct {
 
 // hold is slack set aside for the retry of a rejected request.
 type hold struct {
-	rate       unit.Kbps
+	Request
 	due, until unit.Mono
 }
 
@@ -48,8 +50,17 @@ type hold struct {
 const mostHolds = 64
 
 // Decide says whether a request may take rate from slack. Call it once for each request and link.
-func (g *Gauge) Decide(now unit.Mono, rate, slack unit.Kbps) Verdict {
+func (g *Gauge) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
 	a := &g.advice
+	rate := r.Rate
+	if g.need > 0 && !a.Full && !g.spurned && g.awaited(now, r) < 0 {
+		tight := a.TooLarge < g.need+rate+unit.Kbps(K.GuardT*float64(g.toldLarge))
+		for _, h := range g.holds {
+			if tight || h.due.Sub(now).Seconds() < K.Guard*g.refillTime().Seconds() {
+				slack -= h.Rate
+			}
+		}
+	}
 	// A steward that does not answer cannot end its toll, so the toll lapses.
 	if a.Toll > 0 && !g.unanswered(now) {
 		// Carrying the remainder from request to request gives the odds without drawing lots.
@@ -85,24 +96,24 @@ func (g *Gauge) unanswered(now unit.Mono) bool {
 }
 
 // Admitted notes that rate was taken from slack.
-func (g *Gauge) Admitted(now unit.Mono, rate unit.Kbps) {
-	g.note(now, rate)
-	for i, h := range g.holds {
-		if h.rate == rate && now >= h.due {
-			g.holds = append(g.holds[:i], g.holds[i+1:]...)
-			g.need -= rate
-			return
-		}
+func (g *Gauge) Admitted(now unit.Mono, r Request) { g.note(now, r) }
+
+// awaited finds the hold that a request seems to be the retry for, or gives -1.
+func (g *Gauge) awaited(now unit.Mono, r Request) int {
+	if i := slices.IndexFunc(g.holds, func(h hold) bool { return h.ID == r.ID }); i >= 0 {
+		return i
 	}
+	// Some callers make up a new id for every try.
+	return slices.IndexFunc(g.holds, func(h hold) bool { return h.Rate == r.Rate && now >= h.due })
 }
 
 // Rejected notes a rejected request; call it for every link of the path, with this link's verdict
 // and the worst of them all.
-func (g *Gauge) Rejected(now unit.Mono, rate unit.Kbps, own, worst Verdict) {
+func (g *Gauge) Rejected(now unit.Mono, r Request, own, worst Verdict, retryAfter time.Duration) {
 	if worst.Full() && !own.Full() {
 		return // quota here would only lie idle
 	}
-	g.note(now, rate)
+	g.note(now, r)
 	switch {
 	case own == Tolled:
 		g.news = g.news || now.Sub(g.advisedAt) > stale && !g.asking
@@ -114,9 +125,9 @@ func (g *Gauge) Rejected(now unit.Mono, rate unit.Kbps, own, worst Verdict) {
 		g.pleadAfter = now.Add(time.Duration(K.Plead) * g.RetryAfter())
 	}
 	if len(g.holds) < mostHolds {
-		due := now.Add(g.RetryAfter())
-		g.holds = append(g.holds, hold{rate, due, due.Add(max(g.RetryAfter(), time.Duration(K.Grace)*time.Millisecond))})
-		g.need += rate
+		due := now.Add(retryAfter)
+		g.holds = append(g.holds, hold{r, due, due.Add(g.grace(r.Rate))})
+		g.need += r.Rate
 		g.news = g.news || own != Fits && (!g.asking || len(g.holds) <= 4)
 	}
 }
@@ -146,13 +157,14 @@ func (g *Gauge) Advised(now unit.Mono, a Advice, refill time.Duration) {
 
 // Review says what to do, given the link's figures. slack is quota less used.
 func (g *Gauge) Review(now unit.Mono, used, slack unit.Kbps) Move {
-	for len(g.holds) > 0 && g.holds[0].until <= now {
-		g.need -= g.holds[0].rate
-		g.holds = g.holds[1:]
-	}
 	m := Move{Next: unit.Never}
 	if len(g.holds) > 0 {
-		m.Next = g.holds[0].until
+		before := len(g.holds)
+		g.holds, g.need = slices.DeleteFunc(g.holds, func(h hold) bool { return h.until <= now }), 0
+		g.spurned = g.spurned || len(g.holds) < before
+		for _, h := range g.holds {
+			m.Next, g.need = min(m.Next, h.until), g.need+h.Rate
+		}
 	}
 	a, spare := &g.advice, slack-g.need
 	if a.TooLarge > 0 && spare > a.High || a.Trim && spare > a.Keep {
@@ -208,7 +220,7 @@ func (g *Gauge) Signal(now unit.Mono, used, _ unit.Kbps) Signal {
 	}
 	g.toldFreed, g.toldLarge = s.Freed, s.Sizes.Large
 	for _, h := range g.holds {
-		s.Least = min(s.Least, h.rate)
+		s.Least = min(s.Least, h.Rate)
 	}
 	return s
 }
@@ -222,6 +234,13 @@ func (g *Gauge) RetryAfter() time.Duration {
 	return 2*g.refillTime() + 2*max(g.refillTime(), refillOf(g.advice.Trip)) + 10*time.Millisecond
 }
 
+// grace is how long after RetryAfter a retry is still expected: long where holding costs little,
+// because little else happens on the link.
+func (g *Gauge) grace(rate unit.Kbps) time.Duration {
+	turned := min(4*float64(rate)/float64(g.advice.Turnover+1), K.Grace/1000)
+	return max(g.RetryAfter()/2, time.Duration(turned*float64(time.Second)))
+}
+
 func (g *Gauge) refillTime() time.Duration {
 	if g.refill == 0 {
 		return firstRefill
@@ -229,10 +248,15 @@ func (g *Gauge) refillTime() time.Duration {
 	return g.refill
 }
 
-func (g *Gauge) note(now unit.Mono, rate unit.Kbps) {
+func (g *Gauge) note(now unit.Mono, r Request) {
+	if i := g.awaited(now, r); i >= 0 {
+		g.need -= g.holds[i].Rate
+		g.holds, g.spurned = slices.Delete(g.holds, i, i+1), false
+		return // it was counted the first time
+	}
 	g.start(now)
 	g.requests.tick(now, g.refillTime())
-	g.sizes.add(rate)
+	g.sizes.add(r.Rate)
 }
 
 func (g *Gauge) start(now unit.Mono) {

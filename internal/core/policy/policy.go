@@ -54,6 +54,12 @@ type Advice struct {
 	Trip     uint32    // the longest refill among the link's sharers, in microseconds
 }
 
+// Request is a call for more of a link.
+type Request struct {
+	ID   uint64 // a hash of the caller's id
+	Rate unit.Kbps
+}
+
 // Verdict is one link's answer to a request. Later ones are worse.
 type Verdict uint8
 
