@@ -109,17 +109,18 @@ func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 	return err
 }
 
-// linkOutlook says in a sentence why a request on the link might be rejected.
+// linkOutlook says why a request on the link might be rejected.
 func linkOutlook(l *v1.Link) string {
 	free := l.SlackKbps + l.PoolKbps
-	tight := free <= (1-topology.PromisedFill)*l.CapacityKbps
+	var frozen string
+	if l.FrozenKbps > 0 {
+		frozen = roundedRate(l.FrozenKbps) + " is frozen, and no other edge can have it until it returns.\n"
+	}
 	switch {
 	case l.ExcessKbps > 0:
-		return fmt.Sprintf("Edges hold %s more than the capacity. Requests are rejected until that has drained.", roundedRate(l.ExcessKbps))
-	case tight && l.ReservedKbps < topology.PromisedFill*l.CapacityKbps && l.FrozenKbps > 0:
-		return fmt.Sprintf("Requests may be rejected because %s is frozen; %s is free.", roundedRate(l.FrozenKbps), roundedRate(free))
-	case tight:
-		return fmt.Sprintf("Requests may be rejected because the link is full; %s is free.", roundedRate(free))
+		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. Requests are rejected until that has drained."
+	case l.ReservedKbps >= topology.PromisedFill*l.CapacityKbps:
+		return frozen + "Requests may be rejected because the link is full; " + roundedRate(free) + " is free."
 	}
-	return fmt.Sprintf("%s is free. If an edge rejects a smaller request here, 'headroom status EDGE' says why.", roundedRate(free))
+	return frozen + roundedRate(free) + " is free. If an edge rejects a smaller request here, 'headroom status EDGE' says why."
 }

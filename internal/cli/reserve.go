@@ -97,7 +97,9 @@ func reserve(cmd *cobra.Command, to *target, request *v1.ReserveRequest) error {
 		return err
 	}
 	switch code := status.Code(err); {
-	case code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled:
+	case code == codes.Canceled:
+		return fmt.Errorf("interrupted; to be sure of the outcome, repeat the command with the ID %s", printable(request.Id))
+	case code == codes.Unavailable || code == codes.DeadlineExceeded:
 		return fmt.Errorf("%w; to be sure of the outcome, repeat the command with the ID %s", plainError(err), printable(request.Id))
 	case err != nil:
 		return plainError(err)

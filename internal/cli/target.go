@@ -199,6 +199,8 @@ func plainError(err error) error {
 		return err
 	case s.Code() == codes.DeadlineExceeded:
 		return errors.New("the edge did not answer in time")
+	case s.Code() == codes.Canceled:
+		return errors.New("interrupted; it is safe to run the command again")
 	case s.Code() == codes.Unavailable && strings.HasPrefix(s.Message(), "connection error"):
 		_, cause, _ := strings.Cut(s.Message(), "transport: ")
 		return fmt.Errorf("cannot reach the edge: %s", strings.TrimSuffix(cmp.Or(cause, s.Message()), `"`))
