@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -79,6 +80,9 @@ func New(ctx context.Context, cfg Config) (*Bench, error) {
 	w := cfg.Workload
 	if w.Duration > record.MaxDuration || w.Size.Rows() > record.MaxRows {
 		return nil, fmt.Errorf("a run is limited to %v and %d rows", record.MaxDuration, record.MaxRows)
+	}
+	if w.Largest > math.MaxUint32 {
+		return nil, fmt.Errorf("the trace asks for %d kbps, and the API takes at most %d", w.Largest, uint32(math.MaxUint32))
 	}
 	// Connections outlive ctx, so that Clear works after an interrupt.
 	connCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))

@@ -31,9 +31,8 @@ func (t *trial) replayIdeal() {
 			steps = append(steps, step{max(end, r.Due+1), -r.Rate, r.Path, uint32(i)})
 		}
 	}
-	sortSteps(steps)
 	p := t.newPlot(func(p *FillPoint) { p.Ideal = f.fill(t.focus) })
-	for _, s := range steps {
+	for _, s := range t.inOrder(steps) {
 		p.reach(s.at)
 		if s.rate > 0 {
 			decide(s)

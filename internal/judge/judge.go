@@ -44,6 +44,7 @@ type trial struct {
 	idealAdmit []bool // by request
 	uncalled   []bool // by request: rejected while its path had room and was under 95%
 	scratch    []step // empty, with room for two steps a request; each sweep reuses it
+	sorted     []step
 }
 
 // Judge judges a record, which it does not modify. The record must be valid, as one from

@@ -63,8 +63,7 @@ func (t *trial) sweep(lean int, visit func(step)) {
 			steps = append(steps, step{until, -r.Rate, r.Path, uint32(i)})
 		}
 	}
-	sortSteps(steps)
-	for _, s := range steps {
+	for _, s := range t.inOrder(steps) {
 		visit(s)
 	}
 }

@@ -29,13 +29,38 @@ func (s *step) rank() int {
 	return 2
 }
 
-func sortSteps(steps []step) {
-	slices.SortFunc(steps, func(a, b step) int {
-		if a.at != b.at {
-			return cmp.Compare(a.at, b.at)
-		}
-		return cmp.Or(a.rank()-b.rank(), cmp.Compare(a.request, b.request))
-	})
+func compareSteps(a, b step) int {
+	if a.at != b.at {
+		return cmp.Compare(a.at, b.at)
+	}
+	return cmp.Or(a.rank()-b.rank(), cmp.Compare(a.request, b.request))
+}
+
+// inOrder returns the steps sorted, until it is next called. Sorting is most of the judge's work,
+// and dealing the steps into slices of time first leaves small sorts that fit the cache.
+func (t *trial) inOrder(steps []step) []step {
+	const slots = 1 << 16
+	width := t.Duration/slots + 1
+	slot := func(s *step) int { return int(min(max(s.at, 0)/width, slots-1)) }
+	next := make([]int, slots+1)
+	for i := range steps {
+		next[slot(&steps[i])+1]++
+	}
+	for i := range slots {
+		next[i+1] += next[i]
+	}
+	t.sorted = slices.Grow(t.sorted[:0], len(steps))[:len(steps)]
+	for i := range steps {
+		n := &next[slot(&steps[i])]
+		t.sorted[*n] = steps[i]
+		*n++
+	}
+	from := 0
+	for _, until := range next[:slots] {
+		slices.SortFunc(t.sorted[from:until], compareSteps)
+		from = until
+	}
+	return t.sorted
 }
 
 // fills is the live bandwidth of every link, and its peak so far.
