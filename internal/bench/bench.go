@@ -106,9 +106,9 @@ func (b *Bench) connect(ctx context.Context) error {
 		if b.cfg.Only != nil && !slices.Contains(b.cfg.Only, id) {
 			continue
 		}
-		address, ok := b.cfg.Addresses[e.Name]
-		if !ok {
-			return fmt.Errorf("the workload has the edge %s, and the cluster does not", e.Name)
+		address := b.cfg.Addresses[e.Name]
+		if address == "" {
+			return fmt.Errorf("the cluster has no api address for %s, an edge of the workload", e.Name)
 		}
 		point, err := dial(ctx, address, b.cfg.Transport, b.cfg.Client)
 		if err != nil {

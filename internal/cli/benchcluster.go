@@ -89,7 +89,7 @@ func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]local.Edge, 
 	// A topology has these same keys among its others, and JSON is YAML.
 	var list struct{ Edges []local.Edge }
 	if err := readInput(c.file, func(file *os.File) error { return yaml.NewDecoder(file).Decode(&list) }); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("--cluster wants a cluster.json or a topology: %w", err)
 	}
 	if c.credential != "" {
 		credential, err := pki.LoadCredential(c.credential)
