@@ -210,22 +210,39 @@ func TestVotersDoNotWaitForALearnersLog(t *testing.T) {
 	leader, learner := c.nodes[0], c.nodes[5]
 	c.await("the learner", time.Second, func() bool { return learner.group() != nil })
 	c.proposeEvery = 0
-	c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
-		return to != learner.id && isType(m, pb.MsgApp) && len(m.(*wire.Raft).Entries) > 0 && leader.group().office.changing
-	}
-	c.await("its promotion", time.Second, func() bool { return len(learner.group().pendingRosters()) > 0 })
+
+	// Everyone gets the promotion, but it is not committed. Only the learner would get more.
+	c.await("its promotion", time.Second, func() bool { return len(leader.group().pendingRosters()) > 0 })
+	c.blocked = func(from, to unit.NodeID, _ wire.Message) bool { return from != leader.id || to != learner.id }
 	leader.handle(leader.propose)
-	c.blocked = func(_, to unit.NodeID, m wire.Message) bool { return isType(m, pb.MsgApp) }
 	c.run(10 * ms)
 
-	// Only the learner and the old leader have the promotion. The leader is slow to stand again.
 	for _, n := range c.nodes {
 		n.crash()
 	}
-	leader.frames = leader.frames[:len(leader.frames)-1]
-	for _, n := range c.nodes {
+	c.blocked, c.proposeEvery = nil, 20*ms
+	for _, n := range c.nodes[1:] {
 		n.start()
 	}
-	c.blocked, c.proposeEvery = nil, 20*ms
 	c.awaitCommit(3 * time.Second)
+}
+
+// The survey's bound on a silent candidate's term rests on this.
+func TestAPreVoteIsGrantedOnlyOnceTheTermBeforeIsSaved(t *testing.T) {
+	c := quiet(t)
+	voter, term, granted := c.nodes[2], c.nodes[2].group().Term()+10, false
+	c.blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+		if from == voter.id && isType(m, pb.MsgPreVoteResp) && !m.(*wire.Raft).Reject {
+			d, err := replay(voter.frames)
+			if granted = true; err != nil || d.hard.Term != term-1 {
+				t.Fatalf("granted with %+v saved (%v)", d.hard, err)
+			}
+		}
+		return true
+	}
+	c.run(time.Second)
+	g := voter.group()
+	route := wire.Route{From: c.nodes[1].group().id, To: g.id}
+	c.deliver(1, voter.id, wire.Append(nil, &wire.Raft{Route: route, Type: uint8(pb.MsgPreVote), Term: term, Entry: g.log.last()}))
+	c.await("the grant", time.Second, func() bool { return granted })
 }
