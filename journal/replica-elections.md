@@ -33,5 +33,13 @@ the better log or else the lower id, is what removes the tail. Turns then take o
 ## Traffic
 
 An entry costs four appends, four acks and one frame on each member. Appends that only announce a commit are dropped,
-and a commit index alone is never synced. An idle group sends 40 heartbeats a second and about 13 answers, since a
-follower with the whole log answers only every third. `TestTraffic` holds these.
+and a commit index alone is never synced. A follower with the whole log answers a heartbeat only every 250 ms or so.
+`TestTraffic` holds these.
+
+With heartbeats always 100 ms apart, the idle nodes of the built-in network (six nodes, three stewards) used 1.1 to 2.2%
+of a core in one run and 0.7 to 1.5% in another, against a limit of 2%. So a group with little to commit halves its
+pace, and says so to its followers, who then wait 650 ms instead of 350. That gave 0.6 to 1.2% in both of two runs. Each
+run was 15 to 20 s on a heavily loaded machine. The cost is up to 300 ms more to replace a leader that had been nearly idle.
+
+Sending appends at once to only two followers would halve an entry's messages. It was not built: it makes every refill
+wait for the slower of two given disks, and on `steady` at full size Raft sends only 0.65 messages a request.

@@ -12,20 +12,20 @@ import (
 )
 
 const (
-	heartbeatEvery  = 100 * time.Millisecond
-	loyalty         = 300 * time.Millisecond // after a leader's last word, in which no rival is helped
-	electionTimeout = 350 * time.Millisecond
-	turn            = 50 * time.Millisecond  // between one voter's campaign and the next one's
-	retryAfter      = 150 * time.Millisecond // to twice that, doubling with each election that fails
-	maxDoublings    = 4
-	resurveyEvery   = time.Second
+	heartbeatEvery = 100 * time.Millisecond // or half as often in a calm group, where they are most of the work
+	missedBeats    = 3
+	turn           = 50 * time.Millisecond  // between one voter's campaign and the next one's
+	retryAfter     = 150 * time.Millisecond // to twice that, doubling with each election that fails
+	maxDoublings   = 4
+	resurveyEvery  = time.Second
 )
 
 // reluctance is how much longer a replica waits before it campaigns, by Fitness.
 var reluctance = [...]time.Duration{Fit: 0, Busy: 4 * turn, Unfit: time.Second}
 
-// election is a replica's timers while it does not lead.
+// election is a replica's view of the leader, and its timers while it does not lead.
 type election struct {
+	calm         bool      // the leader has had little to do lately
 	heardAt      unit.Mono // from the leader
 	electAt      unit.Mono
 	resurveyAt   unit.Mono
@@ -35,14 +35,22 @@ type election struct {
 	awaitingDisk bool // for the term and vote; the timer starts once they are saved
 }
 
-func (g *Group) led(within time.Duration) bool {
-	return g.office != nil || g.leader != 0 && g.since(g.heardAt) < within
+func (g *Group) beat() time.Duration {
+	if g.calm {
+		return 2 * heartbeatEvery
+	}
+	return heartbeatEvery
 }
 
-func (g *Group) heardLeader() {
+// led tells whether the group has a live leader. While it does, no rival is helped.
+func (g *Group) led() bool {
+	return g.office != nil || g.leader != 0 && g.since(g.heardAt) < missedBeats*g.beat()
+}
+
+func (g *Group) heardLeader(calm bool) {
 	now := g.host.now
-	g.election = election{heardAt: now, resurveyAt: now.Add(resurveyEvery)}
-	g.awaitTurn(electionTimeout)
+	g.election = election{calm: calm, heardAt: now, resurveyAt: now.Add(resurveyEvery)}
+	g.awaitTurn(missedBeats*g.beat() + turn)
 }
 
 // awaitTurn schedules a campaign. Voters go in the roster's order, which splits fewer votes than
@@ -106,7 +114,7 @@ func (g *Group) campaign() {
 func (g *Group) fromCandidate(m *wire.Raft) {
 	answer := pb.MsgVoteResp
 	if pb.MessageType(m.Type) == pb.MsgPreVote {
-		if g.led(loyalty) && m.Route.From != g.leader {
+		if g.led() && m.Route.From != g.leader {
 			return
 		}
 		// With this, no replica stands in a term unless a majority has saved the one before.

@@ -89,7 +89,7 @@ func (g *Group) Machine() Machine { return g.machine }
 func (g *Group) Term() unit.Term { return g.hard.Term }
 
 // Leader returns the node that leads the group, if this replica has heard from it lately.
-func (g *Group) Leader() (unit.NodeID, bool) { return g.leader.Node(), g.led(electionTimeout) }
+func (g *Group) Leader() (unit.NodeID, bool) { return g.leader.Node(), g.led() }
 
 // Voters lists the nodes of the voting members.
 func (g *Group) Voters() []unit.NodeID { return nodesOf(g.roster.Voters) }
@@ -191,7 +191,7 @@ func (g *Group) fromLeader(m *wire.Raft) {
 		g.stepPeer(m)
 	}
 	if current && g.leader == m.Route.From {
-		g.heardLeader()
+		g.heardLeader(m.Calm)
 	}
 }
 

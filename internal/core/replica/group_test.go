@@ -95,6 +95,15 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestFailoverOfACalmGroup(t *testing.T) {
+	c := running(t, 1, "aabbc")
+	c.proposeEvery = 0
+	c.run(5 * time.Second)
+	c.nodes[0].crash()
+	c.proposeEvery = 5 * ms
+	t.Log(c.awaitCommit(time.Second))
+}
+
 func TestRestartOfAFollowerCostsNoElection(t *testing.T) {
 	c := running(t, 1, "aabbc")
 	for _, n := range c.nodes[1:] {
@@ -155,11 +164,11 @@ func TestALeaderThatHearsNothingResigns(t *testing.T) {
 func TestTraffic(t *testing.T) {
 	c := running(t, 1, "aabbc", func(c *cluster) { c.spread = 1 })
 	c.proposeEvery = 0
-	c.run(time.Second)
+	c.run(3 * time.Second)
 	sent, frames := c.sent, len(c.nodes[1].frames)
 	c.run(10 * time.Second)
 	idle := c.sent - sent
-	if idle > 10*(40+15) || len(c.nodes[1].frames) != frames {
+	if idle > 10*(20+10) || len(c.nodes[1].frames) != frames {
 		t.Fatalf("ten idle seconds took %d messages and %d frames", idle, len(c.nodes[1].frames)-frames)
 	}
 	sent = c.sent
@@ -168,9 +177,9 @@ func TestTraffic(t *testing.T) {
 		if took := c.awaitCommit(time.Second); took > 2*c.delay+c.syncTime+ms/2 {
 			t.Fatalf("a commit took %v, more than a round trip and one sync", took)
 		}
-		c.run(95 * ms)
+		c.run(295 * ms)
 	}
-	if extra := c.sent - sent - idle; extra > 100*8 || len(c.nodes[1].frames) != frames+100 {
+	if extra := c.sent - sent - 3*idle; extra > 100*8 || len(c.nodes[1].frames) != frames+100 {
 		t.Fatalf("100 entries took %d messages and %d frames", extra, len(c.nodes[1].frames)-frames)
 	}
 }

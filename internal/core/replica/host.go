@@ -128,6 +128,11 @@ func (h *Host) Advance(now unit.Mono) {
 	if counted := h.now.Add(heartbeatEvery); now.Sub(max(h.wake, h.now)) > lateness && now > counted {
 		h.paused += now.Sub(counted)
 		now = counted
+		for _, g := range h.groups {
+			if g.office != nil {
+				g.office.beatAt = now // its followers' clocks may have kept running
+			}
+		}
 	}
 	h.now = now
 }

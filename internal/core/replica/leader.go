@@ -14,7 +14,8 @@ import (
 
 const (
 	answerEvery     = 250 * time.Millisecond // an idle follower answers heartbeats no more often
-	liveWithin      = 600 * time.Millisecond // a member heard from this lately can be counted on
+	calmAfter       = 2 * time.Second        // with never two entries between one heartbeat and the next
+	liveWithin      = 700 * time.Millisecond // a member heard from this lately can be counted on
 	quorumEvery     = time.Second            // a leader that hears no majority in one such period resigns
 	snapshotTimeout = time.Second
 	handoverTimeout = 300 * time.Millisecond // nothing can be proposed meanwhile
@@ -29,6 +30,9 @@ type leadership struct {
 	announced bool // to the machine
 	unapplied int  // proposals
 	peers     []*peer
+
+	beatIndex uint64 // the end of the log at the last heartbeat
+	busyAt    unit.Mono
 
 	beatAt, quorumAt, repairAt unit.Mono
 	abortAt                    unit.Mono // of the handover under way, or zero
@@ -54,7 +58,8 @@ type peer struct {
 
 func (g *Group) takeOffice() {
 	now := g.host.now
-	g.office = &leadership{term: g.hard.Term, began: now, beatAt: now.Add(heartbeatEvery), quorumAt: now.Add(quorumEvery), repairAt: unit.Never}
+	g.office = &leadership{term: g.hard.Term, began: now, busyAt: now, beatAt: now.Add(heartbeatEvery), quorumAt: now.Add(quorumEvery), repairAt: unit.Never}
+	g.calm = false
 	g.listPeers()
 }
 
@@ -78,7 +83,7 @@ func (g *Group) follow() {
 		return
 	}
 	g.office = nil
-	g.heardLeader()
+	g.heardLeader(false)
 	if o.announced {
 		g.machine.Follow()
 	}
@@ -129,9 +134,7 @@ func (g *Group) govern() {
 	}
 	g.observeProgress()
 	if now >= o.beatAt {
-		// On a grid, so that one wake-up serves all the groups that this node leads.
-		o.beatAt = (now - now%unit.Mono(heartbeatEvery)).Add(heartbeatEvery)
-		g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+		g.heartbeat()
 	}
 	o.repairAt = unit.Never
 	if o.abortAt != 0 && now >= o.abortAt {
@@ -144,6 +147,17 @@ func (g *Group) govern() {
 	if o.announced && !o.changing && o.abortAt == 0 {
 		g.repair()
 	}
+}
+
+func (g *Group) heartbeat() {
+	o, now, last := g.office, g.host.now, g.log.last().Index
+	if last > o.beatIndex+1 {
+		o.busyAt = now
+	}
+	o.beatIndex, g.calm = last, g.since(o.busyAt) >= calmAfter
+	// On a grid, so that one wake-up serves all the groups that this node leads.
+	o.beatAt = (now - now%unit.Mono(g.beat())).Add(g.beat())
+	g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 }
 
 func (g *Group) observeProgress() {

@@ -197,7 +197,8 @@ func (g *Group) sendRaft(frame frameCount, m *pb.Message) {
 		}
 	}
 	w := toWire(m)
-	w.Route, w.Roster, w.Fitness, w.Ballot = g.route(to), g.roster.Index, uint8(g.slot.fitness()), ballot
+	w.Route, w.Roster, w.Ballot = g.route(to), g.roster.Index, ballot
+	w.Fitness, w.Calm = uint8(g.slot.fitness()), g.calm
 	// Nothing counts as committed until the leader has saved it too, which it has if it is applied.
 	// So a survey that the leader answers shows every entry that a forgotten ack has helped to commit.
 	w.Commit = min(w.Commit, g.applied)

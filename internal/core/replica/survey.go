@@ -60,7 +60,7 @@ func (g *Group) answerSurvey(m *wire.RaftSurvey) {
 	if m.Jump != 0 {
 		frame = max(frame, g.termSaved)
 	}
-	answer := &wire.RaftStanding{Route: g.route(m.Route.From), Nonce: m.Nonce, Term: g.hard.Term, Led: g.led(loyalty), Settled: g.settled()}
+	answer := &wire.RaftStanding{Route: g.route(m.Route.From), Nonce: m.Nonce, Term: g.hard.Term, Led: g.led(), Settled: g.settled()}
 	if g.votes() { // or the others could wait for ever on a log whose holder cannot stand
 		answer.Last, answer.Pending = g.log.last(), g.pendingRosters()
 	}
@@ -226,7 +226,7 @@ func (g *Group) endSurvey(c *caveat) {
 	g.awaitingDisk = false
 	switch {
 	case led:
-		g.awaitTurn(electionTimeout)
+		g.heardLeader(true)
 	case len(g.roster.Voters) == 1:
 		g.electAt = g.host.now
 	default:

@@ -102,6 +102,7 @@ type Raft struct {
 	Roster   uint64 // the Index of the sender's
 	Fitness  uint8  // the sender's
 	Ballot   uint64 // in a request for a vote and its answer, tells the candidate's runs apart
+	Calm     bool   // from a leader: heartbeats come at the slower pace
 	Quiet    bool   // a heartbeat that needs no answer
 }
 
