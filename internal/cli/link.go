@@ -119,6 +119,8 @@ func linkOutlook(l *v1.Link) string {
 	switch {
 	case l.ExcessKbps > 0:
 		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. Requests are rejected until that has drained."
+	case free == 0 && l.FrozenKbps > 0:
+		return frozen + "Nothing is free."
 	case l.ReservedKbps >= topology.PromisedFill*l.CapacityKbps:
 		return frozen + "Requests may be rejected because the link is full; " + roundedRate(free) + " is free."
 	}

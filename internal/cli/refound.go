@@ -54,12 +54,21 @@ func (a *admin) refound(name string, yes bool) error {
 	if id < 0 {
 		return fmt.Errorf("the cluster has no steward %q; it has %s", name, someOf(names))
 	}
-	// The cluster checks this too. Doing it here spares the operator a needless attestation.
-	if leader := a.leaderOf(name); leader != "" {
+	// The cluster checks both too. Doing it here spares the operator a needless attestation.
+	leaders, err := a.leaders()
+	if err != nil {
+		return err
+	}
+	if leader := leaders[name]; leader != "" {
 		return fmt.Errorf("steward %s has a leader, %s, so it needs no refounding", name, leader)
+	}
+	if arbiter := names[plan.Arbiter]; name != arbiter && leaders[arbiter] == "" {
+		return fmt.Errorf("steward %s orders all changes and has no leader either; bring it back or refound it first", arbiter)
 	}
 	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
 Edges that do not answer: %s.
+On each link that one of them shares, all that others have not reserved is frozen until
+it reports, or for max_ttl plus the lease.
 You attest that:
   - most of the steward's members are gone for good, and not merely cut off from here;
   - nobody is refounding it from the other side of a partition.
@@ -89,15 +98,14 @@ If the old steward is still granting somewhere, links can be overbooked.`, name,
 	return err
 }
 
-// leaderOf is empty if no leader is found.
-func (a *admin) leaderOf(steward string) string {
+// leaders names the leader of each steward for which one is found.
+func (a *admin) leaders() (map[string]string, error) {
 	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
 	defer cancel()
-	cluster, _ := a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1})
+	cluster, err := a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1})
+	leaders := map[string]string{}
 	for _, s := range cluster.GetStewards() {
-		if s.Id == steward {
-			return s.Leader
-		}
+		leaders[s.Id] = s.Leader
 	}
-	return ""
+	return leaders, err
 }

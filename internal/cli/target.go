@@ -142,7 +142,7 @@ func (t *target) anyEdge(ctx context.Context) (*connection, error) {
 	if nodedir.IsLoopback(nodes[0].APIAddr) {
 		return nil, fmt.Errorf("no edge of the cluster in %s answers; 'headroom up --dir %s' starts it", t.dir, t.dir)
 	}
-	return nil, fmt.Errorf("no edge of the cluster in %s answers; the last said: %w", t.dir, plainError(last))
+	return nil, fmt.Errorf("no edge of the cluster in %s can be reached; for example: %w", t.dir, plainError(last))
 }
 
 func (t *target) probe(ctx context.Context, nodes []plan.Node) (string, error) {
@@ -201,6 +201,10 @@ func plainError(err error) error {
 		return errors.New("the edge did not answer in time")
 	case s.Code() == codes.Canceled:
 		return errors.New("interrupted; it is safe to run the command again")
+	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "unknown authority"):
+		return errors.New("the edge is not of the cluster that the credential is for; check --dir or --credential")
+	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "server preface: http2"):
+		return errors.New("that address does not serve plain gRPC; if it is an edge's, use https")
 	case s.Code() == codes.Unavailable && strings.HasPrefix(s.Message(), "connection error"):
 		_, cause, _ := strings.Cut(s.Message(), "transport: ")
 		return fmt.Errorf("cannot reach the edge: %s", strings.TrimSuffix(cmp.Or(cause, s.Message()), `"`))

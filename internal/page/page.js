@@ -2,7 +2,6 @@
 
 const shownLinks = 30;
 const shownTroubles = 12;
-const refreshMs = 1000;
 const rateWindowMs = 60_000;
 
 const healthNames = { HEALTH_OK: "ok", HEALTH_SILENT: "silent", HEALTH_FENCED: "fenced", HEALTH_DRAINING: "draining" };
@@ -111,6 +110,7 @@ function show(cluster) {
 }
 
 let token = "";
+let refreshMs = 1000;
 
 async function refresh() {
   const headers = { "Content-Type": "application/json" };
@@ -126,6 +126,7 @@ async function refresh() {
   const body = await response.json();
   if (!response.ok) return `The edge answered with an error: ${body.message}`;
   show(body);
+  refreshMs = Math.max(1000, 5 * body.edges.length); // a refresh costs the edge CPU in proportion
   byId("cluster").hidden = false;
   return "";
 }
