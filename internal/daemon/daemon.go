@@ -75,6 +75,7 @@ func Run(ctx context.Context, c Config) error {
 	if err := d.serve(c, folder, identity, stop); err != nil {
 		return errors.Join(err, d.shutDown())
 	}
+	go paceCollector(running)
 	go watchCertificate(running, identity, log)
 	if orders != nil {
 		d.serveTether(running, order, orders, c.TetherOut)
@@ -103,6 +104,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 		log:       log,
 		transport: peer.New(peer.Config{Identity: identity, Plan: folder.Plan, Log: log}),
 		newPlan:   make(chan struct{}, 1),
+		unflushed: make(chan struct{}, 1),
 		closing:   make(chan struct{}),
 		data:      data,
 		due:       unset,
@@ -158,6 +160,7 @@ func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity, s
 	}
 	d.transport.Start(peers, d)
 	d.wake()
+	go d.flushWhenAsked()
 	go func() {
 		if err := d.api.Serve(clients); err != nil {
 			stop(fmt.Errorf("the API port: %w", err))

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,9 +28,8 @@ const (
 	turnRounds = 8
 )
 
-// driver runs a node. It has no goroutine of its own: whichever one has an event for the node
-// takes a turn, under the lock. That spares every request two hand-offs, and on a quiet machine
-// a hand-off costs far more than the request.
+// driver runs a node. Whichever goroutine has an event for the node takes a turn, under the
+// lock, so nothing is queued or copied on the way in.
 type driver struct {
 	self      unit.NodeID
 	log       *slog.Logger
@@ -40,6 +40,7 @@ type driver struct {
 
 	plan      atomic.Pointer[plan.Plan]
 	newPlan   chan struct{} // signalled when plan changes
+	unflushed chan struct{} // signalled by endSoon
 	closing   chan struct{}
 	firstSync sync.Once
 
@@ -86,6 +87,30 @@ func (d *driver) end() {
 		signal(d.newPlan)
 	}
 	d.mu.Unlock()
+}
+
+// endSoon leaves the flush until the goroutines that are ready to run have had their turns, so
+// that requests and messages which arrived together share one sync and one message to each peer.
+func (d *driver) endSoon() {
+	d.mu.Unlock()
+	signal(d.unflushed)
+}
+
+func (d *driver) flushWhenAsked() {
+	for {
+		select {
+		case <-d.unflushed:
+		case <-d.closing:
+			return
+		}
+		runtime.Gosched()
+		select {
+		case <-d.unflushed:
+		default:
+		}
+		d.begin()
+		d.end()
+	}
 }
 
 func signal(c chan struct{}) {
@@ -142,7 +167,7 @@ func (d *driver) Receive(from unit.NodeID, batch []wire.Message) {
 	for _, m := range batch {
 		d.node.Receive(from, m)
 	}
-	d.end()
+	d.endSoon()
 }
 
 func (d *driver) ServePeer(ctx context.Context, from unit.NodeID, question []byte) ([]byte, error) {
@@ -159,7 +184,7 @@ func (d *driver) Submit(requests []call.Request, to server.Answerer) {
 				d.node.Submit(d.tickets.issue(to, i), &requests[i])
 			}
 		}
-		d.end()
+		d.endSoon()
 	}
 }
 
