@@ -1,7 +1,7 @@
 # The baseline: commit 666b45e
 
-Later work is compared with this commit. It has the band policy of the starting design and an untuned hot path, and it is the
-commit on which both runs below were first made. Every run passed: nothing overbooked, lost or revived.
+Later work is compared with this commit. It has the band policy of the starting design and an untuned hot path.
+Every run below passed: nothing overbooked, lost or revived.
 
 All ran as real processes with real syncs, on one 32-core virtual machine with one disk. **Other jobs used between a fifth and
 over half of its cores, and the same disk.** Counts of false rejects and messages repeat well unless the machine saturates.
@@ -9,7 +9,8 @@ Latency does not, so compare it only in alternating runs.
 
 ## uninett2010, 74 processes
 
-`headroom bench --workload DIR`, three runs of 40,307 requests in 25 s.
+`headroom bench --workload DIR`, three runs of 40,307 requests in 25 s. The first was built from the work tree two minutes
+before that commit.
 
 | Figure | Range |
 | --- | --- |
@@ -48,5 +49,5 @@ wait for.
 
 ## stadium, 12 processes
 
-`headroom bench --scenario stadium`, one run on the work tree a minute before that commit: 10 false rejects in 75,591 requests,
+`headroom bench --scenario stadium`, one run on the work tree two minutes before that commit: 10 false rejects in 75,591 requests,
 all on a thin link and none on the hot edge; p99 2.9 ms; 0.17 rebalancing and 0.98 Raft messages a request.
