@@ -20,6 +20,10 @@ The losers are two lines each: in `awaitTurn`, add `jitter(4*turn)` in place of 
 Pre-votes alone do not stop split votes: two replicas that ask at the same moment grant each other's. Giving way, to
 the better log or else the lower id, is what removes the tail. Turns then take off another 30 to 45 ms at the median.
 
+With whole nodes in the simulator (`steady`, 400 edges, 50,000 reserves a second, 20 s holds, one seed), 47 stewards'
+leaders were killed one after another. The time until the new leader had sent a statement to each of its edges was
+375 ms at the median and 381 at worst with a 10 ms refill, and 469 and 479 with a 40 ms one.
+
 ## Wrong guesses
 
 - **Holding vote requests until the candidate's term was saved** looked like the careful choice. With 700 ms syncs,
