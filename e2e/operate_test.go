@@ -124,7 +124,8 @@ func TestRacingAppliesEachTakeEffectWhollyOrSayNot(t *testing.T) {
 				return
 			}
 			var result struct{ PlanVersion uint32 }
-			if err := json.Unmarshal([]byte(out[strings.Index(out, "{"):]), &result); err != nil {
+			_, object, _ := strings.Cut(out, "{") // after what went to stderr
+			if err := json.Unmarshal([]byte("{"+object), &result); err != nil {
 				t.Error(err)
 			}
 			if _, taken := winners.LoadOrStore(result.PlanVersion, float64(gbps)*1e6); taken {

@@ -20,3 +20,7 @@ Two operators refounding the steward that orders changes have nobody to order th
 
 **Found by using it.** `link` mentioned frozen quota only when under 5% was free, so it passed over a link that was 93% frozen; it now always says. `refound` asked for the
 attestation and only then, after 11 s, failed because the ordering steward was lost too; it now says so first.
+
+**A bug that the race test caught.** The committing node polled for its plan, and took a later version for a lost race. When the next change landed between two polls,
+a change that had been made was reported as not made: in 25 rounds of six racing applies, 75 versions were committed and 69 reported. It now commits one change
+at a time, and the same trial gave 73 and 73. Across a change of leader the outcome can still be unknown, so the message says "came first, or has replaced this one".

@@ -135,7 +135,7 @@ func (a *admin) change(survey bool, derive func(old *plan.Plan, unreachable []st
 		if shown == nil {
 			shown = diff
 		} else if !slices.Equal(shown, diff) {
-			return errors.New("another change came first, so this one was not made; run the command again to see the difference now")
+			return errors.New("another change came first, or has replaced this one; run the command again to see the difference now")
 		}
 		_, err = adminCall[v1.ProposePlanResponse](a, v1.AdminService_ProposePlan_FullMethodName, &v1.ProposePlanRequest{Plan: wire.Marshal(next)})
 		return err

@@ -50,8 +50,9 @@ type Service struct {
 	node    Node
 	isAdmin func(token string) bool
 
-	leaders sync.Map // unit.StewardID to the unit.NodeID that last answered as its leader
-	cluster cache[*v1.GetClusterResponse]
+	leaders    sync.Map // unit.StewardID to the unit.NodeID that last answered as its leader
+	committing sync.Mutex
+	cluster    cache[*v1.GetClusterResponse]
 }
 
 // New makes the service for a node.

@@ -115,6 +115,9 @@ func (s *Service) commit(ctx context.Context, next *plan.Plan) error {
 	if next == nil {
 		return status.Error(codes.InvalidArgument, "no plan was given")
 	}
+	// One at a time, or the next change could replace this one before it is seen to have won.
+	s.committing.Lock()
+	defer s.committing.Unlock()
 	if current := s.node.Plan(); next.Version > current.Version {
 		if err := s.vet(ctx, current, next); err != nil {
 			return err
