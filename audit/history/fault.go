@@ -1,0 +1,78 @@
+package history
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+)
+
+// FaultKind says what was done, as far as a verdict needs to know.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	Crash    FaultKind = "crash"     // killed or without power, and started again on the same disk
+	DiskLoss FaultKind = "disk-loss" // the same, on an empty, old or corrupt disk
+	Pause    FaultKind = "pause"
+	Cut      FaultKind = "cut"     // both ways, from all other edges
+	Degrade  FaultKind = "degrade" // anything else: a lossy or one-way network, a bad disk or clock
+	Shift    FaultKind = "shift"   // no fault: demand moved
+)
+
+// Fault took hold between Start and Began, and its repair between Ending and Ended.
+type Fault struct {
+	Kind                        FaultKind
+	Label                       string
+	Edges                       []string
+	Start, Began, Ending, Ended time.Duration
+}
+
+func (f Fault) String() string {
+	return fmt.Sprintf("%s of %s at %.2f..%.2f", f.Label, strings.Join(f.Edges, "+"), f.Began.Seconds(), f.Ending.Seconds())
+}
+
+// Hits reports whether the fault was done to the edge.
+func (f Fault) Hits(edge string) bool { return slices.Contains(f.Edges, edge) }
+
+// Kills reports whether the fault ended its edges' processes.
+func (f Fault) Kills() bool { return f.Kind == Crash || f.Kind == DiskLoss }
+
+// Silences reports whether nobody else could hear the fault's edges.
+func (f Fault) Silences() bool { return f.Kills() || f.Kind == Pause || f.Kind == Cut }
+
+// Overlaps reports whether the fault may have been in force at some time from one to the other.
+func (f Fault) Overlaps(from, to time.Duration) bool { return f.Start <= to && from <= f.Ended }
+
+// ReadFaults adds faults that were made by other means. Each line has a kind, a label, a target
+// as in Network.Members, and the fault's four times in Unix seconds.
+func (r *Record) ReadFaults(from io.Reader) error {
+	lines := bufio.NewScanner(from)
+	for n := 1; lines.Scan(); n++ {
+		if strings.TrimSpace(lines.Text()) == "" {
+			continue
+		}
+		var f Fault
+		var target string
+		var unix [4]float64
+		if _, err := fmt.Sscan(lines.Text(), &f.Kind, &f.Label, &target, &unix[0], &unix[1], &unix[2], &unix[3]); err != nil {
+			return fmt.Errorf("line %d: want KIND LABEL TARGET and four times: %w", n, err)
+		}
+		f.Edges = r.Network.Members(target)
+		switch {
+		case !f.Silences() && f.Kind != Degrade:
+			return fmt.Errorf("line %d: unknown kind %q", n, f.Kind)
+		case len(f.Edges) == 0:
+			return fmt.Errorf("line %d: unknown target %q", n, target)
+		case !slices.IsSorted(unix[:]):
+			return fmt.Errorf("line %d: the times are out of order", n)
+		}
+		for i, at := range []*time.Duration{&f.Start, &f.Began, &f.Ending, &f.Ended} {
+			*at = time.UnixMicro(int64(unix[i] * 1e6)).Sub(r.Start)
+		}
+		r.Faults = append(r.Faults, f)
+	}
+	return lines.Err()
+}

@@ -1,0 +1,165 @@
+// Package history is the record of one trial: what clients sent and got back, and which faults
+// were in force. Every time in it is an offset from Record.Start on the clients' one clock.
+package history
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+)
+
+// Never is later than every time in a record.
+const Never = time.Duration(math.MaxInt64 / 2)
+
+// Kbps is a rate in decimal kilobits a second.
+type Kbps int64
+
+// Call is a method of the admission API.
+type Call string
+
+// The calls.
+const (
+	Reserve Call = "Reserve"
+	Release Call = "Release"
+	Extend  Call = "Extend"
+	Modify  Call = "Modify"
+	Get     Call = "Get"
+	List    Call = "List"
+)
+
+// Outcome is what came back.
+type Outcome string
+
+// The outcomes.
+const (
+	Live      Outcome = "live" // admitted, or read
+	Rejected  Outcome = "rejected"
+	Released  Outcome = "released"
+	NotFound  Outcome = "not_found"
+	Exists    Outcome = "already_exists"
+	Ended     Outcome = "failed_precondition"
+	DataLoss  Outcome = "data_loss"
+	Invalid   Outcome = "invalid_argument"
+	Shed      Outcome = "resource_exhausted"
+	Uncertain Outcome = "uncertain" // unavailable or unanswered: it may take effect at any later time
+	Unsent    Outcome = "unsent"    // there was no connection, so it never left the client
+)
+
+// Terms are a reservation's path and rate.
+type Terms struct {
+	Path string
+	Kbps Kbps
+}
+
+// Reservation is one as an edge stated it.
+type Reservation struct {
+	ID string
+	Terms
+	Expires     time.Duration
+	Unconfirmed bool
+}
+
+// Op is one call on one id, and its answer.
+type Op struct {
+	Call     Call
+	Edge, ID string
+	Asked    Terms
+	TTL      time.Duration
+	Until    time.Duration // an Extend to a fixed time, in place of TTL
+	First    bool          // the first Reserve of an arrival in the open loop
+
+	Due, Sent, Done time.Duration
+
+	Outcome      Outcome
+	Got          Reservation
+	Reason, Link string // of a rejection; for an error, Reason is its message
+}
+
+func (o Op) String() string {
+	text := fmt.Sprintf("%.3f..%.3f %s", o.Sent.Seconds(), o.Done.Seconds(), o.Call)
+	if o.Asked != (Terms{}) {
+		text += fmt.Sprint(" ", o.Asked)
+	}
+	if o.TTL != 0 {
+		text += fmt.Sprintf(" ttl %.3f", o.TTL.Seconds())
+	}
+	if o.Until != 0 {
+		text += fmt.Sprintf(" until %.3f", o.Until.Seconds())
+	}
+	if o.Outcome != Live {
+		return fmt.Sprintf("%s -> %s %s %s", text, o.Outcome, o.Reason, o.Link)
+	}
+	return fmt.Sprintf("%s -> %v expires %.3f unconfirmed=%t", text, o.Got.Terms, o.Got.Expires.Seconds(), o.Got.Unconfirmed)
+}
+
+// Listing is every page of one List.
+type Listing struct {
+	Edge       string
+	Sent, Done time.Duration
+	Items      []Reservation
+	Incomplete bool
+}
+
+// EdgeStatus is what an edge said of itself.
+type EdgeStatus struct {
+	Edge     string
+	Done     time.Duration
+	Horizons map[string]time.Duration // by link
+	Backups  []string
+}
+
+// LinkStatus is what a link's steward said of it.
+type LinkStatus struct {
+	Link, Leader string
+	Sent, Done   time.Duration
+	Frozen       map[string]time.Duration // by silent or fenced edge: the horizon of its quota
+}
+
+// Record is everything that a verdict rests on.
+type Record struct {
+	Network  Network
+	Start    time.Time
+	Length   time.Duration // of the arrivals
+	Skew     time.Duration // how far an edge's clock may be from the clients'
+	Ops      []Op
+	Listings []Listing
+	Edges    []EdgeStatus
+	Links    []LinkStatus
+	Faults   []Fault
+	Syncs    []time.Duration // how long syncs of a file on the edges' disk took meanwhile
+}
+
+// Save writes the record, so that it can be judged again.
+func (r *Record) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	zipped, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(gob.NewEncoder(zipped).Encode(r), zipped.Close(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	record := new(Record)
+	zipped, err := gzip.NewReader(file)
+	if err == nil {
+		err = gob.NewDecoder(zipped).Decode(record)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a record: %w", path, err)
+	}
+	return record, nil
+}

@@ -1,0 +1,162 @@
+package traffic
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "headroom/api/headroomv1"
+)
+
+// Access says how to reach the edges.
+type Access struct {
+	URLs  map[string]string // by edge
+	TLS   *tls.Config       // nil on loopback
+	Token string
+}
+
+type bearer string
+
+func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(b)}, nil
+}
+
+func (bearer) RequireTransportSecurity() bool { return true }
+
+// transport sends one operation. An error means that no result came back.
+type transport func(context.Context, *pb.Operation) (*pb.Result, error)
+
+// conn reaches one edge in each way that the API offers. None of them retries.
+type conn struct {
+	edge, url, token string
+	grpc             *grpc.ClientConn
+	http             *http.Client
+	admission        pb.AdmissionServiceClient
+	status           pb.StatusServiceClient
+	queue            chan streamed
+}
+
+func dial(edge string, access Access) (*conn, error) {
+	address, err := url.Parse(access.URLs[edge])
+	if err != nil {
+		return nil, err
+	}
+	// Reconnecting at once keeps the client's back-off out of the edge's time to recover.
+	const redial = 20 * time.Millisecond
+	options := []grpc.DialOption{grpc.WithNoProxy(), grpc.WithConnectParams(grpc.ConnectParams{
+		Backoff: backoff.Config{BaseDelay: redial, Multiplier: 1, MaxDelay: redial}, MinConnectTimeout: time.Second,
+	})}
+	if access.TLS == nil {
+		options = append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	} else {
+		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(access.TLS)), grpc.WithPerRPCCredentials(bearer(access.Token)))
+	}
+	client, err := grpc.NewClient("passthrough:///"+address.Host, options...)
+	if err != nil {
+		return nil, err
+	}
+	client.Connect()
+	return &conn{
+		edge: edge, url: access.URLs[edge], token: access.Token, grpc: client,
+		http:      &http.Client{Transport: &http.Transport{TLSClientConfig: access.TLS.Clone(), MaxIdleConnsPerHost: 64, MaxConnsPerHost: 256}},
+		admission: pb.NewAdmissionServiceClient(client), status: pb.NewStatusServiceClient(client),
+		queue: make(chan streamed, 1024),
+	}, nil
+}
+
+func (c *conn) up() bool {
+	state := c.grpc.GetState()
+	if state == connectivity.Idle {
+		c.grpc.Connect()
+	}
+	return state == connectivity.Ready
+}
+
+func (c *conn) close() error {
+	c.http.CloseIdleConnections()
+	return c.grpc.Close()
+}
+
+func (c *conn) unary(ctx context.Context, op *pb.Operation) (*pb.Result, error) {
+	switch call := op.GetCall().(type) {
+	case *pb.Operation_Reserve:
+		return decided(c.admission.Reserve(ctx, call.Reserve))
+	case *pb.Operation_Extend:
+		return decided(c.admission.Extend(ctx, call.Extend))
+	case *pb.Operation_Modify:
+		return decided(c.admission.Modify(ctx, call.Modify))
+	case *pb.Operation_Release:
+		reply, err := c.admission.Release(ctx, call.Release)
+		return &pb.Result{Result: &pb.Result_Released{Released: reply}}, err
+	default:
+		reply, err := c.admission.Get(ctx, op.GetGet())
+		return &pb.Result{Result: &pb.Result_Reservation{Reservation: reply.GetReservation()}}, err
+	}
+}
+
+type decision interface {
+	GetAdmitted() *pb.Reservation
+	GetRejected() *pb.Rejection
+}
+
+func decided(d decision, err error) (*pb.Result, error) {
+	if d.GetRejected() != nil {
+		return &pb.Result{Result: &pb.Result_Rejected{Rejected: d.GetRejected()}}, err
+	}
+	return &pb.Result{Result: &pb.Result_Admitted{Admitted: d.GetAdmitted()}}, err
+}
+
+// overJSON sends a Batch of one as JSON over HTTP.
+func (c *conn) overJSON(ctx context.Context, op *pb.Operation) (*pb.Result, error) {
+	body, err := protojson.Marshal(&pb.BatchRequest{Operations: []*pb.Operation{op}})
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url+pb.AdmissionService_Batch_FullMethodName, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		var failure struct{ Code, Message string }
+		var code codes.Code
+		if json.Unmarshal(body, &failure) != nil || code.UnmarshalJSON(bytes.ToUpper(fmt.Appendf(nil, "%q", failure.Code))) != nil {
+			code = codes.Unknown
+		}
+		return nil, status.Error(code, failure.Message)
+	}
+	var batch pb.BatchResponse
+	if err := protojson.Unmarshal(body, &batch); err != nil {
+		return nil, err
+	}
+	if len(batch.GetResults()) != 1 {
+		return nil, fmt.Errorf("%d results for one operation", len(batch.GetResults()))
+	}
+	return batch.GetResults()[0], nil
+}

@@ -1,0 +1,89 @@
+package traffic
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "headroom/api/headroomv1"
+	"headroom/audit/history"
+)
+
+func (l *Load) list(c *conn) {
+	ctx, cancel := context.WithTimeout(l.ctx, 2*time.Second)
+	defer cancel()
+	listing := history.Listing{Edge: c.edge, Sent: l.Now()}
+	request := &pb.ListRequest{PageSize: 200}
+	for more := true; more; more = request.GetPageToken() != "" {
+		page, err := c.admission.List(ctx, request)
+		if err != nil {
+			return
+		}
+		for _, r := range page.GetReservations() {
+			listing.Items = append(listing.Items, l.reservation(r))
+		}
+		listing.Incomplete = listing.Incomplete || page.GetIncomplete()
+		request.PageToken = page.GetNextPageToken()
+	}
+	listing.Done = l.Now()
+	l.note(func(r *history.Record) { r.Listings = append(r.Listings, listing) })
+}
+
+func (l *Load) askEdge(c *conn) {
+	ctx, cancel := context.WithTimeout(l.ctx, time.Second)
+	defer cancel()
+	reply, err := c.status.GetEdge(ctx, &pb.GetEdgeRequest{})
+	if err != nil {
+		return
+	}
+	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Horizons: map[string]time.Duration{}}
+	for _, share := range reply.GetShares() {
+		if share.GetHorizon() != nil {
+			seen.Horizons[share.GetLink()] = l.offset(share.GetHorizon())
+		}
+	}
+	for _, backup := range reply.GetBackups() {
+		seen.Backups = append(seen.Backups, backup.GetEdge())
+	}
+	l.note(func(r *history.Record) { r.Edges = append(r.Edges, seen) })
+}
+
+// watchLink asks after a link through each edge in turn, so that no fault blinds it for long.
+func (l *Load) watchLink(link string) {
+	turn := 0
+	l.every(150*time.Millisecond, func() {
+		turn += 4
+		c := l.conns[l.network.Edges[turn%len(l.network.Edges)].ID]
+		l.workers.Go(func() { l.askLink(c, link) })
+	})
+}
+
+func (l *Load) askLink(c *conn, link string) {
+	ctx, cancel := context.WithTimeout(l.ctx, 500*time.Millisecond)
+	defer cancel()
+	sent := l.Now()
+	reply, err := c.status.GetLink(ctx, &pb.GetLinkRequest{Id: link})
+	if err != nil {
+		return
+	}
+	seen := history.LinkStatus{Link: link, Leader: reply.GetLeader(), Sent: sent, Done: l.Now(), Frozen: map[string]time.Duration{}}
+	for _, holder := range reply.GetHolders() {
+		if holder.GetReturnsAt() != nil && holder.GetQuotaKbps() > 0 {
+			seen.Frozen[holder.GetEdge()] = l.offset(holder.GetReturnsAt())
+		}
+	}
+	l.note(func(r *history.Record) { r.Links = append(r.Links, seen) })
+}
+
+// Leader is the edge last seen to lead a link's steward, or empty.
+func (l *Load) Leader(link string) (leader string) {
+	l.note(func(r *history.Record) {
+		for _, seen := range slices.Backward(r.Links) {
+			if seen.Link == link {
+				leader = seen.Leader
+				return
+			}
+		}
+	})
+	return leader
+}

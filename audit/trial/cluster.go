@@ -1,0 +1,115 @@
+package trial
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"headroom/audit/history"
+	"headroom/audit/traffic"
+)
+
+// cluster is a running `headroom up`.
+type cluster struct {
+	binary, dir string
+	up          *exec.Cmd
+	access      traffic.Access
+}
+
+func startCluster(ctx context.Context, binary, dir string, network history.Network) (*cluster, error) {
+	topology, err := network.Topology()
+	if err != nil {
+		return nil, err
+	}
+	file := filepath.Join(dir, "topology.json")
+	if err := os.WriteFile(file, topology, 0o644); err != nil {
+		return nil, err
+	}
+	c := &cluster{binary: binary, dir: filepath.Join(dir, "cluster"), access: traffic.Access{URLs: map[string]string{}}}
+	c.up = exec.Command(binary, "up", "--topology", file, "--dir", c.dir)
+	c.up.Stderr = os.Stderr
+	if err := c.up.Start(); err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		var ready struct{ Edges []struct{ ID, API string } }
+		if text, err := os.ReadFile(filepath.Join(c.dir, "cluster.json")); err == nil && json.Unmarshal(text, &ready) == nil {
+			for _, edge := range ready.Edges {
+				c.access.URLs[edge.ID] = edge.API
+			}
+			return c, nil
+		}
+	}
+	return nil, errors.Join(errors.New("headroom up did not become ready"), c.stop())
+}
+
+func (c *cluster) stop() error {
+	return errors.Join(c.up.Process.Signal(syscall.SIGTERM), c.up.Wait())
+}
+
+func (c *cluster) fault(args ...string) error {
+	if out, err := exec.Command(c.binary, append([]string{"fault", "--dir", c.dir}, args...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("headroom fault %v: %w: %s", args, err, out)
+	}
+	return nil
+}
+
+func (c *cluster) logs(edge string) string { return filepath.Join(c.dir, "nodes", edge, "data", "log") }
+
+// snapshot keeps a paused edge's logs, as a storage snapshot would.
+func (c *cluster) snapshot(edge string) error {
+	return os.CopyFS(filepath.Join(c.dir, "snapshot-"+edge), os.DirFS(c.logs(edge)))
+}
+
+// rollBack puts the snapshot back inside the data folder, which therefore does not look like a copy.
+func (c *cluster) rollBack(edge string) error {
+	return errors.Join(os.RemoveAll(c.logs(edge)), os.Rename(filepath.Join(c.dir, "snapshot-"+edge), c.logs(edge)))
+}
+
+// corrupt flips one byte in every 16 KiB of a killed edge's logs, so that live records are hit.
+func (c *cluster) corrupt(edge string) error {
+	files, err := filepath.Glob(filepath.Join(c.logs(edge), "*", "*"))
+	if err != nil || len(files) == 0 {
+		return errors.Join(err, fmt.Errorf("no logs in %s", c.logs(edge)))
+	}
+	for _, file := range files {
+		content, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		for i := 5000; i < len(content); i += 16 << 10 {
+			content[i] ^= 0x55
+		}
+		if err := os.WriteFile(file, content, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// timeSyncs times a small write and sync beside the edges' data, until ctx ends.
+func timeSyncs(ctx context.Context, dir string) ([]time.Duration, error) {
+	file, err := os.Create(filepath.Join(dir, "sync-probe"))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var times []time.Duration
+	for block := make([]byte, 512); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		start := time.Now()
+		if _, err := file.WriteAt(block, 0); err != nil {
+			return nil, err
+		}
+		if err := file.Sync(); err != nil {
+			return nil, err
+		}
+		times = append(times, time.Since(start))
+	}
+	return times, nil
+}

@@ -1,0 +1,96 @@
+package verdict
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"headroom/audit/history"
+)
+
+func (j *judge) checkLinks() {
+	var peaks []string
+	for _, id := range slices.Sorted(maps.Keys(j.Network.Links)) {
+		link := j.Network.Links[id]
+		top := sum(j.holds[id], whenLive).peak(span{0, history.Never})
+		if top.kbps > link.Capacity {
+			j.violate(Overbooked, "%s had %d kbps live of %d at %v", id, top.kbps, link.Capacity, top.at)
+		}
+		if top.kbps*100 >= link.Capacity*95 {
+			j.Evidence[fullLinks]++
+		}
+		if link.Baton == nil {
+			peaks = append(peaks, fmt.Sprintf("%s %.2f%%", id, 100*float64(top.kbps)/float64(link.Capacity)))
+		}
+		for _, f := range j.Faults {
+			// A cut-off group may take a steward with it, and then rightly moves quota.
+			if f.Silences() && (f.Kind != history.Cut || len(f.Edges) == 1) {
+				j.checkFrozen(id, f)
+			}
+		}
+	}
+	j.figure("highest fill: %s", strings.Join(peaks, ", "))
+}
+
+// checkFrozen: what was live on the fault's edges as they fell silent was their quota. Nobody may
+// use it until they report or their horizon has passed, even though those reservations end sooner.
+func (j *judge) checkFrozen(link string, f history.Fault) {
+	frozen := span{f.Began, f.Ending}
+	old := func(h hold) bool { return f.Hits(h.edge) }
+	if f.Label == "wipe" || f.Label == "restore" { // always noticed, so the fence outlasts the restart
+		frozen.to = history.Never
+		old = func(h hold) bool { return f.Hits(h.edge) && h.asked < f.Ending }
+	}
+	var quota history.Kbps
+	holders := map[string]bool{}
+	for _, h := range j.holds[link] {
+		if old(h) && h.live.from < f.Start && f.Began+j.Skew < h.live.to && !j.between(&history.Op{Sent: h.asked}, &history.Op{Edge: h.edge, Done: f.Start}, losesDisk) {
+			quota += h.kbps
+			holders[h.edge] = true
+		}
+	}
+	for edge := range holders {
+		frozen.to = min(frozen.to, j.lastStatus(edge, f.Began).Horizons[link])
+	}
+	if quota == 0 || frozen.from >= frozen.to {
+		return
+	}
+	j.Evidence[FrozenWindows]++
+	others := sum(slices.DeleteFunc(slices.Clone(j.holds[link]), old), whenLive).peak(frozen)
+	if capacity := j.Network.Links[link].Capacity; others.kbps+quota > capacity {
+		j.violate(EarlyReclaim, "%v froze %d kbps of %s until %v, yet others had %d of %d at %v", f, quota, link, frozen.to, others.kbps, capacity, others.at)
+	}
+}
+
+// checkReturn times the reclaim of a silent edge's quota, by what the stewards show.
+func (j *judge) checkReturn(f history.Fault) {
+	var early, late, reach time.Duration = history.Never, 0, 0
+	until := f.Ending
+	if losesDisk(f) {
+		until = f.Ending + j.Network.Reach() + 2*recovery
+	}
+	for link := range j.Network.Links {
+		for _, edge := range f.Edges {
+			horizon, lastFrozen := history.Never, time.Duration(0)
+			for _, seen := range j.Links {
+				if seen.Link != link || seen.Sent < f.Began || seen.Done > until || f.Hits(seen.Leader) && !losesDisk(f) {
+					continue
+				}
+				if at, frozen := seen.Frozen[edge]; frozen {
+					horizon, lastFrozen = at, seen.Sent
+					late, reach = max(late, seen.Sent-at), max(reach, at-f.Began)
+				} else if horizon != history.Never && seen.Sent > lastFrozen && seen.Done > horizon {
+					early = min(early, seen.Done-horizon)
+					j.Evidence[Reclaims]++
+					break
+				}
+			}
+		}
+	}
+	if early != history.Never || late > 0 {
+		j.within(QuotaStuck, late, recovery, fmt.Sprintf("%v: quota last seen frozen past its horizon", f))
+		j.figure("%v: horizon at most %v after the fault; quota first seen back %v after it", f, reach.Round(time.Millisecond), early.Round(time.Millisecond))
+	}
+}
