@@ -42,6 +42,9 @@ once. When all answer there is no second round, and a rolling restart of the fol
   before. The leader invites, and the node offers a random id that it keeps only in memory until it has data. This also
   skips candidates that do not answer.
 - **Heartbeats name the last acknowledged entry**, so a shorter or different log is found before the library panics.
+- **A founder that starts late** looks just like a lost disk set up again from `init`'s files, so it rejoins as a
+  learner. When 400 processes started over 5 s on one machine, 16 of 245 founders did. Founders now wait 2 s for the
+  last of them, not 250 ms; that start has not been measured again.
 
 ## What went wrong
 

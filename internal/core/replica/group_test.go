@@ -78,6 +78,19 @@ func TestWholeRestartWithOneMemberDead(t *testing.T) {
 	}
 }
 
+func TestFoundersThatStartLate(t *testing.T) {
+	for late, keepsID := range map[time.Duration]bool{time.Second: true, 5 * time.Second: false} {
+		c := newCluster(t, 1, "aabbc")
+		c.nodes[4].crash()
+		c.run(late)
+		c.nodes[4].start()
+		c.awaitVoters(time.Second, exactly(0, 1, 2, 3, 4))
+		if c.wantLeaders(1); keepsID != (len(c.nodes[4].discards) == 0) {
+			t.Fatalf("a founder that started %v late\n%s", late, c)
+		}
+	}
+}
+
 func TestFailover(t *testing.T) {
 	for _, oneWay := range []time.Duration{ms, 5 * ms, 20 * ms} {
 		var times []time.Duration

@@ -18,10 +18,11 @@ import (
 // that the silent one can be in, save that, and only then answer.
 
 const (
-	askEvery    = 100 * time.Millisecond
-	askAtLeast  = 500 * time.Millisecond // however long it has gone unanswered
-	askAgainIn  = 10 * time.Millisecond  // once a silent member shows that it is up
-	waitForLast = 250 * time.Millisecond // before a second round, which costs the group an election
+	askEvery       = 100 * time.Millisecond
+	askAtLeast     = 500 * time.Millisecond // however long it has gone unanswered
+	askAgainIn     = 10 * time.Millisecond  // once a silent member shows that it is up
+	waitForLast    = 250 * time.Millisecond // before a second round, which costs the group an election
+	waitForFounder = 2 * time.Second        // the same at a founding, where the last to start would also lose its id
 )
 
 // caveat is what a survey leaves behind: limits on what this replica may vote for, itself included.
@@ -153,7 +154,7 @@ func (g *Group) pursueSurvey() {
 		return
 	}
 	s.askAt = g.host.now.Add(min(max(askEvery, g.since(s.began)/8), askAtLeast))
-	if lastCall := s.began.Add(waitForLast); g.host.now < lastCall {
+	if lastCall := g.lastCall(); g.host.now < lastCall {
 		s.askAt = min(s.askAt, lastCall)
 	}
 	asked := []wire.ReplicaID{g.id}
@@ -169,6 +170,14 @@ func (g *Group) pursueSurvey() {
 			}
 		}
 	}
+}
+
+// lastCall is when the survey stops waiting to hear from everyone.
+func (g *Group) lastCall() unit.Mono {
+	if g.caveat == nil && g.log.last().Index == foundingIndex {
+		return g.survey.began.Add(waitForFounder)
+	}
+	return g.survey.began.Add(waitForLast)
 }
 
 // judgeSurvey ends the round if it has heard enough.
@@ -194,7 +203,7 @@ func (g *Group) judgeSurvey() {
 	switch {
 	case allLive, enough && s.jump != 0:
 		g.endSurvey(&caveat{term: s.term, log: s.bestLog()})
-	case !allAnswered && g.since(s.began) < waitForLast:
+	case !allAnswered && g.host.now < g.lastCall():
 	case g.caveat != nil && (s.led || !g.awaitsLostLog()):
 		g.endSurvey(g.caveat) // a new one is not worth an election
 	case enough:
