@@ -42,6 +42,7 @@ type Node struct {
 	keeper *backup.Keeper
 	plans  plans
 	duty   duty
+	copied bool // and its replicas are still on disk
 }
 
 // Open starts a node on the logs that its disk holds.
@@ -53,7 +54,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	if int(c.Self) >= len(p.Nodes) {
 		return nil, fmt.Errorf("the plan has no node %d", c.Self)
 	}
-	n := &Node{self: c.Self, env: e, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
+	n := &Node{self: c.Self, env: e, copied: c.Copied, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
 	config := edge.Config{Self: c.Self, Plan: p, Env: e, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied}
 	if n.edge, err = edge.Open(config, logs[disk.LogID{Kind: disk.Edge}], now); err != nil {
 		return nil, err
@@ -162,7 +163,13 @@ func (n *Node) Loaded(log disk.LogID, c disk.Contents) { n.keeper.Loaded(n.clock
 
 // Flush emits writes and messages, and returns when to wake the node if nothing happens.
 func (n *Node) Flush() unit.Mono {
-	wake := min(n.edge.Flush(), n.clock.Poll(n.ping))
+	wake := unit.Never
+	// Once the edge has saved a frame, the folder stops counting as a copy. The copy's replicas
+	// must be discarded on disk by then, or a crash would bring them back as current.
+	if n.copied = n.copied && n.host.Opening(); !n.copied {
+		wake = n.edge.Flush()
+	}
+	wake = min(wake, n.clock.Poll(n.ping))
 	n.keeper.Tidy(n.clock.Mono())
 	n.updateDuty()
 	raftWake := n.host.Flush()

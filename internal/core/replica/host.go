@@ -160,6 +160,11 @@ func (h *Host) Saved(log disk.LogID, frames int) {
 	}
 }
 
+// Opening reports whether some log has yet to save its first frame of this run.
+func (h *Host) Opening() bool {
+	return slices.ContainsFunc(h.slots, func(s *slot) bool { return s.saved == 0 && s.written > 0 })
+}
+
 // Flush runs timers, applies what is committed, and emits writes and messages.
 // It returns when it next has work to do.
 func (h *Host) Flush() unit.Mono {
