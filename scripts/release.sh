@@ -16,7 +16,7 @@ cd "$root"
 archives=
 for platform; do
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-		go build -trimpath -ldflags=-s -o "$stage/headroom" ./cmd/headroom
+		go build -buildvcs=auto -trimpath -ldflags=-s -o "$stage/headroom" ./cmd/headroom
 	# The toolchain stamps the tag or commit into the binary, and `headroom version` prints the same.
 	version=$(go version -m "$stage/headroom" | awk '$1 == "mod" { print $3 }' | tr -d '()')
 	name=headroom-$version-${platform%/*}-${platform#*/}

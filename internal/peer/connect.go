@@ -129,20 +129,15 @@ func (l *link) dial() {
 	ctx, cancel := context.WithTimeout(l.t.ctx, connectTimeout)
 	defer cancel()
 	go func() { done <- l.connect(ctx, node.PeerAddr) }()
-	var err error
 	select {
-	case err = <-done:
 	case <-l.connected:
-	}
-	if err != nil {
+	case err := <-done:
+		if err == nil || l.t.ctx.Err() != nil {
+			return
+		}
 		l.t.calls.fail(l.peer, err)
-	}
-	if down := err != nil; down != l.down && l.t.ctx.Err() == nil {
-		l.down = down
-		if down {
+		if !l.down.Swap(true) {
 			l.t.log.Info("cannot reach a peer", "peer", node.Name, "error", err)
-		} else {
-			l.t.log.Info("reached a peer again", "peer", node.Name)
 		}
 	}
 }

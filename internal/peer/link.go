@@ -40,6 +40,7 @@ type link struct {
 	t         *Transport
 	peer      unit.NodeID
 	connected chan struct{} // signalled when conns gains one
+	down      atomic.Bool   // a dial has failed since then
 
 	mu      sync.Mutex
 	conns   []*conn // the last, which is the newest, is sent on
@@ -51,7 +52,6 @@ type link struct {
 	lastConn  *conn
 	lastDial  time.Time
 	dialPause time.Duration
-	down      bool
 }
 
 func (l *link) send(p parcel) bool {
@@ -76,7 +76,7 @@ func (l *link) pump() {
 			l.discard()
 		}
 		if l.out.empty() {
-			l.pumping = false
+			l.pumping, l.buffer = false, keepIfSmall(l.buffer)
 			l.mu.Unlock()
 			return
 		}
@@ -96,7 +96,7 @@ func (l *link) pump() {
 		if _, err := c.tls.Write(data); err != nil {
 			l.drop(c)
 		}
-		l.buffer, waitingSince = keepIfSmall(data), time.Now()
+		l.buffer, waitingSince = data[:0], time.Now()
 	}
 }
 
@@ -126,6 +126,9 @@ func (l *link) adopt(secure *tls.Conn) {
 	select {
 	case l.connected <- struct{}{}:
 	default:
+	}
+	if l.down.Swap(false) {
+		l.t.log.Info("reached a peer again", "peer", l.t.plan.Load().Nodes[l.peer].Name)
 	}
 	go l.read(c)
 }
