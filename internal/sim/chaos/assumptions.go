@@ -37,10 +37,10 @@ func (t *trial) mayStepClock(m *world.Machine) bool {
 //   - It brings back no replica that an operator has attested is gone.
 func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 	n := t.nodes[m.ID]
-	if im.attested || !t.mayLoseDisks(m) || !im.current(m) && !t.witnessed(m.ID, im) {
+	if im.attested || !t.mayLoseDisks(m) || !t.current(m, im) && !t.witnessed(m.ID, im) {
 		return false
 	}
-	for _, s := range replicasIn(slices.Concat(im.logs, m.Disk.Logs())) {
+	for _, s := range replicasIn(t.touchedBy(m, im)) {
 		if len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, m) {
 			return false
 		}

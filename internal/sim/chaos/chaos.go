@@ -18,6 +18,12 @@ import (
 	"headroom/internal/sim/world"
 )
 
+// A sound run stays far below these.
+const (
+	maxBacklog = 50_000
+	maxSteps   = 3_000_000
+)
+
 // Outcome is what came of one seed.
 type Outcome struct {
 	Seed      uint64           `json:"seed"`
@@ -32,9 +38,12 @@ type trial struct {
 	rand   *rand.Rand
 	counts Counts
 	nodes  []*machineState
-	named  int  // for ids and names that must be new
-	calm   bool // the faults are over
-	quiet  bool // so is the load
+	named  int         // for ids and names that must be new
+	hot    unit.NodeID // gets half of the load
+	share  unit.Kbps   // divides the size of requests
+	brisk  bool        // faults are mostly short
+	calm   bool        // the faults are over
+	quiet  bool        // so is the load
 
 	lonely     bool // some plan has left a node without peers
 	lostData   bool // some disk has lost something
@@ -48,6 +57,7 @@ type trial struct {
 type machineState struct {
 	recent      []request // Reserves that clients may follow up
 	plan        plan.Rank // that its disk holds
+	losses      int       // of its edge log
 	pauses      int
 	saves       map[unit.Mark]int // the order in which its edge log reached each mark
 	saved       unit.Mark
@@ -86,6 +96,7 @@ func (t *trial) script() {
 	r := t.rand
 	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: pick[time.Duration](r, 1, 3, 3, 10, 30) * time.Millisecond}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
+	t.brisk = t.chance(0.3)
 	t.lonely = lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())
 	t.enrol(t.Machines, pick[time.Duration](r, 1, 100, 1000)*time.Millisecond)
@@ -115,6 +126,9 @@ func (t *trial) watch(m *world.Machine) {
 	if len(t.Plan().Nodes) > len(t.Machines) {
 		t.enrol(t.Grow(), t.spell())
 	}
+	if t.Backlog() > maxBacklog || t.Steps > maxSteps {
+		t.Check.Fail(check.Storm, "%d events are waiting after %d steps", t.Backlog(), t.Steps)
+	}
 	if t.noted {
 		t.noted = false
 		t.watchRosters(m)
@@ -135,6 +149,9 @@ func (t *trial) between(least, most time.Duration) time.Duration {
 
 // spell draws how long a fault lasts: often past every time-out and horizon.
 func (t *trial) spell() time.Duration {
+	if t.brisk && t.chance(0.85) {
+		return t.moment()
+	}
 	if p := t.Plan(); t.chance(0.25) {
 		return p.MaxTTL + p.Lease + t.between(300*time.Millisecond, 8*time.Second)
 	}

@@ -10,15 +10,15 @@ import (
 type request = call.Request
 
 // remembered is how many of an edge's latest Reserves its clients come back to.
-const remembered = 12
+const remembered = 20
 
 // startClients sends requests to every edge, with a hot one that keeps changing so that quota must move.
 func (t *trial) startClients() {
 	r := t.rand
-	var hot unit.NodeID
-	t.every(time.Second, &t.quiet, func() { hot = t.anyMachine().ID })
-	t.every(pick[time.Duration](r, 10, 25, 25, 60)*time.Millisecond, &t.quiet, func() {
-		edge := pick(r, hot, t.anyMachine().ID)
+	t.share = pick[unit.Kbps](r, 1, 1, 3, 3, 8)
+	t.every(2*time.Second, &t.quiet, func() { t.hot = t.anyMachine().ID })
+	t.every(pick[time.Duration](r, 8, 15, 25, 50)*time.Millisecond, &t.quiet, func() {
+		edge := pick(r, t.hot, t.anyMachine().ID)
 		for range pick(r, 1, 1, 1, 1, 1, 4) {
 			t.send(edge, t.drawRequest(edge))
 		}
@@ -89,7 +89,7 @@ func (t *trial) drawRequest(edge unit.NodeID) request {
 }
 
 func (t *trial) drawRate() unit.Kbps {
-	return pick[unit.Kbps](t.rand, 1, 2, 5, 8, 8, 12, 25, 35)*unit.Mbps + unit.Kbps(t.rand.IntN(2)*t.rand.IntN(1000))
+	return pick[unit.Kbps](t.rand, 1, 2, 5, 8, 8, 12, 25, 35)*unit.Mbps/t.share + unit.Kbps(t.rand.IntN(2)*t.rand.IntN(1000))
 }
 
 func (t *trial) drawTTL() time.Duration {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
@@ -18,14 +19,15 @@ type image struct {
 	*world.Image
 	logs         []disk.LogID
 	edge         []disk.Frame
+	losses       int  // how often its edge log had been lost
 	saves        int  // how many marks its edge log had reached
 	fewestVoters int  // among the stewards, at the time
 	attested     bool // an operator has since sworn that its replicas are gone
 }
 
 // current reports whether the machine's edge log is still as in the image.
-func (im *image) current(m *world.Machine) bool {
-	return m.Disk.Unsynced(edgeLog) == 0 &&
+func (t *trial) current(m *world.Machine, im *image) bool {
+	return im.losses == t.nodes[m.ID].losses && m.Disk.Unsynced(edgeLog) == 0 &&
 		slices.EqualFunc(im.edge, m.Disk.Synced(edgeLog), func(a, b disk.Frame) bool { return slices.Equal(a.Data, b.Data) })
 }
 
@@ -41,7 +43,10 @@ func (t *trial) orderImage() {
 func (t *trial) takeImage(m *world.Machine) {
 	n := t.nodes[m.ID]
 	n.imageWanted = false
-	im := image{Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog), saves: len(n.saves), fewestVoters: maxMachines}
+	im := image{
+		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
+		losses: n.losses, saves: len(n.saves), fewestVoters: maxMachines,
+	}
 	for _, s := range replicasIn(im.logs) {
 		im.fewestVoters = min(im.fewestVoters, len(t.voters(s)))
 	}
@@ -118,17 +123,31 @@ func (t *trial) restoreCopy() bool {
 	return true
 }
 
+// touchedBy lists the logs, other than the edge's own, that putting an image in place may make old.
+func (t *trial) touchedBy(m *world.Machine, im *image) []disk.LogID {
+	logs := slices.Concat(im.logs, m.Disk.Logs())
+	for s, st := range t.Plan().Stewards {
+		if slices.Contains(st.Founders, m.ID) { // it may found the steward again
+			logs = append(logs, disk.LogID{Kind: disk.Replica, N: uint32(s)})
+		}
+	}
+	return slices.DeleteFunc(logs, func(l disk.LogID) bool { return l == edgeLog })
+}
+
 func (t *trial) rollBack() bool {
 	m, im := t.withImage()
-	if im == nil || !t.mayRollBack(m, im) {
+	return im != nil && t.rollBackTo(m, im, t.spell())
+}
+
+func (t *trial) rollBackTo(m *world.Machine, im *image, down time.Duration) bool {
+	if !t.mayRollBack(m, im) {
 		return false
 	}
-	n, lost := t.nodes[m.ID], slices.Concat(im.logs, m.Disk.Logs())
-	lost = slices.DeleteFunc(lost, func(l disk.LogID) bool { return l == edgeLog })
-	if !im.current(m) {
+	n, lost := t.nodes[m.ID], t.touchedBy(m, im)
+	if !t.current(m, im) {
 		lost, n.rolledBack = append(lost, edgeLog), im
 	}
-	t.takeDown(m, t.spell())
+	t.takeDown(m, down)
 	t.Logf("n%d has its disk rolled back in place", m.ID)
 	t.lose(m, lost, true)
 	m.Disk.RollBack(im.Image)
@@ -143,6 +162,7 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, rolledBack bool) {
 	}
 	if slices.Contains(logs, edgeLog) {
 		t.Check.LostDisk(m.ID)
+		t.nodes[m.ID].losses++
 	}
 	for _, s := range replicasIn(logs) {
 		v := t.Check.Ledger(s)

@@ -33,6 +33,10 @@ var faults = []fault{
 	{"wiped disk", 2, (*trial).wipe},
 	{"old copy", 2, (*trial).restoreCopy},
 	{"rollback in place", 4, (*trial).rollBack},
+	{"crash behind a stalled disk", 4, (*trial).crashUnsynced},
+	{"messages that outlive a run", 4, (*trial).outliveRun},
+	{"wipe while cut off", 2, (*trial).wipeUnshipped},
+	{"rollback that changes sides", 3, (*trial).forgetCommits},
 	{"clock step", 3, (*trial).stepClock},
 	{"suspension", 2, (*trial).suspend},
 	{"plan change", 4, (*trial).changePlan},
@@ -63,14 +67,17 @@ func (t *trial) startFaults() {
 
 func (t *trial) anyMachine() *world.Machine { return pick(t.rand, t.Machines...) }
 
-// victim is any machine, but more often one that leads a steward.
+// target is the edge that is busiest now, as often as not.
+func (t *trial) target() *world.Machine { return pick(t.rand, t.Machines[t.hot], t.anyMachine()) }
+
+// victim is a target, or else a machine that leads a steward.
 func (t *trial) victim() *world.Machine {
 	if t.chance(0.35) {
 		if id, _, ok := t.Leader(t.anySteward()); ok {
 			return t.Machines[id]
 		}
 	}
-	return t.anyMachine()
+	return t.target()
 }
 
 func (t *trial) anySteward() unit.StewardID {

@@ -27,7 +27,7 @@ func (t *trial) heal() {
 	t.HealAll()
 	t.goodNetwork()
 	for _, m := range t.Machines {
-		m.Clock.Step = 0
+		m.Clock.Step, m.Lag, m.LagIn = 0, 0, 0
 	}
 	t.mend()
 	for _, m := range t.Machines {
@@ -93,11 +93,18 @@ func (t *trial) rescue() {
 	}
 }
 
+// hasMajority reports whether most of a steward's voters have their data. If the leader died with
+// the news of a change of members, the survivors can only go by the members that they know.
 func (t *trial) hasMajority(s unit.StewardID) bool {
-	voters := t.voters(s)
-	intact := slices.DeleteFunc(slices.Clone(voters), func(id unit.NodeID) bool {
-		_, hosted := t.replica(id, s)
-		return t.Machines[id].Up() && !hosted
+	holds := func(voters []unit.NodeID) bool {
+		intact := slices.DeleteFunc(slices.Clone(voters), func(id unit.NodeID) bool {
+			_, hosted := t.replica(id, s)
+			return t.Machines[id].Up() && !hosted || t.harmed[replica{s, id}].rolledBack
+		})
+		return 2*len(intact) > len(voters)
+	}
+	return holds(t.voters(s)) && slices.ContainsFunc(t.voters(s), func(id unit.NodeID) bool {
+		v, hosted := t.replica(id, s)
+		return hosted && holds(v.Voters)
 	})
-	return 2*len(intact) > len(voters)
 }

@@ -77,7 +77,7 @@ func (c *Checker) book(v *view.Steward, books *view.Link) {
 	for i := range l.stakes {
 		l.stakes[i].held = 0
 	}
-	l.booked, l.changed, l.shrunk, l.pool, l.awaited = true, true, true, books.Pool, false
+	l.changed, l.pool, l.awaited = true, books.Pool, false
 	for _, h := range books.Holders {
 		if h.Unowned {
 			l.awaited = true

@@ -13,10 +13,8 @@ type link struct {
 	changed bool
 
 	// From the latest committed ledger.
-	booked  bool
 	pool    unit.Kbps
 	awaited bool // a refounded steward has yet to hear what some edges hold
-	shrunk  bool // in the step being checked
 }
 
 // limit is a capacity, and the plan that ordered it.
@@ -31,6 +29,7 @@ type stake struct {
 	slack   unit.Kbps // by the edge's own count
 	horizon unit.Time // whatever the slack can still buy has expired by then
 	held    unit.Kbps // quota and fences, by the ledger
+	wasHeld unit.Kbps // before the step being checked
 }
 
 // need is all that the edge has promised or could promise without asking anyone.
@@ -112,23 +111,18 @@ func (c *Checker) checkLink(l *link) {
 	if need > ceiling {
 		c.Fail(OverGranted, "%s has %d kbps live or in edges' hands, over its %d", name, need, ceiling)
 	}
-	failure := UnbackedQuota
-	if l.shrunk {
-		failure = EarlyReclaim
+	l.changed = false
+	if l.awaited && l.pool > 0 && spoken+l.pool > ceiling {
+		c.Fail(EarlyReclaim, "the refounded ledger offers %d kbps of %s, but %d of its %d is taken", l.pool, name, spoken, ceiling)
 	}
-	l.changed, l.shrunk = false, false
-	switch {
-	case !l.booked:
-	case l.awaited:
-		if l.pool > 0 && spoken+l.pool > ceiling {
-			c.Fail(failure, "the refounded ledger offers %d kbps of %s, but %d of its %d is taken", l.pool, name, spoken, ceiling)
+	for id := range l.stakes {
+		s, failure := &l.stakes[id], UnbackedQuota
+		if s.held < s.wasHeld {
+			failure = EarlyReclaim
 		}
-	default:
-		for id := range l.stakes {
-			if s := &l.stakes[id]; s.need(now) > s.held {
-				c.Fail(failure, "n%d has %d kbps live and %d in hand on %s, but the ledger holds %d for it",
-					id, s.live, s.need(now)-s.live, name, s.held)
-			}
+		if s.wasHeld = s.held; !l.awaited && s.need(now) > s.held {
+			c.Fail(failure, "n%d has %d kbps live and %d in hand on %s, but the ledger holds %d for it",
+				id, s.live, s.need(now)-s.live, name, s.held)
 		}
 	}
 }

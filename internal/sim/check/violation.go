@@ -38,6 +38,7 @@ const (
 // Failures of the run as a whole.
 const (
 	Panic     Name = "panic"
+	Storm     Name = "storm"      // messages bred faster than they were consumed
 	Stuck     Name = "stuck"      // the healed cluster did not come back into order
 	Leaked    Name = "leaked"     // the healed cluster cannot use all of a link
 	EmptyPass Name = "empty-pass" // too little happened for a pass to mean anything

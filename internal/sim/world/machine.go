@@ -16,8 +16,9 @@ type Machine struct {
 	Disk    Disk
 	Process Process // nil while the machine is down
 	Starts  int
-	Lag     time.Duration        // added to what it sends to other machines
-	Sent    [wire.Classes]uint64 // to other machines, since it last started
+	// Lag and LagIn are added to what it sends to other machines, and to what they send it.
+	Lag, LagIn time.Duration
+	Sent       [wire.Classes]uint64 // to other machines, since it last started
 
 	world       *World
 	inbox       []input
@@ -62,6 +63,12 @@ func (m *Machine) Start() error {
 	w.Logf("n%d starts", m.ID)
 	m.Starts++
 	clear(m.Sent[:])
+	for _, other := range w.Machines { // its connections are new
+		if int(m.ID) < len(other.lastArrival) {
+			other.lastArrival[m.ID] = 0
+		}
+	}
+	clear(m.lastArrival)
 	m.Clock.zero = w.now - Span{0, time.Minute}.Draw(w.Rand)
 	m.wakeAt, m.alarmAt = never, never
 	p, err := w.Open(Boot{

@@ -60,7 +60,7 @@ func (n *Network) send(from *Machine, to unit.NodeID, m wire.Message) {
 
 func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
 	w := n.world
-	at := w.now + n.Hop.Draw(w.Rand) + from.Lag
+	at := w.now + n.Hop.Draw(w.Rand) + from.Lag + w.Machines[to].LagIn
 	if n.Ordered {
 		if missing := int(to) + 1 - len(from.lastArrival); missing > 0 {
 			from.lastArrival = append(from.lastArrival, make([]time.Duration, missing)...)

@@ -138,6 +138,9 @@ func (w *World) Await(limit, tick time.Duration, done func() bool) bool {
 	return false
 }
 
+// Backlog counts the events that are waiting for their time, messages in flight among them.
+func (w *World) Backlog() int { return len(w.queue.heap) }
+
 // Halt stops time for good.
 func (w *World) Halt() { w.halted = true }
 
