@@ -42,6 +42,11 @@ the same second that both backups lose power, and their bandwidth is fenced even
 
 ## Refounding
 
-A refounded steward fences each link whole and lets each edge claim what it uses. Two details matter. An edge that is
+A refounded steward fences each link whole and lets each edge claim what it holds. At first an edge could claim only what
+it *used*. A trial with real processes showed the cost: a refounding nearly always has a dead sharer, so the survivors'
+slack (24 Gbps each on an idle 400G link) went into the fence, and they admitted nothing for hours. Slack may now be
+claimed too, but only before the edge's old horizon, since a later one may have been reclaimed without hearing of it.
+
+Two more details matter. An edge that is
 itself in doubt may claim, but cannot lift the fence, since the old ledger's fence for it is gone. And a capacity raised
 while claims are outstanding goes into the fence, because the old ledger may have been draining from that higher figure.

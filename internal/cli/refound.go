@@ -67,7 +67,7 @@ func (a *admin) refound(name string, yes bool) error {
 	}
 	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
 Edges that do not answer: %s.
-On each link that one of them shares, all that others have not reserved is frozen until
+On each link that one of them shares, all that others do not hold is frozen until
 it reports, or for max_ttl plus the lease.
 You attest that:
   - most of the steward's members are gone for good, and not merely cut off from here;

@@ -28,6 +28,8 @@ type account struct {
 	fenced    bool
 	endFences bool // an operator wants its fences ended
 
+	carriedUntil unit.Time // its horizon under the steward's previous generation, if known
+
 	end     exchange.End
 	news    bool // some share is pending
 	renewAt unit.Mono
@@ -51,6 +53,16 @@ func (a *account) reset(p *plan.Plan, id unit.StewardID) {
 		contact: contact{leader: s.Founders[0], voters: s.Founders},
 	}
 	a.enter(0)
+}
+
+// refound moves the account to its steward's new generation, to which it will claim its old quota.
+func (a *account) refound(p *plan.Plan) {
+	horizon := a.horizon
+	for _, s := range a.shares {
+		s.carried = s.granted - s.returned
+	}
+	a.reset(p, a.group.Steward)
+	a.carriedUntil = horizon
 }
 
 // enter begins an epoch, whose totals start from zero.

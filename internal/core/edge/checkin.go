@@ -103,11 +103,11 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 	case a.standing != nil:
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-			Mark: e.state.Lineage.Head(), InDoubt: e.inDoubt(),
+			Mark: e.state.Lineage.Head(), InDoubt: e.inDoubt(), OldHorizon: a.carriedUntil,
 		}
 		for _, s := range a.shares {
-			if s.used > 0 && c.SeenEpoch == 0 {
-				c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used})
+			if max(s.used, s.carried) > 0 && c.SeenEpoch == 0 {
+				c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used, Quota: s.carried})
 			}
 		}
 		// The run must be on disk before anyone hears of it, and so must the releases behind the claims.

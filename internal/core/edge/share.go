@@ -25,7 +25,8 @@ type share struct {
 	granted  unit.Kbps
 	returned unit.Kbps
 	used     unit.Kbps
-	leaving  bool // no path uses the link any more
+	carried  unit.Kbps // its quota under the steward's previous generation
+	leaving  bool      // no path uses the link any more
 	draining bool
 
 	gauge    policy.Gauge
@@ -72,7 +73,7 @@ func (e *Edge) bindShares() {
 	}
 	for _, a := range e.accounts {
 		if a.group.Generation != e.plan.Stewards[a.group.Steward].Generation {
-			a.reset(e.plan, a.group.Steward)
+			a.refound(e.plan)
 		}
 		a.end.Restart()
 		a.wake = 0

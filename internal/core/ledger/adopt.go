@@ -27,7 +27,7 @@ func (l *Ledger) adopt(a *Adopt) bool {
 	return true
 }
 
-// claim gives an edge that reports to a refounded steward the quota that it is using. A link's
+// claim gives an edge that reports to a refounded steward the quota that it holds. A link's
 // fence lifts once all who might use it have reported, and none of them has lost a disk.
 func (l *Ledger) claim(a *Account, c *CheckIn) {
 	for _, link := range l.Links {
@@ -35,9 +35,9 @@ func (l *Ledger) claim(a *Account, c *CheckIn) {
 		if i < 0 {
 			continue
 		}
-		if used := c.Request.Claim(link.ID); used > 0 {
-			a.credit(link, used)
-			link.Unowned = max(0, link.Unowned-used)
+		if held := c.Request.Claim(link.ID, c.Term.Now); held > 0 {
+			a.credit(link, held)
+			link.Unowned = max(0, link.Unowned-held)
 			a.Deadline = l.Unowned // what it uses was admitted under the old horizons
 		}
 		if !c.Request.InDoubt {

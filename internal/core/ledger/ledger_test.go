@@ -140,6 +140,18 @@ func TestRefoundingWaitsForEveryClaim(t *testing.T) {
 	}
 }
 
+func TestRefoundingKeepsSlackOnlyWithinTheOldHorizon(t *testing.T) {
+	for horizon, want := range map[unit.Time]unit.Kbps{start + 1: 400, start: 300} {
+		l := New()
+		l.Apply(adopt(7, capacity, 1, 2))
+		op := checkIn(l, 1, 1, 1)
+		op.CheckIn.Request.Claims, op.CheckIn.Request.OldHorizon = []wire.Claim{{Used: 300, Quota: 400}}, horizon
+		if l.Apply(op); l.Account(1).Total(0).Quota() != want || l.Link(0).Unowned != capacity-want {
+			t.Fatalf("quota = %d, want %d; link %+v", l.Account(1).Total(0).Quota(), want, l.Link(0))
+		}
+	}
+}
+
 // Whatever is asked of it, the ledger's sums match its accounts and fit the link, and a replica
 // that goes through the stored formats ends up the same.
 func TestRandomOperationsKeepTheBooks(t *testing.T) {

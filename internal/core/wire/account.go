@@ -40,24 +40,30 @@ type Standing struct {
 // CheckIn asks that a run become the account's current one, if its Standing is still as seen.
 // A Mark of another life than SeenMark's fences the account's quota.
 type CheckIn struct {
-	Group     Group
-	SeenEpoch unit.Epoch
-	SeenMark  unit.Mark
-	Mark      unit.Mark
-	Claims    []Claim // what the edge is using; only a refounded steward takes its word
-	InDoubt   bool    // it may have admitted more than it knows
+	Group      Group
+	SeenEpoch  unit.Epoch
+	SeenMark   unit.Mark
+	Mark       unit.Mark
+	Claims     []Claim   // what the edge holds; only a refounded steward takes its word
+	OldHorizon unit.Time // until when the quota in Claims cannot have been reclaimed
+	InDoubt    bool      // it may have admitted more than it knows
 }
 
-// Claim is an edge's use of a link.
+// Claim is what an edge used and held of a link under a steward's previous generation.
 type Claim struct {
-	_    struct{} `cbor:",toarray"`
-	Link unit.LinkID
-	Used unit.Kbps
+	_     struct{} `cbor:",toarray"`
+	Link  unit.LinkID
+	Used  unit.Kbps
+	Quota unit.Kbps
 }
 
-// Claim returns what the edge says it uses of a link.
-func (c *CheckIn) Claim(link unit.LinkID) unit.Kbps {
+// Claim returns what the edge may keep of a link. Past its old horizon that is only what it uses:
+// it may have been reclaimed without hearing of it.
+func (c *CheckIn) Claim(link unit.LinkID, now unit.Time) unit.Kbps {
 	for _, claim := range c.Claims {
+		if claim.Link == link && now < c.OldHorizon {
+			return min(max(claim.Used, claim.Quota), maxAmount)
+		}
 		if claim.Link == link {
 			return min(claim.Used, maxAmount)
 		}
