@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
 	"headroom/internal/metrics"
@@ -95,41 +94,10 @@ func (a *admission) List(ctx context.Context, m *v1.ListRequest) (*v1.ListRespon
 		return nil, err
 	}
 	page := answer.Page
-	response := &v1.ListResponse{NextPageToken: pageToken(page.Next), Incomplete: page.Incomplete}
-	for i := range page.Reservations {
-		response.Reservations = append(response.Reservations, reservation(&page.Reservations[i]))
+	found := make([]*v1.Reservation, len(page.Reservations))
+	for i := range found {
+		found[i] = reservation(&page.Reservations[i])
 	}
+	response := &v1.ListResponse{Reservations: found, NextPageToken: pageToken(page.Next), Incomplete: page.Incomplete}
 	return response, nil
-}
-
-func (a *admission) Batch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	f, err := a.boardBatch(m)
-	if err != nil {
-		return nil, err
-	}
-	f.launch()
-	return landBatch(ctx, f)
-}
-
-func (a *admission) boardBatch(m *v1.BatchRequest) (*flight, error) {
-	if len(m.Operations) > api.MaxBatch {
-		return nil, status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", len(m.Operations), api.MaxBatch)
-	}
-	f := a.newFlight()
-	for _, op := range m.Operations {
-		f.add(operationRequest(op))
-	}
-	return f, nil
-}
-
-func landBatch(ctx context.Context, f *flight) (*v1.BatchResponse, error) {
-	if err := f.wait(ctx); err != nil {
-		return nil, err
-	}
-	defer f.recycle()
-	results := make([]*v1.Result, len(f.ops))
-	for i, op := range f.ops {
-		results[i] = result(op, &f.answers[i])
-	}
-	return &v1.BatchResponse{Results: results}, nil
 }

@@ -42,31 +42,52 @@ func cause(a *call.Answer) string {
 	return strings.ToValidUTF8(a.Cause[:min(len(a.Cause), maxCauseBytes)], "\uFFFD")
 }
 
-func reservation(r *call.Reservation) *v1.Reservation {
-	return &v1.Reservation{
+// reservationMessage is a Reservation and what it points to, in one piece.
+type reservationMessage struct {
+	message v1.Reservation
+	expires timestamppb.Timestamp
+}
+
+func (m *reservationMessage) set(r *call.Reservation) *v1.Reservation {
+	expires := r.Expires.Std()
+	m.expires.Seconds, m.expires.Nanos = expires.Unix(), int32(expires.Nanosecond())
+	m.message = v1.Reservation{
 		Id:          r.ID,
 		Path:        r.Path,
 		Links:       r.Links,
 		Kbps:        uint32(r.Rate),
-		ExpiresAt:   timestamppb.New(r.Expires.Std()),
+		ExpiresAt:   &m.expires,
 		Unconfirmed: r.Unconfirmed,
 	}
+	return &m.message
 }
+
+func reservation(r *call.Reservation) *v1.Reservation { return new(reservationMessage).set(r) }
 
 func rejection(a *call.Answer) *v1.Rejection {
 	return &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, RetryAfter: durationpb.New(a.RetryAfter)}
 }
 
-func result(op call.Op, a *call.Answer) *v1.Result {
+// resultMessage has room for the commonest Result, an admit.
+type resultMessage struct {
+	message     v1.Result
+	admitted    v1.Result_Admitted
+	reservation reservationMessage
+}
+
+func (m *resultMessage) set(op call.Op, a *call.Answer) *v1.Result {
 	switch {
 	case failed(a):
-		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}}}
+		m.message.Result = &v1.Result_Error{Error: &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}}
 	case a.Outcome == call.Rejected:
-		return &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(a)}}
+		m.message.Result = &v1.Result_Rejected{Rejected: rejection(a)}
 	case op == call.Release:
 		return released
 	case op == call.Get:
-		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation)}}
+		m.message.Result = &v1.Result_Reservation{Reservation: m.reservation.set(&a.Reservation)}
+	default:
+		m.admitted.Admitted = m.reservation.set(&a.Reservation)
+		m.message.Result = &m.admitted
 	}
-	return &v1.Result{Result: &v1.Result_Admitted{Admitted: reservation(&a.Reservation)}}
+	return &m.message
 }

@@ -90,15 +90,23 @@ func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), 
 type connectStream struct {
 	*connect.BidiStream[v1.BatchRequest, v1.BatchResponse]
 	ctx context.Context
+	to  *admission
 }
 
-func (s connectStream) Context() context.Context        { return s.ctx }
-func (s connectStream) Recv() (*v1.BatchRequest, error) { return s.Receive() }
+func (s connectStream) Context() context.Context { return s.ctx }
+
+func (s connectStream) board() (*flight, error) {
+	m, err := s.Receive()
+	if err != nil {
+		return nil, err
+	}
+	return s.to.boardBatch(m)
+}
 
 func streaming(a *admission) http.Handler {
 	handler := connect.NewBidiStreamHandler(v1.AdmissionService_BatchStream_FullMethodName,
 		func(ctx context.Context, s *connect.BidiStream[v1.BatchRequest, v1.BatchResponse]) error {
-			if err := a.serveStream(connectStream{s, ctx}); err != nil {
+			if err := a.serveStream(connectStream{s, ctx, a}); err != nil {
 				return connectError(err)
 			}
 			return nil

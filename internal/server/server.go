@@ -35,6 +35,10 @@ const (
 	greetingTimeout = 10 * time.Second
 )
 
+// callWorkers are goroutines that keep their stacks from call to call. Growing a new one is a
+// seventh of the cost of a call. Calls past this many get a goroutine each.
+const callWorkers = 128
+
 // Config is what a server needs.
 type Config struct {
 	Backend     Backend
@@ -73,6 +77,7 @@ func New(c Config) (*Server, error) {
 		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(maxCallsPerConn),
+		grpc.NumStreamWorkers(callWorkers),
 		grpc.ConnectionTimeout(greetingTimeout),
 		// Fixed windows turn off gRPC's bandwidth probes, which double the cost of sparse calls.
 		grpc.StaticStreamWindowSize(api.MaxMessageBytes),

@@ -29,12 +29,26 @@ type pipeline struct {
 // batchStream is what gRPC's and Connect's streams have in common.
 type batchStream interface {
 	Context() context.Context
-	Recv() (*v1.BatchRequest, error)
 	Send(*v1.BatchResponse) error
+
+	// board waits for the next batch, and returns it ready to launch.
+	board() (*flight, error)
+}
+
+type grpcStream struct {
+	v1.AdmissionService_BatchStreamServer
+	decoder batchDecoder
+}
+
+func (s *grpcStream) board() (*flight, error) {
+	if err := s.RecvMsg(&s.decoder); err != nil {
+		return nil, err
+	}
+	return s.decoder.flight, checkBatchSize(s.decoder.operations)
 }
 
 func (a *admission) BatchStream(stream v1.AdmissionService_BatchStreamServer) error {
-	return a.serveStream(stream)
+	return a.serveStream(&grpcStream{stream, batchDecoder{to: a}})
 }
 
 func (a *admission) serveStream(stream batchStream) error {
@@ -54,21 +68,28 @@ func (a *admission) serveStream(stream batchStream) error {
 		} else if err != nil {
 			return err
 		}
-		response, err := landBatch(stream.Context(), f)
-		if err != nil {
+		load := int64(len(f.ops) + callLoad)
+		if err := respond(stream, f); err != nil {
 			return err
 		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-		p.window.Release(int64(len(response.Results) + callLoad))
+		p.window.Release(load)
 	}
+}
+
+func respond(stream batchStream, f *flight) error {
+	r := batchResponses.Get().(*batchResponse)
+	defer batchResponses.Put(r) // Send has encoded it by the time that it returns
+	response, err := r.land(stream.Context(), f)
+	if err != nil {
+		return err
+	}
+	return stream.Send(response)
 }
 
 // read ends with the stream's context, at the latest, which ends when serveStream returns.
 func (a *admission) read(stream batchStream, p *pipeline) error {
 	for {
-		m, err := stream.Recv()
+		f, err := stream.board()
 		if err != nil {
 			return err
 		}
@@ -77,11 +98,7 @@ func (a *admission) read(stream batchStream, p *pipeline) error {
 			return errStopping
 		default:
 		}
-		f, err := a.boardBatch(m)
-		if err != nil {
-			return err
-		}
-		if err := p.window.Acquire(stream.Context(), int64(len(m.Operations)+callLoad)); err != nil {
+		if err := p.window.Acquire(stream.Context(), int64(len(f.ops)+callLoad)); err != nil {
 			return status.FromContextError(err).Err()
 		}
 		p.flights <- f // the window leaves room

@@ -34,6 +34,9 @@ type Shipper struct {
 	offsets []int       // for each, the bytes ever appended before it
 	total   int
 	before  unit.Mark // where the log stood before tail[0]
+
+	joined     []wire.Part
+	joinedSpan [2]unit.Mark // the ends of its first and last frames
 }
 
 // target is the stream to one backup.
@@ -205,20 +208,31 @@ func (s *Shipper) resume(t *target) {
 }
 
 // gather joins a backup's next frames into as few parts as their Base and Trim flags allow.
-func (s *Shipper) gather(t *target) (parts []wire.Part) {
-	size := 0
-	for _, p := range s.tail[s.index(t.next):] {
-		if len(parts) == 0 || p.Frame.Base || parts[len(parts)-1].Frame.Trim {
-			p.Frame.Data = slices.Clip(p.Frame.Data)
-			parts = append(parts, p)
-		} else {
-			last := &parts[len(parts)-1]
-			last.End, last.Frame.Trim, last.Frame.Data = p.End, p.Frame.Trim, append(last.Frame.Data, p.Frame.Data...)
-		}
-		t.next++
+// Backups mostly keep step, so the latest result is kept for the next one.
+func (s *Shipper) gather(t *target) []wire.Part {
+	frames, size := s.tail[s.index(t.next):], 0
+	for i, p := range frames {
 		if size += len(p.Frame.Data); size >= shipBytes {
+			frames = frames[:i+1]
 			break
 		}
+	}
+	t.next += unit.Position(len(frames))
+	if span := [2]unit.Mark{frames[0].End, frames[len(frames)-1].End}; span != s.joinedSpan {
+		s.joined, s.joinedSpan = join(frames, size), span
+	}
+	return s.joined
+}
+
+func join(frames []wire.Part, size int) (parts []wire.Part) {
+	data, start := make([]byte, 0, size), 0
+	for _, p := range frames {
+		if len(parts) == 0 || p.Frame.Base || parts[len(parts)-1].Frame.Trim {
+			parts, start = append(parts, p), len(data)
+		}
+		data = append(data, p.Frame.Data...)
+		last := &parts[len(parts)-1]
+		last.End, last.Frame.Trim, last.Frame.Data = p.End, p.Frame.Trim, slices.Clip(data[start:])
 	}
 	return parts
 }

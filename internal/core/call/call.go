@@ -34,7 +34,7 @@ const (
 // Ticket pairs an answer with its request. The caller chooses it.
 type Ticket uint64
 
-// Request is one operation. The edge keeps no reference to it, nor to its strings.
+// Request is one operation. The edge keeps no reference to it, but its answer may share the ID.
 type Request struct {
 	Op     Op
 	ID     string

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -233,7 +232,7 @@ func (e *Edge) describe(id string, entry book.Entry) call.Answer {
 	if !e.named(entry) {
 		return planBehind
 	}
-	return call.Answer{Outcome: call.OK, Reservation: e.reservation(strings.Clone(id), entry)}
+	return call.Answer{Outcome: call.OK, Reservation: e.reservation(id, entry)}
 }
 
 // deadUntil is how long an id that ends now must stay dead.

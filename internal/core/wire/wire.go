@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -47,7 +48,11 @@ func register[T any, P interface {
 
 // Append encodes m onto b.
 func Append(b []byte, m Message) []byte {
-	return append(append(b, byte(m.kind())), Marshal(m)...)
+	buf := bytes.NewBuffer(append(b, byte(m.kind())))
+	if err := cbor.MarshalToBuffer(m, buf); err != nil {
+		panic(err) // only a type that cannot be encoded gets here
+	}
+	return buf.Bytes()
 }
 
 // Decode reads one message. The result does not refer to b.
