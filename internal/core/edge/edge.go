@@ -47,6 +47,7 @@ type Edge struct {
 	accounts []*account // sorted by steward
 	touched  []*share   // to be reviewed at the next Flush
 	reviewAt unit.Mono
+	expireAt unit.Mono // no expiry is worked on before this
 
 	restored int // live entries that are Restored
 	admits   uint64

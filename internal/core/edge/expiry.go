@@ -13,7 +13,8 @@ import (
 const Allowance = 250 * time.Millisecond
 
 const (
-	expirySlice = 256                   // entries ended between two looks at the requests
+	expirySlice = 512                   // entries ended between two looks at the requests
+	expiryRest  = time.Millisecond      // between the slices of a backlog, or the requests would never get a turn
 	expiryGrain = 10 * time.Millisecond // expiries this close together share a wake-up and a sync
 )
 
@@ -23,11 +24,15 @@ func (e *Edge) expire(now unit.Mono) unit.Mono {
 	if !e.witness.vouched {
 		return unit.Never // a backup may know of an extension
 	}
-	if len(e.undated) == 0 && e.book.Forget(e.clock.Now(), expirySlice) {
-		e.expireSlice()
-		return now
+	if now < e.expireAt {
+		return e.expireAt
 	}
-	return e.expireSlice()
+	more := len(e.undated) == 0 && e.book.Forget(e.clock.Now(), 2*expirySlice)
+	if next := e.expireSlice(); !more && next > now {
+		return next
+	}
+	e.expireAt = now.Add(expiryRest)
+	return e.expireAt
 }
 
 func (e *Edge) expireSlice() unit.Mono {
