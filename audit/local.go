@@ -18,10 +18,12 @@ import (
 func newLocalCommand() *cobra.Command {
 	var seed, mixes uint64
 	var only []string
+	var parallel int
 	cmd := &cobra.Command{Use: "local HEADROOM_BINARY", Short: "Run and judge every trial on this machine", Args: cobra.ExactArgs(1)}
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "draws the requests and the random faults")
 	cmd.Flags().Uint64Var(&mixes, "mixes", 2, "how many trials of random faults")
 	cmd.Flags().StringSliceVar(&only, "only", nil, "run only the trials whose names match these patterns, such as 'random-*'")
+	cmd.Flags().IntVar(&parallel, "parallel", 4, "how many trials at a time; each needs about three cores")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		together := slices.Clone(trial.Scripted)
 		for n := range mixes {
@@ -58,7 +60,7 @@ func newLocalCommand() *cobra.Command {
 			return err
 		}
 		var lanes errgroup.Group
-		lanes.SetLimit(3)
+		lanes.SetLimit(max(parallel, 1))
 		for _, t := range together {
 			lanes.Go(func() error { return run(t) })
 		}

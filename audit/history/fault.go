@@ -31,7 +31,11 @@ type Fault struct {
 }
 
 func (f Fault) String() string {
-	return fmt.Sprintf("%s of %s at %.2f..%.2f", f.Label, strings.Join(f.Edges, "+"), f.Began.Seconds(), f.Ending.Seconds())
+	target := strings.Join(f.Edges, "+")
+	if len(f.Edges) > 3 {
+		target = fmt.Sprint(len(f.Edges), " edges")
+	}
+	return fmt.Sprintf("%s of %s at %.2f..%.2f", f.Label, target, f.Began.Seconds(), f.Ending.Seconds())
 }
 
 // Hits reports whether the fault was done to the edge.

@@ -116,6 +116,7 @@ type EdgeStatus struct {
 type LinkStatus struct {
 	Link, Leader string
 	Sent, Done   time.Duration
+	Holders      []string                 // edges with quota or a fence
 	Frozen       map[string]time.Duration // by silent or fenced edge: the horizon of its quota
 }
 

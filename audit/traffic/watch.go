@@ -68,7 +68,11 @@ func (l *Load) askLink(c *conn, link string) {
 	}
 	seen := history.LinkStatus{Link: link, Leader: reply.GetLeader(), Sent: sent, Done: l.Now(), Frozen: map[string]time.Duration{}}
 	for _, holder := range reply.GetHolders() {
-		if holder.GetReturnsAt() != nil && holder.GetQuotaKbps() > 0 {
+		if holder.GetQuotaKbps() == 0 {
+			continue
+		}
+		seen.Holders = append(seen.Holders, holder.GetEdge())
+		if holder.GetReturnsAt() != nil {
 			seen.Frozen[holder.GetEdge()] = l.offset(holder.GetReturnsAt())
 		}
 	}

@@ -64,6 +64,25 @@ var Scripted = []Trial{
 		s.cut("all", pastHorizon)
 		s.wait(settle + 2)
 	}},
+	{Name: "outages", Needs: []string{verdict.RestartsInOutage}, script: func(s *stage) {
+		// A dead edge's horizon passes while most stewards have no majority.
+		s.killAround("west-3", func() {
+			s.wait(1)
+			s.killRegions(11, "north", "south")
+			s.wait(pastHorizon)
+		})
+		s.wait(settle)
+		// The rest restart while a region, and so up to two of five replicas, is away.
+		s.killAround("region:north", func() {
+			s.wait(0.2)
+			s.killRegions(0.5, "south", "west")
+			s.wait(6)
+		})
+		s.wait(settle)
+		// An old disk starts where no witness can reach it.
+		s.rollBackCutOff("south-2", 2)
+		s.wait(pastHorizon)
+	}},
 	{Name: "disks", Needs: []string{verdict.ReadsAfterDiskLoss, verdict.FrozenWindows}, script: func(s *stage) {
 		s.wipe(s.Leader("tight"))
 		s.wait(pastHorizon)

@@ -98,7 +98,19 @@ func (s *stage) during(kind history.FaultKind, label, target string, harm, meanw
 }
 
 func (s *stage) kill(target string, seconds float64) {
-	s.during(history.Crash, "kill", target, s.do("kill", target), func() { s.wait(seconds) }, s.do("restart", target))
+	s.killAround(target, func() { s.wait(seconds) })
+}
+
+func (s *stage) killAround(target string, meanwhile func()) {
+	s.during(history.Crash, "kill", target, s.do("kill", target), meanwhile, s.do("restart", target))
+}
+
+func (s *stage) killRegions(seconds float64, regions ...string) {
+	var killing sync.WaitGroup
+	for _, region := range regions {
+		killing.Go(func() { s.kill("region:"+region, seconds) })
+	}
+	killing.Wait()
 }
 
 func (s *stage) pause(target string, seconds float64) {
@@ -131,7 +143,19 @@ func (s *stage) restore(edge string) {
 }
 
 func (s *stage) rollBack(edge string) {
+	s.snapshot(edge)
+	s.spoil("rollback", edge, func() { s.must(s.cluster.rollBack(edge)) })
+}
+
+func (s *stage) rollBackCutOff(edge string, seconds float64) {
+	s.snapshot(edge)
+	s.during(history.Cut, "cut", edge, s.do("cut", edge), func() {
+		s.spoil("rollback", edge, func() { s.must(s.cluster.rollBack(edge)) })
+		s.wait(seconds)
+	}, s.do("heal", edge))
+}
+
+func (s *stage) snapshot(edge string) {
 	s.during(history.Pause, "snapshot", edge, s.do("pause", edge), func() { s.must(s.cluster.snapshot(edge)) }, s.do("resume", edge))
 	s.wait(2.5)
-	s.spoil("rollback", edge, func() { s.must(s.cluster.rollBack(edge)) })
 }

@@ -89,13 +89,14 @@ func (j *judge) addListings(edge string, stories map[string]story) {
 
 // known is what a caller can be sure of, about one id, during one call.
 type known struct {
-	asked     bool          // a Reserve may have been applied
-	releasing bool          // a Release may have been applied
-	promised  *history.Op   // the earlier answer with the latest expiry
-	kept      *history.Op   // the same, among those that no lost disk may have taken
-	ended     *history.Op   // an earlier answer that says that the id has ended
-	ceiling   time.Duration // the latest expiry that it can have, but for this call
-	terms     []history.Terms
+	asked     bool            // a Reserve may have been applied
+	releasing bool            // a Release may have been applied
+	promised  *history.Op     // the earlier answer with the latest expiry
+	kept      *history.Op     // the same, among those that no lost disk may have taken
+	ended     *history.Op     // an earlier answer that says that the id has ended
+	ceiling   time.Duration   // the latest expiry that it can have, but for this call
+	admitted  history.Terms   // what the Reserve that made it asked for, if that is sure
+	terms     []history.Terms // those that it can have now
 }
 
 func (j *judge) know(s story, op *history.Op) known {
@@ -122,8 +123,12 @@ func (j *judge) know(s story, op *history.Op) known {
 			if o.Call == history.Modify && sure {
 				k.terms = nil
 			}
-			if o.Call == history.Modify || o.Call == history.Reserve && k.terms == nil {
+			makes := o.Call == history.Reserve && k.admitted == history.Terms{}
+			if o.Call == history.Modify || makes {
 				k.terms = append(k.terms, o.Asked)
+			}
+			if makes && sure && !o.Got.Unconfirmed {
+				k.admitted = o.Asked
 			}
 		case history.Uncertain:
 			if o.Call == history.Extend {
@@ -182,7 +187,6 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		}
 		return name
 	}
-	// A lost disk may take a minute's old ids, and any id may be used again after its minute.
 	reusable := op.Call == history.Reserve && op.Done > s[0].Sent+staysDead
 	least, most := j.expiryAsked(s, op)
 	switch {
@@ -203,7 +207,7 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return WrongTerms, "was granted longer than it asked"
 	case op.Call != history.Extend && k.kept != nil && op.Got.Expires > k.ceiling+rounding:
 		return Revived, "shows it granted anew"
-	case op.Call == history.Reserve && k.kept != nil && op.Asked != firstTerms(s):
+	case op.Call == history.Reserve && k.admitted != (history.Terms{}) && op.Asked != k.admitted:
 		return WrongAnswer, "had other terms than the live id"
 	case op.Call == history.Modify && op.Got.Terms != op.Asked:
 		return WrongTerms, "shows other terms than it asked"
@@ -237,10 +241,6 @@ func (j *judge) expiryAsked(s story, op *history.Op) (least, most time.Duration)
 	return 0, history.Never
 }
 
-func firstTerms(s story) history.Terms {
-	return s[slices.IndexFunc(s, func(o *history.Op) bool { return o.Call == history.Reserve })].Asked
-}
-
 // checkDenial judges a rejection or a definite error.
 func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	live := func(answer *history.Op) bool {
@@ -249,7 +249,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	changes := op.Call == history.Extend || op.Call == history.Modify
 	diskLost := j.between(s[0], op, losesDisk)
 	switch {
-	case op.Outcome == history.Exists && op.Asked == firstTerms(s) && k.kept != nil:
+	case op.Outcome == history.Exists && op.Asked == k.admitted:
 		return WrongAnswer, "repeated the terms that were admitted"
 	case op.Outcome == history.Exists, !live(k.promised), changes && op.Outcome == history.Rejected:
 		return "", ""

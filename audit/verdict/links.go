@@ -66,7 +66,7 @@ func (j *judge) checkFrozen(link string, f history.Fault) {
 
 // checkReturn times the reclaim of a silent edge's quota, by what the stewards show.
 func (j *judge) checkReturn(f history.Fault) {
-	var early, late, reach time.Duration = history.Never, 0, 0
+	var back, late, reach time.Duration = history.Never, 0, 0
 	until := f.Ending
 	if losesDisk(f) {
 		until = f.Ending + j.Network.Reach() + 2*recovery
@@ -78,19 +78,41 @@ func (j *judge) checkReturn(f history.Fault) {
 				if seen.Link != link || seen.Sent < f.Began || seen.Done > until || f.Hits(seen.Leader) && !losesDisk(f) {
 					continue
 				}
+				// A new leader may list a silent edge as well for a moment, so look for its absence.
+				gone := losesDisk(f) || !slices.Contains(seen.Holders, edge)
 				if at, frozen := seen.Frozen[edge]; frozen {
 					horizon, lastFrozen = at, seen.Sent
 					late, reach = max(late, seen.Sent-at), max(reach, at-f.Began)
-				} else if horizon != history.Never && seen.Sent > lastFrozen && seen.Done > horizon {
-					early = min(early, seen.Done-horizon)
+				} else if gone && horizon != history.Never && seen.Sent > lastFrozen {
+					back = min(back, seen.Done-horizon)
 					j.Evidence[Reclaims]++
 					break
 				}
 			}
 		}
 	}
-	if early != history.Never || late > 0 {
+	if back < -j.Skew {
+		j.violate(EarlyReclaim, "%v: its quota was back %v before its horizon", f, -back)
+	}
+	if back != history.Never || late > 0 {
 		j.within(QuotaStuck, late, recovery, fmt.Sprintf("%v: quota last seen frozen past its horizon", f))
-		j.figure("%v: horizon at most %v after the fault; quota first seen back %v after it", f, reach.Round(time.Millisecond), early.Round(time.Millisecond))
+		j.figure("%v: horizon at most %v after the fault; quota first seen back %v after it", f, reach.Round(time.Millisecond), back.Round(time.Millisecond))
+	}
+}
+
+// checkThaw finds quota that stays frozen in settled time, whatever faults came before.
+func (j *judge) checkThaw() {
+	var worst string
+	var late time.Duration
+	for _, seen := range j.Links {
+		for edge, horizon := range seen.Frozen {
+			if seen.Sent-horizon > max(late, recovery) && j.settled(&history.Op{Sent: seen.Sent, Done: seen.Done}) {
+				late = seen.Sent - horizon
+				worst = fmt.Sprintf("%s's quota on %s was still frozen at %.2f, in settled time", edge, seen.Link, seen.Sent.Seconds())
+			}
+		}
+	}
+	if late > 0 {
+		j.violate(QuotaStuck, "%s, %v past its horizon", worst, late.Round(time.Millisecond))
 	}
 }

@@ -46,7 +46,16 @@ func (j *judge) limitP99(what string, times []time.Duration) {
 	j.within(SlowAnswers, percentile(times, 99), answerLimit, what)
 }
 
-func (j *judge) checkLatency() { j.limitP99("settled answers", j.latencies(j.settled)) }
+func (j *judge) checkLatency() {
+	j.limitP99("settled answers", j.latencies(j.settled))
+	var delays []time.Duration
+	for i := range j.Ops {
+		if op := &j.Ops[i]; op.First && j.settled(op) {
+			delays = append(delays, op.Sent-op.Due)
+		}
+	}
+	j.figure("of which the load's own delay in sending: p99 %v", percentile(delays, 99).Round(10*time.Microsecond))
+}
 
 // alone reports whether no other fault was in force with f, or just before or after it.
 func (j *judge) alone(f history.Fault) bool {
@@ -56,6 +65,24 @@ func (j *judge) alone(f history.Fault) bool {
 		}
 		return o.Start != f.Start && o.Overlaps(f.Start-recovery, f.Ended+recovery)
 	})
+}
+
+// withinRegionOutage reports whether f is a restart that ended while a region was dead, with no
+// other trouble about. The core's steward then has a majority, and every edge a backup.
+func (j *judge) withinRegionOutage(f history.Fault) bool {
+	dead := 0
+	for _, o := range j.Faults {
+		switch {
+		case !o.Overlaps(f.Start-recovery, f.Ended+recovery):
+		case o.Kind != history.Crash || len(o.Edges) != 3:
+			return false
+		case o.Began < f.Start && f.Ended+recovery < o.Ending:
+			dead++
+		case (o.Ended - f.Ended).Abs() > backupLag:
+			return false
+		}
+	}
+	return dead == 1
 }
 
 // checkFault shows that a fault landed, and holds one that came alone to the targets of time.
@@ -69,6 +96,10 @@ func (j *judge) checkFault(f history.Fault) {
 				j.violate(Empty, "%v did not land: %s answered meanwhile", f, edge)
 			}
 		}
+	}
+	if f.Kind == history.Crash && j.withinRegionOutage(f) {
+		j.Evidence[RestartsInOutage]++
+		j.checkResumes(f)
 	}
 	if f.Kind == history.Shift || !j.alone(f) {
 		return
@@ -92,7 +123,7 @@ func (j *judge) checkResumes(f history.Fault) {
 	for _, edge := range f.Edges {
 		first, standing := history.Never, map[string]bool{}
 		for _, op := range j.byEdge[edge] {
-			if op.Outcome == history.Live && op.First && op.Sent > f.Ending {
+			if op.Outcome == history.Live && op.First && op.Asked.Path == "wide" && op.Sent > f.Ending {
 				first = min(first, op.Done)
 			}
 			if op.Outcome == history.Live && op.Done < f.Start && op.Got.Expires > f.Ended+recovery {

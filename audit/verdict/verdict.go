@@ -58,6 +58,7 @@ const (
 	LeaderLosses       = "leader losses timed"
 	Reclaims           = "reclaims timed"
 	FrozenWindows      = "frozen quotas watched"
+	RestartsInOutage   = "restarts while a region is down"
 	BigRestarts        = "restarts with 15,000 live"
 	LatenciesJudged    = "latencies judged"
 
@@ -104,6 +105,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 		j.checkIDs(edge.ID)
 	}
 	j.checkLinks()
+	j.checkThaw()
 	j.checkRejects()
 	j.checkLatency()
 	j.checkTransfers()
