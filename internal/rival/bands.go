@@ -67,7 +67,7 @@ func (g *bandGauge) Review(now unit.Mono, _, slack unit.Kbps) policy.Move {
 }
 
 // Signal gives its demand as if every request were of the largest size.
-func (g *bandGauge) Signal(now unit.Mono, _, _ unit.Kbps) policy.Signal {
+func (g *bandGauge) Signal(now unit.Mono, _ unit.Kbps) policy.Signal {
 	return policy.Signal{
 		Requests: uint32(1000 * g.perSecond(now) / float64(g.largest+1)),
 		Refill:   uint32(g.refill.Microseconds()),

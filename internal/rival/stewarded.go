@@ -16,7 +16,7 @@ type gauge interface {
 	Freed(now unit.Mono, rate unit.Kbps)
 	Advised(now unit.Mono, a policy.Advice, refill time.Duration)
 	Review(now unit.Mono, used, slack unit.Kbps) policy.Move
-	Signal(now unit.Mono, used, slack unit.Kbps) policy.Signal
+	Signal(now unit.Mono, used unit.Kbps) policy.Signal
 	RetryAfter() time.Duration
 }
 
@@ -143,7 +143,7 @@ func (c *client) flush() unit.Mono {
 		if move.Send != policy.Silent || w.owe {
 			r := c.reports.to(w.leader)
 			r.sentAt = now
-			r.lines = append(r.lines, reportLine{s.link, move.Return, s.used, w.Signal(now, s.used, s.slack()), move.Send == policy.Urgent})
+			r.lines = append(r.lines, reportLine{s.link, move.Return, s.used, w.Signal(now, s.used), move.Send == policy.Urgent})
 		}
 		w.dirty, w.owe, w.next = false, false, move.Next
 		c.wake = min(c.wake, move.Next)

@@ -146,7 +146,7 @@ func (s *share) mention(urgent bool) {
 func (s *share) line(now unit.Mono) wire.ReportLine {
 	l := wire.ReportLine{
 		Link: s.link, Returned: s.returned, Used: s.used, Leaving: s.leaving, Urgent: s.urgent,
-		Signal: s.gauge.Signal(now, s.used, s.slack()),
+		Signal: s.gauge.Signal(now, s.used),
 	}
 	s.pending, s.urgent, s.told = false, false, s.used
 	return l

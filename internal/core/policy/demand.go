@@ -12,10 +12,10 @@ const (
 	// remembered is how many events an estimate rests on. Counting events, not seconds, serves
 	// an edge with one request a minute as well as one with thousands a second.
 	remembered = 32
-	// A stretch of this many events that is surprise times shorter or longer than expected
-	// means that demand has changed. Steady random arrivals do that once in 200 stretches.
+	// A stretch of this many events that is surprise times shorter than expected means that
+	// demand has jumped. Steady random arrivals do that about once in 10,000 stretches.
 	stretch  = 8
-	surprise = 3
+	surprise = 6
 )
 
 // pace estimates how often something happens.
@@ -39,7 +39,7 @@ func (p *pace) tick(now unit.Mono, refill time.Duration) {
 		return
 	}
 	took, expected := now.Sub(p.mark).Seconds(), stretch*p.span/p.count
-	if took*surprise < expected && expected > refill.Seconds() || took > expected*surprise {
+	if took*surprise < expected && expected > refill.Seconds() {
 		p.count, p.span = stretch, took
 	}
 	p.mark, p.sinceMark = now, 0
@@ -85,8 +85,6 @@ func (s *sizes) add(rate unit.Kbps) {
 		s.sinceFirst, s.near = s.sinceFirst/2, (s.near+1)/2
 	}
 }
-
-func (s *sizes) latest() unit.Kbps { return unit.Kbps(s.recent[(s.seen-1)%remembered]) }
 
 func (s *sizes) summary() Sizes {
 	n := int(min(s.seen, remembered))

@@ -11,10 +11,10 @@ import (
 type grade uint8
 
 const (
-	grades       = 256
-	gradesPerE   = 4   // grades to a factor of e
-	lowestWorth  = -52 // the natural logarithm of grade 0's worth
-	cushionRungs = 5
+	grades      = 256
+	gradesPerE  = 4   // grades to a factor of e
+	lowestWorth = -52 // the natural logarithm of grade 0's worth
+	cushions    = 5
 )
 
 func gradeOf(worth float64) grade {
@@ -29,7 +29,7 @@ type rung struct {
 
 // ladder is what slack is worth to one edge.
 type ladder struct {
-	rungs [3 + 2*cushionRungs]rung
+	rungs [3 + 2*cushions]rung
 	// sway is how widely its slack wanders. With a band of width w, a random walk of variance v
 	// a second sends messages in proportion to v/w², so the fewest are sent in all when widths
 	// follow the cube root of v.
@@ -42,40 +42,45 @@ type demand struct {
 	freed                    float64 // kbps a second
 	refill                   float64 // seconds
 	mean, usual, large, peak float64 // kbps; positive, and rising from usual to peak
-	peakShare                float64
+	peakShare                float64 // of requests
 }
 
-// newLadder values slack for the given demand. The first rungs let the next request in,
-// whatever its size. The cushion above them covers those that come before a refill does.
-func newLadder(d demand) ladder {
+// newLadder values slack for the given demand. The first three rungs let the next request in,
+// whatever its size. The cushions above them are for requests that come before a refill does.
+// The shares are rough fits to the tail of a compound Poisson sum; only their order of magnitude matters.
+// The rungs stop at limit, so that no edge can bid for more than it could be given.
+func newLadder(d demand, limit unit.Kbps) ladder {
 	var l ladder
 	top := grade(grades - 1)
+	// set values a rung by the share of requests that it would let in.
 	set := func(i int, size, share float64) {
-		if size >= 1 {
+		if size >= 1 && limit > 0 {
 			top = min(top, gradeOf(d.requests*share/size))
-			l.rungs[i] = rung{unit.Kbps(min(size, float64(most))), top}
+			l.rungs[i] = rung{min(kbps(size), limit), top}
+			limit -= l.rungs[i].size
 		}
 	}
-	first := 0.8
-	if d.large == d.usual {
-		first = 1
+	if d.large > d.usual {
+		set(0, d.usual, 0.8)
+		set(1, d.large-d.usual, 0.2)
+	} else {
+		set(0, d.usual, 1)
 	}
-	set(0, d.usual, first)
-	set(1, d.large-d.usual, 0.2)
 	set(2, d.peak-d.large, d.peakShare)
 
-	during := d.requests * d.refill * K.Margin
+	during := 1.5 * d.requests * d.refill // some refills wait for a recall
 	square := d.mean * (d.mean + d.large) / 2
 	step := max(d.large, math.Sqrt(during*square))
-	drift := max(d.requests*d.mean-d.freed, 0) * d.refill
+	growth := max(d.requests*d.mean-d.freed, 0) * d.refill
 	overlap := during * d.mean / d.large // in large requests
-	share := min(overlap, 1) * K.Share
-	for i := range cushionRungs {
-		set(3+2*i, step*K.A+drift, share*K.B)
-		set(4+2*i, step*(1-K.A), share*(1-K.B))
-		drift, share = 0, share*min(overlap*K.C, K.D)/float64(i+2)
+	share := 0.3 * min(overlap, 1)
+	for i := range cushions {
+		// Most requests are small, so the foot of a cushion does most of its work.
+		set(3+2*i, 0.35*step+growth, 0.8*share)
+		set(4+2*i, 0.65*step, 0.2*share)
+		growth, share = 0, share*min(overlap/2, 0.7)/float64(i+2)
 	}
-	l.sway = math.Cbrt(2 * d.requests * square)
+	l.sway = math.Cbrt(2 * d.requests * (square + d.peakShare*(d.peak*d.peak-d.large*d.large)))
 	return l
 }
 
@@ -137,7 +142,8 @@ func (m *market) add(l *ladder, sign unit.Kbps) {
 }
 
 // clear finds the level at which rungs and bands use up the budget. Bands get only the given
-// share of what they are charged for; the rest stays in the pool.
+// share of what they are charged for; the rest stays in the pool. cost is how many rejects it is
+// worth risking to save one message.
 func (m *market) clear(budget unit.Kbps, share, cost float64) level {
 	scale := math.Cbrt(3 * cost)
 	left, sway := float64(budget), m.sway/share+1
@@ -153,8 +159,8 @@ func (m *market) clear(budget unit.Kbps, share, cost float64) level {
 	return level{0, 0, left / sway}
 }
 
-// worths is each grade's worth. widths is the half-width, for each unit of sway, at which a wider
-// band would save messages worth as much as that.
+// worths is each grade's worth. widths is in proportion to the width at which a wider band would
+// save messages worth as much as that.
 var worths, widths = func() (worths, widths [grades]float64) {
 	for g := range grades {
 		worths[g] = math.Exp(lowestWorth + float64(g)/gradesPerE)

@@ -42,16 +42,20 @@ type Sizes struct {
 
 // Advice is what a steward tells an edge about one link. The zero Advice says nothing.
 type Advice struct {
-	_        struct{}  `cbor:",toarray"`
-	Low      unit.Kbps // ask when slack is below this
-	Keep     unit.Kbps // what an ask or a return brings slack to
-	High     unit.Kbps // hand back when slack is above this
-	Trim     bool      // hand back what is above Keep now
-	TooLarge unit.Kbps // a request of this size or more would not fit, wherever it came; never zero
-	Turnover unit.Kbps // how much that could grow in a second
+	_ struct{} `cbor:",toarray"`
+
+	// The band for the edge's slack.
+	Low  unit.Kbps // ask below this
+	Keep unit.Kbps // what an ask or a return brings it to
+	High unit.Kbps // hand back above this
+	Trim bool      // hand back what is above Keep now
+
+	// The state of the link.
+	TooLarge unit.Kbps // a request of this size would not fit, whoever got it; never zero
+	Turnover unit.Kbps // what all edges free in a second
+	Trip     uint32    // what a refill takes for the slower of them, in microseconds
 	Full     bool      // the steward will say when this ends
 	Toll     unit.Kbps // if not zero, admit a request with the odds exp(-rate/Toll)
-	Trip     uint32    // the longest refill among the link's sharers, in microseconds
 }
 
 // Request is a call for more of a link.
@@ -112,6 +116,11 @@ const most = 1000 * unit.Tbps
 
 func sane(k unit.Kbps) unit.Kbps { return min(max(k, 0), most) }
 
+func kbps(f float64) unit.Kbps { return unit.Kbps(min(max(f, 0), float64(most))) }
+
+// stale is the age at which word of how full a link is must be confirmed.
+const stale = time.Second
+
 const (
 	// firstRefill stands in for the refill time until one has been measured.
 	firstRefill = 10 * time.Millisecond
@@ -123,5 +132,12 @@ const (
 func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }
 
 func refillOf(micros uint32) time.Duration {
-	return min(max(time.Duration(micros)*time.Microsecond, shortestRefill), longestRefill)
+	return likelyRefill(time.Duration(micros) * time.Microsecond)
+}
+
+func likelyRefill(d time.Duration) time.Duration { return min(max(d, shortestRefill), longestRefill) }
+
+// retryAfter allows for an ask, a recall from other edges and a grant, with as much again to spare.
+func retryAfter(own, others time.Duration) time.Duration {
+	return 2*own + 2*max(own, others) + 10*time.Millisecond
 }

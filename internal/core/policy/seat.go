@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"time"
-
 	"headroom/internal/core/unit"
 )
 
@@ -16,12 +14,12 @@ type seat struct {
 
 	demand demand
 	ladder ladder
+	limit  unit.Kbps // at which the ladder was cut
 	fade   float64   // the share of its reported pace that is still believed
 	need   unit.Kbps // what is being fetched or held for its retries
 
 	told     Advice
 	recalled bool // and has not answered yet
-	excess   unit.Kbps
 	queued   bool
 	answer   bool // it is owed an Order
 	order    int  // one more than its index among this Deal's orders
@@ -34,7 +32,7 @@ func (s *seat) spare() unit.Kbps { return s.slack() - s.need }
 
 // appraise rebuilds the ladder. An edge that has seen few requests is taken to get the sizes
 // that others get on this link.
-func (s *seat) appraise(common Sizes) {
+func (s *seat) appraise(common Sizes, t *terms) {
 	z := s.signal.Sizes
 	if z.Samples < stretch && common.Samples > z.Samples {
 		z.Mean, z.Usual = common.Mean, common.Usual
@@ -43,19 +41,34 @@ func (s *seat) appraise(common Sizes) {
 		z.Large = max(z.Large, common.Large)
 	}
 	if common.Peak > z.Peak {
-		z.Peak, z.PeakEvery = common.Peak, max(common.PeakEvery, 1)+min(z.Samples, era)
+		z.Peak, z.PeakEvery = common.Peak, common.PeakEvery+min(z.Samples, era)
 	}
+	size := func(k unit.Kbps) float64 { return float64(max(min(k, t.capacity), 1)) }
 	d := demand{
-		requests: float64(max(s.signal.Requests, 1)) / 1000 * s.fade,
-		freed:    float64(sane(s.signal.Freed)) * s.fade,
-		refill:   refillOf(s.signal.Refill).Seconds(),
-		mean:     float64(max(sane(z.Mean), 1)),
-		usual:    float64(max(sane(z.Usual), 1)),
+		requests:  float64(max(s.signal.Requests, 1)) / 1000 * s.fade,
+		freed:     float64(sane(s.signal.Freed)) * s.fade,
+		refill:    refillOf(s.signal.Refill).Seconds(),
+		mean:      size(z.Mean),
+		usual:     size(z.Usual),
+		peakShare: 1 / float64(max(z.PeakEvery, 20)),
 	}
-	d.peakShare = min(1/float64(z.PeakEvery), 0.05)
-	d.large = max(float64(sane(z.Large)), d.usual)
-	d.peak = max(float64(sane(z.Peak)), d.large)
-	s.demand, s.ladder = d, newLadder(d)
+	d.large = max(size(z.Large), d.usual)
+	d.peak = max(size(z.Peak), d.large)
+	s.limit = t.limit(&d)
+	s.demand, s.ladder = d, newLadder(d, s.limit)
+}
+
+// outdated reports whether it was appraised without sizes that it would now borrow, or to another limit.
+func (s *seat) outdated(common Sizes, t *terms) bool {
+	limit := t.limit(&s.demand)
+	return limit > s.limit*5/4 || limit < s.limit*4/5 || s.demand.peak < float64(common.Peak) ||
+		s.signal.Sizes.Samples < remembered && s.demand.large < float64(common.Large)
+}
+
+// misled reports whether what it was last told would make it give callers the wrong answer.
+func (s *seat) misled(now Advice) bool {
+	was, least := &s.told, s.signal.Least
+	return was.Full && !now.Full || was.Toll > 0 && now.Toll == 0 || least >= now.TooLarge && least < was.TooLarge
 }
 
 // faded is how much of its reported pace to believe after its silence. An edge never reports
@@ -67,23 +80,40 @@ func (s *seat) faded(now unit.Mono) float64 {
 	return 1 / (1 + expected/patience)
 }
 
+// comfortRequests is how many large requests an edge should have in hand on a full link. More
+// would save messages and leave more of the link unused.
+const comfortRequests = 1.5
+
 // comfort is the slack with which it would seldom run short, or speak, on a full link.
 func (s *seat) comfort() unit.Kbps {
+	if s.signal.Sizes.Samples == 0 {
+		return 0
+	}
 	d := &s.demand
-	return unit.Kbps(min(K.Comfort*d.large+d.requests*d.mean*d.refill*2, d.requests*d.mean*K.TollT, float64(most)))
+	asked := d.requests * d.mean
+	return kbps(min(comfortRequests*d.large+2*asked*d.refill, asked))
 }
 
-// turnover is the bandwidth it frees in a second.
-func (s *seat) turnover() unit.Kbps {
-	return unit.Kbps(s.demand.freed)
+// sums are totals over a link's seats.
+type sums struct {
+	market   market
+	taken    unit.Kbps // used by those who answer, and all the quota of those who do not
+	needs    unit.Kbps
+	comfort  unit.Kbps
+	asked    unit.Kbps // in a second
+	turnover unit.Kbps // freed in a second
+	live     int
 }
 
-// asked is the bandwidth it is asked for in a second.
-func (s *seat) asked() unit.Kbps {
-	return unit.Kbps(min(s.demand.requests*s.demand.mean, float64(most)))
-}
-
-// needEnds is when the edge will have stopped waiting for a retry.
-func (s *seat) needEnds(trip time.Duration) unit.Mono {
-	return s.heardAt.Add(8*trip + time.Duration(K.Grace+20)*time.Millisecond)
+// count adds a seat, or with a sign of -1 takes it out.
+func (t *sums) count(s *seat, sign unit.Kbps) {
+	t.taken += sign * s.used
+	if s.live {
+		t.live += int(sign)
+		t.needs += sign * s.need
+		t.comfort += sign * s.comfort()
+		t.asked += sign * kbps(s.demand.requests*s.demand.mean)
+		t.turnover += sign * kbps(s.demand.freed)
+		t.market.add(&s.ladder, sign)
+	}
 }

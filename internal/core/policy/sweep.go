@@ -3,84 +3,116 @@ package policy
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"headroom/internal/core/unit"
 )
 
-// sweep looks at every seat. It takes slack from where it is worth least if the pool is low, and
-// sends it unasked to where it is worth most if the pool has some to spare.
-func (d *Dealer) sweep(now unit.Mono, short unit.Kbps) {
+const (
+	// sweepPeriod is the longest that a busy link goes without a sweep.
+	sweepPeriod = 250 * time.Millisecond
+	// sweepGap, for each seat, is the shortest, so that sweeps take a bounded share of the thread.
+	sweepGap = 10 * time.Microsecond
+)
+
+// sweeping is a Dealer's state between sweeps.
+type sweeping struct {
+	sweptAt, auditedAt unit.Mono
+	due                bool
+	audit              bool      // the next sweep is to ask for fresh figures
+	lowPool            unit.Kbps // the least since the last sweep
+	donors             []donor
+	takers             []*seat
+}
+
+type donor struct {
+	seat   *seat
+	excess unit.Kbps
+}
+
+// sweepIfDue looks at every seat. It takes slack from where it is worth least if the pool is low,
+// and sends it unasked to where it is worth most if the pool has some to spare. short is what
+// waiting edges lack. It returns when to try again, if the last sweep was too recent.
+func (d *Dealer) sweepIfDue(now unit.Mono, short unit.Kbps, due bool) unit.Mono {
 	t := &d.terms
-	if short > 0 || t.pool < t.reserve/4 {
+	d.lowPool = min(d.lowPool, t.pool)
+	low := short > 0 || t.pool < t.reserve/4
+	grown := t.pool > t.reserve && t.pool-d.lowPool > max(t.free/8, d.common.Usual/2)
+	if d.due = d.due || due || low || grown || d.audit; !d.due {
+		return unit.Never
+	}
+	if next := d.sweptAt.Add(time.Duration(len(d.seats)) * sweepGap); now < next {
+		return next
+	}
+	if low {
 		d.recall(short + t.reserve - t.pool)
 	}
 	if d.audit {
-		d.audit, d.auditedAt = false, now
-		for _, s := range d.seats {
-			if s.live && !s.recalled && s.heardAt < now && s.told.High > s.slack() {
-				d.tell(s, 0, Urgent)
-			}
-		}
+		d.poll(now)
 	}
 	d.push()
-	d.sweptAt, d.lowPool = now, t.pool
+	d.sweptAt, d.lowPool, d.due = now, t.pool, false
+	return unit.Never
 }
 
-// recall asks for the given amount, from as few edges as will do.
+// recall asks for the given amount, from as few edges as will do. Only a retry is worth crumbs.
 func (d *Dealer) recall(amount unit.Kbps) {
-	donors := d.scratch[:0]
-	pressing := d.terms.pool == 0 && slices.ContainsFunc(d.queue, func(s *seat) bool { return s.spare() < 0 })
+	pressing := slices.ContainsFunc(d.queue, func(s *seat) bool { return s.spare() < 0 })
+	d.donors = d.donors[:0]
 	for _, s := range d.seats {
 		if !s.live {
 			continue
 		}
 		a := d.advise(s)
-		s.excess = s.spare() - a.Keep
-		switch {
-		case s.excess <= 0:
+		switch excess := s.spare() - a.Keep; {
+		case excess <= 0:
 		case s.recalled:
-			amount -= s.excess
-		case pressing || s.excess >= max(unit.Kbps(s.demand.usual*K.Gap/8), (a.High-a.Keep)/2):
-			donors = append(donors, s)
+			amount -= excess
+		case pressing || excess >= max(kbps(0.75*s.demand.usual), (a.High-a.Keep)/2):
+			d.donors = append(d.donors, donor{s, excess})
 		}
 	}
-	slices.SortStableFunc(donors, func(a, b *seat) int { return cmp.Compare(b.excess, a.excess) })
-	for _, s := range donors {
+	slices.SortStableFunc(d.donors, func(a, b donor) int { return cmp.Compare(b.excess, a.excess) })
+	for _, donor := range d.donors {
 		if amount <= 0 {
 			break
 		}
-		amount -= s.excess
-		d.tell(s, 0, Urgent)
+		amount -= donor.excess
+		d.tell(donor.seat, 0, Urgent)
 	}
-	d.scratch = donors
 }
 
-// push raises bands that were set when the link was tighter, and ends what a full link called for.
-func (d *Dealer) push() {
-	t := &d.terms
-	takers := d.scratch[:0]
+// poll asks for the figures of every edge that may have freed something without saying so.
+func (d *Dealer) poll(now unit.Mono) {
+	d.audit, d.auditedAt = false, now
 	for _, s := range d.seats {
-		if !s.live || s.order > 0 {
-			continue
-		}
-		a := d.advise(s)
-		switch {
-		case s.told.Full && !a.Full:
-			takers = append(takers, s)
-		case s.recalled || t.pool <= t.reserve/2:
-		case a.Low > 4*s.told.Low+unit.Kbps(s.demand.large), s.ladder.risk(s.told.Low, a.Low) > K.Push*t.cost*s.demand.requests && a.Low-s.told.Low >= unit.Kbps(s.demand.usual/2):
-			takers = append(takers, s)
+		if s.live && !s.recalled && s.heardAt < now && s.used > 0 && s.told.High > s.slack() {
+			d.tell(s, 0, Urgent)
 		}
 	}
-	slices.SortStableFunc(takers, func(a, b *seat) int {
-		return cmp.Compare(b.ladder.gradeAt(b.spare()), a.ladder.gradeAt(a.spare()))
-	})
-	for _, s := range takers {
-		a := d.advise(s)
-		lack := max(a.Keep-s.spare(), 0)
-		if grant := min(lack, max(t.pool-t.reserve/2, 0)); grant >= lack/2 || s.told.Full && !a.Full {
+}
+
+// push raises bands that were set when the link was tighter, and says so when it is no longer full.
+func (d *Dealer) push() {
+	t := &d.terms
+	eased := func(s *seat) bool { return s.told.Full && !t.full }
+	d.takers = d.takers[:0]
+	for _, s := range d.seats {
+		if s.live && s.order == 0 && (eased(s) || !s.recalled && t.pool > t.reserve/2 && d.outgrown(s)) {
+			d.takers = append(d.takers, s)
+		}
+	}
+	slices.SortStableFunc(d.takers, neediestFirst)
+	for _, s := range d.takers {
+		lack := max(d.advise(s).Keep-s.spare(), 0)
+		if grant := min(lack, max(t.pool-t.reserve/2, 0)); grant >= lack/2 || eased(s) {
 			d.tell(s, grant, Quiet)
 		}
 	}
-	d.scratch = takers
+}
+
+// outgrown reports whether a seat would ask much later than it now should.
+func (d *Dealer) outgrown(s *seat) bool {
+	was, low := s.told.Low, d.advise(s).Low
+	return low > 4*was+kbps(s.demand.large) || low-was >= kbps(s.demand.usual/2) && d.terms.worthSending(s, was, low)
 }

@@ -1,0 +1,87 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// longestGrace is the most by which a retry may be late and still find its slack.
+const longestGrace = 200 * time.Millisecond
+
+// mostHolds bounds the memory and time spent on a flood of rejections.
+const mostHolds = 64
+
+// hold is slack set aside for the retry of a rejected request.
+type hold struct {
+	Request
+	due, until unit.Mono
+}
+
+// holds are the retries that an edge expects on one link.
+type holds struct {
+	list    []hold
+	total   unit.Kbps
+	spurned bool // the last to end was never claimed, so callers may not be retrying
+}
+
+func (h *holds) add(next hold) (added bool) {
+	if len(h.list) == mostHolds {
+		return false
+	}
+	h.list, h.total = append(h.list, next), h.total+next.Rate
+	return true
+}
+
+// find gives the index of the hold that a request seems to be the retry for, or -1.
+func (h *holds) find(now unit.Mono, r Request) int {
+	if i := slices.IndexFunc(h.list, func(x hold) bool { return x.ID == r.ID }); i >= 0 {
+		return i
+	}
+	// Some callers make up a new id for every try.
+	return slices.IndexFunc(h.list, func(x hold) bool { return x.Rate == r.Rate && now >= x.due })
+}
+
+// claim ends the hold that a request is the retry for, and reports whether there was one.
+func (h *holds) claim(now unit.Mono, r Request) bool {
+	i := h.find(now, r)
+	if i < 0 {
+		return false
+	}
+	h.total -= h.list[i].Rate
+	h.list, h.spurned = slices.Delete(h.list, i, i+1), false
+	return true
+}
+
+// dueBy sums the holds whose retries are due by the given time.
+func (h *holds) dueBy(at unit.Mono) (sum unit.Kbps) {
+	for _, x := range h.list {
+		if x.due <= at {
+			sum += x.Rate
+		}
+	}
+	return sum
+}
+
+func (h *holds) least() unit.Kbps {
+	least := h.total
+	for _, x := range h.list {
+		least = min(least, x.Rate)
+	}
+	return least
+}
+
+// expire ends the holds whose time is up, and returns when the next one's is.
+func (h *holds) expire(now unit.Mono) unit.Mono {
+	next, kept := unit.Never, h.list[:0]
+	for _, x := range h.list {
+		if x.until > now {
+			next, kept = min(next, x.until), append(kept, x)
+		} else {
+			h.total, h.spurned = h.total-x.Rate, true
+		}
+	}
+	h.list = kept
+	return next
+}
