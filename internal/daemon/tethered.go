@@ -13,8 +13,12 @@ import (
 	"headroom/internal/peer"
 )
 
-// readyPoll is how often a tethered edge looks whether it can admit, until it can.
-const readyPoll = 20 * time.Millisecond
+// A tethered edge looks whether it can admit, until it can. It looks less often as time passes,
+// since a slow start means a machine with hundreds of edges and no time to spare.
+const (
+	firstPoll   = 10 * time.Millisecond
+	longestPoll = 500 * time.Millisecond
+)
 
 // readOrders closes its result when the input ends.
 func readOrders(in io.Reader) <-chan tether.Order {
@@ -48,11 +52,11 @@ func (d *driver) obey(o tether.Order) {
 func (d *driver) serveTether(ctx context.Context, order tether.Order, orders <-chan tether.Order, out io.Writer) {
 	encoder := json.NewEncoder(out)
 	var report, sent tether.Report
-	for {
+	for started := time.Now(); ; {
 		var poll <-chan time.Time
 		if !report.Ready {
 			d.with(func(n *node.Node) { e := n.Edge(); report.Ready, report.Waiting = e.Ready, e.Waiting })
-			poll = time.After(readyPoll)
+			poll = time.After(min(firstPoll+time.Since(started)/8, longestPoll))
 		}
 		p := d.Plan()
 		report.Serial, report.Version, report.Plan = order.Serial, p.Version, nil

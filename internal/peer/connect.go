@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -49,7 +50,9 @@ func (t *Transport) accept(l net.Listener) {
 			defer func() { <-slots }()
 			secure := tls.Server(raw, config)
 			if err := t.welcome(secure); err != nil {
-				t.refuse(secure, err)
+				if !errors.Is(err, io.EOF) { // a port check, or a dial that lost its race
+					t.refuse(secure, err)
+				}
 				_ = raw.Close()
 			}
 		}()
