@@ -379,7 +379,7 @@ type testMachine struct {
 	proposed   [][]byte
 }
 
-func (m *testMachine) Apply(entry []byte) {
+func (m *testMachine) Apply(entry []byte) error {
 	c := m.n.c
 	if m.leading {
 		if len(m.proposed) == 0 || !slices.Equal(entry, m.proposed[0]) {
@@ -393,6 +393,7 @@ func (m *testMachine) Apply(entry []byte) {
 	} else if history[m.count-1] != m.sum {
 		c.violate("histories differ: node %d applied another entry %d", m.n.id, m.count)
 	}
+	return nil
 }
 
 func (m *testMachine) Snapshot() []byte { return wire.Marshal([2]uint64{m.count, m.sum}) }

@@ -27,8 +27,9 @@ import (
 // Machine is the state that a group replicates. Any method of Host may call it.
 // It must not modify the bytes that it is given.
 type Machine interface {
-	// Apply delivers the committed entries in order.
-	Apply(entry []byte)
+	// Apply delivers the committed entries in order. An error ends the replica, since skipping
+	// an entry would let replicas differ.
+	Apply(entry []byte) error
 	// Snapshot encodes the effect of every entry applied so far.
 	Snapshot() []byte
 	// Restore replaces the whole state. It is never called on a leader.

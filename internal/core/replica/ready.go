@@ -59,7 +59,9 @@ func (g *Group) absorb() {
 			g.takeEntries(rd.Entries)
 		}
 		for _, e := range rd.CommittedEntries {
-			g.apply(e)
+			if g.apply(e); g.dropped() {
+				return
+			}
 		}
 		for _, m := range rd.Messages {
 			g.dispatch(m)
@@ -145,7 +147,9 @@ func (g *Group) apply(e *pb.Entry) {
 		if o != nil && o.announced {
 			o.unapplied--
 		}
-		g.machine.Apply(e.GetData()[1:])
+		if err := g.machine.Apply(e.GetData()[1:]); err != nil {
+			g.slot.discard("an entry is unreadable: "+err.Error(), g.settled())
+		}
 	case o != nil && !o.announced && unit.Term(e.GetTerm()) == o.term:
 		o.announced = true
 		g.host.Env.Note("leading", "steward", g.ID(), "term", o.term)

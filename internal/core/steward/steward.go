@@ -43,16 +43,16 @@ func New(site *Site, g Group) *Steward {
 }
 
 // Apply implements replica.Machine.
-func (s *Steward) Apply(entry []byte) {
+func (s *Steward) Apply(entry []byte) error {
 	if s.leader != nil {
 		s.apply(s.leader.committed())
-		return
+		return nil
 	}
 	ops, err := ledger.Decode(entry)
-	if err != nil {
-		panic(err) // skipping a committed entry would let replicas differ
+	if err == nil {
+		s.apply(ops)
 	}
-	s.apply(ops)
+	return err
 }
 
 func (s *Steward) apply(ops []ledger.Op) {
