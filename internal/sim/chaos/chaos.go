@@ -81,7 +81,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	t.Cluster = rig.New(t.drawTopology(), world.Config{
 		Seed:       seed,
 		Sync:       world.Span{Min: 200 * time.Microsecond, Max: pick[time.Duration](r, 1, 1, 5, 40) * time.Millisecond},
-		BackupSync: world.Span{Min: time.Millisecond, Max: time.Second},
+		BackupSync: world.Span{Min: time.Millisecond, Max: pick[time.Duration](r, 50, 1000) * time.Millisecond},
 		Gather:     world.Span{Max: pick[time.Duration](r, 0, 0, 1, 4) * time.Millisecond},
 		Noted:      func(*world.Machine) { t.noted = true },
 		Trace:      trace,

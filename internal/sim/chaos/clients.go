@@ -117,7 +117,7 @@ func (t *trial) drawRoute(edge unit.NodeID, r *request) {
 // audit reads back what an edge was last asked for, as its clients would after a fault.
 func (t *trial) audit(edge unit.NodeID) {
 	for _, r := range t.nodes[edge].recent {
-		t.Ask(edge, request{Op: call.Get, ID: r.ID}, nil)
+		t.Ask(edge, pick(t.rand, r, request{Op: call.Get, ID: r.ID}, request{Op: call.Get, ID: r.ID}), nil)
 	}
 	t.Ask(edge, request{Op: call.List, Limit: call.MaxPageSize}, nil)
 }

@@ -82,7 +82,7 @@ func (t *trial) corrupt() bool {
 }
 
 func (t *trial) corruptLog(m *world.Machine, log disk.LogID) {
-	t.Logf("n%d has log %v corrupted", m.ID, log)
+	t.Logf("n%d has %s corrupted", m.ID, world.LogName(log))
 	t.lose(m, []disk.LogID{log}, false)
 	m.Disk.Corrupt(log)
 }

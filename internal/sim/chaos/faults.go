@@ -37,6 +37,7 @@ var faults = []fault{
 	{"messages that outlive a run", 4, (*trial).outliveRun},
 	{"wipe while cut off", 2, (*trial).wipeUnshipped},
 	{"rollback that changes sides", 3, (*trial).forgetCommits},
+	{"rollback while cut off", 3, (*trial).undoChanges},
 	{"clock step", 3, (*trial).stepClock},
 	{"suspension", 2, (*trial).suspend},
 	{"plan change", 4, (*trial).changePlan},

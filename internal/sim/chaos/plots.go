@@ -98,3 +98,25 @@ func (t *trial) forgetCommits() bool {
 	})
 	return true
 }
+
+// undoChanges rolls a disk back to before its clients changed their reservations, and starts
+// the node where its backups cannot tell it so at once.
+func (t *trial) undoChanges() bool {
+	m := t.target()
+	if !m.Running() {
+		return false
+	}
+	n := t.nodes[m.ID]
+	n.images, n.imageWanted = nil, true
+	t.later(50*time.Millisecond, func() {
+		for _, r := range n.recent {
+			t.Ask(m.ID, request{Op: pick(t.rand, call.Extend, call.Extend, call.Release), ID: r.ID, TTL: t.Plan().MaxTTL}, nil)
+		}
+	})
+	t.later(t.between(200*time.Millisecond, 2*time.Second), func() {
+		if len(n.images) > 0 && t.rollBackTo(m, new(n.images[0]), t.moment()) {
+			t.later(t.spell(), t.Cut(pick(t.rand, t.Others(m.ID), t.Plan().Nodes[m.ID].Backups), []unit.NodeID{m.ID}))
+		}
+	})
+	return true
+}

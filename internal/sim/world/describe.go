@@ -1,6 +1,7 @@
 package world
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -11,16 +12,18 @@ import (
 // maxDescription keeps a message that carries a log or a snapshot to one readable line.
 const maxDescription = 600
 
+// describe goes by way of JSON, since fmt would print the addresses of a message's pointers.
 func describe(m wire.Message) string {
-	s := strings.TrimPrefix(fmt.Sprintf("%T%+v", m, m), "*wire.")
-	s = strings.NewReplacer("&{", "{", "_:{} ", "").Replace(s)
+	fields, _ := json.Marshal(m) // what CBOR can encode, JSON can
+	s := strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire.") + strings.NewReplacer(`"`, "", ",", " ").Replace(string(fields))
 	if len(s) > maxDescription {
 		s = s[:maxDescription] + "..."
 	}
 	return s
 }
 
-func logName(id disk.LogID) string {
+// LogName is how a trace speaks of a log.
+func LogName(id disk.LogID) string {
 	switch id.Kind {
 	case disk.Edge:
 		return "its edge log"

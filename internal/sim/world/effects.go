@@ -51,7 +51,7 @@ func (e effects) Write(log disk.LogID, f disk.Frame) {
 	}
 	w := e.world
 	if w.Trace != nil {
-		w.Logf("n%d writes %d bytes to %s (base %t, trim %t)", e.ID, len(f.Data), logName(log), f.Base, f.Trim)
+		w.Logf("n%d writes %d bytes to %s (base %t, trim %t)", e.ID, len(f.Data), LogName(log), f.Base, f.Trim)
 	}
 	w.mix(xxh3.Hash(f.Data))
 	e.Disk.write(log, f)

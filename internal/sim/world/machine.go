@@ -222,7 +222,7 @@ func (m *Machine) apply(in *input) {
 		m.Process.Receive(in.from, in.message)
 	case in.log != nil:
 		if w.Trace != nil {
-			w.Logf("n%d saved %d of %s", m.ID, in.count, logName(in.log.id))
+			w.Logf("n%d saved %d of %s", m.ID, in.count, LogName(in.log.id))
 		}
 		m.Process.Saved(in.log.id, in.count)
 	default:
