@@ -1,6 +1,8 @@
 package rival
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"headroom/internal/core/policy"
@@ -13,6 +15,7 @@ import (
 // knows of. An edge that comes away still short backs off.
 type pairwise struct {
 	metered
+	temper
 	traders []trader
 	dirty   []*share
 	trip    time.Duration
@@ -46,9 +49,20 @@ type trade struct {
 	askedAt    unit.Mono
 }
 
-func newPairwise(n *Node) mover {
+// temper is how readily a pairwise edge trades. Two are offered, to set beside the stewards' traffic.
+type temper struct {
+	covers    unit.Kbps // it asks when slack is below so many refills' worth
+	doublings int       // of its back-off
+}
+
+var (
+	calm  = temper{covers: 1, doublings: 5}
+	eager = temper{covers: 2, doublings: 3}
+)
+
+func (how temper) newPairwise(n *Node) mover {
 	n.splitEvenly()
-	p := &pairwise{metered: newMetered(n), traders: make([]trader, len(n.shares)), trip: 10 * time.Millisecond}
+	p := &pairwise{temper: how, metered: newMetered(n), traders: make([]trader, len(n.shares)), trip: 10 * time.Millisecond}
 	for i, s := range n.shares {
 		t := &p.traders[i]
 		t.level = s.quota
@@ -90,7 +104,7 @@ func (p *pairwise) rejected(s *share, req policy.Request, own, _ policy.Verdict,
 
 func (p *pairwise) low(s *share) bool {
 	t := &p.traders[s.index]
-	return s.slack() < max(t.need, t.level/3, cover(p.meters[s.index].largest, p.demand(s), p.trip))
+	return s.slack() < max(t.need, t.level/3, p.covers*cover(p.meters[s.index].largest, p.demand(s), p.trip))
 }
 
 func (p *pairwise) flush() unit.Mono {
@@ -100,30 +114,30 @@ func (p *pairwise) flush() unit.Mono {
 			continue
 		}
 		t.asking = true
-		p.send(p.richest(t, true).node, s, &trade{amount: t.need, askedAt: p.node.now.Mono})
+		p.send(t.donor().node, s, &trade{amount: t.need, askedAt: p.node.now.Mono})
 	}
 	p.dirty = p.dirty[:0]
 	return unit.Never
 }
 
-// richest picks by slack for demand. A sharer not heard of for long may have been repaid by its
-// own releases, so hopeful counts age in its favour.
-func (p *pairwise) richest(t *trader, hopeful bool) holding {
-	best, most := holding{}, -1.0
-	for _, h := range t.known {
-		worth := float64(h.slack) / h.weight
-		if hopeful {
-			worth += weigh(0) * min(p.node.now.Wall.Sub(h.at).Seconds(), 10) / 10
-		}
-		if worth > most {
-			best, most = h, worth
-		}
+// donor is the richest sharer known. After every other failure it is the one heard of longest ago,
+// whose own releases may have made it rich since.
+func (t *trader) donor() holding {
+	if t.failures%2 == 1 {
+		return slices.MinFunc(t.known, func(a, b holding) int { return cmp.Compare(a.at, b.at) })
 	}
-	return best
+	return t.richest()
+}
+
+// richest goes by slack for demand.
+func (t *trader) richest() holding {
+	return slices.MaxFunc(t.known, func(a, b holding) int {
+		return cmp.Compare(float64(a.slack)/a.weight, float64(b.slack)/b.weight)
+	})
 }
 
 func (p *pairwise) send(to unit.NodeID, s *share, m *trade) {
-	m.link, m.other = s.link, p.richest(&p.traders[s.index], false)
+	m.link, m.other = s.link, p.traders[s.index].richest()
 	m.own = holding{p.node.self, s.slack(), weigh(p.demand(s)), p.node.now.Wall}
 	p.node.env.Send(to, m)
 }
@@ -158,7 +172,7 @@ func (p *pairwise) receive(from unit.NodeID, message wire.Message) {
 		t.failures++
 		p.dirty = append(p.dirty, s)
 	default:
-		t.notUntil = now.Add(p.trip << min(t.failures-patientAsks, 5))
+		t.notUntil = now.Add(p.trip << min(t.failures-patientAsks, p.doublings))
 		t.failures++
 	}
 }

@@ -37,7 +37,8 @@ var rivals = []struct {
 }{
 	{"static", plainly(newStatic)},
 	{"token", plainly(newToken)},
-	{"pairwise", plainly(newPairwise)},
+	{"pairwise", plainly(calm.newPairwise)},
+	{"pairwise-eager", plainly(eager.newPairwise)},
 	{"floor", prepareFloor},
 	{"bands", stewarded(func() gauge { return new(bandGauge) }, func() dealer { return new(bandDealer) })},
 	{"model", stewarded(func() gauge { return new(policy.Gauge) }, func() dealer { return new(policy.Dealer) })},

@@ -1,0 +1,46 @@
+package rival_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/judge"
+	"headroom/internal/rival"
+	"headroom/internal/scenario"
+	"headroom/internal/sim/replay"
+)
+
+// A rival that is broken would make any policy look good, so each must be safe and beat a static split.
+func TestRivalsAreSafeAndWorthBeating(t *testing.T) {
+	w, err := scenario.New("shift", scenario.Options{Edges: 12, Hold: 20 * time.Second, Duration: 10 * time.Second, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wrong := map[string]int64{}
+	for _, name := range rival.Names() {
+		rec, err := replay.Run(t.Context(), w, replay.Options{Policy: name, Refill: replay.DefaultRefill, ReadBack: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		res := judge.Judge(rec)
+		wrong[name] = res.FalseRejects.Whole.All.N
+		if res.Safety.PeakFill > 1 {
+			t.Errorf("%s overbooked %s", name, res.Safety.PeakLink)
+		}
+		if name == "static" {
+			continue
+		}
+		if !res.Pass || res.Ideal.Carried < 0.97 || wrong[name] > wrong["static"]/10 {
+			t.Errorf("%s: violations %v, carried %.3f, false rejects %v", name, res.Violations, res.Ideal.Carried, wrong)
+		}
+	}
+	if wrong["model"] > 2*wrong["floor"] || wrong["model"] >= wrong["bands"] {
+		t.Errorf("the shipped policy is not near the floor and ahead of bands: %v", wrong)
+	}
+}
+
+func TestAnUnknownNameIsRefused(t *testing.T) {
+	if _, err := rival.New("oracle", rival.Config{}); err == nil {
+		t.Error("no error")
+	}
+}
