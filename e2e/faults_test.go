@@ -203,7 +203,11 @@ func TestRollingRestart(t *testing.T) {
 		tr.at(0.5+0.5*float64(i), edge, workload.Kill, workload.Restart)
 	}
 	tr.instead[workload.Kill] = func(edge string) error {
-		if err := errors.Join(tr.awaitReady(), syscall.Kill(tr.PID(edge), syscall.SIGTERM)); err != nil {
+		err, pid := tr.awaitReady(), tr.PID(edge)
+		if err != nil || pid == 0 {
+			return errors.Join(err, unless(pid != 0, "%s is not running", edge))
+		}
+		if err := syscall.Kill(pid, syscall.SIGTERM); err != nil {
 			return err
 		}
 		return poll(func() error { return unless(tr.PID(edge) == 0, "%s has not stopped", edge) })

@@ -33,7 +33,7 @@ import (
 const (
 	probe = "zz-probe" // the link and its path; the name sorts after the scenario's paths
 
-	roundLength = 14 * time.Second
+	roundLength = 16 * time.Second
 )
 
 func main() {
@@ -52,8 +52,8 @@ func main() {
 }
 
 func run(binary string, rounds, edges int) error {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	defer stop()
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer cancel()
 	load, err := scenario.New("steady", scenario.Options{Edges: edges, Duration: time.Duration(rounds) * roundLength})
 	if err != nil {
 		return err
