@@ -17,6 +17,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"time"
 
 	"headroom/internal/bench"
@@ -27,7 +28,7 @@ type options struct {
 	binary, dir    string
 	core           int
 	transport      bench.Transport
-	live           int
+	clients, live  int
 	from, step, to int
 	window         time.Duration
 }
@@ -51,11 +52,13 @@ func main() {
 	if binary := os.Getenv(binaryVariable); binary != "" {
 		log.Fatal(becomeEdge(binary))
 	}
+	debug.SetGCPercent(400) // the generators' own pauses count as latency
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "the headroom program")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
 	flag.IntVar(&o.core, "core", 0, "the measured edge's core")
 	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json")
+	flag.IntVar(&o.clients, "clients", 4, "generators that share the trace; one falls behind near 90,000 reserves/s")
 	flag.IntVar(&o.live, "live", 15_000, "standing reservations")
 	flag.IntVar(&o.from, "from", 20_000, "top: the first rate")
 	flag.IntVar(&o.step, "step", 20_000, "top: the rise from one rate to the next")
@@ -67,7 +70,7 @@ func main() {
 	}
 	flag.Parse()
 	experiment := experiments[flag.Arg(0)]
-	if experiment == nil || flag.NArg() != 1 || o.binary == "" || min(o.live, o.from, o.step) < 1 || o.to < o.from {
+	if experiment == nil || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, o.from, o.step) < 1 || o.to < o.from {
 		flag.Usage()
 		os.Exit(2)
 	}

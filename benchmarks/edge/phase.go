@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +18,10 @@ import (
 	"headroom/internal/record"
 )
 
-// warmUp comes before each phase's measured time, at its rate.
-const warmUp = time.Second
+const (
+	warmUp      = time.Second // before each phase's measured time, at its rate
+	scrapeEvery = 5 * time.Second
+)
 
 // phase is a stretch of the trace.
 type phase struct {
@@ -53,16 +54,20 @@ func schedule(phases []phase) []phase {
 // play runs scheduled phases and prints them. Prepare may place reservations that the trace
 // knows nothing of, and returns the start time.
 func (r *rig) play(ctx context.Context, phases []phase, prepare func() (time.Time, error)) error {
-	b, err := bench.New(ctx, bench.Config{
-		Workload: r.workload(phases), Addresses: r.addresses(), Transport: r.transport,
-		Retries: record.RetryNone, Sample: time.Second, Progress: io.Discard,
-	})
-	if err != nil {
-		return err
-	}
-	defer b.Close()
-	if err := b.Place(ctx); err != nil {
-		return err
+	generators := make([]*bench.Bench, r.clients)
+	for i := range generators {
+		b, err := bench.New(ctx, bench.Config{
+			Workload: r.workload(phases, uint64(i)), Addresses: r.addresses(), Transport: r.transport,
+			Retries: record.RetryNone, Sample: scrapeEvery * time.Duration(r.clients), Progress: io.Discard,
+		})
+		if err != nil {
+			return err
+		}
+		defer b.Close()
+		if err := b.Place(ctx); err != nil {
+			return err
+		}
+		generators[i] = b
 	}
 	start, err := prepare()
 	if err != nil {
@@ -72,20 +77,30 @@ func (r *rig) play(ctx context.Context, phases []phase, prepare func() (time.Tim
 	for i := range phases {
 		group.Go(func() error { return r.attend(ctx, &phases[i], start) })
 	}
-	var rec *record.Record
-	group.Go(func() (err error) {
-		rec, err = b.Replay(ctx, start, unit.TimeOf(start))
-		return err
-	})
+	records := make([]*record.Record, r.clients)
+	for i, b := range generators {
+		group.Go(func() (err error) {
+			records[i], err = b.Replay(ctx, start, unit.TimeOf(start))
+			return err
+		})
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	tally(phases, rec)
+	tally(phases, records)
 	show(phases)
-	// These links are so large that the edge's first quota may last the whole run.
-	violations := slices.DeleteFunc(judge.Judge(rec).Violations, func(v judge.Violation) bool { return v.Kind == judge.NoQuotaMoved })
-	if len(violations) > 0 {
-		return fmt.Errorf("the judge fails the run: %v", violations)
+	return verdict(records)
+}
+
+// verdict judges each client's record alone, which will do as the links have room for all of them.
+// For the same reason, the edge's first quota may last the whole run.
+func verdict(records []*record.Record) error {
+	for _, rec := range records {
+		for _, v := range judge.Judge(rec).Violations {
+			if v.Kind != judge.NoQuotaMoved {
+				return fmt.Errorf("the judge fails the run: %v", v)
+			}
+		}
 	}
 	return nil
 }
@@ -109,12 +124,14 @@ func (r *rig) attend(ctx context.Context, p *phase, start time.Time) error {
 	return errors.Join(errs[:]...)
 }
 
-func tally(phases []phase, rec *record.Record) {
+func tally(phases []phase, records []*record.Record) {
 	for i := range phases {
 		p := &phases[i]
 		p.seconds, p.refused = make([]judge.Histogram, p.length/time.Second+1), map[call.Outcome]int{}
-		for j := range rec.Requests {
-			p.count(&rec.Requests[j])
+		for _, rec := range records {
+			for j := range rec.Requests {
+				p.count(&rec.Requests[j])
+			}
 		}
 	}
 }

@@ -49,22 +49,24 @@ func network() *topology.Topology {
 // trace has Poisson arrivals at each phase's rate, Zipf paths, sizes of 2 to 25 Mbps,
 // and holds from 0.1 to 1.5 s that average half a second.
 type trace struct {
-	phases []phase
-	random *rand.Rand
-	paths  *rand.Zipf
-	at     time.Duration
+	phases  []phase
+	clients int
+	random  *rand.Rand
+	paths   *rand.Zipf
+	at      time.Duration
 }
 
-func (r *rig) workload(phases []phase) *workload.Workload {
+// workload is one client's share of the phases.
+func (r *rig) workload(phases []phase, seed uint64) *workload.Workload {
 	w := &workload.Workload{
 		Name: "one edge", Topology: r.network, Duration: phases[len(phases)-1].end(), Largest: 25 * unit.Mbps,
 		Source: func([]bool) (workload.Source, error) {
-			random := rand.New(rand.NewPCG(2, 2))
-			return &trace{phases: phases, random: random, paths: rand.NewZipf(random, 1.1, 1, paths-1)}, nil
+			random := rand.New(rand.NewPCG(seed, 2))
+			return &trace{phases: phases, clients: r.clients, random: random, paths: rand.NewZipf(random, 1.1, 1, paths-1)}, nil
 		},
 	}
 	for _, p := range phases {
-		w.Size.Timed += int64(float64(p.rate) * (warmUp + p.length).Seconds())
+		w.Size.Timed += int64(float64(p.rate/r.clients) * (warmUp + p.length).Seconds())
 	}
 	return w
 }
@@ -75,7 +77,7 @@ func (t *trace) Read(rows []workload.Row) (int, error) {
 			return n, io.EOF
 		}
 		p := &t.phases[0]
-		if t.at += time.Duration(t.random.ExpFloat64() * float64(time.Second) / float64(p.rate)); t.at >= p.end() {
+		if t.at += time.Duration(t.random.ExpFloat64() * float64(t.clients) * float64(time.Second) / float64(p.rate)); t.at >= p.end() {
 			t.at, t.phases = p.end(), t.phases[1:]
 			continue
 		}
