@@ -116,12 +116,27 @@ func (e *Edge) report(now unit.Mono, a *account) {
 	}
 	r.Header = a.end.Next(now, renew || slices.ContainsFunc(a.shares, func(s *share) bool { return s.urgent }))
 	for _, s := range a.shares {
+		// A full report stands in for ones that were lost, and an ask may have been among them.
+		s.urgent = s.urgent || r.Header.Full && s.gauge.Asking()
 		if s.pending || r.Header.Full || renew && s.used != s.told {
 			r.Lines = append(r.Lines, s.line(now))
 		}
 	}
+	if renew && len(r.Lines) == 0 {
+		a.renewAt = e.commonRenewal(a)
+	}
 	a.news = false
 	a.post(to, r)
+}
+
+// commonRenewal brings an idle account's next renewal forward to one of a few instants that all
+// of its steward's edges share. Their renewals then share Raft entries and wake-ups.
+func (e *Edge) commonRenewal(a *account) unit.Mono {
+	const instants, phases = 10, 61
+	step := e.plan.Renewal() / instants
+	phase := step * time.Duration(a.group.Steward%phases) / phases
+	at := e.clock.Now().Add(a.renewAt.Sub(e.clock.Mono()) + phase)
+	return a.renewAt.Add(-time.Duration(at) % step)
 }
 
 func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {

@@ -189,6 +189,9 @@ func (g *Gauge) Signal(now unit.Mono, used unit.Kbps) Signal {
 	return g.told
 }
 
+// Asking reports whether the gauge is waiting for the answer to an urgent line.
+func (g *Gauge) Asking() bool { return g.asking }
+
 // Full reports whether the link is full, as far as this edge knows.
 func (g *Gauge) Full() bool { return g.advice.Full }
 
