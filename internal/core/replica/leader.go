@@ -14,7 +14,8 @@ import (
 
 const (
 	answerEvery     = 250 * time.Millisecond // an idle follower answers heartbeats no more often
-	calmAfter       = 2 * time.Second        // with never two entries between one heartbeat and the next
+	calmRate        = 10                     // entries a second; a group that stays below it is calm
+	calmAfter       = 2 * time.Second        // of excess before it is busy, and of rest before it is calm again
 	liveWithin      = 700 * time.Millisecond // a member heard from this lately can be counted on
 	quorumEvery     = time.Second            // a leader that hears no majority in one such period resigns
 	snapshotTimeout = time.Second
@@ -31,8 +32,8 @@ type leadership struct {
 	unapplied int  // proposals
 	peers     []*peer
 
-	beatIndex uint64 // the end of the log at the last heartbeat
-	busyAt    unit.Mono
+	beatIndex uint64    // the end of the log at the last heartbeat
+	busyUntil unit.Mono // when a log growing at calmRate would have caught up with this one
 
 	beatAt, quorumAt, repairAt unit.Mono
 	abortAt                    unit.Mono // of the handover under way, or zero
@@ -49,6 +50,7 @@ type peer struct {
 	keptUpAt   unit.Mono // when it last had the whole log, or acknowledged more of it
 	snapshotAt unit.Mono // when it was last not waiting for one
 	match      uint64    // as of the last heartbeat
+	acked      uint64    // the same, as of its last answer
 	streaming  bool      // it takes entries as they come
 	answered   bool      // in this term
 	probe      bool      // it has answered a heartbeat, and the library may test where its log ends
@@ -58,7 +60,7 @@ type peer struct {
 
 func (g *Group) takeOffice() {
 	now := g.host.now
-	g.office = &leadership{term: g.hard.Term, began: now, busyAt: now, beatAt: now.Add(heartbeatEvery), quorumAt: now.Add(quorumEvery), repairAt: unit.Never}
+	g.office = &leadership{term: g.hard.Term, began: now, beatIndex: g.log.last().Index, busyUntil: now.Add(2 * calmAfter), beatAt: now.Add(heartbeatEvery), quorumAt: now.Add(quorumEvery), repairAt: unit.Never}
 	g.calm = false
 	g.listPeers()
 }
@@ -118,6 +120,15 @@ func (g *Group) fromFollower(m *wire.Raft) {
 			return
 		}
 		p.heardAt, p.answered, p.fitness = g.host.now, true, min(Fitness(m.Fitness), Unfit)
+		switch {
+		case pb.MessageType(m.Type) != pb.MsgAppResp:
+		case !m.Reject:
+			p.acked = max(p.acked, m.Entry.Index)
+		case m.Entry.Index <= p.acked:
+			// It is late, or the follower has been rolled back and will learn so from a heartbeat.
+			// The library would send the same entries again at once, for every refusal.
+			return
+		}
 		p.probe = pb.MessageType(m.Type) == pb.MsgHeartbeatResp || m.Reject
 	}
 	g.stepPeer(m)
@@ -151,10 +162,9 @@ func (g *Group) govern() {
 
 func (g *Group) heartbeat() {
 	o, now, last := g.office, g.host.now, g.log.last().Index
-	if last > o.beatIndex+1 {
-		o.busyAt = now
-	}
-	o.beatIndex, g.calm = last, g.since(o.busyAt) >= calmAfter
+	earned := time.Duration(last-o.beatIndex) * time.Second / calmRate
+	o.busyUntil = min(max(o.busyUntil, now).Add(earned), now.Add(2*calmAfter))
+	o.beatIndex, g.calm = last, o.busyUntil.Sub(now) < calmAfter
 	// On a grid, so that one wake-up serves all the groups that this node leads.
 	o.beatAt = (now - now%unit.Mono(g.beat())).Add(g.beat())
 	g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
