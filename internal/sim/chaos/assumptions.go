@@ -30,8 +30,8 @@ func (t *trial) mayStepClock(m *world.Machine) bool {
 // mayRollBack limits the one loss that a node cannot see for itself, a disk put back in place.
 // A fresh copy of the folder that init made counts as one.
 //
-//   - Either the edge log has not changed since the image, or some backup has a copy of it and
-//     every backup that has one has saved past the image.
+//   - Either the edge log has not changed since the image, or the node has the backups that it had
+//     then, and each has saved past the image. A restart takes the word of any one of them.
 //   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one.
 //     If others have lost their data too, they and it are a minority.
 //   - It brings back no replica that an operator has attested is gone.
@@ -58,22 +58,15 @@ func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
 }
 
 func (t *trial) witnessed(id unit.NodeID, im *image) bool {
-	some := false
-	for _, keeper := range t.Plan().Nodes[id].Backups {
+	backups := t.Plan().Nodes[id].Backups
+	return len(backups) > 0 && slices.Equal(backups, im.backups) && !slices.ContainsFunc(backups, func(keeper unit.NodeID) bool {
 		frames := t.Machines[keeper].Disk.Synced(disk.LogID{Kind: disk.Backup, N: uint32(id)})
 		if len(frames) == 0 {
-			continue
+			return true
 		}
 		has, _ := backup.EndOf(frames[len(frames)-1])
-		if has == (unit.Mark{}) {
-			continue
-		}
-		if t.nodes[id].saves[has] <= im.saves {
-			return false
-		}
-		some = true
-	}
-	return some
+		return has == unit.Mark{} || t.nodes[id].saves[has] <= im.saves
+	})
 }
 
 // mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.

@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/sim/world"
 )
 
@@ -19,10 +20,11 @@ type image struct {
 	*world.Image
 	logs         []disk.LogID
 	edge         []disk.Frame
-	losses       int  // how often its edge log had been lost
-	saves        int  // how many marks its edge log had reached
-	fewestVoters int  // among the stewards, at the time
-	attested     bool // an operator has since sworn that its replicas are gone
+	backups      []unit.NodeID // by its plan, if that was the newest
+	losses       int           // how often its edge log had been lost
+	saves        int           // how many marks its edge log had reached
+	fewestVoters int           // among the stewards, at the time
+	attested     bool          // an operator has since sworn that its replicas are gone
 }
 
 // current reports whether the machine's edge log is still as in the image.
@@ -47,8 +49,11 @@ func (t *trial) takeImage(m *world.Machine) {
 		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
 		losses: n.losses, saves: len(n.saves), fewestVoters: maxMachines,
 	}
-	for _, s := range replicasIn(im.logs) {
-		im.fewestVoters = min(im.fewestVoters, len(t.voters(s)))
+	for s := range t.Plan().Stewards {
+		im.fewestVoters = min(im.fewestVoters, len(t.voters(unit.StewardID(s))))
+	}
+	if n.plan == t.Plan().Rank() || t.Plan().Version == 1 {
+		im.backups = t.Plan().Nodes[m.ID].Backups
 	}
 	if len(n.images) < keptImages {
 		n.images = append(n.images, im)

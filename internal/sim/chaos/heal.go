@@ -36,10 +36,8 @@ func (t *trial) heal() {
 	t.Run(time.Second)
 	t.quiet = true
 
-	t.await("order", func() string {
-		t.rescue()
-		return cmp.Or(t.Disorder(), t.Weakness())
-	})
+	t.every(5*poll, new(false), t.rescue)
+	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness()) })
 	if t.Check.Counts.Admits < leastAdmits { // the faults left no room for the load, so it gets some now
 		t.quiet = false
 		t.startClients()
