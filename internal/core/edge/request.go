@@ -115,6 +115,8 @@ func (e *Edge) reserve(r *call.Request) call.Answer {
 		return *invalid("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
 	case state == book.Live:
 		return exists
+	case state == book.Dead && !e.witness.confirmed:
+		return e.catchingUp() // the disk may be from before an extension
 	case e.inDoubt() && (entry.Restored || state == book.Unknown && e.lapsed(k)):
 		return maybeLost // it has expired as far as a backup knew, but may have been extended
 	case state == book.Dead, e.lapsed(k):
