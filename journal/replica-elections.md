@@ -45,5 +45,18 @@ of a core in one run and 0.7 to 1.5% in another, against a limit of 2%. So a gro
 pace, and says so to its followers, who then wait 650 ms instead of 350. That gave 0.6 to 1.2% in both of two runs. Each
 run was 15 to 20 s on a heavily loaded machine. The cost is up to 300 ms more to replace a leader that had been nearly idle.
 
+That did little for the busiest of 400 idle processes, which used 5 to 6%. Counting in the simulator showed why: it led
+a core steward, and every edge's horizon renewal took an entry of its own, which also kept the group from being calm.
+Idle edges now renew at instants that all of a steward's edges share, a tenth of the period apart, and calm is judged
+by rate. Busy edges keep their random spread, so that a loaded leader gets no bursts.
+
+| Idle node of 400, in the simulator | Messages a second, in and out | Wake-ups a second |
+| --- | --- | --- |
+| Median | 26, then 22 | 23, then 17 |
+| 95th percentile | 105, then 82 | 59, then 49 |
+| Busiest | 372, then 150 | 216, then 85 |
+
+Half of what is left on the busiest is the renewals themselves, which only a longer period would reduce.
+
 Sending appends at once to only two followers would halve an entry's messages. It was not built: it makes every refill
 wait for the slower of two given disks, and on `steady` at full size Raft sends only 0.65 messages a request.
