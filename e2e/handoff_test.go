@@ -121,7 +121,15 @@ func TestPausedLeaderWakesAfterReclaim(t *testing.T) {
 	testHandoff(t, (*v1.GetLinkResponse).GetLeader)
 }
 
+// testHandoff wakes the victim in two ways. Connected, its stale messages reach the others, but
+// it may hear of the reclaim before it reads its queue. Cut off, it has only its own clock to go by.
 func testHandoff(t *testing.T, choose func(*v1.GetLinkResponse) string) {
+	t.Parallel()
+	t.Run("connected", func(t *testing.T) { handoff(t, choose, false) })
+	t.Run("cut off", func(t *testing.T) { handoff(t, choose, true) })
+}
+
+func handoff(t *testing.T, choose func(*v1.GetLinkResponse) string, wakeCutOff bool) {
 	t.Parallel()
 	network, err := topology.Parse("short-lived", []byte(shortLived))
 	check(t, err)
@@ -157,15 +165,19 @@ func testHandoff(t *testing.T, choose func(*v1.GetLinkResponse) string) {
 		return errors.Join(err, unless(quota == 0, "%s still holds %v kbps", victim, quota))
 	})
 	load.awaitFull(t, victim)
-	// Enough must be waiting to overbook the link, were it admitted.
-	eventually(t, func() error {
-		queued := load.sum(func(edge string, r *record.Request) bool {
+	queued := func() unit.Kbps {
+		return load.sum(func(edge string, r *record.Request) bool {
 			return edge == victim && r.Sent > paused && r.Answered == record.Never
 		})
-		return unless(queued > capacity/2, "%d kbps of requests are queued", queued)
-	})
+	}
+	// Enough must be waiting to overbook the link, were it admitted.
+	eventually(t, func() error { return unless(queued() > capacity/2, "too few requests are queued") })
 
+	if wakeCutOff {
+		c.do(workload.Cut, victim)
+	}
 	c.do(workload.Resume, victim)
+	eventually(t, func() error { return unless(queued() < capacity/10, "the queue was not answered") })
 	c.do(workload.Heal, victim)
 	woken := load.now()
 	eventually(t, func() error {
