@@ -34,7 +34,9 @@ region:NAME or all. Nodes started with 'headroom edge' accept no such command.
 			switch len(args) {
 			case 0:
 				for _, action := range workload.Actions {
-					words = append(words, string(action))
+					if action != workload.Clock && action != workload.Shift {
+						words = append(words, string(action))
+					}
 				}
 			case 1:
 				edges, _ := local.ReadEdges(dir) // without a cluster there is nothing to offer

@@ -52,6 +52,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root := &cobra.Command{
 		Use:           "headroom",
 		Short:         "Admit bandwidth reservations at the edge without ever overbooking a link",
+		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
