@@ -21,10 +21,15 @@ const (
 	maxDrift = 100                   // of a monotonic clock, in parts a million
 )
 
-// mayStepClock allows one node at a time to have a clock that is worse than that, in a cluster
-// whose every plan gives each node a peer to compare with.
+// mayStepClock allows a wall clock that is worse than that on one node at a time, while the
+// others have the right time, in a cluster whose every plan gives each node a peer.
 func (t *trial) mayStepClock(m *world.Machine) bool {
-	return !t.lonely && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].clockWrong })
+	return !t.lonely && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].clockWrong() })
+}
+
+// maySuspend allows any number of monotonic clocks to stand still, while the other wall clocks are right.
+func (t *trial) maySuspend(m *world.Machine) bool {
+	return !t.lonely && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].stepped })
 }
 
 // mayRollBack limits the one loss that a node cannot see for itself, a disk put back in place.
@@ -50,7 +55,7 @@ func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 			}
 		}
 	}
-	return n.rolledBack == nil
+	return !n.rolledBack
 }
 
 func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
@@ -81,7 +86,7 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 	p, planKept := t.Plan(), t.Plan().Version == 1
 	for id, n := range t.nodes {
 		isLost := func(id unit.NodeID) bool { return slices.Contains(lost, t.Machines[id]) }
-		if n.rolledBack != nil && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {
+		if n.rolledBack && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {
 			return false
 		}
 		planKept = planKept || n.plan == p.Rank() && p.Nodes[id].State != plan.Retired && !isLost(unit.NodeID(id))
@@ -91,7 +96,7 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 
 // mayPropose keeps the backups and peers that those rules count on.
 func (t *trial) mayPropose(next *plan.Plan) bool {
-	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.rolledBack != nil || n.clockWrong && lonely(next) })
+	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.rolledBack || n.clockWrong() && lonely(next) })
 }
 
 func lonely(p *plan.Plan) bool {

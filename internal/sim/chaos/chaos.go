@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/sim/check"
@@ -38,37 +37,28 @@ type trial struct {
 	rand   *rand.Rand
 	counts Counts
 	nodes  []*machineState
-	named  int         // for ids and names that must be new
-	hot    unit.NodeID // gets half of the load
-	share  unit.Kbps   // divides the size of requests
-	brisk  bool        // faults are mostly short
-	calm   bool        // the faults are over
-	quiet  bool        // so is the load
+	named  int // for ids and names that must be new
+
+	hot   unit.NodeID // gets half of the load
+	share unit.Kbps   // divides the size of requests
+	brisk bool        // faults are mostly short
+	calm  bool        // the faults are over
+	quiet bool        // so is the load
 
 	lonely     bool // some plan has left a node without peers
 	lostData   bool // some disk has lost something
-	noted      bool // in the present step
+	noted      bool // a node has made a note in the present step
 	rosters    map[founding]view.Steward
 	harmed     map[replica]harm
 	leaderless map[founding]time.Duration // since when, after the faults
 }
 
-// machineState is what the faults remember of one machine.
+// machineState is what the clients and faults remember of one machine.
 type machineState struct {
-	recent      []request // Reserves that clients may follow up
-	plan        plan.Rank // that its disk holds
-	losses      int       // of its edge log
-	pauses      int
-	saves       map[unit.Mark]int // the order in which its edge log reached each mark
-	saved       unit.Mark
-	lives       map[unit.LifeID]int
-	images      []image
-	imageWanted bool
-	// rolledBack is the image that was put in place of a later edge log, until the node notices.
-	rolledBack *image
-	frozen     time.Duration // how long its monotonic clock has stood still since it was last right
-	stopped    time.Duration // the same of its wall clock
-	clockWrong bool
+	recent []request // Reserves that clients may follow up
+	pauses int
+	diskState
+	clockState
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
@@ -80,9 +70,9 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	}
 	t.Cluster = rig.New(t.drawTopology(), world.Config{
 		Seed:       seed,
-		Sync:       world.Span{Min: 200 * time.Microsecond, Max: pick[time.Duration](r, 1, 1, 5, 40) * time.Millisecond},
-		BackupSync: world.Span{Min: time.Millisecond, Max: pick[time.Duration](r, 50, 1000) * time.Millisecond},
-		Gather:     world.Span{Max: pick[time.Duration](r, 0, 0, 1, 4) * time.Millisecond},
+		Sync:       world.Span{Min: 200 * time.Microsecond, Max: t.millis(1, 1, 5, 40)},
+		BackupSync: world.Span{Min: time.Millisecond, Max: t.millis(50, 1000)},
+		Gather:     world.Span{Max: t.millis(0, 0, 1, 4)},
 		Noted:      func(*world.Machine) { t.noted = true },
 		Trace:      trace,
 	})
@@ -93,20 +83,19 @@ func Run(seed uint64, trace io.Writer) Outcome {
 }
 
 func (t *trial) script() {
-	r := t.rand
-	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: pick[time.Duration](r, 1, 3, 3, 10, 30) * time.Millisecond}
+	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: t.millis(1, 3, 3, 10, 30)}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
 	t.brisk = t.chance(0.3)
 	t.lonely = lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())
-	t.enrol(t.Machines, pick[time.Duration](r, 1, 100, 1000)*time.Millisecond)
+	t.enrol(t.Machines, t.millis(1, 100, 1000))
 	t.startClients()
 
 	length := t.between(4*time.Second, 20*time.Second)
 	if t.chance(0.03) {
 		length += time.Minute // long enough for ended ids to be forgotten
 	}
-	t.After(pick[time.Duration](r, 0, 1, 1, 1)*time.Second, t.startFaults)
+	t.After(t.millis(0, 1000, 1000, 1000), t.startFaults)
 	t.Run(length)
 	t.heal()
 }
@@ -114,7 +103,7 @@ func (t *trial) script() {
 // enrol gives new machines their clocks' small errors, and starts them within a while.
 func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
 	for _, m := range machines {
-		t.nodes = append(t.nodes, &machineState{saves: map[unit.Mark]int{}, lives: map[unit.LifeID]int{}})
+		t.nodes = append(t.nodes, &machineState{diskState: diskState{saves: map[unit.Mark]int{}, lives: map[unit.LifeID]bool{}}})
 		m.Clock.Skew = world.Span{Min: -maxSkew, Max: maxSkew}.Draw(t.rand)
 		m.Clock.Drift = t.rand.Int64N(2*maxDrift+1) - maxDrift
 		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })
@@ -139,6 +128,11 @@ func (t *trial) watch(m *world.Machine) {
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+// millis picks one of some numbers of milliseconds.
+func (t *trial) millis(from ...int) time.Duration {
+	return time.Duration(pick(t.rand, from...)) * time.Millisecond
+}
 
 func (t *trial) chance(p float64) bool { return t.rand.Float64() < p }
 

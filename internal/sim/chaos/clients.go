@@ -17,7 +17,7 @@ func (t *trial) startClients() {
 	r := t.rand
 	t.share = pick[unit.Kbps](r, 1, 1, 3, 3, 8)
 	t.every(2*time.Second, &t.quiet, func() { t.hot = t.anyMachine().ID })
-	t.every(pick[time.Duration](r, 8, 15, 25, 50)*time.Millisecond, &t.quiet, func() {
+	t.every(t.millis(8, 15, 25, 50), &t.quiet, func() {
 		edge := pick(r, t.hot, t.anyMachine().ID)
 		for range pick(r, 1, 1, 1, 1, 1, 4) {
 			t.send(edge, t.drawRequest(edge))

@@ -3,9 +3,20 @@ package chaos
 import (
 	"time"
 
+	"headroom/internal/core/clock"
 	"headroom/internal/core/unit"
 	"headroom/internal/sim/world"
 )
+
+// clockState is how one node's clocks have been wrong since its time was last right.
+type clockState struct {
+	stepped bool
+	frozen  time.Duration // how long its monotonic clock has stood still
+	// unseen is the error of its wall clock that would make it seem not to have moved in the last suspension.
+	unseen time.Duration
+}
+
+func (c *clockState) clockWrong() bool { return c.stepped || c.frozen > 0 }
 
 // stepClock sets one wall clock wrong, by anything from milliseconds to years, while its node
 // runs, is suspended or is down.
@@ -30,11 +41,11 @@ func (t *trial) stepClock() bool {
 
 func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
 	t.Logf("n%d has its wall clock off by %v", m.ID, step)
-	m.Clock.Step, t.nodes[m.ID].clockWrong, t.nodes[m.ID].stopped = step, true, 0
+	m.Clock.Step, t.nodes[m.ID].stepped = step, true
 	t.later(d, func() {
 		if m.Clock.Step == step {
 			t.Logf("n%d has its wall clock put right", m.ID)
-			m.Clock.Step, t.nodes[m.ID].stopped = 0, 0
+			m.Clock.Step = 0
 		}
 	})
 }
@@ -43,15 +54,22 @@ func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
 // virtual machine's does, until something puts it right.
 func (t *trial) suspend() bool {
 	m, d := t.victim(), t.spell()
-	if !t.mayStepClock(m) || !t.suspendFor(m, d) {
+	if !t.maySuspend(m) || !t.suspendFor(m, d) {
 		return false
 	}
-	if t.chance(0.3) {
-		stopped := t.nodes[m.ID].stopped + d
+	if t.chance(0.3) && t.mayStepClock(m) {
 		t.setStep(m, m.Clock.Step-d, d+t.spell())
-		t.nodes[m.ID].stopped = stopped
 	}
 	return true
+}
+
+// suspendMany is a host of several nodes going to sleep.
+func (t *trial) suspendMany() (struck bool) {
+	d := t.spell()
+	for _, id := range pick(t.rand, t.side(), t.Others()) {
+		struck = t.maySuspend(t.Machines[id]) && t.suspendFor(t.Machines[id], d) || struck
+	}
+	return struck
 }
 
 func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
@@ -59,22 +77,25 @@ func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
 		return false
 	}
 	m.Suspend()
-	t.nodes[m.ID].clockWrong = true
 	t.nodes[m.ID].frozen += d
+	t.nodes[m.ID].unseen = m.Clock.Step - d
 	t.resumeAfter(m, d)
 	return true
 }
 
 // blind is how much time has passed that neither of a node's clocks shows.
 func (t *trial) blind(id unit.NodeID) time.Duration {
-	n := t.nodes[id]
-	return min(n.frozen, max(n.stopped, -t.Machines[id].Clock.Step))
+	n, step := t.nodes[id], t.Machines[id].Clock.Step
+	if (step - n.unseen).Abs() <= clock.Tolerance/2 {
+		return n.frozen
+	}
+	return min(n.frozen, max(0, -step))
 }
 
 // watchClock ends a clock fault once the wall clock is right and the node's own time is too.
 func (t *trial) watchClock(m *world.Machine) {
 	n, own := t.nodes[m.ID], t.Check.Edge(m.ID).Clock
-	if n.clockWrong && m.Clock.Step == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= 2*maxSkew {
-		n.clockWrong, n.frozen = false, 0
+	if n.clockWrong() && m.Clock.Step == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= 2*maxSkew {
+		n.clockState = clockState{}
 	}
 }

@@ -15,6 +15,19 @@ var edgeLog = disk.LogID{Kind: disk.Edge}
 // keptImages is how many old images of each disk there are to go back to.
 const keptImages = 4
 
+// diskState is what the faults remember of one disk.
+type diskState struct {
+	plan   plan.Rank // that it holds
+	losses int       // of its edge log
+	saved  unit.Mark
+	saves  map[unit.Mark]int // the order in which its edge log reached each mark
+	lives  map[unit.LifeID]bool
+
+	images      []image
+	imageWanted bool
+	rolledBack  bool // an older edge log is in place, and the node has yet to notice
+}
+
 // image is a disk as it once was.
 type image struct {
 	*world.Image
@@ -150,7 +163,7 @@ func (t *trial) rollBackTo(m *world.Machine, im *image, down time.Duration) bool
 	}
 	n, lost := t.nodes[m.ID], t.touchedBy(m, im)
 	if !t.current(m, im) {
-		lost, n.rolledBack = append(lost, edgeLog), im
+		lost, n.rolledBack = append(lost, edgeLog), true
 	}
 	t.takeDown(m, down)
 	t.Logf("n%d has its disk rolled back in place", m.ID)
@@ -184,8 +197,8 @@ func (t *trial) watchDisk(m *world.Machine) {
 		if n.saves[e.Saved] == 0 {
 			n.saves[e.Saved] = len(n.saves) + 1
 		}
-		if n.lives[e.Saved.Life] == 0 {
-			n.lives[e.Saved.Life], n.rolledBack = len(n.lives)+1, nil
+		if !n.lives[e.Saved.Life] {
+			n.lives[e.Saved.Life], n.rolledBack = true, false
 		}
 	}
 	if n.imageWanted {

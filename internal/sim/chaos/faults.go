@@ -40,6 +40,7 @@ var faults = []fault{
 	{"rollback while cut off", 3, (*trial).undoChanges},
 	{"clock step", 3, (*trial).stepClock},
 	{"suspension", 2, (*trial).suspend},
+	{"suspension of many", 1, (*trial).suspendMany},
 	{"plan change", 4, (*trial).changePlan},
 	{"retirement", 3, (*trial).retire},
 	{"fence ended", 2, (*trial).endFence},
@@ -58,7 +59,7 @@ func (t *trial) startFaults() {
 		}
 	}
 	t.every(700*time.Millisecond, &t.calm, t.orderImage)
-	t.every(pick[time.Duration](r, 200, 500, 1000, 2000)*time.Millisecond, &t.calm, func() {
+	t.every(t.millis(200, 500, 1000, 2000), &t.calm, func() {
 		if f := pick(r, mix...); f.strike(t) {
 			t.Logf("FAULT %s", f.name)
 			t.counts[faultPrefix+f.name]++
@@ -100,7 +101,7 @@ func (t *trial) side() []unit.NodeID {
 func (t *trial) badNetwork() bool {
 	r, net := t.rand, &t.Net
 	net.Lose, net.Repeat, net.Delay = pick(r, 0, 0.02, 0.2, 0.5), pick(r, 0, 0.05, 0.3), pick(r, 0, 0.05, 0.3)
-	net.Straggle = world.Span{Max: pick[time.Duration](r, 20, 300, 3000, 12000) * time.Millisecond}
+	net.Straggle = world.Span{Max: t.millis(20, 300, 3000, 12000)}
 	t.Logf("the network loses %v, repeats %v and delays %v by up to %v", net.Lose, net.Repeat, net.Delay, net.Straggle.Max)
 	t.later(2*t.spell(), t.goodNetwork)
 	return true

@@ -35,7 +35,7 @@ func (t *trial) drawTopology() *topology.Topology {
 }
 
 func (t *trial) drawTerm() time.Duration {
-	return pick[time.Duration](t.rand, 1, 2, 2, 3, 5) * time.Second
+	return t.millis(1000, 2000, 2000, 3000, 5000)
 }
 
 func (t *trial) drawCapacity() unit.Kbps {

@@ -51,6 +51,6 @@ type Violation struct {
 	Detail string        `json:"detail"`
 }
 
-func (v *Violation) Error() string {
+func (v *Violation) String() string {
 	return fmt.Sprintf("%s at %.6fs: %s", v.Name, v.At.Seconds(), v.Detail)
 }

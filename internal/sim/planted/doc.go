@@ -1,4 +1,5 @@
-// Package planted shows that the simulator can fail. Its test builds the simulator with bugs
-// put into the source on their way to the compiler, so that none of them is in the shipped
-// code, and expects each to be caught under the right name.
+// Package planted runs the simulator on altered copies of the core. The source is changed on its
+// way to the compiler, so the shipped code has no switch for it. One test plants bugs, and expects
+// each to be caught under the right name. Another shrinks the core's limits, so that small
+// clusters reach the code that otherwise only large ones do.
 package planted

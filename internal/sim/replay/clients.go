@@ -46,8 +46,8 @@ func ticket(i uint32, op call.Op) call.Ticket { return call.Ticket(i)<<8 | call.
 
 func (p *player) add(row workload.Row) uint32 {
 	p.rec.Requests, p.waiting = append(p.rec.Requests, p.rec.Network.Request(row)), append(p.waiting, 0)
-	if n := len(p.waiting); p.Progress != nil && n%(1<<14) == 0 {
-		p.Progress(n)
+	if n := len(p.waiting); p.options.Progress != nil && n%(1<<14) == 0 {
+		p.options.Progress(n)
 	}
 	return uint32(len(p.waiting) - 1)
 }
@@ -127,11 +127,11 @@ func (p *player) reserved(i uint32, r *record.Request, a *call.Answer) {
 	}
 	r.Answer(p.now(), reply)
 	switch {
-	case !r.Standing() && r.WantsRetry(p.Retries):
+	case !r.Standing() && r.WantsRetry(p.options.Retries):
 		p.After(a.RetryAfter, func() { p.reserve(i) })
 	case !r.Standing():
 		p.planRelease(i)
-	case a.Outcome == call.OK || p.now()-r.Sent > placePatience+10*p.Refill:
+	case a.Outcome == call.OK || p.now()-r.Sent > placePatience+10*p.options.Refill:
 		p.placing--
 	case a.Reason == call.QuotaOnItsWay:
 		p.After(max(a.RetryAfter, placeTick), func() { p.batch(i) })
@@ -141,7 +141,7 @@ func (p *player) reserved(i uint32, r *record.Request, a *call.Answer) {
 }
 
 func (p *player) planRelease(i uint32) {
-	switch due := p.rec.Requests[i].ReleaseDue(p.now(), p.Retries); {
+	switch due := p.rec.Requests[i].ReleaseDue(p.now(), p.options.Retries); {
 	case due > max(p.rec.Duration, p.now()):
 	case int(due/releaseSlot) < p.nextSlot || due > p.rec.Duration:
 		p.After(due-p.now(), func() { p.release(i) })

@@ -64,11 +64,11 @@ type edgeProcess interface {
 // player is one run.
 type player struct {
 	*world.World
-	Options
-	plan *plan.Plan
-	rec  *record.Record
-	zero time.Duration // the true time of the record's zero; zero itself until that is known
-	err  error
+	options Options
+	plan    *plan.Plan
+	rec     *record.Record
+	zero    time.Duration // the true time of the record's zero; zero itself until that is known
+	err     error
 
 	clients
 	faults
@@ -82,7 +82,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*record.Record, 
 	if w.Duration > record.MaxDuration || w.Size.Rows() > record.MaxRows {
 		return nil, fmt.Errorf("a run is limited to %v and %d rows", record.MaxDuration, record.MaxRows)
 	}
-	p := &player{Options: o, plan: placement.Found(w.Topology, "simulated", world.Origin), rec: &record.Record{Header: record.HeaderOf(w)}}
+	p := &player{options: o, plan: placement.Found(w.Topology, "simulated", world.Origin), rec: &record.Record{Header: record.HeaderOf(w)}}
 	if err := errors.Join(p.build(w), p.chooseFocus(w)); err != nil {
 		return nil, err
 	}
@@ -123,13 +123,13 @@ func jittered(mean time.Duration) world.Span {
 }
 
 func (p *player) build(w *workload.Workload) error {
-	hop, sync := delays(p.Refill)
-	open, err := opener(p.Policy, p.plan, w, 2*hop+sync)
+	hop, sync := delays(p.options.Refill)
+	open, err := opener(p.options.Policy, p.plan, w, 2*hop+sync)
 	if err != nil {
 		return err
 	}
 	p.World = world.New(world.Config{
-		Seed:       p.Options.Seed,
+		Seed:       p.options.Seed,
 		Open:       open,
 		Sync:       jittered(sync),
 		BackupSync: world.Span{Min: time.Second / 2, Max: time.Second},
@@ -140,8 +140,8 @@ func (p *player) build(w *workload.Workload) error {
 	for range p.plan.Nodes {
 		p.Add()
 	}
-	p.rec.Source = fmt.Sprintf("the simulator (%s, %v a refill)", policyName(p.Policy), p.Refill)
-	p.rec.Retries, p.rec.ReadBack = p.Retries, p.ReadBack
+	p.rec.Source = fmt.Sprintf("the simulator (%s, %v a refill)", policyName(p.options.Policy), p.options.Refill)
+	p.rec.Retries, p.rec.ReadBack = p.options.Retries, p.options.ReadBack
 	return nil
 }
 

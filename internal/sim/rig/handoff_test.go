@@ -58,7 +58,7 @@ func TestPausedHolderWakesAfterItsQuotaHasMoved(t *testing.T) {
 			return !s.Machines[holder].Running()
 		})
 		s.Net.Blocked = blocked
-		quota, horizon := s.held(holder, core)
+		quota, horizon := s.held(holder)
 		if quota < most {
 			s.fatalf("the ledger holds only %d for the holder", quota)
 		}

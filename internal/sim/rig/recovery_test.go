@@ -102,13 +102,13 @@ func TestADeadEdgesQuotaReturnsWithinTwoSecondsOfItsHorizonAndNeverBefore(t *tes
 				if leaderDies {
 					s.Machines[s.leaderOf(core)].Crash(powerLoss)
 				}
-				quota, horizon := s.held(edge, core)
+				quota, horizon := s.held(edge)
 				s.RunUntil(s.Now() + horizon.Sub(s.Time()))
-				if still, _ := s.held(edge, core); quota < most || still != quota {
+				if still, _ := s.held(edge); quota < most || still != quota {
 					s.fatalf("at its horizon the dead edge holds %d of its %d", still, quota)
 				}
 				s.within(2*time.Second, "its quota returns", func() bool {
-					still, _ := s.held(edge, core)
+					still, _ := s.held(edge)
 					return still == 0
 				})
 			})

@@ -175,9 +175,9 @@ func (s *stage) bystander(but ...unit.NodeID) unit.NodeID {
 	return northEdges[slices.IndexFunc(northEdges, func(id unit.NodeID) bool { return !slices.Contains(but, id) })]
 }
 
-// held is what the committed ledger holds for an edge on a link, and until when.
-func (s *stage) held(edge unit.NodeID, link unit.LinkID) (quota unit.Kbps, horizon unit.Time) {
-	for _, h := range s.Books(link).Holders {
+// held is what the committed ledger holds for an edge on the core, and until when.
+func (s *stage) held(edge unit.NodeID) (quota unit.Kbps, horizon unit.Time) {
+	for _, h := range s.Books(core).Holders {
 		if h.Node == edge {
 			quota, horizon = quota+h.Quota, max(horizon, h.Horizon)
 		}

@@ -1,4 +1,5 @@
-// Command hunt runs chaos seeds until one fails with the wanted violation, and prints what it saw.
+// Command hunt runs chaos seeds. With -want it succeeds at the first seed that fails in that way,
+// and without, only if none fails.
 package main
 
 import (
@@ -19,16 +20,20 @@ func main() {
 	ctx, stop := context.WithCancel(context.Background())
 	seen := map[check.Name]int{}
 	summary := chaos.RunMany(ctx, 0, *seeds, func(o chaos.Outcome) {
-		if v := o.Violation; v != nil {
-			if seen[v.Name]++; string(v.Name) == *want && ctx.Err() == nil {
-				fmt.Printf("seed %d: %v\n", o.Seed, v)
-				stop()
-			}
+		v := o.Violation
+		if v == nil {
+			return
+		}
+		if seen[v.Name]++; seen[v.Name] == 1 {
+			fmt.Printf("seed %d: %v\n", o.Seed, v)
+		}
+		if string(v.Name) == *want {
+			stop()
 		}
 	})
-	fmt.Printf("in %d seeds: %v\n", summary.Seeds, seen)
 	stop()
-	if seen[check.Name(*want)] == 0 {
+	fmt.Printf("in %d seeds: %v\n", summary.Seeds, seen)
+	if *want == "" && len(seen) > 0 || *want != "" && seen[check.Name(*want)] == 0 {
 		os.Exit(1)
 	}
 }

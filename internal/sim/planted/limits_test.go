@@ -1,0 +1,41 @@
+package planted
+
+import (
+	"cmp"
+	"fmt"
+	"os/exec"
+	"testing"
+)
+
+// limits are constants of the core that a chaos run's few reservations would never reach.
+var limits = []struct {
+	file, name string
+	value      int
+}{
+	{"edge/sweep.go", "sweepSlice", 3},
+	{"edge/sweep.go", "slackBytes", 1000},
+	{"edge/expiry.go", "expirySlice", 2},
+	{"edge/request.go", "maxWaiting", 12},
+	{"edge/account.go", "maxOutbox", 2},
+	{"backup/shipper.go", "TailBytes", 4000},
+	{"backup/shipper.go", "shipBytes", 300},
+	{"backup/keeper.go", "chunkBytes", 300},
+	{"backup/keeper.go", "maxUnsaved", 20000},
+	{"steward/leader.go", "maxEntryOps", 4},
+	{"replica/ready.go", "compactAfter", 2000},
+	{"replica/ready.go", "keptEntries", 4},
+	{"replica/group.go", "maxAppendBytes", 400},
+	{"replica/group.go", "maxHeld", 16},
+}
+
+// With these limits, logs are compacted, shipped and fetched in many pieces, and faults strike in between.
+func TestPromisesHoldWithTinyLimits(t *testing.T) {
+	altered := sources{}
+	for _, l := range limits {
+		altered.replace(t, l.file, `\b`+l.name+` += .*`, fmt.Sprint(l.name, " = ", l.value))
+	}
+	out, err := exec.CommandContext(t.Context(), altered.build(t), "-seeds", fmt.Sprint(cmp.Or(*census, 150))).CombinedOutput()
+	if t.Logf("%s", out); err != nil {
+		t.Error(err)
+	}
+}
