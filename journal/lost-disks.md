@@ -34,6 +34,20 @@ leave one. Copies and wipes never depend on this rule: file identity and emptine
   edge saying "not found" for live ids after its witnesses had lost their memory too. Any empty disk that `init` did not
   make is now lost.
 
+## Reads wait for a backup too
+
+The starting design lets a restarted edge serve reads from its disk at once, marked as unconfirmed, and we built that. The
+independent check rolled a disk back in place, restarted it cut off, and got 105 stale answers in 2 s: modifies and
+extensions undone. They were all marked, but an old disk is supposed to catch up before it answers, and a caller that ignores
+one field is misled. Worse, a repeated Reserve of a live id was *rejected* while a wiped disk was being restored.
+
+We weighed a short grace after the start, then marked reads. It leaves the cut-off case as it was. So now an edge says
+nothing about any reservation until a backup has vouched. The price is that an edge that restarts while cut off cannot be
+read until the heal. `unconfirmed` remains for what a backup has vouched for but a steward has not, and for restored records.
+
+The simulator added one more rule: a backup that is new or wiped says "I know nothing" of any disk, old or not. Its word
+now counts only if the other has answered too.
+
 ## Backups do not sync each frame
 
 At 25 shipments a second to two backups, 400 edges on one test disk would add 20,000 syncs a second to a disk that does

@@ -714,7 +714,7 @@ type Holder struct {
 	ReservedKbps float64 `protobuf:"fixed64,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
 	// OK, SILENT or FENCED.
 	Health Health `protobuf:"varint,4,opt,name=health,proto3,enum=headroom.v1.Health" json:"health,omitempty"`
-	// Set if it is frozen: the quota returns to the pool soon after this, at the latest.
+	// Set if it is frozen: the quota returns to the pool soon after this, later only if its steward was down.
 	ReturnsAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=returns_at,json=returnsAt,proto3" json:"returns_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -29,7 +29,7 @@ func newLinkCommand() *cobra.Command {
 
 A silent edge keeps its quota until it reports, or until all that it could have admitted has
 expired. A fence is the quota of an edge that lost its disk. Both return to the pool at the
-time shown, at the latest.`,
+time shown, later only if the steward was down.`,
 		Example: "  headroom link core-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -44,6 +44,7 @@ type target struct {
 	node    unit.NodeID
 	attempt uint32
 	heard   bool // it has answered this run
+	knew    bool // and then had a copy
 	cleared bool // the edge needs nothing more from its copy, so it may be written to
 	has     unit.Mark
 	sent    unit.Mark     // where its copy ends if all has arrived
@@ -125,6 +126,7 @@ func (s *Shipper) Hear(from unit.NodeID, r *wire.Receipt) (stopped bool) {
 	}
 	t.has, t.askedAt, t.probe = r.Has, unit.Never, firstProbe
 	if r.Refused || !t.heard {
+		t.knew = t.knew || !t.heard && r.Has != unit.Mark{}
 		t.heard, t.cleared, t.sent, t.next = true, false, r.Has, 0
 		t.attempt++
 	}
@@ -146,6 +148,11 @@ func (s *Shipper) Cleared() (yes, no int) {
 		}
 	}
 	return yes, len(s.targets) - yes
+}
+
+// Witnessed reports whether a backup that is cleared remembered anything of this edge.
+func (s *Shipper) Witnessed() bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.cleared && t.knew })
 }
 
 func (t *target) absent(now unit.Mono) bool { return now.Sub(t.askedAt) > absentAfter }

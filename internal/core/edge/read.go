@@ -66,7 +66,7 @@ func (e *Edge) list(r *call.Request) call.Answer {
 		return *invalid("page size must be at most %d", call.MaxPageSize)
 	case r.Cursor != 0 && r.Cursor&^half != run:
 		return *invalid("the page token is not from this run of the edge; list again from the start")
-	case e.restoring():
+	case !e.witness.vouched:
 		return e.catchingUp()
 	}
 	limit := r.Limit

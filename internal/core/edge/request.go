@@ -113,10 +113,10 @@ func (e *Edge) reserve(r *call.Request) call.Answer {
 		return *refusal
 	case r.TTL > e.plan.MaxTTL:
 		return *invalid("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
+	case e.restoring(), state == book.Live && !e.witness.vouched, state == book.Dead && !e.witness.confirmed:
+		return e.catchingUp() // the disk may be from before the admit, a release or an extension
 	case state == book.Live:
 		return exists
-	case state == book.Dead && !e.witness.confirmed:
-		return e.catchingUp() // the disk may be from before an extension
 	case e.inDoubt() && (entry.Restored || state == book.Unknown && e.lapsed(k)):
 		return maybeLost // it has expired as far as a backup knew, but may have been extended
 	case state == book.Dead, e.lapsed(k):
@@ -192,7 +192,7 @@ func (e *Edge) modify(r *call.Request) call.Answer {
 func (e *Edge) change(id string, edit func(*book.Entry)) call.Answer {
 	k := book.KeyOf(id)
 	old, state := e.find(k)
-	if state != book.Live {
+	if state != book.Live || !e.witness.vouched {
 		return e.absent(k, state)
 	}
 	entry := old
@@ -228,7 +228,7 @@ func (e *Edge) reservation(id string, entry book.Entry) call.Reservation {
 }
 
 func (e *Edge) describe(id string, entry book.Entry) call.Answer {
-	if entry.Expires <= e.clock.Latest() || e.restoring() {
+	if entry.Expires <= e.clock.Latest() || !e.witness.vouched {
 		return e.catchingUp()
 	}
 	if !e.named(entry) {

@@ -127,6 +127,7 @@ func (e *Edge) catchUp(now unit.Mono) unit.Mono {
 	busy := w.merged != nil || slices.ContainsFunc(w.fetchers, func(f *backup.Fetcher) bool { return !f.Stuck(now) })
 	switch {
 	case busy, heard == 0 && unheard > 0:
+	case unheard > 0 && !w.unused && !e.shipper.Witnessed(): // a backup that is new or was wiped cannot tell an old disk
 	case unheard > 0 && now < w.vouchAt:
 		return min(wake, w.vouchAt)
 	default:
