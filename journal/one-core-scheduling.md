@@ -48,8 +48,15 @@ edge two: 400 edges on 8 cores started in 28 and 31 s with two, and in 32 and 36
 
 With 6 MiB live, 16,000 operations a second brought a collection every 60 ms, each about 3 ms of the core. A fixed 12 MiB
 ballast cost 13 MiB on every edge and showed no gain above the noise. The edge now allows as much garbage as it made in
-the last second, up to 96 MiB. At 2,500 reserves a second its memory went from 33 to 55 MiB. The machine was too busy to
-show the gain in latency, so that part rests on the count of collections.
+the last second, up to 96 MiB. Unary gRPC, in two alternating pairs of runs:
+
+| Reserves a second | Go's default: p99 ms, CPU, MiB | Paced: p99 ms, CPU, MiB |
+| --- | --- | --- |
+| 2,500 | 7.4 and 6.6, 58%, 34 | 3.0 and 5.7, 57%, 51 |
+| 8,000 | 25 and 24, 90%, 39 | 9.0 and 12, 75%, 105 |
+
+My first version set the allowance after each collection. The burst of allocation at a start could then have left an idle
+edge with the largest allowance for two minutes, so it is now set by the clock.
 
 ## Left alone
 
