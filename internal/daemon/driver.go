@@ -177,7 +177,9 @@ func (d *driver) ServePeer(ctx context.Context, from unit.NodeID, question []byt
 func (d *driver) Submit(requests []call.Request, to server.Answerer) {
 	for i := 0; i < len(requests); {
 		d.begin()
-		for last := min(i+turnRequests, len(requests)); i < last; i++ {
+		last := min(i+turnRequests, len(requests))
+		d.node.Expect(requests[i:last])
+		for ; i < last; i++ {
 			if d.closed {
 				to.Answer(i, &stopping)
 			} else {

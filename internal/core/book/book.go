@@ -77,6 +77,7 @@ type Book struct {
 	graves graveyard
 
 	visited [call.MaxIDBytes]byte // Scan's copy of an id, which outlasts the entry
+	warmed  uint32                // keeps the compiler from dropping Warm's loads
 }
 
 // New returns an empty book.

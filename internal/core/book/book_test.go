@@ -72,6 +72,7 @@ func (w *twin) step() {
 	id := fmt.Sprint(n, strings.Repeat("x", call.MaxIDBytes))[:6+n%(call.MaxIDBytes-5)]
 	k := KeyOf(id)
 	w.name[k] = id
+	w.book.Warm([]Key{k, {}, k})
 	w.check(k)
 	w.change(k)
 	w.check(k)
@@ -283,6 +284,36 @@ func BenchmarkTurnover(b *testing.B) {
 				i++
 			}
 			b.ReportMetric(float64(m.HeapAlloc)/float64(size[0]+size[1]), "B/entry")
+		})
+	}
+}
+
+// BenchmarkWarm releases random reservations and admits new ones, 32 operations at a time.
+func BenchmarkWarm(b *testing.B) {
+	const live = 1_500_000
+	for _, warm := range []bool{false, true} {
+		b.Run(fmt.Sprint(warm), func(b *testing.B) {
+			book, random := New(), rand.New(rand.NewPCG(1, 1))
+			held := make([]Key, live)
+			for i := range held {
+				held[i] = Key{random.Uint64()}
+				book.Put(held[i], uuid, Entry{Expires: unit.Time(random.Uint32())})
+			}
+			random.Shuffle(live, func(i, j int) { held[i], held[j] = held[j], held[i] })
+			var keys [32]Key
+			for n := 0; b.Loop(); {
+				for i := 0; i < len(keys); i, n = i+2, n+1 {
+					keys[i], keys[i+1] = held[n%live], Key{random.Uint64()}
+					held[n%live] = keys[i+1]
+				}
+				if warm {
+					book.Warm(keys[:])
+				}
+				for i := 0; i < len(keys); i += 2 {
+					book.End(keys[i], 0)
+					book.Put(keys[i+1], uuid, Entry{Expires: unit.Time(random.Uint32())})
+				}
+			}
 		})
 	}
 }

@@ -29,6 +29,18 @@ func invalid(format string, args ...any) *call.Answer {
 	return &call.Answer{Outcome: call.Invalid, Cause: fmt.Sprintf(format, args...)}
 }
 
+// Expect makes requests that are about to be submitted quicker. It changes nothing.
+func (e *Edge) Expect(requests []call.Request) {
+	if len(requests) < 2 {
+		return
+	}
+	keys := make([]book.Key, 0, 128)
+	for i := range requests {
+		keys = append(keys, book.KeyOf(requests[i].ID))
+	}
+	e.book.Warm(keys)
+}
+
 // Submit decides a request. The answer follows once all that it rests on is synced.
 func (e *Edge) Submit(t call.Ticket, r *call.Request) {
 	if refusal := e.screen(r); refusal != nil {

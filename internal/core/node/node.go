@@ -87,6 +87,9 @@ func (n *Node) Advance(now unit.Instant) {
 	n.host.Advance(now.Mono)
 }
 
+// Expect makes requests that are about to be submitted quicker. It changes nothing.
+func (n *Node) Expect(requests []call.Request) { n.edge.Expect(requests) }
+
 // Submit decides a request. Its answer comes now, or from a later call.
 func (n *Node) Submit(t call.Ticket, r *call.Request) {
 	n.duty.requests++
