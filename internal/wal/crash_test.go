@@ -101,7 +101,7 @@ func (r *rig) turn() (more bool, err error) {
 		r.saved += n
 	}
 	r.w.seal()
-	changed, tendErr := r.w.pool.tend()
+	changed, tendErr := r.w.pool.tend(func() {})
 	return changed || n > 0, errors.Join(err, tendErr)
 }
 

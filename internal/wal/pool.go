@@ -95,13 +95,20 @@ func (p *pool) err() error {
 	return p.failure
 }
 
-// tend makes or deletes one segment, if need be.
-func (p *pool) tend() (changed bool, err error) {
+// awaited reports whether the writer is out of room, or about to be.
+func (p *pool) awaited() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.wanted > 0 || len(p.spares) == 0
+}
+
+// tend makes or deletes one segment, if need be. It calls rest between the steps of a long job.
+func (p *pool) tend(rest func()) (changed bool, err error) {
 	var made *segment
 	size, surplus := p.review()
 	switch {
 	case size > 0:
-		made, err = p.grow(size)
+		made, err = p.grow(size, rest)
 	case surplus != nil:
 		surplus.close()
 		err = errors.Join(p.fs.RemoveAll(surplus.path), p.fs.SyncDir(p.dir))
@@ -143,23 +150,23 @@ func (p *pool) review() (size int, surplus *segment) {
 	return 0, nil
 }
 
-func (p *pool) grow(size int) (*segment, error) {
+func (p *pool) grow(size int, rest func()) (*segment, error) {
 	if !p.dirMade {
 		if err := makeDir(p.fs, p.dir); err != nil {
 			return nil, err
 		}
 		p.dirMade = true
 	}
-	s, err := p.create(size)
+	s, err := p.create(size, rest)
 	if errors.Is(err, syscall.ENOSPC) && p.dropEvidence() == nil {
-		return p.create(minSegment)
+		return p.create(minSegment, rest)
 	}
 	return s, err
 }
 
-func (p *pool) create(size int) (*segment, error) {
+func (p *pool) create(size int, rest func()) (*segment, error) {
 	p.lastNumber++
-	return createSegment(p.fs, filepath.Join(p.dir, segmentName(p.lastNumber)), size)
+	return createSegment(p.fs, filepath.Join(p.dir, segmentName(p.lastNumber)), size, rest)
 }
 
 // dropEvidence frees the space of a damaged log's files. Their folder stays, as the verdict.

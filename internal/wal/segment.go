@@ -15,7 +15,7 @@ const (
 	unfinishedSuffix = ".new"
 
 	// fillStep is how many zeros are synced at a time. Other files' syncs queue behind them.
-	fillStep = 256 << 10
+	fillStep = 128 << 10
 
 	readTries = 3
 )
@@ -52,7 +52,7 @@ func (s *segment) writeAt(b []byte, offset int) error {
 func (s *segment) close() { _ = s.file.Close() }
 
 // createSegment gives the file its name only once it is whole, so a bad header is always damage.
-func createSegment(fs fileSystem, path string, size int) (*segment, error) {
+func createSegment(fs fileSystem, path string, size int, rest func()) (*segment, error) {
 	unfinished := path + unfinishedSuffix
 	f, err := fs.Create(unfinished)
 	if err != nil {
@@ -60,7 +60,7 @@ func createSegment(fs fileSystem, path string, size int) (*segment, error) {
 	}
 	s := &segment{path: path, file: f, size: size}
 	_, _ = rand.Read(s.marker[:]) // never fails
-	if err = s.fill(); err == nil {
+	if err = s.fill(rest); err == nil {
 		err = fs.Rename(unfinished, path)
 	}
 	if err == nil {
@@ -73,11 +73,14 @@ func createSegment(fs fileSystem, path string, size int) (*segment, error) {
 	return s, nil
 }
 
-func (s *segment) fill() error {
+func (s *segment) fill(rest func()) error {
 	if err := s.writeAt(segmentHeader(formatVersion, s.marker, s.size), 0); err != nil {
 		return err
 	}
 	for at := 0; at < s.size; at += fillStep {
+		if at > 0 {
+			rest()
+		}
 		from := max(at, segmentOverhead)
 		if err := s.writeAt(zeros[:min(at+fillStep, s.size)-from], from); err != nil {
 			return err

@@ -150,6 +150,11 @@ func TestBackupIsWrittenAtOnceAndSyncedOnceASecond(t *testing.T) {
 			t.Errorf("read back %d of %d frames", len(c.Frames), len(frames))
 		}
 		u.await(len(frames) + 1)
+		start := time.Now()
+		u.Write(backupLog, disk.Frame{Data: make([]byte, backupSyncBytes)})
+		if u.await(1); time.Since(start) >= backupSyncGap/2 {
+			t.Error("a large backlog waited for the next second")
+		}
 		u.mustClose(t)
 	})
 }

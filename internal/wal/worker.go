@@ -10,9 +10,16 @@ import (
 )
 
 const (
-	backupSyncGap = time.Second
-	firstPause    = 5 * time.Millisecond
-	longestPause  = 500 * time.Millisecond
+	// A backup is synced once a second, or sooner if this much is waiting. A larger sync would hold up
+	// the edge's own log on the same disk.
+	backupSyncGap   = time.Second
+	backupSyncBytes = 256 << 10
+
+	// fillPause spreads the making of a segment out, unless a write is waiting for it.
+	fillPause = time.Millisecond
+
+	firstPause   = 5 * time.Millisecond
+	longestPause = 500 * time.Millisecond
 )
 
 // signal wakes one goroutine, now or when it next waits.
@@ -139,7 +146,7 @@ func (k *worker) step(now time.Time) time.Duration {
 	w := k.writer
 	err := w.write()
 	if err == nil && w.written > 0 {
-		if now.Before(k.nextSync) {
+		if now.Before(k.nextSync) && w.writtenBytes < backupSyncBytes {
 			return k.nextSync.Sub(now)
 		}
 		k.nextSync = now.Add(k.syncGap)
@@ -191,9 +198,14 @@ func (k *worker) report(err error) {
 // stock keeps the pool of spare segments at its size.
 func (k *worker) stock(quit <-chan struct{}) {
 	pool := k.writer.pool
+	rest := func() {
+		if !pool.awaited() {
+			time.Sleep(fillPause)
+		}
+	}
 	for pause := backoff(0); ; {
 		var retry <-chan time.Time
-		changed, err := pool.tend()
+		changed, err := pool.tend(rest)
 		if changed || err != nil {
 			k.wake.raise()
 		}
@@ -222,7 +234,7 @@ func (k *worker) finish() {
 		if err = w.write(); err == nil && w.written > 0 {
 			err = k.sync()
 		} else if err == nil {
-			_, err = w.pool.tend()
+			_, err = w.pool.tend(func() {})
 		}
 	}
 	w.seal()

@@ -33,8 +33,9 @@ type writer struct {
 	attempt uint32
 	lost    bool // the log was damaged, and nothing has been saved since
 
-	unsaved []disk.Frame
-	written int // how many of them are in segments
+	unsaved      []disk.Frame
+	written      int // how many of them are in segments
+	writtenBytes int
 	progress
 	live  []*segment // the last is being filled
 	dirty []*segment
@@ -96,6 +97,7 @@ func (w *writer) writeFrame(f disk.Frame) (room bool, err error) {
 		w.addPiece(f, i, pieces)
 	}
 	w.written++
+	w.writtenBytes += len(f.Data)
 	return true, nil
 }
 
@@ -159,7 +161,8 @@ func (w *writer) sync() (int, error) {
 
 // commit makes the present state the one to rewind to.
 func (w *writer) commit() {
-	w.saved, w.savedLive, w.written, w.dirty = w.progress, len(w.live), 0, w.dirty[:0]
+	w.saved, w.savedLive = w.progress, len(w.live)
+	w.written, w.writtenBytes, w.dirty = 0, 0, w.dirty[:0]
 	if len(w.live) > 0 {
 		w.savedEnd = w.current().end
 	}
