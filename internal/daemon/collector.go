@@ -10,7 +10,8 @@ import (
 
 const (
 	collectEvery = time.Second
-	maxGarbage   = 96 << 20
+	maxGarbage   = 256 << 20
+	busy         = 12 << 20 // bytes allocated in a period
 	usualPercent = 100
 )
 
@@ -39,8 +40,11 @@ func paceCollector(ctx context.Context) {
 	}
 }
 
-// garbagePercent allows as much garbage as was made in the last period.
+// garbagePercent allows as much garbage as was made in the last period, and past busy as many times
+// more as it is past it: the less spare time a core has, the longer it takes to catch up afterwards.
 func garbagePercent(made, live uint64) int {
 	const leastLive = 4 << 20 // the runtime scales its smallest heap, of this size, by the percentage too
-	return max(usualPercent, int(100*min(made, maxGarbage)/max(live, leastLive)))
+	made = min(made, maxGarbage)
+	garbage := min(made*max(made, busy)/busy, maxGarbage)
+	return max(usualPercent, int(100*garbage/max(live, leastLive)))
 }

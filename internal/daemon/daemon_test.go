@@ -49,7 +49,10 @@ func TestGarbageGrowsOnlyUnderLoad(t *testing.T) {
 	for _, c := range []struct {
 		made, live uint64
 		want       int
-	}{{0, 0, 100}, {2 * mib, 6 * mib, 100}, {24 * mib, 6 * mib, 400}, {900 * mib, 6 * mib, 1600}, {900 * mib, 300 * mib, 100}} {
+	}{
+		{0, 0, 100}, {2 * mib, 6 * mib, 100}, {12 * mib, 6 * mib, 200}, {24 * mib, 6 * mib, 800},
+		{900 * mib, 8 * mib, 3200}, {900 * mib, 300 * mib, 100},
+	} {
 		if got := garbagePercent(c.made, c.live); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
