@@ -43,7 +43,11 @@ type End struct {
 	since    unit.Mono // when awaited was sent
 	deadline unit.Mono
 	tries    int
-	trip     time.Duration
+
+	// One urgent message at a time is timed. Its answer is known by an Ack from before any repeat.
+	timed, repeated uint64
+	timedAt         unit.Mono
+	trip, lastTrip  time.Duration
 }
 
 // Restart forgets the other side, which has been replaced, and begins a full exchange with the new one.
@@ -61,6 +65,12 @@ func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
 	e.got = h.Seq
 	e.owed = e.owed || h.Urgent || h.Resend
 	e.full = e.full || h.Resend
+	if e.timed != 0 && h.Ack >= e.timed {
+		if e.repeated == 0 || h.Ack < e.repeated {
+			e.measure(now.Sub(e.timedAt))
+		}
+		e.timed = 0
+	}
 	if answer = e.awaited != 0 && h.Ack >= e.awaited; answer {
 		e.answered(now, h.Ack)
 	}
@@ -69,27 +79,27 @@ func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
 }
 
 func (e *End) answered(now unit.Mono, ack uint64) {
-	if e.tries == 0 && e.since != 0 {
-		e.measure(now.Sub(e.since))
-	}
 	e.awaited, e.tries = 0, 0
 	if ack < e.latest {
-		// When the next oldest was sent is not known, so it yields no measurement.
+		// When the next oldest was sent is not known.
 		e.awaited, e.since, e.deadline = e.latest, 0, now.Add(e.patience())
 	}
 }
 
 // measure follows slow trips faster than quick ones: an answer that needed no commit is
-// quicker than a refill.
+// quicker than a refill. One very slow trip may be a hiccup, but two running are believed.
 func (e *End) measure(trip time.Duration) {
 	switch {
 	case e.trip == 0:
 		e.trip = trip
+	case min(trip, e.lastTrip) > 2*e.trip:
+		e.trip = min(trip, e.lastTrip)
 	case trip > e.trip:
 		e.trip += (min(trip, 4*e.trip) - e.trip) / 4
 	default:
 		e.trip += (trip - e.trip) / 16
 	}
+	e.lastTrip = trip
 }
 
 // Trip is the usual time from an urgent message to its answer, or zero before the first.
@@ -128,6 +138,11 @@ func (e *End) Next(now unit.Mono, urgent bool) Header {
 	e.owed, e.full, e.resend = false, false, false
 	if h.Urgent {
 		e.latest = e.sent
+	}
+	if h.Urgent && e.timed == 0 {
+		e.timed, e.timedAt, e.repeated = e.sent, now, 0
+	} else if overdue && e.repeated == 0 {
+		e.repeated = e.sent
 	}
 	switch {
 	case overdue:

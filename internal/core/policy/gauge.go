@@ -37,7 +37,7 @@ const mostCredit = 6
 
 // Decide says whether a request may be taken from slack. Call it once for each request and link.
 func (g *Gauge) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
-	slack -= g.guarded(now, r)
+	slack -= g.guarded(now, r, slack)
 	// A steward that does not answer cannot end its toll, so the toll lapses.
 	if g.advice.Toll > 0 && (!g.asking || now.Sub(g.askedAt) < g.RetryAfter()) {
 		// Carrying the remainder from request to request gives the odds without drawing lots.
@@ -59,17 +59,18 @@ func (g *Gauge) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
 	return Short
 }
 
-// guarded is the slack that a request must leave for retries. It may use what a refill could
-// replace in time, since refusing it would be one more false reject.
-func (g *Gauge) guarded(now unit.Mono, r Request) unit.Kbps {
-	switch h := &g.holds; {
-	case h.total == 0 || h.spurned || g.advice.Full || h.find(now, r) >= 0:
+// guarded is the slack that a request must leave for retries. Refusing it is one more false
+// reject, so it may use what a refill could replace in time, and all of it once several are waiting.
+func (g *Gauge) guarded(now unit.Mono, r Request, slack unit.Kbps) unit.Kbps {
+	const mostGuarded = 3
+	h := &g.holds
+	switch {
+	case h.total == 0 || h.spurned || len(h.list) > mostGuarded || g.advice.Full || h.find(now, r) >= 0:
 		return 0
 	case h.total+r.Rate > g.advice.TooLarge:
-		return h.total
-	default:
-		return h.dueBy(now.Add(2 * g.refillTime()))
+		return h.dueBy(unit.Never, slack)
 	}
+	return h.dueBy(now.Add(2*g.refillTime()), slack)
 }
 
 // noRoom reports whether a request would not fit even if quota were fetched. Word of that soon

@@ -54,10 +54,10 @@ func (h *holds) claim(now unit.Mono, r Request) bool {
 	return true
 }
 
-// dueBy sums the holds whose retries are due by the given time.
-func (h *holds) dueBy(at unit.Mono) (sum unit.Kbps) {
+// dueBy sums the holds whose retries are due by the given time, leaving out any that slack does not cover.
+func (h *holds) dueBy(at unit.Mono, slack unit.Kbps) (sum unit.Kbps) {
 	for _, x := range h.list {
-		if x.due <= at {
+		if x.due <= at && sum+x.Rate <= slack {
 			sum += x.Rate
 		}
 	}

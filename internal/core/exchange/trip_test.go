@@ -1,0 +1,26 @@
+package exchange
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// An edge that asks without pause, of a steward slower than its patience, must still learn the trip:
+// its slack is sized by it.
+func TestTripIsLearntFromASlowPeer(t *testing.T) {
+	const trip, step = 300 * time.Millisecond, 10 * time.Millisecond
+	e := End{trip: step}
+	answers := map[unit.Mono]Header{}
+	for now := unit.Mono(step); now < unit.Mono(10*time.Second); now = now.Add(step) {
+		if h, ok := answers[now]; ok {
+			e.Receive(now, h)
+		}
+		h := e.Next(now, true)
+		answers[now.Add(trip)] = Header{Seq: h.Seq, Ack: h.Seq, Full: true}
+	}
+	if e.Trip() < trip*9/10 || e.Trip() > trip {
+		t.Errorf("trip is %v", e.Trip())
+	}
+}
