@@ -29,6 +29,8 @@ type Gauge struct {
 	news       bool // the steward should hear from this edge at once
 	asking     bool
 	askedAt    unit.Mono
+	late       time.Duration // how long an ask had waited at lateAt
+	lateAt     unit.Mono
 	pleadAfter unit.Mono // on a full link, when a rejection may next be taken to the steward
 }
 
@@ -103,6 +105,11 @@ func (g *Gauge) Rejected(now unit.Mono, r Request, own, worst Verdict, retryAfte
 			return
 		}
 		g.pleadAfter = now.Add(min(4*g.RetryAfter(), stale))
+	}
+	// An answer that is late while requests are being lost cannot wait to be measured. Each time
+	// the wait doubles, the edge asks for enough to last twice as long.
+	if waited := now.Sub(g.askedAt); own == Short && g.asking && waited > max(g.lag(now), 2*g.refillTime()) && waited < stale {
+		g.late, g.lateAt, g.news = waited, now, true
 	}
 	due := now.Add(retryAfter)
 	if g.holds.add(hold{r, due, due.Add(g.grace(r.Rate))}) && own != Fits {
@@ -182,7 +189,7 @@ func (g *Gauge) Signal(now unit.Mono, used unit.Kbps) Signal {
 	g.toldUsed, g.told = used, Signal{
 		Requests: perThousandSeconds(g.requests.perSecond(now, refill)),
 		Freed:    kbps(g.frees.perSecond(now, refill) * g.freedSize),
-		Refill:   micros(refill),
+		Refill:   micros(g.lag(now)),
 		Sizes:    g.sizes.summary(),
 		Need:     g.holds.total,
 		Least:    g.holds.least(),
@@ -207,6 +214,14 @@ func (g *Gauge) refillTime() time.Duration {
 		return firstRefill
 	}
 	return g.refill
+}
+
+// lag is the time that slack must last.
+func (g *Gauge) lag(now unit.Mono) time.Duration {
+	if now.Sub(g.lateAt) < stale {
+		return max(2*g.late, g.refillTime())
+	}
+	return g.refillTime()
 }
 
 // note counts a request as demand, unless it is a retry.
