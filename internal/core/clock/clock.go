@@ -1,5 +1,5 @@
-// Package clock keeps a node's time. It runs on the monotonic clock, so a step of the wall
-// clock does not move it, and it takes the wall clock's word only when peers agree.
+// Package clock keeps a node's time. It runs on the monotonic clock, so a large step of the
+// wall clock does not move it, and it takes the wall clock's word only when peers agree.
 //
 // Now is always safe for ending reservations: it is never ahead of the true time by more than
 // Tolerance. It may be far behind, after a start or a suspension, and then it is not Trusted.
@@ -19,7 +19,8 @@ import (
 const Tolerance = 200 * time.Millisecond
 
 const (
-	jump        = Tolerance / 2 // a leap of the wall clock that may mean the node was suspended
+	jump        = Tolerance / 2         // a leap of the wall clock that may mean the node was suspended
+	creep       = 10 * time.Millisecond // a gain on the wall clock that is taken for drift, not for a step
 	sampleLife  = 10 * time.Second
 	calmPeriod  = time.Second // between pings, to one peer at a time
 	firstPeriod = 50 * time.Millisecond
@@ -80,6 +81,9 @@ func (c *Clock) SetPeers(peers []unit.NodeID) {
 // Advance takes a new reading of the machine's clocks.
 func (c *Clock) Advance(now unit.Instant) {
 	c.mono, c.wall = now.Mono, now.Wall-unit.Time(now.Mono)
+	if lead := c.origin.Sub(c.wall); lead > 0 && lead <= creep {
+		c.origin = c.wall // being late is safe, so that needs no peer
+	}
 	if c.wall.Sub(c.settled).Abs() > jump {
 		// A leap ahead is either a step or a suspension that the monotonic clock missed. Only peers can tell.
 		c.trusted = c.trusted && c.wall.Sub(c.origin) <= jump
@@ -196,15 +200,16 @@ func (c *Clock) votes(o origin) (with, against int) {
 }
 
 func (c *Clock) decide() {
-	if len(c.samples) == 0 { // a cluster of one has only its wall clock at start to go by
-		if !c.adopted && c.plausible(c.wall) {
+	if len(c.samples) == 0 { // a cluster of one has only its wall clock to go by, at start and for drift
+		if !c.adopted && c.plausible(c.wall) || c.adopted && c.wall.Sub(c.origin).Abs() <= Tolerance {
 			c.origin, c.adopted = c.wall, true
 		}
 		c.trusted = c.adopted
 		return
 	}
+	// The wall clock wins a tie, or nodes whose monotonic clocks drift alike would confirm each other for ever.
 	with, against := c.votes(c.origin)
-	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with) {
+	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w >= with) {
 		c.origin, c.adopted, with, against = c.wall, true, w, a
 	}
 	switch {

@@ -99,3 +99,29 @@ func TestSuspensionIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+// A monotonic clock that nothing disciplines drifts from the wall clock, and on one host every node's does so alike.
+func TestDriftDoesNotAddUp(t *testing.T) {
+	for _, gain := range []time.Duration{100 * time.Microsecond, -100 * time.Microsecond} {
+		b := newBench(0)
+		b.run(time.Second, true)
+		for range time.Hour / time.Second {
+			b.truth, b.reading = b.truth.Add(time.Second), unit.Instant{Wall: b.reading.Wall.Add(time.Second), Mono: b.reading.Mono.Add(time.Second + gain)}
+			b.Advance(b.reading)
+			b.Poll(func(to unit.NodeID, p *wire.Ping) {
+				b.Hear(to, &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: b.Now(), Trusted: true})
+			})
+		}
+		b.expect(t, true)
+	}
+}
+
+func TestAFastClockDoesNotRunAheadWhileCutOff(t *testing.T) {
+	b := newBench(0)
+	b.run(time.Second, true)
+	for range time.Hour / time.Second {
+		b.reading.Mono = b.reading.Mono.Add(100 * time.Microsecond)
+		b.run(time.Second, false)
+	}
+	b.expect(t, true)
+}
