@@ -17,7 +17,7 @@ import (
 
 // Sound clocks are a little wrong.
 const (
-	maxSkew  = 20 * time.Millisecond // of a wall clock, either way
+	maxSkew  = 50 * time.Millisecond // of a wall clock, either way
 	maxDrift = 100                   // of a monotonic clock, in parts a million
 )
 
@@ -36,7 +36,7 @@ func (t *trial) maySuspend(m *world.Machine) bool {
 // A fresh copy of the folder that init made counts as one.
 //
 //   - Either the edge log has not changed since the image, or the node has the backups that it had
-//     then, and each has saved past the image. A restart takes the word of any one of them.
+//     then, some of them have a copy, and each that has one has saved past the image.
 //   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one.
 //     If others have lost their data too, they and it are a minority.
 //   - It brings back no replica that an operator has attested is gone.
@@ -62,16 +62,18 @@ func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
 	return t.spoilt(s, more...) <= max(1, survivorsAllowed(len(t.voters(s))))
 }
 
-func (t *trial) witnessed(id unit.NodeID, im *image) bool {
-	backups := t.Plan().Nodes[id].Backups
-	return len(backups) > 0 && slices.Equal(backups, im.backups) && !slices.ContainsFunc(backups, func(keeper unit.NodeID) bool {
-		frames := t.Machines[keeper].Disk.Synced(disk.LogID{Kind: disk.Backup, N: uint32(id)})
-		if len(frames) == 0 {
-			return true
+func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
+	for _, keeper := range im.backups {
+		var has unit.Mark
+		if frames := t.Machines[keeper].Disk.Synced(disk.LogID{Kind: disk.Backup, N: uint32(id)}); len(frames) > 0 {
+			has, _ = backup.EndOf(frames[len(frames)-1])
 		}
-		has, _ := backup.EndOf(frames[len(frames)-1])
-		return has == unit.Mark{} || t.nodes[id].saves[has] <= im.saves
-	})
+		if has != (unit.Mark{}) && t.nodes[id].saves[has] <= im.saves {
+			return false
+		}
+		some = some || has != unit.Mark{}
+	}
+	return some && slices.Equal(im.backups, t.Plan().Nodes[id].Backups)
 }
 
 // mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.

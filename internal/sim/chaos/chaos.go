@@ -104,7 +104,7 @@ func (t *trial) script() {
 func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
 	for _, m := range machines {
 		t.nodes = append(t.nodes, &machineState{diskState: diskState{saves: map[unit.Mark]int{}, lives: map[unit.LifeID]bool{}}})
-		m.Clock.Skew = world.Span{Min: -maxSkew, Max: maxSkew}.Draw(t.rand)
+		m.Clock.Skew = pick(t.rand, -maxSkew, maxSkew, world.Span{Min: -maxSkew, Max: maxSkew}.Draw(t.rand))
 		m.Clock.Drift = t.rand.Int64N(2*maxDrift+1) - maxDrift
 		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })
 	}

@@ -8,6 +8,9 @@ import (
 	"headroom/internal/sim/world"
 )
 
+// maxDrifted is more than a sound monotonic clock gains in a run.
+const maxDrifted = 10 * time.Millisecond
+
 // clockState is how one node's clocks have been wrong since its time was last right.
 type clockState struct {
 	stepped bool
@@ -35,6 +38,9 @@ func (t *trial) stepClock() bool {
 	}
 	const year = 365 * 24 * time.Hour
 	size := t.between(20*time.Millisecond, pick(t.rand, time.Second, 20*time.Second, 20*year))
+	if t.chance(0.25) { // just about what peers put up with
+		size = t.between(clock.Tolerance/2, 2*clock.Tolerance)
+	}
 	t.setStep(m, pick(t.rand, size, -size), 2*t.spell())
 	return true
 }
@@ -95,7 +101,7 @@ func (t *trial) blind(id unit.NodeID) time.Duration {
 // watchClock ends a clock fault once the wall clock is right and the node's own time is too.
 func (t *trial) watchClock(m *world.Machine) {
 	n, own := t.nodes[m.ID], t.Check.Edge(m.ID).Clock
-	if n.clockWrong() && m.Clock.Step == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= 2*maxSkew {
+	if n.clockWrong() && m.Clock.Step == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= maxSkew+maxDrifted {
 		n.clockState = clockState{}
 	}
 }

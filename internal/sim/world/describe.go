@@ -3,7 +3,10 @@ package world
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/wire"
@@ -12,10 +15,19 @@ import (
 // maxDescription keeps a message that carries a log or a snapshot to one readable line.
 const maxDescription = 600
 
+var (
+	punctuation = strings.NewReplacer(`"`, "", ",", " ")
+	emptyFields = regexp.MustCompile(` \w+:(false|null|\[\])`)
+)
+
 // describe goes by way of JSON, since fmt would print the addresses of a message's pointers.
 func describe(m wire.Message) string {
+	s := strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire.")
+	if raft, ok := m.(*wire.Raft); ok {
+		s += raftpb.MessageType(raft.Type).String()
+	}
 	fields, _ := json.Marshal(m) // what CBOR can encode, JSON can
-	s := strings.TrimPrefix(fmt.Sprintf("%T", m), "*wire.") + strings.NewReplacer(`"`, "", ",", " ").Replace(string(fields))
+	s += emptyFields.ReplaceAllString(punctuation.Replace(string(fields)), "")
 	if len(s) > maxDescription {
 		s = s[:maxDescription] + "..."
 	}
