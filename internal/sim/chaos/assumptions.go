@@ -101,6 +101,12 @@ func (t *trial) mayPropose(next *plan.Plan) bool {
 	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.rolledBack || n.clockWrong() && lonely(next) })
 }
 
+// mayRefoundArbiter has the operator start from the newest plan. If a change was under way when
+// the Arbiter was lost, some node may yet turn out to have it, so the operator waits for them all.
+func (t *trial) mayRefoundArbiter() bool {
+	return !t.offered.After(t.Plan().Rank()) || t.calm && t.Now() > t.calmAt+maxStraggle
+}
+
 func lonely(p *plan.Plan) bool {
 	return slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.State != plan.Retired && len(n.Peers) == 0 })
 }

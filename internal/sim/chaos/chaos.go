@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/sim/check"
@@ -45,9 +46,11 @@ type trial struct {
 	calm  bool        // the faults are over
 	quiet bool        // so is the load
 
-	lonely     bool // some plan has left a node without peers
-	lostData   bool // some disk has lost something
-	noted      bool // a node has made a note in the present step
+	calmAt     time.Duration
+	offered    plan.Rank // the highest that a node has taken as a proposal
+	lonely     bool      // some plan has left a node without peers
+	lostData   bool      // some disk has lost something
+	noted      bool      // a node has made a note in the present step
 	rosters    map[founding]view.Steward
 	harmed     map[replica]harm
 	leaderless map[founding]time.Duration // since when, after the faults

@@ -98,10 +98,13 @@ func (t *trial) side() []unit.NodeID {
 	return side
 }
 
+// maxStraggle is the longest that a bad network holds a message.
+const maxStraggle = 12 * time.Second
+
 func (t *trial) badNetwork() bool {
 	r, net := t.rand, &t.Net
 	net.Lose, net.Repeat, net.Delay = pick(r, 0, 0.02, 0.2, 0.5), pick(r, 0, 0.05, 0.3), pick(r, 0, 0.05, 0.3)
-	net.Straggle = world.Span{Max: t.millis(20, 300, 3000, 12000)}
+	net.Straggle = world.Span{Max: pick(r, maxStraggle, t.millis(20, 300, 3000), t.millis(20, 300, 3000))}
 	t.Logf("the network loses %v, repeats %v and delays %v by up to %v", net.Lose, net.Repeat, net.Delay, net.Straggle.Max)
 	t.later(2*t.spell(), t.goodNetwork)
 	return true

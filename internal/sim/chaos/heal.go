@@ -22,7 +22,7 @@ const (
 
 // heal ends every fault, and demands that the cluster comes back whole.
 func (t *trial) heal() {
-	t.calm = true
+	t.calm, t.calmAt = true, t.Now()
 	t.Logf("the faults end")
 	t.HealAll()
 	t.goodNetwork()

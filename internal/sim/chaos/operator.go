@@ -48,6 +48,9 @@ func (t *trial) propose(next *plan.Plan) {
 func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 	m.Do(func() {
 		if n := t.Node(m.ID); next.Version == n.Plan().Version+1 && n.ProposePlan(next) == nil {
+			if next.Rank().After(t.offered) {
+				t.offered = next.Rank()
+			}
 			t.Logf("n%d is offered plan %+v", m.ID, *next)
 		}
 	})
@@ -146,7 +149,7 @@ func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
 	switch {
 	case err != nil:
 	case s == plan.Arbiter:
-		if m := t.anyMachine(); m.Running() && p.Nodes[m.ID].State != plan.Retired {
+		if m := t.anyMachine(); t.mayRefoundArbiter() && m.Running() && p.Nodes[m.ID].State != plan.Retired {
 			t.proposeTo(m, next)
 		}
 	default:

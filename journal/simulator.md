@@ -1,0 +1,96 @@
+# The simulator: what to check, how hard to hit, and what it found
+
+## The problem
+
+The promises must hold through faults that real tests meet once in a long while, and a failure must replay. The core was
+written as a state machine for this, so the engine is small. The real decisions were what to check, and how to know that
+the faults reach far enough for a pass to mean something.
+
+## What to check
+
+Summing live reservations against capacity catches a bug only if the link is also full at that instant. So the checker
+also tests the inductive step after every step: for each edge and link, what is live plus the slack in hand is at most
+what the latest committed ledger holds for that edge. Over 300 seeds for each of 17 planted bugs, `overbooked` fired
+once. The per-edge rule fired, as `unbacked-quota` or `early-reclaim`, more than 500 times.
+
+The checker takes an edge's decisions to be in the order of `Submit`, which is stricter than what a client can know.
+A change that got no answer may have been made, so it counts only what holds either way, until a later answer settles it.
+That is what catches a return before the sync: the release is lost in the crash, a read shows the reservation again,
+and it counts as live against quota that has gone.
+
+## How hard to hit
+
+The first fault mix was independent faults, with a random subset of kinds in each seed. It passed 12,000 seeds but for two
+that broke the harness's own assumptions, and we took that for good news. Then we planted bugs. Seeds that failed, of 200:
+
+| Planted bug | Independent faults | With plots |
+| --- | --- | --- |
+| Answer before sync | 3 | 37 |
+| Return before sync | 0 | 0, then 8 of 400 once the plot also released in bulk |
+| No epoch or run check in the ledger | 0 | 1; later 3 of 300 |
+| No survey before voting | 0 | 6 |
+| Not found after a lost disk | 1 | 15 |
+
+A crash must land within a millisecond of a write, and the node must be back before the reservation expires. A plot
+(`chaos/plots.go`) lines such faults up with random timing: stall the disk and then cut the power; delay a node's
+messages past its restart; roll a replica back and move it to the minority's side. The same change made requests
+smaller and restarts quicker. The next 2,000 seeds found two real bugs that the 12,000 had missed.
+
+That lesson came twice. A separate check on real processes found a wrong answer (11 below) that 15,000 seeds with plots
+had not. One more plot found it in 7 seeds of 2,500.
+
+A dozen nodes with a hundred reservations never compact a log or ship it in pieces. Making those limits settings would
+put test switches in the product. Instead a test rewrites the constants on their way to the compiler, as it does for the
+planted bugs. That has found nothing so far. Without it, chaos runs 95% of the edge's statements and 96% of the replica's;
+the rest is mostly refusals of bad input.
+
+## Bugs found
+
+| | What happened | Cause |
+| --- | --- | --- |
+| 1 | A wiped edge said "not found" for live ids. | It counted as having lost its disk only if a witness remembered it, and its backups had been wiped too. |
+| 2 | A steward was founded twice in one generation. | A sole node's time was trusted one step before it was set, so a wiped disk was dated 1970. |
+| 3 | A reservation was shown with a blank link. | The plan's log was corrupt, and the edge answered before it had the plan back. |
+| 4 | A node woke from a suspension and granted short ttls. | It ignored a wall clock that had stepped back, even one that was still ahead of its own time. |
+| 5 | A node refused admits until it was restarted. | It had adopted a clock 0.22 s ahead, which one peer confirmed, and its time could never go back. Now time stands still until it is right. |
+| 6 | A steward lost committed entries after an old copy of a disk was restored. | The folder stopped counting as a copy at the edge's first sync. A crash before the replicas' tombstones were synced brought them back as current. |
+| 7 | A repeated `Reserve` was told that a live id had ended. | It had been restored from a backup that lacked its extension. |
+| 8 | 180,000 Raft messages passed between two nodes in about 50 ms. | A rolled-back follower refused every append, and each refusal drew more. We had met it a quarter of an hour earlier, perhaps: one run grew to 77 GB before there was a `storm` check. |
+| 9 | An edge rejected a request for ever, at 94% full with room in the pool. | Its ask was overtaken by a later report, the full resend was not urgent, and the gauge waited for an answer. |
+| 10 | One peer message made a node panic. | An unreadable Raft entry. The fuzzer took seconds. The replica now discards itself. |
+| 11 | As 7, on a rolled-back disk that no witness had answered yet. | "Ended" was said on the disk's own word. |
+| 12 | Two nodes with right wall clocks were 0.2 and 0.3 s behind, and trusted. | Peers confirmed each other's monotonic time, so errors that they shared added up. A unit test then showed 100 ppm of shared drift putting time 360 ms ahead in an hour, past the allowance. |
+
+## Counter-examples to the design
+
+- **An empty backup as a witness.** A disk was rolled back, one backup was cut off, and the other had nothing. Its "I
+  know nothing" vouched for the disk, and the edge admitted for a second until the first spoke. A restart now needs a
+  backup that remembers the edge, or the word of both.
+- **A rollback beside lost replicas.** Of three, one was corrupt and one rolled back, and the third had lagged. All three
+  answered the survey, so it ended, and committed entries were gone. Refusing would make every restart beside a wiped
+  member need an operator. It is now a stated assumption: the spoilt are a minority.
+- **A rollback just after a member is removed.** The removal was committed by the leader and the member that it
+  removed, which then discarded its log. The leader was rolled back, so nobody had the entry. The group stops, safely,
+  and must be refounded.
+- **Two losses across a change of members.** The leader of four removed a wiped member, and was wiped before the others
+  heard of the commit. Two of the three real voters were intact, but they knew only of four. This also needs refounding.
+- **A forked plan.** A change that added a link was committed as the Arbiter was lost, and the operator refounded it from
+  the plan before. Two nodes had the change, and refused the new plan for ever. Not fixed: the operator must refound
+  from the newest plan, and that must survive somewhere.
+- **Both clocks stopped.** A node cannot know that it has slept. It overbooks nothing and ends nothing early, but until
+  a peer answers it states expiries that may already have passed.
+
+## Wrong guesses
+
+- Most of the first 148 failures in 200 seeds were ours. Resuming a paused machine could set the world's time back.
+  The rest demanded that one edge reserve a whole link in one request, which tests the policy and not for leaks. The check
+  now has each edge reserve the slack that it holds, and accounts for every kilobit as live or in the pool.
+- To make an operator's attestation true, the harness wiped disks before it refounded a steward. That broke the other
+  stewards, whose rescue broke the first again.
+- We expected encoding and the event queue to dominate a full-size run. The queue is 3% of it. The profile is flat and
+  mostly cache misses in the 400 tables, so we left it.
+
+## What it does not cover
+
+The daemon, the transport and the log files, which it replaces. Runs of more than a few minutes, so drift is covered by a
+unit test alone. Peers that lie, except that one forged message must not cause a panic.
