@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v4"
@@ -58,10 +59,12 @@ func (c *benchCluster) start(cmd *cobra.Command, cfg *bench.Config) ([]local.Edg
 	}
 	t := cfg.Workload.Topology
 	cmd.PrintErrf("Starting %d edge processes that share %d links\n", len(t.Edges), len(t.Links))
+	began := time.Now()
 	cluster, err := local.Start(cmd.Context(), local.Config{Dir: c.dir, Topology: t})
 	if err != nil {
 		return nil, err
 	}
+	cmd.PrintErrf("Every edge can admit after %.1f s\n", time.Since(began).Seconds())
 	c.own, cfg.Fault = cluster, cluster.Fault
 	return cluster.Edges(), nil
 }

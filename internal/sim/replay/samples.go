@@ -37,7 +37,9 @@ func (p *player) sampleNodes() {
 	for _, m := range p.Machines {
 		if m.Up() {
 			e := m.Process.(edgeProcess).Edge()
-			p.rec.Samples = append(p.rec.Samples, record.Sample{At: p.now(), Edge: m.ID, Messages: m.Sent, Moved: e.Moved, Admitted: e.Admitted})
+			p.rec.Samples = append(p.rec.Samples, record.Sample{
+				At: p.now(), Edge: m.ID, Messages: m.Sent, Moved: e.Moved, Admitted: e.Admitted, Peers: len(m.Peers),
+			})
 		}
 	}
 	if left := p.rec.Duration - p.now(); left > 0 {

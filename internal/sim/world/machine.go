@@ -19,6 +19,8 @@ type Machine struct {
 	// Lag and LagIn are added to what it sends to other machines, and to what they send it.
 	Lag, LagIn time.Duration
 	Sent       [wire.Classes]uint64 // to other machines, since it last started
+	// Peers are the machines that it has sent to or heard from, since it last started.
+	Peers map[unit.NodeID]struct{}
 
 	world       *World
 	inbox       []input
@@ -63,6 +65,7 @@ func (m *Machine) Start() error {
 	w.Logf("n%d starts", m.ID)
 	m.Starts++
 	clear(m.Sent[:])
+	m.Peers = map[unit.NodeID]struct{}{}
 	for _, other := range w.Machines { // its connections are new
 		if int(m.ID) < len(other.lastArrival) {
 			other.lastArrival[m.ID] = 0

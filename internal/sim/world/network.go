@@ -43,6 +43,7 @@ func (n *Network) send(from *Machine, to unit.NodeID, m wire.Message) {
 		return
 	}
 	from.Sent[m.Class()]++
+	from.Peers[to] = struct{}{}
 	if n.Blocked != nil && n.Blocked(from.ID, to, m) {
 		return
 	}
@@ -94,6 +95,9 @@ func (n *Network) reencode(m wire.Message) wire.Message {
 
 func (n *Network) arrive(to *Machine, in *input) {
 	if to.Up() {
+		if in.from != to.ID {
+			to.Peers[in.from] = struct{}{}
+		}
 		to.give(in)
 	}
 }
