@@ -51,6 +51,7 @@ type Clock struct {
 	settled origin // the wall clock's origin when peers were last asked afresh
 	adopted bool   // origin came from a wall clock that peers confirmed
 	trusted bool
+	leapt   bool // only a leap of the wall clock, on which no peer has spoken yet, keeps it from being trusted
 
 	samples []sample
 	nonce   uint64
@@ -86,7 +87,10 @@ func (c *Clock) Advance(now unit.Instant) {
 	}
 	if c.wall.Sub(c.settled).Abs() > jump {
 		// A leap ahead is either a step or a suspension that the monotonic clock missed. Only peers can tell.
-		c.trusted = c.trusted && c.wall.Sub(c.origin) <= jump
+		// One that is taken back was neither, as when the process stopped between reading its two clocks.
+		was, lead := c.trusted || c.leapt, c.wall.Sub(c.origin)
+		c.trusted = c.trusted && lead <= jump || c.leapt && lead.Abs() <= jump
+		c.leapt = was && !c.trusted
 		c.askAfresh()
 		c.decide()
 	}
@@ -168,7 +172,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	if old := c.samples[i]; c.trusted && s.disputes(c.origin) && c.fresh(old) && !old.disputes(c.origin) {
 		c.askAfresh() // if this node was frozen, what the others said before is wrong as well
 	}
-	c.samples[i] = s
+	c.samples[i], c.leapt = s, false
 	c.decide()
 	c.tick()
 }

@@ -86,6 +86,15 @@ func TestStepWhileRunningIsIgnored(t *testing.T) {
 	}
 }
 
+func TestALeapThatIsTakenBackNeedsNoPeer(t *testing.T) {
+	b := newBench(0)
+	b.run(time.Second, true)
+	b.Advance(unit.Instant{Wall: b.reading.Wall.Add(time.Minute), Mono: b.reading.Mono})
+	b.expect(t, false)
+	b.run(time.Second, false)
+	b.expect(t, true)
+}
+
 func TestSuspensionIsNoticed(t *testing.T) {
 	for _, wallRan := range []bool{true, false} {
 		b := newBench(0)
