@@ -16,8 +16,9 @@ import (
 )
 
 var (
-	errWrong = errors.New("FAIL: a promise was broken, or a trial proved nothing")
-	errSlow  = errors.New("SLOW: every answer was right, but a target of time was missed or could not be judged")
+	errWrong  = errors.New("FAIL: a promise was broken, or a trial proved nothing")
+	errSlow   = errors.New("SLOW: every answer was right, but a target of time was missed or could not be judged")
+	errLimits = errors.New("LIMITS: everything held but for the limits that the guarantees state, shown above")
 )
 
 func main() {
@@ -30,26 +31,37 @@ func main() {
 		return
 	}
 	fmt.Fprintln(os.Stderr, err)
-	if errors.Is(err, errSlow) {
+	switch {
+	case errors.Is(err, errLimits):
+		os.Exit(4)
+	case errors.Is(err, errSlow):
 		os.Exit(3)
+	default:
+		os.Exit(1)
 	}
-	os.Exit(1)
 }
 
 // conclude gives the worst that any of the verdicts shows.
 func conclude(verdicts ...verdict.Verdict) error {
-	slow, judged := false, 0
+	slow, limits, judged := false, false, 0
 	for _, v := range verdicts {
 		for name := range v.Violations {
-			if !name.OfTime() {
+			switch {
+			case name.Documented():
+				limits = true
+			case name.OfTime():
+				slow = true
+			default:
 				return errWrong
 			}
-			slow = true
 		}
 		judged += v.Evidence[verdict.LatenciesJudged]
 	}
 	if slow || judged == 0 {
 		return errSlow
+	}
+	if limits {
+		return errLimits
 	}
 	fmt.Println("PASS")
 	return nil

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -75,7 +76,7 @@ func newLoadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		load, err := traffic.Start(cmd.Context(), network, access, f.scale, seed)
+		load, err := traffic.Start(context.WithoutCancel(cmd.Context()), network, access, f.scale, seed)
 		if err != nil {
 			return err
 		}

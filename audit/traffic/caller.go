@@ -33,7 +33,7 @@ func (c caller) call(op history.Op) history.Op {
 	} else {
 		op.Done, op.Outcome = op.Sent, history.Unsent
 	}
-	c.note(func(r *history.Record) { r.Ops = append(r.Ops, op) })
+	c.noteOp(op)
 	return op
 }
 

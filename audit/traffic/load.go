@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ type Load struct {
 
 	mu     sync.Mutex
 	record history.Record
+	filled [][]history.Op
 }
 
 // Start begins the load, at scale times BaseRate. It runs until Stop.
@@ -79,7 +81,7 @@ func (l *Load) Stop() (*history.Record, error) {
 	l.sleep(time.Second)
 	l.cancel()
 	l.workers.Wait()
-	l.record.Length = length
+	l.record.Length, l.record.Ops = length, slices.Concat(append(l.filled, l.record.Ops)...)
 	return &l.record, l.hangUp()
 }
 
@@ -126,4 +128,14 @@ func (l *Load) note(change func(*history.Record)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	change(&l.record)
+}
+
+// noteOp keeps calls in blocks. Growing one slice stalls every caller while it is copied.
+func (l *Load) noteOp(op history.Op) {
+	l.note(func(r *history.Record) {
+		if len(r.Ops) == cap(r.Ops) {
+			l.filled, r.Ops = append(l.filled, r.Ops), make([]history.Op, 0, 1024)
+		}
+		r.Ops = append(r.Ops, op)
+	})
 }

@@ -45,7 +45,9 @@ func (j *judge) checkIDs(edge string) {
 		for _, op := range s {
 			if name, why := j.checkAnswer(s, op); name != "" {
 				j.violate(name, "%s %s: the %s at %.3f %s%v", edge, id, op.Call, op.Sent.Seconds(), why, s)
-				break // what follows would rest on a wrong answer
+				if !name.Documented() {
+					break // what follows would rest on a wrong answer
+				}
 			}
 		}
 		j.addHolds(s)
@@ -260,6 +262,8 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case diskLost && !live(k.kept):
 		j.Evidence[forgotten]++
 		return "", ""
+	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s[0], op):
+		return LimitRejectsLive, "rejects a live id that its old disk never saw"
 	case diskLost && op.Outcome == history.Rejected:
 		return StaleAnswer, "rejects a live id, as if nothing were reserved"
 	case diskLost:

@@ -102,17 +102,47 @@ func (j *judge) checkReturn(f history.Fault) {
 
 // checkThaw finds quota that stays frozen in settled time, whatever faults came before.
 func (j *judge) checkThaw() {
-	var worst string
-	var late time.Duration
+	worst := map[Name]string{}
+	latest := map[Name]time.Duration{}
 	for _, seen := range j.Links {
 		for edge, horizon := range seen.Frozen {
-			if seen.Sent-horizon > max(late, recovery) && j.settled(&history.Op{Sent: seen.Sent, Done: seen.Done}) {
-				late = seen.Sent - horizon
-				worst = fmt.Sprintf("%s's quota on %s was still frozen at %.2f, in settled time", edge, seen.Link, seen.Sent.Seconds())
+			late := seen.Sent - horizon
+			if late <= recovery || !j.settled(&history.Op{Sent: seen.Sent, Done: seen.Done}) {
+				continue
+			}
+			name := QuotaStuck
+			if late <= recovery+j.outage(span{horizon - j.Network.Reach(), seen.Sent}) {
+				name = LimitLateQuota
+				j.overdue[seen.Link] = append(j.overdue[seen.Link], span{seen.Sent - sampling, seen.Done + sampling})
+			}
+			if late > latest[name] {
+				latest[name] = late
+				worst[name] = fmt.Sprintf("%s's quota on %s was still frozen at %.2f, %v past its horizon", edge, seen.Link, seen.Sent.Seconds(), late.Round(time.Millisecond))
 			}
 		}
 	}
-	if late > 0 {
-		j.violate(QuotaStuck, "%s, %v past its horizon", worst, late.Round(time.Millisecond))
+	for name, text := range worst {
+		j.violate(name, "%s", text)
 	}
+}
+
+// sampling is about the longest gap between two answers about a link.
+const sampling = 500 * time.Millisecond
+
+// outage is how much of the span a steward may have been down: three edges were silent, or
+// had been in the last second.
+func (j *judge) outage(s span) (total time.Duration) {
+	const tick = 50 * time.Millisecond
+	for at := s.from; at < s.to; at += tick {
+		silent := 0
+		for _, f := range j.Faults {
+			if f.Silences() && f.Overlaps(at-refillLimit, at) {
+				silent += len(f.Edges)
+			}
+		}
+		if silent >= 3 {
+			total += tick
+		}
+	}
+	return total
 }

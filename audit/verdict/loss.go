@@ -78,3 +78,17 @@ func (j *judge) mayForget(answer, later *history.Op) bool {
 	}
 	return false
 }
+
+// rolledBackPast reports whether, by the later call, the edge's disk had been rolled back in place
+// to a snapshot from before the earlier one was answered.
+func (j *judge) rolledBackPast(earlier, later *history.Op) bool {
+	var snapshot time.Duration
+	return j.between(earlier, later, func(f history.Fault) bool {
+		for _, o := range j.Faults {
+			if o.Label == "snapshot" && o.Hits(later.Edge) && o.Start < f.Start {
+				snapshot = o.Start
+			}
+		}
+		return f.Label == "rollback" && snapshot < earlier.Done
+	})
+}

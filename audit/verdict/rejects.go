@@ -36,7 +36,7 @@ func (j *judge) checkRejects() {
 	for id := range j.Network.Links {
 		live[id], held[id] = sum(j.holds[id], whenLive), sum(j.holds[id], whenHeld)
 	}
-	var tries, wrong, byLive, thin int
+	var tries, wrong, byLive, thin, overdue int
 	var examples story
 	causes := map[string]int{}
 	for i := range j.Ops {
@@ -57,6 +57,10 @@ func (j *judge) checkRejects() {
 			}
 			continue
 		}
+		if slices.ContainsFunc(j.overdue[op.Link], func(s span) bool { return s.from < op.Sent && op.Sent < s.to }) && hadRoom(held) {
+			overdue++
+			continue
+		}
 		tries++
 		if hadRoom(live) {
 			byLive++
@@ -66,6 +70,9 @@ func (j *judge) checkRejects() {
 			causes[fmt.Sprintf("%03.0fs %s %s %s", op.Sent.Seconds()-0.5, op.Outcome, op.Reason, op.Link)]++
 			examples = append(examples, op)
 		}
+	}
+	if overdue > 0 {
+		j.violate(LimitLateQuota, "%d false rejects while quota was overdue", overdue)
 	}
 	j.Evidence[settledTries] = tries
 	j.figure("settled false rejects: %d of %d (%d counting only what was live), and %d on the thin link", wrong, tries, byLive, thin)

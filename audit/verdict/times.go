@@ -67,22 +67,23 @@ func (j *judge) alone(f history.Fault) bool {
 	})
 }
 
-// withinRegionOutage reports whether f is a restart that ended while a region was dead, with no
-// other trouble about. The core's steward then has a majority, and every edge a backup.
-func (j *judge) withinRegionOutage(f history.Fault) bool {
+// regionOutageAround finds the dead region during which f, a restart, came with no other trouble
+// about. The core's steward then has a majority, and every edge a backup.
+func (j *judge) regionOutageAround(f history.Fault) (outage history.Fault, ok bool) {
 	dead := 0
 	for _, o := range j.Faults {
 		switch {
 		case !o.Overlaps(f.Start-recovery, f.Ended+recovery):
 		case o.Kind != history.Crash || len(o.Edges) != 3:
-			return false
+			return outage, false
 		case o.Began < f.Start && f.Ended+recovery < o.Ending:
+			outage = o
 			dead++
-		case (o.Ended - f.Ended).Abs() > backupLag:
-			return false
+		case (o.Ended - f.Ended).Abs() > refillLimit:
+			return outage, false
 		}
 	}
-	return dead == 1
+	return outage, dead == 1
 }
 
 // checkFault shows that a fault landed, and holds one that came alone to the targets of time.
@@ -97,14 +98,17 @@ func (j *judge) checkFault(f history.Fault) {
 			}
 		}
 	}
-	if f.Kind == history.Crash && j.withinRegionOutage(f) {
+	if outage, ok := j.regionOutageAround(f); ok {
 		j.Evidence[RestartsInOutage]++
-		j.checkResumes(f)
+		j.checkResumes(f, LimitFourOfFive)
+		f.Ending, f.Ended = outage.Ending, outage.Ended
+		j.checkResumes(f, SlowRestart)
+		return
 	}
 	if f.Kind == history.Shift || !j.alone(f) {
 		return
 	}
-	j.checkResumes(f)
+	j.checkResumes(f, SlowRestart)
 	if !f.Silences() {
 		return
 	}
@@ -118,7 +122,7 @@ func (j *judge) checkFault(f history.Fault) {
 }
 
 // checkResumes times each edge's first admit after the repair.
-func (j *judge) checkResumes(f history.Fault) {
+func (j *judge) checkResumes(f history.Fault, name Name) {
 	var slowest time.Duration
 	for _, edge := range f.Edges {
 		first, standing := history.Never, map[string]bool{}
@@ -139,7 +143,7 @@ func (j *judge) checkResumes(f history.Fault) {
 	if f.Kind == history.Crash && len(f.Edges) == 1 {
 		limit = restartLimit
 	}
-	j.within(SlowRestart, slowest, limit, fmt.Sprintf("%v: first admit after the repair", f))
+	j.within(name, slowest, limit, fmt.Sprintf("%v: first admit after the repair", f))
 }
 
 // checkCutOff compares a cut-off edge, while its lease lasts, with itself before the cut.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"headroom/audit/history"
@@ -43,6 +44,16 @@ const (
 	SlowRefill   Name = "slow-refill"
 	SlowRestart  Name = "slow-restart"
 )
+
+// Misses that the guarantees own up to. Each is drawn as narrowly as they draw it.
+const (
+	LimitRejectsLive Name = "limit:rejects-live"
+	LimitLateQuota   Name = "limit:late-quota"
+	LimitFourOfFive  Name = "limit:four-of-five"
+)
+
+// Documented reports whether the guarantees state the miss as a limit.
+func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") }
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
@@ -81,16 +92,17 @@ type Verdict struct {
 type judge struct {
 	*history.Record
 	Verdict
-	byEdge map[string][]*history.Op // in the order sent
-	holds  map[string][]hold        // by link
-	losses []loss
+	byEdge  map[string][]*history.Op // in the order sent
+	holds   map[string][]hold        // by link
+	losses  []loss
+	overdue map[string][]span // by link: when quota was frozen within LimitLateQuota
 }
 
 // Judge checks the record. It is empty if it lacks any of the needed kinds of evidence.
 func Judge(r *history.Record, needs ...string) Verdict {
 	j := &judge{
 		Record: r, Verdict: Verdict{Violations: map[Name][]string{}, Evidence: map[string]int{}},
-		byEdge: map[string][]*history.Op{}, holds: map[string][]hold{},
+		byEdge: map[string][]*history.Op{}, holds: map[string][]hold{}, overdue: map[string][]span{},
 	}
 	slices.SortStableFunc(r.Ops, func(a, b history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
 	slices.SortStableFunc(r.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
@@ -149,7 +161,11 @@ func (v Verdict) Print(w io.Writer, examples int) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(v.Violations)) {
 		found := v.Violations[name]
-		fmt.Fprintf(w, "VIOLATION %s: %d\n", name, len(found))
+		heading := "VIOLATION"
+		if name.Documented() {
+			heading = "DOCUMENTED"
+		}
+		fmt.Fprintf(w, "%s %s: %d\n", heading, name, len(found))
 		for _, text := range found[:min(examples, len(found))] {
 			fmt.Fprintln(w, "   ", text)
 		}

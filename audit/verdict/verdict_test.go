@@ -64,6 +64,19 @@ func (s *script) fault(kind history.FaultKind, label string, from, to float64) {
 	s.admit(to+0.5, fmt.Sprint("a-after-", to), 1, to+0.6).First = true
 }
 
+func (s *script) outage(from, to float64) {
+	s.fault(history.Crash, "kill", from, to)
+	s.Faults[0].Edges = []string{"a", "b", "c"}
+	s.admit(to+0.5, "b-after", 1, to+0.6).First = true
+	s.admit(to+0.5, "c-after", 1, to+0.6).First = true
+}
+
+func (s *script) rolledBack(snapshot float64) {
+	s.Faults = append(s.Faults, history.Fault{Kind: history.Pause, Label: "snapshot", Edges: []string{"a"}, Start: at(snapshot), Began: at(snapshot), Ending: at(snapshot), Ended: at(snapshot)})
+	s.fault(history.DiskLoss, "rollback", 2, 3)
+	s.refuse(3.1, "a1", 60, history.Rejected).Reason = "REASON_CATCHING_UP"
+}
+
 func (s *script) steward(when, frozenUntil float64) {
 	seen := history.LinkStatus{Link: "wide", Leader: "b", Sent: at(when), Done: at(when)}
 	if frozenUntil > 0 {
@@ -135,6 +148,8 @@ var cases = []struct {
 		s.call(4, history.Get, "a1", history.NotFound)
 	}},
 	{"repeat rejected after a wipe", StaleAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.refuse(3.1, "a1", 60, history.Rejected) }},
+	{"repeat rejected by an old disk that never saw it", LimitRejectsLive, func(s *script) { s.rolledBack(0.5) }},
+	{"repeat rejected by an old disk that has it", StaleAnswer, func(s *script) { s.rolledBack(1.5) }},
 	{"an old disk answers", StaleAnswer, func(s *script) {
 		s.call(1.5, history.Release, "a1", history.Released)
 		s.fault(history.DiskLoss, "rollback", 2, 3)
@@ -202,6 +217,8 @@ var cases = []struct {
 		s.steward(11, 0)
 	}},
 	{"shown back late", QuotaStuck, func(s *script) { s.fault(history.Crash, "kill", 2, 20); s.steward(14.1, 12) }},
+	{"late by an outage", LimitLateQuota, func(s *script) { s.outage(3, 8); s.steward(19, 12) }},
+	{"later than that", QuotaStuck, func(s *script) { s.outage(3, 8); s.steward(20.5, 12) }},
 	{"never back", QuotaStuck, func(s *script) { s.steward(50, 12) }},
 
 	{"rejected without room", right, func(s *script) { s.refuse(3, "b1", 41, history.Rejected).First = true }},
