@@ -56,7 +56,7 @@ by rate. Busy edges keep their random spread, so that a loaded leader gets no bu
 | 95th percentile | 105, then 82 | 59, then 49 |
 | Busiest | 372, then 150 | 216, then 85 |
 
-Half of what is left on the busiest is the renewals themselves, which only a longer period would reduce.
+On 400 real idle processes the busiest then used 1.5% of a core, and the median 0.5%.
 
 Sending appends at once to only two followers would halve an entry's messages. It was not built: it makes every refill
 wait for the slower of two given disks, and on `steady` at full size Raft sends only 0.65 messages a request.

@@ -27,6 +27,7 @@ type Group struct {
 	generation unit.Generation
 	id         wire.ReplicaID
 	raft       *raft.RawNode
+	stirred    bool       // the library may have output that has not been absorbed
 	ballot     uint64     // random; marks the votes that this run asked for
 	answering  *wire.Raft // while the library handles it
 	machine    Machine    // nil until the replica has data
@@ -107,6 +108,7 @@ func (g *Group) Propose(entry []byte) bool {
 		return false
 	}
 	o.unapplied++
+	g.stirred = true
 	return true
 }
 
@@ -216,8 +218,9 @@ func (g *Group) memberGone(m *wire.RaftNotice) {
 
 // flush does all that is due, and returns when there will be more.
 func (g *Group) flush() unit.Mono {
-	g.absorb()
-	g.release()
+	if g.release(); g.stirred { // a flush follows every request, so it must cost next to nothing
+		g.absorb()
+	}
 	if g.host.now >= g.due() && !g.dropped() {
 		g.runTimers()
 		g.absorb()

@@ -67,6 +67,7 @@ func (g *Group) absorb() {
 			g.dispatch(m)
 		}
 	}
+	g.stirred = false
 }
 
 func (g *Group) takeState(rd *raft.Ready) {
@@ -235,11 +236,11 @@ func (g *Group) release() {
 			g.host.Env.Send(m.out.Routing().To.Node(), m.out)
 		default:
 			_ = g.raft.Step(m.local)
+			g.stirred = true
 		}
 	}
 	clear(g.held[len(waiting):])
 	g.held = waiting
-	g.absorb()
 }
 
 // write puts everything that has changed into one frame.

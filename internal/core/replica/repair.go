@@ -199,7 +199,7 @@ func (g *Group) offered(id wire.ReplicaID) {
 
 func (g *Group) propose(what pb.ConfChangeType, id wire.ReplicaID) {
 	o := g.office
-	o.search = search{}
+	o.search, g.stirred = search{}, true
 	o.changing = g.raft.ProposeConfChange(&pb.ConfChange{Type: what.Enum(), NodeId: new(uint64(id))}) == nil
 }
 
