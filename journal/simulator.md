@@ -21,7 +21,7 @@ and it counts as live against quota that has gone.
 ## How hard to hit
 
 The first fault mix was independent faults, with a random subset of kinds in each seed. It passed 12,000 seeds but for two
-that broke the harness's own assumptions, and we took that for good news. Then we planted bugs. Seeds that failed, of 200:
+that lay outside the assumptions, and we took that for good news. Then we planted bugs. Seeds that failed, of 200:
 
 | Planted bug | Independent faults | With plots |
 | --- | --- | --- |
@@ -74,6 +74,9 @@ the rest is mostly refusals of bad input.
   and must be refounded.
 - **Two losses across a change of members.** The leader of four removed a wiped member, and was wiped before the others
   heard of the commit. Two of the three real voters were intact, but they knew only of four. This also needs refounding.
+- **Retiring a member that was only just removed.** The leader of two removed the other and crashed before it had saved
+  the commit. It needed that member's vote once more, and the harness had retired it. The real command asks a living leader,
+  which leaves only the time of one sync for this; the harness now does the same.
 - **A forked plan.** A change that added a link was committed as the Arbiter was lost, and the operator refounded it from
   the plan before. Two nodes had the change, and refused the new plan for ever. Not fixed: the operator must refound
   from the newest plan, and that must survive somewhere.

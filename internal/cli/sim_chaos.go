@@ -45,6 +45,7 @@ func (f *chaosFlags) run(cmd *cobra.Command, first uint64, asJSON bool) error {
 		summary = chaos.RunMany(cmd.Context(), first, f.seeds, func(o chaos.Outcome) {
 			if done++; o.Violation != nil {
 				failed++
+				cmd.PrintErrf("Seed %d failed: %s\n", o.Seed, o.Violation.Name)
 			}
 			if due() {
 				cmd.PrintErrf("Ran %s of %s seeds; %d failed\n", report.Count(done), report.Count(int64(f.seeds)), failed)

@@ -72,11 +72,12 @@ func (t *trial) retire() bool {
 	return false
 }
 
+// holdsNothing is the check that 'headroom retire' makes: every steward's leader must say so.
 func (t *trial) holdsNothing(id unit.NodeID) bool {
 	p := t.Plan()
 	for s := range p.Stewards {
-		v, members := t.Check.Ledger(unit.StewardID(s)), t.roster(unit.StewardID(s))
-		if v.Plan != p.Version || v.Generation != p.Stewards[s].Generation || slices.Contains(members.Voters, id) || slices.Contains(members.Learners, id) ||
+		_, v, led := t.Leader(unit.StewardID(s))
+		if !led || v.Plan != p.Version || slices.Contains(v.Voters, id) || slices.Contains(v.Learners, id) ||
 			slices.ContainsFunc(v.Edges, func(e view.Standing) bool { return e.Node == id && e.Quota > 0 }) {
 			return false
 		}

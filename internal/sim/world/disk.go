@@ -145,9 +145,6 @@ func (d *Disk) contents() map[disk.LogID]disk.Contents {
 	return logs
 }
 
-// Health is how the disk treats writes now.
-func (d *Disk) Health() Health { return d.health }
-
 // SetHealth breaks or mends the disk.
 func (d *Disk) SetHealth(h Health) {
 	d.health = h
