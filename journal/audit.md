@@ -1,0 +1,48 @@
+# A check written from outside
+
+**Problem.** The simulator's checker and `headroom judge` share their authors' idea of a right answer. `audit/` was
+written by a model that had read only the promises, the interface, the manual and the `.proto` files.
+
+## Choices
+
+- **Every answer on an id is judged, not only a read-back at the end.** All three wrong answers below lay in the moments
+  between a restart and its restore, which a read-back once the edge is up never sees.
+- **Early reclaim from the clients' record.** Overbooking alone is blind for the last `lease` before a horizon, since a
+  dead edge's reservations have expired by then. So what was live when the edge fell silent is counted as held until its
+  horizon. To try it, the horizons in two real records were moved later: nothing was found at +1.0 s, and 4, 9 and 13
+  violations at +1.5, +2 and +3 s. Reclaim really comes at +1.1 s, so it sees a reclaim about 0.4 s early.
+- **Batons to time refills.** Ordinary load is admitted from slack and says nothing of the steward. Two edges that take
+  turns at 60% of a link need a transfer for each turn.
+- **Reserved includes the 250 ms after an expiry.** With ttls of 6 s, 2 to 6% of settled requests are false rejects
+  by live reservations alone, and almost none once the documented 250 ms and the calls in flight count. Both are printed.
+
+## What it found
+
+At 97027cb and 60d30cd nothing was overbooked, lost or reclaimed early. But:
+
+| | Seen | Outcome |
+| --- | --- | --- |
+| A | While a lost disk was being restored, a repeated Reserve of a live id was *rejected*; then Get showed it live. | Fixed. What remains is `limit:rejects-live`. |
+| B | A disk rolled back in place answered from its old state, marked `unconfirmed`: 105 stale answers in 2 s while cut off. | Fixed: `unavailable` until a backup vouches. |
+| D | That disk said "released or expired", unmarked, of an id whose Extend it had lost. | Fixed. |
+| C | After 11 s without a majority, a dead edge's quota came back 12 s late, with 248 false rejects. In a random mix, 21 s late. | Kept, and documented: `limit:late-quota`. |
+| E | With one region dead, restarting the others left the core's steward leaderless with three of five members up. | Kept, and documented: `limit:four-of-five`. |
+
+The three limits began as violations. They were set apart after the guarantees were changed to state them, each with a
+bound past which it is a violation again, and they still keep the exit code from 0.
+
+## Mistakes in the check
+
+- It took an id's first Reserve for its terms. But a wipe may take an admit of the last 100 ms, and a Reserve with other
+  terms is then rightly admitted. The terms are now those of the first admit that no lost disk may have taken.
+- Its record was one growing slice under a lock. Seconds with a p99 of 100 ms were mostly the load's own delay in
+  sending, up to 93 ms. The record is now kept in blocks, and that delay is printed.
+- The first full disk harmed nothing: a grown log reuses its files, and the edge admitted through 12 s of it and a power
+  loss. `hosts.sh` now also fills the disk under a young log, and fails unless a write did.
+
+## Not shown
+
+- Promise 3's 5 ms. The machine was shared, at a load of 20 to 200 on 32 cores. The best run had a p99 of 2.9 ms on a cut-off
+  edge, and others 5 to 150 ms. A cut-off edge's median was never more than 0.7 ms above its neighbours'.
+- Separate machines, clock steps and reordered packets. No machines could be had, so `hosts.sh` uses network namespaces and
+  loop disks, which share one clock.
