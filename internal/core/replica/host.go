@@ -92,7 +92,7 @@ func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mo
 		if id.Kind != disk.Replica {
 			continue
 		}
-		if err := h.slot(unit.StewardID(id.N)).recover(logs[id]); err != nil {
+		if err := h.slot(unit.StewardID(id.N)).recover(logs[id], logs[disk.LogID{Kind: disk.Plan}].Damaged); err != nil {
 			return nil, fmt.Errorf("the replica of steward %d: %w", id.N, err)
 		}
 	}
@@ -102,7 +102,13 @@ func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mo
 
 // SetPlan adopts a newer plan.
 func (h *Host) SetPlan(p *plan.Plan) {
+	newer := p != h.plan
 	h.plan = p
+	for _, s := range h.slots {
+		if s.unburied && newer {
+			s.bury(false)
+		}
+	}
 	for i := range p.Stewards {
 		id := unit.StewardID(i)
 		if _, ok := h.find(id); ok || slices.Contains(p.Stewards[i].Founders, h.Self) {

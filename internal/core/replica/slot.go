@@ -31,6 +31,7 @@ type slot struct {
 	dormant *durable // found on disk, and waiting for the plan to reach its generation
 
 	used       bool // the log holds a replica or a tombstone of this generation
+	unburied   bool // the log is damaged, and has no tombstone yet
 	generation unit.Generation
 	tombstone  wire.Settled // what a discarded replica last knew
 
@@ -39,7 +40,7 @@ type slot struct {
 }
 
 // recover takes in the log as it was found at start.
-func (s *slot) recover(c disk.Contents) error {
+func (s *slot) recover(c disk.Contents, planLost bool) error {
 	if len(c.Frames) == 0 && !c.Damaged {
 		return nil
 	}
@@ -48,10 +49,7 @@ func (s *slot) recover(c disk.Contents) error {
 		return err
 	}
 	if err != nil {
-		if stewards := s.host.plan.Stewards; int(s.steward) < len(stewards) {
-			s.generation = stewards[s.steward].Generation
-		}
-		s.discard("its log is damaged", wire.Settled{})
+		s.bury(planLost)
 		return nil
 	}
 	s.used, s.generation = true, d.generation
@@ -64,6 +62,17 @@ func (s *slot) recover(c disk.Contents) error {
 		s.dormant = d
 	}
 	return nil
+}
+
+// bury gives up a damaged log, which may have been of any generation that the node knew of.
+// If the plan was lost too, the tombstone waits for the next one, and the log stays damaged meanwhile.
+func (s *slot) bury(planLost bool) {
+	if stewards := s.host.plan.Stewards; int(s.steward) < len(stewards) {
+		s.generation = stewards[s.steward].Generation
+	}
+	if s.used, s.unburied = true, planLost; !planLost {
+		s.discard("its log is damaged", wire.Settled{})
+	}
 }
 
 // obey drops, starts or founds the replica, as the plan has it.
@@ -129,7 +138,7 @@ func (s *slot) write(r *record) {
 	if s.written == s.saved {
 		s.waitingSince = s.host.now
 	}
-	s.used = true
+	s.used, s.unburied = true, false
 	s.written++
 	whole, data := r.Snapshot != nil, r.encode()
 	s.host.Env.Write(disk.LogID{Kind: disk.Replica, N: uint32(s.steward)}, disk.Frame{Base: whole, Trim: whole, Data: data})
