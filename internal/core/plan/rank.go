@@ -32,6 +32,17 @@ func (p *Plan) Renewal() time.Duration {
 // Holders lists the edges that may hold quota on the link.
 func (l *Link) Holders() []unit.NodeID { return slices.Concat(l.Sharers, l.Former) }
 
+// Unretired lists the nodes that may still be running.
+func (p *Plan) Unretired() []unit.NodeID {
+	var ids []unit.NodeID
+	for i := range p.Nodes {
+		if p.Nodes[i].State != Retired {
+			ids = append(ids, unit.NodeID(i))
+		}
+	}
+	return ids
+}
+
 // Follows checks that p may replace old: it is of the same cluster, and every id in either is valid in p.
 func (p *Plan) Follows(old *Plan) error {
 	if p.Cluster != old.Cluster {
@@ -41,8 +52,8 @@ func (p *Plan) Follows(old *Plan) error {
 		return errors.New("the plan drops nodes, links or stewards")
 	}
 	for i := range old.Links {
-		if p.Links[i].Steward != old.Links[i].Steward {
-			return fmt.Errorf("the plan moves link %q to another steward", old.Links[i].Name)
+		if p.Links[i].Steward != old.Links[i].Steward || p.Links[i].Name != old.Links[i].Name {
+			return fmt.Errorf("the plan gives link %q's number to another link or steward", old.Links[i].Name)
 		}
 	}
 	if p.MaxTTL <= 0 || p.Lease <= 0 || !p.closed() {

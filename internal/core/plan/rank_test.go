@@ -1,0 +1,36 @@
+package plan
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+func sample() *Plan {
+	return &Plan{
+		Cluster: "c", Version: 1, MaxTTL: time.Hour, Lease: time.Minute,
+		Nodes:    []Node{{Name: "e", Paths: []Path{{Name: "p", Links: []unit.LinkID{0}}}}},
+		Links:    []Link{{Name: "core", Capacity: unit.Gbps, Sharers: []unit.NodeID{0}}},
+		Stewards: []Steward{{Founders: []unit.NodeID{0}}},
+	}
+}
+
+func TestFollows(t *testing.T) {
+	if err := sample().Follows(sample()); err != nil {
+		t.Fatal(err)
+	}
+	for want, spoil := range map[string]func(*Plan){
+		"another cluster": func(p *Plan) { p.Cluster = "d" },
+		"drops":           func(p *Plan) { p.Links = nil },
+		"another link":    func(p *Plan) { p.Links[0].Name = "metro" },
+		"malformed":       func(p *Plan) { p.Nodes[0].Backups = []unit.NodeID{1} },
+	} {
+		next := sample()
+		spoil(next)
+		if err := next.Follows(sample()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("error %v, want one that says %q", err, want)
+		}
+	}
+}
