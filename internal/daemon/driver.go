@@ -240,5 +240,3 @@ func (e effects) Answer(t call.Ticket, a *call.Answer) {
 		e.tickets.answer(t, a)
 	}
 }
-
-func (e effects) Note(event string, args ...any) { e.log.Info(event, args...) }

@@ -32,7 +32,7 @@ func (h *health) problem() string {
 	h.backend.Do(func(c Core) { edge = c.Edge() })
 	switch {
 	case !edge.Ready:
-		return "not ready: " + edge.Waiting
+		return "not ready: it is waiting for " + edge.Waiting
 	case edge.DiskStalled:
 		return "the disk is not saving"
 	case !edge.Clock.Trusted:

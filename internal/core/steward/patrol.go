@@ -53,7 +53,7 @@ func (l *leader) reclaim(s *session, a *ledger.Account) {
 	}
 	l.tick()
 	if l.change(s, ledger.Op{Reclaim: &ledger.Reclaim{Node: s.node, Horizon: a.Deadline.Horizon, Now: l.site.Clock.Now()}}) {
-		l.site.Env.Note("reclaiming a silent edge's quota", "steward", l.name.Steward, "edge", s.node)
+		l.site.Env.Note("reclaiming a silent edge's quota", "steward", l.name.Steward, "holder", s.node)
 		l.loseTouch(s)
 	}
 }
