@@ -197,6 +197,16 @@ func TestBrokenStreamAccountsForEveryOperation(t *testing.T) {
 	}
 }
 
+func TestResultError(t *testing.T) {
+	failed := &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(codes.NotFound), Message: "gone"}}}
+	if s := status.Convert(client.ResultError(failed)); s.Code() != codes.NotFound || s.Message() != "gone" {
+		t.Errorf("got %v", s)
+	}
+	if err := client.ResultError(&v1.Result{Result: &v1.Result_Released{}}); err != nil {
+		t.Errorf("a success gave %v", err)
+	}
+}
+
 func TestAddresses(t *testing.T) {
 	for address, want := range map[string]string{
 		"127.0.0.1:7101":         "http://127.0.0.1:7101",

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,7 +9,6 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/nodedir"
 	"headroom/internal/pki"
-	"headroom/internal/placement"
 )
 
 // certFlags are shared by the subcommands of cert.
@@ -41,7 +39,7 @@ connection.`,
 				return err
 			}
 			if len(ids) == 0 {
-				ids = cluster.Nodes()
+				ids = cluster.Plan.Unretired()
 			}
 			paths, err := cluster.Renew(ids, f.validity())
 			for _, path := range paths {
@@ -83,8 +81,8 @@ func (f *certFlags) open(edges []string) (*nodedir.Cluster, []unit.NodeID, error
 	}
 	var ids []unit.NodeID
 	for _, name := range edges {
-		id, ok := placement.NodeNamed(cluster.Plan, name)
-		if !ok || !slices.Contains(cluster.Nodes(), id) {
+		id, ok := cluster.NodeNamed(name)
+		if !ok {
 			return nil, nil, fmt.Errorf("the cluster in %s has no edge %.70q", f.dir, name)
 		}
 		ids = append(ids, id)

@@ -20,7 +20,7 @@ func newFaultCommand() *cobra.Command {
 region:NAME or all. Nodes started with 'headroom edge' accept no such command.
 
   kill      end the process at once; it stays down until restart
-  restart   start it again, killing it first if it runs
+  restart   start it again, killing it first if it runs; returns once it listens
   pause     freeze the process, until resume
   cut       drop its traffic with nodes outside the target, until heal; clients still reach it.
             With all, every edge is cut from every other
@@ -30,22 +30,6 @@ region:NAME or all. Nodes started with 'headroom edge' accept no such command.
   restore   put that copy back in place of a killed edge's data`,
 		Example: "  headroom fault cut region:north\n  headroom fault heal all --dir /tmp/trial",
 		Args:    cobra.RangeArgs(2, 3),
-		ValidArgsFunction: func(_ *cobra.Command, args []string, _ string) (words []string, _ cobra.ShellCompDirective) {
-			switch len(args) {
-			case 0:
-				for _, action := range workload.Actions {
-					if action != workload.Clock && action != workload.Shift {
-						words = append(words, string(action))
-					}
-				}
-			case 1:
-				edges, _ := local.ReadEdges(dir) // without a cluster there is nothing to offer
-				for _, edge := range edges {
-					words = append(words, edge.ID)
-				}
-			}
-			return words, cobra.ShellCompDirectiveNoFileComp
-		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			action, err := workload.ParseAction(args[0])
 			if err != nil {
@@ -62,6 +46,17 @@ region:NAME or all. Nodes started with 'headroom edge' accept no such command.
 			}
 			return local.SendFault(cmd.Context(), dir, event)
 		},
+	}
+	cmd.ValidArgsFunction = func(cmd *cobra.Command, args []string, typed string) (words []string, _ cobra.ShellCompDirective) {
+		if len(args) > 0 {
+			return complete(&dir, edgeNames)(cmd, args, typed)
+		}
+		for _, action := range workload.Actions {
+			if action != workload.Clock && action != workload.Shift {
+				words = append(words, string(action))
+			}
+		}
+		return words, cobra.ShellCompDirectiveNoFileComp
 	}
 	cmd.Flags().StringVar(&dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
 	return cmd

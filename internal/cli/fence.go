@@ -22,13 +22,15 @@ func newFenceCommand() *cobra.Command {
 		Long: `An edge that loses its disk cannot know how its quota was last spent, so that quota is fenced
 until all that it could have admitted has expired. This ends the fence now.
 
-Headroom cannot check that this is safe, so it asks you to attest it. The edge must be running.`,
+Headroom cannot check that this is safe, so it asks you to attest it. The edge must be running.
+What 'headroom refound' froze is no edge's fence, and cannot be ended early.`,
 		Example: "  headroom fence end edge-003",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return withAdmin(cmd, &to, func(a *admin) error { return a.endFences(args[0], yes) })
 		},
 	}
+	end.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(end, nodedir.AdminFile, anyEdgeUsage)
 	end.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	cmd := &cobra.Command{
@@ -50,7 +52,7 @@ func (a *admin) endFences(name string, yes bool) error {
 	}
 	if edge.Restored == 0 && !slices.ContainsFunc(edge.Shares, (*v1.Share).GetFenced) {
 		if !edge.Ready {
-			return fmt.Errorf("%s cannot tell yet whether it has a fence: %s", name, edge.Waiting)
+			return fmt.Errorf("%s cannot tell yet whether it has a fence: it is waiting for %s", name, edge.Waiting)
 		}
 		a.say("%s has no fence.\n", name)
 		return nil

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -33,23 +32,11 @@ time shown, later only if the steward was down.`,
 		Example: "  headroom link core-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			edge, err := to.anyEdge(cmd.Context())
-			if err != nil {
-				return err
-			}
-			defer edge.Close()
-			ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
-			defer cancel()
-			link, err := edge.Status.GetLink(ctx, &v1.GetLinkRequest{Id: args[0]})
-			if err != nil {
-				return plainError(err)
-			}
-			if to.json {
-				return printMessage(cmd.OutOrStdout(), link)
-			}
-			return printLink(cmd.OutOrStdout(), link, all)
+			return query(cmd, &to, v1.StatusServiceClient.GetLink, &v1.GetLinkRequest{Id: args[0]},
+				func(w io.Writer, link *v1.GetLinkResponse) error { return printLink(w, link, all) })
 		},
 	}
+	cmd.ValidArgsFunction = complete(&to.dir, linkNames)
 	to.register(cmd, nodedir.ClientFile, anyEdgeUsage)
 	cmd.Flags().BoolVar(&all, "all", false, "list every holder")
 	return cmd

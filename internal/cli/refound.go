@@ -36,6 +36,7 @@ changes, so if that one is lost too, refound it first.`,
 			return withAdmin(cmd, &to, func(a *admin) error { return a.refound(args[0], yes) })
 		},
 	}
+	cmd.ValidArgsFunction = complete(&to.dir, stewardNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	return cmd
@@ -46,10 +47,7 @@ func (a *admin) refound(name string, yes bool) error {
 	if err != nil {
 		return err
 	}
-	var names []string
-	for _, s := range seen.Stewards {
-		names = append(names, s.Name)
-	}
+	names := stewardNames(seen)
 	id := slices.Index(names, name)
 	if id < 0 {
 		return fmt.Errorf("the cluster has no steward %q; it has %s", name, someOf(names))
@@ -71,8 +69,9 @@ On each link that one of them shares, all that others do not hold is frozen unti
 it reports, or for max_ttl plus the lease.
 You attest that:
   - most of the steward's members are gone for good, and not merely cut off from here;
-  - nobody is refounding it from the other side of a partition.
-If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none")))
+  - nobody is refounding it from the other side of a partition;
+  - no edge that does not answer has a newer topology than version %d.
+If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), seen.Version))
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ has the edge brings it back. Afterwards, take the edge out of your topology file
 			return withAdmin(cmd, &to, func(a *admin) error { return a.retire(args[0], wait) })
 		},
 	}
+	cmd.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().DurationVar(&wait, "wait", 0, "give up waiting after this `DURATION`, and leave the edge draining (default no limit)")
 	return cmd

@@ -16,29 +16,20 @@ const (
 	exitUsage  = 2
 )
 
-func commands() []*cobra.Command {
-	return []*cobra.Command{
-		newUpCommand(),
-		newInitCommand(),
-		newEdgeCommand(),
-		newFaultCommand(),
-		newCertCommand(),
-		newCheckCommand(),
-		newScenarioCommand(),
-		newReserveCommand(),
-		newReleaseCommand(),
-		newListCommand(),
-		newStatusCommand(),
-		newLinkCommand(),
-		newApplyCommand(),
-		newRetireCommand(),
-		newFenceCommand(),
-		newRefoundCommand(),
-		newSimCommand(),
-		newBenchCommand(),
-		newJudgeCommand(),
-		newVersionCommand(),
+// addCommands lists the subcommands under the headings that help shows.
+func addCommands(root *cobra.Command) {
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
 	}
+	group("Run a cluster:", newUpCommand(), newCheckCommand(), newInitCommand(), newEdgeCommand(), newCertCommand())
+	group("Reserve:", newReserveCommand(), newReleaseCommand(), newListCommand())
+	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newApplyCommand(), newRetireCommand(), newFenceCommand(), newRefoundCommand())
+	group("Test and measure:", newFaultCommand(), newBenchCommand(), newSimCommand(), newScenarioCommand(), newJudgeCommand())
+	root.AddCommand(newVersionCommand())
 }
 
 // usageError is a mistake in the command line that only a command's handler can see.
@@ -56,7 +47,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(commands()...)
+	addCommands(root)
 	root.SetArgs(append([]string{}, args...)) // cobra takes nil to mean os.Args
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -75,6 +66,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	_, _ = fmt.Fprintf(stderr, "headroom: %v\n", err)
 	if !started || errors.As(err, new(usageError)) {
+		if !started && cmd != root && !cmd.HasSubCommands() {
+			_, _ = fmt.Fprintf(stderr, "Usage: %s\n", cmd.UseLine())
+		}
 		_, _ = fmt.Fprintf(stderr, "Try '%s --help'.\n", cmd.CommandPath())
 		return exitUsage
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +19,9 @@ const (
 	statusLinks = 10
 	statusEdges = 20
 )
+
+const noLeaderAdvice = `A steward without a leader grants nothing, and its links are not shown. Bring back its members.
+If most of them have lost their disks, or run from copies of them, see 'headroom refound --help'.`
 
 var healthInWords = map[v1.Health]string{
 	v1.Health_HEALTH_UNSPECIFIED: "unknown",
@@ -49,23 +51,11 @@ With EDGE, show what that edge holds of each link, and why it would reject a req
 			if len(args) > 0 {
 				return edgeStatus(cmd, &to, args[0])
 			}
-			edge, err := to.anyEdge(cmd.Context())
-			if err != nil {
-				return err
-			}
-			defer edge.Close()
-			ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
-			defer cancel()
-			cluster, err := edge.Status.GetCluster(ctx, &v1.GetClusterRequest{})
-			if err != nil {
-				return plainError(err)
-			}
-			if to.json {
-				return printMessage(cmd.OutOrStdout(), cluster)
-			}
-			return printCluster(cmd.OutOrStdout(), cluster, all)
+			return query(cmd, &to, v1.StatusServiceClient.GetCluster, &v1.GetClusterRequest{},
+				func(w io.Writer, cluster *v1.GetClusterResponse) error { return printCluster(w, cluster, all) })
 		},
 	}
+	cmd.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(cmd, nodedir.ClientFile, anyEdgeUsage)
 	cmd.Flags().BoolVar(&all, "all", false, "list every edge and link")
 	return cmd
@@ -93,6 +83,9 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 		stewards.row(s.Id, cmp.Or(s.Leader, "NONE IN REACH"), cmp.Or(members, "-"))
 	}
 	err := stewards.end()
+	if slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" }) {
+		fmt.Fprintln(w, "\n"+noLeaderAdvice)
+	}
 	fmt.Fprintln(w)
 
 	edges, links := c.Edges, c.Links

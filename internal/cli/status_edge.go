@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -19,27 +18,13 @@ func edgeStatus(cmd *cobra.Command, to *target, name string) error {
 	if to.api == "" {
 		to.edge = cmp.Or(to.edge, name)
 	}
-	edge, err := to.oneEdge()
-	if err != nil {
-		return err
-	}
-	defer edge.Close()
-	ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
-	defer cancel()
-	e, err := edge.Status.GetEdge(ctx, &v1.GetEdgeRequest{Id: name})
-	if err != nil {
-		return plainError(err)
-	}
-	if to.json {
-		return printMessage(cmd.OutOrStdout(), e)
-	}
-	return printEdge(cmd.OutOrStdout(), e)
+	return query(cmd, to, v1.StatusServiceClient.GetEdge, &v1.GetEdgeRequest{Id: name}, printEdge)
 }
 
 func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	state := "ready"
 	if !e.Ready {
-		state = "not ready: " + e.Waiting
+		state = "not ready: it is waiting for " + e.Waiting
 	}
 	fmt.Fprintf(w, "%s is %s. Topology version %d.\n", e.Id, state, e.PlanVersion)
 	if e.DiskStalled {

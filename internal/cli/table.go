@@ -78,3 +78,12 @@ func moment(t *timestamppb.Timestamp) string {
 	}
 	return fmt.Sprintf("%s (in %s)", stamp, topology.FormatDuration(left))
 }
+
+// someOf lists the first few names.
+func someOf(names []string) string {
+	const shown = 8
+	if len(names) <= shown {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
+}

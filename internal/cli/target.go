@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +19,6 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/nodedir"
 	"headroom/internal/pki"
-	"headroom/internal/placement"
 )
 
 const (
@@ -47,6 +45,7 @@ func (t *target) register(cmd *cobra.Command, credentialName, edgeUsage string) 
 	flags.StringVar(&t.credential, "credential", "", "the credential `FILE` (default DIR/"+credentialName+")")
 	flags.BoolVar(&t.json, "json", false, "print JSON")
 	cmd.MarkFlagsMutuallyExclusive("edge", "api")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("edge", complete(&t.dir, edgeNames)))
 }
 
 // anyEdgeUsage describes --edge for a command that any edge can serve.
@@ -80,12 +79,12 @@ func (t *target) dial(address string) (*connection, error) {
 	return c, err
 }
 
-func (t *target) plan() (*plan.Plan, error) {
+func (t *target) folder() (*nodedir.Cluster, error) {
 	folder, err := nodedir.OpenCluster(t.dir)
-	if err != nil {
+	if errors.Is(err, nodedir.ErrNoCluster) {
 		return nil, usagef("%w; give --dir or --api", err)
 	}
-	return folder.Plan, nil
+	return folder, err
 }
 
 // oneEdge connects to the edge that the command line names.
@@ -93,25 +92,19 @@ func (t *target) oneEdge() (*connection, error) {
 	if t.api != "" {
 		return t.dial(t.api)
 	}
-	p, err := t.plan()
+	folder, err := t.folder()
 	if err != nil {
 		return nil, err
 	}
-	nodes := runningNodes(p)
-	if t.edge == "" && len(nodes) == 1 {
-		return t.dial(nodes[0].APIAddr)
-	}
-	if id, ok := placement.NodeNamed(p, t.edge); ok && p.Nodes[id].State != plan.Retired {
-		return t.dial(p.Nodes[id].APIAddr)
-	}
-	var names []string
-	for _, n := range nodes {
-		names = append(names, n.Name)
-	}
-	if t.edge == "" {
+	names := edgeNames(folder.Plan)
+	if t.edge == "" && len(names) > 1 {
 		return nil, usagef("say which edge with --edge: %s", someOf(names))
 	}
-	return nil, usagef("the cluster in %s has no edge %q; it has %s", t.dir, t.edge, someOf(names))
+	id, ok := folder.NodeNamed(cmp.Or(t.edge, names[0]))
+	if !ok {
+		return nil, usagef("the cluster in %s has no edge %q; it has %s", t.dir, t.edge, someOf(names))
+	}
+	return t.dial(folder.Plan.Nodes[id].APIAddr)
 }
 
 // anyEdge is oneEdge if an edge is named. Otherwise it tries several at once, and prefers one
@@ -120,11 +113,14 @@ func (t *target) anyEdge(ctx context.Context) (*connection, error) {
 	if t.api != "" || t.edge != "" {
 		return t.oneEdge()
 	}
-	p, err := t.plan()
+	folder, err := t.folder()
 	if err != nil {
 		return nil, err
 	}
-	nodes := runningNodes(p)
+	var nodes []plan.Node
+	for _, id := range folder.Plan.Unretired() {
+		nodes = append(nodes, folder.Plan.Nodes[id])
+	}
 	if len(nodes) > 1 {
 		nodes = slices.DeleteFunc(nodes, func(n plan.Node) bool { return n.Name == t.avoid })
 	}
@@ -140,7 +136,7 @@ func (t *target) anyEdge(ctx context.Context) (*connection, error) {
 		}
 	}
 	if nodedir.IsLoopback(nodes[0].APIAddr) {
-		return nil, fmt.Errorf("no edge of the cluster in %s answers; 'headroom up --dir %s' starts it", t.dir, t.dir)
+		return nil, fmt.Errorf("no edge of the cluster in %s answers; 'headroom up' with the same --dir starts it", t.dir)
 	}
 	return nil, fmt.Errorf("no edge of the cluster in %s can be reached; for example: %w", t.dir, plainError(last))
 }
@@ -176,38 +172,4 @@ func (t *target) probe(ctx context.Context, nodes []plan.Node) (string, error) {
 		}
 	}
 	return best.address, best.err
-}
-
-func runningNodes(p *plan.Plan) []plan.Node {
-	return slices.DeleteFunc(slices.Clone(p.Nodes), func(n plan.Node) bool { return n.State == plan.Retired })
-}
-
-// someOf lists the first few names.
-func someOf(names []string) string {
-	const shown = 8
-	if len(names) <= shown {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
-}
-
-// plainError drops the "rpc error: code = ..." wrapping from a gRPC status.
-func plainError(err error) error {
-	s, ok := status.FromError(err)
-	switch {
-	case err == nil || !ok:
-		return err
-	case s.Code() == codes.DeadlineExceeded:
-		return errors.New("the edge did not answer in time")
-	case s.Code() == codes.Canceled:
-		return errors.New("interrupted; it is safe to run the command again")
-	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "unknown authority"):
-		return errors.New("the edge is not of the cluster that the credential is for; check --dir or --credential")
-	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "server preface: http2"):
-		return errors.New("that address does not serve plain gRPC; if it is an edge's, use https")
-	case s.Code() == codes.Unavailable && strings.HasPrefix(s.Message(), "connection error"):
-		_, cause, _ := strings.Cut(s.Message(), "transport: ")
-		return fmt.Errorf("cannot reach the edge: %s", strings.TrimSuffix(cmp.Or(cause, s.Message()), `"`))
-	}
-	return errors.New(s.Message())
 }

@@ -16,7 +16,7 @@ func newUpCommand() *cobra.Command {
 	var config local.Config
 	var file string
 	cmd := &cobra.Command{
-		Use:   "up",
+		Use:   "up [--topology FILE] [--dir DIR]",
 		Short: "Run a whole cluster on this machine",
 		Long: `Start one process for each edge, on loopback, and stay in the foreground until SIGINT or
 SIGTERM, which stops them all.

@@ -6,12 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -20,18 +18,11 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/local/tether"
 	"headroom/internal/nodedir"
-	"headroom/internal/pki"
-	"headroom/internal/placement"
 	"headroom/internal/topology"
 )
 
-const (
-	// explainEvery is how often a slow start says what it is waiting for.
-	explainEvery = 10 * time.Second
-
-	// stopPatience is how long edges get to stop cleanly.
-	stopPatience = 10 * time.Second
-)
+// stopPatience is how long edges get to stop cleanly.
+const stopPatience = 10 * time.Second
 
 // Config says which cluster to run.
 type Config struct {
@@ -102,7 +93,7 @@ func (c *Cluster) start(ctx context.Context, dir string, config Config) error {
 		}
 	}
 	c.changing.Lock()
-	err = errors.Join(c.unpublish(), c.launch(folder.Nodes()))
+	err = errors.Join(c.unpublish(), c.launch(folder.Plan.Unretired()))
 	c.changing.Unlock()
 	if err != nil {
 		return err
@@ -118,52 +109,9 @@ func (c *Cluster) start(ctx context.Context, dir string, config Config) error {
 	return c.publish()
 }
 
-func (c *Cluster) open(dir string, t *topology.Topology) (*nodedir.Cluster, error) {
-	if empty, err := nodedir.IsEmpty(dir); err != nil {
-		return nil, err
-	} else if empty {
-		if t == nil {
-			t = topology.Builtin()
-		}
-		p := placement.Found(t, nodedir.NewClusterID(), unit.TimeOf(time.Now()))
-		confine(nil, p)
-		if err := c.ports.fill(p); err != nil {
-			return nil, err
-		}
-		return nodedir.Found(dir, p, pki.DefaultValidity)
-	}
-	folder, err := nodedir.OpenCluster(dir)
-	if err != nil {
-		return nil, err
-	}
-	if !isLocal(folder.Plan) {
-		return nil, fmt.Errorf("the cluster in %s has edges on other machines; run 'headroom edge' on each", dir)
-	}
-	if t != nil {
-		if err := sameNetwork(folder, t); err != nil {
-			return nil, err
-		}
-	}
-	return folder, c.ports.takeAll(folder.Plan)
-}
-
-func sameNetwork(folder *nodedir.Cluster, t *topology.Topology) error {
-	next, diff, err := placement.Change(folder.Plan, t, unit.TimeOf(time.Now()))
-	if err == nil && len(diff) > 0 {
-		confine(folder.Plan, next)
-		if diff = placement.Compare(folder.Plan, next); len(diff) > 0 {
-			err = fmt.Errorf("%d differences, such as: %v", len(diff), diff[0])
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("the cluster in %s has another topology (%w). Use another folder, or start it as it is and then use 'headroom apply'", folder.Dir, err)
-	}
-	return nil
-}
-
 // launch starts edges that are not running. The caller holds c.changing.
 func (c *Cluster) launch(ids []unit.NodeID) error {
-	return forEach(ids, func(id unit.NodeID) error {
+	return nodedir.EachNode(ids, func(id unit.NodeID) error {
 		p, err := startProcess(c.binary, c.folder.NodeDir(id), c.orderFor(id), c)
 		if err == nil {
 			c.mu.Lock()
@@ -173,50 +121,6 @@ func (c *Cluster) launch(ids []unit.NodeID) error {
 		return err
 	})
 }
-
-func (c *Cluster) awaitReady(ctx context.Context, progress func(ready, total int)) error {
-	explain := time.Tick(explainEvery)
-	for shown := -1; ; {
-		total, waiting := c.waiting()
-		if ready := total - len(waiting); progress != nil && ready != shown {
-			progress(ready, total)
-			shown = ready
-		}
-		if len(waiting) == 0 {
-			return nil
-		}
-		if i := slices.IndexFunc(waiting, func(p *process) bool { return !p.running() }); i >= 0 {
-			return cmp.Or(waiting[i].surprise(), errors.New("an edge was stopped during the start"))
-		}
-		status := fmt.Sprintf("%d of %d edges cannot admit yet; %s: %s",
-			len(waiting), total, filepath.Base(waiting[0].dir), cmp.Or(waiting[0].lastReport().Waiting, "starting"))
-		select {
-		case <-c.activity:
-		case <-explain:
-			c.log.Info(status)
-		case <-ctx.Done():
-			return fmt.Errorf("%s: %w", status, ctx.Err())
-		}
-	}
-}
-
-// waiting counts the edges that should admit, and returns those that cannot yet.
-func (c *Cluster) waiting() (total int, waiting []*process) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, id := range c.folder.Nodes() {
-		if p := c.processes[id]; p != nil && c.folder.Plan.Nodes[id].State == plan.Active {
-			total++
-			if !p.lastReport().Ready {
-				waiting = append(waiting, p)
-			}
-		}
-	}
-	return total, waiting
-}
-
-// AwaitReady waits until every edge can admit, or has been able to since it last started.
-func (c *Cluster) AwaitReady(ctx context.Context) error { return c.awaitReady(ctx, nil) }
 
 func (c *Cluster) signalActivity() {
 	select {
@@ -283,7 +187,7 @@ func (c *Cluster) follow(p *plan.Plan) {
 func (c *Cluster) PID(edge string) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if id, ok := placement.NodeNamed(c.folder.Plan, edge); ok && c.processes[id].running() {
+	if id, ok := c.folder.NodeNamed(edge); ok && c.processes[id].running() {
 		return c.processes[id].cmd.Process.Pid
 	}
 	return 0

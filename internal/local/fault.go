@@ -7,10 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
-
-	"golang.org/x/sync/errgroup"
 
 	"headroom/internal/core/unit"
 	"headroom/internal/local/tether"
@@ -21,15 +18,6 @@ import (
 
 // copyDir is where, in a node's folder, the copy action keeps its data.
 const copyDir = "data.copy"
-
-func forEach(ids []unit.NodeID, f func(unit.NodeID) error) error {
-	var group errgroup.Group
-	group.SetLimit(16)
-	for _, id := range ids {
-		group.Go(func() error { return f(id) })
-	}
-	return group.Wait()
-}
 
 // Fault does an event's Action to its Target, and returns once that is in force. A restarted
 // edge is running by then, but may not be able to admit yet.
@@ -64,7 +52,7 @@ func (c *Cluster) Fault(ctx context.Context, event workload.Event) error {
 	case workload.Restore:
 		return c.replaceData(ids, true)
 	case workload.Copy:
-		return forEach(ids, func(id unit.NodeID) error { return c.copyData(ctx, id) })
+		return nodedir.EachNode(ids, func(id unit.NodeID) error { return c.copyData(ctx, id) })
 	}
 	return fmt.Errorf("%.40q cannot be done to real processes; try it with 'headroom sim'", event.Action)
 }
@@ -73,11 +61,11 @@ func (c *Cluster) resolve(target string) ([]unit.NodeID, error) {
 	// The topology leaves out edges that have gone, so it numbers the others differently.
 	t := placement.Topology(c.folder.Plan)
 	ids, err := workload.Resolve(t, target)
-	if id, ok := placement.NodeNamed(c.folder.Plan, target); err != nil && ok && slices.Contains(c.folder.Nodes(), id) {
+	if id, ok := c.folder.NodeNamed(target); err != nil && ok {
 		return []unit.NodeID{id}, nil // it is draining
 	}
 	for i, index := range ids {
-		ids[i], _ = placement.NodeNamed(c.folder.Plan, t.Edges[index].ID)
+		ids[i], _ = c.folder.NodeNamed(t.Edges[index].ID)
 	}
 	return ids, err
 }
@@ -92,7 +80,7 @@ func (c *Cluster) kill(ids []unit.NodeID) {
 }
 
 func (c *Cluster) eachRunning(ids []unit.NodeID, f func(*process) error) error {
-	return forEach(ids, func(id unit.NodeID) error {
+	return nodedir.EachNode(ids, func(id unit.NodeID) error {
 		if p := c.processes[id]; p.running() {
 			return f(p)
 		}
@@ -113,7 +101,7 @@ func (c *Cluster) changeNetwork(ctx context.Context, event workload.Event, ids [
 		for _, id := range ids {
 			delete(c.delays, id)
 		}
-	case len(ids) == len(c.folder.Nodes()):
+	case len(ids) == len(c.folder.Plan.Unretired()):
 		// Nothing is outside the target, so each edge is cut from the others.
 		for _, id := range ids {
 			c.cuts.add([]unit.NodeID{id})
@@ -122,7 +110,7 @@ func (c *Cluster) changeNetwork(ctx context.Context, event workload.Event, ids [
 		c.cuts.add(ids)
 	}
 	c.giveOrders()
-	return c.eachRunning(c.folder.Nodes(), func(p *process) error { return p.obeyed(ctx) })
+	return c.eachRunning(c.folder.Plan.Unretired(), func(p *process) error { return p.obeyed(ctx) })
 }
 
 // giveOrders tells both sides of each cut, so that it holds even if one side is paused.
@@ -167,7 +155,7 @@ func (c *Cluster) replaceData(ids []unit.NodeID, withCopy bool) error {
 			return fmt.Errorf("there is no copy of the data of %s; the copy action makes one", name)
 		}
 	}
-	return forEach(ids, func(id unit.NodeID) error {
+	return nodedir.EachNode(ids, func(id unit.NodeID) error {
 		dir := c.folder.NodeDir(id)
 		if err := os.RemoveAll(nodedir.DataDir(dir)); err != nil || !withCopy {
 			return err

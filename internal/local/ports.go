@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/nodedir"
 )
 
 // Ports are handed out in blocks, below those that systems pick for outgoing connections.
@@ -35,20 +34,6 @@ func blockOf(addr string) (block, bool) {
 	offset := int(parsed.Port()) - firstPort
 	ours := err == nil && parsed.Addr().String() == loopback && offset > 0 && offset < blocks*blockPorts
 	return block(offset / blockPorts), ours && offset%blockPorts != 0
-}
-
-func isLocal(p *plan.Plan) bool {
-	return !slices.ContainsFunc(addresses(p), func(addr *string) bool { return !nodedir.IsLoopback(*addr) })
-}
-
-func addresses(p *plan.Plan) []*string {
-	var all []*string
-	for i := range p.Nodes {
-		if n := &p.Nodes[i]; n.State != plan.Retired {
-			all = append(all, &n.APIAddr, &n.PeerAddr)
-		}
-	}
-	return all
 }
 
 // claims are the blocks that this process holds.
@@ -123,45 +108,4 @@ func (c claims) fill(p *plan.Plan) error {
 func isFree(addr string) bool {
 	l, err := net.Listen("tcp", addr)
 	return err == nil && l.Close() == nil
-}
-
-// AssignAddresses completes the plan that follows old, or a first plan if old is nil. A cluster
-// that is all on loopback stays there, and edges without addresses get free ports. In any other
-// cluster every edge must have its addresses already.
-func AssignAddresses(old, next *plan.Plan) error {
-	switch {
-	case old != nil && isLocal(old):
-		confine(old, next)
-	case old != nil || slices.ContainsFunc(addresses(next), func(addr *string) bool { return *addr != "" && !nodedir.IsLoopback(*addr) }):
-		return requireAddresses(next)
-	}
-	c := claims{}
-	defer c.release()
-	return c.fill(next)
-}
-
-// confine drops the addresses that are not on loopback, so that a production topology can be
-// tried on one machine as it is.
-func confine(old, next *plan.Plan) {
-	for i := range next.Nodes {
-		n, was := &next.Nodes[i], plan.Node{}
-		if old != nil && i < len(old.Nodes) {
-			was = old.Nodes[i]
-		}
-		if !nodedir.IsLoopback(n.APIAddr) {
-			n.APIAddr = was.APIAddr
-		}
-		if !nodedir.IsLoopback(n.PeerAddr) {
-			n.PeerAddr = was.PeerAddr
-		}
-	}
-}
-
-func requireAddresses(p *plan.Plan) error {
-	for _, n := range p.Nodes {
-		if n.State != plan.Retired && (n.PeerAddr == "" || n.APIAddr == "") {
-			return fmt.Errorf("edge %s needs both a peer and an api address, because the cluster is not all on one machine", n.Name)
-		}
-	}
-	return nil
 }

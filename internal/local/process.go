@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,6 +47,9 @@ type watcher interface {
 
 func startProcess(binary, dir string, first tether.Order, w watcher) (*process, error) {
 	log, err := os.OpenFile(filepath.Join(dir, logFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("the edge's folder %s is gone; 'headroom cert issue' makes it again", dir)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,10 +15,8 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/pki"
+	"headroom/internal/placement"
 )
-
-// writers is how many node folders are written at once, so that their syncs overlap.
-const writers = 16
 
 // clusterIdentity is what every node knows of its cluster, beside the plan.
 type clusterIdentity struct {
@@ -42,22 +38,10 @@ type Cluster struct {
 // NewClusterID makes the identity for a new cluster's plan.
 func NewClusterID() string { return rand.Text() }
 
-// IsEmpty reports whether a folder is missing or has nothing in it.
-func IsEmpty(dir string) (bool, error) {
-	entries, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return true, nil
-	}
-	// A file system of its own starts with lost+found.
-	return !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" }), err
-}
-
 // Found fills a missing or empty folder for a new cluster. Every node of p needs its addresses.
 func Found(dir string, p *plan.Plan, validity time.Duration) (*Cluster, error) {
-	if empty, err := IsEmpty(dir); err != nil {
+	if err := requireEmpty(dir); err != nil {
 		return nil, err
-	} else if !empty {
-		return nil, fmt.Errorf("%s is not empty, and a cluster is never founded over other files", dir)
 	}
 	authority, err := pki.NewAuthority(p.Cluster)
 	if err != nil {
@@ -76,7 +60,7 @@ func Found(dir string, p *plan.Plan, validity time.Duration) (*Cluster, error) {
 		return nil, err
 	}
 	encoded := encodePlan(p)
-	err = eachNode(c.Nodes(), func(id unit.NodeID) error {
+	err = EachNode(p.Unretired(), func(id unit.NodeID) error {
 		return c.writeNode(c.NodeDir(id), id, encoded, validity, true)
 	})
 	if err != nil {
@@ -94,12 +78,15 @@ func Found(dir string, p *plan.Plan, validity time.Duration) (*Cluster, error) {
 	))
 }
 
+// ErrNoCluster says that Found did not make a folder, or did not finish it.
+var ErrNoCluster = errors.New("not a cluster's folder")
+
 // OpenCluster reads a folder that Found made.
 func OpenCluster(dir string) (*Cluster, error) {
 	c := &Cluster{Dir: dir}
 	err := load(filepath.Join(dir, clusterFile), json.Unmarshal, &c.identity)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not a cluster's folder: it has no %s, which 'headroom init' or 'headroom up' writes when it finishes", dir, clusterFile)
+		return nil, fmt.Errorf("%s is %w: it has no %s, which 'headroom init' or 'headroom up' writes when it finishes", dir, ErrNoCluster, clusterFile)
 	}
 	if err != nil {
 		return nil, err
@@ -110,15 +97,10 @@ func OpenCluster(dir string) (*Cluster, error) {
 	return c, nil
 }
 
-// Nodes returns the nodes that are not retired.
-func (c *Cluster) Nodes() []unit.NodeID {
-	var ids []unit.NodeID
-	for i, n := range c.Plan.Nodes {
-		if n.State != plan.Retired {
-			ids = append(ids, unit.NodeID(i))
-		}
-	}
-	return ids
+// NodeNamed finds a node that is not retired.
+func (c *Cluster) NodeNamed(name string) (unit.NodeID, bool) {
+	id, ok := placement.NodeNamed(c.Plan, name)
+	return id, ok && c.Plan.Nodes[id].State != plan.Retired
 }
 
 // NodeDir returns where a node's folder is made.
@@ -138,7 +120,7 @@ func (c *Cluster) Adopt(p *plan.Plan) ([]string, error) {
 	next := *c
 	next.Plan = p
 	var made []string
-	for _, id := range next.Nodes() {
+	for _, id := range p.Unretired() {
 		if int(id) < len(c.Plan.Nodes) {
 			continue
 		}
@@ -184,33 +166,17 @@ func (c *Cluster) enroll(id unit.NodeID) error {
 // Issue makes a fresh folder for a node in a missing or empty dir. The node starts from it as
 // one that has lost its disk.
 func (c *Cluster) Issue(dir string, id unit.NodeID, validity time.Duration) error {
-	if empty, err := IsEmpty(dir); err != nil {
+	if err := requireEmpty(dir); err != nil {
 		return err
-	} else if !empty {
-		return fmt.Errorf("%s is not empty", dir)
 	}
 	return c.writeNode(dir, id, encodePlan(c.Plan), validity, false)
 }
 
-// Renew gives nodes new keys and certificates, and returns the files that hold them.
-func (c *Cluster) Renew(ids []unit.NodeID, validity time.Duration) ([]string, error) {
-	var paths []string
-	for _, id := range ids {
-		cert, err := c.certificate(id, validity)
-		if err == nil {
-			err = save(c.NodeDir(id), cert)
-		}
-		if err != nil {
-			return paths, err
-		}
-		paths = append(paths, filepath.Join(c.NodeDir(id), certFile))
-	}
-	return paths, nil
-}
-
-func eachNode(ids []unit.NodeID, f func(unit.NodeID) error) error {
+// EachNode calls f for several nodes at once, so that their waits for the disk overlap.
+// It returns the first error.
+func EachNode(ids []unit.NodeID, f func(unit.NodeID) error) error {
 	var group errgroup.Group
-	group.SetLimit(writers)
+	group.SetLimit(16)
 	for _, id := range ids {
 		group.Go(func() error { return f(id) })
 	}
@@ -233,36 +199,4 @@ func (c *Cluster) writeNode(dir string, id unit.NodeID, encodedPlan []byte, vali
 		file{caCertFile, public, c.authority.CertPEM()},
 		file{nodeFile, public, jsonOf(nodeIdentity{c.identity, id, c.Plan.Nodes[id].Name})},
 	)
-}
-
-func (c *Cluster) certificate(id unit.NodeID, validity time.Duration) (file, error) {
-	if err := c.loadAuthority(); err != nil {
-		return file{}, err
-	}
-	n := &c.Plan.Nodes[id]
-	host, _, err := net.SplitHostPort(n.APIAddr)
-	if err != nil {
-		return file{}, fmt.Errorf("the api address of %s: %w", n.Name, err)
-	}
-	// The loopback names are for a client on the edge's own machine.
-	hosts := slices.Compact([]string{host, "127.0.0.1", "::1", "localhost"})
-	text, err := c.authority.Issue(pki.Subject{ID: id, Name: n.Name, Hosts: hosts}, validity)
-	return file{certFile, private, text}, err
-}
-
-// loadAuthority is left until a certificate is signed, so the key may be kept elsewhere till then.
-func (c *Cluster) loadAuthority() error {
-	if c.authority != nil {
-		return nil
-	}
-	cert, certErr := os.ReadFile(filepath.Join(c.Dir, caCertFile))
-	key, keyErr := os.ReadFile(filepath.Join(c.Dir, caKeyFile))
-	err := errors.Join(certErr, keyErr)
-	if err == nil {
-		c.authority, err = pki.ParseAuthority(cert, key)
-	}
-	if err != nil {
-		return fmt.Errorf("cannot sign certificates with %s and %s in %s: %w", caCertFile, caKeyFile, c.Dir, err)
-	}
-	return nil
 }

@@ -14,11 +14,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
@@ -130,23 +131,22 @@ func syncDir(dir string) error {
 	return f.Sync()
 }
 
-// ErrLocked says that another process is using a folder.
-var ErrLocked = errors.New("in use by another headroom process")
+// clutter is what systems put in a folder unasked: in a file system's root, and where Finder has looked.
+var clutter = []string{"lost+found", ".DS_Store"}
 
-// Lock keeps other processes from locking a folder, until the result is closed or this one ends.
-func Lock(dir string) (*os.File, error) {
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, err
+// IsEmpty reports whether a folder is missing or has nothing in it.
+func IsEmpty(dir string) (bool, error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
 	}
-	if err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		_ = f.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			return nil, fmt.Errorf("%s is %w", dir, ErrLocked)
-		}
-		return nil, fmt.Errorf("lock %s: %w", dir, err)
-	}
-	return f, nil
+	return !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !slices.Contains(clutter, e.Name()) }), err
 }
 
-func waitForLock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX) }
+func requireEmpty(dir string) error {
+	empty, err := IsEmpty(dir)
+	if err == nil && !empty {
+		return fmt.Errorf("%s is not empty; give a new or empty folder", dir)
+	}
+	return err
+}

@@ -162,3 +162,13 @@ func TestLaterFolders(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASystemsOwnClutterLeavesAFolderEmpty(t *testing.T) {
+	for name, want := range map[string]bool{"lost+found": true, ".DS_Store": true, ".git": false, "notes.txt": false} {
+		dir := t.TempDir()
+		check(os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+		if got := must(IsEmpty(dir)); got != want {
+			t.Errorf("with %s: empty is %v", name, got)
+		}
+	}
+}

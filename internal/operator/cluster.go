@@ -71,7 +71,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard) *v1.GetCl
 	})
 
 	var total view.Rejects
-	for _, id := range unretired(p) {
+	for _, id := range p.Unretired() {
 		out.Edges = append(out.Edges, standings[id].describe(&p.Nodes[id]))
 		for reason, n := range standings[id].Rejects {
 			total[reason] += n

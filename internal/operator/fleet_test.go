@@ -120,5 +120,5 @@ func outsiders(p *plan.Plan) []unit.NodeID {
 			founder[id] = true
 		}
 	}
-	return slices.DeleteFunc(unretired(p), func(id unit.NodeID) bool { return founder[id] })
+	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return founder[id] })
 }

@@ -102,14 +102,3 @@ func nodeNames(p *plan.Plan, ids []unit.NodeID) []string {
 	slices.Sort(names)
 	return names
 }
-
-// unretired lists the nodes that may still be running.
-func unretired(p *plan.Plan) []unit.NodeID {
-	var ids []unit.NodeID
-	for i := range p.Nodes {
-		if p.Nodes[i].State != plan.Retired {
-			ids = append(ids, unit.NodeID(i))
-		}
-	}
-	return ids
-}

@@ -62,7 +62,7 @@ func (s *Service) askLeader(ctx context.Context, q question) (heard, error) {
 		func() []unit.NodeID { return p.Stewards[q.Steward].Founders },
 		// Members move, but the edges that share the steward's links keep up with them.
 		func() []unit.NodeID { return sample(sharers(p, q.Steward)) },
-		func() []unit.NodeID { return sample(unretired(p)) },
+		func() []unit.NodeID { return sample(p.Unretired()) },
 	}
 	nextWave := func() {
 		if len(waves) > 0 {
@@ -118,7 +118,7 @@ func sample(nodes []unit.NodeID) []unit.NodeID {
 // survey asks every node which plan it has and whether it leads a steward. It opens a
 // connection to each, so it is only for rare admin calls.
 func (s *Service) survey(ctx context.Context, steward unit.StewardID) []heard {
-	nodes := unretired(s.node.Plan())
+	nodes := s.node.Plan().Unretired()
 	all := make([]heard, len(nodes))
 	var group errgroup.Group
 	group.SetLimit(maxParallel)

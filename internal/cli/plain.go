@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"headroom/internal/nodedir"
+	"headroom/internal/operator"
+)
+
+// plainError drops the "rpc error: code = ..." wrapping from a gRPC status.
+func plainError(err error) error {
+	s, ok := status.FromError(err)
+	switch {
+	case err == nil || !ok:
+		return err
+	case s.Code() == codes.DeadlineExceeded:
+		return errors.New("the edge did not answer in time")
+	case s.Code() == codes.Canceled:
+		return errors.New("interrupted; it is safe to run the command again")
+	case errors.Is(err, operator.ErrNotAdmin):
+		return fmt.Errorf("this needs the admin token; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
+	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "no application protocol"):
+		return errors.New("that is not an edge's api address; it may be its peer address")
+	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "does not look like a TLS handshake"):
+		return errors.New("that address does not serve TLS; an edge on loopback takes http")
+	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "unknown authority"):
+		return errors.New("the edge is not of the cluster that the credential is for; check --dir or --credential")
+	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "server preface: http2"):
+		return errors.New("that address does not serve plain gRPC; if it is an edge's, use https")
+	case s.Code() == codes.Unavailable && strings.HasPrefix(s.Message(), "connection error"):
+		_, cause, _ := strings.Cut(s.Message(), "transport: ")
+		return fmt.Errorf("cannot reach the edge: %s", strings.TrimSuffix(cmp.Or(cause, s.Message()), `"`))
+	}
+	return errors.New(s.Message())
+}
