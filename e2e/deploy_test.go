@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/plan"
 	"headroom/internal/local"
@@ -29,13 +31,24 @@ func startEdge(t *testing.T, folder string, args ...string) (*background, string
 	return b, string(regexp.MustCompile(`"api":"([^"]+)"`).FindSubmatch(log)[1])
 }
 
+// spareAddresses returns nodes whose ports stay free until the test ends. Nothing claims the ports
+// of edges that are started by hand, so these come from the block that a running cluster holds.
+func spareAddresses(t *testing.T, nodes int) []plan.Node {
+	t.Helper()
+	network, err := topology.Parse("holder", []byte(oneLink("")))
+	check(t, err)
+	holder, err := nodedir.OpenCluster(startCluster(t, network).dir)
+	check(t, err)
+	grown := &plan.Plan{Nodes: slices.Concat(holder.Plan.Nodes, make([]plan.Node, nodes))}
+	check(t, local.AssignAddresses(holder.Plan, grown))
+	return grown.Nodes[len(holder.Plan.Nodes):]
+}
+
 func TestDeployFromInit(t *testing.T) {
 	t.Parallel()
 	// The API's addresses are off loopback, which is what turns on TLS. Nothing connects to them.
 	var keys []string
-	ports := &plan.Plan{Nodes: make([]plan.Node, 3)}
-	check(t, local.AssignAddresses(nil, ports))
-	for i, n := range ports.Nodes {
+	for i, n := range spareAddresses(t, 3) {
 		keys = append(keys, fmt.Sprintf("peer: %q, api: 'e%d.example:7101'", n.PeerAddr, i))
 	}
 	dir, file := t.TempDir(), writeFile(t, oneLink(keys...))
@@ -90,7 +103,12 @@ func TestForeignNodeIsTurnedAway(t *testing.T) {
 	theirs := t.TempDir()
 	succeeds(t, "init", "--dir", theirs, "--topology", writeFile(t, oneLink(keys...)))
 	_, stranger := startEdge(t, filepath.Join(theirs, "nodes", "e1"), "--peer-listen", "127.0.0.1:0")
-	expectTurnedAway(t, ours.logOf("e0"), "turned a peer away", stranger)
+	eventually(t, func() error { return logHas(ours.logOf("e0"), "turned a peer away") })
+	answer, err := connect(t, stranger, client.Options{}).Admission.Reserve(t.Context(), request("r2", "p"))
+	check(t, err)
+	if answer.GetRejected().GetReason() != v1.Reason_REASON_CATCHING_UP {
+		t.Errorf("a node that was turned away answered %v", answer)
+	}
 	_, err = ours.clients["e1"].Reserve(t.Context(), request("r1", "p"))
 	check(t, err)
 }

@@ -86,7 +86,7 @@ func TestCommandsForCallers(t *testing.T) {
 	fails(t, "e1, e2, e3", c.args("list")...)
 	fails(t, "max_ttl", c.args("reserve --path p --ttl 2h --rate 1M --edge e1")...)
 	fails(t, `no link "other"`, c.args("link other")...)
-	fails(t, "admin token", c.args("retire e1 --credential", filepath.Join(c.dir, "client.json"))...)
+	fails(t, "admin token; give the cluster's admin.json", c.args("retire e1 --credential", filepath.Join(c.dir, "client.json"))...)
 
 	c.do(workload.Kill, "e2")
 	eventually(t, func() error { return c.prints("silent; quota returns", "status") })
@@ -202,4 +202,19 @@ func TestRefoundingFencesWhatTheDeadMayHold(t *testing.T) {
 	})
 	check(t, c.prints("kept", "list --edge "+survivor))
 	c.rejects(survivor, "6Gbps")
+}
+
+func TestASoleEdgeThatLosesItsDiskIsToldToRefound(t *testing.T) {
+	c := startConsole(t, 1)
+	for _, action := range []workload.Action{workload.Kill, workload.Wipe, workload.Restart} {
+		c.do(action, "e1")
+	}
+	eventually(t, func() error { return c.prints("headroom refound", "status") })
+	check(t, c.prints("not ready: it is waiting for", "status e1"))
+	for _, steward := range []string{"core-s1", "default-s1"} {
+		eventually(t, func() error { return c.prints("is refounded", "refound --yes", steward) })
+	}
+	check(t, c.awaitReady())
+	c.rejects("e1", "1Mbps")
+	check(t, c.prints("10Gbps is frozen", "link shared"))
 }

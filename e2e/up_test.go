@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
@@ -54,8 +56,8 @@ func oneLink(edges ...string) string {
 	return text
 }
 
+// A stopped cluster has no claim on its ports, so tests that resume one do not run beside others.
 func TestUpStopsAndResumes(t *testing.T) {
-	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "not yet made")
 	first, edges := up(t, dir)
 	for _, e := range edges {
@@ -85,7 +87,6 @@ func TestUpStopsAndResumes(t *testing.T) {
 }
 
 func TestEdgesDieWithUp(t *testing.T) {
-	t.Parallel()
 	dir := t.TempDir()
 	parent, edges := up(t, dir, "--topology", writeFile(t, oneLink("", "")))
 	succeeds(t, "fault", "pause", "e0", "--dir", dir)
@@ -109,8 +110,16 @@ func TestFaultCommand(t *testing.T) {
 		}
 	}
 	fails(t, "no copy", "fault", "restore", "edge-001", "--dir", dir)
+
+	squatter, err := net.Listen("tcp", strings.TrimPrefix(edges[0].API, "http://"))
+	check(t, err)
+	fails(t, "address already in use", "fault", "restart", "edge-001", "--dir", dir)
+	check(t, squatter.Close())
 	succeeds(t, "fault", "restart", "region:north", "--dir", dir)
-	_, err := connect(t, edges[0].API, client.Options{}).Reserve(t.Context(), request("r1", "iptv"))
+	for _, e := range edges {
+		check(t, unless(listening(e), "%s does not listen once restart has returned", e.ID))
+	}
+	_, err = connect(t, edges[0].API, client.Options{}).Reserve(t.Context(), request("r1", "iptv"))
 	check(t, err)
 }
 
@@ -145,20 +154,23 @@ func TestUpFollowsApplyAndRetire(t *testing.T) {
 		return errors.Join(os.RemoveAll(nodedir.DataDir(folder)), lock.Close())
 	})
 	spawn(t, "edge", "--dir", folder)
-	expectTurnedAway(t, filepath.Join(dir, "nodes", edges[0].ID, "edge.log"), "e1 is retired", retired.API)
+	eventually(t, func() error { return logHas(filepath.Join(dir, "nodes", edges[0].ID, "edge.log"), "e1 is retired") })
+	// No backup restores it, so it cannot know of any id.
+	stranger := connect(t, retired.API, client.Options{})
+	eventually(t, func() error {
+		answer, err := stranger.Admission.Reserve(t.Context(), request("r2", "p"))
+		if err == nil {
+			t.Fatalf("a node that was turned away answered %v", answer)
+		}
+		return unless(status.Code(err) == codes.Unavailable && strings.Contains(err.Error(), "cannot know yet"), "got %v", err)
+	})
 }
 
-// expectTurnedAway waits for a node to log its reason, and then finds the stranger unable to admit.
-func expectTurnedAway(t *testing.T, log, reason, stranger string) {
-	t.Helper()
-	eventually(t, func() error { return logHas(log, reason) })
-	var answer *v1.ReserveResponse
-	edge := connect(t, stranger, client.Options{})
-	eventually(t, func() (err error) {
-		answer, err = edge.Admission.Reserve(t.Context(), request("r2", "p"))
-		return err
+func TestLogsNameNodesAndStewards(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	up(t, dir, "--topology", writeFile(t, oneLink("")))
+	eventually(t, func() error {
+		return logHas(filepath.Join(dir, "nodes", "e0", "edge.log"), "msg=leading edge=e0 steward=default-s1")
 	})
-	if answer.GetRejected().GetReason() != v1.Reason_REASON_CATCHING_UP {
-		t.Errorf("a node that was turned away answered %v", answer)
-	}
 }
