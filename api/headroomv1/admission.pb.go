@@ -178,7 +178,8 @@ func (x *Reservation) GetUnconfirmed() bool {
 	return false
 }
 
-// Rejection says that nothing was taken, and why.
+// Rejection says that this request took nothing, and why. After REASON_CATCHING_UP an earlier
+// attempt with the same id may still be live: repeat the request, or release the id.
 type Rejection struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=headroom.v1.Reason" json:"reason,omitempty"`

@@ -44,9 +44,9 @@ const (
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
 //	already_exists       The id is live with other terms.
-//	failed_precondition  The id was released or has expired, or the reservation was restored
-//	                     after a lost disk and cannot be changed.
-//	not_found            The edge knows that the id is not live.
+//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: the
+//	                     reservation was restored after a lost disk and cannot be changed.
+//	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	data_loss            The edge lost its disk and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded (try again later), or the message is over 256 KiB.
@@ -186,9 +186,9 @@ type AdmissionService_BatchStreamClient = grpc.BidiStreamingClient[BatchRequest,
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
 //	already_exists       The id is live with other terms.
-//	failed_precondition  The id was released or has expired, or the reservation was restored
-//	                     after a lost disk and cannot be changed.
-//	not_found            The edge knows that the id is not live.
+//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: the
+//	                     reservation was restored after a lost disk and cannot be changed.
+//	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	data_loss            The edge lost its disk and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded (try again later), or the message is over 256 KiB.
