@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/placement"
 	"headroom/internal/record"
 )
 
@@ -20,7 +21,8 @@ const (
 	impaired
 	fenced
 
-	down = killed | paused
+	down     = killed | paused
+	hindered = down | cut | slowed | impaired
 )
 
 // The fault that each action begins, and those that it ends.
@@ -125,19 +127,26 @@ func (h *history) suffered(e unit.NodeID, faults fault, w window) bool {
 	return false
 }
 
-// backupsInDoubt reports whether an edge's backups may have been out of its reach during a
-// window. Clients do not know which nodes those are, so a fault on any other node counts.
-func (h *history) backupsInDoubt(e unit.NodeID, w window) bool {
+// outOfReach reports whether an edge, or some number of others, had a fault during a window.
+// Clients do not know which nodes are its backups, so any others count.
+func (h *history) outOfReach(e unit.NodeID, others int, w window) bool {
+	if h.suffered(e, hindered&^killed, w) {
+		return true
+	}
 	for other := range h.spells {
-		faults := down | cut | slowed | impaired
-		if unit.NodeID(other) == e {
-			faults &^= killed
-		}
-		if h.suffered(unit.NodeID(other), faults, w) {
-			return true
+		if unit.NodeID(other) != e && h.suffered(unit.NodeID(other), hindered, w) {
+			others--
 		}
 	}
-	return false
+	return others <= 0
+}
+
+// keptFromBackups reports whether faults may have kept a record of a lost disk from every backup,
+// or have taken it from them before it was read. The window runs from its answer until that read.
+func (h *history) keptFromBackups(e unit.NodeID, l diskLoss, w window) bool {
+	w.from = max(w.from, l.crash-backupCatchUp)
+	beforeCrash := window{w.from, l.crash - h.skew[e] - 1}
+	return h.suffered(e, killed, beforeCrash) || h.outOfReach(e, min(placement.Backups, len(h.spells)-1), w)
 }
 
 // lossWithin finds the first loss of an edge's disk during a window.

@@ -22,9 +22,14 @@ const (
 	// while they are within 200 ms of their peers.
 	expiryTolerance = 250 * time.Millisecond
 
-	// backupLag is the oldest that a record may be at a crash and still be missing from
-	// backups that were reachable. The report gives the oldest that really was.
-	backupLag = time.Second
+	// backupLag is the promise: the oldest that a record may be at a crash and still be missing
+	// from backups that were reachable. Up to backupStall, a starved machine could explain a miss,
+	// which therefore has a name of its own.
+	backupLag   = 100 * time.Millisecond
+	backupStall = time.Second
+
+	// backupCatchUp is how long backups may take, after a fault, to hold every record again.
+	backupCatchUp = 5 * time.Second
 )
 
 // trial is the state of judging one record.

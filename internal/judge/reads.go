@@ -72,7 +72,7 @@ func (t *trial) checkLive(r *record.Request, rd *record.Read, wiped *bool) {
 	default:
 		flight := window{rd.Sent, rd.Answered}
 		_, restoring := t.history.lossWithin(edge, window{r.Admitted, rd.Answered})
-		if t.history.suffered(edge, down|cut|impaired, flight) || restoring && t.history.backupsInDoubt(edge, flight) {
+		if t.history.suffered(edge, down|cut|impaired, flight) || restoring && t.history.outOfReach(edge, 1, flight) {
 			safety.Unreached++
 			return
 		}
@@ -95,13 +95,23 @@ func (t *trial) checkReleased(r *record.Request, rd *record.Read, wiped *bool) {
 func (t *trial) takenByWipe(r *record.Request, acked time.Duration, rd *record.Read, counted *bool, count *int64) bool {
 	edge, since := t.edgeOf(r), window{acked, rd.Answered}
 	loss, ok := t.history.lossWithin(edge, since)
-	if !ok || loss.crash-acked > backupLag && !t.history.backupsInDoubt(edge, since) {
+	if !ok {
 		return false
 	}
-	if !*counted {
-		*counted = true
-		*count++
-		t.res.Safety.OldestWiped = max(t.res.Safety.OldestWiped, millis(loss.crash-acked))
+	// The edge answered no later than its client heard, and died no sooner than the kill began.
+	age := loss.crash - acked - t.skew[edge]
+	late := age > backupLag && !t.history.keptFromBackups(edge, loss, since)
+	if late && age > backupStall {
+		return false
+	}
+	if *counted {
+		return true
+	}
+	*counted = true
+	*count++
+	t.res.Safety.OldestWiped = max(t.res.Safety.OldestWiped, millis(age))
+	if late {
+		t.res.violate(LateBackup, "%s had a record that no backup held %v after its answer", t.describe(r), age.Round(time.Millisecond))
 	}
 	return true
 }

@@ -95,6 +95,13 @@ func (s *story) wipeA() {
 	s.event(12*sec, record.Restart, 0)
 }
 
+// addEdges adds edges that have no paths.
+func (s *story) addEdges(n int) {
+	for range n {
+		s.Network.Edges = append(s.Network.Edges, record.Edge{FirstPath: thinFromB + 1})
+	}
+}
+
 // split gives each edge a clock of its own.
 func (s *story) split(clockError time.Duration) {
 	s.Parts = []record.Part{{Edges: []unit.NodeID{0}, ClockError: clockError}, {Edges: []unit.NodeID{1}, ClockError: clockError}}

@@ -13,6 +13,7 @@ const (
 	Overbooked   Kind = "overbooked"     // a link's live reservations exceeded its capacity
 	Lost         Kind = "lost"           // a live reservation could not be read back as it was made
 	Revived      Kind = "revived"        // an ended reservation read as live
+	LateBackup   Kind = "late backup"    // a lost disk took a record that a backup should just have had
 	Phantom      Kind = "phantom"        // a rejected request read as live
 	TTLShortened Kind = "ttl shortened"  // an admit stated an earlier expiry than was asked for
 	ShortRun     Kind = "short run"      // less was sent, placed or read back than the trace has

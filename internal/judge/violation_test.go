@@ -92,6 +92,38 @@ func TestViolations(t *testing.T) {
 		{"wiped just after its admit", pass, func(s *story) { s.wipeA(); s.read(s.admit(9950*ms, fromA, 5), 15*sec, call.MaybeLost) }},
 		{"wiped and denied", Lost, func(s *story) { s.wipeA(); s.read(s.admit(9950*ms, fromA, 5), 15*sec, call.NotFound) }},
 		{"wiped long after its admit", Lost, func(s *story) { s.wipeA(); s.read(s.admit(sec, fromA, 5), 15*sec, call.MaybeLost) }},
+		{"wiped 100 ms after its admit", pass, func(s *story) { s.wipeA(); s.read(s.admit(9899*ms, fromA, 5), 15*sec, call.MaybeLost) }},
+		{"wiped 101 ms after its admit", LateBackup, func(s *story) { s.wipeA(); s.read(s.admit(9898*ms, fromA, 5), 15*sec, call.MaybeLost) }},
+		{"wiped 101 ms after it by an unsure clock", pass, func(s *story) {
+			s.split(ms)
+			s.wipeA()
+			s.read(s.admit(9898*ms, fromA, 5), 15*sec, call.MaybeLost)
+		}},
+		{"wiped long after a cut healed", Lost, func(s *story) {
+			s.event(500*ms, record.Cut, 0)
+			s.event(4*sec, record.Heal, 0)
+			s.wipeA()
+			s.read(s.admit(sec, fromA, 5), 15*sec, call.MaybeLost)
+		}},
+		{"wiped soon after a restart", pass, func(s *story) {
+			s.event(1010*ms, record.Kill, 0)
+			s.event(9*sec, record.Restart, 0)
+			s.wipeA()
+			s.read(s.admit(sec, fromA, 5), 15*sec, call.MaybeLost)
+		}},
+		{"wiped while one of two backups may be down", Lost, func(s *story) {
+			s.addEdges(2)
+			s.event(0, record.Kill, 1)
+			s.wipeA()
+			s.read(s.admit(sec, fromA, 5), 15*sec, call.MaybeLost)
+		}},
+		{"wiped while both may be down", pass, func(s *story) {
+			s.addEdges(2)
+			s.event(0, record.Kill, 1)
+			s.event(11*sec, record.Kill, 2)
+			s.wipeA()
+			s.read(s.admit(sec, fromA, 5), 15*sec, call.MaybeLost)
+		}},
 		{"wiped while cut off from its backups", pass, func(s *story) {
 			s.event(500*ms, record.Cut, 0)
 			s.wipeA()
@@ -106,6 +138,10 @@ func TestViolations(t *testing.T) {
 		{"a wiped release, unconfirmed", pass, func(s *story) {
 			s.wipeA()
 			s.read(s.release(s.admit(sec, fromA, 5), 9950*ms), 15*sec, call.OK).Unconfirmed = true
+		}},
+		{"a release wiped 200 ms after it", LateBackup, func(s *story) {
+			s.wipeA()
+			s.read(s.release(s.admit(sec, fromA, 5), 9800*ms), 15*sec, call.OK).Unconfirmed = true
 		}},
 		{"a wiped release, confirmed", Revived, func(s *story) { s.wipeA(); s.read(s.release(s.admit(sec, fromA, 5), 9950*ms), 15*sec, call.OK) }},
 		{"released after the wipe and still live", Revived, func(s *story) {

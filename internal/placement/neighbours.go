@@ -9,9 +9,11 @@ import (
 	"headroom/internal/core/unit"
 )
 
+// Backups is how many other nodes keep a copy of each edge's log, in a cluster that has as many.
+const Backups = 2
+
 const (
-	backups = 2
-	peers   = 4
+	peers = 4
 	// mostChosen is how many nodes may pick one node for the sake of its region. Without it a region
 	// of one would keep a backup for the whole rest of the cluster.
 	mostChosen = 6
@@ -24,7 +26,7 @@ func (d *draft) assignNeighbours() {
 	for id := range nodes {
 		nodes[id].Backups = keep(nodes[id].Backups, isActive)
 	}
-	d.complete(active, backups, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
+	d.complete(active, Backups, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
 
 	// A ring through all nodes makes the peer graph connected. The other peers, being scattered,
 	// make its diameter logarithmic.
