@@ -137,14 +137,14 @@ func near(got, want, tolerance float64) bool { return math.Abs(got-want) <= tole
 
 func TestSizeEstimatesTheRows(t *testing.T) {
 	for _, name := range scenario.Names() {
-		w := build(t, name, scenario.Options{Rate: 600, Hold: 30 * time.Second})
+		options := scenario.Options{Rate: 600, Hold: 30 * time.Second}
+		if name == "sizes" {
+			options = scenario.Options{} // smaller flows have no room for its rare huge requests, and get more small ones
+		}
+		w := build(t, name, options)
 		rows := rowsOf(t, w, everyEdge)
 		standing := slices.IndexFunc(rows, func(r workload.Row) bool { return !r.Standing() })
-		tolerance := 0.05
-		if name == "sizes" {
-			tolerance = 0.3 // a flow this small leaves out its rare huge requests, and has more small ones
-		}
-		if !near(float64(standing), float64(w.Size.Standing), tolerance) || !near(float64(len(rows)-standing), float64(w.Size.Timed), 0.05) {
+		if !near(float64(standing), float64(w.Size.Standing), 0.05) || !near(float64(len(rows)-standing), float64(w.Size.Timed), 0.05) {
 			t.Errorf("%s: %d standing and %d timed rows, estimated as %+v", name, standing, len(rows)-standing, w.Size)
 		}
 	}

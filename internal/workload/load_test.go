@@ -166,6 +166,7 @@ func TestBadTraces(t *testing.T) {
 		`line 2: kbps "8.000" may have decimals or`:     replacing("8000", "8.000"),
 		`line 2: kbps "8,000" is not a plain number`:    replacing("8000", `"8,000"`),
 		`line 2: kbps "8,000" may have decimals or`:     replacing(",", ";", "8000", "8,000", "0.", ""),
+		`kbps "8,000" is not a plain number, with no`:   replacing(",", ";", "8000", "8,000"),
 		`line 2: at_ms "#N/A" is not a plain number`:    replacing("-1", "#N/A"),
 		`line 3: kbps "2.000" has a point, but`:         replacing(",", ";", ".", ",", "2000", "2.000"),
 		"line 2: the row has 7 fields":                  replacing("8000", "8,000"),
