@@ -55,7 +55,7 @@ type Part struct {
 }
 
 // Sample is a node's own counters, which count from the start of its process. They are
-// reported as extras. A simulator may give the whole fleet's sums as edge 0.
+// reported as extras.
 type Sample struct {
 	At       time.Duration
 	Edge     unit.NodeID
@@ -64,7 +64,7 @@ type Sample struct {
 	Admitted unit.Kbps
 	CPU      time.Duration
 	Memory   int64 // resident bytes
-	Peers    int   // open connections
+	Peers    int   // open connections; in the simulator, the nodes that it has exchanged messages with
 }
 
 // LinkSample is a steward's books for one link. What it does not list is the edges' quota.

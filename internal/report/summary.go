@@ -174,10 +174,14 @@ func counters(res *judge.Result) section {
 	}
 	s.add("messages a request", "%s", strings.Join(classes, ", "))
 	s.add("quota moved", "%.2f of the bandwidth admitted", c.MovedOverAdmitted)
-	if c.Busiest.MemoryMiB > 0 {
-		for i, l := range []judge.Load{c.Median, c.Busiest} {
-			s.add([]string{"median node", "most on any node"}[i], "%.0f%% of a core, %.0f MiB, %d peer connections, %.0f messages a second", 100*l.Cores, l.MemoryMiB, l.Peers, l.Messages)
-		}
-	}
+	s.add("median node", "%s", nodeLoad(c.Median))
+	s.add("most on any node", "%s", nodeLoad(c.Busiest))
 	return s
+}
+
+func nodeLoad(l judge.Load) string {
+	if l.MemoryMiB == 0 { // simulated
+		return fmt.Sprintf("%d peers, %.0f messages a second", l.Peers, l.Messages)
+	}
+	return fmt.Sprintf("%.0f%% of a core, %.0f MiB, %d peer connections, %.0f messages a second", 100*l.Cores, l.MemoryMiB, l.Peers, l.Messages)
 }
