@@ -23,6 +23,7 @@ const ancient unit.Time = 1
 // witnessState is how far this run has got in learning whether its disk is current.
 type witnessState struct {
 	unused    bool      // this life began in this run and has yet to be vouched for, so it can serve as the new one after a loss
+	newborn   bool      // this life began in this run, so any other that a witness names came before it
 	vouchAt   unit.Mono // when to stop waiting for more backups; zero until one has answered
 	vouched   bool      // backups have answered, and what they hold has been restored
 	confirmed bool      // every steward has checked the run in as well
@@ -57,7 +58,7 @@ func (e *Edge) begin(c Config, stored disk.Contents) {
 }
 
 func (e *Edge) newLife() unit.LifeID {
-	e.witness = witnessState{unused: true}
+	e.witness = witnessState{unused: true, newborn: true}
 	return unit.LifeID(e.rand.Uint64() | 1)
 }
 
@@ -89,10 +90,11 @@ func (e *Edge) hearWitness(from unit.NodeID, m unit.Mark) lineage.Verdict {
 	if verdict != lineage.Behind {
 		return verdict
 	}
-	if !e.witness.unused || !e.state.Lost {
+	known := e.witness.newborn && e.state.Lost // and so already fenced, or about to be
+	if !known {
 		e.env.Note("the disk is empty or out of date, so its quota is fenced and its reservations restored from backups", "witness", from)
 	}
-	if !e.witness.unused || m.Life == e.state.Lineage.Head().Life {
+	if !known && !e.witness.unused || m.Life == e.state.Lineage.Head().Life {
 		e.loseDisk()
 		e.recount()
 	}
