@@ -37,8 +37,8 @@ func (t *trial) maySuspend(m *world.Machine) bool {
 //
 //   - Either the edge log has not changed since the image, or the node has the backups that it had
 //     then, some of them have a copy, and each that has one has saved past the image.
-//   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one.
-//     If others have lost their data too, they and it are a minority.
+//   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one,
+//     now, in the image or at the founding. If others have lost their data too, they and it are a minority.
 //   - It brings back no replica that an operator has attested is gone.
 func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 	n := t.nodes[m.ID]
@@ -46,7 +46,7 @@ func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 		return false
 	}
 	for _, s := range replicasIn(t.touchedBy(m, im)) {
-		if len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, m) {
+		if slices.Equal(t.Plan().Stewards[s].Founders, []unit.NodeID{m.ID}) || len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, m) {
 			return false
 		}
 		for r, h := range t.harmed {
