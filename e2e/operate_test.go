@@ -212,7 +212,7 @@ func TestASoleEdgeThatLosesItsDiskIsToldToRefound(t *testing.T) {
 	eventually(t, func() error { return c.prints("headroom refound", "status") })
 	check(t, c.prints("not ready: it is waiting for", "status e1"))
 	for _, steward := range []string{"core-s1", "default-s1"} {
-		eventually(t, func() error { return c.prints("is refounded", "refound --yes", steward) })
+		check(t, c.prints("is refounded", "refound --yes", steward))
 	}
 	check(t, c.awaitReady())
 	c.rejects("e1", "1Mbps")

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
@@ -52,16 +54,11 @@ func (a *admin) refound(name string, yes bool) error {
 	if id < 0 {
 		return fmt.Errorf("the cluster has no steward %q; it has %s", name, someOf(names))
 	}
-	// The cluster checks both too. Doing it here spares the operator a needless attestation.
-	leaders, err := a.leaders()
+	// The cluster checks this too. Doing it here spares the operator a needless attestation.
+	// The Arbiter may have been refounded a moment ago, so it gets the time for an election.
+	err = persist(a.cmd.Context(), adminPatience, func() error { return a.checkRefoundable(name, names[plan.Arbiter]) }, codes.Aborted)
 	if err != nil {
 		return err
-	}
-	if leader := leaders[name]; leader != "" {
-		return fmt.Errorf("steward %s has a leader, %s, so it needs no refounding", name, leader)
-	}
-	if arbiter := names[plan.Arbiter]; name != arbiter && leaders[arbiter] == "" {
-		return fmt.Errorf("steward %s orders all changes and has no leader either; bring it back or refound it first", arbiter)
 	}
 	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
 Edges that do not answer: %s.
@@ -97,14 +94,23 @@ If the old steward is still granting somewhere, links can be overbooked.`, name,
 	return err
 }
 
-// leaders names the leader of each steward for which one is found.
-func (a *admin) leaders() (map[string]string, error) {
+// checkRefoundable fails with codes.Aborted if all that is missing is the Arbiter's leader.
+func (a *admin) checkRefoundable(name, arbiter string) error {
 	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
 	defer cancel()
 	cluster, err := a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1})
+	if err != nil {
+		return err
+	}
 	leaders := map[string]string{}
-	for _, s := range cluster.GetStewards() {
+	for _, s := range cluster.Stewards {
 		leaders[s.Id] = s.Leader
 	}
-	return leaders, err
+	switch {
+	case leaders[name] != "":
+		return fmt.Errorf("steward %s has a leader, %s, so it needs no refounding", name, leaders[name])
+	case name != arbiter && leaders[arbiter] == "":
+		return status.Errorf(codes.Aborted, "steward %s orders all changes and has no leader either; bring it back or refound it first", arbiter)
+	}
+	return nil
 }
