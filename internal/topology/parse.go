@@ -78,17 +78,31 @@ func syntaxProblem(data []byte, err error) Problem {
 		return Problem{Line: line, Cause: "not text in UTF-8, nor in UTF-16 with a byte order mark: " + e.Message}
 	case e.Stage == yaml.ScannerStage && indentedByTab(data, e.Mark.Line):
 		return Problem{Line: e.Mark.Line, Cause: "not valid YAML, which is indented with spaces, never tabs"}
+	case bytes.HasPrefix(lineOf(data, e.Mark.Line), []byte("```")):
+		return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: remove this Markdown fence"}
+	case bytes.Contains(data, gluedKey): // the library notices it only on a later line
+		line := 1 + bytes.Count(data[:bytes.Index(data, gluedKey)], []byte("\n"))
+		return Problem{Line: line, Cause: "not valid YAML or JSON: a colon is followed by a no-break space; type a plain one"}
 	case e.ContextMark.Line > 0 && e.ContextMark.Line != e.Mark.Line:
 		return Problem{Line: e.Mark.Line, Cause: fmt.Sprintf("not valid YAML or JSON: %s, %s from line %d", e.Message, e.ContextMsg, e.ContextMark.Line)}
 	}
 	return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: " + e.Message}
 }
 
+// gluedKey comes of copying from a web page.
+var gluedKey = []byte(":\u00a0")
+
+// lineOf counts from one, and is empty outside the text.
+func lineOf(data []byte, line int) []byte {
+	if lines := bytes.SplitN(data, []byte("\n"), line+1); line > 0 && line <= len(lines) {
+		return lines[line-1]
+	}
+	return nil
+}
+
 // indentedByTab is false of JSON, where tabs are allowed.
 func indentedByTab(data []byte, line int) bool {
-	lines := bytes.SplitN(data, []byte("\n"), line+1)
-	return line > 0 && line <= len(lines) && !bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) &&
-		bytes.HasPrefix(bytes.TrimLeft(lines[line-1], " "), []byte("\t"))
+	return !bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) && bytes.HasPrefix(bytes.TrimLeft(lineOf(data, line), " "), []byte("\t"))
 }
 
 type parser struct {

@@ -74,6 +74,8 @@ func TestEachMistakeGivesItsLineAndCause(t *testing.T) {
 		{"- a\n", 1, "must be a mapping"},
 		{sample + "---\n" + sample, 11, "second document"},
 		{edited("    region", "\tregion"), 7, "never tabs"},
+		{"```yaml\n" + sample + "```\n", 1, "Markdown fence"},
+		{edited("max_ttl: ", "max_ttl:\u00a0"), 1, "no-break space"},
 		{edited("[core-1]\n", "[core-1\n"), 11, "not valid YAML"},
 		{edited("north", "n\xf8rth"), 7, "not text in UTF-8"},
 		{edited("north", "n\x00rth"), 7, "control character"},
