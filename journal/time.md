@@ -31,6 +31,14 @@ leader writes its reading before it sets a horizon, and twice a second while any
 pass since it applied the last reading. That can only lag, by one commit per election plus any time in which all replicas
 were down.
 
+## How long after expiry
+
+Capacity was first freed a fixed 250 ms after expiry: the tolerance between peers plus a good clock's error. That looked
+free, since the operator's holds last minutes. The independent check used 6 s ttls that run out, and counted 2-5% of requests
+as falsely rejected: the allowance alone held 4% of a full link, nearly all of the 5% margin. The allowance is now measured.
+Either this clock is good, or its peers' are, so 50 ms plus its lead over them is enough. It falls back to 250 ms when
+no peer has been heard for 10 s.
+
 ## Wrong guess
 
 `Now` was refreshed only when the clocks were read. A cluster of one adopts its wall clock when it learns that it has no peers, so for

@@ -2,7 +2,7 @@
 // wall clock does not move it, and it takes the wall clock's word only when peers agree.
 //
 // Now is always safe for ending reservations: it is never ahead of the true time by more than
-// Tolerance. It may be far behind, after a start or a suspension, and then it is not Trusted.
+// Lead. It may be far behind, after a start or a suspension, and then it is not Trusted.
 package clock
 
 import (
@@ -17,6 +17,12 @@ import (
 
 // Tolerance is how far two nodes' times may differ and still agree.
 const Tolerance = 200 * time.Millisecond
+
+// accuracy is how close to the true time every clock but one is assumed to be.
+const accuracy = 50 * time.Millisecond
+
+// MaxLead is the most that Lead returns.
+const MaxLead = Tolerance + accuracy
 
 const (
 	jump        = Tolerance / 2         // a leap of the wall clock that may mean the node was suspended
@@ -117,6 +123,22 @@ func (c *Clock) Latest() unit.Time {
 		return c.now
 	}
 	return max(c.now.Add(max(0, c.offset())), c.wall+unit.Time(c.mono))
+}
+
+// Lead bounds how far Now may be ahead of the true time. Either this clock is accurate, or its
+// peers' are, and then it is ahead by no more than it is ahead of them.
+func (c *Clock) Lead() time.Duration {
+	var ahead time.Duration
+	heard := false
+	for _, s := range c.samples {
+		if c.fresh(s) {
+			ahead, heard = max(ahead, c.now.Sub(s.origin+unit.Time(c.mono))+s.margin), true
+		}
+	}
+	if !heard {
+		return MaxLead
+	}
+	return min(accuracy+creep+ahead, MaxLead)
 }
 
 // View describes the clock.

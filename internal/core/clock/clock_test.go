@@ -95,6 +95,19 @@ func TestALeapThatIsTakenBackNeedsNoPeer(t *testing.T) {
 	b.expect(t, true)
 }
 
+func TestLeadCoversAClockThatIsAhead(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 150 * time.Millisecond} {
+		b := newBench(ahead)
+		b.run(time.Second, true)
+		if want := ahead + accuracy + creep; !b.Trusted() || b.Lead() != want {
+			t.Errorf("%v ahead: trusted = %v, lead = %v, want %v", ahead, b.Trusted(), b.Lead(), want)
+		}
+		if b.run(time.Minute, false); b.Lead() != MaxLead {
+			t.Errorf("%v ahead and cut off: lead = %v", ahead, b.Lead())
+		}
+	}
+}
+
 func TestSuspensionIsNoticed(t *testing.T) {
 	for _, wallRan := range []bool{true, false} {
 		b := newBench(0)

@@ -5,15 +5,12 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/clock"
 	"headroom/internal/core/unit"
 )
 
-// Allowance is how long after its expiry a reservation's capacity stays held, in case this
-// node's clock is ahead.
-const Allowance = 250 * time.Millisecond
-
 const (
-	expirySlice = 512                   // entries ended between two looks at the requests
+	expirySlice = 192                   // entries ended between two looks at the requests
 	expiryRest  = time.Millisecond      // between the slices of a backlog, or the requests would never get a turn
 	expiryGrain = 10 * time.Millisecond // expiries this close together share a wake-up and a sync
 )
@@ -27,21 +24,24 @@ func (e *Edge) expire(now unit.Mono) unit.Mono {
 	if now < e.expireAt {
 		return e.expireAt
 	}
-	more := len(e.undated) == 0 && e.book.Forget(e.clock.Now(), 2*expirySlice)
-	if next := e.expireSlice(); !more && next > now {
+	most := expirySlice + int(e.admits-e.expireAdmits) // so that admits can never outrun it
+	e.expireAdmits = e.admits
+	more := len(e.undated) == 0 && e.book.Forget(e.clock.Now(), 2*most)
+	if next := e.expireSlice(most); !more && next > now {
 		return next
 	}
 	e.expireAt = now.Add(expiryRest)
 	return e.expireAt
 }
 
-func (e *Edge) expireSlice() unit.Mono {
-	for range expirySlice {
+func (e *Edge) expireSlice(most int) unit.Mono {
+	allowance := e.clock.Lead() // capacity stays held for this long, in case the clock is ahead
+	for range most {
 		k, entry, ok := e.book.Earliest()
 		if !ok {
 			return unit.Never
 		}
-		due := entry.Expires.Add(Allowance)
+		due := entry.Expires.Add(allowance)
 		if due > e.clock.Now() {
 			return e.clock.At(due).Add(expiryGrain)
 		}
@@ -53,7 +53,7 @@ func (e *Edge) expireSlice() unit.Mono {
 			e.book.Drop(k)
 			k = lapsedKey(k)
 		}
-		e.book.End(k, due.Add(call.DeadTime))
+		e.book.End(k, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 	}
 	return e.clock.Mono()
 }

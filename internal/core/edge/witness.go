@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/backup"
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/clock"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
@@ -146,7 +147,7 @@ func (e *Edge) date() {
 	}
 	if e.inDoubt() || e.state.Lost && !e.witness.confirmed {
 		// Checked again and again, since a wiped node may learn only later that max_ttl was once higher.
-		e.doubtUntil(e.state.Born.Add(max(e.plan.MaxTTL, e.plan.Reach) + Allowance))
+		e.doubtUntil(e.state.Born.Add(max(e.plan.MaxTTL, e.plan.Reach) + clock.MaxLead))
 	}
 	for _, k := range e.undated {
 		if _, state := e.book.Find(k); state == book.Dead {
