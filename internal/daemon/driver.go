@@ -50,6 +50,7 @@ type driver struct {
 	timer   *time.Timer
 	due     unit.Mono // what the timer is set for
 	tickets tickets
+	yielder yielder
 	toSelf  []wire.Message
 	delay   *delayLine
 	closed  bool
@@ -92,6 +93,7 @@ func (d *driver) end() {
 // endSoon leaves the flush until the goroutines that are ready to run have had their turns, so
 // that requests and messages which arrived together share one sync and one message to each peer.
 func (d *driver) endSoon() {
+	d.yielder.offer(d.now.Mono)
 	d.mu.Unlock()
 	signal(d.unflushed)
 }
@@ -123,6 +125,7 @@ func signal(c chan struct{}) {
 func (d *driver) wake() {
 	d.begin()
 	d.due = unset
+	d.yielder.offer(d.now.Mono)
 	d.end()
 }
 
@@ -134,6 +137,9 @@ func (d *driver) saved(log disk.LogID, frames int) {
 		d.firstSync.Do(d.stamp)
 	}
 	d.begin()
+	if log.Kind == disk.Edge {
+		d.yielder.unsaved -= frames
+	}
 	d.node.Saved(log, frames)
 	d.end()
 }
@@ -224,9 +230,13 @@ func (e effects) Send(to unit.NodeID, m wire.Message) {
 }
 
 func (e effects) Write(log disk.LogID, f disk.Frame) {
-	if !e.closed {
-		e.store.Write(log, f)
+	if e.closed {
+		return
 	}
+	if log.Kind == disk.Edge {
+		e.yielder.wrote(e.now.Mono)
+	}
+	e.store.Write(log, f)
 }
 
 func (e effects) Read(log disk.LogID) {

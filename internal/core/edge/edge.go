@@ -47,7 +47,9 @@ type Edge struct {
 	accounts []*account // sorted by steward
 	touched  []*share   // to be reviewed at the next Flush
 	reviewAt unit.Mono
-	expireAt unit.Mono // no expiry is worked on before this
+
+	expireAt     unit.Mono // no expiry is worked on before this
+	expireAdmits uint64    // admits, as of the last slice of expiries
 
 	restored int // live entries that are Restored
 	admits   uint64
