@@ -172,7 +172,7 @@ func (n *Node) Flush() unit.Mono {
 	if n.copied = n.copied && n.host.Opening(); !n.copied {
 		wake = n.edge.Flush()
 	}
-	wake = min(wake, n.clock.Poll(n.ping))
+	wake = min(wake, n.clock.Poll(n.ping), n.remind())
 	n.keeper.Tidy(n.clock.Mono())
 	n.updateDuty()
 	raftWake := n.host.Flush()

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"headroom/internal/core/disk"
@@ -29,6 +30,7 @@ type plans struct {
 	saving   []*plan.Plan
 	toldAt   map[unit.NodeID]unit.Mono
 	rejected *plan.Plan
+	remindAt unit.Mono
 }
 
 func newestPlan(first *plan.Plan, stored disk.Contents) (*plan.Plan, error) {
@@ -85,6 +87,21 @@ func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
 	}
 }
 
+// remind compares plans with the draining nodes that have this one as a peer, and returns when to
+// do so again. Nobody else pings them, and the peers of their old plan may be as far behind as they are.
+func (n *Node) remind() unit.Mono {
+	if now := n.clock.Mono(); now >= n.plans.remindAt {
+		n.plans.remindAt = unit.Never
+		for id, other := range n.Plan().Nodes {
+			if other.State == plan.Draining && slices.Contains(other.Peers, n.self) {
+				n.ping(unit.NodeID(id), &wire.Ping{})
+				n.plans.remindAt = now.Add(tellPeriod)
+			}
+		}
+	}
+	return n.plans.remindAt
+}
+
 // savePlan writes a plan if it is the newest so far. It is adopted once it is saved, since the
 // edge's log will refer to its links.
 func (n *Node) savePlan(p *plan.Plan) {
@@ -113,5 +130,6 @@ func (n *Node) planSaved(frames int) {
 	n.host.SetPlan(p)
 	n.clock.SetPeers(p.Nodes[n.self].Peers) // which pings them all, and so spreads the plan
 	clear(n.plans.toldAt)
+	n.plans.remindAt = 0
 	n.env.Note("adopted a plan", "version", p.Version)
 }
