@@ -37,6 +37,7 @@ func (t *trial) maySuspend(m *world.Machine) bool {
 //
 //   - Either the edge log has not changed since the image, or the node has the backups that it had
 //     then, some of them have a copy, and each that has one has saved past the image.
+//     For a folder that was never started, all of them have one: a first start waits for only one.
 //   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one,
 //     now, in the image or at the founding. If others have lost their data too, they and it are a minority.
 //   - It brings back no replica that an operator has attested is gone.
@@ -68,7 +69,7 @@ func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 		if frames := t.Machines[keeper].Disk.Synced(disk.LogID{Kind: disk.Backup, N: uint32(id)}); len(frames) > 0 {
 			has, _ = backup.EndOf(frames[len(frames)-1])
 		}
-		if has != (unit.Mark{}) && t.nodes[id].saves[has] <= im.saves {
+		if (has != unit.Mark{} || im.Founder()) && t.nodes[id].saves[has] <= im.saves {
 			return false
 		}
 		some = some || has != unit.Mark{}

@@ -17,6 +17,7 @@ type clockState struct {
 	frozen  time.Duration // how long its monotonic clock has stood still
 	// unseen is the error of its wall clock that would make it seem not to have moved in the last suspension.
 	unseen time.Duration
+	wakeAt time.Duration // when that was to end
 }
 
 func (c *clockState) clockWrong() bool { return c.stepped || c.frozen > 0 }
@@ -83,10 +84,16 @@ func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
 		return false
 	}
 	m.Suspend()
-	t.nodes[m.ID].frozen += d
-	t.nodes[m.ID].unseen = m.Clock.Step - d
+	n := t.nodes[m.ID]
+	n.frozen, n.unseen, n.wakeAt = n.frozen+d, m.Clock.Step-d, t.Now()+d
 	t.resumeAfter(m, d)
 	return true
+}
+
+// mendClock puts a wall clock right, as any suspension is cut short.
+func (t *trial) mendClock(m *world.Machine) {
+	m.Clock.Step = 0
+	t.nodes[m.ID].unseen += max(0, t.nodes[m.ID].wakeAt-t.Now())
 }
 
 // blind is how much time has passed that neither of a node's clocks shows.

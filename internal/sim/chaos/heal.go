@@ -27,9 +27,8 @@ func (t *trial) heal() {
 	t.HealAll()
 	t.goodNetwork()
 	for _, m := range t.Machines {
-		m.Clock.Step, m.Lag, m.LagIn = 0, 0, 0
+		t.mend(m)
 	}
-	t.mend()
 	for _, m := range t.Machines {
 		t.After(t.between(10*time.Millisecond, time.Second), func() { t.audit(m.ID) })
 	}
@@ -56,13 +55,13 @@ func (t *trial) heal() {
 	})
 }
 
-func (t *trial) mend() {
-	for _, m := range t.Machines {
-		m.SetTrap(nil)
-		m.Disk.SetHealth(world.Healthy)
-		m.Resume()
-		t.Start(m.ID)
-	}
+func (t *trial) mend(m *world.Machine) {
+	t.mendClock(m)
+	m.Lag, m.LagIn = 0, 0
+	m.SetTrap(nil)
+	m.Disk.SetHealth(world.Healthy)
+	m.Resume()
+	t.Start(m.ID)
 }
 
 func (t *trial) await(what string, lacking func() string) {
