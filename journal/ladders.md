@@ -35,7 +35,7 @@ at 12 to 100 edges, uninett2010 itself, and generated traces that are not kept i
 | 10, 2 | 10 Gbps with 12 sharers at 93%; 2 Gbps with 6 at 88% |
 | fast | 12 Gbps with 12 sharers at 92%, holds of about 1 s |
 
-So uninett2010's trace is not a held-out result. Only the built-in scenarios at seed 101 are.
+So uninett2010's trace is not a held-out result. Only the built-in scenarios at seed 202 are.
 
 ## What was tried
 
@@ -95,3 +95,15 @@ sixfold rise, which `bursts` at 40 ms needs (331 with it, 505 without). Differen
 A link just on the safe side of thin is not free of false rejects when its holds are short: about 100 a million on "300", and 1,600
 on "fast". Two large requests in hand are too few for a busy edge, which sees several in one refill. The floor has none there only
 because it has no delay. A shorter refill is the one lever that I found.
+
+## What the first held-out run found
+
+Seed 101 at full size met most targets, and showed two faults that no run at 100 edges had.
+
+- `slow` had 11,753 false rejects, for as long as the steward was slow. The edge never learnt that a refill now took 300 ms. Trips were not timed once a
+  message had been repeated, nor while asks overlapped, and a hot edge behind a slow steward always does both. Timing by sequence number gave 2,145; believing two
+  slow trips running, 1,516; asking for more each time the wait for an answer doubles, 1,237. The first 300 ms cannot be saved. Pairwise, with no steward, had 409.
+- `sizes` had 13 settled false rejects a million on links that are not thin, most of them on links with one sharer. A 1 Gbps request had been rejected, and the guard
+  for its retry turned small requests away, though no slack had arrived to guard. Guarding only what is there, and at most three holds, left none.
+
+That made 101 a tuning seed, so the published figures are from 202.

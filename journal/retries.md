@@ -23,5 +23,5 @@ refill again. The last row is what ships. The guard is also dropped after a hold
 "Link full" gets no retry, so it must not be said on stale news. It now needs either the steward's standing word that the link is full,
 which the steward takes back, or a figure so fresh that little can have been freed since.
 
-On a link that is tiny, lively and overloaded at once (1 Gbps, 12 sharers, holds under a second), only about 93% of retries succeeded. The
+On a link that is tiny, lively and overloaded at once (1 Gbps, 12 sharers, holds under a second), only 86% of retries succeed (93% before the guard was limited to three holds). The
 link is often really full by then.
