@@ -50,6 +50,32 @@ type Event struct {
 	Amount time.Duration // for Clock and Slow
 }
 
+// repairs gives the action that undoes each lasting fault.
+var repairs = map[Action]Action{Kill: Restart, Pause: Resume, Cut: Heal, Slow: Heal}
+
+// EventsAndRepairs returns the events, then those that undo the faults still in force when the
+// trace ends, so that every edge can be read back.
+func (w *Workload) EventsAndRepairs() []Event {
+	needed := make([][]Action, len(w.Topology.Edges))
+	for _, ev := range w.Events {
+		for _, e := range ev.Edges {
+			needed[e] = slices.DeleteFunc(needed[e], func(a Action) bool {
+				return a == ev.Action || a == repairs[ev.Action] || a == Resume && (ev.Action == Kill || ev.Action == Restart)
+			})
+			if repair, ok := repairs[ev.Action]; ok {
+				needed[e] = append(needed[e], repair)
+			}
+		}
+	}
+	all := slices.Clone(w.Events)
+	for e, actions := range needed {
+		for _, action := range actions {
+			all = append(all, Event{At: w.Duration, Action: action, Target: w.Topology.Edges[e].ID, Edges: []unit.NodeID{unit.NodeID(e)}})
+		}
+	}
+	return all
+}
+
 // ParseAction reads the name of an action, in any letter case.
 func ParseAction(s string) (Action, error) {
 	if a := Action(strings.ToLower(s)); slices.Contains(Actions, a) {

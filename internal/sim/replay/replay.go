@@ -133,7 +133,7 @@ func (p *player) build(w *workload.Workload) error {
 		Open:       open,
 		Sync:       jittered(sync),
 		BackupSync: world.Span{Min: time.Second / 2, Max: time.Second},
-		Forgetful:  !slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Action == workload.Restart }),
+		Forgetful:  !slices.ContainsFunc(w.EventsAndRepairs(), func(e workload.Event) bool { return e.Action == workload.Restart }),
 		Answered:   func(_ *world.Machine, t call.Ticket, a *call.Answer) { p.answered(t, a) },
 	})
 	p.Net.Hop, p.Net.Ordered = jittered(hop), true
@@ -185,7 +185,7 @@ func (p *player) beginClock(w *workload.Workload) {
 	p.sendReleases(0)
 	p.sampleNodes()
 	p.sampleLink()
-	for _, e := range w.Events {
+	for _, e := range w.EventsAndRepairs() {
 		p.After(e.At, func() { p.apply(e) })
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 	"headroom/internal/judge"
 	"headroom/internal/record"
 	"headroom/internal/scenario"
@@ -57,7 +58,7 @@ func TestFaultsAreAppliedAndTheRunReplaysExactly(t *testing.T) {
 	if options.Seed++; reflect.DeepEqual(rec.Requests, play(t, w, options).Requests) {
 		t.Error("another seed gave the same record")
 	}
-	if res := judge.Judge(rec); !res.Pass || len(rec.Events) != len(w.Events) || len(rec.LinkSamples) == 0 || res.Counters == nil {
+	if res := judge.Judge(rec); !res.Pass || len(rec.Events) != len(w.EventsAndRepairs()) || len(rec.LinkSamples) == 0 || res.Counters == nil {
 		t.Errorf("%d of %d events were applied, the link was sampled %d times, and the judge found %+v",
 			len(rec.Events), len(w.Events), len(rec.LinkSamples), res.Violations)
 	}
@@ -69,6 +70,15 @@ func TestFaultsAreAppliedAndTheRunReplaysExactly(t *testing.T) {
 		if !slices.ContainsFunc(rec.Requests, happened) {
 			t.Errorf("no client saw %s", what)
 		}
+	}
+}
+
+func TestAnEdgeThatIsLeftDeadIsStillReadBack(t *testing.T) {
+	w := small(t, "steady", 3*time.Second)
+	w.Events = []workload.Event{{At: time.Second, Action: workload.Kill, Target: w.Topology.Edges[0].ID, Edges: []unit.NodeID{0}}}
+	res := judge.Judge(play(t, w, replay.Options{Refill: replay.DefaultRefill, ReadBack: true}))
+	if !res.Pass || res.Safety.Unreached > 0 {
+		t.Errorf("%d reservations were not read back, and the judge found %+v", res.Safety.Unreached, res.Violations)
 	}
 }
 
