@@ -60,15 +60,21 @@ the rest is mostly refusals of bad input.
 | 10 | One peer message made a node panic. | An unreadable Raft entry. The fuzzer took seconds. The replica now discards itself. |
 | 11 | As 7, on a rolled-back disk that no witness had answered yet. | "Ended" was said on the disk's own word. |
 | 12 | Two nodes with right wall clocks were 0.2 and 0.3 s behind, and trusted. | Peers confirmed each other's monotonic time, so errors that they shared added up. A unit test then showed 100 ppm of shared drift putting time 360 ms ahead in an hour, past the allowance. |
+| 13 | A steward was founded twice in one generation, again. | A replica's log and the plan's were both corrupt, so the tombstone was given an old generation. |
+| 14 | A wiped edge was fenced twice, and froze what it had just admitted. | A backup of the old life spoke after the new one was vouched for. |
+| 15 | A steward stayed five plans behind for ever. | Draining nodes learnt of plans only from the peers of their old plan, which were draining too. |
 
 ## Counter-examples to the design
 
 - **An empty backup as a witness.** A disk was rolled back, one backup was cut off, and the other had nothing. Its "I
   know nothing" vouched for the disk, and the edge admitted for a second until the first spoke. A restart now needs a
-  backup that remembers the edge, or the word of both.
+  backup that remembers the edge, or the word of both. A first start still takes the word of one, so that a cluster can
+  come up with a node missing; a folder copied afresh from `init` is therefore exposed.
 - **A rollback beside lost replicas.** Of three, one was corrupt and one rolled back, and the third had lagged. All three
   answered the survey, so it ended, and committed entries were gone. Refusing would make every restart beside a wiped
   member need an operator. It is now a stated assumption: the spoilt are a minority.
+- **A rollback of a sole founder**, to before a refounding. It founded the steward again, and had nobody to survey.
+  Assumed not to happen.
 - **A rollback just after a member is removed.** The removal was committed by the leader and the member that it
   removed, which then discarded its log. The leader was rolled back, so nobody had the entry. The group stops, safely,
   and must be refounded.

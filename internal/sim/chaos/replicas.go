@@ -55,7 +55,8 @@ func (t *trial) watchRosters(m *world.Machine) {
 	for _, s := range t.Node(m.ID).Hosted() {
 		v, current := t.replica(m.ID, s)
 		old := t.roster(s)
-		if leads := v.HasLeader && v.Leader == m.ID; !current || !leads || v.Term < old.Term {
+		resigned := slices.Contains(old.Voters, m.ID) && !slices.Contains(v.Voters, m.ID) && !slices.Contains(v.Learners, m.ID)
+		if leads := v.HasLeader && v.Leader == m.ID; !current || !leads && !resigned || v.Term < old.Term {
 			continue
 		}
 		if slices.ContainsFunc(v.Voters, func(id unit.NodeID) bool { return !slices.Contains(old.Voters, id) }) {
