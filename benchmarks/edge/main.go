@@ -58,7 +58,7 @@ func main() {
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
 	flag.IntVar(&o.core, "core", 0, "the measured edge's core")
 	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json")
-	flag.IntVar(&o.clients, "clients", 4, "generators that share the trace; one falls behind near 90,000 reserves/s")
+	flag.IntVar(&o.clients, "clients", 2, "generators that share the trace; one falls behind near 90,000 reserves/s")
 	flag.IntVar(&o.live, "live", 15_000, "standing reservations")
 	flag.IntVar(&o.from, "from", 20_000, "top: the first rate")
 	flag.IntVar(&o.step, "step", 20_000, "top: the rise from one rate to the next")
