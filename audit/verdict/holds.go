@@ -9,8 +9,9 @@ import (
 	"headroom/audit/history"
 )
 
-// grace is how long after its expiry a reservation's capacity is documented to stay held.
-const grace = 250 * time.Millisecond
+// grace is how long after its expiry a reservation's capacity is documented to stay held on a
+// connected edge. One that hears from no peer takes longer, but that is never in settled time.
+const grace = 65 * time.Millisecond
 
 type span struct{ from, to time.Duration }
 
@@ -40,7 +41,7 @@ func (j *judge) addHolds(s story) {
 	if first == nil {
 		return
 	}
-	held.to = live.to + grace
+	held.to = live.to + grace + j.Skew
 	for _, op := range s {
 		if op.Call == history.Release && mayHaveApplied(op) {
 			live.to = min(live.to, op.Sent)

@@ -103,6 +103,7 @@ type known struct {
 
 func (j *judge) know(s story, op *history.Op) known {
 	var k known
+	var candidates []history.Terms // of the Reserves that may have made it
 	for _, o := range s {
 		if o == op || o.Sent > op.Done {
 			continue
@@ -110,7 +111,9 @@ func (j *judge) know(s story, op *history.Op) known {
 		past := o.Done < op.Sent
 		sure := past && !j.mayForget(o, op)
 		if mayHaveApplied(o) {
-			k.asked = k.asked || o.Call == history.Reserve
+			if o.Call == history.Reserve {
+				k.asked, candidates = true, append(candidates, o.Asked)
+			}
 			k.releasing = k.releasing || o.Call == history.Release
 		}
 		switch o.Outcome {
@@ -148,6 +151,10 @@ func (j *judge) know(s story, op *history.Op) known {
 				k.ended = o
 			}
 		}
+	}
+	// A read can show that a Reserve took effect, though its own answer was lost or proved nothing.
+	if candidates = slices.Compact(candidates); k.kept != nil && len(candidates) == 1 {
+		k.admitted = candidates[0]
 	}
 	return k
 }
@@ -262,7 +269,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case diskLost && !live(k.kept):
 		j.Evidence[forgotten]++
 		return "", ""
-	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s[0], op):
+	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s[0], op) && j.mayBeUnvouched(s, op):
 		return LimitRejectsLive, "rejects a live id that its old disk never saw"
 	case diskLost && op.Outcome == history.Rejected:
 		return StaleAnswer, "rejects a live id, as if nothing were reserved"

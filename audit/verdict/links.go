@@ -129,18 +129,21 @@ func (j *judge) checkThaw() {
 // sampling is about the longest gap between two answers about a link.
 const sampling = 500 * time.Millisecond
 
-// outage is how much of the span a steward may have been down: three edges were silent, or
-// had been in the last second.
+// outage is how much of the span a steward may have been down with members to restart: three edges
+// were silent, or had been in the last second, and some were dead. Pauses and cuts stop no clock.
 func (j *judge) outage(s span) (total time.Duration) {
 	const tick = 50 * time.Millisecond
 	for at := s.from; at < s.to; at += tick {
-		silent := 0
+		silent, dead := map[string]bool{}, false
 		for _, f := range j.Faults {
 			if f.Silences() && f.Overlaps(at-refillLimit, at) {
-				silent += len(f.Edges)
+				dead = dead || f.Kills()
+				for _, edge := range f.Edges {
+					silent[edge] = true
+				}
 			}
 		}
-		if silent >= 3 {
+		if dead && len(silent) >= 3 {
 			total += tick
 		}
 	}

@@ -92,3 +92,14 @@ func (j *judge) rolledBackPast(earlier, later *history.Op) bool {
 		return f.Label == "rollback" && snapshot < earlier.Done
 	})
 }
+
+// mayBeUnvouched reports whether an edge may still be waiting to hear that its disk is old: a fault
+// has only just ended, and the edge has not shown the id since the disk was lost.
+func (j *judge) mayBeUnvouched(s story, op *history.Op) bool {
+	troubled := slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		return f.Kind != history.Shift && f.Overlaps(op.Sent-recovery, op.Done)
+	})
+	return troubled && !slices.ContainsFunc(s, func(o *history.Op) bool {
+		return o.Outcome == history.Live && o.Done < op.Sent && !j.between(o, op, losesDisk)
+	})
+}

@@ -100,15 +100,16 @@ func (j *judge) checkFault(f history.Fault) {
 	}
 	if outage, ok := j.regionOutageAround(f); ok {
 		j.Evidence[RestartsInOutage]++
-		j.checkResumes(f, LimitFourOfFive)
+		j.checkResumes(f, "local", SlowRestart) // the limit covers only stewards with members in the dead region
+		j.checkResumes(f, "wide", LimitFourOfFive)
 		f.Ending, f.Ended = outage.Ending, outage.Ended
-		j.checkResumes(f, SlowRestart)
+		j.checkResumes(f, "wide", SlowRestart)
 		return
 	}
 	if f.Kind == history.Shift || !j.alone(f) {
 		return
 	}
-	j.checkResumes(f, SlowRestart)
+	j.checkResumes(f, "wide", SlowRestart)
 	if !f.Silences() {
 		return
 	}
@@ -121,13 +122,13 @@ func (j *judge) checkFault(f history.Fault) {
 	}
 }
 
-// checkResumes times each edge's first admit after the repair.
-func (j *judge) checkResumes(f history.Fault, name Name) {
+// checkResumes times each edge's first admit on a path after the repair.
+func (j *judge) checkResumes(f history.Fault, path string, name Name) {
 	var slowest time.Duration
 	for _, edge := range f.Edges {
 		first, standing := history.Never, map[string]bool{}
 		for _, op := range j.byEdge[edge] {
-			if op.Outcome == history.Live && op.First && op.Asked.Path == "wide" && op.Sent > f.Ending {
+			if op.Outcome == history.Live && op.First && op.Asked.Path == path && op.Sent > f.Ending {
 				first = min(first, op.Done)
 			}
 			if op.Outcome == history.Live && op.Done < f.Start && op.Got.Expires > f.Ended+recovery {
@@ -143,7 +144,7 @@ func (j *judge) checkResumes(f history.Fault, name Name) {
 	if f.Kind == history.Crash && len(f.Edges) == 1 {
 		limit = restartLimit
 	}
-	j.within(name, slowest, limit, fmt.Sprintf("%v: first admit after the repair", f))
+	j.within(name, slowest, limit, fmt.Sprintf("%v: first admit on path %s after the repair", f, path))
 }
 
 // checkCutOff compares a cut-off edge, while its lease lasts, with itself before the cut.

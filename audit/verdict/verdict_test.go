@@ -150,6 +150,15 @@ var cases = []struct {
 	{"repeat rejected after a wipe", StaleAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.refuse(3.1, "a1", 60, history.Rejected) }},
 	{"repeat rejected by an old disk that never saw it", LimitRejectsLive, func(s *script) { s.rolledBack(0.5) }},
 	{"repeat rejected by an old disk that has it", StaleAnswer, func(s *script) { s.rolledBack(1.5) }},
+	{"repeat rejected long after a rollback", StaleAnswer, func(s *script) {
+		s.rolledBack(0.5)
+		op := &s.Ops[len(s.Ops)-1]
+		op.Sent, op.Done = at(5.1), at(5.101)
+	}},
+	{"repeat rejected once it is restored", StaleAnswer, func(s *script) {
+		s.rolledBack(0.5)
+		s.show(3.05, history.Get, "a1", 60, 6).Got.Unconfirmed = true
+	}},
 	{"an old disk answers", StaleAnswer, func(s *script) {
 		s.call(1.5, history.Release, "a1", history.Released)
 		s.fault(history.DiskLoss, "rollback", 2, 3)
@@ -201,6 +210,16 @@ var cases = []struct {
 	{"rejected yet live", Phantom, func(s *script) { s.refuse(2, "b1", 10, history.Rejected); s.show(3, history.Get, "b1", 10, 7) }},
 	{"other terms refused", right, func(s *script) { s.refuse(2, "a1", 61, history.Exists) }},
 	{"the same terms refused", WrongAnswer, func(s *script) { s.refuse(2, "a1", 60, history.Exists) }},
+	{"the terms of an unanswered admit refused", WrongAnswer, func(s *script) {
+		s.refuse(2, "b1", 10, history.Uncertain)
+		s.show(3, history.Get, "b1", 10, 7)
+		s.refuse(4, "b1", 10, history.Exists)
+	}},
+	{"other terms than an unanswered admit's accepted", WrongAnswer, func(s *script) {
+		s.refuse(2, "b1", 10, history.Uncertain)
+		s.show(3, history.Get, "b1", 10, 7)
+		s.admit(4, "b1", 10, 7).Asked = wide(11)
+	}},
 	{"rejection without a link", WrongAnswer, func(s *script) { s.refuse(2, "b1", 50, history.Rejected).Link = "" }},
 
 	{"quota used after the horizon", right, func(s *script) { s.fault(history.Pause, "pause", 2, 20); s.admit(12.1, "b1", 60, 15) }},
@@ -219,11 +238,14 @@ var cases = []struct {
 	{"shown back late", QuotaStuck, func(s *script) { s.fault(history.Crash, "kill", 2, 20); s.steward(14.1, 12) }},
 	{"late by an outage", LimitLateQuota, func(s *script) { s.outage(3, 8); s.steward(19, 12) }},
 	{"later than that", QuotaStuck, func(s *script) { s.outage(3, 8); s.steward(20.5, 12) }},
+	{"late by a pause", QuotaStuck, func(s *script) { s.outage(3, 8); s.Faults[0].Kind = history.Pause; s.steward(19, 12) }},
 	{"never back", QuotaStuck, func(s *script) { s.steward(50, 12) }},
 
 	{"rejected without room", right, func(s *script) { s.refuse(3, "b1", 41, history.Rejected).First = true }},
 	{"rejected at 95%", right, func(s *script) { s.admit(2, "c1", 35, 6); s.refuse(3, "b1", 1, history.Rejected).First = true }},
 	{"rejected at 94%", FalseRejects, func(s *script) { s.admit(2, "c1", 34, 6); s.refuse(3, "b1", 1, history.Rejected).First = true }},
+	{"rejected just after an expiry", right, func(s *script) { s.refuse(6.06, "b1", 41, history.Rejected).First = true }},
+	{"rejected once it is due to be freed", FalseRejects, func(s *script) { s.refuse(6.08, "b1", 41, history.Rejected).First = true }},
 	{"no answer from a healthy edge", FalseRejects, func(s *script) { s.refuse(3, "b1", 1, history.Uncertain).First = true }},
 	{"rejected just after a heal", right, func(s *script) {
 		s.fault(history.Cut, "cut", 2, 3)
