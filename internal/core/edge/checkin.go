@@ -100,6 +100,10 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 	switch {
 	case a.standing != nil && !e.witness.vouched:
 		return unit.Never // vouch wakes it
+	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !e.caughtUpOnExpiry():
+		// A refounded steward takes what is claimed off the fence that it keeps for the others.
+		// What has expired may be theirs by now, so none of it may be in the claim.
+		return now.Add(expiryGrain)
 	case a.standing != nil:
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,

@@ -58,6 +58,13 @@ func (e *Edge) expireSlice(most int) unit.Mono {
 	return e.clock.Mono()
 }
 
+// caughtUpOnExpiry reports whether use is free of all that has expired. After a start it is not:
+// the log holds everything since its last base.
+func (e *Edge) caughtUpOnExpiry() bool {
+	_, first, ok := e.book.Earliest()
+	return !ok || e.clock.Trusted() && first.Expires.Add(e.clock.Lead()) > e.clock.Now()
+}
+
 // lapsedKey is where a restored reservation leaves its tombstone when it expires. A delayed
 // Reserve must not bring it back, yet the id stays unknown: it may have been extended.
 func lapsedKey(k book.Key) book.Key { return book.Key{k[0], ^k[1]} }

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
+	"headroom/internal/placement"
 )
 
 // The limits in these tests are in simulated time, so they do not depend on the machine.
@@ -171,5 +172,42 @@ func TestTheWholeClusterLosesPower(t *testing.T) {
 			}
 		}
 		s.conclude()
+	})
+}
+
+// A restarted edge finds every expired reservation in its log. If it claimed those from a refounded
+// steward and then gave them back, the steward would offer what a dead edge is still using.
+func TestARefoundedStewardIsNotToldOfExpiredUse(t *testing.T) {
+	script(t, func(s *stage) {
+		id := s.Plan().Links[core].Steward
+		members := s.Plan().Stewards[id].Founders
+		others := s.Others(members...)
+		restarted, dead := others[0], others[1]
+		for range 5000 {
+			r := onCore(s, 25*unit.Mbps)
+			r.TTL = 10 * time.Millisecond
+			s.Ask(restarted, r, nil)
+			s.Run(tick)
+		}
+		s.obtain(time.Second, "an admit", dead, onCore(s, most))
+		s.Machines[dead].Crash(powerLoss)
+		s.Machines[restarted].Crash(powerLoss)
+		for _, member := range members {
+			s.Machines[member].Crash(powerLoss)
+			s.Machines[member].Disk.Corrupt(disk.LogID{Kind: disk.Replica, N: uint32(id)})
+			s.Start(member)
+		}
+		next, err := placement.Refound(s.Plan(), id, []unit.NodeID{restarted, dead}, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.Machines[others[2]].Do(func() { _ = s.Node(others[2]).ProposePlan(next) })
+		s.within(2*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
+
+		s.Start(restarted)
+		s.within(time.Second, "the edge checks in", func() bool { return s.Check.Edge(restarted).Ready })
+		if s.Run(500 * time.Millisecond); s.Books(core).Fenced < most {
+			s.fatalf("the dead edge's reservation is not fenced: %+v", s.Books(core))
+		}
 	})
 }
