@@ -63,6 +63,7 @@ the rest is mostly refusals of bad input.
 | 13 | A steward was founded twice in one generation, again. | A replica's log and the plan's were both corrupt, so the tombstone was given an old generation. |
 | 14 | A wiped edge was fenced twice, and froze what it had just admitted. | A backup of the old life spoke after the new one was vouched for. |
 | 15 | A steward stayed five plans behind for ever. | Draining nodes learnt of plans only from the peers of their old plan, which were draining too. |
+| 16 | A refounded steward offered a whole link while a dead edge still had reservations on it. | A restarted edge claimed its use before it had worked off the expiries in its log. The steward took the inflated claim off the others' fence, and then got it back as a return. One seed showed it. |
 
 ## Counter-examples to the design
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -35,8 +36,8 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 			c.missing(o, r, "is rejected when repeated")
 		}
 	case call.MaybeLost, call.Frozen:
-		if a.Outcome == call.Frozen && o.edge.plan.Version > 1 {
-			break // it may be on a link that the edge no longer has
+		if a.Outcome == call.Frozen && r.onFormerLink(o.plan) {
+			break
 		}
 		c.Counts.Doubts++
 		c.missing(o, r, "is in doubt")
@@ -49,6 +50,15 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
 	}
 	c.recount(r)
+}
+
+// onFormerLink reports whether the id may be live on a link that is no longer on its edge's paths.
+func (r *reservation) onFormerLink(p *plan.Plan) bool {
+	former := func(l unit.LinkID) bool {
+		return int(l) >= len(p.Links) || !slices.Contains(p.Links[l].Sharers, r.edge.id)
+	}
+	return r.claim != nil && slices.ContainsFunc(r.claim.route, former) ||
+		slices.ContainsFunc(r.open, func(o *op) bool { return slices.ContainsFunc(o.route, former) })
 }
 
 func sameTerms(a, b *op) bool {

@@ -57,7 +57,6 @@ type edge struct {
 	crashes  int
 	lostDisk bool
 	listing  *listing
-	plan     *plan.Plan
 	view     view.Edge
 	applied  map[unit.StewardID]position
 }
@@ -98,8 +97,8 @@ func (c *Checker) edge(id unit.NodeID) *edge {
 // Stepped checks promises 1 and 4 after a step of one node.
 func (c *Checker) Stepped(id unit.NodeID, n Node) {
 	e := c.edge(id)
-	if e.plan = n.Plan(); e.plan.Rank().After(c.plan.Rank()) {
-		c.adopt(e.plan)
+	if p := n.Plan(); p.Rank().After(c.plan.Rank()) {
+		c.adopt(p)
 	}
 	e.view = n.Edge()
 	c.readSlack(e)

@@ -15,8 +15,9 @@ type op struct {
 	call.Request
 	ticket call.Ticket
 	at     unit.Time
-	blind  time.Duration
+	blind  time.Duration // see Checker.Blind
 	edge   *edge
+	plan   *plan.Plan    // the edge's, at the time
 	about  *reservation  // nil for List
 	route  []unit.LinkID // that it names, if it names one that the edge knows
 }
@@ -75,8 +76,7 @@ const anyTicket = ^call.Ticket(0)
 // Submitted notes that an edge, whose plan is p, is taking a request, and returns its ticket.
 func (c *Checker) Submitted(id unit.NodeID, p *plan.Plan, req call.Request) call.Ticket {
 	e := c.edge(id)
-	e.plan = p
-	o := &op{Request: req, ticket: call.Ticket(len(c.ops)), at: c.world.Time(), edge: e}
+	o := &op{Request: req, ticket: call.Ticket(len(c.ops)), at: c.world.Time(), edge: e, plan: p}
 	c.ops = append(c.ops, o)
 	if c.Blind != nil {
 		o.blind = c.Blind(id)
