@@ -34,8 +34,14 @@ func TestRivalsAreSafeAndWorthBeating(t *testing.T) {
 			t.Errorf("%s: violations %v, carried %.3f, false rejects %v", name, res.Violations, res.Ideal.Carried, wrong)
 		}
 	}
-	if wrong["model"] > 2*wrong["floor"] || wrong["model"] >= wrong["bands"] {
-		t.Errorf("the shipped policy is not near the floor and ahead of bands: %v", wrong)
+	for name, theirs := range wrong {
+		most := theirs - 1
+		if name == "token" || name == "floor" {
+			most = theirs * 3 / 2 // with so few edges the three are level, and the seed decides their order
+		}
+		if name != "model" && wrong["model"] > most {
+			t.Errorf("the shipped policy has fallen behind %s: %v", name, wrong)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ func TestAFreshLinkAdmitsAtOnceAndKeepsAPool(t *testing.T) {
 			if v := l.reserve(e, Request{ID: 1, Rate: 25 * unit.Mbps}); v != Fits {
 				t.Errorf("edge %d of %d: verdict %d", i, sharers, v)
 			}
-			if e.quota > l.capacity/7 {
+			if e.quota > l.capacity/8+1 { // the widest band, on top of the least stock
 				t.Errorf("edge %d of %d would strand %d kbps", i, sharers, e.quota)
 			}
 		}

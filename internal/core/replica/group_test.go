@@ -190,9 +190,9 @@ func TestTraffic(t *testing.T) {
 		if took := c.awaitCommit(time.Second); took > 2*c.delay+c.syncTime+ms/2 {
 			t.Fatalf("a commit took %v, more than a round trip and one sync", took)
 		}
-		c.run(295 * ms)
+		c.run(95 * ms)
 	}
-	if extra := c.sent - sent - 3*idle; extra > 100*8 || len(c.nodes[1].frames) != frames+100 {
+	if extra := c.sent - sent - idle; extra > 100*8 || len(c.nodes[1].frames) != frames+100 {
 		t.Fatalf("100 entries took %d messages and %d frames", extra, len(c.nodes[1].frames)-frames)
 	}
 }

@@ -227,6 +227,34 @@ func TestVotersDoNotWaitForALearnersLog(t *testing.T) {
 	c.awaitCommit(3 * time.Second)
 }
 
+// Proposals pause during a change of members, but a new leader's first entry may still reach only the learner.
+func TestVotersDoNotWaitForALearnersNewerTerm(t *testing.T) {
+	c := running(t, 1, "aabbcc")
+	c.changePlan(drain(4))
+	first, learner := c.nodes[0], c.nodes[5]
+	c.await("the learner", time.Second, func() bool { return learner.group() != nil })
+	c.proposeEvery = 0
+	c.await("its promotion", time.Second, func() bool { return len(first.group().pendingRosters()) > 0 })
+	c.blocked = func(_, to unit.NodeID, m wire.Message) bool {
+		return isType(m, pb.MsgAppResp) || isType(m, pb.MsgApp) && to != learner.id
+	}
+	c.run(10 * ms)
+	promotion := learner.group().log.last()
+	first.crash()
+	first.start()
+	c.await("a new leader's entry", 3*time.Second, func() bool { return learner.group().log.last().Term > promotion.Term })
+	c.run(10 * ms)
+
+	c.blocked, c.proposeEvery = nil, 20*ms
+	for _, n := range c.nodes {
+		led := n.group().log.last().Term > promotion.Term && n != learner
+		if n.crash(); !led {
+			n.start()
+		}
+	}
+	c.awaitCommit(3 * time.Second)
+}
+
 // The survey's bound on a silent candidate's term rests on this.
 func TestAPreVoteIsGrantedOnlyOnceTheTermBeforeIsSaved(t *testing.T) {
 	c := quiet(t)
