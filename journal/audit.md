@@ -46,3 +46,25 @@ bound past which it is a violation again, and they still keep the exit code from
   edge, and others 5 to 150 ms. A cut-off edge's median was never more than 0.7 ms above its neighbours'.
 - Separate machines, clock steps and reordered packets. No machines could be had, so `hosts.sh` uses network namespaces and
   loop disks, which share one clock.
+
+## A second reading
+
+Another model, which had written none of the code, reviewed every test that was changed after it failed. It broke the
+product on purpose, or judged old records again, to see what each version of a test could catch.
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| Audit: terms after a wipe | Right, but it stopped checking `already_exists` for an admit whose answer was lost. | Checked again. |
+| `limit:rejects-live` | It had no bound in time, despite what is said above. | Ends once the id is restored, or 2 s after the last fault. |
+| `limit:late-quota` | It excused pauses and cuts, where the guarantees spoke only of restarts. That hid a fence 21 s late after members were dead for 10 s and then paused for 9. | Narrowed. |
+| `limit:four-of-five` | It excused every link. | The region's own link must admit; it took 0.5 s. |
+| The second full disk | Added beside the first. | Unchanged. |
+| 250 ms after an expiry | The product now needs 65. | 65 plus the skew. All 12 records of the older build fail by it, with 10 to 417 false rejects. Four trials of the newer had none in 70,181, and 3 by live reservations alone. |
+| `TestVotersDoNotWaitForALearnersLog` | Old and new both fail without the whole fix. But no test failed when learners reported their logs again. | A second test does. |
+| `TestTraffic` | The idle bound was tightened, but the slower pace left room for two more messages an entry. | The old pace, which passes: 704 of 800. |
+| Stranded slack, 1/8 to 1/7 | The 1 kbps is the least stock, under a band of an eighth. | An eighth plus 1 kbps. |
+| Renewals in the policy's harness | They follow the real edge's rule, at its longest period. The failing seed is kept, and fails without them. | Unchanged. |
+| "Beats every rival" | Untrue at 12 edges: over six seeds the policy had 124 false rejects and the token 125. But the new bound let it fall behind both pairwise rivals. | Ahead of those too, and within 1.5 times the token and the floor. |
+| Timing a trip | A fix to the product; its test fails on the old code. | Unchanged. |
+| `TestUpFollowsApplyAndRetire` | As strict: any answer but that `unavailable` fails it. | Unchanged. |
+| The simulator | It assumed seven things that the guarantees did not state. Its checker excused every frozen reservation after any change of plan. | Passed on; the checker was narrowed. |
