@@ -31,6 +31,11 @@ leader writes its reading before it sets a horizon, and twice a second while any
 pass since it applied the last reading. That can only lag, by one commit per election plus any time in which all replicas
 were down.
 
+The independent check then saw a fence come back 21 s late after 10 s of downtime. A restarted replica holds its last
+entries uncommitted until there is a leader, and it dated the stopwatch's reading from when it *applied* it. It now dates it
+from when it found it on disk. Time in which the replicas were really down is still added. Edges could vouch for that time,
+but a reading that jumps forward would shorten the wait on every horizon set meanwhile, so we left it.
+
 ## How long after expiry
 
 Capacity was first freed a fixed 250 ms after expiry: the tolerance between peers plus a good clock's error. That looked

@@ -35,6 +35,8 @@ type Group struct {
 	hard    hardState
 	log     entryLog
 	applied uint64
+	found   uint64 // the entries up to this index were in the log at foundAt
+	foundAt unit.Mono
 	roster  wire.Roster // as of applied
 	role    raft.StateType
 	leader  wire.ReplicaID
@@ -50,6 +52,7 @@ func newGroup(s *slot, d *durable) *Group {
 	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, hard: d.hard, log: d.log, roster: d.snapshot.Roster}
 	g.ballot, g.unwritten = s.host.Rand.Uint64(), g.log.last().Index
 	g.termSaved, g.rosterSaved = s.written, s.written
+	g.found, g.foundAt = g.log.last().Index, s.host.now
 	for _, e := range g.log.entries {
 		g.grown += len(e.GetData()) + entryOverhead
 	}
@@ -256,4 +259,13 @@ func (g *Group) due() unit.Mono {
 		due = min(due, g.survey.askAt)
 	}
 	return due
+}
+
+// HeldSince is a time at which the entry being applied already existed. An entry found on disk
+// at a start may be applied much later, once there is a leader to say that it is committed.
+func (g *Group) HeldSince() unit.Mono {
+	if g.applied <= g.found {
+		return g.foundAt
+	}
+	return g.host.now
 }

@@ -93,6 +93,7 @@ func (g *Group) takeState(rd *raft.Ready) {
 
 func (g *Group) takeEntries(entries []*pb.Entry) {
 	g.log.append(entries)
+	g.found = min(g.found, entries[0].GetIndex()-1)
 	g.unwritten = min(g.unwritten, entries[0].GetIndex()-1)
 	for _, e := range entries {
 		g.grown += len(e.GetData()) + entryOverhead
@@ -103,6 +104,7 @@ func (g *Group) takeEntries(entries []*pb.Entry) {
 // install replaces the log and the machine by the leader's snapshot.
 func (g *Group) install(s *wire.RaftSnapshot) bool {
 	g.log.reset(s.Last)
+	g.found = 0
 	if !g.restore(s) {
 		return false
 	}

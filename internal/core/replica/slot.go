@@ -50,7 +50,7 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 	}
 	if err != nil {
 		s.bury(planLost)
-		return nil
+		return nil //nolint:nilerr // an unreadable replica is a lost one, and the node starts without it
 	}
 	s.used, s.generation = true, d.generation
 	switch {

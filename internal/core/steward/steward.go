@@ -18,6 +18,7 @@ type Group interface {
 	ID() unit.StewardID
 	Generation() unit.Generation
 	Voters() []unit.NodeID
+	HeldSince() unit.Mono
 	Propose(entry []byte) bool
 }
 
@@ -58,7 +59,7 @@ func (s *Steward) Apply(entry []byte) error {
 func (s *Steward) apply(ops []ledger.Op) {
 	for _, op := range ops {
 		if s.committed.Apply(op); op.Tick != nil {
-			s.tickedAt = s.site.Clock.Mono()
+			s.tickedAt = s.group.HeldSince()
 		}
 	}
 }
