@@ -81,7 +81,8 @@ func syntaxProblem(data []byte, err error) Problem {
 	case bytes.HasPrefix(lineOf(data, e.Mark.Line), []byte("```")):
 		return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: remove this Markdown fence"}
 	case bytes.Contains(data, gluedKey): // the library notices it only on a later line
-		line := 1 + bytes.Count(data[:bytes.Index(data, gluedKey)], []byte("\n"))
+		before, _, _ := bytes.Cut(data, gluedKey)
+		line := 1 + bytes.Count(before, []byte("\n"))
 		return Problem{Line: line, Cause: "not valid YAML or JSON: a colon is followed by a no-break space; type a plain one"}
 	case e.ContextMark.Line > 0 && e.ContextMark.Line != e.Mark.Line:
 		return Problem{Line: e.Mark.Line, Cause: fmt.Sprintf("not valid YAML or JSON: %s, %s from line %d", e.Message, e.ContextMsg, e.ContextMark.Line)}
