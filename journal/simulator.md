@@ -27,7 +27,7 @@ that lay outside the assumptions, and we took that for good news. Then we plante
 | --- | --- | --- |
 | Answer before sync | 3 | 37 |
 | Return before sync | 0 | 0, then 8 of 400 once the plot also released in bulk |
-| No epoch or run check in the ledger | 0 | 1; later 3 of 300 |
+| No epoch or run check in the ledger | 0 | 1, then 8 of 500 with a plot that delays a return |
 | No survey before voting | 0 | 6 |
 | Not found after a lost disk | 1 | 15 |
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"strings"
 	"text/tabwriter"
 
@@ -41,6 +42,7 @@ func (f *chaosFlags) run(cmd *cobra.Command, first uint64, asJSON bool) error {
 	if f.trace {
 		summary.Add(chaos.Run(first, out))
 	} else {
+		defer debug.SetGCPercent(debug.SetGCPercent(chaos.GCPercent))
 		due, done, failed := everyFewSeconds(), 0, 0
 		summary = chaos.RunMany(cmd.Context(), first, f.seeds, func(o chaos.Outcome) {
 			if done++; o.Violation != nil {

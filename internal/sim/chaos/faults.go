@@ -35,6 +35,7 @@ var faults = []fault{
 	{"rollback in place", 4, (*trial).rollBack},
 	{"crash behind a stalled disk", 4, (*trial).crashUnsynced},
 	{"messages that outlive a run", 4, (*trial).outliveRun},
+	{"return that outlives a run", 3, (*trial).returnLate},
 	{"wipe while cut off", 2, (*trial).wipeUnshipped},
 	{"rollback that changes sides", 3, (*trial).forgetCommits},
 	{"rollback while cut off", 3, (*trial).undoChanges},

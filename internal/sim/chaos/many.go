@@ -13,6 +13,9 @@ import (
 // EnoughSeeds is how many seeds must between them make everything that is counted happen.
 const EnoughSeeds = 200
 
+// GCPercent suits a process that runs many seeds: each has a tiny heap and makes much garbage.
+const GCPercent = 400
+
 // Summary is what came of a range of seeds.
 type Summary struct {
 	Seeds    uint64    `json:"seeds"`

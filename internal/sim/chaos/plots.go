@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/sim/world"
 )
 
@@ -54,9 +55,38 @@ func (t *trial) outliveRun() bool {
 	t.later(window, func() {
 		if sequel == 0 {
 			t.later(away, t.Isolate([]unit.NodeID{m.ID}))
-		} else if t.takeDown(m, away); sequel == 1 && t.mayLoseDisks(m) {
+		} else if t.takeDown(m, away); sequel <= 2 && t.mayLoseDisks(m) {
 			t.wipeDisk(m)
 		}
+	})
+	return true
+}
+
+// returnLate crashes a node as it hands quota back, and delivers that message to the steward only
+// once the next run may have been told that the quota is still its own.
+func (t *trial) returnLate() bool {
+	m, returned := t.target(), map[unit.LinkID]unit.Kbps{}
+	if !m.Running() {
+		return false
+	}
+	m.SetTrap(&world.Trap{
+		When: func(sent wire.Message) (returns bool) {
+			if report, ok := sent.(*wire.Report); ok {
+				for _, l := range report.Lines {
+					before, seen := returned[l.Link]
+					returns, returned[l.Link] = returns || seen && l.Returned > before, l.Returned
+				}
+			}
+			return returns
+		},
+		Then: func() {
+			away := t.moment()
+			m.Lag = away + t.between(20*time.Millisecond, 500*time.Millisecond)
+			m.Pause()
+			m.Resume() // which lets the message go
+			m.Lag = 0
+			t.takeDown(m, away)
+		},
 	})
 	return true
 }

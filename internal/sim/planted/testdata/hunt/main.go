@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"headroom/internal/sim/chaos"
 	"headroom/internal/sim/check"
@@ -16,6 +17,7 @@ func main() {
 	want := flag.String("want", "", "the violation to stop at")
 	seeds := flag.Uint64("seeds", 0, "how many seeds to try")
 	flag.Parse()
+	debug.SetGCPercent(chaos.GCPercent)
 
 	ctx, stop := context.WithCancel(context.Background())
 	seen := map[check.Name]int{}
