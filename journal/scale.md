@@ -1,0 +1,46 @@
+# Evidence for a fleet, from one machine
+
+## The problem
+
+The aims are stated for 400 and 1,000 edges on separate machines, and none could be had. One machine has the cores or the disk
+for about 48 edges at the full rate. The results are in [performance-fleet.md](../docs/performance-fleet.md); this is how they were chosen.
+
+| Stand-in | Shows | Cannot show |
+| --- | --- | --- |
+| The simulator at full rate (e738ef0) | Safety, false rejects, messages and peers at the true size | Latency, CPU |
+| All the processes, at 2% of the rate (d13b216) | Starting, connections, memory, safety | The true message mix |
+| 48 processes at the full rate for each (d13b216) | An edge's true latency and cost | A wide link |
+| All the processes, and one link's traffic only (e4bd6fa) | The busiest leader's CPU | Its latency |
+
+The comparison with the baseline was made at e4bd6fa. The scenario generator had changed since the baseline, so both replayed folders
+written by the newer one. Earlier runs on a busy machine had a p99 of 22-220 ms for the baseline's `stadium` at rate 1,000. On a quiet one it has
+6.2-7.5 ms, so most of that was other jobs.
+
+## What surprised me
+
+- **A lower rate is not a lighter copy.** I took 2.5 reserves a second for each edge to be well within one disk. But links shrink with the rate,
+  so an edge's slack is a few requests and it asks far more often. Raft sent 7 to 12 messages a request, against 0.6 to 0.8 at full size. 1,000
+  processes used 25 cores for 2,500 reserves a second, and the median rose to 150 ms. I did not separate the disk's part in that from the CPU's, nor try a lower rate.
+- **So Raft was left alone.** Sending entries to a bare majority, or holding them to fill a batch, would help these runs. Both delay a grant or a
+  failover, for a load that a fleet with links of real size does not have. Neither was built.
+- **The one-link run missed half its aim.** It was meant to load the widest link's leader as the simulator does, with 3,300 messages a second.
+  The saturated disk left it at 1,390. It gives a cost of 0.21-0.24 ms a message sent, and the 400-process `steady` runs give 0.24-0.26 ms.
+  The figure for full rate is that cost multiplied out. It ignores batching, which would lower it.
+- **The new policy did not buy latency.** It cut the busiest node's messages on uninett2010 from 1,560 a second to 860, but Raft's messages a request only
+  from 4.5 to 4.2, and p99 did not move.
+- **Starting 400 processes** took 3.7-9.3 s on one machine and 12-14 s on the next. I did not find out why.
+
+## The judge excused too much after a lost disk
+
+The promise is that a backup has every record over 100 ms old. The judge allowed 1 s. It also excused a record of any age if any other node had a
+fault between its answer and the read. In `faults`, a second disk is lost before the final read, and every edge was restarted before the first, so that
+excused any record that the first wipe took.
+
+100 ms is sound, because the record can only understate an age: a client hears after the edge answers, and a kill is noted before it is sent. The
+excuse now needs a fault on the edge itself or on two others, as it has two backups, and looks back only 5 s before the crash. That 5 s is a
+guess at how long backups need to catch up, and is not measured.
+
+An end-to-end test on a starved machine could miss 100 ms through no fault of the code. So a miss of up to 1 s is a violation with its own name,
+`late backup`. It fails a run, and only that one test tolerates it.
+
+Under the new rule `faults` still passes. The oldest record lost was 29 ms old in the simulator at 400 edges, and 12 ms in one run of 12 real processes.
