@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/sim/check"
 	"headroom/internal/sim/world"
 )
@@ -100,8 +101,11 @@ func (t *trial) hasMajority(s unit.StewardID) bool {
 		})
 		return 2*len(intact) > len(voters)
 	}
-	return holds(t.voters(s)) && slices.ContainsFunc(t.voters(s), func(id unit.NodeID) bool {
-		v, hosted := t.replica(id, s)
-		return hosted && holds(v.Voters)
-	})
+	var known view.Steward // by the survivor that is furthest on
+	for _, id := range t.voters(s) {
+		if v, hosted := t.replica(id, s); hosted && (known.Voters == nil || v.Applied > known.Applied) {
+			known = v
+		}
+	}
+	return holds(t.voters(s)) && holds(known.Voters)
 }
