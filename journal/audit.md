@@ -56,7 +56,7 @@ product on purpose, or judged old records again, to see what each version of a t
 | --- | --- | --- |
 | Audit: terms after a wipe | Right, but it stopped checking `already_exists` for an admit whose answer was lost. | Checked again. |
 | `limit:rejects-live` | It had no bound in time, despite what is said above. | Ends once the id is restored, or 2 s after the last fault. |
-| `limit:late-quota` | It excused pauses and cuts, where the guarantees spoke only of restarts. That hid a fence 21 s late after members were dead for 10 s and then paused for 9. | Narrowed. |
+| `limit:late-quota` | It excused pauses and cuts, where the guarantees spoke only of restarts. That hid a fence 21 s late after members were dead for 10 s and then paused for 9. | Narrowed, and the product was fixed: it had counted only from the next election. |
 | `limit:four-of-five` | It excused every link. | The region's own link must admit; it took 0.5 s. |
 | The second full disk | Added beside the first. | Unchanged. |
 | 250 ms after an expiry | The product now needs 65. | 65 plus the skew. All 12 records of the older build fail by it, with 10 to 417 false rejects. Four trials of the newer had none in 70,181, and 3 by live reservations alone. |
@@ -67,4 +67,5 @@ product on purpose, or judged old records again, to see what each version of a t
 | "Beats every rival" | Untrue at 12 edges: over six seeds the policy had 124 false rejects and the token 125. But the new bound let it fall behind both pairwise rivals. | Ahead of those too, and within 1.5 times the token and the floor. |
 | Timing a trip | A fix to the product; its test fails on the old code. | Unchanged. |
 | `TestUpFollowsApplyAndRetire` | As strict: any answer but that `unavailable` fails it. | Unchanged. |
-| The simulator | It assumed seven things that the guarantees did not state. Its checker excused every frozen reservation after any change of plan. | Passed on; the checker was narrowed. |
+| `TestBenchPassesThroughEveryFault` tolerates a late backup | Stricter than before, when the judge excused any missing record there. Over 1 s is still `lost`. With backups sent every 400 ms, two simulator tests fail. | Unchanged. |
+| The simulator | It assumed seven things that the guarantees did not state. Its checker excused every frozen reservation after any change of plan. | The guarantees state them, and the checker was narrowed. |
