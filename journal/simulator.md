@@ -90,6 +90,18 @@ the rest is mostly refusals of bad input.
 - **Both clocks stopped.** A node cannot know that it has slept. It overbooks nothing and ends nothing early, but until
   a peer answers it states expiries that may already have passed.
 
+## The long runs
+
+| Commit | Seeds | Failed | Of those |
+| --- | --- | --- | --- |
+| 350b371 | 65,686, then stopped | 5 | Bugs 13 and 14, two rollbacks that are now assumed away, and the checker's timing of a suspension. |
+| 42afe33 | 100,000 | 3 | Bug 16, and two stewards that had lost a majority without the harness's operator seeing it. All three pass with the fixes. |
+| a30aea9 | 30,000 more | 2 | The harness let a plan change take away a rolled-back node's backups, and then waited for it to notice. |
+
+The 100,000 took 19 minutes on ten cores: 1.8 billion steps, 15.4 million admits, 19.9 million transfers, 14,048 reclaims,
+116,249 fences, 172,814 replicas replaced and 1.8 million faults. No long run has yet been free of failures, and a real bug
+turned up about once in 65,000 seeds, so more seeds would probably find more.
+
 ## Wrong guesses
 
 - Most of the first 148 failures in 200 seeds were ours. Resuming a paused machine could set the world's time back.

@@ -74,7 +74,8 @@ func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 		}
 		some = some || has != unit.Mark{}
 	}
-	return some && slices.Equal(im.backups, t.Plan().Nodes[id].Backups)
+	settled := !t.proposed.After(t.Plan().Rank()) // or a change that is under way may take its backups away
+	return some && settled && slices.Equal(im.backups, t.Plan().Nodes[id].Backups)
 }
 
 // mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.

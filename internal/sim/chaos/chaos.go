@@ -47,6 +47,7 @@ type trial struct {
 	quiet bool        // so is the load
 
 	calmAt     time.Duration
+	proposed   plan.Rank // the highest that an operator has sent
 	offered    plan.Rank // the highest that a node has taken as a proposal
 	lonely     bool      // some plan has left a node without peers
 	lostData   bool      // some disk has lost something

@@ -40,6 +40,9 @@ func (t *trial) propose(next *plan.Plan) {
 		return
 	}
 	t.lonely = t.lonely || lonely(next)
+	if next.Rank().After(t.proposed) {
+		t.proposed = next.Rank()
+	}
 	for _, m := range t.Machines {
 		t.proposeTo(m, next)
 	}
