@@ -64,6 +64,7 @@ the rest is mostly refusals of bad input.
 | 14 | A wiped edge was fenced twice, and froze what it had just admitted. | A backup of the old life spoke after the new one was vouched for. |
 | 15 | A steward stayed five plans behind for ever. | Draining nodes learnt of plans only from the peers of their old plan, which were draining too. |
 | 16 | A refounded steward offered a whole link while a dead edge still had reservations on it. | A restarted edge claimed its use before it had worked off the expiries in its log. The steward took the inflated claim off the others' fence, and then got it back as a return. One seed showed it. |
+| 17 | A rolled-back edge admitted for a second, until a late witness spoke. | It had shipped its old log to an empty backup while it waited for the other. After a second restart that copy vouched for it. |
 
 ## Counter-examples to the design
 
@@ -97,10 +98,11 @@ the rest is mostly refusals of bad input.
 | 350b371 | 65,686, then stopped | 5 | Bugs 13 and 14, two rollbacks that are now assumed away, and the checker's timing of a suspension. |
 | 42afe33 | 100,000 | 3 | Bug 16, and two stewards that had lost a majority without the harness's operator seeing it. All three pass with the fixes. |
 | a30aea9 | 30,000 more | 2 | The harness let a plan change take away a rolled-back node's backups, and then waited for it to notice. |
+| 1d67309 | 10,000 more | 1 | Bug 17. The first 6,000 of them, that one included, pass with the fix. |
 
 The 100,000 took 19 minutes on ten cores: 1.8 billion steps, 15.4 million admits, 19.9 million transfers, 14,048 reclaims,
 116,249 fences, 172,814 replicas replaced and 1.8 million faults. No long run has yet been free of failures, and a real bug
-turned up about once in 65,000 seeds, so more seeds would probably find more.
+turned up about once in 50,000 seeds, so more seeds would probably find more.
 
 ## Wrong guesses
 

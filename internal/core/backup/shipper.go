@@ -28,6 +28,7 @@ const (
 type Shipper struct {
 	env     env.Env
 	run     unit.RunID
+	vouched bool // the disk is known to be current
 	targets []*target
 
 	tail    []wire.Part // consecutive frames
@@ -61,7 +62,7 @@ func NewShipper(e env.Env) *Shipper { return &Shipper{env: e} }
 
 // Begin starts over for a new run: every backup must be heard again.
 func (s *Shipper) Begin(run unit.RunID, backups []unit.NodeID) {
-	s.run, s.targets = run, nil
+	s.run, s.targets, s.vouched = run, nil, false
 	s.SetBackups(backups)
 }
 
@@ -140,6 +141,13 @@ func (s *Shipper) Clear(node unit.NodeID) {
 	}
 }
 
+// Vouch lets the streams to backups that had no copy begin.
+func (s *Shipper) Vouch() { s.vouched = true }
+
+// feeds reports whether a backup may be sent frames. One that had no copy must not get a disk
+// that may be old, or at the next start it would seem to be a witness for that disk.
+func (s *Shipper) feeds(t *target) bool { return t.cleared && (t.knew || s.vouched) }
+
 // Cleared counts the backups that have answered this run and been cleared, and those that have not.
 func (s *Shipper) Cleared() (yes, no int) {
 	for _, t := range s.targets {
@@ -159,7 +167,7 @@ func (t *target) absent(now unit.Mono) bool { return now.Sub(t.askedAt) > absent
 
 // NeedsBase reports whether a backup that is answering can be served only by restating the log.
 func (s *Shipper) NeedsBase(now unit.Mono) bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.cleared && t.next == 0 && !t.absent(now) })
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.feeds(t) && t.next == 0 && !t.absent(now) })
 }
 
 // Congested reports whether a backup that is answering is in danger of falling off the tail.
@@ -173,7 +181,7 @@ func (s *Shipper) Congested(now unit.Mono) bool {
 func (s *Shipper) Flush(now unit.Mono) unit.Mono {
 	wake := unit.Never
 	for _, t := range s.targets {
-		if t.cleared && len(s.tail) > 0 {
+		if s.feeds(t) && len(s.tail) > 0 {
 			wake = min(wake, s.ship(now, t))
 		}
 		if now >= t.askAt {

@@ -161,6 +161,7 @@ func (e *Edge) date() {
 
 func (e *Edge) vouch() {
 	e.witness.vouched, e.witness.unused = true, false
+	e.shipper.Vouch()
 	e.state.Vouched = e.state.Lineage.Head().Run
 	e.saveState()
 	for _, a := range e.accounts {
