@@ -42,7 +42,7 @@ bound past which it is a violation again, and they still keep the exit code from
 
 ## Not shown
 
-- Promise 3's 5 ms. The machine was shared, at a load of 20 to 200 on 32 cores. The best run had a p99 of 2.9 ms on a cut-off
+- Promise 3's 5 ms, in those runs. The machine was shared, at a load of 20 to 200 on 32 cores. The best run had a p99 of 2.9 ms on a cut-off
   edge, and others 5 to 150 ms. A cut-off edge's median was never more than 0.7 ms above its neighbours'.
 - Separate machines, clock steps and reordered packets. No machines could be had, so `hosts.sh` uses network namespaces and
   loop disks, which share one clock.
@@ -69,3 +69,23 @@ product on purpose, or judged old records again, to see what each version of a t
 | `TestUpFollowsApplyAndRetire` | As strict: any answer but that `unavailable` fails it. | Unchanged. |
 | `TestBenchPassesThroughEveryFault` tolerates a late backup | Stricter than before, when the judge excused any missing record there. Over 1 s is still `lost`. With backups sent every 400 ms, two simulator tests fail. | Unchanged. |
 | The simulator | It assumed seven things that the guarantees did not state. Its checker excused every frozen reservation after any change of plan. | The guarantees state them, and the checker was narrowed. |
+
+## The last run
+
+Commit 1d67309, built from a clean archive. Each check ran once. The change to `backup/shipper.go` in a2f71af came after it.
+
+| | `audit local` | `hosts.sh` |
+| --- | --- | --- |
+| Exit code | **3** | **0** |
+| Load average, on 32 cores | 11 to 46; another job had 9 cores at the start | 33, falling to 13 |
+| Calls | 2,365,329 | 1,146,984 |
+| Faults | 35 kills, 18 cuts, 14 pauses, 6 slow links, 5 wipes, 3 rollbacks, 3 corruptions, 2 old copies | 7 power losses, 2 partitions, 2 one-way cuts, packet loss, 2 full disks, a stalled one, a wipe |
+| 1: overbooked | None; highest fill 99.87% | None; 99.81% |
+| 2: lost, ended early or revived | None; 71,880 reads after a crash and 11,921 after a lost disk | None; 22,265 and 1,429 |
+| 3: p99 in settled time | **Missed**: 5.6, 6.0, 7.3 and 90.7 ms. Four trials had too slow a disk to judge, and 14 to 191 ms. | 3.6 ms |
+| 3: p99 while cut off | 2.8 ms; three cuts not judged, at 8 to 14 ms | 2.8 and 3.3 ms |
+| 4: reclaimed early | None in 335 frozen quotas; back 1.0 to 1.3 s after the horizon | None in 49; 1.1 to 1.3 s |
+| 5: settled false rejects | 1 of 137,254. That **misses** the target in its own trial, of 17,434. By live reservations alone, 199. | 0 of 36,926; 9 |
+| Documented limits | All three, in `outages`: quota 12.2 s late with 228 false rejects; 6.5 s without core links; 41 repeats rejected | None |
+
+In the trials with a p99 of 91 and 191 ms, the load's own delay in sending was 30 and 95 ms at p99.
