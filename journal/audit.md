@@ -89,3 +89,26 @@ Commit 1d67309, built from a clean archive. Each check ran once. The change to `
 | Documented limits | All three, in `outages`: quota 12.2 s late with 228 false rejects; 6.5 s without core links; 41 repeats rejected | None |
 
 In the trials with a p99 of 91 and 191 ms, the load's own delay in sending was 30 and 95 ms at p99.
+
+## One more run, after the change to the shipper
+
+Commit 49a9da3, which includes a2f71af, built from a clean archive. `audit local` ran once, unchanged; `hosts.sh` was not
+repeated. The load average on 32 cores was 0.6 at the start and rose to 52. **Exit code 4**: all that was judged held, but
+for the documented limits.
+
+- No wrong answer in 2,372,283 calls. The highest fill was 99.94%.
+- No false reject in 137,390 settled requests. By live reservations alone there were 31, and the thin link had 5,162.
+- Promise 3 was judged only in `quiet`, which runs alone: a p99 of 3.3 ms, and 3.1 ms cut off. The other seven trials had
+  10 to 62 ms and were **not judged**, as the disk's own p99 was 3.7 to 11.7 ms. So this does not undo the miss above.
+- All three limits showed in `outages`: quota 12.0 s late with 234 false rejects; 6.4 s without core links; 40 repeats rejected.
+
+## A third reading
+
+A model that had written none of the code judged four more changes to tests, by reading only.
+
+| Change | Finding |
+| --- | --- |
+| The leak check leaves up to 5% in the pool | Sound. Live plus pool must equal the capacity exactly, so one stranded kilobit fails, and 5% is promise 5's margin. It does not show that the last 5% can be granted. |
+| A node with both clocks stopped counts ttls from its own time | Justified, and overbooking and early ends are not excused. But it is looser than the guarantee: the excuse lasts while the wall clock is behind, not just until a peer answers. `TestSuspensionIsNoticed` holds the clock alone to that, at 2 s. |
+| Refounding when the furthest survivor's roster has lost its majority | Acceptable, as the guarantees state it and the safety checks stay on. But it is weaker: a stall caused by a wrongly stale roster would be rescued, not reported. It also refounds with most real voters intact, which the last comment in `assumptions.go` rules out. |
+| `TestGarbageGrowsOnlyUnderLoad`, from 96 to 256 MiB | Sound. It follows a deliberate, documented change of both cap and formula. Its values are exact, the idle cases are unchanged, and it pins the new cap. It checks arithmetic, not memory in use. |
