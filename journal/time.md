@@ -44,6 +44,13 @@ as falsely rejected: the allowance alone held 4% of a full link, nearly all of t
 Either this clock is good, or its peers' are, so 50 ms plus its lead over them is enough. It falls back to 250 ms when
 no peer has been heard for 10 s.
 
+## A small step, on real machines
+
+To follow drift, the wall clock won any tie among peers. On separate machines the independent check stepped a clock an hour ahead and back,
+which left it about 107 ms slow. That is within the tolerance, so the node gave up a correct time for it: 10,208 ttls came out short, and 68 reads
+showed a reservation just past its expiry. The simulator allows 250 ms and saw nothing. A tie now goes to the wall clock only if it
+has merely drifted, or is the closer to the peers.
+
 ## Wrong guess
 
 `Now` was refreshed only when the clocks were read. A cluster of one adopts its wall clock when it learns that it has no peers, so for

@@ -233,9 +233,8 @@ func (c *Clock) decide() {
 		c.trusted = c.adopted
 		return
 	}
-	// The wall clock wins a tie, or nodes whose monotonic clocks drift alike would confirm each other for ever.
 	with, against := c.votes(c.origin)
-	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w >= with) {
+	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with || w == with && c.wallWinsTie()) {
 		c.origin, c.adopted, with, against = c.wall, true, w, a
 	}
 	switch {
@@ -244,6 +243,13 @@ func (c *Clock) decide() {
 	case against > max(with, 1), with == 0 && c.overtaken():
 		c.trusted = false
 	}
+}
+
+// wallWinsTie follows the wall clock's drift, or nodes whose monotonic clocks drift alike would
+// confirm each other for ever. It follows a step only toward the peers.
+func (c *Clock) wallWinsTie() bool {
+	peers := c.now.Add(c.offset()) - unit.Time(c.mono)
+	return c.wall.Sub(c.origin).Abs() <= creep || c.wall.Sub(peers).Abs() <= c.origin.Sub(peers).Abs()
 }
 
 // plausible reports whether an opinion is not behind what this node has already lived through.

@@ -108,6 +108,17 @@ func TestLeadCoversAClockThatIsAhead(t *testing.T) {
 	}
 }
 
+func TestASmallStepAwayFromThePeersIsIgnored(t *testing.T) {
+	for _, step := range []time.Duration{-107 * time.Millisecond, 107 * time.Millisecond} {
+		b := newBench(0)
+		b.run(time.Second, true)
+		b.reading.Wall = b.reading.Wall.Add(step)
+		if b.run(5*time.Second, true); !b.Trusted() || b.Now() != b.truth {
+			t.Errorf("after a step of %v: trusted = %v, off by %v", step, b.Trusted(), b.Now().Sub(b.truth))
+		}
+	}
+}
+
 func TestSuspensionIsNoticed(t *testing.T) {
 	for _, wallRan := range []bool{true, false} {
 		b := newBench(0)
