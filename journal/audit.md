@@ -44,7 +44,7 @@ bound past which it is a violation again, and they still keep the exit code from
 
 - Promise 3's 5 ms, in those runs. The machine was shared, at a load of 20 to 200 on 32 cores. The best run had a p99 of 2.9 ms on a cut-off
   edge, and others 5 to 150 ms. A cut-off edge's median was never more than 0.7 ms above its neighbours'.
-- Separate machines, clock steps and reordered packets. No machines could be had, so `hosts.sh` uses network namespaces and
+- At first, separate machines, clock steps and reordered packets. No machines could be had until the end, so `hosts.sh` uses network namespaces and
   loop disks, which share one clock.
 
 ## A second reading
@@ -112,3 +112,18 @@ A model that had written none of the code judged four more changes to tests, by 
 | A node with both clocks stopped counts ttls from its own time | Justified, and overbooking and early ends are not excused. But it is looser than the guarantee: the excuse lasts while the wall clock is behind, not just until a peer answers. `TestSuspensionIsNoticed` holds the clock alone to that, at 2 s. |
 | Refounding when the furthest survivor's roster has lost its majority | Acceptable, as the guarantees state it and the safety checks stay on. But it is weaker: a stall caused by a wrongly stale roster would be rescued, not reported. It also refounds with most real voters intact, which the last comment in `assumptions.go` rules out. |
 | `TestGarbageGrowsOnlyUnderLoad`, from 96 to 256 MiB | Sound. It follows a deliberate, documented change of both cap and formula. Its values are exact, the idle cases are unchanged, and it pins the new cap. It checks arithmetic, not memory in use. |
+
+## On separate machines
+
+Machines came only at the end. The author of the core ran this check on them unchanged: nine one-core edges, clients on a tenth machine,
+`--scale 3`. The faults were three power losses, an hour's clock step there and back on a running node and on one that was down, 15% loss with
+25% reordering, a full disk, and a 14 s partition. No disk was destroyed, and no partition was one-way.
+
+| Commit | Calls | Result |
+| --- | --- | --- |
+| 49a9da3 | 2.39 million | **Failed:** 10,208 `shortened` and 68 `revived`, by about 107 ms in the examples shown. See [time](time.md). The load ended as the partition began. |
+| 202fcb7, with the fix | 1.63 million | No wrong answer, and 0 false rejects of 96,231 settled. Times missed: p99 87 ms, 264 ms while cut off, and a restart of 1.1 s. |
+
+The second run had the same faults and a shorter load, started later so that it covered them all. Its fault times come from the schedule. How far
+the steps left the clock off was not measured in it, so the unit test is the firmer evidence for the fix. Its first admit after the heal came at
+3.9 s, from edges that had been reclaimed; the check did not flag that, and we did not look into it. Nor did we find the cause of the slow answers.

@@ -44,3 +44,16 @@ An end-to-end test on a starved machine could miss 100 ms through no fault of th
 `late backup`. It fails a run, and only that one test tolerates it.
 
 Under the new rule `faults` still passes. The oldest record lost was 29 ms old in the simulator at 400 edges, and 12 ms in one run of 12 real processes.
+
+## At last, separate machines
+
+No machines could be had until the last three quarters of an hour, so each run was made once and nothing was tuned on them. The figures
+are in the docs. What they changed:
+
+- **Wrong guess:** from loopback we expected the widest link's leader to need 70% of a core at 400 edges and over one at 1,000. No node
+  passed 32%. The busiest sent about 1,200 messages a second at both sizes, against 3,284 and 5,603 in the simulator. Presumably a slower
+  leader puts more in each entry and is asked less often; we did not confirm that.
+- False rejects held as in the simulator. Latency did not, and we do not know how much of the tail is the product, the tunnel, the load
+  generator or the hosts' disks. The next step is to look at which edges are worst: leaders, or slow machines.
+- The rehearsal reported a link at 116%. The cluster had been founded for a 20 s stadium (274 Gbps) and the run given `--duration 8s`,
+  which sizes that link at 191.5 Gbps; it held 222.5. `bench --cluster` does not compare the two topologies, and should.
