@@ -127,3 +127,7 @@ Machines came only at the end. The author of the core ran this check on them unc
 The second run had the same faults and a shorter load, started later so that it covered them all. Its fault times come from the schedule. How far
 the steps left the clock off was not measured in it, so the unit test is the firmer evidence for the fix. Its first admit after the heal came at
 3.9 s, from edges that had been reclaimed; the check did not flag that, and we did not look into it. Nor did we find the cause of the slow answers.
+
+`audit local` was then repeated once on 202fcb7, the last change to the product, also by the author of the core: exit 3. Every answer was right. It
+counted 12 false rejects in 137,241 settled requests, over the limit in two trials. The p99 was 3.0 ms in `quiet`, 8, 33 and 739 ms in the three other
+trials that were judged, and 10 to 677 ms in the four that were not. The stalls of some 700 ms are unexplained.
