@@ -17,6 +17,7 @@ import (
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/local/tether"
+	"headroom/internal/metrics"
 	"headroom/internal/nodedir"
 	"headroom/internal/peer"
 	"headroom/internal/pki"
@@ -108,9 +109,10 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 		unflushed: make(chan struct{}, 1),
 		closing:   make(chan struct{}),
 		data:      data,
+		timings:   metrics.NewTimings(),
 		due:       unset,
 	}
-	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Log: log})
+	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log})
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +154,7 @@ func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity, s
 	if err != nil {
 		return errors.Join(fmt.Errorf("the API port: %w", err), peers.Close())
 	}
-	config := server.Config{Backend: d, IsAdmin: folder.AdminDigest.Matches, CertExpires: identity.Expires, Log: d.log}
+	config := server.Config{Backend: d, IsAdmin: folder.AdminDigest.Matches, CertExpires: identity.Expires, Timings: d.timings, Log: d.log}
 	if !nodedir.IsLoopback(clients.Addr().String()) || !nodedir.IsLoopback(self.APIAddr) {
 		config.TLS, config.IsClient = identity.APIConfig(), folder.ClientDigest.Matches
 	}

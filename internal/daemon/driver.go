@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/metrics"
 	"headroom/internal/nodedir"
 	"headroom/internal/peer"
 	"headroom/internal/server"
@@ -37,6 +38,7 @@ type driver struct {
 	store     *wal.Store
 	transport *peer.Transport
 	api       *server.Server
+	timings   *metrics.Timings
 
 	plan      atomic.Pointer[plan.Plan]
 	newPlan   chan struct{} // signalled when plan changes
@@ -47,6 +49,7 @@ type driver struct {
 	mu      sync.Mutex
 	node    *node.Node
 	now     unit.Instant // when this turn began
+	began   time.Time    // the same, on a clock that is cheaper to read
 	timer   *time.Timer
 	due     unit.Mono // what the timer is set for
 	tickets tickets
@@ -59,7 +62,7 @@ type driver struct {
 // begin starts a turn.
 func (d *driver) begin() {
 	d.mu.Lock()
-	d.now = now()
+	d.began, d.now = time.Now(), now()
 	d.node.Advance(d.now)
 }
 
@@ -87,6 +90,11 @@ func (d *driver) end() {
 		d.transport.SetPlan(p)
 		signal(d.newPlan)
 	}
+	d.unlock()
+}
+
+func (d *driver) unlock() {
+	d.timings.Turn(time.Since(d.began))
 	d.mu.Unlock()
 }
 
@@ -94,7 +102,7 @@ func (d *driver) end() {
 // that requests and messages which arrived together share one sync and one message to each peer.
 func (d *driver) endSoon() {
 	d.yielder.offer(d.now.Mono)
-	d.mu.Unlock()
+	d.unlock()
 	signal(d.unflushed)
 }
 

@@ -36,7 +36,7 @@ func newCalls() *Calls {
 	return &Calls{seconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name:    "headroom_call_duration_seconds",
 		Help:    "Time from handing a call or batch to the edge until its last answer is durable.",
-		Buckets: []float64{.0005, .001, .0025, .005, .01, .025, .1, 1},
+		Buckets: delayBuckets,
 	})}
 }
 

@@ -44,6 +44,9 @@ func New(node operator.Node, traffic func() Traffic, certExpires func() time.Tim
 	return r
 }
 
+// Add includes the node's timings.
+func (r *Registry) Add(t *Timings) { r.registry.MustRegister(t) }
+
 // Handler serves GET /metrics.
 func (r *Registry) Handler() http.Handler {
 	// A compressor's tables would be a tenth of an edge's memory.

@@ -46,6 +46,7 @@ type Config struct {
 	IsClient    func(token string) bool // nil asks clients for no token, which is allowed only on loopback
 	IsAdmin     func(token string) bool // the admin token also serves as a client's
 	CertExpires func() time.Time        // of the node's certificate, for the metrics
+	Timings     *metrics.Timings        // optional
 	Log         *slog.Logger
 }
 
@@ -67,6 +68,9 @@ func New(c Config) (*Server, error) {
 	s := &Server{config: c, operator: operator.New(c.Backend, c.IsAdmin)}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires)
+	if c.Timings != nil {
+		registry.Add(c.Timings)
+	}
 	admission := &admission{backend: c.Backend, calls: registry.Calls, stopping: s.stopping.Done()}
 	guard := guard{isClient: c.IsClient, isAdmin: c.IsAdmin}
 	health := &health{backend: c.Backend, stopping: s.stopping}

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"headroom/internal/core/disk"
 )
@@ -26,7 +27,8 @@ type Config struct {
 	Dir    string // made if missing; the caller sees to it that only one process uses it
 	Saved  func(log disk.LogID, frames int)
 	Loaded func(log disk.LogID, c disk.Contents)
-	Log    *slog.Logger // nil for the default
+	Synced func(disk.Kind, time.Duration) // optional; how long each sync took
+	Log    *slog.Logger                   // nil for the default
 }
 
 // Store is a node's logs. It is safe for concurrent use.

@@ -168,7 +168,11 @@ func (k *worker) step(now time.Time) time.Duration {
 }
 
 func (k *worker) sync() error {
+	start := time.Now()
 	saved, err := k.writer.sync()
+	if k.config.Synced != nil {
+		k.config.Synced(k.id.Kind, time.Since(start))
+	}
 	if err != nil {
 		return err
 	}
