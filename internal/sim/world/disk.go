@@ -224,3 +224,12 @@ func (d *Disk) Restore(im *Image) {
 	d.RollBack(im)
 	d.copied = !d.founder
 }
+
+// Install puts in logs that were written elsewhere, as if this machine had written them. It must be down.
+func (d *Disk) Install(logs map[disk.LogID]disk.Contents) {
+	d.Wipe()
+	for id, contents := range logs {
+		l := d.open(id)
+		l.saved, l.damaged = contents.Frames, contents.Damaged
+	}
+}
