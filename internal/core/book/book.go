@@ -168,7 +168,10 @@ func (b *Book) Earliest() (Key, Entry, bool) {
 // Forget drops up to most tombstones whose time is not after now, and reports whether a
 // further call may find more. One that was made after a later one may have to wait for it.
 func (b *Book) Forget(now unit.Time, most int) (more bool) {
-	for ; most > 0 && b.graves.due(now); most-- {
+	for warm := 0; most > 0 && b.graves.due(now); most, warm = most-1, warm-1 {
+		if warm == 0 {
+			warm = b.warmGraves(b.graves.nextDue(now, min(most, warmRound)))
+		}
 		if k, n, ok := b.graves.take(now); ok {
 			p := b.index.probe(k)
 			for p.match() != deadRef(n) {

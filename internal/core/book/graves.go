@@ -7,7 +7,10 @@ import (
 )
 
 const (
+	// Rows are longer in a large graveyard, so that the collector has fewer to visit.
 	rowSize = 1024
+	longRow = 8 * rowSize
+	crowd   = 64 * longRow
 
 	// cancelled marks a tombstone whose key is live again.
 	cancelled unit.Time = math.MinInt64
@@ -20,9 +23,11 @@ type grave struct {
 
 // row is a queue of tombstones, in the order in which they were made.
 type row struct {
-	graves     *[rowSize]grave // nil while the row is unused
+	graves     []grave // nil while the row is unused
 	head, tail uint32
 }
+
+func (r *row) full() bool { return int(r.tail) == len(r.graves) }
 
 // graveyard keeps tombstones at 24 bytes each. Their times nearly always rise, so a queue would
 // do, but one time far in the future would then hold up all behind it. With many short queues it
@@ -30,23 +35,23 @@ type row struct {
 type graveyard struct {
 	rows   []row
 	unused []uint32
-	open   uint32          // the number, plus one, of the row being filled
-	order  dueHeap         // of rows in use; never later than the time of the row's head
-	spare  *[rowSize]grave // one is enough for steady turnover; a burst's memory goes back
+	open   uint32  // the number, plus one, of the row being filled
+	order  dueHeap // of rows in use; never later than the time of the row's head
+	spare  []grave // one is enough for steady turnover; a burst's memory goes back
 	count  int
 }
 
-func (y *graveyard) at(n uint32) *grave { return &y.rows[n/rowSize].graves[n%rowSize] }
+func (y *graveyard) at(n uint32) *grave { return &y.rows[n/longRow].graves[n%longRow] }
 
 func (y *graveyard) add(k Key, until unit.Time) uint32 {
-	if y.open == 0 || y.rows[y.open-1].tail == rowSize {
+	if y.open == 0 || y.rows[y.open-1].full() {
 		y.openRow(until)
 	}
 	r := &y.rows[y.open-1]
 	r.graves[r.tail] = grave{k, max(until, cancelled+1)}
 	r.tail++
 	y.count++
-	return (y.open-1)*rowSize + r.tail - 1
+	return (y.open-1)*longRow + r.tail - 1
 }
 
 func (y *graveyard) openRow(until unit.Time) {
@@ -56,8 +61,12 @@ func (y *graveyard) openRow(until unit.Time) {
 	} else {
 		y.rows = append(y.rows, row{})
 	}
-	if y.spare == nil {
-		y.spare = new([rowSize]grave)
+	size := rowSize
+	if y.count >= crowd {
+		size = longRow
+	}
+	if len(y.spare) != size {
+		y.spare = make([]grave, size)
 	}
 	y.rows[n].graves, y.spare = y.spare, nil
 	y.order.add(n, until)
@@ -82,7 +91,7 @@ func (y *graveyard) take(now unit.Time) (k Key, n uint32, ok bool) {
 		y.order.move(number, g.until)
 		return Key{}, 0, false
 	}
-	n, ok = number*rowSize+r.head, g.until != cancelled
+	n, ok = number*longRow+r.head, g.until != cancelled
 	if ok {
 		y.count--
 	}
@@ -104,11 +113,21 @@ func (y *graveyard) closeRow(number uint32) {
 	}
 }
 
+// nextDue returns the tombstones that take will come to next, or the first few of them.
+func (y *graveyard) nextDue(now unit.Time, most int) []grave {
+	r := &y.rows[y.order.first().item]
+	next, n := r.graves[r.head:r.tail], 1
+	for n < min(most, len(next)) && next[n].until <= now {
+		n++
+	}
+	return next[:n]
+}
+
 func (y *graveyard) scan(cursor uint64, most int, visit func(Key, unit.Time)) uint64 {
-	left := scanFrom(cursor, uint32(len(y.rows))*rowSize)
+	left := scanFrom(cursor, uint32(len(y.rows))*longRow)
 	for most = max(most, 1); most > 0 && left > 0; most-- {
-		number := (left - 1) / rowSize
-		r, start := y.rows[number], number*rowSize
+		number := (left - 1) / longRow
+		r, start := y.rows[number], number*longRow
 		left = min(left, start+r.tail)
 		if left <= start+r.head {
 			left = start

@@ -20,6 +20,7 @@ type idStore [call.MaxIDBytes/idStep + 1]idShelf
 
 type idShelf struct {
 	chunks [][]byte
+	slab   slab[byte]
 	size   idRef
 	vacant idRef // the first vacant cell's number plus one; each holds the next one's
 }
@@ -39,7 +40,7 @@ func (s *idStore) add(id string) idRef {
 	r := h.size
 	if h.vacant == 0 {
 		if r%idsPerChunk == 0 {
-			h.chunks = append(h.chunks, make([]byte, idsPerChunk*width))
+			h.chunks = append(h.chunks, h.slab.take(idsPerChunk*width))
 		}
 		h.size++
 	} else {

@@ -43,6 +43,7 @@ type index struct {
 	directory []uint32 // page numbers, by the high bits of a tag
 	pages     []page
 	depth     uint8
+	slab      slab[cell]
 }
 
 func newIndex() index {
@@ -137,7 +138,7 @@ func (x *index) split(tag uint32) {
 		x.directory, x.depth = doubled, depth
 	}
 	added := uint32(len(x.pages))
-	x.pages = append(x.pages, page{cells: make([]cell, fullPageCells), depth: depth})
+	x.pages = append(x.pages, page{cells: x.slab.take(fullPageCells), depth: depth})
 	span := uint32(1) << (x.depth - depth)
 	first := (tag>>(32-depth) | 1) * span
 	for i := range span {

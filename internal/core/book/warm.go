@@ -1,15 +1,17 @@
 package book
 
+// warmRound is how many keys are warmed together.
+const warmRound = 64
+
 // Warm brings what a call on each key will need into the processor's cache, and changes nothing.
 //
 // In a large table a call waits for memory three or four times in a row. Here each round of loads
 // is for all the keys, and nothing depends on one before the round ends, so those waits overlap.
 func (b *Book) Warm(keys []Key) {
-	const most = 64
 	for len(keys) > 1 {
-		n := min(len(keys), most)
-		var probes [most]probe
-		var slots [most]uint32
+		n := min(len(keys), warmRound)
+		var probes [warmRound]probe
+		var slots [warmRound]uint32
 		var sum uint32
 		for i, k := range keys[:n] {
 			probes[i] = b.index.probe(k)
@@ -33,4 +35,17 @@ func (b *Book) Warm(keys []Key) {
 		}
 		b.warmed, keys = sum, keys[n:]
 	}
+}
+
+// warmGraves does the same for tombstones that are about to be forgotten, and returns their number.
+func (b *Book) warmGraves(graves []grave) int {
+	var cells [warmRound]*cell
+	for i := range graves {
+		p := b.index.probe(graves[i].key)
+		cells[i] = &p.page.cells[p.at]
+	}
+	for _, c := range cells[:len(graves)] {
+		b.warmed += c.tag
+	}
+	return len(graves)
 }
