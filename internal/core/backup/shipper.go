@@ -36,8 +36,7 @@ type Shipper struct {
 	total   int
 	before  unit.Mark // where the log stood before tail[0]
 
-	joined     []wire.Part
-	joinedSpan [2]unit.Mark // the ends of its first and last frames
+	unfinished bool // a backup has begun at a base, and no trim has followed it
 }
 
 // target is the stream to one backup.
@@ -84,8 +83,10 @@ func (s *Shipper) target(node unit.NodeID) *target {
 	return nil
 }
 
-// Append takes the log's next synced frame.
+// Append takes the log's next synced frame. If its data lies in the spare capacity of the frame
+// before, right behind it, the two are shipped as one.
 func (s *Shipper) Append(p wire.Part) {
+	s.unfinished = s.unfinished && !p.Frame.Trim
 	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
 	s.total += len(p.Frame.Data)
 	for len(s.tail) > 1 && (s.total-s.offsets[1] > TailBytes || len(s.tail) > tailParts || s.everywhere(s.tail[0].End.Pos)) {
@@ -170,6 +171,9 @@ func (s *Shipper) NeedsBase(now unit.Mono) bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.feeds(t) && t.next == 0 && !t.absent(now) })
 }
 
+// NeedsTrim reports whether a backup's copy is incomplete until the log has been restated to the end.
+func (s *Shipper) NeedsTrim() bool { return s.unfinished }
+
 // Congested reports whether a backup that is answering is in danger of falling off the tail.
 func (s *Shipper) Congested(now unit.Mono) bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool {
@@ -218,38 +222,38 @@ func (s *Shipper) resume(t *target) {
 		t.next = t.sent.Pos + 1
 	} else if i := slices.IndexFunc(s.tail, func(p wire.Part) bool { return p.Frame.Base && p.End.Life == last.Life }); i >= 0 {
 		t.next = s.tail[i].End.Pos
+		s.unfinished = s.unfinished || !slices.ContainsFunc(s.tail[i:], func(p wire.Part) bool { return p.Frame.Trim })
 	}
 	t.start = t.next
 }
 
-// gather joins a backup's next frames into as few parts as their Base and Trim flags allow.
-// Backups mostly keep step, so the latest result is kept for the next one.
-func (s *Shipper) gather(t *target) []wire.Part {
-	frames, size := s.tail[s.index(t.next):], 0
-	for i, p := range frames {
+// gather takes a backup's next frames, joined into as few parts as can be had without copying.
+func (s *Shipper) gather(t *target) (parts []wire.Part) {
+	size := 0
+	for _, p := range s.tail[s.index(t.next):] {
+		if len(parts) == 0 || !join(&parts[len(parts)-1], p) {
+			parts = append(parts, p)
+		}
+		t.next++
 		if size += len(p.Frame.Data); size >= shipBytes {
-			frames = frames[:i+1]
 			break
 		}
 	}
-	t.next += unit.Position(len(frames))
-	if span := [2]unit.Mark{frames[0].End, frames[len(frames)-1].End}; span != s.joinedSpan {
-		s.joined, s.joinedSpan = join(frames, size), span
-	}
-	return s.joined
-}
-
-func join(frames []wire.Part, size int) (parts []wire.Part) {
-	data, start := make([]byte, 0, size), 0
-	for _, p := range frames {
-		if len(parts) == 0 || p.Frame.Base || parts[len(parts)-1].Frame.Trim {
-			parts, start = append(parts, p), len(data)
-		}
-		data = append(data, p.Frame.Data...)
-		last := &parts[len(parts)-1]
-		last.End, last.Frame.Trim, last.Frame.Data = p.End, p.Frame.Trim, slices.Clip(data[start:])
+	for i := range parts {
+		parts[i].Frame.Data = slices.Clip(parts[i].Frame.Data)
 	}
 	return parts
+}
+
+// join extends a part over the next one, if their flags allow it and their data is adjacent.
+func join(p *wire.Part, next wire.Part) bool {
+	data, more := p.Frame.Data, next.Frame.Data
+	behind := data[len(data):cap(data)]
+	if p.Frame.Trim || next.Frame.Base || len(more) == 0 || len(behind) < len(more) || &behind[0] != &more[0] {
+		return false
+	}
+	p.End, p.Frame.Trim, p.Frame.Data = next.End, next.Frame.Trim, data[:len(data)+len(more)]
+	return true
 }
 
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {

@@ -13,6 +13,13 @@ import (
 // stallAfter is how long a write may take before the disk counts as not saving.
 const stallAfter = 2 * time.Second
 
+// Frames are built end to end in blocks, which the shipper sends on without copying.
+const (
+	framesPerBlock = 64
+	leastBlock     = 8 << 10
+	largestBlock   = 256 << 10
+)
+
 var logID = disk.LogID{Kind: disk.Edge}
 
 var notSaving = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is not saving; the request may yet take effect, so repeat it"}
@@ -40,6 +47,15 @@ type waiter struct {
 
 // changed notes that the next frame must be written, if only for its watermark.
 func (l *commitLog) changed() { l.needed = l.written + 1 }
+
+// cut returns the records so far, and begins the next frame behind them.
+func (l *commitLog) cut() []byte {
+	data := l.buf
+	if l.buf = data[len(data):]; cap(l.buf) < len(data) {
+		l.buf = make([]byte, 0, min(max(framesPerBlock*len(data), leastBlock), largestBlock))
+	}
+	return data
+}
 
 // lastFree is the frame that must be synced before present slack may be given away.
 func (l *commitLog) lastFree() unit.Position {
@@ -100,7 +116,8 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 	}
 	e.planSweep(now)
 	sweeping := e.sweep.phase != resting && !e.shipper.Congested(now)
-	if l.needed <= l.written && !sweeping {
+	ownFrame := sweeping && (e.sweep.hurried || e.sweep.base)
+	if l.needed <= l.written && !ownFrame {
 		return unit.Never
 	}
 	f := disk.Frame{Base: e.sweep.base}
@@ -114,8 +131,9 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 	e.state.Lineage.Reach(l.written)
 	e.watermark = e.clock.Now()
 	l.buf = appendStamp(l.buf, l.written, e.watermark)
-	f.Data, l.buf = slices.Clone(l.buf), l.buf[:0]
+	f.Data = l.cut()
 	l.flight, l.flightAt = wire.Part{End: e.state.Lineage.Head(), Frame: f}, now
+	f.Data = slices.Clip(f.Data)
 	e.sweep.count(f)
 	e.env.Write(logID, f)
 	e.planSweep(now)

@@ -135,7 +135,7 @@ func (e *Edge) resolve(r *call.Request) (*route, *call.Answer) {
 		links = append(links, id)
 	}
 	if len(e.routes.byKey) >= maxRoutes+len(e.paths) {
-		e.sweep.wanted = e.sweep.wanted || e.sweep.phase == resting // a base forgets the unused ones
+		e.sweep.wanted = e.sweep.wanted || !e.sweep.hurried // a base forgets the unused ones
 		return nil, &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf("%d different lists of links are in use; name a path", maxRoutes)}
 	}
 	return e.route("", links), nil

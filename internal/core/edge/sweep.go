@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	sweepSlice    = 512 // entries restated in one frame
+	sweepSlice    = 32 << 10 // bytes restated in one frame, in a hurry
 	frameOverhead = 48
 	tombstoneSize = 28
 	slackBytes    = 1 << 20 // a log is never compacted for less gain than this
@@ -15,11 +15,15 @@ const (
 
 // sweep compacts the log by restating the book into it, a slice in each frame, so that no
 // request waits for a snapshot. The same frames bring a new backup up to date.
+//
+// As a rule it causes no sync: a frame that is being written anyway takes as many bytes again as
+// it holds. It hurries, in frames of its own, only if something waits for it or the log is far too long.
 type sweep struct {
-	wanted bool // begin at the next chance, even if one is under way
-	base   bool // the next frame is the first of a sweep
-	phase  phase
-	cursor uint64
+	wanted  bool // begin at the next chance, even if one is under way
+	hurried bool
+	base    bool // the next frame is the first of a sweep
+	phase   phase
+	cursor  uint64
 
 	logBytes  int // in the log as a restart would read it
 	baseBytes int // since the latest base
@@ -46,21 +50,30 @@ func (s *sweep) count(f disk.Frame) {
 	}
 }
 
+// entrySize is how many bytes it takes to restate a live entry.
+func (s *sweep) entrySize() int { return (s.putBytes + 48) / (s.puts + 1) }
+
 // planSweep begins a sweep if one is called for. That can happen only at the start of a frame:
 // records ahead of the base would rest on notes that the trim is going to drop.
 func (e *Edge) planSweep(now unit.Mono) {
 	s := &e.sweep
-	if len(e.log.buf) > 0 {
+	worth := e.book.Live()*s.entrySize() + e.book.Dead()*tombstoneSize + len(e.routes.byKey)*64
+	// An unhurried sweep ends with the log at four times its worth.
+	hurry := s.wanted || e.shipper.NeedsTrim() || s.logBytes > 5*worth+2*slackBytes
+	s.hurried = s.phase != resting && (s.hurried || hurry)
+	trimming := e.log.saved < e.log.written && e.log.flight.Frame.Trim
+	switch {
+	case len(e.log.buf) > 0:
+		return
+	case s.wanted:
+	case s.hurried, trimming:
+		return
+	case e.shipper.NeedsBase(now):
+		hurry = true
+	case s.phase != resting, !hurry && s.logBytes < 2*worth+slackBytes:
 		return
 	}
-	if !s.wanted {
-		worth := e.book.Live()*((s.putBytes+48)/(s.puts+1)) + e.book.Dead()*tombstoneSize + len(e.routes.byKey)*64
-		if s.phase != resting || e.log.saved < e.log.written && e.log.flight.Frame.Trim ||
-			s.logBytes < 2*worth+slackBytes && !e.shipper.NeedsBase(now) {
-			return
-		}
-	}
-	*s = sweep{base: true, phase: sweepingLive, logBytes: s.logBytes}
+	*s = sweep{base: true, hurried: hurry, phase: sweepingLive, logBytes: s.logBytes}
 	e.log.buf = appendState(e.log.buf, e.state)
 	e.restateRoutes()
 }
@@ -68,9 +81,13 @@ func (e *Edge) planSweep(now unit.Mono) {
 // advanceSweep restates the next slice, and reports whether it was the last.
 func (e *Edge) advanceSweep() (done bool) {
 	s, l := &e.sweep, &e.log
+	room := len(l.buf) + frameOverhead
+	if s.hurried {
+		room = max(room, sweepSlice)
+	}
 	if s.phase == sweepingLive {
 		before := len(l.buf)
-		s.cursor = e.book.Scan(s.cursor, sweepSlice, func(_ book.Key, id []byte, entry book.Entry) {
+		s.cursor = e.book.Scan(s.cursor, room/s.entrySize()+1, func(_ book.Key, id []byte, entry book.Entry) {
 			l.buf = book.AppendPut(l.buf, id, entry)
 			s.puts++
 		})
@@ -80,13 +97,13 @@ func (e *Edge) advanceSweep() (done bool) {
 		}
 		s.phase = sweepingDead
 	}
-	s.cursor = e.book.ScanDead(s.cursor, 2*sweepSlice, func(k book.Key, until unit.Time) {
+	s.cursor = e.book.ScanDead(s.cursor, room/tombstoneSize+1, func(k book.Key, until unit.Time) {
 		l.buf = book.AppendEnd(l.buf, k, until)
 	})
 	if s.cursor != 0 {
 		return false
 	}
-	s.phase = resting
+	s.phase, s.hurried = resting, false
 	if !s.wanted {
 		e.finishMerge()
 	}
