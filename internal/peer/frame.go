@@ -104,6 +104,9 @@ func (o *outbox) take(b []byte) []byte {
 			return appendFrame(b, more, rest[:pieceBytes])
 		}
 		b = appendFrame(b, last, rest)
+		if len(p.body) > pieceBytes {
+			recycle(p.body)
+		}
 		o.bulk[0] = parcel{}
 		o.bulk, o.offset = o.bulk[1:], 0
 		o.inBulk[p.class]--

@@ -99,7 +99,7 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 		count.dropped.Add(1)
 		return
 	}
-	body := wire.Append(append(make([]byte, 0, 128), byte(kindMessage)), m)
+	body := encode(m)
 	if !t.link(to).send(parcel{class, body}) {
 		count.dropped.Add(1)
 		return

@@ -1,0 +1,31 @@
+package peer
+
+import (
+	"bytes"
+	"sync"
+
+	"headroom/internal/core/wire"
+)
+
+// largestKept is room enough for a stretch of a log on its way to a backup.
+const largestKept = 1 << 20
+
+// bodyBuffers holds buffers to encode into. Without it, shipping makes most of a busy edge's garbage.
+var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// encode returns a message's body. A large one is a pooled buffer, to be recycled once it is sent.
+func encode(m wire.Message) []byte {
+	buffer := bodyBuffers.Get().(*[]byte)
+	*buffer = wire.Append(append((*buffer)[:0], byte(kindMessage)), m)
+	if len(*buffer) > pieceBytes {
+		return *buffer
+	}
+	defer bodyBuffers.Put(buffer)
+	return bytes.Clone(*buffer)
+}
+
+func recycle(body []byte) {
+	if cap(body) <= largestKept {
+		bodyBuffers.Put(&body)
+	}
+}
