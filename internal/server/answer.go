@@ -33,7 +33,7 @@ var reasons = [call.Reasons]v1.Reason{
 	call.ClockSuspect:  v1.Reason_REASON_CLOCK_SUSPECT,
 }
 
-// released is shared by every release in a batch, as it is only read.
+// released is shared by every release, as it is only read.
 var released = &v1.Result{Result: &v1.Result_Released{Released: &v1.ReleaseResponse{}}}
 
 func failed(a *call.Answer) bool { return a.Outcome > call.Rejected }
@@ -68,6 +68,41 @@ func rejection(a *call.Answer) *v1.Rejection {
 	return &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, RetryAfter: durationpb.New(a.RetryAfter)}
 }
 
+func reserveResponse(a *call.Answer) *v1.ReserveResponse {
+	if a.Outcome == call.Rejected {
+		return &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection(a)}}
+	}
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reservation(&a.Reservation)}}
+}
+
+func extendResponse(a *call.Answer) *v1.ExtendResponse {
+	if a.Outcome == call.Rejected {
+		return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: rejection(a)}}
+	}
+	return &v1.ExtendResponse{Result: &v1.ExtendResponse_Admitted{Admitted: reservation(&a.Reservation)}}
+}
+
+func modifyResponse(a *call.Answer) *v1.ModifyResponse {
+	if a.Outcome == call.Rejected {
+		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: rejection(a)}}
+	}
+	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation)}}
+}
+
+func releaseResponse(*call.Answer) *v1.ReleaseResponse { return released.GetReleased() }
+
+func getResponse(a *call.Answer) *v1.GetResponse {
+	return &v1.GetResponse{Reservation: reservation(&a.Reservation)}
+}
+
+func listResponse(a *call.Answer) *v1.ListResponse {
+	found := make([]*v1.Reservation, len(a.Page.Reservations))
+	for i := range found {
+		found[i] = reservation(&a.Page.Reservations[i])
+	}
+	return &v1.ListResponse{Reservations: found, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete}
+}
+
 // resultMessage has room for the commonest Result, an admit.
 type resultMessage struct {
 	message     v1.Result
@@ -77,6 +112,8 @@ type resultMessage struct {
 
 func (m *resultMessage) set(op call.Op, a *call.Answer) *v1.Result {
 	switch {
+	case isShed(a):
+		return shedResult
 	case failed(a):
 		m.message.Result = &v1.Result_Error{Error: &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}}
 	case a.Outcome == call.Rejected:

@@ -12,10 +12,11 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
 func (a *admission) Batch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	f, err := a.boardBatch(m)
+	f, err := a.boardBatch(m, batchesExcessive(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -30,11 +31,11 @@ func checkBatchSize(operations int) error {
 	return nil
 }
 
-func (a *admission) boardBatch(m *v1.BatchRequest) (*flight, error) {
+func (a *admission) boardBatch(m *v1.BatchRequest, excess bool) (*flight, error) {
 	if err := checkBatchSize(len(m.Operations)); err != nil {
 		return nil, err
 	}
-	f := a.newFlight()
+	f := a.newFlight(excess)
 	for _, op := range m.Operations {
 		f.add(operationRequest(op))
 	}
@@ -45,6 +46,7 @@ func (a *admission) boardBatch(m *v1.BatchRequest) (*flight, error) {
 // the same few messages. On one core, the garbage of fresh ones is what sets the tail of the latency.
 type batchDecoder struct {
 	to         *admission
+	excess     func() bool
 	flight     *flight
 	operations int
 
@@ -65,7 +67,7 @@ const (
 
 // UnmarshalVT is called by api.Codec.
 func (d *batchDecoder) UnmarshalVT(b []byte) error {
-	d.flight, d.operations = d.to.newFlight(), 0
+	d.flight, d.operations = d.to.newFlight(d.excess()), 0
 	for len(b) > 0 {
 		number, kind, n := protowire.ConsumeField(b)
 		if n < 0 {
@@ -91,6 +93,9 @@ func (d *batchDecoder) add(b []byte) error {
 	d.operation = v1.Operation{}
 	switch {
 	case len(b) == 0:
+	case b[0] == reserveTag && d.flight.overloaded && isOneField(b):
+		d.flight.add(call.Request{Op: call.Reserve}, "") // refused, so not worth decoding
+		return nil
 	case b[0] == reserveTag:
 		d.ttl, d.reserve = durationpb.Duration{}, v1.ReserveRequest{Ttl: &d.ttl}
 		d.asReserve.Reserve, d.operation.Call = &d.reserve, &d.asReserve
@@ -105,6 +110,11 @@ func (d *batchDecoder) add(b []byte) error {
 	}
 	d.flight.add(operationRequest(&d.operation))
 	return err
+}
+
+func isOneField(b []byte) bool {
+	_, _, n := protowire.ConsumeField(b)
+	return n == len(b)
 }
 
 // batchResponse is a BatchResponse with its results, to be used again once it has been sent.

@@ -34,7 +34,7 @@ func FuzzBatchDecoder(f *testing.F) {
 	f.Add(append([]byte{0x78, 1}, seed...)) // an unknown field first
 	f.Fuzz(func(t *testing.T, data []byte) {
 		a := new(admission)
-		d := batchDecoder{to: a}
+		d := batchDecoder{to: a, excess: func() bool { return false }}
 		err := d.UnmarshalVT(data)
 		var fresh v1.BatchRequest
 		if proto.Unmarshal(data, new(v1.BatchRequest)) != nil || fresh.UnmarshalVT(data) != nil {
@@ -43,7 +43,7 @@ func FuzzBatchDecoder(f *testing.F) {
 		if err != nil || d.operations != len(fresh.Operations) {
 			t.Fatalf("decoded %d of %d operations: %v", d.operations, len(fresh.Operations), err)
 		}
-		want, err := a.boardBatch(&fresh)
+		want, err := a.boardBatch(&fresh, false)
 		if err != nil {
 			return
 		}

@@ -9,17 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"headroom/internal/core/call"
+	"headroom/internal/server/rpc"
 )
-
-// Work in flight is counted in operations. Past maxLoad only releases are taken, since they
-// are what makes room; past maxReleaseLoad, nothing is.
-const (
-	maxLoad        = 16384
-	maxReleaseLoad = 2 * maxLoad
-	callLoad       = 7 // what a call's goroutine and buffers add to its operations
-)
-
-var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge has too much work in flight; try again shortly"}
 
 // flight is one call's or batch's operations on their way through the node.
 type flight struct {
@@ -35,14 +26,19 @@ type flight struct {
 	started          time.Time
 	awaited          atomic.Int32
 	landed           chan struct{}
+
+	// If these are set, nobody waits on landed.
+	caller *rpc.Call
+	reply  func(*flight)
 }
 
 var flights = sync.Pool{New: func() any { return &flight{landed: make(chan struct{}, 1)} }}
 
-func (a *admission) newFlight() *flight {
+// newFlight takes only releases if the caller is sending an excess.
+func (a *admission) newFlight(excess bool) *flight {
 	f := flights.Get().(*flight)
 	load := a.load.Load()
-	f.to, f.overloaded, f.full = a, load >= maxLoad, load >= maxReleaseLoad
+	f.to, f.overloaded, f.full = a, excess || load >= maxLoad, load >= maxReleaseLoad
 	return f
 }
 
@@ -63,7 +59,7 @@ func (f *flight) add(r call.Request, flaw flaw) {
 
 func (f *flight) launch() {
 	if len(f.requests) == 0 {
-		f.landed <- struct{}{}
+		f.land()
 		return
 	}
 	f.load, f.started = int64(len(f.requests)+callLoad), time.Now()
@@ -86,6 +82,17 @@ func (f *flight) arrive() {
 	if f.awaited.Add(-1) == 0 {
 		f.to.load.Add(-f.load)
 		f.to.calls.Took(time.Since(f.started))
+		f.land()
+	}
+}
+
+func (f *flight) land() {
+	for i, op := range f.ops {
+		f.to.calls.Answered(op, f.answers[i].Outcome)
+	}
+	if f.reply != nil {
+		f.reply(f)
+	} else {
 		f.landed <- struct{}{}
 	}
 }
@@ -95,9 +102,6 @@ func (f *flight) arrive() {
 func (f *flight) wait(ctx context.Context) error {
 	select {
 	case <-f.landed:
-		for i, op := range f.ops {
-			f.to.calls.Answered(op, f.answers[i].Outcome)
-		}
 		return nil
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()
@@ -108,5 +112,6 @@ func (f *flight) recycle() {
 	clear(f.answers)
 	clear(f.requests)
 	f.ops, f.answers, f.requests, f.slots = f.ops[:0], f.answers[:0], f.requests[:0], f.slots[:0]
+	f.caller, f.reply = nil, nil
 	flights.Put(f)
 }

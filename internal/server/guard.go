@@ -1,14 +1,12 @@
 package server
 
 import (
-	"context"
 	"net/http"
 	"net/url"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"headroom/api"
 	"headroom/internal/operator"
@@ -41,17 +39,13 @@ func (g guard) admitsClient(authorization string) bool {
 	return token != "" && (g.isClient(token) || g.isAdmin(token))
 }
 
-// tap guards every gRPC method but the health check, which probes call without credentials.
+// grpc guards every gRPC method but the health check, which probes call without credentials.
 // Browsers cannot speak gRPC.
-func (g guard) tap(ctx context.Context, info *tap.Info) (context.Context, error) {
-	authorization := ""
-	if values := info.Header["authorization"]; len(values) > 0 {
-		authorization = values[0]
+func (g guard) grpc(method, authorization string) error {
+	if g.admitsClient(authorization) || method == healthCheck {
+		return nil
 	}
-	if g.admitsClient(authorization) || info.FullMethodName == healthCheck {
-		return ctx, nil
-	}
-	return nil, errNoClientToken
+	return errNoClientToken
 }
 
 func (g guard) client(next http.Handler) http.Handler {

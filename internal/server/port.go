@@ -10,38 +10,35 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"headroom/internal/server/intake"
+	"headroom/internal/server/rpc"
 )
 
-// port splits one listener's connections by their first request, so that gRPC gets grpc-go's
-// own transport, which is several times as fast as net/http's HTTP/2.
+// port splits one listener's connections by their first request, so that gRPC gets a server of
+// its own, which is many times as fast as net/http's HTTP/2.
 type port struct {
-	listener  net.Listener
-	tls       *tls.Config
-	log       *slog.Logger
-	web, grpc *side
+	listener *intake.Listener
+	tls      *tls.Config
+	log      *slog.Logger
+	web      *side
+	grpc     *rpc.Server
 }
 
-func newPort(l net.Listener, config *tls.Config, log *slog.Logger) *port {
+func newPort(l net.Listener, config *tls.Config, grpc *rpc.Server, log *slog.Logger) (*port, error) {
 	if config != nil {
 		// The server's order decides. Browsers offer both and must get HTTP/1.1: they connect
 		// ahead of need, and on HTTP/2 that would pass for gRPC.
 		config = config.Clone()
 		config.NextProtos = []string{"http/1.1", "h2"}
 	}
-	return &port{
-		listener: netutil.LimitListener(l, maxConnections),
-		tls:      config,
-		log:      log,
-		web:      newSide(l.Addr()),
-		grpc:     newSide(l.Addr()),
-	}
+	listener, err := intake.Listen(l, maxConnections)
+	return &port{listener: listener, tls: config, log: log, web: newSide(l.Addr()), grpc: grpc}, err
 }
 
 // run accepts connections until ctx ends or the listener is closed.
 func (p *port) run(ctx context.Context) {
 	defer p.web.Close()
-	defer p.grpc.Close()
+	defer p.listener.Close()
 	defer context.AfterFunc(ctx, func() { _ = p.listener.Close() })()
 	for {
 		conn, err := p.listener.Accept()
@@ -58,8 +55,8 @@ func (p *port) run(ctx context.Context) {
 	}
 }
 
-func (p *port) route(ctx context.Context, conn net.Conn) {
-	raw := conn
+func (p *port) route(ctx context.Context, raw *intake.Conn) {
+	conn := net.Conn(raw)
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	inTime := context.AfterFunc(ctx, func() { _ = raw.Close() })
@@ -76,18 +73,24 @@ func (p *port) route(ctx context.Context, conn net.Conn) {
 	if !inTime() {
 		return
 	}
-	to := p.web
+	conn = &replayed{Conn: conn, first: first, raw: raw}
 	if isGRPC {
-		to = p.grpc
+		p.grpc.ServeConn(callsOn(context.Background(), conn), conn)
+		return
 	}
 	select {
-	case to.conns <- &replayed{Conn: conn, first: first}:
-	case <-to.closed:
+	case p.web.conns <- conn:
+	case <-p.web.closed:
 		_ = raw.Close()
 	}
 }
 
-// side is the net.Listener that one of the two servers sees.
+// callsOn makes the context for the calls of a connection that the port has routed.
+func callsOn(ctx context.Context, conn net.Conn) context.Context {
+	return intake.NewContext(ctx, conn.(*replayed).raw)
+}
+
+// side is the net.Listener that net/http sees.
 type side struct {
 	addr   net.Addr
 	conns  chan net.Conn

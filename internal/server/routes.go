@@ -100,7 +100,7 @@ func (s connectStream) board() (*flight, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.to.boardBatch(m)
+	return s.to.boardBatch(m, batchesExcessive(s.ctx))
 }
 
 func streaming(a *admission) http.Handler {

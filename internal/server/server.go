@@ -13,9 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
 	"headroom/api"
@@ -24,6 +22,7 @@ import (
 	"headroom/internal/metrics"
 	"headroom/internal/operator"
 	"headroom/internal/page"
+	"headroom/internal/server/rpc"
 )
 
 // Limits on what clients can tie up.
@@ -34,10 +33,6 @@ const (
 	maxAdminBytes   = 16 << 20
 	greetingTimeout = 10 * time.Second
 )
-
-// callWorkers are goroutines that keep their stacks from call to call. Growing a new one is a
-// seventh of the cost of a call. Calls past this many get a goroutine each.
-const callWorkers = 128
 
 // Config is what a server needs.
 type Config struct {
@@ -54,7 +49,7 @@ type Config struct {
 type Server struct {
 	config   Config
 	operator *operator.Service
-	grpc     *grpc.Server
+	grpc     *rpc.Server
 	http     *http.Server
 	stopping context.Context
 	stop     context.CancelFunc
@@ -75,21 +70,14 @@ func New(c Config) (*Server, error) {
 	guard := guard{isClient: c.IsClient, isAdmin: c.IsAdmin}
 	health := &health{backend: c.Backend, stopping: s.stopping}
 
-	s.grpc = grpc.NewServer(
-		grpc.ForceServerCodecV2(api.Codec{}),
-		grpc.InTapHandle(guard.tap),
-		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.MaxConcurrentStreams(maxCallsPerConn),
-		grpc.NumStreamWorkers(callWorkers),
-		grpc.ConnectionTimeout(greetingTimeout),
-		// Fixed windows turn off gRPC's bandwidth probes, which double the cost of sparse calls.
-		grpc.StaticStreamWindowSize(api.MaxMessageBytes),
-		grpc.StaticConnWindowSize(4<<20),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
-	v1.RegisterAdmissionServiceServer(s.grpc, admission)
+	s.grpc = rpc.NewServer(rpc.Config{
+		Codec:           api.Codec{},
+		Guard:           guard.grpc,
+		MaxMessageBytes: api.MaxMessageBytes,
+		MaxHeaderBytes:  maxHeaderBytes,
+		MaxCalls:        maxCallsPerConn,
+	})
+	admission.register(s.grpc)
 	v1.RegisterStatusServiceServer(s.grpc, s.operator)
 	healthpb.RegisterHealthServer(s.grpc, health)
 	reflection.Register(s.grpc)
@@ -109,6 +97,7 @@ func New(c Config) (*Server, error) {
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
+		ConnContext:       callsOn,
 		Protocols:         new(http.Protocols),
 	}
 	s.http.Protocols.SetHTTP1(true)
@@ -123,22 +112,22 @@ func (s *Server) Serve(l net.Listener) error {
 	if !api.IsLoopback(host) && (s.config.TLS == nil || s.config.IsClient == nil) {
 		return fmt.Errorf("refusing to serve the API on %s without TLS and client credentials", l.Addr())
 	}
-	p := newPort(l, s.config.TLS, s.config.Log)
-	var servers sync.WaitGroup
-	// Each returns only when its side of the port is closed.
-	servers.Go(func() { _ = s.grpc.Serve(p.grpc) })
-	servers.Go(func() { _ = s.http.Serve(p.web) })
+	p, err := newPort(l, s.config.TLS, s.grpc, s.config.Log)
+	if err != nil {
+		return err
+	}
+	var web sync.WaitGroup
+	web.Go(func() { _ = s.http.Serve(p.web) }) // it returns only when the port closes its side
 	p.run(s.stopping)
-	servers.Wait()
+	web.Wait()
 	return nil
 }
 
 // Shutdown takes no more calls, and waits for those under way until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
-	defer context.AfterFunc(ctx, s.grpc.Stop)()
 	var servers sync.WaitGroup
-	servers.Go(s.grpc.GracefulStop)
+	servers.Go(func() { s.grpc.Shutdown(ctx) })
 	err := s.http.Shutdown(ctx)
 	if err != nil {
 		err = errors.Join(err, s.http.Close())

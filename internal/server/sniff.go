@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"headroom/internal/server/intake"
 )
 
 const (
@@ -47,7 +49,7 @@ func sniff(conn net.Conn) (isGRPC bool, replay []byte, err error) {
 		return false, nil, err
 	}
 	// net/http hangs up at the acknowledgement of settings that it did not send, so that is
-	// awaited and cut out. grpc-go ignores it.
+	// awaited and cut out. The gRPC server ignores it.
 	requested, ackEnd := false, 0
 	for !requested || ackEnd == 0 {
 		frame, err := framer.ReadFrame()
@@ -79,6 +81,7 @@ func saysGRPC(f hpack.HeaderField) bool {
 type replayed struct {
 	net.Conn
 	first []byte
+	raw   *intake.Conn // beneath any TLS
 }
 
 func (c *replayed) Read(b []byte) (int, error) {

@@ -48,7 +48,8 @@ func (s *grpcStream) board() (*flight, error) {
 }
 
 func (a *admission) BatchStream(stream v1.AdmissionService_BatchStreamServer) error {
-	return a.serveStream(&grpcStream{stream, batchDecoder{to: a}})
+	excess := func() bool { return batchesExcessive(stream.Context()) }
+	return a.serveStream(&grpcStream{stream, batchDecoder{to: a, excess: excess}})
 }
 
 func (a *admission) serveStream(stream batchStream) error {

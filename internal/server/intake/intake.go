@@ -1,0 +1,163 @@
+// Package intake shares an edge's time among its clients' connections, and tells which of them
+// send more than the edge can take.
+//
+// When a core is overloaded, the excess waits in sockets and in the senders' queues, where no count
+// of work in flight can see it. So a connection here reads a little ahead, to learn its backlog.
+package intake
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// slice is how much a connection may read before the others get a turn: a few hundred µs of work.
+const slice = 8 << 10
+
+// Listener accepts a limited number of connections at a time.
+type Listener struct {
+	inner  net.Listener
+	slots  chan struct{}
+	closed chan struct{}
+	close  func() error
+	turns  *turns
+	crowd  crowd
+}
+
+// Listen takes over a TCP listener.
+func Listen(inner net.Listener, maxConnections int) (*Listener, error) {
+	turns, err := newTurns()
+	if err != nil {
+		return nil, err
+	}
+	l := &Listener{inner: inner, slots: make(chan struct{}, maxConnections), closed: make(chan struct{}), turns: turns}
+	l.close = sync.OnceValue(func() error {
+		close(l.closed)
+		return errors.Join(inner.Close(), turns.close())
+	})
+	return l, nil
+}
+
+// Close stops accepting. Open connections go on working, but no longer take turns.
+func (l *Listener) Close() error { return l.close() }
+
+// Accept waits for room, and then for a connection.
+func (l *Listener) Accept() (*Conn, error) {
+	select {
+	case l.slots <- struct{}{}:
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+	leave := sync.OnceFunc(func() { <-l.slots })
+	inner, err := l.inner.Accept()
+	if err != nil {
+		leave()
+		return nil, err
+	}
+	c := &Conn{Conn: inner, listener: l, leave: leave}
+	c.attempt = c.readSocket
+	if c.socket, err = inner.(syscall.Conn).SyscallConn(); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Conn is a client's connection. Only one goroutine at a time may read it.
+type Conn struct {
+	net.Conn
+	listener *Listener
+	leave    func()
+	socket   syscall.RawConn
+	attempt  func(fd uintptr) bool // readSocket, bound once
+
+	ahead  *bytes.Buffer // read from the socket and not yet by the caller; nil if there is nothing
+	served int           // bytes since the last wait, for data or for a turn
+	ended  error
+
+	backlog atomic.Int64 // the length of ahead
+	excess  excess
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (c *Conn) Read(b []byte) (int, error) {
+	if c.ahead == nil && c.ended == nil {
+		if err := c.socket.Read(c.attempt); err != nil {
+			return 0, err
+		}
+	}
+	if c.ahead == nil {
+		return 0, c.ended
+	}
+	if c.served >= slice {
+		c.listener.turns.wait()
+		c.served = 0
+		_ = c.socket.Read(c.attempt) // a later Read meets the same error, once ahead is used up
+	}
+	n, _ := c.ahead.Read(b[:min(len(b), slice)])
+	c.served += n
+	c.backlog.Store(int64(c.ahead.Len()))
+	c.dropIfEmpty()
+	return n, nil
+}
+
+// readSocket reads until the socket is empty, or the backlog is known to be too long. It reports
+// false if the caller must wait for data.
+func (c *Conn) readSocket(fd uintptr) bool {
+	if c.ahead == nil {
+		c.ahead = buffers.Get().(*bytes.Buffer)
+	}
+	for c.ended == nil && c.ahead.Len() < c.listener.crowd.allowance()+4*slice {
+		c.ahead.Grow(2 * slice)
+		room := c.ahead.AvailableBuffer()[:2*slice]
+		n, err := syscall.Read(int(fd), room)
+		switch {
+		case n > 0:
+			c.ahead.Write(room[:n])
+		case err == nil:
+			c.ended = io.EOF
+		case errors.Is(err, syscall.EINTR):
+			continue
+		case !errors.Is(err, syscall.EAGAIN):
+			c.ended = &net.OpError{Op: "read", Net: "tcp", Addr: c.RemoteAddr(), Err: os.NewSyscallError("read", err)}
+		}
+		if n < len(room) {
+			break
+		}
+	}
+	if c.dropIfEmpty(); c.ahead == nil && c.ended == nil {
+		c.served = 0
+		return false
+	}
+	return true
+}
+
+func (c *Conn) dropIfEmpty() {
+	if c.ahead.Len() == 0 {
+		c.ahead.Reset()
+		buffers.Put(c.ahead)
+		c.ahead = nil
+	}
+}
+
+// Close makes room for another connection.
+func (c *Conn) Close() error {
+	defer c.leave()
+	return c.Conn.Close()
+}
+
+type contextKey struct{}
+
+// NewContext returns a context for the calls that arrive on c.
+func NewContext(ctx context.Context, c *Conn) context.Context {
+	return context.WithValue(ctx, contextKey{}, c)
+}
+
+// FromContext returns the connection that a call arrived on.
+func FromContext(ctx context.Context) *Conn { return ctx.Value(contextKey{}).(*Conn) }

@@ -1,0 +1,43 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
+	"headroom/internal/server/intake"
+	"headroom/internal/server/rpc"
+)
+
+// An edge sheds load for two reasons. If its disk is the limit, work piles up in flight, and is counted
+// here. If its core is, work piles up unread, and package intake says whose it is. Either way releases
+// are still taken, since they are what makes room.
+
+// Work in flight is counted in operations. Past maxLoad only releases are taken, and past
+// maxReleaseLoad nothing is.
+const (
+	maxLoad        = 16384
+	maxReleaseLoad = 2 * maxLoad
+	callLoad       = 7 // what a call's own state adds to its operations
+)
+
+// The refusal in each of its forms. They are made once, as refusing must cost far less than serving.
+var (
+	overloaded    = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded; try again shortly"}
+	errOverloaded = status.Error(codes.ResourceExhausted, overloaded.Cause)
+	shedResult    = &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(codes.ResourceExhausted), Message: overloaded.Cause}}}
+)
+
+func isShed(a *call.Answer) bool { return a.Outcome == call.Overloaded && a.Cause == overloaded.Cause }
+
+func singlesExcessive(ctx context.Context) bool {
+	return intake.FromContext(ctx).Pressure(0) != intake.Bearable
+}
+
+// batchesExcessive spares a sender that delays nobody else, as a bulk load does. Flow control slows it instead.
+func batchesExcessive(ctx context.Context) bool {
+	return intake.FromContext(ctx).Pressure(rpc.Unread(ctx)) == intake.Crowding
+}

@@ -1,0 +1,170 @@
+package rpc
+
+import (
+	"bytes"
+	"container/list"
+	"context"
+	"encoding/binary"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	contentType = "application/grpc"
+	// maxStatusBytes keeps an error's message within one frame, even if every byte is escaped.
+	maxStatusBytes = 4096
+)
+
+// Call is one call, from its first headers to its status. The connection's lock guards it.
+type Call struct {
+	conn   *conn
+	id     uint32
+	quick  Quick
+	stream *stream // unless it is quick, or refused
+
+	requested bool   // the client has sent everything
+	partial   []byte // of a quick call's request
+	unpaid    int    // bytes that the call's window has not been given back
+	consumed  int    // those of them that may be
+
+	httpStatus int
+	begun      bool          // the response's headers have gone
+	pending    *bytes.Buffer // messages that wait for a window
+	credit     int64         // the client's window for this call, less peerCallWindow
+	starving   *list.Element
+	finished   bool // outcome follows pending
+	outcome    error
+	gone       bool
+}
+
+// Context is the connection's.
+func (c *Call) Context() context.Context { return c.conn.ctx }
+
+// Reply ends the call with a response. It does not wait, and keeps no reference to it.
+func (c *Call) Reply(response any) {
+	message, err := c.conn.server.config.Codec.Marshal(response)
+	defer message.Free()
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if err == nil {
+		c.queue(message)
+	}
+	c.finish(err)
+}
+
+// Fail ends the call with a status error. It does not wait.
+func (c *Call) Fail(err error) {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	c.finish(err)
+}
+
+func (c *Call) queue(message mem.BufferSlice) {
+	if c.gone || c.finished {
+		return
+	}
+	if !c.begun {
+		c.begun = true
+		c.conn.writeHeaders(c.id, false, ":status", "200", "content-type", contentType)
+	}
+	if c.pending == nil {
+		c.pending = newBuffer()
+	}
+	var prefix [prefixBytes]byte
+	binary.BigEndian.PutUint32(prefix[1:], uint32(message.Len()))
+	c.pending.Write(prefix[:])
+	for _, part := range message {
+		c.pending.Write(part.ReadOnlyData())
+	}
+}
+
+func (c *Call) finish(outcome error) {
+	if !c.finished {
+		c.finished, c.outcome = true, outcome
+		c.push()
+	}
+}
+
+// push sends as much of the response as the client's windows allow.
+func (c *Call) push() {
+	conn := c.conn
+	for c.pending != nil {
+		own := conn.peerCallWindow + c.credit
+		n := min(int64(c.pending.Len()), frameBytes, own, conn.peerWindow)
+		if n <= 0 {
+			if own > 0 && c.starving == nil {
+				c.starving = conn.starved.PushBack(c)
+			}
+			return
+		}
+		c.credit, conn.peerWindow = c.credit-n, conn.peerWindow-n
+		_ = conn.out.WriteData(c.id, false, c.pending.Next(int(n)))
+		if c.pending.Len() == 0 {
+			freeBuffer(c.pending)
+			if c.pending = nil; c.stream != nil {
+				c.stream.sent.Signal()
+			}
+		}
+	}
+	if c.finished && !c.gone {
+		c.writeStatus()
+		if !c.requested {
+			_ = conn.out.WriteRSTStream(c.id, http2.ErrCodeNo)
+		}
+		c.forget()
+	}
+}
+
+func (c *Call) writeStatus() {
+	fields := make([]string, 0, 8)
+	if !c.begun {
+		code := "200"
+		if c.httpStatus != 200 {
+			code = strconv.Itoa(c.httpStatus)
+		}
+		fields = append(fields, ":status", code, "content-type", contentType)
+	}
+	s, ok := status.FromError(c.outcome)
+	if !ok {
+		s = status.FromContextError(c.outcome)
+	}
+	fields = append(fields, "grpc-status", strconv.Itoa(int(s.Code())))
+	if s.Code() != codes.OK {
+		fields = append(fields, "grpc-message", c.conn.escape(s.Message()))
+	}
+	c.conn.writeHeaders(c.id, true, fields...)
+}
+
+// escape percent-encodes a status message. It remembers the last, which an overloaded edge repeats.
+func (o *output) escape(message string) string {
+	if message != o.lastMessage {
+		text := strings.ToValidUTF8(message[:min(len(message), maxStatusBytes)], "?")
+		o.lastMessage, o.lastEscaped = message, url.PathEscape(text)
+	}
+	return o.lastEscaped
+}
+
+// forget ends a call without a word to the client.
+func (c *Call) forget() {
+	conn := c.conn
+	if conn.calls[c.id] == c {
+		delete(conn.calls, c.id)
+	}
+	if c.starving != nil {
+		conn.starved.Remove(c.starving)
+	}
+	freeBuffer(c.pending)
+	c.gone, c.pending, c.partial, c.starving = true, nil, nil, nil
+	if c.stream != nil {
+		c.stream.end()
+	}
+	if conn.draining {
+		conn.work.Signal() // it may have been the last
+	}
+}

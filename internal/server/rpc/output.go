@@ -1,0 +1,118 @@
+package rpc
+
+import (
+	"bytes"
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// maxUnsent is how much may wait for a client that is slow to read, before it is no longer read from.
+const maxUnsent = 256 << 10
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func newBuffer() *bytes.Buffer { return buffers.Get().(*bytes.Buffer) }
+
+func freeBuffer(b *bytes.Buffer) {
+	if b != nil {
+		b.Reset()
+		buffers.Put(b)
+	}
+}
+
+// output gathers frames for the writer, so that all the answers of one sync leave in one system call.
+// The connection's lock guards it. Writing a frame to out cannot fail.
+type output struct {
+	out     *http2.Framer
+	headers *hpack.Encoder
+	block   bytes.Buffer // where headers writes
+
+	lastMessage, lastEscaped string
+
+	unsent *bytes.Buffer
+	full   atomic.Bool
+	closed bool
+	work   sync.Cond // the writer waits on it
+	room   sync.Cond // whoever finds it full waits on it
+
+	peerWindow     int64
+	peerCallWindow int64     // what each call starts with
+	starved        list.List // of calls that wait for peerWindow
+}
+
+func (o *output) init(mu *sync.Mutex) {
+	o.out, o.headers = http2.NewFramer(o, nil), hpack.NewEncoder(&o.block)
+	o.work.L, o.room.L = mu, mu
+	o.peerWindow, o.peerCallWindow = initialWindow, initialWindow
+}
+
+// Write takes a frame from out.
+func (o *output) Write(frame []byte) (int, error) {
+	if o.unsent == nil {
+		o.unsent = newBuffer()
+		o.work.Signal()
+	}
+	if o.unsent.Len()+len(frame) > maxUnsent {
+		o.full.Store(true)
+	}
+	return o.unsent.Write(frame)
+}
+
+func (o *output) close() {
+	o.closed = true
+	o.work.Signal()
+	o.room.Broadcast()
+}
+
+// writeHeaders takes names and values in turn, which must fit one frame.
+func (o *output) writeHeaders(id uint32, last bool, fields ...string) {
+	o.block.Reset()
+	for i := 0; i < len(fields); i += 2 {
+		_ = o.headers.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1]})
+	}
+	_ = o.out.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: o.block.Bytes(), EndHeaders: true, EndStream: last})
+}
+
+// awaitRoom reports false once the connection is closed.
+func (c *conn) awaitRoom() bool {
+	if !c.full.Load() {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.full.Load() && !c.closed {
+		c.room.Wait()
+	}
+	return !c.closed
+}
+
+func (c *conn) write() {
+	defer c.cancel()
+	for lingering := false; ; {
+		c.mu.Lock()
+		for c.unsent == nil && !c.closed {
+			if c.draining && len(c.calls) == 0 && !lingering {
+				lingering = true
+				time.AfterFunc(linger, c.cancel)
+			}
+			c.work.Wait()
+		}
+		frames, closed := c.unsent, c.closed
+		if c.unsent = nil; c.full.Swap(false) {
+			c.room.Broadcast()
+		}
+		c.mu.Unlock()
+		if closed {
+			return
+		}
+		if _, err := c.socket.Write(frames.Bytes()); err != nil {
+			return
+		}
+		freeBuffer(frames)
+	}
+}

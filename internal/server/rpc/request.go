@@ -1,0 +1,181 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"net/http"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// prefixBytes come before each message: whether it is compressed, and its length.
+const prefixBytes = 5
+
+var (
+	errNotGRPC     = status.Error(codes.InvalidArgument, "this connection began with gRPC, so its content type must be application/grpc")
+	errNotPost     = status.Error(codes.Internal, "a gRPC call must be a POST")
+	errCompressed  = status.Error(codes.Unimplemented, "compressed messages are not supported")
+	errNotOne      = status.Error(codes.Internal, "a unary call takes exactly one message")
+	errCutShort    = status.Error(codes.Internal, "the request ends within a message")
+	errLongHeaders = status.Error(codes.ResourceExhausted, "the request's headers are too long")
+)
+
+// head is what matters of a request's headers.
+type head struct{ verb, path, contentType, authorization string }
+
+func headOf(f *http2.MetaHeadersFrame) (h head) {
+	for _, field := range f.Fields {
+		switch field.Name {
+		case ":method":
+			h.verb = field.Value
+		case ":path":
+			h.path = field.Value
+		case "content-type":
+			h.contentType = field.Value
+		case "authorization":
+			if h.authorization == "" {
+				h.authorization = field.Value
+			}
+		}
+	}
+	return h
+}
+
+// route finds a request's method, or else its refusal and the HTTP status for that.
+func (s *Server) route(f *http2.MetaHeadersFrame) (method, int, error) {
+	h := headOf(f)
+	subtype, isGRPC := strings.CutPrefix(h.contentType, contentType)
+	switch {
+	case f.Truncated:
+		return method{}, http.StatusOK, errLongHeaders
+	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
+		return method{}, http.StatusUnsupportedMediaType, errNotGRPC
+	case h.verb != http.MethodPost:
+		return method{}, http.StatusMethodNotAllowed, errNotPost
+	}
+	err := s.config.Guard(h.path, h.authorization)
+	m, known := s.methods[h.path]
+	if err == nil && !known {
+		err = status.Errorf(codes.Unimplemented, "unknown method %s", h.path)
+	}
+	return m, http.StatusOK, err
+}
+
+func (c *conn) open(f *http2.MetaHeadersFrame) error {
+	m, httpStatus, refusal := c.server.route(f)
+	call := &Call{conn: c, id: f.StreamID, quick: m.quick, httpStatus: httpStatus, requested: f.StreamEnded()}
+	if refusal == nil && m.handler != nil {
+		select {
+		case c.handlers <- struct{}{}:
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		}
+		call.stream = newStream(call)
+	}
+	err := c.enrol(call)
+	switch {
+	case call.stream != nil:
+		go call.stream.run(m.handler)
+	case err != nil:
+	case refusal != nil:
+		call.Fail(refusal)
+	case f.StreamEnded():
+		call.Fail(errNotOne)
+	}
+	return err
+}
+
+func (c *conn) enrol(call *Call) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case call.id%2 == 0 || call.id <= c.lastID:
+		err = http2.ConnectionError(http2.ErrCodeProtocol)
+	case c.draining || c.closed || len(c.calls) >= c.server.config.MaxCalls:
+		err = http2.StreamError{StreamID: call.id, Code: http2.ErrCodeRefusedStream}
+	default:
+		c.calls[call.id], c.lastID = call, call.id
+		return nil
+	}
+	call.forget()
+	return err
+}
+
+func (c *conn) data(f *http2.DataFrame) error {
+	c.mu.Lock()
+	if c.received += int(f.Length); c.received >= connWindow/4 {
+		_ = c.out.WriteWindowUpdate(0, uint32(c.received))
+		c.received = 0
+	}
+	call := c.calls[f.StreamID]
+	if call == nil { // it has ended, and the client does not know yet
+		c.mu.Unlock()
+		return nil
+	}
+	request, err := call.receive(f)
+	c.mu.Unlock()
+	if request != nil {
+		call.quick(call, request)
+	}
+	return err
+}
+
+// receive returns a quick call's request once it is whole.
+func (c *Call) receive(f *http2.DataFrame) ([]byte, error) {
+	if c.requested {
+		return nil, http2.StreamError{StreamID: c.id, Code: http2.ErrCodeStreamClosed}
+	}
+	if c.unpaid += int(f.Length); c.unpaid > c.conn.callWindow() {
+		return nil, http2.StreamError{StreamID: c.id, Code: http2.ErrCodeFlowControl}
+	}
+	c.requested = f.StreamEnded()
+	b := f.Data()
+	c.consume(int(f.Length) - len(b)) // padding
+	if c.stream != nil {
+		c.stream.arrive(b)
+		return nil, nil
+	}
+	if c.partial != nil || !c.requested {
+		c.partial = append(c.partial, b...)
+		b = c.partial
+	}
+	request, err := c.conn.firstMessage(b)
+	switch {
+	case err != nil:
+		c.finish(err)
+	case request == nil && c.requested, request != nil && len(b) > prefixBytes+len(request):
+		c.finish(errNotOne)
+	case c.requested:
+		c.partial = nil
+		return request, nil
+	}
+	return nil, nil
+}
+
+// firstMessage returns nil if b does not hold a whole message yet.
+func (c *conn) firstMessage(b []byte) ([]byte, error) {
+	if len(b) < prefixBytes {
+		return nil, nil
+	}
+	size, limit := int64(binary.BigEndian.Uint32(b[1:])), int64(c.server.config.MaxMessageBytes)
+	switch {
+	case b[0] != 0:
+		return nil, errCompressed
+	case size > limit:
+		return nil, status.Errorf(codes.ResourceExhausted, "the message has %d bytes; the limit is %d", size, limit)
+	case size > int64(len(b)-prefixBytes):
+		return nil, nil
+	}
+	return b[prefixBytes:][:size], nil
+}
+
+// consume lets the client send n bytes more, in steps that are worth a frame.
+func (c *Call) consume(n int) {
+	if c.consumed += n; c.consumed >= c.conn.callWindow()/8 && !c.requested && !c.gone {
+		_ = c.conn.out.WriteWindowUpdate(c.id, uint32(c.consumed))
+		c.unpaid, c.consumed = c.unpaid-c.consumed, 0
+	}
+}

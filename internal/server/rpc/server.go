@@ -1,0 +1,107 @@
+// Package rpc is a gRPC server for a busy core. Frames and header compression are
+// golang.org/x/net/http2's, and services are the ones that protoc generates for grpc-go.
+//
+// It exists for its Quick methods, which are served without a goroutine, context or header map for
+// each call. Those are most of what a small call costs in grpc-go, and of what refusing one costs.
+//
+// It leaves out what an edge does not use: compression, metadata other than the authorization
+// header, and deadlines, since a client cancels a call that has passed its own.
+package rpc
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+)
+
+// Config is a server's codec, guard and limits.
+type Config struct {
+	Codec encoding.CodecV2
+	// Guard may refuse a call, with a status error, before its messages are read.
+	Guard func(method, authorization string) error
+
+	MaxMessageBytes int // of a request
+	MaxHeaderBytes  uint32
+	MaxCalls        int // open on one connection
+}
+
+// Quick serves a unary method on the connection's own goroutine, so it must not wait. The request is
+// valid only until it returns. It calls Reply or Fail once, then or later, from any goroutine.
+type Quick func(c *Call, request []byte)
+
+// method has one of the two.
+type method struct {
+	quick   Quick
+	handler func(grpc.ServerStream) error
+}
+
+// Server serves connections. Methods are registered before the first.
+type Server struct {
+	config   Config
+	methods  map[string]method
+	services map[string]grpc.ServiceInfo
+
+	draining, closing context.Context
+	drain, close      context.CancelFunc
+	mu                sync.Mutex // orders the start of a connection and Shutdown
+	conns             sync.WaitGroup
+}
+
+// NewServer returns a server with no methods.
+func NewServer(c Config) *Server {
+	s := &Server{config: c, methods: map[string]method{}, services: map[string]grpc.ServiceInfo{}}
+	s.draining, s.drain = context.WithCancel(context.Background())
+	s.closing, s.close = context.WithCancel(context.Background())
+	return s
+}
+
+// RegisterService implements grpc.ServiceRegistrar. Each call of these methods gets a goroutine.
+func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
+	s.services[desc.ServiceName] = grpc.ServiceInfo{Metadata: desc.Metadata}
+	prefix := "/" + desc.ServiceName + "/"
+	for _, m := range desc.Methods {
+		s.methods[prefix+m.MethodName] = method{handler: func(stream grpc.ServerStream) error {
+			response, err := m.Handler(service, stream.Context(), func(request any) error { return receiveOnly(stream, request) }, nil)
+			if err != nil {
+				return err
+			}
+			return stream.SendMsg(response)
+		}}
+	}
+	for _, m := range desc.Streams {
+		s.methods[prefix+m.StreamName] = method{handler: func(stream grpc.ServerStream) error { return m.Handler(service, stream) }}
+	}
+}
+
+// RegisterQuick replaces a registered method, named as "/package.Service/Method".
+func (s *Server) RegisterQuick(name string, q Quick) { s.methods[name] = method{quick: q} }
+
+// GetServiceInfo names the services, for gRPC reflection.
+func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.services }
+
+// ServeConn serves a connection until it ends, and closes it. Its calls' contexts derive from ctx.
+// The connection should buffer what it reads.
+func (s *Server) ServeConn(ctx context.Context, socket net.Conn) {
+	s.mu.Lock()
+	if s.draining.Err() != nil {
+		s.mu.Unlock()
+		_ = socket.Close()
+		return
+	}
+	s.conns.Add(1)
+	s.mu.Unlock()
+	defer s.conns.Done()
+	newConn(ctx, s, socket).serve()
+}
+
+// Shutdown takes no more calls, and waits for those under way. When ctx ends it cuts them off.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.mu.Lock()
+	s.drain()
+	s.mu.Unlock()
+	defer context.AfterFunc(ctx, s.close)()
+	s.conns.Wait()
+}
