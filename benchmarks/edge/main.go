@@ -31,6 +31,7 @@ type options struct {
 	clients, live  int
 	from, step, to int
 	window         time.Duration
+	floods         floodOptions
 }
 
 var experiments = map[string]func(context.Context, *rig) error{
@@ -64,13 +65,16 @@ func main() {
 	flag.IntVar(&o.step, "step", 20_000, "top: the rise from one rate to the next")
 	flag.IntVar(&o.to, "to", 240_000, "top: the last rate")
 	flag.DurationVar(&o.window, "window", 3*time.Second, "the measured time of a phase")
+	flag.StringVar((*string)(&o.floods.transport), "flood", string(bench.Stream), "overload: the flood's transport")
+	flag.IntVar(&o.floods.rate, "flood-rate", 800_000, "overload: reserves a second in all")
+	flag.IntVar(&o.floods.flooders, "flooders", 8, "overload: clients that share the flood")
 	flag.Usage = func() {
 		fmt.Fprint(os.Stderr, usage)
 		flag.PrintDefaults()
 	}
 	flag.Parse()
 	experiment := experiments[flag.Arg(0)]
-	if experiment == nil || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, o.from, o.step) < 1 || o.to < o.from {
+	if experiment == nil || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, o.from, o.step, o.floods.flooders) < 1 || o.to < o.from || o.floods.rate < o.floods.flooders {
 		flag.Usage()
 		os.Exit(2)
 	}
