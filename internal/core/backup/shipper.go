@@ -135,6 +135,13 @@ func (s *Shipper) Hear(from unit.NodeID, r *wire.Receipt) (stopped bool) {
 	return !t.cleared
 }
 
+// Retry asks a backup again at once, if it has yet to answer this run.
+func (s *Shipper) Retry(node unit.NodeID) {
+	if t := s.target(node); t != nil && !t.heard {
+		t.askAt = 0
+	}
+}
+
 // Clear lets the stream to a backup go on, writing over whatever else its copy holds.
 func (s *Shipper) Clear(node unit.NodeID) {
 	if t := s.target(node); t != nil && t.heard {

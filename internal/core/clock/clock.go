@@ -173,6 +173,13 @@ func (c *Clock) Poll(send func(unit.NodeID, *wire.Ping)) unit.Mono {
 	return c.pingAt
 }
 
+// Retry asks again at once if the clock is waiting for its peers, and this is one of them.
+func (c *Clock) Retry(peer unit.NodeID) {
+	if !c.trusted && slices.ContainsFunc(c.samples, func(s sample) bool { return s.peer == peer }) {
+		c.pingAt = c.mono
+	}
+}
+
 // Answer returns the reply to a ping. A node that is unsure offers its wall clock, or a
 // cluster in which every node has just started could never agree.
 func (c *Clock) Answer(p *wire.Ping) *wire.Pong {

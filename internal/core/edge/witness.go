@@ -114,6 +114,9 @@ func (e *Edge) hearReceipt(from unit.NodeID, r *wire.Receipt) {
 	}
 }
 
+// Retry takes the news that a node has started. If it is a backup, it may have missed the question.
+func (e *Edge) Retry(node unit.NodeID) { e.shipper.Retry(node) }
+
 // catchUp does what waits on the clock and the backups, and returns when to look again.
 func (e *Edge) catchUp(now unit.Mono) unit.Mono {
 	if e.clock.Trusted() {

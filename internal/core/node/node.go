@@ -7,6 +7,7 @@ package node
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/call"
@@ -43,6 +44,8 @@ type Node struct {
 	plans  plans
 	duty   duty
 	copied bool // and its replicas are still on disk
+
+	announced bool
 }
 
 // Open starts a node on the logs that its disk holds.
@@ -109,6 +112,10 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		pong := n.clock.Answer(m)
 		pong.Plan = n.Plan().Rank()
 		n.env.Send(from, pong)
+		if m.Nonce == 0 { // see announce
+			n.clock.Retry(from)
+			n.edge.Retry(from)
+		}
 		n.comparePlans(from, m.Plan)
 	case *wire.Pong:
 		n.clock.Hear(from, m)
@@ -172,6 +179,9 @@ func (n *Node) Flush() unit.Mono {
 	if n.copied = n.copied && n.host.Opening(); !n.copied {
 		wake = n.edge.Flush()
 	}
+	if !n.announced {
+		n.announce()
+	}
 	wake = min(wake, n.clock.Poll(n.ping), n.remind())
 	n.keeper.Tidy(n.clock.Mono())
 	n.updateDuty()
@@ -188,6 +198,17 @@ func (n *Node) Flush() unit.Mono {
 		raftWake = n.host.Flush()
 	}
 	return min(wake, raftWake)
+}
+
+// announce sends an empty ping to the nodes that cannot admit without a word from this one. If they
+// started first, they have been asking ever less often.
+func (n *Node) announce() {
+	n.announced = true
+	for id, other := range n.Plan().Nodes {
+		if slices.Contains(other.Peers, n.self) || slices.Contains(other.Backups, n.self) {
+			n.ping(unit.NodeID(id), &wire.Ping{})
+		}
+	}
 }
 
 func (n *Node) ping(to unit.NodeID, p *wire.Ping) {

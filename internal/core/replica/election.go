@@ -50,17 +50,17 @@ func (g *Group) led() bool {
 func (g *Group) heardLeader(calm bool) {
 	now := g.host.now
 	g.election = election{calm: calm, heardAt: now, resurveyAt: now.Add(resurveyEvery)}
-	g.awaitTurn(missedBeats*g.beat() + turn)
+	g.awaitTurn(missedBeats*g.beat()+turn, func(id wire.ReplicaID) bool { return id != g.leader })
 }
 
-// awaitTurn schedules a campaign. Voters go in the roster's order, which splits fewer votes than
-// random waits do.
-func (g *Group) awaitTurn(wait time.Duration) {
+// awaitTurn schedules a campaign. The voters that may stand go in the roster's order, which splits
+// fewer votes than random waits do.
+func (g *Group) awaitTurn(wait time.Duration, mayStand func(wire.ReplicaID) bool) {
 	for _, id := range g.roster.Voters {
 		if id == g.id {
 			break
 		}
-		if id != g.leader {
+		if mayStand(id) {
 			wait += turn
 		}
 	}

@@ -45,6 +45,7 @@ type Group struct {
 	election
 	survey *survey     // while one is under way
 	caveat *caveat     // nil until the first survey is done; the replica takes no part until then
+	early  *wire.Raft  // a request for a pre-vote that came before then
 	office *leadership // while the library has this replica as leader
 }
 
@@ -151,6 +152,8 @@ func (g *Group) receive(m wire.RaftMessage) {
 	case *wire.Raft:
 		if g.caveat != nil && !g.turnAway(m.Route.From, m.Roster) {
 			g.receiveRaft(m)
+		} else if g.caveat == nil && pb.MessageType(m.Type) == pb.MsgPreVote {
+			g.early = new(*m)
 		}
 	case *wire.RaftSurvey:
 		if !g.blank() && !g.turnAway(m.Route.From, m.Roster) {

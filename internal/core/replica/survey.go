@@ -20,7 +20,7 @@ import (
 const (
 	askEvery       = 100 * time.Millisecond
 	askAtLeast     = 500 * time.Millisecond // however long it has gone unanswered
-	askAgainIn     = 10 * time.Millisecond  // once a silent member shows that it is up
+	askAgainIn     = 10 * time.Millisecond  // at most, when a silent member shows that it is up
 	waitForLast    = 250 * time.Millisecond // before a second round, which costs the group an election
 	waitForFounder = 2 * time.Second        // the same at a founding, where the last to start would also lose its id
 )
@@ -37,13 +37,15 @@ func (c *caveat) allows(term unit.Term, log wire.EntryID) bool {
 
 // survey is one round of questions.
 type survey struct {
-	nonce        uint64
-	jump         unit.Term // zero in the first round
-	began, askAt unit.Mono
-	live, gone   []wire.ReplicaID // who has answered
+	nonce          uint64
+	jump           unit.Term // zero in the first round
+	began, heardAt unit.Mono
+	askedAt, askAt unit.Mono
+	live, gone     []wire.ReplicaID // who has answered
 
 	term    unit.Term
 	log     wire.EntryID
+	holders []wire.ReplicaID // of that log
 	led     bool
 	settled wire.Settled  // the most that any answer showed; this replica's roster may be as old as its disk
 	pending []wire.Roster // in the best log
@@ -51,7 +53,7 @@ type survey struct {
 
 func (g *Group) beginSurvey(jump unit.Term) {
 	now := g.host.now
-	g.survey = &survey{nonce: g.host.Rand.Uint64(), jump: jump, began: now, askAt: now, term: g.hard.Term, settled: g.settled()}
+	g.survey = &survey{nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.hard.Term, settled: g.settled()}
 }
 
 func (g *Group) answerSurvey(m *wire.RaftSurvey) {
@@ -70,7 +72,7 @@ func (g *Group) answerSurvey(m *wire.RaftSurvey) {
 		g.campaign() // nothing was wrong with it, so it need not wait
 	}
 	if s := g.survey; s != nil && g.caveat == nil && s.jump == 0 && !s.answered(m.Route.From) {
-		s.askAt = min(s.askAt, g.host.now.Add(askAgainIn))
+		s.askAt = min(s.askAt, s.askedAt.Add(askAgainIn))
 	}
 }
 
@@ -82,7 +84,10 @@ func (g *Group) surveyed(m *wire.RaftStanding) {
 	s.live = append(s.live, m.Route.From)
 	s.term, s.led = max(s.term, m.Term), s.led || m.Led
 	if compareLogs(m.Last, s.log) > 0 {
-		s.log, s.pending = m.Last, m.Pending
+		s.log, s.pending, s.holders = m.Last, m.Pending, nil
+	}
+	if m.Last == s.log {
+		s.holders = append(s.holders, m.Route.From)
 	}
 	g.learn(m.Settled)
 }
@@ -96,6 +101,9 @@ func (g *Group) surveyedGone(m *wire.RaftNotice) {
 
 func (g *Group) learn(known wire.Settled) {
 	s := g.survey
+	if s.heardAt = g.host.now; g.lastCall() > g.host.now {
+		s.askAt = min(s.askAt, g.lastCall())
+	}
 	if known.Roster.Index > s.settled.Roster.Index {
 		s.settled.Roster, s.askAt = known.Roster, g.host.now
 	}
@@ -153,6 +161,7 @@ func (g *Group) pursueSurvey() {
 	if s == nil || g.host.now < s.askAt {
 		return
 	}
+	s.askedAt = g.host.now
 	s.askAt = g.host.now.Add(min(max(askEvery, g.since(s.began)/8), askAtLeast))
 	if lastCall := g.lastCall(); g.host.now < lastCall {
 		s.askAt = min(s.askAt, lastCall)
@@ -174,10 +183,16 @@ func (g *Group) pursueSurvey() {
 
 // lastCall is when the survey stops waiting to hear from everyone.
 func (g *Group) lastCall() unit.Mono {
-	if g.caveat == nil && g.log.last().Index == foundingIndex {
-		return g.survey.began.Add(waitForFounder)
+	switch s := g.survey; {
+	case g.caveat == nil && g.log.last().Index == foundingIndex:
+		return s.began.Add(waitForFounder)
+	case g.caveat == nil && !s.led:
+		// An election is needed anyway. The wait is only for an answer that is on its way, since a
+		// second round would upset the campaign of a member that has heard everyone.
+		return s.heardAt.Add(turn)
+	default:
+		return s.began.Add(waitForLast)
 	}
-	return g.survey.began.Add(waitForLast)
 }
 
 // judgeSurvey ends the round if it has heard enough.
@@ -221,7 +236,7 @@ func (g *Group) awaitsLostLog() bool {
 }
 
 func (g *Group) endSurvey(c *caveat) {
-	led := g.survey.led
+	s := g.survey
 	g.survey, g.resurveyAt = nil, g.host.now.Add(resurveyEvery)
 	if old := g.caveat; old != nil {
 		// Nothing has been forgotten since the first survey, so a later one can only ease it.
@@ -233,12 +248,17 @@ func (g *Group) endSurvey(c *caveat) {
 	g.caveat = c
 	g.reachTerm(c.term)
 	g.awaitingDisk = false
-	switch {
-	case led:
+	switch order := compareLogs(g.log.last(), s.log); {
+	case s.led:
 		g.heardLeader(true)
 	case len(g.roster.Voters) == 1:
 		g.electAt = g.host.now
 	default:
-		g.awaitTurn(turn)
+		// Nobody leads, and only a holder of the best log can win. The first of them stands at once.
+		g.awaitTurn(0, func(id wire.ReplicaID) bool { return order <= 0 && slices.Contains(s.holders, id) })
+	}
+	if m := g.early; m != nil {
+		g.early = nil
+		g.receive(m)
 	}
 }
