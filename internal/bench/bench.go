@@ -35,6 +35,19 @@ type Config struct {
 	// Fault applies one of the workload's events. If it is nil, faults are left out.
 	Fault func(context.Context, workload.Event) error
 
+	// OwnEdges says that this part runs its edges. Fault then does only their share of an event,
+	// and one that is not ready after ReadyWait is used as it is.
+	OwnEdges bool
+
+	// CheckLinks compares the edges' links with the workload's, for a cluster that was not made from it.
+	CheckLinks bool
+
+	// ReadyWait is how long the edges have to become ready.
+	ReadyWait time.Duration
+
+	// TraceOver, if set, is called when nothing more is being timed.
+	TraceOver func()
+
 	// Sample is the time between readings of each edge's metrics.
 	Sample time.Duration
 
@@ -172,6 +185,9 @@ func (b *Bench) Replay(ctx context.Context, start time.Time, calendar unit.Time)
 	b.moveZero(start, calendar)
 	if err := b.play(ctx); err != nil {
 		return nil, err
+	}
+	if b.cfg.TraceOver != nil {
+		b.cfg.TraceOver()
 	}
 	b.say("Reading back %s ids", report.Count(len(b.rec.Requests)))
 	b.rec.Reads = slices.Grow(b.rec.Reads, len(b.rec.Requests))

@@ -52,7 +52,7 @@ func run(t *testing.T, planted bugs) (*record.Record, *judge.Result) {
 	fake := &broker{bugs: planted, free: capacity, live: map[string]*v1.Reservation{}, ended: map[string]*v1.Reservation{}, seen: map[string]bool{}}
 	b, err := New(t.Context(), Config{
 		Workload: handOver(t), Addresses: map[string]string{"a": fake.serve(t, "a"), "b": fake.serve(t, "b")},
-		Transport: Stream, Sample: time.Second, Progress: io.Discard,
+		Transport: Stream, Sample: time.Second, ReadyWait: time.Minute, Progress: io.Discard,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -12,7 +12,7 @@ import (
 // applyEvents does the workload's events in order, each on time unless an earlier one is slow.
 func (b *Bench) applyEvents(ctx context.Context) error {
 	for _, ev := range b.cfg.Workload.EventsAndRepairs() {
-		if ev.Action != workload.Shift && (b.cfg.Fault == nil || !b.leads()) {
+		if !b.concerns(ev) {
 			continue
 		}
 		if !sleep(ctx, ev.At-b.now()) {
@@ -25,6 +25,18 @@ func (b *Bench) applyEvents(ctx context.Context) error {
 	return nil
 }
 
+func (b *Bench) concerns(ev workload.Event) bool {
+	switch {
+	case ev.Action == workload.Shift:
+		return true
+	case b.cfg.Fault == nil:
+		return false
+	case b.cfg.OwnEdges:
+		return ev.Action.OnNetwork() || len(ev.Among(b.cfg.Only)) > 0
+	}
+	return b.leads()
+}
+
 func (b *Bench) apply(ctx context.Context, ev workload.Event) error {
 	happened := record.Event{At: ev.At, Action: ev.Action, Target: ev.Target, Edges: ev.Edges}
 	if ev.Action != workload.Shift {
@@ -32,11 +44,15 @@ func (b *Bench) apply(ctx context.Context, ev workload.Event) error {
 		if err := b.cfg.Fault(ctx, ev); err != nil {
 			return fmt.Errorf("%s %s at %v: %w", ev.Action, ev.Target, happened.At.Round(time.Millisecond), err)
 		}
-		happened.Done = b.now()
+		if happened.Done = b.now(); b.cfg.OwnEdges {
+			happened.Edges, happened.Own = ev.Among(b.cfg.Only), true
+		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.rec.Events = append(b.rec.Events, happened)
+	if !happened.Own || len(happened.Edges) > 0 {
+		b.rec.Events = append(b.rec.Events, happened)
+	}
 	b.meter.note(ev)
 	if ev.Action == workload.Restart || ev.Action == workload.Resume || ev.Action == workload.Heal {
 		for _, e := range ev.Edges {

@@ -32,6 +32,10 @@ type broker struct {
 	live  map[string]*v1.Reservation
 	ended map[string]*v1.Reservation
 	seen  map[string]bool
+
+	// What its edges say of their links.
+	shares   []*v1.Share
+	capacity float64
 }
 
 type fakeEdge struct {
@@ -56,7 +60,11 @@ func (b *broker) serve(t *testing.T, name string) string {
 }
 
 func (e *fakeEdge) GetEdge(context.Context, *v1.GetEdgeRequest) (*v1.GetEdgeResponse, error) {
-	return &v1.GetEdgeResponse{Id: e.name, Ready: true}, nil
+	return &v1.GetEdgeResponse{Id: e.name, Ready: true, Shares: e.shares}, nil
+}
+
+func (e *fakeEdge) GetLink(context.Context, *v1.GetLinkRequest) (*v1.GetLinkResponse, error) {
+	return &v1.GetLinkResponse{Link: &v1.Link{CapacityKbps: e.capacity}}, nil
 }
 
 func (e *fakeEdge) BatchStream(stream v1.AdmissionService_BatchStreamServer) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,24 +28,23 @@ const (
 
 	// repeatAfter is the longest wait before repeating one.
 	repeatAfter = 50 * time.Millisecond
-
-	// readyWait is how long the edges have to come up.
-	readyWait = 2 * time.Minute
 )
 
-// Place waits until the edges can admit, and places the standing reservations.
+// Place waits until the edges can admit, checks that they suit the workload, and places the standing reservations.
 func (b *Bench) Place(ctx context.Context) error {
+	began := time.Now()
+	if err := b.inspect(ctx); err != nil {
+		return err
+	}
+	if b.cfg.OwnEdges {
+		b.say("Waited %.1f s for the edges to be ready", time.Since(began).Seconds())
+	}
 	var placed, planned atomic.Int64
 	group, groupCtx := errgroup.WithContext(ctx)
 	for _, e := range b.mine {
 		standing := slices.DeleteFunc(slices.Clone(e.requests), func(i uint32) bool { return !b.rec.Requests[i].Standing() })
 		planned.Add(int64(len(standing)))
-		group.Go(func() error {
-			if err := b.awaitReady(groupCtx, e); err != nil {
-				return fmt.Errorf("%s at %s: %w", e.name, e.url, err)
-			}
-			return b.placeOn(groupCtx, e, standing, &placed)
-		})
+		group.Go(func() error { return b.placeOn(groupCtx, e, standing, &placed) })
 	}
 	show := func() {
 		b.say("Placed %s of %s standing reservations", report.Count(placed.Load()), report.Count(planned.Load()))
@@ -64,8 +64,31 @@ func (b *Bench) Place(ctx context.Context) error {
 	}
 }
 
-func (b *Bench) awaitReady(ctx context.Context, e *edge) error {
-	ctx, cancel := context.WithTimeout(ctx, readyWait)
+func (b *Bench) inspect(ctx context.Context) error {
+	var checked sync.Map
+	group, ctx := errgroup.WithContext(ctx)
+	for _, e := range b.mine {
+		group.Go(func() error {
+			state, err := b.awaitReady(ctx, e)
+			switch {
+			case b.cfg.OwnEdges && errors.Is(err, context.DeadlineExceeded):
+				// Machines that are missing must not take this one's figures with them.
+				b.say("Going on without waiting longer for %s: %v", e.name, err)
+				return nil
+			case err == nil && b.cfg.CheckLinks:
+				err = b.checkLinks(ctx, e, state, &checked)
+			}
+			if err != nil {
+				return fmt.Errorf("%s at %s: %w", e.name, e.url, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (b *Bench) awaitReady(ctx context.Context, e *edge) (*v1.GetEdgeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, b.cfg.ReadyWait)
 	defer cancel()
 	var cause error
 	for {
@@ -73,25 +96,25 @@ func (b *Bench) awaitReady(ctx context.Context, e *edge) error {
 		switch {
 		case ctx.Err() != nil:
 		case err != nil && status.Code(err) != codes.Unavailable:
-			return errors.New(status.Convert(err).Message())
+			return nil, errors.New(status.Convert(err).Message())
 		case err != nil:
 			if cause == nil {
 				b.say("Waiting for %s: %s", e.name, status.Convert(err).Message())
 			}
 			cause = errors.New(status.Convert(err).Message())
 		case state.Id != e.name:
-			return fmt.Errorf("that address belongs to %s", state.Id)
+			return nil, fmt.Errorf("that address belongs to %s", state.Id)
 		case !state.Ready:
 			cause = fmt.Errorf("it is not ready: %s", state.Waiting)
 		case state.Reservations > 0:
-			return fmt.Errorf("it already holds %d reservations, which the judge would not know of; use an empty cluster", state.Reservations)
+			return nil, fmt.Errorf("it already holds %d reservations, which the judge would not know of; use an empty cluster", state.Reservations)
 		default:
 			// This opens the connection that the load will use.
 			exchange(e, opsFor([]uint32{record.MaxRows}, b.getOp))
-			return nil
+			return state, nil
 		}
-		if !sleep(ctx, 5*repeatAfter) {
-			return errors.Join(ctx.Err(), cause)
+		if !sleep(ctx, 2*repeatAfter) {
+			return nil, errors.Join(ctx.Err(), cause)
 		}
 	}
 }

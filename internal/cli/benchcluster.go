@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,17 +15,21 @@ import (
 
 	"headroom/internal/bench"
 	"headroom/internal/local"
+	"headroom/internal/nodedir"
 	"headroom/internal/pki"
 	"headroom/internal/workload"
 )
 
-// benchCluster is the cluster that bench runs against: a running one, or one of its own.
+// benchCluster is the cluster that bench runs against: a running one, one of its own, or one
+// of which it runs this machine's edges.
 type benchCluster struct {
 	file, credential string
 	dir              string
+	nodes, binary    string
 	skipFaults       bool
 
 	own       *local.Cluster
+	part      *local.Part
 	temporary bool
 }
 
@@ -32,15 +38,20 @@ func (c *benchCluster) register(cmd *cobra.Command) {
 	flags.StringVar(&c.file, "cluster", "", "use the running, empty cluster whose addresses are in this `FILE`: its cluster.json or its topology")
 	flags.StringVar(&c.credential, "credential", "", "that cluster's client.json `FILE`, needed off loopback")
 	flags.StringVar(&c.dir, "dir", "", "keep the new cluster's data and logs in this `DIR` (default: a temporary one in the user's cache)")
+	flags.StringVar(&c.nodes, "nodes", "", "start this machine's edges from nodes/ in this `DIR`, as 'headroom init' made it, and do their faults")
+	flags.StringVar(&c.binary, "edge-binary", "", "start the edges from this `PROGRAM`, such as an earlier version (default: this one)")
 	flags.BoolVar(&c.skipFaults, "skip-faults", false, "leave out the workload's faults, as when they are made from outside")
-	cmd.MarkFlagsMutuallyExclusive("cluster", "dir")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "dir", "nodes")
+	cmd.MarkFlagsMutuallyExclusive("cluster", "edge-binary")
 }
 
-// open says in cfg how to reach the cluster.
+// open says in cfg how to reach the cluster. It leaves a part's edges to be started.
 func (c *benchCluster) open(cmd *cobra.Command, cfg *bench.Config) error {
 	reach := c.start
 	if c.file != "" {
 		reach = c.find
+	} else if c.nodes != "" {
+		reach = c.openPart
 	}
 	edges, err := reach(cmd, cfg)
 	cfg.Addresses = map[string]string{}
@@ -60,13 +71,31 @@ func (c *benchCluster) start(cmd *cobra.Command, cfg *bench.Config) ([]local.Edg
 	t := cfg.Workload.Topology
 	cmd.PrintErrf("Starting %d edge processes that share %d links\n", len(t.Edges), len(t.Links))
 	began := time.Now()
-	cluster, err := local.Start(cmd.Context(), local.Config{Dir: c.dir, Topology: t})
+	cluster, err := local.Start(cmd.Context(), local.Config{Dir: c.dir, Topology: t, Binary: c.binary})
 	if err != nil {
 		return nil, err
 	}
 	cmd.PrintErrf("Every edge can admit after %.1f s\n", time.Since(began).Seconds())
 	c.own, cfg.Fault = cluster, cluster.Fault
 	return cluster.Edges(), nil
+}
+
+func (c *benchCluster) openPart(cmd *cobra.Command, cfg *bench.Config) (_ []local.Edge, err error) {
+	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	c.part, err = local.OpenPart(local.Config{Dir: c.nodes, Topology: cfg.Workload.Topology, Binary: c.binary, Log: log}, cfg.Only)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Only, cfg.Fault, cfg.OwnEdges = c.part.IDs(), c.part.Fault, true
+	return c.part.Edges(), useCredential(cmp.Or(c.credential, filepath.Join(c.nodes, nodedir.ClientFile)), cfg)
+}
+
+func useCredential(file string, cfg *bench.Config) error {
+	credential, err := pki.LoadCredential(file)
+	if err == nil {
+		cfg.Client.TLS, cfg.Client.Token = credential.TLS(), credential.Token
+	}
+	return err
 }
 
 func (c *benchCluster) makeDir() error {
@@ -95,28 +124,30 @@ func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]local.Edge, 
 		return nil, fmt.Errorf("--cluster wants a cluster.json or a topology: %w", err)
 	}
 	if c.credential != "" {
-		credential, err := pki.LoadCredential(c.credential)
-		if err != nil {
+		if err := useCredential(c.credential, cfg); err != nil {
 			return nil, err
 		}
-		cfg.Client.TLS, cfg.Client.Token = credential.TLS(), credential.Token
 	}
+	cfg.CheckLinks = true
 	dir := filepath.Dir(c.file)
 	cfg.Fault = func(ctx context.Context, ev workload.Event) error { return local.SendFault(ctx, dir, ev) }
 	if c.skipFaults || !slices.ContainsFunc(cfg.Workload.Events, func(ev workload.Event) bool { return ev.Action != workload.Shift }) {
 		return list.Edges, nil
 	}
 	if err := cfg.Fault(context.Background(), workload.Event{Action: workload.Shift}); err != nil {
-		return nil, fmt.Errorf("the workload has faults, which only a cluster of 'headroom up' accepts; give --skip-faults (%w)", err)
+		return nil, fmt.Errorf("the workload has faults, which only a cluster of 'headroom up' accepts; give --nodes in place of --cluster, or --skip-faults (%w)", err)
 	}
 	return list.Edges, nil
 }
 
 func (c *benchCluster) stop() error {
-	if c.own == nil {
-		return nil
+	switch {
+	case c.own != nil:
+		return c.own.Stop()
+	case c.part != nil:
+		return c.part.Stop()
 	}
-	return c.own.Stop()
+	return nil
 }
 
 // discard removes a temporary folder, unless its logs may explain a failure.

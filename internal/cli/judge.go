@@ -45,7 +45,7 @@ times as RFC 3339 or Unix seconds. The exit code is 1 if the run failed.`,
 	flags.IntVar(&f.gather.Parts, "parts", 0, "how many parts to wait for")
 	flags.DurationVar(&f.gather.Lead, "lead", 10*time.Second, "time from the last part's being ready until the start")
 	flags.TimeVar(&f.gather.NotBefore, "start-at", time.Time{}, []string{time.RFC3339}, "start no earlier than this RFC 3339 `TIME`")
-	flags.DurationVar(&f.gather.Patience, "patience", 3*time.Minute, "how long after one part to wait for the next")
+	flags.DurationVar(&f.gather.Patience, "patience", 3*time.Minute, "give up the missing parts once none of them has been heard from for this long")
 	flags.StringVar(&f.events, "events", "", "CSV `FILE` of faults made from outside, read once the run is over")
 	flags.DurationVar(&f.eventsError, "events-error", 100*time.Millisecond, "how far that file's clock may be from the run's")
 	flags.StringVar(&f.focus, "focus", "", "the `LINK` to plot")

@@ -11,8 +11,9 @@ import (
 func newScenarioCommand() *cobra.Command {
 	var options scenario.Options
 	var out string
+	var topologyOnly bool
 	cmd := &cobra.Command{
-		Use:   "scenario NAME --out DIR",
+		Use:   "scenario NAME (--out DIR | --topology)",
 		Short: "Write a built-in scenario as a workload folder",
 		Long: `Writes the topology, trace and events that bench and sim replay for --scenario NAME,
 to be read, edited or given to another tool. The same options give the same files.
@@ -27,6 +28,9 @@ Scenarios:
 			if err != nil {
 				return usagef("%w", err)
 			}
+			if topologyOnly {
+				return w.Topology.Write(cmd.OutOrStdout())
+			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Writing %s to %s: %d edges, %d links and about %d rows.\n",
 				w.Name, out, len(w.Topology.Edges), len(w.Topology.Links), w.Size.Rows())
 			return w.Write(cmd.Context(), out)
@@ -34,6 +38,8 @@ Scenarios:
 	}
 	options.AddFlags(cmd.Flags())
 	cmd.Flags().StringVar(&out, "out", "", "folder to write, which must be missing or empty")
-	_ = cmd.MarkFlagRequired("out") // fails only for an unknown flag
+	cmd.Flags().BoolVar(&topologyOnly, "topology", false, "only print the topology, as 'headroom init' reads it")
+	cmd.MarkFlagsOneRequired("out", "topology")
+	cmd.MarkFlagsMutuallyExclusive("out", "topology")
 	return cmd
 }

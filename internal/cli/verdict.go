@@ -19,11 +19,13 @@ import (
 type reportFlags struct {
 	json                bool
 	html, plots, record string
+	figures             string
 }
 
 func (f *reportFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.BoolVar(&f.json, "json", false, "print every figure as JSON instead of the summary")
+	flags.StringVar(&f.figures, "figures", "", "write that JSON to this `FILE`")
 	flags.StringVar(&f.html, "report", f.html, "write an HTML report with plots to this `FILE`")
 	flags.StringVar(&f.plots, "plots", "", "write each plot as an SVG file into this `DIR`")
 	flags.StringVar(&f.record, "record", "", "save the clients' record to this `FILE`, for 'headroom judge'")
@@ -31,7 +33,7 @@ func (f *reportFlags) register(cmd *cobra.Command) {
 
 // check finds a mistyped folder before a long run rather than after it.
 func (f *reportFlags) check() error {
-	for _, path := range []string{f.html, f.record} {
+	for _, path := range []string{f.html, f.record, f.figures} {
 		if _, err := os.Stat(filepath.Dir(path)); err != nil {
 			return usagef("cannot write %s: %w", path, err)
 		}
@@ -55,6 +57,9 @@ func (f *reportFlags) emit(cmd *cobra.Command, rec *record.Record) error {
 		show = report.JSON
 	}
 	errs = append(errs, show(cmd.OutOrStdout(), res), f.draw(cmd, res))
+	if f.figures != "" {
+		errs = append(errs, writeOutput(f.figures, func(w io.Writer) error { return report.JSON(w, res) }))
+	}
 	if !res.Pass {
 		errs = append(errs, fmt.Errorf("the run failed: %s", res.Violations[0].Kind))
 	}

@@ -12,6 +12,7 @@ import (
 type workloadFlags struct {
 	dir, scenario string
 	options       scenario.Options
+	outage        bool
 	retries       record.RetryMode
 }
 
@@ -20,6 +21,7 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.dir, "workload", "", "replay the topology, trace and events in this `DIR`")
 	flags.StringVar(&f.scenario, "scenario", "", "replay the built-in scenario of this `NAME`")
 	flags.Var(&f.retries, "retries", `after "quota on its way": probe (retry once, release at once), keep (retry once) or none`)
+	flags.BoolVar(&f.outage, "outage", false, "at the peak, kill a tenth of the edges and cut one more off")
 	f.options.AddFlags(flags)
 	for _, name := range []string{"scenario", "edges", "rate", "duration", "hold", "skew"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
@@ -28,6 +30,17 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 }
 
 func (f *workloadFlags) load() (*workload.Workload, error) {
+	w, err := f.open()
+	if err != nil || !f.outage {
+		return w, err
+	}
+	if err := w.AddOutage(); err != nil {
+		return nil, usagef("--outage: %w", err)
+	}
+	return w, nil
+}
+
+func (f *workloadFlags) open() (*workload.Workload, error) {
 	switch {
 	case f.dir != "":
 		return workload.Load(f.dir)

@@ -25,17 +25,19 @@ type Config struct {
 	Parts     int
 	Lead      time.Duration // from the last part's being ready until the start
 	NotBefore time.Time     // the earliest start
-	Patience  time.Duration // how long after one part the next may come, before it is given up
+	Patience  time.Duration // how long all the parts that are still awaited may be silent, before they are given up
 	Progress  io.Writer
 }
 
 type collector struct {
 	Config
 	began   time.Time // with its monotonic reading, which a step of the wall clock leaves alone
+	halfIn  chan struct{}
 	started chan struct{}
 	done    chan struct{}
 
 	mu       sync.Mutex
+	arrived  map[string]bool
 	ready    map[string]bool
 	start    unit.Time // zero until it is set
 	uploaded map[string]bool
@@ -48,12 +50,15 @@ type collector struct {
 // the merged record. The judge fails one that lacks a part.
 func Collect(ctx context.Context, l net.Listener, cfg Config) (*record.Record, error) {
 	c := &collector{
-		Config: cfg, began: time.Now(), started: make(chan struct{}), done: make(chan struct{}),
-		ready: map[string]bool{}, uploaded: map[string]bool{},
+		Config: cfg, began: time.Now(), halfIn: make(chan struct{}), started: make(chan struct{}), done: make(chan struct{}),
+		arrived: map[string]bool{}, ready: map[string]bool{}, uploaded: map[string]bool{},
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /clock", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, int64(c.now())) })
 	// A web page cannot send PUT to another origin without asking first.
+	mux.HandleFunc("PUT /arrived/{part}", c.serveArrived)
+	mux.HandleFunc("PUT /working/{part}", c.serveWorking)
+	mux.HandleFunc("GET /end", func(_ http.ResponseWriter, r *http.Request) { await(r, c.done) })
 	mux.HandleFunc("PUT /ready/{part}", c.serveReady)
 	mux.HandleFunc("PUT /record/{part}", c.serveRecord)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute, MaxHeaderBytes: 8 << 10}
@@ -68,7 +73,7 @@ func Collect(ctx context.Context, l net.Listener, cfg Config) (*record.Record, e
 		return nil, ctx.Err()
 	case <-c.done:
 	}
-	// The last part is still waiting to hear that its upload arrived.
+	// The parts are still waiting to hear that the run is over.
 	grace, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	_ = server.Shutdown(grace) // Close follows
@@ -86,7 +91,7 @@ func (c *collector) expect(come int, what string, then func()) {
 		c.overdue.Stop()
 	}
 	if come*10/c.Parts != (come-1)*10/c.Parts {
-		fmt.Fprintf(c.Progress, "%d of %d parts %s\n", come, c.Parts, what)
+		fmt.Fprintf(c.Progress, "%d of %d parts %s, at %.1f s\n", come, c.Parts, what, time.Since(c.began).Seconds())
 	}
 	if come == c.Parts {
 		c.overdue = nil
@@ -98,6 +103,7 @@ func (c *collector) expect(come int, what string, then func()) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.overdue == timer {
+			c.overdue = nil
 			fmt.Fprintf(c.Progress, "Only %d of %d parts %s; going on without the rest\n", come, c.Parts, what)
 			then()
 		}
@@ -105,15 +111,59 @@ func (c *collector) expect(come int, what string, then func()) {
 	c.overdue = timer
 }
 
+// errLate is the answer to a part that has missed the start.
+var errLate = errors.New("the run has started without this part")
+
+func await(r *http.Request, event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	case <-r.Context().Done():
+		return false
+	}
+}
+
+// serveArrived holds a part until half of them are there. One that dropped out of an earlier run
+// would otherwise start its edges, and give up on them, while the rest were still in that run.
+func (c *collector) serveArrived(w http.ResponseWriter, r *http.Request) {
+	part := r.PathValue("part")
+	c.mu.Lock()
+	late := c.start != 0 && !c.ready[part]
+	if half := (c.Parts + 1) / 2; c.start == 0 && len(c.arrived) < half {
+		if c.arrived[part] = true; len(c.arrived) == half {
+			fmt.Fprintf(c.Progress, "Half of the parts have arrived\n")
+			close(c.halfIn)
+		}
+	}
+	c.mu.Unlock()
+	if late {
+		http.Error(w, errLate.Error(), http.StatusConflict)
+		return
+	}
+	await(r, c.halfIn)
+}
+
+// serveWorking renews the patience for a part that is slow, so that it can be short for those that are gone.
+func (c *collector) serveWorking(w http.ResponseWriter, r *http.Request) {
+	part := r.PathValue("part")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	awaited := c.start == 0 && !c.ready[part] || c.start != 0 && c.ready[part] && !c.uploaded[part]
+	switch {
+	case c.start != 0 && !c.ready[part]:
+		http.Error(w, errLate.Error(), http.StatusConflict)
+	case awaited && c.overdue != nil && c.overdue.Stop():
+		c.overdue.Reset(c.Patience)
+	}
+}
+
 func (c *collector) serveReady(w http.ResponseWriter, r *http.Request) {
 	if err := c.join(r.PathValue("part")); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
-	select {
-	case <-c.started:
+	if await(r, c.started) {
 		fmt.Fprint(w, int64(c.start))
-	case <-r.Context().Done():
 	}
 }
 
@@ -124,7 +174,7 @@ func (c *collector) join(part string) error {
 	case c.ready[part]:
 		return nil
 	case c.start != 0:
-		return errors.New("the run has started without this part")
+		return errLate
 	}
 	c.ready[part] = true
 	c.expect(len(c.ready), "are ready", func() {

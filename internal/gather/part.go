@@ -23,6 +23,9 @@ const (
 
 	// reachWait is how long the judge may be unreachable, as before it starts or in a partition.
 	reachWait = 2 * time.Minute
+
+	// workingEvery is how often a part that is not being timed tells the judge that it is still there.
+	workingEvery = time.Second
 )
 
 // Part is one machine's side of a gathered run.
@@ -41,6 +44,39 @@ func NewPart(judge, name string) (*Part, error) {
 	}
 	// A proxy would only blur the round trips.
 	return &Part{judge: u, name: name, http: &http.Client{Transport: &http.Transport{}}}, nil
+}
+
+// Arrive waits some time for the judge to listen, and then until half of the parts have come.
+// It fails if the run has started.
+func (p *Part) Arrive(ctx context.Context, wait time.Duration) error {
+	_, err := p.askFor(ctx, wait, http.MethodPut, nil, "arrived", p.name)
+	return err
+}
+
+// Working keeps the judge waiting for this part until stop is called. The context that it
+// returns ends then, or as soon as the judge has started without the part.
+func (p *Part) Working(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for tick := time.Tick(workingEvery); ; {
+			select {
+			case <-tick:
+			case <-ctx.Done():
+				return
+			}
+			_, err := p.askOnce(ctx, http.MethodPut, p.judge.JoinPath("working", p.name).String(), nil)
+			if refusal := (refusalError{}); errors.As(err, &refusal) && refusal.status == http.StatusConflict {
+				cancel(err)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// AwaitEnd returns when the judge waits for no more records, or is gone. Until then other parts
+// may need this one's edges, to read their own back.
+func (p *Part) AwaitEnd(ctx context.Context) {
+	_, _ = p.askOnce(ctx, http.MethodGet, p.judge.JoinPath("end").String(), nil)
 }
 
 // reading pairs an instant on this process's monotonic clock with the judge's time.
@@ -119,15 +155,22 @@ func (p *Part) askTime(ctx context.Context, method string, path ...string) (unit
 }
 
 // refusalError is an answer that repeating the request would not change.
-type refusalError struct{ error }
+type refusalError struct {
+	error
+	status int
+}
 
 // ask repeats a request while the judge cannot be reached. All of them are safe to repeat.
 func (p *Part) ask(ctx context.Context, method string, body []byte, path ...string) (string, error) {
+	return p.askFor(ctx, reachWait, method, body, path...)
+}
+
+func (p *Part) askFor(ctx context.Context, wait time.Duration, method string, body []byte, path ...string) (string, error) {
 	var deadline time.Time
 	for {
 		text, err := p.askOnce(ctx, method, p.judge.JoinPath(path...).String(), body)
 		if deadline.IsZero() {
-			deadline = time.Now().Add(reachWait)
+			deadline = time.Now().Add(wait)
 		}
 		if err == nil || errors.As(err, new(refusalError)) || ctx.Err() != nil || time.Now().After(deadline) {
 			return text, err
@@ -139,7 +182,7 @@ func (p *Part) ask(ctx context.Context, method string, body []byte, path ...stri
 func (p *Part) askOnce(ctx context.Context, method, address string, body []byte) (string, error) {
 	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
-		return "", refusalError{err}
+		return "", refusalError{error: err}
 	}
 	resp, err := p.http.Do(req)
 	if err != nil {
@@ -148,7 +191,7 @@ func (p *Part) askOnce(ctx context.Context, method, address string, body []byte)
 	defer resp.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
 	if err == nil && resp.StatusCode != http.StatusOK {
-		err = refusalError{fmt.Errorf("the judge at %s answered %s: %q", p.judge, resp.Status, strings.TrimSpace(string(text)))}
+		err = refusalError{fmt.Errorf("the judge at %s answered %s: %q", p.judge, resp.Status, strings.TrimSpace(string(text))), resp.StatusCode}
 	}
 	return string(text), err
 }

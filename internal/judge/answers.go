@@ -185,13 +185,14 @@ func (y *tally) timeEvents() {
 		return sorted[i:j]
 	}
 	y.res.Events = []Event{}
-	for i, ev := range y.history.events {
+	events := y.history.together()
+	for i, ev := range events {
 		if ev.At >= y.Duration {
 			break
 		}
 		until := y.Duration
-		if next := slices.IndexFunc(y.history.events[i:], func(e record.Event) bool { return e.At > ev.At }); next >= 0 {
-			until = min(until, y.history.events[i+next].At)
+		if next := slices.IndexFunc(events[i:], func(e record.Event) bool { return e.At > ev.At }); next >= 0 {
+			until = min(until, events[i+next].At)
 		}
 		quiet := ev.At
 		for _, at := range between(y.notThin, ev.At, until) {

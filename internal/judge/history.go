@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,6 +42,10 @@ type window struct{ from, until time.Duration }
 
 func (w window) overlaps(v window) bool { return w.from <= v.until && v.from <= w.until }
 
+func (w window) widened(by time.Duration) window {
+	return window{w.from - by, min(w.until, record.Never-by) + by}
+}
+
 // spell is a fault's time in force on one edge.
 type spell struct {
 	window
@@ -51,6 +56,7 @@ type spell struct {
 type diskLoss struct {
 	crash time.Duration // the kill before it
 	at    time.Duration
+	skew  time.Duration // between the clock that timed it and its edge's clients'
 }
 
 // history answers what state the cluster was in at any time.
@@ -69,7 +75,11 @@ func newHistory(rec *record.Record, skew []time.Duration) *history {
 	var unsettled []window
 	for i := range h.events {
 		ev := &h.events[i]
-		unsettled = append(unsettled, window{ev.At, ev.End() + settleTime})
+		var margin time.Duration
+		if ev.Own && len(ev.Edges) > 0 {
+			margin = skew[ev.Edges[0]]
+		}
+		unsettled = append(unsettled, window{ev.At - margin, ev.End() + margin + settleTime})
 		for _, e := range ev.Edges {
 			h.apply(ev, e, &rec.Network)
 		}
@@ -109,16 +119,45 @@ func (h *history) apply(ev *record.Event, e unit.NodeID, net *record.Network) {
 	f, until := begins[ev.Action], record.Never
 	if f == fenced {
 		until = ev.End() + net.MaxTTL + net.Lease
-		h.losses[e] = append(h.losses[e], diskLoss{crash, ev.End()})
+		loss := diskLoss{crash, ev.End(), h.skew[e]}
+		if ev.Own {
+			loss.skew = 0
+		}
+		h.losses[e] = append(h.losses[e], loss)
 	}
 	if f != 0 {
 		h.spells[e] = append(h.spells[e], spell{window{ev.At, until}, f})
 	}
 }
 
+// together joins the events that are one action done to many edges at once, by one part or by many.
+func (h *history) together() []record.Event {
+	const atOnce = 500 * time.Millisecond
+	var joined []record.Event
+	var mixed []bool
+	for _, ev := range h.events {
+		i := slices.IndexFunc(joined, func(first record.Event) bool {
+			return first.Action == ev.Action && len(ev.Edges) > 0 && ev.At-first.At < atOnce && !slices.Contains(first.Edges, ev.Edges[0])
+		})
+		if i < 0 {
+			ev.Edges = slices.Clone(ev.Edges)
+			joined, mixed = append(joined, ev), append(mixed, false)
+			continue
+		}
+		first := &joined[i]
+		first.Edges, first.Done, mixed[i] = append(first.Edges, ev.Edges...), max(first.End(), ev.End()), mixed[i] || ev.Target != first.Target
+	}
+	for i := range joined {
+		if mixed[i] {
+			joined[i].Target = fmt.Sprintf("%d edges", len(joined[i].Edges))
+		}
+	}
+	return joined
+}
+
 // suffered reports whether an edge had any of some faults during a window on its client's clock.
 func (h *history) suffered(e unit.NodeID, faults fault, w window) bool {
-	w = window{w.from - h.skew[e], min(w.until, record.Never-h.skew[e]) + h.skew[e]}
+	w = w.widened(h.skew[e])
 	for _, s := range h.spells[e] {
 		if s.fault&faults != 0 && s.overlaps(w) {
 			return true
@@ -134,7 +173,7 @@ func (h *history) outOfReach(e unit.NodeID, others int, w window) bool {
 		return true
 	}
 	for other := range h.spells {
-		if unit.NodeID(other) != e && h.suffered(unit.NodeID(other), hindered, w) {
+		if unit.NodeID(other) != e && h.suffered(unit.NodeID(other), hindered, w.widened(h.skew[e])) {
 			others--
 		}
 	}
@@ -152,7 +191,7 @@ func (h *history) keptFromBackups(e unit.NodeID, l diskLoss, w window) bool {
 // lossWithin finds the first loss of an edge's disk during a window.
 func (h *history) lossWithin(e unit.NodeID, w window) (diskLoss, bool) {
 	for _, l := range h.losses[e] {
-		if w.overlaps(window{l.at - h.skew[e], l.at + h.skew[e]}) {
+		if w.overlaps(window{l.at, l.at}.widened(l.skew)) {
 			return l, true
 		}
 	}

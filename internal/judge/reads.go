@@ -99,7 +99,7 @@ func (t *trial) takenByWipe(r *record.Request, acked time.Duration, rd *record.R
 		return false
 	}
 	// The edge answered no later than its client heard, and died no sooner than the kill began.
-	age := loss.crash - acked - t.skew[edge]
+	age := loss.crash - acked - loss.skew
 	late := age > backupLag && !t.history.keptFromBackups(edge, loss, since)
 	if late && age > backupStall {
 		return false

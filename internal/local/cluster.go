@@ -1,5 +1,5 @@
-// Package local runs a whole cluster on this machine, one process for each edge, and does
-// faults to it. It is behind `headroom up`, `headroom fault` and `headroom bench`.
+// Package local runs a cluster, or this machine's part of one, with one process for each edge,
+// and does faults to it. It is behind `headroom up`, `headroom fault` and `headroom bench`.
 package local
 
 import (
@@ -36,6 +36,7 @@ type Config struct {
 // Cluster is a running local cluster. Its methods are safe for concurrent use.
 type Cluster struct {
 	binary   string
+	partial  bool // it belongs to a Part
 	log      *slog.Logger
 	lock     io.Closer
 	control  io.Closer
@@ -57,13 +58,9 @@ type Cluster struct {
 // Start founds a cluster if the folder is missing or empty, and otherwise resumes the one there.
 // It returns once every edge can admit. The context bounds only the start.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	c := &Cluster{
-		binary:    config.Binary,
-		log:       cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
-		activity:  make(chan struct{}, 1),
-		ports:     claims{},
-		delays:    map[unit.NodeID]time.Duration{},
-		processes: map[unit.NodeID]*process{},
+	c, err := newCluster(config)
+	if err != nil {
+		return nil, err
 	}
 	dir, err := filepath.Abs(config.Dir)
 	if err != nil {
@@ -81,17 +78,27 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return c, nil
 }
 
+func newCluster(config Config) (c *Cluster, err error) {
+	c = &Cluster{
+		binary:    config.Binary,
+		log:       cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		activity:  make(chan struct{}, 1),
+		ports:     claims{},
+		delays:    map[unit.NodeID]time.Duration{},
+		processes: map[unit.NodeID]*process{},
+	}
+	if c.binary == "" {
+		c.binary, err = os.Executable()
+	}
+	return c, err
+}
+
 func (c *Cluster) start(ctx context.Context, dir string, config Config) error {
 	folder, err := c.open(dir, config.Topology)
 	if err != nil {
 		return err
 	}
 	c.folder = *folder
-	if c.binary == "" {
-		if c.binary, err = os.Executable(); err != nil {
-			return err
-		}
-	}
 	c.changing.Lock()
 	err = errors.Join(c.unpublish(), c.launch(folder.Plan.Unretired()))
 	c.changing.Unlock()
@@ -111,8 +118,13 @@ func (c *Cluster) start(ctx context.Context, dir string, config Config) error {
 
 // launch starts edges that are not running. The caller holds c.changing.
 func (c *Cluster) launch(ids []unit.NodeID) error {
+	env := os.Environ()
+	if !c.partial {
+		// Each of a whole cluster would otherwise size its threads and its collector for the whole machine.
+		env = append([]string{"GOMAXPROCS=2"}, env...)
+	}
 	return nodedir.EachNode(ids, func(id unit.NodeID) error {
-		p, err := startProcess(c.binary, c.folder.NodeDir(id), c.orderFor(id), c)
+		p, err := startProcess(c.binary, c.folder.NodeDir(id), env, c.orderFor(id), c)
 		if err == nil {
 			c.mu.Lock()
 			c.processes[id] = p
@@ -132,7 +144,7 @@ func (c *Cluster) signalActivity() {
 func (c *Cluster) reported(p *process, r tether.Report) {
 	c.signalActivity()
 	c.mu.Lock()
-	newer := r.Version > c.folder.Plan.Version
+	newer := r.Version > c.folder.Plan.Version && !c.partial
 	c.mu.Unlock()
 	if r.Plan != nil {
 		p.tell(func(o *tether.Order) { o.WantPlan = false })
@@ -218,5 +230,8 @@ func (c *Cluster) Stop() error {
 	}
 	impatient.Stop()
 	c.ports.release()
-	return errors.Join(append(errs, c.lock.Close())...)
+	if !c.partial {
+		errs = append(errs, c.lock.Close())
+	}
+	return errors.Join(errs...)
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"headroom/internal/core/unit"
@@ -34,6 +36,11 @@ func (c *Cluster) Fault(ctx context.Context, event workload.Event) error {
 	if err != nil {
 		return err
 	}
+	return c.do(ctx, event, ids)
+}
+
+// do is called with c.changing held.
+func (c *Cluster) do(ctx context.Context, event workload.Event, ids []unit.NodeID) error {
 	switch event.Action {
 	case workload.Kill:
 		c.kill(ids)
@@ -110,7 +117,7 @@ func (c *Cluster) changeNetwork(ctx context.Context, event workload.Event, ids [
 		c.cuts.add(ids)
 	}
 	c.giveOrders()
-	return c.eachRunning(c.folder.Plan.Unretired(), func(p *process) error { return p.obeyed(ctx) })
+	return c.eachRunning(slices.Collect(maps.Keys(c.processes)), func(p *process) error { return p.obeyed(ctx) })
 }
 
 // giveOrders tells both sides of each cut, so that it holds even if one side is paused.

@@ -45,7 +45,7 @@ type watcher interface {
 	exited(p *process)
 }
 
-func startProcess(binary, dir string, first tether.Order, w watcher) (*process, error) {
+func startProcess(binary, dir string, env []string, first tether.Order, w watcher) (*process, error) {
 	log, err := os.OpenFile(filepath.Join(dir, logFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("the edge's folder %s is gone; 'headroom cert issue' makes it again", dir)
@@ -61,9 +61,7 @@ func startProcess(binary, dir string, first tether.Order, w watcher) (*process, 
 		orders:  make(chan tether.Order, 1),
 		changed: make(chan struct{}),
 	}
-	// Each would otherwise size its threads and its collector for the whole machine.
-	p.cmd.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
-	p.cmd.Stderr, p.cmd.SysProcAttr = log, childAttributes()
+	p.cmd.Env, p.cmd.Stderr, p.cmd.SysProcAttr = env, log, childAttributes()
 	if p.stdin, err = p.cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
@@ -149,6 +147,15 @@ func (p *process) obeyed(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// listening waits until a new process has opened its ports, which is when it first reports.
+// It fails if the process exits instead.
+func (p *process) listening(ctx context.Context) error {
+	if err := p.obeyed(ctx); err != nil || p.running() {
+		return err
+	}
+	return p.surprise()
 }
 
 func (p *process) lastReport() tether.Report {

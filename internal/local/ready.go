@@ -62,8 +62,7 @@ func (c *Cluster) waiting() (total int, waiting []*process) {
 // AwaitReady waits until every edge can admit, or has been able to since it last started.
 func (c *Cluster) AwaitReady(ctx context.Context) error { return c.awaitReady(ctx, nil) }
 
-// awaitListening waits until the target's edges have opened their ports, which is when they
-// first report. It fails if one of them exits instead.
+// awaitListening waits until the target's edges have opened their ports.
 func (c *Cluster) awaitListening(ctx context.Context, target string) error {
 	c.mu.Lock()
 	ids, err := c.resolve(target)
@@ -72,11 +71,5 @@ func (c *Cluster) awaitListening(ctx context.Context, target string) error {
 	if err != nil {
 		return err
 	}
-	return nodedir.EachNode(ids, func(id unit.NodeID) error {
-		p := processes[id]
-		if err := p.obeyed(ctx); err != nil || p.running() {
-			return err
-		}
-		return p.surprise()
-	})
+	return nodedir.EachNode(ids, func(id unit.NodeID) error { return processes[id].listening(ctx) })
 }

@@ -36,6 +36,10 @@ type Event struct {
 	Action Action
 	Target string        // as written, or a shift's label
 	Edges  []unit.NodeID // the target's edges
+
+	// Own says that the part which ran those edges' clients also did this, and timed it by the same
+	// clock. Each part then notes its share of an event, and Edges has only that.
+	Own bool `json:",omitempty"`
 }
 
 // End is when the event was certainly in force.

@@ -53,7 +53,7 @@ func (m *Merger) Add(part *Record) error {
 	w.LinkSamples = append(w.LinkSamples, part.LinkSamples...)
 	for _, ev := range part.Events {
 		// Every part notes the workload's markers.
-		if !slices.ContainsFunc(w.Events, func(e Event) bool { return reflect.DeepEqual(e, ev) }) {
+		if ev.Own || !slices.ContainsFunc(w.Events, func(e Event) bool { return reflect.DeepEqual(e, ev) }) {
 			w.Events = append(w.Events, ev)
 		}
 	}

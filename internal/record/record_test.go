@@ -154,7 +154,7 @@ func TestAttachEvents(t *testing.T) {
 	if err := r.AttachEvents(strings.NewReader(file), time.Second); err != nil {
 		t.Fatal(err)
 	}
-	want := Event{4 * time.Second, 8 * time.Second, Kill, "EDGE-001 edge-003", []unit.NodeID{0, 2}}
+	want := Event{4 * time.Second, 8 * time.Second, Kill, "EDGE-001 edge-003", []unit.NodeID{0, 2}, false}
 	if len(r.Events) != 2 || !reflect.DeepEqual(r.Events[0], want) {
 		t.Fatalf("got %+v", r.Events)
 	}

@@ -35,6 +35,10 @@ var Actions = []Action{Kill, Restart, Pause, Resume, Cut, Heal, Wipe, Copy, Rest
 // TakesAmount reports whether the action needs an Event.Amount.
 func (a Action) TakesAmount() bool { return a == Clock || a == Slow }
 
+// OnNetwork reports whether the action changes what passes between edges, and so concerns
+// those outside its target too.
+func (a Action) OnNetwork() bool { return a == Cut || a == Heal || a == Slow }
+
 // Targets that are not the id of an edge.
 const (
 	All          = "all"
@@ -48,6 +52,11 @@ type Event struct {
 	Target string        // an edge, region:NAME or all; the label of a Shift
 	Edges  []unit.NodeID // the target's edges, sorted; none for a Shift
 	Amount time.Duration // for Clock and Slow
+}
+
+// Among returns those of some edges that the event's target has.
+func (e *Event) Among(edges []unit.NodeID) []unit.NodeID {
+	return slices.DeleteFunc(slices.Clone(edges), func(id unit.NodeID) bool { return !slices.Contains(e.Edges, id) })
 }
 
 // repairs gives the action that undoes each lasting fault.

@@ -1,0 +1,124 @@
+#!/usr/bin/env bash
+# Runs scenarios on many machines, one after another, with one command on each machine.
+#
+#   fleet.sh pack FOLDER RUN HOSTS SCENARIO [OPTION...]   found a cluster, and add the run to FOLDER
+#   FOLDER/fleet.sh judge OUT RUN...                      on the judge: writes OUT/RUN.{txt,json,html,log}
+#   FOLDER/fleet.sh part NAME WORK RUN...                 on each other machine: its edges' data goes in WORK
+#
+# HOSTS has a machine on each line, the judge first: its name, and its address if that differs.
+# Edges are dealt to the others in turn. Options are the scenario's, and --outage.
+# Copy FOLDER to every machine. It has the programs and the edges' keys, so keep it private.
+#
+# pack reads HEADROOM (the program; default headroom), EDGE (another one for the edges, such as an earlier
+# version) and PORT (default 7000; each run takes the next 100 ports). judge and part add the options in JUDGE and
+# BENCH, and end a run that takes over LIMIT seconds (default 600).
+set -euo pipefail
+
+here=$(cd "$(dirname "$0")" && pwd)
+limit=${LIMIT:-600}
+
+usage() {
+  sed -n '2,/^set /s/^# \{0,1\}//p' "$0" >&2
+  exit 2
+}
+
+# keep copies a program into the folder under a name that no other build has, and prints the name.
+keep() {
+  local program name
+  program=$(command -v "$2")
+  name=headroom-$(cksum <"$program" | cut -d' ' -f1)
+  [[ -e $1/$name ]] || cp "$program" "$1/$name"
+  echo "$name"
+}
+
+pack() {
+  (($# >= 4)) || usage
+  local folder=$1 run=$2 hosts=$3 scenario=$4 option sizes=() bench edge port
+  shift 4
+  for option; do [[ $option == --outage ]] || sizes+=("$option"); done
+  mkdir -p "$folder"
+  bench=$(keep "$folder" "${HEADROOM:-headroom}")
+  edge=$(keep "$folder" "${EDGE:-${HEADROOM:-headroom}}")
+  [[ $0 -ef $folder/fleet.sh ]] || cp "$0" "$folder/fleet.sh"
+  grep -qsxF "$run" "$folder/runs" || echo "$run" >>"$folder/runs"
+  port=$((${PORT:-7000} + 100 * ($(grep -nxF "$run" "$folder/runs" | cut -d: -f1) - 1)))
+
+  scratch=$(mktemp -d)
+  trap 'rm -r "$scratch"' EXIT
+  "$folder/$bench" scenario "$scenario" "${sizes[@]}" --topology | awk -v port="$port" -v dir="$scratch" '
+    NR == FNR { sub(/\r$/, ""); if (NF && !/^#/) { name[n + 0] = $1; address[n++] = $NF }; next }
+    n < 2 { print "HOSTS needs a judge and at least one more machine" > "/dev/stderr"; exit 1 }
+    { print }
+    /^edges:/ { inEdges = 1; print "http://" address[0] ":" port > (dir "/judge") }
+    inEdges && $1 == "-" && $2 == "id:" {
+      host = 1 + edges++ % (n - 1)
+      at = address[host]
+      printf "    peer: \"%s:%d\"\n", at, port + ++used[at]
+      printf "    api: \"%s:%d\"\n", at, port + ++used[at]
+      print name[host], $3 > (dir "/edges")
+    }' "$hosts" - >"$scratch/topology.yaml"
+  "$folder/$edge" init --topology "$scratch/topology.yaml" --dir "$scratch/cluster" >/dev/null
+  # Every node has the same plan, which would be nearly all of the bundle.
+  rm "$scratch"/cluster/nodes/*/plan.cbor
+  printf '%s\n' "$bench" "$edge" >"$scratch/programs"
+  printf '%s\n' --scenario "$scenario" "$@" >"$scratch/options"
+  tar -czf "$folder/$run.tar.gz" -C "$scratch" judge edges programs options cluster/{client.json,plan.cbor,nodes}
+  echo "$run: $(wc -l <"$scratch/edges") edges on $(machines <"$scratch/edges") machines, judged at $(<"$scratch/judge")"
+}
+
+machines() { cut -d' ' -f1 | sort -u | wc -l; }
+
+show() { tar -xzOf "$here/$1.tar.gz" "$2"; }
+
+# All the judges listen from the start, so that one run is judged while the next is under way.
+judge() {
+  (($# >= 2)) || usage
+  local out=$1 run address pids=() status=0 runs=0
+  shift
+  mkdir -p "$out"
+  for run; do
+    address=$(show "$run" judge)
+    # shellcheck disable=SC2086 # JUDGE holds several options
+    timeout "$((++runs * limit))" "$here/$(show "$run" programs | head -1)" judge --listen ":${address##*:}" \
+      --parts "$(show "$run" edges | machines)" --lead 4s --patience 8s --figures "$out/$run.json" --report "$out/$run.html" \
+      ${JUDGE:-} >"$out/$run.txt" 2>"$out/$run.log" &
+    pids+=($!)
+  done
+  for run; do
+    wait "${pids[0]}" || status=1
+    pids=("${pids[@]:1}")
+    echo "$run: $(cat "$out/$run.log" "$out/$run.txt" | tail -1)"
+  done
+  return "$status"
+}
+
+part() {
+  (($# >= 3)) || usage
+  local name=$1 work=$2 run dir nodes node options programs status=0 wait=90s
+  shift 2
+  for run; do
+    dir=$work/$run
+    mapfile -t nodes < <(show "$run" edges | awk -v name="$name" '$1 == name { print "cluster/nodes/" $2 }')
+    ((${#nodes[@]})) || continue
+    mkdir -p "$dir"
+    rm -rf "$dir/cluster"
+    tar -xzf "$here/$run.tar.gz" -C "$dir" judge programs options cluster/{client.json,plan.cbor} "${nodes[@]}"
+    for node in "${nodes[@]}"; do cp "$dir/cluster/plan.cbor" "$dir/$node"; done
+    mapfile -t options <"$dir/options"
+    mapfile -t programs <"$dir/programs"
+    # shellcheck disable=SC2086 # BENCH holds several options
+    if ! timeout "$limit" "$here/${programs[0]}" bench "${options[@]}" --nodes "$dir/cluster" --edge-binary "$here/${programs[1]}" \
+      --upload "$(<"$dir/judge")" --judge-wait "$wait" --ready-wait 45s ${BENCH:-} >"$dir/bench.log" 2>&1; then
+      status=1
+      echo "$run: $(tail -1 "$dir/bench.log")" >&2
+    fi
+    rm -rf "$dir"/cluster/nodes/*/data{,.copy}
+    wait=3s # a later run's judge that does not answer has finished without this machine
+  done
+  return "$status"
+}
+
+case ${1:-} in
+pack | judge | part) "$@" ;;
+*) usage ;;
+esac
