@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,9 +27,8 @@ const (
 // calls runs each kind of work beside a stadium's admits.
 func calls(ctx context.Context, r *rig) error {
 	c := caller{rig: r}
-	// Rewriting every reservation one and a half times, and a megabyte more, takes the log past
-	// twice its live data, so it is compacted.
-	churn := max(r.window, time.Duration(r.live*3/2+50_000)*time.Second/churnRate)
+	// Rewriting every reservation, and a megabyte more, starts a compaction. Doing so again ends it.
+	churn := max(r.window, time.Duration(r.live*2+50_000)*time.Second/churnRate)
 	listing := max(r.window, time.Duration(r.live)*5*time.Microsecond)
 	phases := []phase{
 		{name: "alone", length: r.window},
@@ -38,6 +39,7 @@ func calls(ctx context.Context, r *rig) error {
 		{name: "compact", length: churn, beside: c.churn},
 		{name: "expiry", length: listing, beside: c.awaitExpiry},
 	}
+	phases = slices.DeleteFunc(phases, func(p phase) bool { return slices.Contains(strings.Split(r.skip, ","), p.name) && p.name != "expiry" })
 	for i := range phases {
 		phases[i].rate = stadiumRate
 	}

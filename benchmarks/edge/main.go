@@ -25,6 +25,7 @@ import (
 
 // options are the flags.
 type options struct {
+	skip           string
 	binary, dir    string
 	core           int
 	transport      bench.Transport
@@ -64,6 +65,7 @@ func main() {
 	flag.IntVar(&o.from, "from", 20_000, "top: the first rate")
 	flag.IntVar(&o.step, "step", 20_000, "top: the rise from one rate to the next")
 	flag.IntVar(&o.to, "to", 240_000, "top: the last rate")
+	flag.StringVar(&o.skip, "skip", "", "calls: phases before the expiry to leave out, such as List,compact")
 	flag.DurationVar(&o.window, "window", 3*time.Second, "the measured time of a phase")
 	flag.StringVar((*string)(&o.floods.transport), "flood", string(bench.Stream), "overload: the flood's transport")
 	flag.IntVar(&o.floods.rate, "flood-rate", 800_000, "overload: reserves a second in all")

@@ -58,7 +58,7 @@ func (r *rig) play(ctx context.Context, phases []phase, prepare func() (time.Tim
 	for i := range generators {
 		b, err := bench.New(ctx, bench.Config{
 			Workload: r.workload(phases, uint64(i)), Addresses: r.addresses(), Transport: r.transport,
-			Retries: record.RetryNone, Sample: scrapeEvery * time.Duration(r.clients), Progress: io.Discard,
+			Retries: record.RetryNone, Sample: scrapeEvery * time.Duration(r.clients), ReadyWait: time.Minute, Progress: io.Discard,
 		})
 		if err != nil {
 			return err
