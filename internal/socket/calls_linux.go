@@ -1,0 +1,27 @@
+package socket
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+// Read is read(2) on a descriptor that never blocks.
+//
+// Go's usual call tells the scheduler that it might. That wakes the monitor thread, which then
+// looks in every 20 µs, and on one core each look is two context switches.
+func Read(fd uintptr, b []byte) (int, error) { return call(syscall.SYS_READ, fd, b) }
+
+// Write is write(2), in the manner of Read.
+func Write(fd uintptr, b []byte) (int, error) { return call(syscall.SYS_WRITE, fd, b) }
+
+func call(number, fd uintptr, b []byte) (int, error) {
+	for {
+		n, _, errno := syscall.RawSyscall(number, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+		if errno == 0 {
+			return int(n), nil
+		}
+		if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
