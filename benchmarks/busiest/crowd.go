@@ -1,0 +1,128 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/nodedir"
+	"headroom/internal/workload"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// crowd is every node but the real one.
+type crowd struct {
+	options
+	plan     *plan.Plan
+	measured unit.NodeID
+	members  []*member // nil for the real one
+	shards   []*shard
+	epoch    time.Time // of the monotonic clock
+
+	placing   atomic.Int32 // shards that still have standing reservations to place
+	elections atomic.Int32
+	requests  atomic.Int64
+	rejects   [call.Reasons]atomic.Int64
+	lag       atomic.Int64 // the longest that a shard was behind
+}
+
+func newCrowd(o options, w *workload.Workload, cluster *nodedir.Cluster, measured unit.NodeID) (*crowd, error) {
+	c := &crowd{options: o, plan: cluster.Plan, measured: measured, members: make([]*member, len(cluster.Plan.Nodes)), epoch: time.Now()}
+	var group errgroup.Group
+	for i := range o.shards {
+		s := &shard{crowd: c, zero: unit.Never}
+		c.shards = append(c.shards, s)
+		for id := unit.NodeID(i); int(id) < len(c.members); id += unit.NodeID(o.shards) {
+			if id != measured {
+				c.members[id] = &member{shard: s, id: id}
+				s.members = append(s.members, c.members[id])
+			}
+		}
+		group.Go(func() error {
+			for _, m := range s.members {
+				folder, err := nodedir.OpenNode(cluster.NodeDir(m.id))
+				if err != nil {
+					return err
+				}
+				if m.identity, err = folder.Identity(slog.Default()); err != nil {
+					return err
+				}
+			}
+			return s.load(w)
+		})
+	}
+	return c, group.Wait()
+}
+
+func (c *crowd) mono(t time.Time) unit.Mono { return unit.Mono(time.Hour + t.Sub(c.epoch)) }
+
+func (c *crowd) now() unit.Instant {
+	t := time.Now()
+	return unit.Instant{Wall: unit.TimeOf(t), Mono: c.mono(t)}
+}
+
+func (c *crowd) start(ctx context.Context) error {
+	for _, s := range c.shards {
+		for _, m := range s.members {
+			if err := m.boot(true); err != nil {
+				return err
+			}
+		}
+	}
+	c.placing.Store(int32(len(c.shards)))
+	for _, s := range c.shards {
+		go s.run(ctx)
+	}
+	return nil
+}
+
+func (c *crowd) awaitPlaced(ctx context.Context) error {
+	for c.placing.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+// begin sets the time of the trace's zero, from which the counts run too.
+func (c *crowd) begin(zero time.Time) {
+	for _, s := range c.shards {
+		s.post(0, func() { s.zero = c.mono(zero) })
+	}
+	time.AfterFunc(time.Until(zero), func() { c.elections.Store(0); c.lag.Store(0) })
+}
+
+// mortal picks the tenth that may be killed, and which must therefore keep their logs.
+func (c *crowd) mortal(id unit.NodeID) bool {
+	_, leader, _ := cast(c.plan, c.role)
+	if id == leader {
+		return c.role == "heir"
+	}
+	return c.kill && id%10 == 3
+}
+
+func (c *crowd) killTenth(zero time.Time, third time.Duration) {
+	for _, m := range c.members {
+		if m != nil && m.logs != nil {
+			m.shard.post(c.mono(zero.Add(third)), m.die)
+			m.shard.post(c.mono(zero.Add(2*third)), func() {
+				if err := m.boot(false); err != nil {
+					panic(err)
+				}
+			})
+		}
+	}
+}
+
+func (c *crowd) show() {
+	fmt.Printf("fleet: %d reserves; rejected as full %d, quota on its way %d, cut off %d, catching up %d; %d elections; at most %.0f ms behind\n",
+		c.requests.Load(), c.rejects[call.LinkFull].Load(), c.rejects[call.QuotaOnItsWay].Load(), c.rejects[call.CutOff].Load(),
+		c.rejects[call.CatchingUp].Load(), c.elections.Load(), time.Duration(c.lag.Load()).Seconds()*1000)
+}

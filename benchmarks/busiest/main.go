@@ -1,0 +1,148 @@
+//go:build linux
+
+// Busiest measures one real edge, on one core and a real disk, as a member of a whole fleet at
+// full rate. By default it is the node that leads the widest link's steward.
+//
+// The other nodes run the shipped protocol in this process, in real time, with no disks and a
+// fixed delay between them. Each has its own certificate and TLS connection to the real edge.
+//
+//	go run ./benchmarks/busiest -edges 400 -core 3
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/nodedir"
+	"headroom/internal/pki"
+	"headroom/internal/placement"
+	"headroom/internal/scenario"
+	"headroom/internal/workload"
+)
+
+type options struct {
+	scenario string
+	size     scenario.Options
+	role     string
+	kill     bool
+	hop      time.Duration
+
+	core, clientCore, shards, port int
+	dir, binary, profiler, child   string
+}
+
+func main() {
+	o := options{size: scenario.Options{Skew: 0.5}}
+	flag.StringVar(&o.scenario, "scenario", "steady", "the built-in scenario; its events are left out")
+	flag.IntVar(&o.size.Edges, "edges", 400, "edges in the fleet")
+	flag.DurationVar(&o.size.Duration, "duration", 30*time.Second, "length of the run")
+	flag.StringVar(&o.role, "role", "leader", "of the real edge in the widest link's steward: leader, heir, follower or none")
+	flag.BoolVar(&o.kill, "kill", false, "kill a tenth of the fleet for the middle third of the run; an heir's leader is among them")
+	flag.DurationVar(&o.hop, "hop", 1500*time.Microsecond, "the delay between two nodes, one way")
+	flag.IntVar(&o.core, "core", 0, "the real edge's core")
+	flag.IntVar(&o.clientCore, "client-core", -1, "its load generator's core (default: the same)")
+	flag.IntVar(&o.shards, "threads", 4, "threads for the rest of the fleet; run this program under taskset, away from those cores")
+	flag.IntVar(&o.port, "port", 21000, "the first of edges+1 free ports")
+	flag.StringVar(&o.dir, "dir", "", "a folder on the disk to use (default: the temporary one)")
+	flag.StringVar(&o.binary, "binary", "", "a headroom program for the real edge (default: this tree's code)")
+	flag.StringVar(&o.profiler, "pprof", "", "serve the real edge's profiles and traces at this address; not with -binary")
+	flag.StringVar(&o.child, "child", "", "for internal use")
+	flag.Parse()
+	if o.clientCore < 0 {
+		o.clientCore = o.core
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := map[string]func(context.Context, options) error{"": run, "edge": runEdge, "client": runClient}[o.child](ctx, o)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context, o options) error {
+	// A collection here would hold up the whole fleet at once.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(o.size.Edges) * 20 << 20)
+	w, err := scenario.New(o.scenario, o.size)
+	if err != nil {
+		return err
+	}
+	if o.dir, err = os.MkdirTemp(o.dir, "busiest"); err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(o.dir) }()
+	cluster, err := found(o, w)
+	if err != nil {
+		return err
+	}
+	measured, _, err := cast(cluster.Plan, o.role)
+	if err != nil {
+		return err
+	}
+	c, err := newCrowd(o, w, cluster, measured)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	edge, err := startReal(ctx, o, cluster, measured)
+	if err != nil {
+		return err
+	}
+	defer edge.stop()
+	if err := c.start(ctx); err != nil {
+		return err
+	}
+	if err := errors.Join(edge.awaitPlaced(), c.awaitPlaced(ctx)); err != nil {
+		return err
+	}
+	runtime.GC()
+	zero := time.Now().Add(3 * time.Second)
+	c.begin(zero)
+	if o.kill {
+		c.killTenth(zero, w.Duration/3)
+	}
+	log.Printf("%s is the real edge; the run starts in 3 s", cluster.Plan.Nodes[measured].Name)
+	if err := edge.measure(zero, w.Duration); err != nil {
+		return err
+	}
+	c.show()
+	return nil
+}
+
+func found(o options, w *workload.Workload) (*nodedir.Cluster, error) {
+	for i := range w.Topology.Edges {
+		e := &w.Topology.Edges[i]
+		e.Peer, e.API = fmt.Sprint("127.0.0.1:", o.port+1+i), o.api()
+	}
+	p := placement.Found(w.Topology, nodedir.NewClusterID(), unit.TimeOf(time.Now()))
+	return nodedir.Found(o.dir, p, pki.DefaultValidity)
+}
+
+// api is the real edge's address. No other node has an API.
+func (o options) api() string { return fmt.Sprint("127.0.0.1:", o.port) }
+
+// cast picks the real edge, and names the node that first leads the widest link's steward.
+func cast(p *plan.Plan, role string) (measured, leader unit.NodeID, err error) {
+	widest := slices.MaxFunc(p.Links, func(a, b plan.Link) int { return len(a.Sharers) - len(b.Sharers) })
+	founders := p.Stewards[widest.Steward].Founders
+	if i := slices.Index([]string{"leader", "heir", "follower"}, role); i >= 0 {
+		return founders[i], founders[0], nil
+	}
+	for id := unit.NodeID(len(p.Nodes) / 2); role == "none" && int(id) < len(p.Nodes); id++ {
+		if !slices.ContainsFunc(p.Stewards, func(s plan.Steward) bool { return slices.Contains(s.Founders, id) }) {
+			return id, founders[0], nil
+		}
+	}
+	return 0, 0, fmt.Errorf("no node has the role %q", role)
+}

@@ -1,0 +1,128 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/node"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/peer"
+	"headroom/internal/pki"
+)
+
+const syncTime = 600 * time.Microsecond
+
+// member is one node of the crowd. It is that node's env.Env, and its peer.Handler.
+type member struct {
+	shard    *shard
+	id       unit.NodeID
+	identity *pki.Identity
+	standing []uint32                     // rows still to be placed
+	logs     map[disk.LogID]disk.Contents // nil unless it is to be restarted
+
+	node      *node.Node // nil while it is dead
+	transport *peer.Transport
+	now, wake unit.Mono
+}
+
+func (m *member) boot(founder bool) error {
+	c := m.shard.crowd
+	if founder && c.kill && c.mortal(m.id) {
+		m.logs = map[disk.LogID]disk.Contents{}
+	}
+	listener, err := net.Listen("tcp", c.plan.Nodes[m.id].PeerAddr)
+	if err != nil {
+		return err
+	}
+	m.transport = peer.New(peer.Config{Identity: m.identity, Plan: c.plan, Log: slog.New(slog.DiscardHandler)})
+	m.transport.Start(listener, m)
+	now := c.now()
+	m.now, m.wake = now.Mono, 0
+	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Founder: founder}
+	m.node, err = node.Open(config, m, m.logs, now)
+	return err
+}
+
+func (m *member) die() {
+	m.transport.Close()
+	m.node, m.wake = nil, unit.Never
+}
+
+func (m *member) turn(do func(*member)) {
+	if m.node != nil {
+		now := m.shard.now()
+		m.now = now.Mono
+		m.node.Advance(now)
+		do(m)
+		m.wake = m.node.Flush()
+	}
+}
+
+func (m *member) deliver(at unit.Mono, from unit.NodeID, message wire.Message) {
+	m.shard.post(at, func() { m.turn(func(*member) { m.node.Receive(from, message) }) })
+}
+
+func (m *member) Send(to unit.NodeID, message wire.Message) {
+	switch c, transport := m.shard.crowd, m.transport; to {
+	case m.id:
+		m.deliver(m.now, m.id, message)
+	case c.measured:
+		m.shard.post(m.now.Add(c.hop), func() { transport.Send(to, message) })
+	default:
+		c.members[to].deliver(m.now.Add(c.hop), m.id, message)
+	}
+}
+
+func (m *member) Receive(from unit.NodeID, batch []wire.Message) {
+	for _, message := range batch {
+		m.deliver(m.shard.now().Mono.Add(m.shard.hop), from, message)
+	}
+}
+
+func (m *member) ServePeer(context.Context, unit.NodeID, []byte) ([]byte, error) {
+	return nil, errors.New("this node has no API")
+}
+
+func (m *member) Write(log disk.LogID, f disk.Frame) {
+	if m.logs != nil {
+		frames := m.logs[log].Frames
+		frames = append(frames, f)
+		for i := len(frames) - 1; f.Trim && i >= 0; i-- {
+			if frames[i].Base {
+				frames = frames[i:]
+				break
+			}
+		}
+		m.logs[log] = disk.Contents{Frames: frames}
+	}
+	m.later(func() { m.node.Saved(log, 1) })
+}
+
+func (m *member) Read(log disk.LogID) { m.later(func() { m.node.Loaded(log, m.logs[log]) }) }
+
+// later gives the node news from its disk, unless it has died since.
+func (m *member) later(tell func()) {
+	asker := m.node
+	m.shard.post(m.now.Add(syncTime), func() {
+		if asker == nil || asker == m.node { // nil: it was still opening
+			m.turn(func(*member) { tell() })
+		}
+	})
+}
+
+func (m *member) Answer(t call.Ticket, a *call.Answer) { m.shard.answered(m, t, a) }
+
+func (m *member) Note(event string, _ ...any) {
+	if event == "leading" {
+		m.shard.elections.Add(1)
+	}
+}

@@ -1,0 +1,188 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	_ "net/http/pprof" //nolint:gosec // served only if asked for
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"headroom/internal/bench"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/daemon"
+	"headroom/internal/judge"
+	"headroom/internal/nodedir"
+	"headroom/internal/record"
+	"headroom/internal/scenario"
+)
+
+// realEdge is the measured edge and its load generator, each a process.
+type realEdge struct {
+	edge, client *exec.Cmd
+	toClient     io.Writer
+	fromClient   *bufio.Reader
+}
+
+func startReal(ctx context.Context, o options, cluster *nodedir.Cluster, id unit.NodeID) (*realEdge, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	child := func(role string) []string {
+		return slices.Concat([]string{self}, os.Args[1:], []string{"-child", role, "-dir", cluster.NodeDir(id)})
+	}
+	pinned := func(core int, args []string) *exec.Cmd {
+		cmd := exec.CommandContext(ctx, "taskset", append([]string{"-c", strconv.Itoa(core)}, args...)...)
+		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		return cmd
+	}
+	r := &realEdge{edge: pinned(o.core, child("edge")), client: pinned(o.clientCore, child("client"))}
+	if o.binary != "" {
+		r.edge = pinned(o.core, []string{o.binary, "edge", "--dir", cluster.NodeDir(id)})
+	}
+	if r.toClient, err = r.client.StdinPipe(); err != nil {
+		return nil, err
+	}
+	out, err := r.client.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	r.fromClient = bufio.NewReader(out)
+	if err := r.edge.Start(); err != nil {
+		return nil, err
+	}
+	return r, r.client.Start()
+}
+
+func (r *realEdge) stop() {
+	for _, cmd := range []*exec.Cmd{r.client, r.edge} {
+		_, _ = cmd.Process.Kill(), cmd.Wait()
+	}
+}
+
+func (r *realEdge) awaitPlaced() error {
+	_, err := r.fromClient.ReadString('\n')
+	return err
+}
+
+func (r *realEdge) measure(zero time.Time, length time.Duration) error {
+	fmt.Fprintln(r.toClient, zero.UnixNano())
+	time.Sleep(time.Until(zero))
+	before, err1 := usageOf(r.edge.Process.Pid)
+	time.Sleep(time.Until(zero.Add(length)))
+	after, err2 := usageOf(r.edge.Process.Pid)
+	_, err3 := io.Copy(os.Stdout, r.fromClient)
+	rate := func(a, b uint64) float64 { return float64(a-b) / length.Seconds() }
+	fmt.Printf("edge: %.1f%% of a core; %.0f MiB at most; a second: %.0f context switches, %.0f reads, %.0f writes\n",
+		rate(after.nanos, before.nanos)/1e7, float64(after.peak)/(1<<20),
+		rate(after.switches, before.switches), rate(after.reads, before.reads), rate(after.writes, before.writes))
+	return errors.Join(err1, err2, err3)
+}
+
+type usage struct{ nanos, switches, reads, writes, peak uint64 }
+
+func usageOf(pid int) (u usage, err error) {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return u, err
+	}
+	status, err1 := p.NewStatus()
+	calls, err2 := p.IO()
+	threads, err3 := procfs.AllThreads(pid)
+	for _, t := range threads {
+		if s, err := t.Schedstat(); err == nil {
+			u.nanos, u.switches = u.nanos+s.RunningNanoseconds, u.switches+s.RunTimeslices
+		}
+	}
+	u.peak, u.reads, u.writes = status.VmHWM, calls.SyscR, calls.SyscW
+	return u, errors.Join(err1, err2, err3)
+}
+
+func runEdge(ctx context.Context, o options) error {
+	if o.profiler != "" {
+		go func() { slog.Error("profiler", "error", http.ListenAndServe(o.profiler, nil)) }() //nolint:gosec // a benchmark's own
+	}
+	return daemon.Run(ctx, daemon.Config{Dir: o.dir, Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))})
+}
+
+// runClient writes a line once the standing reservations are placed, reads the start time, and
+// writes its figures at the end.
+func runClient(ctx context.Context, o options) error {
+	w, err1 := scenario.New(o.scenario, o.size)
+	folder, err2 := nodedir.OpenNode(o.dir)
+	if err := errors.Join(err1, err2); err != nil {
+		return err
+	}
+	b, err := bench.New(ctx, bench.Config{
+		Workload: w, Addresses: map[string]string{folder.Name(): o.api()}, Only: []unit.NodeID{folder.ID},
+		Transport: bench.Stream, Retries: record.RetryNone, Sample: 5 * time.Second, Progress: io.Discard,
+	})
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	if err := b.Place(ctx); err != nil {
+		return err
+	}
+	fmt.Println("placed")
+	var nanos int64
+	if _, err := fmt.Scan(&nanos); err != nil {
+		return err
+	}
+	zero := time.Now().Add(time.Until(time.Unix(0, nanos)))
+	rec, err := b.Replay(ctx, zero, unit.TimeOf(zero))
+	if err == nil {
+		showLatency(rec)
+		showTraffic(rec.Samples)
+	}
+	return err
+}
+
+func showLatency(rec *record.Record) {
+	var all, late judge.Histogram
+	seconds, rejected, sent := make([]judge.Histogram, rec.Duration/time.Second+1), 0, 0
+	for i := range rec.Requests {
+		if r := &rec.Requests[i]; !r.Standing() {
+			all.Add(r.Answered - r.Due)
+			late.Add(r.Sent - r.Due)
+			seconds[r.Due/time.Second].Add(r.Answered - r.Due)
+			if sent++; r.First != call.OK {
+				rejected++
+			}
+		}
+	}
+	s := all.Summary()
+	fmt.Printf("latency, ms: p50 %.2f, p99 %.2f, p99.9 %.1f, max %.1f; sent late, p99 %.2f; %d reserves, %d not admitted\nslowest of each second:",
+		s.P50, s.P99, s.P999, s.Max, late.Summary().P99, sent, rejected)
+	for i := range seconds[1:] {
+		fmt.Printf(" %.0f", seconds[i].Summary().Max)
+	}
+	fmt.Println()
+}
+
+func showTraffic(samples []record.Sample) {
+	if len(samples) < 2 {
+		return
+	}
+	first, last := samples[0], samples[len(samples)-1]
+	fmt.Printf("%d connections; messages sent a second:", last.Peers)
+	for class := range wire.Classes {
+		fmt.Printf(" %v %.0f", class, float64(last.Messages[class]-first.Messages[class])/(last.At-first.At).Seconds())
+	}
+	fmt.Println()
+}
