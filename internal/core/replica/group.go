@@ -254,7 +254,7 @@ func (g *Group) due() unit.Mono {
 	due := unit.Never
 	switch {
 	case g.office != nil:
-		due = min(g.office.beatAt, g.office.repairAt)
+		due = min(g.office.beatAt, g.office.repairAt, g.office.lateAt())
 	case g.caveat != nil && !g.blank():
 		due = g.electAt
 	}

@@ -56,6 +56,7 @@ type peer struct {
 	probe      bool      // it has answered a heartbeat, and the library may test where its log ends
 	gone       bool
 	fitness    Fitness
+	relay
 }
 
 func (g *Group) takeOffice() {
@@ -124,10 +125,13 @@ func (g *Group) fromFollower(m *wire.Raft) {
 		case pb.MessageType(m.Type) != pb.MsgAppResp:
 		case !m.Reject:
 			p.acked = max(p.acked, m.Entry.Index)
+			p.acknowledged(p.acked, g.host.now)
 		case m.Entry.Index <= p.acked:
 			// It is late, or the follower has been rolled back and will learn so from a heartbeat.
 			// The library would send the same entries again at once, for every refusal.
 			return
+		default:
+			g.keepNothing()
 		}
 		p.probe = pb.MessageType(m.Type) == pb.MsgHeartbeatResp || m.Reject
 	}
@@ -146,6 +150,8 @@ func (g *Group) govern() {
 	g.observeProgress()
 	if now >= o.beatAt {
 		g.heartbeat()
+	} else if now >= o.lateAt() {
+		g.keepNothing()
 	}
 	o.repairAt = unit.Never
 	if o.abortAt != 0 && now >= o.abortAt {
@@ -167,6 +173,7 @@ func (g *Group) heartbeat() {
 	o.beatIndex, g.calm = last, o.busyUntil.Sub(now) < calmAfter
 	// On a grid, so that one wake-up serves all the groups that this node leads.
 	o.beatAt = (now - now%unit.Mono(g.beat())).Add(g.beat())
+	g.choosePrompt()
 	g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 }
 
@@ -206,7 +213,9 @@ func (g *Group) completeHeartbeat(m *wire.Raft) bool {
 	if m.Entry, known = g.log.id(p.match); !known {
 		m.Commit = 0
 	}
-	m.Quiet = p.streaming && p.match == g.log.last().Index && g.since(p.heardAt) < answerEvery
+	// An append that is on its way will be answered instead.
+	whole := p.match == g.log.last().Index || len(p.flights) > 0 && p.waited(g.host.now) < heartbeatEvery/2
+	m.Quiet = p.streaming && whole && g.since(p.heardAt) < answerEvery
 	return true
 }
 
@@ -225,6 +234,7 @@ func (g *Group) handOver(limit Fitness) {
 	}
 	if heir != nil {
 		o.abortAt, o.handoverAt = now.Add(handoverTimeout), now.Add(handoverRetry)
+		g.keepNothing()
 		g.raft.TransferLeader(uint64(heir.id))
 	}
 }

@@ -212,6 +212,11 @@ func (g *Group) sendRaft(frame frameCount, m *pb.Message) {
 	if m.GetType() == pb.MsgHeartbeat && !g.completeHeartbeat(w) {
 		return
 	}
+	if g.office != nil {
+		if p := g.office.peer(to); p != nil && g.keep(p, w) {
+			return
+		}
+	}
 	g.sendAfter(frame, w)
 }
 

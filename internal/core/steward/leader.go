@@ -17,6 +17,13 @@ const (
 	proposeRetry  = 20 * time.Millisecond
 	patrolPeriod  = 250 * time.Millisecond
 	stopwatchSave = 500 * time.Millisecond
+
+	// An entry costs a sync on three machines and four packets, however little it holds. So past a
+	// short burst, entries leave entryGap apart, and operations share them.
+	entryGap   = 5 * time.Millisecond
+	entryBurst = 3
+	// Nobody waits for a return to be committed, so it waits this long for company.
+	returnWait = 50 * time.Millisecond
 )
 
 // leader is a steward in office. It works on a ledger that runs ahead of the committed one,
@@ -29,12 +36,14 @@ type leader struct {
 	term  unit.Term
 	plan  *plan.Plan // the one it last adopted
 
-	ahead    *ledger.Ledger
-	zero     time.Duration // the monotonic reading at which the stopwatch read zero
-	ops      []ledger.Op   // applied to ahead, but not proposed yet
-	inFlight [][]ledger.Op
-	done     uint64 // the operations committed; compare with ahead.Applied
-	held     []heldMessage
+	ahead      *ledger.Ledger
+	zero       time.Duration // the monotonic reading at which the stopwatch read zero
+	ops        []ledger.Op   // applied to ahead, but not proposed yet
+	opsDue     unit.Mono     // when they should be
+	pacedUntil unit.Mono     // when the entries so far would all have left, entryGap apart
+	inFlight   [][]ledger.Op
+	done       uint64 // the operations committed; compare with ahead.Applied
+	held       []heldMessage
 
 	sessions map[unit.NodeID]*session
 	roster   []*session // the same, in a fixed order
@@ -64,6 +73,11 @@ func newLeader(site *Site, g Group, term unit.Term, ahead *ledger.Ledger, zero t
 func (l *leader) do(op ledger.Op) bool {
 	if !l.ahead.Apply(op) {
 		return false
+	}
+	if op.Return == nil {
+		l.opsDue = 0
+	} else if len(l.ops) == 0 {
+		l.opsDue = l.site.Clock.Mono().Add(returnWait)
 	}
 	l.ops = append(l.ops, op)
 	return true
@@ -110,11 +124,15 @@ func (l *leader) flush() unit.Mono {
 	}
 	wake := min(l.deal(now), l.answer(now), l.patrolAt)
 	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight {
+		if at := max(l.opsDue, l.pacedUntil.Add(-(entryBurst-1)*entryGap)); now < at {
+			return min(wake, at)
+		}
 		n := min(len(l.ops), maxEntryOps)
 		if !l.group.Propose(ledger.Encode(l.ops[:n])) {
 			return min(wake, now.Add(proposeRetry))
 		}
 		l.inFlight, l.ops = append(l.inFlight, l.ops[:n:n]), l.ops[n:]
+		l.pacedUntil = max(l.pacedUntil, now).Add(entryGap)
 	}
 	return wake
 }
