@@ -43,7 +43,9 @@ func (m *member) boot(founder bool) error {
 	if err != nil {
 		return err
 	}
-	m.transport = peer.New(peer.Config{Identity: m.identity, Plan: c.plan, Log: slog.New(slog.DiscardHandler)})
+	if m.transport, err = peer.New(peer.Config{Identity: m.identity, Plan: c.plan, Log: slog.New(slog.DiscardHandler)}); err != nil {
+		return err
+	}
 	m.transport.Start(listener, m)
 	now := c.now()
 	m.now, m.wake = now.Mono, 0

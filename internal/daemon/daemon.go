@@ -101,10 +101,14 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, order tether.Order, log *slog.Logger) (*driver, error) {
+	transport, err := peer.New(peer.Config{Identity: identity, Plan: folder.Plan, Log: log})
+	if err != nil {
+		return nil, err
+	}
 	d := &driver{
 		self:      folder.ID,
 		log:       log,
-		transport: peer.New(peer.Config{Identity: identity, Plan: folder.Plan, Log: log}),
+		transport: transport,
 		newPlan:   make(chan struct{}, 1),
 		unflushed: make(chan struct{}, 1),
 		closing:   make(chan struct{}),

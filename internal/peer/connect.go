@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"headroom/internal/pki"
+	"headroom/internal/socket"
 )
 
 const (
@@ -48,10 +49,9 @@ func (t *Transport) accept(l net.Listener) {
 		}
 		go func() {
 			defer func() { <-slots }()
-			secure := tls.Server(raw, config)
-			if err := t.welcome(secure); err != nil {
+			if err := t.welcome(raw, config); err != nil {
 				if !errors.Is(err, io.EOF) { // a port check, or a dial that lost its race
-					t.refuse(secure, err)
+					t.refuse(raw, err)
 				}
 				_ = raw.Close()
 			}
@@ -59,8 +59,9 @@ func (t *Transport) accept(l net.Listener) {
 	}
 }
 
-func (t *Transport) welcome(secure *tls.Conn) error {
-	if err := t.handshake(secure); err != nil {
+func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
+	secure, err := t.handshake(raw, tls.Server, config)
+	if err != nil {
 		return err
 	}
 	id, err := pki.NodeOf(secure.ConnectionState().PeerCertificates[0])
@@ -74,27 +75,45 @@ func (t *Transport) welcome(secure *tls.Conn) error {
 	return nil
 }
 
-func (t *Transport) handshake(secure *tls.Conn) error {
+// pacedConn waits for a turn whenever it has read something, before the work that this causes.
+type pacedConn struct {
+	*socket.Conn
+	turns *socket.Turns
+}
+
+func (c *pacedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 {
+		c.turns.Wait()
+	}
+	return n, err
+}
+
+// handshake takes a TCP connection. side is tls.Client or tls.Server.
+func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
-	tune(secure.NetConn(), deadInHandshake)
+	quiet, err := socket.Wrap(raw.(*net.TCPConn)) //nolint:forcetypeassert // peers use nothing else
+	if err != nil {
+		return nil, err
+	}
+	paced := &pacedConn{quiet, t.handshakes}
+	secure := side(paced, config)
+	tune(quiet, deadInHandshake)
 	if err := secure.HandshakeContext(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	if secure.ConnectionState().NegotiatedProtocol != protocol {
-		return errors.New("it does not speak " + protocol)
+		return nil, errors.New("it does not speak " + protocol)
 	}
-	tune(secure.NetConn(), deadAfter)
-	return nil
+	tune(quiet, deadAfter)
+	paced.turns = t.traffic
+	return secure, nil
 }
 
 // tune sets the options that only make failures quicker to see, so it reports no error.
-func tune(c net.Conn, dead time.Duration) {
-	if tcp, ok := c.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { setSocketOptions(int(fd), dead) })
-		}
-	}
+func tune(c *socket.Conn, dead time.Duration) {
+	_ = c.Control(func(fd uintptr) { setSocketOptions(int(fd), dead) })
 }
 
 func (t *Transport) refuse(c net.Conn, why error) {
@@ -145,17 +164,21 @@ func (l *link) dial() {
 	}
 }
 
-// connect heeds ctx only until TCP is up. The other end may start to use a connection before
+// connect heeds ctx only until the handshake begins. The other end may start to use a connection before
 // this end has finished the handshake, so one that has begun is seen through.
 func (l *link) connect(ctx context.Context, address string) error {
+	l.t.handshakes.Wait()
 	raw, err := dialEagerly(ctx, address)
 	if err != nil {
 		return err
 	}
+	if l.t.handshakes.Wait(); ctx.Err() != nil {
+		return errors.Join(ctx.Err(), raw.Close())
+	}
 	config := l.t.identity.DialConfig(l.peer)
 	config.NextProtos = []string{protocol}
-	secure := tls.Client(raw, config)
-	if err := l.t.handshake(secure); err != nil {
+	secure, err := l.t.handshake(raw, tls.Client, config)
+	if err != nil {
 		_ = raw.Close()
 		return err
 	}

@@ -70,6 +70,7 @@ func (l *link) send(p parcel) bool {
 // pump writes until the outbox is empty. What is queued during one write shares the next.
 func (l *link) pump() {
 	waitingSince := time.Now()
+	l.t.traffic.Wait()
 	for {
 		l.mu.Lock()
 		if l.t.ctx.Err() != nil || !l.t.canReach(l.peer) || len(l.conns) == 0 && time.Since(waitingSince) > staleAfter {

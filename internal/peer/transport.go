@@ -6,6 +6,7 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -16,10 +17,16 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/pki"
+	"headroom/internal/socket"
 )
 
-// sweepEvery is how long a connection may carry nothing before it is closed, at the least.
-const sweepEvery = time.Minute
+const (
+	// sweepEvery is how long a connection may carry nothing before it is closed, at the least.
+	sweepEvery = time.Minute
+
+	// trafficAtOnce reads and writes take about as long as one step of a handshake: 200 µs.
+	trafficAtOnce = 8
+)
 
 // Config is what a Transport needs.
 type Config struct {
@@ -54,6 +61,10 @@ type Transport struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 
+	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
+	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
+	traffic, handshakes *socket.Turns
+
 	plan    atomic.Pointer[plan.Plan]
 	blocked atomic.Pointer[map[unit.NodeID]bool]
 	counts  [classes]counters
@@ -66,12 +77,19 @@ type Transport struct {
 }
 
 // New makes a transport. It can send at once, and receives from Start on.
-func New(c Config) *Transport {
+func New(c Config) (*Transport, error) {
 	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
+	var err error
+	if t.traffic, err = socket.NewTurns(trafficAtOnce); err != nil {
+		return nil, err
+	}
+	if t.handshakes, err = socket.NewTurns(1); err != nil {
+		return nil, errors.Join(err, t.traffic.Close())
+	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.plan.Store(c.Plan)
 	t.Block(nil)
-	return t
+	return t, nil
 }
 
 // Start accepts connections until Close, which also closes the listener.
@@ -89,6 +107,7 @@ func (t *Transport) Close() {
 	for _, l := range t.allLinks() {
 		l.disconnect()
 	}
+	_, _ = t.traffic.Close(), t.handshakes.Close()
 }
 
 // Send queues a message for another node, or drops it if too much is queued already.

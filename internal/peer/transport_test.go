@@ -85,7 +85,7 @@ func (c *testCluster) identity(id unit.NodeID) *pki.Identity {
 }
 
 func (c *testCluster) start(id unit.NodeID, p *plan.Plan, l net.Listener) *testNode {
-	n := &testNode{New(Config{Identity: c.identity(id), Plan: p, Log: slog.New(slog.DiscardHandler)}), make(chan arrival, 1<<14)}
+	n := &testNode{must(New(Config{Identity: c.identity(id), Plan: p, Log: slog.New(slog.DiscardHandler)})), make(chan arrival, 1<<14)}
 	n.Start(l, n)
 	c.t.Cleanup(n.Close)
 	return n
