@@ -198,18 +198,36 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	}
 	margin := c.mono.Sub(p.Sent) / 2
 	s := sample{peer: from, taken: true, at: c.mono, origin: p.Time.Add(margin) - unit.Time(c.mono), margin: margin, trusted: p.Trusted}
-	if old := c.samples[i]; c.trusted && s.disputes(c.origin) && c.fresh(old) && !old.disputes(c.origin) {
-		c.askAfresh() // if this node was frozen, what the others said before is wrong as well
+	if c.trusted && s.disputes(c.origin) && !c.repeats(s, c.samples[i]) {
+		c.forgetSupport()
 	}
 	c.samples[i], c.leapt = s, false
 	c.decide()
 	c.tick()
 }
 
+// repeats reports whether a peer only says again what it has already held against this clock.
+func (c *Clock) repeats(s, old sample) bool {
+	return c.fresh(old) && old.disputes(c.origin) && !old.disputes(s.origin)
+}
+
+// forgetSupport asks again those who agreed: if this node was frozen since, their word is wrong too.
+// Those who disagreed still count, or each of them would wipe out the last one's vote.
+func (c *Clock) forgetSupport() {
+	for i, s := range c.samples {
+		c.samples[i].taken = s.taken && s.disputes(c.origin)
+	}
+	c.pingAfresh()
+}
+
 func (c *Clock) askAfresh() {
 	for i := range c.samples {
 		c.samples[i].taken = false
 	}
+	c.pingAfresh()
+}
+
+func (c *Clock) pingAfresh() {
 	c.settled, c.nonce = c.wall, c.rand.Uint64()
 	c.pingAt, c.pingAll, c.period = c.mono, true, firstPeriod
 }

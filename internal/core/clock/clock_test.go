@@ -133,6 +133,23 @@ func TestSuspensionIsNoticed(t *testing.T) {
 	}
 }
 
+// What the other peers said before a freeze must not outvote the first to answer after it.
+func TestAFrozenClockBelievesAPeerThatItHadNotHeard(t *testing.T) {
+	for _, peersTrusted := range []bool{true, false} {
+		b := newBench(0)
+		answer := func(from unit.NodeID, trusted bool) {
+			b.Hear(from, &wire.Pong{Nonce: b.nonce, Sent: b.reading.Mono, Time: b.truth, Trusted: trusted})
+		}
+		answer(1, true)
+		b.expect(t, true)
+		b.truth = b.truth.Add(time.Hour)
+		if answer(2, peersTrusted); !peersTrusted {
+			answer(3, false) // one that is unsure may have the wrong clock itself
+		}
+		b.expect(t, false)
+	}
+}
+
 // A monotonic clock that nothing disciplines drifts from the wall clock, and on one host every node's does so alike.
 func TestDriftDoesNotAddUp(t *testing.T) {
 	for _, gain := range []time.Duration{100 * time.Microsecond, -100 * time.Microsecond} {

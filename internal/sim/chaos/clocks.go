@@ -1,10 +1,12 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/clock"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/sim/world"
 )
 
@@ -18,6 +20,11 @@ type clockState struct {
 	// unseen is the error of its wall clock that would make it seem not to have moved in the last suspension.
 	unseen time.Duration
 	wakeAt time.Duration // when that was to end
+
+	untold time.Duration // how much of frozen no peer's answer has shown it
+	run    int           // of the process that was frozen
+	// hinted is what would be untold if it believed each peer that was unsure of its own time.
+	hinted map[unit.NodeID]time.Duration
 }
 
 func (c *clockState) clockWrong() bool { return c.stepped || c.frozen > 0 }
@@ -86,6 +93,10 @@ func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
 	m.Suspend()
 	n := t.nodes[m.ID]
 	n.frozen, n.unseen, n.wakeAt = n.frozen+d, m.Clock.Step-d, t.Now()+d
+	if n.run != m.Starts {
+		n.untold = 0
+	}
+	n.untold, n.run, n.hinted = n.untold+d, m.Starts, map[unit.NodeID]time.Duration{}
 	t.resumeAfter(m, d)
 	return true
 }
@@ -96,13 +107,42 @@ func (t *trial) mendClock(m *world.Machine) {
 	t.nodes[m.ID].unseen += max(0, t.nodes[m.ID].wakeAt-t.Now())
 }
 
-// blind is how much time has passed that neither of a node's clocks shows.
+// blind is how much time has passed that neither a node's clocks nor its peers' answers show.
 func (t *trial) blind(id unit.NodeID) time.Duration {
-	n, step := t.nodes[id], t.Machines[id].Clock.Step
-	if (step - n.unseen).Abs() <= clock.Tolerance/2 {
-		return n.frozen
+	n, m := t.nodes[id], t.Machines[id]
+	switch {
+	case n.run != m.Starts: // a new process takes nothing for granted
+		return 0
+	case (m.Clock.Step - n.unseen).Abs() <= clock.Tolerance/2:
+		return n.untold
 	}
-	return min(n.frozen, max(0, -step))
+	return min(n.untold, max(0, -m.Clock.Step))
+}
+
+func (t *trial) asked(m *world.Machine, message wire.Message) {
+	if ping, ok := message.(*wire.Ping); ok {
+		t.nodes[m.ID].nonce = ping.Nonce
+	}
+}
+
+// heard takes away a frozen node's excuse once a peer has answered its question, but for the age of
+// the answer. A peer that is unsure may be the one with the wrong clock, so it takes two of those.
+func (t *trial) heard(m *world.Machine, from unit.NodeID, message wire.Message) {
+	pong, ok := message.(*wire.Pong)
+	n := t.nodes[m.ID]
+	if !ok || n.untold == 0 || pong.Nonce != n.nonce || !slices.Contains(t.Node(m.ID).Plan().Nodes[m.ID].Peers, from) {
+		return
+	}
+	age := max(0, t.Time().Sub(pong.Time))
+	if pong.Trusted {
+		n.untold = min(n.untold, age)
+	}
+	for other, hint := range n.hinted {
+		if other != from {
+			n.untold = min(n.untold, max(age, hint))
+		}
+	}
+	n.hinted[from] = age
 }
 
 // watchClock ends a clock fault once the wall clock is right and the node's own time is too.

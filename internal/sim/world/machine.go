@@ -223,6 +223,9 @@ func (m *Machine) apply(in *input) {
 			w.Logf("n%d <- n%d %s", m.ID, in.from, describe(in.message))
 		}
 		m.Process.Receive(in.from, in.message)
+		if w.Received != nil {
+			w.Received(m, in.from, in.message)
+		}
 	case in.log != nil:
 		if w.Trace != nil {
 			w.Logf("n%d saved %d of %s", m.ID, in.count, LogName(in.log.id))
