@@ -65,6 +65,9 @@ func (e *Edge) hearRedirect(m *wire.Redirect) {
 	if a == nil || a.deaf || int(m.Leader) >= len(e.plan.Nodes) {
 		return
 	}
+	if a.hellos == 1 && m.Leader == a.leader {
+		return // a peer agrees with the guess that has just been tried
+	}
 	a.leader, a.redirected, a.deaf = m.Leader, true, true
 	a.helloAt, a.wake = 0, 0
 	a.end.Hurry(e.clock.Mono())
@@ -119,11 +122,24 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 		a.post(a.leader, c)
 		a.helloAt = now.Add(slowHello / 2)
 	case now >= a.helloAt:
+		if a.hellos == 0 {
+			e.askPeers(a)
+		}
 		a.post(e.nextContact(a, a.hellos), &wire.Hello{Group: a.group})
 		a.helloAt = now.Add(min(firstHello<<min(a.hellos/2, 3), slowHello))
 		a.hellos++
 	}
 	return a.helloAt
+}
+
+// askPeers asks them where the leader is, in case the edge's own guess is down. That takes no new
+// connection, and usually one of them deals with the same steward.
+func (e *Edge) askPeers(a *account) {
+	for _, peer := range e.plan.Nodes[e.self].Peers {
+		if peer != a.leader {
+			a.post(peer, &wire.Hello{Group: a.group})
+		}
+	}
 }
 
 // welcome completes a check-in.

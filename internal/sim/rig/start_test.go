@@ -63,3 +63,18 @@ func TestAColdStartDoesNotWaitLongForADeadMember(t *testing.T) {
 		})
 	})
 }
+
+func TestARestartedEdgeFindsTheLeaderThroughItsPeers(t *testing.T) {
+	script(t, func(s *stage) {
+		guess := s.Plan().Stewards[s.Plan().Links[core].Steward].Founders[0]
+		edge := s.bystander()
+		for slices.Contains(s.Plan().Nodes[edge].Backups, guess) || edge == guess {
+			edge = (edge + 1) % unit.NodeID(len(s.Machines))
+		}
+		s.Machines[guess].Crash(powerLoss)
+		s.Run(2 * time.Second)
+		s.Machines[edge].Crash(powerLoss)
+		s.Start(edge)
+		s.within(45*time.Millisecond, "it can admit", s.ready(edge))
+	})
+}
