@@ -33,6 +33,7 @@ func (b *Bench) play(ctx context.Context) error {
 	var beside, reading sync.WaitGroup
 	beside.Go(func() { b.showProgress(ctx) })
 	beside.Go(func() { b.sampleLink(ctx) })
+	beside.Go(func() { b.sampleMachine(ctx) })
 	beside.Go(func() { b.eachEdge(func(e *edge) { b.sampleEdge(ctx, e) }) })
 	beside.Go(func() {
 		if err := b.applyEvents(ctx); err != nil {

@@ -2,16 +2,10 @@ package bench
 
 import (
 	"context"
-	"fmt"
-	"net/http"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 	"headroom/internal/record"
 )
 
@@ -38,41 +32,6 @@ func (b *Bench) sampleEdge(ctx context.Context, e *edge) {
 			b.mu.Unlock()
 		}
 	}
-}
-
-func (e *edge) scrape(ctx context.Context) (record.Sample, error) {
-	s := record.Sample{Edge: e.id}
-	ctx, cancel := context.WithTimeout(ctx, sampleWait)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, e.url+"/metrics", nil)
-	if err != nil {
-		return s, err
-	}
-	resp, err := e.doHTTP(req)
-	if err != nil {
-		return s, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return s, fmt.Errorf("metrics: %s", resp.Status)
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(resp.Body)
-	value := func(name, label string) (sum float64) {
-		for _, m := range families["headroom_"+name].GetMetric() {
-			if label == "" || len(m.GetLabel()) > 0 && m.GetLabel()[0].GetValue() == label {
-				sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
-			}
-		}
-		return sum
-	}
-	for class := range wire.Classes {
-		s.Messages[class] = uint64(value("messages_sent_total", class.String()))
-	}
-	s.Moved, s.Admitted = unit.Kbps(value("quota_moved_kbps_total", "")), unit.Kbps(value("admitted_kbps_total", ""))
-	s.CPU = time.Duration(value("process_cpu_seconds_total", "") * float64(time.Second))
-	s.Memory, s.Peers = int64(value("process_resident_memory_bytes", "")), int(value("peer_connections", ""))
-	return s, err
 }
 
 // sampleLink follows the focus link's books. Any edge can fetch them, so after a failure it

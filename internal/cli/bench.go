@@ -52,7 +52,7 @@ Scenarios:
 	f.cluster.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.transport, "transport", string(bench.Stream), "how to call: stream, grpc (unary) or json")
-	flags.DurationVar(&f.sample, "sample", 0, "time between readings of each edge's metrics (default 1s; 5s past 100 edges)")
+	flags.DurationVar(&f.sample, "sample", 0, "time between readings of each edge's metrics (default 1s; 5s in a part or past 100 edges)")
 	flags.DurationVar(&f.readyWait, "ready-wait", 2*time.Minute, "how long to wait for the edges to be ready; with --nodes the run then goes on")
 	flags.StringSliceVar(&f.only, "only", nil, "run one part: only the clients of these `EDGES`, or of region:NAME")
 	flags.StringVar(&f.upload, "upload", "", "take the start time from 'headroom judge --listen' at this `URL`, and send it the record")
@@ -87,10 +87,13 @@ func (f *benchFlags) config(cmd *cobra.Command) (bench.Config, error) {
 	if err != nil {
 		return cfg, err
 	}
-	cfg.Workload, cfg.Sample = w, cmp.Or(f.sample, time.Second)
-	if len(w.Topology.Edges) > 100 {
-		cfg.Sample = cmp.Or(f.sample, 5*time.Second)
+	// A reading delays the requests that meet it, and adds to the record.
+	const mostReadings = 3600
+	usual := time.Second
+	if len(w.Topology.Edges) > 100 || f.only != nil || f.cluster.nodes != "" {
+		usual = 5 * time.Second
 	}
+	cfg.Workload, cfg.Sample = w, cmp.Or(f.sample, max(usual, w.Duration/mostReadings))
 	for _, target := range f.only {
 		edges, err := workload.Resolve(w.Topology, target)
 		if err != nil {

@@ -25,10 +25,10 @@ type tally struct {
 }
 
 // countAnswers goes through every request's first answer, once both replays have run.
-func (t *trial) countAnswers() {
+func (t *trial) countAnswers() *latencies {
 	t.res.Answers.Reasons = map[string]int64{}
 	t.res.Retries.Mode = t.Retries.String()
-	y := &tally{trial: t, latency: newLatencies(len(t.net.Edges), len(t.res.Timeline)), bySecond: map[edgeSecond]int64{}}
+	y := &tally{trial: t, latency: newLatencies(t.history, len(t.res.Timeline)), bySecond: map[edgeSecond]int64{}}
 	for i := range t.Requests {
 		r := &t.Requests[i]
 		t.checkTTL(r)
@@ -49,6 +49,7 @@ func (t *trial) countAnswers() {
 			t.res.Ideal.WorstOddsEdge, t.res.Ideal.WorstOddsGap = e.Name, gap
 		}
 	}
+	return y.latency
 }
 
 func (s *Standing) add(placed, idealPlaced bool) {

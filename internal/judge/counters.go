@@ -19,6 +19,7 @@ func (t *trial) readCounters() {
 	var total [wire.Classes]float64
 	rates := make([][wire.Classes]float64, len(t.res.Timeline))
 	previous := make([]*record.Sample, len(t.net.Edges))
+	timings, allTimings := make([]timingSums, len(t.net.Edges)), new(timingSums)
 	for i := range t.Samples {
 		s := &t.Samples[i]
 		before := previous[s.Edge]
@@ -26,7 +27,7 @@ func (t *trial) readCounters() {
 		if before == nil || s.At <= before.At {
 			continue
 		}
-		d := growth(before, s)
+		d, restarted := growth(before, s)
 		within := func(from, until time.Duration) float64 {
 			return share(max(0, min(until, s.At, t.Duration)-max(from, before.At)), s.At-before.At)
 		}
@@ -43,6 +44,9 @@ func (t *trial) readCounters() {
 		edge.Load.Cores += part * share(d.CPU, t.Duration)
 		edge.Load.MemoryMiB = max(edge.Load.MemoryMiB, float64(s.Memory)/(1<<20))
 		edge.Load.Peers = max(edge.Load.Peers, s.Peers)
+		edge.Leading = max(edge.Leading, before.Leading, s.Leading)
+		timings[s.Edge].add(before, s, restarted)
+		allTimings.add(before, s, restarted)
 		for class, n := range d.Messages {
 			total[class] += part * float64(n)
 			edge.Load.Messages += part * float64(n) / t.Duration.Seconds()
@@ -58,6 +62,10 @@ func (t *trial) readCounters() {
 		c.Rates = append(c.Rates, byClass(r, 1))
 	}
 	c.Median, c.Busiest = t.rankLoads(0.5), t.rankLoads(1)
+	c.Timings = allTimings.summary()
+	for i := range timings {
+		t.res.PerEdge[i].Timings = timings[i].summary()
+	}
 	t.res.Counters = c
 	if t.res.Safety.MovedBy == "" && moved > 0 {
 		t.res.Safety.MovedBy = "counters"
@@ -65,18 +73,18 @@ func (t *trial) readCounters() {
 }
 
 // growth is what the counters gained between two samples. If any fell, the node restarted.
-func growth(before, after *record.Sample) record.Sample {
-	d := *after
-	restarted := d.CPU < before.CPU || d.Moved < before.Moved || d.Admitted < before.Admitted
+func growth(before, after *record.Sample) (d record.Sample, restarted bool) {
+	d = *after
+	restarted = d.CPU < before.CPU || d.Moved < before.Moved || d.Admitted < before.Admitted
 	d.CPU, d.Moved, d.Admitted = d.CPU-before.CPU, d.Moved-before.Moved, d.Admitted-before.Admitted
 	for class, n := range before.Messages {
 		restarted = restarted || d.Messages[class] < n
 		d.Messages[class] -= n
 	}
 	if restarted {
-		return *after
+		return *after, true
 	}
-	return d
+	return d, false
 }
 
 func byClass(counts [wire.Classes]float64, over float64) map[string]float64 {

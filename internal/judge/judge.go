@@ -58,9 +58,10 @@ func Judge(rec *record.Record) *Result {
 	t := newTrial(rec)
 	t.replayIdeal()
 	t.replayActual()
-	t.countAnswers()
+	latencies := t.countAnswers()
 	t.checkReads()
 	t.readCounters()
+	t.explainTail(latencies)
 	t.checkEffort()
 	t.res.Pass = len(t.res.Violations) == 0
 	return t.res
@@ -88,6 +89,9 @@ func newTrial(rec *record.Record) *trial {
 	}
 	t.scratch = make([]step, 0, 2*len(rec.Requests))
 	t.readParts()
+	for i := range net.Edges {
+		t.res.PerEdge[i].Machine = t.machine(unit.NodeID(i), window{0, rec.Duration})
+	}
 	t.history = newHistory(rec, t.skew)
 	t.chooseFocus()
 	return t

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
@@ -16,12 +17,23 @@ const longestWait = time.Minute
 // Histogram gathers latencies. The zero value is empty.
 type Histogram struct{ micros *hdr.Histogram }
 
-// Add counts one latency.
-func (h *Histogram) Add(d time.Duration) {
+func (h *Histogram) prepare() {
 	if h.micros == nil {
 		h.micros = hdr.New(1, longestWait.Microseconds(), 2)
 	}
+}
+
+// Add counts one latency.
+func (h *Histogram) Add(d time.Duration) {
+	h.prepare()
 	_ = h.micros.RecordValue(min(max(d, 0), longestWait).Microseconds()) // fails only out of range
+}
+
+func (h *Histogram) merge(other *Histogram) {
+	if other.micros != nil {
+		h.prepare()
+		h.micros.Merge(other.micros)
+	}
 }
 
 // Summary gives the percentiles.
@@ -34,12 +46,21 @@ func (h *Histogram) Summary() Latency {
 }
 
 type latencies struct {
-	fleet, admits, sendDelay Histogram
-	byEdge, bySecond         []Histogram
+	history   *history
+	massKills []window
+
+	admits, cutOff               Histogram
+	byEdge, sendDelay, surviving []Histogram // by edge
+	bySecond                     []Histogram
+	slow                         map[edgeSecond]*SlowSecond
 }
 
-func newLatencies(edges, seconds int) *latencies {
-	return &latencies{byEdge: make([]Histogram, edges), bySecond: make([]Histogram, seconds)}
+func newLatencies(h *history, seconds int) *latencies {
+	edges := len(h.spells)
+	return &latencies{
+		history: h, massKills: h.massKills(), bySecond: make([]Histogram, seconds), slow: map[edgeSecond]*SlowSecond{},
+		byEdge: make([]Histogram, edges), sendDelay: make([]Histogram, edges), surviving: make([]Histogram, edges),
+	}
 }
 
 func (l *latencies) add(r *record.Request, edge unit.NodeID, second int) {
@@ -50,21 +71,43 @@ func (l *latencies) add(r *record.Request, edge unit.NodeID, second int) {
 	case record.Silent:
 		wait = longestWait
 	}
-	l.fleet.Add(wait)
 	l.byEdge[edge].Add(wait)
 	l.bySecond[second].Add(wait)
-	l.sendDelay.Add(r.Sent - r.Due)
+	l.sendDelay[edge].Add(r.Sent - r.Due)
+	due := window{r.Due, r.Due}
+	if l.history.suffered(edge, cut, due) {
+		l.cutOff.Add(wait)
+	}
+	if i := slices.IndexFunc(l.massKills, due.overlaps); i >= 0 && !l.history.suffered(edge, killed, window{l.massKills[i].from, r.Due}) {
+		l.surviving[edge].Add(wait)
+	}
+	if wait <= SlowAnswer {
+		return
+	}
+	s := l.slow[edgeSecond{edge, second}]
+	if s == nil {
+		s = &SlowSecond{Second: second}
+		l.slow[edgeSecond{edge, second}] = s
+	}
+	s.Slow, s.Max, s.SendDelay = s.Slow+1, max(s.Max, millis(min(wait, longestWait))), max(s.SendDelay, millis(r.Sent-r.Due))
 }
 
 func (l *latencies) report(res *Result, hot unit.NodeID) {
 	out := &res.Latency
-	out.Fleet, out.Admits, out.SendDelay = l.fleet.Summary(), l.admits.Summary(), l.sendDelay.Summary()
+	var fleet, sendDelay Histogram
 	for i := range l.byEdge {
+		fleet.merge(&l.byEdge[i])
+		sendDelay.merge(&l.sendDelay[i])
 		e := &res.PerEdge[i]
+		e.SendDelay = l.sendDelay[i].Summary()
 		if e.Latency = l.byEdge[i].Summary(); e.Latency.P99 > out.Worst.P99 {
 			out.Worst, out.WorstEdge = e.Latency, e.Name
 		}
 	}
+	for at, s := range l.slow {
+		res.PerEdge[at.edge].Slow += s.Slow
+	}
+	out.Fleet, out.Admits, out.SendDelay = fleet.Summary(), l.admits.Summary(), sendDelay.Summary()
 	out.Hot = res.PerEdge[hot].Latency
 	for i := range l.bySecond {
 		s := l.bySecond[i].Summary()

@@ -168,6 +168,7 @@ type Latencies struct {
 	WorstEdge string  `json:"worst_edge"`
 	Hot       Latency `json:"hot_edge"`
 	SendDelay Latency `json:"send_delay"` // the part that the load generator itself caused
+	Tail      Tail    `json:"tail"`
 }
 
 // Ideal sets the run beside a central broker that has no delay.
@@ -262,6 +263,13 @@ type Edge struct {
 	False     int64   `json:"false_rejects"`
 	Latency   Latency `json:"latency"`
 	Load      *Load   `json:"load,omitempty"`
+
+	SendDelay   Latency      `json:"send_delay"`
+	Slow        int64        `json:"over_5ms"`
+	SlowSeconds []SlowSecond `json:"slow_seconds,omitempty"` // those with most
+	Leading     int          `json:"stewards_led"`           // the most at once
+	Timings     Timings      `json:"timings,omitzero"`
+	Machine     *Machine     `json:"machine,omitempty"`
 }
 
 // Counters are extras from the nodes' own counters. They may not be as honest as the rest.
@@ -271,6 +279,7 @@ type Counters struct {
 	Busiest           Load               `json:"busiest"` // each figure's maximum over the nodes
 	Median            Load               `json:"median"`
 	Rates             []MessageRate      `json:"rates"`
+	Timings           Timings            `json:"timings,omitzero"` // of all nodes
 }
 
 // Load is what one node used during the run.

@@ -99,6 +99,14 @@ func TestViolations(t *testing.T) {
 			s.wipeA()
 			s.read(s.admit(9898*ms, fromA, 5), 15*sec, call.MaybeLost)
 		}},
+		{"wiped 101 ms after it by its own part, whose clock timed both", LateBackup, func(s *story) {
+			s.split(10 * ms)
+			s.wipeA()
+			for i := range s.Events {
+				s.Events[i].Own = true
+			}
+			s.read(s.admit(9898*ms, fromA, 5), 15*sec, call.MaybeLost)
+		}},
 		{"wiped long after a cut healed", Lost, func(s *story) {
 			s.event(500*ms, record.Cut, 0)
 			s.event(4*sec, record.Heal, 0)

@@ -13,9 +13,10 @@ import (
 
 // A file is the line magic, then gzip of: a line of JSON with the header and the numbers of
 // rows, then the requests and the reads as varints. A changed layout takes a new version.
+// Version 1 lacks Event.Own, Part.Machine, and a sample's Leading and Timings.
 const (
 	magic   = "headroom record "
-	version = 1
+	version = 2
 )
 
 // Limits on a record.
@@ -59,8 +60,8 @@ func Decode(in io.Reader) (*Record, error) {
 	if _, err := fmt.Fscanf(raw, magic+"%d\n", &found); err != nil {
 		return nil, errors.New("not a record written by headroom bench or headroom sim")
 	}
-	if found != version {
-		return nil, fmt.Errorf("the record is of version %d, and this program reads version %d", found, version)
+	if found < 1 || found > version {
+		return nil, fmt.Errorf("the record is of version %d, and this program reads up to version %d", found, version)
 	}
 	r, err := decodeBody(raw)
 	if err != nil {

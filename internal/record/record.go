@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // Never is the instant of something that did not happen.
@@ -52,24 +51,6 @@ type Part struct {
 
 	// ClockAssumed says that ClockError was given, not measured.
 	ClockAssumed bool
-}
 
-// Sample is a node's own counters, which count from the start of its process. They are
-// reported as extras.
-type Sample struct {
-	At       time.Duration
-	Edge     unit.NodeID
-	Messages [wire.Classes]uint64 // sent
-	Moved    unit.Kbps            // quota received and returned
-	Admitted unit.Kbps
-	CPU      time.Duration
-	Memory   int64 // resident bytes
-	Peers    int   // open connections; in the simulator, the nodes that it has exchanged messages with
-}
-
-// LinkSample is a steward's books for one link. What it does not list is the edges' quota.
-type LinkSample struct {
-	At           time.Duration
-	Link         unit.LinkID
-	Pool, Fenced unit.Kbps
+	Machine []MachineSample `json:",omitempty"` // in order of time
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -58,6 +59,17 @@ func TestFileRoundTrip(t *testing.T) {
 	}
 }
 
+func TestVersion1StillOpens(t *testing.T) {
+	file, err := os.ReadFile("testdata/version1.record")
+	if err != nil || !bytes.HasPrefix(file, []byte(magic+"1\n")) {
+		t.Fatalf("not a record of version 1 (%v)", err)
+	}
+	r, err := Decode(bytes.NewReader(file))
+	if err != nil || len(r.Requests) != r.Parts[0].Planned || len(r.Reads) != len(r.Requests) || r.Samples[0].Memory == 0 {
+		t.Fatalf("got %+v (%v)", r, err)
+	}
+}
+
 func TestBadFilesAreRefused(t *testing.T) {
 	file := encoded(t, part(1, 20))
 	for n := range file {
@@ -74,7 +86,7 @@ func TestBadFilesAreRefused(t *testing.T) {
 	flipped[len(file)-30] ^= 1
 	for want, file := range map[string][]byte{
 		"not a record":    []byte("at_ms,edge\n"),
-		"version 2":       bytes.Replace(file, []byte("record 1"), []byte("record 2"), 1),
+		"version 3":       bytes.Replace(file, []byte("record 2"), []byte("record 3"), 1),
 		"damaged":         flipped,
 		"unknown path":    changed(func(r *Record) { r.Requests[3].Path = 1000 }),
 		"unknown request": changed(func(r *Record) { r.Reads[3].Request = 20 }),

@@ -14,6 +14,7 @@ import (
 type section struct {
 	Title string
 	Lines []line
+	Table [][]string // its first row names the columns
 }
 
 type line struct{ Label, Value string }
@@ -25,10 +26,10 @@ func (s *section) add(label, format string, args ...any) {
 // summarise lists up to limit links and events.
 func summarise(res *judge.Result, limit int) []section {
 	all := []section{
-		load(res), safety(res), falseRejects(res), latencies(res), ideal(res),
+		load(res), safety(res), falseRejects(res), latencies(res), worstEdges(res), ideal(res),
 		events(res, limit), topLinks(res, limit), counters(res),
 	}
-	return slices.DeleteFunc(all, func(s section) bool { return len(s.Lines) == 0 })
+	return slices.DeleteFunc(all, func(s section) bool { return len(s.Lines)+len(s.Table) == 0 })
 }
 
 func headline(res *judge.Result) string {
@@ -113,17 +114,6 @@ func falseRejects(res *judge.Result) section {
 	return s
 }
 
-func latencies(res *judge.Result) section {
-	s, l := section{Title: "Latency, from when a request was due"}, res.Latency
-	s.add("fleet", "%s", latency(l.Fleet))
-	s.add("hot edge", "%s", latency(l.Hot))
-	s.add("worst edge", "%s on %s", latency(l.Worst), l.WorstEdge)
-	if l.SendDelay.Max > 0 {
-		s.add("generator's part", "%s", latency(l.SendDelay))
-	}
-	return s
-}
-
 func ideal(res *judge.Result) section {
 	s, id := section{Title: "Against the ideal broker"}, res.Ideal
 	s.add("rejects", "%s; ideal %s", percent(id.ActualRejects.Share()), percent(id.Rejects.Share()))
@@ -176,6 +166,7 @@ func counters(res *judge.Result) section {
 	s.add("quota moved", "%.2f of the bandwidth admitted", c.MovedOverAdmitted)
 	s.add("median node", "%s", nodeLoad(c.Median))
 	s.add("most on any node", "%s", nodeLoad(c.Busiest))
+	s.addTimings(res)
 	return s
 }
 

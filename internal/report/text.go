@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"text/tabwriter"
 
 	"headroom/internal/judge"
 )
@@ -19,6 +20,14 @@ func Text(w io.Writer, res *judge.Result) error {
 		for _, l := range s.Lines {
 			say("  %-20s %s", l.Label, l.Value)
 		}
+		table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
+		for _, row := range s.Table {
+			for _, cell := range row {
+				fmt.Fprint(table, Printable(cell), "\t")
+			}
+			fmt.Fprintln(table)
+		}
+		_ = table.Flush() // a Builder takes every write
 	}
 	say("")
 	for _, v := range res.Violations {
