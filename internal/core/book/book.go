@@ -24,6 +24,11 @@ func KeyOf(id string) Key {
 	return Key{h.Hi, h.Lo}
 }
 
+func keyOfBytes(id []byte) Key {
+	h := xxh3.Hash128(id)
+	return Key{h.Hi, h.Lo}
+}
+
 // Route is the edge's number for a list of links.
 type Route uint32
 
@@ -77,7 +82,8 @@ type Book struct {
 	graves graveyard
 
 	visited [call.MaxIDBytes]byte // Scan's copy of an id, which outlasts the entry
-	warmed  uint32                // keeps the compiler from dropping Warm's loads
+	warmer  warmer
+	warmed  uint32 // keeps the compiler from dropping Warm's loads
 }
 
 // New returns an empty book.
@@ -116,22 +122,29 @@ func (b *Book) Find(k Key) (Entry, State) {
 
 // Put makes k live with the given entry, whatever its state was. It copies id, which has at
 // most call.MaxIDBytes. A replaced entry keeps its place in the order of Scan.
-func (b *Book) Put(k Key, id string, e Entry) {
+func (b *Book) Put(k Key, id string, e Entry) { copy(b.put(k, len(id), e), id) }
+
+// PutBytes is Put for an id that was read from a record.
+func (b *Book) PutBytes(id []byte, e Entry) { copy(b.put(keyOfBytes(id), len(id), e), id) }
+
+// put returns where the id goes, if it is not there already.
+func (b *Book) put(k Key, idLen int, e Entry) (id []byte) {
 	p, r := b.locate(k)
 	if r != nowhere && !r.dead() {
 		b.slots.at(r.number()).set(e)
 		b.expiry.move(r.number(), e.Expires)
-		return
+		return nil
 	}
 	if r != nowhere {
 		b.graves.cancel(r.number())
 	}
 	n := b.fillSlot()
 	s := b.slots.at(n)
-	s.key, s.id, s.idLen = k, b.ids.add(id), uint8(len(id))
+	s.key, s.id, s.idLen = k, b.ids.add(idLen), uint8(idLen)
 	s.set(e)
 	b.expiry.add(n, e.Expires)
 	b.index.set(p, liveRef(n))
+	return b.ids.get(s.id, s.idLen)
 }
 
 // End makes k dead until the given time at least. If it is dead already, the later time holds.
@@ -163,6 +176,22 @@ func (b *Book) Earliest() (Key, Entry, bool) {
 	}
 	s := b.slots.at(b.expiry.first().item)
 	return s.key, s.entry(), true
+}
+
+// Due fills keys with those of entries that expire by the given time, and returns the part that it
+// filled. That is empty only if there are none. They are about the earliest, and they are warm.
+func (b *Book) Due(by unit.Time, keys []Key) []Key {
+	n := 0
+	for i := range min(uint32(len(keys)), b.expiry.size) {
+		if node := b.expiry.nodes.at(i); node.when <= by {
+			keys[n] = b.slots.at(node.item).key
+			n++
+		} else if n == 0 {
+			break
+		}
+	}
+	b.Warm(keys[:n])
+	return keys[:n]
 }
 
 // Forget drops up to most tombstones whose time is not after now, and reports whether a

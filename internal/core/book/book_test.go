@@ -196,6 +196,63 @@ func TestAgreesWithMaps(t *testing.T) {
 	}
 }
 
+func TestDueGivesAllThatIsDueAndNoMore(t *testing.T) {
+	b, random := New(), rand.New(rand.NewPCG(1, 1))
+	for _, i := range random.Perm(5000) {
+		b.Put(Key{uint64(i)}, uuid, Entry{Expires: unit.Time(i)})
+	}
+	for by := unit.Time(-1); by < 5000; by += unit.Time(1 + random.IntN(300)) {
+		for more := true; more; {
+			due := b.Due(by, make([]Key, 1+random.IntN(100)))
+			for _, k := range due {
+				b.Drop(k)
+			}
+			more = len(due) > 0
+		}
+		if _, first, _ := b.Earliest(); b.Live() != 4999-int(by) || b.Live() > 0 && first.Expires != by+1 {
+			t.Fatalf("by %d: %d are left, from %d on", by, b.Live(), first.Expires)
+		}
+	}
+}
+
+func TestPutBytesAgreesWithPut(t *testing.T) {
+	b := New()
+	for n := range call.MaxIDBytes {
+		id := strings.Repeat("x", n+1)
+		b.PutBytes([]byte(id), Entry{Terms: uint64(n)})
+		if e, state := b.Find(KeyOf(id)); state != Live || e.Terms != uint64(n) {
+			t.Fatalf("Find(%q) = %v, %v", id, e, state)
+		}
+	}
+	b.Scan(0, math.MaxInt, func(k Key, id []byte, _ Entry) {
+		if KeyOf(string(id)) != k {
+			t.Errorf("%q is stored under another key", id)
+		}
+	})
+}
+
+func TestCrowdOfTombstones(t *testing.T) {
+	const made, kept = 3 * crowd, 2 * crowd
+	b := New()
+	for i := range uint64(made) {
+		b.End(Key{i}, unit.Time(i+kept))
+		b.Forget(unit.Time(i), 2)
+	}
+	visits := 0
+	b.ScanDead(0, math.MaxInt, func(k Key, until unit.Time) {
+		if _, state := b.Find(k); state != Dead || until != unit.Time(k[0]+kept) || until < made {
+			t.Fatalf("key %d is in state %d until %d", k[0], state, until)
+		}
+		visits++
+	})
+	if visits != kept || b.Dead() != kept {
+		t.Fatalf("%d were visited and %d counted; want %d", visits, b.Dead(), kept)
+	}
+	if b.Forget(made+kept, math.MaxInt) || b.Dead() != 0 {
+		t.Fatalf("%d are left", b.Dead())
+	}
+}
+
 func TestKeysNeverChange(t *testing.T) {
 	// The published XXH3 128-bit hash of no input.
 	if got, want := KeyOf(""), (Key{0x99aa06d3014798d8, 0x6001c324468d497f}); got != want {

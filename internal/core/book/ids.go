@@ -35,8 +35,8 @@ func (h *idShelf) cell(r idRef, width int) []byte {
 	return h.chunks[r/idsPerChunk][int(r%idsPerChunk)*width:]
 }
 
-func (s *idStore) add(id string) idRef {
-	h, width := s.shelf(len(id))
+func (s *idStore) add(length int) idRef {
+	h, width := s.shelf(length)
 	r := h.size
 	if h.vacant == 0 {
 		if r%idsPerChunk == 0 {
@@ -47,7 +47,6 @@ func (s *idStore) add(id string) idRef {
 		r = h.vacant - 1
 		h.vacant = idRef(binary.LittleEndian.Uint32(h.cell(r, width)))
 	}
-	copy(h.cell(r, width), id)
 	return r
 }
 

@@ -1,5 +1,7 @@
 package book
 
+import "headroom/internal/core/unit"
+
 // warmRound is how many keys are warmed together.
 const warmRound = 64
 
@@ -49,3 +51,35 @@ func (b *Book) warmGraves(graves []grave) int {
 	}
 	return len(graves)
 }
+
+// WarmRecords is Warm for the keys of records that are about to be read into the book.
+func (b *Book) WarmRecords(data []byte) {
+	b.warmer.book = b
+	_ = Read(data, &b.warmer) // reading them for good will say so
+	b.warmer.flush()
+}
+
+// warmer is a Reader that warms.
+type warmer struct {
+	book *Book
+	keys [warmRound]Key
+	n    int
+}
+
+func (w *warmer) End(k Key, _ unit.Time) {
+	if w.keys[w.n], w.n = k, w.n+1; w.n == warmRound {
+		w.flush()
+	}
+}
+
+func (w *warmer) flush() {
+	w.book.Warm(w.keys[:w.n])
+	w.n = 0
+}
+
+func (w *warmer) Put(id []byte, _ Entry) error {
+	w.End(keyOfBytes(id), 0)
+	return nil
+}
+
+func (*warmer) Note(byte, []byte) error { return nil }

@@ -49,7 +49,8 @@ type Edge struct {
 	reviewAt unit.Mono
 
 	expireAt     unit.Mono // no expiry is worked on before this
-	expireAdmits uint64    // admits, as of the last slice of expiries
+	expiredAt    unit.Mono // of the last slice
+	expireAdmits uint64    // admits, as of then
 
 	restored int // live entries that are Restored
 	admits   uint64

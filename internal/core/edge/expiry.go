@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	expirySlice = 192                   // entries ended between two looks at the requests
-	expiryRest  = time.Millisecond      // between the slices of a backlog, or the requests would never get a turn
-	expiryGrain = 10 * time.Millisecond // expiries this close together share a wake-up and a sync
+	// A backlog is worked off at one entry for each expiryPace, which leaves most of the core to
+	// requests. A busy edge wakes more often, and so works in smaller slices.
+	expiryPace  = 4 * time.Microsecond
+	expirySlice = 256                    // the most entries ended between two looks at the requests
+	expiryRest  = 200 * time.Microsecond // the least time between slices
+	expiryGrain = 10 * time.Millisecond  // expiries this close together share a wake-up and a sync
 )
 
 // expire frees what has expired, and returns when to look again. Expiries need no records:
@@ -24,8 +27,9 @@ func (e *Edge) expire(now unit.Mono) unit.Mono {
 	if now < e.expireAt {
 		return e.expireAt
 	}
-	most := expirySlice + int(e.admits-e.expireAdmits) // so that admits can never outrun it
-	e.expireAdmits = e.admits
+	most := int(min(max(now.Sub(e.expiredAt)/expiryPace, 1), expirySlice))
+	most += int(e.admits - e.expireAdmits) // so that admits can never outrun it
+	e.expiredAt, e.expireAdmits = now, e.admits
 	more := len(e.undated) == 0 && e.book.Forget(e.clock.Now(), 2*most)
 	if next := e.expireSlice(most); !more && next > now {
 		return next
@@ -36,26 +40,35 @@ func (e *Edge) expire(now unit.Mono) unit.Mono {
 
 func (e *Edge) expireSlice(most int) unit.Mono {
 	allowance := e.clock.Lead() // capacity stays held for this long, in case the clock is ahead
-	for range most {
-		k, entry, ok := e.book.Earliest()
-		if !ok {
+	for {
+		_, first, ok := e.book.Earliest()
+		switch due := first.Expires.Add(allowance); {
+		case !ok:
 			return unit.Never
-		}
-		due := entry.Expires.Add(allowance)
-		if due > e.clock.Now() {
+		case due > e.clock.Now():
 			return e.clock.At(due).Add(expiryGrain)
+		case most == 0:
+			return e.clock.Mono()
 		}
-		if due > e.watermark {
-			e.log.changed()
+		var keys [64]book.Key
+		for _, k := range e.book.Due(e.clock.Now().Add(-allowance), keys[:min(most, len(keys))]) {
+			e.lapse(k, allowance)
+			most--
 		}
-		e.free(entry)
-		if entry.Restored {
-			e.book.Drop(k)
-			k = lapsedKey(k)
-		}
-		e.book.End(k, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 	}
-	return e.clock.Mono()
+}
+
+func (e *Edge) lapse(k book.Key, allowance time.Duration) {
+	entry, _ := e.book.Find(k)
+	if entry.Expires.Add(allowance) > e.watermark {
+		e.log.changed()
+	}
+	e.free(entry)
+	if entry.Restored {
+		e.book.Drop(k)
+		k = lapsedKey(k)
+	}
+	e.book.End(k, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 }
 
 // caughtUpOnExpiry reports whether use is free of all that has expired. After a start it is not:

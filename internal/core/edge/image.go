@@ -62,6 +62,7 @@ func newImage() *image {
 }
 
 func (m *image) replay(f disk.Frame) error {
+	m.book.WarmRecords(f.Data)
 	if err := book.Read(f.Data, m); err != nil {
 		return err
 	}
@@ -78,8 +79,7 @@ func (m *image) Put(id []byte, e book.Entry) error {
 		return fmt.Errorf("a reservation has unknown route %d", e.Route)
 	}
 	e.Route = r.number
-	name := string(id)
-	m.book.Put(book.KeyOf(name), name, e)
+	m.book.PutBytes(id, e)
 	return nil
 }
 
@@ -137,9 +137,9 @@ func (m *image) each(visit func(k book.Key, id []byte, e book.Entry)) {
 
 // markRestored hands every reservation over to the fence of the life that admitted it.
 func (m *image) markRestored() {
-	m.each(func(k book.Key, id []byte, e book.Entry) {
+	m.each(func(_ book.Key, id []byte, e book.Entry) {
 		e.Restored = true
-		m.book.Put(k, string(id), e)
+		m.book.PutBytes(id, e)
 	})
 }
 

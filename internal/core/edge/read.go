@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"strings"
+
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 )
@@ -78,13 +80,18 @@ func (e *Edge) list(r *call.Request) call.Answer {
 		Incomplete:   !e.witness.confirmed || !e.clock.Trusted() || e.inDoubt(),
 	}
 	latest := e.clock.Latest()
+	var ids strings.Builder // the page's ids share an allocation
 	next := e.book.Scan(r.Cursor&half, limit, func(_ book.Key, id []byte, entry book.Entry) {
 		switch {
 		case e.expired(entry), entry.Expires <= latest:
 		case !e.named(entry):
 			page.Incomplete = true
 		default:
-			page.Reservations = append(page.Reservations, e.reservation(string(id), entry))
+			if ids.Len() == 0 {
+				ids.Grow(len(id) * cap(page.Reservations))
+			}
+			ids.Write(id)
+			page.Reservations = append(page.Reservations, e.reservation(ids.String()[ids.Len()-len(id):], entry))
 		}
 	})
 	if next != 0 {
