@@ -116,14 +116,17 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 	}
 	e.planSweep(now)
 	sweeping := e.sweep.phase != resting && !e.shipper.Congested(now)
-	ownFrame := sweeping && (e.sweep.hurried || e.sweep.base)
-	if l.needed <= l.written && !ownFrame {
-		return unit.Never
+	if l.needed <= l.written {
+		if !sweeping {
+			return unit.Never
+		} else if due := e.sweep.ownFrameAt(); now < due {
+			return due
+		}
 	}
 	f := disk.Frame{Base: e.sweep.base}
 	e.sweep.base = false
 	if sweeping {
-		f.Trim = e.advanceSweep()
+		f.Trim = e.advanceSweep(now)
 	}
 	if l.written++; l.freed {
 		l.freedAt, l.freed = l.written, false

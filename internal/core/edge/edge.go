@@ -71,6 +71,8 @@ func Open(c Config, stored disk.Contents, now unit.Instant) (*Edge, error) {
 		}
 		e.shipper.Append(wire.Part{End: e.state.Lineage.Head(), Frame: f})
 		e.sweep.logBytes += len(f.Data) + frameOverhead
+		// A backup may have begun at the base of a sweep that the last run left unfinished.
+		e.sweep.wanted = (e.sweep.wanted || f.Base) && !f.Trim
 	}
 	e.clock = clock.New(now, e.watermark, c.Rand)
 	e.plan = c.Plan

@@ -1,13 +1,16 @@
 package edge
 
 import (
+	"time"
+
 	"headroom/internal/core/book"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 )
 
 const (
-	sweepSlice    = 32 << 10 // bytes restated in one frame, in a hurry
+	sweepSlice    = 32 << 10         // bytes restated in one frame, in a hurry
+	sweepRest     = time.Millisecond // between such slices
 	frameOverhead = 48
 	tombstoneSize = 28
 	slackBytes    = 1 << 20 // a log is never compacted for less gain than this
@@ -24,6 +27,7 @@ type sweep struct {
 	base    bool // the next frame is the first of a sweep
 	phase   phase
 	cursor  uint64
+	sliceAt unit.Mono // when a hurried sweep takes its next slice
 
 	logBytes  int // in the log as a restart would read it
 	baseBytes int // since the latest base
@@ -50,6 +54,14 @@ func (s *sweep) count(f disk.Frame) {
 	}
 }
 
+// ownFrameAt is when a sweep that is under way needs a frame, even if nothing else does.
+func (s *sweep) ownFrameAt() unit.Mono {
+	if s.hurried || s.base {
+		return s.sliceAt
+	}
+	return unit.Never
+}
+
 // entrySize is how many bytes it takes to restate a live entry.
 func (s *sweep) entrySize() int { return (s.putBytes + 48) / (s.puts + 1) }
 
@@ -73,17 +85,17 @@ func (e *Edge) planSweep(now unit.Mono) {
 	case s.phase != resting, !hurry && s.logBytes < 2*worth+slackBytes:
 		return
 	}
-	*s = sweep{base: true, hurried: hurry, phase: sweepingLive, logBytes: s.logBytes}
+	*s = sweep{base: true, hurried: hurry, phase: sweepingLive, sliceAt: now, logBytes: s.logBytes}
 	e.log.buf = appendState(e.log.buf, e.state)
 	e.restateRoutes()
 }
 
 // advanceSweep restates the next slice, and reports whether it was the last.
-func (e *Edge) advanceSweep() (done bool) {
+func (e *Edge) advanceSweep(now unit.Mono) (done bool) {
 	s, l := &e.sweep, &e.log
 	room := len(l.buf) + frameOverhead
-	if s.hurried {
-		room = max(room, sweepSlice)
+	if s.hurried && now >= s.sliceAt {
+		room, s.sliceAt = max(room, sweepSlice), now.Add(sweepRest)
 	}
 	if s.phase == sweepingLive {
 		before := len(l.buf)
