@@ -25,10 +25,6 @@ func newLocalCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&only, "only", nil, "run only the trials whose names match these patterns, such as 'random-*'")
 	cmd.Flags().IntVar(&parallel, "parallel", 4, "how many trials at a time; each needs about three cores")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		together := slices.Clone(trial.Scripted)
-		for n := range mixes {
-			together = append(together, trial.Random(n+1))
-		}
 		dir, err := os.MkdirTemp("", "audit-")
 		if err != nil {
 			return err
@@ -44,7 +40,7 @@ func newLocalCommand() *cobra.Command {
 			}) {
 				return nil
 			}
-			record, err := t.Run(cmd.Context(), args[0], filepath.Join(dir, t.Name), seed)
+			record, err := playApart(cmd.Context(), args[0], filepath.Join(dir, t.Name), seed, mixes)
 			if err != nil {
 				return fmt.Errorf("%s: %w", t.Name, err)
 			}
@@ -54,14 +50,14 @@ func newLocalCommand() *cobra.Command {
 			fmt.Printf("\n== %s\n", t.Name)
 			v.Print(os.Stdout, 2)
 			verdicts = append(verdicts, v)
-			return record.Save(filepath.Join(dir, t.Name, "record"))
+			return nil
 		}
 		if err := run(trial.Quiet); err != nil {
 			return err
 		}
 		var lanes errgroup.Group
 		lanes.SetLimit(max(parallel, 1))
-		for _, t := range together {
+		for _, t := range trial.Together(mixes) {
 			lanes.Go(func() error { return run(t) })
 		}
 		if err := lanes.Wait(); err != nil {

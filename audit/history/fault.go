@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -20,6 +21,9 @@ const (
 	Cut      FaultKind = "cut"     // both ways, from all other edges
 	Degrade  FaultKind = "degrade" // anything else: a lossy or one-way network, a bad disk or clock
 	Shift    FaultKind = "shift"   // no fault: demand moved
+
+	StaleMajority FaultKind = "stale-majority" // the only voters of Link's steward in reach of each other lack commits
+	Lowered       FaultKind = "lowered"        // Link had only Capacity
 )
 
 // Fault took hold between Start and Began, and its repair between Ending and Ended.
@@ -28,10 +32,13 @@ type Fault struct {
 	Label                       string
 	Edges                       []string
 	Start, Began, Ending, Ended time.Duration
+
+	Link     string
+	Capacity Kbps
 }
 
 func (f Fault) String() string {
-	target := strings.Join(f.Edges, "+")
+	target := cmp.Or(strings.Join(f.Edges, "+"), f.Link)
 	if len(f.Edges) > 3 {
 		target = fmt.Sprint(len(f.Edges), " edges")
 	}

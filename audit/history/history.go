@@ -61,6 +61,7 @@ type Reservation struct {
 	Terms
 	Expires     time.Duration
 	Unconfirmed bool
+	Astray      bool // its links are not those of its path
 }
 
 // Op is one call on one id, and its answer.

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -87,16 +88,17 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 	case result.GetReleased() != nil:
 		op.Outcome = history.Released
 	case result.GetAdmitted() != nil:
-		op.Outcome, op.Got = history.Live, c.reservation(result.GetAdmitted())
+		op.Outcome, op.Got = history.Live, c.reservation(op.Edge, result.GetAdmitted())
 	default:
-		op.Outcome, op.Got = history.Live, c.reservation(result.GetReservation())
+		op.Outcome, op.Got = history.Live, c.reservation(op.Edge, result.GetReservation())
 	}
 }
 
-func (l *Load) reservation(r *pb.Reservation) history.Reservation {
+func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 	return history.Reservation{
 		ID: r.GetId(), Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps())},
 		Expires: l.offset(r.GetExpiresAt()), Unconfirmed: r.GetUnconfirmed(),
+		Astray: !slices.Equal(r.GetLinks(), l.network.Route(edge, r.GetPath())),
 	}
 }
 

@@ -1,7 +1,9 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,7 +22,7 @@ func (l *Load) list(c *conn) {
 			return
 		}
 		for _, r := range page.GetReservations() {
-			listing.Items = append(listing.Items, l.reservation(r))
+			listing.Items = append(listing.Items, l.reservation(c.edge, r))
 		}
 		listing.Incomplete = listing.Incomplete || page.GetIncomplete()
 		request.PageToken = page.GetNextPageToken()
@@ -90,4 +92,18 @@ func (l *Load) Leader(link string) (leader string) {
 		}
 	})
 	return leader
+}
+
+// Voters are the voters of a link's steward, its leader first.
+func (l *Load) Voters(link string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(l.ctx, 5*time.Second)
+	defer cancel()
+	reply, err := l.conns[l.network.Edges[0].ID].status.GetCluster(ctx, &pb.GetClusterRequest{})
+	for _, steward := range reply.GetStewards() {
+		if slices.ContainsFunc(reply.GetLinks(), func(l *pb.Link) bool { return l.GetId() == link && l.GetSteward() == steward.GetId() }) {
+			leader := steward.GetLeader()
+			return append([]string{leader}, slices.DeleteFunc(steward.GetVoters(), func(id string) bool { return id == leader })...), nil
+		}
+	}
+	return nil, cmp.Or(err, errors.New("no leader answered"))
 }

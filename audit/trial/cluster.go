@@ -17,22 +17,20 @@ import (
 
 // cluster is a running `headroom up`.
 type cluster struct {
-	binary, dir string
-	up          *exec.Cmd
-	access      traffic.Access
+	binary, dir, topology string
+	up                    *exec.Cmd
+	access                traffic.Access
 }
 
 func startCluster(ctx context.Context, binary, dir string, network history.Network) (*cluster, error) {
-	topology, err := network.Topology()
-	if err != nil {
+	c := &cluster{
+		binary: binary, dir: filepath.Join(dir, "cluster"), topology: filepath.Join(dir, "topology.json"),
+		access: traffic.Access{URLs: map[string]string{}},
+	}
+	if err := c.describe(network); err != nil {
 		return nil, err
 	}
-	file := filepath.Join(dir, "topology.json")
-	if err := os.WriteFile(file, topology, 0o644); err != nil {
-		return nil, err
-	}
-	c := &cluster{binary: binary, dir: filepath.Join(dir, "cluster"), access: traffic.Access{URLs: map[string]string{}}}
-	c.up = exec.Command(binary, "up", "--topology", file, "--dir", c.dir)
+	c.up = exec.Command(binary, "up", "--topology", c.topology, "--dir", c.dir)
 	c.up.Stderr = os.Stderr
 	if err := c.up.Start(); err != nil {
 		return nil, err
@@ -53,11 +51,26 @@ func (c *cluster) stop() error {
 	return errors.Join(c.up.Process.Signal(syscall.SIGTERM), c.up.Wait())
 }
 
-func (c *cluster) fault(args ...string) error {
-	if out, err := exec.Command(c.binary, append([]string{"fault", "--dir", c.dir}, args...)...).CombinedOutput(); err != nil {
-		return fmt.Errorf("headroom fault %v: %w: %s", args, err, out)
+func (c *cluster) describe(network history.Network) error {
+	text, err := network.Topology()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(c.topology, text, 0o644)
+}
+
+func (c *cluster) command(name string, args ...string) error {
+	if out, err := exec.Command(c.binary, append([]string{name, "--dir", c.dir}, args...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("headroom %s %v: %w: %s", name, args, err, out)
 	}
 	return nil
+}
+
+func (c *cluster) apply(network history.Network) error {
+	if err := c.describe(network); err != nil {
+		return err
+	}
+	return c.command("apply", c.topology)
 }
 
 func (c *cluster) logs(edge string) string { return filepath.Join(c.dir, "nodes", edge, "data", "log") }

@@ -3,6 +3,7 @@ package trial
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,8 +31,17 @@ var Quiet = Trial{
 	},
 }
 
-// Scripted are the trials of one fault at a time.
-var Scripted = []Trial{
+// Together are the trials that may share a machine, with so many of random faults.
+func Together(mixes uint64) []Trial {
+	trials := slices.Clone(scripted)
+	for n := range mixes {
+		trials = append(trials, mixed(n+1))
+	}
+	return trials
+}
+
+// scripted are the trials of one fault at a time.
+var scripted = []Trial{
 	{Name: "crashes", Needs: []string{verdict.ReadsAfterCrash, verdict.LeaderLosses, verdict.Reclaims, verdict.FrozenWindows}, script: func(s *stage) {
 		for _, seconds := range []float64{2, pastHorizon} {
 			s.kill(s.Leader("tight"), seconds)
@@ -93,10 +103,27 @@ var Scripted = []Trial{
 		s.corrupt("north-1")
 		s.wait(pastHorizon + 1)
 	}},
+	{Name: "votes", Needs: []string{verdict.StaleMajorities}, script: func(s *stage) {
+		s.staleMajority("tight", "rollback")
+		s.wait(pastHorizon + 2)
+		s.staleMajority("tight", "wipe")
+		s.wait(pastHorizon + 2)
+	}},
+	{Name: "strains", Needs: []string{verdict.Drains, verdict.ReadsAfterCrash}, script: func(s *stage) {
+		s.lower("tight", pastHorizon)
+		s.wait(settle)
+		s.flood("south-1", func() {})
+		s.wait(settle)
+		s.flood("west-1", func() {
+			s.wait(0.1)
+			s.kill("west-1", 0.2)
+		})
+		s.wait(settle + 6)
+	}},
 }
 
-// Random is a trial of overlapping faults, drawn from the seed and from n.
-func Random(n uint64) Trial {
+// mixed is a trial of overlapping faults, drawn from the seed and from n.
+func mixed(n uint64) Trial {
 	return Trial{Name: fmt.Sprint("random-", n), script: func(s *stage) {
 		end := s.Now() + 35*time.Second
 		var regions sync.WaitGroup

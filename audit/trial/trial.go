@@ -82,12 +82,16 @@ func (s *stage) wait(seconds float64) {
 }
 
 func (s *stage) do(args ...string) func() {
-	return func() { s.must(s.cluster.fault(args...)) }
+	return func() { s.must(s.cluster.command("fault", args...)) }
 }
 
-// during makes a fault, runs meanwhile, repairs the fault and records it.
 func (s *stage) during(kind history.FaultKind, label, target string, harm, meanwhile, repair func()) {
-	f := history.Fault{Kind: kind, Label: label, Edges: s.network.Members(target), Start: s.Now()}
+	s.record(history.Fault{Kind: kind, Label: label, Edges: s.network.Members(target)}, harm, meanwhile, repair)
+}
+
+// record makes a fault, runs meanwhile, repairs the fault and notes it with its times.
+func (s *stage) record(f history.Fault, harm, meanwhile, repair func()) {
+	f.Start = s.Now()
 	harm()
 	f.Began = s.Now()
 	meanwhile()

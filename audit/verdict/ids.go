@@ -197,10 +197,13 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return name
 	}
 	reusable := op.Call == history.Reserve && op.Done > s[0].Sent+staysDead
+	restored := k.kept != nil && j.between(k.kept, op, fences)
 	least, most := j.expiryAsked(s, op)
 	switch {
 	case op.Got.ID != op.ID || !k.asked && op.Call != history.Reserve:
 		return Phantom, "shows a reservation that was never admitted"
+	case op.Got.Astray:
+		return WrongTerms, "shows other links than its path has"
 	case reusable:
 		return "", ""
 	case k.ended != nil:
@@ -224,6 +227,10 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return orStale(WrongTerms, k.kept), "shows terms that it cannot have"
 	case op.Call == history.Reserve && !k.asked && op.Got.Terms != op.Asked:
 		return WrongTerms, "was granted other terms than it asked"
+	case restored && !op.Got.Unconfirmed:
+		return WrongAnswer, "vouches for what it has only from a backup"
+	case restored && (op.Got.Expires > k.ceiling+rounding || !slices.Contains(k.terms, op.Got.Terms)):
+		return WrongAnswer, "changed a restored reservation"
 	}
 	if k.kept != nil {
 		j.Evidence[liveReads]++

@@ -39,7 +39,7 @@ func (j *judge) checkLinks() {
 func (j *judge) checkFrozen(link string, f history.Fault) {
 	frozen := span{f.Began, f.Ending}
 	old := func(h hold) bool { return f.Hits(h.edge) }
-	if f.Label == "wipe" || f.Label == "restore" { // always noticed, so the fence outlasts the restart
+	if fences(f) { // the fence outlasts the restart
 		frozen.to = history.Never
 		old = func(h hold) bool { return f.Hits(h.edge) && h.asked < f.Ending }
 	}
@@ -94,9 +94,46 @@ func (j *judge) checkReturn(f history.Fault) {
 	if back < -j.Skew {
 		j.violate(EarlyReclaim, "%v: its quota was back %v before its horizon", f, -back)
 	}
+	if reach > j.Network.Reach()+backupLag+j.Skew { // a last renewal may have been on its way
+		j.violate(QuotaStuck, "%v: its horizon was %v after the fault", f, reach.Round(time.Millisecond))
+	}
 	if back != history.Never || late > 0 {
 		j.within(QuotaStuck, late, recovery, fmt.Sprintf("%v: quota last seen frozen past its horizon", f))
-		j.figure("%v: horizon at most %v after the fault; quota first seen back %v after it", f, reach.Round(time.Millisecond), back.Round(time.Millisecond))
+		seen := "never seen back"
+		if back != history.Never {
+			seen = fmt.Sprintf("first seen back %v after it", back.Round(time.Millisecond))
+		}
+		j.figure("%v: horizon at most %v after the fault; quota %s", f, reach.Round(time.Millisecond), seen)
+	}
+}
+
+// checkDrain holds a link to its lowered capacity, once what was admitted before has had time to end.
+func (j *judge) checkDrain(f history.Fault) {
+	drained := span{f.Began + recovery + j.Network.MaxTTL, f.Ending}
+	if drained.from >= drained.to {
+		return
+	}
+	j.Evidence[Drains]++
+	top := sum(j.holds[f.Link], whenLive).peak(drained)
+	j.figure("%v: then at most %.2f%% of the lower capacity", f, 100*float64(top.kbps)/float64(f.Capacity))
+	if top.kbps > f.Capacity {
+		j.violate(Overbooked, "%v: %d kbps live of %d at %v", f, top.kbps, f.Capacity, top.at)
+	}
+}
+
+// checkVotes: voters that lack commits can have a leader only by the vote of the one that lost them.
+func (j *judge) checkVotes(f history.Fault) {
+	running := func(edge string) bool {
+		return j.lastStatus(edge, f.Ending).Done > f.Began
+	}
+	if !slices.ContainsFunc(f.Edges, func(edge string) bool { return !running(edge) }) {
+		j.Evidence[StaleMajorities]++
+	}
+	for _, seen := range j.Links {
+		if seen.Link == f.Link && f.Hits(seen.Leader) && f.Began < seen.Sent && seen.Done < f.Ending {
+			j.violate(StaleVote, "%v: %s led the steward of %s at %.2f", f, seen.Leader, f.Link, seen.Sent.Seconds())
+			return
+		}
 	}
 }
 

@@ -56,6 +56,9 @@ func (j *judge) between(earlier, later *history.Op, matches func(history.Fault) 
 
 func losesDisk(f history.Fault) bool { return f.Kind == history.DiskLoss }
 
+// fences reports whether the edge is sure to notice the loss, and so to begin a new life.
+func fences(f history.Fault) bool { return f.Label == "wipe" || f.Label == "restore" }
+
 // mayForget reports whether the guarantees let a lost disk take an answer before a later call:
 // it came in the last 100 ms, or the edge had no sound backup in reach.
 func (j *judge) mayForget(answer, later *history.Op) bool {

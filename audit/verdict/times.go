@@ -89,7 +89,14 @@ func (j *judge) regionOutageAround(f history.Fault) (outage history.Fault, ok bo
 // checkFault shows that a fault landed, and holds one that came alone to the targets of time.
 func (j *judge) checkFault(f history.Fault) {
 	j.Evidence["fault "+f.Label]++
-	if f.Kills() || f.Kind == history.Pause {
+	switch {
+	case f.Kind == history.StaleMajority:
+		j.checkVotes(f)
+		return
+	case f.Kind == history.Lowered:
+		j.checkDrain(f)
+		return
+	case f.Kills() || f.Kind == history.Pause:
 		for _, edge := range f.Edges {
 			if slices.ContainsFunc(j.byEdge[edge], func(op *history.Op) bool {
 				return op.Outcome == history.Live && f.Began+backupLag < op.Sent && op.Done < f.Ending

@@ -31,6 +31,7 @@ const (
 	Phantom       Name = "phantom"
 	WrongAnswer   Name = "wrong-answer"
 	EarlyReclaim  Name = "early-reclaim"
+	StaleVote     Name = "stale-vote"
 	Empty         Name = "empty"
 )
 
@@ -71,6 +72,8 @@ const (
 	FrozenWindows      = "frozen quotas watched"
 	RestartsInOutage   = "restarts while a region is down"
 	BigRestarts        = "restarts with 15,000 live"
+	StaleMajorities    = "stale majorities watched"
+	Drains             = "lowered links watched"
 	LatenciesJudged    = "latencies judged"
 
 	liveReads    = "reads of live ids"

@@ -85,6 +85,14 @@ func (s *script) steward(when, frozenUntil float64) {
 	s.Links = append(s.Links, seen)
 }
 
+func (s *script) staleMajority(edges ...string) {
+	s.Faults = append(s.Faults, history.Fault{Kind: history.StaleMajority, Edges: edges, Link: "wide", Start: at(2), Began: at(2), Ending: at(6), Ended: at(6)})
+}
+
+func (s *script) lowered(to history.Kbps) {
+	s.Faults = append(s.Faults, history.Fault{Kind: history.Lowered, Link: "wide", Capacity: to, Start: at(2), Began: at(2), Ending: at(20), Ended: at(20)})
+}
+
 func (s *script) batons(times ...float64) {
 	s.Links = append(s.Links, history.LinkStatus{Link: "baton", Leader: "a"})
 	for i, when := range times {
@@ -164,6 +172,19 @@ var cases = []struct {
 		s.fault(history.DiskLoss, "rollback", 2, 3)
 		s.show(3.1, history.Get, "a1", 60, 6).Got.Unconfirmed = true
 	}},
+	{"restored and unconfirmed", right, func(s *script) {
+		s.fault(history.DiskLoss, "wipe", 2, 3)
+		s.show(4, history.Get, "a1", 60, 6).Got.Unconfirmed = true
+	}},
+	{"restored and vouched for", WrongAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
+	{"restored and extended", WrongAnswer, func(s *script) {
+		s.fault(history.DiskLoss, "wipe", 2, 3)
+		s.show(4, history.Extend, "a1", 60, 8).Got.Unconfirmed = true
+	}},
+	{"restored and modified", WrongAnswer, func(s *script) {
+		s.fault(history.DiskLoss, "wipe", 2, 3)
+		s.show(4, history.Modify, "a1", 50, 6).Got.Unconfirmed = true
+	}},
 	{"a forgotten id is used with other terms", right, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 1.05, 2)
 		s.admit(3, "a1", 30, 8)
@@ -208,6 +229,8 @@ var cases = []struct {
 		s.show(3, history.Get, "a1", 50, 6)
 	}},
 	{"rejected yet live", Phantom, func(s *script) { s.refuse(2, "b1", 10, history.Rejected); s.show(3, history.Get, "b1", 10, 7) }},
+	{"shed yet live", Phantom, func(s *script) { s.refuse(2, "b1", 10, history.Shed); s.show(3, history.Get, "b1", 10, 7) }},
+	{"shown on other links", WrongTerms, func(s *script) { s.show(2, history.Get, "a1", 60, 6).Got.Astray = true }},
 	{"other terms refused", right, func(s *script) { s.refuse(2, "a1", 61, history.Exists) }},
 	{"the same terms refused", WrongAnswer, func(s *script) { s.refuse(2, "a1", 60, history.Exists) }},
 	{"the terms of an unanswered admit refused", WrongAnswer, func(s *script) {
@@ -236,10 +259,16 @@ var cases = []struct {
 		s.steward(11, 0)
 	}},
 	{"shown back late", QuotaStuck, func(s *script) { s.fault(history.Crash, "kill", 2, 20); s.steward(14.1, 12) }},
+	{"a horizon past max_ttl and lease", QuotaStuck, func(s *script) { s.fault(history.Crash, "kill", 2, 20); s.steward(9, 12.2) }},
 	{"late by an outage", LimitLateQuota, func(s *script) { s.outage(3, 8); s.steward(19, 12) }},
 	{"later than that", QuotaStuck, func(s *script) { s.outage(3, 8); s.steward(20.5, 12) }},
 	{"late by a pause", QuotaStuck, func(s *script) { s.outage(3, 8); s.Faults[0].Kind = history.Pause; s.steward(19, 12) }},
 	{"never back", QuotaStuck, func(s *script) { s.steward(50, 12) }},
+
+	{"the old leader is still seen", right, func(s *script) { s.staleMajority("a", "c"); s.steward(3, 0) }},
+	{"a stale majority elects a leader", StaleVote, func(s *script) { s.staleMajority("b", "c"); s.steward(3, 0) }},
+	{"a lowered link fills", right, func(s *script) { s.lowered(50); s.admit(11, "b1", 50, 15) }},
+	{"a lowered link fills as before", Overbooked, func(s *script) { s.lowered(50); s.admit(11, "b1", 51, 15) }},
 
 	{"rejected without room", right, func(s *script) { s.refuse(3, "b1", 41, history.Rejected).First = true }},
 	{"rejected at 95%", right, func(s *script) { s.admit(2, "c1", 35, 6); s.refuse(3, "b1", 1, history.Rejected).First = true }},
@@ -308,5 +337,14 @@ func TestSlowDiskLeavesLatencyUnjudged(t *testing.T) {
 	s.Syncs = []time.Duration{10 * time.Millisecond}
 	if judged := Judge(&s.Record).Evidence[LatenciesJudged]; judged != 0 {
 		t.Errorf("%d latencies were judged", judged)
+	}
+}
+
+func TestSaysWhenQuotaIsNeverSeenBack(t *testing.T) {
+	s := newScript()
+	s.fault(history.Crash, "kill", 2, 13.5)
+	s.steward(13, 12)
+	if figures := strings.Join(Judge(&s.Record).Figures, "\n"); !strings.Contains(figures, "quota never seen back") {
+		t.Errorf("got:\n%s", figures)
 	}
 }

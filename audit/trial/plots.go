@@ -1,0 +1,64 @@
+package trial
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+
+	"headroom/audit/history"
+)
+
+// staleMajority cuts off two of a steward's five voters while the others commit. One of those
+// then loses its disk, by the label's means, and joins the two. The three must elect nobody.
+func (s *stage) staleMajority(link, label string) {
+	voters, err := s.Voters(link)
+	if len(voters) != 5 {
+		s.must(fmt.Errorf("the steward of %s has the voters %v, not five: %w", link, voters, err))
+		return
+	}
+	ahead, spoilt, behind := voters[:2], voters[2], voters[3:]
+	how := s.do("wipe", spoilt)
+	if label == "rollback" {
+		s.snapshot(spoilt)
+		how = func() { s.must(s.cluster.rollBack(spoilt)) }
+	}
+	healBehind := s.cutEach(behind)
+	s.wait(2.5)
+	healAhead := s.cutEach(ahead)
+	s.spoil(label, spoilt, how)
+	healBehind()
+
+	f := history.Fault{Kind: history.StaleMajority, Label: "stale majority", Edges: voters[2:], Link: link}
+	s.record(f, func() {}, func() { s.wait(4) }, func() {})
+	healAhead()
+}
+
+// cutEach cuts each of the edges off from all others, until the result is called.
+func (s *stage) cutEach(edges []string) (heal func()) {
+	var cut, healed sync.WaitGroup
+	healing := make(chan struct{})
+	for _, edge := range edges {
+		cut.Add(1)
+		healed.Go(func() {
+			s.during(history.Cut, "cut", edge, s.do("cut", edge), func() { cut.Done(); <-healing }, s.do("heal", edge))
+		})
+	}
+	cut.Wait()
+	return func() { close(healing); healed.Wait() }
+}
+
+// lower halves a link's capacity for a while.
+func (s *stage) lower(id string, seconds float64) {
+	link, lowered := s.network.Links[id], s.network
+	link.Capacity /= 2
+	lowered.Links = maps.Clone(lowered.Links)
+	lowered.Links[id] = link
+	f := history.Fault{Kind: history.Lowered, Label: "lowering", Link: id, Capacity: link.Capacity}
+	s.record(f, func() { s.must(s.cluster.apply(lowered)) }, func() { s.wait(seconds) }, func() { s.must(s.cluster.apply(s.network)) })
+}
+
+// flood sends an edge more at once than it takes in flight.
+func (s *stage) flood(edge string, meanwhile func()) {
+	var flooding sync.WaitGroup
+	s.during(history.Degrade, "flood", edge, func() { flooding.Go(func() { s.Flood(edge) }) }, meanwhile, flooding.Wait)
+}
