@@ -32,14 +32,13 @@ type Group struct {
 	answering  *wire.Raft // while the library handles it
 	machine    Machine    // nil until the replica has data
 
-	hard    hardState
-	log     entryLog
-	applied uint64
-	found   uint64 // the entries up to this index were in the log at foundAt
-	foundAt unit.Mono
-	roster  wire.Roster // as of applied
-	role    raft.StateType
-	leader  wire.ReplicaID
+	hard     hardState
+	log      entryLog
+	applied  uint64
+	arrivals []arrival   // of the entries that are not yet applied, oldest first
+	roster   wire.Roster // as of applied
+	role     raft.StateType
+	leader   wire.ReplicaID
 
 	saving
 	election
@@ -53,7 +52,7 @@ func newGroup(s *slot, d *durable) *Group {
 	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, hard: d.hard, log: d.log, roster: d.snapshot.Roster}
 	g.ballot, g.unwritten = s.host.Rand.Uint64(), g.log.last().Index
 	g.termSaved, g.rosterSaved = s.written, s.written
-	g.found, g.foundAt = g.log.last().Index, s.host.now
+	g.arrivals = []arrival{{at: s.host.nodeTime()}}
 	for _, e := range g.log.entries {
 		g.grown += len(e.GetData()) + entryOverhead
 	}
@@ -264,11 +263,12 @@ func (g *Group) due() unit.Mono {
 	return due
 }
 
-// HeldSince is a time at which the entry being applied already existed. An entry found on disk
-// at a start may be applied much later, once there is a leader to say that it is committed.
-func (g *Group) HeldSince() unit.Mono {
-	if g.applied <= g.found {
-		return g.foundAt
-	}
-	return g.host.now
+// arrival is when the entries from an index on, up to the next arrival, were put in the log.
+type arrival struct {
+	first uint64
+	at    unit.Mono
 }
+
+// HeldSince is when the entry being applied reached this replica, or was found on its disk. That
+// may be long ago, if there was no leader meanwhile to say that it is committed.
+func (g *Group) HeldSince() unit.Mono { return g.arrivals[0].at }

@@ -304,3 +304,16 @@ func TestALaterFormatIsRefused(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+// The stewards' stopwatch counts from HeldSince on the node's own clock, so too early a time makes it fast.
+func TestAPauseDoesNotBackdateLaterEntries(t *testing.T) {
+	c := running(t, 1, "aabbc")
+	n := c.nodes[1]
+	n.paused = true
+	c.run(5 * time.Second)
+	n.resume()
+	c.run(2 * time.Second)
+	if age := c.now.Sub(n.group().HeldSince()); age < 0 || age > time.Second {
+		t.Fatalf("an entry of the last second is said to be %v old", age)
+	}
+}

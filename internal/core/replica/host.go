@@ -144,6 +144,9 @@ func (h *Host) Advance(now unit.Mono) {
 	h.now = now
 }
 
+// nodeTime is the present on the node's clock, which does count pauses.
+func (h *Host) nodeTime() unit.Mono { return h.now.Add(h.paused) }
+
 // Receive handles a message of wire.ClassRaft, and ignores any other.
 func (h *Host) Receive(from unit.NodeID, m wire.Message) {
 	routed, ok := m.(wire.RaftMessage)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -93,7 +95,8 @@ func (g *Group) takeState(rd *raft.Ready) {
 
 func (g *Group) takeEntries(entries []*pb.Entry) {
 	g.log.append(entries)
-	g.found = min(g.found, entries[0].GetIndex()-1)
+	first := entries[0].GetIndex()
+	g.arrivals = append(slices.DeleteFunc(g.arrivals, func(a arrival) bool { return a.first >= first }), arrival{first, g.host.nodeTime()})
 	g.unwritten = min(g.unwritten, entries[0].GetIndex()-1)
 	for _, e := range entries {
 		g.grown += len(e.GetData()) + entryOverhead
@@ -104,7 +107,7 @@ func (g *Group) takeEntries(entries []*pb.Entry) {
 // install replaces the log and the machine by the leader's snapshot.
 func (g *Group) install(s *wire.RaftSnapshot) bool {
 	g.log.reset(s.Last)
-	g.found = 0
+	g.arrivals = nil
 	if !g.restore(s) {
 		return false
 	}
@@ -136,6 +139,9 @@ func (g *Group) snapshot() *wire.RaftSnapshot {
 
 func (g *Group) apply(e *pb.Entry) {
 	g.applied = e.GetIndex()
+	for len(g.arrivals) > 1 && g.arrivals[1].first <= g.applied {
+		g.arrivals = g.arrivals[1:]
+	}
 	o := g.office
 	switch {
 	case e.GetType() == pb.EntryConfChange:
