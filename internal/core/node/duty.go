@@ -12,6 +12,8 @@ const (
 	// An edge is hot above this many requests a second, and cool again below half of it.
 	hotRate    = 1500
 	ratePeriod = time.Second
+	// A shorter burst is not worth a new leader, which must shake hands with every sharer.
+	hotPeriods = 3
 )
 
 // duty is what decides whether this node should lead stewards.
@@ -19,7 +21,7 @@ type duty struct {
 	born     unit.Time
 	fitness  replica.Fitness
 	stopping bool
-	hot      bool
+	heat     int // periods in a row above hotRate, up to hotPeriods
 	requests int
 	since    unit.Mono
 }
@@ -39,13 +41,17 @@ func (n *Node) updateDuty() {
 	d, now := &n.duty, n.clock.Mono()
 	if elapsed := now.Sub(d.since); elapsed >= ratePeriod {
 		rate := float64(d.requests) / elapsed.Seconds()
-		d.hot, d.requests, d.since = rate > hotRate || d.hot && rate > hotRate/2, 0, now
+		if d.requests, d.since = 0, now; rate > hotRate || d.heat == hotPeriods && rate > hotRate/2 {
+			d.heat = min(d.heat+1, hotPeriods)
+		} else {
+			d.heat = 0
+		}
 	}
 	fitness := replica.Fit
 	switch {
 	case d.stopping, n.edge.Stalled(), n.clock.Disputed():
 		fitness = replica.Unfit
-	case d.hot:
+	case d.heat == hotPeriods:
 		fitness = replica.Busy
 	}
 	if fitness != d.fitness {
