@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,11 +22,12 @@ import (
 // crowd is every node but the real one.
 type crowd struct {
 	options
-	plan     *plan.Plan
-	measured unit.NodeID
-	members  []*member // nil for the real one
-	shards   []*shard
-	epoch    time.Time // of the monotonic clock
+	plan      *plan.Plan
+	measured  unit.NodeID
+	members   []*member // nil for the real one
+	shards    []*shard
+	nearLinks []bool
+	epoch     time.Time // of the monotonic clock
 
 	placing   atomic.Int32 // shards that still have standing reservations to place
 	elections atomic.Int32
@@ -36,6 +38,7 @@ type crowd struct {
 
 func newCrowd(o options, w *workload.Workload, cluster *nodedir.Cluster, measured unit.NodeID) (*crowd, error) {
 	c := &crowd{options: o, plan: cluster.Plan, measured: measured, members: make([]*member, len(cluster.Plan.Nodes)), epoch: time.Now()}
+	c.findNearLinks()
 	var group errgroup.Group
 	for i := range o.shards {
 		s := &shard{crowd: c, zero: unit.Never}
@@ -62,6 +65,17 @@ func newCrowd(o options, w *workload.Workload, cluster *nodedir.Cluster, measure
 	return c, group.Wait()
 }
 
+// near tells whether the real edge uses a link, or founds its steward. Requests that cross no such
+// link are left out, or a fleet of 1,000 would need more than six threads.
+func (c *crowd) near(link unit.LinkID) bool { return c.nearLinks[link] }
+
+func (c *crowd) findNearLinks() {
+	for _, l := range c.plan.Links {
+		founders := c.plan.Stewards[l.Steward].Founders
+		c.nearLinks = append(c.nearLinks, slices.Contains(l.Sharers, c.measured) || slices.Contains(founders, c.measured))
+	}
+}
+
 func (c *crowd) mono(t time.Time) unit.Mono { return unit.Mono(time.Hour + t.Sub(c.epoch)) }
 
 func (c *crowd) now() unit.Instant {
@@ -69,7 +83,7 @@ func (c *crowd) now() unit.Instant {
 	return unit.Instant{Wall: unit.TimeOf(t), Mono: c.mono(t)}
 }
 
-func (c *crowd) start(ctx context.Context) error {
+func (c *crowd) boot() error {
 	for _, s := range c.shards {
 		for _, m := range s.members {
 			if err := m.boot(true); err != nil {
@@ -77,14 +91,14 @@ func (c *crowd) start(ctx context.Context) error {
 			}
 		}
 	}
-	c.placing.Store(int32(len(c.shards)))
-	for _, s := range c.shards {
-		go s.run(ctx)
-	}
 	return nil
 }
 
-func (c *crowd) awaitPlaced(ctx context.Context) error {
+func (c *crowd) placeStanding(ctx context.Context) error {
+	c.placing.Store(int32(len(c.shards)))
+	for _, s := range c.shards {
+		s.post(0, s.place)
+	}
 	for c.placing.Load() > 0 && ctx.Err() == nil {
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -105,14 +119,14 @@ func (c *crowd) mortal(id unit.NodeID) bool {
 	if id == leader {
 		return c.role == "heir"
 	}
-	return c.kill && id%10 == 3
+	return id%10 == id/10%10
 }
 
 func (c *crowd) killTenth(zero time.Time, third time.Duration) {
 	for _, m := range c.members {
 		if m != nil && m.logs != nil {
 			m.shard.post(c.mono(zero.Add(third)), m.die)
-			m.shard.post(c.mono(zero.Add(2*third)), func() {
+			time.AfterFunc(time.Until(zero.Add(2*third)), func() {
 				if err := m.boot(false); err != nil {
 					panic(err)
 				}

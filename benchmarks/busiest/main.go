@@ -95,15 +95,20 @@ func run(ctx context.Context, o options) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := c.boot(); err != nil {
+		return err
+	}
 	edge, err := startReal(ctx, o, cluster, measured)
 	if err != nil {
 		return err
 	}
 	defer edge.stop()
-	if err := c.start(ctx); err != nil {
-		return err
+	time.Sleep(100 * time.Millisecond) // a founder that starts late does not lead
+	for _, s := range c.shards {
+		go s.run(ctx)
 	}
-	if err := errors.Join(edge.awaitPlaced(), c.awaitPlaced(ctx)); err != nil {
+	// The real edge goes first, while there is room: a long struggle would cost it its leadership.
+	if err := errors.Join(edge.awaitPlaced(), c.placeStanding(ctx)); err != nil {
 		return err
 	}
 	runtime.GC()

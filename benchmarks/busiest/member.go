@@ -34,6 +34,7 @@ type member struct {
 	now, wake unit.Mono
 }
 
+// boot may run beside the shard's thread, which leaves a dead member alone.
 func (m *member) boot(founder bool) error {
 	c := m.shard.crowd
 	if founder && c.kill && c.mortal(m.id) {
@@ -48,9 +49,10 @@ func (m *member) boot(founder bool) error {
 	}
 	m.transport.Start(listener, m)
 	now := c.now()
-	m.now, m.wake = now.Mono, 0
+	m.now = now.Mono
 	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Founder: founder}
-	m.node, err = node.Open(config, m, m.logs, now)
+	opened, err := node.Open(config, m, m.logs, now)
+	m.shard.post(0, func() { m.node, m.wake = opened, 0 })
 	return err
 }
 
@@ -115,7 +117,10 @@ func (m *member) Read(log disk.LogID) { m.later(func() { m.node.Loaded(log, m.lo
 func (m *member) later(tell func()) {
 	asker := m.node
 	m.shard.post(m.now.Add(syncTime), func() {
-		if asker == nil || asker == m.node { // nil: it was still opening
+		switch {
+		case asker == nil && m.node == nil: // it is still opening
+			m.shard.post(m.shard.now().Mono.Add(syncTime), func() { m.later(tell) })
+		case asker == nil || asker == m.node:
 			m.turn(func(*member) { tell() })
 		}
 	})

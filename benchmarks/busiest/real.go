@@ -130,7 +130,7 @@ func runClient(ctx context.Context, o options) error {
 	}
 	b, err := bench.New(ctx, bench.Config{
 		Workload: w, Addresses: map[string]string{folder.Name(): o.api()}, Only: []unit.NodeID{folder.ID},
-		Transport: bench.Stream, Retries: record.RetryNone, Sample: 5 * time.Second, Progress: io.Discard,
+		Transport: bench.Stream, Retries: record.RetryNone, Sample: 5 * time.Second, Progress: io.Discard, ReadyWait: time.Minute,
 	})
 	if err != nil {
 		return err

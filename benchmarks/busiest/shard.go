@@ -73,6 +73,9 @@ func (s *shard) load(w *workload.Workload) error {
 	}
 	defer rows.Close()
 	for row, ok := rows.Next(); ok; row, ok = rows.Next() {
+		if !slices.ContainsFunc(w.Links(row), s.near) {
+			continue
+		}
 		i := uint32(len(s.rows))
 		s.rows = append(s.rows, row)
 		if m := s.crowd.members[row.Edge]; row.Standing() {
@@ -97,7 +100,6 @@ func (s *shard) post(at unit.Mono, do func()) {
 }
 
 func (s *shard) run(ctx context.Context) {
-	s.post(s.now().Mono.Add(2*time.Second), s.place)
 	for pause := unix.NsecToTimespec(int64(nap)); ctx.Err() == nil; _ = unix.Nanosleep(&pause, nil) {
 		s.mu.Lock()
 		for _, e := range s.inbox {
