@@ -9,6 +9,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/server/rpc"
 )
 
 // maxCauseBytes keeps an error that quotes a long path within gRPC's limit on headers.
@@ -95,6 +96,21 @@ func getResponse(a *call.Answer) *v1.GetResponse {
 	return &v1.GetResponse{Reservation: reservation(&a.Reservation)}
 }
 
+// pageEncoder encodes a ListResponse one reservation at a time, without making a message of each.
+type pageEncoder call.Page
+
+func (p *pageEncoder) AppendBinary(b []byte) ([]byte, error) {
+	var m reservationMessage
+	one := v1.ListResponse{Reservations: []*v1.Reservation{&m.message}}
+	for i := range p.Reservations {
+		m.set(&p.Reservations[i])
+		b = rpc.Append(b, &one)
+	}
+	return rpc.Append(b, &v1.ListResponse{NextPageToken: pageToken(p.Next), Incomplete: p.Incomplete}), nil
+}
+
+func encodedPage(a *call.Answer) *pageEncoder { return (*pageEncoder)(a.Page) }
+
 func listResponse(a *call.Answer) *v1.ListResponse {
 	found := make([]*v1.Reservation, len(a.Page.Reservations))
 	for i := range found {
@@ -110,21 +126,17 @@ type resultMessage struct {
 	reservation reservationMessage
 }
 
-func (m *resultMessage) set(op call.Op, a *call.Answer) *v1.Result {
+// set takes any answer but that of a successful release.
+func (m *resultMessage) set(op call.Op, a *call.Answer) {
 	switch {
-	case isShed(a):
-		return shedResult
 	case failed(a):
 		m.message.Result = &v1.Result_Error{Error: &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}}
 	case a.Outcome == call.Rejected:
 		m.message.Result = &v1.Result_Rejected{Rejected: rejection(a)}
-	case op == call.Release:
-		return released
 	case op == call.Get:
 		m.message.Result = &v1.Result_Reservation{Reservation: m.reservation.set(&a.Reservation)}
 	default:
 		m.admitted.Admitted = m.reservation.set(&a.Reservation)
 		m.message.Result = &m.admitted
 	}
-	return &m.message
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -13,42 +12,38 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/server/rpc"
 )
 
-func (a *admission) Batch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	f, err := a.boardBatch(m, batchesExcessive(ctx))
-	if err != nil {
+func (a *admission) quickBatch(caller *rpc.Call, request []byte) {
+	b := a.board(batchesExcessive(caller.Context(), 0))
+	if err := b.decode(request); err != nil {
+		caller.Fail(err)
+		return
+	}
+	b.convoy.caller = caller
+	b.launch()
+}
+
+func (a *admission) waitingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
+	b := a.board(batchesExcessive(ctx, 0))
+	if err := b.copy(m); err != nil {
 		return nil, err
 	}
-	f.launch()
-	return new(batchResponse).land(ctx, f)
-}
-
-func checkBatchSize(operations int) error {
-	if operations > api.MaxBatch {
-		return status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", operations, api.MaxBatch)
-	}
-	return nil
-}
-
-func (a *admission) boardBatch(m *v1.BatchRequest, excess bool) (*flight, error) {
-	if err := checkBatchSize(len(m.Operations)); err != nil {
+	c := b.convoy
+	b.launch()
+	if err := c.wait(ctx); err != nil {
 		return nil, err
 	}
-	f := a.newFlight(excess)
-	for _, op := range m.Operations {
-		f.add(operationRequest(op))
-	}
-	return f, nil
+	defer c.recycle()
+	return c.batches[0].message()
 }
 
-// batchDecoder reads a BatchRequest straight onto a flight, decoding every reserve and release into
-// the same few messages. On one core, the garbage of fresh ones is what sets the tail of the latency.
-type batchDecoder struct {
-	to         *admission
-	excess     func() bool
-	flight     *flight
-	operations int
+// boarding puts batches onto a convoy. It decodes every reserve and release into the same few
+// messages: on one core, the garbage of fresh ones is what sets the tail of the latency.
+type boarding struct {
+	convoy   *convoy
+	requests []call.Request
 
 	operation v1.Operation
 	asReserve v1.Operation_Reserve
@@ -58,6 +53,64 @@ type batchDecoder struct {
 	ttl       durationpb.Duration
 }
 
+var boardings = sync.Pool{New: func() any { return new(boarding) }}
+
+func (a *admission) board(excess bool) *boarding {
+	b := boardings.Get().(*boarding)
+	b.convoy = a.newConvoy(excess)
+	return b
+}
+
+// launch sends the convoy on its way. The boarding must not be used again.
+func (b *boarding) launch() {
+	b.convoy.calls = len(b.convoy.batches)
+	b.convoy.launch(b.requests, b.convoy)
+	clear(b.requests)
+	b.convoy, b.requests = nil, b.requests[:0]
+	boardings.Put(b)
+}
+
+// batch boards whatever fill adds as one batch, or none of it if fill fails.
+func (b *boarding) batch(fill func() error) error {
+	c := b.convoy
+	ops, requests := len(c.ops), len(b.requests)
+	if err := fill(); err != nil {
+		c.ops, c.slots, b.requests = c.ops[:ops], c.slots[:requests], b.requests[:requests]
+		return err
+	}
+	c.batches = append(c.batches, batchAnswer{c, ops, len(c.ops)})
+	return nil
+}
+
+func (b *boarding) add(r call.Request, flaw flaw) {
+	c := b.convoy
+	c.ops = append(c.ops, operation{op: r.Op})
+	if refusal := c.refusal(r.Op, flaw); refusal != nil {
+		c.note(&c.ops[len(c.ops)-1], refusal)
+	} else {
+		c.slots, b.requests = append(c.slots, int32(len(c.ops)-1)), append(b.requests, r)
+	}
+}
+
+func checkBatchSize(operations int) error {
+	if operations > api.MaxBatch {
+		return status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", operations, api.MaxBatch)
+	}
+	return nil
+}
+
+func (b *boarding) copy(m *v1.BatchRequest) error {
+	return b.batch(func() error {
+		if err := checkBatchSize(len(m.Operations)); err != nil {
+			return err
+		}
+		for _, op := range m.Operations {
+			b.add(operationRequest(op))
+		}
+		return nil
+	})
+}
+
 // Field numbers, and the byte that begins a field that holds a message.
 const (
 	operationsField = 1
@@ -65,75 +118,58 @@ const (
 	releaseTag      = 2<<3 | byte(protowire.BytesType)
 )
 
-// UnmarshalVT is called by api.Codec.
-func (d *batchDecoder) UnmarshalVT(b []byte) error {
-	d.flight, d.operations = d.to.newFlight(d.excess()), 0
-	for len(b) > 0 {
-		number, kind, n := protowire.ConsumeField(b)
-		if n < 0 {
-			return protowire.ParseError(n)
-		}
-		if number == operationsField && kind == protowire.BytesType {
-			_, _, tag := protowire.ConsumeTag(b)
-			operation, _ := protowire.ConsumeBytes(b[tag:])
-			if err := d.add(operation); err != nil {
-				return err
+// decode boards an encoded BatchRequest.
+func (b *boarding) decode(message []byte) error {
+	return b.batch(func() error {
+		operations := 0
+		for len(message) > 0 {
+			number, kind, n := protowire.ConsumeField(message)
+			if n < 0 {
+				return rpc.Malformed(protowire.ParseError(n))
+			}
+			field := message[:n]
+			if message = message[n:]; number != operationsField || kind != protowire.BytesType {
+				continue
+			}
+			if operations++; operations <= api.MaxBatch {
+				_, _, tag := protowire.ConsumeTag(field)
+				operation, _ := protowire.ConsumeBytes(field[tag:])
+				if err := b.decodeOperation(operation); err != nil {
+					return rpc.Malformed(err)
+				}
 			}
 		}
-		b = b[n:]
-	}
-	return nil
+		return checkBatchSize(operations)
+	})
 }
 
-func (d *batchDecoder) add(b []byte) error {
-	if d.operations++; d.operations > api.MaxBatch {
-		return nil
-	}
+func (b *boarding) decodeOperation(encoded []byte) error {
 	// Decoding merges into whatever messages it finds in place.
-	d.operation = v1.Operation{}
+	b.operation = v1.Operation{}
 	switch {
-	case len(b) == 0:
-	case b[0] == reserveTag && d.flight.overloaded && isOneField(b):
-		d.flight.add(call.Request{Op: call.Reserve}, "") // refused, so not worth decoding
+	case len(encoded) == 0:
+	case encoded[0] == reserveTag && b.convoy.overloaded && isOneField(encoded):
+		b.add(call.Request{Op: call.Reserve}, "") // it is refused, so not worth decoding
 		return nil
-	case b[0] == reserveTag:
-		d.ttl, d.reserve = durationpb.Duration{}, v1.ReserveRequest{Ttl: &d.ttl}
-		d.asReserve.Reserve, d.operation.Call = &d.reserve, &d.asReserve
-	case b[0] == releaseTag:
-		d.release = v1.ReleaseRequest{}
-		d.asRelease.Release, d.operation.Call = &d.release, &d.asRelease
+	case encoded[0] == reserveTag:
+		b.ttl, b.reserve = durationpb.Duration{}, v1.ReserveRequest{Ttl: &b.ttl}
+		b.asReserve.Reserve, b.operation.Call = &b.reserve, &b.asReserve
+	case encoded[0] == releaseTag:
+		b.release = v1.ReleaseRequest{}
+		b.asRelease.Release, b.operation.Call = &b.release, &b.asRelease
 	}
-	err := d.operation.UnmarshalVT(b)
-	if d.operation.Call == &d.asReserve && d.ttl.AsDuration() == 0 {
-		d.operation = v1.Operation{} // only a fresh message can tell a missing ttl from zero
-		err = d.operation.UnmarshalVT(b)
+	err := b.operation.UnmarshalVT(encoded)
+	if b.operation.Call == &b.asReserve && b.ttl.Seconds == 0 && b.ttl.Nanos == 0 {
+		b.operation = v1.Operation{} // only a fresh message can tell a missing ttl from zero
+		err = b.operation.UnmarshalVT(encoded)
 	}
-	d.flight.add(operationRequest(&d.operation))
+	if err == nil {
+		b.add(operationRequest(&b.operation))
+	}
 	return err
 }
 
 func isOneField(b []byte) bool {
 	_, _, n := protowire.ConsumeField(b)
 	return n == len(b)
-}
-
-// batchResponse is a BatchResponse with its results, to be used again once it has been sent.
-type batchResponse struct {
-	message v1.BatchResponse
-	results []resultMessage
-}
-
-var batchResponses = sync.Pool{New: func() any { return new(batchResponse) }}
-
-func (r *batchResponse) land(ctx context.Context, f *flight) (*v1.BatchResponse, error) {
-	if err := f.wait(ctx); err != nil {
-		return nil, err
-	}
-	defer f.recycle()
-	n := len(f.ops)
-	r.results, r.message.Results = slices.Grow(r.results[:0], n)[:n], slices.Grow(r.message.Results[:0], n)[:n]
-	for i, op := range f.ops {
-		r.message.Results[i] = r.results[i].set(op, &f.answers[i])
-	}
-	return &r.message, nil
 }

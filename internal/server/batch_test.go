@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/metrics"
 )
 
 // FuzzBatchDecoder checks that reusing messages changes nothing: no field leaks from one operation to the next.
@@ -33,24 +36,22 @@ func FuzzBatchDecoder(f *testing.F) {
 	f.Add(seed)
 	f.Add(append([]byte{0x78, 1}, seed...)) // an unknown field first
 	f.Fuzz(func(t *testing.T, data []byte) {
-		a := new(admission)
-		d := batchDecoder{to: a, excess: func() bool { return false }}
-		err := d.UnmarshalVT(data)
+		a := &admission{calls: new(metrics.Calls)}
+		got, want := a.board(false), a.board(false)
+		err := got.decode(data)
 		var fresh v1.BatchRequest
 		if proto.Unmarshal(data, new(v1.BatchRequest)) != nil || fresh.UnmarshalVT(data) != nil {
 			return
 		}
-		if err != nil || d.operations != len(fresh.Operations) {
-			t.Fatalf("decoded %d of %d operations: %v", d.operations, len(fresh.Operations), err)
-		}
-		want, err := a.boardBatch(&fresh, false)
-		if err != nil {
+		if wantErr := want.copy(&fresh); !errors.Is(err, wantErr) {
+			t.Fatalf("got the error %v, want %v", err, wantErr)
+		} else if err != nil {
 			return
 		}
-		if got := d.flight; len(got.requests) != len(want.requests) ||
+		if g, w := got.convoy, want.convoy; len(got.requests) != len(want.requests) ||
 			len(want.requests) > 0 && !reflect.DeepEqual(got.requests, want.requests) ||
-			len(want.answers) > 0 && !reflect.DeepEqual(got.answers, want.answers) {
-			t.Fatalf("decoded %v with %v; want %v with %v", got.requests, got.answers, want.requests, want.answers)
+			!slices.Equal(g.ops, w.ops) || !slices.Equal(g.results, w.results) {
+			t.Fatalf("decoded %v with %q; want %v with %q", got.requests, g.results, want.requests, w.results)
 		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
 	"headroom/internal/server/intake"
-	"headroom/internal/server/rpc"
 )
 
 // An edge sheds load for two reasons. If its disk is the limit, work piles up in flight, and is counted
@@ -38,6 +37,6 @@ func singlesExcessive(ctx context.Context) bool {
 }
 
 // batchesExcessive spares a sender that delays nobody else, as a bulk load does. Flow control slows it instead.
-func batchesExcessive(ctx context.Context) bool {
-	return intake.FromContext(ctx).Pressure(rpc.Unread(ctx)) == intake.Crowding
+func batchesExcessive(ctx context.Context, unread int) bool {
+	return intake.FromContext(ctx).Pressure(unread) == intake.Crowding
 }

@@ -22,17 +22,6 @@ type routes struct {
 	guard guard
 }
 
-func (r routes) admission(a *admission) {
-	forClients(r, v1.AdmissionService_Reserve_FullMethodName, a.Reserve)
-	forClients(r, v1.AdmissionService_Release_FullMethodName, a.Release)
-	forClients(r, v1.AdmissionService_Extend_FullMethodName, a.Extend)
-	forClients(r, v1.AdmissionService_Modify_FullMethodName, a.Modify)
-	forClients(r, v1.AdmissionService_Get_FullMethodName, a.Get)
-	forClients(r, v1.AdmissionService_List_FullMethodName, a.List)
-	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.Batch)
-	r.mux.Handle("POST "+v1.AdmissionService_BatchStream_FullMethodName, r.guard.client(streaming(a)))
-}
-
 func (r routes) operator(o *operator.Service) {
 	forClients(r, v1.StatusService_GetCluster_FullMethodName, o.GetCluster)
 	forClients(r, v1.StatusService_GetLink_FullMethodName, o.GetLink)
@@ -95,12 +84,21 @@ type connectStream struct {
 
 func (s connectStream) Context() context.Context { return s.ctx }
 
-func (s connectStream) board() (*flight, error) {
+func (s connectStream) board() (*boarding, error) {
 	m, err := s.Receive()
 	if err != nil {
 		return nil, err
 	}
-	return s.to.boardBatch(m, batchesExcessive(s.ctx))
+	b := s.to.board(batchesExcessive(s.ctx, 0))
+	return b, b.copy(m)
+}
+
+func (s connectStream) respond(c *convoy) error {
+	m, err := c.batches[0].message()
+	if err != nil {
+		return err
+	}
+	return s.Send(m)
 }
 
 func streaming(a *admission) http.Handler {

@@ -71,20 +71,18 @@ func New(c Config) (*Server, error) {
 	health := &health{backend: c.Backend, stopping: s.stopping}
 
 	s.grpc = rpc.NewServer(rpc.Config{
-		Codec:           api.Codec{},
 		Guard:           guard.grpc,
 		MaxMessageBytes: api.MaxMessageBytes,
 		MaxHeaderBytes:  maxHeaderBytes,
 		MaxCalls:        maxCallsPerConn,
 	})
-	admission.register(s.grpc)
 	v1.RegisterStatusServiceServer(s.grpc, s.operator)
 	healthpb.RegisterHealthServer(s.grpc, health)
 	reflection.Register(s.grpc)
 
 	mux := http.NewServeMux()
 	routes := routes{mux: mux, guard: guard}
-	routes.admission(admission)
+	admission.register(s.grpc, routes)
 	routes.operator(s.operator)
 	routes.health(health)
 	mux.Handle("GET /metrics", guard.client(registry.Handler()))

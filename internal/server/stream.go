@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	v1 "headroom/api/headroomv1"
+	"headroom/internal/server/rpc"
 )
 
 const (
@@ -17,39 +17,45 @@ const (
 	// streamWindow is how far one stream is read ahead of its responses, counted as maxLoad
 	// is. Responses go in order, so refusing more would free nothing: the sender is made to wait.
 	streamWindow = 4096
+	// gatherBytes of batches that are already there travel as one convoy. A sender that never waits
+	// makes batches of one or two operations, and each convoy costs as much as several of those.
+	gatherBytes = 8 << 10
 )
 
 // pipeline is one stream's batches between being read and being answered.
 type pipeline struct {
 	window  *semaphore.Weighted
-	flights chan *flight
-	ended   error // why reading ended; set before flights is closed
+	convoys chan *convoy
+	ended   error // why reading ended; set before convoys is closed
 }
+
+func weight(c *convoy) int64 { return int64(min(len(c.ops)+callLoad, streamWindow)) }
 
 // batchStream is what gRPC's and Connect's streams have in common.
 type batchStream interface {
 	Context() context.Context
-	Send(*v1.BatchResponse) error
-
-	// board waits for the next batch, and returns it ready to launch.
-	board() (*flight, error)
+	// board waits for the next batches. With an error it may return those that came before it.
+	board() (*boarding, error)
+	respond(*convoy) error
 }
 
 type grpcStream struct {
-	v1.AdmissionService_BatchStreamServer
-	decoder batchDecoder
+	*rpc.Stream
+	to *admission
 }
 
-func (s *grpcStream) board() (*flight, error) {
-	if err := s.RecvMsg(&s.decoder); err != nil {
-		return nil, err
-	}
-	return s.decoder.flight, checkBatchSize(s.decoder.operations)
+func (s grpcStream) board() (b *boarding, err error) {
+	err = s.Receive(gatherBytes, func(message []byte, unread int) error {
+		if b == nil {
+			b = s.to.board(batchesExcessive(s.Context(), unread))
+		}
+		return b.decode(message)
+	})
+	return b, err
 }
 
-func (a *admission) BatchStream(stream v1.AdmissionService_BatchStreamServer) error {
-	excess := func() bool { return batchesExcessive(stream.Context()) }
-	return a.serveStream(&grpcStream{stream, batchDecoder{to: a, excess: excess}})
+func (s grpcStream) respond(c *convoy) error {
+	return s.Send(len(c.batches), func(i int) any { return &c.batches[i] })
 }
 
 func (a *admission) serveStream(stream batchStream) error {
@@ -57,67 +63,62 @@ func (a *admission) serveStream(stream batchStream) error {
 	if a.streams.Add(1) > maxStreams {
 		return status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", maxStreams)
 	}
-	p := &pipeline{window: semaphore.NewWeighted(streamWindow), flights: make(chan *flight, streamWindow/callLoad+1)}
+	p := &pipeline{window: semaphore.NewWeighted(streamWindow), convoys: make(chan *convoy, streamWindow/callLoad+1)}
 	go func() {
-		defer close(p.flights)
-		p.ended = a.read(stream, p)
+		defer close(p.convoys)
+		for p.ended == nil {
+			p.ended = a.read(stream, p)
+		}
 	}()
 	for {
-		f, err := p.next(a.stopping)
+		c, err := p.next(a.stopping)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		load := int64(len(f.ops) + callLoad)
-		if err := respond(stream, f); err != nil {
+		if err := c.wait(stream.Context()); err != nil {
 			return err
 		}
-		p.window.Release(load)
+		if err := stream.respond(c); err != nil {
+			return err
+		}
+		p.window.Release(weight(c))
+		c.recycle()
 	}
 }
 
-func respond(stream batchStream, f *flight) error {
-	r := batchResponses.Get().(*batchResponse)
-	defer batchResponses.Put(r) // Send has encoded it by the time that it returns
-	response, err := r.land(stream.Context(), f)
-	if err != nil {
+// read launches one convoy. It ends with the stream's context, at the latest, which ends when
+// serveStream returns.
+func (a *admission) read(stream batchStream, p *pipeline) error {
+	b, err := stream.board()
+	if b == nil || len(b.convoy.batches) == 0 {
 		return err
 	}
-	return stream.Send(response)
-}
-
-// read ends with the stream's context, at the latest, which ends when serveStream returns.
-func (a *admission) read(stream batchStream, p *pipeline) error {
-	for {
-		f, err := stream.board()
-		if err != nil {
-			return err
-		}
-		select {
-		case <-a.stopping:
-			return errStopping
-		default:
-		}
-		if err := p.window.Acquire(stream.Context(), int64(len(f.ops)+callLoad)); err != nil {
-			return status.FromContextError(err).Err()
-		}
-		p.flights <- f // the window leaves room
-		f.launch()
-	}
-}
-
-// next returns the oldest batch. A stopping edge first answers those that it has taken.
-func (p *pipeline) next(stopping <-chan struct{}) (*flight, error) {
 	select {
-	case f, open := <-p.flights:
+	case <-a.stopping:
+		return errStopping
+	default:
+	}
+	if err := p.window.Acquire(stream.Context(), weight(b.convoy)); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	p.convoys <- b.convoy // the window leaves room
+	b.launch()
+	return err
+}
+
+// next returns the oldest convoy. A stopping edge first answers those that it has taken.
+func (p *pipeline) next(stopping <-chan struct{}) (*convoy, error) {
+	select {
+	case c, open := <-p.convoys:
 		if !open {
 			return nil, p.ended
 		}
-		return f, nil
+		return c, nil
 	case <-stopping:
-		if len(p.flights) > 0 {
-			return <-p.flights, nil
+		if len(p.convoys) > 0 {
+			return <-p.convoys, nil
 		}
 		return nil, errStopping
 	}

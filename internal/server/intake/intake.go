@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"headroom/internal/socket"
 )
 
 // slice is how much a connection may read before the others get a turn: a few hundred µs of work.
@@ -26,20 +28,20 @@ type Listener struct {
 	slots  chan struct{}
 	closed chan struct{}
 	close  func() error
-	turns  *turns
+	turns  *socket.Turns
 	crowd  crowd
 }
 
 // Listen takes over a TCP listener.
 func Listen(inner net.Listener, maxConnections int) (*Listener, error) {
-	turns, err := newTurns()
+	turns, err := socket.NewTurns(1)
 	if err != nil {
 		return nil, err
 	}
 	l := &Listener{inner: inner, slots: make(chan struct{}, maxConnections), closed: make(chan struct{}), turns: turns}
 	l.close = sync.OnceValue(func() error {
 		close(l.closed)
-		return errors.Join(inner.Close(), turns.close())
+		return errors.Join(inner.Close(), turns.Close())
 	})
 	return l, nil
 }
@@ -60,9 +62,13 @@ func (l *Listener) Accept() (*Conn, error) {
 		leave()
 		return nil, err
 	}
-	c := &Conn{Conn: inner, listener: l, leave: leave}
+	tcp := inner.(*net.TCPConn)
+	c := &Conn{listener: l, leave: leave}
 	c.attempt = c.readSocket
-	if c.socket, err = inner.(syscall.Conn).SyscallConn(); err != nil {
+	var errs [2]error
+	c.Conn, errs[0] = socket.Wrap(tcp)
+	c.raw, errs[1] = tcp.SyscallConn()
+	if err := errors.Join(errs[:]...); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -73,7 +79,7 @@ type Conn struct {
 	net.Conn
 	listener *Listener
 	leave    func()
-	socket   syscall.RawConn
+	raw      syscall.RawConn
 	attempt  func(fd uintptr) bool // readSocket, bound once
 
 	ahead  *bytes.Buffer // read from the socket and not yet by the caller; nil if there is nothing
@@ -88,7 +94,7 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (c *Conn) Read(b []byte) (int, error) {
 	if c.ahead == nil && c.ended == nil {
-		if err := c.socket.Read(c.attempt); err != nil {
+		if err := c.raw.Read(c.attempt); err != nil {
 			return 0, err
 		}
 	}
@@ -96,9 +102,9 @@ func (c *Conn) Read(b []byte) (int, error) {
 		return 0, c.ended
 	}
 	if c.served >= slice {
-		c.listener.turns.wait()
+		c.listener.turns.Wait()
 		c.served = 0
-		_ = c.socket.Read(c.attempt) // a later Read meets the same error, once ahead is used up
+		_ = c.raw.Read(c.attempt) // a later Read meets the same error, once ahead is used up
 	}
 	n, _ := c.ahead.Read(b[:min(len(b), slice)])
 	c.served += n
@@ -116,14 +122,12 @@ func (c *Conn) readSocket(fd uintptr) bool {
 	for c.ended == nil && c.ahead.Len() < c.listener.crowd.allowance()+4*slice {
 		c.ahead.Grow(2 * slice)
 		room := c.ahead.AvailableBuffer()[:2*slice]
-		n, err := syscall.Read(int(fd), room)
+		n, err := socket.Read(fd, room)
 		switch {
 		case n > 0:
 			c.ahead.Write(room[:n])
 		case err == nil:
 			c.ended = io.EOF
-		case errors.Is(err, syscall.EINTR):
-			continue
 		case !errors.Is(err, syscall.EAGAIN):
 			c.ended = &net.OpError{Op: "read", Net: "tcp", Addr: c.RemoteAddr(), Err: os.NewSyscallError("read", err)}
 		}

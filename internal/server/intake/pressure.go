@@ -13,7 +13,7 @@ const (
 	minBacklog = 2 * slice
 	// patience is how long a backlog may stay too long, as after a burst or a pause, before
 	// anything is refused. It is also how long the edge stays strict afterwards.
-	patience = 50 * time.Millisecond
+	patience = 100 * time.Millisecond
 )
 
 // Pressure is how hard a connection is pushing.

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"container/list"
 	"context"
-	"encoding/binary"
 	"net/url"
 	"strconv"
 	"strings"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 )
 
@@ -26,7 +24,7 @@ type Call struct {
 	conn   *conn
 	id     uint32
 	quick  Quick
-	stream *stream // unless it is quick, or refused
+	stream *Stream // unless it is quick, or refused
 
 	requested bool   // the client has sent everything
 	partial   []byte // of a quick call's request
@@ -46,10 +44,11 @@ type Call struct {
 // Context is the connection's.
 func (c *Call) Context() context.Context { return c.conn.ctx }
 
-// Reply ends the call with a response. It does not wait, and keeps no reference to it.
+// Reply ends the call with a response: a protobuf message, or an encoding.BinaryAppender that
+// encodes one. It does not wait, and keeps no reference to it.
 func (c *Call) Reply(response any) {
-	message, err := c.conn.server.config.Codec.Marshal(response)
-	defer message.Free()
+	message := newBuffer()
+	err := encode(message, response)
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	if err == nil {
@@ -65,23 +64,17 @@ func (c *Call) Fail(err error) {
 	c.finish(err)
 }
 
-func (c *Call) queue(message mem.BufferSlice) {
+// queue takes over messages, while none are pending. It reports false if the call has ended.
+func (c *Call) queue(messages *bytes.Buffer) bool {
 	if c.gone || c.finished {
-		return
+		return false
 	}
 	if !c.begun {
 		c.begun = true
 		c.conn.writeHeaders(c.id, false, ":status", "200", "content-type", contentType)
 	}
-	if c.pending == nil {
-		c.pending = newBuffer()
-	}
-	var prefix [prefixBytes]byte
-	binary.BigEndian.PutUint32(prefix[1:], uint32(message.Len()))
-	c.pending.Write(prefix[:])
-	for _, part := range message {
-		c.pending.Write(part.ReadOnlyData())
-	}
+	c.pending = messages
+	return true
 }
 
 func (c *Call) finish(outcome error) {

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"encoding/binary"
 	"net/http"
 	"strings"
 
@@ -10,9 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
-
-// prefixBytes come before each message: whether it is compressed, and its length.
-const prefixBytes = 5
 
 var (
 	errNotGRPC     = status.Error(codes.InvalidArgument, "this connection began with gRPC, so its content type must be application/grpc")
@@ -142,7 +138,7 @@ func (c *Call) receive(f *http2.DataFrame) ([]byte, error) {
 		c.partial = append(c.partial, b...)
 		b = c.partial
 	}
-	request, err := c.conn.firstMessage(b)
+	request, err := c.conn.server.firstMessage(b)
 	switch {
 	case err != nil:
 		c.finish(err)
@@ -153,23 +149,6 @@ func (c *Call) receive(f *http2.DataFrame) ([]byte, error) {
 		return request, nil
 	}
 	return nil, nil
-}
-
-// firstMessage returns nil if b does not hold a whole message yet.
-func (c *conn) firstMessage(b []byte) ([]byte, error) {
-	if len(b) < prefixBytes {
-		return nil, nil
-	}
-	size, limit := int64(binary.BigEndian.Uint32(b[1:])), int64(c.server.config.MaxMessageBytes)
-	switch {
-	case b[0] != 0:
-		return nil, errCompressed
-	case size > limit:
-		return nil, status.Errorf(codes.ResourceExhausted, "the message has %d bytes; the limit is %d", size, limit)
-	case size > int64(len(b)-prefixBytes):
-		return nil, nil
-	}
-	return b[prefixBytes:][:size], nil
 }
 
 // consume lets the client send n bytes more, in steps that are worth a frame.

@@ -14,12 +14,10 @@ import (
 	"sync"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
 )
 
-// Config is a server's codec, guard and limits.
+// Config is a server's guard and limits.
 type Config struct {
-	Codec encoding.CodecV2
 	// Guard may refuse a call, with a status error, before its messages are read.
 	Guard func(method, authorization string) error
 
@@ -32,10 +30,13 @@ type Config struct {
 // valid only until it returns. It calls Reply or Fail once, then or later, from any goroutine.
 type Quick func(c *Call, request []byte)
 
+// Handler serves a call on a goroutine of its own, and returns its status.
+type Handler func(*Stream) error
+
 // method has one of the two.
 type method struct {
 	quick   Quick
-	handler func(grpc.ServerStream) error
+	handler Handler
 }
 
 // Server serves connections. Methods are registered before the first.
@@ -63,8 +64,8 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	s.services[desc.ServiceName] = grpc.ServiceInfo{Metadata: desc.Metadata}
 	prefix := "/" + desc.ServiceName + "/"
 	for _, m := range desc.Methods {
-		s.methods[prefix+m.MethodName] = method{handler: func(stream grpc.ServerStream) error {
-			response, err := m.Handler(service, stream.Context(), func(request any) error { return receiveOnly(stream, request) }, nil)
+		s.methods[prefix+m.MethodName] = method{handler: func(stream *Stream) error {
+			response, err := m.Handler(service, stream.Context(), stream.receiveOnly, nil)
 			if err != nil {
 				return err
 			}
@@ -72,12 +73,15 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 		}}
 	}
 	for _, m := range desc.Streams {
-		s.methods[prefix+m.StreamName] = method{handler: func(stream grpc.ServerStream) error { return m.Handler(service, stream) }}
+		s.methods[prefix+m.StreamName] = method{handler: func(stream *Stream) error { return m.Handler(service, stream) }}
 	}
 }
 
 // RegisterQuick replaces a registered method, named as "/package.Service/Method".
 func (s *Server) RegisterQuick(name string, q Quick) { s.methods[name] = method{quick: q} }
+
+// RegisterStream does the same for a streaming method.
+func (s *Server) RegisterStream(name string, h Handler) { s.methods[name] = method{handler: h} }
 
 // GetServiceInfo names the services, for gRPC reflection.
 func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.services }

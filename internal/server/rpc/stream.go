@@ -7,9 +7,7 @@ import (
 	"io"
 	"sync"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
@@ -19,8 +17,9 @@ var (
 	errNoMetadata = status.Error(codes.Unimplemented, "responses carry no metadata")
 )
 
-// stream is a call that has a goroutine, as the grpc.ServerStream that generated code expects.
-type stream struct {
+// Stream is a call that has a goroutine. It is also the grpc.ServerStream that generated code
+// expects. One goroutine may receive while another sends.
+type Stream struct {
 	call   *Call
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -30,41 +29,28 @@ type stream struct {
 	sent    sync.Cond
 }
 
-type streamKey struct{}
-
-func newStream(call *Call) *stream {
-	s := &stream{call: call}
-	s.ctx, s.cancel = context.WithCancel(context.WithValue(call.conn.ctx, streamKey{}, s))
+func newStream(call *Call) *Stream {
+	s := &Stream{call: call}
+	s.ctx, s.cancel = context.WithCancel(call.conn.ctx)
 	s.arrived.L, s.sent.L = &call.conn.mu, &call.conn.mu
 	return s
 }
 
-// Unread is how many bytes have arrived for the call that ctx belongs to, and wait to be received.
-func Unread(ctx context.Context) int {
-	s, ok := ctx.Value(streamKey{}).(*stream)
-	if !ok {
-		return 0
-	}
-	s.call.conn.mu.Lock()
-	defer s.call.conn.mu.Unlock()
-	return len(s.unread())
-}
-
-func (s *stream) run(handler func(grpc.ServerStream) error) {
+func (s *Stream) run(handler Handler) {
 	defer func() { <-s.call.conn.handlers }()
 	if s.ctx.Err() == nil {
 		s.call.Fail(handler(s))
 	}
 }
 
-func (s *stream) unread() []byte {
+func (s *Stream) unread() []byte {
 	if s.inbox == nil {
 		return nil
 	}
 	return s.inbox.Bytes()
 }
 
-func (s *stream) arrive(b []byte) {
+func (s *Stream) arrive(b []byte) {
 	if s.inbox == nil {
 		s.inbox = newBuffer()
 	}
@@ -72,98 +58,115 @@ func (s *stream) arrive(b []byte) {
 	s.arrived.Signal()
 }
 
-func (s *stream) end() {
-	s.cancel()
+func (s *Stream) dropInbox() {
 	freeBuffer(s.inbox)
 	s.inbox = nil
+}
+
+func (s *Stream) end() {
+	s.cancel()
+	s.dropInbox()
 	s.arrived.Broadcast()
 	s.sent.Broadcast()
 }
 
-func (s *stream) Context() context.Context { return s.ctx }
+// Context ends with the call.
+func (s *Stream) Context() context.Context { return s.ctx }
 
-func (s *stream) RecvMsg(m any) error {
-	message := newBuffer()
-	defer freeBuffer(message)
-	if err := s.next(message); err != nil {
-		return err
+// Receive waits for a message, and hands it to take, followed by any that have arrived within the first
+// gather bytes. They are valid only during take, which is also told how many bytes still wait after
+// all of them. Receive returns io.EOF after the last message, and stops at take's first error.
+func (s *Stream) Receive(gather int, take func(message []byte, unread int) error) error {
+	messages := newBuffer()
+	defer freeBuffer(messages)
+	unread, err := s.next(gather, messages)
+	for b := messages.Bytes(); len(b) > 0 && err == nil; {
+		message, _ := s.call.conn.server.firstMessage(b) // next has checked it
+		b, err = b[prefixBytes+len(message):], take(message, unread)
 	}
-	return Malformed(s.call.conn.server.config.Codec.Unmarshal(mem.BufferSlice{mem.SliceBuffer(message.Bytes())}, m))
+	return err
 }
 
-// Malformed turns a decoder's error, if there is one, into the status that gRPC gives it.
-func Malformed(err error) error {
-	if err == nil {
-		return nil
-	}
-	return status.Errorf(codes.Internal, "the message cannot be decoded: %v", err)
-}
-
-// next copies the message out, so that it can be decoded without the lock.
-func (s *stream) next(into *bytes.Buffer) error {
+// next copies whole messages out, so that they can be decoded without the lock.
+func (s *Stream) next(gather int, into *bytes.Buffer) (unread int, err error) {
 	call := s.call
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
 	for ; !call.gone; s.arrived.Wait() {
-		message, err := call.conn.firstMessage(s.unread())
+		b := s.unread()
+		n, err := call.conn.server.wholeMessages(b, gather)
 		switch {
-		case err != nil:
-			return err
-		case message != nil:
-			into.Write(message)
-			call.consume(len(s.inbox.Next(prefixBytes + len(message))))
-			if s.inbox.Len() == 0 {
-				freeBuffer(s.inbox)
-				s.inbox = nil
+		case n > 0:
+			into.Write(s.inbox.Next(n))
+			if call.consume(n); n == len(b) {
+				s.dropInbox()
 			}
-			return nil
-		case call.requested && len(s.unread()) > 0:
-			return errCutShort
+			return len(b) - n, nil
+		case err != nil:
+			return 0, err
+		case call.requested && len(b) > 0:
+			return 0, errCutShort
 		case call.requested:
-			return io.EOF
+			return 0, io.EOF
 		}
 	}
-	return errCancelled
+	return 0, errCancelled
 }
 
-// receiveOnly reads a unary call's request.
-func receiveOnly(s grpc.ServerStream, request any) error {
-	err := s.RecvMsg(request)
-	if errors.Is(err, io.EOF) {
-		return errNotOne
-	} else if err != nil {
-		return err
+// wholeMessages returns the length of the first message, and of any more that end within gather.
+func (s *Server) wholeMessages(b []byte, gather int) (n int, err error) {
+	for {
+		message, err := s.firstMessage(b[n:])
+		end := n + prefixBytes + len(message)
+		if message == nil || n > 0 && end > gather {
+			return n, err
+		}
+		n = end
 	}
-	if err = s.RecvMsg(request); errors.Is(err, io.EOF) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return errNotOne
 }
 
-// SendMsg waits only while the client is behind with earlier messages.
-func (s *stream) SendMsg(m any) error {
+// Send sends message(0) to message(count-1), as Call.Reply does. It waits only while the client is
+// behind with earlier messages.
+func (s *Stream) Send(count int, message func(int) any) error {
+	messages := newBuffer()
+	for i := range count {
+		if err := encode(messages, message(i)); err != nil {
+			return err
+		}
+	}
 	call := s.call
-	message, err := call.conn.server.config.Codec.Marshal(m)
-	defer message.Free()
-	if err != nil {
-		return status.Errorf(codes.Internal, "the response cannot be encoded: %v", err)
-	}
 	call.conn.awaitRoom()
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
 	for call.pending != nil {
 		s.sent.Wait()
 	}
-	if call.gone {
+	if !call.queue(messages) {
 		return errCancelled
 	}
-	call.queue(message)
 	call.push()
 	return nil
 }
 
-func (*stream) SetHeader(metadata.MD) error  { return errNoMetadata }
-func (*stream) SendHeader(metadata.MD) error { return errNoMetadata }
-func (*stream) SetTrailer(metadata.MD)       {}
+func (s *Stream) RecvMsg(m any) error {
+	return s.Receive(0, func(message []byte, _ int) error { return Decode(message, m) })
+}
+
+func (s *Stream) SendMsg(m any) error { return s.Send(1, func(int) any { return m }) }
+
+func (*Stream) SetHeader(metadata.MD) error  { return errNoMetadata }
+func (*Stream) SendHeader(metadata.MD) error { return errNoMetadata }
+func (*Stream) SetTrailer(metadata.MD)       {}
+
+// receiveOnly reads a unary call's request.
+func (s *Stream) receiveOnly(request any) error {
+	if err := s.RecvMsg(request); errors.Is(err, io.EOF) {
+		return errNotOne
+	} else if err != nil {
+		return err
+	}
+	if err := s.Receive(0, func([]byte, int) error { return errNotOne }); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
