@@ -12,7 +12,7 @@ const (
 	// remembered is how many events an estimate rests on. Counting events, not seconds, serves
 	// an edge with one request a minute as well as one with thousands a second.
 	remembered = 32
-	// A stretch of this many events that is surprise times shorter than expected means that
+	// A stretch of at least this many events that is surprise times shorter than expected means that
 	// demand has jumped. Steady random arrivals do that about once in 10,000 stretches.
 	stretch  = 8
 	surprise = 6
@@ -38,9 +38,12 @@ func (p *pace) tick(now unit.Mono, refill time.Duration) {
 	if p.sinceMark++; p.sinceMark < stretch {
 		return
 	}
-	took, expected := now.Sub(p.mark).Seconds(), stretch*p.span/p.count
-	if took*surprise < expected && expected > refill.Seconds() {
-		p.count, p.span = stretch, took
+	took, expected := now.Sub(p.mark).Seconds(), float64(p.sinceMark)*p.span/p.count
+	if expected <= refill.Seconds() {
+		return // a clump within one refill is no surprise, so the stretch goes on
+	}
+	if took*surprise < expected {
+		p.count, p.span = float64(p.sinceMark), took
 	}
 	p.mark, p.sinceMark = now, 0
 }
