@@ -34,6 +34,8 @@ type Options struct {
 	// Patience is how long a call may keep retrying. A negative value turns retries off.
 	// It does not cut an attempt short: the context does that.
 	Patience time.Duration
+	// Dial opens the connection to host:port. Nil leaves that to gRPC.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Client is a connection to one edge. It is safe for concurrent use, and reconnects by itself.
@@ -90,6 +92,9 @@ func New(address string, o Options) (*Client, error) {
 	}
 	if o.Token != "" {
 		dial = append(dial, grpc.WithPerRPCCredentials(bearer{"authorization": "Bearer " + o.Token}))
+	}
+	if o.Dial != nil {
+		dial = append(dial, grpc.WithContextDialer(o.Dial))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), u.Port()), dial...)
 	if err != nil {

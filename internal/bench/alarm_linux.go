@@ -1,10 +1,14 @@
 package bench
 
 import (
+	"errors"
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"headroom/internal/socket"
 )
 
 // alarm wakes one goroutine on time. It is a timerfd, because an idle Go runtime on Linux
@@ -12,6 +16,8 @@ import (
 type alarm struct {
 	fd   int
 	file *os.File
+	raw  syscall.RawConn
+	read func(fd uintptr) (rang bool)
 }
 
 func newAlarm() (*alarm, error) {
@@ -19,7 +25,13 @@ func newAlarm() (*alarm, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &alarm{fd, os.NewFile(uintptr(fd), "timerfd")}, nil
+	expiries := make([]byte, 8)
+	a := &alarm{fd: fd, file: os.NewFile(uintptr(fd), "timerfd"), read: func(fd uintptr) bool {
+		_, err := socket.Read(fd, expiries)
+		return !errors.Is(err, unix.EAGAIN)
+	}}
+	a.raw, err = a.file.SyscallConn()
+	return a, err
 }
 
 // set replaces the time at which wait returns.
@@ -29,8 +41,7 @@ func (a *alarm) set(after time.Duration) {
 }
 
 func (a *alarm) wait() {
-	var expiries [8]byte
-	_, _ = a.file.Read(expiries[:]) // the caller reads the clock
+	_ = a.raw.Read(a.read) // the caller reads the clock
 }
 
 func (a *alarm) close() { _ = a.file.Close() }

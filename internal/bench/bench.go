@@ -180,10 +180,14 @@ func (b *Bench) Replay(ctx context.Context, start time.Time, calendar unit.Time)
 	// On a core shared with an edge, every collection is latency. This makes them rare.
 	ballast := make([]byte, 64<<20)
 	defer runtime.KeepAlive(ballast)
+	// Growing this amid the read-back that follows a fault would hold up the load.
+	b.rec.Reads = slices.Grow(b.rec.Reads, len(b.rec.Requests)*b.readsExpected())
 	runtime.GC()
 
 	b.moveZero(start, calendar)
-	if err := b.play(ctx); err != nil {
+	restore := b.narrow()
+	err := b.play(ctx)
+	if restore(); err != nil {
 		return nil, err
 	}
 	if b.cfg.TraceOver != nil {
@@ -193,6 +197,31 @@ func (b *Bench) Replay(ctx context.Context, start time.Time, calendar unit.Time)
 	b.rec.Reads = slices.Grow(b.rec.Reads, len(b.rec.Requests))
 	b.eachEdge(func(e *edge) { b.readBack(ctx, e, atOnce) })
 	return &b.rec, ctx.Err()
+}
+
+// narrow keeps a part with a light load to one thread, until restore is called. With more, each
+// request wakes a second thread to look for work, on a core that an edge could have used.
+func (b *Bench) narrow() (restore func()) {
+	const light = 10_000 // rows in the busiest second; one thread sends several times as many
+	if b.whole() && !b.cfg.OwnEdges {
+		return func() {}
+	}
+	var second time.Duration
+	rows := 0
+	for i := range b.rec.Requests {
+		r := &b.rec.Requests[i]
+		if due := r.Due.Truncate(time.Second); due != second {
+			second, rows = due, 0
+		}
+		if !r.Standing() {
+			rows++
+		}
+		if rows > light {
+			return func() {}
+		}
+	}
+	runtime.GOMAXPROCS(1)
+	return runtime.SetDefaultGOMAXPROCS
 }
 
 func (b *Bench) moveZero(start time.Time, calendar unit.Time) {

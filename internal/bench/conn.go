@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"headroom/client"
 	"headroom/internal/core/call"
 	"headroom/internal/record"
+	"headroom/internal/socket"
 )
 
 // Transport is how operations reach an edge.
@@ -52,12 +54,14 @@ func dial(ctx context.Context, address string, t Transport, o client.Options) (*
 	if err != nil {
 		return nil, err
 	}
+	o.Dial = dialQuietly
 	c, err := client.New(address, o)
 	if err != nil {
 		return nil, err
 	}
 	const connections = 256
 	e := &endpoint{url: u.String(), token: o.Token, client: c, http: &http.Client{Timeout: giveUp, Transport: &http.Transport{
+		DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return dialQuietly(ctx, address) },
 		TLSClientConfig: o.TLS, DisableCompression: true, MaxConnsPerHost: connections, MaxIdleConnsPerHost: connections,
 	}}}
 	switch t {
@@ -72,6 +76,15 @@ func dial(ctx context.Context, address string, t Transport, o client.Options) (*
 		return nil, fmt.Errorf("the transport is %s, %s or %s, not %q", Stream, Unary, JSON, t)
 	}
 	return e, nil
+}
+
+// dialQuietly gives a connection whose reads and writes wake no other thread, which would take the core from the edge.
+func dialQuietly(ctx context.Context, address string) (net.Conn, error) {
+	c, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return socket.Wrap(c.(*net.TCPConn))
 }
 
 func (e *endpoint) close() {

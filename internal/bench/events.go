@@ -37,6 +37,26 @@ func (b *Bench) concerns(ev workload.Event) bool {
 	return b.leads()
 }
 
+func callsForRead(a workload.Action) bool {
+	return a == workload.Restart || a == workload.Resume || a == workload.Heal
+}
+
+// readsExpected is about how often a part will read each of its ids, and zero for a whole run,
+// whose generator has cores of its own and much more to hold.
+func (b *Bench) readsExpected() int {
+	const most = 8
+	if b.cfg.Only == nil {
+		return 0
+	}
+	reads := 1
+	for _, ev := range b.cfg.Workload.Events {
+		if callsForRead(ev.Action) && len(ev.Among(b.cfg.Only)) > 0 {
+			reads += 2 // once for the event, and once because the edge answers again
+		}
+	}
+	return min(reads, most)
+}
+
 func (b *Bench) apply(ctx context.Context, ev workload.Event) error {
 	happened := record.Event{At: ev.At, Action: ev.Action, Target: ev.Target, Edges: ev.Edges}
 	if ev.Action != workload.Shift {
@@ -54,7 +74,7 @@ func (b *Bench) apply(ctx context.Context, ev workload.Event) error {
 		b.rec.Events = append(b.rec.Events, happened)
 	}
 	b.meter.note(ev)
-	if ev.Action == workload.Restart || ev.Action == workload.Resume || ev.Action == workload.Heal {
+	if callsForRead(ev.Action) {
 		for _, e := range ev.Edges {
 			if b.edges[e] != nil {
 				b.requestRead(b.edges[e])

@@ -70,6 +70,9 @@ func (b *Bench) readBack(ctx context.Context, e *edge, pace readPace) {
 			}
 		}
 		b.mu.Unlock()
+		if !sleep(ctx, pace.gap) {
+			return
+		}
 	}
 	slices.Reverse(live)
 	slices.Reverse(others)

@@ -37,7 +37,7 @@ func (b *Bench) sampleEdge(ctx context.Context, e *edge) {
 // sampleLink follows the focus link's books. Any edge can fetch them, so after a failure it
 // asks another.
 func (b *Bench) sampleLink(ctx context.Context) {
-	const every = 500 * time.Millisecond
+	every := b.cfg.Sample / 2 // each reading takes a turn of the busiest leader
 	link, _ := b.rec.Network.FindLink(b.rec.Focus)
 	failures := 0
 	for at := time.Duration(0); b.leads() && at <= b.rec.Duration && sleep(ctx, at-b.now()); at = max(at, b.now()-every) + every {
