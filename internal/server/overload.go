@@ -32,11 +32,16 @@ var (
 
 func isShed(a *call.Answer) bool { return a.Outcome == call.Overloaded && a.Cause == overloaded.Cause }
 
+// singleWeight makes up for single calls' being more work than batches of as many bytes.
+const singleWeight = 2
+
 func singlesExcessive(ctx context.Context) bool {
-	return intake.FromContext(ctx).Pressure(0) != intake.Bearable
+	c := intake.FromContext(ctx)
+	return c.Pressure(singleWeight*c.Backlog()) != intake.Bearable
 }
 
-// batchesExcessive spares a sender that delays nobody else, as a bulk load does. Flow control slows it instead.
+// batchesExcessive spares a sender that delays nobody else, as in a bulk load. Flow control slows it instead.
 func batchesExcessive(ctx context.Context, unread int) bool {
-	return intake.FromContext(ctx).Pressure(unread) == intake.Crowding
+	c := intake.FromContext(ctx)
+	return c.Pressure(c.Backlog()+unread) == intake.Crowding
 }

@@ -14,6 +14,7 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/operator"
+	"headroom/internal/server/intake"
 )
 
 // routes serves the gRPC services' own methods through net/http, in the Connect protocol.
@@ -37,7 +38,18 @@ func (r routes) health(h *health) {
 }
 
 func forClients[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {
-	r.mux.Handle("POST "+name, r.guard.client(unary(name, method, api.MaxMessageBytes)))
+	handler := unary(name, method, api.MaxMessageBytes)
+	if name != v1.AdmissionService_Release_FullMethodName { // releases make room, so they go first
+		handler = inTurn(handler)
+	}
+	r.mux.Handle("POST "+name, r.guard.client(handler))
+}
+
+func inTurn(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		intake.FromContext(r.Context()).AwaitTurn()
+		next.ServeHTTP(w, r)
+	})
 }
 
 func forAdmin[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {

@@ -19,8 +19,11 @@ import (
 	"headroom/internal/socket"
 )
 
-// slice is how much a connection may read before the others get a turn: a few hundred µs of work.
-const slice = 8 << 10
+// Each of these is less than a millisecond of work, after which the others get a turn.
+const (
+	slice       = 8 << 10 // bytes of one connection
+	callsInTurn = 16
+)
 
 // Listener accepts a limited number of connections at a time.
 type Listener struct {
@@ -28,7 +31,8 @@ type Listener struct {
 	slots  chan struct{}
 	closed chan struct{}
 	close  func() error
-	turns  *socket.Turns
+	turns  *socket.Turns // of connections that have had their slice
+	calls  *socket.Turns // see AwaitTurn
 	crowd  crowd
 }
 
@@ -38,10 +42,14 @@ func Listen(inner net.Listener, maxConnections int) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Listener{inner: inner, slots: make(chan struct{}, maxConnections), closed: make(chan struct{}), turns: turns}
+	calls, err := socket.NewTurns(callsInTurn)
+	if err != nil {
+		return nil, errors.Join(err, turns.Close())
+	}
+	l := &Listener{inner: inner, slots: make(chan struct{}, maxConnections), closed: make(chan struct{}), turns: turns, calls: calls}
 	l.close = sync.OnceValue(func() error {
 		close(l.closed)
-		return errors.Join(inner.Close(), turns.Close())
+		return errors.Join(inner.Close(), turns.Close(), calls.Close())
 	})
 	return l, nil
 }
@@ -56,6 +64,7 @@ func (l *Listener) Accept() (*Conn, error) {
 	case <-l.closed:
 		return nil, net.ErrClosed
 	}
+	l.calls.Wait() // opening a connection costs as much as several calls
 	leave := sync.OnceFunc(func() { <-l.slots })
 	inner, err := l.inner.Accept()
 	if err != nil {
@@ -113,13 +122,13 @@ func (c *Conn) Read(b []byte) (int, error) {
 	return n, nil
 }
 
-// readSocket reads until the socket is empty, or the backlog is known to be too long. It reports
+// readSocket reads until the socket is empty, or the backlog is known to be deep. It reports
 // false if the caller must wait for data.
 func (c *Conn) readSocket(fd uintptr) bool {
 	if c.ahead == nil {
 		c.ahead = buffers.Get().(*bytes.Buffer)
 	}
-	for c.ended == nil && c.ahead.Len() < c.listener.crowd.allowance()+4*slice {
+	for c.ended == nil && c.ahead.Len() < c.listener.crowd.deepShare()+4*slice {
 		c.ahead.Grow(2 * slice)
 		room := c.ahead.AvailableBuffer()[:2*slice]
 		n, err := socket.Read(fd, room)
@@ -149,6 +158,10 @@ func (c *Conn) dropIfEmpty() {
 		c.ahead = nil
 	}
 }
+
+// AwaitTurn is for calls that come one to a connection, as on HTTP/1.1. Hundreds of them can be ready
+// at once, and would otherwise all be served before anything else is heard.
+func (c *Conn) AwaitTurn() { c.listener.calls.Wait() }
 
 // Close makes room for another connection.
 func (c *Conn) Close() error {

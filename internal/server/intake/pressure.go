@@ -6,13 +6,20 @@ import (
 	"time"
 )
 
+// Backlogs are in bytes of batches, of which a core takes about 25 KB a millisecond.
+//
+// Refusing begins late, because the backlog after a pause clears by itself and callers would rather
+// wait. Once it has begun it keeps the backlog short, because then a longer one would gain nothing.
 const (
-	// maxBacklog is shared by the connections that are behind. It is about 5 ms of work.
-	maxBacklog = 128 << 10
+	// shortBacklog is shared by the connections that are behind.
+	shortBacklog = 128 << 10
 	// minBacklog is the least that a connection is allowed. With less, it does not count as behind.
 	minBacklog = 2 * slice
-	// patience is how long a backlog may stay too long, as after a burst or a pause, before
-	// anything is refused. It is also how long the edge stays strict afterwards.
+	// A backlog is deep at deepFactor times its share, or at maxBacklog.
+	deepFactor = 4
+	maxBacklog = 256 << 10
+	// patience is how long a backlog must stay deep before anything is refused. It is also how long
+	// the edge stays strict afterwards.
 	patience = 100 * time.Millisecond
 )
 
@@ -26,11 +33,12 @@ const (
 	Crowding          // more than its share, among others that are behind
 )
 
-// Pressure judges the request that is about to be served. unread is any backlog that the caller
-// holds besides the connection's own.
-func (c *Conn) Pressure(unread int) Pressure {
-	backlog := int(c.backlog.Load()) + unread
-	if backlog <= minBacklog && !c.excess.standing.Load() {
+// Backlog is how many bytes are known to wait unread.
+func (c *Conn) Backlog() int { return int(c.backlog.Load()) }
+
+// Pressure judges the request that is about to be served, by the backlog behind it.
+func (c *Conn) Pressure(backlog int) Pressure {
+	if backlog <= minBacklog && !c.excess.deep.Load() {
 		return Bearable
 	}
 	return c.listener.crowd.judge(&c.excess, backlog, time.Now())
@@ -38,10 +46,10 @@ func (c *Conn) Pressure(unread int) Pressure {
 
 // excess is what the crowd remembers of one connection.
 type excess struct {
-	standing atomic.Bool // its backlog was too long when last seen
-	since    time.Time   // when that began
-	refused  time.Time   // when it was last more than Bearable
-	counted  time.Time   // the last period in which it was behind
+	deep    atomic.Bool // as its backlog was when last seen
+	since   time.Time   // when that began
+	refused time.Time   // when it was last more than Bearable
+	counted time.Time   // the last period in which it was behind
 }
 
 // crowd counts the connections that are behind, in periods as long as patience.
@@ -53,7 +61,9 @@ type crowd struct {
 	count  int64
 }
 
-func (c *crowd) allowance() int { return max(minBacklog, maxBacklog/int(max(1, c.size.Load()))) }
+func (c *crowd) share() int { return max(minBacklog, shortBacklog/int(max(1, c.size.Load()))) }
+
+func (c *crowd) deepShare() int { return min(deepFactor*c.share(), maxBacklog) }
 
 func (c *crowd) judge(e *excess, backlog int, now time.Time) Pressure {
 	c.mu.Lock()
@@ -71,11 +81,12 @@ func (c *crowd) judge(e *excess, backlog int, now time.Time) Pressure {
 		c.size.Store(max(c.count, c.size.Load()))
 	}
 
-	tooLong := backlog > c.allowance()
-	if wasTooLong := e.standing.Swap(tooLong); !wasTooLong {
+	deep := backlog > c.deepShare()
+	if wasDeep := e.deep.Swap(deep); !wasDeep {
 		e.since = now
 	}
-	if !tooLong || now.Sub(e.since) < patience && now.Sub(e.refused) > patience {
+	strict := now.Sub(e.refused) <= patience || deep && now.Sub(e.since) >= patience
+	if !strict || backlog <= c.share() {
 		return Bearable
 	}
 	e.refused = now

@@ -39,6 +39,8 @@ type conn struct {
 
 	// Only the reader uses these.
 	in       *http2.Framer
+	fields   *hpack.Decoder
+	head     head          // the one being read
 	received int           // bytes that the connection's window has not been given back
 	handlers chan struct{} // a slot for each goroutine, which may outlive a cancelled call
 
@@ -57,8 +59,7 @@ func newConn(ctx context.Context, s *Server, socket net.Conn) *conn {
 	c.in = http2.NewFramer(nil, socket)
 	c.in.SetReuseFrames()
 	c.in.SetMaxReadFrameSize(frameBytes)
-	c.in.MaxHeaderListSize = s.config.MaxHeaderBytes
-	c.in.ReadMetaHeaders = hpack.NewDecoder(tableBytes, nil)
+	c.initHeads()
 	c.output.init(&c.mu)
 	return c
 }
@@ -152,6 +153,9 @@ func (c *conn) read() error {
 		c.heard.Store(true)
 		if err == nil {
 			err = c.take(frame)
+		} else if _, ok := errors.AsType[http2.StreamError](err); ok {
+			// It may have been headers, and without them no later ones can be decoded.
+			err = http2.ConnectionError(http2.ErrCodeProtocol)
 		}
 		if err == nil {
 			continue
@@ -169,8 +173,10 @@ func (c *conn) read() error {
 
 func (c *conn) take(frame http2.Frame) error {
 	switch f := frame.(type) {
-	case *http2.MetaHeadersFrame:
-		return c.open(f)
+	case *http2.HeadersFrame:
+		return c.beginHead(f)
+	case *http2.ContinuationFrame:
+		return c.continueHead(f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.DataFrame:
 		return c.data(f)
 	}

@@ -19,33 +19,11 @@ var (
 	errLongHeaders = status.Error(codes.ResourceExhausted, "the request's headers are too long")
 )
 
-// head is what matters of a request's headers.
-type head struct{ verb, path, contentType, authorization string }
-
-func headOf(f *http2.MetaHeadersFrame) (h head) {
-	for _, field := range f.Fields {
-		switch field.Name {
-		case ":method":
-			h.verb = field.Value
-		case ":path":
-			h.path = field.Value
-		case "content-type":
-			h.contentType = field.Value
-		case "authorization":
-			if h.authorization == "" {
-				h.authorization = field.Value
-			}
-		}
-	}
-	return h
-}
-
 // route finds a request's method, or else its refusal and the HTTP status for that.
-func (s *Server) route(f *http2.MetaHeadersFrame) (method, int, error) {
-	h := headOf(f)
+func (s *Server) route(h *head) (method, int, error) {
 	subtype, isGRPC := strings.CutPrefix(h.contentType, contentType)
 	switch {
-	case f.Truncated:
+	case h.size > s.config.MaxHeaderBytes:
 		return method{}, http.StatusOK, errLongHeaders
 	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
 		return method{}, http.StatusUnsupportedMediaType, errNotGRPC
@@ -60,9 +38,9 @@ func (s *Server) route(f *http2.MetaHeadersFrame) (method, int, error) {
 	return m, http.StatusOK, err
 }
 
-func (c *conn) open(f *http2.MetaHeadersFrame) error {
-	m, httpStatus, refusal := c.server.route(f)
-	call := &Call{conn: c, id: f.StreamID, quick: m.quick, httpStatus: httpStatus, requested: f.StreamEnded()}
+func (c *conn) open(h *head) error {
+	m, httpStatus, refusal := c.server.route(h)
+	call := &Call{conn: c, id: h.id, quick: m.quick, httpStatus: httpStatus, requested: h.last}
 	if refusal == nil && m.handler != nil {
 		select {
 		case c.handlers <- struct{}{}:
@@ -78,7 +56,7 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	case err != nil:
 	case refusal != nil:
 		call.Fail(refusal)
-	case f.StreamEnded():
+	case h.last:
 		call.Fail(errNotOne)
 	}
 	return err
