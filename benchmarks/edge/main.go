@@ -54,6 +54,12 @@ func main() {
 	if binary := os.Getenv(binaryVariable); binary != "" {
 		log.Fatal(becomeEdge(binary))
 	}
+	if orders := os.Getenv(flooderVariable); orders != "" {
+		if err := becomeFlooder(orders); err != nil {
+			log.Fatal(err)
+		}
+		return
+	}
 	debug.SetGCPercent(400) // the generators' own pauses count as latency
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "the headroom program")
