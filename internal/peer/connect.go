@@ -60,37 +60,37 @@ func (t *Transport) accept(l net.Listener) {
 }
 
 func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
-	secure, err := t.handshake(raw, tls.Server, config)
+	c, err := t.handshake(raw, tls.Server, config)
 	if err != nil {
 		return err
 	}
-	id, err := pki.NodeOf(secure.ConnectionState().PeerCertificates[0])
+	id, err := pki.NodeOf(c.tls.ConnectionState().PeerCertificates[0])
 	if err != nil {
 		return err
 	}
 	if t.isRetired(id) {
 		return fmt.Errorf("%s is retired", t.plan.Load().Nodes[id].Name)
 	}
-	t.link(id).adopt(secure)
+	t.link(id).adopt(c)
 	return nil
 }
 
-// pacedConn waits for a turn whenever it has read something, before the work that this causes.
+// pacedConn waits for a turn before each step of a handshake.
 type pacedConn struct {
 	*socket.Conn
-	turns *socket.Turns
+	turns *socket.Turns // nil once the handshake is done
 }
 
 func (c *pacedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if n > 0 {
+	if n > 0 && c.turns != nil {
 		c.turns.Wait()
 	}
 	return n, err
 }
 
 // handshake takes a TCP connection. side is tls.Client or tls.Server.
-func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*tls.Conn, error) {
+func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	quiet, err := socket.Wrap(raw.(*net.TCPConn)) //nolint:forcetypeassert // peers use nothing else
@@ -107,8 +107,8 @@ func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tl
 		return nil, errors.New("it does not speak " + protocol)
 	}
 	tune(quiet, deadAfter)
-	paced.turns = t.traffic
-	return secure, nil
+	paced.turns = nil
+	return &conn{tls: secure, socket: quiet, in: newInbox(secure)}, nil
 }
 
 // tune sets the options that only make failures quicker to see, so it reports no error.
@@ -177,12 +177,13 @@ func (l *link) connect(ctx context.Context, address string) error {
 	}
 	config := l.t.identity.DialConfig(l.peer)
 	config.NextProtos = []string{protocol}
-	secure, err := l.t.handshake(raw, tls.Client, config)
+	c, err := l.t.handshake(raw, tls.Client, config)
 	if err != nil {
 		_ = raw.Close()
 		return err
 	}
-	l.adopt(secure)
+	c.dialled = true
+	l.adopt(c)
 	return nil
 }
 

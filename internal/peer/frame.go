@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
+	"sync"
 
 	"headroom/internal/core/wire"
 )
@@ -128,22 +128,39 @@ func appendFrame(b []byte, s shape, data []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(append(b, byte(s)), uint16(len(data))), data...)
 }
 
-// inbox puts frames together again.
+// inbox puts frames together again. It can go on after its source has given an error.
 type inbox struct {
-	r      *bufio.Reader
-	whole  []byte
+	source io.Reader
+	r      *bufio.Reader // nil while it holds nothing
 	pieces []byte
 }
 
-func newInbox(r io.Reader) *inbox { return &inbox{r: bufio.NewReaderSize(r, 2<<10)} }
+// readers are shared, since few of a node's connections have part of a frame waiting.
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, headerBytes+pieceBytes) }}
+
+func newInbox(r io.Reader) *inbox { return &inbox{source: r} }
 
 // ready reports whether next can return without waiting.
 func (in *inbox) ready() bool {
-	if in.r.Buffered() < headerBytes {
+	if in.r == nil || in.r.Buffered() < headerBytes {
 		return false
 	}
 	header, _ := in.r.Peek(headerBytes)
 	return in.r.Buffered() >= headerBytes+int(binary.BigEndian.Uint16(header[1:]))
+}
+
+func (in *inbox) peek(n int) ([]byte, error) {
+	if in.r == nil {
+		in.r = readers.Get().(*bufio.Reader) //nolint:forcetypeassert // New makes nothing else
+		in.r.Reset(in.source)
+	}
+	b, err := in.r.Peek(n)
+	if err != nil && len(b) == 0 {
+		in.r.Reset(nil)
+		readers.Put(in.r)
+		in.r = nil
+	}
+	return b, err
 }
 
 var errBadFrame = errors.New("malformed frame")
@@ -151,8 +168,7 @@ var errBadFrame = errors.New("malformed frame")
 // next reads one frame, and returns the body that it completes, if any. The body is valid
 // until the next call.
 func (in *inbox) next() ([]byte, error) {
-	in.whole = keepIfSmall(in.whole)
-	header, err := in.r.Peek(headerBytes)
+	header, err := in.peek(headerBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -160,27 +176,23 @@ func (in *inbox) next() ([]byte, error) {
 	if s < shapeWhole || s > shapeLastPiece || size == 0 || size > pieceBytes {
 		return nil, errBadFrame
 	}
-	_, _ = in.r.Discard(headerBytes)
-	into := &in.pieces
-	switch {
-	case s == shapeWhole:
-		into = &in.whole
-	case s == shapeFirstPiece:
-		in.pieces = nil
-	case in.pieces == nil:
-		return nil, errBadFrame
-	}
-	have := len(*into)
-	if have+size > maxBody {
-		return nil, errBadFrame
-	}
-	*into = slices.Grow(*into, size)[:have+size]
-	if _, err := io.ReadFull(in.r, (*into)[have:]); err != nil || s == shapeFirstPiece || s == shapePiece {
+	frame, err := in.peek(headerBytes + size)
+	if err != nil {
 		return nil, err
 	}
-	body := *into
-	if s == shapeLastPiece {
+	_, _ = in.r.Discard(len(frame))
+	switch {
+	case s == shapeWhole:
+		return frame[headerBytes:], nil
+	case s == shapeFirstPiece:
 		in.pieces = nil
+	case in.pieces == nil || len(in.pieces)+size > maxBody:
+		return nil, errBadFrame
 	}
+	if in.pieces = append(in.pieces, frame[headerBytes:]...); s != shapeLastPiece {
+		return nil, nil
+	}
+	body := in.pieces
+	in.pieces = nil
 	return body, nil
 }

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"headroom/internal/socket"
 )
 
 // bodies reads a stream to its end.
@@ -94,6 +96,40 @@ func TestOutboxIsBounded(t *testing.T) {
 	}
 	if limit := expressLimit + bulkLimit; held < limit/2 || held > limit+101_000 {
 		t.Errorf("held %d bytes, with a limit of %d", held, limit)
+	}
+}
+
+// stutter gives a byte at a time, with an error before each.
+type stutter struct {
+	io.Reader
+	ready bool
+}
+
+func (s *stutter) Read(b []byte) (int, error) {
+	if s.ready = !s.ready; s.ready {
+		return 0, socket.ErrDrained
+	}
+	return s.Reader.Read(b[:1])
+}
+
+func TestAnInboxGoesOnWhereItRanDry(t *testing.T) {
+	want := [][]byte{[]byte("small"), bytes.Repeat([]byte("large"), pieceBytes/2)}
+	var out outbox
+	for _, body := range want {
+		out.put(parcel{0, bytes.Clone(body)})
+	}
+	var got [][]byte
+	for in := newInbox(&stutter{Reader: bytes.NewReader(drain(&out, nil))}); len(got) < len(want); {
+		body, err := in.next()
+		if err != nil && !errors.Is(err, socket.ErrDrained) {
+			t.Fatal(err)
+		}
+		if body != nil {
+			got = append(got, bytes.Clone(body))
+		}
+	}
+	if !slices.EqualFunc(got, want, bytes.Equal) {
+		t.Fatal("the bodies were changed")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/socket"
 )
 
 const (
@@ -28,12 +30,28 @@ var errHungUp = errors.New("the connection was lost")
 
 // conn is an authenticated connection. Both ends send on it.
 type conn struct {
-	tls  *tls.Conn
-	used atomic.Bool // since the last sweep
+	tls     *tls.Conn
+	socket  *socket.Conn
+	dialled bool        // by this end
+	used    atomic.Bool // since the last sweep
+	writing sync.Mutex  // held from when the pump picks it until the write is done
+
+	// Only its reader uses these.
+	in    *inbox
+	batch []wire.Message
 }
 
 // close does not wait to say goodbye, as tls.Conn.Close would.
-func (c *conn) close() { _ = c.tls.NetConn().Close() }
+func (c *conn) close() { _ = c.socket.Close() }
+
+// afterWrite is for a connection that the pump will not pick again.
+func (c *conn) afterWrite(f func()) {
+	go func() {
+		c.writing.Lock()
+		defer c.writing.Unlock()
+		f()
+	}()
+}
 
 // link is all that concerns one other node.
 type link struct {
@@ -70,7 +88,7 @@ func (l *link) send(p parcel) bool {
 // pump writes until the outbox is empty. What is queued during one write shares the next.
 func (l *link) pump() {
 	waitingSince := time.Now()
-	l.t.traffic.Wait()
+	l.t.writes.Wait()
 	for {
 		l.mu.Lock()
 		if l.t.ctx.Err() != nil || !l.t.canReach(l.peer) || len(l.conns) == 0 && time.Since(waitingSince) > staleAfter {
@@ -91,10 +109,12 @@ func (l *link) pump() {
 			l.lastConn, l.out.offset = c, 0 // the pieces sent so far went another way
 		}
 		data := l.out.take(l.buffer)
+		c.writing.Lock()
 		l.mu.Unlock()
 
 		c.used.Store(true)
-		if _, err := c.tls.Write(data); err != nil {
+		_, err := c.tls.Write(data)
+		if c.writing.Unlock(); err != nil {
 			l.drop(c)
 		}
 		l.buffer, waitingSince = data[:0], time.Now()
@@ -110,8 +130,7 @@ func (l *link) discard() {
 }
 
 // adopt starts to use a connection whose handshake is done.
-func (l *link) adopt(secure *tls.Conn) {
-	c := &conn{tls: secure}
+func (l *link) adopt(c *conn) {
 	c.used.Store(true)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -124,6 +143,7 @@ func (l *link) adopt(secure *tls.Conn) {
 		l.conns = slices.Delete(l.conns, 0, 1)
 	}
 	l.conns = append(l.conns, c)
+	l.dropTwin()
 	select {
 	case l.connected <- struct{}{}:
 	default:
@@ -131,11 +151,28 @@ func (l *link) adopt(secure *tls.Conn) {
 	if l.down.Swap(false) {
 		l.t.log.Info("reached a peer again", "peer", l.t.plan.Load().Nodes[l.peer].Name)
 	}
-	go l.read(c)
+	go l.watch(c)
+}
+
+// dropTwin ends one connection if both nodes have dialled, as they do when a leader is new. The
+// node with the higher id gives up its own, and reads it until the other has closed it too.
+// The caller holds l.mu.
+func (l *link) dropTwin() {
+	own := slices.IndexFunc(l.conns, func(c *conn) bool { return c.dialled })
+	if own < 0 || l.t.identity.Node() < l.peer || !slices.ContainsFunc(l.conns, func(c *conn) bool { return !c.dialled }) {
+		return
+	}
+	c := l.conns[own]
+	l.conns = slices.Delete(l.conns, own, own+1)
+	c.afterWrite(func() { _ = c.tls.CloseWrite() }) // if it fails, so does the reading
 }
 
 func (l *link) drop(c *conn) {
 	c.close()
+	l.forget(c)
+}
+
+func (l *link) forget(c *conn) {
 	l.mu.Lock()
 	l.conns = slices.DeleteFunc(l.conns, func(other *conn) bool { return other == c })
 	last := len(l.conns) == 0
@@ -145,24 +182,21 @@ func (l *link) drop(c *conn) {
 	}
 }
 
-// disconnect closes every connection. Their readers then drop them.
-func (l *link) disconnect() {
+// dropIf closes the connections that meet a condition.
+func (l *link) dropIf(condition func(*conn) bool) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, c := range l.conns {
-		c.close()
-	}
-}
-
-func (l *link) closeIdle() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, c := range l.conns {
-		if !c.used.Swap(false) {
-			c.close()
+	conns := slices.Clone(l.conns)
+	l.mu.Unlock()
+	for _, c := range conns {
+		if condition(c) {
+			l.drop(c)
 		}
 	}
 }
+
+func (l *link) disconnect() { l.dropIf(func(*conn) bool { return true }) }
+
+func (l *link) closeIdle() { l.dropIf(func(c *conn) bool { return !c.used.Swap(false) }) }
 
 func (l *link) connections() int {
 	l.mu.Lock()
@@ -170,32 +204,44 @@ func (l *link) connections() int {
 	return len(l.conns)
 }
 
-func (l *link) read(c *conn) {
-	defer l.drop(c)
+func (l *link) watch(c *conn) {
 	select {
 	case <-l.t.started:
-	case <-l.t.ctx.Done():
-		return
-	}
-	in := newInbox(c.tls)
-	var batch []wire.Message
-	for {
-		body, err := in.next()
-		c.used.Store(true)
-		if body != nil && l.t.canReach(l.peer) {
-			batch, err = l.open(body, batch)
-		}
-		if len(batch) > 0 && (err != nil || len(batch) == maxBatch || !in.ready()) {
-			l.t.handler.Receive(l.peer, batch)
-			clear(batch)
-			batch = batch[:0]
-		}
-		if errors.Is(err, errBadFrame) {
-			l.t.refuse(c.tls, fmt.Errorf("node %d: %w", l.peer, err))
-		}
-		if err != nil {
+		if l.t.reads.Watch(c.socket, func() { l.read(c) }) == nil {
 			return
 		}
+	case <-l.t.ctx.Done():
+	}
+	l.drop(c)
+}
+
+// read hands on all that has arrived.
+func (l *link) read(c *conn) {
+	var err error
+	for err == nil {
+		var body []byte
+		body, err = c.in.next()
+		c.used.Store(true)
+		if body != nil && l.t.canReach(l.peer) {
+			c.batch, err = l.open(body, c.batch)
+		}
+		if len(c.batch) > 0 && (err != nil || len(c.batch) == maxBatch || !c.in.ready()) {
+			l.t.handler.Receive(l.peer, c.batch)
+			clear(c.batch)
+			c.batch = c.batch[:0]
+		}
+	}
+	switch {
+	case errors.Is(err, socket.ErrDrained):
+	case errors.Is(err, io.EOF): // the other end may still be reading
+		l.forget(c)
+		c.socket.Unwatch()
+		c.afterWrite(c.close)
+	case errors.Is(err, errBadFrame):
+		l.t.refuse(c.tls, fmt.Errorf("node %d: %w", l.peer, err))
+		fallthrough
+	default:
+		l.drop(c)
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	// sweepEvery is how long a connection may carry nothing before it is closed, at the least.
 	sweepEvery = time.Minute
 
-	// trafficAtOnce reads and writes take about as long as one step of a handshake: 200 µs.
+	// trafficAtOnce reads or writes take about as long as one step of a handshake: 200 µs.
 	trafficAtOnce = 8
 )
 
@@ -38,6 +38,7 @@ type Config struct {
 // Handler takes what arrives. Its methods are called from many goroutines.
 type Handler interface {
 	// Receive takes the messages that arrived together. The slice is reused afterwards.
+	// Other nodes' messages may wait until it returns.
 	Receive(from unit.NodeID, batch []wire.Message)
 
 	// ServePeer answers another node's Call.
@@ -63,7 +64,8 @@ type Transport struct {
 
 	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
 	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
-	traffic, handshakes *socket.Turns
+	writes, handshakes *socket.Turns
+	reads              *socket.Watcher
 
 	plan    atomic.Pointer[plan.Plan]
 	blocked atomic.Pointer[map[unit.NodeID]bool]
@@ -80,11 +82,14 @@ type Transport struct {
 func New(c Config) (*Transport, error) {
 	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
 	var err error
-	if t.traffic, err = socket.NewTurns(trafficAtOnce); err != nil {
+	if t.writes, err = socket.NewTurns(trafficAtOnce); err != nil {
 		return nil, err
 	}
 	if t.handshakes, err = socket.NewTurns(1); err != nil {
-		return nil, errors.Join(err, t.traffic.Close())
+		return nil, errors.Join(err, t.writes.Close())
+	}
+	if t.reads, err = socket.NewWatcher(trafficAtOnce); err != nil {
+		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close())
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.plan.Store(c.Plan)
@@ -107,7 +112,7 @@ func (t *Transport) Close() {
 	for _, l := range t.allLinks() {
 		l.disconnect()
 	}
-	_, _ = t.traffic.Close(), t.handshakes.Close()
+	_ = errors.Join(t.writes.Close(), t.handshakes.Close(), t.reads.Close())
 }
 
 // Send queues a message for another node, or drops it if too much is queued already.

@@ -234,6 +234,31 @@ func TestOtherProtocolsAreTurnedAway(t *testing.T) {
 	}
 }
 
+func TestNodesThatDialEachOtherKeepOneConnection(t *testing.T) {
+	for range 20 {
+		c := newCluster(t, 2)
+		const each = 300
+		for from, n := range c.nodes {
+			go func() {
+				for range each {
+					n.Send(unit.NodeID(1-from), &wire.Ping{})
+					time.Sleep(10 * time.Microsecond)
+				}
+			}()
+		}
+		for _, n := range c.nodes {
+			for range each {
+				<-n.arrivals
+			}
+		}
+		for _, n := range c.nodes {
+			for n.Traffic().Connections != 1 {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
+}
+
 func TestIdleConnectionsAreClosedAndRedialled(t *testing.T) {
 	c := newCluster(t, 2)
 	reach(c.nodes[0], 1, c.nodes[1])

@@ -87,6 +87,9 @@ func (i *Identity) certificate() *tls.Certificate {
 	return next
 }
 
+// Node is whose identity this is.
+func (i *Identity) Node() unit.NodeID { return i.id }
+
 // Expires returns when the certificate now in use runs out.
 func (i *Identity) Expires() time.Time { return i.certificate().Leaf.NotAfter }
 

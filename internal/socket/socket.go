@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -16,7 +17,26 @@ type Conn struct {
 	net.Conn
 	raw     syscall.RawConn
 	in, out transfer
+
+	// Once a Watcher has it, a read never waits.
+	watched   bool
+	allowance int // bytes that may still be read in this visit
+	unwatched atomic.Bool
+	leave     atomic.Pointer[func()]
 }
+
+// visitBytes is how much a watched connection may read before the others get a turn.
+const visitBytes = 32 << 10
+
+// ErrDrained says that a watched connection has no more to read for now. It is a temporary
+// net.Error, after which crypto/tls goes on where it left off, as it does after a deadline.
+var ErrDrained net.Error = drained{}
+
+type drained struct{}
+
+func (drained) Error() string   { return "nothing more to read for now" }
+func (drained) Timeout() bool   { return true }
+func (drained) Temporary() bool { return true }
 
 // transfer is one direction's call in progress. It lives in the Conn so that a call allocates nothing.
 type transfer struct {
@@ -25,13 +45,14 @@ type transfer struct {
 	data    []byte
 	done    int
 	err     error
+	empty   bool // the last read found nothing
 }
 
 // Wrap takes over a connection from package net.
 func Wrap(inner *net.TCPConn) (*Conn, error) {
 	raw, err := inner.SyscallConn()
 	c := &Conn{Conn: inner, raw: raw}
-	c.in.attempt, c.out.attempt = c.in.read, c.out.write
+	c.in.attempt, c.out.attempt = c.read, c.out.write
 	return c, err
 }
 
@@ -39,11 +60,34 @@ func Wrap(inner *net.TCPConn) (*Conn, error) {
 func (c *Conn) Control(f func(fd uintptr)) error { return c.raw.Control(f) }
 
 func (c *Conn) Read(b []byte) (int, error) {
-	n, err := c.run(&c.in, "read", c.raw.Read, b)
-	if n == 0 && err == nil && len(b) > 0 {
-		err = io.EOF
+	if c.watched && c.allowance <= 0 {
+		return 0, ErrDrained
 	}
-	return n, err
+	n, err := c.run(&c.in, "read", c.raw.Read, b)
+	if c.allowance -= n; n < len(b) {
+		c.allowance = 0 // the watcher will see if more has come
+	}
+	switch {
+	case n > 0 || err != nil || len(b) == 0:
+		return n, err
+	case c.in.empty:
+		return 0, ErrDrained
+	}
+	return 0, io.EOF
+}
+
+// Unwatch ends the watching, if there is any. The connection is not to be read again.
+func (c *Conn) Unwatch() {
+	c.unwatched.Store(true)
+	if leave := c.leave.Swap(nil); leave != nil {
+		(*leave)()
+	}
+}
+
+// Close also ends the watching.
+func (c *Conn) Close() error {
+	c.Unwatch()
+	return c.Conn.Close()
 }
 
 func (c *Conn) Write(b []byte) (int, error) { return c.run(&c.out, "write", c.raw.Write, b) }
@@ -59,7 +103,10 @@ func (c *Conn) run(t *transfer, op string, until func(func(uintptr) bool) error,
 	return t.done, err
 }
 
-func (t *transfer) read(fd uintptr) bool { return t.note(Read(fd, t.data)) }
+func (c *Conn) read(fd uintptr) bool {
+	c.in.empty = !c.in.note(Read(fd, c.in.data))
+	return !c.in.empty || c.watched
+}
 
 func (t *transfer) write(fd uintptr) bool {
 	for t.done < len(t.data) && t.err == nil {
