@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -21,11 +23,20 @@ type Trial struct {
 	script func(*stage)
 }
 
-// Run plays the trial in dir, which it makes, and returns the record.
+// A collection of the load's heap slows it for a tenth of a second or more, which would count as the
+// edges' latency. So garbage is collected a while after each repair, in time that is not settled.
+const (
+	collectAfter = time.Second
+	heapLimit    = 2 << 30
+)
+
+// Run plays the trial in dir, which it makes, and returns the record. It wants the process to itself.
 func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*history.Record, error) {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
 	}
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(heapLimit)
 	network := traffic.NewNetwork(1)
 	network.MaxTTL = max(network.MaxTTL, t.maxTTL)
 	c, err := startCluster(ctx, binary, dir, network)
@@ -99,6 +110,7 @@ func (s *stage) record(f history.Fault, harm, meanwhile, repair func()) {
 	repair()
 	f.Ended = s.Now()
 	s.NoteFault(f)
+	time.AfterFunc(collectAfter, runtime.GC)
 }
 
 func (s *stage) kill(target string, seconds float64) {
