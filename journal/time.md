@@ -51,6 +51,19 @@ which left it about 107 ms slow. That is within the tolerance, so the node gave 
 showed a reservation just past its expiry. The simulator allows 250 ms and saw nothing. A tie now goes to the wall clock only if it
 has merely drifted, or is the closer to the peers.
 
+## A frozen node that did not believe its peer
+
+The simulator excused a node with both clocks stopped for as long as its wall clock was behind. The guarantee excuses it only until a peer
+answers. With the checker made as strict, 3,000 ordinary seeds still passed. With that fault made the commonest, 55 of 2,500 failed.
+
+A node forgot its peers' old agreement only when one *changed* its word. A peer that it had not heard for 10 s had no word to change, so
+the others' samples from before the freeze outvoted it until one of them answered too or they aged out. Now any new dispute does it. Only the agreeing samples are dropped: were all dropped, as before,
+two disputing peers would each wipe out the other's vote.
+
+Three of the 2,500 still failed, on replies to pings that the node had since withdrawn by changing its nonce. A sure peer's time is a lower bound whenever it was
+sent, so the node could use those. We did not: each use changes the nonce again and so makes more such replies. The checker counts only replies to the present
+question, and 5,000 such seeds then passed.
+
 ## Wrong guess
 
 `Now` was refreshed only when the clocks were read. A cluster of one adopts its wall clock when it learns that it has no peers, so for
