@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 	"headroom/internal/metrics"
 )
 
@@ -54,4 +55,33 @@ func FuzzBatchDecoder(f *testing.F) {
 			t.Fatalf("decoded %v with %q; want %v with %q", got.requests, g.results, want.requests, w.results)
 		}
 	})
+}
+
+func TestAnExcessIsShedButItsReleasesAreServed(t *testing.T) {
+	_, node := newServer(t, Config{})
+	a := &admission{backend: node, calls: metrics.New(node, node.Traffic, time.Now).Calls}
+	get := &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: "c"}}}
+	b := a.board(true)
+	for _, ops := range [][]*v1.Operation{{reserveOp("a"), releaseOp("b")}, {}, {get, releaseOp("d")}} {
+		if err := b.decode(must(proto.Marshal(&v1.BatchRequest{Operations: ops}))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// A batch that fails must leave nothing on board, though those before it go.
+	if b.decode(append(must(proto.Marshal(&v1.BatchRequest{Operations: []*v1.Operation{releaseOp("e")}})), 0xff)) == nil {
+		t.Error("a torn batch was taken")
+	}
+	c := b.convoy
+	b.launch()
+	if err := c.wait(t.Context()); err != nil || len(c.batches) != 3 {
+		t.Fatalf("%d batches: %v", len(c.batches), err)
+	}
+	for i, want := range [][]*v1.Result{{shedResult, released}, {}, {shedResult, released}} {
+		if got := must(c.batches[i].message()); !proto.Equal(got, &v1.BatchResponse{Results: want}) {
+			t.Errorf("batch %d got %v", i, got)
+		}
+	}
+	if want := []call.Request{{Op: call.Release, ID: "b"}, {Op: call.Release, ID: "d"}}; !reflect.DeepEqual(node.seen, want) {
+		t.Errorf("the edge was given %+v", node.seen)
+	}
 }

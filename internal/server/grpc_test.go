@@ -17,6 +17,8 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 func must[T any](value T, err error) T {
@@ -164,4 +166,21 @@ func TestMetricsAreAllOursAndQuoteNoRequest(t *testing.T) {
 			t.Errorf("no %s", want)
 		}
 	}
+}
+
+// The two protocols encode a page in different ways.
+func TestAPageIsTheSameInGRPCAndJSON(t *testing.T) {
+	f := start(t, Config{})
+	f.node.answerWith(func(call.Request) call.Answer {
+		return call.Answer{Outcome: call.OK, Page: &call.Page{Next: 7, Incomplete: true, Reservations: []call.Reservation{
+			{ID: "a", Path: "iptv", Links: []string{"x", "y"}, Rate: 5, Expires: unit.TimeOf(expiry) + 1, Unconfirmed: true},
+			{ID: "b", Links: []string{"z"}, Rate: 6, Expires: unit.TimeOf(expiry)},
+		}}}
+	})
+	page := must(f.client(client.Options{}).Admission.List(t.Context(), &v1.ListRequest{}))
+	if len(page.Reservations) != 2 {
+		t.Errorf("got %v", page)
+	}
+	_, body := f.post("List", "")
+	sameJSON(t, string(must(jsonCodec("json").Marshal(page))), body)
 }

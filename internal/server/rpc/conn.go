@@ -60,7 +60,7 @@ func newConn(ctx context.Context, s *Server, socket net.Conn) *conn {
 	c.in.SetReuseFrames()
 	c.in.SetMaxReadFrameSize(frameBytes)
 	c.initHeads()
-	c.output.init(&c.mu)
+	c.initOutput(&c.mu)
 	return c
 }
 

@@ -45,7 +45,7 @@ type output struct {
 	starved        list.List // of calls that wait for peerWindow
 }
 
-func (o *output) init(mu *sync.Mutex) {
+func (o *output) initOutput(mu *sync.Mutex) {
 	o.out, o.headers = http2.NewFramer(o, nil), hpack.NewEncoder(&o.block)
 	o.work.L, o.room.L = mu, mu
 	o.peerWindow, o.peerCallWindow = initialWindow, initialWindow
