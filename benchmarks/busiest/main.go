@@ -53,7 +53,7 @@ func main() {
 	flag.IntVar(&o.core, "core", 0, "the real edge's core")
 	flag.IntVar(&o.clientCore, "client-core", -1, "its load generator's core (default: the same)")
 	flag.IntVar(&o.shards, "threads", 4, "threads for the rest of the fleet; run this program under taskset, away from those cores")
-	flag.IntVar(&o.port, "port", 21000, "the first of edges+1 free ports")
+	flag.IntVar(&o.port, "port", 9000, "the first of edges+1 free ports")
 	flag.StringVar(&o.dir, "dir", "", "a folder on the disk to use (default: the temporary one)")
 	flag.StringVar(&o.binary, "binary", "", "a headroom program for the real edge (default: this tree's code)")
 	flag.StringVar(&o.profiler, "pprof", "", "serve the real edge's profiles and traces at this address; not with -binary")

@@ -88,13 +88,13 @@ func (r *realEdge) measure(zero time.Time, length time.Duration) error {
 	after, err2 := usageOf(r.edge.Process.Pid)
 	_, err3 := io.Copy(os.Stdout, r.fromClient)
 	rate := func(a, b uint64) float64 { return float64(a-b) / length.Seconds() }
-	fmt.Printf("edge: %.1f%% of a core; %.0f MiB at most; a second: %.0f context switches, %.0f reads, %.0f writes\n",
-		rate(after.nanos, before.nanos)/1e7, float64(after.peak)/(1<<20),
+	fmt.Printf("edge: %.1f%% of a core; %.0f MiB, and %.0f at most; a second: %.0f context switches, %.0f reads, %.0f writes\n",
+		rate(after.nanos, before.nanos)/1e7, float64(after.memory)/(1<<20), float64(after.peak)/(1<<20),
 		rate(after.switches, before.switches), rate(after.reads, before.reads), rate(after.writes, before.writes))
 	return errors.Join(err1, err2, err3)
 }
 
-type usage struct{ nanos, switches, reads, writes, peak uint64 }
+type usage struct{ nanos, switches, reads, writes, memory, peak uint64 }
 
 func usageOf(pid int) (u usage, err error) {
 	p, err := procfs.NewProc(pid)
@@ -109,7 +109,7 @@ func usageOf(pid int) (u usage, err error) {
 			u.nanos, u.switches = u.nanos+s.RunningNanoseconds, u.switches+s.RunTimeslices
 		}
 	}
-	u.peak, u.reads, u.writes = status.VmHWM, calls.SyscR, calls.SyscW
+	u.memory, u.peak, u.reads, u.writes = status.VmRSS, status.VmHWM, calls.SyscR, calls.SyscW
 	return u, errors.Join(err1, err2, err3)
 }
 

@@ -47,6 +47,7 @@ func (t *Transport) accept(l net.Listener) {
 			t.complain("cannot accept peers", "error", err)
 			continue
 		}
+		t.handshakes.Wait() // behind those under way, so that few are at once
 		go func() {
 			defer func() { <-slots }()
 			if err := t.welcome(raw, config); err != nil {
@@ -60,7 +61,7 @@ func (t *Transport) accept(l net.Listener) {
 }
 
 func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
-	c, err := t.handshake(raw, tls.Server, config)
+	c, err := t.handshake(raw, tls.Server, config, t.handshakes)
 	if err != nil {
 		return err
 	}
@@ -89,15 +90,15 @@ func (c *pacedConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// handshake takes a TCP connection. side is tls.Client or tls.Server.
-func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
+// handshake takes a TCP connection. side is tls.Client or tls.Server. turns may be nil.
+func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, turns *socket.Turns) (*conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	quiet, err := socket.Wrap(raw.(*net.TCPConn)) //nolint:forcetypeassert // peers use nothing else
 	if err != nil {
 		return nil, err
 	}
-	paced := &pacedConn{quiet, t.handshakes}
+	paced := &pacedConn{quiet, turns}
 	secure := side(paced, config)
 	tune(quiet, deadInHandshake)
 	if err := secure.HandshakeContext(ctx); err != nil {
@@ -139,6 +140,9 @@ func (l *link) dial() {
 		return
 	case <-time.After(l.dialPause - time.Since(l.lastDial)):
 	}
+	if l.awaitTurn(); l.connections() > 0 {
+		return
+	}
 	l.lastDial, l.dialPause = time.Now(), min(max(2*l.dialPause, firstRedial), redialEvery)
 
 	nodes := l.t.plan.Load().Nodes
@@ -164,20 +168,33 @@ func (l *link) dial() {
 	}
 }
 
+// awaitTurn holds back a new dial. Only one stands in the queue at a time, so the handshakes under
+// way finish first, and few hold memory at once.
+func (l *link) awaitTurn() {
+	if !l.raft.Load() {
+		l.t.nextDial <- struct{}{}
+		l.t.handshakes.Wait()
+		<-l.t.nextDial
+	}
+}
+
 // connect heeds ctx only until the handshake begins. The other end may start to use a connection before
 // this end has finished the handshake, so one that has begun is seen through.
 func (l *link) connect(ctx context.Context, address string) error {
-	l.t.handshakes.Wait()
 	raw, err := dialEagerly(ctx, address)
 	if err != nil {
 		return err
 	}
-	if l.t.handshakes.Wait(); ctx.Err() != nil {
+	if l.awaitTurn(); ctx.Err() != nil {
 		return errors.Join(ctx.Err(), raw.Close())
 	}
 	config := l.t.identity.DialConfig(l.peer)
 	config.NextProtos = []string{protocol}
-	c, err := l.t.handshake(raw, tls.Client, config)
+	turns := l.t.handshakes
+	if l.raft.Load() {
+		turns = nil
+	}
+	c, err := l.t.handshake(raw, tls.Client, config, turns)
 	if err != nil {
 		_ = raw.Close()
 		return err

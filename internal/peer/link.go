@@ -60,6 +60,11 @@ type link struct {
 	connected chan struct{} // signalled when conns gains one
 	down      atomic.Bool   // a dial has failed since then
 
+	// raft is set once the two nodes have talked as replicas. Followers are silent to each other until
+	// an election, which is just when a dead leader's edges all call on them. So their connection is
+	// kept, and if it must be made, that waits for no turn.
+	raft atomic.Bool
+
 	mu      sync.Mutex
 	conns   []*conn // the last, which is the newest, is sent on
 	out     outbox
@@ -73,6 +78,9 @@ type link struct {
 }
 
 func (l *link) send(p parcel) bool {
+	if p.class == class(wire.ClassRaft) {
+		l.raft.Store(true)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.out.put(p) {
@@ -196,7 +204,11 @@ func (l *link) dropIf(condition func(*conn) bool) {
 
 func (l *link) disconnect() { l.dropIf(func(*conn) bool { return true }) }
 
-func (l *link) closeIdle() { l.dropIf(func(c *conn) bool { return !c.used.Swap(false) }) }
+func (l *link) closeIdle() {
+	if !l.raft.Load() {
+		l.dropIf(func(c *conn) bool { return !c.used.Swap(false) })
+	}
+}
 
 func (l *link) connections() int {
 	l.mu.Lock()

@@ -65,6 +65,7 @@ type Transport struct {
 	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
 	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
 	writes, handshakes *socket.Turns
+	nextDial           chan struct{} // a lock that is granted in order
 	reads              *socket.Watcher
 
 	plan    atomic.Pointer[plan.Plan]
@@ -80,7 +81,7 @@ type Transport struct {
 
 // New makes a transport. It can send at once, and receives from Start on.
 func New(c Config) (*Transport, error) {
-	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
+	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), nextDial: make(chan struct{}, 1), links: map[unit.NodeID]*link{}}
 	var err error
 	if t.writes, err = socket.NewTurns(trafficAtOnce); err != nil {
 		return nil, err

@@ -259,6 +259,21 @@ func TestNodesThatDialEachOtherKeepOneConnection(t *testing.T) {
 	}
 }
 
+func TestReplicasKeepAnIdleConnection(t *testing.T) {
+	c := newCluster(t, 2)
+	for from, n := range c.nodes {
+		n.Send(unit.NodeID(1-from), &wire.RaftSurvey{})
+		<-c.nodes[1-from].arrivals
+	}
+	for from, n := range c.nodes {
+		l := n.link(unit.NodeID(1 - from))
+		l.closeIdle()
+		if l.closeIdle(); l.connections() == 0 {
+			t.Fatalf("node %d hung up", from)
+		}
+	}
+}
+
 func TestIdleConnectionsAreClosedAndRedialled(t *testing.T) {
 	c := newCluster(t, 2)
 	reach(c.nodes[0], 1, c.nodes[1])
