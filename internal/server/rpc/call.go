@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"container/list"
 	"context"
-	"net/url"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -129,19 +129,31 @@ func (c *Call) writeStatus() {
 	}
 	fields = append(fields, "grpc-status", strconv.Itoa(int(s.Code())))
 	if s.Code() != codes.OK {
-		fields = append(fields, "grpc-message", c.conn.escape(s.Message()))
+		fields = append(fields, "grpc-message", escape(s.Message()))
 	}
 	c.conn.writeHeaders(c.id, true, fields...)
 }
 
-// escape percent-encodes a status message. It remembers the last, which an overloaded edge repeats.
-func (o *output) escape(message string) string {
-	if message != o.lastMessage {
-		text := strings.ToValidUTF8(message[:min(len(message), maxStatusBytes)], "?")
-		o.lastMessage, o.lastEscaped = message, url.PathEscape(text)
+// escape percent-encodes a status message, and no more of it than gRPC demands: Node's client
+// leaves escaped punctuation as it is.
+func escape(message string) string {
+	message = strings.ToValidUTF8(message[:min(len(message), maxStatusBytes)], "?")
+	message = strings.Trim(message, " ") // HTTP/2 forbids it at either end of a value
+	if !strings.ContainsFunc(message, needsEscape) {
+		return message
 	}
-	return o.lastEscaped
+	var escaped []byte
+	for _, b := range []byte(message) {
+		if needsEscape(rune(b)) {
+			escaped = fmt.Appendf(escaped, "%%%02X", b)
+		} else {
+			escaped = append(escaped, b)
+		}
+	}
+	return string(escaped)
 }
+
+func needsEscape(r rune) bool { return r < ' ' || r > '~' || r == '%' }
 
 // forget ends a call without a word to the client.
 func (c *Call) forget() {

@@ -32,8 +32,6 @@ type output struct {
 	headers *hpack.Encoder
 	block   bytes.Buffer // where headers writes
 
-	lastMessage, lastEscaped string
-
 	unsent *bytes.Buffer
 	full   atomic.Bool
 	closed bool

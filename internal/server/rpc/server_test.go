@@ -69,7 +69,7 @@ func TestStreamKeepsItsOrder(t *testing.T) {
 
 func TestErrorsReachTheCaller(t *testing.T) {
 	c := newFixture(t).client()
-	const awkward = "100% \"naïve\"\r\n a/b + c "
+	const awkward = "100% \"naïve\"\r\n a/b + c;"
 	for _, test := range []struct {
 		method, request, token string
 		code                   codes.Code
@@ -121,5 +121,11 @@ func TestHandlersEndWithTheirConnection(t *testing.T) {
 	<-stream.Context().Done()
 	if err := stream.SendMsg(new(text)); status.Code(err) != codes.Canceled {
 		t.Errorf("the handler got %v", err)
+	}
+}
+
+func TestPunctuationIsNotEscaped(t *testing.T) {
+	if got := escape("a; b/c, 5% é\n "); got != "a; b/c, 5%25 %C3%A9%0A" {
+		t.Errorf("got %q", got)
 	}
 }
