@@ -130,4 +130,30 @@ the steps left the clock off was not measured in it, so the unit test is the fir
 
 `audit local` was then repeated once on 202fcb7, the last change to the product, also by the author of the core: exit 3. Every answer was right. It
 counted 12 false rejects in 137,241 settled requests, over the limit in two trials. The p99 was 3.0 ms in `quiet`, 8, 33 and 739 ms in the three other
-trials that were judged, and 10 to 677 ms in the four that were not. The stalls of some 700 ms are unexplained.
+trials that were judged, and 10 to 677 ms in the four that were not.
+
+## The stalls were the audit's own
+
+The records of that run still existed, and settled it without a new one.
+
+- In `outages` and `random-2` the load *sent* its requests up to 870 and 880 ms late, to all nine edges at once. No sync beside the data took over 60 ms.
+- Each stall began within 0.2 s of the moment at which another trial ended, and hit the other trials that were running too.
+- All trials shared one process, and an ending trial joins its 290,000 calls into one slice. Timed in a copy, that took 169 and 851 ms. The likely
+  mechanism, which we did not trace, is that the copy cannot be preempted and the collector waits for it.
+- All 12 false rejects were `QUOTA_ON_ITS_WAY` within a second of a stall's end, when 0.9 s of demand arrived at once. That is not steady demand.
+
+So each trial now has its own process. That left a p99 of 13.2 ms in one trial on a RAM disk and four cores, with 3.7 ms of the load's own delay. With the load's collector off it was
+4.1 and 1.3 ms: its marking took 50 to 300 ms every second or two. It now collects one second after each repair, which is never settled time. No limit, load, fault or seed changed.
+
+## Closing gaps
+
+The list of what the audit does not check was compared with the promises and the manual, and six things were added: see `stale-vote`, the `votes` and `strains` trials, and
+the checks of restored reservations, links and horizons.
+
+- **`stale-vote`.** That an old disk does not vote had been checked only by its effects, which need the lost commits to matter. Now three of five voters are left alone, two behind and one spoilt, and
+  any leader among them fails. A build with the survey removed had one after 0.2 s.
+- **It found a bug at once**, though not that one: a fence came back 5.7 s late, with 442 false rejects. A reading of the stopwatch that was in the log but uncommitted was dated when it was *applied*, so any
+  cut or pause of a steward's majority was added to the wait. The fix after the second reading had covered only entries found on disk. Entries are now dated from their arrival, and the same trial then had no false reject.
+- **Reviewing that fix found a worse one**, which no check had seen: the date came from a clock that leaves out pauses, so a replica that had been paused led with a stopwatch that was *fast*. The wall clock still guarded each reclaim.
+
+Clocks, refounding and ended fences are still left to the simulator: a local cluster shares one clock, and the other two rest on an operator's word.
