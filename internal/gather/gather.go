@@ -4,12 +4,14 @@
 package gather
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -36,6 +38,8 @@ type collector struct {
 	started chan struct{}
 	done    chan struct{}
 
+	decoding chan struct{} // holds a token for each record
+
 	mu       sync.Mutex
 	arrived  map[string]bool
 	ready    map[string]bool
@@ -51,7 +55,8 @@ type collector struct {
 func Collect(ctx context.Context, l net.Listener, cfg Config) (*record.Record, error) {
 	c := &collector{
 		Config: cfg, began: time.Now(), halfIn: make(chan struct{}), started: make(chan struct{}), done: make(chan struct{}),
-		arrived: map[string]bool{}, ready: map[string]bool{}, uploaded: map[string]bool{},
+		decoding: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
+		arrived:  map[string]bool{}, ready: map[string]bool{}, uploaded: map[string]bool{},
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /clock", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, int64(c.now())) })
@@ -197,7 +202,7 @@ func (c *collector) serveRecord(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this part is not in the run", http.StatusConflict)
 		return
 	}
-	rec, err := record.Decode(http.MaxBytesReader(w, r.Body, MaxUploadBytes))
+	rec, err := c.receive(http.MaxBytesReader(w, r.Body, MaxUploadBytes))
 	if err == nil {
 		err = c.add(part, rec)
 	}
@@ -205,6 +210,18 @@ func (c *collector) serveRecord(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(c.Progress, "Refused the record of %q: %v\n", part, err)
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	}
+}
+
+// receive leaves a core free, because a slow answer to the parts that are reading the clock counts as
+// their error. It takes the whole upload first, so that a stalled one holds no other up.
+func (c *collector) receive(upload io.Reader) (*record.Record, error) {
+	file, err := io.ReadAll(upload)
+	if err != nil {
+		return nil, err
+	}
+	c.decoding <- struct{}{}
+	defer func() { <-c.decoding }()
+	return record.Decode(bytes.NewReader(file))
 }
 
 func (c *collector) add(part string, rec *record.Record) error {

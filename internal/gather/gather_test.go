@@ -1,11 +1,14 @@
 package gather
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -105,6 +108,54 @@ func TestAMissingPartIsGivenUpAndBadUploadsChangeNothing(t *testing.T) {
 	if rec := wait(); len(rec.Parts) != 1 {
 		t.Errorf("got %+v", rec.Parts)
 	}
+}
+
+func TestALatePartIsToldWhileItPrepares(t *testing.T) {
+	judge, wait := collect(t, 2, time.Millisecond)
+	p, late := newPart(t, judge, "a"), newPart(t, judge, "late")
+	if err := p.Arrive(t.Context(), 0); err != nil {
+		t.Fatal(err)
+	}
+	_, start, err := p.Start(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	preparing, stop := late.Working(t.Context())
+	defer stop()
+	<-preparing.Done()
+	for _, err := range []error{context.Cause(preparing), late.Arrive(t.Context(), 0)} {
+		if err == nil || !strings.Contains(err.Error(), errLate.Error()) {
+			t.Errorf("got %v", err)
+		}
+	}
+	if err := p.Upload(t.Context(), recordOf(0, start)); err != nil {
+		t.Fatal(err)
+	}
+	p.AwaitEnd(t.Context())
+	wait()
+}
+
+func TestOnlySilenceUsesUpThePatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &collector{Config: Config{Parts: 3, Patience: time.Minute, Progress: io.Discard}, started: make(chan struct{}), ready: map[string]bool{}}
+		startedAfter := func(minutes int, working string) bool {
+			for range 2 * minutes {
+				time.Sleep(31 * time.Second)
+				r := httptest.NewRequest(http.MethodPut, "/", nil)
+				r.SetPathValue("part", working)
+				c.serveWorking(httptest.NewRecorder(), r)
+			}
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.start != 0
+		}
+		if err := c.join("a"); err != nil || startedAfter(5, "slow") {
+			t.Fatalf("it did not wait for a part that was working (%v)", err)
+		}
+		if !startedAfter(1, "a") {
+			t.Error("a part that was ready kept it waiting for the others")
+		}
+	})
 }
 
 func TestClockErrorIncludesDrift(t *testing.T) {

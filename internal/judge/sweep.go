@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -55,11 +56,19 @@ func (t *trial) inOrder(steps []step) []step {
 		t.sorted[*n] = steps[i]
 		*n++
 	}
+	var sorting sync.WaitGroup
 	from := 0
-	for _, until := range next[:slots] {
-		slices.SortFunc(t.sorted[from:until], compareSteps)
-		from = until
+	for ends := range slices.Chunk(next[:slots], slots/16) {
+		first := from
+		sorting.Go(func() {
+			for _, until := range ends {
+				slices.SortFunc(t.sorted[first:until], compareSteps)
+				first = until
+			}
+		})
+		from = ends[len(ends)-1]
 	}
+	sorting.Wait()
 	return t.sorted
 }
 

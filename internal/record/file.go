@@ -2,6 +2,7 @@ package record
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"encoding/binary"
 	"encoding/json"
@@ -91,6 +92,7 @@ func decodeBody(raw io.Reader) (*Record, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
+	c.release()
 	// gzip checks its checksum on reaching the end.
 	if _, err := c.in.ReadByte(); !errors.Is(err, io.EOF) {
 		return nil, errors.Join(err, errors.New("it does not end after its last row"))
@@ -98,12 +100,13 @@ func decodeBody(raw io.Reader) (*Record, error) {
 	return r, r.validate()
 }
 
-// decodeRows grows its result as rows arrive, so a false count takes no memory.
+// decodeRows grows its result as rows arrive, so a false count takes little memory.
 func decodeRows[T any](c *codec, n int, decode func(*T)) []T {
+	const first = 1 << 18 // most parts fit
 	var rows []T
 	for len(rows) < n && c.err == nil {
 		if len(rows) == cap(rows) {
-			rows = append(make([]T, 0, min(n, 4*len(rows)+4096)), rows...)
+			rows = append(make([]T, 0, min(n, 4*len(rows)+first)), rows...)
 		}
 		rows = rows[:len(rows)+1]
 		decode(&rows[len(rows)-1])
@@ -116,6 +119,10 @@ type codec struct {
 	out *bufio.Writer
 	in  *bufio.Reader
 	err error
+
+	// Numbers are decoded in the reader's buffer, since taking each byte by a call is most of the work.
+	unread []byte
+	peeked int
 
 	due, sent time.Duration // of the last request and read, which the next are counted from
 }
@@ -176,9 +183,34 @@ func (c *codec) flag(b *bool) {
 func number[T ~int64 | ~uint32 | ~uint8](c *codec, n *T) {
 	if c.out != nil {
 		_, _ = c.out.Write(binary.AppendVarint(c.out.AvailableBuffer(), int64(*n))) // Flush reports an error
-	} else if c.err == nil {
-		var v int64
-		v, c.err = binary.ReadVarint(c.in)
-		*n = T(v)
+		return
 	}
+	v, size := binary.Varint(c.unread)
+	if size <= 0 {
+		v, size = c.refill()
+	}
+	*n, c.unread = T(v), c.unread[size:]
+}
+
+// refill reads on, and decodes the number that had been cut short.
+func (c *codec) refill() (v int64, size int) {
+	if c.err != nil {
+		return 0, 0
+	}
+	c.release()
+	// An error that comes with enough bytes is met again after the last row.
+	var err error
+	c.unread, err = c.in.Peek(c.in.Size())
+	c.peeked = len(c.unread)
+	if v, size = binary.Varint(c.unread); size <= 0 {
+		c.err = cmp.Or(err, errors.New("a number is too large"))
+		return 0, 0
+	}
+	return v, size
+}
+
+// release moves the reader past what has been decoded.
+func (c *codec) release() {
+	_, _ = c.in.Discard(c.peeked - len(c.unread)) // they are in its buffer
+	c.unread, c.peeked = nil, 0
 }

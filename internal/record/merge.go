@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"headroom/internal/core/unit"
 )
@@ -68,11 +71,27 @@ func (m *Merger) Record() *Record {
 	return &r
 }
 
+// concat copies on every core, as most of its time goes on first touching the memory. It lets go
+// of each part that it has copied.
 func concat[T any](parts [][]T) []T {
 	if len(parts) == 1 {
 		return parts[0]
 	}
-	return slices.Concat(parts...)
+	total := 0
+	for _, part := range parts {
+		total += len(part)
+	}
+	whole := make([]T, total)
+	var copying errgroup.Group
+	copying.SetLimit(runtime.GOMAXPROCS(0))
+	rest := whole
+	for i, part := range parts {
+		to := rest
+		rest, parts[i] = rest[len(part):], nil
+		copying.Go(func() error { copy(to, part); return nil })
+	}
+	_ = copying.Wait() // no copy fails
+	return whole
 }
 
 // Edges lists the edges whose clients the record has.
