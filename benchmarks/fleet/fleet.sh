@@ -80,7 +80,7 @@ judge() {
     address=$(show "$run" judge)
     # shellcheck disable=SC2086 # JUDGE holds several options
     timeout "$((++runs * limit))" "$here/$(show "$run" programs | head -1)" judge --listen ":${address##*:}" \
-      --parts "$(show "$run" edges | machines)" --lead 4s --patience 8s --figures "$out/$run.json" --report "$out/$run.html" \
+      --parts "$(show "$run" edges | machines)" --lead 5s --patience 8s --figures "$out/$run.json" --report "$out/$run.html" \
       ${JUDGE:-} >"$out/$run.txt" 2>"$out/$run.log" &
     pids+=($!)
   done

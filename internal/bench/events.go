@@ -51,7 +51,7 @@ func (b *Bench) readsExpected() int {
 	reads := 1
 	for _, ev := range b.cfg.Workload.Events {
 		if callsForRead(ev.Action) && len(ev.Among(b.cfg.Only)) > 0 {
-			reads += 2 // once for the event, and once because the edge answers again
+			reads++
 		}
 	}
 	return min(reads, most)

@@ -113,8 +113,9 @@ func (b *Bench) send(e *edge, op *v1.Operation, done func(now time.Duration, res
 			return
 		}
 		// An edge that answers again has been through a fault, perhaps one made from outside.
+		// One made from here has its read-back waiting for this moment already.
 		failing := outcomeOf(result) == record.Silent || outcomeOf(result) == call.Unavailable
-		if e.failing && !failing {
+		if e.failing && !failing && (b.cfg.Fault == nil || !e.reading) {
 			b.requestRead(e)
 		}
 		e.failing = failing
