@@ -218,7 +218,10 @@ func (b *Book) Forget(now unit.Time, most int) (more bool) {
 //
 // The id is valid only during the visit, which may Put, End or Drop the visited key.
 func (b *Book) Scan(cursor uint64, most int, visit func(k Key, id []byte, e Entry)) (next uint64) {
-	left := scanFrom(cursor, b.slots.size)
+	left := b.slots.size // scans run downwards, so growth cannot keep one from finishing
+	if cursor != 0 {
+		left = uint32(min(cursor, uint64(left)))
+	}
 	for most = max(most, 1); most > 0 && left > 0; most-- {
 		last := left - 1
 		ahead := *b.filled.at(last / 64) << (63 - last%64)
@@ -234,18 +237,10 @@ func (b *Book) Scan(cursor uint64, most int, visit func(k Key, id []byte, e Entr
 	return uint64(left)
 }
 
-// ScanDead is Scan for tombstones.
+// ScanDead is Scan for tombstones. It goes from the newest to the oldest, so a slow scan never meets
+// those that are forgotten meanwhile, nor any made after it began.
 func (b *Book) ScanDead(cursor uint64, most int, visit func(k Key, until unit.Time)) (next uint64) {
 	return b.graves.scan(cursor, most, visit)
-}
-
-// scanFrom returns how many places a scan has left. Scans run downwards, so growth cannot
-// keep one from finishing.
-func scanFrom(cursor uint64, places uint32) uint32 {
-	if cursor == 0 {
-		return places
-	}
-	return uint32(min(cursor, uint64(places)))
 }
 
 func (b *Book) fillSlot() uint32 {

@@ -253,6 +253,32 @@ func TestCrowdOfTombstones(t *testing.T) {
 	}
 }
 
+func TestSlowScanSkipsNewAndForgottenTombstones(t *testing.T) {
+	const kept = 6 * rowSize
+	b, now := New(), unit.Time(0)
+	turn := func() {
+		now++
+		b.End(Key{uint64(now)}, now+kept)
+		b.Forget(now, 2)
+	}
+	for now < 3*kept+100 {
+		turn()
+	}
+	began, next := now, now
+	visit := func(k Key, _ unit.Time) {
+		if unit.Time(k[0]) != next {
+			t.Fatalf("visited %d; want %d", k[0], next)
+		}
+		next--
+	}
+	for cursor := b.ScanDead(0, 1, visit); cursor != 0; cursor = b.ScanDead(cursor, 1, visit) {
+		turn()
+	}
+	if visits := began - next; visits != kept/2 {
+		t.Fatalf("%d of %d were visited; want half", visits, kept)
+	}
+}
+
 func TestKeysNeverChange(t *testing.T) {
 	// The published XXH3 128-bit hash of no input.
 	if got, want := KeyOf(""), (Key{0x99aa06d3014798d8, 0x6001c324468d497f}); got != want {

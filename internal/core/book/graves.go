@@ -1,7 +1,10 @@
 package book
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"sort"
 
 	"headroom/internal/core/unit"
 )
@@ -25,6 +28,7 @@ type grave struct {
 type row struct {
 	graves     []grave // nil while the row is unused
 	head, tail uint32
+	place      uint64 // of its first tombstone, in a scan; higher in each row than in those before
 }
 
 func (r *row) full() bool { return int(r.tail) == len(r.graves) }
@@ -35,9 +39,11 @@ func (r *row) full() bool { return int(r.tail) == len(r.graves) }
 type graveyard struct {
 	rows   []row
 	unused []uint32
-	open   uint32  // the number, plus one, of the row being filled
-	order  dueHeap // of rows in use; never later than the time of the row's head
-	spare  []grave // one is enough for steady turnover; a burst's memory goes back
+	byAge  []uint32 // the rows in use, oldest first
+	places uint64   // given to rows so far
+	open   uint32   // the number, plus one, of the row being filled
+	order  dueHeap  // of rows in use; never later than the time of the row's head
+	spare  []grave  // one is enough for steady turnover; a burst's memory goes back
 	count  int
 }
 
@@ -68,7 +74,8 @@ func (y *graveyard) openRow(until unit.Time) {
 	if len(y.spare) != size {
 		y.spare = make([]grave, size)
 	}
-	y.rows[n].graves, y.spare = y.spare, nil
+	y.rows[n], y.spare = row{graves: y.spare, place: y.places}, nil
+	y.byAge, y.places = append(y.byAge, n), y.places+uint64(size)
 	y.order.add(n, until)
 	y.open = n + 1
 }
@@ -106,6 +113,8 @@ func (y *graveyard) take(now unit.Time) (k Key, n uint32, ok bool) {
 
 func (y *graveyard) closeRow(number uint32) {
 	y.order.remove(number)
+	age := y.rowsBelow(y.rows[number].place)
+	y.byAge = slices.Delete(y.byAge, age, age+1)
 	y.spare, y.rows[number] = y.rows[number].graves, row{}
 	y.unused = append(y.unused, number)
 	if y.open == number+1 {
@@ -123,20 +132,29 @@ func (y *graveyard) nextDue(now unit.Time, most int) []grave {
 	return next[:n]
 }
 
+// rowsBelow counts the rows that begin below a place.
+func (y *graveyard) rowsBelow(place uint64) int {
+	return sort.Search(len(y.byAge), func(i int) bool { return y.rows[y.byAge[i]].place >= place })
+}
+
 func (y *graveyard) scan(cursor uint64, most int, visit func(Key, unit.Time)) uint64 {
-	left := scanFrom(cursor, uint32(len(y.rows))*longRow)
-	for most = max(most, 1); most > 0 && left > 0; most-- {
-		number := (left - 1) / longRow
-		r, start := y.rows[number], number*longRow
-		left = min(left, start+r.tail)
-		if left <= start+r.head {
-			left = start
-			continue
+	left := cmp.Or(cursor, y.places)
+	for most = max(most, 1); most > 0; {
+		rows := y.rowsBelow(left)
+		if rows == 0 {
+			return 0
 		}
-		left--
-		if g := r.graves[left-start]; g.until != cancelled {
-			visit(g.key, g.until)
+		r := y.rows[y.byAge[rows-1]]
+		first := r.place + uint64(r.head)
+		for left = min(left, r.place+uint64(r.tail)); left > first && most > 0; most-- {
+			left--
+			if g := r.graves[left-r.place]; g.until != cancelled {
+				visit(g.key, g.until)
+			}
+		}
+		if left <= first {
+			left = r.place
 		}
 	}
-	return uint64(left)
+	return left
 }

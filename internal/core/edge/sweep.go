@@ -14,6 +14,10 @@ const (
 	frameOverhead = 48
 	tombstoneSize = 28
 	slackBytes    = 1 << 20 // a log is never compacted for less gain than this
+
+	// Tombstones get only this part of the room. They last a minute, so the slower they are restated,
+	// the fewer are left to restate.
+	tombstoneShare = 4
 )
 
 // sweep compacts the log by restating the book into it, a slice in each frame, so that no
@@ -70,8 +74,8 @@ func (s *sweep) entrySize() int { return (s.putBytes + 48) / (s.puts + 1) }
 func (e *Edge) planSweep(now unit.Mono) {
 	s := &e.sweep
 	worth := e.book.Live()*s.entrySize() + e.book.Dead()*tombstoneSize + len(e.routes.byKey)*64
-	// An unhurried sweep ends with the log at four times its worth.
-	hurry := s.wanted || e.shipper.NeedsTrim() || s.logBytes > 5*worth+2*slackBytes
+	// An unhurried sweep ends with the log at four or five times its worth.
+	hurry := s.wanted || e.shipper.NeedsTrim() || s.logBytes > 6*worth+2*slackBytes
 	s.hurried = s.phase != resting && (s.hurried || hurry)
 	trimming := e.log.saved < e.log.written && e.log.flight.Frame.Trim
 	switch {
@@ -94,6 +98,9 @@ func (e *Edge) planSweep(now unit.Mono) {
 func (e *Edge) advanceSweep(now unit.Mono) (done bool) {
 	s, l := &e.sweep, &e.log
 	room := len(l.buf) + frameOverhead
+	if s.phase == sweepingDead {
+		room /= tombstoneShare
+	}
 	if s.hurried && now >= s.sliceAt {
 		room, s.sliceAt = max(room, sweepSlice), now.Add(sweepRest)
 	}
