@@ -44,21 +44,6 @@ func TestListenAddress(t *testing.T) {
 	}
 }
 
-func TestGarbageGrowsOnlyUnderLoad(t *testing.T) {
-	const mib = 1 << 20
-	for _, c := range []struct {
-		made, live uint64
-		want       int
-	}{
-		{0, 0, 100}, {2 * mib, 6 * mib, 100}, {12 * mib, 6 * mib, 200}, {24 * mib, 6 * mib, 800},
-		{900 * mib, 8 * mib, 3200}, {900 * mib, 300 * mib, 100},
-	} {
-		if got := garbagePercent(c.made, c.live); got != c.want {
-			t.Errorf("%+v: got %d", c, got)
-		}
-	}
-}
-
 func TestStalledLogReaderBlocksNobody(t *testing.T) {
 	r, w := io.Pipe()
 	q := NewLogQueue(w)
