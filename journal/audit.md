@@ -39,6 +39,9 @@ bound past which it is a violation again, and they still keep the exit code from
   sending, up to 93 ms. The record is now kept in blocks, and that delay is printed.
 - The first full disk harmed nothing: a grown log reuses its files, and the edge admitted through 12 s of it and a power
   loss. `hosts.sh` now also fills the disk under a young log, and fails unless a write did.
+- After a lost disk it took any look at a link that did not show the quota frozen for its return. With edges built for the race detector, restarts took over a second, so the
+  quota was shown silent, then in order for the one commit that makes the fence, and then fenced: four false `early-reclaim`s. Such a look is now passed over only if the
+  edge still holds quota in it, and a later one shows the same horizon.
 
 ## Not shown
 

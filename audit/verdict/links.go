@@ -79,7 +79,8 @@ func (j *judge) checkReturn(f history.Fault) {
 					continue
 				}
 				// A new leader may list a silent edge as well for a moment, so look for its absence.
-				gone := losesDisk(f) || !slices.Contains(seen.Holders, edge)
+				// A new life holds quota too, and is shown as well from its check-in until its fence is committed.
+				gone := !slices.Contains(seen.Holders, edge) || losesDisk(f) && !j.fencedAfter(seen, edge, horizon)
 				if at, frozen := seen.Frozen[edge]; frozen {
 					horizon, lastFrozen = at, seen.Sent
 					late, reach = max(late, seen.Sent-at), max(reach, at-f.Began)
@@ -105,6 +106,13 @@ func (j *judge) checkReturn(f history.Fault) {
 		}
 		j.figure("%v: horizon at most %v after the fault; quota %s", f, reach.Round(time.Millisecond), seen)
 	}
+}
+
+// fencedAfter reports whether a later look at the link shows the edge's quota frozen until the same horizon.
+func (j *judge) fencedAfter(seen history.LinkStatus, edge string, horizon time.Duration) bool {
+	return slices.ContainsFunc(j.Links, func(later history.LinkStatus) bool {
+		return later.Link == seen.Link && later.Sent > seen.Sent && later.Frozen[edge] == horizon
+	})
 }
 
 // checkDrain holds a link to its lowered capacity, once what was admitted before has had time to end.

@@ -85,6 +85,14 @@ func (s *script) steward(when, frozenUntil float64) {
 	s.Links = append(s.Links, seen)
 }
 
+// unfrozen is a wipe after which a's quota is shown frozen, and then not.
+func (s *script) unfrozen(holders ...string) {
+	s.fault(history.DiskLoss, "wipe", 2, 3)
+	s.steward(2.5, 12)
+	s.steward(3.1, 0)
+	s.Links[1].Holders = holders
+}
+
 func (s *script) staleMajority(edges ...string) {
 	s.Faults = append(s.Faults, history.Fault{Kind: history.StaleMajority, Edges: edges, Link: "wide", Start: at(2), Began: at(2), Ending: at(6), Ended: at(6)})
 }
@@ -258,6 +266,9 @@ var cases = []struct {
 		s.steward(9, 12)
 		s.steward(11, 0)
 	}},
+	{"shown as well just before its fence", right, func(s *script) { s.unfrozen("a"); s.steward(4, 12) }},
+	{"shown as well and never fenced", EarlyReclaim, func(s *script) { s.unfrozen("a") }},
+	{"shown without quota before its fence", EarlyReclaim, func(s *script) { s.unfrozen(); s.steward(4, 12) }},
 	{"shown back late", QuotaStuck, func(s *script) { s.fault(history.Crash, "kill", 2, 20); s.steward(14.1, 12) }},
 	{"a horizon past max_ttl and lease", QuotaStuck, func(s *script) { s.fault(history.Crash, "kill", 2, 20); s.steward(9, 12.2) }},
 	{"late by an outage", LimitLateQuota, func(s *script) { s.outage(3, 8); s.steward(19, 12) }},
