@@ -14,11 +14,11 @@ const (
 
 	// Bytes of garbage between two collections.
 	leastGarbage = 6 << 20
-	usualGarbage = 20 << 20 // with this an edge stays within 64 MiB
+	usualGarbage = 16 << 20 // with this an edge stays within 64 MiB
 	mostGarbage  = 160 << 20
 
 	collectEvery = 4       // periods, as far as usualGarbage allows
-	busy         = 6 << 20 // bytes made in a period
+	busy         = 8 << 20 // bytes made in a period
 )
 
 // garbageMade is how many bytes were allocated in each of the last few periods, the latest first.

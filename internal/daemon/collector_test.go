@@ -9,7 +9,7 @@ func TestGarbageAllowance(t *testing.T) {
 		live, want uint64
 	}{
 		"idle":                   {garbageMade{}, 4 * mib, leastGarbage},
-		"a leader":               {garbageMade{4 * mib, 4 * mib, 4 * mib}, 16 * mib, 16 * mib},
+		"a leader":               {garbageMade{3 * mib, 3 * mib, 3 * mib}, 16 * mib, 12 * mib},
 		"a burst":                {garbageMade{80 * mib, 80 * mib, mib}, 10 * mib, usualGarbage},
 		"the top rate":           {garbageMade{30 * mib, 1 << 40, 30 * mib}, 320 * mib, mostGarbage},
 		"a large, quiet table":   {garbageMade{mib, mib, mib}, 200 * mib, 24 * mib},
