@@ -107,3 +107,23 @@ Seed 101 at full size met most targets, and showed two faults that no run at 100
   for its retry turned small requests away, though no slack had arrived to guard. Guarding only what is there, and at most three holds, left none.
 
 That made 101 a tuning seed, so the published figures are from 202.
+
+## Messages against false rejects, on thin links
+
+uninett2010 needs 1.1 messages a request, against a target of 0.5. Of its messages, 46% are asks and their answers, 21% returns, 19% recalls and their
+answers, and 13% grants sent unasked. Few are wasted: 3% are answers that grant nothing, and 5% belong to recalls that find nothing. So the only lever is the price of a message.
+
+| Rejects that a message is worth | uninett2010 | A fresh 90 s of its traffic |
+| --- | --- | --- |
+| 0.00001 | 136 (1.53 messages a request) | 504 (1.45) |
+| **0.0001** (shipped) | 143 (1.12) | 510 (1.05) |
+| 0.001 | 173 (0.81) | 601 (0.74) |
+| 0.01 | 230 (0.56) | 784 (0.50) |
+| 0.02 | 237 (0.50) | 853 (0.45) |
+| Pairwise | 395 (0.49) | 1,287 (0.45) |
+| Instant floor | 107 | 361 |
+
+The target for messages can be had for two thirds more false rejects. Those matter more, and the whole network sends under 2,000 messages a second, so the price stays.
+
+Nor is there much left to tune. A longer memory for the pace, no fading, other worths for the second rung and no share for the pool each moved three fresh traces
+by 5% or less in all. A refill of 0.5 ms took one from 414 to 341. The target of 0.1% is under half of what the instant floor has there.
