@@ -3,7 +3,18 @@ package socket
 import (
 	"errors"
 	"os"
+	"runtime"
 	"syscall"
+	"time"
+)
+
+const (
+	// burstGap is the most between two looks of one burst.
+	burstGap = 2 * time.Millisecond
+
+	// A yield that takes this long went to a busy program, which must not be fed the core.
+	slowYield = time.Millisecond
+	yieldRest = 100 * time.Millisecond
 )
 
 // Turns lets a crowd of goroutines go on a few at a time, each few after everything else has had the core.
@@ -20,9 +31,10 @@ type Turns struct {
 	writer        syscall.RawConn
 	step, putting func(fd uintptr) bool
 
-	passed  int // since the last look
-	written bool
-	token   [1]byte
+	passed              int // since the last look
+	lookedAt, restUntil time.Time
+	written             bool
+	token               [1]byte
 }
 
 // NewTurns lets so many goroutines go on after each look at the network.
@@ -47,9 +59,25 @@ func (t *Turns) Wait() {
 	t.queue <- struct{}{}
 	if t.passed++; t.passed >= t.each {
 		t.passed, t.written = 0, false
+		t.yieldInBurst()
 		_ = t.reader.Read(t.step)
 	}
 	<-t.queue
+}
+
+// yieldInBurst gives other threads and programs their turn too. On one core, Linux would leave a
+// finished sync or a client waiting until this thread had had its slice of several milliseconds.
+func (t *Turns) yieldInBurst() {
+	if runtime.NumCPU() > 1 {
+		return
+	}
+	now := time.Now()
+	if now.Sub(t.lookedAt) < burstGap && now.After(t.restUntil) {
+		if YieldCore(); time.Since(now) > slowYield {
+			t.restUntil = now.Add(yieldRest)
+		}
+	}
+	t.lookedAt = now
 }
 
 // takeToken reports false to wait for the poller. The write must come here, as Read forgets earlier events.
