@@ -132,7 +132,9 @@ func (g *Group) choosePrompt() {
 	var rivals []rival
 	for _, id := range g.roster.Voters {
 		if p := o.peer(id); p != nil && g.live(p) && p.streaming && p.trip > 0 && p.waited(now) <= lateTrips*p.trip+lateSlack {
-			rivals = append(rivals, rival{p, p.trip * time.Duration(8+placeWeight*len(rivals))})
+			// A node that is not fit to lead has enough to do, and campaigns late.
+			place := len(rivals) + groupSize*int(p.fitness)
+			rivals = append(rivals, rival{p, p.trip * time.Duration(8+placeWeight*place)})
 		}
 	}
 	g.keepNothing()
