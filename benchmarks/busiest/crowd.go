@@ -10,25 +10,28 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/nodedir"
 	"headroom/internal/workload"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // crowd is every node but the real one.
 type crowd struct {
 	options
+	casting
 	plan      *plan.Plan
-	measured  unit.NodeID
 	members   []*member // nil for the real one
 	shards    []*shard
 	nearLinks []bool
 	epoch     time.Time // of the monotonic clock
 
+	begun     atomic.Bool
 	placing   atomic.Int32 // shards that still have standing reservations to place
 	elections atomic.Int32
 	requests  atomic.Int64
@@ -36,15 +39,15 @@ type crowd struct {
 	lag       atomic.Int64 // the longest that a shard was behind
 }
 
-func newCrowd(o options, w *workload.Workload, cluster *nodedir.Cluster, measured unit.NodeID) (*crowd, error) {
-	c := &crowd{options: o, plan: cluster.Plan, measured: measured, members: make([]*member, len(cluster.Plan.Nodes)), epoch: time.Now()}
+func newCrowd(o options, w *workload.Workload, cluster *nodedir.Cluster, roles casting) (*crowd, error) {
+	c := &crowd{options: o, plan: cluster.Plan, casting: roles, members: make([]*member, len(cluster.Plan.Nodes)), epoch: time.Now()}
 	c.findNearLinks()
 	var group errgroup.Group
 	for i := range o.shards {
 		s := &shard{crowd: c, zero: unit.Never}
 		c.shards = append(c.shards, s)
 		for id := unit.NodeID(i); int(id) < len(c.members); id += unit.NodeID(o.shards) {
-			if id != measured {
+			if id != c.measured {
 				c.members[id] = &member{shard: s, id: id}
 				s.members = append(s.members, c.members[id])
 			}
@@ -110,13 +113,23 @@ func (c *crowd) begin(zero time.Time) {
 	for _, s := range c.shards {
 		s.post(0, func() { s.zero = c.mono(zero) })
 	}
-	time.AfterFunc(time.Until(zero), func() { c.elections.Store(0); c.lag.Store(0) })
+	time.AfterFunc(time.Until(zero), func() { c.begun.Store(true); c.elections.Store(0); c.lag.Store(0) })
+}
+
+// usurps picks the messages that would give the widest link's steward a leader other than those
+// cast for it. They are dropped, so that a real edge which is slow cannot shed its work.
+func (c *crowd) usurps(from unit.NodeID, m wire.Message) bool {
+	r, ok := m.(*wire.Raft)
+	if !ok || r.Route.Steward != c.steward {
+		return false
+	}
+	kind := raftpb.MessageType(r.Type)
+	return kind == raftpb.MsgTimeoutNow || kind == raftpb.MsgPreVote && from != c.leader && (from != c.measured || !c.begun.Load())
 }
 
 // mortal picks the tenth that may be killed, and which must therefore keep their logs.
 func (c *crowd) mortal(id unit.NodeID) bool {
-	_, leader, _ := cast(c.plan, c.role)
-	if id == leader {
+	if id == c.leader {
 		return c.role == "heir"
 	}
 	return id%10 == id/10%10

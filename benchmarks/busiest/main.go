@@ -85,11 +85,11 @@ func run(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	measured, _, err := cast(cluster.Plan, o.role)
+	roles, err := cast(cluster.Plan, o.role)
 	if err != nil {
 		return err
 	}
-	c, err := newCrowd(o, w, cluster, measured)
+	c, err := newCrowd(o, w, cluster, roles)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func run(ctx context.Context, o options) error {
 	if err := c.boot(); err != nil {
 		return err
 	}
-	edge, err := startReal(ctx, o, cluster, measured)
+	edge, err := startReal(ctx, o, cluster, roles.measured)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func run(ctx context.Context, o options) error {
 	if o.kill {
 		c.killTenth(zero, w.Duration/3)
 	}
-	log.Printf("%s is the real edge; the run starts in 3 s", cluster.Plan.Nodes[measured].Name)
+	log.Printf("%s is the real edge; the run starts in 3 s", cluster.Plan.Nodes[roles.measured].Name)
 	if err := edge.measure(zero, w.Duration); err != nil {
 		return err
 	}
@@ -137,17 +137,23 @@ func found(o options, w *workload.Workload) (*nodedir.Cluster, error) {
 // api is the real edge's address. No other node has an API.
 func (o options) api() string { return fmt.Sprint("127.0.0.1:", o.port) }
 
-// cast picks the real edge, and names the node that first leads the widest link's steward.
-func cast(p *plan.Plan, role string) (measured, leader unit.NodeID, err error) {
+// casting is who plays which part.
+type casting struct {
+	steward  unit.StewardID // of the widest link
+	leader   unit.NodeID    // its first
+	measured unit.NodeID    // the real edge
+}
+
+func cast(p *plan.Plan, role string) (casting, error) {
 	widest := slices.MaxFunc(p.Links, func(a, b plan.Link) int { return len(a.Sharers) - len(b.Sharers) })
 	founders := p.Stewards[widest.Steward].Founders
 	if i := slices.Index([]string{"leader", "heir", "follower"}, role); i >= 0 {
-		return founders[i], founders[0], nil
+		return casting{widest.Steward, founders[0], founders[i]}, nil
 	}
 	for id := unit.NodeID(len(p.Nodes) / 2); role == "none" && int(id) < len(p.Nodes); id++ {
 		if !slices.ContainsFunc(p.Stewards, func(s plan.Steward) bool { return slices.Contains(s.Founders, id) }) {
-			return id, founders[0], nil
+			return casting{widest.Steward, founders[0], id}, nil
 		}
 	}
-	return 0, 0, fmt.Errorf("no node has the role %q", role)
+	return casting{}, fmt.Errorf("no node has the role %q", role)
 }

@@ -57,7 +57,7 @@ func (m *member) boot(founder bool) error {
 }
 
 func (m *member) die() {
-	m.transport.Close()
+	m.shard.post(m.shard.now().Mono.Add(2*m.shard.hop), m.transport.Close) // what it has sent still arrives
 	m.node, m.wake = nil, unit.Never
 }
 
@@ -76,6 +76,9 @@ func (m *member) deliver(at unit.Mono, from unit.NodeID, message wire.Message) {
 }
 
 func (m *member) Send(to unit.NodeID, message wire.Message) {
+	if m.shard.usurps(m.id, message) {
+		return
+	}
 	switch c, transport := m.shard.crowd, m.transport; to {
 	case m.id:
 		m.deliver(m.now, m.id, message)
@@ -88,7 +91,9 @@ func (m *member) Send(to unit.NodeID, message wire.Message) {
 
 func (m *member) Receive(from unit.NodeID, batch []wire.Message) {
 	for _, message := range batch {
-		m.deliver(m.shard.now().Mono.Add(m.shard.hop), from, message)
+		if !m.shard.usurps(from, message) {
+			m.deliver(m.shard.now().Mono.Add(m.shard.hop), from, message)
+		}
 	}
 }
 
