@@ -2,5 +2,8 @@ package daemon
 
 import "golang.org/x/sys/unix"
 
-// bootClock counts sleep on macOS, unlike the clock of the same name on Linux.
-const bootClock = unix.CLOCK_MONOTONIC
+// bootClock reads a clock that counts sleep on macOS, unlike the one of the same name on Linux.
+func bootClock() (ts unix.Timespec, err error) {
+	err = unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts)
+	return ts, err
+}
