@@ -181,7 +181,7 @@ func (l *link) awaitTurn() {
 // connect heeds ctx only until the handshake begins. The other end may start to use a connection before
 // this end has finished the handshake, so one that has begun is seen through.
 func (l *link) connect(ctx context.Context, address string) error {
-	raw, err := dialEagerly(ctx, address)
+	raw, err := dialEagerly(ctx, address, l.awaitTurn)
 	if err != nil {
 		return err
 	}
@@ -206,7 +206,7 @@ func (l *link) connect(ctx context.Context, address string) error {
 
 // dialEagerly runs one patient attempt, which gets through a slow network, and beside it a
 // series of short ones, which see a healed partition sooner than the kernel's back-off would.
-func dialEagerly(ctx context.Context, address string) (net.Conn, error) {
+func dialEagerly(ctx context.Context, address string, awaitTurn func()) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -237,7 +237,10 @@ func dialEagerly(ctx context.Context, address string) (net.Conn, error) {
 		case <-ctx.Done():
 			return nil, fmt.Errorf("no answer from %s: %w", address, ctx.Err())
 		case <-tick.C:
-			go attempt(redialEvery, false)
+			go func() {
+				awaitTurn() // peers that died together are dialled together
+				attempt(redialEvery, false)
+			}()
 		}
 	}
 }
