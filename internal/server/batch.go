@@ -16,7 +16,7 @@ import (
 )
 
 func (a *admission) quickBatch(caller *rpc.Call, request []byte) {
-	b := a.board(batchesExcessive(caller.Context(), 0))
+	b := a.board(batchesExcessive(caller.Context()))
 	if err := b.decode(request); err != nil {
 		caller.Fail(err)
 		return
@@ -26,7 +26,7 @@ func (a *admission) quickBatch(caller *rpc.Call, request []byte) {
 }
 
 func (a *admission) waitingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	b := a.board(batchesExcessive(ctx, 0))
+	b := a.board(batchesExcessive(ctx))
 	if err := b.copy(m); err != nil {
 		return nil, err
 	}
@@ -44,6 +44,7 @@ func (a *admission) waitingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.B
 type boarding struct {
 	convoy   *convoy
 	requests []call.Request
+	skipped  int // bytes of reserves that were refused unread
 
 	operation v1.Operation
 	asReserve v1.Operation_Reserve
@@ -57,7 +58,7 @@ var boardings = sync.Pool{New: func() any { return new(boarding) }}
 
 func (a *admission) board(excess bool) *boarding {
 	b := boardings.Get().(*boarding)
-	b.convoy = a.newConvoy(excess)
+	b.convoy, b.skipped = a.newConvoy(excess), 0
 	return b
 }
 
@@ -150,6 +151,7 @@ func (b *boarding) decodeOperation(encoded []byte) error {
 	case len(encoded) == 0:
 	case encoded[0] == reserveTag && b.convoy.overloaded && isOneField(encoded):
 		b.add(call.Request{Op: call.Reserve}, "") // it is refused, so not worth decoding
+		b.skipped += len(encoded)
 		return nil
 	case encoded[0] == reserveTag:
 		b.ttl, b.reserve = durationpb.Duration{}, v1.ReserveRequest{Ttl: &b.ttl}

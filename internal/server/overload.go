@@ -32,16 +32,13 @@ var (
 
 func isShed(a *call.Answer) bool { return a.Outcome == call.Overloaded && a.Cause == overloaded.Cause }
 
-// singleWeight makes up for single calls' being more work than batches of as many bytes.
-const singleWeight = 2
-
 func singlesExcessive(ctx context.Context) bool {
-	c := intake.FromContext(ctx)
-	return c.Pressure(singleWeight*c.Backlog()) != intake.Bearable
+	const weight = 2 // single calls are more work than batches of as many bytes
+	return intake.FromContext(ctx).Excessive(weight, 1)
 }
 
-// batchesExcessive spares a sender that delays nobody else, as in a bulk load. Flow control slows it instead.
-func batchesExcessive(ctx context.Context, unread int) bool {
-	c := intake.FromContext(ctx)
-	return c.Pressure(c.Backlog()+unread) == intake.Crowding
+// batchesExcessive spares as many senders as could fill their streams' windows within maxLoad. A bulk
+// load is always behind, and wants to be slowed by flow control, not refused.
+func batchesExcessive(ctx context.Context) bool {
+	return intake.FromContext(ctx).Excessive(1, maxLoad/streamWindow+1)
 }

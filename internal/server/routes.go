@@ -101,7 +101,7 @@ func (s connectStream) board() (*boarding, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := s.to.board(batchesExcessive(s.ctx, 0))
+	b := s.to.board(batchesExcessive(s.ctx))
 	return b, b.copy(m)
 }
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/internal/server/intake"
 	"headroom/internal/server/rpc"
 )
 
@@ -45,12 +46,15 @@ type grpcStream struct {
 }
 
 func (s grpcStream) board() (b *boarding, err error) {
-	err = s.Receive(gatherBytes, func(message []byte, unread int) error {
+	err = s.Receive(gatherBytes, func(message []byte) error {
 		if b == nil {
-			b = s.to.board(batchesExcessive(s.Context(), unread))
+			b = s.to.board(batchesExcessive(s.Context()))
 		}
 		return b.decode(message)
 	})
+	if b != nil && b.skipped > 0 {
+		intake.FromContext(s.Context()).Skipped(b.skipped)
+	}
 	return b, err
 }
 

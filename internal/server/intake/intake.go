@@ -21,7 +21,8 @@ import (
 
 // Each of these is less than a millisecond of work, after which the others get a turn.
 const (
-	slice       = 8 << 10 // bytes of one connection
+	slice       = 8 << 10   // bytes of one connection
+	maxRefund   = 7 * slice // more, if they are only being refused
 	callsInTurn = 16
 )
 
@@ -96,6 +97,7 @@ type Conn struct {
 	ended  error
 
 	backlog atomic.Int64 // the length of ahead
+	refund  atomic.Int64
 	excess  excess
 }
 
@@ -109,6 +111,9 @@ func (c *Conn) Read(b []byte) (int, error) {
 	}
 	if c.ahead == nil {
 		return 0, c.ended
+	}
+	if c.served >= slice {
+		c.served -= min(int(c.refund.Swap(0)), maxRefund)
 	}
 	if c.served >= slice {
 		c.listener.turns.Wait()
@@ -144,8 +149,12 @@ func (c *Conn) readSocket(fd uintptr) bool {
 			break
 		}
 	}
+	if c.ahead.Len() > minBacklog {
+		c.listener.crowd.join(&c.excess)
+	}
 	if c.dropIfEmpty(); c.ahead == nil && c.ended == nil {
 		c.served = 0
+		c.listener.crowd.leave(&c.excess)
 		return false
 	}
 	return true
@@ -159,6 +168,10 @@ func (c *Conn) dropIfEmpty() {
 	}
 }
 
+// Skipped notes that n bytes were refused unread, and so took little of the connection's turn. Without
+// that, the turns' own system calls would be most of the cost of refusing.
+func (c *Conn) Skipped(n int) { c.refund.Add(int64(n)) }
+
 // AwaitTurn is for calls that come one to a connection, as on HTTP/1.1. Hundreds of them can be ready
 // at once, and would otherwise all be served before anything else is heard.
 func (c *Conn) AwaitTurn() { c.listener.calls.Wait() }
@@ -166,6 +179,7 @@ func (c *Conn) AwaitTurn() { c.listener.calls.Wait() }
 // Close makes room for another connection.
 func (c *Conn) Close() error {
 	defer c.leave()
+	c.listener.crowd.leaveForGood(&c.excess)
 	return c.Conn.Close()
 }
 

@@ -45,12 +45,15 @@ func TestReadingAheadLosesNothingAndIsBounded(t *testing.T) {
 	for b, err := make([]byte, 3*slice), error(nil); !errors.Is(err, io.EOF); {
 		var n int
 		n, err = c.Read(b[:1+random.IntN(len(b))])
-		if got = append(got, b[:n]...); err != nil && !errors.Is(err, io.EOF) || c.Backlog() > maxBacklog+6*slice {
-			t.Fatalf("a backlog of %d: %v", c.Backlog(), err)
+		if got = append(got, b[:n]...); err != nil && !errors.Is(err, io.EOF) || c.backlog.Load() > maxBacklog+6*slice {
+			t.Fatalf("a backlog of %d: %v", c.backlog.Load(), err)
 		}
 	}
-	if !bytes.Equal(got, sent) || c.Backlog() != 0 {
-		t.Errorf("read %d of %d bytes, leaving a backlog of %d", len(got), len(sent), c.Backlog())
+	if !bytes.Equal(got, sent) || c.backlog.Load() != 0 {
+		t.Errorf("read %d of %d bytes, leaving a backlog of %d", len(got), len(sent), c.backlog.Load())
+	}
+	if _ = c.Close(); l.crowd.size.Load() != 0 {
+		t.Errorf("%d connections are still behind", l.crowd.size.Load())
 	}
 }
 
@@ -93,39 +96,49 @@ type scene struct {
 	now   time.Time
 }
 
-// hold returns the highest pressure that each connection met.
-func (s *scene) hold(d time.Duration, backlogs ...int) (worst [3]Pressure) {
-	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
-		for i, backlog := range backlogs {
-			p := s.crowd.judge(&s.conns[i], backlog, s.now)
-			worst[min(i, 2)] = max(worst[min(i, 2)], p)
+// hold marks with an x each connection that was ever judged excessive.
+func (s *scene) hold(d time.Duration, crowded int, backlogs []int) string {
+	marks := bytes.Repeat([]byte("-"), len(backlogs))
+	for i := range s.conns {
+		if s.crowd.leave(&s.conns[i]); i < len(backlogs) && backlogs[i] > minBacklog {
+			s.crowd.join(&s.conns[i])
 		}
 	}
-	return worst
+	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
+		for i, backlog := range backlogs {
+			if s.crowd.judge(&s.conns[i], backlog, crowded, s.now) {
+				marks[i] = 'x'
+			}
+		}
+	}
+	return string(marks)
 }
 
-func TestPressure(t *testing.T) {
-	const deep = maxBacklog + 1
+func TestWhoIsExcessive(t *testing.T) {
+	const deep, short = maxBacklog + 1, shortBacklog
 	s := &scene{now: time.Unix(1e9, 0)}
 	for _, step := range []struct {
 		name     string
 		length   time.Duration
+		crowded  int
 		backlogs []int
-		want     [3]Pressure
+		want     string
 	}{
-		{"a backlog that is long but not deep", time.Second, []int{maxBacklog, maxBacklog}, [3]Pressure{}},
-		{"a burst", patience, []int{deep, deep}, [3]Pressure{}},
-		{"its end", time.Millisecond, []int{0, 0}, [3]Pressure{}},
-		{"another", patience, []int{deep, deep}, [3]Pressure{}},
-		{"a flood, beside a modest client", time.Millisecond, []int{deep, deep, minBacklog}, [3]Pressure{Crowding, Crowding}},
-		{"now a share is enforced", time.Second, []int{shortBacklog, shortBacklog / 2}, [3]Pressure{Crowding}},
-		{"calm", 3 * patience, []int{0, 0}, [3]Pressure{}},
-		{"lenient again", time.Second, []int{maxBacklog}, [3]Pressure{}},
-		{"a flood from one", time.Second, []int{deep, minBacklog}, [3]Pressure{Alone}},
-		{"shares shrink in a crowd", time.Second, []int{shortBacklog, shortBacklog, shortBacklog, shortBacklog, shortBacklog}, [3]Pressure{Crowding, Crowding, Crowding}},
+		{"a burst", patience, 1, []int{deep, deep}, "--"},
+		{"its end", time.Millisecond, 1, []int{0, 0}, "--"},
+		{"another", patience, 1, []int{deep, deep}, "--"},
+		{"a backlog that lasts, but is not deep", time.Second, 1, []int{maxBacklog, maxBacklog}, "--"},
+		{"a flood, beside a modest client", time.Millisecond, 1, []int{deep, deep, minBacklog}, "xx-"},
+		{"now a share is enforced", time.Second, 1, []int{short, short / 2}, "x-"},
+		{"calm", 3 * patience, 1, []int{0, 0}, "--"},
+		{"lenient again", time.Second, 1, []int{maxBacklog}, "-"},
+		{"too few to be a crowd", time.Second, 5, []int{deep, deep, deep, deep, minBacklog}, "-----"},
+		{"shares shrink in a crowd", time.Second, 5, []int{short, short, short, short, short, minBacklog}, "xxxxx-"},
+		{"the crowd has gone", patience, 5, []int{deep}, "x"},
+		{"so the strictness ends", time.Second, 5, []int{deep}, "-"},
 	} {
-		if got := s.hold(step.length, step.backlogs...); got != step.want {
-			t.Errorf("%s: got %v, want %v", step.name, got, step.want)
+		if got := s.hold(step.length, step.crowded, step.backlogs); got != step.want {
+			t.Errorf("%s: got %s, want %s", step.name, got, step.want)
 		}
 	}
 }

@@ -74,21 +74,21 @@ func (s *Stream) end() {
 func (s *Stream) Context() context.Context { return s.ctx }
 
 // Receive waits for a message, and hands it to take, followed by any that have arrived within the first
-// gather bytes. They are valid only during take, which is also told how many bytes still wait after
-// all of them. Receive returns io.EOF after the last message, and stops at take's first error.
-func (s *Stream) Receive(gather int, take func(message []byte, unread int) error) error {
+// gather bytes. They are valid only during take. It returns io.EOF after the last message, and
+// stops at take's first error.
+func (s *Stream) Receive(gather int, take func(message []byte) error) error {
 	messages := newBuffer()
 	defer freeBuffer(messages)
-	unread, err := s.next(gather, messages)
+	err := s.next(gather, messages)
 	for b := messages.Bytes(); len(b) > 0 && err == nil; {
 		message, _ := s.call.conn.server.firstMessage(b) // next has checked it
-		b, err = b[prefixBytes+len(message):], take(message, unread)
+		b, err = b[prefixBytes+len(message):], take(message)
 	}
 	return err
 }
 
 // next copies whole messages out, so that they can be decoded without the lock.
-func (s *Stream) next(gather int, into *bytes.Buffer) (unread int, err error) {
+func (s *Stream) next(gather int, into *bytes.Buffer) error {
 	call := s.call
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
@@ -101,16 +101,16 @@ func (s *Stream) next(gather int, into *bytes.Buffer) (unread int, err error) {
 			if call.consume(n); n == len(b) {
 				s.dropInbox()
 			}
-			return len(b) - n, nil
+			return nil
 		case err != nil:
-			return 0, err
+			return err
 		case call.requested && len(b) > 0:
-			return 0, errCutShort
+			return errCutShort
 		case call.requested:
-			return 0, io.EOF
+			return io.EOF
 		}
 	}
-	return 0, errCancelled
+	return errCancelled
 }
 
 // wholeMessages returns the length of the first message, and of any more that end within gather.
@@ -149,7 +149,7 @@ func (s *Stream) Send(count int, message func(int) any) error {
 }
 
 func (s *Stream) RecvMsg(m any) error {
-	return s.Receive(0, func(message []byte, _ int) error { return Decode(message, m) })
+	return s.Receive(0, func(message []byte) error { return Decode(message, m) })
 }
 
 func (s *Stream) SendMsg(m any) error { return s.Send(1, func(int) any { return m }) }
@@ -165,7 +165,7 @@ func (s *Stream) receiveOnly(request any) error {
 	} else if err != nil {
 		return err
 	}
-	if err := s.Receive(0, func([]byte, int) error { return errNotOne }); !errors.Is(err, io.EOF) {
+	if err := s.Receive(0, func([]byte) error { return errNotOne }); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil

@@ -138,17 +138,10 @@ func TestReceiveGathersOnlyWhatHasArrived(t *testing.T) {
 	_ = w.WriteData(1, false, slices.Concat(bytes.Repeat(hello, 5), hello[:3]))
 	w.settle()
 	stream := <-f.streams
-	for _, want := range []struct{ gather, messages, unread int }{
-		{0, 1, 4*len(hello) + 3}, {3*len(hello) - 1, 2, 2*len(hello) + 3}, {1000, 2, 3},
-	} {
-		got := want
-		got.messages = 0
-		err := stream.Receive(want.gather, func(_ []byte, unread int) error {
-			got.messages, got.unread = got.messages+1, unread
-			return nil
-		})
-		if err != nil || got != want {
-			t.Errorf("got %+v, %v; want %+v", got, err, want)
+	for _, want := range []struct{ gather, messages int }{{0, 1}, {3*len(hello) - 1, 2}, {1000, 2}} {
+		got := 0
+		if err := stream.Receive(want.gather, func([]byte) error { got++; return nil }); err != nil || got != want.messages {
+			t.Errorf("got %d, %v; want %+v", got, err, want)
 		}
 	}
 }

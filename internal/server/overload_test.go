@@ -1,0 +1,95 @@
+package server
+
+import (
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/core/call"
+)
+
+var longID = strings.Repeat("x", call.MaxIDBytes)
+
+// slowCore is an edge that has one processor, and keeps it busy for a while with each reserve.
+func slowCore(t *testing.T, each time.Duration) *fixture {
+	before := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(before) })
+	f := start(t, Config{})
+	f.node.answerWith(func(r call.Request) call.Answer {
+		for began := time.Now(); r.Op == call.Reserve && time.Since(began) < each; {
+			continue
+		}
+		return call.Answer{Outcome: call.OK}
+	})
+	return f
+}
+
+// tally counts refusals for overload, and fails the test at any other error or a refused release.
+type tally struct {
+	t    *testing.T
+	shed atomic.Int64
+}
+
+func (y *tally) note(op *v1.Operation, err error) {
+	if op.GetReserve() != nil && status.Code(err) == codes.ResourceExhausted {
+		y.shed.Add(1)
+	} else if err != nil {
+		y.t.Errorf("%v: %v", op, err)
+	}
+}
+
+func floodOp(n int) *v1.Operation {
+	if n%10 == 0 {
+		return releaseOp(longID)
+	}
+	return reserveOp(longID)
+}
+
+// The node answers at once, so nothing is ever in flight: only the backlog shows the overload.
+func TestAFloodOfCallsIsShed(t *testing.T) {
+	c := slowCore(t, time.Millisecond).client(client.Options{Patience: -1})
+	y := tally{t: t}
+	var callers sync.WaitGroup
+	for n := range maxCallsPerConn {
+		callers.Go(func() {
+			if op := floodOp(n); op.GetRelease() != nil {
+				y.note(op, c.Release(t.Context(), longID))
+			} else {
+				_, err := c.Reserve(t.Context(), op.GetReserve())
+				y.note(op, err)
+			}
+		})
+	}
+	if callers.Wait(); y.shed.Load() == 0 {
+		t.Error("nothing was shed")
+	}
+}
+
+func TestStreamsAreShedOnlyInACrowd(t *testing.T) {
+	for streams, wantShed := range map[int]bool{maxLoad / streamWindow: false, 2 * maxLoad / streamWindow: true} {
+		f := slowCore(t, 40*time.Microsecond)
+		y := tally{t: t}
+		var senders sync.WaitGroup
+		for range streams {
+			stream := must(f.client(client.Options{}).Stream(t.Context()))
+			senders.Go(func() {
+				for n := range 5000 {
+					op := floodOp(n)
+					y.note(nil, stream.Submit(op, func(r *v1.Result, _ error) { y.note(op, client.ResultError(r)) }))
+				}
+				y.note(nil, stream.Close())
+			})
+		}
+		if senders.Wait(); y.shed.Load() > 0 != wantShed {
+			t.Errorf("of %d streams, %d reserves were shed", streams, y.shed.Load())
+		}
+	}
+}
