@@ -21,8 +21,9 @@ import (
 
 // All but the first have a bare handler, with no checks, limits or metrics.
 var variants = []string{
-	"shipped",         // connections split by HTTP version
-	"grpc-alone",      // the ceiling: no JSON on this port
+	"shipped",         // connections split between package rpc and net/http
+	"grpc-workers",    // grpc-go at its best: no JSON on this port, and goroutines that keep their stacks
+	"grpc-alone",      // the same, with a new goroutine for each call
 	"grpc-reflective", // the same, with protobuf's standard codec
 	"connect",         // Connect serves both protocols through net/http
 	"grpc-in-http",    // net/http hands gRPC requests to grpc-go's ServeHTTP
@@ -36,6 +37,9 @@ func serve(variant string) error {
 	options := []grpc.ServerOption{grpc.StaticStreamWindowSize(api.MaxMessageBytes), grpc.StaticConnWindowSize(4 << 20)}
 	if variant != "grpc-reflective" {
 		options = append(options, grpc.ForceServerCodecV2(api.Codec{}))
+	}
+	if variant == "grpc-workers" {
+		options = append(options, grpc.NumStreamWorkers(2*callers))
 	}
 	rpc := grpc.NewServer(options...)
 	v1.RegisterAdmissionServiceServer(rpc, bare{})
