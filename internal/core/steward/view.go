@@ -11,7 +11,7 @@ func (s *Steward) View(holders bool) view.Steward {
 	l := s.committed
 	v := view.Steward{
 		Steward: s.group.ID(), Generation: s.group.Generation(), Leading: s.Leading(), Applied: l.Applied,
-		Plan: l.Plan.Version, Links: make([]view.Link, len(l.Links)),
+		Plan: l.Plan.Version, Stopwatch: l.Stopwatch, Links: make([]view.Link, len(l.Links)),
 	}
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {

@@ -77,6 +77,7 @@ type Steward struct {
 	Voters     []unit.NodeID
 	Learners   []unit.NodeID
 	Plan       plan.Version
+	Stopwatch  time.Duration // its last reading; see ledger.Ledger
 	Links      []Link
 	Edges      []Standing
 }

@@ -7,6 +7,9 @@ import (
 	"headroom/internal/core/view"
 )
 
+// driftShare is the part of the time that a monotonic clock may gain, with room for rounding.
+const driftShare = 5000
+
 // position is a point in a steward's committed history.
 type position struct {
 	generation unit.Generation
@@ -38,6 +41,10 @@ func (c *Checker) readLedger(e *edge, n Node, id unit.StewardID) {
 		c.Fail(LedgersDiffer, "n%d has another ledger of s%d at index %d than was shown before: %+v", e.id, id, at.index, v)
 	}
 	s.digests[at] = sum
+	// A reclaim waits for the wall clock too, so a fast stopwatch does no harm that the other rules could see.
+	if now := c.world.Now(); v.Stopwatch > now+now/driftShare {
+		c.Fail(FastStopwatch, "the stopwatch of s%d reads %v", id, v.Stopwatch)
+	}
 	if at.after(s.at) {
 		if at.generation == s.at.generation {
 			c.compare(&s.view, &v)

@@ -32,7 +32,8 @@ const (
 
 // Promise 4.
 const (
-	EarlyReclaim Name = "early-reclaim" // the ledger took back what an edge may still be using
+	EarlyReclaim  Name = "early-reclaim"  // the ledger took back what an edge may still be using
+	FastStopwatch Name = "fast-stopwatch" // a ledger has counted more time than has passed
 )
 
 // Failures of the run as a whole.
