@@ -77,7 +77,6 @@ func Run(ctx context.Context, c Config) error {
 		return errors.Join(err, d.shutDown())
 	}
 	go paceCollector(running)
-	go d.pollDuringSweeps(running)
 	go watchCertificate(running, identity, log)
 	if orders != nil {
 		d.serveTether(running, order, orders, c.TetherOut)

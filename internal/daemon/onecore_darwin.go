@@ -1,4 +1,0 @@
-package daemon
-
-// yieldCore does nothing, as no Mac has just one core.
-func yieldCore() {}
