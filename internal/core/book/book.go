@@ -82,8 +82,8 @@ type Book struct {
 	graves graveyard
 
 	visited [call.MaxIDBytes]byte // Scan's copy of an id, which outlasts the entry
-	warmer  warmer
-	warmed  uint32 // keeps the compiler from dropping Warm's loads
+	ahead   keyList               // of the records that Replay is about to hand over
+	warmed  uint32                // keeps the compiler from dropping Warm's loads
 }
 
 // New returns an empty book.

@@ -72,6 +72,17 @@ func TestReadStopsAtReadersError(t *testing.T) {
 	}
 }
 
+func TestReplayDeliversWhatReadDoes(t *testing.T) {
+	data := bytes.Repeat(bytes.Join(samples(), nil), warmRound)
+	for n := range len(data) + 1 {
+		var read, replayed rewriter
+		want, got := Read(data[:n], &read), New().Replay(data[:n], &replayed)
+		if !errors.Is(got, want) || !bytes.Equal(read.out, replayed.out) {
+			t.Fatalf("of %d bytes, Replay delivered %d and %v; Read %d and %v", n, len(replayed.out), got, len(read.out), want)
+		}
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add(bytes.Join(samples(), nil))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -52,34 +52,33 @@ func (b *Book) warmGraves(graves []grave) int {
 	return len(graves)
 }
 
-// WarmRecords is Warm for the keys of records that are about to be read into the book.
-func (b *Book) WarmRecords(data []byte) {
-	b.warmer.book = b
-	_ = Read(data, &b.warmer) // reading them for good will say so
-	b.warmer.flush()
-}
-
-// warmer is a Reader that warms.
-type warmer struct {
-	book *Book
-	keys [warmRound]Key
-	n    int
-}
-
-func (w *warmer) End(k Key, _ unit.Time) {
-	if w.keys[w.n], w.n = k, w.n+1; w.n == warmRound {
-		w.flush()
+// Replay is Read for a reader that changes this book. It warms each few records before handing them over.
+func (b *Book) Replay(data []byte, r Reader) error {
+	for len(data) > 0 {
+		b.ahead = b.ahead[:0]
+		d := decoder{rest: data}
+		for len(d.rest) > 0 && len(b.ahead) < warmRound {
+			if d.record(&b.ahead) != nil {
+				return Read(data, r)
+			}
+		}
+		b.Warm(b.ahead)
+		if err := Read(data[:len(data)-len(d.rest)], r); err != nil {
+			return err
+		}
+		data = d.rest
 	}
-}
-
-func (w *warmer) flush() {
-	w.book.Warm(w.keys[:w.n])
-	w.n = 0
-}
-
-func (w *warmer) Put(id []byte, _ Entry) error {
-	w.End(keyOfBytes(id), 0)
 	return nil
 }
 
-func (*warmer) Note(byte, []byte) error { return nil }
+// keyList is a Reader that only collects keys.
+type keyList []Key
+
+func (l *keyList) End(k Key, _ unit.Time) { *l = append(*l, k) }
+
+func (l *keyList) Put(id []byte, _ Entry) error {
+	*l = append(*l, keyOfBytes(id))
+	return nil
+}
+
+func (*keyList) Note(byte, []byte) error { return nil }

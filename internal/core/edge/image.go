@@ -62,8 +62,7 @@ func newImage() *image {
 }
 
 func (m *image) replay(f disk.Frame) error {
-	m.book.WarmRecords(f.Data)
-	if err := book.Read(f.Data, m); err != nil {
+	if err := m.book.Replay(f.Data, m); err != nil {
 		return err
 	}
 	if len(m.state.Lineage) == 0 {
