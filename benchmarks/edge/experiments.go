@@ -50,27 +50,38 @@ func footprint(ctx context.Context, r *rig) error {
 	return r.expectStanding(ctx, r.live)
 }
 
+// restart kills the edge twice: with its log at its shortest, and at its longest, late in a compaction.
+// The trace begins 0.1 s after it admits again, which the generator needs to start.
 func restart(ctx context.Context, r *rig) error {
-	if err := r.stand(ctx, time.Now().Add(time.Hour)); err != nil {
+	err := r.play(ctx, []phase{{name: "restart", rate: stadiumRate, length: 2 * r.window}}, func() (time.Time, error) {
+		err := r.stand(ctx, time.Now().Add(time.Hour))
+		if err == nil {
+			err = r.restart(ctx, "short")
+		}
+		if err == nil {
+			err = r.extendStanding(ctx, r.live*18/10+20_000)
+		}
+		if err == nil {
+			err = r.restart(ctx, "long")
+		}
+		return time.Now().Add(100 * time.Millisecond), err
+	})
+	return errors.Join(err, r.expectStanding(ctx, r.live))
+}
+
+func (r *rig) restart(ctx context.Context, log string) error {
+	fault := func(a workload.Action) error {
+		return r.cluster.Fault(ctx, workload.Event{Action: a, Target: measured})
+	}
+	err := errors.Join(fault(workload.Kill), r.client.Close())
+	started := time.Now()
+	if err = errors.Join(err, fault(workload.Restart), r.awaitAdmit(ctx, "restart-"+log)); err != nil {
 		return err
 	}
-	for n := range 3 {
-		fault := func(a workload.Action) error {
-			return r.cluster.Fault(ctx, workload.Event{Action: a, Target: measured})
-		}
-		err := errors.Join(fault(workload.Kill), r.client.Close())
-		started := time.Now()
-		if err = errors.Join(err, fault(workload.Restart), r.awaitAdmit(ctx, fmt.Sprint("restart-", n))); err != nil {
-			return err
-		}
-		took := time.Since(started)
-		used, err := r.resources()
-		if err = errors.Join(err, r.expectStanding(ctx, r.live)); err != nil {
-			return err
-		}
-		fmt.Printf("RESULT restart with %d live: %.0f ms to the first admit; %.0f MiB at most\n", r.live, took.Seconds()*1000, used.peak)
-	}
-	return nil
+	took := time.Since(started)
+	used, err := r.resources()
+	fmt.Printf("RESULT restart with a %s log: %.0f ms to the first admit; %.0f MiB at most\n", log, took.Seconds()*1000, used.peak)
+	return err
 }
 
 // awaitAdmit dials anew for each try, since a client's back-off would be counted against the edge.

@@ -43,7 +43,7 @@ const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
 
   top        the highest rate of reserves, each later released, with p99 within 5 ms
   calls      Get, Extend, Modify, List, compaction and a mass expiry, and the admits beside them
-  restart    from kill -9 to the first admit
+  restart    from kill -9 to the first admit, and the admits after it
   overload   a flood of reserves, and the releases beside it
   footprint  memory and CPU at an average edge's load, and when idle
 

@@ -72,6 +72,28 @@ func (r *rig) place(ctx context.Context, batch *v1.BatchRequest, expiry time.Tim
 	}
 }
 
+// extendStanding makes that many changes to the standing reservations, as fast as the edge takes them.
+func (r *rig) extendStanding(ctx context.Context, changes int) error {
+	c := caller{rig: r, expiry: time.Now().Add(2 * time.Hour)}
+	for n := 0; n < changes; {
+		var batch v1.BatchRequest
+		for ; n < changes && len(batch.Operations) < api.MaxBatch; n++ {
+			batch.Operations = append(batch.Operations, &v1.Operation{Call: &v1.Operation_Extend{Extend: c.extension(n)}})
+		}
+		response, err := r.client.Admission.Batch(ctx, &batch)
+		if err != nil {
+			return err
+		}
+		for i, result := range response.Results {
+			// Just after a start, a steward may not have checked the edge in.
+			if result.GetRejected() == nil && !extended(batch.Operations[i].GetExtend(), result.GetAdmitted()) {
+				return expect(false, result, nil)
+			}
+		}
+	}
+	return nil
+}
+
 // standLong is play's preparation for most experiments.
 func (r *rig) standLong(ctx context.Context) func() (time.Time, error) {
 	return func() (time.Time, error) {
