@@ -11,7 +11,7 @@ type head struct {
 	id   uint32
 	last bool // no messages follow
 
-	verb, path, contentType, authorization string
+	verb, path, contentType, encoding, authorization string
 
 	encoded int
 	size    uint32 // as HTTP/2 counts the decoded fields
@@ -37,6 +37,8 @@ func (c *conn) field(f hpack.HeaderField) {
 		h.path = f.Value
 	case "content-type":
 		h.contentType = f.Value
+	case "grpc-encoding":
+		h.encoding = f.Value
 	case "authorization":
 		if h.authorization == "" {
 			h.authorization = f.Value

@@ -29,6 +29,9 @@ func (s *Server) route(h *head) (method, int, error) {
 		return method{}, http.StatusUnsupportedMediaType, errNotGRPC
 	case h.verb != http.MethodPost:
 		return method{}, http.StatusMethodNotAllowed, errNotPost
+	case h.encoding != "" && h.encoding != "identity":
+		// Clients send small messages uncompressed all the same, and would fail only at a large one.
+		return method{}, http.StatusOK, errCompressed
 	}
 	err := s.config.Guard(h.path, h.authorization)
 	m, known := s.methods[h.path]
@@ -41,25 +44,26 @@ func (s *Server) route(h *head) (method, int, error) {
 func (c *conn) open(h *head) error {
 	m, httpStatus, refusal := c.server.route(h)
 	call := &Call{conn: c, id: h.id, quick: m.quick, httpStatus: httpStatus, requested: h.last}
+	if err := c.enrol(call); err != nil {
+		return err
+	}
 	if refusal == nil && m.handler != nil {
-		select {
+		select { // there was room for the call, so a full house means that a cancelled one is about to leave
 		case c.handlers <- struct{}{}:
 		case <-c.ctx.Done():
 			return context.Cause(c.ctx)
 		}
-		call.stream = newStream(call)
+		c.locked(func() { call.stream = newStream(call) })
 	}
-	err := c.enrol(call)
 	switch {
 	case call.stream != nil:
 		go call.stream.run(m.handler)
-	case err != nil:
 	case refusal != nil:
 		call.Fail(refusal)
 	case h.last:
 		call.Fail(errNotOne)
 	}
-	return err
+	return nil
 }
 
 func (c *conn) enrol(call *Call) (err error) {

@@ -43,6 +43,7 @@ func TestBadCallsFailAlone(t *testing.T) {
 		"two messages":   {slices.Concat(hello, hello), nil, "status 13"},
 		"not protobuf":   {append(prefixFor(1), 0xff), nil, "status 13"},
 		"compressed":     {append([]byte{1}, hello[1:]...), nil, "status 12"},
+		"gzip on offer":  {hello, []string{"grpc-encoding", "gzip"}, "status 12"},
 		"huge":           {prefixFor(math.MaxUint32), nil, "status 8"},
 		"long headers":   {hello, []string{"a", strings.Repeat("\xff", testHeaderBytes)}, "status 8"},
 		"JSON":           {hello, []string{"content-type", "application/json"}, "status 3"},
@@ -88,6 +89,11 @@ func TestBrokenRules(t *testing.T) {
 				_ = w.WriteData(1, false, make([]byte, frameBytes))
 			}
 		}, "reset FLOW_CONTROL_ERROR"},
+		"too many streams": {func(w wire) {
+			for i := range uint32(testCalls + 1) {
+				w.open(2*i+1, "/t/Stall")
+			}
+		}, "reset REFUSED_STREAM"},
 		"too many calls": {func(w wire) {
 			for i := range uint32(testCalls + 1) {
 				w.call(2*i+1, "/t/Hold", hello)
