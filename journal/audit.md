@@ -41,7 +41,7 @@ bound past which it is a violation again, and they still keep the exit code from
   loss. `hosts.sh` now also fills the disk under a young log, and fails unless a write did.
 - After a lost disk it took any look at a link that did not show the quota frozen for its return. With edges built for the race detector, restarts took over a second, so the
   quota was shown silent, then in order for the one commit that makes the fence, and then fenced: four false `early-reclaim`s. Such a look is now passed over only if the
-  edge still holds quota in it, and a later one shows the same horizon.
+  edge still holds quota in it, and another within a second shows the same horizon. (A second reader, a model, asked for that bound.)
 
 ## Not shown
 
@@ -144,6 +144,8 @@ The records of that run still existed, and settled it without a new one.
 - All trials shared one process, and an ending trial joins its 290,000 calls into one slice. Timed in a copy, that took 169 and 851 ms. The likely
   mechanism, which we did not trace, is that the copy cannot be preempted and the collector waits for it.
 - All 12 false rejects were `QUOTA_ON_ITS_WAY` within a second of a stall's end, when 0.9 s of demand arrived at once. That is not steady demand.
+- A second reader noted that the process was not wholly frozen: it still stamped some 3,000 sends a second, but took no answers. And this explains only those two trials. The p99 of 33 ms in `disks`
+  and 8 ms in `random-1`, with the load's own delay at 2 ms, was not traced.
 
 So each trial now has its own process. That left a p99 of 13.2 ms in one trial on a RAM disk and four cores, with 3.7 ms of the load's own delay. With the load's collector off it was
 4.1 and 1.3 ms: its marking took 50 to 300 ms every second or two. It now collects one second after each repair, which is never settled time. No limit, load, fault or seed changed.
