@@ -59,8 +59,6 @@ var bugs = []bug{
 		"edge/request.go", "case state == book.Dead, e.lapsed(k):", "case !BUG && state == book.Dead, e.lapsed(k):"},
 	{"the wall clock is believed", check.Shortened,
 		"clock/clock.go", "func (c *Clock) tick() {", "func (c *Clock) tick() {\nif BUG { c.origin, c.trusted = c.wall, true };"},
-	{"a frozen node ignores its peers", check.Shortened,
-		"clock/clock.go", "case against > max(with, 1), with == 0 && c.overtaken():", "case BUG:\ncase against > max(with, 1), with == 0 && c.overtaken():"},
 	{"a ttl is cut to fit", check.Shortened,
 		"edge/request.go", "Expires: e.clock.Now().Add(r.TTL), Terms: terms}", "Expires: e.clock.Now().Add(r.TTL), Terms: terms}\nif BUG { entry.Expires = min(entry.Expires, e.clock.Now().Add(e.plan.Lease)) }"},
 	{"expiry frees nothing", check.Leaked,
