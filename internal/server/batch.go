@@ -12,11 +12,12 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/server/intake"
 	"headroom/internal/server/rpc"
 )
 
 func (a *admission) quickBatch(caller *rpc.Call, request []byte) {
-	b := a.board(batchesExcessive(caller.Context()))
+	b := a.board(excessive(caller.Context(), intake.Batch))
 	if err := b.decode(request); err != nil {
 		caller.Fail(err)
 		return
@@ -26,7 +27,7 @@ func (a *admission) quickBatch(caller *rpc.Call, request []byte) {
 }
 
 func (a *admission) waitingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	b := a.board(batchesExcessive(ctx))
+	b := a.board(excessive(ctx, intake.Batch))
 	if err := b.copy(m); err != nil {
 		return nil, err
 	}

@@ -32,13 +32,6 @@ var (
 
 func isShed(a *call.Answer) bool { return a.Outcome == call.Overloaded && a.Cause == overloaded.Cause }
 
-func singlesExcessive(ctx context.Context) bool {
-	const weight = 2 // single calls are more work than batches of as many bytes
-	return intake.FromContext(ctx).Excessive(weight, 1)
-}
-
-// batchesExcessive spares as many senders as could fill their streams' windows within maxLoad. A bulk
-// load is always behind, and wants to be slowed by flow control, not refused.
-func batchesExcessive(ctx context.Context) bool {
-	return intake.FromContext(ctx).Excessive(1, maxLoad/streamWindow+1)
+func excessive(ctx context.Context, kind intake.Kind) bool {
+	return intake.FromContext(ctx).Excessive(kind)
 }

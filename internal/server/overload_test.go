@@ -55,7 +55,7 @@ func floodOp(n int) *v1.Operation {
 
 // The node answers at once, so nothing is ever in flight: only the backlog shows the overload.
 func TestAFloodOfCallsIsShed(t *testing.T) {
-	c := slowCore(t, time.Millisecond).client(client.Options{Patience: -1})
+	c := slowCore(t, 500*time.Microsecond).client(client.Options{Patience: -1})
 	y := tally{t: t}
 	var callers sync.WaitGroup
 	for n := range maxCallsPerConn {
@@ -91,5 +91,26 @@ func TestStreamsAreShedOnlyInACrowd(t *testing.T) {
 		if senders.Wait(); y.shed.Load() > 0 != wantShed {
 			t.Errorf("of %d streams, %d reserves were shed", streams, y.shed.Load())
 		}
+	}
+}
+
+func TestCallsBesideABulkLoadAreNotShed(t *testing.T) {
+	c := slowCore(t, 40*time.Microsecond).client(client.Options{Patience: -1})
+	y := tally{t: t}
+	stream := must(c.Stream(t.Context()))
+	var callers sync.WaitGroup
+	for n := range 20_000 {
+		op := reserveOp(longID)
+		y.note(nil, stream.Submit(op, func(r *v1.Result, _ error) { y.note(op, client.ResultError(r)) }))
+		if n%10 == 0 && n > 17_000 { // Submit now waits for answers, so these are spread out
+			callers.Go(func() {
+				_, err := c.Reserve(t.Context(), op.GetReserve())
+				y.note(op, err)
+			})
+		}
+	}
+	y.note(nil, stream.Close())
+	if callers.Wait(); y.shed.Load() > 0 {
+		t.Errorf("%d reserves were shed", y.shed.Load())
 	}
 }

@@ -101,7 +101,7 @@ func (s connectStream) board() (*boarding, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := s.to.board(batchesExcessive(s.ctx))
+	b := s.to.board(excessive(s.ctx, intake.Batch))
 	return b, b.copy(m)
 }
 

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"headroom/internal/core/call"
+	"headroom/internal/server/intake"
 	"headroom/internal/server/rpc"
 )
 
@@ -26,7 +27,7 @@ func (a *admission) newSingle(ctx context.Context) *single {
 		s = new(single)
 		s.landed, s.reply = make(chan struct{}, 1), s.replyToCaller
 	}
-	s.begin(a, singlesExcessive(ctx))
+	s.begin(a, excessive(ctx, intake.Single))
 	s.calls = 1
 	return s
 }

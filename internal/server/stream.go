@@ -48,7 +48,7 @@ type grpcStream struct {
 func (s grpcStream) board() (b *boarding, err error) {
 	err = s.Receive(gatherBytes, func(message []byte) error {
 		if b == nil {
-			b = s.to.board(batchesExcessive(s.Context()))
+			b = s.to.board(excessive(s.Context(), intake.Batch))
 		}
 		return b.decode(message)
 	})

@@ -23,15 +23,41 @@ const (
 	patience = 100 * time.Millisecond
 )
 
+// Kind is what a request holds.
+type Kind uint8
+
+// The kinds.
+const (
+	Single Kind = iota // one operation
+	Batch
+)
+
+var rules = [...]struct {
+	weight  int   // the work in a byte of backlog
+	crowded int64 // how many connections must be behind before any is refused
+}{
+	Single: {weight: 2, crowded: 1},
+	// A bulk load is always behind, and wants to be slowed by flow control, not refused.
+	// Four of them also fit within the edge's limit on work in flight.
+	Batch: {weight: 1, crowded: 5},
+}
+
+// singlesRun is how many singles in a row show that a connection's backlog is made of them. Until then,
+// a call that shares its connection with a bulk load must not be blamed for that load's bytes.
+const singlesRun = 1024
+
 // Excessive reports whether the request that is about to be served has too long a backlog behind it.
-// weight is the work in a byte of that, where a batch's is 1. The edge turns strict, and stays so,
-// only while at least crowded connections are behind.
-func (c *Conn) Excessive(weight, crowded int) bool {
-	backlog := weight * int(c.backlog.Load())
+func (c *Conn) Excessive(kind Kind) bool {
+	if kind == Batch {
+		c.excess.singles.Store(0)
+	} else if c.excess.singles.Add(1) < singlesRun {
+		kind = Batch
+	}
+	backlog := rules[kind].weight * int(c.backlog.Load())
 	if backlog <= minBacklog && !c.excess.over.Load() {
 		return false
 	}
-	return c.listener.crowd.judge(&c.excess, backlog, crowded, time.Now())
+	return c.listener.crowd.judge(&c.excess, backlog, kind, time.Now())
 }
 
 // A connection is behind from when its backlog passes minBacklog until it has to wait for data.
@@ -43,9 +69,10 @@ const (
 
 // excess is what the crowd remembers of one connection.
 type excess struct {
-	state atomic.Int32
-	over  atomic.Bool // its backlog was over its share when last judged
-	since time.Time   // when that began
+	state   atomic.Int32
+	singles atomic.Int64 // since its last batch
+	over    atomic.Bool  // its backlog was over its share when last judged
+	since   time.Time    // when that began
 }
 
 // crowd is the connections that are behind.
@@ -53,7 +80,7 @@ type crowd struct {
 	size atomic.Int64
 
 	mu          sync.Mutex
-	strictUntil time.Time
+	strictUntil [len(rules)]time.Time
 }
 
 func (c *crowd) join(e *excess) {
@@ -78,17 +105,17 @@ func (c *crowd) share() int { return max(minBacklog, shortBacklog/int(max(1, c.s
 
 func (c *crowd) deepShare() int { return min(deepFactor*c.share(), maxBacklog) }
 
-func (c *crowd) judge(e *excess, backlog, crowded int, now time.Time) bool {
+func (c *crowd) judge(e *excess, backlog int, kind Kind, now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	over := backlog > c.share()
 	if wasOver := e.over.Swap(over); !wasOver {
 		e.since = now
 	}
-	strict := now.Before(c.strictUntil)
+	strict := now.Before(c.strictUntil[kind])
 	lastingAndDeep := now.Sub(e.since) >= patience && backlog > c.deepShare()
-	if over && (strict || lastingAndDeep) && c.size.Load() >= int64(crowded) {
-		strict, c.strictUntil = true, now.Add(patience)
+	if over && (strict || lastingAndDeep) && c.size.Load() >= rules[kind].crowded {
+		strict, c.strictUntil[kind] = true, now.Add(patience)
 	}
 	return over && strict
 }

@@ -97,7 +97,7 @@ type scene struct {
 }
 
 // hold marks with an x each connection that was ever judged excessive.
-func (s *scene) hold(d time.Duration, crowded int, backlogs []int) string {
+func (s *scene) hold(d time.Duration, kind Kind, backlogs []int) string {
 	marks := bytes.Repeat([]byte("-"), len(backlogs))
 	for i := range s.conns {
 		if s.crowd.leave(&s.conns[i]); i < len(backlogs) && backlogs[i] > minBacklog {
@@ -106,7 +106,7 @@ func (s *scene) hold(d time.Duration, crowded int, backlogs []int) string {
 	}
 	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
 		for i, backlog := range backlogs {
-			if s.crowd.judge(&s.conns[i], backlog, crowded, s.now) {
+			if s.crowd.judge(&s.conns[i], backlog, kind, s.now) {
 				marks[i] = 'x'
 			}
 		}
@@ -120,24 +120,25 @@ func TestWhoIsExcessive(t *testing.T) {
 	for _, step := range []struct {
 		name     string
 		length   time.Duration
-		crowded  int
+		kind     Kind
 		backlogs []int
 		want     string
 	}{
-		{"a burst", patience, 1, []int{deep, deep}, "--"},
-		{"its end", time.Millisecond, 1, []int{0, 0}, "--"},
-		{"another", patience, 1, []int{deep, deep}, "--"},
-		{"a backlog that lasts, but is not deep", time.Second, 1, []int{maxBacklog, maxBacklog}, "--"},
-		{"a flood, beside a modest client", time.Millisecond, 1, []int{deep, deep, minBacklog}, "xx-"},
-		{"now a share is enforced", time.Second, 1, []int{short, short / 2}, "x-"},
-		{"calm", 3 * patience, 1, []int{0, 0}, "--"},
-		{"lenient again", time.Second, 1, []int{maxBacklog}, "-"},
-		{"too few to be a crowd", time.Second, 5, []int{deep, deep, deep, deep, minBacklog}, "-----"},
-		{"shares shrink in a crowd", time.Second, 5, []int{short, short, short, short, short, minBacklog}, "xxxxx-"},
-		{"the crowd has gone", patience, 5, []int{deep}, "x"},
-		{"so the strictness ends", time.Second, 5, []int{deep}, "-"},
+		{"a burst", patience, Single, []int{deep, deep}, "--"},
+		{"its end", time.Millisecond, Single, []int{0, 0}, "--"},
+		{"another", patience, Single, []int{deep, deep}, "--"},
+		{"a backlog that lasts, but is not deep", time.Second, Single, []int{maxBacklog, maxBacklog}, "--"},
+		{"a flood, beside a modest client", time.Millisecond, Single, []int{deep, deep, minBacklog}, "xx-"},
+		{"now a share is enforced", time.Second, Single, []int{short, short / 2}, "x-"},
+		{"but not on batches", patience / 2, Batch, []int{deep, deep}, "--"},
+		{"calm", 3 * patience, Single, []int{0, 0}, "--"},
+		{"lenient again", time.Second, Single, []int{maxBacklog}, "-"},
+		{"too few to be a crowd", time.Second, Batch, []int{deep, deep, deep, deep, minBacklog}, "-----"},
+		{"shares shrink in a crowd", time.Second, Batch, []int{short, short, short, short, short, minBacklog}, "xxxxx-"},
+		{"the crowd has gone", patience, Batch, []int{deep}, "x"},
+		{"so the strictness ends", time.Second, Batch, []int{deep}, "-"},
 	} {
-		if got := s.hold(step.length, step.crowded, step.backlogs); got != step.want {
+		if got := s.hold(step.length, step.kind, step.backlogs); got != step.want {
 			t.Errorf("%s: got %s, want %s", step.name, got, step.want)
 		}
 	}
