@@ -130,7 +130,7 @@ func found(o options, w *workload.Workload) (*nodedir.Cluster, error) {
 		e := &w.Topology.Edges[i]
 		e.Peer, e.API = fmt.Sprint("127.0.0.1:", o.port+1+i), o.api()
 	}
-	p := placement.Found(w.Topology, nodedir.NewClusterID(), unit.TimeOf(time.Now()))
+	p := placement.Found(w.Topology, nodedir.NewClusterID())
 	return nodedir.Found(o.dir, p, pki.DefaultValidity)
 }
 

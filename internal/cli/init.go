@@ -3,11 +3,9 @@ package cli
 import (
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/core/unit"
 	"headroom/internal/local"
 	"headroom/internal/nodedir"
 	"headroom/internal/pki"
@@ -33,7 +31,7 @@ missing ones are free ports on this machine.`,
 			if err != nil {
 				return err
 			}
-			p := placement.Found(t, nodedir.NewClusterID(), unit.TimeOf(time.Now()))
+			p := placement.Found(t, nodedir.NewClusterID())
 			if err := local.AssignAddresses(nil, p); err != nil {
 				return err
 			}

@@ -20,7 +20,7 @@ func (c *Cluster) open(dir string, t *topology.Topology) (*nodedir.Cluster, erro
 		if t == nil {
 			t = topology.Builtin()
 		}
-		p := placement.Found(t, nodedir.NewClusterID(), unit.TimeOf(time.Now()))
+		p := placement.Found(t, nodedir.NewClusterID())
 		confine(nil, p)
 		if err := c.ports.fill(p); err != nil {
 			return nil, err

@@ -14,7 +14,7 @@ import (
 
 // BenchmarkRefresh is what one refresh of the live page costs the edge that serves it.
 func BenchmarkRefresh(b *testing.B) {
-	p := placement.Found(must(scenario.New("steady", scenario.Options{Edges: 1000})).Topology, "test", 1)
+	p := placement.Found(must(scenario.New("steady", scenario.Options{Edges: 1000})).Topology, "test")
 	replies := make([][]byte, len(p.Stewards))
 	for i := range replies {
 		books := view.Steward{Steward: unit.StewardID(i)}

@@ -90,7 +90,7 @@ func newFleet(t *testing.T) (*fleet, *plan.Plan) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, f := placement.Found(topo, "test", 1), &fleet{}
+	p, f := placement.Found(topo, "test"), &fleet{}
 	for i := range p.Nodes {
 		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}}
 		n.plan.Store(p)

@@ -14,10 +14,10 @@ import (
 )
 
 // Found returns the first plan of a new cluster, with nodes and links numbered in file order.
-func Found(t *topology.Topology, cluster string, now unit.Time) *plan.Plan {
+func Found(t *topology.Topology, cluster string) *plan.Plan {
 	d := newDraft(&plan.Plan{Cluster: cluster})
 	d.follow(t)
-	d.place(now)
+	d.place(plan.FirstFounding)
 	return d.next
 }
 

@@ -93,7 +93,7 @@ func TestFoundersAndBackupsForEveryShapeOfCluster(t *testing.T) {
 	for _, sizes := range [][]int{{1}, {2}, {1, 1}, {3}, {7}, {2, 2}, {3, 3}, {2, 2, 1}, {4, 4, 4}, {1, 1, 1, 1, 1, 1}, {20, 2, 1}, {50, 1}} {
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
 			topo := regions(sizes...)
-			p := placement.Found(topo, "c", 7)
+			p := placement.Found(topo, "c")
 			if p.Version != 1 || !reflect.DeepEqual(placement.Topology(p), topo) || p.Stewards[plan.Arbiter].Region != "" {
 				t.Errorf("got %+v", p)
 			}
@@ -103,7 +103,7 @@ func TestFoundersAndBackupsForEveryShapeOfCluster(t *testing.T) {
 				spread += min(2, size)
 			}
 			for _, s := range p.Stewards {
-				if len(s.Founders) != min(5, len(p.Nodes)) || !distinct(s.Founders) || s.FoundedAt != 7 {
+				if len(s.Founders) != min(5, len(p.Nodes)) || !distinct(s.Founders) || s.FoundedAt != plan.FirstFounding {
 					t.Errorf("got %+v", s)
 				}
 				for r, size := range sizes {
@@ -134,7 +134,7 @@ func TestLoadIsSpreadAsTheNetworkGrows(t *testing.T) {
 		name                             string
 		edges, mostStewards, mostTalksTo int
 	}{{"steady", 12, 4, 2}, {"steady", 400, 60, 14}, {"mesh", 400, 65, 27}, {"steady", 1000, 140, 17}} {
-		p := placement.Found(must(scenario.New(c.name, scenario.Options{Edges: c.edges}))(t).Topology, "c", 1)
+		p := placement.Found(must(scenario.New(c.name, scenario.Options{Edges: c.edges}))(t).Topology, "c")
 		pairs, all := make([]int, len(p.Stewards)), 0
 		links := make([]int, len(p.Stewards))
 		talksTo := make([][]unit.StewardID, c.edges)
@@ -176,7 +176,7 @@ func TestLoadIsSpreadAsTheNetworkGrows(t *testing.T) {
 func TestTheDifferenceThatAnOperatorSees(t *testing.T) {
 	topo := regions(3, 3)
 	topo.Edges[0].Peer = "a:1"
-	old := placement.Found(topo, "c", 1)
+	old := placement.Found(topo, "c")
 	topo.Edges[0].Peer = "" // which keeps it
 	slices.Reverse(topo.Edges)
 	if next, diff, err := placement.Change(old, topo, 2); next != old || len(diff) != 0 || err != nil {
@@ -213,7 +213,7 @@ add    steward r2-s1: on `
 func TestRetiring(t *testing.T) {
 	topo := regions(3)
 	topo.Edges[2].Peer = "c:1"
-	first := placement.Found(topo, "c", 1)
+	first := placement.Found(topo, "c")
 	if _, err := placement.Retire(first, 2); err == nil {
 		t.Error("an active edge was retired")
 	}
@@ -241,7 +241,7 @@ func TestRetiring(t *testing.T) {
 		t.Errorf("using the name again gave %+v, %v", again, err)
 	}
 
-	if _, err := placement.Drain(placement.Found(regions(1), "c", 1), 0, 2); err == nil {
+	if _, err := placement.Drain(placement.Found(regions(1), "c"), 0, 2); err == nil {
 		t.Error("the last edge was drained")
 	}
 	topo.Edges = []topology.Edge{{ID: "other", Region: "r0"}}
@@ -251,9 +251,10 @@ func TestRetiring(t *testing.T) {
 }
 
 func TestRefound(t *testing.T) {
-	old := placement.Found(regions(6, 3), "c", 10)
+	old := placement.Found(regions(6, 3), "c")
 	const steward = 1
 	dead := old.Stewards[steward].Founders[:3]
+	old.Stewards[steward].FoundedAt = 10 // later than the clock that orders the next generation
 	next := must(placement.Refound(old, steward, dead, 5))(t)
 	s := next.Stewards[steward]
 	if next.Version != 2 || s.Generation != 1 || s.FoundedAt <= 10 || len(s.Founders) != 5 ||
@@ -291,7 +292,7 @@ func randomTopology(r *rand.Rand) *topology.Topology {
 func TestRandomChangesKeepWhatMustBeStable(t *testing.T) {
 	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		old := placement.Found(randomTopology(r), "c", 1)
+		old := placement.Found(randomTopology(r), "c")
 		for range 15 {
 			before, topo := must(json.Marshal(old))(t), randomTopology(r)
 			next, _, err := placement.Change(old, topo, 2)

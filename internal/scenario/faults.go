@@ -56,7 +56,7 @@ func slow(b *builder) {
 
 // focusFounders returns the nodes on which a new cluster starts the focus link's steward.
 func (b *builder) focusFounders() []unit.NodeID {
-	p := placement.Found(b.topology(), "", 1)
+	p := placement.Found(b.topology(), "")
 	return p.Stewards[p.Links[b.focus.Link].Steward].Founders
 }
 

@@ -117,7 +117,7 @@ func is(want string) func(string) bool { return func(token string) bool { return
 
 func newServer(t *testing.T, c Config) (*Server, *stub) {
 	t.Helper()
-	node := &stub{plan: placement.Found(topology.Builtin(), "test", 1), edge: view.Edge{Ready: true, Clock: view.Clock{Trusted: true}}}
+	node := &stub{plan: placement.Found(topology.Builtin(), "test"), edge: view.Edge{Ready: true, Clock: view.Clock{Trusted: true}}}
 	node.arrived.L = &node.mu
 	c.Backend, c.IsAdmin, c.Log = node, is("admin"), slog.New(slog.DiscardHandler)
 	c.CertExpires = func() time.Time { return expiry }

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/clock"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -19,7 +20,7 @@ import (
 const witnessWait = 250 * time.Millisecond
 
 // ancient is the birth time of a disk that init made: before any steward was founded.
-const ancient unit.Time = 1
+const ancient = plan.FirstFounding - 1
 
 // witnessState is how far this run has got in learning whether its disk is current.
 type witnessState struct {

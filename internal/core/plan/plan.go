@@ -72,3 +72,7 @@ type Steward struct {
 	Founders   []unit.NodeID // this generation's first members
 	FoundedAt  unit.Time     // when this generation was ordered; never zero
 }
+
+// FirstFounding is the FoundedAt of a cluster's first stewards. Only the disks that init made are
+// older. Were it read from init's clock, and that clock fast, a wiped disk could found them again.
+const FirstFounding unit.Time = 2

@@ -82,7 +82,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*record.Record, 
 	if w.Duration > record.MaxDuration || w.Size.Rows() > record.MaxRows {
 		return nil, fmt.Errorf("a run is limited to %v and %d rows", record.MaxDuration, record.MaxRows)
 	}
-	p := &player{options: o, plan: placement.Found(w.Topology, "simulated", world.Origin), rec: &record.Record{Header: record.HeaderOf(w)}}
+	p := &player{options: o, plan: placement.Found(w.Topology, "simulated"), rec: &record.Record{Header: record.HeaderOf(w)}}
 	if err := errors.Join(p.build(w), p.chooseFocus(w)); err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ const (
 func unchecked(meddle func(*world.World)) {
 	net := network()
 	net.Edges = net.Edges[:fuzzNodes]
-	first := placement.Found(net, "fuzzed", world.Origin)
+	first := placement.Found(net, "fuzzed")
 	net.Links[core].Capacity /= 2
 	second, _, _ := placement.Change(first, net, world.Origin)
 

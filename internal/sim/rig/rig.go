@@ -41,7 +41,7 @@ func New(t *topology.Topology, config world.Config) *Cluster {
 	config.Crashed = func(m *world.Machine) { c.Check.Crashed(m.ID) }
 	c.World = world.New(config)
 	c.Net.Blocked = c.blocked
-	c.Check = check.New(c.World, placement.Found(t, "simulated", world.Origin))
+	c.Check = check.New(c.World, placement.Found(t, "simulated"))
 	c.Grow()
 	return c
 }
