@@ -19,9 +19,9 @@ const (
 	stopwatchSave = 500 * time.Millisecond
 
 	// An entry costs a sync on three machines and four packets, however little it holds. So past a
-	// short burst, entries leave entryGap apart, and operations share them.
+	// burst, as when demand leaps, entries leave entryGap apart, and operations share them.
 	entryGap   = 5 * time.Millisecond
-	entryBurst = 3
+	entryBurst = 50
 	// Nobody waits for a return to be committed, so it waits this long for company.
 	returnWait = 50 * time.Millisecond
 )
