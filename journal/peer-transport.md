@@ -50,3 +50,4 @@ edge admitted more than its old quota, one try each:
 400 edges confined to 8 cores all admit after 28 s. They open about 19,000 connections, and handshakes are 23% of the
 CPU. Short dials that lost their race showed up as 2,802 warnings of peers turned away, so a connection that closes
 before its handshake is no longer logged. Neither 1,000 nodes nor a slow network was tried here.
+[busiest-node.md](busiest-node.md) takes this up for a leader of 680 edges.

@@ -60,3 +60,4 @@ On 400 real idle processes the busiest then used 1.5% of a core, and the median 
 
 Sending appends at once to only two followers would halve an entry's messages. It was not built: it makes every refill
 wait for the slower of two given disks, and on `steady` at full size Raft sends only 0.65 messages a request.
+It was built later, with the two chosen by their speed: see [busiest-node.md](busiest-node.md).
