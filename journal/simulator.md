@@ -65,6 +65,8 @@ the rest is mostly refusals of bad input.
 | 15 | A steward stayed five plans behind for ever. | Draining nodes learnt of plans only from the peers of their old plan, which were draining too. |
 | 16 | A refounded steward offered a whole link while a dead edge still had reservations on it. | A restarted edge claimed its use before it had worked off the expiries in its log. The steward took the inflated claim off the others' fence, and then got it back as a return. One seed showed it. |
 | 17 | A rolled-back edge admitted for a second, until a late witness spoke. | It had shipped its old log to an empty backup while it waited for the other. After a second restart that copy vouched for it. |
+| 18 | A node with both clocks stopped went on granting short ttls after a peer had answered it. | See [time](time.md#a-frozen-node-that-did-not-believe-its-peer). The checker had excused it. |
+| 19 | A steward was founded twice in one generation, a third time. | A sole node with a clock 50 ms slow was wiped 34 ms after `init`, so its new disk seemed older than the steward. The first stewards now have no date, and only `init`'s disks found them. Later ones still have one, which is now a stated assumption. |
 
 ## Counter-examples to the design
 
@@ -103,6 +105,12 @@ the rest is mostly refusals of bad input.
 The 100,000 took 19 minutes on ten cores: 1.8 billion steps, 15.4 million admits, 19.9 million transfers, 14,048 reclaims,
 116,249 fences, 172,814 replicas replaced and 1.8 million faults. No long run has yet been free of failures, and a real bug
 turned up about once in 50,000 seeds, so more seeds would probably find more.
+
+## Where the later bugs came from
+
+Fresh seeds of the ordinary mix found nothing more. Bugs 18 and 19 came from builds with a narrower mix: one with mostly freezes, and one with the tiny limits and only crashes, lost
+disks, cuts and plan changes, every 100 to 400 ms. Two faults of the reclaim stopwatch were found [outside](audit.md#closing-gaps). The checker had no rule for either, since a slow stopwatch only costs
+time and the wall clock covers for a fast one. It now has one for the fast: the old bug, planted, fails 8 seeds of 300.
 
 ## Wrong guesses
 
