@@ -18,8 +18,8 @@ const (
 	// A backlog is deep at deepFactor times its share, or at maxBacklog.
 	deepFactor = 4
 	maxBacklog = 256 << 10
-	// patience is how long a backlog must stay over its share before its being deep leads to refusals.
-	// It is also how long the edge stays strict after one.
+	// patience is how long a connection's backlog must stay over its share before it is first refused.
+	// It is also how long the edge stays strict after a refusal.
 	patience = 100 * time.Millisecond
 )
 
@@ -73,6 +73,7 @@ type excess struct {
 	singles atomic.Int64 // since its last batch
 	over    atomic.Bool  // its backlog was over its share when last judged
 	since   time.Time    // when that began
+	refused time.Time    // when it was last judged excessive
 }
 
 // crowd is the connections that are behind.
@@ -112,10 +113,16 @@ func (c *crowd) judge(e *excess, backlog int, kind Kind, now time.Time) bool {
 	if wasOver := e.over.Swap(over); !wasOver {
 		e.since = now
 	}
+	// Even a strict edge is patient with a connection that it has not been refusing.
+	if !over || now.Sub(e.since) < patience && now.Sub(e.refused) >= patience {
+		return false
+	}
 	strict := now.Before(c.strictUntil[kind])
-	lastingAndDeep := now.Sub(e.since) >= patience && backlog > c.deepShare()
-	if over && (strict || lastingAndDeep) && c.size.Load() >= rules[kind].crowded {
+	if (strict || backlog > c.deepShare()) && c.size.Load() >= rules[kind].crowded {
 		strict, c.strictUntil[kind] = true, now.Add(patience)
 	}
-	return over && strict
+	if strict {
+		e.refused = now
+	}
+	return strict
 }

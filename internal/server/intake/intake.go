@@ -22,7 +22,7 @@ import (
 // Each of these is less than a millisecond of work, after which the others get a turn.
 const (
 	slice       = 8 << 10   // bytes of one connection
-	maxRefund   = 7 * slice // more, if they are only being refused
+	maxRefund   = 2 * slice // more, if they are only being refused
 	callsInTurn = 16
 )
 
