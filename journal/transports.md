@@ -39,6 +39,8 @@ reader, and whoever brings the answer encodes it. The framer's own list of heade
 - Node showed `%3B` for a semicolon in an error, because I escaped more than gRPC demands.
 - One stream past the limit blocked a connection's reader, where it should have been refused.
 - A client with gzip on worked until its first large message. It is now refused at once, as before.
+- With large windows, 3 of 16 Node connections hung for good: each side had stopped reading until its own writes went out. Responses now wait in their
+  calls, and only a pile of control frames stops the reader.
 
 It leaves out compression, response metadata and deadlines on the server. An edge used none of the first two, and clients cancel at their own deadlines.
 

@@ -89,7 +89,7 @@ func (c *Call) push() {
 	conn := c.conn
 	for c.pending != nil {
 		own := conn.peerCallWindow + c.credit
-		n := min(int64(c.pending.Len()), frameBytes, own, conn.peerWindow)
+		n := min(int64(c.pending.Len()), frameBytes, own, conn.allowance())
 		if n <= 0 {
 			if own > 0 && c.starving == nil {
 				c.starving = conn.starved.PushBack(c)

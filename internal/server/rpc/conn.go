@@ -238,11 +238,7 @@ func (c *conn) widen(id uint32, by int64) error {
 		if c.peerWindow += by; c.peerWindow > math.MaxInt32 {
 			return http2.ConnectionError(http2.ErrCodeFlowControl)
 		}
-		for c.peerWindow > 0 && c.starved.Len() > 0 {
-			call := c.starved.Remove(c.starved.Front()).(*Call)
-			call.starving = nil
-			call.push()
-		}
+		c.feedStarved()
 	} else if call := c.calls[id]; call != nil {
 		if call.credit += by; c.peerCallWindow+call.credit > math.MaxInt32 {
 			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}

@@ -11,8 +11,13 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-// maxUnsent is how much may wait for a client that is slow to read, before it is no longer read from.
-const maxUnsent = 256 << 10
+const (
+	// Past maxUnsentData, responses wait in their calls, whose number is limited. The client is still
+	// read from: Node's reads nothing while a write of its own is blocked, so both would wait for ever.
+	maxUnsentData = 256 << 10
+	// maxUnsent is how much may wait, with headers and acknowledgements, before it is no longer read from.
+	maxUnsent = 4 * maxUnsentData
+)
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -40,7 +45,7 @@ type output struct {
 
 	peerWindow     int64
 	peerCallWindow int64     // what each call starts with
-	starved        list.List // of calls that wait for peerWindow
+	starved        list.List // of calls that wait for allowance
 }
 
 func (o *output) initOutput(mu *sync.Mutex) {
@@ -59,6 +64,22 @@ func (o *output) Write(frame []byte) (int, error) {
 		o.full.Store(true)
 	}
 	return o.unsent.Write(frame)
+}
+
+// allowance is how many bytes of responses the connection takes now.
+func (o *output) allowance() int64 {
+	if o.unsent != nil && o.unsent.Len() >= maxUnsentData {
+		return 0
+	}
+	return o.peerWindow
+}
+
+func (o *output) feedStarved() {
+	for o.allowance() > 0 && o.starved.Len() > 0 {
+		call := o.starved.Remove(o.starved.Front()).(*Call)
+		call.starving = nil
+		call.push()
+	}
 }
 
 func (o *output) close() {
@@ -104,6 +125,7 @@ func (c *conn) write() {
 		if c.unsent = nil; c.full.Swap(false) {
 			c.room.Broadcast()
 		}
+		c.feedStarved()
 		c.mu.Unlock()
 		if closed {
 			return
