@@ -6,7 +6,7 @@ marked *shared*: those come from a machine that others were using. Times are in 
 ## Unary gRPC
 
 **Problem.** The target is 15,000 reserves a second, each later released, within 5 ms at p99. The release met it in one run of three.
-In a profile of an edge that had fallen behind (*shared*), five sixths of the time was grpc-go's: a goroutine for each call and the growth
+In a profile of an edge that had fallen behind (*shared*), about three quarters of the time was grpc-go's: a goroutine for each call and the growth
 of its stack, contexts, a header map, channels. It is also unstable, since a backlog of goroutines misses the cache and makes each call dearer.
 
 grpc-go already had fixed windows, 128 stream workers, a tap handle and the generated codec. Its source showed no option that removes a
@@ -47,7 +47,7 @@ It leaves out compression, response metadata and deadlines on the server. An edg
 ## A lone request
 
 I expected pings, window updates or spare system calls. A trace at 250 a second showed one read, one read that finds nothing, and one write.
-Most of the cost was the sync, and Go's monitor thread, which every ordinary system call wakes. The API now uses the raw calls of `internal/socket`.
+The largest costs were the sync, and Go's monitor thread, which every ordinary system call wakes. The API now uses the raw calls of `internal/socket`.
 
 | 250 reserves a second, no TLS, the rest of the edge the same | p50 | p99 | % of a core |
 | --- | --- | --- | --- |
@@ -69,7 +69,7 @@ core at 100,000 a second (*shared*). I did not point ids into a reused buffer: i
 
 A call costs 68-86 µs (*shared*), and the profile is flat: the kernel 40%, then net/http, Connect and protojson. Going around the last two might
 save a fifth, and would mean writing the protocol twice, so it was not built. JSON is no faster than before. At 3,000 reserves a second its p99 was 4.1-8.3 beside
-grpc-go and 4.8, 39 and 188 beside the new server, and at 4,500 it was 75 or more with both. I did not find the cause of those stalls.
+grpc-go and 4.8, 39 and (in that spell) 188 beside the new server, and at 4,500 it was 75 or more with both. I did not find the cause of those stalls.
 
 ## Shedding
 
