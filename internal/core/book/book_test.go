@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
@@ -399,4 +400,29 @@ func BenchmarkWarm(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkGrowth admits and releases until there are four million tombstones, and reports the slowest stretch.
+func BenchmarkGrowth(b *testing.B) {
+	const total, stretch, lot = 4_000_000, 50_000, 10
+	var slowest time.Duration
+	for b.Loop() {
+		book, began := New(), time.Now()
+		var keys [lot]Key
+		for n := lot; n <= total; n += lot {
+			for i := range keys {
+				keys[i] = Key{uint64(n+i) * 0xd1342543de82ef95, uint64(n * i)}
+			}
+			book.Warm(keys[:])
+			for _, k := range keys {
+				book.Put(k, uuid, Entry{})
+				book.End(k, 1)
+			}
+			if n%stretch == 0 {
+				slowest, began = max(slowest, time.Since(began)), time.Now()
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*total), "ns/id")
+	b.ReportMetric(float64(slowest)/stretch, "worst-ns/id")
 }

@@ -35,7 +35,12 @@ type page struct {
 	cells []cell
 	used  uint32
 	depth uint8 // how many high bits its tags have in common
+	early uint8 // it grows that many 32nds before it is three quarters full
 }
+
+// stagger spreads the pages' limits out. Pages fill evenly, so with one limit they would all be at
+// their slowest together, and then all split together.
+const stagger = 9
 
 // index finds refs by key, with extendible hashing: it grows by splitting one small page. It holds
 // no keys, so a cell takes a third of the room that it would in a map[Key]ref.
@@ -96,7 +101,7 @@ func (x *index) set(p probe, r ref) {
 	}
 	*c = cell{p.tag, r}
 	size := len(p.page.cells)
-	if int(p.page.used) <= size/4*3 {
+	if int(p.page.used) <= size*(24-int(p.page.early))/32 {
 		return
 	}
 	lopsided := p.page.depth == x.depth && len(x.directory) >= maxSharing*len(x.pages)
@@ -138,7 +143,7 @@ func (x *index) split(tag uint32) {
 		x.directory, x.depth = doubled, depth
 	}
 	added := uint32(len(x.pages))
-	x.pages = append(x.pages, page{cells: x.slab.take(fullPageCells), depth: depth})
+	x.pages = append(x.pages, page{cells: x.slab.take(fullPageCells), depth: depth, early: uint8(added % stagger)})
 	span := uint32(1) << (x.depth - depth)
 	first := (tag>>(32-depth) | 1) * span
 	for i := range span {
