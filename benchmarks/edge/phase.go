@@ -158,9 +158,13 @@ func (p *phase) cpuPercent() float64 {
 	return 100 * (p.after.cpuSeconds - p.before.cpuSeconds) / p.after.at.Sub(p.before.at).Seconds()
 }
 
+func (p *phase) stolenPercent() float64 {
+	return 100 * (p.after.stolenSeconds - p.before.stolenSeconds) / p.after.at.Sub(p.before.at).Seconds()
+}
+
 func show(phases []phase) {
 	fmt.Println("Times in ms, from when a call was due. worst: the p99 of the worst second. send: the generator's own p99.")
-	fmt.Printf("%-8s %7s %5s %6s %6s %6s %6s %5s %7s %5s %4s\n", "", "rate", "p50", "p99", "p99.9", "max", "worst", "send", "release", "CPU%", "MiB")
+	fmt.Printf("%-8s %7s %5s %6s %6s %6s %6s %5s %7s %5s %6s %4s\n", "", "rate", "p50", "p99", "p99.9", "max", "worst", "send", "release", "CPU%", "steal%", "MiB")
 	for i := range phases {
 		p := &phases[i]
 		var worst judge.Millis
@@ -171,7 +175,7 @@ func show(phases []phase) {
 			p.note += fmt.Sprintf(" rejected %d, shed %d", p.refused[call.Rejected], p.refused[call.Overloaded])
 		}
 		a := p.admits.Summary()
-		fmt.Printf("%-8s %7d %5.2f %6.2f %6.1f %6.1f %6.1f %5.2f %7.1f %5.1f %4.0f %s\n", p.name, p.rate,
-			a.P50, a.P99, a.P999, a.Max, worst, p.sends.Summary().P99, p.frees.Summary().P99, p.cpuPercent(), p.after.memoryMiB, p.note)
+		fmt.Printf("%-8s %7d %5.2f %6.2f %6.1f %6.1f %6.1f %5.2f %7.1f %5.1f %6.1f %4.0f %s\n", p.name, p.rate,
+			a.P50, a.P99, a.P999, a.Max, worst, p.sends.Summary().P99, p.frees.Summary().P99, p.cpuPercent(), p.stolenPercent(), p.after.memoryMiB, p.note)
 	}
 }

@@ -113,6 +113,7 @@ func becomeEdge(binary string) error {
 type resources struct {
 	at              time.Time
 	cpuSeconds      float64
+	stolenSeconds   float64 // from its core, by the host of a virtual machine
 	memoryMiB, peak float64
 }
 
@@ -125,5 +126,15 @@ func (r *rig) resources() (resources, error) {
 	// The process's CPU clock, which is exact where /proc counts in ticks of 10 ms.
 	var cpu unix.Timespec
 	err = errors.Join(err, unix.ClockGettime(int32(^p.PID<<3|2), &cpu))
-	return resources{time.Now(), float64(cpu.Nano()) / 1e9, float64(status.VmRSS) / (1 << 20), float64(status.VmHWM) / (1 << 20)}, err
+	machine, statErr := machineStat()
+	err = errors.Join(err, statErr)
+	return resources{time.Now(), float64(cpu.Nano()) / 1e9, machine.CPU[int64(r.core)].Steal, float64(status.VmRSS) / (1 << 20), float64(status.VmHWM) / (1 << 20)}, err
+}
+
+func machineStat() (procfs.Stat, error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.Stat{}, err
+	}
+	return fs.Stat()
 }

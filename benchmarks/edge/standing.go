@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -104,7 +105,7 @@ func (r *rig) standLong(ctx context.Context) func() (time.Time, error) {
 
 // list reads every page, and fails unless it finds that many standing reservations.
 func (r *rig) list(ctx context.Context, want int, took func(time.Duration)) error {
-	seen := map[string]bool{}
+	seen, count := make([]bool, r.live), 0 // a map of ids would slow the generators, which share this heap
 	for request := (&v1.ListRequest{PageSize: call.MaxPageSize}); ; {
 		sent := time.Now()
 		page, err := r.client.Admission.List(ctx, request)
@@ -113,18 +114,23 @@ func (r *rig) list(ctx context.Context, want int, took func(time.Duration)) erro
 		}
 		took(time.Since(sent))
 		for _, found := range page.Reservations {
-			if seen[found.Id] {
-				return fmt.Errorf("%s is listed twice", found.Id)
-			} else if strings.HasPrefix(found.Id, standingPrefix) {
-				seen[found.Id] = true
+			number, standing := strings.CutPrefix(found.Id, standingPrefix)
+			if !standing {
+				continue
 			}
+			n, err := strconv.Atoi(number)
+			if err != nil || n >= r.live || seen[n] {
+				return fmt.Errorf("%s is listed twice, or was never placed", found.Id)
+			}
+			seen[n] = true
+			count++
 		}
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
 			break
 		}
 	}
-	if len(seen) != want {
-		return fmt.Errorf("%d standing reservations are listed, not %d", len(seen), want)
+	if count != want {
+		return fmt.Errorf("%d standing reservations are listed, not %d", count, want)
 	}
 	return nil
 }
