@@ -42,7 +42,7 @@ type Config struct {
 	// CheckLinks compares the edges' links with the workload's, for a cluster that was not made from it.
 	CheckLinks bool
 
-	// ReadyWait is how long the edges have to become ready.
+	// ReadyWait is how long the edges have to become ready. Zero means DefaultReadyWait.
 	ReadyWait time.Duration
 
 	// TraceOver, if set, is called when nothing more is being timed.

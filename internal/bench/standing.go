@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,8 +88,11 @@ func (b *Bench) inspect(ctx context.Context) error {
 	return group.Wait()
 }
 
+// DefaultReadyWait covers the start of 1,000 edges on one machine.
+const DefaultReadyWait = 2 * time.Minute
+
 func (b *Bench) awaitReady(ctx context.Context, e *edge) (*v1.GetEdgeResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, b.cfg.ReadyWait)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(b.cfg.ReadyWait, DefaultReadyWait))
 	defer cancel()
 	var cause error
 	for {

@@ -53,7 +53,7 @@ Scenarios:
 	flags := cmd.Flags()
 	flags.StringVar(&f.transport, "transport", string(bench.Stream), "how to call: stream, grpc (unary) or json")
 	flags.DurationVar(&f.sample, "sample", 0, "time between readings of each edge's metrics (default 1s; 5s in a part or past 100 edges)")
-	flags.DurationVar(&f.readyWait, "ready-wait", 2*time.Minute, "how long to wait for the edges to be ready; with --nodes the run then goes on")
+	flags.DurationVar(&f.readyWait, "ready-wait", bench.DefaultReadyWait, "how long to wait for the edges to be ready; with --nodes the run then goes on")
 	flags.StringSliceVar(&f.only, "only", nil, "run one part: only the clients of these `EDGES`, or of region:NAME")
 	flags.StringVar(&f.upload, "upload", "", "take the start time from 'headroom judge --listen' at this `URL`, and send it the record")
 	flags.DurationVar(&f.judgeWait, "judge-wait", 2*time.Minute, "with --nodes, how long to wait for that judge to listen")
