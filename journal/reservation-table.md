@@ -15,7 +15,7 @@ It answers within 5 ms on one core, which the garbage collector shares.
 | Chunks without pointers (`book`) | 171,000, 211,000 | 1.3, 1.1 ms | 6.4, 4.1 ms | 10, 8 ms | 285, 300 MiB |
 
 The map is nearly as fast on average. It loses on the collector, which has to visit every entry and id.
-`book` takes 127 to 132 bytes for a live UUID and 38 for a tombstone (`BenchmarkTurnover`).
+`book` then took 127 to 132 bytes for a live UUID and 38 for a tombstone (`BenchmarkTurnover`).
 
 ## Choices made by argument alone
 
@@ -31,3 +31,28 @@ The map is nearly as fast on average. It loses on the collector, which has to vi
 At 120,000 reserves a second, finding the entry was 17% of the edge's time and the heap and slots another 8%, nearly all of it
 cache misses. `Warm` loads for a whole batch in rounds. For 32 operations on 1.5 million entries it brought 29-31 µs down to
 15-19 (`BenchmarkWarm`, three runs, on a busy machine).
+
+The same misses were half of a mass expiry, at 1.7 µs an entry. Expiry, forgetting and replay are now warmed too. My first warming of
+replay took a whole frame at a time, and the profile showed the misses still there: 2,000 keys are more than stay warm. It takes 64 now.
+
+## Keeping it from the collector
+
+The table has no pointers to follow, but each chunk was an allocation, and the collector allowed as much garbage again as the table's
+size. Chunks are now cut from allocations of 256 KiB, and the allowance follows the rate of garbage (`busy-core.md`).
+
+Memory from `mmap` would do both at once. It needs `unsafe`, an allocator passed into the pure core, and a way to free a book, and its
+one further gain would be huge pages. I timed those first. On this guest the first touch of a huge page took 8 to 10 ms, against 2 µs
+for a small one, so each would have stalled admits past the target.
+
+## Pages that all split together
+
+Keys are hashes, so every page of the index reached three quarters full within a few percent of the same total. The time spent in turns
+peaked just before each doubling, where probes are longest and every page splits. Pages now split at nine loads from a half to three
+quarters. `BenchmarkGrowth`, four alternating runs, in ns for an id:
+
+| Limit | Mean | The slowest 50,000 |
+| --- | --- | --- |
+| One | 198-289 | 510-727 |
+| Nine | 191-274 | 230-347 |
+
+It costs about 3 bytes an entry. End to end, the gain was smaller than the noise.
