@@ -58,7 +58,7 @@ reproduce it, so I put it down to the shared disk. That is not proven.
 ## The second round: holding the rate
 
 The figures above were from 3-second windows. Over 35 s at 80,000 a second p99 was 16 ms, and I expected compaction to be the cause. In
-an execution trace, 10 of 13 long gaps between syncs were in or just after one collection: 13 ms of marking, then 20 ms of sweeping.
+an execution trace, 9 of 13 long gaps between syncs were in or just after one collection: 13 ms of marking, then 20 ms of sweeping.
 
 1. **Shipping** made 62% of the garbage (`compaction.md`), and the API most of the rest (`transports.md`).
 2. **Marking** still took 7 ms with the table in large allocations. Pooled batches held 16 MB of pointers after any backlog. With
@@ -77,7 +77,7 @@ To tell causes apart, a scratch build noted every collection, slow sync, slow tu
 its late answers. Collections now account for 0.1 to 0.5% of answers being later than 4 ms. The runs of 18 to 80 ms had hundreds of slow
 syncs, a late generator, and seconds in which the host kept the guest's CPUs waiting. The benchmark now prints stolen time.
 
-The two phases that passed 5 ms just after 1.5 million were placed did not come back. The likeliest cause is that the heap was then
+The two phases that passed 5 ms just after 1.5 million were placed did not come back on a quiet host. The likeliest cause is that the heap was then
 growing into 200 MiB that had never been touched, and on this guest a page that the host has taken back costs about 20 µs. That is an
 inference from profiles of other runs.
 
