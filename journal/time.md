@@ -60,9 +60,10 @@ A node forgot its peers' old agreement only when one *changed* its word. A peer 
 the others' samples from before the freeze outvoted it until one of them answered too or they aged out. Now any new dispute does it. Only the agreeing samples are dropped: were all dropped, as before,
 two disputing peers would each wipe out the other's vote.
 
-Three of the 2,500 still failed, on replies to pings that the node had since withdrawn by changing its nonce. A sure peer's time is a lower bound whenever it was
-sent, so the node could use those. We did not: each use changes the nonce again and so makes more such replies. The checker counts only replies to the present
-question, and 5,000 such seeds then passed.
+Three of the 2,500 still failed, on replies to pings that the node had since withdrawn by changing its nonce. At first we had the checker count only replies to the
+latest ping, and 5,000 such seeds passed. Then an ordinary seed failed: a step of the wall clock changed the nonce in the very turn in which the node woke to a reply. That
+showed the exception to be the checker's convenience. A peer's time is a lower bound whenever it was sent, so a reply to any question now counts if it shows
+that the node is behind, and the checker makes no exception. None of 5,000 such seeds fails on time.
 
 ## Wrong guess
 

@@ -193,11 +193,17 @@ func (c *Clock) Answer(p *wire.Ping) *wire.Pong {
 // Hear takes a peer's reply.
 func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	i := slices.IndexFunc(c.samples, func(s sample) bool { return s.peer == from })
-	if i < 0 || p.Nonce != c.nonce || p.Sent < 0 || p.Sent > c.mono || p.Time <= 0 {
+	if i < 0 || p.Time <= 0 {
 		return
 	}
-	margin := c.mono.Sub(p.Sent) / 2
-	s := sample{peer: from, taken: true, at: c.mono, origin: p.Time.Add(margin) - unit.Time(c.mono), margin: margin, trusted: p.Trusted}
+	s := sample{peer: from, taken: true, at: c.mono, origin: p.Time - unit.Time(c.mono), trusted: p.Trusted}
+	switch {
+	case p.Nonce == c.nonce && p.Sent >= 0 && p.Sent <= c.mono:
+		s.margin = c.mono.Sub(p.Sent) / 2
+		s.origin = s.origin.Add(s.margin)
+	case !c.trusted || s.origin.Sub(c.origin) <= Tolerance:
+		return // the reply to an earlier question may be of any age, so it can show only that this clock is behind
+	}
 	if c.trusted && s.disputes(c.origin) && !c.repeats(s, c.samples[i]) {
 		c.forgetSupport()
 	}

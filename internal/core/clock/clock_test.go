@@ -150,6 +150,17 @@ func TestAFrozenClockBelievesAPeerThatItHadNotHeard(t *testing.T) {
 	}
 }
 
+func TestALateReplyShowsOnlyThatTheClockIsBehind(t *testing.T) {
+	for _, ahead := range []time.Duration{-time.Hour, 0, time.Second} {
+		b := newBench(0)
+		b.run(5*time.Second, true)
+		b.Hear(1, &wire.Pong{Nonce: b.nonce + 1, Time: b.truth.Add(ahead), Trusted: true})
+		b.expect(t, ahead <= 0)
+		b.run(time.Second, true)
+		b.expect(t, true)
+	}
+}
+
 // A monotonic clock that nothing disciplines drifts from the wall clock, and on one host every node's does so alike.
 func TestDriftDoesNotAddUp(t *testing.T) {
 	for _, gain := range []time.Duration{100 * time.Microsecond, -100 * time.Microsecond} {

@@ -61,7 +61,6 @@ type trial struct {
 type machineState struct {
 	recent []request // Reserves that clients may follow up
 	pauses int
-	nonce  uint64 // of its last ping
 	diskState
 	clockState
 }
@@ -79,7 +78,6 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		BackupSync: world.Span{Min: time.Millisecond, Max: t.millis(50, 1000)},
 		Gather:     world.Span{Max: t.millis(0, 0, 1, 4)},
 		Noted:      func(*world.Machine) { t.noted = true },
-		Sent:       t.asked,
 		Received:   t.heard,
 		Trace:      trace,
 	})

@@ -119,18 +119,12 @@ func (t *trial) blind(id unit.NodeID) time.Duration {
 	return min(n.untold, max(0, -m.Clock.Step))
 }
 
-func (t *trial) asked(m *world.Machine, message wire.Message) {
-	if ping, ok := message.(*wire.Ping); ok {
-		t.nodes[m.ID].nonce = ping.Nonce
-	}
-}
-
-// heard takes away a frozen node's excuse once a peer has answered its question, but for the age of
+// heard takes away a frozen node's excuse once a peer has told it the time, but for the age of
 // the answer. A peer that is unsure may be the one with the wrong clock, so it takes two of those.
 func (t *trial) heard(m *world.Machine, from unit.NodeID, message wire.Message) {
 	pong, ok := message.(*wire.Pong)
 	n := t.nodes[m.ID]
-	if !ok || n.untold == 0 || pong.Nonce != n.nonce || !slices.Contains(t.Node(m.ID).Plan().Nodes[m.ID].Peers, from) {
+	if !ok || n.untold == 0 || !slices.Contains(t.Node(m.ID).Plan().Nodes[m.ID].Peers, from) {
 		return
 	}
 	age := max(0, t.Time().Sub(pong.Time))

@@ -41,9 +41,6 @@ func (e effects) Send(to unit.NodeID, m wire.Message) {
 		e.held = append(e.held, func() { e.Send(to, m) })
 		return
 	}
-	if e.world.Sent != nil {
-		e.world.Sent(e.Machine, m)
-	}
 	e.world.Net.send(e.Machine, to, m)
 }
 

@@ -64,7 +64,6 @@ type Config struct {
 
 	Answered func(m *Machine, t call.Ticket, a *call.Answer)
 	Noted    func(m *Machine)
-	Sent     func(m *Machine, message wire.Message)
 	Received func(m *Machine, from unit.NodeID, message wire.Message)
 	Stepped  func(m *Machine) // after each batch of inputs and its Flush
 	Crashed  func(m *Machine)
