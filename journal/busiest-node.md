@@ -51,6 +51,29 @@ I expected long turns under the node's lock: scans over sharers, snapshots, view
 Found by reading: followers say nothing to each other, so their connections were closed as idle. An election then needed new
 handshakes, just as the dead leader's edges were calling on the same nodes. Those connections are now kept.
 
+## The result
+
+`go run ./benchmarks/busiest -edges N -duration 18s -core C [-role heir [-kill]]`, on a quiet 32-core AMD EPYC virtual machine with ext4 and
+real syncs. The release (7ac18fb) and aa1203c ran alternately, three times each; figures are ranges, and latency is in ms. The real edge and
+its load generator share one core, and it serves 90-235 reserves a second. A 400-edge and a 1,000-edge run went at once, on separate cores and one disk.
+In a **failover**, the leader and a tenth of the fleet die at 6 s and return at 12 s, and the real edge takes over. The records are not judged.
+
+| The real edge | Code | p99 | Slowest | % of a core | Most MiB | Connections | Messages sent a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Leads the widest link, 400 edges | release | 2.7-3.3 | 7-10 | 40-42 | 49 | 294-308 | 2,390-2,750 |
+| | now | **1.9-2.0** | 4-11 | 27-28 | 45-49 | 293 | 950-1,050 |
+| Failover, 400 | release | 2.7, 99, 240 | 15-408 | 29-31 | 47-51 | 317-384 | 1,480-1,810 |
+| | now | **1.8-2.2** | 4-10 | 21-23 | 41-48 | 295-296 | 740-750 |
+| Leads the widest link, 1,000 | release | 6.9-12 | 14-31 | 65-78 | 69-72 | 692-716 | 4,820-7,190 |
+| | now | **3.2-4.1** | 7-9 | 47-50 | 58-59 | 684 | 2,500-2,670 |
+| Failover, 1,000 | release | 31, 33, 684 | 169-811 | 49-59 | 77-115 | 755-1,105 | 2,420-3,680 |
+| | now | **2.9-3.1** | 7-16 | 36 | 58 | 689-690 | 1,360-1,410 |
+| Follows that steward, 400 | release | 1.3-1.6 | 4-5 | 19-22 | 34 | 31-32 | 560-620 |
+| | now | 1.1-1.7 | 2-35 | 13-15 | 33 | 31 | 280-290 |
+
+In five of six failovers the release stalled for 170-810 ms, as the worst edges did on separate machines. That makes the handshakes a likely cause there, but
+none of this has run on separate machines. The figures for "now" include the other work on the edge since the release.
+
 ## What it costs
 
 False rejects in the simulator, release against the Raft changes alone:
@@ -90,3 +113,15 @@ reclaim. This was in the release. It turned up in reviewing another fix to the s
 - Clearing the parsed certificates that crypto/tls keeps, about 2 MiB at 700 peers. Its documentation forbids changing them.
 - One goroutine for all writes. Growing the writers' stacks is 4% of a leader's CPU, but one stalled peer would hold up the rest.
 - Any change to placement. The widest steward already holds one link, and its leader no other replica.
+
+## What should break first at 10,000 edges
+
+This is inferred from the two sizes above. All of it is the leader of the widest link, which has 5,170 sharers there.
+
+1. **Memory** grows by about 35 KiB a sharer, garbage included. It passes 64 MiB at about 850 sharers, and would reach 220 MiB.
+2. **Failover.** A handshake takes about 1 ms of the core, so past 1,000 sharers the last wait over a second and answer `CUT_OFF` once
+   their slack is gone. At 5,170 that is 5 s. The leader's own clients are still served.
+3. **CPU.** Raft is now constant, but rebalancing grows with the link's traffic: 450 messages a second at 400 edges and 2,000 at 1,000, at
+   about 0.13 ms each with its report. The core is full at about 2,000 sharers, and 5,170 would need two.
+
+The cure for all three is to split a link's capacity among several stewards, each with some of the sharers. It is not built.
