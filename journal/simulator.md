@@ -117,6 +117,8 @@ time and the wall clock covers for a fast one. It now has one for the fast: the 
 - Most of the first 148 failures in 200 seeds were ours. Resuming a paused machine could set the world's time back.
   The rest demanded that one edge reserve a whole link in one request, which tests the policy and not for leaks. The check
   now has each edge reserve the slack that it holds, and accounts for every kilobit as live or in the pool.
+- The leak check once failed over the last 7 kbps of 250 Mbps. It asked for them every 50 ms, the edge handed them back after 38, and a return now waits 50 ms to be committed, so they were never
+  seen in the pool. Nothing was stranded. It now stops asking when a return is all that it waits for; what it demands is unchanged.
 - To make an operator's attestation true, the harness wiped disks before it refounded a steward. That broke the other
   stewards, whose rescue broke the first again.
 - We expected encoding and the event queue to dominate a full-size run. The queue is 3% of it. The profile is flat and

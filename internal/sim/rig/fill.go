@@ -50,7 +50,8 @@ func (c *Cluster) FillEveryLink(limit time.Duration) {
 					reserve(edge, l, share.Quota-share.Used)
 				}
 			}
-			if rest > 0 {
+			// If only a return has yet to reach the pool, asking for it again would keep it on the move.
+			if capacity := p.Links[l].Capacity; rest > capacity/20 || rest > 0 && c.Check.Live(l)+rest < capacity {
 				reserve(sharers[0], l, rest)
 			}
 		}
