@@ -67,6 +67,8 @@ the rest is mostly refusals of bad input.
 | 17 | A rolled-back edge admitted for a second, until a late witness spoke. | It had shipped its old log to an empty backup while it waited for the other. After a second restart that copy vouched for it. |
 | 18 | A node with both clocks stopped went on granting short ttls after a peer had answered it. | See [time](time.md#a-frozen-node-that-did-not-believe-its-peer). The checker had excused it. |
 | 19 | A steward was founded twice in one generation, a third time. | A sole node with a clock 50 ms slow was wiped 34 ms after `init`, so its new disk seemed older than the steward. The first stewards now have no date, and only `init`'s disks found them. Later ones still have one, which is now a stated assumption. |
+| 20 | Two nodes with right wall clocks were 0.2 and 0.3 s behind, and trusted, again. | See [time](time.md#short-suspensions-that-added-up). |
+| 21 | As 14, but the backup spoke only after a further restart. **Not fixed.** | The edge had never heard of that life, and lives have no order, so it could not tell this from a rollback. Nothing was lost, but an `Extend` was refused. The guarantees state it, and the checker still fails it. |
 
 ## Counter-examples to the design
 
@@ -108,7 +110,7 @@ turned up about once in 50,000 seeds, so more seeds would probably find more.
 
 ## Where the later bugs came from
 
-Fresh seeds of the ordinary mix found nothing more. Bugs 18 and 19 came from builds with a narrower mix: one with mostly freezes, and one with the tiny limits and only crashes, lost
+Fresh seeds of the ordinary mix found bug 20 and the second half of 18. The first half, and 19 and 21, came from builds with a narrower mix: one with mostly freezes, and one with the tiny limits and only crashes, lost
 disks, cuts and plan changes, every 100 to 400 ms. Two faults of the reclaim stopwatch were found [outside](audit.md#closing-gaps). The checker had no rule for either, since a slow stopwatch only costs
 time and the wall clock covers for a fast one. It now has one for the fast: the old bug, planted, fails 8 seeds of 300.
 

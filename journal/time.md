@@ -65,6 +65,22 @@ latest ping, and 5,000 such seeds passed. Then an ordinary seed failed: a step o
 showed the exception to be the checker's convenience. A peer's time is a lower bound whenever it was sent, so a reply to any question now counts if it shows
 that the node is behind, and the checker makes no exception. None of 5,000 such seeds fails on time.
 
+## Short suspensions that added up
+
+The fix for small steps had a cost that an ordinary seed showed later. Nodes that are suspended together, each time for less than a leap, all fall behind their wall clocks alike. Each
+then saw its peers agree with its own time and kept it, and one granted a ttl 311 ms short. With short suspensions made the commonest fault, 36 of 3,000 seeds failed.
+
+| A sure node whose wall clock is ahead answers pings with | Seeds that failed |
+| --- | --- |
+| Its own time, as before | 36 of 3,000 |
+| The wall clock, if that leads by up to 200 ms | 2 of 3,000: a sure node can be further behind than that |
+| The wall clock, if that leads by up to 400 ms (chosen) | 0 of 10,000 |
+
+Sending both times would be exact, but changes the peer protocol. The price of this way: a clock stepped ahead by 200 to 400 ms can make a node that has no other peer in reach `CLOCK_SUSPECT` until it is mended.
+
+With small steps made the commonest fault, 2 of 4,000 seeds fail, before and after, with ttls 251 and 264 ms short. In both a wall clock was set back as its machine was suspended, which hides the suspension just as two stopped
+clocks do. The checker's excuse does not reach that case, and we did not widen it.
+
 ## Wrong guess
 
 `Now` was refreshed only when the clocks were read. A cluster of one adopts its wall clock when it learns that it has no peers, so for

@@ -33,6 +33,10 @@ const (
 	slowPeriod  = 400 * time.Millisecond // between pings to all peers, while not trusted
 )
 
+// maxSlip is how far suspensions can leave a trusted clock behind a sound wall clock: it was just
+// within Tolerance of a peer whose wall clock errs the other way, and has since missed less than a jump.
+const maxSlip = Tolerance + 2*accuracy + jump
+
 // origin is the calendar time at which the monotonic clock read zero. Each opinion of the
 // time is kept as one, so that it stays comparable as time passes.
 type origin = unit.Time
@@ -181,10 +185,11 @@ func (c *Clock) Retry(peer unit.NodeID) {
 }
 
 // Answer returns the reply to a ping. A node that is unsure offers its wall clock, or a
-// cluster in which every node has just started could never agree.
+// cluster in which every node has just started could never agree. So does one whose wall clock is a
+// little ahead, or nodes that were suspended together would talk each other into staying behind.
 func (c *Clock) Answer(p *wire.Ping) *wire.Pong {
 	pong := &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: c.now, Trusted: c.trusted}
-	if !c.trusted {
+	if lead := c.wall.Sub(c.origin); !c.trusted || lead > 0 && lead <= maxSlip {
 		pong.Time = c.wall + unit.Time(c.mono)
 	}
 	return pong

@@ -161,6 +161,23 @@ func TestALateReplyShowsOnlyThatTheClockIsBehind(t *testing.T) {
 	}
 }
 
+func TestShortSuspensionsOfEveryNodeDoNotAddUp(t *testing.T) {
+	b := newBench(0)
+	b.run(time.Second, true)
+	for range 20 {
+		const slept = 60 * time.Millisecond
+		b.truth = b.truth.Add(slept + time.Second)
+		b.reading = unit.Instant{Wall: b.truth, Mono: b.reading.Mono.Add(time.Second)}
+		b.Advance(b.reading)
+		for peer := range unit.NodeID(3) { // the peers are just like it
+			b.Hear(peer+1, b.Answer(&wire.Ping{Nonce: b.nonce, Sent: b.reading.Mono}))
+		}
+		if behind := b.truth.Sub(b.Now()); !b.Trusted() || behind > 0 {
+			t.Fatalf("trusted = %v, behind by %v", b.Trusted(), behind)
+		}
+	}
+}
+
 // A monotonic clock that nothing disciplines drifts from the wall clock, and on one host every node's does so alike.
 func TestDriftDoesNotAddUp(t *testing.T) {
 	for _, gain := range []time.Duration{100 * time.Microsecond, -100 * time.Microsecond} {
