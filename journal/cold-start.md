@@ -60,6 +60,9 @@ With 24 processes on four cores, the spread of their starts, about 500 ms, hides
 before and 1,530-2,080 after, in three alternating runs. I feared that on a starved machine the survey's shorter wait would cause needless elections. With the old
 250 ms there were as many, and 1,880-2,620 false rejects.
 
+`faults` itself, with 24 processes on 12 cores, showed no gain in all: 69-138 false rejects before and 65-170 after, in four alternating runs. Its whole restart
+cost 29, 57, 58 and 71 before, and 23, 27, 32 and 106 after. Most of the rest were behind a fence.
+
 A wide leader's handshakes still take several times the simulator's 33 ms, and the target allows about 100 ms for everything.
 
 ## Weighed and not built

@@ -24,7 +24,8 @@ and on the eight it could have freed 0.7% of the link at most. So the policy was
 The bandwidth belongs to reservations whose release never arrived. Another node could take those releases, but it cannot tell a dead edge from one that is cut off,
 has had the release too, and has admitted something else in its place. The fourth promise forbids exactly that.
 
-A fence is the same case: `faults` has 110 to 320 false rejects behind its two. The release of a restored reservation frees nothing, because it may be a repeat
-of one that the lost disk had taken and spent again.
+A fence is a like case: `faults` has from 5 to 320 false rejects behind its two, by seed. The release of a restored reservation frees nothing, because it may be a repeat
+of one that the lost disk had taken and spent again. I did not separate slack from releases there. On real processes one fenced link had from 17 to 67 in runs of the same trace,
+so the slack that an edge happens to hold when it loses its disk probably does count.
 
 The remedy is an operator's: restart the edge, or end the fence.

@@ -23,6 +23,9 @@ False rejects on the shared link alone, 400 edges, the first 3 s after the step.
 
 The shipped change also took `bursts` at a 40 ms refill from 822 to 553, on its shared link and gateways. Remembering four refills in place of ten made that worse.
 
+The held-out seed, with whole nodes, bore out only part of this. `slow` fell from 1,446 to 874 at a 10 ms refill, but stayed near 1,200 at 2 and 40 ms, and `bursts` at 40 ms went from
+655 to 715. Those runs also have the leader's pacing of entries, which came in at the same time and lengthens some refills.
+
 Pairwise still wins `slow`, since its transfers go round the slow nodes. One way to match it is to let a leader grant from a purse that was committed beforehand,
 which makes a refill one round trip. I did not build it: after a leader's death nobody knows who got the purse, so it would be frozen until every sharer had reported,
 and the dead leader is usually a sharer.
