@@ -59,6 +59,7 @@ type Clock struct {
 	origin  origin
 	wall    origin
 	settled origin // the wall clock's origin when peers were last asked afresh
+	told    origin // the latest that a sure peer has stated since this clock was last trusted
 	adopted bool   // origin came from a wall clock that peers confirmed
 	trusted bool
 	leapt   bool // only a leap of the wall clock, on which no peer has spoken yet, keeps it from being trusted
@@ -126,7 +127,7 @@ func (c *Clock) Latest() unit.Time {
 	if c.trusted {
 		return c.now
 	}
-	return max(c.now.Add(max(0, c.offset())), c.wall+unit.Time(c.mono))
+	return max(c.now.Add(max(0, c.offset())), max(c.wall, c.told)+unit.Time(c.mono))
 }
 
 // Lead bounds how far Now may be ahead of the true time. Either this clock is accurate, or its
@@ -202,6 +203,12 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		return
 	}
 	s := sample{peer: from, taken: true, at: c.mono, origin: p.Time - unit.Time(c.mono), trusted: p.Trusted}
+	if c.trusted {
+		c.told = 0
+	}
+	if p.Trusted {
+		c.told = max(c.told, s.origin)
+	}
 	switch {
 	case p.Nonce == c.nonce && p.Sent >= 0 && p.Sent <= c.mono:
 		s.margin = c.mono.Sub(p.Sent) / 2

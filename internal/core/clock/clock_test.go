@@ -161,6 +161,17 @@ func TestALateReplyShowsOnlyThatTheClockIsBehind(t *testing.T) {
 	}
 }
 
+func TestLatestIsNotBehindAnySureReply(t *testing.T) {
+	b := newBench(0)
+	b.run(5*time.Second, true)
+	for _, ahead := range []time.Duration{time.Second, time.Minute} { // the first changes the nonce
+		b.Hear(1, &wire.Pong{Time: b.truth.Add(ahead), Trusted: true})
+		if got := b.Latest().Sub(b.truth); got != ahead {
+			t.Errorf("told of %v ahead, Latest is %v ahead", ahead, got)
+		}
+	}
+}
+
 func TestShortSuspensionsOfEveryNodeDoNotAddUp(t *testing.T) {
 	b := newBench(0)
 	b.run(time.Second, true)
