@@ -10,7 +10,7 @@ import (
 // sleep is the kernel's, since an idle Go runtime rounds its own up to a millisecond.
 func sleep(d time.Duration) {
 	left := unix.NsecToTimespec(int64(d))
-	for unix.Nanosleep(&left, &left) != nil { //nolint:revive // only a signal cuts it short
+	for unix.Nanosleep(&left, &left) != nil { // only a signal cuts it short
 	}
 }
 
