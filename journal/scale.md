@@ -56,4 +56,28 @@ are in the docs. What they changed:
 - False rejects held as in the simulator. Latency did not, and we do not know how much of the tail is the product, the tunnel, the load
   generator or the hosts' disks. The next step is to look at which edges are worst: leaders, or slow machines.
 - The rehearsal reported a link at 116%. The cluster had been founded for a 20 s stadium (274 Gbps) and the run given `--duration 8s`,
-  which sizes that link at 191.5 Gbps; it held 222.5. `bench --cluster` does not compare the two topologies, and should.
+  which sizes that link at 191.5 Gbps; it held 222.5. `bench --cluster` did not compare the two topologies. It does now.
+
+## Where the tail came from
+
+The first fleet runs gave one number for each edge and no reason. So before running again we made the record explain itself (the edge's own
+answer, sync and turn times, and the machine's busy and stolen shares), wrote `benchmarks/floor`, and chased the two halves apart. The
+busiest node is in `busiest-node.md`. This is the ordinary edge.
+
+My guesses, in order, and what became of each:
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| Making log segments holds up syncs. It takes 0.65% of an edge's time, in steps that each commit the file system's journal. | `floor` at 500 writes a second on journalled ext4, beside a program that made segments at 100 times an edge's rate. Three rounds, on a busy machine. | p99 2.3-5.2 ms alone, and 2.7-6.0 beside it. Filling with `sync_file_range` made a segment in two thirds to half the time, with 2.3-4.0. All within the noise, so nothing was changed. |
+| Go's monitor thread, a fifth of the CPU, delays answers. | A timer slack of 1 ms for the whole process. | A fifth fewer context switches, and no clear change in latency. Dropped for a better cure: stop waking it. The clock read at each turn and the socket calls were ordinary system calls. |
+| The seal is written before the answer goes out. | Yield first. | No difference in two runs. Dropped. |
+| The data disk of those machines, a loop device, is slow. | The same run on it and on the root disk, on seven machines. | Fleet p99 2.85 against 2.45 ms, one run each. `floor` had 0.9-2.6 against 0.8-2.1. A small part. |
+| The hosts steal the core. | The steal counter. | 0.2% at most. No. |
+
+On those seven machines the edge itself took over 2.5 ms for 0.1-0.2% of its answers, yet its client saw about 1%. So most of the tail
+was spent while neither had the request. A scheduler trace on two machines showed a thief that I had not thought of: the guest kernel's
+memory monitor, `kdamond`, ran for 1 to 3.5 ms at a stretch, twice a second. That is 0.5-0.7% of the time, and so most of the 1% that a
+p99 leaves. Our own stretches of over 1 ms came to 0.15-0.25%. The thread belongs to the machines' provider, so we left it running, and its
+share is an inference from the trace and not from a run without it. Running at `nice -9` did not help: 2.27 and 2.69 ms, against 2.33 and 2.50.
+
+The lesson is to measure the floor first. On a one-core guest it is 0.8 to 2.1 ms before any program is involved, and the aim is 2.5.
