@@ -81,6 +81,10 @@ The two phases that passed 5 ms just after 1.5 million were placed did not come 
 growing into 200 MiB that had never been touched, and on this guest a page that the host has taken back costs about 20 µs. That is an
 inference from profiles of other runs.
 
+I had not tried JSON before removing the polling, and in the final runs its p99 at 3,000 reserves a second was 24 to 40 ms, where the first
+release had twice passed. One run each on a busy machine gave 5.5 for that release, 25 with polling and 36 without, with one collection in the
+window. So polling is not the cure, and JSON's tail may have become worse for another reason. I did not find it.
+
 ## Left alone
 
 - At 120,000 a second the table and admission take a fifth to a quarter of the core, with no peak left in them. The rest is syncs, sockets
