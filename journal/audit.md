@@ -162,3 +162,26 @@ the checks of restored reservations, links and horizons.
 - **Reviewing that fix found a worse one**, which no check had seen: the date came from a clock that leaves out pauses, so a replica that had been paused led with a stopwatch that was *fast*. The wall clock still guarded each reclaim.
 
 Clocks, refounding and ended fences are still left to the simulator: a local cluster shares one clock, and the other two rest on an operator's word.
+
+## The runs after the work on speed
+
+Each commit was built from a clean archive and audited once, with its data on the shared disk. The second run followed a change to the clock. `hosts.sh` was not repeated.
+
+| | 5d66cd5 | 967a20a |
+| --- | --- | --- |
+| Exit code | **3** | **4** |
+| Load average, on 32 cores | 28, falling to 17; other jobs used some of its 23 cores | 13 to 22; it had 27 cores |
+| Calls | 3,168,227 | 3,169,715 |
+| 1 and 2: wrong answers | None; highest fill 99.73%; 140,071 reads after a crash and 13,765 after a lost disk | None; 99.71%; 182,634 and 14,722 |
+| 3: p99 in settled time | **Missed** in `outages`: 10.7 ms. Six trials had 2.3 to 4.3 ms. Three were not judged, at 6.9 to 8.7 ms. | 2.3 to 3.8 ms in nine trials. One was not judged, at 7.0 ms. |
+| 3: p99 while cut off | 2.0 ms; three cuts not judged, at 2.6 to 5.0 ms | 2.2 to 2.8 ms |
+| 4: reclaimed early | None in 392 frozen quotas; back 1.0 to 1.2 s after the horizon | None in 387; 1.0 to 1.3 s |
+| 5: settled false rejects | 0 of 173,065 | 0 of 173,057 |
+| Documented limits, in `outages` | Quota 12.1 s late with 250 false rejects; 6.4 s without core links; 43 repeats rejected | 12.1 s with 236; 6.3 s; 35 |
+
+In the first run, the slow answers of the first four trials fell in the same seconds on all four clusters, the worst of them beside syncs of 5 to 12 ms. So we infer that the machine was the cause.
+
+The flood in `strains` had 32,011 reserves shed by the first release, on four cores, but one and none in these runs. So they say little of shedding.
+
+**A rolling upgrade** from 7ac18fb to 5d66cd5 ran under this load, with a `max_ttl` of 10 minutes and 17,000 standing reservations: nine clean restarts, a kill of an old and of a new edge half way, and one edge taken back.
+There was no wrong answer in 348,742 calls and no false reject in 28,075 settled ones. Each edge admitted again within 0.24 s.

@@ -69,6 +69,8 @@ the rest is mostly refusals of bad input.
 | 19 | A steward was founded twice in one generation, a third time. | A sole node with a clock 50 ms slow was wiped 34 ms after `init`, so its new disk seemed older than the steward. The first stewards now have no date, and only `init`'s disks found them. Later ones still have one, which is now a stated assumption. |
 | 20 | Two nodes with right wall clocks were 0.2 and 0.3 s behind, and trusted, again. | See [time](time.md#short-suspensions-that-added-up). |
 | 21 | As 14, but the backup spoke only after a further restart. **Not fixed.** | The edge had never heard of that life, and lives have no order, so it could not tell this from a rollback. Nothing was lost, but an `Extend` was refused. The guarantees state it, and the checker still fails it. |
+| 22 | A node that woke from a freeze acknowledged an `Extend` whose ttl it could not give. | It knew that it was behind, but went by the first reply that it had read and not the latest. |
+| 23 | An id was admitted again 1.7 s after it expired, and after a wipe read as unknown. | It had expired as a restored reservation, and such tombstones stopped counting when the operator ended the fence. |
 
 ## Counter-examples to the design
 
@@ -103,6 +105,10 @@ the rest is mostly refusals of bad input.
 | 42afe33 | 100,000 | 3 | Bug 16, and two stewards that had lost a majority without the harness's operator seeing it. All three pass with the fixes. |
 | a30aea9 | 30,000 more | 2 | The harness let a plan change take away a rolled-back node's backups, and then waited for it to notice. |
 | 1d67309 | 10,000 more | 1 | Bug 17. The first 6,000 of them, that one included, pass with the fix. |
+| 7ac18fb to 136e4d8 | 76,817, over several commits | 2 | The second half of bug 18, and bug 20. |
+| The same, with tiny limits | 104,638, nearly half with the narrower mix | 2 | Bugs 19 and 21. |
+| 5d66cd5 | 117,300 | 2 | Bugs 21 and 22. |
+| 967a20a | 87,877 | 2 | Bugs 21 and 23. |
 
 The 100,000 took 19 minutes on ten cores: 1.8 billion steps, 15.4 million admits, 19.9 million transfers, 14,048 reclaims,
 116,249 fences, 172,814 replicas replaced and 1.8 million faults. No long run has yet been free of failures, and a real bug
@@ -110,7 +116,7 @@ turned up about once in 50,000 seeds, so more seeds would probably find more.
 
 ## Where the later bugs came from
 
-Fresh seeds of the ordinary mix found bug 20 and the second half of 18. The first half, and 19 and 21, came from builds with a narrower mix: one with mostly freezes, and one with the tiny limits and only crashes, lost
+Fresh seeds of the ordinary mix found bugs 20, 22, 23 and the second half of 18. The first half, and 19 and 21, came from builds with a narrower mix: one with mostly freezes, and one with the tiny limits and only crashes, lost
 disks, cuts and plan changes, every 100 to 400 ms. Two faults of the reclaim stopwatch were found [outside](audit.md#closing-gaps). The checker had no rule for either, since a slow stopwatch only costs
 time and the wall clock covers for a fast one. It now has one for the fast: the old bug, planted, fails 8 seeds of 300.
 
