@@ -83,7 +83,7 @@ func (e *Edge) caughtUpOnExpiry() bool {
 func lapsedKey(k book.Key) book.Key { return book.Key{k[0], ^k[1]} }
 
 func (e *Edge) lapsed(k book.Key) bool {
-	if !e.state.Lost {
+	if !e.state.Lost && e.state.Basis == (unit.Mark{}) { // nothing was ever restored; such tombstones outlast an ended fence
 		return false
 	}
 	_, state := e.book.Find(lapsedKey(k))
