@@ -153,6 +153,26 @@ func TestAWipeLosesOnlyTheLastTenthOfASecond(t *testing.T) {
 	})
 }
 
+func TestEndingAFenceRevivesNoExpiredReservation(t *testing.T) {
+	script(t, func(s *stage) {
+		edge := s.bystander()
+		brief := s.request("out", 5*unit.Mbps, time.Second)
+		s.obtain(time.Second, "an admit", edge, brief)
+		s.Run(200 * time.Millisecond)
+		s.Machines[edge].Crash(powerLoss)
+		s.Machines[edge].Disk.Wipe()
+		s.Check.LostDisk(edge)
+		s.Start(edge)
+		s.Run(2 * time.Second) // it is restored, and expires
+		if err := s.Node(edge).EndFences(); err != nil {
+			s.fatalf("%v", err)
+		}
+		if a := s.ask(edge, brief); a.Outcome != call.Ended {
+			s.fatalf("a late copy of its Reserve is answered %+v", a)
+		}
+	})
+}
+
 func TestTheWholeClusterLosesPower(t *testing.T) {
 	script(t, func(s *stage) {
 		var kept []call.Request
