@@ -81,3 +81,15 @@ p99 leaves. Our own stretches of over 1 ms came to 0.15-0.25%. The thread belong
 share is an inference from the trace and not from a run without it. Running at `nice -9` did not help: 2.27 and 2.69 ms, against 2.33 and 2.50.
 
 The lesson is to measure the floor first. On a one-core guest it is 0.8 to 2.1 ms before any program is involved, and the aim is 2.5.
+
+## What could not be run
+
+The harness for 400 and 1,000 machines was packed and rehearsed, but the machines were not to be had: eight could be started once, and every larger
+request was refused. So the claim rests on three stand-ins, each missing something. Seven machines have the real disks, tunnels and guest kernels but no wide link.
+`benchmarks/busiest` has the wide link but no network. `cores.sh` has a whole judged fleet with a core for each edge, but only 30 of them.
+
+None shows what 400 guests do to each other on shared hosts. In the first release's 1,000-edge run the load generator alone was 14 ms late at p99, and none of
+these reproduces that.
+
+Two older results are no longer in the manual, as the code has moved on. 1,000 processes on one machine, at 2.5 reserves a second each, started in 20-24 s and
+stayed right at a p99 of 326-393 ms. `stadium --edges 400` on one disk held a fleet p99 of 5 ms at `--rate 500` and not at 1,000.

@@ -117,3 +117,18 @@ In one of those runs the other client lost seven reserves, probably to a burst o
 **What remains.** Three streams at 500,000 a second are not refused, and wait 208 ms at p50 in their senders (*shared*, one run). JSON is never refused for
 want of CPU: by the profile a refusal would cost two thirds of a call, and callers that retried at once would crowd out the rest. Thousands of connections that
 are each less than 16 KiB behind are not refused either. A flood's first 100 ms are queued by design, and they set its p99.
+
+## Did JSON get slower?
+
+The final runs gave JSON 2,000 reserves a second or less, where the first release had done 3,000 to 4,000 on another day. I tried two suspects at 3,000 a second,
+in two alternating rounds of 6 s on a busy machine.
+
+| Variant | p99, ms | % of the core |
+| --- | --- | --- |
+| The first release | 3.8, 15.9 | 77, 82 |
+| Today's | 8.8, 7.9 | 80, 81 |
+| JSON calls take no turns | 5.8, 4.6 | 79, 81 |
+| Polling during sweeps put back | 8.8, 14.9 | 83, 82 |
+
+The cost of a call has not changed, and the release's own spread covers every variant. Turns may cost about 3 ms at this rate. They stay, since they are
+what lets a release pass a flood of JSON. The question is open.
