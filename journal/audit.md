@@ -185,3 +185,36 @@ The flood in `strains` had 32,011 reserves shed by the first release, on four co
 
 **A rolling upgrade** from 7ac18fb to 5d66cd5 ran under this load, with a `max_ttl` of 10 minutes and 17,000 standing reservations: nine clean restarts, a kill of an old and of a new edge half way, and one edge taken back.
 There was no wrong answer in 348,742 calls and no false reject in 28,075 settled ones. Each edge admitted again within 0.24 s.
+
+## A last run, by a reader who wrote none of the code
+
+2187759 was built from a clean archive and audited once, unchanged, on 20 cores and the shared disk. The load average rose from 3 to 18, and other jobs ran on other cores. **Exit 3.**
+
+| | 2187759 |
+| --- | --- |
+| Calls | 3,167,573 |
+| 1 and 2: wrong answers | None; highest fill 99.67%; 147,040 reads after a crash and 14,610 after a lost disk |
+| 3: p99 in settled time | 2.4 ms in `quiet`. **Missed** in `random-2`: 5.2 ms. Eight trials were not judged, at 4.6 to 8.9 ms, since the disk's own p99 was 2.8 to 4.9 ms. |
+| 3: p99 while cut off | **Missed** in `quiet`: 5.5 ms. Three cuts were not judged, at 3.0 to 6.6 ms. |
+| 4: reclaimed early | None in 389 frozen quotas; back 1.0 to 1.2 s after the horizon |
+| 5: settled false rejects | 0 of 173,049; 12 counting only what was live; 6,426 on the thin link, which is exempt |
+| Documented limits, in `outages` | Quota 12.1 s late with 227 false rejects; 6.3 s without core links; 39 repeats rejected |
+
+So this run does not show promise 3. The two misses were not traced. The audit has a check for each promise, but makes no clock fault, refounding or ended fence, and its kills drop no
+unsynced write. It therefore exercises none of the last three fixes.
+
+**The simulator then failed one of 44,000 fresh seeds**, counted from 5000000000. In seed 5000018143 a refounded ledger offered 17,738 kbps of a link that had 17,071 free (`early-reclaim`).
+The seed stops there, so no overbooking was seen, but nothing would have prevented it.
+
+- An edge freed an expired reservation of 11,666 kbps, returned quota, and crashed. Replay brought the entry back, as it does until expiry has caught up.
+- With no fresh sample from a peer, the allowance after expiry was 250 ms, and the entry was only 175 ms past. So `caughtUpOnExpiry` held, and the edge claimed that bandwidth again.
+- The claim came off the fence that covered two edges which had lost their records or had yet to report. The first release has the same condition.
+
+A trial fix makes the claim also wait for all that had expired by the replayed watermark. In a copy, that seed, the core's and the simulator's tests and 10,000 further seeds pass with it. It was not in the audited build.
+
+**The reading** found no bug in the two clock fixes or in 2187759, whose seed fails without it and passes with it. Each clock test fails without its fix.
+
+- The clock's tests still pass without the `maxSlip` bound, or without the reset of `told`. The comment on `overtaken`, that trusted times never run ahead, has not been true since 5d66cd5.
+- `TestGarbageAllowance` is **weaker** than the test it replaced. It passes without the floor on the live heap, with the square term four times larger, and with `busy` halved. The old test had cases for an empty heap and for the square.
+- The changed tests of placement, the audit's history and batches are as strict as before.
+- The new lines of the guarantees match the code, but for one detail: a peer's answer does not reveal a freeze shorter than the 200 ms tolerance.
