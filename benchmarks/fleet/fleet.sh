@@ -77,9 +77,9 @@ judge() {
   shift
   mkdir -p "$out"
   for run; do
-    address=$(show "$run" judge)
+    address=$(show "$run" judge) runs=$((runs + 1))
     # shellcheck disable=SC2086 # JUDGE holds several options
-    timeout "$((++runs * limit))" "$here/$(show "$run" programs | head -1)" judge --listen ":${address##*:}" \
+    timeout "$((runs * limit))" "$here/$(show "$run" programs | head -1)" judge --listen ":${address##*:}" \
       --parts "$(show "$run" edges | machines)" --lead 5s --patience 8s --figures "$out/$run.json" --report "$out/$run.html" \
       ${JUDGE:-} >"$out/$run.txt" 2>"$out/$run.log" &
     pids+=($!)
