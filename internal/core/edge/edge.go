@@ -49,6 +49,7 @@ type Edge struct {
 	reviewAt unit.Mono
 
 	expireAt     unit.Mono // no expiry is worked on before this
+	replayedTo   unit.Time // the watermark at the start: an earlier run may have freed whatever expired by then
 	expiredAt    unit.Mono // of the last slice
 	expireAdmits uint64    // admits, as of then
 
@@ -74,7 +75,7 @@ func Open(c Config, stored disk.Contents, now unit.Instant) (*Edge, error) {
 		// A backup may have begun at the base of a sweep that the last run left unfinished.
 		e.sweep.wanted = (e.sweep.wanted || f.Base) && !f.Trim
 	}
-	e.clock = clock.New(now, e.watermark, c.Rand)
+	e.clock, e.replayedTo = clock.New(now, e.watermark, c.Rand), e.watermark
 	e.plan = c.Plan
 	e.begin(c, stored)
 	e.SetPlan(c.Plan)

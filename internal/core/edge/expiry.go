@@ -75,7 +75,7 @@ func (e *Edge) lapse(k book.Key, allowance time.Duration) {
 // the log holds everything since its last base.
 func (e *Edge) caughtUpOnExpiry() bool {
 	_, first, ok := e.book.Earliest()
-	return !ok || e.clock.Trusted() && first.Expires.Add(e.clock.Lead()) > e.clock.Now()
+	return !ok || e.clock.Trusted() && first.Expires > e.replayedTo && first.Expires.Add(e.clock.Lead()) > e.clock.Now()
 }
 
 // lapsedKey is where a restored reservation leaves its tombstone when it expires. A delayed
