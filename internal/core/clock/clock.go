@@ -299,7 +299,7 @@ func (c *Clock) wallWinsTie() bool {
 // If peers confirm one that is, Now stands still until it has caught up.
 func (c *Clock) plausible(o origin) bool { return (o + unit.Time(c.mono)).Add(Tolerance) >= c.now }
 
-// overtaken reports whether a trusted peer is ahead. Trusted times never run ahead, so one such peer is enough.
+// overtaken reports whether a trusted peer is ahead. A trusted time has been confirmed, so one such peer is enough.
 func (c *Clock) overtaken() bool {
 	return slices.ContainsFunc(c.samples, func(s sample) bool {
 		return c.fresh(s) && s.trusted && s.origin > c.origin && s.disputes(c.origin)
