@@ -218,3 +218,10 @@ A trial fix makes the claim also wait for all that had expired by the replayed w
 - `TestGarbageAllowance` is **weaker** than the test it replaced. It passes without the floor on the live heap, with the square term four times larger, and with `busy` halved. The old test had cases for an empty heap and for the square.
 - The changed tests of placement, the audit's history and batches are as strict as before.
 - The new lines of the guarantees match the code, but for one detail: a peer's answer does not reveal a freeze shorter than the 200 ms tolerance.
+
+**That fix is now applied**, as 8409525. A second reading found no way for it to overbook a link or to stall an edge for good. It only delays a claim, and quota is returned only once a
+synced watermark covers the expiries behind it. The clock starts at that watermark and new reservations expire after it, so the added wait ends with the usual allowance and backlog. The commit adds no test.
+8409525 was built from a clean archive and audited once, unchanged, on 26 cores. **Exit 4.** There was no wrong answer in 3,168,421 calls, and the highest fill was 99.93%. There was no false reject in 173,207 settled
+requests (12 counting only what was live; 6,562 on the exempt thin link). The settled p99 was 2.6 to 4.6 ms in eight trials, and 2.5 to 3.9 ms while cut off. Two trials were **not judged**, since the disk's own p99
+was over 2.5 ms: `strains` at 5.2 ms and `random-1` at 3.7 ms. The misses were the three documented limits: quota 12.1 s late with 233 false rejects, 6.4 s without core links, and 40 repeats rejected.
+The audit refounds nothing, so this run does not exercise the fix.
