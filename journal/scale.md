@@ -82,14 +82,20 @@ share is an inference from the trace and not from a run without it. Running at `
 
 The lesson is to measure the floor first. On a one-core guest it is 0.8 to 2.1 ms before any program is involved, and the aim is 2.5.
 
-## What could not be run
+## Seven machines, then a hundred
 
-The harness for 400 and 1,000 machines was packed and rehearsed, but the machines were not to be had: eight could be started once, and every larger
-request was refused. So the claim rests on three stand-ins, each missing something. Seven machines have the real disks, tunnels and guest kernels but no wide link.
-`benchmarks/busiest` has the wide link but no network. `cores.sh` has a whole judged fleet with a core for each edge, but only 30 of them.
+Seven machines, with `steady --edges 7 --skew 1 --rate 2500 --duration 20s` at fef367f, gave a fleet p99 of 2.33, 2.45 and 2.50 ms and a worst edge of 3.2-3.5. The baseline
+had 5.8 and 9.2 in one run. I had already written that the aims were met there and only unproven at size.
 
-None shows what 400 guests do to each other on shared hosts. In the first release's 1,000-edge run the load generator alone was 14 ms late at p99, and none of
-these reproduces that.
+**That was too hopeful.** A hundred machines gave 3.4-3.9 ms, with the median edge at 3.1-3.8, although each edge had a third of the load. The leader's part of the tail was gone (36-44 ms
+in the baseline, 3.0-4.6 now). What grew was the ordinary edge's: syncs over 2.5 ms went from 0.07% to 0.26%, and the generator's own p99 from 0.6 to 0.8 ms. Many
+guests on a host's disk would do that, but it is a guess: `floor` was not run on the hundred, and should be the first step next time.
+
+`faults` had 0.27% false rejects there, against 0.05% in the simulator, nearly all after the restart of every edge. `cold-start.md` has the waits involved.
+
+The runs for 400 and 1,000 edges were packed and rehearsed, but that many machines could not be had. `benchmarks/busiest` stands in for their widest link, with no
+network, and says nothing of what 400 guests do to each other. A bug of ours cost the first try at two runs: `fleet.sh` raised its count of runs in a subshell, so later
+judges had the first one's time limit.
 
 Two older results are no longer in the manual, as the code has moved on. 1,000 processes on one machine, at 2.5 reserves a second each, started in 20-24 s and
 stayed right at a p99 of 326-393 ms. `stadium --edges 400` on one disk held a fleet p99 of 5 ms at `--rate 500` and not at 1,000.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Derives the workload folders of docs/performance-fleet.md from another, such as 'headroom scenario' writes.
+# Derives a workload folder from another, such as 'headroom scenario' writes.
 #
 #   workloads.sh faster FROM TO FACTOR   the same requests, with times and holds divided by FACTOR
 #   workloads.sh link FROM TO LINK       only a scenario's requests that cross LINK
