@@ -8,13 +8,7 @@ import (
 	"headroom/internal/socket"
 )
 
-const (
-	yieldEvery = 100 * time.Microsecond
-
-	// A yield that takes this long went to another program, which must not be fed the core.
-	slowYield = time.Millisecond
-	yieldRest = 100 * time.Millisecond
-)
+const yieldEvery = 100 * time.Microsecond
 
 // yielder lets a sync in progress have the core for a moment.
 //
@@ -34,9 +28,5 @@ func (y *yielder) offer(now unit.Mono) {
 	if y.unsaved == 0 || now < y.next || runtime.NumCPU() > 1 {
 		return
 	}
-	start := time.Now()
-	socket.YieldCore()
-	if y.next = now.Add(yieldEvery); time.Since(start) > slowYield {
-		y.next = now.Add(yieldRest)
-	}
+	y.next = now.Add(max(yieldEvery, socket.Yield()))
 }

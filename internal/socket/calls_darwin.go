@@ -8,5 +8,5 @@ func Read(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
 // Write is write(2) on a descriptor that never blocks.
 func Write(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b) }
 
-// YieldCore does nothing, as no Mac has one core.
-func YieldCore() {}
+// yieldCore does nothing, as no Mac has one core.
+func yieldCore() {}

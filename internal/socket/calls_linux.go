@@ -26,6 +26,6 @@ func call(number, fd uintptr, b []byte) (int, error) {
 	}
 }
 
-// YieldCore offers the core to another thread. It keeps Go's processor, since handing that over
+// yieldCore offers the core to another thread. It keeps Go's processor, since handing that over
 // would cost more than the yield.
-func YieldCore() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) }
+func yieldCore() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -8,14 +8,8 @@ import (
 	"time"
 )
 
-const (
-	// burstGap is the most between two looks of one burst.
-	burstGap = 2 * time.Millisecond
-
-	// A yield that takes this long went to a busy program, which must not be fed the core.
-	slowYield = time.Millisecond
-	yieldRest = 100 * time.Millisecond
-)
+// burstGap is the most between two looks of one burst.
+const burstGap = 2 * time.Millisecond
 
 // Turns lets a crowd of goroutines go on a few at a time, each few after everything else has had the core.
 //
@@ -73,9 +67,7 @@ func (t *Turns) yieldInBurst() {
 	}
 	now := time.Now()
 	if now.Sub(t.lookedAt) < burstGap && now.After(t.restUntil) {
-		if YieldCore(); time.Since(now) > slowYield {
-			t.restUntil = now.Add(yieldRest)
-		}
+		t.restUntil = now.Add(Yield())
 	}
 	t.lookedAt = now
 }
