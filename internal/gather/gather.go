@@ -119,6 +119,9 @@ func (c *collector) expect(come int, what string, then func()) {
 // errLate is the answer to a part that has missed the start.
 var errLate = errors.New("the run has started without this part")
 
+// late reports whether a part has missed the start. The caller holds c.mu.
+func (c *collector) late(part string) bool { return c.start != 0 && !c.ready[part] }
+
 func await(r *http.Request, event <-chan struct{}) bool {
 	select {
 	case <-event:
@@ -133,7 +136,7 @@ func await(r *http.Request, event <-chan struct{}) bool {
 func (c *collector) serveArrived(w http.ResponseWriter, r *http.Request) {
 	part := r.PathValue("part")
 	c.mu.Lock()
-	late := c.start != 0 && !c.ready[part]
+	late := c.late(part)
 	if half := (c.Parts + 1) / 2; c.start == 0 && len(c.arrived) < half {
 		if c.arrived[part] = true; len(c.arrived) == half {
 			fmt.Fprintf(c.Progress, "Half of the parts have arrived\n")
@@ -155,7 +158,7 @@ func (c *collector) serveWorking(w http.ResponseWriter, r *http.Request) {
 	defer c.mu.Unlock()
 	awaited := c.start == 0 && !c.ready[part] || c.start != 0 && c.ready[part] && !c.uploaded[part]
 	switch {
-	case c.start != 0 && !c.ready[part]:
+	case c.late(part):
 		http.Error(w, errLate.Error(), http.StatusConflict)
 	case awaited && c.overdue != nil && c.overdue.Stop():
 		c.overdue.Reset(c.Patience)
