@@ -28,7 +28,8 @@ const (
 type Shipper struct {
 	env     env.Env
 	run     unit.RunID
-	vouched bool // the disk is known to be current
+	life    unit.LifeID // the only one whose frames a stream may begin with
+	vouched bool        // the disk is known to be current
 	targets []*target
 
 	tail    []wire.Part // consecutive frames
@@ -60,8 +61,8 @@ type target struct {
 func NewShipper(e env.Env) *Shipper { return &Shipper{env: e} }
 
 // Begin starts over for a new run: every backup must be heard again.
-func (s *Shipper) Begin(run unit.RunID, backups []unit.NodeID) {
-	s.run, s.targets, s.vouched = run, nil, false
+func (s *Shipper) Begin(head unit.Mark, backups []unit.NodeID) {
+	s.run, s.life, s.targets, s.vouched = head.Run, head.Life, nil, false
 	s.SetBackups(backups)
 }
 
@@ -149,12 +150,15 @@ func (s *Shipper) Clear(node unit.NodeID) {
 	}
 }
 
-// Vouch lets the streams to backups that had no copy begin.
-func (s *Shipper) Vouch() { s.vouched = true }
+// Vouch lets the streams begin to backups that had no copy of the life, which now has its final name.
+func (s *Shipper) Vouch(life unit.LifeID) { s.life, s.vouched = life, true }
 
 // feeds reports whether a backup may be sent frames. One that had no copy must not get a disk
-// that may be old, or at the next start it would seem to be a witness for that disk.
-func (s *Shipper) feeds(t *target) bool { return t.cleared && (t.knew || s.vouched) }
+// that may be old, or at the next start it would seem to be a witness for that disk. And none
+// may hear of a new life before it is dated.
+func (s *Shipper) feeds(t *target) bool {
+	return t.cleared && (s.vouched || t.knew && t.has.Life == s.life)
+}
 
 // Cleared counts the backups that have answered this run and been cleared, and those that have not.
 func (s *Shipper) Cleared() (yes, no int) {
@@ -223,11 +227,10 @@ func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
 // or else at a base of the present life.
 func (s *Shipper) resume(t *target) {
 	t.next = 0
-	last := s.tail[len(s.tail)-1].End
 	i := s.index(t.sent.Pos)
-	if t.sent.Life == last.Life && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
+	if t.sent.Life == s.life && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
 		t.next = t.sent.Pos + 1
-	} else if i := slices.IndexFunc(s.tail, func(p wire.Part) bool { return p.Frame.Base && p.End.Life == last.Life }); i >= 0 {
+	} else if i := slices.IndexFunc(s.tail, func(p wire.Part) bool { return p.Frame.Base && p.End.Life == s.life }); i >= 0 {
 		t.next = s.tail[i].End.Pos
 		s.unfinished = s.unfinished || !slices.ContainsFunc(s.tail[i:], func(p wire.Part) bool { return p.Frame.Trim })
 	}

@@ -21,7 +21,7 @@ const Tolerance = 200 * time.Millisecond
 // accuracy is how close to the true time every clock but one is assumed to be.
 const accuracy = 50 * time.Millisecond
 
-// MaxLead is the most that Lead returns.
+// MaxLead is the most that Lead and Lag return.
 const MaxLead = Tolerance + accuracy
 
 const (
@@ -130,20 +130,26 @@ func (c *Clock) Latest() unit.Time {
 	return max(c.now.Add(max(0, c.offset())), max(c.wall, c.told)+unit.Time(c.mono))
 }
 
-// Lead bounds how far Now may be ahead of the true time. Either this clock is accurate, or its
-// peers' are, and then it is ahead by no more than it is ahead of them.
-func (c *Clock) Lead() time.Duration {
-	var ahead time.Duration
+// Lead bounds how far Now may be ahead of the true time.
+func (c *Clock) Lead() time.Duration { return c.bound(1) }
+
+// Lag bounds how far a trusted Now may be behind the true time, leaving aside suspensions.
+func (c *Clock) Lag() time.Duration { return c.bound(-1) }
+
+// bound is the clock's greatest error in one direction. Either this clock is accurate, or its
+// peers' are, and then it is off by no more than it is off from them.
+func (c *Clock) bound(direction time.Duration) time.Duration {
+	var off time.Duration
 	heard := false
 	for _, s := range c.samples {
 		if c.fresh(s) {
-			ahead, heard = max(ahead, c.now.Sub(s.origin+unit.Time(c.mono))+s.margin), true
+			off, heard = max(off, direction*c.now.Sub(s.origin+unit.Time(c.mono))+s.margin), true
 		}
 	}
 	if !heard {
 		return MaxLead
 	}
-	return min(accuracy+creep+ahead, MaxLead)
+	return min(accuracy+creep+off, MaxLead)
 }
 
 // View describes the clock.

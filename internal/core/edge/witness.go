@@ -25,7 +25,7 @@ const ancient = plan.FirstFounding - 1
 // witnessState is how far this run has got in learning whether its disk is current.
 type witnessState struct {
 	unused    bool      // this life began in this run and has yet to be vouched for, so it can serve as the new one after a loss
-	newborn   bool      // this life began in this run, so any other that a witness names came before it
+	since     unit.Mono // no other life has held the edge after this
 	vouchAt   unit.Mono // when to stop waiting for more backups; zero until one has answered
 	vouched   bool      // backups have answered, and what they hold has been restored
 	confirmed bool      // every steward has checked the run in as well
@@ -60,15 +60,20 @@ func (e *Edge) begin(c Config, stored disk.Contents) {
 }
 
 func (e *Edge) newLife() unit.LifeID {
-	e.witness = witnessState{unused: true, newborn: true}
-	return unit.LifeID(e.rand.Uint64() | 1)
+	e.witness = witnessState{unused: true}
+	return lineage.Undated(e.rand.Uint64())
 }
 
 func (e *Edge) beginRun(life unit.LifeID) {
+	e.witness.since = e.clock.Mono()
+	e.extendLineage(life)
+	e.shipper.Begin(e.state.Lineage.Head(), e.plan.Nodes[e.self].Backups)
+	e.saveState()
+}
+
+func (e *Edge) extendLineage(life unit.LifeID) {
 	run := unit.RunID(e.rand.Uint64() | 1)
 	e.state.Lineage = e.state.Lineage.Begin(unit.Mark{Life: life, Run: run, Pos: e.log.written})
-	e.shipper.Begin(run, e.plan.Nodes[e.self].Backups)
-	e.saveState()
 }
 
 // loseDisk ends the disk's life. Checking in under a new one fences the quota of the old.
@@ -92,7 +97,7 @@ func (e *Edge) hearWitness(from unit.NodeID, m unit.Mark) lineage.Verdict {
 	if verdict != lineage.Behind {
 		return verdict
 	}
-	known := e.witness.newborn && e.state.Lost // and so already fenced, or about to be
+	known := e.restoring() // and so about to be fenced
 	if !known {
 		e.env.Note("the disk is empty or out of date, so its quota is fenced and its reservations restored from backups", "witness", from)
 	}
@@ -137,6 +142,8 @@ func (e *Edge) catchUp(now unit.Mono) unit.Mono {
 	case unheard > 0 && !w.unused && !e.shipper.Witnessed(): // a backup that is new or was wiped cannot tell an old disk
 	case unheard > 0 && now < w.vouchAt:
 		return min(wake, w.vouchAt)
+	case e.restoring() && now < e.datableAt():
+		return min(wake, e.datableAt())
 	default:
 		e.vouch()
 	}
@@ -163,9 +170,17 @@ func (e *Edge) date() {
 	e.undated = nil
 }
 
+// datableAt is when the earliest that the time may be is sure to lie within this run. A life that
+// is named for that time comes after every life before it, whatever their clocks' errors.
+func (e *Edge) datableAt() unit.Mono { return e.witness.since.Add(e.clock.Lead() + e.clock.Lag()) }
+
 func (e *Edge) vouch() {
+	if e.restoring() {
+		e.extendLineage(lineage.Dated(e.clock.Now().Add(-e.clock.Lead())))
+		e.sweep.wanted = true // the backups need a base under that name
+	}
 	e.witness.vouched, e.witness.unused = true, false
-	e.shipper.Vouch()
+	e.shipper.Vouch(e.state.Lineage.Head().Life)
 	e.state.Vouched = e.state.Lineage.Head().Run
 	e.saveState()
 	for _, a := range e.accounts {

@@ -16,6 +16,18 @@ const maxRuns = 1024
 // Runs of earlier lives are there if their records were restored, or a witness named them.
 type Lineage []unit.Mark
 
+// Undated names a life that has no place in the order: that of a folder that init made, or one that
+// no witness has been told of yet. Earlier releases named every life so.
+func Undated(random uint64) unit.LifeID { return unit.LifeID(random | 1) }
+
+// Dated names a life that follows a lost disk. The time must be one at which it truly held the
+// edge, so that the names of such lives are in the order of the lives.
+func Dated(t unit.Time) unit.LifeID { return unit.LifeID(t) &^ 1 }
+
+// precedes reports whether one life is known to have begun before another. An undated life that
+// comes after a dated one learns that it is not the first, and takes a date before it acts.
+func precedes(a, b unit.LifeID) bool { return b&1 == 0 && (a&1 == 1 || a < b) }
+
 // Verdict is what a witness's mark says about the disk.
 type Verdict uint8
 
@@ -39,10 +51,10 @@ func (l Lineage) Begin(m unit.Mark) Lineage {
 
 // Judge compares a witness's mark with the ancestry.
 func (l Lineage) Judge(m unit.Mark) Verdict {
-	switch {
-	case m == unit.Mark{}, m.Life == l.Head().Life && l.Includes(m):
+	switch life := l.Head().Life; {
+	case m == unit.Mark{}, m.Life == life && l.Includes(m):
 		return Current
-	case m.Life != l.Head().Life && slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Life == m.Life }):
+	case precedes(m.Life, life), m.Life != life && slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Life == m.Life }):
 		return Former
 	}
 	return Behind

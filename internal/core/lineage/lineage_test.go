@@ -11,19 +11,19 @@ func mark(life unit.LifeID, run unit.RunID, pos unit.Position) unit.Mark {
 }
 
 func TestJudge(t *testing.T) {
-	l := Lineage{mark(1, 10, 5), mark(2, 20, 50), mark(2, 21, 900)}
+	l := Lineage{mark(1, 10, 5), mark(3, 20, 50), mark(3, 21, 900)}
 	for _, c := range []struct {
 		name  string
 		heard unit.Mark
 		want  Verdict
 	}{
 		{"nothing", unit.Mark{}, Current},
-		{"this run", mark(2, 21, 900), Current},
-		{"an earlier run", mark(2, 20, 50), Current},
-		{"more of an earlier run, though this disk is longer", mark(2, 20, 51), Behind},
-		{"an unknown run", mark(2, 22, 1), Behind},
+		{"this run", mark(3, 21, 900), Current},
+		{"an earlier run", mark(3, 20, 50), Current},
+		{"more of an earlier run, though this disk is longer", mark(3, 20, 51), Behind},
+		{"an unknown run", mark(3, 22, 1), Behind},
 		{"an earlier life", mark(1, 11, 999), Former},
-		{"an unknown life", mark(3, 30, 1), Behind},
+		{"an unknown life", mark(5, 30, 1), Behind},
 	} {
 		if got := l.Judge(c.heard); got != c.want {
 			t.Errorf("a witness that heard %s: verdict %d, want %d", c.name, got, c.want)
@@ -31,8 +31,27 @@ func TestJudge(t *testing.T) {
 	}
 }
 
+func TestLivesThatTheDiskNeverHeardOfAreJudgedByTheirDates(t *testing.T) {
+	const noon unit.Time = 1.8e18
+	for _, c := range []struct {
+		name        string
+		own, others unit.LifeID
+		want        Verdict
+	}{
+		{"an earlier date", Dated(noon), Dated(noon - 2), Former},
+		{"a later date", Dated(noon), Dated(noon + 2), Behind},
+		{"no date, on a dated disk", Dated(noon), Undated(1 << 63), Former},
+		{"a date, on an undated disk", Undated(1 << 63), Dated(noon), Behind},
+		{"no dates", Undated(100), Undated(50), Behind},
+	} {
+		if got := (Lineage{mark(c.own, 10, 5)}).Judge(mark(c.others, 20, 1)); got != c.want {
+			t.Errorf("%s: verdict %d, want %d", c.name, got, c.want)
+		}
+	}
+}
+
 func TestAcknowledgingALifeClaimsNoneOfItsRecords(t *testing.T) {
-	head, old := mark(2, 20, 3), mark(1, 10, 70)
+	head, old := mark(3, 20, 3), mark(1, 10, 70)
 	l := Lineage{head}.Acknowledge(old)
 	if l.Judge(old) != Former || l.Includes(old) || l.Head() != head {
 		t.Fatalf("after Acknowledge: %v", l)

@@ -68,7 +68,7 @@ type Term uint64
 // Epoch numbers the periods of an account. Totals start from zero in each; the first is 1.
 type Epoch uint32
 
-// LifeID names an unbroken history of one edge's disk. It is random and never zero.
+// LifeID names an unbroken history of one edge's disk. It is never zero. Package lineage makes and orders them.
 type LifeID uint64
 
 // RunID names one start of one edge's process. It is random and never zero.
