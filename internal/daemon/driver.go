@@ -62,7 +62,8 @@ type driver struct {
 // begin starts a turn.
 func (d *driver) begin() {
 	d.mu.Lock()
-	d.began, d.now = time.Now(), now()
+	d.began = time.Now()
+	d.now = instant(d.began)
 	d.node.Advance(d.now)
 }
 
