@@ -115,7 +115,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 		timings:   metrics.NewTimings(),
 		due:       unset,
 	}
-	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log})
+	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, SkimBackups: true})
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // fileSystem is all that the package asks of the machine. Tests use one that fails and loses power.
@@ -14,7 +15,7 @@ type fileSystem interface {
 	SyncDir(dir string) error
 	Create(path string) (file, error)
 	Open(path string) (file, error)
-	ReadFile(path string) ([]byte, error)
+	ReadFile(path string, into []byte) ([]byte, error) // into is overwritten, if it has room
 	Rename(from, to string) error
 	RemoveAll(path string) error
 }
@@ -37,10 +38,24 @@ type osFileSystem struct{}
 
 type osFile struct{ *os.File }
 
-func (osFileSystem) MkdirAll(dir string) error            { return os.MkdirAll(dir, 0o700) }
-func (osFileSystem) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }
-func (osFileSystem) Rename(from, to string) error         { return os.Rename(from, to) }
-func (osFileSystem) RemoveAll(path string) error          { return os.RemoveAll(path) }
+func (osFileSystem) MkdirAll(dir string) error    { return os.MkdirAll(dir, 0o700) }
+func (osFileSystem) Rename(from, to string) error { return os.Rename(from, to) }
+func (osFileSystem) RemoveAll(path string) error  { return os.RemoveAll(path) }
+
+func (osFileSystem) ReadFile(path string, into []byte) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return into, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return into, err
+	}
+	into = slices.Grow(into[:0], int(info.Size()))[:info.Size()]
+	_, err = io.ReadFull(f, into)
+	return into, err
+}
 
 func (osFileSystem) List(dir string) ([]string, error) {
 	entries, err := os.ReadDir(dir)

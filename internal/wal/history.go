@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -9,12 +8,20 @@ import (
 	"headroom/internal/core/disk"
 )
 
-// found is a piece and where it lies.
+// found is where a piece lies, and what links it to the others. It holds no data: most of what a
+// start reads is never needed, and memory that is touched for the first time is slow.
 type found struct {
-	piece
-	segment *segment
-	offset  int
+	segment *segment // nil if there is no such piece
+	name    pieceName
+	prevRun uint32
+	attempt uint32
+	offset  int32
+	length  uint16
+	flags   flags
 }
+
+// shelf holds consecutive pieces of one run.
+type shelf [64]found
 
 // history is every sound piece in a log's segments: those that count, and those left over from
 // trimmed frames, torn ends and failed writes.
@@ -23,23 +30,47 @@ type found struct {
 // longest chain that the newest run can show. It may break off after the last piece that anyone
 // calls synced, which is a torn end. A gap at or before that piece is damage.
 type history struct {
-	pieces map[pieceName]*found
-	run    uint32    // the newest
-	synced pieceName // the furthest claim made in that run
+	shelves map[pieceName]*shelf // by the name of the first piece
+	run     uint32               // the newest
+	synced  pieceName            // the furthest claim made in that run
 }
 
-func newHistory() *history { return &history{pieces: map[pieceName]*found{}} }
+func newHistory() *history { return &history{shelves: map[pieceName]*shelf{}} }
+
+// shelved returns which shelf a piece belongs on, and where.
+func (n pieceName) shelved() (first pieceName, place uint64) {
+	place = n.seq % uint64(len(shelf{}))
+	return pieceName{n.run, n.seq - place}, place
+}
 
 func (h *history) add(s *segment, file []byte) {
 	scanPieces(file, s.marker, func(p piece, offset int) {
 		if p.name.run > h.run || p.name.run == h.run && p.synced.seq > h.synced.seq {
 			h.run, h.synced = p.name.run, p.synced
 		}
+		if p.name.seq == 0 {
+			return
+		}
+		first, place := p.name.shelved()
+		on := h.shelves[first]
+		if on == nil {
+			on = new(shelf)
+			h.shelves[first] = on
+		}
 		// A copy from an earlier attempt may exist in the page cache alone.
-		if old := h.pieces[p.name]; p.name.seq != 0 && (old == nil || old.attempt < p.attempt) {
-			h.pieces[p.name] = &found{p, s, offset}
+		if old := &on[place]; old.segment == nil || old.attempt < p.attempt {
+			*old = found{s, p.name, p.prevRun, p.attempt, int32(offset), uint16(len(p.data)), p.flags}
 		}
 	})
+}
+
+// find returns nil if there is no such piece.
+func (h *history) find(n pieceName) *found {
+	first, place := n.shelved()
+	if on := h.shelves[first]; on != nil && on[place].segment != nil {
+		return &on[place]
+	}
+	return nil
 }
 
 // unproven reports whether a piece was written after the last known sync.
@@ -48,9 +79,11 @@ func (h *history) unproven(n pieceName) bool { return n.run == h.run && n.seq > 
 // chain returns the pieces of the log's frames, oldest first.
 func (h *history) chain() ([]*found, error) {
 	var ends []pieceName
-	for name, p := range h.pieces {
-		if h.unproven(name) && p.flags&flagMore == 0 {
-			ends = append(ends, name)
+	for _, on := range h.shelves {
+		for i := range on {
+			if p := &on[i]; p.segment != nil && h.unproven(p.name) && p.flags&flagMore == 0 {
+				ends = append(ends, p.name)
+			}
 		}
 	}
 	slices.SortFunc(ends, func(a, b pieceName) int { return cmp.Compare(b.seq, a.seq) })
@@ -80,7 +113,7 @@ func (h *history) chainTo(end pieceName) ([]*found, error) {
 func (h *history) walkBack(end pieceName) (chain []*found, gap pieceName) {
 	trimmed := false
 	for name := end; name.seq != 0; {
-		p := h.pieces[name]
+		p := h.find(name)
 		if p == nil {
 			return nil, name
 		}
@@ -93,24 +126,6 @@ func (h *history) walkBack(end pieceName) (chain []*found, gap pieceName) {
 	}
 	slices.Reverse(chain)
 	return chain, pieceName{}
-}
-
-func framesOf(chain []*found) []disk.Frame {
-	var frames []disk.Frame
-	var parts [][]byte
-	for i, p := range chain {
-		parts = append(parts, p.data)
-		if p.flags&flagMore == 0 {
-			first := chain[i+1-len(parts)]
-			frames = append(frames, disk.Frame{
-				Base: first.flags&flagBase != 0,
-				Trim: p.flags&flagTrim != 0,
-				Data: bytes.Join(parts, nil), // a copy, so that no frame pins a whole segment
-			})
-			parts = parts[:0]
-		}
-	}
-	return frames
 }
 
 // afterTrim drops the frames before the last Base that a Trim completed.

@@ -161,9 +161,9 @@ func (m *memFS) Open(path string) (f file, err error) {
 	return f, err
 }
 
-func (m *memFS) ReadFile(path string) (b []byte, err error) {
-	err = m.look("read", path, func(n *inode, _ bool) { b = slices.Clone(n.cache) })
-	return b, err
+func (m *memFS) ReadFile(path string, into []byte) ([]byte, error) {
+	err := m.look("read", path, func(n *inode, _ bool) { into = append(into[:0], n.cache...) })
+	return into, err
 }
 
 func (m *memFS) SyncDir(path string) error {

@@ -16,10 +16,10 @@ import (
 // until the log's new folder holds a frame.
 const damagedSuffix = ".damaged"
 
-// openLog reads a log and readies it for writing.
-func openLog(fsys fileSystem, dir string, log *slog.Logger) (*writer, disk.Contents, error) {
+// openLog reads a log and readies it for writing. To skim is to return only the last frame.
+func openLog(fsys fileSystem, dir string, skim bool, log *slog.Logger) (*writer, disk.Contents, error) {
 	w := newWriter(fsys, dir)
-	frames, err := w.recover()
+	frames, err := w.recover(skim)
 	if errors.Is(err, errDamaged) {
 		log.Error("a log is damaged and starts afresh", "cause", err, "moved_to", dir+damagedSuffix)
 		w.close()
@@ -53,12 +53,13 @@ func setAside(fsys fileSystem, dir string) error {
 	return fsys.SyncDir(filepath.Dir(dir))
 }
 
-func (w *writer) recover() ([]disk.Frame, error) {
+func (w *writer) recover(skim bool) ([]disk.Frame, error) {
 	names, err := w.pool.fs.List(w.pool.dir)
 	if err != nil {
 		return nil, unlessMissing(err)
 	}
-	h, err := w.pool.load(names)
+	r := &reader{fs: w.pool.fs}
+	h, err := w.pool.load(r, names)
 	if err != nil {
 		return nil, err
 	}
@@ -66,15 +67,23 @@ func (w *writer) recover() ([]disk.Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := w.pool.settle(h, chain); err != nil {
+	wanted := chain
+	if skim {
+		wanted = lastFrame(chain)
+	}
+	frames, err := r.frames(wanted)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.pool.settle(r, h, chain); err != nil {
 		return nil, err
 	}
 	w.resume(h.run+1, chain)
-	return framesOf(chain), nil
+	return frames, nil
 }
 
 // load opens the named files as spares, and reads them.
-func (p *pool) load(names []string) (*history, error) {
+func (p *pool) load(r *reader, names []string) (*history, error) {
 	h := newHistory()
 	var damage error
 	for _, name := range names {
@@ -89,7 +98,7 @@ func (p *pool) load(names []string) (*history, error) {
 			continue
 		}
 		p.lastNumber = max(p.lastNumber, number)
-		s, content, err := openSegment(p.fs, path)
+		s, content, err := openSegment(r, path)
 		switch {
 		case errors.Is(err, errDamaged):
 			damage = err // but look on: if another file is in a newer format, nothing may be touched
@@ -106,17 +115,27 @@ func (p *pool) load(names []string) (*history, error) {
 // settle makes the disk agree with what was read, which may have come from the page cache.
 // Pieces not known to be synced are written again first: after a sync that failed, the cache
 // goes on showing them but no longer means to save them.
-func (p *pool) settle(h *history, chain []*found) error {
+//
+// Only the log's end is synced. A sync costs a flush of the device even if its file is clean.
+func (p *pool) settle(r *reader, h *history, chain []*found) error {
 	var buf []byte
-	for _, f := range chain {
+	var unsettled []*segment
+	for i, f := range chain {
 		if h.unproven(f.name) {
-			buf = f.appendTo(buf[:0], f.segment.marker)
-			if err := f.segment.writeAt(buf, f.offset); err != nil {
+			again, err := r.piece(f)
+			if err != nil {
+				return err
+			}
+			buf = again.appendTo(buf[:0], f.segment.marker)
+			if err := f.segment.writeAt(buf, int(f.offset)); err != nil {
 				return err
 			}
 		}
+		if (h.unproven(f.name) || i == len(chain)-1) && !slices.Contains(unsettled, f.segment) {
+			unsettled = append(unsettled, f.segment)
+		}
 	}
-	for _, s := range p.spares {
+	for _, s := range unsettled {
 		if err := s.file.Sync(); err != nil {
 			return err
 		}
@@ -132,8 +151,8 @@ func (w *writer) resume(run uint32, chain []*found) {
 		if s.last == 0 {
 			w.live = append(w.live, s)
 		}
-		s.last, s.end = f.name.seq, max(s.end, f.offset+pieceOverhead+len(f.data))
-		w.advance(&f.piece)
+		s.last, s.end = f.name.seq, max(s.end, int(f.offset)+pieceOverhead+int(f.length))
+		w.advance(f.name, f.flags)
 	}
 	slices.SortFunc(w.live, func(a, b *segment) int { return cmp.Compare(a.last, b.last) })
 	w.pool.claim(w.live)

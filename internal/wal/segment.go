@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 )
 
 const (
@@ -16,8 +15,6 @@ const (
 
 	// fillStep is how many zeros are synced at a time. Other files' syncs queue behind them.
 	fillStep = 128 << 10
-
-	readTries = 3
 )
 
 var zeros [fillStep]byte
@@ -92,8 +89,8 @@ func (s *segment) fill(rest func()) error {
 	return nil
 }
 
-func openSegment(fs fileSystem, path string) (*segment, []byte, error) {
-	content, err := readSegment(fs, path)
+func openSegment(r *reader, path string) (*segment, []byte, error) {
+	content, err := r.read(path)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -101,20 +98,9 @@ func openSegment(fs fileSystem, path string) (*segment, []byte, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
-	f, err := fs.Open(path)
+	f, err := r.fs.Open(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	return &segment{path: path, file: f, marker: m, size: len(content)}, content, nil
-}
-
-// readSegment calls a file damaged only if the device fails on it again and again, since that
-// verdict fences the edge's quota for hours.
-func readSegment(fs fileSystem, path string) (content []byte, err error) {
-	for range readTries {
-		if content, err = fs.ReadFile(path); !errors.Is(err, syscall.EIO) {
-			return content, err
-		}
-	}
-	return nil, fmt.Errorf("%w: %w", errDamaged, err)
 }

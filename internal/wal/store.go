@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"headroom/internal/core/disk"
 )
 
@@ -29,6 +31,9 @@ type Config struct {
 	Loaded func(log disk.LogID, c disk.Contents)
 	Synced func(disk.Kind, time.Duration) // optional; how long each sync took
 	Log    *slog.Logger                   // nil for the default
+
+	// SkimBackups has Open check all of a Backup log, but return only its last frame.
+	SkimBackups bool
 }
 
 // Store is a node's logs. It is safe for concurrent use.
@@ -60,18 +65,26 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 	s := &Store{config: c, fs: fs, workers: map[disk.LogID]*worker{}}
 	logs := map[disk.LogID]disk.Contents{}
 	writers := map[disk.LogID]*writer{}
+	var opening errgroup.Group // so that one log is read while another waits for the disk
 	for id := range ids {
-		w, contents, err := openLog(fs, s.dirOf(id), c.Log)
-		if err != nil {
-			for _, w := range writers {
-				w.close()
+		opening.Go(func() error {
+			w, contents, err := openLog(fs, s.dirOf(id), c.SkimBackups && id.Kind == disk.Backup, c.Log)
+			if err != nil {
+				return fmt.Errorf("opening log %s: %w", nameOf(id), err)
 			}
-			return nil, nil, fmt.Errorf("opening log %s: %w", nameOf(id), err)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if writers[id] = w; contents.Damaged || len(contents.Frames) > 0 {
+				logs[id] = contents
+			}
+			return nil
+		})
+	}
+	if err := opening.Wait(); err != nil {
+		for _, w := range writers {
+			w.close()
 		}
-		writers[id] = w
-		if contents.Damaged || len(contents.Frames) > 0 {
-			logs[id] = contents
-		}
+		return nil, nil, err
 	}
 	for id, w := range writers {
 		s.start(id, w)

@@ -141,7 +141,7 @@ func TestBackupIsWrittenAtOnceAndSyncedOnceASecond(t *testing.T) {
 		if len(u.saves) != 3 {
 			t.Errorf("%d syncs in 2.5 s; want 3", len(u.saves))
 		}
-		if b, _ := fs.ReadFile("logs/backup-7/" + segmentName(1)); !bytes.Contains(b, []byte("frame 249")) {
+		if b, _ := fs.ReadFile("logs/backup-7/"+segmentName(1), nil); !bytes.Contains(b, []byte("frame 249")) {
 			t.Error("the last frame is not in its file")
 		}
 		u.Read(backupLog)

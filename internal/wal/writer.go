@@ -16,12 +16,12 @@ type progress struct {
 	start uint64 // the first piece still needed
 }
 
-func (g *progress) advance(p *piece) {
-	g.tip = p.name
-	if p.flags&flagBase != 0 {
-		g.base = p.name.seq
+func (g *progress) advance(name pieceName, f flags) {
+	g.tip = name
+	if f&flagBase != 0 {
+		g.base = name.seq
 	}
-	if p.flags&flagTrim != 0 {
+	if f&flagTrim != 0 {
 		g.start = g.base
 	}
 }
@@ -120,7 +120,7 @@ func (w *writer) addPiece(f disk.Frame, i, pieces int) {
 	s := w.current()
 	w.buf = p.appendTo(w.buf, s.marker)
 	s.end, s.last = s.end+pieceOverhead+len(p.data), p.name.seq
-	w.advance(&p)
+	w.advance(p.name, p.flags)
 }
 
 func (w *writer) flush() error {
@@ -208,9 +208,9 @@ func (w *writer) read(unsaved int) (disk.Contents, error) {
 	if w.lost && unsaved == 0 {
 		return disk.Contents{Damaged: true}, nil
 	}
-	h := newHistory()
+	h, r := newHistory(), &reader{fs: w.pool.fs}
 	for _, s := range w.live[:w.savedLive] {
-		content, err := readSegment(w.pool.fs, s.path)
+		content, err := r.read(s.path)
 		if err != nil {
 			return disk.Contents{Damaged: true}, err
 		}
@@ -220,7 +220,11 @@ func (w *writer) read(unsaved int) (disk.Contents, error) {
 	if err != nil {
 		return disk.Contents{Damaged: true}, err
 	}
-	return disk.Contents{Frames: afterTrim(append(framesOf(chain), w.unsaved[:unsaved]...))}, nil
+	frames, err := r.frames(chain)
+	if err != nil {
+		return disk.Contents{Damaged: true}, err
+	}
+	return disk.Contents{Frames: afterTrim(append(frames, w.unsaved[:unsaved]...))}, nil
 }
 
 func (w *writer) close() {
