@@ -74,15 +74,16 @@ func (s *slot) set(e Entry) {
 // Book is the table. It is not safe for concurrent use.
 type Book struct {
 	index  index
-	slots  chunked[slot]   // an entry never moves, which is what makes scans resumable
-	filled chunked[uint64] // a bit for each slot
-	vacant uint32          // the first vacant slot's number plus one
+	slots  chunked[slot] // an entry never moves, which is what makes scans resumable
+	groups chunked[group]
+	vacant uint32 // the first vacant slot's number plus one
 	ids    idStore
-	expiry dueHeap // of slot numbers
+	live   int
+	expiry dueHeap // of groups, by their bounds
 	graves graveyard
 
 	visited [call.MaxIDBytes]byte // Scan's copy of an id, which outlasts the entry
-	ahead   keyList               // of the records that Replay is about to hand over
+	ahead   [warmRound]record     // that Replay is about to hand over
 	warmed  uint32                // keeps the compiler from dropping Warm's loads
 }
 
@@ -90,7 +91,7 @@ type Book struct {
 func New() *Book { return &Book{index: newIndex()} }
 
 // Live returns the number of live entries.
-func (b *Book) Live() int { return int(b.expiry.size) }
+func (b *Book) Live() int { return b.live }
 
 // Dead returns the number of tombstones.
 func (b *Book) Dead() int { return b.graves.count }
@@ -125,14 +126,14 @@ func (b *Book) Find(k Key) (Entry, State) {
 func (b *Book) Put(k Key, id string, e Entry) { copy(b.put(k, len(id), e), id) }
 
 // PutBytes is Put for an id that was read from a record.
-func (b *Book) PutBytes(id []byte, e Entry) { copy(b.put(keyOfBytes(id), len(id), e), id) }
+func (b *Book) PutBytes(k Key, id []byte, e Entry) { copy(b.put(k, len(id), e), id) }
 
 // put returns where the id goes, if it is not there already.
 func (b *Book) put(k Key, idLen int, e Entry) (id []byte) {
 	p, r := b.locate(k)
 	if r != nowhere && !r.dead() {
 		b.slots.at(r.number()).set(e)
-		b.expiry.move(r.number(), e.Expires)
+		b.schedule(r.number(), e.Expires)
 		return nil
 	}
 	if r != nowhere {
@@ -142,7 +143,7 @@ func (b *Book) put(k Key, idLen int, e Entry) (id []byte) {
 	s := b.slots.at(n)
 	s.key, s.id, s.idLen = k, b.ids.add(idLen), uint8(idLen)
 	s.set(e)
-	b.expiry.add(n, e.Expires)
+	b.schedule(n, e.Expires)
 	b.index.set(p, liveRef(n))
 	return b.ids.get(s.id, s.idLen)
 }
@@ -167,31 +168,6 @@ func (b *Book) Drop(k Key) {
 		b.vacate(r.number())
 		p.remove()
 	}
-}
-
-// Earliest returns the live entry that expires first, if there is one.
-func (b *Book) Earliest() (Key, Entry, bool) {
-	if b.expiry.size == 0 {
-		return Key{}, Entry{}, false
-	}
-	s := b.slots.at(b.expiry.first().item)
-	return s.key, s.entry(), true
-}
-
-// Due fills keys with those of entries that expire by the given time, and returns the part that it
-// filled. That is empty only if there are none. They are about the earliest, and they are warm.
-func (b *Book) Due(by unit.Time, keys []Key) []Key {
-	n := 0
-	for i := range min(uint32(len(keys)), b.expiry.size) {
-		if node := b.expiry.nodes.at(i); node.when <= by {
-			keys[n] = b.slots.at(node.item).key
-			n++
-		} else if n == 0 {
-			break
-		}
-	}
-	b.Warm(keys[:n])
-	return keys[:n]
 }
 
 // Forget drops up to most tombstones whose time is not after now, and reports whether a
@@ -224,9 +200,9 @@ func (b *Book) Scan(cursor uint64, most int, visit func(k Key, id []byte, e Entr
 	}
 	for most = max(most, 1); most > 0 && left > 0; most-- {
 		last := left - 1
-		ahead := *b.filled.at(last / 64) << (63 - last%64)
+		ahead := b.groups.at(last/groupSize).filled << (groupSize - 1 - last%groupSize)
 		if ahead == 0 {
-			left = last &^ 63
+			left = last - last%groupSize
 			continue
 		}
 		left = last - uint32(bits.LeadingZeros64(ahead))
@@ -247,19 +223,22 @@ func (b *Book) fillSlot() uint32 {
 	n := b.slots.size
 	if b.vacant == 0 {
 		b.slots.extend(n + 1)
-		b.filled.extend(n/64 + 1)
+		if n%groupSize == 0 {
+			b.addGroup()
+		}
 	} else {
 		n = b.vacant - 1
 		b.vacant = uint32(b.slots.at(n).id)
 	}
-	*b.filled.at(n / 64) |= 1 << (n % 64)
+	b.groups.at(n / groupSize).filled |= 1 << (n % groupSize)
+	b.live++
 	return n
 }
 
 func (b *Book) vacate(n uint32) {
 	s := b.slots.at(n)
 	b.ids.remove(s.id, s.idLen)
-	b.expiry.remove(n)
-	*b.filled.at(n / 64) &^= 1 << (n % 64)
+	b.groups.at(n / groupSize).filled &^= 1 << (n % groupSize)
+	b.live--
 	s.id, b.vacant = idRef(b.vacant), n+1
 }

@@ -162,6 +162,25 @@ func (w *twin) scanDead(cursor uint64, most int) uint64 {
 	})
 }
 
+// expire ends what is due, through whatever bounds the releases and extensions have left behind.
+func (w *twin) expire() {
+	for next, ok := w.book.NextExpiry(); ok && next <= w.now; next, ok = w.book.NextExpiry() {
+		w.book.Expire(w.now, func(k Key, e Entry) {
+			if want, live := w.live[k]; !live || e != want || e.Expires > w.now {
+				w.Fatalf("Expire gave %v at %d; the entry is %v", e, w.now, want)
+			}
+			w.book.Drop(k)
+			delete(w.live, k)
+		})
+	}
+	next, _ := w.book.NextExpiry()
+	for k, e := range w.live {
+		if e.Expires < next || e.Expires <= w.now {
+			w.Fatalf("%q expires at %d; it is %d, and the next expiry is said to be at %d", w.name[k], e.Expires, w.now, next)
+		}
+	}
+}
+
 func (w *twin) drain() {
 	for last := unit.Time(0); len(w.live) > 0; {
 		k, e, ok := w.book.Earliest()
@@ -191,24 +210,21 @@ func TestAgreesWithMaps(t *testing.T) {
 			for range 2 {
 				scan(w, w.live, w.scanLive)
 				scan(w, w.dead, w.scanDead)
+				w.expire()
 			}
 			w.drain()
 		}
 	}
 }
 
-func TestDueGivesAllThatIsDueAndNoMore(t *testing.T) {
+func TestExpireVisitsAllThatIsDueAndNoMore(t *testing.T) {
 	b, random := New(), rand.New(rand.NewPCG(1, 1))
 	for _, i := range random.Perm(5000) {
 		b.Put(Key{uint64(i)}, uuid, Entry{Expires: unit.Time(i)})
 	}
 	for by := unit.Time(-1); by < 5000; by += unit.Time(1 + random.IntN(300)) {
-		for more := true; more; {
-			due := b.Due(by, make([]Key, 1+random.IntN(100)))
-			for _, k := range due {
-				b.Drop(k)
-			}
-			more = len(due) > 0
+		for next, ok := b.NextExpiry(); ok && next <= by; next, ok = b.NextExpiry() {
+			b.Expire(by, func(k Key, _ Entry) { b.Drop(k) })
 		}
 		if _, first, _ := b.Earliest(); b.Live() != 4999-int(by) || b.Live() > 0 && first.Expires != by+1 {
 			t.Fatalf("by %d: %d are left, from %d on", by, b.Live(), first.Expires)
@@ -220,7 +236,7 @@ func TestPutBytesAgreesWithPut(t *testing.T) {
 	b := New()
 	for n := range call.MaxIDBytes {
 		id := strings.Repeat("x", n+1)
-		b.PutBytes([]byte(id), Entry{Terms: uint64(n)})
+		b.PutBytes(keyOfBytes([]byte(id)), []byte(id), Entry{Terms: uint64(n)})
 		if e, state := b.Find(KeyOf(id)); state != Live || e.Terms != uint64(n) {
 			t.Fatalf("Find(%q) = %v, %v", id, e, state)
 		}
@@ -426,3 +442,50 @@ func BenchmarkGrowth(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*total), "ns/id")
 	b.ReportMetric(float64(slowest)/stretch, "worst-ns/id")
 }
+
+// BenchmarkMassExpiry ends 1.5 million reservations that are all due, as an edge does.
+func BenchmarkMassExpiry(b *testing.B) {
+	const live = 1_500_000
+	random := rand.New(rand.NewPCG(1, 1))
+	for b.Loop() {
+		b.StopTimer()
+		book := New()
+		for range live {
+			book.Put(Key{random.Uint64()}, uuid, Entry{Expires: unit.Time(random.Uint32())})
+		}
+		b.StartTimer()
+		for book.Live() > 0 {
+			book.Expire(math.MaxUint32, func(k Key, _ Entry) { book.End(k, 1) })
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*live), "ns/id")
+}
+
+// BenchmarkReplay reads a log that states each of 1.5 million reservations four times, twice out of order.
+func BenchmarkReplay(b *testing.B) {
+	const live = 1_500_000
+	var log []byte
+	for i := range 4 * live {
+		n := i % live
+		if i/live%2 == 1 {
+			n = n * 7919 % live
+		}
+		log = AppendPut(log, fmt.Sprintf("%036d", n), Entry{Rate: 8000, Expires: unit.Time(i)})
+	}
+	for b.Loop() {
+		book := New()
+		if err := book.Replay(log, plainReader{book}); err != nil || book.Live() != live {
+			b.Fatal(book.Live(), err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*4*live), "ns/record")
+}
+
+type plainReader struct{ *Book }
+
+func (r plainReader) Put(k Key, id []byte, e Entry) error {
+	r.PutBytes(k, id, e)
+	return nil
+}
+
+func (plainReader) Note(byte, []byte) error { return nil }

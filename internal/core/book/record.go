@@ -47,19 +47,54 @@ func AppendNote(buf []byte, tag byte, body []byte) []byte {
 
 // Reader receives records. The slices point into the data being read.
 type Reader interface {
-	Put(id []byte, e Entry) error
+	Put(k Key, id []byte, e Entry) error
 	End(k Key, until unit.Time)
 	Note(tag byte, body []byte) error
 }
 
-// Read hands each record of data to r. It stops at r's first error, or with ErrMalformed.
-func Read(data []byte, r Reader) error {
-	for d := (decoder{rest: data}); len(d.rest) > 0; {
-		if err := d.record(r); err != nil {
-			return err
+// record is any kind of record, decoded.
+type record struct {
+	kind, tag byte
+	key       Key
+	text      []byte // an id, or a note's body
+	entry     Entry  // of an End, only Expires is set
+}
+
+// Replay hands each record of data to r, which is expected to apply it to this book. It stops
+// at r's first error, or with ErrMalformed.
+func (b *Book) Replay(data []byte, r Reader) error {
+	keys := make([]Key, 0, warmRound)
+	for d := (decoder{rest: data}); len(d.rest) > 0; keys = keys[:0] {
+		n, ending := 0, false
+		for ; n < warmRound && len(d.rest) > 0 && d.record(&b.ahead[n]); n++ {
+			if next := &b.ahead[n]; next.kind != recordNote {
+				keys, ending = append(keys, next.key), ending || next.kind == recordEnd
+			}
+		}
+		b.warm(keys, ending)
+		for i := range n {
+			if err := b.ahead[i].handTo(r); err != nil {
+				return err
+			}
+		}
+		if d.bad {
+			return ErrMalformed
 		}
 	}
 	return nil
+}
+
+func (c *record) handTo(r Reader) error {
+	text := c.text
+	c.text = nil // or the book would keep the log in memory
+	switch c.kind {
+	case recordNote:
+		return r.Note(c.tag, text)
+	case recordEnd:
+		r.End(c.key, c.entry.Expires)
+		return nil
+	}
+	return r.Put(c.key, text, c.entry)
 }
 
 // decoder returns zeros once it has run short.
@@ -68,28 +103,23 @@ type decoder struct {
 	bad  bool
 }
 
-func (d *decoder) record(r Reader) error {
-	switch kind := d.byte(); kind {
+// record decodes the next record into c, and reports whether it is well formed.
+func (d *decoder) record(c *record) bool {
+	switch c.kind = d.byte(); c.kind {
 	case recordPut, recordRestored:
-		id, rate, route := d.bytes(uint64(d.byte())), d.varint(), d.varint()
-		e := Entry{Rate: unit.Kbps(rate), Route: Route(route), Restored: kind == recordRestored}
-		e.Expires, e.Terms = unit.Time(d.word()), d.word()
-		if !d.bad && len(id) <= call.MaxIDBytes && uint64(e.Route) == route {
-			return r.Put(id, e)
-		}
+		c.text = d.bytes(uint64(d.byte()))
+		rate, route := d.varint(), d.varint()
+		c.key, c.entry = keyOfBytes(c.text), Entry{Rate: unit.Kbps(rate), Route: Route(route), Restored: c.kind == recordRestored}
+		c.entry.Expires, c.entry.Terms = unit.Time(d.word()), d.word()
+		d.bad = d.bad || len(c.text) > call.MaxIDBytes || uint64(c.entry.Route) != route
 	case recordEnd:
-		k, until := Key{d.word(), d.word()}, unit.Time(d.word())
-		if !d.bad {
-			r.End(k, until)
-			return nil
-		}
+		c.key, c.entry.Expires = Key{d.word(), d.word()}, unit.Time(d.word())
 	case recordNote:
-		tag, body := d.byte(), d.bytes(d.varint())
-		if !d.bad {
-			return r.Note(tag, body)
-		}
+		c.tag, c.text = d.byte(), d.bytes(d.varint())
+	default:
+		d.bad = true
 	}
-	return ErrMalformed
+	return !d.bad
 }
 
 func (d *decoder) bytes(n uint64) []byte {

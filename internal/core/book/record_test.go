@@ -17,7 +17,10 @@ type rewriter struct {
 	err error
 }
 
-func (w *rewriter) Put(id []byte, e Entry) error {
+func (w *rewriter) Put(k Key, id []byte, e Entry) error {
+	if k != KeyOf(string(id)) {
+		return errors.New("the key is not the id's")
+	}
 	w.out = AppendPut(w.out, id, e)
 	return w.err
 }
@@ -45,7 +48,7 @@ func TestRecordFormatIsStable(t *testing.T) {
 		"0409026869"
 	data := bytes.Join(samples(), nil)
 	var w rewriter
-	if err := Read(data, &w); err != nil || hex.EncodeToString(data) != want || !bytes.Equal(w.out, data) {
+	if err := New().Replay(data, &w); err != nil || hex.EncodeToString(data) != want || !bytes.Equal(w.out, data) {
 		t.Fatalf("wrote %x, read back %x, %v; want %s", data, w.out, err, want)
 	}
 }
@@ -59,26 +62,31 @@ func TestMalformedRecordsAreNotDelivered(t *testing.T) {
 	}
 	for _, data := range bad {
 		var w rewriter
-		if err := Read(data, &w); !errors.Is(err, ErrMalformed) || len(w.out) > 0 {
-			t.Errorf("Read(%x) = %v, and delivered %x", data, err, w.out)
+		if err := New().Replay(data, &w); !errors.Is(err, ErrMalformed) || len(w.out) > 0 {
+			t.Errorf("Replay(%x) = %v, and delivered %x", data, err, w.out)
 		}
 	}
 }
 
-func TestReadStopsAtReadersError(t *testing.T) {
+func TestReplayStopsAtReadersError(t *testing.T) {
 	w := rewriter{err: errors.New("no such route")}
-	if err := Read(bytes.Join(samples(), nil), &w); !errors.Is(err, w.err) || !bytes.Equal(w.out, samples()[0]) {
-		t.Fatalf("Read = %v after %x", err, w.out)
+	if err := New().Replay(bytes.Join(samples(), nil), &w); !errors.Is(err, w.err) || !bytes.Equal(w.out, samples()[0]) {
+		t.Fatalf("Replay = %v after %x", err, w.out)
 	}
 }
 
-func TestReplayDeliversWhatReadDoes(t *testing.T) {
-	data := bytes.Repeat(bytes.Join(samples(), nil), warmRound)
-	for n := range len(data) + 1 {
-		var read, replayed rewriter
-		want, got := Read(data[:n], &read), New().Replay(data[:n], &replayed)
-		if !errors.Is(got, want) || !bytes.Equal(read.out, replayed.out) {
-			t.Fatalf("of %d bytes, Replay delivered %d and %v; Read %d and %v", n, len(replayed.out), got, len(read.out), want)
+func TestReplayDeliversAllBeforeABreak(t *testing.T) {
+	var data []byte
+	for range warmRound {
+		for _, record := range samples() {
+			for n := range record {
+				var w rewriter
+				err := New().Replay(append(data, record[:n]...), &w)
+				if errors.Is(err, ErrMalformed) != (n > 0) || !bytes.Equal(w.out, data) {
+					t.Fatalf("of %d bytes and %d more, Replay delivered %d and %v", len(data), n, len(w.out), err)
+				}
+			}
+			data = append(data, record...)
 		}
 	}
 }
@@ -87,8 +95,8 @@ func FuzzRead(f *testing.F) {
 	f.Add(bytes.Join(samples(), nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second rewriter
-		_ = Read(data, &first) // what came before an error must be sound too
-		if err := Read(first.out, &second); err != nil || !bytes.Equal(first.out, second.out) {
+		_ = New().Replay(data, &first) // what came before an error must be sound too
+		if err := New().Replay(first.out, &second); err != nil || !bytes.Equal(first.out, second.out) {
 			t.Fatalf("%x read back as %x, %v", first.out, second.out, err)
 		}
 	})

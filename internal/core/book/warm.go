@@ -1,7 +1,5 @@
 package book
 
-import "headroom/internal/core/unit"
-
 // warmRound is how many keys are warmed together.
 const warmRound = 64
 
@@ -9,7 +7,10 @@ const warmRound = 64
 //
 // In a large table a call waits for memory three or four times in a row. Here each round of loads
 // is for all the keys, and nothing depends on one before the round ends, so those waits overlap.
-func (b *Book) Warm(keys []Key) {
+func (b *Book) Warm(keys []Key) { b.warm(keys, true) }
+
+// warm leaves out the ids' text unless entries are likely to end, as nothing else touches it.
+func (b *Book) warm(keys []Key, ending bool) {
 	for len(keys) > 1 {
 		n := min(len(keys), warmRound)
 		var probes [warmRound]probe
@@ -29,11 +30,14 @@ func (b *Book) Warm(keys []Key) {
 		}
 		for _, number := range live {
 			s := b.slots.at(number)
-			sum += uint32(s.key[0]) + uint32(s.idLen) + *b.expiry.place.at(number)
+			sum += uint32(s.key[0]) + uint32(s.idLen) + uint32(b.groups.at(number/groupSize).filled)
+		}
+		if !ending {
+			live = nil
 		}
 		for _, number := range live {
-			s, place := b.slots.at(number), *b.expiry.place.at(number)
-			sum += uint32(b.ids.get(s.id, s.idLen)[:1][0]) + b.expiry.nodes.at(place).item
+			s := b.slots.at(number)
+			sum += uint32(b.ids.get(s.id, s.idLen)[:1][0])
 		}
 		b.warmed, keys = sum, keys[n:]
 	}
@@ -51,34 +55,3 @@ func (b *Book) warmGraves(graves []grave) int {
 	}
 	return len(graves)
 }
-
-// Replay is Read for a reader that changes this book. It warms each few records before handing them over.
-func (b *Book) Replay(data []byte, r Reader) error {
-	for len(data) > 0 {
-		b.ahead = b.ahead[:0]
-		d := decoder{rest: data}
-		for len(d.rest) > 0 && len(b.ahead) < warmRound {
-			if d.record(&b.ahead) != nil {
-				return Read(data, r)
-			}
-		}
-		b.Warm(b.ahead)
-		if err := Read(data[:len(data)-len(d.rest)], r); err != nil {
-			return err
-		}
-		data = d.rest
-	}
-	return nil
-}
-
-// keyList is a Reader that only collects keys.
-type keyList []Key
-
-func (l *keyList) End(k Key, _ unit.Time) { *l = append(*l, k) }
-
-func (l *keyList) Put(id []byte, _ Entry) error {
-	*l = append(*l, keyOfBytes(id))
-	return nil
-}
-
-func (*keyList) Note(byte, []byte) error { return nil }

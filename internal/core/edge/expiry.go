@@ -12,8 +12,9 @@ import (
 const (
 	// A backlog is worked off at one entry for each expiryPace, which leaves most of the core to
 	// requests. A busy edge wakes more often, and so works in smaller slices.
-	expiryPace  = 4 * time.Microsecond
-	expirySlice = 256                    // the most entries ended between two looks at the requests
+	expiryPace  = time.Microsecond
+	expirySlice = 1024                   // the most entries ended between two looks at the requests
+	lookCost    = 2                      // searching the book takes as long as ending this many
 	expiryRest  = 200 * time.Microsecond // the least time between slices
 	expiryGrain = 10 * time.Millisecond  // expiries this close together share a wake-up and a sync
 )
@@ -28,7 +29,7 @@ func (e *Edge) expire(now unit.Mono) unit.Mono {
 		return e.expireAt
 	}
 	most := int(min(max(now.Sub(e.expiredAt)/expiryPace, 1), expirySlice))
-	most += int(e.admits - e.expireAdmits) // so that admits can never outrun it
+	most += (1 + lookCost) * int(e.admits-e.expireAdmits) // so that admits can never outrun it
 	e.expiredAt, e.expireAdmits = now, e.admits
 	more := len(e.undated) == 0 && e.book.Forget(e.clock.Now(), 2*most)
 	if next := e.expireSlice(most); !more && next > now {
@@ -40,26 +41,22 @@ func (e *Edge) expire(now unit.Mono) unit.Mono {
 
 func (e *Edge) expireSlice(most int) unit.Mono {
 	allowance := e.clock.Lead() // capacity stays held for this long, in case the clock is ahead
+	lapse := func(k book.Key, entry book.Entry) { e.lapse(k, entry, allowance) }
 	for {
-		_, first, ok := e.book.Earliest()
-		switch due := first.Expires.Add(allowance); {
+		next, ok := e.book.NextExpiry()
+		switch due := next.Add(allowance); {
 		case !ok:
 			return unit.Never
 		case due > e.clock.Now():
 			return e.clock.At(due).Add(expiryGrain)
-		case most == 0:
+		case most <= 0:
 			return e.clock.Mono()
 		}
-		var keys [64]book.Key
-		for _, k := range e.book.Due(e.clock.Now().Add(-allowance), keys[:min(most, len(keys))]) {
-			e.lapse(k, allowance)
-			most--
-		}
+		most -= e.book.Expire(e.clock.Now().Add(-allowance), lapse) + lookCost
 	}
 }
 
-func (e *Edge) lapse(k book.Key, allowance time.Duration) {
-	entry, _ := e.book.Find(k)
+func (e *Edge) lapse(k book.Key, entry book.Entry, allowance time.Duration) {
 	if entry.Expires.Add(allowance) > e.watermark {
 		e.log.changed()
 	}
@@ -74,8 +71,8 @@ func (e *Edge) lapse(k book.Key, allowance time.Duration) {
 // caughtUpOnExpiry reports whether use is free of all that has expired. After a start it is not:
 // the log holds everything since its last base.
 func (e *Edge) caughtUpOnExpiry() bool {
-	_, first, ok := e.book.Earliest()
-	return !ok || e.clock.Trusted() && first.Expires > e.replayedTo && first.Expires.Add(e.clock.Lead()) > e.clock.Now()
+	next, ok := e.book.NextExpiry()
+	return !ok || e.clock.Trusted() && next > e.replayedTo && next.Add(e.clock.Lead()) > e.clock.Now()
 }
 
 // lapsedKey is where a restored reservation leaves its tombstone when it expires. A delayed

@@ -72,13 +72,13 @@ func (m *image) replay(f disk.Frame) error {
 }
 
 // Put implements book.Reader.
-func (m *image) Put(id []byte, e book.Entry) error {
+func (m *image) Put(k book.Key, id []byte, e book.Entry) error {
 	r := m.numbers[e.Route]
 	if r == nil {
 		return fmt.Errorf("a reservation has unknown route %d", e.Route)
 	}
 	e.Route = r.number
-	m.book.PutBytes(id, e)
+	m.book.PutBytes(k, id, e)
 	return nil
 }
 
@@ -136,9 +136,9 @@ func (m *image) each(visit func(k book.Key, id []byte, e book.Entry)) {
 
 // markRestored hands every reservation over to the fence of the life that admitted it.
 func (m *image) markRestored() {
-	m.each(func(_ book.Key, id []byte, e book.Entry) {
+	m.each(func(k book.Key, id []byte, e book.Entry) {
 		e.Restored = true
-		m.book.PutBytes(id, e)
+		m.book.PutBytes(k, id, e)
 	})
 }
 

@@ -1,0 +1,109 @@
+package book
+
+import (
+	"math"
+	"math/bits"
+
+	"headroom/internal/core/unit"
+)
+
+const (
+	groupSize = 64
+
+	// noExpiry is the bound of a group that was found empty. That of any other is earlier.
+	noExpiry unit.Time = math.MaxInt64
+)
+
+// group is a stretch of slots, which share one place in the order of expiry.
+//
+// Most reservations are released or extended before they expire, and a heap of them all would wait for
+// memory several times at each such change. Here those cost nothing: the bound is left as it is, and
+// corrected when its time comes.
+type group struct {
+	filled uint64    // a bit for each slot
+	bound  unit.Time // none of its entries expires before this
+}
+
+func (b *Book) addGroup() {
+	n := b.groups.size
+	b.groups.extend(n + 1)
+	b.groups.at(n).bound = noExpiry
+	b.expiry.add(n, noExpiry)
+}
+
+// schedule makes a slot's group come up no later than the given time.
+func (b *Book) schedule(slot uint32, expires unit.Time) {
+	if bound := min(expires, noExpiry-1); bound < b.groups.at(slot/groupSize).bound {
+		b.setBound(slot/groupSize, bound)
+	}
+}
+
+func (b *Book) setBound(n uint32, bound unit.Time) {
+	b.groups.at(n).bound = bound
+	b.expiry.move(n, bound)
+}
+
+// members yields the filled slots of a group.
+func (b *Book) members(n uint32) func(yield func(*slot) bool) {
+	return func(yield func(*slot) bool) {
+		for rest := b.groups.at(n).filled; rest != 0; rest &= rest - 1 {
+			if !yield(b.slots.at(n*groupSize + uint32(bits.TrailingZeros64(rest)))) {
+				return
+			}
+		}
+	}
+}
+
+// tighten makes a group's bound exact, and returns its earliest entry, if it has any.
+func (b *Book) tighten(n uint32) (earliest *slot) {
+	bound := noExpiry
+	for s := range b.members(n) {
+		if earliest == nil || s.expires < earliest.expires {
+			earliest, bound = s, min(s.expires, noExpiry-1)
+		}
+	}
+	b.setBound(n, bound)
+	return earliest
+}
+
+// NextExpiry returns a time before which nothing expires, or false if nothing is live. The time may
+// be that of an entry which has since been ended or extended, until Expire has passed it.
+func (b *Book) NextExpiry() (unit.Time, bool) {
+	if b.live == 0 {
+		return 0, false
+	}
+	return b.expiry.first().when, true
+}
+
+// Expire visits a few of the entries that expire by the given time, and returns how many. Each visit
+// must End or Drop its key. It may visit none; there are no more once NextExpiry is later.
+func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
+	if next, ok := b.NextExpiry(); !ok || next > by {
+		return 0
+	}
+	n := b.expiry.first().item
+	keys, slots := make([]Key, 0, groupSize), make([]*slot, 0, groupSize)
+	for s := range b.members(n) {
+		if s.expires <= by {
+			keys, slots = append(keys, s.key), append(slots, s)
+		}
+	}
+	b.Warm(keys)
+	for _, s := range slots {
+		visit(s.key, s.entry())
+	}
+	b.tighten(n)
+	return len(keys)
+}
+
+// Earliest returns the live entry that expires first, if there is one, and makes NextExpiry exact.
+// It may have to look at the whole table.
+func (b *Book) Earliest() (Key, Entry, bool) {
+	for b.live > 0 {
+		first := b.expiry.first()
+		if s := b.tighten(first.item); b.groups.at(first.item).bound == first.when {
+			return s.key, s.entry(), true
+		}
+	}
+	return Key{}, Entry{}, false
+}
