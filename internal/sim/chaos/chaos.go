@@ -42,6 +42,7 @@ type trial struct {
 
 	hot   unit.NodeID // gets half of the load
 	share unit.Kbps   // divides the size of requests
+	focus focus       // zero if faults of every kind may strike
 	brisk bool        // faults are mostly short
 	calm  bool        // the faults are over
 	quiet bool        // so is the load
@@ -90,13 +91,17 @@ func Run(seed uint64, trace io.Writer) Outcome {
 func (t *trial) script() {
 	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: t.millis(1, 3, 3, 10, 30)}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
-	t.brisk = t.chance(0.3)
+	t.focus = pick(t.rand, 0, 0, 0, 0, 0, lives, lives, clocks, members, members)
+	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6)
 	t.lonely = lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
 	t.startClients()
 
 	length := t.between(4*time.Second, 20*time.Second)
+	if t.focus != 0 {
+		length /= 2
+	}
 	if t.chance(0.03) {
 		length += time.Minute // long enough for ended ids to be forgotten
 	}

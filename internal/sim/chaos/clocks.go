@@ -46,7 +46,7 @@ func (t *trial) stepClock() bool {
 	}
 	const year = 365 * 24 * time.Hour
 	size := t.between(20*time.Millisecond, pick(t.rand, time.Second, 20*time.Second, 20*year))
-	if t.chance(0.25) { // just about what peers put up with
+	if t.chance(0.25) || t.focus == clocks && t.chance(0.5) { // just about what peers put up with
 		size = t.between(clock.Tolerance/2, 2*clock.Tolerance)
 	}
 	t.setStep(m, pick(t.rand, size, -size), 2*t.spell())

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"slices"
 	"time"
 
 	"headroom/internal/core/disk"
@@ -9,64 +8,6 @@ import (
 	"headroom/internal/core/wire"
 	"headroom/internal/sim/world"
 )
-
-// fault is one kind of trouble. Its strike reports whether it found a way to happen.
-type fault struct {
-	name   string
-	weight int
-	strike func(*trial) bool
-}
-
-var faults = []fault{
-	{"bad network", 3, (*trial).badNetwork},
-	{"partition", 4, (*trial).partition},
-	{"one-way partition", 3, (*trial).oneWayPartition},
-	{"pause", 3, (*trial).pause},
-	{"pause in mid-step", 3, (*trial).pauseInStep},
-	{"crash", 4, (*trial).crash},
-	{"crash in mid-step", 4, (*trial).crashInStep},
-	{"crash of many", 1, (*trial).crashMany},
-	{"clean stop", 1, (*trial).stop},
-	{"stalled disk", 2, func(t *trial) bool { return t.breakDisk(world.Stalled) }},
-	{"full disk", 2, func(t *trial) bool { return t.breakDisk(world.Full) }},
-	{"corrupt log", 2, (*trial).corrupt},
-	{"wiped disk", 2, (*trial).wipe},
-	{"old copy", 2, (*trial).restoreCopy},
-	{"rollback in place", 4, (*trial).rollBack},
-	{"crash behind a stalled disk", 4, (*trial).crashUnsynced},
-	{"messages that outlive a run", 4, (*trial).outliveRun},
-	{"return that outlives a run", 3, (*trial).returnLate},
-	{"wipe while cut off", 2, (*trial).wipeUnshipped},
-	{"rollback that changes sides", 3, (*trial).forgetCommits},
-	{"rollback while cut off", 3, (*trial).undoChanges},
-	{"clock step", 3, (*trial).stepClock},
-	{"suspension", 2, (*trial).suspend},
-	{"suspension of many", 1, (*trial).suspendMany},
-	{"plan change", 4, (*trial).changePlan},
-	{"retirement", 3, (*trial).retire},
-	{"fence ended", 2, (*trial).endFence},
-	{"refounding", 1, (*trial).destroyAndRefound},
-}
-
-// startFaults picks this run's kinds of fault, and lets them strike until the calm.
-func (t *trial) startFaults() {
-	r := t.rand
-	var mix []fault
-	for share := pick(r, 0.15, 0.3, 0.3, 0.5, 1); len(mix) == 0; {
-		for _, f := range faults {
-			if t.chance(share) {
-				mix = append(mix, slices.Repeat([]fault{f}, f.weight)...)
-			}
-		}
-	}
-	t.every(700*time.Millisecond, &t.calm, t.orderImage)
-	t.every(t.millis(200, 500, 1000, 2000), &t.calm, func() {
-		if f := pick(r, mix...); f.strike(t) {
-			t.Logf("FAULT %s", f.name)
-			t.counts[faultPrefix+f.name]++
-		}
-	})
-}
 
 func (t *trial) anyMachine() *world.Machine { return pick(t.rand, t.Machines...) }
 

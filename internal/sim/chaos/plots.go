@@ -104,6 +104,31 @@ func (t *trial) wipeUnshipped() bool {
 	return true
 }
 
+// liveUnseen gives a node a few short lives and runs, each of which some of the others miss.
+func (t *trial) liveUnseen() bool {
+	m := t.target()
+	var live func(left int)
+	live = func(left int) {
+		away, length := t.moment(), t.between(50*time.Millisecond, 1500*time.Millisecond)
+		if t.takeDown(m, away); t.chance(0.6) && t.mayLoseDisks(m) {
+			t.wipeDisk(m)
+		}
+		if left == 0 {
+			return
+		}
+		backups := t.Plan().Nodes[m.ID].Backups
+		heal := t.Cut([]unit.NodeID{m.ID}, slices.DeleteFunc(t.Others(m.ID), func(id unit.NodeID) bool {
+			return slices.Contains(backups, id) && id != backups[left%len(backups)] || !slices.Contains(backups, id) && t.chance(0.6)
+		}))
+		t.later(away+length, func() {
+			heal()
+			live(left - 1)
+		})
+	}
+	live(1 + t.rand.IntN(3))
+	return true
+}
+
 // forgetCommits cuts off a minority of a steward while the rest commit. Then one of the rest is
 // rolled back and changes sides, so that a majority knows nothing of those commits.
 func (t *trial) forgetCommits() bool {
