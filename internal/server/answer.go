@@ -43,27 +43,16 @@ func cause(a *call.Answer) string {
 	return strings.ToValidUTF8(a.Cause[:min(len(a.Cause), maxCauseBytes)], "\uFFFD")
 }
 
-// reservationMessage is a Reservation and what it points to, in one piece.
-type reservationMessage struct {
-	message v1.Reservation
-	expires timestamppb.Timestamp
-}
-
-func (m *reservationMessage) set(r *call.Reservation) *v1.Reservation {
-	expires := r.Expires.Std()
-	m.expires.Seconds, m.expires.Nanos = expires.Unix(), int32(expires.Nanosecond())
-	m.message = v1.Reservation{
+func reservation(r *call.Reservation) *v1.Reservation {
+	return &v1.Reservation{
 		Id:          r.ID,
 		Path:        r.Path,
 		Links:       r.Links,
 		Kbps:        uint32(r.Rate),
-		ExpiresAt:   &m.expires,
+		ExpiresAt:   timestamppb.New(r.Expires.Std()),
 		Unconfirmed: r.Unconfirmed,
 	}
-	return &m.message
 }
-
-func reservation(r *call.Reservation) *v1.Reservation { return new(reservationMessage).set(r) }
 
 func rejection(a *call.Answer) *v1.Rejection {
 	return &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, RetryAfter: durationpb.New(a.RetryAfter)}
@@ -100,11 +89,8 @@ func getResponse(a *call.Answer) *v1.GetResponse {
 type pageEncoder call.Page
 
 func (p *pageEncoder) AppendBinary(b []byte) ([]byte, error) {
-	var m reservationMessage
-	one := v1.ListResponse{Reservations: []*v1.Reservation{&m.message}}
 	for i := range p.Reservations {
-		m.set(&p.Reservations[i])
-		b = rpc.Append(b, &one)
+		b = appendReservation(b, &p.Reservations[i], listedTag)
 	}
 	return rpc.Append(b, &v1.ListResponse{NextPageToken: pageToken(p.Next), Incomplete: p.Incomplete}), nil
 }
@@ -119,24 +105,20 @@ func listResponse(a *call.Answer) *v1.ListResponse {
 	return &v1.ListResponse{Reservations: found, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete}
 }
 
-// resultMessage has room for the commonest Result, an admit.
-type resultMessage struct {
-	message     v1.Result
-	admitted    v1.Result_Admitted
-	reservation reservationMessage
-}
-
-// set takes any answer but that of a successful release.
-func (m *resultMessage) set(op call.Op, a *call.Answer) {
+// appendResult encodes any answer but that of a successful release, as a BatchResponse of one.
+func appendResult(b []byte, op call.Op, a *call.Answer) []byte {
 	switch {
 	case failed(a):
-		m.message.Result = &v1.Result_Error{Error: &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}}
+		failure := &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}
+		return appendAlone(b, &v1.Result{Result: &v1.Result_Error{Error: failure}})
 	case a.Outcome == call.Rejected:
-		m.message.Result = &v1.Result_Rejected{Rejected: rejection(a)}
+		return appendAlone(b, &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(a)}})
 	case op == call.Get:
-		m.message.Result = &v1.Result_Reservation{Reservation: m.reservation.set(&a.Reservation)}
-	default:
-		m.admitted.Admitted = m.reservation.set(&a.Reservation)
-		m.message.Result = &m.admitted
+		return appendReservation(b, &a.Reservation, resultTag, foundTag)
 	}
+	return appendReservation(b, &a.Reservation, resultTag, admittedTag)
+}
+
+func appendAlone(b []byte, r *v1.Result) []byte {
+	return rpc.Append(appendHead(b, resultTag, r.SizeVT()), r)
 }

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
@@ -40,19 +39,12 @@ func (a *admission) waitingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.B
 	return c.batches[0].message()
 }
 
-// boarding puts batches onto a convoy. It decodes every reserve and release into the same few
-// messages: on one core, the garbage of fresh ones is what sets the tail of the latency.
+// boarding puts batches onto a convoy.
 type boarding struct {
 	convoy   *convoy
 	requests []call.Request
 	skipped  int // bytes of reserves that were refused unread
-
-	operation v1.Operation
-	asReserve v1.Operation_Reserve
-	asRelease v1.Operation_Release
-	reserve   v1.ReserveRequest
-	release   v1.ReleaseRequest
-	ttl       durationpb.Duration
+	direct   directReader
 }
 
 var boardings = sync.Pool{New: func() any { return new(boarding) }}
@@ -113,66 +105,57 @@ func (b *boarding) copy(m *v1.BatchRequest) error {
 	})
 }
 
-// Field numbers, and the byte that begins a field that holds a message.
-const (
-	operationsField = 1
-	reserveTag      = 1<<3 | byte(protowire.BytesType)
-	releaseTag      = 2<<3 | byte(protowire.BytesType)
-)
-
 // decode boards an encoded BatchRequest.
-func (b *boarding) decode(message []byte) error {
+func (b *boarding) decode(message fields) error {
 	return b.batch(func() error {
 		operations := 0
 		for len(message) > 0 {
-			number, kind, n := protowire.ConsumeField(message)
-			if n < 0 {
-				return rpc.Malformed(protowire.ParseError(n))
-			}
-			field := message[:n]
-			if message = message[n:]; number != operationsField || kind != protowire.BytesType {
-				continue
-			}
-			if operations++; operations <= api.MaxBatch {
-				_, _, tag := protowire.ConsumeTag(field)
-				operation, _ := protowire.ConsumeBytes(field[tag:])
-				if err := b.decodeOperation(operation); err != nil {
-					return rpc.Malformed(err)
+			operation, err := nextOperation(&message)
+			if operation != nil {
+				if operations++; operations <= api.MaxBatch {
+					err = b.decodeOperation(operation)
 				}
+			}
+			if err != nil {
+				return rpc.Malformed(err)
 			}
 		}
 		return checkBatchSize(operations)
 	})
 }
 
-func (b *boarding) decodeOperation(encoded []byte) error {
-	// Decoding merges into whatever messages it finds in place.
-	b.operation = v1.Operation{}
-	switch {
-	case len(encoded) == 0:
-	case encoded[0] == reserveTag && b.convoy.overloaded && isOneField(encoded):
+// nextOperation takes a field of a BatchRequest, and returns nil if it is not an operation.
+func nextOperation(message *fields) (fields, error) {
+	if operation := message.bytes(operationTag); operation != nil {
+		return operation, nil
+	}
+	number, kind, n := protowire.ConsumeField(*message)
+	if n < 0 {
+		return nil, protowire.ParseError(n)
+	}
+	field := (*message)[:n]
+	if *message = (*message)[n:]; protowire.EncodeTag(number, kind) != uint64(operationTag) {
+		return nil, nil
+	}
+	_, _, tag := protowire.ConsumeTag(field) // it was padded
+	operation, _ := protowire.ConsumeBytes(field[tag:])
+	return operation, nil
+}
+
+func (b *boarding) decodeOperation(encoded fields) error {
+	if rest := encoded; b.convoy.overloaded && rest.bytes(reserveTag) != nil && len(rest) == 0 {
 		b.add(call.Request{Op: call.Reserve}, "") // it is refused, so not worth decoding
 		b.skipped += len(encoded)
 		return nil
-	case encoded[0] == reserveTag:
-		b.ttl, b.reserve = durationpb.Duration{}, v1.ReserveRequest{Ttl: &b.ttl}
-		b.asReserve.Reserve, b.operation.Call = &b.reserve, &b.asReserve
-	case encoded[0] == releaseTag:
-		b.release = v1.ReleaseRequest{}
-		b.asRelease.Release, b.operation.Call = &b.release, &b.asRelease
 	}
-	err := b.operation.UnmarshalVT(encoded)
-	if b.operation.Call == &b.asReserve && b.ttl.Seconds == 0 && b.ttl.Nanos == 0 {
-		b.operation = v1.Operation{} // only a fresh message can tell a missing ttl from zero
-		err = b.operation.UnmarshalVT(encoded)
+	if r, flaw, ok := b.direct.read(encoded); ok {
+		b.add(r, flaw)
+		return nil
 	}
+	var operation v1.Operation
+	err := operation.UnmarshalVT(encoded)
 	if err == nil {
-		b.add(operationRequest(&b.operation))
+		b.add(operationRequest(&operation))
 	}
 	return err
-}
-
-func isOneField(b []byte) bool {
-	_, _, n := protowire.ConsumeField(b)
-	return n == len(b)
 }

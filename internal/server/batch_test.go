@@ -1,9 +1,12 @@
 package server
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,10 +15,12 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 	"headroom/internal/metrics"
+	"headroom/internal/server/rpc"
 )
 
-// FuzzBatchDecoder checks that reusing messages changes nothing: no field leaks from one operation to the next.
+// FuzzBatchDecoder checks that reading batches directly gives what the generated code does.
 func FuzzBatchDecoder(f *testing.F) {
 	var batch v1.BatchRequest
 	for _, r := range []*v1.ReserveRequest{
@@ -35,7 +40,17 @@ func FuzzBatchDecoder(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(seed)
-	f.Add(append([]byte{0x78, 1}, seed...)) // an unknown field first
+	f.Add(append([]byte{0x78, 1}, seed...))    // an unknown field first
+	f.Add(append([]byte{0x8a, 0, 0}, seed...)) // a padded tag
+	for _, operation := range [][]byte{
+		{releaseTag, 6, idTag, 1, 'a', idTag, 1, 'b'},                                   // a field twice
+		{releaseTag, 3, idTag, 1, 'a', reserveTag, 2, timeTag, 0},                       // two calls
+		{reserveTag, 7, timeTag, 2, secondsTag, 9, idTag, 1, 'a'},                       // fields out of order
+		{reserveTag, 9, idTag, 1, 'a', timeTag, 4, nanosTag, 5, secondsTag, 9},          // the same, in the ttl
+		{reserveTag, 12, linkTag, 0, kbpsTag, 255, 255, 255, 255, 31, timeTag, 2, 8, 1}, // a rate of 33 bits
+	} {
+		f.Add(append(appendHead(nil, operationTag, len(operation)), operation...))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		a := &admission{calls: new(metrics.Calls)}
 		got, want := a.board(false), a.board(false)
@@ -53,6 +68,28 @@ func FuzzBatchDecoder(f *testing.F) {
 			len(want.requests) > 0 && !reflect.DeepEqual(got.requests, want.requests) ||
 			!slices.Equal(g.ops, w.ops) || !slices.Equal(g.results, w.results) {
 			t.Fatalf("decoded %v with %q; want %v with %q", got.requests, g.results, want.requests, w.results)
+		}
+	})
+}
+
+// FuzzResultEncoder checks that writing a reservation directly gives the generated code's bytes.
+func FuzzResultEncoder(f *testing.F) {
+	f.Add("r1", "iptv", "up-001 core-1", uint32(8000), int64(1_800_000_000_123_456_789), false)
+	f.Add(strings.Repeat("x", call.MaxIDBytes), "", strings.Repeat("a-long-name ", 2000), uint32(math.MaxUint32), int64(1e18), true)
+	f.Add("", "", "", uint32(0), int64(0), false)
+	f.Add("a", "b", "c", uint32(1), int64(-1), true)
+	f.Fuzz(func(t *testing.T, id, path, links string, kbps uint32, expires int64, unconfirmed bool) {
+		r := call.Reservation{ID: id, Path: path, Links: strings.Split(links, " "), Rate: unit.Kbps(kbps), Expires: unit.Time(expires), Unconfirmed: unconfirmed}
+		answer, m := &call.Answer{Outcome: call.OK, Reservation: r}, reservation(&r)
+		page := pageEncoder{Reservations: []call.Reservation{r, r}}
+		for want, got := range map[rpc.Generated][]byte{
+			&v1.BatchResponse{Results: []*v1.Result{{Result: &v1.Result_Admitted{Admitted: m}}}}:       appendResult(nil, call.Reserve, answer),
+			&v1.BatchResponse{Results: []*v1.Result{{Result: &v1.Result_Reservation{Reservation: m}}}}: appendResult(nil, call.Get, answer),
+			&v1.ListResponse{Reservations: []*v1.Reservation{m, m}}:                                    must(page.AppendBinary(nil)),
+		} {
+			if !bytes.Equal(got, rpc.Append(nil, want)) {
+				t.Errorf("%v was written as %x", want, got)
+			}
 		}
 	})
 }

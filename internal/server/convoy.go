@@ -5,7 +5,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
-	"headroom/internal/server/rpc"
 )
 
 // convoy is the flight of one batch, or of several that a stream delivered together.
@@ -19,9 +18,6 @@ type convoy struct {
 	batches []batchAnswer
 	slots   []int32 // each submitted request's index in ops
 	results []byte
-
-	result   resultMessage
-	response v1.BatchResponse
 }
 
 // operation says where its result lies in the convoy's.
@@ -38,8 +34,8 @@ type batchAnswer struct {
 
 // sharedResults begin every convoy's. They are a release's result and then a refusal for overload.
 var sharedResults, releasedBytes = func() ([]byte, int32) {
-	b := rpc.Append(nil, &v1.BatchResponse{Results: []*v1.Result{released}})
-	return rpc.Append(b, &v1.BatchResponse{Results: []*v1.Result{shedResult}}), int32(len(b))
+	b := appendAlone(nil, released)
+	return appendAlone(b, shedResult), int32(len(b))
 }()
 
 var convoys sync.Pool
@@ -49,7 +45,6 @@ func (a *admission) newConvoy(excess bool) *convoy {
 	if !ok {
 		c = &convoy{results: append([]byte(nil), sharedResults...)}
 		c.landed, c.reply = make(chan struct{}, 1), c.replyToCaller
-		c.response.Results = []*v1.Result{&c.result.message}
 	}
 	c.begin(a, excess)
 	return c
@@ -69,9 +64,8 @@ func (c *convoy) note(o *operation, a *call.Answer) {
 	case isShed(a):
 		o.from, o.to = releasedBytes, int32(len(sharedResults))
 	default:
-		c.result.set(o.op, a)
 		o.from = int32(len(c.results))
-		c.results = rpc.Append(c.results, &c.response)
+		c.results = appendResult(c.results, o.op, a)
 		o.to = int32(len(c.results))
 	}
 }
