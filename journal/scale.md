@@ -12,6 +12,7 @@ for about 48 edges at the full rate. The results are in [performance-fleet.md](.
 | 48 processes at the full rate for each (d13b216) | An edge's true latency and cost | A wide link |
 | All the processes, and one link's traffic only (e4bd6fa) | The busiest leader's CPU | Its latency |
 
+The scripts for these, `benchmarks/fleet/run.sh` and `workloads.sh`, were last in 791aa89.
 The comparison with the baseline was made at e4bd6fa. The scenario generator had changed since the baseline, so both replayed folders
 written by the newer one. Earlier runs on a busy machine had a p99 of 22-220 ms for the baseline's `stadium` at rate 1,000. On a quiet one it has
 6.2-7.5 ms, so most of that was other jobs.

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"math/rand/v2"
 	"os"
@@ -25,17 +26,35 @@ func main() {
 	dir := flag.String("dir", ".", "a folder on the disk to measure")
 	rate := flag.Float64("rate", 250, "writes a second")
 	duration := flag.Duration("duration", 10*time.Second, "how long to run")
+	each := flag.String("csv", "", "a file for every answer's due time and latency, to pool machines or to find a rhythm")
 	flag.Parse()
 	if *rate <= 0 || *rate*duration.Seconds() < 100 {
 		log.Fatal("a p99 needs at least 100 writes: raise -rate or -duration")
 	}
-	figures, err := measure(*dir, *rate, *duration)
+	t, err := measure(*dir, *rate, *duration)
+	if err == nil && *each != "" {
+		err = os.WriteFile(*each, t.csv(), 0o644)
+	}
 	if err == nil {
-		err = json.NewEncoder(os.Stdout).Encode(figures)
+		err = json.NewEncoder(os.Stdout).Encode(map[string]spread{"wake": spreadOf(t.wakes), "sync": spreadOf(t.syncs), "answer": spreadOf(t.answers)})
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
+}
+
+// timings has a due time for each answer, counted from start.
+type timings struct {
+	start                       time.Time
+	dues, answers, wakes, syncs []time.Duration
+}
+
+func (t *timings) csv() []byte {
+	out := []byte("due_unix_ms,answer_ms\n")
+	for i, due := range t.dues {
+		out = fmt.Appendf(out, "%d,%.3f\n", t.start.Add(due).UnixMilli(), t.answers[i].Seconds()*1000)
+	}
+	return out
 }
 
 // spread is in milliseconds.
@@ -46,14 +65,14 @@ type spread struct {
 }
 
 func spreadOf(times []time.Duration) spread {
-	slices.Sort(times)
+	times = slices.Sorted(slices.Values(times))
 	at := func(percent int) float64 {
 		return float64(times[(len(times)-1)*percent/100].Microseconds()) / 1000
 	}
 	return spread{at(50), at(99), at(100)}
 }
 
-func measure(dir string, rate float64, duration time.Duration) (_ map[string]spread, err error) {
+func measure(dir string, rate float64, duration time.Duration) (_ *timings, err error) {
 	f, err := os.CreateTemp(dir, "floor")
 	if err != nil {
 		return nil, err
@@ -69,31 +88,30 @@ func measure(dir string, rate float64, duration time.Duration) (_ map[string]spr
 	}
 
 	gap := func() time.Duration { return time.Duration(rand.ExpFloat64() / rate * float64(time.Second)) }
-	var wakes, syncs, answers, group []time.Duration
-	record, start := make([]byte, recordBytes), time.Now()
+	record, t := make([]byte, recordBytes), &timings{start: time.Now()}
 	for due := time.Duration(0); due < duration; {
-		if wait := due - time.Since(start); wait > 0 {
+		if wait := due - time.Since(t.start); wait > 0 {
 			sleep(wait)
-			wakes = append(wakes, time.Since(start)-due)
+			t.wakes = append(t.wakes, time.Since(t.start)-due)
 		}
-		began := time.Since(start)
-		for group = group[:0]; due <= began; due += gap() {
-			group = append(group, due)
+		began := time.Since(t.start)
+		for ; due <= began; due += gap() {
+			t.dues = append(t.dues, due)
 		}
-		if _, err := f.WriteAt(record, int64(len(syncs)*recordBytes%(fileBytes-recordBytes))); err != nil {
+		if _, err := f.WriteAt(record, int64(len(t.syncs)*recordBytes%(fileBytes-recordBytes))); err != nil {
 			return nil, err
 		}
 		if err := syncData(f); err != nil {
 			return nil, err
 		}
-		done := time.Since(start)
-		syncs = append(syncs, done-began)
-		for _, at := range group {
-			answers = append(answers, done-at)
+		done := time.Since(t.start)
+		t.syncs = append(t.syncs, done-began)
+		for _, at := range t.dues[len(t.answers):] {
+			t.answers = append(t.answers, done-at)
 		}
 	}
-	if len(wakes) == 0 {
+	if len(t.wakes) == 0 {
 		return nil, errors.New("the disk never caught up: lower -rate")
 	}
-	return map[string]spread{"wake": spreadOf(wakes), "sync": spreadOf(syncs), "answer": spreadOf(answers)}, nil
+	return t, nil
 }
