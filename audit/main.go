@@ -23,7 +23,7 @@ var (
 
 func main() {
 	root := &cobra.Command{Use: "audit", Short: "Check Headroom's promises from outside", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newLocalCommand(), newPlayCommand(), newTopologyCommand(), newLoadCommand(), newJudgeCommand())
+	root.AddCommand(newLocalCommand(), newPlayCommand(), newEchoCommand(), newTopologyCommand(), newLoadCommand(), newJudgeCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

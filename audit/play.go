@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"headroom/audit/control"
 	"headroom/audit/history"
 	"headroom/audit/trial"
 )
@@ -45,10 +47,16 @@ func newPlayCommand() *cobra.Command {
 			return fmt.Errorf("no trial is named %q", name)
 		}
 		record, err := trials[i].Run(cmd.Context(), args[0], args[1], seed)
-		if err != nil {
+		if record == nil {
 			return err
 		}
-		return record.Save(filepath.Join(args[1], recordFile))
+		return errors.Join(err, record.Save(filepath.Join(args[1], recordFile)))
 	}
 	return cmd
+}
+
+func newEchoCommand() *cobra.Command {
+	return &cobra.Command{Use: control.Command + " DIR", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(_ *cobra.Command, args []string) error {
+		return control.Serve(os.Stdin, os.Stdout, args[0])
+	}}
 }

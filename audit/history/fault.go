@@ -24,6 +24,9 @@ const (
 
 	StaleMajority FaultKind = "stale-majority" // the only voters of Link's steward in reach of each other lack commits
 	Lowered       FaultKind = "lowered"        // Link had only Capacity
+	Replanned     FaultKind = "replanned"      // the topology became Plan; any Edges were retired
+	FenceEnded    FaultKind = "fence-ended"    // the traffic of all that Edges admitted before losing a disk stopped at Start
+	Refounded     FaultKind = "refounded"      // Link's steward was founded again
 )
 
 // Fault took hold between Start and Began, and its repair between Ending and Ended.
@@ -35,10 +38,11 @@ type Fault struct {
 
 	Link     string
 	Capacity Kbps
+	Plan     *Network
 }
 
 func (f Fault) String() string {
-	target := cmp.Or(strings.Join(f.Edges, "+"), f.Link)
+	target := cmp.Or(strings.Join(f.Edges, "+"), f.Link, "the network")
 	if len(f.Edges) > 3 {
 		target = fmt.Sprint(len(f.Edges), " edges")
 	}

@@ -61,7 +61,8 @@ type Reservation struct {
 	Terms
 	Expires     time.Duration
 	Unconfirmed bool
-	Astray      bool // its links are not those of its path
+	Astray      bool   // its links are not those of its path in Record.Network
+	Links       string // if Astray: its links, joined by commas
 }
 
 // Op is one call on one id, and its answer.
@@ -72,6 +73,7 @@ type Op struct {
 	TTL      time.Duration
 	Until    time.Duration // an Extend to a fixed time, in place of TTL
 	First    bool          // the first Reserve of an arrival in the open loop
+	Place    int           // from 1, among calls on this id that were sent at once and must apply in order
 
 	Due, Sent, Done time.Duration
 
@@ -121,6 +123,12 @@ type LinkStatus struct {
 	Frozen       map[string]time.Duration // by silent or fenced edge: the horizon of its quota
 }
 
+// Echo is one request to a process that does nothing but a synced write on the edges' disk.
+type Echo struct {
+	Due, Sent, Done time.Duration
+	Sync            time.Duration // the part spent in the write
+}
+
 // Record is everything that a verdict rests on.
 type Record struct {
 	Network  Network
@@ -133,6 +141,7 @@ type Record struct {
 	Links    []LinkStatus
 	Faults   []Fault
 	Syncs    []time.Duration // how long syncs of a file on the edges' disk took meanwhile
+	Echoes   []Echo
 }
 
 // Save writes the record, so that it can be judged again.

@@ -58,10 +58,22 @@ func (n Network) Members(target string) []string {
 	return ids
 }
 
-// Topology is the network as a topology file.
+// Uses gives the links on the paths of a target's edges.
+func (n Network) Uses(target string) []string {
+	var links []string
+	for _, e := range n.Edges {
+		if slices.Contains(n.Members(target), e.ID) {
+			links = append(links, slices.Concat(slices.Collect(maps.Values(e.Paths))...)...)
+		}
+	}
+	slices.Sort(links)
+	return slices.Compact(links)
+}
+
+// Topology is the network as a topology file, without the links that no path uses.
 func (n Network) Topology() ([]byte, error) {
 	var links []map[string]string
-	for _, id := range slices.Sorted(maps.Keys(n.Links)) {
+	for _, id := range n.Uses("all") {
 		links = append(links, map[string]string{"id": id, "capacity": fmt.Sprint(n.Links[id].Capacity, "kbps")})
 	}
 	return json.MarshalIndent(map[string]any{

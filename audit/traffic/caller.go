@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -95,11 +96,15 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 }
 
 func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
-	return history.Reservation{
+	got := history.Reservation{
 		ID: r.GetId(), Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps())},
 		Expires: l.offset(r.GetExpiresAt()), Unconfirmed: r.GetUnconfirmed(),
 		Astray: !slices.Equal(r.GetLinks(), l.network.Route(edge, r.GetPath())),
 	}
+	if got.Astray {
+		got.Links = strings.Join(r.GetLinks(), ",")
+	}
+	return got
 }
 
 func (l *Load) offset(t *timestamppb.Timestamp) time.Duration { return t.AsTime().Sub(l.start) }

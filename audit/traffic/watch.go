@@ -94,15 +94,41 @@ func (l *Load) Leader(link string) (leader string) {
 	return leader
 }
 
-// Voters are the voters of a link's steward, its leader first.
-func (l *Load) Voters(link string) ([]string, error) {
+// Steward is one that has a leader.
+type Steward struct {
+	ID     string
+	Voters []string // its leader first
+	Links  []string
+}
+
+// Stewards are those with a leader, in the order that the cluster gives.
+func (l *Load) Stewards() (stewards []Steward, err error) {
 	ctx, cancel := context.WithTimeout(l.ctx, 5*time.Second)
 	defer cancel()
 	reply, err := l.conns[l.network.Edges[0].ID].status.GetCluster(ctx, &pb.GetClusterRequest{})
-	for _, steward := range reply.GetStewards() {
-		if slices.ContainsFunc(reply.GetLinks(), func(l *pb.Link) bool { return l.GetId() == link && l.GetSteward() == steward.GetId() }) {
-			leader := steward.GetLeader()
-			return append([]string{leader}, slices.DeleteFunc(steward.GetVoters(), func(id string) bool { return id == leader })...), nil
+	for _, seen := range reply.GetStewards() {
+		leader := seen.GetLeader()
+		if leader == "" {
+			continue
+		}
+		steward := Steward{ID: seen.GetId(), Voters: append([]string{leader}, slices.DeleteFunc(seen.GetVoters(), func(id string) bool { return id == leader })...)}
+		for _, link := range reply.GetLinks() {
+			if link.GetSteward() == steward.ID {
+				steward.Links = append(steward.Links, link.GetId())
+			}
+		}
+		slices.Sort(steward.Links)
+		stewards = append(stewards, steward)
+	}
+	return stewards, err
+}
+
+// Voters are the voters of a link's steward, its leader first.
+func (l *Load) Voters(link string) ([]string, error) {
+	stewards, err := l.Stewards()
+	for _, steward := range stewards {
+		if slices.Contains(steward.Links, link) {
+			return steward.Voters, nil
 		}
 	}
 	return nil, cmp.Or(err, errors.New("no leader answered"))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -59,9 +60,9 @@ func (c *cluster) describe(network history.Network) error {
 	return os.WriteFile(c.topology, text, 0o644)
 }
 
-func (c *cluster) command(name string, args ...string) error {
-	if out, err := exec.Command(c.binary, append([]string{name, "--dir", c.dir}, args...)...).CombinedOutput(); err != nil {
-		return fmt.Errorf("headroom %s %v: %w: %s", name, args, err, out)
+func (c *cluster) command(args ...string) error {
+	if out, err := exec.Command(c.binary, slices.Concat(args, []string{"--dir", c.dir})...).CombinedOutput(); err != nil {
+		return fmt.Errorf("headroom %v: %w: %s", args, err, out)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package trial
 
 import (
-	"fmt"
 	"maps"
 	"sync"
 
@@ -11,11 +10,7 @@ import (
 // staleMajority cuts off two of a steward's five voters while the others commit. One of those
 // then loses its disk, by the label's means, and joins the two. The three must elect nobody.
 func (s *stage) staleMajority(link, label string) {
-	voters, err := s.Voters(link)
-	if len(voters) != 5 {
-		s.must(fmt.Errorf("the steward of %s has the voters %v, not five: %w", link, voters, err))
-		return
-	}
+	voters := s.voters(link)
 	ahead, spoilt, behind := voters[:2], voters[2], voters[3:]
 	how := s.do("wipe", spoilt)
 	if label == "rollback" {
@@ -35,26 +30,33 @@ func (s *stage) staleMajority(link, label string) {
 
 // cutEach cuts each of the edges off from all others, until the result is called.
 func (s *stage) cutEach(edges []string) (heal func()) {
-	var cut, healed sync.WaitGroup
-	healing := make(chan struct{})
+	return s.untilCalled(edges, func(edge string, meanwhile func()) {
+		s.during(history.Cut, "cut", edge, s.do("cut", edge), meanwhile, s.do("heal", edge))
+	})
+}
+
+// untilCalled makes a fault on each of the edges at once, and keeps them in force until the result is called.
+func (s *stage) untilCalled(edges []string, fault func(edge string, meanwhile func())) (repair func()) {
+	var harmed, repaired sync.WaitGroup
+	repairing := make(chan struct{})
 	for _, edge := range edges {
-		cut.Add(1)
-		healed.Go(func() {
-			s.during(history.Cut, "cut", edge, s.do("cut", edge), func() { cut.Done(); <-healing }, s.do("heal", edge))
-		})
+		harmed.Add(1)
+		repaired.Go(func() { fault(edge, func() { harmed.Done(); <-repairing }) })
 	}
-	cut.Wait()
-	return func() { close(healing); healed.Wait() }
+	harmed.Wait()
+	return func() { close(repairing); repaired.Wait() }
 }
 
 // lower halves a link's capacity for a while.
-func (s *stage) lower(id string, seconds float64) {
+func (s *stage) lower(id string, seconds float64) { s.lowerAround(id, func() { s.wait(seconds) }) }
+
+func (s *stage) lowerAround(id string, meanwhile func()) {
 	link, lowered := s.network.Links[id], s.network
 	link.Capacity /= 2
 	lowered.Links = maps.Clone(lowered.Links)
 	lowered.Links[id] = link
 	f := history.Fault{Kind: history.Lowered, Label: "lowering", Link: id, Capacity: link.Capacity}
-	s.record(f, func() { s.must(s.cluster.apply(lowered)) }, func() { s.wait(seconds) }, func() { s.must(s.cluster.apply(s.network)) })
+	s.record(f, func() { s.must(s.cluster.apply(lowered)) }, meanwhile, func() { s.must(s.cluster.apply(s.network)) })
 }
 
 // flood sends an edge more at once than it takes in flight.

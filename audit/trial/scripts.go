@@ -37,7 +37,7 @@ func Together(mixes uint64) []Trial {
 	for n := range mixes {
 		trials = append(trials, mixed(n+1))
 	}
-	return trials
+	return append(trials, operated...)
 }
 
 // scripted are the trials of one fault at a time.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"headroom/audit/control"
 	"headroom/audit/history"
 	"headroom/audit/traffic"
 )
@@ -20,6 +21,7 @@ type Trial struct {
 	// Needs are the kinds of evidence, beyond the usual, without which a pass would be empty.
 	Needs  []string
 	maxTTL time.Duration // zero for the network's own
+	spare  bool          // the network has a further link, on no path at first
 	script func(*stage)
 }
 
@@ -30,7 +32,8 @@ const (
 	heapLimit    = 2 << 30
 )
 
-// Run plays the trial in dir, which it makes, and returns the record. It wants the process to itself.
+// Run plays the trial in dir, which it makes, and returns the record, even with an error once the load has run.
+// It wants the process to itself.
 func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*history.Record, error) {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
@@ -39,6 +42,9 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	debug.SetMemoryLimit(heapLimit)
 	network := traffic.NewNetwork(1)
 	network.MaxTTL = max(network.MaxTTL, t.maxTTL)
+	if t.spare {
+		network.Links[spareLink] = history.Link{Capacity: spareCapacity}
+	}
 	c, err := startCluster(ctx, binary, dir, network)
 	if err != nil {
 		return nil, err
@@ -56,6 +62,12 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 		syncs, err = timeSyncs(probing, dir)
 		s.must(err)
 	})
+	var echoes []history.Echo
+	probe.Go(func() {
+		var err error
+		echoes, err = control.Measure(probing, dir, load.Now)
+		s.must(err)
+	})
 
 	s.wait(6) // the links fill
 	t.script(s)
@@ -63,7 +75,7 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	endProbe()
 	probe.Wait()
 	record, err := load.Stop()
-	record.Syncs, record.Skew = syncs, 5*time.Millisecond
+	record.Syncs, record.Echoes, record.Skew = syncs, echoes, 5*time.Millisecond
 	return record, errors.Join(s.err, err, c.stop(), ctx.Err())
 }
 
@@ -93,7 +105,7 @@ func (s *stage) wait(seconds float64) {
 }
 
 func (s *stage) do(args ...string) func() {
-	return func() { s.must(s.cluster.command("fault", args...)) }
+	return func() { s.must(s.cluster.command(append([]string{"fault"}, args...)...)) }
 }
 
 func (s *stage) during(kind history.FaultKind, label, target string, harm, meanwhile, repair func()) {

@@ -50,9 +50,9 @@ func (j *judge) addHolds(s story) {
 			held.to = min(held.to, op.Done)
 		}
 	}
-	rates := func(terms history.Terms) map[string]history.Kbps {
+	rates := func(op *history.Op, terms history.Terms) map[string]history.Kbps {
 		byLink := map[string]history.Kbps{}
-		for _, link := range j.Network.Route(first.Edge, terms.Path) {
+		for _, link := range j.linksOf(op) {
 			byLink[link] = terms.Kbps
 		}
 		return byLink
@@ -62,12 +62,12 @@ func (j *judge) addHolds(s story) {
 			j.holds[link] = append(j.holds[link], hold{first.Edge, held.from, kbps, l.within(live), h.within(held)})
 		}
 	}
-	current, since := rates(first.Got.Terms), time.Duration(0)
+	current, since := rates(first, first.Got.Terms), time.Duration(0)
 	for _, op := range s {
 		if op.Call != history.Modify || !mayHaveApplied(op) {
 			continue
 		}
-		next, changing := rates(op.Asked), span{op.Sent, op.Done}
+		next, changing := rates(op, op.Asked), span{op.Sent, op.Done}
 		if op.Outcome == history.Uncertain {
 			changing.to = history.Never
 		}

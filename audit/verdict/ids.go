@@ -40,18 +40,29 @@ func (j *judge) checkIDs(edge string) {
 	}
 	j.addListings(edge, stories)
 	for _, id := range slices.Sorted(maps.Keys(stories)) {
-		s := stories[id]
+		s := j.withDrops(stories[id])
 		slices.SortStableFunc(s, func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
-		for _, op := range s {
-			if name, why := j.checkAnswer(s, op); name != "" {
-				j.violate(name, "%s %s: the %s at %.3f %s%v", edge, id, op.Call, op.Sent.Seconds(), why, s)
-				if !name.Documented() {
-					break // what follows would rest on a wrong answer
-				}
+		for _, part := range j.splitAtRetirement(s) {
+			j.checkStory(part)
+		}
+	}
+}
+
+func (j *judge) checkStory(s story) {
+	for _, op := range s {
+		if name, why := j.checkAnswer(s, op); name != "" {
+			j.violate(name, "%s %s: the %s at %.3f %s%v", op.Edge, op.ID, op.Call, op.Sent.Seconds(), why, s)
+			if !name.Documented() {
+				break // what follows would rest on a wrong answer
 			}
 		}
-		j.addHolds(s)
 	}
+	j.addHolds(s)
+}
+
+// precedes reports whether one call is sure to be decided before another.
+func precedes(a, b *history.Op) bool {
+	return a.Done < b.Sent || a.Sent == b.Sent && 0 < a.Place && a.Place < b.Place
 }
 
 // addListings makes each listing a read of every id in it, and a not_found for those left out.
@@ -105,10 +116,10 @@ func (j *judge) know(s story, op *history.Op) known {
 	var k known
 	var candidates []history.Terms // of the Reserves that may have made it
 	for _, o := range s {
-		if o == op || o.Sent > op.Done {
+		if o == op || precedes(op, o) {
 			continue
 		}
-		past := o.Done < op.Sent
+		past := precedes(o, op)
 		sure := past && !j.mayForget(o, op)
 		if mayHaveApplied(o) {
 			if o.Call == history.Reserve {
@@ -171,15 +182,24 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 	case history.Uncertain, history.Unsent, history.Shed, history.Released:
 		return "", ""
 	case history.Invalid:
+		if j.mayLackPath(op) {
+			return "", ""
+		}
 		return WrongAnswer, "was valid"
 	case history.Rejected:
-		if op.Link == "" || op.Call == history.Reserve && !slices.Contains(j.Network.Route(op.Edge, op.Asked.Path), op.Link) {
+		if op.Link == "" || op.Call == history.Reserve && !slices.Contains(slices.Concat(j.routes(op.Edge, op.Asked.Path, op.Done)...), op.Link) {
 			return WrongAnswer, "names no link of its path"
 		}
 	}
 	k := j.know(s, op)
 	if k.ended != nil || k.kept != nil && op.Sent > k.ceiling {
 		j.Evidence[deadReads]++
+	}
+	if k.ended != nil && k.ended.Reason == dropped {
+		j.Evidence[DroppedReads]++
+	}
+	if op.Place > 1 {
+		j.Evidence[OrderedCalls]++
 	}
 	if op.Outcome == history.Live {
 		return j.checkLive(s, op, k)
@@ -202,10 +222,12 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 	switch {
 	case op.Got.ID != op.ID || !k.asked && op.Call != history.Reserve:
 		return Phantom, "shows a reservation that was never admitted"
-	case op.Got.Astray:
+	case op.Got.Astray && !slices.ContainsFunc(j.routes(op.Edge, op.Got.Path, op.Done), sameAs(j.linksOf(op))):
 		return WrongTerms, "shows other links than its path has"
 	case reusable:
 		return "", ""
+	case k.kept != nil && moved(s, k.kept, op):
+		return WrongTerms, "shows other links than before"
 	case k.ended != nil:
 		return orStale(Revived, k.ended), "shows it live after it ended"
 	case op.Got.Expires < op.Sent-j.Skew || k.kept != nil && k.ceiling < op.Sent-j.Skew:
@@ -234,6 +256,9 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 	}
 	if k.kept != nil {
 		j.Evidence[liveReads]++
+		if !slices.Equal(j.linksOf(op), j.planAt(op.Sent).Route(op.Edge, op.Got.Path)) {
+			j.Evidence[KeptRoutes]++
+		}
 		if j.between(k.kept, op, losesDisk) {
 			j.Evidence[ReadsAfterDiskLoss]++
 		} else if j.between(k.kept, op, history.Fault.Kills) {
@@ -270,6 +295,8 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case op.Outcome == history.Exists, !live(k.promised), changes && op.Outcome == history.Rejected:
 		return "", ""
 	case changes && op.Outcome == history.Ended && diskLost: // restored reservations cannot be changed
+		return "", ""
+	case changes && op.Outcome == history.Ended && j.mayHaveDeparted(s, op):
 		return "", ""
 	case diskLost && (op.Outcome == history.NotFound || op.Outcome == history.Ended):
 		return WrongNotFound, "denies a live id that the edge cannot know about"

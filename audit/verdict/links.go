@@ -41,6 +41,9 @@ func (j *judge) checkFrozen(link string, f history.Fault) {
 	old := func(h hold) bool { return f.Hits(h.edge) }
 	if fences(f) { // the fence outlasts the restart
 		frozen.to = history.Never
+		if end, ok := j.endOfFence(f); ok {
+			frozen.to = end.Start
+		}
 		old = func(h hold) bool { return f.Hits(h.edge) && h.asked < f.Ending }
 	}
 	var quota history.Kbps

@@ -18,7 +18,7 @@ func (j *judge) settled(op *history.Op) bool {
 		if op.Done < f.Start {
 			continue
 		}
-		if losesDisk(f) && op.Sent < f.Ended+j.Network.Reach()+recovery {
+		if makesFence(f) && op.Sent < j.fenceEnds(f)+recovery {
 			return false
 		}
 		reclaimed := len(f.Edges) == 1 && f.Silences() && !f.Hits(op.Edge) && op.Sent > f.Began+j.Network.Reach()+recovery && op.Done < f.Ending
@@ -26,7 +26,7 @@ func (j *judge) settled(op *history.Op) bool {
 			return false
 		}
 	}
-	return op.Sent > recovery
+	return op.Sent > recovery && !j.removed(op.Edge, op.Sent)
 }
 
 // checkRejects counts first answers other than an admit while every link of the path had room
@@ -44,7 +44,7 @@ func (j *judge) checkRejects() {
 		if !op.First || op.Sent > j.Length || !j.settled(op) {
 			continue
 		}
-		route := j.Network.Route(op.Edge, op.Asked.Path)
+		route := j.planAt(op.Sent).Route(op.Edge, op.Asked.Path)
 		hadRoom := func(levels map[string]level) bool {
 			return op.Outcome != history.Live && (op.Outcome != history.Rejected || !slices.ContainsFunc(route, func(id string) bool {
 				used, capacity := levels[id].peak(span{op.Sent, op.Done}).kbps, j.Network.Links[id].Capacity

@@ -25,21 +25,31 @@ func percentile(times []time.Duration, p int) time.Duration {
 	return times[(len(times)-1)*p/100]
 }
 
-// latencies are those of the chosen first requests, from when each was due.
-func (j *judge) latencies(chosen func(*history.Op) bool) (times []time.Duration) {
+// firsts are the chosen first requests.
+func (j *judge) firsts(chosen func(*history.Op) bool) (ops []*history.Op) {
 	for i := range j.Ops {
 		if op := &j.Ops[i]; op.First && chosen(op) {
-			times = append(times, op.Done-op.Due)
+			ops = append(ops, op)
 		}
+	}
+	return ops
+}
+
+// latencies are those of the chosen first requests, from when each was due.
+func (j *judge) latencies(chosen func(*history.Op) bool) (times []time.Duration) {
+	for _, op := range j.firsts(chosen) {
+		times = append(times, op.Done-op.Due)
 	}
 	return times
 }
 
 // limitP99 holds answers to 5 ms, unless the disk was measured to be slower than the promise assumes.
-func (j *judge) limitP99(what string, times []time.Duration) {
-	what = fmt.Sprintf("%s: p50 %v, p99", what, percentile(times, 50).Round(10*time.Microsecond))
+func (j *judge) limitP99(what string, chosen func(*history.Op) bool) {
+	defer j.compareWithMachine(j.firsts(chosen))
+	times := j.latencies(chosen)
+	what = fmt.Sprintf("%s: p50 %v, p99", what, rounded(percentile(times, 50)))
 	if sync := percentile(j.Syncs, 99); sync > quickSync {
-		j.figure("%s: %v (NOT JUDGED: the disk's own p99 was %v)", what, percentile(times, 99).Round(10*time.Microsecond), sync.Round(10*time.Microsecond))
+		j.figure("%s: %v (NOT JUDGED: the disk's own p99 was %v)", what, rounded(percentile(times, 99)), rounded(sync))
 		return
 	}
 	j.Evidence[LatenciesJudged]++
@@ -47,22 +57,18 @@ func (j *judge) limitP99(what string, times []time.Duration) {
 }
 
 func (j *judge) checkLatency() {
-	j.limitP99("settled answers", j.latencies(j.settled))
+	j.limitP99("settled answers", j.settled)
 	var delays []time.Duration
-	for i := range j.Ops {
-		if op := &j.Ops[i]; op.First && j.settled(op) {
-			delays = append(delays, op.Sent-op.Due)
-		}
+	for _, op := range j.firsts(j.settled) {
+		delays = append(delays, op.Sent-op.Due)
 	}
-	j.figure("of which the load's own delay in sending: p99 %v", percentile(delays, 99).Round(10*time.Microsecond))
+	j.figure("of which the load's own delay in sending: p99 %v", rounded(percentile(delays, 99)))
 }
 
 // alone reports whether no other fault was in force with f, or just before or after it.
 func (j *judge) alone(f history.Fault) bool {
 	return !slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
-		if losesDisk(o) {
-			o.Ended += j.Network.Reach()
-		}
+		o.Ended = j.fenceEnds(o)
 		return o.Start != f.Start && o.Overlaps(f.Start-recovery, f.Ended+recovery)
 	})
 }
@@ -95,6 +101,15 @@ func (j *judge) checkFault(f history.Fault) {
 		return
 	case f.Kind == history.Lowered:
 		j.checkDrain(f)
+		return
+	case f.Kind == history.Replanned:
+		j.checkDepartures(f)
+		return
+	case f.Kind == history.Refounded:
+		j.checkRefounded(f)
+		return
+	case f.Kind == history.FenceEnded:
+		j.checkUnfenced(f)
 		return
 	case f.Kills() || f.Kind == history.Pause:
 		for _, edge := range f.Edges {
@@ -172,8 +187,8 @@ func (j *judge) checkCutOff(f history.Fault) {
 		peer := !f.Hits(op.Edge) && f.Began < op.Sent || len(f.Edges) == len(j.Network.Edges) && f.Start-recovery < op.Sent && op.Sent < f.Start
 		return peer && op.Sent < until && op.Outcome == history.Live
 	}), 50)
-	j.within(SlowCutOff, percentile(admits, 50), 2*usual+time.Millisecond, fmt.Sprintf("%v: median admit, usually %v", f, usual.Round(10*time.Microsecond)))
-	j.limitP99(fmt.Sprintf("%v: answers", f), j.latencies(func(op *history.Op) bool { return f.Hits(op.Edge) && f.Began < op.Sent && op.Sent < f.Ending }))
+	j.within(SlowCutOff, percentile(admits, 50), 2*usual+time.Millisecond, fmt.Sprintf("%v: median admit, usually %v", f, rounded(usual)))
+	j.limitP99(fmt.Sprintf("%v: answers", f), func(op *history.Op) bool { return f.Hits(op.Edge) && f.Began < op.Sent && op.Sent < f.Ending })
 }
 
 // handovers are the times at which a baton was admitted on the other edge than before.

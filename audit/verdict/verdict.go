@@ -44,6 +44,7 @@ const (
 	StopsCutOff  Name = "stops-cut-off"
 	SlowRefill   Name = "slow-refill"
 	SlowRestart  Name = "slow-restart"
+	SlowPlan     Name = "slow-plan"
 )
 
 // Misses that the guarantees own up to. Each is drawn as narrowly as they draw it.
@@ -58,7 +59,7 @@ func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") 
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
-	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart}, n)
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan}, n)
 }
 
 // Kinds of evidence that a check had something to judge.
@@ -75,6 +76,11 @@ const (
 	StaleMajorities    = "stale majorities watched"
 	Drains             = "lowered links watched"
 	LatenciesJudged    = "latencies judged"
+	DroppedReads       = "calls on ids dropped with a fence"
+	Refoundings        = "refounded stewards that moved quota"
+	KeptRoutes         = "reads on a route that its path has left"
+	Departures         = "departed links watched"
+	OrderedCalls       = "calls behind others in a batch"
 
 	liveReads    = "reads of live ids"
 	deadReads    = "calls on ended ids"
@@ -98,6 +104,7 @@ type judge struct {
 	byEdge  map[string][]*history.Op // in the order sent
 	holds   map[string][]hold        // by link
 	losses  []loss
+	plans   []plan
 	overdue map[string][]span // by link: when quota was frozen within LimitLateQuota
 }
 
@@ -116,6 +123,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 		j.Evidence[fmt.Sprint(op.Call, " ", op.Outcome)]++
 	}
 	j.findLosses()
+	j.findPlans()
 	for _, edge := range r.Network.Edges {
 		j.checkIDs(edge.ID)
 	}

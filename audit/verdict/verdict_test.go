@@ -111,13 +111,15 @@ func (s *script) batons(times ...float64) {
 
 const right Name = ""
 
-// Each wrong record stands beside a right one that differs as little as it can. All begin with
-// a1, 60 kbps, admitted at 1 s until 6 s.
-var cases = []struct {
+type example struct {
 	name  string
 	want  Name
 	write func(*script)
-}{
+}
+
+// Each wrong record stands beside a right one that differs as little as it can. All begin with
+// a1, 60 kbps, admitted at 1 s until 6 s.
+var cases = []example{
 	{"link exactly full", right, func(s *script) { s.admit(2, "b1", 40, 5) }},
 	{"one kbps over", Overbooked, func(s *script) { s.admit(2, "b1", 41, 5) }},
 	{"admitted after an expiry", right, func(s *script) { s.admit(6, "b1", 60, 9) }},
@@ -296,6 +298,10 @@ var cases = []struct {
 		s.fault(history.Cut, "cut", 2, 3)
 		s.refuse(5.1, "b1", 1, history.Rejected).First = true
 	}},
+	{"rejected once a dead edge's quota is due back", FalseRejects, func(s *script) {
+		s.fault(history.Crash, "kill", 2, 20)
+		s.refuse(14.1, "b1", 1, history.Rejected).First = true
+	}},
 
 	{"slow answer", SlowAnswers, func(s *script) { op := s.admit(3, "b1", 1, 5); op.First, op.Due = true, at(2.99) }},
 	{"slower while cut off", SlowCutOff, func(s *script) {
@@ -314,7 +320,7 @@ var cases = []struct {
 }
 
 func TestNamesEachViolation(t *testing.T) {
-	for _, c := range cases {
+	for _, c := range slices.Concat(cases, operatorCases) {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()
 			s.admit(1, "a1", 60, 6)
@@ -349,6 +355,22 @@ func TestSlowDiskLeavesLatencyUnjudged(t *testing.T) {
 	s.Syncs = []time.Duration{10 * time.Millisecond}
 	if judged := Judge(&s.Record).Evidence[LatenciesJudged]; judged != 0 {
 		t.Errorf("%d latencies were judged", judged)
+	}
+}
+
+func TestASlowControlExplainsButDoesNotExcuse(t *testing.T) {
+	s := newScript()
+	for i, when := range []float64{3.01, 4.01, 5.01} {
+		op := s.admit(when, fmt.Sprint("b", i), 1, 9)
+		op.First, op.Done = true, at(when+0.02)
+	}
+	s.Ops[0].Sent = at(3.029)
+	s.Ops[0].TTL -= at(0.019)
+	s.Echoes = []history.Echo{{Due: at(4), Done: at(4.03)}, {Due: at(5), Done: at(5.001)}}
+	v := Judge(&s.Record)
+	const want = "1 only for being sent late, 1 in a tenth of a second when the bare write was too, and 1 not"
+	if figures := strings.Join(v.Figures, "\n"); !strings.Contains(figures, want) || len(v.Violations[SlowAnswers]) != 1 {
+		t.Errorf("got %v and:\n%s", v.Violations, figures)
 	}
 }
 
