@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
+	"syscall"
 	"time"
 
 	"headroom/internal/pki"
@@ -30,11 +32,14 @@ const (
 
 	// maxHandshakes bounds the memory that strangers can take. The rest wait in the kernel.
 	maxHandshakes = 256
+
+	// fromNeighbour is offered beside the protocol, and never chosen. It asks for rankNeighbour.
+	fromNeighbour = "headroom-neighbour"
 )
 
 func (t *Transport) accept(l net.Listener) {
 	config := t.identity.AcceptConfig()
-	config.NextProtos = []string{protocol}
+	config.NextProtos, config.GetConfigForClient = []string{protocol}, t.queueCaller
 	slots := make(chan struct{}, maxHandshakes)
 	for {
 		slots <- struct{}{}
@@ -47,7 +52,7 @@ func (t *Transport) accept(l net.Listener) {
 			t.complain("cannot accept peers", "error", err)
 			continue
 		}
-		t.handshakes.Wait() // behind those under way, so that few are at once
+		t.writes.Wait()
 		go func() {
 			defer func() { <-slots }()
 			if err := t.welcome(raw, config); err != nil {
@@ -60,8 +65,20 @@ func (t *Transport) accept(l net.Listener) {
 	}
 }
 
+// queueCaller holds back a handshake whose first message has been read, before any of its arithmetic.
+// Anyone can claim to be a neighbour, and gains only a place in the queue.
+func (t *Transport) queueCaller(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	r := rankCaller
+	if slices.Contains(hello.SupportedProtos, fromNeighbour) {
+		r = rankNeighbour
+	}
+	t.lobby.wait(r)
+	hello.Conn.(*pacedConn).turns = t.handshakes //nolint:forcetypeassert // handshake passes nothing else
+	return nil, nil                              //nolint:nilnil // crypto/tls then keeps its configuration
+}
+
 func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
-	c, err := t.handshake(raw, tls.Server, config, t.handshakes)
+	c, err := t.handshake(raw, tls.Server, config, t.writes)
 	if err != nil {
 		return err
 	}
@@ -140,7 +157,7 @@ func (l *link) dial() {
 		return
 	case <-time.After(l.dialPause - time.Since(l.lastDial)):
 	}
-	if l.awaitTurn(); l.connections() > 0 {
+	if l.awaitTurn(rankDial); l.connections() > 0 {
 		return
 	}
 	l.lastDial, l.dialPause = time.Now(), min(max(2*l.dialPause, firstRedial), redialEvery)
@@ -162,34 +179,41 @@ func (l *link) dial() {
 			return
 		}
 		l.t.calls.fail(l.peer, err)
+		if errors.Is(err, syscall.ECONNREFUSED) && l.raft.Load() {
+			l.reportHangUp()
+		}
 		if !l.down.Swap(true) {
 			l.t.log.Info("cannot reach a peer", "peer", node.Name, "error", err)
 		}
 	}
 }
 
-// awaitTurn holds back a new dial. Only one stands in the queue at a time, so the handshakes under
-// way finish first, and few hold memory at once.
-func (l *link) awaitTurn() {
-	if !l.raft.Load() {
-		l.t.nextDial <- struct{}{}
-		l.t.handshakes.Wait()
-		<-l.t.nextDial
+// awaitTurn holds back a step of dialling.
+func (l *link) awaitTurn(r rank) {
+	switch {
+	case l.raft.Load():
+	case l.t.isNeighbour(l.peer):
+		l.t.lobby.wait(rankNeighbour)
+	default:
+		l.t.lobby.wait(r)
 	}
 }
 
 // connect heeds ctx only until the handshake begins. The other end may start to use a connection before
 // this end has finished the handshake, so one that has begun is seen through.
 func (l *link) connect(ctx context.Context, address string) error {
-	raw, err := dialEagerly(ctx, address, l.awaitTurn)
+	raw, err := dialEagerly(ctx, address, func() { l.awaitTurn(rankDial) })
 	if err != nil {
 		return err
 	}
-	if l.awaitTurn(); ctx.Err() != nil {
+	if l.awaitTurn(rankGreeting); ctx.Err() != nil {
 		return errors.Join(ctx.Err(), raw.Close())
 	}
 	config := l.t.identity.DialConfig(l.peer)
 	config.NextProtos = []string{protocol}
+	if l.raft.Load() || l.t.isNeighbour(l.peer) {
+		config.NextProtos = append(config.NextProtos, fromNeighbour)
+	}
 	turns := l.t.handshakes
 	if l.raft.Load() {
 		turns = nil

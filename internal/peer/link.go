@@ -124,6 +124,7 @@ func (l *link) pump() {
 		_, err := c.tls.Write(data)
 		if c.writing.Unlock(); err != nil {
 			l.drop(c)
+			l.reportHangUp()
 		}
 		l.buffer, waitingSince = data[:0], time.Now()
 	}
@@ -245,6 +246,7 @@ func (l *link) read(c *conn) {
 	}
 	switch {
 	case errors.Is(err, socket.ErrDrained):
+		return
 	case errors.Is(err, io.EOF): // the other end may still be reading
 		l.forget(c)
 		c.socket.Unwatch()
@@ -254,6 +256,19 @@ func (l *link) read(c *conn) {
 		fallthrough
 	default:
 		l.drop(c)
+	}
+	l.reportHangUp()
+}
+
+// reportHangUp follows the failure of a connection. A process that is killed has its connections
+// closed for it, which is known long before any message is missed.
+func (l *link) reportHangUp() {
+	select {
+	case <-l.t.started:
+		if l.connections() == 0 && l.t.ctx.Err() == nil && l.t.canReach(l.peer) {
+			l.t.handler.Receive(l.peer, []wire.Message{&wire.HungUp{}})
+		}
+	default:
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,7 @@ type Config struct {
 // Handler takes what arrives. Its methods are called from many goroutines.
 type Handler interface {
 	// Receive takes the messages that arrived together. The slice is reused afterwards.
-	// Other nodes' messages may wait until it returns.
+	// Other nodes' messages may wait until it returns. The transport itself adds a wire.HungUp.
 	Receive(from unit.NodeID, batch []wire.Message)
 
 	// ServePeer answers another node's Call.
@@ -65,7 +66,7 @@ type Transport struct {
 	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
 	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
 	writes, handshakes *socket.Turns
-	nextDial           chan struct{} // a lock that is granted in order
+	lobby              lobby
 	reads              *socket.Watcher
 
 	plan    atomic.Pointer[plan.Plan]
@@ -81,7 +82,7 @@ type Transport struct {
 
 // New makes a transport. It can send at once, and receives from Start on.
 func New(c Config) (*Transport, error) {
-	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), nextDial: make(chan struct{}, 1), links: map[unit.NodeID]*link{}}
+	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
 	var err error
 	if t.writes, err = socket.NewTurns(trafficAtOnce); err != nil {
 		return nil, err
@@ -92,6 +93,7 @@ func New(c Config) (*Transport, error) {
 	if t.reads, err = socket.NewWatcher(trafficAtOnce); err != nil {
 		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close())
 	}
+	t.lobby.handshakes = t.handshakes
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.plan.Store(c.Plan)
 	t.Block(nil)
@@ -171,6 +173,12 @@ func (t *Transport) Traffic() Traffic {
 func (t *Transport) isRetired(id unit.NodeID) bool {
 	nodes := t.plan.Load().Nodes
 	return int(id) < len(nodes) && nodes[id].State == plan.Retired
+}
+
+// isNeighbour reports whether either of the two nodes is the other's backup or clock peer.
+func (t *Transport) isNeighbour(id unit.NodeID) bool {
+	nodes, self := t.plan.Load().Nodes, t.identity.Node()
+	return int(max(id, self)) < len(nodes) && (slices.Contains(nodes[self].Peers, id) || slices.Contains(nodes[id].Peers, self))
 }
 
 // canReach is false for a node that nothing may be sent to or taken from.

@@ -38,11 +38,16 @@ type arrival struct {
 type testNode struct {
 	*Transport
 	arrivals chan arrival
+	hangUps  chan unit.NodeID
 }
 
 func (n *testNode) Receive(from unit.NodeID, batch []wire.Message) {
 	for _, m := range batch {
-		n.arrivals <- arrival{from, m}
+		if _, hungUp := m.(*wire.HungUp); hungUp {
+			n.hangUps <- from
+		} else {
+			n.arrivals <- arrival{from, m}
+		}
 	}
 }
 
@@ -85,7 +90,7 @@ func (c *testCluster) identity(id unit.NodeID) *pki.Identity {
 }
 
 func (c *testCluster) start(id unit.NodeID, p *plan.Plan, l net.Listener) *testNode {
-	n := &testNode{must(New(Config{Identity: c.identity(id), Plan: p, Log: slog.New(slog.DiscardHandler)})), make(chan arrival, 1<<14)}
+	n := &testNode{must(New(Config{Identity: c.identity(id), Plan: p, Log: slog.New(slog.DiscardHandler)})), make(chan arrival, 1<<14), make(chan unit.NodeID, 1<<10)}
 	n.Start(l, n)
 	c.t.Cleanup(n.Close)
 	return n
@@ -256,6 +261,22 @@ func TestNodesThatDialEachOtherKeepOneConnection(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 		}
+	}
+}
+
+func TestADeadNodeIsReported(t *testing.T) {
+	c := newCluster(t, 3)
+	reach(c.nodes[0], 1, c.nodes[1])
+	c.nodes[1].Close()
+	if from := <-c.nodes[0].hangUps; from != 1 {
+		t.Errorf("node %d was said to have hung up", from)
+	}
+	c.nodes[2].Send(1, &wire.RaftSurvey{}) // it never had a connection
+	if from := <-c.nodes[2].hangUps; from != 1 {
+		t.Errorf("node %d was said to have refused", from)
+	}
+	if len(c.nodes[1].hangUps) > 0 {
+		t.Error("the node that closed was told of a hang-up")
 	}
 }
 

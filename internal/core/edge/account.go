@@ -177,6 +177,9 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if fresh {
 		a.fenced, a.endFences = m.Fenced, a.endFences && m.Fenced
 	}
+	if m.Header.Full {
+		e.rememberLeaders()
+	}
 	if !a.checkedIn {
 		e.welcome(a)
 	}

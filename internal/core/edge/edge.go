@@ -79,6 +79,7 @@ func Open(c Config, stored disk.Contents, now unit.Instant) (*Edge, error) {
 	e.plan = c.Plan
 	e.begin(c, stored)
 	e.SetPlan(c.Plan)
+	e.recallLeaders()
 	e.recount()
 	return e, nil
 }

@@ -37,6 +37,8 @@ type state struct {
 	Lost       bool      // an earlier life may have admitted what this disk does not know
 	DoubtUntil unit.Time // when all of that has expired
 	Basis      unit.Mark // the point of an earlier life that the Restored entries reflect
+
+	Leaders []lastLeader `cbor:",omitempty"` // only a hint
 }
 
 type routeNote struct {

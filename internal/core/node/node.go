@@ -120,6 +120,8 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.Pong:
 		n.clock.Hear(from, m)
 		n.comparePlans(from, m.Plan)
+	case *wire.HungUp:
+		n.host.HungUp(from)
 	case *wire.NewPlan:
 		n.savePlan(&m.Plan)
 	case *wire.Ship:

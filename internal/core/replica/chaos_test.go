@@ -41,7 +41,7 @@ func chaos(t *testing.T, seed uint64) *cluster {
 	})
 	for range 3 {
 		c.loss = []float64{0, 0.05, 0.3}[c.rand.IntN(3)]
-		c.spread, c.syncTime = c.upTo(60*ms), c.upTo(30*ms)
+		c.spread, c.syncTime, c.refuses = c.upTo(60*ms), c.upTo(30*ms), c.rand.IntN(2) == 0
 		victim := c.nodes[c.rand.IntN(len(c.nodes))]
 		old, spoilAt := victim.frames, c.rand.IntN(20)
 		for step := range 20 {
@@ -92,7 +92,7 @@ func (c *cluster) randomFault() {
 	if leader := c.leader(); leader != nil && c.rand.IntN(3) == 0 {
 		n = leader
 	}
-	switch c.rand.IntN(12) {
+	switch c.rand.IntN(14) {
 	case 0:
 		n.crash()
 	case 1:
@@ -118,6 +118,14 @@ func (c *cluster) randomFault() {
 		}
 	case 8:
 		c.blocked = nil
+	case 9:
+		n.kill()
+	case 10: // its connections are reset, but it lives
+		for _, other := range c.nodes {
+			if c.rand.IntN(4) > 0 {
+				c.hangUp(n.id, other.id)
+			}
+		}
 	default:
 		c.revive(n)
 	}

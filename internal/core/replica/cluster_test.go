@@ -34,6 +34,7 @@ type cluster struct {
 
 	delay, spread, syncTime time.Duration
 	loss                    float64
+	refuses                 bool // a message to a node that is down brings a hang-up
 	blocked                 func(from, to unit.NodeID, m wire.Message) bool
 	proposeEvery            time.Duration
 	padding                 int
@@ -328,8 +329,25 @@ func (c *cluster) deliver(from, to unit.NodeID, encoded []byte) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	if int(to) < len(c.nodes) {
-		c.nodes[to].handle(func() { c.nodes[to].host.Receive(from, m) })
+	if int(to) >= len(c.nodes) {
+		return
+	}
+	if c.refuses && c.nodes[to].host == nil {
+		c.hangUp(to, from)
+	}
+	c.nodes[to].handle(func() { c.nodes[to].host.Receive(from, m) })
+}
+
+// hangUp arrives behind what was sent before it, stragglers aside.
+func (c *cluster) hangUp(from, to unit.NodeID) {
+	c.after(c.delay+c.spread+c.upTo(c.spread), func() { c.nodes[to].handle(func() { c.nodes[to].host.HungUp(from) }) })
+}
+
+// kill is a crash that the others are told of.
+func (n *testNode) kill() {
+	n.crash()
+	for _, other := range n.c.nodes {
+		n.c.hangUp(n.id, other.id)
 	}
 }
 

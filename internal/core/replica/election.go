@@ -31,6 +31,7 @@ type election struct {
 	resurveyAt   unit.Mono
 	ballots      int  // cast since there was a leader
 	gaveWay      bool // to another's campaign, since there was a leader
+	stood        bool // itself, since then
 	withdrawn    bool // from its own, in favour of one that began at the same time
 	awaitingDisk bool // for the term and vote; the timer starts once they are saved
 }
@@ -50,13 +51,47 @@ func (g *Group) led() bool {
 func (g *Group) heardLeader(calm bool) {
 	now := g.host.now
 	g.election = election{calm: calm, heardAt: now, resurveyAt: now.Add(resurveyEvery)}
-	g.awaitTurn(missedBeats*g.beat()+turn, func(id wire.ReplicaID) bool { return id != g.leader })
+	g.awaitTurn(missedBeats*g.beat()+turn, g.roster.Voters, func(id wire.ReplicaID) bool { return id != g.leader })
 }
 
-// awaitTurn schedules a campaign. The voters that may stand go in the roster's order, which splits
-// fewer votes than random waits do.
-func (g *Group) awaitTurn(wait time.Duration, mayStand func(wire.ReplicaID) bool) {
-	for _, id := range g.roster.Voters {
+// hungUp stops waiting for a node that seems dead. If it led, all its followers stand at once, and give
+// way to the best. Should it live after all, those that still hear it ignore the rest.
+func (g *Group) hungUp(node unit.NodeID) {
+	if g.absorb(); g.dropped() {
+		return
+	}
+	if g.caveat == nil {
+		g.surveyedDown(node)
+		return
+	}
+	if g.office != nil || !g.led() || g.leader.Node() != node {
+		return
+	}
+	g.heardAt = g.host.now.Add(-missedBeats * g.beat())
+	g.electAt = min(g.electAt, g.host.now.Add(reluctance[g.slot.fitness()]))
+	g.answerEarly()
+}
+
+// keepEarly holds a candidate's latest request for a pre-vote, which cannot be answered yet.
+func (g *Group) keepEarly(m *wire.Raft) {
+	g.early = slices.DeleteFunc(g.early, func(old *wire.Raft) bool { return old.Route.From.Node() == m.Route.From.Node() })
+	g.early = append(g.early, new(*m))
+}
+
+func (g *Group) answerEarly() {
+	early := g.early
+	g.early = nil
+	for _, m := range early {
+		if !g.dropped() {
+			g.receive(m)
+		}
+	}
+}
+
+// awaitTurn schedules a campaign. The voters that may stand go in order, which splits fewer votes than
+// random waits do.
+func (g *Group) awaitTurn(wait time.Duration, order []wire.ReplicaID, mayStand func(wire.ReplicaID) bool) {
+	for _, id := range order {
 		if id == g.id {
 			break
 		}
@@ -106,7 +141,7 @@ func (g *Group) leaderless() {
 
 func (g *Group) campaign() {
 	if g.caveat != nil && g.mayCampaign() {
-		g.withdrawn = false
+		g.stood, g.withdrawn = true, false
 		g.step(&pb.Message{Type: pb.MsgHup.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
@@ -115,6 +150,7 @@ func (g *Group) fromCandidate(m *wire.Raft) {
 	answer := pb.MsgVoteResp
 	if pb.MessageType(m.Type) == pb.MsgPreVote {
 		if g.led() && m.Route.From != g.leader {
+			g.keepEarly(m) // it may only have been the first to learn of the leader's death
 			return
 		}
 		// With this, no replica stands in a term unless a majority has saved the one before.
@@ -136,7 +172,9 @@ func (g *Group) fromCandidate(m *wire.Raft) {
 
 func (g *Group) fromVoter(m *wire.Raft) {
 	trial := pb.MessageType(m.Type) == pb.MsgPreVoteResp
-	if m.Reject || trial && !g.withdrawn || !trial && m.Ballot == g.ballot {
+	switch {
+	case trial && m.Reject && m.Term <= g.hard.Term: // it may refuse an earlier request, and would be counted against this one
+	case m.Reject, trial && !g.withdrawn, !trial && m.Ballot == g.ballot:
 		g.stepPeer(m)
 	}
 }

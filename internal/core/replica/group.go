@@ -39,17 +39,19 @@ type Group struct {
 	roster   wire.Roster // as of applied
 	role     raft.StateType
 	leader   wire.ReplicaID
+	former   wire.ReplicaID // whom it had voted for when this run began: as a rule, the last leader
 
 	saving
 	election
-	survey *survey     // while one is under way
-	caveat *caveat     // nil until the first survey is done; the replica takes no part until then
-	early  *wire.Raft  // a request for a pre-vote that came before then
-	office *leadership // while the library has this replica as leader
+	survey *survey      // while one is under way
+	caveat *caveat      // nil until the first survey is done; the replica takes no part until then
+	early  []*wire.Raft // requests for pre-votes that came before then, or since the leader last spoke
+	office *leadership  // while the library has this replica as leader
 }
 
 func newGroup(s *slot, d *durable) *Group {
 	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, hard: d.hard, log: d.log, roster: d.snapshot.Roster}
+	g.former = d.hard.Vote
 	g.ballot, g.unwritten = s.host.Rand.Uint64(), g.log.last().Index
 	g.termSaved, g.rosterSaved = s.written, s.written
 	g.arrivals = []arrival{{at: s.host.nodeTime()}}
@@ -152,7 +154,7 @@ func (g *Group) receive(m wire.RaftMessage) {
 		if g.caveat != nil && !g.turnAway(m.Route.From, m.Roster) {
 			g.receiveRaft(m)
 		} else if g.caveat == nil && pb.MessageType(m.Type) == pb.MsgPreVote {
-			g.early = new(*m)
+			g.keepEarly(m)
 		}
 	case *wire.RaftSurvey:
 		if !g.blank() && !g.turnAway(m.Route.From, m.Roster) {
@@ -199,6 +201,7 @@ func (g *Group) fromLeader(m *wire.Raft) {
 	}
 	if current && g.leader == m.Route.From {
 		g.heardLeader(m.Calm)
+		g.early = nil
 	}
 }
 

@@ -161,6 +161,13 @@ func (h *Host) Receive(from unit.NodeID, m wire.Message) {
 	h.slot(r.Steward).receive(routed)
 }
 
+// HungUp takes the hint that a node has died.
+func (h *Host) HungUp(node unit.NodeID) {
+	for _, g := range h.groups {
+		g.hungUp(node)
+	}
+}
+
 // Saved reports that more frames of a log are synced.
 func (h *Host) Saved(log disk.LogID, frames int) {
 	if i, ok := h.find(unit.StewardID(log.N)); ok && log.Kind == disk.Replica {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -21,6 +23,7 @@ const (
 	askEvery       = 100 * time.Millisecond
 	askAtLeast     = 500 * time.Millisecond // however long it has gone unanswered
 	askAgainIn     = 10 * time.Millisecond  // at most, when a silent member shows that it is up
+	moment         = 10 * time.Millisecond  // for a message from a member that is acting at this same time
 	waitForLast    = 250 * time.Millisecond // before a second round, which costs the group an election
 	waitForFounder = 2 * time.Second        // the same at a founding, where the last to start would also lose its id
 )
@@ -42,6 +45,7 @@ type survey struct {
 	began, heardAt unit.Mono
 	askedAt, askAt unit.Mono
 	live, gone     []wire.ReplicaID // who has answered
+	down           []unit.NodeID    // have hung up, and not spoken since
 
 	term    unit.Term
 	log     wire.EntryID
@@ -68,12 +72,31 @@ func (g *Group) answerSurvey(m *wire.RaftSurvey) {
 		answer.Last, answer.Pending = g.log.last(), g.pendingRosters()
 	}
 	g.sendAfter(frame, answer)
-	if wasLeading && g.office == nil {
+	wasStanding := g.stood && !g.withdrawn && m.Jump == g.hard.Term && g.hard.Vote == 0
+	if (wasLeading || wasStanding) && g.role == raft.StateFollower {
 		g.campaign() // nothing was wrong with it, so it need not wait
 	}
 	if s := g.survey; s != nil && g.caveat == nil && s.jump == 0 && !s.answered(m.Route.From) {
 		s.askAt = min(s.askAt, s.askedAt.Add(askAgainIn))
+		s.down = slices.DeleteFunc(s.down, func(n unit.NodeID) bool { return n == m.Route.From.Node() })
 	}
+}
+
+// surveyedDown takes the hint that a node's answer is not on its way. It ends only the wait for that
+// answer: the member still counts as silent.
+func (g *Group) surveyedDown(node unit.NodeID) {
+	if s := g.survey; s != nil && !slices.Contains(s.down, node) && slices.Contains(g.Voters(), node) {
+		s.down = append(s.down, node)
+		g.judgeSurvey()
+	}
+}
+
+// awaitsNobody tells whether every voter has answered or is down.
+func (g *Group) awaitsNobody() bool {
+	s := g.survey
+	return !slices.ContainsFunc(g.roster.Voters, func(id wire.ReplicaID) bool {
+		return id != g.id && !s.answered(id) && !slices.Contains(s.down, id.Node())
+	})
 }
 
 func (g *Group) surveyed(m *wire.RaftStanding) {
@@ -186,6 +209,8 @@ func (g *Group) lastCall() unit.Mono {
 	switch s := g.survey; {
 	case g.caveat == nil && g.log.last().Index == foundingIndex:
 		return s.began.Add(waitForFounder)
+	case g.caveat == nil && !s.led && g.awaitsNobody():
+		return s.heardAt
 	case g.caveat == nil && !s.led:
 		// An election is needed anyway. The wait is only for an answer that is on its way, since a
 		// second round would upset the campaign of a member that has heard everyone.
@@ -255,10 +280,13 @@ func (g *Group) endSurvey(c *caveat) {
 		g.electAt = g.host.now
 	default:
 		// Nobody leads, and only a holder of the best log can win. The first of them stands at once.
-		g.awaitTurn(0, func(id wire.ReplicaID) bool { return order <= 0 && slices.Contains(s.holders, id) })
+		// That is the last leader if it can be, since its edges are calling on it already.
+		line := slices.Concat([]wire.ReplicaID{g.former}, without(g.roster.Voters, g.former))
+		var wait time.Duration
+		if g.former == 0 && g.log.last().Index > foundingIndex {
+			wait = moment // it does not know who that is
+		}
+		g.awaitTurn(wait, line, func(id wire.ReplicaID) bool { return order <= 0 && slices.Contains(s.holders, id) })
 	}
-	if m := g.early; m != nil {
-		g.early = nil
-		g.receive(m)
-	}
+	g.answerEarly()
 }

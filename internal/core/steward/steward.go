@@ -3,6 +3,8 @@
 package steward
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"headroom/internal/core/clock"
@@ -34,13 +36,14 @@ type Steward struct {
 	site      *Site
 	group     Group
 	committed *ledger.Ledger
-	tickedAt  unit.Mono // when the committed stopwatch was last set, by this node's clock
-	leader    *leader   // nil on a follower
+	tickedAt  unit.Mono              // when the committed stopwatch was last set, by this node's clock
+	grantedAt map[unit.NodeID]uint64 // the number of the last operation that granted each edge anything
+	leader    *leader                // nil on a follower
 }
 
 // New returns a steward with an empty ledger.
 func New(site *Site, g Group) *Steward {
-	return &Steward{site: site, group: g, committed: ledger.New(), tickedAt: site.Clock.Mono()}
+	return &Steward{site: site, group: g, committed: ledger.New(), tickedAt: site.Clock.Mono(), grantedAt: map[unit.NodeID]uint64{}}
 }
 
 // Apply implements replica.Machine.
@@ -61,6 +64,9 @@ func (s *Steward) apply(ops []ledger.Op) {
 		if s.committed.Apply(op); op.Tick != nil {
 			s.tickedAt = s.group.HeldSince()
 		}
+		if op.Grant != nil {
+			s.grantedAt[op.Grant.Caller.Node] = s.committed.Applied
+		}
 	}
 }
 
@@ -80,6 +86,13 @@ func (s *Steward) Restore(snapshot []byte) error {
 // since its last reading, so an election neither loses that time nor adds any.
 func (s *Steward) Lead(term unit.Term) {
 	s.leader = newLeader(s.site, s.group, term, s.committed.Clone(), time.Duration(s.tickedAt)-s.committed.Stopwatch)
+
+	// It hails its edges in this order. Each costs a handshake, so those that are likeliest to need quota go first.
+	accounts := slices.Clone(s.committed.Accounts)
+	slices.SortStableFunc(accounts, func(a, b *ledger.Account) int { return cmp.Compare(s.grantedAt[b.Node], s.grantedAt[a.Node]) })
+	for _, a := range accounts {
+		s.leader.session(a.Node)
+	}
 }
 
 // Follow implements replica.Machine.

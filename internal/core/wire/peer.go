@@ -28,15 +28,22 @@ type NewPlan struct {
 	Plan plan.Plan
 }
 
+// HungUp is not sent by a node. The transport delivers it in a node's name when the last connection with that
+// node ends, or a replica's is refused. It is a hint that the node is dead: it may be wrong, and a machine
+// that vanishes gives none.
+type HungUp struct{}
+
 func init() {
 	register[Ping]()
 	register[Pong]()
 	register[NewPlan]()
+	register[HungUp]()
 }
 
 func (*Ping) kind() kind    { return 10 }
 func (*Pong) kind() kind    { return 11 }
 func (*NewPlan) kind() kind { return 12 }
+func (*HungUp) kind() kind  { return 13 }
 
 // Class implements Message.
 func (*Ping) Class() Class { return ClassUpkeep }
@@ -46,3 +53,6 @@ func (*Pong) Class() Class { return ClassUpkeep }
 
 // Class implements Message.
 func (*NewPlan) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*HungUp) Class() Class { return ClassUpkeep }
