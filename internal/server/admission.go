@@ -44,5 +44,8 @@ func (a *admission) register(s *rpc.Server, r routes) {
 
 func serveSingle[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) {
 	s.RegisterQuick(name, quick(a, convert, respond))
-	forClients(r, name, waiting(a, convert, respond))
+	method := waiting(a, convert, respond)
+	forClients(r, name, method)
+	empty, _ := convert(new(Q))
+	r.methods[name] = shortcut(name, method, func() { a.calls.Answered(empty.Op, call.Overloaded) })
 }

@@ -65,7 +65,7 @@ func (f *fields) bytes(tag byte) fields {
 }
 
 // textBlock is how many bytes of ids and names share an allocation.
-const textBlock = 4 << 10
+const textBlock = 32 << 10
 
 // directReader decodes a reserve or a release whose fields come in order, as every library writes them.
 type directReader struct {

@@ -69,14 +69,18 @@ func (g guard) admin(next http.Handler) http.Handler {
 	})
 }
 
-// againstBrowsers stops a web page from using the operator's browser to reach the API. A page
-// that points its own name at 127.0.0.1 counts as the same origin, so where no token is
-// asked for, the Host is checked too.
+// admitsHost matters where no token is asked for: a page that points its own name at 127.0.0.1
+// counts as the same origin.
+func (g guard) admitsHost(host string) bool {
+	return g.isClient != nil || api.IsLoopback((&url.URL{Host: host}).Hostname())
+}
+
+// againstBrowsers stops a web page from using the operator's browser to reach the API.
 func (g guard) againstBrowsers(next http.Handler) http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case g.isClient == nil && !api.IsLoopback((&url.URL{Host: r.Host}).Hostname()):
+		case !g.admitsHost(r.Host):
 			refuse(w, r, errForeignHost)
 		case origins.Check(r) != nil:
 			refuse(w, r, errCrossOrigin)

@@ -16,8 +16,10 @@ type jsonCodec string
 
 func (c jsonCodec) Name() string { return string(c) }
 
-func (jsonCodec) Marshal(m any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m.(proto.Message))
+func (c jsonCodec) Marshal(m any) ([]byte, error) { return c.MarshalAppend(nil, m) }
+
+func (jsonCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, m.(proto.Message))
 }
 
 // badDuration finds a ttl written as 3600 or "1h", for which the library's message is no help.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,11 +28,20 @@ const (
 var (
 	overloaded    = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded; try again shortly"}
 	errOverloaded = status.Error(codes.ResourceExhausted, overloaded.Cause)
+	shedJSON      = fmt.Appendf(nil, `{"code":"resource_exhausted","message":%q}`, overloaded.Cause)
 	shedResult    = &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(codes.ResourceExhausted), Message: overloaded.Cause}}}
 )
 
 func isShed(a *call.Answer) bool { return a.Outcome == call.Overloaded && a.Cause == overloaded.Cause }
 
+// excessKey marks the context of a call that had too long a queue behind it when its turn came.
+type excessKey struct{}
+
+// awaitTurn is for calls that have a goroutine each. Releases make room, so they go first.
+func awaitTurn(ctx context.Context, method string) (excess bool) {
+	return method != v1.AdmissionService_Release_FullMethodName && intake.FromContext(ctx).AwaitTurn()
+}
+
 func excessive(ctx context.Context, kind intake.Kind) bool {
-	return intake.FromContext(ctx).Excessive(kind)
+	return intake.FromContext(ctx).Excessive(kind) || ctx.Value(excessKey{}) != nil
 }

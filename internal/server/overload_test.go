@@ -1,6 +1,8 @@
 package server
 
 import (
+	"fmt"
+	"net/http"
 	"runtime"
 	"strings"
 	"sync"
@@ -112,5 +114,61 @@ func TestCallsBesideABulkLoadAreNotShed(t *testing.T) {
 	y.note(nil, stream.Close())
 	if callers.Wait(); y.shed.Load() > 0 {
 		t.Errorf("%d reserves were shed", y.shed.Load())
+	}
+}
+
+// floodJSON has each caller send again as soon as it is answered. It returns how many reserves were admitted and shed.
+func floodJSON(t *testing.T, f *fixture, callers int, method, request string) (admitted, shed int64) {
+	var admits, sheds atomic.Int64
+	var group sync.WaitGroup
+	for n := range callers {
+		group.Go(func() {
+			for range 8 {
+				if n%20 == 0 {
+					if code, body := f.post("Release", `{"id":"r1"}`); code != http.StatusOK {
+						t.Errorf("a release got %s", body)
+					}
+				}
+				switch code, body := f.post(method, request); {
+				case strings.Contains(body, "admitted"):
+					admits.Add(1)
+				case method == "Batch":
+					sameJSON(t, body, `{"results":[{"error":{"code":8,"message":"`+overloaded.Cause+`"}},{"released":{}}]}`)
+					sheds.Add(1)
+				case code == http.StatusTooManyRequests:
+					sameJSON(t, body, `{"code":"resource_exhausted","message":"`+overloaded.Cause+`"}`)
+					sheds.Add(1)
+				default:
+					t.Errorf("got %d %s", code, body)
+				}
+			}
+		})
+	}
+	group.Wait()
+	return admits.Load(), sheds.Load()
+}
+
+func TestAFloodOfJSONIsShed(t *testing.T) {
+	for _, c := range []struct {
+		name, method, request string
+		callers               int
+		wantShed              bool
+	}{
+		{"a pool", "Reserve", goodReserve, 200, false},
+		{"a flood", "Reserve", goodReserve, 500, true},
+		{"batches", "Batch", `{"operations":[{"reserve":` + goodReserve + `},{"release":{"id":"r2"}}]}`, 500, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			f := slowCore(t, 300*time.Microsecond)
+			f.http.Transport = &http.Transport{MaxIdleConnsPerHost: c.callers}
+			admitted, shed := floodJSON(t, f, c.callers, c.method, c.request)
+			if shed > 0 != c.wantShed || shed > 3*admitted {
+				t.Errorf("%d were admitted, and %d shed", admitted, shed)
+			}
+			_, metrics := f.do(http.MethodGet, "/metrics", "")
+			if want := fmt.Sprintf("headroom_answers_total{outcome=\"overloaded\"} %d\n", shed); !strings.Contains(metrics, want) {
+				t.Errorf("the metrics lack %s", want)
+			}
+		})
 	}
 }

@@ -14,13 +14,14 @@ import (
 	"headroom/internal/server/rpc"
 )
 
-// port splits one listener's connections by their first request, so that gRPC gets a server of
-// its own, which is many times as fast as net/http's HTTP/2.
+// port splits one listener's connections by their first request, so that gRPC and HTTP/1 get
+// servers of their own, each several times as fast as net/http. That serves the rest of HTTP/2.
 type port struct {
 	listener *intake.Listener
 	tls      *tls.Config
 	log      *slog.Logger
-	web      *side
+	http1    *side
+	http2    *side
 	grpc     *rpc.Server
 }
 
@@ -32,12 +33,13 @@ func newPort(l net.Listener, config *tls.Config, grpc *rpc.Server, log *slog.Log
 		config.NextProtos = []string{"http/1.1", "h2"}
 	}
 	listener, err := intake.Listen(l, maxConnections)
-	return &port{listener: listener, tls: config, log: log, web: newSide(l.Addr()), grpc: grpc}, err
+	return &port{listener: listener, tls: config, log: log, http1: newSide(l.Addr()), http2: newSide(l.Addr()), grpc: grpc}, err
 }
 
 // run accepts connections until ctx ends or the listener is closed.
 func (p *port) run(ctx context.Context) {
-	defer p.web.Close()
+	defer p.http1.Close()
+	defer p.http2.Close()
 	defer p.listener.Close()
 	defer context.AfterFunc(ctx, func() { _ = p.listener.Close() })()
 	for {
@@ -63,7 +65,7 @@ func (p *port) route(ctx context.Context, raw *intake.Conn) {
 	if p.tls != nil {
 		conn = tls.Server(conn, p.tls)
 	}
-	isGRPC, first, err := sniff(conn)
+	protocol, first, err := sniff(conn)
 	if err != nil {
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 			_, _ = io.WriteString(raw, "HTTP/1.0 400 Bad Request\r\n\r\nThis edge serves TLS: use https.\n")
@@ -74,14 +76,13 @@ func (p *port) route(ctx context.Context, raw *intake.Conn) {
 		return
 	}
 	conn = &replayed{Conn: conn, first: first, raw: raw}
-	if isGRPC {
+	switch protocol {
+	case speaksGRPC:
 		p.grpc.ServeConn(callsOn(context.Background(), conn), conn)
-		return
-	}
-	select {
-	case p.web.conns <- conn:
-	case <-p.web.closed:
-		_ = raw.Close()
+	case speaksHTTP1:
+		p.http1.take(conn)
+	case speaksHTTP2:
+		p.http2.take(conn)
 	}
 }
 
@@ -90,7 +91,7 @@ func callsOn(ctx context.Context, conn net.Conn) context.Context {
 	return intake.NewContext(ctx, conn.(*replayed).raw)
 }
 
-// side is the net.Listener that net/http sees.
+// side is the net.Listener that an HTTP server sees.
 type side struct {
 	addr   net.Addr
 	conns  chan net.Conn
@@ -100,6 +101,14 @@ type side struct {
 
 func newSide(addr net.Addr) *side {
 	return &side{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+func (s *side) take(conn net.Conn) {
+	select {
+	case s.conns <- conn:
+	case <-s.closed:
+		_ = conn.Close()
+	}
 }
 
 func (s *side) Addr() net.Addr { return s.addr }

@@ -19,8 +19,8 @@ import (
 
 // routes serves the gRPC services' own methods through net/http, in the Connect protocol.
 type routes struct {
-	mux   *http.ServeMux
-	guard guard
+	mux *http.ServeMux
+	shortcuts
 }
 
 func (r routes) operator(o *operator.Service) {
@@ -39,17 +39,12 @@ func (r routes) health(h *health) {
 
 func forClients[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {
 	handler := unary(name, method, api.MaxMessageBytes)
-	if name != v1.AdmissionService_Release_FullMethodName { // releases make room, so they go first
-		handler = inTurn(handler)
-	}
-	r.mux.Handle("POST "+name, r.guard.client(handler))
-}
-
-func inTurn(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		intake.FromContext(r.Context()).AwaitTurn()
-		next.ServeHTTP(w, r)
-	})
+	r.mux.Handle("POST "+name, r.guard.client(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if awaitTurn(r.Context(), name) {
+			r = r.WithContext(context.WithValue(r.Context(), excessKey{}, true))
+		}
+		handler.ServeHTTP(w, r)
+	})))
 }
 
 func forAdmin[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {

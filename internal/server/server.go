@@ -22,6 +22,8 @@ import (
 	"headroom/internal/metrics"
 	"headroom/internal/operator"
 	"headroom/internal/page"
+	"headroom/internal/server/http1"
+	"headroom/internal/server/intake"
 	"headroom/internal/server/rpc"
 )
 
@@ -32,6 +34,7 @@ const (
 	maxHeaderBytes  = 16 << 10
 	maxAdminBytes   = 16 << 20
 	greetingTimeout = 10 * time.Second
+	idleTimeout     = 2 * time.Minute
 )
 
 // Config is what a server needs.
@@ -50,7 +53,8 @@ type Server struct {
 	config   Config
 	operator *operator.Service
 	grpc     *rpc.Server
-	http     *http.Server
+	http1    *http1.Server
+	http2    *http.Server
 	stopping context.Context
 	stop     context.CancelFunc
 }
@@ -81,25 +85,34 @@ func New(c Config) (*Server, error) {
 	reflection.Register(s.grpc)
 
 	mux := http.NewServeMux()
-	routes := routes{mux: mux, guard: guard}
+	routes := routes{mux, shortcuts{guard, map[string]http1.Shortcut{}}}
 	admission.register(s.grpc, routes)
 	routes.operator(s.operator)
 	routes.health(health)
 	mux.Handle("GET /metrics", guard.client(registry.Handler()))
 	page.Register(mux)
-	s.http = &http.Server{
-		Handler:           guard.againstBrowsers(mux),
+	web := guard.againstBrowsers(mux)
+	s.http1 = http1.NewServer(http1.Config{
+		Handler:        web,
+		Shortcut:       routes.serve,
+		ConnContext:    callsOn,
+		HungUp:         func(ctx context.Context) bool { return intake.FromContext(ctx).HungUp() },
+		MaxHeaderBytes: maxHeaderBytes,
+		Timeout:        idleTimeout,
+		Log:            c.Log,
+	})
+	s.http2 = &http.Server{
+		Handler:           web,
 		ReadHeaderTimeout: greetingTimeout,
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      time.Minute,
-		IdleTimeout:       2 * time.Minute,
+		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
 		ConnContext:       callsOn,
 		Protocols:         new(http.Protocols),
 	}
-	s.http.Protocols.SetHTTP1(true)
-	s.http.Protocols.SetUnencryptedHTTP2(true) // the port has already taken off any TLS
+	s.http2.Protocols.SetUnencryptedHTTP2(true) // the port has already taken off any TLS
 	return s, nil
 }
 
@@ -115,7 +128,8 @@ func (s *Server) Serve(l net.Listener) error {
 		return err
 	}
 	var web sync.WaitGroup
-	web.Go(func() { _ = s.http.Serve(p.web) }) // it returns only when the port closes its side
+	web.Go(func() { _ = s.http1.Serve(p.http1) }) // each returns only when its side is closed
+	web.Go(func() { _ = s.http2.Serve(p.http2) })
 	p.run(s.stopping)
 	web.Wait()
 	return nil
@@ -126,12 +140,13 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
 	var servers sync.WaitGroup
 	servers.Go(func() { s.grpc.Shutdown(ctx) })
-	err := s.http.Shutdown(ctx)
-	if err != nil {
-		err = errors.Join(err, s.http.Close())
+	var errs [3]error
+	servers.Go(func() { errs[0] = s.http1.Shutdown(ctx) })
+	if errs[1] = s.http2.Shutdown(ctx); errs[1] != nil {
+		errs[2] = s.http2.Close()
 	}
 	servers.Wait()
-	return err
+	return errors.Join(errs[:]...)
 }
 
 // ServePeer answers another node's Backend.Call.

@@ -28,16 +28,25 @@ const (
 	http2FrameBytes  = 16 << 10
 )
 
-// sniff reads just enough to tell whether a connection's first request is gRPC. It returns
+// protocol is which server a connection belongs to.
+type protocol uint8
+
+const (
+	speaksHTTP1 protocol = iota + 1
+	speaksHTTP2          // but not gRPC
+	speaksGRPC
+)
+
+// sniff reads just enough to tell the protocol of a connection's first request. It returns
 // the bytes that the chosen server must be shown first.
-func sniff(conn net.Conn) (isGRPC bool, replay []byte, err error) {
+func sniff(conn net.Conn) (_ protocol, replay []byte, err error) {
 	var seen bytes.Buffer
 	in := io.TeeReader(io.LimitReader(conn, maxSniffedBytes), &seen)
 	if _, err := io.CopyN(io.Discard, in, int64(len(http2Greeting))); err != nil || seen.String() != http2Greeting {
-		return false, seen.Bytes(), err
+		return speaksHTTP1, seen.Bytes(), err
 	}
 	if _, err := io.CopyN(io.Discard, in, int64(len(http2.ClientPreface)-len(http2Greeting))); err != nil {
-		return false, nil, err
+		return 0, nil, err
 	}
 
 	framer := http2.NewFramer(conn, in)
@@ -46,7 +55,7 @@ func sniff(conn net.Conn) (isGRPC bool, replay []byte, err error) {
 	framer.SetMaxReadFrameSize(http2FrameBytes)
 	// gRPC clients send no request until they have the server's settings. These change nothing.
 	if err := errors.Join(framer.WriteSettings(), conn.SetReadDeadline(time.Now().Add(firstRequestWait))); err != nil {
-		return false, nil, err
+		return 0, nil, err
 	}
 	// net/http hangs up at the acknowledgement of settings that it did not send, so that is
 	// awaited and cut out. The gRPC server ignores it.
@@ -54,9 +63,9 @@ func sniff(conn net.Conn) (isGRPC bool, replay []byte, err error) {
 	for !requested || ackEnd == 0 {
 		frame, err := framer.ReadFrame()
 		if errors.Is(err, os.ErrDeadlineExceeded) && !requested {
-			return true, seen.Bytes(), conn.SetReadDeadline(time.Time{})
+			return speaksGRPC, seen.Bytes(), conn.SetReadDeadline(time.Time{})
 		} else if err != nil {
-			return false, nil, err
+			return 0, nil, err
 		}
 		switch f := frame.(type) {
 		case *http2.SettingsFrame:
@@ -65,12 +74,12 @@ func sniff(conn net.Conn) (isGRPC bool, replay []byte, err error) {
 			}
 		case *http2.MetaHeadersFrame:
 			if err := conn.SetReadDeadline(time.Time{}); err != nil || !requested && slices.ContainsFunc(f.Fields, saysGRPC) {
-				return true, seen.Bytes(), err
+				return speaksGRPC, seen.Bytes(), err
 			}
 			requested = true
 		}
 	}
-	return false, slices.Delete(seen.Bytes(), ackEnd-frameHeaderBytes, ackEnd), nil
+	return speaksHTTP2, slices.Delete(seen.Bytes(), ackEnd-frameHeaderBytes, ackEnd), nil
 }
 
 func saysGRPC(f hpack.HeaderField) bool {

@@ -69,8 +69,8 @@ func TestAnIdleHTTP2ConnectionGoesToGRPCWithNothingLost(t *testing.T) {
 		defer client.Close()
 		go func() { _, _ = client.Write(opening.Bytes()) }()
 		go func() { _, _ = io.Copy(io.Discard, client) }()
-		if isGRPC, replay, err := sniff(server); !isGRPC || err != nil || !bytes.Equal(replay, opening.Bytes()) {
-			t.Errorf("got %v, %q, %v", isGRPC, replay, err)
+		if got, replay, err := sniff(server); got != speaksGRPC || err != nil || !bytes.Equal(replay, opening.Bytes()) {
+			t.Errorf("got %v, %q, %v", got, replay, err)
 		}
 	})
 }

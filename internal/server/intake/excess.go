@@ -30,6 +30,7 @@ type Kind uint8
 const (
 	Single Kind = iota // one operation
 	Batch
+	queued // see AwaitTurn
 )
 
 var rules = [...]struct {
@@ -40,6 +41,9 @@ var rules = [...]struct {
 	// A bulk load is always behind, and wants to be slowed by flow control, not refused.
 	// Four of them also fit within the edge's limit on work in flight.
 	Batch: {weight: 1, crowded: 5},
+	// Its backlog is counted in calls, so that 256 are deep and 128 short. A pool of no more
+	// connections than that is slowed, and not refused.
+	queued: {weight: 1 << 10},
 }
 
 // singlesRun is how many singles in a row show that a connection's backlog is made of them. Until then,
@@ -53,11 +57,7 @@ func (c *Conn) Excessive(kind Kind) bool {
 	} else if c.excess.singles.Add(1) < singlesRun {
 		kind = Batch
 	}
-	backlog := rules[kind].weight * int(c.backlog.Load())
-	if backlog <= minBacklog && !c.excess.over.Load() {
-		return false
-	}
-	return c.listener.crowd.judge(&c.excess, backlog, kind, time.Now())
+	return c.listener.crowd.excessive(&c.excess, int(c.backlog.Load()), kind)
 }
 
 // A connection is behind from when its backlog passes minBacklog until it has to wait for data.
@@ -105,6 +105,13 @@ func (c *crowd) leaveForGood(e *excess) {
 func (c *crowd) share() int { return max(minBacklog, shortBacklog/int(max(1, c.size.Load()))) }
 
 func (c *crowd) deepShare() int { return min(deepFactor*c.share(), maxBacklog) }
+
+func (c *crowd) excessive(e *excess, backlog int, kind Kind) bool {
+	if backlog *= rules[kind].weight; backlog <= minBacklog && !e.over.Load() {
+		return false
+	}
+	return c.judge(e, backlog, kind, time.Now())
+}
 
 func (c *crowd) judge(e *excess, backlog int, kind Kind, now time.Time) bool {
 	c.mu.Lock()

@@ -21,9 +21,10 @@ import (
 
 // Each of these is less than a millisecond of work, after which the others get a turn.
 const (
-	slice       = 8 << 10   // bytes of one connection
-	maxRefund   = 2 * slice // more, if they are only being refused
-	callsInTurn = 16
+	slice         = 8 << 10   // bytes of one connection
+	maxRefund     = 2 * slice // more, if they are only being refused
+	callsInTurn   = 16
+	acceptsInTurn = 4
 )
 
 // Listener accepts a limited number of connections at a time.
@@ -33,25 +34,31 @@ type Listener struct {
 	closed chan struct{}
 	close  func() error
 	turns  *socket.Turns // of connections that have had their slice
-	calls  *socket.Turns // see AwaitTurn
-	crowd  crowd
+	calls  queue
+	// Were it to queue with the calls, each new connection would wait for all of them once for every
+	// connection before it: seconds, just when clients open more because answers are late.
+	accepts *socket.Turns
+	crowd   crowd
 }
 
 // Listen takes over a TCP listener.
 func Listen(inner net.Listener, maxConnections int) (*Listener, error) {
-	turns, err := socket.NewTurns(1)
-	if err != nil {
-		return nil, err
-	}
-	calls, err := socket.NewTurns(callsInTurn)
-	if err != nil {
-		return nil, errors.Join(err, turns.Close())
-	}
-	l := &Listener{inner: inner, slots: make(chan struct{}, maxConnections), closed: make(chan struct{}), turns: turns, calls: calls}
-	l.close = sync.OnceValue(func() error {
+	l := &Listener{inner: inner, slots: make(chan struct{}, maxConnections), closed: make(chan struct{})}
+	parts := []io.Closer{inner}
+	l.close = sync.OnceValue(func() (err error) {
 		close(l.closed)
-		return errors.Join(inner.Close(), turns.Close(), calls.Close())
+		for _, part := range parts {
+			err = errors.Join(err, part.Close())
+		}
+		return err
 	})
+	for turns, each := range map[**socket.Turns]int{&l.turns: 1, &l.calls.turns: callsInTurn, &l.accepts: acceptsInTurn} {
+		var err error
+		if *turns, err = socket.NewTurns(each); err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+		parts = append(parts, *turns)
+	}
 	return l, nil
 }
 
@@ -65,7 +72,7 @@ func (l *Listener) Accept() (*Conn, error) {
 	case <-l.closed:
 		return nil, net.ErrClosed
 	}
-	l.calls.Wait() // opening a connection costs as much as several calls
+	l.accepts.Wait()
 	leave := sync.OnceFunc(func() { <-l.slots })
 	inner, err := l.inner.Accept()
 	if err != nil {
@@ -172,9 +179,14 @@ func (c *Conn) dropIfEmpty() {
 // that, the turns' own system calls would be most of the cost of refusing.
 func (c *Conn) Skipped(n int) { c.refund.Add(int64(n)) }
 
-// AwaitTurn is for calls that come one to a connection, as on HTTP/1.1. Hundreds of them can be ready
-// at once, and would otherwise all be served before anything else is heard.
-func (c *Conn) AwaitTurn() { c.listener.calls.Wait() }
+// HungUp reports, without waiting, whether the client has closed its side. It counts as a read.
+func (c *Conn) HungUp() bool {
+	err := c.raw.Control(func(fd uintptr) {
+		c.readSocket(fd)
+		c.readSocket(fd) // the first stops after a short read, such as TLS's farewell
+	})
+	return err != nil || c.ended != nil
+}
 
 // Close makes room for another connection.
 func (c *Conn) Close() error {

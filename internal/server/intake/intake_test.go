@@ -7,6 +7,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -142,5 +145,38 @@ func TestWhoIsExcessive(t *testing.T) {
 		if got := s.hold(step.length, step.kind, step.backlogs); got != step.want {
 			t.Errorf("%s: got %s, want %s", step.name, got, step.want)
 		}
+	}
+}
+
+func TestNewConnectionsDoNotQueueBehindCalls(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const callers, newcomers = 500, 40
+	l, dial := listen(t, 1+newcomers)
+	for range 1 + newcomers {
+		dial()
+	}
+	busy := must(l.Accept())
+	defer busy.Close()
+	var turns atomic.Int64
+	var group sync.WaitGroup
+	var done atomic.Bool
+	for range callers {
+		group.Go(func() {
+			for ; !done.Load(); turns.Add(1) {
+				busy.AwaitTurn()
+			}
+		})
+	}
+	for l.calls.length.Load() < callers-1 {
+		runtime.Gosched()
+	}
+	before := turns.Load()
+	for range newcomers {
+		defer must(l.Accept()).Close()
+	}
+	passed := turns.Load() - before
+	done.Store(true)
+	if group.Wait(); passed > callers*newcomers/4 {
+		t.Errorf("%d calls had their turns before %d connections", passed, newcomers)
 	}
 }

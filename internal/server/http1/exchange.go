@@ -1,0 +1,145 @@
+package http1
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"runtime/debug"
+
+	"github.com/valyala/fasthttp"
+)
+
+// smallBody is the most that a Shortcut is shown.
+const smallBody = 2 << 10
+
+// Exchange is a request and its response. It and the bytes that it returns are valid only until the
+// request has been answered.
+type Exchange struct {
+	conn *conn
+	call *fasthttp.RequestCtx
+	body body
+	seen bytes.Buffer // the part of body that SmallBody has read
+}
+
+func (x *Exchange) begin(call *fasthttp.RequestCtx) {
+	x.call, x.body = call, body{conn: x.conn, stream: call.RequestBodyStream(), left: call.Request.Header.ContentLength()}
+	x.seen.Reset()
+}
+
+// Context is the connection's. It ends soon after the client has gone.
+func (x *Exchange) Context() context.Context { return x.conn.ctx }
+
+// PostTarget is the target of a POST as it was sent, and otherwise nil.
+func (x *Exchange) PostTarget() []byte {
+	if !x.call.IsPost() {
+		return nil
+	}
+	return x.call.Request.Header.RequestURI()
+}
+
+// Header returns the first value of a request's header.
+func (x *Exchange) Header(name string) []byte { return x.call.Request.Header.Peek(name) }
+
+// SmallBody returns the body if it is small and whole. Either way the Handler can still read all of it.
+func (x *Exchange) SmallBody() ([]byte, bool) {
+	for x.body.err == nil && x.seen.Len() < smallBody {
+		x.seen.Grow(bytes.MinRead)
+		room := x.seen.AvailableBuffer()[:bytes.MinRead]
+		n, _ := x.body.Read(room) // the body keeps its error
+		x.seen.Write(room[:n])
+	}
+	return x.seen.Bytes(), errors.Is(x.body.err, io.EOF)
+}
+
+// Reply answers with a copy of body.
+func (x *Exchange) Reply(status int, contentType string, body []byte) {
+	x.call.SetStatusCode(status)
+	x.call.SetContentType(contentType)
+	x.call.SetBody(body)
+}
+
+// Writer is for any other answer.
+func (x *Exchange) Writer() http.ResponseWriter {
+	return &writer{response: &x.call.Response, header: http.Header{}}
+}
+
+// serve does not use fasthttp's own adaptor, which reads a body of any size into memory before the handler runs.
+func (x *Exchange) serve(h http.Handler) {
+	head := x.call.Request.Header.Header()
+	r, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(head), len(head)))
+	if err != nil {
+		x.abandon(http.StatusBadRequest)
+		return
+	}
+	r.Body = io.NopCloser(io.MultiReader(&x.seen, &x.body))
+	defer func() { // as net/http does
+		if cause := recover(); cause != nil {
+			x.conn.server.config.Log.Error("an HTTP handler panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+			x.abandon(http.StatusInternalServerError)
+		}
+	}()
+	w := x.Writer()
+	h.ServeHTTP(w, r.WithContext(x.Context()))
+	w.WriteHeader(http.StatusOK)
+}
+
+func (x *Exchange) abandon(status int) {
+	x.call.Error(http.StatusText(status), status)
+	x.call.SetConnectionClose()
+}
+
+// body tells a request that was cut short from one that has ended. fasthttp's stream does not, and
+// the first part of a protobuf message can pass for a whole one.
+type body struct {
+	conn   *conn
+	stream io.Reader // nil if there is no body
+	left   int       // negative if the length was not given
+	err    error
+}
+
+func (b *body) Read(p []byte) (n int, _ error) {
+	if b.stream == nil {
+		b.err = io.EOF
+	}
+	if b.err != nil {
+		return 0, b.err
+	}
+	b.conn.mu.Lock()
+	defer b.conn.mu.Unlock()
+	n, b.err = b.stream.Read(p)
+	if b.left -= n; b.left > 0 && errors.Is(b.err, io.EOF) {
+		b.err = io.ErrUnexpectedEOF
+	}
+	return n, b.err
+}
+
+// writer gathers a whole response, which is sent once the handler has returned.
+type writer struct {
+	response *fasthttp.Response
+	header   http.Header
+	begun    bool
+}
+
+func (w *writer) Header() http.Header { return w.header }
+
+func (w *writer) WriteHeader(status int) {
+	if w.begun {
+		return
+	}
+	w.begun = true
+	w.response.SetStatusCode(status)
+	for name, values := range w.header {
+		for _, value := range values {
+			w.response.Header.Add(name, value)
+		}
+	}
+}
+
+func (w *writer) Write(b []byte) (int, error) {
+	w.WriteHeader(http.StatusOK)
+	w.response.AppendBody(b)
+	return len(b), nil
+}

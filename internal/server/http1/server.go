@@ -1,0 +1,97 @@
+// Package http1 serves HTTP/1 for a busy core, on fasthttp.
+//
+// Every request can be served by an ordinary http.Handler. A Shortcut may take the commonest ones
+// first, without the request, header maps, contexts and second goroutine that net/http makes for each.
+package http1
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// Config is what a server needs.
+type Config struct {
+	Handler  http.Handler
+	Shortcut Shortcut
+	// ConnContext is as in http.Server.
+	ConnContext func(context.Context, net.Conn) context.Context
+	// HungUp reports, without waiting, whether a connection's client has gone. It is called only
+	// while nothing reads the connection.
+	HungUp func(context.Context) bool
+
+	MaxHeaderBytes int
+	Timeout        time.Duration // from one request's headers to the next's, to within a second
+	Log            *slog.Logger
+}
+
+// Shortcut answers a request, or else reports false and leaves it to the Handler.
+type Shortcut func(*Exchange) bool
+
+// Server serves one listener.
+type Server struct {
+	config  Config
+	inner   fasthttp.Server
+	closing context.Context
+	close   context.CancelFunc
+}
+
+// NewServer prepares a server.
+func NewServer(c Config) *Server {
+	s := &Server{config: c}
+	s.closing, s.close = context.WithCancel(context.Background())
+	s.inner = fasthttp.Server{
+		Handler:        s.serve,
+		ReadBufferSize: c.MaxHeaderBytes,
+		// Handlers check credentials before they read a body, and each has its own limit.
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		CloseOnShutdown:              true,
+		// It logs only what clients get wrong, and would quote their headers.
+		SecureErrorLogMessage: true,
+		Logger:                slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
+	}
+	return s
+}
+
+// Serve returns when l is closed. Its connections go on until Shutdown.
+func (s *Server) Serve(l net.Listener) error { return s.inner.Serve(listener{l, s}) }
+
+// Shutdown takes no more requests, and waits for those under way. When ctx ends it cuts them off.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.close()
+	if err := s.inner.ShutdownWithContext(ctx); err != nil {
+		return fmt.Errorf("HTTP requests were cut off: %w", err)
+	}
+	return nil
+}
+
+func (s *Server) serve(call *fasthttp.RequestCtx) {
+	c := call.Conn().(*conn)
+	c.begin(call.Time())
+	defer c.end()
+	x := &c.exchange
+	x.begin(call)
+	if !s.config.Shortcut(x) {
+		x.serve(s.config.Handler)
+	}
+}
+
+type listener struct {
+	net.Listener
+	server *Server
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return newConn(l.server, socket), nil
+}

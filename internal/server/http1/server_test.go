@@ -1,0 +1,182 @@
+package http1
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const testTimeout = time.Minute
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func echo(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(r.Body)
+	w.Header().Set("Seen", fmt.Sprintf("%s %s %s %s %v", r.Method, r.Host, r.URL, r.Header["Extra"], err))
+	_, _ = w.Write(body)
+}
+
+// peek is a shortcut that reads what it may, and takes nothing.
+func peek(x *Exchange) bool {
+	x.SmallBody()
+	return false
+}
+
+func testServer(h http.HandlerFunc, gone *atomic.Bool) *Server {
+	return NewServer(Config{
+		Handler: h, Shortcut: peek, MaxHeaderBytes: 1024, Timeout: testTimeout, Log: slog.New(slog.DiscardHandler),
+		ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
+		HungUp:      func(context.Context) bool { return gone != nil && gone.Load() },
+	})
+}
+
+type talk struct {
+	*net.TCPConn
+	in     *bufio.Reader
+	server *Server
+}
+
+func start(t *testing.T, h http.HandlerFunc) talk {
+	l, s := must(net.Listen("tcp", "127.0.0.1:0")), testServer(h, nil)
+	go func() { _ = s.Serve(l) }()
+	conn := must(net.Dial("tcp", l.Addr().String())).(*net.TCPConn)
+	t.Cleanup(func() { _, _, _ = conn.Close(), l.Close(), s.Shutdown(t.Context()) })
+	return talk{conn, bufio.NewReader(conn), s}
+}
+
+func (k talk) say(format string, args ...any) { must(fmt.Fprintf(k, format, args...)) }
+
+func (k talk) hear(method string) (http.Response, string) {
+	response := must(http.ReadResponse(k.in, &http.Request{Method: method})) //nolint:bodyclose // the linter cannot see through must
+	defer response.Body.Close()
+	return *response, string(must(io.ReadAll(response.Body)))
+}
+
+func TestTheHandlerSeesAllThatAShortcutHasRead(t *testing.T) {
+	k := start(t, echo)
+	for _, size := range []int{1, smallBody - 1, smallBody, smallBody + 1, 100_000} {
+		body := strings.Repeat("0123456", size)[:size]
+		const head = "POST /a%%2Fb?c=d HTTP/1.1\r\nHost: h:1\r\nextra: x\r\nExtra: y\r\n"
+		k.say(head+"Content-Length: %d\r\n\r\n%s", size, body)
+		k.say(head+"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", size, body)
+		for range 2 {
+			if r, got := k.hear("POST"); got != body || r.Header.Get("Seen") != "POST h:1 /a%2Fb?c=d [x y] <nil>" {
+				t.Errorf("of %d bytes it saw %d, and %s", size, len(got), r.Header.Get("Seen"))
+			}
+		}
+	}
+}
+
+func TestABodyCutShortIsAnError(t *testing.T) {
+	for _, framing := range []string{"Content-Length: 20001\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n4e21\r\n"} {
+		k := start(t, echo)
+		k.say("POST / HTTP/1.1\r\nHost: h\r\n%s%s", framing, make([]byte, 20000))
+		_ = k.CloseWrite()
+		if r, _ := k.hear("POST"); !strings.HasSuffix(r.Header.Get("Seen"), "unexpected EOF") {
+			t.Errorf("%q: it saw %s", framing, r.Header.Get("Seen"))
+		}
+	}
+}
+
+func TestARefusalDoesNotWaitForTheBody(t *testing.T) {
+	k := start(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	k.say("POST / HTTP/1.1\r\nHost: h\r\nContent-Type: multipart/form-data; boundary=b\r\nContent-Length: 1000000\r\n\r\n%s", make([]byte, 8<<10))
+	if r, _ := k.hear("POST"); r.StatusCode != http.StatusUnauthorized || !r.Close {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestOddRequests(t *testing.T) {
+	for request, want := range map[string]int{
+		"HEAD / HTTP/1.1\r\nHost: h\r\n\r\n":                                             http.StatusOK,
+		"GET / HTTP/1.0\r\n\r\n":                                                         http.StatusOK,
+		"GET /panic HTTP/1.1\r\nHost: h\r\n\r\n":                                         http.StatusInternalServerError,
+		"GET /%zz HTTP/1.1\r\nHost: h\r\n\r\n":                                           http.StatusBadRequest,
+		"GET / HTTP/1.1\r\nHost: " + strings.Repeat("h", 1024-22):                        http.StatusRequestHeaderFieldsTooLarge,
+		"POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab": http.StatusBadRequest,
+	} {
+		k := start(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/panic" {
+				panic("on purpose")
+			}
+			_, _ = io.WriteString(w, "ok")
+		})
+		k.say("%s", request)
+		if r, _ := k.hear(strings.Fields(request)[0]); r.StatusCode != want || k.in.Buffered() > 0 {
+			t.Errorf("%.40q: status %d, and %d more bytes", request, r.StatusCode, k.in.Buffered())
+		}
+	}
+}
+
+func TestShutdownCutsOffARequestThatWaits(t *testing.T) {
+	began := make(chan context.Context)
+	k := start(t, func(_ http.ResponseWriter, r *http.Request) {
+		began <- r.Context()
+		<-r.Context().Done()
+	})
+	k.say("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+	request := <-began
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := k.server.Shutdown(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+	<-request.Done()
+	_, _ = io.Copy(io.Discard, k) // it ends once the connection is closed
+}
+
+func TestOnlyARequestThatWaitsIsEndedByAHangUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gone atomic.Bool
+		_, far := net.Pipe()
+		c := newConn(testServer(nil, &gone), far)
+		defer c.Close()
+		c.begin(time.Now())
+		time.Sleep(10*lookEvery + lookEvery/2)
+		gone.Store(true) // some clients close their side as soon as they have sent
+		c.end()
+		c.begin(time.Now())
+		time.Sleep(lookEvery - 1)
+		c.end()
+		if time.Sleep(10 * lookEvery); c.ctx.Err() != nil {
+			t.Fatal("the connection was ended")
+		}
+		c.begin(time.Now())
+		if time.Sleep(2 * lookEvery); c.ctx.Err() == nil {
+			t.Error("the request still waits")
+		}
+	})
+}
+
+func TestRequestsPutOffTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, far := net.Pipe()
+		c := newConn(testServer(nil, nil), far)
+		defer c.Close()
+		for range 1000 {
+			time.Sleep(renewEvery / 3)
+			c.begin(time.Now())
+			c.end()
+		}
+		last := time.Now()
+		_, err := c.Read(make([]byte, 1))
+		if idle := time.Since(last); err == nil || idle > testTimeout || idle < testTimeout-renewEvery {
+			t.Errorf("after %v: %v", idle, err)
+		}
+	})
+}
