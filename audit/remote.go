@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,18 +23,18 @@ import (
 // fleet is nine machines that each run one edge.
 type fleet struct {
 	hosts []string
-	scale int
+	scale float64
 }
 
 func (f *fleet) register(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.hosts, "hosts", nil, "nine hosts, three for each region in turn")
-	cmd.Flags().IntVar(&f.scale, "scale", 1, "multiplies the load and the capacities")
+	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiplies the load and the capacities; at 0.5 the load fits on one core")
 }
 
 func (f *fleet) network() (history.Network, error) {
 	network := traffic.NewNetwork(f.scale)
-	if len(f.hosts) != len(network.Edges) || f.scale < 1 {
-		return network, fmt.Errorf("give %d --hosts, and a --scale of 1 or more", len(network.Edges))
+	if len(f.hosts) != len(network.Edges) || f.scale < traffic.LeastScale {
+		return network, fmt.Errorf("give %d --hosts, and a --scale of %v or more", len(network.Edges), traffic.LeastScale)
 	}
 	for i, host := range f.hosts {
 		network.Edges[i].Peer, network.Edges[i].API = net.JoinHostPort(host, "7100"), net.JoinHostPort(host, "7101")
@@ -80,10 +83,9 @@ func newLoadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		select {
-		case <-time.After(length):
-		case <-cmd.Context().Done():
-		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), length)
+		defer cancel()
+		collectOnSignal(ctx)
 		record, err := load.Stop()
 		if err != nil {
 			return err
@@ -92,6 +94,21 @@ func newLoadCommand() *cobra.Command {
 		return record.Save(args[1])
 	}
 	return cmd
+}
+
+// collectOnSignal collects garbage at each SIGUSR1, until ctx ends. With GOGC=off, whoever makes the
+// faults can thus keep the load's own stalls out of settled time.
+func collectOnSignal(ctx context.Context) {
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, syscall.SIGUSR1)
+	for {
+		select {
+		case <-asked:
+			runtime.GC()
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func readAccess(file string, network history.Network) (traffic.Access, error) {

@@ -31,7 +31,7 @@ type Load struct {
 }
 
 // Start begins the load, at scale times BaseRate. It runs until Stop.
-func Start(ctx context.Context, network history.Network, access Access, scale int, seed uint64) (*Load, error) {
+func Start(ctx context.Context, network history.Network, access Access, scale float64, seed uint64) (*Load, error) {
 	l := &Load{network: network, conns: map[string]*conn{}}
 	for _, edge := range network.Edges {
 		c, err := dial(edge.ID, access)
@@ -46,7 +46,7 @@ func Start(ctx context.Context, network history.Network, access Access, scale in
 	for i, edge := range network.Edges {
 		c := l.conns[edge.ID]
 		l.workers.Go(func() { c.keepStream(l.ctx) })
-		l.workers.Go(func() { l.arrive(c, i%3, float64(scale*BaseRate), rand.New(rand.NewPCG(seed, uint64(i)))) })
+		l.workers.Go(func() { l.arrive(c, i%3, scale*BaseRate, rand.New(rand.NewPCG(seed, uint64(i)))) })
 		l.every(2*time.Second, func() { l.list(c) })
 		l.every(200*time.Millisecond, func() { l.askEdge(c) })
 	}

@@ -10,6 +10,9 @@ import (
 // BaseRate is the mean number of arrivals a second on each edge at scale 1.
 const BaseRate = 120
 
+// LeastScale is where the shared links are about to become thin.
+const LeastScale = 0.5
+
 // Regions each have three edges, numbered from 1.
 var Regions = []string{"north", "south", "west"}
 
@@ -20,8 +23,8 @@ const (
 
 // NewNetwork sizes nine edges' links for the load at a scale. The links "tight" and "metro-north"
 // are asked for more than they have, "thin" for four times as much, and the rest have room.
-func NewNetwork(scale int) history.Network {
-	unit := history.Kbps(scale) * gbps
+func NewNetwork(scale float64) history.Network {
+	unit := history.Kbps(scale * float64(gbps))
 	n := history.Network{MaxTTL: longestTTL, Lease: 4 * time.Second, Links: map[string]history.Link{
 		"tight":       {Capacity: 18 * unit},
 		"wide":        {Capacity: 18 * unit},
