@@ -122,7 +122,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 	d.store = store
 	d.mu.Lock()
 	d.obey(order)
-	d.now = instant(time.Now())
+	d.now, _ = now()
 	d.node, err = node.Open(node.Config{
 		Self:    folder.ID,
 		Plan:    folder.Plan,

@@ -62,8 +62,7 @@ type driver struct {
 // begin starts a turn.
 func (d *driver) begin() {
 	d.mu.Lock()
-	d.began = time.Now()
-	d.now = instant(d.began)
+	d.now, d.began = now()
 	d.node.Advance(d.now)
 }
 
