@@ -18,24 +18,25 @@ import (
 // Tolerance is how far two nodes' times may differ and still agree.
 const Tolerance = 200 * time.Millisecond
 
-// accuracy is how close to the true time every clock but one is assumed to be.
-const accuracy = 50 * time.Millisecond
+// Accuracy is how close to the true time every clock but one is assumed to be.
+const Accuracy = 50 * time.Millisecond
 
 // MaxLead is the most that Lead and Lag return.
-const MaxLead = Tolerance + accuracy
+const MaxLead = Tolerance + Accuracy
 
 const (
 	jump        = Tolerance / 2         // a leap of the wall clock that may mean the node was suspended
 	creep       = 10 * time.Millisecond // a gain on the wall clock that is taken for drift, not for a step
 	sampleLife  = 10 * time.Second
-	calmPeriod  = time.Second // between pings, to one peer at a time
+	sampleDrift = 2 * time.Millisecond // how far two sound clocks can part in that time
+	calmPeriod  = time.Second          // between pings, to one peer at a time
 	firstPeriod = 50 * time.Millisecond
 	slowPeriod  = 400 * time.Millisecond // between pings to all peers, while not trusted
 )
 
 // maxSlip is how far suspensions can leave a trusted clock behind a sound wall clock: it was just
 // within Tolerance of a peer whose wall clock errs the other way, and has since missed less than a jump.
-const maxSlip = Tolerance + 2*accuracy + jump
+const maxSlip = Tolerance + 2*Accuracy + jump
 
 // origin is the calendar time at which the monotonic clock read zero. Each opinion of the
 // time is kept as one, so that it stays comparable as time passes.
@@ -59,6 +60,7 @@ type Clock struct {
 	origin  origin
 	wall    origin
 	settled origin // the wall clock's origin when peers were last asked afresh
+	lowest  origin // the wall clock's earliest since a peer last confirmed the time; a gain on it may be a suspension
 	told    origin // the latest that a sure peer has stated since this clock was last trusted
 	adopted bool   // origin came from a wall clock that peers confirmed
 	trusted bool
@@ -75,6 +77,7 @@ type Clock struct {
 // New returns a clock that knows only that the time is at least floor.
 func New(now unit.Instant, floor unit.Time, rng *rand.Rand) *Clock {
 	c := &Clock{rand: rng, mono: now.Mono, now: floor, origin: floor - unit.Time(now.Mono), wall: now.Wall - unit.Time(now.Mono)}
+	c.lowest = c.wall
 	c.askAfresh()
 	return c
 }
@@ -96,11 +99,15 @@ func (c *Clock) Advance(now unit.Instant) {
 	if lead := c.origin.Sub(c.wall); lead > 0 && lead <= creep {
 		c.origin = c.wall // being late is safe, so that needs no peer
 	}
-	if c.wall.Sub(c.settled).Abs() > jump {
+	if !c.leapt {
+		c.lowest = min(c.lowest, c.wall)
+	}
+	if gained := c.wall.Sub(c.lowest) > jump; gained && c.trusted || c.wall.Sub(c.settled).Abs() > jump {
 		// A leap ahead is either a step or a suspension that the monotonic clock missed. Only peers can tell.
+		// That holds too for a wall clock that was slow, and has leapt to this clock's time or short of it.
 		// One that is taken back was neither, as when the process stopped between reading its two clocks.
 		was, lead := c.trusted || c.leapt, c.wall.Sub(c.origin)
-		c.trusted = c.trusted && lead <= jump || c.leapt && lead.Abs() <= jump
+		c.trusted = !gained && (c.trusted && lead <= jump || c.leapt && lead.Abs() <= jump)
 		c.leapt = was && !c.trusted
 		c.askAfresh()
 		c.decide()
@@ -149,7 +156,7 @@ func (c *Clock) bound(direction time.Duration) time.Duration {
 	if !heard {
 		return MaxLead
 	}
-	return min(accuracy+creep+off, MaxLead)
+	return min(Accuracy+creep+off, MaxLead)
 }
 
 // View describes the clock.
@@ -226,13 +233,17 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		c.forgetSupport()
 	}
 	c.samples[i], c.leapt = s, false
-	c.decide()
+	if c.decide(); s.confirms(c.origin) {
+		c.lowest = c.wall
+	}
 	c.tick()
 }
 
 // repeats reports whether a peer only says again what it has already held against this clock.
+// If it has gained on this clock since, by more than drift can explain, this node may have been frozen.
 func (c *Clock) repeats(s, old sample) bool {
-	return c.fresh(old) && old.disputes(c.origin) && !old.disputes(s.origin)
+	gained := s.origin.Sub(old.origin) > s.margin+old.margin+sampleDrift
+	return c.fresh(old) && old.disputes(c.origin) && !old.disputes(s.origin) && !gained
 }
 
 // forgetSupport asks again those who agreed: if this node was frozen since, their word is wrong too.
@@ -279,7 +290,7 @@ func (c *Clock) decide() {
 		if !c.adopted && c.plausible(c.wall) || c.adopted && c.wall.Sub(c.origin).Abs() <= Tolerance {
 			c.origin, c.adopted = c.wall, true
 		}
-		c.trusted = c.adopted
+		c.trusted, c.lowest = c.adopted, c.wall
 		return
 	}
 	with, against := c.votes(c.origin)

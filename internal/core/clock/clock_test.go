@@ -44,6 +44,17 @@ func (b *bench) run(d time.Duration, connected bool) {
 	}
 }
 
+// sleep lets time pass that the monotonic clock misses, of which the wall clock shows some.
+func (b *bench) sleep(d, shown time.Duration) {
+	b.truth, b.reading.Wall = b.truth.Add(d), b.reading.Wall.Add(shown)
+	b.Advance(b.reading)
+}
+
+// answer is an instant reply from a sure peer whose clock is a little off.
+func (b *bench) answer(from unit.NodeID, off time.Duration) {
+	b.Hear(from, &wire.Pong{Nonce: b.nonce, Sent: b.reading.Mono, Time: b.truth.Add(off), Trusted: true})
+}
+
 func (b *bench) expect(t *testing.T, trusted bool) {
 	t.Helper()
 	if off := b.Now().Sub(b.truth); b.Trusted() != trusted || off > Tolerance || trusted && off < -Tolerance {
@@ -99,7 +110,7 @@ func TestLeadCoversAClockThatIsAhead(t *testing.T) {
 	for _, ahead := range []time.Duration{0, 150 * time.Millisecond} {
 		b := newBench(ahead)
 		b.run(time.Second, true)
-		if want := ahead + accuracy + creep; !b.Trusted() || b.Lead() != want {
+		if want := ahead + Accuracy + creep; !b.Trusted() || b.Lead() != want {
 			t.Errorf("%v ahead: trusted = %v, lead = %v, want %v", ahead, b.Trusted(), b.Lead(), want)
 		}
 		if b.run(time.Minute, false); b.Lead() != MaxLead {
@@ -186,6 +197,75 @@ func TestShortSuspensionsOfEveryNodeDoNotAddUp(t *testing.T) {
 		if behind := b.truth.Sub(b.Now()); !b.Trusted() || behind > 0 {
 			t.Fatalf("trusted = %v, behind by %v", b.Trusted(), behind)
 		}
+	}
+}
+
+func TestAWallClockThatLeadsIsOfferedOnlyAsFarAsSuspensionsExplain(t *testing.T) {
+	for lead, want := range map[time.Duration]time.Duration{-time.Second: 0, 0: 0, jump: jump, maxSlip: maxSlip, maxSlip + 1: 0, year: 0} {
+		b := newBench(0)
+		b.run(time.Second, true)
+		b.reading.Wall = b.reading.Wall.Add(lead)
+		b.Advance(b.reading)
+		for peer := range unit.NodeID(3) { // they keep it from adopting that clock
+			b.answer(peer+1, -100*time.Millisecond)
+		}
+		pong := b.Answer(&wire.Ping{})
+		if got := pong.Time.Sub(b.truth); !pong.Trusted || got != want || b.Now() != b.truth {
+			t.Errorf("with the wall clock %v ahead, it answers %+v: %v ahead, want %v", lead, pong, got, want)
+		}
+	}
+}
+
+func TestWhatItWasToldCountsOnlyUntilItIsTrustedAgain(t *testing.T) {
+	b := newBench(0)
+	b.run(5*time.Second, true)
+	b.Hear(1, &wire.Pong{Time: b.truth.Add(time.Hour), Trusted: true})
+	b.Hear(2, &wire.Pong{Time: b.truth.Add(year)})
+	if got := b.Latest().Sub(b.truth); got != time.Hour {
+		t.Errorf("a sure peer said an hour and an unsure one a year; Latest is %v ahead", got)
+	}
+	b.run(5*time.Second, true)
+	b.expect(t, true)
+	b.sleep(time.Second, time.Second)
+	if b.expect(t, false); b.Latest() != b.truth {
+		t.Errorf("at the next doubt, Latest is %v ahead", b.Latest().Sub(b.truth))
+	}
+}
+
+func TestASuspensionShowsOnAWallClockThatIsBehind(t *testing.T) {
+	for _, behind := range []time.Duration{90 * time.Millisecond, 150 * time.Millisecond, year} {
+		for _, naps := range []time.Duration{1, 3} {
+			b := newBench(0)
+			b.run(5*time.Second, true)
+			b.sleep(0, -behind)
+			b.expect(t, true)
+			for range naps {
+				b.sleep(150*time.Millisecond/naps, 150*time.Millisecond/naps)
+			}
+			b.expect(t, false)
+			b.run(time.Second, true)
+			b.expect(t, true)
+		}
+	}
+}
+
+func TestAPeerThatGainsOnADisputedClockShowsAFreeze(t *testing.T) {
+	b := newBench(-230 * time.Millisecond)
+	b.answer(2, 50*time.Millisecond)
+	b.answer(1, -50*time.Millisecond)
+	if b.answer(2, 50*time.Millisecond); !b.Trusted() {
+		t.Fatal("a peer that repeats itself outweighs one that agrees")
+	}
+	b.sleep(50*time.Millisecond, 0)
+	b.answer(2, 50*time.Millisecond)
+	b.expect(t, false)
+}
+
+func TestLagCoversAClockThatIsBehind(t *testing.T) {
+	b := newBench(-150 * time.Millisecond)
+	b.run(time.Second, true)
+	if want := 150*time.Millisecond + Accuracy + creep; !b.Trusted() || b.Lag() != want || b.Lead() != Accuracy+creep {
+		t.Errorf("trusted = %v, lead = %v, lag = %v, want %v", b.Trusted(), b.Lead(), b.Lag(), want)
 	}
 }
 
