@@ -39,7 +39,8 @@ func (t *trial) maySuspend(m *world.Machine) bool {
 //     then, some of them have a copy, and each that has one has saved past the image.
 //     For a folder that was never started, all of them have one: a first start waits for only one.
 //   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one,
-//     now, in the image or at the founding. If others have lost their data too, they and it are a minority.
+//     now, in the image or at the founding. If others have lost their data too, they and it are a minority,
+//     of the present voters and of those that the image knows.
 //   - It brings back no replica that an operator has attested is gone.
 func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 	n := t.nodes[m.ID]
@@ -47,7 +48,7 @@ func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 		return false
 	}
 	for _, s := range replicasIn(t.touchedBy(m, im)) {
-		if slices.Equal(t.Plan().Stewards[s].Founders, []unit.NodeID{m.ID}) || len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, m) {
+		if slices.Equal(t.Plan().Stewards[s].Founders, []unit.NodeID{m.ID}) || len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, im.voters[s], m) {
 			return false
 		}
 		for r, h := range t.harmed {
@@ -59,8 +60,11 @@ func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
 	return !n.rolledBack
 }
 
-func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
-	return t.spoilt(s, more...) <= max(1, survivorsAllowed(len(t.voters(s))))
+func (t *trial) outvoted(s unit.StewardID, known []unit.NodeID, more ...*world.Machine) bool {
+	minority := func(voters []unit.NodeID) bool {
+		return t.spoilt(s, voters, more) <= max(1, survivorsAllowed(len(voters)))
+	}
+	return minority(t.voters(s)) && minority(known)
 }
 
 func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
@@ -83,7 +87,7 @@ func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 // cannot know how much was admitted under it, nor for how long.
 func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 	for r, h := range t.harmed {
-		if h.rolledBack && !t.outvoted(r.steward, lost...) {
+		if h.rolledBack && !t.outvoted(r.steward, h.known, lost...) {
 			return false
 		}
 	}

@@ -55,6 +55,7 @@ type trial struct {
 	noted      bool      // a node has made a note in the present step
 	rosters    map[founding]view.Steward
 	harmed     map[replica]harm
+	emptied    map[replica]bool           // harmed, or since removed without getting data again
 	leaderless map[founding]time.Duration // since when, after the faults
 }
 
@@ -71,7 +72,8 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	r := rand.New(rand.NewPCG(seed, 0x6368616f73))
 	t := &trial{
 		rand: r, counts: Counts{},
-		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, leaderless: map[founding]time.Duration{},
+		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
+		leaderless: map[founding]time.Duration{},
 	}
 	t.Cluster = rig.New(t.drawTopology(), world.Config{
 		Seed:       seed,

@@ -114,6 +114,13 @@ func (t *trial) drawRoute(edge unit.NodeID, r *request) {
 	}
 }
 
+// admitLittle asks for so little that an edge which may admit at all will do so.
+func (t *trial) admitLittle(edge unit.NodeID) {
+	r := request{Op: call.Reserve, ID: t.name("id"), Rate: 1, TTL: t.drawTTL()}
+	t.drawRoute(edge, &r)
+	t.Ask(edge, r, nil)
+}
+
 // audit reads back what an edge was last asked for, as its clients would after a fault.
 func (t *trial) audit(edge unit.NodeID) {
 	for _, r := range t.nodes[edge].recent {

@@ -1,12 +1,9 @@
 package chaos
 
 import (
-	"slices"
 	"time"
 
 	"headroom/internal/core/clock"
-	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 	"headroom/internal/sim/world"
 )
 
@@ -15,19 +12,11 @@ const maxDrifted = 10 * time.Millisecond
 
 // clockState is how one node's clocks have been wrong since its time was last right.
 type clockState struct {
-	stepped bool
-	frozen  time.Duration // how long its monotonic clock has stood still
-	// unseen is the error of its wall clock that would make it seem not to have moved in the last suspension.
-	unseen time.Duration
-	wakeAt time.Duration // when that was to end
-
-	untold time.Duration // how much of frozen no peer's answer has shown it
-	run    int           // of the process that was frozen
-	// hinted is what would be untold if it believed each peer that was unsure of its own time.
-	hinted map[unit.NodeID]time.Duration
+	stepped, suspended bool
+	blindness
 }
 
-func (c *clockState) clockWrong() bool { return c.stepped || c.frozen > 0 }
+func (c *clockState) clockWrong() bool { return c.stepped || c.suspended }
 
 // stepClock sets one wall clock wrong, by anything from milliseconds to years, while its node
 // runs, is suspended or is down.
@@ -44,13 +33,17 @@ func (t *trial) stepClock() bool {
 	case 2:
 		t.later(t.spell(), func() { t.takeDown(m, t.spell()) })
 	}
+	t.setStep(m, t.drawStep(), 2*t.spell())
+	return true
+}
+
+func (t *trial) drawStep() time.Duration {
 	const year = 365 * 24 * time.Hour
 	size := t.between(20*time.Millisecond, pick(t.rand, time.Second, 20*time.Second, 20*year))
 	if t.chance(0.25) || t.focus == clocks && t.chance(0.5) { // just about what peers put up with
 		size = t.between(clock.Tolerance/2, 2*clock.Tolerance)
 	}
-	t.setStep(m, pick(t.rand, size, -size), 2*t.spell())
-	return true
+	return pick(t.rand, size, -size)
 }
 
 func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
@@ -77,6 +70,35 @@ func (t *trial) suspend() bool {
 	return true
 }
 
+// freezeOften freezes a node a few times while its wall clock is wrong, and has it admit after each.
+// In a freeze the wall clock runs on, stops, or shows only a part.
+func (t *trial) freezeOften() bool {
+	m := t.target()
+	if !t.mayStepClock(m) {
+		return false
+	}
+	const lasts = 3 * time.Second
+	t.setStep(m, t.drawStep(), lasts)
+	if t.chance(0.3) {
+		t.later(t.moment(), func() { t.takeDown(m, t.moment()) }) // so that it may adopt that clock
+	}
+	var at time.Duration
+	for range 1 + t.rand.IntN(4) {
+		d := t.between(20*time.Millisecond, 800*time.Millisecond)
+		at += t.between(10*time.Millisecond, time.Second)
+		t.later(at, func() {
+			if t.mayStepClock(m) && t.suspendFor(m, d) {
+				t.setStep(m, m.Clock.Step-pick(t.rand, 0, 0, d, t.between(time.Millisecond, 2*d)), lasts)
+			}
+		})
+		at += d
+		for range 4 {
+			t.later(at+t.between(time.Millisecond, time.Second), func() { t.admitLittle(m.ID) })
+		}
+	}
+	return true
+}
+
 // suspendMany is a host of several nodes going to sleep.
 func (t *trial) suspendMany() (struck bool) {
 	d := t.spell()
@@ -91,58 +113,15 @@ func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
 		return false
 	}
 	m.Suspend()
-	n := t.nodes[m.ID]
-	n.frozen, n.unseen, n.wakeAt = n.frozen+d, m.Clock.Step-d, t.Now()+d
-	if n.run != m.Starts {
-		n.untold = 0
-	}
-	n.untold, n.run, n.hinted = n.untold+d, m.Starts, map[unit.NodeID]time.Duration{}
+	t.nodes[m.ID].suspended = true
 	t.resumeAfter(m, d)
 	return true
 }
 
-// mendClock puts a wall clock right, as any suspension is cut short.
-func (t *trial) mendClock(m *world.Machine) {
-	m.Clock.Step = 0
-	t.nodes[m.ID].unseen += max(0, t.nodes[m.ID].wakeAt-t.Now())
-}
-
-// blind is how much time has passed that neither a node's clocks nor its peers' answers show.
-func (t *trial) blind(id unit.NodeID) time.Duration {
-	n, m := t.nodes[id], t.Machines[id]
-	switch {
-	case n.run != m.Starts: // a new process takes nothing for granted
-		return 0
-	case (m.Clock.Step - n.unseen).Abs() <= clock.Tolerance/2:
-		return n.untold
-	}
-	return min(n.untold, max(0, -m.Clock.Step))
-}
-
-// heard takes away a frozen node's excuse once a peer has told it the time, but for the age of
-// the answer. A peer that is unsure may be the one with the wrong clock, so it takes two of those.
-func (t *trial) heard(m *world.Machine, from unit.NodeID, message wire.Message) {
-	pong, ok := message.(*wire.Pong)
-	n := t.nodes[m.ID]
-	if !ok || n.untold == 0 || !slices.Contains(t.Node(m.ID).Plan().Nodes[m.ID].Peers, from) {
-		return
-	}
-	age := max(0, t.Time().Sub(pong.Time))
-	if pong.Trusted {
-		n.untold = min(n.untold, age)
-	}
-	for other, hint := range n.hinted {
-		if other != from {
-			n.untold = min(n.untold, max(age, hint))
-		}
-	}
-	n.hinted[from] = age
-}
-
 // watchClock ends a clock fault once the wall clock is right and the node's own time is too.
 func (t *trial) watchClock(m *world.Machine) {
-	n, own := t.nodes[m.ID], t.Check.Edge(m.ID).Clock
+	n, own := t.readClocks(m), t.Check.Edge(m.ID).Clock
 	if n.clockWrong() && m.Clock.Step == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= maxSkew+maxDrifted {
-		n.clockState = clockState{}
+		n.clockState = clockState{blindness: blindness{last: n.last}}
 	}
 }

@@ -33,11 +33,12 @@ type image struct {
 	*world.Image
 	logs         []disk.LogID
 	edge         []disk.Frame
-	backups      []unit.NodeID // by its plan, if that was the newest
-	losses       int           // how often its edge log had been lost
-	saves        int           // how many marks its edge log had reached
-	fewestVoters int           // among the stewards, at the time
-	attested     bool          // an operator has since sworn that its replicas are gone
+	backups      []unit.NodeID                    // by its plan, if that was the newest
+	losses       int                              // how often its edge log had been lost
+	saves        int                              // how many marks its edge log had reached
+	fewestVoters int                              // among the stewards, at the time
+	voters       map[unit.StewardID][]unit.NodeID // as its replicas knew them
+	attested     bool                             // an operator has since sworn that its replicas are gone
 }
 
 // current reports whether the machine's edge log is still as in the image.
@@ -60,10 +61,14 @@ func (t *trial) takeImage(m *world.Machine) {
 	n.imageWanted = false
 	im := image{
 		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
-		losses: n.losses, saves: len(n.saves), fewestVoters: maxMachines,
+		losses: n.losses, saves: len(n.saves), fewestVoters: maxMachines, voters: map[unit.StewardID][]unit.NodeID{},
 	}
-	for s := range t.Plan().Stewards {
-		im.fewestVoters = min(im.fewestVoters, len(t.voters(unit.StewardID(s))))
+	for id := range t.Plan().Stewards {
+		s := unit.StewardID(id)
+		im.fewestVoters, im.voters[s] = min(im.fewestVoters, len(t.voters(s))), t.voters(s)
+		if v, hosted := t.replica(m.ID, s); hosted {
+			im.voters[s] = v.Voters
+		}
 	}
 	if n.plan == t.Plan().Rank() || t.Plan().Version == 1 {
 		im.backups = t.Plan().Nodes[m.ID].Backups
@@ -101,7 +106,7 @@ func (t *trial) corrupt() bool {
 
 func (t *trial) corruptLog(m *world.Machine, log disk.LogID) {
 	t.Logf("n%d has %s corrupted", m.ID, world.LogName(log))
-	t.lose(m, []disk.LogID{log}, false)
+	t.lose(m, []disk.LogID{log}, nil)
 	m.Disk.Corrupt(log)
 }
 
@@ -117,7 +122,7 @@ func (t *trial) wipe() bool {
 
 func (t *trial) wipeDisk(m *world.Machine) {
 	t.Logf("n%d is wiped", m.ID)
-	t.lose(m, append(m.Disk.Logs(), edgeLog), false)
+	t.lose(m, append(m.Disk.Logs(), edgeLog), nil)
 	m.Disk.Wipe()
 }
 
@@ -136,7 +141,7 @@ func (t *trial) restoreCopy() bool {
 	}
 	t.takeDown(m, t.spell())
 	t.Logf("n%d gets an old copy of its disk", m.ID)
-	t.lose(m, append(m.Disk.Logs(), edgeLog), false)
+	t.lose(m, append(m.Disk.Logs(), edgeLog), nil)
 	m.Disk.Restore(im.Image)
 	return true
 }
@@ -167,13 +172,13 @@ func (t *trial) rollBackTo(m *world.Machine, im *image, down time.Duration) bool
 	}
 	t.takeDown(m, down)
 	t.Logf("n%d has its disk rolled back in place", m.ID)
-	t.lose(m, lost, true)
+	t.lose(m, lost, im)
 	m.Disk.RollBack(im.Image)
 	return true
 }
 
-// lose notes that logs of a machine that is down are gone or old.
-func (t *trial) lose(m *world.Machine, logs []disk.LogID, rolledBack bool) {
+// lose notes that logs of a machine that is down are gone, or as in an image that it will take for current.
+func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.lostData = true
 	if slices.Contains(logs, disk.LogID{Kind: disk.Plan}) {
 		t.nodes[m.ID].plan = plan.Rank{}
@@ -184,7 +189,11 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, rolledBack bool) {
 	}
 	for _, s := range replicasIn(logs) {
 		v := t.Check.Ledger(s)
-		t.harmed[replica{s, m.ID}] = harm{v.Generation, v.Applied, rolledBack}
+		h := harm{generation: v.Generation, index: v.Applied}
+		if inPlace != nil {
+			h.rolledBack, h.known = true, inPlace.voters[s]
+		}
+		t.harmed[replica{s, m.ID}], t.emptied[replica{s, m.ID}] = h, true
 	}
 }
 

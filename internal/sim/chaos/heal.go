@@ -57,7 +57,7 @@ func (t *trial) heal() {
 }
 
 func (t *trial) mend(m *world.Machine) {
-	t.mendClock(m)
+	m.Clock.Step = 0
 	m.Lag, m.LagIn = 0, 0
 	m.SetTrap(nil)
 	m.Disk.SetHealth(world.Healthy)

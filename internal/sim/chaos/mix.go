@@ -51,6 +51,7 @@ var faults = []fault{
 	{"clock step", 3, lives | clocks, (*trial).stepClock},
 	{"suspension", 2, clocks, (*trial).suspend},
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
+	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},
 	{"plan change", 4, lives | members, (*trial).changePlan},
 	{"retirement", 3, members, (*trial).retire},
 	{"fence ended", 2, lives | members, (*trial).endFence},

@@ -27,6 +27,7 @@ type harm struct {
 	generation unit.Generation
 	index      uint64 // that the steward had committed
 	rolledBack bool
+	known      []unit.NodeID // the voters, by the image that it was rolled back to
 }
 
 func replicasIn(logs []disk.LogID) []unit.StewardID {
@@ -85,12 +86,19 @@ func (t *trial) watchReplicas(m *world.Machine) {
 		gone := index == 0 && t.Node(m.ID).Plan().Rank() == t.Plan().Rank() && !slices.Contains(t.voters(r.steward), m.ID)
 		return gone || generation > h.generation || generation == h.generation && index > h.index
 	})
+	maps.DeleteFunc(t.emptied, func(r replica, _ bool) bool {
+		if _, harmed := t.harmed[r]; r.node != m.ID || harmed {
+			return false
+		}
+		_, index := t.Node(m.ID).Applied(r.steward)
+		return index > 0
+	})
 }
 
-// spoilt counts the voters of a steward that have lost data, or would have if more nodes lost their disks.
-func (t *trial) spoilt(s unit.StewardID, more ...*world.Machine) (count int) {
-	for _, id := range t.voters(s) {
-		if _, harmed := t.harmed[replica{s, id}]; harmed || slices.Contains(more, t.Machines[id]) {
+// spoilt counts those among some voters of a steward that have lost data, or would have if more nodes lost their disks.
+func (t *trial) spoilt(s unit.StewardID, voters []unit.NodeID, more []*world.Machine) (count int) {
+	for _, id := range voters {
+		if t.emptied[replica{s, id}] || slices.Contains(more, t.Machines[id]) {
 			count++
 		}
 	}

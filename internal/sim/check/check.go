@@ -36,8 +36,8 @@ type Counts struct {
 // Checker watches one world. The first violation halts it.
 type Checker struct {
 	Counts Counts
-	// Blind, if set, says how far both of a node's clocks are behind. It then has no way to know
-	// the time, and may count a ttl, or show an expired reservation, by the time that it believes.
+	// Blind, if set, says how much time has passed that nothing has shown a node. It
+	// may then count a ttl, or show an expired reservation, by the time that it believes.
 	Blind func(unit.NodeID) time.Duration
 
 	world     *world.World

@@ -13,6 +13,8 @@ type Clock struct {
 	// Drift is how much the monotonic clock gains, in parts a million. Set it only while
 	// the machine is down.
 	Drift int64
+	// Missed is how long the monotonic clock has stood still, in all.
+	Missed time.Duration
 
 	world *World
 	zero  time.Duration // the true time at which the monotonic clock would have read zero

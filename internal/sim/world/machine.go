@@ -132,6 +132,7 @@ func (m *Machine) Resume() {
 	m.world.Logf("n%d resumes", m.ID)
 	if m.suspended {
 		m.Clock.zero += m.world.now - m.pausedAt
+		m.Clock.Missed += m.world.now - m.pausedAt
 	}
 	m.paused, m.suspended = false, false
 	held := m.held
