@@ -153,7 +153,9 @@ func (e *Edge) catchUp(now unit.Mono) unit.Mono {
 // date fills in the times that had to wait for a trusted clock.
 func (e *Edge) date() {
 	if e.state.Born == 0 {
-		e.state.Born = e.clock.Now()
+		// The latest that a sound clock may now read. A disk that seemed older than a steward which the
+		// last one founded would found it again.
+		e.state.Born = e.clock.Now().Add(e.clock.Lag() + clock.Accuracy)
 		e.saveState()
 	}
 	if e.inDoubt() || e.state.Lost && !e.witness.confirmed {

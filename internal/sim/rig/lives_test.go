@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/placement"
 )
 
 // hermit is an edge whose messages a script lets through to one backup or the other.
@@ -102,5 +103,28 @@ func TestWordOfALaterLifeShowsARollback(t *testing.T) {
 			s.fatalf("it took an old disk for current")
 		}
 		s.conclude()
+	})
+}
+
+func TestASlowClockDoesNotLetANewDiskFoundAStewardAgain(t *testing.T) {
+	script(t, func(s *stage) {
+		id := s.Plan().Links[north].Steward
+		founder := s.Machines[s.bystander()]
+		next, err := placement.Refound(s.Plan(), id, s.Others(founder.ID), s.Time().Add(50*time.Millisecond))
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		arbiter := s.leaderOf(core)
+		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
+		s.within(100*time.Millisecond, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
+
+		founder.Clock.Skew = -150 * time.Millisecond
+		s.wipe(founder.ID)
+		s.Start(founder.ID)
+		s.within(time.Second, "it has the plan again", func() bool { return s.Node(founder.ID).Plan().Rank() == next.Rank() })
+		s.Run(time.Second)
+		if v, hosted := s.Node(founder.ID).Steward(id, false); hosted && v.Leading {
+			s.fatalf("it founded the steward a second time: %+v", v)
+		}
 	})
 }
