@@ -50,6 +50,7 @@ type sample struct {
 	origin  origin
 	margin  time.Duration // half the round trip
 	trusted bool
+	doubted bool // this node may have been frozen since, so it supports nothing
 }
 
 // Clock is one node's time.
@@ -145,12 +146,12 @@ func (c *Clock) Lag() time.Duration { return c.bound(-1) }
 
 // bound is the clock's greatest error in one direction. Either this clock is accurate, or its
 // peers' are, and then it is off by no more than it is off from them.
-func (c *Clock) bound(direction time.Duration) time.Duration {
+func (c *Clock) bound(sign unit.Time) time.Duration {
 	var off time.Duration
 	heard := false
 	for _, s := range c.samples {
 		if c.fresh(s) {
-			off, heard = max(off, direction*c.now.Sub(s.origin+unit.Time(c.mono))+s.margin), true
+			off, heard = max(off, time.Duration(sign*(c.now-s.origin-unit.Time(c.mono)))+s.margin), true
 		}
 	}
 	if !heard {
@@ -250,7 +251,7 @@ func (c *Clock) repeats(s, old sample) bool {
 // Those who disagreed still count, or each of them would wipe out the last one's vote.
 func (c *Clock) forgetSupport() {
 	for i, s := range c.samples {
-		c.samples[i].taken = s.taken && s.disputes(c.origin)
+		c.samples[i].taken, c.samples[i].doubted = s.taken && s.disputes(c.origin), true
 	}
 	c.pingAfresh()
 }
@@ -269,7 +270,10 @@ func (c *Clock) pingAfresh() {
 
 func (c *Clock) fresh(s sample) bool { return s.taken && c.mono.Sub(s.at) < sampleLife }
 
-func (s sample) confirms(o origin) bool { return s.origin.Sub(o).Abs() <= Tolerance-s.margin }
+func (s sample) confirms(o origin) bool {
+	return !s.doubted && s.origin.Sub(o).Abs() <= Tolerance-s.margin
+}
+
 func (s sample) disputes(o origin) bool { return s.origin.Sub(o).Abs() > Tolerance+s.margin }
 
 func (c *Clock) votes(o origin) (with, against int) {

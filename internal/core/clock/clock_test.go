@@ -261,6 +261,16 @@ func TestAPeerThatGainsOnADisputedClockShowsAFreeze(t *testing.T) {
 	b.expect(t, false)
 }
 
+func TestADisputeFromBeforeAFreezeDoesNotConfirmTheWallClock(t *testing.T) {
+	b := newBench(-180 * time.Millisecond)
+	b.answer(2, 30*time.Millisecond)
+	b.answer(1, -50*time.Millisecond)
+	b.expect(t, true)
+	b.sleep(time.Second, 50*time.Millisecond) // the wall clock is now within reach of what peer 2 said
+	b.answer(3, 0)
+	b.expect(t, false)
+}
+
 func TestLagCoversAClockThatIsBehind(t *testing.T) {
 	b := newBench(-150 * time.Millisecond)
 	b.run(time.Second, true)
