@@ -152,6 +152,12 @@ func (t *trial) takeDown(m *world.Machine, d time.Duration) {
 		t.counts[tornFrames] += uint64(unsynced - kept)
 		return kept
 	})
+	if kind == 1 { // only the process died
+		m.HangUp()
+	}
+	if other := t.victim(); kind == 2 && other.Up() { // a reset that means nothing
+		other.HangUp()
+	}
 	t.later(d, func() {
 		if !m.Up() {
 			t.Start(m.ID)

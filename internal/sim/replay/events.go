@@ -23,7 +23,10 @@ func (p *player) apply(e workload.Event) {
 	}
 	if e.Action == workload.Kill || e.Action == workload.Restart {
 		for _, id := range e.Edges {
-			p.Machines[id].Kill()
+			if m := p.Machines[id]; m.Up() {
+				m.Kill()
+				m.HangUp()
+			}
 		}
 		p.abandonEdges(e.Edges)
 	}

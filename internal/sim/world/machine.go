@@ -30,6 +30,8 @@ type Machine struct {
 	alarmAt     time.Duration // the earliest wake event in the queue
 	lastArrival []time.Duration
 
+	refusesAfter int // the start after which it last hung up
+
 	paused    bool
 	suspended bool // paused with its monotonic clock stopped
 	pausedAt  time.Duration

@@ -99,5 +99,7 @@ func (n *Network) arrive(to *Machine, in *input) {
 			to.Peers[in.from] = struct{}{}
 		}
 		to.give(in)
+	} else {
+		to.refuse(in)
 	}
 }
