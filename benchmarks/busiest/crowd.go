@@ -79,6 +79,10 @@ func (c *crowd) findNearLinks() {
 	}
 }
 
+func (c *crowd) dealsWith(id unit.NodeID, steward unit.StewardID) bool {
+	return slices.ContainsFunc(c.plan.Links, func(l plan.Link) bool { return l.Steward == steward && slices.Contains(l.Sharers, id) })
+}
+
 func (c *crowd) mono(t time.Time) unit.Mono { return unit.Mono(time.Hour + t.Sub(c.epoch)) }
 
 func (c *crowd) now() unit.Instant {

@@ -36,6 +36,7 @@ type options struct {
 	size     scenario.Options
 	role     string
 	kill     bool
+	restarts int
 	hop      time.Duration
 
 	core, clientCore, shards, port int
@@ -49,6 +50,7 @@ func main() {
 	flag.DurationVar(&o.size.Duration, "duration", 30*time.Second, "length of the run")
 	flag.StringVar(&o.role, "role", "leader", "of the real edge in the widest link's steward: leader, heir, follower or none")
 	flag.BoolVar(&o.kill, "kill", false, "kill a tenth of the fleet for the middle third of the run; an heir's leader is among them")
+	flag.IntVar(&o.restarts, "restarts", 0, "time so many restarts of the whole fleet, 4 s apart, in place of the latency")
 	flag.DurationVar(&o.hop, "hop", 1500*time.Microsecond, "the delay between two nodes, one way")
 	flag.IntVar(&o.core, "core", 0, "the real edge's core")
 	flag.IntVar(&o.clientCore, "client-core", -1, "its load generator's core (default: the same)")
@@ -118,6 +120,9 @@ func run(ctx context.Context, o options) error {
 		c.killTenth(zero, w.Duration/3)
 	}
 	log.Printf("%s is the real edge; the run starts in 3 s", cluster.Plan.Nodes[roles.measured].Name)
+	if o.restarts > 0 {
+		return c.timeRestarts(edge, zero)
+	}
 	if err := edge.measure(zero, w.Duration); err != nil {
 		return err
 	}

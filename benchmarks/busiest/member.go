@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/peer"
 	"headroom/internal/pki"
@@ -32,28 +34,40 @@ type member struct {
 	node      *node.Node // nil while it is dead
 	transport *peer.Transport
 	now, wake unit.Mono
+	ready     chan<- time.Time // if set, hears when it can next admit on all its links
 }
 
 // boot may run beside the shard's thread, which leaves a dead member alone.
 func (m *member) boot(founder bool) error {
-	c := m.shard.crowd
-	if founder && c.kill && c.mortal(m.id) {
-		m.logs = map[disk.LogID]disk.Contents{}
-	}
-	listener, err := net.Listen("tcp", c.plan.Nodes[m.id].PeerAddr)
+	opened, err := m.open(founder)
 	if err != nil {
 		return err
 	}
-	if m.transport, err = peer.New(peer.Config{Identity: m.identity, Plan: c.plan, Log: slog.New(slog.DiscardHandler)}); err != nil {
-		return err
+	return m.listen(opened)
+}
+
+func (m *member) open(founder bool) (_ *node.Node, err error) {
+	c := m.shard.crowd
+	if founder && (c.restarts > 0 || c.kill && c.mortal(m.id)) {
+		m.logs = map[disk.LogID]disk.Contents{}
 	}
-	m.transport.Start(listener, m)
+	if m.transport, err = peer.New(peer.Config{Identity: m.identity, Plan: c.plan, Log: slog.New(slog.DiscardHandler)}); err != nil {
+		return nil, err
+	}
 	now := c.now()
 	m.now = now.Mono
 	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Founder: founder}
-	opened, err := node.Open(config, m, m.logs, now)
+	return node.Open(config, m, m.logs, now)
+}
+
+func (m *member) listen(opened *node.Node) error {
+	listener, err := net.Listen("tcp", m.shard.plan.Nodes[m.id].PeerAddr)
+	if err != nil {
+		return err
+	}
 	m.shard.post(0, func() { m.node, m.wake = opened, 0 })
-	return err
+	m.transport.Start(listener, m)
+	return nil
 }
 
 func (m *member) die() {
@@ -68,6 +82,10 @@ func (m *member) turn(do func(*member)) {
 		m.node.Advance(now)
 		do(m)
 		m.wake = m.node.Flush()
+		if m.ready != nil && !slices.ContainsFunc(m.node.Edge().Accounts, func(a view.Account) bool { return !a.CheckedIn }) {
+			m.ready <- time.Now()
+			m.ready = nil
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ import (
 // realEdge is the measured edge and its load generator, each a process.
 type realEdge struct {
 	edge, client *exec.Cmd
+	newEdge      func() *exec.Cmd
 	toClient     io.Writer
 	fromClient   *bufio.Reader
 }
@@ -51,10 +52,12 @@ func startReal(ctx context.Context, o options, cluster *nodedir.Cluster, id unit
 		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		return cmd
 	}
-	r := &realEdge{edge: pinned(o.core, child("edge")), client: pinned(o.clientCore, child("client"))}
+	edgeArgs := child("edge")
 	if o.binary != "" {
-		r.edge = pinned(o.core, []string{o.binary, "edge", "--dir", cluster.NodeDir(id)})
+		edgeArgs = []string{o.binary, "edge", "--dir", cluster.NodeDir(id)}
 	}
+	r := &realEdge{newEdge: func() *exec.Cmd { return pinned(o.core, edgeArgs) }, client: pinned(o.clientCore, child("client"))}
+	r.edge = r.newEdge()
 	if r.toClient, err = r.client.StdinPipe(); err != nil {
 		return nil, err
 	}

@@ -145,7 +145,8 @@ func (t *Transport) complain(message string, args ...any) {
 	}
 }
 
-// dial makes one attempt to connect. It gives way if the other node connects first.
+// dial makes one attempt to connect. It gives way if the other node connects first, even while it waits
+// for its turn: the messages behind it must not wait for a dial that is no longer needed.
 func (l *link) dial() {
 	if time.Since(l.lastDial) > staleAfter {
 		l.dialPause = 0
@@ -156,9 +157,6 @@ func (l *link) dial() {
 	case <-l.t.ctx.Done():
 		return
 	case <-time.After(l.dialPause - time.Since(l.lastDial)):
-	}
-	if l.awaitTurn(rankDial); l.connections() > 0 {
-		return
 	}
 	l.lastDial, l.dialPause = time.Now(), min(max(2*l.dialPause, firstRedial), redialEvery)
 
@@ -202,6 +200,9 @@ func (l *link) awaitTurn(r rank) {
 // connect heeds ctx only until the handshake begins. The other end may start to use a connection before
 // this end has finished the handshake, so one that has begun is seen through.
 func (l *link) connect(ctx context.Context, address string) error {
+	if l.awaitTurn(rankDial); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	raw, err := dialEagerly(ctx, address, func() { l.awaitTurn(rankDial) })
 	if err != nil {
 		return err
