@@ -46,6 +46,26 @@ var operated = []Trial{
 		s.kill("all", 0.3)
 		s.wait(pastHorizon + 2)
 	}},
+	{Name: "ruins", Needs: []string{verdict.Refoundings, verdict.DroppedReads, verdict.FrozenWindows}, script: func(s *stage) {
+		// Two stewards are lost at once, and refounded while a cut-off edge goes on admitting.
+		gone := []string{"north-1", "north-2", "west-1"}
+		lost := s.lostWith(gone)
+		s.during(history.Cut, "cut", "south-3", s.do("cut", "south-3"), func() {
+			s.wipeEach(gone)()
+			s.wait(2)
+			s.refound(lost)
+			s.endFence("west-1") // which must not shorten what the refounding froze
+			s.wait(2)
+		}, s.do("heal", "south-3"))
+		s.wait(1)
+		// The new steward is lost as well, before its fence has ended.
+		gone = s.voters("tight")[:3]
+		lost = s.lostWith(gone)
+		s.wipeEach(gone)()
+		s.wait(2)
+		s.refound(lost)
+		s.wait(pastHorizon + 2)
+	}},
 	{Name: "fences", Needs: []string{verdict.DroppedReads, verdict.FrozenWindows, verdict.OrderedCalls}, script: func(s *stage) {
 		s.Chain()
 		// What was dropped stays so through a crash.

@@ -83,7 +83,13 @@ func (j *judge) checkUnfenced(f history.Fault) {
 }
 
 // checkRefounded wants a baton of the new steward passed on soon after its fence is due to end.
+// If it is refounded again before then, the later fence is the one to time.
 func (j *judge) checkRefounded(f history.Fault) {
+	if slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
+		return o.Kind == history.Refounded && o.Link == f.Link && f.Ended < o.Start && o.Start < j.fenceEnds(f)
+	}) {
+		return
+	}
 	first := j.Length
 	for _, at := range j.handovers(f.Link) {
 		if at > f.Ended {

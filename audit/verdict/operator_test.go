@@ -17,6 +17,12 @@ func (s *script) unfenced(edge string) {
 	s.event(history.Fault{Kind: history.FenceEnded, Edges: []string{edge}}, 4)
 }
 
+func (s *script) refoundedTwice() {
+	for _, when := range []float64{2, 8} {
+		s.event(history.Fault{Kind: history.Refounded, Link: "baton"}, when)
+	}
+}
+
 // detour moves a's path to a link of 50 kbps at 2 s.
 func (s *script) detour() {
 	s.Network.Links["spare"] = history.Link{Capacity: 50}
@@ -71,6 +77,8 @@ var operatorCases = []example{
 		s.event(history.Fault{Kind: history.Refounded, Link: "baton"}, 2)
 		s.batons(1, 14.1)
 	}},
+	{"refounded again within the fence", right, func(s *script) { s.refoundedTwice(); s.batons(1, 19.9) }},
+	{"refounded again, and then stuck", QuotaStuck, func(s *script) { s.refoundedTwice(); s.batons(1, 20.1) }},
 
 	{"old and new routes side by side", right, func(s *script) {
 		s.detour()
