@@ -52,7 +52,7 @@ func (f *flight) launch(requests []call.Request, to Answerer) {
 		f.land()
 		return
 	}
-	f.load, f.started = int64(len(requests)+callLoad), time.Now()
+	f.load, f.started = int64(len(requests)+callLoad+requests[0].Limit/pageShare), time.Now()
 	f.to.load.Add(f.load)
 	// Submit counts too, as it may still read the requests after their last answer.
 	f.awaited.Store(int32(len(requests) + 1))

@@ -21,7 +21,8 @@ import (
 const (
 	maxLoad        = 16384
 	maxReleaseLoad = 2 * maxLoad
-	callLoad       = 7 // what a call's own state adds to its operations
+	callLoad       = 7  // what a call's own state adds to its operations
+	pageShare      = 16 // so many reservations of a page take the memory of one operation
 )
 
 // The refusal in each of its forms. They are made once, as refusing must cost far less than serving.

@@ -32,6 +32,7 @@ const (
 	maxConnections  = 4096
 	maxCallsPerConn = 4096
 	maxHeaderBytes  = 16 << 10
+	maxHeldBytes    = 64 << 20
 	maxAdminBytes   = 16 << 20
 	greetingTimeout = 10 * time.Second
 	idleTimeout     = 2 * time.Minute
@@ -79,6 +80,7 @@ func New(c Config) (*Server, error) {
 		MaxMessageBytes: api.MaxMessageBytes,
 		MaxHeaderBytes:  maxHeaderBytes,
 		MaxCalls:        maxCallsPerConn,
+		MaxHeldBytes:    maxHeldBytes,
 	})
 	v1.RegisterStatusServiceServer(s.grpc, s.operator)
 	healthpb.RegisterHealthServer(s.grpc, health)

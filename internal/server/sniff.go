@@ -7,13 +7,13 @@ import (
 	"net"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
 	"headroom/internal/server/intake"
+	"headroom/internal/server/rpc"
 )
 
 const (
@@ -83,7 +83,7 @@ func sniff(conn net.Conn) (_ protocol, replay []byte, err error) {
 }
 
 func saysGRPC(f hpack.HeaderField) bool {
-	return f.Name == "content-type" && (f.Value == "application/grpc" || strings.HasPrefix(f.Value, "application/grpc+proto"))
+	return f.Name == "content-type" && rpc.Serves(f.Value)
 }
 
 // replayed is a connection whose first bytes are put back.

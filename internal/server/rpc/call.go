@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/list"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -24,16 +25,20 @@ type Call struct {
 	conn   *conn
 	id     uint32
 	quick  Quick
+	bulk   bool
 	stream *Stream // unless it is quick, or refused
 
 	requested bool   // the client has sent everything
 	partial   []byte // of a quick call's request
 	unpaid    int    // bytes that the call's window has not been given back
 	consumed  int    // those of them that may be
+	expected  int64  // bytes to come, if the request gave its length; otherwise negative
+	counted   int    // in the connection's held
 
 	httpStatus int
 	begun      bool          // the response's headers have gone
 	pending    *bytes.Buffer // messages that wait for a window
+	queued     int           // their size before any of them went
 	credit     int64         // the client's window for this call, less peerCallWindow
 	starving   *list.Element
 	finished   bool // outcome follows pending
@@ -73,19 +78,22 @@ func (c *Call) queue(messages *bytes.Buffer) bool {
 		c.begun = true
 		c.conn.writeHeaders(c.id, false, ":status", "200", "content-type", contentType)
 	}
-	c.pending = messages
+	c.pending, c.queued = messages, messages.Len()
 	return true
 }
 
 func (c *Call) finish(outcome error) {
 	if !c.finished {
-		c.finished, c.outcome = true, outcome
+		if c.finished, c.outcome = true, outcome; c.stream != nil {
+			c.stream.dropInbox()
+		}
 		c.push()
 	}
 }
 
 // push sends as much of the response as the client's windows allow.
 func (c *Call) push() {
+	defer c.recount()
 	conn := c.conn
 	for c.pending != nil {
 		own := conn.peerCallWindow + c.credit
@@ -100,7 +108,7 @@ func (c *Call) push() {
 		_ = conn.out.WriteData(c.id, false, c.pending.Next(int(n)))
 		if c.pending.Len() == 0 {
 			freeBuffer(c.pending)
-			if c.pending = nil; c.stream != nil {
+			if c.pending, c.queued = nil, 0; c.stream != nil {
 				c.stream.sent.Signal()
 			}
 		}
@@ -122,6 +130,9 @@ func (c *Call) writeStatus() {
 			code = strconv.Itoa(c.httpStatus)
 		}
 		fields = append(fields, ":status", code, "content-type", contentType)
+	}
+	if errors.Is(c.outcome, errCompressed) {
+		fields = append(fields, "grpc-accept-encoding", "identity")
 	}
 	s, ok := status.FromError(c.outcome)
 	if !ok {
@@ -169,6 +180,7 @@ func (c *Call) forget() {
 	if c.stream != nil {
 		c.stream.end()
 	}
+	c.recount()
 	if conn.draining {
 		conn.work.Signal() // it may have been the last
 	}

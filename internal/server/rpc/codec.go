@@ -71,7 +71,7 @@ func (s *Server) firstMessage(b []byte) ([]byte, error) {
 	size, limit := int64(binary.BigEndian.Uint32(b[1:])), int64(s.config.MaxMessageBytes)
 	switch {
 	case b[0] != 0:
-		return nil, errCompressed
+		return nil, errFlagged
 	case size > limit:
 		return nil, status.Errorf(codes.ResourceExhausted, "the message has %d bytes; the limit is %d", size, limit)
 	case size > int64(len(b)-prefixBytes):

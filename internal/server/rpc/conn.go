@@ -30,6 +30,8 @@ const (
 	linger = 500 * time.Millisecond
 )
 
+var errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
+
 // conn is one HTTP/2 connection. One goroutine reads it and another writes it.
 type conn struct {
 	server *Server
@@ -42,13 +44,14 @@ type conn struct {
 	fields   *hpack.Decoder
 	head     head          // the one being read
 	received int           // bytes that the connection's window has not been given back
+	newestID uint32        // of all that the client has begun
 	handlers chan struct{} // a slot for each goroutine, which may outlive a cancelled call
 
 	heard atomic.Bool
 
 	mu       sync.Mutex
 	calls    map[uint32]*Call
-	lastID   uint32
+	lastID   uint32 // of the calls that were taken
 	draining bool
 	output
 }
@@ -61,6 +64,7 @@ func newConn(ctx context.Context, s *Server, socket net.Conn) *conn {
 	c.in.SetMaxReadFrameSize(frameBytes)
 	c.initHeads()
 	c.initOutput(&c.mu)
+	c.held = held{total: &s.held, limit: s.config.MaxHeldBytes}
 	return c
 }
 
@@ -93,6 +97,7 @@ func (c *conn) serve() {
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
 	c.cancel()
+	c.close()
 	writer.Wait()
 }
 
@@ -146,16 +151,18 @@ func (c *conn) read() error {
 	if _, err := io.ReadFull(c.socket, preface[:]); err != nil {
 		return err
 	} else if string(preface[:]) != http2.ClientPreface {
-		return http2.ConnectionError(http2.ErrCodeProtocol)
+		return errProtocol
 	}
-	for c.awaitRoom() {
+	for first := true; c.awaitRoom(); first = false {
 		frame, err := c.in.ReadFrame()
 		c.heard.Store(true)
-		if err == nil {
+		if err == nil && first && frame.Header().Type != http2.FrameSettings {
+			err = errProtocol
+		} else if err == nil {
 			err = c.take(frame)
 		} else if _, ok := errors.AsType[http2.StreamError](err); ok {
 			// It may have been headers, and without them no later ones can be decoded.
-			err = http2.ConnectionError(http2.ErrCodeProtocol)
+			err = errProtocol
 		}
 		if err == nil {
 			continue
@@ -172,6 +179,12 @@ func (c *conn) read() error {
 }
 
 func (c *conn) take(frame http2.Frame) error {
+	switch frame.(type) {
+	case *http2.DataFrame, *http2.RSTStreamFrame, *http2.WindowUpdateFrame:
+		if id := frame.Header().StreamID; id > c.newestID || id%2 == 0 && id != 0 {
+			return errProtocol // no such call has begun
+		}
+	}
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
 		return c.beginHead(f)
@@ -198,7 +211,7 @@ func (c *conn) take(frame http2.Frame) error {
 	case *http2.WindowUpdateFrame:
 		return c.widen(f.StreamID, int64(f.Increment))
 	case *http2.PushPromiseFrame:
-		return http2.ConnectionError(http2.ErrCodeProtocol)
+		return errProtocol
 	}
 	return nil
 }
@@ -227,6 +240,9 @@ func (c *conn) settings(f *http2.SettingsFrame) error {
 	_ = c.out.WriteSettingsAck()
 	if c.peerCallWindow > before {
 		for _, call := range c.calls {
+			if c.peerCallWindow+call.credit > math.MaxInt32 {
+				return http2.ConnectionError(http2.ErrCodeFlowControl)
+			}
 			call.push()
 		}
 	}

@@ -37,7 +37,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, held: make(chan *Call, 1000), streams: make(chan *Stream, 1000)}
 	f.server = NewServer(Config{
-		MaxMessageBytes: testMessageBytes, MaxHeaderBytes: testHeaderBytes, MaxCalls: testCalls,
+		MaxMessageBytes: testMessageBytes, MaxHeaderBytes: testHeaderBytes, MaxCalls: testCalls, MaxHeldBytes: 64 << 20,
 		Guard: func(_, authorization string) error {
 			if authorization == "wrong" {
 				return status.Error(codes.Unauthenticated, "no")
@@ -139,13 +139,20 @@ func greet(out io.Writer, in io.Reader, settings ...http2.Setting) wire {
 
 // open begins a call. More fields are given as name, value, name, value.
 func (w wire) open(id uint32, path string, more ...string) {
+	verb := "POST"
+	if len(more) > 0 && more[0] == ":method" {
+		verb, more = more[1], more[2:]
+	}
+	w.headers(id, false, append([]string{":method", verb, ":scheme", "http", ":path", path, "content-type", "application/grpc"}, more...)...)
+}
+
+func (w wire) headers(id uint32, last bool, fields ...string) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	fields := append([]string{":method", "POST", ":path", path, "content-type", "application/grpc"}, more...)
 	for i := 0; i < len(fields); i += 2 {
 		_ = encoder.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1], Sensitive: true})
 	}
-	_ = w.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Next(frameBytes), EndHeaders: block.Len() == 0})
+	_ = w.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Next(frameBytes), EndHeaders: block.Len() == 0, EndStream: last})
 	for block.Len() > 0 {
 		fragment := block.Next(frameBytes)
 		_ = w.WriteContinuation(id, block.Len() == 0, fragment)

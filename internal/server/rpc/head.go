@@ -1,6 +1,10 @@
 package rpc
 
 import (
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
@@ -12,6 +16,11 @@ type head struct {
 	last bool // no messages follow
 
 	verb, path, contentType, encoding, authorization string
+
+	length int64 // of the request's data; negative if it is not given
+
+	pseudo             uint8 // which of those fields there were
+	regular, malformed bool
 
 	encoded int
 	size    uint32 // as HTTP/2 counts the decoded fields
@@ -30,11 +39,12 @@ func (c *conn) field(f hpack.HeaderField) {
 	if h.size += f.Size(); h.size > c.server.config.MaxHeaderBytes {
 		c.fields.SetEmitEnabled(false)
 	}
+	if f.IsPseudo() {
+		h.pseudoField(f)
+		return
+	}
+	h.regular = true
 	switch f.Name {
-	case ":method":
-		h.verb = f.Value
-	case ":path":
-		h.path = f.Value
 	case "content-type":
 		h.contentType = f.Value
 	case "grpc-encoding":
@@ -43,11 +53,52 @@ func (c *conn) field(f hpack.HeaderField) {
 		if h.authorization == "" {
 			h.authorization = f.Value
 		}
+	case "content-length":
+		n, err := strconv.ParseUint(f.Value, 10, 63)
+		h.length, h.malformed = int64(n), h.malformed || err != nil
+	case "te":
+		h.malformed = h.malformed || !strings.EqualFold(f.Value, "trailers")
+	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+		h.malformed = true
+	default:
+		h.malformed = h.malformed || !httpguts.ValidHeaderFieldName(f.Name) || strings.ToLower(f.Name) != f.Name
 	}
 }
 
+// The pseudo-header fields of a request.
+const (
+	hasMethod uint8 = 1 << iota
+	hasScheme
+	hasPath
+	hasAuthority
+
+	required = hasMethod | hasScheme | hasPath
+)
+
+func (h *head) pseudoField(f hpack.HeaderField) {
+	var which uint8
+	switch f.Name {
+	case ":method":
+		which, h.verb = hasMethod, f.Value
+	case ":scheme":
+		which = hasScheme
+	case ":path":
+		which, h.path = hasPath, f.Value
+	case ":authority":
+		which = hasAuthority
+	}
+	h.malformed = h.malformed || which == 0 || h.pseudo&which != 0 || h.regular
+	h.pseudo |= which
+}
+
+func (h *head) isRequest() bool {
+	return !h.malformed && h.pseudo&required == required && h.path != "" && (!h.last || h.length <= 0)
+}
+
+func (h *head) isTrailers() bool { return !h.malformed && h.pseudo == 0 && h.last }
+
 func (c *conn) beginHead(f *http2.HeadersFrame) error {
-	c.head = head{id: f.StreamID, last: f.StreamEnded()}
+	c.head = head{id: f.StreamID, last: f.StreamEnded(), length: -1}
 	c.fields.SetEmitEnabled(true)
 	return c.continueHead(f.HeaderBlockFragment(), f.HeadersEnded())
 }
@@ -63,5 +114,12 @@ func (c *conn) continueHead(fragment []byte, ended bool) error {
 	if !ended {
 		return nil
 	}
-	return c.open(&c.head)
+	switch h := &c.head; {
+	case h.id%2 == 1 && h.id > c.newestID:
+		c.newestID = h.id
+		return c.open(h)
+	case h.id%2 == 1 && h.isTrailers(): // gRPC has none, but a proxy may add them
+		return c.deliver(h.id, part{last: true})
+	}
+	return errProtocol
 }

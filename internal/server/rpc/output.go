@@ -16,6 +16,7 @@ const (
 	// read from: Node's reads nothing while a write of its own is blocked, so both would wait for ever.
 	maxUnsentData = 256 << 10
 	// maxUnsent is how much may wait, with headers and acknowledgements, before it is no longer read from.
+	// Far less may if refusing calls has not kept the server's memory down, as when many only send pings.
 	maxUnsent = 4 * maxUnsentData
 )
 
@@ -37,6 +38,7 @@ type output struct {
 	headers *hpack.Encoder
 	block   bytes.Buffer // where headers writes
 
+	held   held
 	unsent *bytes.Buffer
 	full   atomic.Bool
 	closed bool
@@ -60,7 +62,8 @@ func (o *output) Write(frame []byte) (int, error) {
 		o.unsent = newBuffer()
 		o.work.Signal()
 	}
-	if o.unsent.Len()+len(frame) > maxUnsent {
+	o.held.add(len(frame))
+	if size := o.unsent.Len() + len(frame); size > maxUnsent || size > grain && o.held.total.Load() > 2*int64(o.held.limit) {
 		o.full.Store(true)
 	}
 	return o.unsent.Write(frame)
@@ -84,6 +87,8 @@ func (o *output) feedStarved() {
 
 func (o *output) close() {
 	o.closed = true
+	o.held.add(-o.held.bytes)
+	o.held.total = new(atomic.Int64) // whatever comes later is about to be freed
 	o.work.Signal()
 	o.room.Broadcast()
 }
@@ -112,8 +117,9 @@ func (c *conn) awaitRoom() bool {
 
 func (c *conn) write() {
 	defer c.cancel()
-	for lingering := false; ; {
+	for lingering, written := false, 0; ; {
 		c.mu.Lock()
+		c.held.add(-written)
 		for c.unsent == nil && !c.closed {
 			if c.draining && len(c.calls) == 0 && !lingering {
 				lingering = true
@@ -133,6 +139,7 @@ func (c *conn) write() {
 		if _, err := c.socket.Write(frames.Bytes()); err != nil {
 			return
 		}
+		written = frames.Len()
 		freeBuffer(frames)
 	}
 }

@@ -27,6 +27,7 @@ type talk struct {
 	t      *testing.T
 	rand   *rand.Rand
 	socket net.Conn
+	server *Server
 	served chan struct{} // closed when the server has let go of the connection
 
 	unsent, said bytes.Buffer
@@ -75,10 +76,10 @@ func newTalk(t *testing.T, seed uint64) *talk {
 	k := &talk{t: t, rand: rand.New(rand.NewPCG(seed, 0)), socket: near, served: make(chan struct{}), nextID: 1}
 	k.ours, k.theirs = windows{initialWindow, initialWindow}, windows{initialWindow, initialWindow}
 	k.wire, k.unagreed = greet(&k.unsent, &k.unread), []int{initialWindow}
-	server := newFixture(t).server
+	k.server = newFixture(t).server
 	go func() {
 		defer close(k.served)
-		server.ServeConn(context.Background(), far)
+		k.server.ServeConn(context.Background(), far)
 	}()
 	go func() { _, _ = io.Copy(&k.unread, near) }()
 	return k
@@ -264,6 +265,9 @@ func (k *talk) finish() {
 func (k *talk) hangUp() {
 	_ = k.socket.Close()
 	<-k.served
+	if held := k.server.held.Load(); held != 0 {
+		k.t.Errorf("the connection has gone, and %d bytes are still counted", held)
+	}
 }
 
 func forSeeds(t *testing.T, seeds uint64, test func(*talk)) {
@@ -284,6 +288,26 @@ func TestEveryCallGetsItsOwnAnswerWithinTheWindows(t *testing.T) {
 		if k.finish(); k.theirs.conn > connWindow || k.theirs.conn < connWindow/2 {
 			k.t.Errorf("with no call open, the server's window is %d", k.theirs.conn)
 		}
+		if held := k.server.held.Load(); held != 0 {
+			k.t.Errorf("with no call open, %d bytes are counted", held)
+		}
+	})
+}
+
+// Padding is not part of any message, so nothing else would give its share of the window back.
+func TestPaddingIsGivenBack(t *testing.T) {
+	forSeeds(t, 6, func(k *talk) {
+		k.flush()
+		k.begin()
+		for x, padded := k.open[0], 0; padded < 3*k.theirs.initial; padded += 256 {
+			if k.theirs.initial+x.theirCredit <= 256 {
+				k.flush()
+			}
+			if !k.send(x, 0, make([]byte, 255)) && !x.ended {
+				k.t.Fatalf("the window is shut after %d bytes of padding", padded)
+			}
+		}
+		k.finish()
 	})
 }
 

@@ -14,18 +14,24 @@ var (
 	errNotGRPC     = status.Error(codes.InvalidArgument, "this connection began with gRPC, so its content type must be application/grpc")
 	errNotPost     = status.Error(codes.Internal, "a gRPC call must be a POST")
 	errCompressed  = status.Error(codes.Unimplemented, "compressed messages are not supported")
+	errFlagged     = status.Error(codes.Internal, "a message is marked as compressed, but the call names no compression")
 	errNotOne      = status.Error(codes.Internal, "a unary call takes exactly one message")
 	errCutShort    = status.Error(codes.Internal, "the request ends within a message")
 	errLongHeaders = status.Error(codes.ResourceExhausted, "the request's headers are too long")
 )
 
+// Serves reports whether a content type is gRPC with protobuf messages.
+func Serves(mediaType string) bool {
+	mediaType, _, _ = strings.Cut(mediaType, ";")
+	return mediaType == contentType || mediaType == contentType+"+proto"
+}
+
 // route finds a request's method, or else its refusal and the HTTP status for that.
 func (s *Server) route(h *head) (method, int, error) {
-	subtype, isGRPC := strings.CutPrefix(h.contentType, contentType)
 	switch {
 	case h.size > s.config.MaxHeaderBytes:
 		return method{}, http.StatusOK, errLongHeaders
-	case !isGRPC || subtype != "" && subtype[0] != '+' && subtype[0] != ';':
+	case !Serves(h.contentType):
 		return method{}, http.StatusUnsupportedMediaType, errNotGRPC
 	case h.verb != http.MethodPost:
 		return method{}, http.StatusMethodNotAllowed, errNotPost
@@ -42,58 +48,70 @@ func (s *Server) route(h *head) (method, int, error) {
 }
 
 func (c *conn) open(h *head) error {
+	if h.size <= c.server.config.MaxHeaderBytes && !h.isRequest() {
+		return http2.StreamError{StreamID: h.id, Code: http2.ErrCodeProtocol}
+	}
 	m, httpStatus, refusal := c.server.route(h)
-	call := &Call{conn: c, id: h.id, quick: m.quick, httpStatus: httpStatus, requested: h.last}
-	if err := c.enrol(call); err != nil {
+	call := &Call{conn: c, id: h.id, quick: m.quick, bulk: m.bulk, httpStatus: httpStatus, requested: h.last, expected: h.length}
+	if refusal == nil && m.handler == nil && h.last {
+		refusal = errNotOne
+	}
+	if open, err := c.enrol(call, refusal); !open || m.handler == nil {
 		return err
 	}
-	if refusal == nil && m.handler != nil {
-		select { // there was room for the call, so a full house means that a cancelled one is about to leave
-		case c.handlers <- struct{}{}:
-		case <-c.ctx.Done():
-			return context.Cause(c.ctx)
-		}
-		c.locked(func() { call.stream = newStream(call) })
+	select { // there was room for the call, so a full house means that a cancelled one is about to leave
+	case c.handlers <- struct{}{}:
+	case <-c.ctx.Done():
+		return context.Cause(c.ctx)
 	}
-	switch {
-	case call.stream != nil:
-		go call.stream.run(m.handler)
-	case refusal != nil:
-		call.Fail(refusal)
-	case h.last:
-		call.Fail(errNotOne)
-	}
+	c.locked(func() {
+		call.stream = newStream(call)
+		call.recount()
+	})
+	go call.stream.run(m.handler)
 	return nil
 }
 
-func (c *conn) enrol(call *Call) (err error) {
+func (c *conn) enrol(call *Call, refusal error) (open bool, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case call.id%2 == 0 || call.id <= c.lastID:
-		err = http2.ConnectionError(http2.ErrCodeProtocol)
-	case c.draining || c.closed || len(c.calls) >= c.server.config.MaxCalls:
-		err = http2.StreamError{StreamID: call.id, Code: http2.ErrCodeRefusedStream}
-	default:
-		c.calls[call.id], c.lastID = call, call.id
-		return nil
+	if c.draining || c.closed || len(c.calls) >= c.server.config.MaxCalls {
+		return false, http2.StreamError{StreamID: call.id, Code: http2.ErrCodeRefusedStream}
 	}
-	call.forget()
-	return err
+	c.calls[call.id], c.lastID = call, call.id
+	if call.recount(); refusal == nil && c.held.tooMuch() {
+		refusal = errHoldsTooMuch
+	}
+	if refusal != nil {
+		call.finish(refusal)
+	}
+	return refusal == nil, nil
+}
+
+// part is some of a request's data.
+type part struct {
+	data    []byte
+	padding int
+	last    bool
 }
 
 func (c *conn) data(f *http2.DataFrame) error {
-	c.mu.Lock()
 	if c.received += int(f.Length); c.received >= connWindow/4 {
-		_ = c.out.WriteWindowUpdate(0, uint32(c.received))
+		c.locked(func() { _ = c.out.WriteWindowUpdate(0, uint32(c.received)) })
 		c.received = 0
 	}
-	call := c.calls[f.StreamID]
+	return c.deliver(f.StreamID, part{f.Data(), int(f.Length) - len(f.Data()), f.StreamEnded()})
+}
+
+func (c *conn) deliver(id uint32, p part) error {
+	c.mu.Lock()
+	call := c.calls[id]
 	if call == nil { // it has ended, and the client does not know yet
 		c.mu.Unlock()
 		return nil
 	}
-	request, err := call.receive(f)
+	request, err := call.receive(p)
+	call.recount()
 	c.mu.Unlock()
 	if request != nil {
 		call.quick(call, request)
@@ -101,22 +119,41 @@ func (c *conn) data(f *http2.DataFrame) error {
 	return err
 }
 
-// receive returns a quick call's request once it is whole.
-func (c *Call) receive(f *http2.DataFrame) ([]byte, error) {
+// check holds a part to HTTP/2's rules, and notes that it has come.
+func (c *Call) check(p part) http2.ErrCode {
 	if c.requested {
-		return nil, http2.StreamError{StreamID: c.id, Code: http2.ErrCodeStreamClosed}
+		return http2.ErrCodeStreamClosed
 	}
-	if c.unpaid += int(f.Length); c.unpaid > c.conn.callWindow() {
-		return nil, http2.StreamError{StreamID: c.id, Code: http2.ErrCodeFlowControl}
+	if c.unpaid += len(p.data) + p.padding; c.unpaid > c.conn.callWindow() {
+		return http2.ErrCodeFlowControl
 	}
-	c.requested = f.StreamEnded()
-	b := f.Data()
-	c.consume(int(f.Length) - len(b)) // padding
-	if c.stream != nil {
+	if c.expected >= 0 {
+		if c.expected -= int64(len(p.data)); c.expected < 0 || p.last && c.expected > 0 {
+			return http2.ErrCodeProtocol
+		}
+	}
+	c.requested = p.last
+	return http2.ErrCodeNo
+}
+
+// receive returns a quick call's request once it is whole.
+func (c *Call) receive(p part) ([]byte, error) {
+	if code := c.check(p); code != http2.ErrCodeNo {
+		return nil, http2.StreamError{StreamID: c.id, Code: code}
+	}
+	c.consume(p.padding)
+	if !c.bulk && c.conn.held.tooMuch() {
+		c.finish(errHoldsTooMuch)
+	}
+	b := p.data
+	switch {
+	case c.finished: // its client may not read the response until it has sent everything
+		c.consume(len(b))
+		return nil, nil
+	case c.stream != nil:
 		c.stream.arrive(b)
 		return nil, nil
-	}
-	if c.partial != nil || !c.requested {
+	case c.partial != nil || !c.requested:
 		c.partial = append(c.partial, b...)
 		b = c.partial
 	}

@@ -12,6 +12,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 )
@@ -24,6 +25,7 @@ type Config struct {
 	MaxMessageBytes int // of a request
 	MaxHeaderBytes  uint32
 	MaxCalls        int // open on one connection
+	MaxHeldBytes    int // in unfinished requests and unread responses, on all connections
 }
 
 // Quick serves a unary method on the connection's own goroutine, so it must not wait. The request is
@@ -37,6 +39,7 @@ type Handler func(*Stream) error
 type method struct {
 	quick   Quick
 	handler Handler
+	bulk    bool // see RegisterStream
 }
 
 // Server serves connections. Methods are registered before the first.
@@ -49,6 +52,7 @@ type Server struct {
 	drain, close      context.CancelFunc
 	mu                sync.Mutex // orders the start of a connection and Shutdown
 	conns             sync.WaitGroup
+	held              atomic.Int64
 }
 
 // NewServer returns a server with no methods.
@@ -80,8 +84,11 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 // RegisterQuick replaces a registered method, named as "/package.Service/Method".
 func (s *Server) RegisterQuick(name string, q Quick) { s.methods[name] = method{quick: q} }
 
-// RegisterStream does the same for a streaming method.
-func (s *Server) RegisterStream(name string, h Handler) { s.methods[name] = method{handler: h} }
+// RegisterStream does the same for a streaming method that carries bulk loads. Their requests are slowed
+// by flow control and do not count towards MaxHeldBytes, so h must limit how many calls it serves at once.
+func (s *Server) RegisterStream(name string, h Handler) {
+	s.methods[name] = method{handler: h, bulk: true}
+}
 
 // GetServiceInfo names the services, for gRPC reflection.
 func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.services }

@@ -92,7 +92,7 @@ func (s *Stream) next(gather int, into *bytes.Buffer) error {
 	call := s.call
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
-	for ; !call.gone; s.arrived.Wait() {
+	for ; !call.gone && !call.finished; s.arrived.Wait() {
 		b := s.unread()
 		n, err := call.conn.server.wholeMessages(b, gather)
 		switch {
@@ -101,6 +101,7 @@ func (s *Stream) next(gather int, into *bytes.Buffer) error {
 			if call.consume(n); n == len(b) {
 				s.dropInbox()
 			}
+			call.recount()
 			return nil
 		case err != nil:
 			return err

@@ -32,23 +32,48 @@ func TestRequestsMayBeCutAnywhere(t *testing.T) {
 	}
 }
 
+func TestARequestMayHaveALengthAndTrailers(t *testing.T) {
+	w := newFixture(t).wire()
+	for i, path := range []string{"/t/Quick", "/t/Slow", "/t/Echo", "/t/Nothing"} {
+		id, want := uint32(2*i+1), "status 0"
+		if path == "/t/Nothing" { // its trailers come after its end
+			want = "status 12"
+		}
+		w.open(id, path, "content-length", "12", "te", "trailers")
+		_ = w.WriteData(id, false, hello)
+		w.headers(id, true, "checksum", "1")
+		if how, _ := w.outcome(); how != want {
+			t.Errorf("%s: %s", path, how)
+		}
+	}
+	if how, _ := w.settle(); how != "pong" {
+		t.Error(how)
+	}
+}
+
 func TestBadCallsFailAlone(t *testing.T) {
 	for name, test := range map[string]struct {
 		data   []byte
 		fields []string
 		want   string
 	}{
-		"no message":     {nil, nil, "status 13"},
-		"half a message": {hello[:7], nil, "status 13"},
-		"two messages":   {slices.Concat(hello, hello), nil, "status 13"},
-		"not protobuf":   {append(prefixFor(1), 0xff), nil, "status 13"},
-		"compressed":     {append([]byte{1}, hello[1:]...), nil, "status 12"},
-		"gzip on offer":  {hello, []string{"grpc-encoding", "gzip"}, "status 12"},
-		"huge":           {prefixFor(math.MaxUint32), nil, "status 8"},
-		"long headers":   {hello, []string{"a", strings.Repeat("\xff", testHeaderBytes)}, "status 8"},
-		"JSON":           {hello, []string{"content-type", "application/json"}, "status 3"},
-		"gRPC-Web":       {hello, []string{"content-type", "application/grpc-web"}, "status 3"},
-		"GET":            {hello, []string{":method", "GET"}, "status 13"},
+		"no message":         {nil, nil, "status 13"},
+		"half a message":     {hello[:7], nil, "status 13"},
+		"two messages":       {slices.Concat(hello, hello), nil, "status 13"},
+		"not protobuf":       {append(prefixFor(1), 0xff), nil, "status 13"},
+		"compressed":         {append([]byte{1}, hello[1:]...), nil, "status 13"},
+		"gRPC in JSON":       {hello, []string{"content-type", "application/grpc+json"}, "status 3"},
+		"a wrong length":     {hello, []string{"content-length", "13"}, "reset PROTOCOL_ERROR"},
+		"too short a length": {hello, []string{"content-length", "11"}, "reset PROTOCOL_ERROR"},
+		"capitals":           {hello, []string{"Authorization", "x"}, "reset PROTOCOL_ERROR"},
+		"a second path":      {hello, []string{":path", "/t/Fail"}, "reset PROTOCOL_ERROR"},
+		"a header of HTTP/1": {hello, []string{"transfer-encoding", "chunked"}, "reset PROTOCOL_ERROR"},
+		"gzip on offer":      {hello, []string{"grpc-encoding", "gzip"}, "status 12"},
+		"huge":               {prefixFor(math.MaxUint32), nil, "status 8"},
+		"long headers":       {hello, []string{"a", strings.Repeat("\xff", testHeaderBytes)}, "status 8"},
+		"JSON":               {hello, []string{"content-type", "application/json"}, "status 3"},
+		"gRPC-Web":           {hello, []string{"content-type", "application/grpc-web"}, "status 3"},
+		"GET":                {hello, []string{":method", "GET"}, "status 13"},
 	} {
 		for _, path := range []string{"/t/Quick", "/t/Slow"} {
 			w := newFixture(t).wire()
@@ -69,8 +94,15 @@ func TestBrokenRules(t *testing.T) {
 		send func(w wire)
 		want string
 	}{
-		"an even id":   {func(w wire) { w.open(2, "/t/Slow") }, "goaway PROTOCOL_ERROR"},
-		"an id again":  {func(w wire) { w.open(3, "/t/Stall"); w.open(3, "/t/Slow") }, "goaway PROTOCOL_ERROR"},
+		"an even id":          {func(w wire) { w.open(2, "/t/Slow") }, "goaway PROTOCOL_ERROR"},
+		"an id again":         {func(w wire) { w.open(3, "/t/Stall"); w.open(3, "/t/Slow") }, "goaway PROTOCOL_ERROR"},
+		"a refused id again":  {func(w wire) { w.headers(3, false, ":method", "POST"); w.outcome(); w.open(3, "/t/Slow") }, "goaway PROTOCOL_ERROR"},
+		"data before headers": {func(w wire) { _ = w.WriteData(1, true, hello) }, "goaway PROTOCOL_ERROR"},
+		"too wide a window, by a setting": {func(w wire) {
+			w.open(1, "/t/Stall")
+			_ = w.WriteWindowUpdate(1, math.MaxInt32-initialWindow)
+			_ = w.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: initialWindow + 1})
+		}, "goaway FLOW_CONTROL_ERROR"},
 		"a long frame": {func(w wire) { _ = w.WriteData(1, false, make([]byte, frameBytes+1)) }, "goaway FRAME_SIZE_ERROR"},
 		"endless headers": {func(w wire) {
 			w.open(1, "/t/Quick", slices.Repeat([]string{"a", "\xff\xff\xff\xff"}, testHeaderBytes)...)
@@ -203,6 +235,9 @@ func FuzzConn(f *testing.F) {
 		c.locked(func() {
 			if len(c.calls) > 0 || c.starved.Len() > 0 {
 				t.Errorf("%d calls are left, and %d wait for a window", len(c.calls), c.starved.Len())
+			}
+			if held := c.server.held.Load(); held != 0 {
+				t.Errorf("%d bytes are still counted", held)
 			}
 		})
 	})

@@ -1,0 +1,131 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"runtime"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+const testHeld = 4 << 20
+
+// roomy is a server with room for many calls, and for little memory.
+func roomy(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.server.config.MaxCalls, f.server.config.MaxHeldBytes = 1000, testHeld
+	page := wrapperspb.String(strings.Repeat("x", testMessageBytes))
+	f.server.RegisterQuick("/t/Page", func(c *Call, _ []byte) { c.Reply(page) })
+	f.server.RegisterStream("/t/Pages", func(s *Stream) error { return s.SendMsg(page) })
+	return f
+}
+
+func (f *fixture) pipe() net.Conn {
+	near, far := net.Pipe()
+	f.t.Cleanup(func() { _ = near.Close() })
+	go f.server.ServeConn(context.Background(), far)
+	return near
+}
+
+// hearing is a client that takes frames off the connection, but never opens a window.
+func (f *fixture) hearing() wire {
+	conn, heard := f.pipe(), new(mailbox)
+	go func() { _, _ = io.Copy(heard, conn) }()
+	return greet(conn, heard, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+}
+
+func (w wire) send(id uint32, data []byte) {
+	for rest := bytes.NewBuffer(data); rest.Len() > 0; {
+		_ = w.WriteData(id, false, rest.Next(frameBytes))
+	}
+}
+
+func liveHeap() int {
+	runtime.GC()
+	runtime.GC() // the first only empties pools into their second stage
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestClientsCannotTieUpMoreThanTheLimit(t *testing.T) {
+	most := append(prefixFor(testMessageBytes), make([]byte, testMessageBytes-1)...)
+	for name, begin := range map[string]func(w wire, id uint32){
+		"unfinished quick calls": func(w wire, id uint32) { w.open(id, "/t/Quick"); w.send(id, most) },
+		"unfinished slow calls":  func(w wire, id uint32) { w.open(id, "/t/Slow"); w.send(id, most) },
+		"unread responses":       func(w wire, id uint32) { w.call(id, "/t/Page", hello) },
+		"unread streams":         func(w wire, id uint32) { w.open(id, "/t/Pages"); synctest.Wait(); w.send(id, most) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, before := roomy(t), liveHeap()
+				for clients := range 10 {
+					w := f.hearing()
+					for i := range uint32(60) {
+						begin(w, 2*i+1)
+					}
+					synctest.Wait()
+					if how, _ := w.outcome(); how != "status 8" {
+						t.Fatal("no call was refused, but: ", how)
+					}
+					// Buffers may be twice as large as their contents.
+					if grown := liveHeap() - before; grown > 2*min((clients+1)*testHeld/connShare, testHeld)+1<<20 {
+						t.Fatalf("%d clients tie up %d bytes", clients+1, grown)
+					}
+				}
+				modest := f.hearing()
+				modest.call(1, "/t/Fail", hello)
+				synctest.Wait()
+				if how, _ := modest.outcome(); how != "status 5" {
+					t.Error("another client got ", how)
+				}
+			})
+		})
+	}
+}
+
+func TestBulkStreamsAreNotRefusedForWhatWaitsInThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := roomy(t).hearing()
+		for i := range uint32(50) {
+			w.open(2*i+1, "/t/Stall")
+			w.send(2*i+1, make([]byte, 2*testMessageBytes))
+		}
+		w.call(101, "/t/Fail", hello)
+		synctest.Wait()
+		if how, _ := w.outcome(); how != "status 5" {
+			t.Error(how)
+		}
+	})
+}
+
+func TestClientsThatOnlyPingAreNotReadForEver(t *testing.T) {
+	const clients = 30
+	var pings bytes.Buffer
+	for w := greet(&pings, nil); pings.Len() < 2*maxUnsent; {
+		_ = w.WritePing(false, [8]byte{})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f, taken := roomy(t), 0
+		f.server.config.MaxHeldBytes = maxUnsent
+		for range clients {
+			conn := f.pipe()
+			_ = conn.SetWriteDeadline(time.Now().Add(time.Second)) // it passes only if every goroutine waits
+			n, _ := conn.Write(pings.Bytes())
+			taken += n
+		}
+		if taken > 2*maxUnsent+clients*3*grain {
+			t.Errorf("%d bytes of pings were answered into memory", taken)
+		}
+		if time.Sleep(3 * quietTime); f.server.held.Load() != 0 {
+			t.Errorf("%d bytes are still held", f.server.held.Load())
+		}
+	})
+}
