@@ -48,6 +48,7 @@ type sample struct {
 	taken   bool
 	at      unit.Mono
 	origin  origin
+	least   origin        // by the time that it stated, or that it first stated if it has only repeated itself
 	margin  time.Duration // half the round trip
 	trusted bool
 	doubted bool // this node may have been frozen since, so it supports nothing
@@ -217,7 +218,9 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		return
 	}
 	s := sample{peer: from, taken: true, at: c.mono, origin: p.Time - unit.Time(c.mono), trusted: p.Trusted}
-	if c.trusted {
+	s.least = s.origin
+	was := c.trusted
+	if was {
 		c.told = 0
 	}
 	if p.Trusted {
@@ -227,15 +230,21 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	case p.Nonce == c.nonce && p.Sent >= 0 && p.Sent <= c.mono:
 		s.margin = c.mono.Sub(p.Sent) / 2
 		s.origin = s.origin.Add(s.margin)
-	case !c.trusted || s.origin.Sub(c.origin) <= Tolerance:
+	case !was || s.origin.Sub(c.origin) <= Tolerance:
 		return // the reply to an earlier question may be of any age, so it can show only that this clock is behind
 	}
-	if c.trusted && s.disputes(c.origin) && !c.repeats(s, c.samples[i]) {
+	switch old := c.samples[i]; {
+	case !was || !s.disputes(c.origin):
+	case c.repeats(s, old):
+		s.least = old.least
+	default:
 		c.forgetSupport()
 	}
 	c.samples[i], c.leapt = s, false
 	if c.decide(); s.confirms(c.origin) {
 		c.lowest = c.wall
+	} else if !was {
+		c.trusted = false // the support is older than this reply, and a freeze may lie between
 	}
 	c.tick()
 }
@@ -243,7 +252,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 // repeats reports whether a peer only says again what it has already held against this clock.
 // If it has gained on this clock since, by more than drift can explain, this node may have been frozen.
 func (c *Clock) repeats(s, old sample) bool {
-	gained := s.origin.Sub(old.origin) > s.margin+old.margin+sampleDrift
+	gained := s.least.Sub(old.least) > sampleDrift
 	return c.fresh(old) && old.disputes(c.origin) && !old.disputes(s.origin) && !gained
 }
 

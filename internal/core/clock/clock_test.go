@@ -271,6 +271,15 @@ func TestADisputeFromBeforeAFreezeDoesNotConfirmTheWallClock(t *testing.T) {
 	b.expect(t, false)
 }
 
+func TestOnlyAReplyThatAgreesMakesAClockTrusted(t *testing.T) {
+	b := newBench(-230 * time.Millisecond)
+	b.answer(1, 0)
+	b.answer(2, 0)
+	b.sleep(time.Second, 50*time.Millisecond) // the wall clock is now within reach of what they said
+	b.answer(3, 0)
+	b.expect(t, false)
+}
+
 func TestLagCoversAClockThatIsBehind(t *testing.T) {
 	b := newBench(-150 * time.Millisecond)
 	b.run(time.Second, true)
