@@ -173,10 +173,14 @@ func (e *Edge) extend(r *call.Request) call.Answer {
 		return *invalid("the time to expire at is more than max_ttl, %v, from now", e.plan.MaxTTL)
 	}
 	return e.change(r.ID, func(entry *book.Entry) {
-		if r.TTL != 0 {
-			entry.Expires = max(entry.Expires, e.clock.Latest().Add(r.TTL))
+		switch {
+		case r.TTL == 0:
+			entry.Expires = max(entry.Expires, r.Until)
+		case e.clock.Trusted():
+			entry.Expires = max(entry.Expires, now.Add(r.TTL))
+		default:
+			entry.Expires++ // there is no telling whether it has that long to run, so fit must refuse it
 		}
-		entry.Expires = max(entry.Expires, r.Until)
 	})
 }
 

@@ -231,3 +231,19 @@ func TestARefoundedStewardIsNotToldOfExpiredUse(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeThatHasLostTheTimeDoesNotVouchForATTL(t *testing.T) {
+	script(t, func(s *stage) {
+		m := s.Machines[s.bystander()]
+		kept := s.request("out", 5*unit.Mbps, maxTTL)
+		s.obtain(time.Second, "an admit", m.ID, kept)
+		s.Isolate([]unit.NodeID{m.ID})
+		m.Suspend()
+		s.Run(3 * time.Second)
+		m.Clock.Step = -2 * time.Second // so it shows only a part of the freeze
+		m.Resume()
+		if a := s.ask(m.ID, call.Request{Op: call.Extend, ID: kept.ID, TTL: 2 * time.Second}); a.Reason != call.ClockSuspect {
+			s.fatalf("an Extend is answered %+v", a)
+		}
+	})
+}
