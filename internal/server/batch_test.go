@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
@@ -33,6 +34,9 @@ func FuzzBatchDecoder(f *testing.F) {
 			&v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}},
 			&v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: r.Id}}},
 			&v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: r.Id}}},
+			&v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Id: r.Id, Until: &v1.ExtendRequest_Ttl{Ttl: r.Ttl}}}},
+			&v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Until: &v1.ExtendRequest_ExpiresAt{ExpiresAt: timestamppb.New(time.Unix(int64(r.Kbps), 7))}}}},
+			&v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Id: r.Id}}},
 			&v1.Operation{})
 	}
 	seed, err := proto.Marshal(&batch)

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
@@ -22,12 +23,15 @@ const (
 	operationTag = 1<<3 | bytesField // in a BatchRequest
 	reserveTag   = 1<<3 | bytesField // in an Operation
 	releaseTag   = 2<<3 | bytesField
+	extendTag    = 3<<3 | bytesField
+	ttlTag       = 2<<3 | bytesField // in an ExtendRequest
+	untilTag     = 3<<3 | bytesField
 	resultTag    = 1<<3 | bytesField // in a BatchResponse
 	admittedTag  = 1<<3 | bytesField // in a Result
 	foundTag     = 4<<3 | bytesField
 	listedTag    = 1<<3 | bytesField // in a ListResponse
 
-	// In a Reservation, and as far as they go in a ReserveRequest and a ReleaseRequest.
+	// In a Reservation, and as far as they go in the requests.
 	idTag          = 1<<3 | bytesField
 	pathTag        = 2<<3 | bytesField
 	linkTag        = 3<<3 | bytesField
@@ -67,31 +71,59 @@ func (f *fields) bytes(tag byte) fields {
 // textBlock is how many bytes of ids and names share an allocation.
 const textBlock = 32 << 10
 
-// directReader decodes a reserve or a release whose fields come in order, as every library writes them.
+// directReader decodes a reserve, a release or an extension whose fields come in order, as the usual
+// libraries write them. It fills the same few messages each time.
 type directReader struct {
 	texts   strings.Builder
 	reserve v1.ReserveRequest
 	release v1.ReleaseRequest
+	extend  v1.ExtendRequest
+	byTTL   v1.ExtendRequest_Ttl
+	byTime  v1.ExtendRequest_ExpiresAt
 	ttl     durationpb.Duration
+	until   timestamppb.Timestamp
 }
 
 // read reports false for any other Operation.
 func (d *directReader) read(operation fields) (r call.Request, flaw flaw, ok bool) {
-	if m := operation.bytes(releaseTag); m != nil {
-		d.release.Id = d.text(m.bytes(idTag))
+	var m fields
+	if m = operation.bytes(reserveTag); m != nil {
+		ok = d.readReserve(&m)
+		r, flaw = reserveRequest(&d.reserve)
+	} else if m = operation.bytes(releaseTag); m != nil {
+		d.release.Id, ok = d.text(m.bytes(idTag)), true
 		r, flaw = releaseRequest(&d.release)
-		return r, flaw, len(operation)+len(m) == 0
+	} else if m = operation.bytes(extendTag); m != nil {
+		ok = d.readExtend(&m)
+		r, flaw = extendRequest(&d.extend)
 	}
-	m := operation.bytes(reserveTag)
-	d.reserve.Id, d.reserve.Path, d.reserve.Links = d.text(m.bytes(idTag)), d.text(m.bytes(pathTag)), nil
+	return r, flaw, ok && len(operation)+len(m) == 0
+}
+
+func (d *directReader) readReserve(m *fields) bool {
+	r := &d.reserve
+	r.Id, r.Path, r.Links = d.text(m.bytes(idTag)), d.text(m.bytes(pathTag)), nil
 	for link := m.bytes(linkTag); link != nil; link = m.bytes(linkTag) {
-		d.reserve.Links = append(d.reserve.Links, d.text(link))
+		r.Links = append(r.Links, d.text(link))
 	}
-	d.reserve.Kbps, d.reserve.Ttl = uint32(m.varint(kbpsTag)), &d.ttl
-	ttl := m.bytes(timeTag)
-	d.ttl.Seconds, d.ttl.Nanos = int64(ttl.varint(secondsTag)), int32(ttl.varint(nanosTag))
-	r, flaw = reserveRequest(&d.reserve)
-	return r, flaw, ttl != nil && len(operation)+len(m)+len(ttl) == 0
+	r.Kbps, r.Ttl = uint32(m.varint(kbpsTag)), &d.ttl
+	return m.bytes(timeTag).readTime(&d.ttl.Seconds, &d.ttl.Nanos)
+}
+
+func (d *directReader) readExtend(m *fields) bool {
+	d.extend.Id = d.text(m.bytes(idTag))
+	if ttl := m.bytes(ttlTag); ttl != nil {
+		d.extend.Until, d.byTTL.Ttl = &d.byTTL, &d.ttl
+		return ttl.readTime(&d.ttl.Seconds, &d.ttl.Nanos)
+	}
+	d.extend.Until, d.byTime.ExpiresAt = &d.byTime, &d.until
+	return m.bytes(untilTag).readTime(&d.until.Seconds, &d.until.Nanos)
+}
+
+// readTime reports whether there is a Duration or a Timestamp, and nothing else.
+func (f fields) readTime(seconds *int64, nanos *int32) bool {
+	*seconds, *nanos = int64(f.varint(secondsTag)), int32(f.varint(nanosTag))
+	return f != nil && len(f) == 0
 }
 
 func (d *directReader) text(b []byte) string {
