@@ -24,6 +24,7 @@ type file interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+	WriteOut() // starts what Sync would write, and promises nothing
 }
 
 // makeDir makes sure that dir exists, also after a power cut.

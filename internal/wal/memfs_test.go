@@ -203,6 +203,9 @@ func (n *inode) Sync() error {
 	})
 }
 
+// WriteOut may do nothing, and losePower already keeps any part of what is unsynced.
+func (*inode) WriteOut() {}
+
 // writeBack saves all dirty sectors, or else none, most or a few of them.
 func (n *inode) writeBack(all bool) {
 	share := []float64{0, 0.5, 0.97, 1}[n.fs.rand.IntN(4)]

@@ -6,11 +6,15 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 )
 
 const (
 	minSegment = 64 << 10
 	maxSegment = 4 << 20
+
+	fillPause        = time.Millisecond
+	longestFillPause = 16 * time.Millisecond
 )
 
 // pool holds a log's spare segments. The writer takes and gives them without touching the disk;
@@ -95,11 +99,15 @@ func (p *pool) err() error {
 	return p.failure
 }
 
-// awaited reports whether the writer is out of room, or about to be.
-func (p *pool) awaited() bool {
+// pause is how long to rest between the steps of making a segment. The more is in hand the longer it is,
+// so a growing log gets its segments at an even pace, and not in bursts that delay its own writes.
+func (p *pool) pause() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.wanted > 0 || len(p.spares) == 0
+	if p.wanted > 0 || len(p.spares) == 0 {
+		return 0
+	}
+	return min(time.Duration(1+sizeOf(p.spares)/maxSegment)*fillPause, longestFillPause)
 }
 
 // tend makes or deletes one segment, if need be. It calls rest between the steps of a long job.

@@ -13,7 +13,7 @@ const (
 	segmentSuffix    = ".seg"
 	unfinishedSuffix = ".new"
 
-	// fillStep is how many zeros are synced at a time. Other files' syncs queue behind them.
+	// fillStep is how many zeros go to the disk at a time. Other files' syncs queue behind them.
 	fillStep = 128 << 10
 )
 
@@ -76,17 +76,15 @@ func (s *segment) fill(rest func()) error {
 	}
 	for at := 0; at < s.size; at += fillStep {
 		if at > 0 {
+			s.file.WriteOut()
 			rest()
 		}
 		from := max(at, segmentOverhead)
 		if err := s.writeAt(zeros[:min(at+fillStep, s.size)-from], from); err != nil {
 			return err
 		}
-		if err := s.file.Sync(); err != nil {
-			return err
-		}
 	}
-	return nil
+	return s.file.Sync()
 }
 
 func openSegment(r *reader, path string) (*segment, []byte, error) {

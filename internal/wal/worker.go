@@ -15,9 +15,6 @@ const (
 	backupSyncGap   = time.Second
 	backupSyncBytes = 256 << 10
 
-	// fillPause spreads the making of a segment out, unless a write is waiting for it.
-	fillPause = time.Millisecond
-
 	firstPause   = 5 * time.Millisecond
 	longestPause = 500 * time.Millisecond
 )
@@ -203,8 +200,9 @@ func (k *worker) report(err error) {
 func (k *worker) stock(quit <-chan struct{}) {
 	pool := k.writer.pool
 	rest := func() {
-		if !pool.awaited() {
-			time.Sleep(fillPause)
+		select {
+		case <-time.After(pool.pause()):
+		case <-quit:
 		}
 	}
 	for pause := backoff(0); ; {
