@@ -15,13 +15,13 @@ import (
 )
 
 // port splits one listener's connections by their first request, so that gRPC and HTTP/1 get
-// servers of their own, each several times as fast as net/http. That serves the rest of HTTP/2.
+// servers of their own, each several times as fast as net/http. That serves the rest.
 type port struct {
 	listener *intake.Listener
 	tls      *tls.Config
 	log      *slog.Logger
 	http1    *side
-	http2    *side
+	other    *side
 	grpc     *rpc.Server
 }
 
@@ -33,13 +33,13 @@ func newPort(l net.Listener, config *tls.Config, grpc *rpc.Server, log *slog.Log
 		config.NextProtos = []string{"http/1.1", "h2"}
 	}
 	listener, err := intake.Listen(l, maxConnections)
-	return &port{listener: listener, tls: config, log: log, http1: newSide(l.Addr()), http2: newSide(l.Addr()), grpc: grpc}, err
+	return &port{listener: listener, tls: config, log: log, http1: newSide(l.Addr()), other: newSide(l.Addr()), grpc: grpc}, err
 }
 
 // run accepts connections until ctx ends or the listener is closed.
 func (p *port) run(ctx context.Context) {
 	defer p.http1.Close()
-	defer p.http2.Close()
+	defer p.other.Close()
 	defer p.listener.Close()
 	defer context.AfterFunc(ctx, func() { _ = p.listener.Close() })()
 	for {
@@ -81,8 +81,8 @@ func (p *port) route(ctx context.Context, raw *intake.Conn) {
 		p.grpc.ServeConn(callsOn(context.Background(), conn), conn)
 	case speaksHTTP1:
 		p.http1.take(conn)
-	case speaksHTTP2:
-		p.http2.take(conn)
+	case speaksOther:
+		p.other.take(conn)
 	}
 }
 

@@ -55,7 +55,7 @@ type Server struct {
 	operator *operator.Service
 	grpc     *rpc.Server
 	http1    *http1.Server
-	http2    *http.Server
+	other    *http.Server
 	stopping context.Context
 	stop     context.CancelFunc
 }
@@ -103,7 +103,7 @@ func New(c Config) (*Server, error) {
 		Timeout:        idleTimeout,
 		Log:            c.Log,
 	})
-	s.http2 = &http.Server{
+	s.other = &http.Server{
 		Handler:           web,
 		ReadHeaderTimeout: greetingTimeout,
 		ReadTimeout:       time.Minute,
@@ -114,7 +114,8 @@ func New(c Config) (*Server, error) {
 		ConnContext:       callsOn,
 		Protocols:         new(http.Protocols),
 	}
-	s.http2.Protocols.SetUnencryptedHTTP2(true) // the port has already taken off any TLS
+	s.other.Protocols.SetHTTP1(true)
+	s.other.Protocols.SetUnencryptedHTTP2(true) // the port has already taken off any TLS
 	return s, nil
 }
 
@@ -131,7 +132,7 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 	var web sync.WaitGroup
 	web.Go(func() { _ = s.http1.Serve(p.http1) }) // each returns only when its side is closed
-	web.Go(func() { _ = s.http2.Serve(p.http2) })
+	web.Go(func() { _ = s.other.Serve(p.other) })
 	p.run(s.stopping)
 	web.Wait()
 	return nil
@@ -144,8 +145,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	servers.Go(func() { s.grpc.Shutdown(ctx) })
 	var errs [3]error
 	servers.Go(func() { errs[0] = s.http1.Shutdown(ctx) })
-	if errs[1] = s.http2.Shutdown(ctx); errs[1] != nil {
-		errs[2] = s.http2.Close()
+	if errs[1] = s.other.Shutdown(ctx); errs[1] != nil {
+		errs[2] = s.other.Close()
 	}
 	servers.Wait()
 	return errors.Join(errs[:]...)

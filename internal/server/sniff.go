@@ -1,12 +1,14 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -32,9 +34,9 @@ const (
 type protocol uint8
 
 const (
-	speaksHTTP1 protocol = iota + 1
-	speaksHTTP2          // but not gRPC
-	speaksGRPC
+	speaksGRPC protocol = iota + 1
+	speaksHTTP1
+	speaksOther // the rest of HTTP/2, and HTTP/1 as it is typed by hand
 )
 
 // sniff reads just enough to tell the protocol of a connection's first request. It returns
@@ -42,8 +44,11 @@ const (
 func sniff(conn net.Conn) (_ protocol, replay []byte, err error) {
 	var seen bytes.Buffer
 	in := io.TeeReader(io.LimitReader(conn, maxSniffedBytes), &seen)
-	if _, err := io.CopyN(io.Discard, in, int64(len(http2Greeting))); err != nil || seen.String() != http2Greeting {
-		return speaksHTTP1, seen.Bytes(), err
+	if _, err := io.CopyN(io.Discard, in, int64(len(http2Greeting))); err != nil {
+		return 0, nil, err
+	} else if greeting := seen.String(); greeting != http2Greeting {
+		kind := sniffHTTP1(io.MultiReader(strings.NewReader(greeting), in))
+		return kind, seen.Bytes(), nil
 	}
 	if _, err := io.CopyN(io.Discard, in, int64(len(http2.ClientPreface)-len(http2Greeting))); err != nil {
 		return 0, nil, err
@@ -79,7 +84,22 @@ func sniff(conn net.Conn) (_ protocol, replay []byte, err error) {
 			requested = true
 		}
 	}
-	return speaksHTTP2, slices.Delete(seen.Bytes(), ackEnd-frameHeaderBytes, ackEnd), nil
+	return speaksOther, slices.Delete(seen.Bytes(), ackEnd-frameHeaderBytes, ackEnd), nil
+}
+
+// sniffHTTP1 reads a request's headers. Where a line ends in a bare newline, fasthttp would wait for
+// more in silence, so that is left to net/http, as is anything that is not HTTP/1 or is cut short.
+func sniffHTTP1(in io.Reader) protocol {
+	lines := bufio.NewReaderSize(io.LimitReader(in, maxHeaderBytes), 512)
+	for first := true; ; first = false {
+		line, _ := lines.ReadBytes('\n') // after an error the line has no end
+		switch {
+		case !bytes.HasSuffix(line, []byte("\r\n")), first && !bytes.Contains(line, []byte(" HTTP/1.")):
+			return speaksOther
+		case len(line) == len("\r\n"):
+			return speaksHTTP1
+		}
+	}
 }
 
 func saysGRPC(f hpack.HeaderField) bool {

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -56,6 +58,23 @@ func TestJSONOverHTTP2(t *testing.T) {
 				t.Errorf("the stream ended with %v", err)
 			}
 		})
+	}
+}
+
+func TestRequestsTypedByHandAreAnswered(t *testing.T) {
+	f := start(t, Config{})
+	for request, want := range map[string]int{
+		"GET /healthz HTTP/1.1\nHost: localhost\n\n":       http.StatusOK,
+		"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\n":   http.StatusOK,
+		"GET /healthz HTTP/1.0\r\nHost: localhost\r\n\r\n": http.StatusOK,
+		"hello\r\n": http.StatusBadRequest,
+	} {
+		conn := must(net.Dial("tcp", strings.TrimPrefix(f.url, "http://")))
+		must(io.WriteString(conn, request))
+		if line := must(bufio.NewReader(conn).ReadString('\n')); strings.Fields(line)[1] != strconv.Itoa(want) {
+			t.Errorf("%q got %s", request, line)
+		}
+		_ = conn.Close()
 	}
 }
 

@@ -40,8 +40,10 @@ func (x *Exchange) PostTarget() []byte {
 	return x.call.Request.Header.RequestURI()
 }
 
-// Header returns the first value of a request's header.
-func (x *Exchange) Header(name string) []byte { return x.call.Request.Header.Peek(name) }
+// Header returns the first value of a request's header, whose name must be in canonical form.
+func (x *Exchange) Header(name string) []byte {
+	return x.call.Request.Header.PeekCanonical([]byte(name))
+}
 
 // SmallBody returns the body if it is small and whole. Either way the Handler can still read all of it.
 func (x *Exchange) SmallBody() ([]byte, bool) {

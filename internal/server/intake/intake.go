@@ -52,12 +52,17 @@ func Listen(inner net.Listener, maxConnections int) (*Listener, error) {
 		}
 		return err
 	})
-	for turns, each := range map[**socket.Turns]int{&l.turns: 1, &l.calls.turns: callsInTurn, &l.accepts: acceptsInTurn} {
-		var err error
-		if *turns, err = socket.NewTurns(each); err != nil {
-			return nil, errors.Join(err, l.Close())
+	var failed error
+	newTurns := func(each int) *socket.Turns {
+		turns, err := socket.NewTurns(each)
+		if failed = errors.Join(failed, err); err == nil {
+			parts = append(parts, turns)
 		}
-		parts = append(parts, *turns)
+		return turns
+	}
+	l.turns, l.calls.turns, l.accepts = newTurns(1), newTurns(callsInTurn), newTurns(acceptsInTurn)
+	if failed != nil {
+		return nil, errors.Join(failed, l.Close())
 	}
 	return l, nil
 }
