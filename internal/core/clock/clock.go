@@ -27,6 +27,7 @@ const MaxLead = Tolerance + Accuracy
 const (
 	jump        = Tolerance / 2         // a leap of the wall clock that may mean the node was suspended
 	creep       = 10 * time.Millisecond // a gain on the wall clock that is taken for drift, not for a step
+	slewShare   = 2000                  // it is given up at one part in this many, or a wall clock that runs slow would drag the time along
 	sampleLife  = 10 * time.Second
 	sampleDrift = 2 * time.Millisecond // how far two sound clocks can part in that time
 	calmPeriod  = time.Second          // between pings, to one peer at a time
@@ -74,6 +75,7 @@ type Clock struct {
 	period  time.Duration
 	pingAt  unit.Mono
 	pingAll bool
+	pinged  unit.Instant // the clocks at the latest ping
 }
 
 // New returns a clock that knows only that the time is at least floor.
@@ -97,9 +99,10 @@ func (c *Clock) SetPeers(peers []unit.NodeID) {
 
 // Advance takes a new reading of the machine's clocks.
 func (c *Clock) Advance(now unit.Instant) {
+	drift := (now.Mono.Sub(c.mono) + slewShare - 1) / slewShare
 	c.mono, c.wall = now.Mono, now.Wall-unit.Time(now.Mono)
 	if lead := c.origin.Sub(c.wall); lead > 0 && lead <= creep {
-		c.origin = c.wall // being late is safe, so that needs no peer
+		c.origin = c.origin.Add(-min(lead, drift)) // being late is safe, so that needs no peer
 	}
 	if !c.leapt {
 		c.lowest = min(c.lowest, c.wall)
@@ -180,7 +183,7 @@ func (c *Clock) Poll(send func(unit.NodeID, *wire.Ping)) unit.Mono {
 	if c.mono < c.pingAt {
 		return c.pingAt
 	}
-	c.turn = (c.turn + 1) % len(c.samples)
+	c.turn, c.pinged = (c.turn+1)%len(c.samples), unit.Instant{Wall: c.wall + unit.Time(c.mono), Mono: c.mono}
 	for i, s := range c.samples {
 		if c.pingAll || !c.trusted || i == c.turn {
 			send(s.peer, &wire.Ping{Nonce: c.nonce, Sent: c.mono})
@@ -241,12 +244,23 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		c.forgetSupport()
 	}
 	c.samples[i], c.leapt = s, false
-	if c.decide(); s.confirms(c.origin) {
-		c.lowest = c.wall
-	} else if !was {
-		c.trusted = false // the support is older than this reply, and a freeze may lie between
+	switch c.decide(); {
+	case !s.confirms(c.origin):
+		c.trusted = c.trusted && was // any support is older than this reply, and a freeze may lie between
+	case p.Nonce == c.nonce:
+		c.forgiveGain(p.Sent)
 	}
 	c.tick()
+}
+
+// forgiveGain accepts what the wall clock had gained when a ping was sent, now that its reply
+// has agreed. A suspension after that may have held the reply up too.
+func (c *Clock) forgiveGain(sent unit.Mono) {
+	then := c.settled
+	if sent == c.pinged.Mono {
+		then = c.pinged.Wall - unit.Time(sent)
+	}
+	c.lowest = max(c.lowest, min(then, c.wall))
 }
 
 // repeats reports whether a peer only says again what it has already held against this clock.

@@ -280,6 +280,31 @@ func TestOnlyAReplyThatAgreesMakesAClockTrusted(t *testing.T) {
 	b.expect(t, false)
 }
 
+func TestAReplyDoesNotSpeakForASuspensionAfterItsPing(t *testing.T) {
+	b := newBench(0)
+	b.run(5*time.Second, true)
+	b.sleep(0, -90*time.Millisecond)
+	var held *wire.Pong
+	b.pingAt = 0
+	b.Poll(func(_ unit.NodeID, p *wire.Ping) {
+		held = &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: b.truth, Trusted: true}
+	})
+	b.sleep(time.Second, 70*time.Millisecond)
+	b.Hear(1, held)
+	b.sleep(70*time.Millisecond, 70*time.Millisecond)
+	b.expect(t, false)
+}
+
+func TestAWallClockThatRunsSlowDoesNotDragTheTime(t *testing.T) {
+	b := newBench(0)
+	b.run(time.Second, true)
+	for range 1000 {
+		b.reading.Wall = b.reading.Wall.Add(-4 * time.Millisecond)
+		b.run(50*time.Millisecond, false)
+	}
+	b.expect(t, true)
+}
+
 func TestLagCoversAClockThatIsBehind(t *testing.T) {
 	b := newBench(-150 * time.Millisecond)
 	b.run(time.Second, true)
