@@ -162,7 +162,7 @@ func TestAFloodOfJSONIsShed(t *testing.T) {
 			f := slowCore(t, 300*time.Microsecond)
 			f.http.Transport = &http.Transport{MaxIdleConnsPerHost: c.callers}
 			admitted, shed := floodJSON(t, f, c.callers, c.method, c.request)
-			if shed > 0 != c.wantShed || shed > 3*admitted {
+			if shed > 0 != c.wantShed || shed > admitted+1 {
 				t.Errorf("%d were admitted, and %d shed", admitted, shed)
 			}
 			_, metrics := f.do(http.MethodGet, "/metrics", "")

@@ -6,9 +6,9 @@ import (
 	"headroom/internal/socket"
 )
 
-// keptEvery is how often a call is served however long the queue. Most of a lone call's cost is its
-// system calls, so callers who retry at once could otherwise keep the core busy with refusals alone.
-const keptEvery = 4
+// keptEvery is how often a call is served however long the queue. Refusing a lone call costs over half
+// of what serving it does, so callers who retry at once could otherwise crowd out nearly all the admits.
+const keptEvery = 2
 
 // queue is the calls that wait in AwaitTurn. It is judged as if they were one connection's backlog.
 type queue struct {
