@@ -95,10 +95,12 @@ func New(c Config) (*Server, error) {
 	page.Register(mux)
 	web := guard.againstBrowsers(mux)
 	s.http1 = http1.NewServer(http1.Config{
-		Handler:        web,
-		Shortcut:       routes.serve,
-		ConnContext:    callsOn,
-		HungUp:         func(ctx context.Context) bool { return intake.FromContext(ctx).HungUp() },
+		Handler:  web,
+		Shortcut: routes.serve,
+		Connect: func(ctx context.Context, conn net.Conn) (context.Context, http1.Socket) {
+			ctx = callsOn(ctx, conn)
+			return ctx, intake.FromContext(ctx)
+		},
 		MaxHeaderBytes: maxHeaderBytes,
 		Timeout:        idleTimeout,
 		Log:            c.Log,

@@ -19,6 +19,7 @@ const (
 type conn struct {
 	net.Conn
 	server   *Server
+	socket   Socket
 	ctx      context.Context
 	cancel   context.CancelFunc
 	exchange Exchange
@@ -29,11 +30,12 @@ type conn struct {
 	looking bool
 }
 
-func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{Conn: socket, server: s}
+func newConn(s *Server, inner net.Conn) *conn {
+	c := &conn{Conn: inner, server: s}
 	c.exchange.conn = c
-	c.ctx, c.cancel = context.WithCancel(s.config.ConnContext(s.closing, socket))
-	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
+	c.ctx, c.socket = s.config.Connect(s.closing, inner)
+	c.ctx, c.cancel = context.WithCancel(c.ctx)
+	context.AfterFunc(c.ctx, func() { _ = inner.Close() })
 	c.renew(time.Now())
 	return c
 }
@@ -72,7 +74,7 @@ func (c *conn) look() {
 	switch {
 	case c.began.IsZero():
 		c.looking = false
-	case time.Since(c.began) >= lookEvery && c.server.config.HungUp(c.ctx):
+	case time.Since(c.began) >= lookEvery && c.socket.HungUp():
 		c.cancel()
 	default:
 		time.AfterFunc(lookEvery, c.look)

@@ -19,15 +19,21 @@ import (
 type Config struct {
 	Handler  http.Handler
 	Shortcut Shortcut
-	// ConnContext is as in http.Server.
-	ConnContext func(context.Context, net.Conn) context.Context
-	// HungUp reports, without waiting, whether a connection's client has gone. It is called only
-	// while nothing reads the connection.
-	HungUp func(context.Context) bool
+	// Connect gives the context of a connection's requests, which derives from ctx, and its socket.
+	Connect func(ctx context.Context, conn net.Conn) (context.Context, Socket)
 
 	MaxHeaderBytes int
 	Timeout        time.Duration // from one request's headers to the next's, to within a second
 	Log            *slog.Logger
+}
+
+// Socket is what lies beneath a connection. Its methods do not wait.
+type Socket interface {
+	// HungUp reports whether the client has gone. It is called only while nothing reads the connection.
+	HungUp() bool
+	// Crowded reports whether the connection should close after this response. Clients that open
+	// one for each unanswered call, and keep them, would otherwise shut everyone else out.
+	Crowded() bool
 }
 
 // Shortcut answers a request, or else reports false and leaves it to the Handler.
@@ -81,6 +87,9 @@ func (s *Server) serve(call *fasthttp.RequestCtx) {
 	if !s.config.Shortcut(x) {
 		x.serve(s.config.Handler)
 	}
+	if c.socket.Crowded() {
+		call.SetConnectionClose()
+	}
 }
 
 type listener struct {
@@ -89,9 +98,9 @@ type listener struct {
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
+	inner, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return newConn(l.server, socket), nil
+	return newConn(l.server, inner), nil
 }

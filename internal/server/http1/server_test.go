@@ -37,11 +37,15 @@ func peek(x *Exchange) bool {
 	return false
 }
 
-func testServer(h http.HandlerFunc, gone *atomic.Bool) *Server {
+type fakeSocket struct{ gone, crowded atomic.Bool }
+
+func (s *fakeSocket) HungUp() bool  { return s.gone.Load() }
+func (s *fakeSocket) Crowded() bool { return s.crowded.Load() }
+
+func testServer(h http.HandlerFunc, socket *fakeSocket) *Server {
 	return NewServer(Config{
 		Handler: h, Shortcut: peek, MaxHeaderBytes: 1024, Timeout: testTimeout, Log: slog.New(slog.DiscardHandler),
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context { return ctx },
-		HungUp:      func(context.Context) bool { return gone != nil && gone.Load() },
+		Connect: func(ctx context.Context, _ net.Conn) (context.Context, Socket) { return ctx, socket },
 	})
 }
 
@@ -49,14 +53,16 @@ type talk struct {
 	*net.TCPConn
 	in     *bufio.Reader
 	server *Server
+	socket *fakeSocket
 }
 
 func start(t *testing.T, h http.HandlerFunc) talk {
-	l, s := must(net.Listen("tcp", "127.0.0.1:0")), testServer(h, nil)
+	socket := new(fakeSocket)
+	l, s := must(net.Listen("tcp", "127.0.0.1:0")), testServer(h, socket)
 	go func() { _ = s.Serve(l) }()
 	conn := must(net.Dial("tcp", l.Addr().String())).(*net.TCPConn)
 	t.Cleanup(func() { _, _, _ = conn.Close(), l.Close(), s.Shutdown(t.Context()) })
-	return talk{conn, bufio.NewReader(conn), s}
+	return talk{conn, bufio.NewReader(conn), s, socket}
 }
 
 func (k talk) say(format string, args ...any) { must(fmt.Fprintf(k, format, args...)) }
@@ -101,6 +107,17 @@ func TestARefusalDoesNotWaitForTheBody(t *testing.T) {
 	}
 }
 
+func TestConnectionsGiveUpTheirPlacesInACrowd(t *testing.T) {
+	k := start(t, echo)
+	for _, crowded := range []bool{false, true} {
+		k.socket.crowded.Store(crowded)
+		k.say("GET / HTTP/1.1\r\nHost: h\r\n\r\n")
+		if r, _ := k.hear("GET"); r.StatusCode != http.StatusOK || r.Close != crowded {
+			t.Errorf("crowded is %v, and got %+v", crowded, r)
+		}
+	}
+}
+
 func TestOddRequests(t *testing.T) {
 	for request, want := range map[string]int{
 		"HEAD / HTTP/1.1\r\nHost: h\r\n\r\n":                                             http.StatusOK,
@@ -142,13 +159,13 @@ func TestShutdownCutsOffARequestThatWaits(t *testing.T) {
 
 func TestOnlyARequestThatWaitsIsEndedByAHangUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var gone atomic.Bool
+		var socket fakeSocket
 		_, far := net.Pipe()
-		c := newConn(testServer(nil, &gone), far)
+		c := newConn(testServer(nil, &socket), far)
 		defer c.Close()
 		c.begin(time.Now())
 		time.Sleep(10*lookEvery + lookEvery/2)
-		gone.Store(true) // some clients close their side as soon as they have sent
+		socket.gone.Store(true) // some clients close their side as soon as they have sent
 		c.end()
 		c.begin(time.Now())
 		time.Sleep(lookEvery - 1)
@@ -166,7 +183,7 @@ func TestOnlyARequestThatWaitsIsEndedByAHangUp(t *testing.T) {
 func TestRequestsPutOffTheTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, far := net.Pipe()
-		c := newConn(testServer(nil, nil), far)
+		c := newConn(testServer(nil, new(fakeSocket)), far)
 		defer c.Close()
 		for range 1000 {
 			time.Sleep(renewEvery / 3)

@@ -184,6 +184,9 @@ func (c *Conn) dropIfEmpty() {
 // that, the turns' own system calls would be most of the cost of refusing.
 func (c *Conn) Skipped(n int) { c.refund.Add(int64(n)) }
 
+// Crowded reports that few places are left for connections, so that one which can be opened again should give up its own.
+func (c *Conn) Crowded() bool { return len(c.listener.slots) > cap(c.listener.slots)*7/8 }
+
 // HungUp reports, without waiting, whether the client has closed its side. It counts as a read.
 func (c *Conn) HungUp() bool {
 	err := c.raw.Control(func(fd uintptr) {

@@ -92,6 +92,18 @@ func TestConnectionsPastTheLimitWait(t *testing.T) {
 	}
 }
 
+func TestTheLastPlacesAreACrowd(t *testing.T) {
+	l, dial := listen(t, 16)
+	for open := 1; open <= 16; open++ {
+		dial()
+		c := must(l.Accept())
+		defer c.Close()
+		if c.Crowded() != (open > 14) {
+			t.Errorf("with %d open, Crowded is %v", open, c.Crowded())
+		}
+	}
+}
+
 // scene plays backlogs to a crowd, one look a millisecond.
 type scene struct {
 	crowd crowd
