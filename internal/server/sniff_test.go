@@ -67,7 +67,7 @@ func TestRequestsTypedByHandAreAnswered(t *testing.T) {
 		"GET /healthz HTTP/1.1\nHost: localhost\n\n":       http.StatusOK,
 		"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\n":   http.StatusOK,
 		"GET /healthz HTTP/1.0\r\nHost: localhost\r\n\r\n": http.StatusOK,
-		"hello\r\n": http.StatusBadRequest,
+		"hello, is anyone there?\r\n":                      http.StatusBadRequest,
 	} {
 		conn := must(net.Dial("tcp", strings.TrimPrefix(f.url, "http://")))
 		must(io.WriteString(conn, request))
