@@ -34,7 +34,7 @@ func (r routes) operator(o *operator.Service) {
 
 func (r routes) health(h *health) {
 	r.mux.Handle("GET /healthz", h)
-	r.mux.Handle("POST "+healthCheck, unary(healthCheck, h.Check, api.MaxMessageBytes))
+	r.mux.Handle("POST "+healthCheck, unary(healthCheck, h.Check, maxProbeBytes))
 }
 
 func forClients[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {

@@ -34,6 +34,7 @@ const (
 	maxHeaderBytes  = 16 << 10
 	maxHeldBytes    = 64 << 20
 	maxAdminBytes   = 16 << 20
+	maxProbeBytes   = 1 << 10 // a health check needs no token
 	greetingTimeout = 10 * time.Second
 	idleTimeout     = 2 * time.Minute
 )
