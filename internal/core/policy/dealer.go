@@ -21,6 +21,7 @@ type Dealer struct {
 	byNode map[unit.NodeID]*seat
 	queue  []*seat // heard since the last Deal, or waiting for the pool
 	common Sizes   // what requests on this link are like
+	census census
 	trip   time.Duration
 	sums
 
@@ -49,6 +50,7 @@ func (d *Dealer) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quota u
 	s := d.seat(node)
 	d.count(s, -1)
 	d.learn(sig.Sizes)
+	d.census.take(&s.sizes, sane(sig.Sizes.Sample))
 	d.learnTrip(refillOf(sig.Refill))
 	s.answer = s.answer || urgent || !s.live
 	d.stirred = d.stirred || s.answer || s.recalled
@@ -106,7 +108,7 @@ func (d *Dealer) Deal(now unit.Mono, b Books, sharers int, orders []Order) ([]Or
 // learn keeps up what requests on the link are like, for the edges that have seen few.
 func (d *Dealer) learn(z Sizes) {
 	if c := &d.common; z.Samples >= min(c.Samples, remembered) {
-		c.Samples, c.Mean, c.Usual, c.Large = z.Samples, sane(z.Mean), sane(z.Usual), sane(z.Large)
+		c.Samples, c.Mean, c.Large = z.Samples, sane(z.Mean), sane(z.Large)
 	}
 	d.learnPeak(z)
 }
@@ -167,7 +169,7 @@ func (d *Dealer) age(now unit.Mono) {
 func (d *Dealer) reappraise(s *seat, fade float64) {
 	d.count(s, -1)
 	s.fade = fade
-	s.appraise(d.common, &d.terms)
+	s.appraise(d.common, &d.census, &d.terms)
 	d.count(s, 1)
 }
 
@@ -191,7 +193,7 @@ func (d *Dealer) serve() (short unit.Kbps) {
 		a := d.advise(s)
 		lack := max(a.Keep-s.spare(), 0)
 		switch {
-		case s.answer || s.order > 0 || d.starved(s, a) && t.pool >= min(lack, kbps(s.demand.usual/2)):
+		case s.answer || s.order > 0 || d.starved(s, a) && t.pool >= min(lack, kbps(s.demand.mean/2)):
 			d.tell(s, min(lack, t.pool), Quiet)
 		case s.misled(a):
 			d.tell(s, 0, Quiet)

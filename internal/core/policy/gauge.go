@@ -155,18 +155,19 @@ func (g *Gauge) Advised(now unit.Mono, a Advice, refill time.Duration) {
 // Review says what to do, given the link's figures. slack is quota less used.
 func (g *Gauge) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	m := Move{Next: g.holds.expire(now)}
-	a, spare := &g.advice, slack-g.holds.total
+	a, spare, unreported := &g.advice, slack-g.holds.total, used-g.toldUsed
 	if a.TooLarge > 0 && spare > a.High || a.Trim && spare > a.Keep {
 		if back := spare - a.Keep; now.Sub(g.advisedAt) < g.refillTime() || back <= g.mayReturn {
 			m.Return, m.Send = back, Quiet
 			g.mayReturn = max(g.mayReturn-back, 0)
-		} else {
-			g.news = g.news || !g.asking
+		} else if !g.asking {
+			g.news = true
+		} else if -unreported > spare/4*3 {
+			m.Send = Quiet // much more has been freed since it asked, which may end a toll
 		}
 	}
 	a.Trim = false
 
-	unreported := used - g.toldUsed
 	if g.told.Need > 0 && g.holds.total == 0 && unreported > a.High+g.told.Sizes.Mean/2 {
 		m.Send = Quiet // a retry has taken what the steward still thinks is free
 	}

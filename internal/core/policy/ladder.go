@@ -29,70 +29,80 @@ type rung struct {
 
 // ladder is what slack is worth to one edge.
 type ladder struct {
-	rungs [3 + 2*cushions]rung
-	// sway is how widely its slack wanders. With a band of width w, a random walk of variance v
-	// a second sends messages in proportion to v/w², so the fewest are sent in all when widths
-	// follow the cube root of v.
-	sway float64
+	store        [mostSteps + 2*cushions]rung
+	steps, count int // of rungs; the steps come first
+	walk
+	requests float64 // a second: what a surge multiplies, and a steward without a leader leaves unserved
+}
+
+func (l *ladder) rungs() []rung { return l.store[:l.count] }
+
+// walk is how an edge's slack wanders. With a band of width w, a random walk of variance v a
+// second sends messages in proportion to v/(w+stride)², so the fewest are sent in all when
+// w+stride follows the cube root of v.
+type walk struct {
+	sway   float64 // that root
+	stride float64 // the mean request
 }
 
 // demand is a Signal made safe to compute with.
 type demand struct {
-	requests                 float64 // a second
-	freed                    float64 // kbps a second
-	refill                   float64 // seconds
-	mean, usual, large, peak float64 // kbps; positive, and rising from usual to peak
-	peakShare                float64 // of requests
+	requests          float64 // a second
+	freed             float64 // kbps a second
+	refill            float64 // seconds
+	mean, large, peak float64 // kbps; positive, and peak is at least large
+	peakShare         float64 // of requests
 }
 
-// newLadder values slack for the given demand. The first three rungs let the next request in,
-// whatever its size. The cushions above them are for requests that come before a refill does.
-// The shares are rough fits to the tail of a compound Poisson sum; only their order of magnitude matters.
+// newLadder values slack for the given demand. The steps let the next request in. The cushions
+// above them are for requests that come before a refill does. Their shares are rough fits to the
+// tail of a compound Poisson sum; only the order of magnitude matters.
 // The rungs stop at limit, so that no edge can bid for more than it could be given.
-func newLadder(d demand, limit unit.Kbps) ladder {
+func newLadder(d demand, steps []step, limit unit.Kbps) ladder {
 	var l ladder
 	top := grade(grades - 1)
-	// set values a rung by the share of requests that it would let in.
-	set := func(i int, size, share float64) {
+	// add values a rung by the share of requests that it would let in.
+	add := func(size, share float64) {
 		if size >= 1 && limit > 0 {
 			top = min(top, gradeOf(d.requests*share/size))
-			l.rungs[i] = rung{min(kbps(size), limit), top}
-			limit -= l.rungs[i].size
+			r := rung{min(kbps(size), limit), top}
+			l.store[l.count], l.count, limit = r, l.count+1, limit-r.size
 		}
 	}
-	if d.large > d.usual {
-		set(0, d.usual, 0.8)
-		set(1, d.large-d.usual, 0.2)
-	} else {
-		set(0, d.usual, 1)
+	for _, s := range steps {
+		add(s.size, s.share)
 	}
-	set(2, d.peak-d.large, d.peakShare)
+	l.steps = l.count
 
-	during := 1.5 * d.requests * d.refill // some refills wait for a recall
+	during := d.requests * d.refill
 	square := d.mean * (d.mean + d.large) / 2
-	step := max(d.large, math.Sqrt(during*square))
+	cushion := max(d.large, math.Sqrt(during*square))
 	growth := max(d.requests*d.mean-d.freed, 0) * d.refill
 	overlap := during * d.mean / d.large // in large requests
 	share := 0.3 * min(overlap, 1)
 	for i := range cushions {
 		// Most requests are small, so the foot of a cushion does most of its work.
-		set(3+2*i, 0.35*step+growth, 0.8*share)
-		set(4+2*i, 0.65*step, 0.2*share)
+		add(0.35*cushion+growth, 0.8*share)
+		add(0.65*cushion, 0.2*share)
 		growth, share = 0, share*min(overlap/2, 0.7)/float64(i+2)
 	}
-	l.sway = math.Cbrt(2 * d.requests * (square + d.peakShare*(d.peak*d.peak-d.large*d.large)))
+	sway := math.Cbrt(2 * d.requests * (square + d.peakShare*(d.peak*d.peak-d.large*d.large)))
+	l.walk, l.requests = walk{sway, d.mean}, d.requests
 	return l
 }
 
-// stock is the slack that is worth holding at a level.
+// stock is the slack that is worth holding at a level. A part of a step would let in no more
+// requests, except that smaller ones than any seen so far may use a part of the first.
 func (l *ladder) stock(at level) unit.Kbps {
 	var sum unit.Kbps
-	for _, r := range l.rungs {
+	for i, r := range l.rungs() {
 		switch {
 		case r.grade > at.grade:
 			sum += r.size
-		case r.grade == at.grade:
+		case r.grade == at.grade && (i == 0 || i >= l.steps):
 			sum += unit.Kbps(float64(r.size) * at.part)
+		default:
+			return sum
 		}
 	}
 	return sum
@@ -100,7 +110,7 @@ func (l *ladder) stock(at level) unit.Kbps {
 
 // gradeAt is what more slack is worth to an edge that has so much.
 func (l *ladder) gradeAt(slack unit.Kbps) grade {
-	for _, r := range l.rungs {
+	for _, r := range l.rungs() {
 		if slack -= r.size; slack < 0 {
 			return r.grade
 		}
@@ -112,7 +122,7 @@ func (l *ladder) gradeAt(slack unit.Kbps) grade {
 func (l *ladder) risk(from, to unit.Kbps) float64 {
 	var sum float64
 	var foot unit.Kbps
-	for _, r := range l.rungs {
+	for _, r := range l.rungs() {
 		if covered := min(foot+r.size, to) - max(foot, from); covered > 0 {
 			sum += float64(covered) * worths[r.grade]
 		}
@@ -120,51 +130,3 @@ func (l *ladder) risk(from, to unit.Kbps) float64 {
 	}
 	return sum
 }
-
-// level is how far down the ladders a link's free capacity reaches.
-type level struct {
-	grade grade   // rungs above this are filled
-	part  float64 // and this much of those at it
-	width float64 // half a band's width, for each unit of sway
-}
-
-// market is the sum of a link's ladders.
-type market struct {
-	wanted [grades]unit.Kbps
-	sway   float64
-}
-
-func (m *market) add(l *ladder, sign unit.Kbps) {
-	for _, r := range l.rungs {
-		m.wanted[r.grade] += sign * r.size
-	}
-	m.sway = max(m.sway+float64(sign)*l.sway, 0)
-}
-
-// clear finds the level at which rungs and bands use up the budget. Bands get only the given
-// share of what they are charged for; the rest stays in the pool. cost is how many rejects it is
-// worth risking to save one message.
-func (m *market) clear(budget unit.Kbps, share, cost float64) level {
-	scale := math.Cbrt(3 * cost)
-	left, sway := float64(budget), m.sway/share+1
-	for g := grades - 1; g > 0; g-- {
-		wanted := float64(m.wanted[g])
-		narrow, wide := widths[g]*scale, widths[g-1]*scale
-		if left-wanted < sway*wide {
-			part := max(left-sway*narrow, 0) / (wanted + sway*(wide-narrow))
-			return level{grade(g), part, min(narrow+part*(wide-narrow), left/sway)}
-		}
-		left -= wanted
-	}
-	return level{0, 0, left / sway}
-}
-
-// worths is each grade's worth. widths is in proportion to the width at which a wider band would
-// save messages worth as much as that.
-var worths, widths = func() (worths, widths [grades]float64) {
-	for g := range grades {
-		worths[g] = math.Exp(lowestWorth + float64(g)/gradesPerE)
-		widths[g] = math.Cbrt(1 / worths[g])
-	}
-	return worths, widths
-}()

@@ -7,9 +7,10 @@
 //
 // The Gauge measures how often requests come, how large they are and how long a refill takes.
 // The Dealer turns that into a ladder: successive amounts of slack, each with the false rejects
-// it would prevent. Free capacity goes to the most valuable rungs of all ladders first, and
-// what is left widens the band within which an edge stays silent. When demand exceeds a link, a
-// toll makes every edge turn requests away with the odds that one central counter would give.
+// it would prevent. Free capacity goes to the most valuable rungs of all ladders first. What is
+// left widens the band within which an edge stays silent, and gives it cover against a surge or
+// a steward without a leader. When demand exceeds a link, a toll makes every edge turn requests
+// away with the odds that one central counter would give.
 package policy
 
 import (
@@ -34,7 +35,7 @@ type Sizes struct {
 	_         struct{} `cbor:",toarray"`
 	Samples   uint16
 	Mean      unit.Kbps
-	Usual     unit.Kbps // covers three in four
+	Sample    unit.Kbps // one of them, and another in the next Signal
 	Large     unit.Kbps // covers nearly all
 	Peak      unit.Kbps
 	PeakEvery uint16 // one request in so many comes near Peak

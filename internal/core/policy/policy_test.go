@@ -145,6 +145,59 @@ func TestAFullLinkGivesANewlyHotEdgeTheSameOdds(t *testing.T) {
 	}
 }
 
+func TestAHotEdgeOnARoomyLinkOutlastsAnElection(t *testing.T) {
+	l := newLink(t, 400*unit.Gbps, 300)
+	surge := func(i int) float64 { return map[bool]float64{true: 4000}[i == 0] }
+	l.offer(time.Second, time.Hour, surge)
+	for range 4 { // wherever in its band the slack happens to be
+		l.offer(300*time.Millisecond, time.Hour, surge)
+		l.resetCounts()
+		l.edges[0].cut = true
+		if l.offer(600*time.Millisecond, time.Hour, surge); l.edges[0].wrongly > 0 {
+			t.Fatalf("%d false rejects with %d kbps used", l.edges[0].wrongly, l.used())
+		}
+		l.edges[0].cut = false
+	}
+}
+
+func TestAMassReleaseIsReportedWithoutWaitingForAnAnswer(t *testing.T) {
+	const standing, size = 10 * unit.Gbps, 8 * unit.Mbps
+	var g Gauge
+	now := unit.Mono(time.Second)
+	g.Signal(0, standing)
+	g.Advised(0, Advice{Keep: size, High: 2 * size, TooLarge: 1, Full: true, Toll: size}, hop)
+	told, lines := standing, 0
+	for used := standing - size; used >= 0; used -= size {
+		g.Freed(now, size)
+		if g.Review(now, used, standing-used).Send != Silent {
+			g.Signal(now, used)
+			told, lines = used, lines+1
+		}
+	}
+	if told > standing*3/4 || lines > 6 {
+		t.Errorf("%d lines, of which the last says that %d kbps are used", lines, told)
+	}
+}
+
+// Were more advised than is free, a recall could not find what a retry needs.
+func TestNoMoreIsAdvisedThanIsFree(t *testing.T) {
+	const sharers, hold = 30, 2 * time.Second
+	uneven := func(i int) float64 { return map[bool]float64{true: 1000, false: float64(i % 3)}[i == 0] }
+	for _, fill := range []float64{0.5, 0.85, 0.93, 1.2} {
+		l := newLink(t, kbps(1030*hold.Seconds()*meanOfMix/fill), sharers)
+		for range 100 {
+			l.offer(100*time.Millisecond, hold, uneven)
+			var sum unit.Kbps
+			for _, s := range l.dealer.seats {
+				sum += l.dealer.advise(s).Keep
+			}
+			if free := l.dealer.terms.free; sum > free {
+				t.Fatalf("at a fill of %v, %d kbps are advised of %d", fill, sum, free)
+			}
+		}
+	}
+}
+
 func TestACutOffEdgeKeepsWhatItsClientsRelease(t *testing.T) {
 	const size, count = 8 * unit.Mbps, 60
 	l := newLink(t, unit.Gbps, 3)
@@ -187,7 +240,7 @@ func FuzzNonsenseDoesNoLastingHarm(f *testing.F) {
 		l := newLink(t, 10*unit.Gbps, 4)
 		for range 50 {
 			e := l.edges[r.IntN(len(l.edges))]
-			sizes := Sizes{Samples: uint16(k()), Mean: k(), Usual: k(), Large: k(), Peak: k(), PeakEvery: uint16(k())}
+			sizes := Sizes{Samples: uint16(k()), Mean: k(), Sample: k(), Large: k(), Peak: k(), PeakEvery: uint16(k())}
 			signal := Signal{Requests: uint32(k()), Freed: k(), Refill: uint32(k()), Sizes: sizes, Need: k(), Least: k()}
 			l.dealer.Hear(l.now, e.node, signal, k(), e.ledger, r.IntN(2) == 0)
 			l.deal()

@@ -12,6 +12,7 @@ type seat struct {
 	signal      Signal
 	heardAt     unit.Mono
 
+	sizes  tally
 	demand demand
 	ladder ladder
 	limit  unit.Kbps // at which the ladder was cut
@@ -32,10 +33,10 @@ func (s *seat) spare() unit.Kbps { return s.slack() - s.need }
 
 // appraise rebuilds the ladder. An edge that has seen few requests is taken to get the sizes
 // that others get on this link.
-func (s *seat) appraise(common Sizes, t *terms) {
+func (s *seat) appraise(common Sizes, all *census, t *terms) {
 	z := s.signal.Sizes
 	if z.Samples < stretch && common.Samples > z.Samples {
-		z.Mean, z.Usual = common.Mean, common.Usual
+		z.Mean = common.Mean
 	}
 	if z.Samples < remembered {
 		z.Large = max(z.Large, common.Large)
@@ -49,13 +50,13 @@ func (s *seat) appraise(common Sizes, t *terms) {
 		freed:     float64(sane(s.signal.Freed)) * s.fade,
 		refill:    refillOf(s.signal.Refill).Seconds(),
 		mean:      size(z.Mean),
-		usual:     size(z.Usual),
+		large:     size(z.Large),
 		peakShare: 1 / float64(max(z.PeakEvery, 20)),
 	}
-	d.large = max(size(z.Large), d.usual)
 	d.peak = max(size(z.Peak), d.large)
 	s.limit = t.limit(&d)
-	s.demand, s.ladder = d, newLadder(d, s.limit)
+	steps := all.steps(make([]step, 0, mostSteps), &s.sizes, z.Samples, &d)
+	s.demand, s.ladder = d, newLadder(d, steps, s.limit)
 }
 
 // outdated reports whether it was appraised without sizes that it would now borrow, or to another limit.

@@ -37,7 +37,7 @@ func (d *Dealer) sweepIfDue(now unit.Mono, short unit.Kbps, due bool) unit.Mono 
 	t := &d.terms
 	d.lowPool = min(d.lowPool, t.pool)
 	low := short > 0 || t.pool < t.reserve/4
-	grown := t.pool > t.reserve && t.pool-d.lowPool > max(t.free/8, d.common.Usual/2)
+	grown := t.pool > t.reserve && t.pool-d.lowPool > max(t.free/8, d.common.Mean/2)
 	if d.due = d.due || due || low || grown || d.audit; !d.due {
 		return unit.Never
 	}
@@ -68,7 +68,7 @@ func (d *Dealer) recall(amount unit.Kbps) {
 		case excess <= 0:
 		case s.recalled:
 			amount -= excess
-		case pressing || excess >= max(kbps(0.75*s.demand.usual), (a.High-a.Keep)/2):
+		case pressing || excess >= max(kbps(s.demand.mean/2), (a.High-a.Keep)/2):
 			d.donors = append(d.donors, donor{s, excess})
 		}
 	}
@@ -114,5 +114,5 @@ func (d *Dealer) push() {
 // outgrown reports whether a seat would ask much later than it now should.
 func (d *Dealer) outgrown(s *seat) bool {
 	was, low := s.told.Low, d.advise(s).Low
-	return low > 4*was+kbps(s.demand.large) || low-was >= kbps(s.demand.usual/2) && d.terms.worthSending(s, was, low)
+	return low > 4*was+kbps(s.demand.large) || low-was >= kbps(s.demand.mean/2) && d.terms.worthSending(s, was, low)
 }

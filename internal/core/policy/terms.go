@@ -17,9 +17,13 @@ const (
 // How many rejects it is worth risking to save one message. They cost little on a full link,
 // where some request is going to be turned away in any case.
 const (
-	messageCost     = 1e-4
-	fullMessageCost = 0.1
+	messageCost     = 5e-4
+	fullMessageCost = 1
 )
+
+// roomySurges is stakes.surges on a roomy link. It falls to nothing at the promised fill, since
+// a surge that passes that fill is not rejected falsely.
+const roomySurges = 5e-4
 
 // terms are what the link's state means for every sharer.
 type terms struct {
@@ -48,8 +52,9 @@ func (d *Dealer) settle(sharers int) {
 	// On a tight link, capacity in the pool admits nobody. On a roomy one it serves a surge or a
 	// very large request without a recall.
 	share := 0.9 - 0.5*between(free, 0, roomy)
-	t.level = d.market.clear(budget, share, t.cost)
-	t.reserve = kbps(t.level.width * d.market.sway * (1/share - 1))
+	room := between(free, promised, roomy)
+	t.level = d.market.clear(budget, stakes{t.cost, roomySurges * room * room, share})
+	t.reserve = kbps(t.level.spread * (1/share - 1))
 }
 
 // settleFull decides whether the link is full, and its toll.
@@ -97,12 +102,17 @@ func (d *Dealer) advise(s *seat) Advice {
 	t := &d.terms
 	limit := t.limit(&s.demand)
 	stock := min(s.ladder.stock(t.level), limit)
-	half := min(t.level.width*s.ladder.sway, float64(t.capacity/8), float64(limit-stock))
-	// Once a band is wide enough to be quiet, more slack is better spent below it, against a surge.
-	below := kbps(half * half / (half + 12*s.demand.large) / 2)
-	keep := stock + kbps(half)
+	room := float64(min(t.capacity/8, limit-stock))
+	half := min(t.level.half(&s.ladder), room)
+	// An idle edge may wake, so it is covered as if it were a little busy, at the pool's expense.
+	requests := max(s.ladder.requests, d.market.requests/float64(d.live)/3)
+	cover := min(t.level.cover*requests, room-half)
+	// Keep is half and cover above the stock. What lies below Low serves a surge, and what lies
+	// within the band saves messages, which is worth less the wider the band is.
+	below := half*half/(half+12*s.demand.large)/2 + 0.75*cover
+	low, keep := stock+kbps(below), stock+kbps(half+cover)
 	return Advice{
-		Low: stock + below, Keep: keep, High: keep + kbps(half) - below,
+		Low: low, Keep: keep, High: 2*keep - low,
 		TooLarge: t.free + 1, Turnover: d.turnover, Trip: micros(d.trip), Full: t.full, Toll: t.toll,
 	}
 }

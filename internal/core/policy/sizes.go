@@ -1,0 +1,148 @@
+package policy
+
+import (
+	"math/bits"
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// This file is what is known of the sizes of requests: by an edge, and by its steward.
+
+// sizes remembers the sizes of recent requests, and for much longer the largest.
+type sizes struct {
+	recent [remembered]float32
+	seen   uint64
+	shown  uint64 // as samples
+	peak   unit.Kbps
+	// Requests since the first and since the last that came near the peak, and how many did.
+	sinceFirst, sinceLast, near uint32
+}
+
+// era is after how many smaller requests a peak is forgotten.
+const era = 2048
+
+func (s *sizes) add(rate unit.Kbps) {
+	s.recent[s.seen%remembered] = float32(rate)
+	s.seen++
+	s.sinceFirst++
+	s.sinceLast++
+	switch {
+	case rate > 2*s.peak || s.sinceLast > era:
+		s.peak, s.sinceFirst, s.sinceLast, s.near = rate, uint32(min(s.seen, era)), 0, 1
+	case 2*rate > s.peak:
+		s.peak, s.sinceLast = max(s.peak, rate), 0
+		s.near++
+	}
+	if s.sinceFirst > 2*era {
+		s.sinceFirst, s.near = s.sinceFirst/2, (s.near+1)/2
+	}
+}
+
+func (s *sizes) summary() Sizes {
+	n := int(min(s.seen, remembered))
+	if n == 0 {
+		return Sizes{}
+	}
+	copied := s.recent
+	sorted := copied[:n]
+	slices.Sort(sorted)
+	var sum float64
+	for _, size := range sorted {
+		sum += float64(size)
+	}
+	s.shown++
+	return Sizes{
+		Samples:   uint16(min(s.seen, era)),
+		PeakEvery: uint16(s.sinceFirst / s.near),
+		Mean:      unit.Kbps(sum / float64(n)),
+		Sample:    unit.Kbps(s.recent[s.shown%uint64(n)]),
+		Large:     unit.Kbps(sorted[n-1-n/remembered]),
+		Peak:      s.peak,
+	}
+}
+
+// classes is how many classes of size there are, two to each doubling. The last takes all larger sizes.
+const classes = 64
+
+func classOf(size unit.Kbps) int {
+	doublings := bits.Len64(uint64(size)) - 1
+	if doublings < 1 {
+		return 0
+	}
+	return min(2*doublings+int(size>>(doublings-1)&1), classes-1)
+}
+
+// tally counts samples by class.
+type tally struct {
+	counts [classes]uint16
+	total  uint16
+}
+
+// add halves the counts so far whenever they reach memory.
+func (t *tally) add(class int, memory uint16) {
+	if t.total >= memory {
+		t.total = 0
+		for c := range t.counts {
+			t.counts[c] /= 2
+			t.total += t.counts[c]
+		}
+	}
+	t.counts[class]++
+	t.total++
+}
+
+// census is the samples from all of a link's edges. A quiet edge gives too few of its own, so
+// the census counts as that many more.
+type census struct {
+	tally
+	largest [classes]unit.Kbps
+}
+
+const (
+	censusWeight = remembered
+	censusMemory = 1024
+	edgeMemory   = 2 * remembered
+)
+
+// take counts an edge's sample, both here and in that edge's own tally.
+func (c *census) take(own *tally, size unit.Kbps) {
+	if size == 0 {
+		return
+	}
+	class := classOf(size)
+	if c.counts[class] == 0 || size > c.largest[class] {
+		c.largest[class] = size
+	}
+	c.add(class, censusMemory)
+	own.add(class, edgeMemory)
+}
+
+// step is an amount of slack, on top of the steps below it, and the share of requests that it lets in.
+type step struct{ size, share float64 }
+
+const mostSteps = 12
+
+// steps appends the slack that an edge needs to admit its next request, whatever the size. Each
+// step ends at a size that callers ask for, and lets in fewer for each kbps than the one below.
+// seen is how many requests the edge has had, which its samples cannot outweigh.
+func (c *census) steps(steps []step, own *tally, seen uint16, d *demand) []step {
+	weight := float64(min(own.total, seen))
+	perOwn := weight / (weight + censusWeight) / float64(max(own.total, 1))
+	perCensus := censusWeight / (weight + censusWeight) / float64(max(c.total, 1))
+	peak, below := classOf(kbps(d.peak)), 0.0
+	for class, size := range c.largest {
+		top, share := float64(size), perOwn*float64(own.counts[class])+perCensus*float64(c.counts[class])
+		if class == peak {
+			top, share = max(top, d.peak), max(share, d.peakShare)
+		} else if share == 0 {
+			continue
+		}
+		s := step{top - below, share}
+		for n := len(steps); n > 0 && (n == mostSteps || s.share*steps[n-1].size >= steps[n-1].share*s.size); n-- {
+			s, steps = step{s.size + steps[n-1].size, s.share + steps[n-1].share}, steps[:n-1]
+		}
+		steps, below = append(steps, s), top
+	}
+	return steps
+}
