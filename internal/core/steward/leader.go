@@ -21,7 +21,7 @@ const (
 	// An entry costs a sync on three machines and four packets, however little it holds. So past a
 	// burst, as when demand leaps, entries leave entryGap apart, and operations share them.
 	entryGap   = 5 * time.Millisecond
-	entryBurst = 50
+	entryBurst = 200
 	// Nobody waits for a return to be committed, so it waits this long for company.
 	returnWait = 50 * time.Millisecond
 )
