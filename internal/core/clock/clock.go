@@ -104,9 +104,7 @@ func (c *Clock) Advance(now unit.Instant) {
 	if lead := c.origin.Sub(c.wall); lead > 0 && lead <= creep {
 		c.origin = c.origin.Add(-min(lead, drift)) // being late is safe, so that needs no peer
 	}
-	if !c.leapt {
-		c.lowest = min(c.lowest, c.wall)
-	}
+	c.lowest = min(c.lowest, c.wall)
 	if gained := c.wall.Sub(c.lowest) > jump; gained && c.trusted || c.wall.Sub(c.settled).Abs() > jump {
 		// A leap ahead is either a step or a suspension that the monotonic clock missed. Only peers can tell.
 		// That holds too for a wall clock that was slow, and has leapt to this clock's time or short of it.

@@ -106,6 +106,15 @@ func TestALeapThatIsTakenBackNeedsNoPeer(t *testing.T) {
 	b.expect(t, true)
 }
 
+func TestASuspensionDoesNotPassForALeapTakenBack(t *testing.T) {
+	b := newBench(0)
+	b.run(time.Second, true)
+	b.sleep(0, time.Minute)
+	b.sleep(0, -2*time.Minute)
+	b.sleep(time.Minute, time.Minute)
+	b.expect(t, false)
+}
+
 func TestLeadCoversAClockThatIsAhead(t *testing.T) {
 	for _, ahead := range []time.Duration{0, 150 * time.Millisecond} {
 		b := newBench(ahead)
