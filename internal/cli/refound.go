@@ -12,11 +12,16 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/clock"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/nodedir"
 	"headroom/internal/placement"
 )
+
+// newDiskWait outlasts the clocks' errors. A disk founds a steward only if it is surely the older of
+// the two, and the founders' may have been replaced a moment ago.
+const newDiskWait = 2 * (clock.MaxLead + clock.Accuracy)
 
 func newRefoundCommand() *cobra.Command {
 	var (
@@ -73,6 +78,11 @@ If the old steward is still granting somewhere, links can be overbooked.`, name,
 		return err
 	}
 
+	select {
+	case <-time.After(newDiskWait):
+	case <-a.cmd.Context().Done():
+		return a.cmd.Context().Err()
+	}
 	_, err = a.change(true, func(old *plan.Plan, unreachable []string) (*plan.Plan, error) {
 		if id >= len(old.Stewards) {
 			return nil, fmt.Errorf("the edges that know of steward %s no longer answer", name)
