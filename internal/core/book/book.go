@@ -98,12 +98,16 @@ func (b *Book) Dead() int { return b.graves.count }
 
 // locate returns k's place in the index, and what that holds: nowhere if k is unknown.
 func (b *Book) locate(k Key) (probe, ref) {
+	if last := &b.index.last; last.probe.page != nil && last.key == k {
+		return last.probe, last.ref
+	}
 	for p := b.index.probe(k); ; p.skip() {
 		r := p.match()
 		switch {
 		case r == nowhere,
 			r.dead() && b.graves.at(r.number()).key == k,
 			!r.dead() && b.slots.at(r.number()).key == k:
+			b.index.last = lookUp{k, p, r}
 			return p, r
 		}
 	}
@@ -166,7 +170,7 @@ func (b *Book) End(k Key, until unit.Time) {
 func (b *Book) Drop(k Key) {
 	if p, r := b.locate(k); r != nowhere && !r.dead() {
 		b.vacate(r.number())
-		p.remove()
+		b.index.remove(p)
 	}
 }
 
@@ -182,7 +186,7 @@ func (b *Book) Forget(now unit.Time, most int) (more bool) {
 			for p.match() != deadRef(n) {
 				p.skip()
 			}
-			p.remove()
+			b.index.remove(p)
 		}
 	}
 	return b.graves.due(now)

@@ -49,6 +49,14 @@ type index struct {
 	pages     []page
 	depth     uint8
 	slab      slab[cell]
+	last      lookUp // a change nearly always follows a look at the same key; zero once it is out of date
+}
+
+// lookUp is where a key's probe stopped, and what it found.
+type lookUp struct {
+	key   Key
+	probe probe
+	ref   ref
 }
 
 func newIndex() index {
@@ -82,7 +90,8 @@ func (p *probe) match() ref {
 func (p *probe) skip() { p.at = (p.at + 1) & p.page.mask() }
 
 // remove empties the cell, and moves later ones back so that no probe stops short of them.
-func (p *probe) remove() {
+func (x *index) remove(p probe) {
+	x.last = lookUp{}
 	cells, mask, hole := p.page.cells, p.page.mask(), p.at
 	for i := (hole + 1) & mask; cells[i].ref != nowhere; i = (i + 1) & mask {
 		if (i-cells[i].tag)&mask >= (i-hole)&mask {
@@ -95,6 +104,7 @@ func (p *probe) remove() {
 
 // set fills or overwrites the cell at which p stopped.
 func (x *index) set(p probe, r ref) {
+	x.last = lookUp{}
 	c := &p.page.cells[p.at]
 	if c.ref == nowhere {
 		p.page.used++
