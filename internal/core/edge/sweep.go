@@ -16,7 +16,8 @@ const (
 	slackBytes    = 1 << 20 // a log is never compacted for less gain than this
 
 	// Tombstones get only this part of the room. They last a minute, so the slower they are restated,
-	// the fewer are left to restate.
+	// the fewer are left to restate. So do live entries where they are few beside the tombstones, as at
+	// the top rates: doubling every frame for their sake would hardly shorten the log.
 	tombstoneShare = 4
 )
 
@@ -69,11 +70,17 @@ func (s *sweep) ownFrameAt() unit.Mono {
 // entrySize is how many bytes it takes to restate a live entry.
 func (s *sweep) entrySize() int { return (s.putBytes + 48) / (s.puts + 1) }
 
+// worth is how many bytes it would take to restate what is live, and the tombstones.
+func (e *Edge) worth() (live, dead int) {
+	return e.book.Live()*e.sweep.entrySize() + len(e.routes.byKey)*64, e.book.Dead() * tombstoneSize
+}
+
 // planSweep begins a sweep if one is called for. That can happen only at the start of a frame:
 // records ahead of the base would rest on notes that the trim is going to drop.
 func (e *Edge) planSweep(now unit.Mono) {
 	s := &e.sweep
-	worth := e.book.Live()*s.entrySize() + e.book.Dead()*tombstoneSize + len(e.routes.byKey)*64
+	live, dead := e.worth()
+	worth := live + dead
 	// An unhurried sweep ends with the log at four or five times its worth.
 	hurry := s.wanted || e.shipper.NeedsTrim() || s.logBytes > 6*worth+2*slackBytes
 	s.hurried = s.phase != resting && (s.hurried || hurry)
@@ -98,7 +105,7 @@ func (e *Edge) planSweep(now unit.Mono) {
 func (e *Edge) advanceSweep(now unit.Mono) (done bool) {
 	s, l := &e.sweep, &e.log
 	room := len(l.buf) + frameOverhead
-	if s.phase == sweepingDead {
+	if live, dead := e.worth(); s.phase == sweepingDead || dead > tombstoneShare*live {
 		room /= tombstoneShare
 	}
 	if s.hurried && now >= s.sliceAt {
