@@ -50,7 +50,7 @@ func (f *fields) varint(tag byte) uint64 {
 	if len(*f) == 0 || (*f)[0] != tag {
 		return 0
 	}
-	v, n := binary.Uvarint((*f)[1:])
+	v, n := protowire.ConsumeVarint((*f)[1:])
 	if n > 0 {
 		*f = (*f)[1+n:]
 	}
@@ -59,13 +59,19 @@ func (f *fields) varint(tag byte) uint64 {
 
 // bytes returns nil if it takes nothing.
 func (f *fields) bytes(tag byte) fields {
-	rest := *f
-	size := rest.varint(tag)
-	if len(rest) == len(*f) || size > uint64(len(rest)) {
+	b := *f
+	if len(b) < 2 || b[0] != tag {
 		return nil
 	}
-	*f = rest[size:]
-	return rest[:size]
+	size, n := uint64(b[1]), 1
+	if size >= 0x80 {
+		size, n = binary.Uvarint(b[1:])
+	}
+	if n <= 0 || size > uint64(len(b)-1-n) {
+		return nil
+	}
+	*f = b[1+n+int(size):]
+	return b[1+n:][:size]
 }
 
 // textBlock is how many bytes of ids and names share an allocation.
