@@ -15,6 +15,7 @@ func TestGarbageAllowance(t *testing.T) {
 		"just busy":              {garbageMade{8 * mib, 8 * mib, 8 * mib}, 8 * mib, 16 * mib},
 		"half as busy again":     {garbageMade{12 * mib, 12 * mib, 12 * mib}, 6 * mib, 36 * mib},
 		"the top rate":           {garbageMade{30 * mib, 1 << 40, 30 * mib}, 320 * mib, mostGarbage},
+		"past any real rate":     {garbageMade{1 << 40, 1 << 40, 1 << 40}, 320 * mib, mostGarbage},
 		"a large, quiet table":   {garbageMade{mib, mib, mib}, 200 * mib, 24 * mib},
 		"the top rate has ended": {garbageMade{0, 30 * mib, 30 * mib}, 12 * mib, leastGarbage},
 	} {
