@@ -29,8 +29,8 @@ type rung struct {
 
 // ladder is what slack is worth to one edge.
 type ladder struct {
-	store        [mostSteps + 2*cushions]rung
-	steps, count int // of rungs; the steps come first
+	store [mostSteps + 2*cushions]rung
+	count int
 	walk
 	requests float64 // a second: what a surge multiplies, and a steward without a leader leaves unserved
 }
@@ -72,7 +72,6 @@ func newLadder(d demand, steps []step, limit unit.Kbps) ladder {
 	for _, s := range steps {
 		add(s.size, s.share)
 	}
-	l.steps = l.count
 
 	during := d.requests * d.refill
 	square := d.mean * (d.mean + d.large) / 2
@@ -91,15 +90,15 @@ func newLadder(d demand, steps []step, limit unit.Kbps) ladder {
 	return l
 }
 
-// stock is the slack that is worth holding at a level. A part of a step would let in no more
-// requests, except that smaller ones than any seen so far may use a part of the first.
+// stock is the slack that is worth holding at a level. A part of a rung seldom lets in another
+// request. Only one that more than doubles the slack is dealt in part, for the sizes not yet seen.
 func (l *ladder) stock(at level) unit.Kbps {
 	var sum unit.Kbps
-	for i, r := range l.rungs() {
+	for _, r := range l.rungs() {
 		switch {
 		case r.grade > at.grade:
 			sum += r.size
-		case r.grade == at.grade && (i == 0 || i >= l.steps):
+		case r.grade == at.grade && r.size > sum:
 			sum += unit.Kbps(float64(r.size) * at.part)
 		default:
 			return sum
