@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/workload"
@@ -25,6 +26,7 @@ type floor struct {
 type appetite struct {
 	requests int
 	largest  unit.Kbps
+	sizes    map[unit.Kbps]int
 }
 
 func prepareFloor(c Config) (sharing, error) {
@@ -32,10 +34,10 @@ func prepareFloor(c Config) (sharing, error) {
 	if err != nil {
 		return nil, err
 	}
-	free := make([]unit.Kbps, len(c.Plan.Links))
+	free := capacities(c.Plan)
 	ahead := make([]map[unit.NodeID]unit.Kbps, len(free))
 	for id, l := range c.Plan.Links {
-		free[id], ahead[id] = l.Capacity, map[unit.NodeID]unit.Kbps{}
+		ahead[id] = map[unit.NodeID]unit.Kbps{}
 		of := appetites[id]
 		var dealt unit.Kbps
 		for _, node := range slices.SortedStableFunc(slices.Values(l.Sharers), func(a, b unit.NodeID) int {
@@ -46,12 +48,23 @@ func prepareFloor(c Config) (sharing, error) {
 		}
 	}
 	return func(n *Node) mover {
-		f := &floor{node: n, free: free, promised: map[uint64]bool{}}
+		f := newFloor(n, free)
 		for _, s := range n.shares {
 			f.ahead = append(f.ahead, ahead[s.link][n.self])
 		}
 		return f
 	}, nil
+}
+
+func newFloor(n *Node, free []unit.Kbps) *floor {
+	return &floor{node: n, free: free, promised: map[uint64]bool{}}
+}
+
+func capacities(p *plan.Plan) (all []unit.Kbps) {
+	for _, l := range p.Links {
+		all = append(all, l.Capacity)
+	}
+	return all
 }
 
 // readAppetites returns them by link, then by edge.
@@ -70,18 +83,26 @@ func readAppetites(w *workload.Workload) ([][]appetite, error) {
 		}
 		for _, link := range w.Links(row) {
 			a := &all[link][row.Edge]
+			if a.sizes == nil {
+				a.sizes = map[unit.Kbps]int{}
+			}
+			a.sizes[row.Rate]++
 			a.requests, a.largest = a.requests+1, max(a.largest, row.Rate)
 		}
 	}
 	return all, cmp.Or(rows.Err(), rows.Close())
 }
 
-// decide lets a second try have whatever is free, so that standing reservations get placed.
 func (f *floor) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
-	switch free := f.free[s.link]; {
-	case req.Rate > free:
+	return f.decideWith(f.free[s.link]-f.ahead[s.index], s, req)
+}
+
+// decideWith lets a second try have whatever is free, so that standing reservations get placed.
+func (f *floor) decideWith(slack unit.Kbps, s *share, req policy.Request) (policy.Verdict, time.Duration) {
+	switch {
+	case req.Rate > f.free[s.link]:
 		return policy.NoRoom, 0
-	case req.Rate > free-f.ahead[s.index] && !f.promised[req.ID]:
+	case req.Rate > slack && !f.promised[req.ID]:
 		return policy.Short, time.Microsecond
 	}
 	return policy.Fits, 0

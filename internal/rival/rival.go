@@ -21,7 +21,7 @@ import (
 // Config is what a cluster of rivals is made from.
 type Config struct {
 	Plan     *plan.Plan
-	Workload *workload.Workload // only the instant floor looks ahead in it
+	Workload *workload.Workload // only the instant floor and the seer look ahead in it
 	Commit   time.Duration      // how long a steward takes to commit a grant
 }
 
@@ -40,8 +40,10 @@ var rivals = []struct {
 	{"pairwise", plainly(calm.newPairwise)},
 	{"pairwise-eager", plainly(eager.newPairwise)},
 	{"floor", prepareFloor},
+	{"seer", prepareSeer},
 	{"bands", stewarded(func() gauge { return new(bandGauge) }, func() dealer { return new(bandDealer) })},
 	{"model", stewarded(func() gauge { return new(policy.Gauge) }, func() dealer { return new(policy.Dealer) })},
+	{"unheld", stewarded(func() gauge { return new(unheld) }, func() dealer { return new(policy.Dealer) })},
 }
 
 func plainly(s sharing) func(Config) (sharing, error) {

@@ -36,8 +36,11 @@ func TestRivalsAreSafeAndWorthBeating(t *testing.T) {
 	}
 	for name, theirs := range wrong {
 		most := theirs - 1
-		if name == "token" || name == "floor" {
-			most = theirs * 3 / 2 // with so few edges the three are level, and the seed decides their order
+		switch name {
+		case "seer":
+			most = 2 * theirs // it knows the trace and never waits
+		case "unheld":
+			most = theirs * 3 / 2 // the same policy, at the retries' expense
 		}
 		if name != "model" && wrong["model"] > most {
 			t.Errorf("the shipped policy has fallen behind %s: %v", name, wrong)

@@ -1,0 +1,16 @@
+package rival
+
+import (
+	"time"
+
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+)
+
+// unheld is the shipped gauge, except that it holds nothing for a retry: each hold has ended
+// before it begins. First tries gain the slack that retries lose.
+type unheld struct{ policy.Gauge }
+
+func (u *unheld) Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, _ time.Duration) {
+	u.Gauge.Rejected(now, req, own, worst, -time.Minute)
+}
