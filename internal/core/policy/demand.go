@@ -27,25 +27,27 @@ type pace struct {
 func (p *pace) start(now unit.Mono) { p.last, p.mark = now, now }
 
 func (p *pace) tick(now unit.Mono, refill time.Duration) {
-	// An estimate rests on more events only while they all came within ten refills.
-	if keep := max((remembered-1)/p.count, 10*refill.Seconds()/p.span); keep < 1 {
+	// An estimate rests on more events only while they all came within ten refills. This runs eight
+	// times for a reservation, so it tests before it divides.
+	lag := seconds(refill)
+	if p.count > remembered-1 && p.span > 10*lag {
+		keep := max((remembered-1)/p.count, 10*lag/p.span)
 		p.count, p.span = keep*p.count, keep*p.span
 	}
 	p.count++
-	p.span += now.Sub(p.last).Seconds()
+	p.span += seconds(now.Sub(p.last))
 	p.last = now
-	if p.sinceMark++; p.sinceMark < stretch {
-		return
-	}
-	took, expected := now.Sub(p.mark).Seconds(), float64(p.sinceMark)*p.span/p.count
-	if expected <= refill.Seconds() {
+	if p.sinceMark++; p.sinceMark < stretch || float64(p.sinceMark)*p.span <= lag*p.count {
 		return // a clump within one refill is no surprise, so the stretch goes on
 	}
+	took, expected := seconds(now.Sub(p.mark)), float64(p.sinceMark)*p.span/p.count
 	if took*surprise < expected {
 		p.count, p.span = float64(p.sinceMark), took
 	}
 	p.mark, p.sinceMark = now, 0
 }
+
+func seconds(d time.Duration) float64 { return float64(d) * 1e-9 }
 
 // perSecond is never zero: what has not happened yet is merely ever less likely. Nothing
 // quicker than a refill matters, so a clump of events counts as spread over one. But a slow refill
