@@ -13,8 +13,8 @@ const (
 	minSegment = 64 << 10
 	maxSegment = 4 << 20
 
-	fillPause        = time.Millisecond
-	longestFillPause = 16 * time.Millisecond
+	fillPause        = 250 * time.Microsecond
+	longestFillPause = 4 * time.Millisecond
 )
 
 // pool holds a log's spare segments. The writer takes and gives them without touching the disk;

@@ -13,8 +13,11 @@ const (
 	segmentSuffix    = ".seg"
 	unfinishedSuffix = ".new"
 
-	// fillStep is how many zeros go to the disk at a time. Other files' syncs queue behind them.
-	fillStep = 128 << 10
+	// fillStep is how many zeros are written at a time. Each takes new pages of the cache, and where a virtual
+	// machine's host has yet to supply them, 128 KiB can hold the core for 3 ms.
+	fillStep = 32 << 10
+	// fillBatch is how many go to the disk at a time. Other files' syncs queue behind them.
+	fillBatch = 4 * fillStep
 )
 
 var zeros [fillStep]byte
@@ -75,8 +78,10 @@ func (s *segment) fill(rest func()) error {
 		return err
 	}
 	for at := 0; at < s.size; at += fillStep {
-		if at > 0 {
+		if at > 0 && at%fillBatch == 0 {
 			s.file.WriteOut()
+		}
+		if at > 0 {
 			rest()
 		}
 		from := max(at, segmentOverhead)
