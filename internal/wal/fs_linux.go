@@ -4,8 +4,6 @@ import (
 	"os"
 	"syscall"
 	_ "unsafe" // for go:linkname
-
-	"golang.org/x/sys/unix"
 )
 
 // Sync leaves out the file's times, which would cost a second write to the disk.
@@ -15,9 +13,6 @@ func (f osFile) Sync() error {
 	}
 	return nil
 }
-
-// WriteOut neither waits nor flushes the disk's cache. The next Sync reports whether the writes failed.
-func (f osFile) WriteOut() { _ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) }
 
 // fdatasync tells the scheduler that it will block. An ordinary system call keeps its processor
 // until a monitor thread notices, which under load takes longer than the sync. On one core
