@@ -52,7 +52,7 @@ func (t *Transport) accept(l net.Listener) {
 			t.complain("cannot accept peers", "error", err)
 			continue
 		}
-		t.writes.Wait()
+		t.arrivals.Wait()
 		go func() {
 			defer func() { <-slots }()
 			if err := t.welcome(raw, config); err != nil {
@@ -78,7 +78,7 @@ func (t *Transport) queueCaller(hello *tls.ClientHelloInfo) (*tls.Config, error)
 }
 
 func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
-	c, err := t.handshake(raw, tls.Server, config, t.writes)
+	c, err := t.handshake(raw, tls.Server, config, nil)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
 // pacedConn waits for a turn before each step of a handshake.
 type pacedConn struct {
 	*socket.Conn
-	turns *socket.Turns // nil once the handshake is done
+	turns *socket.Turns // nil before a caller is queued, and once the handshake is done
 }
 
 func (c *pacedConn) Read(b []byte) (int, error) {
@@ -192,6 +192,8 @@ func (l *link) awaitTurn(r rank) {
 	case l.raft.Load():
 	case l.t.isNeighbour(l.peer):
 		l.t.lobby.wait(rankNeighbour)
+	case l.own.Load():
+		l.t.lobby.wait(rankOwn)
 	default:
 		l.t.lobby.wait(r)
 	}

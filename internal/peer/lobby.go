@@ -12,6 +12,7 @@ type rank int
 
 const (
 	rankNeighbour rank = iota // any step with a node whose word this one, or that one, needs in order to admit at all
+	rankOwn                   // any step with a node that this one's edge waits for
 	rankCaller                // a handshake that another node has begun; dialling meanwhile might only make a twin
 	rankGreeting              // a handshake on a connection that this node has made
 	rankDial

@@ -26,7 +26,8 @@ const (
 	sweepEvery = time.Minute
 
 	// trafficAtOnce reads or writes take about as long as one step of a handshake: 200 µs.
-	trafficAtOnce = 8
+	trafficAtOnce  = 8
+	arrivalsAtOnce = 2
 )
 
 // Config is what a Transport needs.
@@ -65,11 +66,11 @@ type Transport struct {
 
 	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
 	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
-	writes, handshakes *socket.Turns
-	lobby              lobby
-	reads              *socket.Watcher
+	writes, handshakes, arrivals *socket.Turns
+	lobby                        lobby
+	reads                        *socket.Watcher
 
-	plan    atomic.Pointer[plan.Plan]
+	plan    atomic.Pointer[routes]
 	blocked atomic.Pointer[map[unit.NodeID]bool]
 	counts  [classes]counters
 	calls   calls
@@ -90,12 +91,15 @@ func New(c Config) (*Transport, error) {
 	if t.handshakes, err = socket.NewTurns(1); err != nil {
 		return nil, errors.Join(err, t.writes.Close())
 	}
-	if t.reads, err = socket.NewWatcher(trafficAtOnce); err != nil {
+	if t.arrivals, err = socket.NewTurns(arrivalsAtOnce); err != nil {
 		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close())
+	}
+	if t.reads, err = socket.NewWatcher(trafficAtOnce); err != nil {
+		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close(), t.arrivals.Close())
 	}
 	t.lobby.handshakes = t.handshakes
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.plan.Store(c.Plan)
+	t.plan.Store(newRoutes(c.Plan))
 	t.Block(nil)
 	return t, nil
 }
@@ -115,7 +119,7 @@ func (t *Transport) Close() {
 	for _, l := range t.allLinks() {
 		l.disconnect()
 	}
-	_ = errors.Join(t.writes.Close(), t.handshakes.Close(), t.reads.Close())
+	_ = errors.Join(t.writes.Close(), t.handshakes.Close(), t.arrivals.Close(), t.reads.Close())
 }
 
 // Send queues a message for another node, or drops it if too much is queued already.
@@ -126,8 +130,8 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 		count.dropped.Add(1)
 		return
 	}
-	body := encode(m)
-	if !t.link(to).send(parcel{class, body}) {
+	body, l := encode(m), t.link(to)
+	if l.detour(m); !l.send(parcel{class, body}) {
 		count.dropped.Add(1)
 		return
 	}
@@ -137,7 +141,7 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 
 // SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires.
 func (t *Transport) SetPlan(p *plan.Plan) {
-	t.plan.Store(p)
+	t.plan.Store(newRoutes(p))
 	for _, l := range t.allLinks() {
 		if t.isRetired(l.peer) {
 			l.disconnect()

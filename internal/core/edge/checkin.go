@@ -24,6 +24,8 @@ type contact struct {
 	deaf       bool // one redirect is followed for each message sent, or two nodes could keep it going
 
 	standing *wire.Standing // still to be answered with a check-in
+	heard    *wire.Standing // the last
+	heardAt  unit.Mono
 	hellos   int
 	helloAt  unit.Mono
 }
@@ -33,6 +35,13 @@ func (c *contact) follow(leader unit.NodeID, term unit.Term) (elected bool) {
 	elected = term > c.term
 	c.leader, c.term, c.deaf = leader, term, false
 	return elected
+}
+
+// repeats reports whether a standing only says again what was heard a moment ago. At a start, a leader
+// answers several greetings and sends a hail too, and has no time for a check-in after each.
+func (c *contact) repeats(now unit.Mono, m *wire.Standing) bool {
+	old := c.heard
+	return old != nil && now.Sub(c.heardAt) < firstHello && old.Term == m.Term && old.Epoch == m.Epoch && old.Mark == m.Mark && old.Open == m.Open
 }
 
 // nextContact picks whom to try after some tries that went unanswered: by turns the last known
@@ -45,6 +54,9 @@ func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
 	a.deaf = false
 	if tries%2 == 0 {
 		return a.leader
+	}
+	if tries == 1 {
+		return e.plan.Stewards[a.group.Steward].Usher(e.self, a.leader)
 	}
 	others := slices.Concat(a.voters, e.plan.Nodes[e.self].Peers)
 	a.turn = (a.turn + 1) % len(others)
@@ -84,6 +96,11 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if m.Term < a.term || m.Epoch < a.epoch {
 		return
 	}
+	now := e.clock.Mono()
+	if a.repeats(now, m) {
+		return
+	}
+	a.heard, a.heardAt = m, now
 	a.follow(from, m.Term)
 	if len(m.Voters) > 0 {
 		a.voters = m.Voters
