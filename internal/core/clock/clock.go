@@ -227,16 +227,17 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	if p.Trusted {
 		c.told = max(c.told, s.origin)
 	}
+	timed := p.Nonce == c.nonce && p.Sent >= 0 && p.Sent <= c.mono
 	switch {
-	case p.Nonce == c.nonce && p.Sent >= 0 && p.Sent <= c.mono:
+	case timed:
 		s.margin = c.mono.Sub(p.Sent) / 2
 		s.origin = s.origin.Add(s.margin)
 	case !was || s.origin.Sub(c.origin) <= Tolerance:
 		return // the reply to an earlier question may be of any age, so it can show only that this clock is behind
 	}
 	switch old := c.samples[i]; {
-	case !was || !s.disputes(c.origin):
-	case c.repeats(s, old):
+	case !s.disputes(c.origin), !was && !s.disputes(c.wall):
+	case c.repeats(s, old, timed):
 		s.least = old.least
 	default:
 		c.forgetSupport()
@@ -262,10 +263,12 @@ func (c *Clock) forgiveGain(sent unit.Mono) {
 }
 
 // repeats reports whether a peer only says again what it has already held against this clock.
-// If it has gained on this clock since, by more than drift can explain, this node may have been frozen.
-func (c *Clock) repeats(s, old sample) bool {
+// If it has gained on this clock since, this node may have been frozen. If it has surely lost, its own
+// clock has been set, which could hide a freeze.
+func (c *Clock) repeats(s, old sample, timed bool) bool {
 	gained := s.least.Sub(old.least) > sampleDrift
-	return c.fresh(old) && old.disputes(c.origin) && !old.disputes(s.origin) && !gained
+	lost := timed && old.least.Sub(s.origin) > s.margin+sampleDrift
+	return c.fresh(old) && old.disputes(c.origin) && !old.disputes(s.origin) && !gained && !lost
 }
 
 // forgetSupport asks again those who agreed: if this node was frozen since, their word is wrong too.

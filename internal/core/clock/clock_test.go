@@ -314,6 +314,25 @@ func TestAWallClockThatRunsSlowDoesNotDragTheTime(t *testing.T) {
 	b.expect(t, true)
 }
 
+func TestAReplyThatADisputeHasOvertakenConfirmsNothing(t *testing.T) {
+	b := newBench(0)
+	slow := &wire.Pong{Nonce: b.nonce, Time: b.truth, Trusted: true}
+	b.sleep(time.Second, 0)
+	b.answer(1, 0)
+	b.Hear(2, slow)
+	b.expect(t, false)
+}
+
+func TestAPeersMendedClockDoesNotHideAFreeze(t *testing.T) {
+	b := newBench(0)
+	b.answer(1, time.Second)
+	b.answer(2, 0)
+	b.expect(t, true)
+	b.sleep(900*time.Millisecond, 0)
+	b.answer(1, 0)
+	b.expect(t, false)
+}
+
 func TestLagCoversAClockThatIsBehind(t *testing.T) {
 	b := newBench(-150 * time.Millisecond)
 	b.run(time.Second, true)
