@@ -217,7 +217,8 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return name
 	}
 	reusable := op.Call == history.Reserve && op.Done > s[0].Sent+staysDead
-	restored := k.kept != nil && j.between(k.kept, op, fences)
+	// A call that was sent before the kill may have been answered before it too, however late that was read.
+	restored := k.kept != nil && j.between(k.kept, op, func(f history.Fault) bool { return fences(f) && (op.Got.Unconfirmed || op.Sent > f.Began) })
 	least, most := j.expiryAsked(s, op)
 	switch {
 	case op.Got.ID != op.ID || !k.asked && op.Call != history.Reserve:

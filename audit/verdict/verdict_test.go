@@ -187,6 +187,14 @@ var cases = []example{
 		s.show(4, history.Get, "a1", 60, 6).Got.Unconfirmed = true
 	}},
 	{"restored and vouched for", WrongAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
+	{"vouched for before the wipe, and read late", right, func(s *script) {
+		s.fault(history.DiskLoss, "wipe", 2, 3)
+		s.show(2.009, history.Get, "a1", 60, 6).Done = at(3.1)
+	}},
+	{"vouched for in a call sent just after the kill", WrongAnswer, func(s *script) {
+		s.fault(history.DiskLoss, "wipe", 2, 3)
+		s.show(2.011, history.Get, "a1", 60, 6).Done = at(3.1)
+	}},
 	{"restored and extended", WrongAnswer, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 2, 3)
 		s.show(4, history.Extend, "a1", 60, 8).Got.Unconfirmed = true
