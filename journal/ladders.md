@@ -127,3 +127,5 @@ The target for messages can be had for two thirds more false rejects. Those matt
 
 Nor is there much left to tune. A longer memory for the pace, no fading, other worths for the second rung and no share for the pool each moved three fresh traces
 by 5% or less in all. A refill of 0.5 ms took one from 414 to 341. The target of 0.1% is under half of what the instant floor has there.
+
+The shape of the ladder did have more to give: see [whole sizes](whole-sizes.md), which also changed the price of a message and the cushions.

@@ -27,3 +27,6 @@ rejects to the stewards' 26 and the floor's 25. It never rests, so it fails the 
 
 `bands` is the starting policy restated in the present messages. Its meter remembers for 2 s, not 1, and it is somewhat worse on uninett2010 than
 the baseline commit was on real processes, where a refill is quicker.
+
+The seer was added to learn how much of a miss on thin links is ours. It is the instant floor with better dealing: every step from one request size to the next, best first. It has 66 false rejects on
+uninett2010, where the floor has 107. A separate script, on the ideal broker's fills, gave 65. It is not a proven bound either: it deals each link alone, and gives all of a link's edges the same sizes.
