@@ -19,11 +19,11 @@ import (
 	"headroom/internal/socket"
 )
 
-// Each of these is less than a millisecond of work, after which the others get a turn.
+// Each of these is about a millisecond of work, or less, after which the others get a turn.
 const (
 	slice         = 8 << 10   // bytes of one connection
 	maxRefund     = 2 * slice // more, if they are only being refused
-	callsInTurn   = 16
+	callsInTurn   = 32
 	acceptsInTurn = 4
 )
 
