@@ -73,7 +73,7 @@ func (t *Transport) Call(ctx context.Context, to unit.NodeID, request []byte) ([
 }
 
 func callParcel(k kind, number uint64, data []byte) parcel {
-	return parcel{classCall, append(binary.BigEndian.AppendUint64([]byte{byte(k)}, number), data...)}
+	return parcel{class: classCall, body: append(binary.BigEndian.AppendUint64([]byte{byte(k)}, number), data...)}
 }
 
 func (l *link) receiveCall(body []byte) error {

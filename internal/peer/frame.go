@@ -53,8 +53,9 @@ const (
 )
 
 type parcel struct {
-	class class
-	body  []byte
+	class  class
+	body   []byte
+	copied bool // a copy has gone by a detour
 }
 
 // outbox is what waits to go to one node.
@@ -66,12 +67,15 @@ type outbox struct {
 	inBulk    [classes]int
 	bulkBytes int
 	offset    int // how much of bulk[0] has been taken
+
+	sole bool // it has been given something that went no other way, since it was last empty
 }
 
 func (o *outbox) empty() bool { return len(o.express) == 0 && len(o.bulk) == 0 }
 
 // put reports whether there was room.
 func (o *outbox) put(p parcel) bool {
+	o.sole = o.sole && !o.empty() || !p.copied
 	if len(p.body) <= pieceBytes && o.inBulk[p.class] == 0 {
 		if len(o.express) >= expressLimit {
 			return false

@@ -39,7 +39,7 @@ func TestBodiesOfOneClassArriveWholeAndInOrder(t *testing.T) {
 	var sent, got [classes][][]byte
 	for range 500 {
 		sizes := []int{1, 100, pieceBytes - 1, pieceBytes, pieceBytes + 1, 2 * pieceBytes, 100_000}
-		p := parcel{class(random.IntN(int(classes))), make([]byte, sizes[random.IntN(len(sizes))])}
+		p := parcel{class: class(random.IntN(int(classes))), body: make([]byte, sizes[random.IntN(len(sizes))])}
 		_, _ = source.Read(p.body)
 		p.body[0] = byte(p.class)
 		if out.put(p) {
@@ -62,9 +62,9 @@ func TestBodiesOfOneClassArriveWholeAndInOrder(t *testing.T) {
 
 func TestSmallBodyPassesLargeOne(t *testing.T) {
 	var out outbox
-	out.put(parcel{0, make([]byte, 1<<20)})
+	out.put(parcel{class: 0, body: make([]byte, 1<<20)})
 	stream := out.take(nil)
-	out.put(parcel{1, []byte("refill")})
+	out.put(parcel{class: 1, body: []byte("refill")})
 	stream = out.take(stream)
 	if all, _ := bodies(stream); len(all) != 1 || string(all[0]) != "refill" || len(stream) > 3*pieceBytes {
 		t.Errorf("after %d bytes, %d bodies had arrived", len(stream), len(all))
@@ -73,9 +73,9 @@ func TestSmallBodyPassesLargeOne(t *testing.T) {
 
 func TestAbandonedBodyDoesNotSpoilTheNext(t *testing.T) {
 	var before, after outbox
-	before.put(parcel{0, bytes.Repeat([]byte("a"), 3*pieceBytes)})
+	before.put(parcel{class: 0, body: bytes.Repeat([]byte("a"), 3*pieceBytes)})
 	want := bytes.Repeat([]byte("b"), 2*pieceBytes)
-	after.put(parcel{0, want})
+	after.put(parcel{class: 0, body: want})
 	if all, _ := bodies(drain(&after, before.take(nil))); len(all) != 1 || !bytes.Equal(all[0], want) {
 		t.Errorf("got %d bodies, not just the second", len(all))
 	}
@@ -83,13 +83,13 @@ func TestAbandonedBodyDoesNotSpoilTheNext(t *testing.T) {
 
 func TestOutboxIsBounded(t *testing.T) {
 	var out outbox
-	if out.put(parcel{0, make([]byte, maxBody+1)}) {
+	if out.put(parcel{class: 0, body: make([]byte, maxBody+1)}) {
 		t.Error("took a body over the limit")
 	}
 	held := 0
 	for i, size := range []int{1000, 100_000} {
 		for range 10_000 {
-			if out.put(parcel{class(i), make([]byte, size)}) {
+			if out.put(parcel{class: class(i), body: make([]byte, size)}) {
 				held += size
 			}
 		}
@@ -116,7 +116,7 @@ func TestAnInboxGoesOnWhereItRanDry(t *testing.T) {
 	want := [][]byte{[]byte("small"), bytes.Repeat([]byte("large"), pieceBytes/2)}
 	var out outbox
 	for _, body := range want {
-		out.put(parcel{0, bytes.Clone(body)})
+		out.put(parcel{class: 0, body: bytes.Clone(body)})
 	}
 	var got [][]byte
 	for in := newInbox(&stutter{Reader: bytes.NewReader(drain(&out, nil))}); len(got) < len(want); {
@@ -135,7 +135,7 @@ func TestAnInboxGoesOnWhereItRanDry(t *testing.T) {
 
 func FuzzInbox(f *testing.F) {
 	var out outbox
-	out.put(parcel{0, []byte("small")})
+	out.put(parcel{class: 0, body: []byte("small")})
 	f.Add(drain(&out, nil))
 	f.Add(appendFrame(appendFrame(nil, shapeFirstPiece, []byte("a")), shapeLastPiece, []byte("b")))
 	f.Add(appendFrame(nil, shapeLastPiece, []byte("b")))

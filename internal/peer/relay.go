@@ -51,23 +51,26 @@ func (r *routes) relayOf(m wire.AccountMessage, from, to unit.NodeID) (unit.Node
 	return relay, relay != from && relay != to && from != to
 }
 
-// detour sends a copy of a message through its relay, if that may be quicker.
-func (l *link) detour(m wire.Message) {
+// detour sends a copy of a message through its relay if that may be quicker, and reports whether it did.
+func (l *link) detour(m wire.Message) bool {
 	t := l.t
 	about, ok := m.(wire.AccountMessage)
 	if !ok || l.connections() > 0 || l.raft.Load() || t.isNeighbour(l.peer) {
-		return
+		return false
 	}
-	_, own := about.Account()
-	if own {
+	_, fromEdge := about.Account()
+	if fromEdge {
 		l.own.Store(true)
 	}
-	if relay, ok := t.plan.Load().relayOf(about, t.identity.Node(), l.peer); ok {
-		if own {
-			t.link(relay).own.Store(true)
-		}
-		t.Send(relay, &wire.Relayed{Onward: true, Far: l.peer, Body: wire.Append(nil, m)})
+	relay, ok := t.plan.Load().relayOf(about, t.identity.Node(), l.peer)
+	if !ok {
+		return false
 	}
+	if fromEdge {
+		t.link(relay).own.Store(true)
+	}
+	t.Send(relay, &wire.Relayed{Onward: true, Far: l.peer, Body: wire.Append(nil, m)})
+	return true
 }
 
 // receiveRelayed passes a message on, or delivers it.
@@ -93,11 +96,12 @@ func (l *link) receiveRelayed(r *wire.Relayed) {
 	}
 }
 
-// dropCopies forgets what waits for a connection, now that the detour is seen to work. The dial goes on.
+// dropCopies forgets what waits for a connection if it has all gone by a detour, which is now seen
+// to work. The dial goes on.
 func (l *link) dropCopies() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.conns) == 0 && len(l.out.bulk) == 0 && l.out.inExpress[classCall] == 0 {
+	if len(l.conns) == 0 && !l.out.sole {
 		l.out = outbox{}
 	}
 }

@@ -85,3 +85,21 @@ func TestOnlyTheUsherIsBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatWentByADetourIsDropped(t *testing.T) {
+	for _, also := range []wire.Message{nil, &wire.Ping{}} {
+		c := wideCluster(t, wideSteward+1)
+		edge := c.nodes[theEdge]
+		if edge.Send(theLeader, &wire.Hello{}); also != nil {
+			edge.Send(theLeader, also)
+		}
+		c.nodes[theLeader].Send(theEdge, &wire.Standing{})
+		<-edge.arrivals
+		l := edge.link(theLeader)
+		l.mu.Lock()
+		if dropped := l.out.empty(); dropped != (also == nil) {
+			t.Errorf("with %T behind the greeting, dropped = %v", also, dropped)
+		}
+		l.mu.Unlock()
+	}
+}

@@ -27,7 +27,7 @@ const (
 
 	// trafficAtOnce reads or writes take about as long as one step of a handshake: 200 µs.
 	trafficAtOnce  = 8
-	arrivalsAtOnce = 2
+	arrivalsAtOnce = 2 // likewise, to accept a connection and read its first message
 )
 
 // Config is what a Transport needs.
@@ -131,7 +131,7 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 		return
 	}
 	body, l := encode(m), t.link(to)
-	if l.detour(m); !l.send(parcel{class, body}) {
+	if !l.send(parcel{class: class, body: body, copied: l.detour(m)}) {
 		count.dropped.Add(1)
 		return
 	}
@@ -141,6 +141,9 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 
 // SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires.
 func (t *Transport) SetPlan(p *plan.Plan) {
+	if p == t.plan.Load().Plan {
+		return
+	}
 	t.plan.Store(newRoutes(p))
 	for _, l := range t.allLinks() {
 		if t.isRetired(l.peer) {
