@@ -59,6 +59,8 @@ var bugs = []bug{
 		"edge/request.go", "case state == book.Dead, e.lapsed(k):", "case !BUG && state == book.Dead, e.lapsed(k):"},
 	{"the wall clock is believed", check.Shortened,
 		"clock/clock.go", "func (c *Clock) tick() {", "func (c *Clock) tick() {\nif BUG { c.origin, c.trusted = c.wall, true };"},
+	{"a slow wall clock hides a freeze", check.Shortened,
+		"clock/clock.go", "c.lowest = min(c.lowest, c.wall)", "if c.lowest = min(c.lowest, c.wall); BUG { c.lowest = c.wall }"},
 	{"a ttl is cut to fit", check.Shortened,
 		"edge/request.go", "Expires: e.clock.Now().Add(r.TTL), Terms: terms}", "Expires: e.clock.Now().Add(r.TTL), Terms: terms}\nif BUG { entry.Expires = min(entry.Expires, e.clock.Now().Add(e.plan.Lease)) }"},
 	{"expiry frees nothing", check.Leaked,
