@@ -34,6 +34,29 @@ leave one. Copies and wipes never depend on this rule: file identity and emptine
   edge saying "not found" for live ids after its witnesses had lost their memory too. Any empty disk that `init` did not
   make is now lost.
 
+## Lives need an order
+
+A wiped edge that had admitted and restarted could hear from a late backup of a life that it had never known. It took that for a rollback, and
+fenced itself again. Fresh seeds showed it about once in 100,000, and the guarantees stated it as a limit.
+
+Two histories look alike to the disk and its witnesses. In one, the unknown life X came before this one. In the other, X came after, and the disk was then rolled back in place over it.
+The first must not fence and the second must. No message links X to this life in either, so only time can tell them apart. `rig/lives_test.go` plays both.
+
+| Option | Verdict |
+| --- | --- |
+| Take any unknown life for an earlier one, once a disk has been lost | Misses the rollback. That trades a refused Extend for a stale answer. |
+| Fetch the copy and compare birth times | Does nothing for a steward, which keeps only a mark. And lives within the clocks' error of each other stay unordered. |
+| Put the date in the life's id | The same gap, but no change to any message or format. |
+| The same, after a fixed 500 ms | Exact, but a test wants a wiped edge ready within 500 ms. |
+| **The same, after the measured error** (chosen) | Exact, and about 130 ms on a sound network. |
+
+The id is the earliest that the time may be, taken once that is sure to be after the run began. So it is a true instant of that life, and lives do not overlap.
+Until then the life has a name that no witness hears. Dated ids are even, and the random ones of `init`'s folders and earlier releases were always odd, so those count as older.
+The options were weighed by argument, and only the last was built.
+
+A disk's birth time had the mirror problem. It was the clock's reading, so a slow clock made a new disk seem older than a steward that the last disk had founded, and it founded that again. This too was a stated
+assumption. It is now the *latest* that a sound clock may read, which leaves only the operator's clock to assume. An end-to-end test then refounded 200 ms after a wipe, and the new disk declined to found, so `refound` now waits 600 ms.
+
 ## Reads wait for a backup too
 
 The starting design lets a restarted edge serve reads from its disk at once, marked as unconfirmed, and we built that. The

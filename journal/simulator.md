@@ -68,9 +68,11 @@ the rest is mostly refusals of bad input.
 | 18 | A node with both clocks stopped went on granting short ttls after a peer had answered it. | See [time](time.md#a-frozen-node-that-did-not-believe-its-peer). The checker had excused it. |
 | 19 | A steward was founded twice in one generation, a third time. | A sole node with a clock 50 ms slow was wiped 34 ms after `init`, so its new disk seemed older than the steward. The first stewards now have no date, and only `init`'s disks found them. Later ones still have one, which is now a stated assumption. |
 | 20 | Two nodes with right wall clocks were 0.2 and 0.3 s behind, and trusted, again. | See [time](time.md#short-suspensions-that-added-up). |
-| 21 | As 14, but the backup spoke only after a further restart. **Not fixed.** | The edge had never heard of that life, and lives have no order, so it could not tell this from a rollback. Nothing was lost, but an `Extend` was refused. The guarantees state it, and the checker still fails it. |
+| 21 | As 14, but the backup spoke only after a further restart. | The edge had never heard of that life, and lives had no order, so it could not tell this from a rollback. Nothing was lost, but an `Extend` was refused. It stood for one release; now [lives are dated](lost-disks.md#lives-need-an-order). |
 | 22 | A node that woke from a freeze acknowledged an `Extend` whose ttl it could not give. | It knew that it was behind, but went by the first reply that it had read and not the latest. |
 | 23 | An id was admitted again 1.7 s after it expired, and after a wipe read as unknown. | It had expired as a restored reservation, and such tombstones stopped counting when the operator ended the fence. |
+| 24 | As 19, after a refounding. | The assumption that 19 left. The focused mix broke it twice in 30,000 seeds, so [a disk's date](lost-disks.md#lives-need-an-order) now allows for its clock's error. |
+| 25 | Frozen nodes granted short ttls, in ten ways. | See [time](time.md#what-is-really-undetectable). The checker had excused the commonest, and the faults seldom reached the rest. |
 
 ## Counter-examples to the design
 
@@ -91,6 +93,8 @@ the rest is mostly refusals of bad input.
 - **Retiring a member that was only just removed.** The leader of two removed the other and crashed before it had saved
   the commit. It needed that member's vote once more, and the harness had retired it. The real command asks a living leader,
   which leaves only the time of one sync for this; the harness now does the same.
+- **A rollback to old members.** Of three, one lagged and one was removed, and later lost its tombstone. The leader was rolled back to before the change, and it and the laggard
+  elected each other. To them it was one lost disk of three, which must not stop a group. The spoilt must be a minority of the members that the old disk knows, too, and the harness now keeps to that.
 - **A forked plan.** A change that added a link was committed as the Arbiter was lost, and the operator refounded it from
   the plan before. Two nodes had the change, and refused the new plan for ever. Not fixed: the operator must refound
   from the newest plan, and that must survive somewhere.
@@ -119,6 +123,19 @@ turned up about once in 50,000 seeds, so more seeds would probably find more.
 Fresh seeds of the ordinary mix found bugs 20, 22, 23 and the second half of 18. The first half, and 19 and 21, came from builds with a narrower mix: one with mostly freezes, and one with the tiny limits and only crashes, lost
 disks, cuts and plan changes, every 100 to 400 ms. Two faults of the reclaim stopwatch were found [outside](audit.md#closing-gaps). The checker had no rule for either, since a slow stopwatch only costs
 time and the wall clock covers for a fast one. It now has one for the fast: the old bug, planted, fails 8 seeds of 300.
+
+## Finding them sooner
+
+A seed takes about 90 ms. Checking is a quarter of that and the rest is the nodes' own code, with a flat profile, so we aimed the faults and left the speed. Half of the seeds now keep to one family (lost disks, clocks or members), strike
+several times as often and run half as long. Two plots were added, for lives that backups miss and for freezes under a wrong clock. On the core of 791aa89:
+
+| | The old mix | The new mix and excuse |
+| --- | --- | --- |
+| Seeds | 20,000 | 8,000 |
+| Bug 21 | 0 | 3 |
+| Bug 25 | 0 | 62 |
+
+The three were named by their violation and message, and not traced. A seed does not survive a change to the code, so each bug is pinned by a script or a unit test, not by its seed.
 
 ## Wrong guesses
 

@@ -79,7 +79,35 @@ then saw its peers agree with its own time and kept it, and one granted a ttl 31
 Sending both times would be exact, but changes the peer protocol. The price of this way: a clock stepped ahead by 200 to 400 ms can make a node that has no other peer in reach `CLOCK_SUSPECT` until it is mended.
 
 With small steps made the commonest fault, 2 of 4,000 seeds fail, before and after, with ttls 251 and 264 ms short. In both a wall clock was set back as its machine was suspended, which hides the suspension just as two stopped
-clocks do. The checker's excuse does not reach that case, and we did not widen it.
+clocks do. The checker's excuse did not reach that case, and we did not widen it. The next section is what came of it.
+
+## What is really undetectable
+
+The daemon's clock is `CLOCK_BOOTTIME`, so a machine that sleeps is no problem. The simulator's suspension is a hypervisor that stops that clock too. If the wall clock is then
+set back by as much, every reading on the machine equals that of a machine that was never stopped. A decision may use only local state, so no system can tell. That is all that is undetectable.
+
+We expected a corner of that, to be excused. So we rewrote the excuse as just that sentence (`chaos/blind.go`), and 4,000 seeds of clock faults passed. With **no** excuse at all, only 5 of 500 failed:
+frozen nodes hardly ever admitted anything, so the pass meant little. A plot that freezes a node under a wrong clock, and then asks it for 1 kbps, failed 47 of 2,000. The old excuse had
+covered any freeze while the wall clock was slow. Each row adds to the one before, on a mix of clock faults alone:
+
+| Change | Failed |
+| --- | --- |
+| The plot and the exact excuse | 47 of 2,000 |
+| A slow wall clock that leaps ahead counts as a possible freeze. So does a disputing peer that has gained since its last answer. | 5 of 3,000 |
+| The checker takes an answer's true age. It had gone by the time stated, so a peer 50 ms fast made it seem younger. | 4 of 10,000 |
+| A dispute that is kept across a possible freeze cannot confirm the wall clock. | 3 of 12,000 |
+| Only a reply that agrees makes a node trusted. A peer's gain is judged without the round trip's margin. An Extend by ttl is refused while the time is unknown. | 1 of 16,000 |
+| Steps back of under 10 ms are followed at 500 ppm, not at once. A reply vouches only for what the wall clock had gained before its ping. | 1 of 25,000 |
+| A step back counts also while a leap ahead is in doubt, so that a freeze cannot pass for its taking back. | 2 of 30,000 |
+| A new dispute withdraws the pings in flight of a node that is not yet trusted, too. A peer whose clock was set back is not repeating itself. | 0 of 30,000 |
+
+Most have one cause: what a peer said before a freeze was still counted after it. The step of under 10 ms was the worst in practice. A wall clock that a time daemon slewed backward
+would have dragged a cut-off edge's time with it, without limit.
+
+The price: putting a slow clock right now costs a round trip, or lasts until the heal on an edge that is cut off, as a step ahead always did. The daemon must also read the wall clock second, or a stop
+between its two readings would end in such a leap. Our first edit to read Go's clock once a turn had them the other way round.
+
+We did not build counting each ttl from the latest time that any peer has stated. It would shrink the 250 ms, but not the undetectable part, and every ttl would grow by the fastest peer's error.
 
 ## Wrong guess
 
