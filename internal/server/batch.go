@@ -52,6 +52,7 @@ var boardings = sync.Pool{New: func() any { return new(boarding) }}
 func (a *admission) board(excess bool) *boarding {
 	b := boardings.Get().(*boarding)
 	b.convoy, b.skipped = a.newConvoy(excess), 0
+	b.direct.texts = &b.convoy.texts
 	return b
 }
 

@@ -18,6 +18,7 @@ type convoy struct {
 	batches []batchAnswer
 	slots   []int32 // each submitted request's index in ops
 	results []byte
+	texts   texts
 }
 
 // operation says where its result lies in the convoy's.
@@ -92,6 +93,6 @@ func (c *convoy) replyToCaller() {
 
 func (c *convoy) recycle() {
 	c.ops, c.batches, c.slots, c.results = c.ops[:0], c.batches[:0], c.slots[:0], c.results[:len(sharedResults)]
-	c.caller = nil
+	c.texts, c.caller = c.texts[:0], nil
 	convoys.Put(c)
 }

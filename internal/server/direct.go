@@ -2,7 +2,7 @@ package server
 
 import (
 	"encoding/binary"
-	"strings"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -74,13 +74,22 @@ func (f *fields) bytes(tag byte) fields {
 	return b[1+n:][:size]
 }
 
-// textBlock is how many bytes of ids and names share an allocation.
-const textBlock = 32 << 10
+// texts holds the ids and names of a convoy's requests, which were a third of a busy edge's garbage.
+// They are overwritten once the convoy is recycled, so nothing may keep one past its request's answer.
+type texts []byte
+
+func (t *texts) add(b []byte) string {
+	if len(b) == 0 || len(b) > call.MaxIDBytes {
+		return string(b)
+	}
+	*t = append(*t, b...)
+	return unsafe.String(&(*t)[len(*t)-len(b)], len(b)) //nolint:gosec // see above
+}
 
 // directReader decodes a reserve, a release or an extension whose fields come in order, as the usual
 // libraries write them. It fills the same few messages each time.
 type directReader struct {
-	texts   strings.Builder
+	texts   *texts
 	reserve v1.ReserveRequest
 	release v1.ReleaseRequest
 	extend  v1.ExtendRequest
@@ -97,7 +106,7 @@ func (d *directReader) read(operation fields) (r call.Request, flaw flaw, ok boo
 		ok = d.readReserve(&m)
 		r, flaw = reserveRequest(&d.reserve)
 	} else if m = operation.bytes(releaseTag); m != nil {
-		d.release.Id, ok = d.text(m.bytes(idTag)), true
+		d.release.Id, ok = d.texts.add(m.bytes(idTag)), true
 		r, flaw = releaseRequest(&d.release)
 	} else if m = operation.bytes(extendTag); m != nil {
 		ok = d.readExtend(&m)
@@ -108,16 +117,16 @@ func (d *directReader) read(operation fields) (r call.Request, flaw flaw, ok boo
 
 func (d *directReader) readReserve(m *fields) bool {
 	r := &d.reserve
-	r.Id, r.Path, r.Links = d.text(m.bytes(idTag)), d.text(m.bytes(pathTag)), nil
+	r.Id, r.Path, r.Links = d.texts.add(m.bytes(idTag)), d.texts.add(m.bytes(pathTag)), nil
 	for link := m.bytes(linkTag); link != nil; link = m.bytes(linkTag) {
-		r.Links = append(r.Links, d.text(link))
+		r.Links = append(r.Links, d.texts.add(link))
 	}
 	r.Kbps, r.Ttl = uint32(m.varint(kbpsTag)), &d.ttl
 	return m.bytes(timeTag).readTime(&d.ttl.Seconds, &d.ttl.Nanos)
 }
 
 func (d *directReader) readExtend(m *fields) bool {
-	d.extend.Id = d.text(m.bytes(idTag))
+	d.extend.Id = d.texts.add(m.bytes(idTag))
 	if ttl := m.bytes(ttlTag); ttl != nil {
 		d.extend.Until, d.byTTL.Ttl = &d.byTTL, &d.ttl
 		return ttl.readTime(&d.ttl.Seconds, &d.ttl.Nanos)
@@ -130,18 +139,6 @@ func (d *directReader) readExtend(m *fields) bool {
 func (f fields) readTime(seconds *int64, nanos *int32) bool {
 	*seconds, *nanos = int64(f.varint(secondsTag)), int32(f.varint(nanosTag))
 	return f != nil && len(f) == 0
-}
-
-func (d *directReader) text(b []byte) string {
-	if len(b) > call.MaxIDBytes {
-		return string(b)
-	}
-	if d.texts.Cap()-d.texts.Len() < len(b) {
-		d.texts.Reset()
-		d.texts.Grow(textBlock)
-	}
-	d.texts.Write(b)
-	return d.texts.String()[d.texts.Len()-len(b):]
 }
 
 // appendReservation appends r as a field. With two tags, it appends a field that holds only that field.

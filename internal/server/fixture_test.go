@@ -63,7 +63,12 @@ func (s *stub) Submit(requests []call.Request, to Answerer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, r := range requests {
-		s.seen = append(s.seen, r)
+		kept := r // its texts are valid only until it is answered
+		kept.ID, kept.Path, kept.Links = strings.Clone(r.ID), strings.Clone(r.Path), nil
+		for _, link := range r.Links {
+			kept.Links = append(kept.Links, strings.Clone(link))
+		}
+		s.seen = append(s.seen, kept)
 		a := call.Answer{Outcome: call.OK, Page: &call.Page{}, Reservation: call.Reservation{
 			ID: r.ID, Path: r.Path, Links: []string{"core-1"}, Rate: r.Rate, Expires: unit.TimeOf(expiry),
 		}}

@@ -35,6 +35,7 @@ const (
 type Ticket uint64
 
 // Request is one operation. The edge keeps no reference to it, but its answer may share the ID.
+// Its strings may be overwritten once it is answered.
 type Request struct {
 	Op     Op
 	ID     string
