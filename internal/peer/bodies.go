@@ -13,6 +13,9 @@ const largestKept = 1 << 20
 // bodyBuffers holds buffers to encode into. Without it, shipping makes most of a busy edge's garbage.
 var bodyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// writeBuffers holds what a link gathers for one write, so that no link keeps a buffer of its own.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // encode returns a message's body. A large one is a pooled buffer, to be recycled once it is sent.
 func encode(m wire.Message) []byte {
 	buffer := bodyBuffers.Get().(*[]byte)

@@ -72,7 +72,6 @@ type link struct {
 	pumping bool
 
 	// Only the pump uses these.
-	buffer    []byte
 	lastConn  *conn
 	lastDial  time.Time
 	dialPause time.Duration
@@ -104,7 +103,7 @@ func (l *link) pump() {
 			l.discard()
 		}
 		if l.out.empty() {
-			l.pumping, l.buffer = false, keepIfSmall(l.buffer)
+			l.pumping = false
 			l.mu.Unlock()
 			return
 		}
@@ -117,17 +116,19 @@ func (l *link) pump() {
 		if c != l.lastConn {
 			l.lastConn, l.out.offset = c, 0 // the pieces sent so far went another way
 		}
-		data := l.out.take(l.buffer)
+		data := writeBuffers.Get().(*[]byte)
+		*data = l.out.take((*data)[:0])
 		c.writing.Lock()
 		l.mu.Unlock()
 
 		c.used.Store(true)
-		_, err := c.tls.Write(data)
+		_, err := c.tls.Write(*data)
+		writeBuffers.Put(data)
 		if c.writing.Unlock(); err != nil {
 			l.drop(c)
 			l.reportHangUp()
 		}
-		l.buffer, waitingSince = data[:0], time.Now()
+		waitingSince = time.Now()
 	}
 }
 
