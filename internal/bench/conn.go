@@ -68,9 +68,9 @@ func dial(ctx context.Context, address string, t Transport, o client.Options) (*
 	case Stream:
 		e.conn = &streamConn{ctx: ctx, client: c}
 	case Unary:
-		e.conn = unaryConn{ctx, e.callGRPC}
+		e.conn = &unaryConn{ctx: ctx, call: e.callGRPC}
 	case JSON:
-		e.conn = unaryConn{ctx, e.callJSON}
+		e.conn = &unaryConn{ctx: ctx, call: e.callJSON}
 	default:
 		e.close()
 		return nil, fmt.Errorf("the transport is %s, %s or %s, not %q", Stream, Unary, JSON, t)

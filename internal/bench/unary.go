@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,14 +19,57 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
+// maxCalls is how many calls are under way to one edge. Each has a goroutine, and a backlog of those
+// makes every call dearer, so that a generator short of CPU would never catch up. The rest wait here,
+// and are still timed from when they were due. Within 5 ms, so many carry 100,000 calls a second.
+const maxCalls = 512
+
 // unaryConn makes a call of its own for each operation.
 type unaryConn struct {
 	ctx  context.Context
 	call func(context.Context, *v1.Operation) (proto.Message, error)
+
+	mu      sync.Mutex
+	calls   int
+	waiting []waitingCall
 }
 
-func (c unaryConn) submit(op *v1.Operation, done callback) {
-	go func() { done(resultOf(c.call(c.ctx, op))) }()
+type waitingCall struct {
+	op    *v1.Operation
+	done  callback
+	since time.Time
+}
+
+func (c *unaryConn) submit(op *v1.Operation, done callback) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if w := (waitingCall{op, done, time.Now()}); c.calls == maxCalls {
+		c.waiting = append(c.waiting, w)
+	} else {
+		c.calls++
+		go c.work(w)
+	}
+}
+
+func (c *unaryConn) work(w waitingCall) {
+	for more := true; more; w, more = c.next() {
+		if time.Since(w.since) < giveUp {
+			w.done(resultOf(c.call(c.ctx, w.op)))
+		} else {
+			w.done(nil)
+		}
+	}
+}
+
+func (c *unaryConn) next() (w waitingCall, more bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if more = len(c.waiting) > 0; more {
+		w, c.waiting = c.waiting[0], c.waiting[1:]
+	} else {
+		c.calls, c.waiting = c.calls-1, nil
+	}
+	return w, more
 }
 
 // resultOf puts a call's response in the form that the stream gives.
