@@ -1,6 +1,7 @@
 # One port for gRPC and JSON
 
 The split still stands, but grpc-go's server has since been replaced, and the limits on overload extended: see `transports.md`.
+HTTP/1 has since moved from net/http to fasthttp: see `json.md`.
 
 **Problem.** Both protocols must share a port, and one core must carry 30,000 unary gRPC calls a second (15,000 reserves and
 their releases). Earlier measurements put grpc-go at 3 to 5 times Connect's gRPC, so the one-library answer looked too slow.

@@ -1,6 +1,7 @@
 # Stream, unary and JSON on one core, and shedding load
 
-This follows `one-port.md`. Figures are from `benchmarks/edge` on a quiet 32-vCPU guest, as ranges over three runs, unless
+This follows `one-port.md`. What it says of JSON was overtaken by `json.md`, and `grpc-review.md` has later fixes to the gRPC server.
+Figures are from `benchmarks/edge` on a quiet 32-vCPU guest, as ranges over three runs, unless
 marked *shared*: those come from a machine that others were using. Times are in ms.
 
 ## Unary gRPC
