@@ -28,9 +28,10 @@ each), or the bodies of Connect calls (256 KiB each, and only with a token). A s
 ## The run that fell seconds behind
 
 One of three runs had left unary calls seconds late at 25,000 reserves a second, and I expected a hole in the rule for shedding. There was none to find. With only a third of its
-core, an edge at 20,000 a second shed and stayed within 175 ms. Paused for 0.3 s on a calm host, it shed and had caught up within the next half second.
+core, an edge at 20,000 a second shed and stayed within 175 ms. With 30% its p99 was 561, since the generator releases every refused id and releases are
+never refused. Paused for 0.3 s at 25,000 on a calm host, it shed, and p99 was 266 to 668.
 
-The same pause on a host that was withholding CPUs gave a p99 of 9 s, with the edge only 18 to 25% busy. The backlog was in the generator, which had a goroutine for each waiting call.
+Pauses of 0.15 and 0.5 s on a host that was withholding CPUs gave a p99 of 9 s, with the edge only 18 to 25% busy. The backlog was in the generator, which had a goroutine for each waiting call.
 I tried a limit on those, saw no difference in five pairs of runs, and dropped it. In those runs the generator had had CPU to spare, or nearly. On three cores it fails at will:
 
 | Calls under way, for each of four generators | p99 at 40,000 a second, ms | The edge's core |
@@ -41,5 +42,5 @@ I tried a limit on those, saw no difference in five pairs of runs, and dropped i
 
 The first run's own output is gone, so that it had this cause is an inference.
 
-**Longer turns for streams** did not help. Slices of 24 KiB had the lower p99 in six of nine pairs, on a host too unsteady to believe. A first slice of 32 KiB after each wait was worse
+**Longer turns for streams** are not proven. Slices of 24 KiB had the lower p99 in seven of nine pairs, but five of those seven met a withheld core, and the other four pairs split evenly. A first slice of 32 KiB after each wait was worse
 in three of four pairs, and in both floods. The slice stays at 8 KiB.
