@@ -58,6 +58,6 @@ func (m garbageMade) percent(live uint64) int {
 	const leastLive = 4 << 20 // the runtime scales its smallest heap, of this size, by the percentage too
 	usual := min(collectEvery*m[0], usualGarbage)
 	steady := min(slices.Min(m[:]), mostGarbage)
-	more := min(steady*steady/busy*usualGarbage/busy, mostGarbage)
+	more := min(steady*steady/busy*steady/busy*usualGarbage/busy, mostGarbage)
 	return int(100 * max(leastGarbage, usual, more, live/8) / max(live, leastLive))
 }

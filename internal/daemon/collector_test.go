@@ -13,7 +13,7 @@ func TestGarbageAllowance(t *testing.T) {
 		"a burst":                {garbageMade{80 * mib, 80 * mib, mib}, 10 * mib, usualGarbage},
 		"a tiny heap":            {garbageMade{}, 2 * mib, leastGarbage / 2}, // the runtime doubles it
 		"just busy":              {garbageMade{8 * mib, 8 * mib, 8 * mib}, 8 * mib, 16 * mib},
-		"half as busy again":     {garbageMade{12 * mib, 12 * mib, 12 * mib}, 6 * mib, 36 * mib},
+		"half as busy again":     {garbageMade{12 * mib, 12 * mib, 12 * mib}, 6 * mib, 54 * mib},
 		"the top rate":           {garbageMade{30 * mib, 1 << 40, 30 * mib}, 320 * mib, mostGarbage},
 		"past any real rate":     {garbageMade{1 << 40, 1 << 40, 1 << 40}, 320 * mib, mostGarbage},
 		"a large, quiet table":   {garbageMade{mib, mib, mib}, 200 * mib, 24 * mib},
