@@ -15,7 +15,7 @@ beside width, and is bought at the same price. It knows nothing of elections.
 
 ## What was tried
 
-The shared link alone. Most rows are three seeds; `slow` varies by about 100 from seed to seed.
+The shared link alone, with `slow` cut short a few seconds after its step. Most rows are three seeds; `slow` varies by about 100 from seed to seed.
 
 | Worth of cover | `stadium --outage`, 100 edges | `slow`, a run | `bursts`, three runs |
 | --- | --- | --- | --- |
@@ -32,12 +32,13 @@ lives on. So the worth now falls to nothing at 95% full, past which a reject is 
 - **`slow` had a second wave.** A clump of requests counted as spread over a refill, so a pace of 2,000 was reported as 210, and the first grant ran out. It now counts as spread over 10 ms at most. Eight runs:
   4,893 without, 3,806 with, 3,985 with an ask whenever the pace doubles, and 4,017 with both.
 
-| Seeds not tuned on, but for `slow` | Before | After |
+| Seeds not tuned on, but for the short runs | Before | After |
 | --- | --- | --- |
 | `stadium --outage`, 100 edges, six runs | 5,468 | 0 |
 | The same, 400 edges, four runs | 165 | 0 |
 | The same, 30 and 1,000 edges | 0 | 0 |
-| `slow`, eight runs | 6,398 | 3,729 |
+| `slow`, the first 3 s after the step, eight short runs | 6,398 | 3,729 |
+| `slow`, three whole runs on new seeds | 3,614 | 2,587 |
 
 Those runs have the elections of 791aa89, in which a dead leader is found by its silence.
 
@@ -47,6 +48,9 @@ Slack follows a noisy pace, so more quota moves: `bursts` went from 0.58 to 1.30
 A cluster's messages are mostly about its full links, and fell all the same. The most that one edge can hold, and so strand, is unchanged.
 
 ## What is left
+
+The short runs flattered `slow`. In whole ones the link then climbs to 95% with the steward still slow, and the other edges have 100 to 350 false rejects. Sizing cushions by the link's refill time, where an
+edge's own is shorter, looked like a cure on two seeds (1,839 to 1,423) and was none on the next four (2,867 to 2,959). Nor were larger cushions, cheaper messages or a larger pool.
 
 Pairwise still wins `slow`. The hot edge has 2% of the link's requests, and needs 5 of the 110 Gbps that are free before any grant can arrive. Dealing all of them by pace, with no pool,
 would leave about 350 false rejects, against pairwise's 323. Two other ways were weighed and not built:

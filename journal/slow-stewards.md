@@ -28,7 +28,7 @@ The held-out seed, with whole nodes, bore out only part of this. `slow` fell fro
 
 Pairwise still wins `slow`, since its transfers go round the slow nodes. One way to match it is to let a leader grant from a purse that was committed beforehand,
 which makes a refill one round trip. I did not build it: after a leader's death nobody knows who got the purse, so it would be frozen until every sharer had reported,
-and the dead leader is usually a sharer. [Cover](cover.md) later took two fifths off.
+and the dead leader is usually a sharer. [Cover](cover.md) later took about a quarter off.
 
 ## `CUT_OFF` from a leader that is only slow
 

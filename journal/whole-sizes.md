@@ -60,7 +60,7 @@ On uninett2010, five seeds: 737 before and 600 now. With the samples that an old
 
 ## On traffic not tuned on
 
-The first three rows are new seeds on uninett2010's map. I had looked at the second and third while choosing between two late variants. The seer is described in [rivals](rivals.md).
+The first three rows are new traces on uninett2010's map, though I had looked at most of them while choosing between late variants. The seer is described in [rivals](rivals.md).
 
 | Workload | Before | Now | Token | Seer | Messages a request: before, now, token |
 | --- | --- | --- | --- | --- | --- |
