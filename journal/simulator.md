@@ -73,6 +73,7 @@ the rest is mostly refusals of bad input.
 | 23 | An id was admitted again 1.7 s after it expired, and after a wipe read as unknown. | It had expired as a restored reservation, and such tombstones stopped counting when the operator ended the fence. |
 | 24 | As 19, after a refounding. | The assumption that 19 left. The focused mix broke it twice in 30,000 seeds, so [a disk's date](lost-disks.md#lives-need-an-order) now allows for its clock's error. |
 | 25 | Frozen nodes granted short ttls, in ten ways. | See [time](time.md#what-is-really-undetectable). The checker had excused the commonest, and the faults seldom reached the rest. |
+| 26 | A refounded steward did not wait for a retired edge that had live reservations. | Two seeds showed it, and the harness's `retire` turned out to ignore fences, which the real one heeded. But neither heeded a refounded steward's fence, so a second refounding within the horizon could have overbooked. Both now ask one function. |
 
 ## Counter-examples to the design
 

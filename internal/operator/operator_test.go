@@ -136,11 +136,12 @@ func TestRetiringWaitsForQuotaAndReplicas(t *testing.T) {
 		retired, last := must(placement.Retire(p, leaving)), unit.StewardID(len(p.Stewards)-1)
 		host := f.nodes[p.Stewards[last].Founders[0]]
 		for cause, books := range map[string]view.Steward{
-			"holds quota":    {Leading: true, Plan: p.Version, Edges: []view.Standing{{Node: leaving, Quota: 1}}},
-			"quota from":     {Leading: true, Plan: p.Version, Edges: []view.Standing{{Node: leaving, Fenced: true}}},
-			"still a member": {Leading: true, Plan: p.Version, Voters: []unit.NodeID{leaving}},
-			"not taken up":   {Leading: true, Plan: p.Version - 1},
-			"no leader":      {},
+			"reservations end": {Leading: true, Plan: p.Version, Awaited: []unit.NodeID{leaving}},
+			"holds quota":      {Leading: true, Plan: p.Version, Edges: []view.Standing{{Node: leaving, Quota: 1}}},
+			"quota from":       {Leading: true, Plan: p.Version, Edges: []view.Standing{{Node: leaving, Fenced: true}}},
+			"still a member":   {Leading: true, Plan: p.Version, Voters: []unit.NodeID{leaving}},
+			"not taken up":     {Leading: true, Plan: p.Version - 1},
+			"no leader":        {},
 		} {
 			host.Do(func(Core) { host.stewards[last] = books })
 			propose(t, via, "admin", retired, codes.FailedPrecondition, cause)

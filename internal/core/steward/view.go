@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"slices"
+
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -16,11 +18,13 @@ func (s *Steward) View(holders bool) view.Steward {
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {
 		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool()}
-		links[k.ID] = &v.Links[i]
+		links[k.ID], v.Awaited = &v.Links[i], append(v.Awaited, k.Awaited...)
 		if holders && len(k.Awaited) > 0 {
 			v.Links[i].Holders = []view.Holder{{Quota: k.Unowned, Fence: true, Unowned: true, Horizon: l.Unowned.Horizon}}
 		}
 	}
+	slices.Sort(v.Awaited)
+	v.Awaited = slices.Compact(v.Awaited)
 	for _, a := range l.Accounts {
 		v.Edges = append(v.Edges, s.viewAccount(a, links, holders))
 	}

@@ -2,6 +2,7 @@
 package view
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/call"
@@ -80,6 +81,13 @@ type Steward struct {
 	Stopwatch  time.Duration // its last reading; see ledger.Ledger
 	Links      []Link
 	Edges      []Standing
+	Awaited    []unit.NodeID // edges for which a refounded steward keeps links fenced, sorted
+}
+
+// HoldsFor reports whether any bandwidth is held for an edge, so that it may have live reservations.
+func (s *Steward) HoldsFor(node unit.NodeID) bool {
+	return slices.Contains(s.Awaited, node) ||
+		slices.ContainsFunc(s.Edges, func(e Standing) bool { return e.Node == node && (e.Quota > 0 || e.Fenced) })
 }
 
 // Link is one link's books. Quota, Fenced and Pool add up to Capacity, unless it is draining.

@@ -120,7 +120,7 @@ func lonely(p *plan.Plan) bool {
 // Operators attest truthfully:
 //
 //   - Before ending a fence, they have torn down all that the edge admitted before it lost its disk.
-//   - They retire only an edge that holds no quota and no replica.
+//   - They retire only an edge that holds no quota, fenced or not, and no replica.
 //   - They refound only a steward of whose voters, as its furthest survivor knows them, no more than
 //     this many still have their data.
 func survivorsAllowed(voters int) int { return (voters - 1) / 2 }

@@ -80,8 +80,7 @@ func (t *trial) holdsNothing(id unit.NodeID) bool {
 	p := t.Plan()
 	for s := range p.Stewards {
 		_, v, led := t.Leader(unit.StewardID(s))
-		if !led || v.Plan != p.Version || slices.Contains(v.Voters, id) || slices.Contains(v.Learners, id) ||
-			slices.ContainsFunc(v.Edges, func(e view.Standing) bool { return e.Node == id && e.Quota > 0 }) {
+		if !led || v.Plan != p.Version || slices.Contains(v.Voters, id) || slices.Contains(v.Learners, id) || v.HoldsFor(id) {
 			return false
 		}
 	}

@@ -229,6 +229,9 @@ func TestARefoundedStewardIsNotToldOfExpiredUse(t *testing.T) {
 		if s.Run(500 * time.Millisecond); s.Books(core).Fenced < most {
 			s.fatalf("the dead edge's reservation is not fenced: %+v", s.Books(core))
 		}
+		if books := s.Check.Ledger(id); !books.HoldsFor(dead) {
+			s.fatalf("the dead edge could be retired, and a further refounding would forget it: %+v", books)
+		}
 	})
 }
 
