@@ -85,9 +85,58 @@ I had not tried JSON before removing the polling, and in the final runs its p99 
 release had twice passed. One run each on a busy machine gave 5.5 for that release, 25 with polling and 36 without, with one collection in the
 window. So polling is not the cure, and JSON's tail may have become worse for another reason. I did not find it.
 
+## The third round: 140,000 a second
+
+At 140,000 a second for 20 s, p99 was 15, 57 and 434 ms. I had taken the rest of the core to be fixed costs that shrink under a backlog, and
+they do not: with 170,000 offered the edge fell behind, still syncing 1,100 times a second. So it was short of CPU, at about 5.9 µs for a reserve and its
+release. The profile was flat, and the gains were many and small. Shares are of the core, from `perf` on a busy machine.
+
+| Change | What it had cost |
+| --- | --- |
+| No heap of expiries, and one look-up for a request (`reservation-table.md`) | About 5% |
+| Admits encoded, and reserves, releases and extensions decoded, without the generated code | 11% in all, of which about a quarter went. I had expected over half |
+| Ids kept in their batch's buffer, and peers' write buffers pooled | Two fifths of the garbage |
+| Zeros for new segments written at an even pace, and synced once (`compaction.md`) | Most of the late answers fell in its bursts |
+| A gauge tests before it divides | 3%, now 1% |
+
+Ids in a reused buffer had been turned down, because one kept reference would corrupt an id. That is still so. The edge keeps none, `call.Request` now says so,
+and the margin was needed: before this and the pooled buffers, two runs of 75 s had a p99 of 5.1, and after them 4.6 and 4.5. Those are separate
+benchmarks, so the step is no larger than the noise between them. With less garbage the old rule would have collected just as often, so the allowance now rises with the cube of the rate.
+
+A yield that took over a millisecond had stopped all yielding for 100 ms. The blame showed one stall of the host being followed by a run of slow syncs. It now takes two.
+
+### What lost
+
+p99 at 160,000 a second for 5 to 7 s, three rounds on a quiet machine. Each group is one benchmark. A star marks the first run on a fresh machine: see below.
+
+| Variant | p99 |
+| --- | --- |
+| No spacing of syncs, zeros synced every 128 KiB | 408*, 5.2, 5.2 |
+| Syncs at least 1.2 ms apart when frames are large | 7.7, 6.4, 10.4 |
+| That, and backups' segments allocated without zeros | 6.6, 5.5, 7.3 |
+| That, and the edge's zeros synced once | 5.4, 5.7, 5.6 |
+| That, but the edge's segments allocated without zeros too | 6.9, 6.9, 5.9 |
+| No spacing, and frames and zeros written with `O_DIRECT` | 6.2, 9.3, 5.1 |
+| | |
+| Kept, twice in each round | 250*, 22, 7.4, 4.8, 4.5, 5.0 |
+| Syncs 1.5 ms apart, only under a backlog | 6.1, 5.8, 6.0 |
+| Turns of 256 requests and a yield each 250 µs | 6.7, 6.6, 5.5 |
+
+Spacing the syncs was my main hope, as they take a fifth of the core. It does raise the limit: at 180,000 a second, 2 ms apart under a backlog gave 8.9, 7.8 and
+7.7 against 446*, 11 and 15. But no run with it passed 5 ms, and it would slow a caller who sends one large batch at a time. It is `experiments/syncs/testdata/spaced.patch`.
+Turns of 48 requests were far worse (56 to 74 at 180,000). The `O_DIRECT` writer was a sketch that left out seals, and is not kept. It had stalls of 20 ms that I did not explain, and a restart would have had to read from the disk.
+Writing an admit straight into its waiter, to save copying the answer, gained under 2% and was dropped.
+
+### The first run on a machine
+
+In all seven benchmarks, the first run at a top rate on a fresh machine was far the worst, and Valkey's first run was once too. This guest's host supplies a page when it is first touched, and
+takes free pages back. At 140,000 a second an edge touches about 25 MB of new memory a second for its first minute or more, two thirds of it the log's page cache. In such runs on
+another machine, allocating pages was 6 to 9% of the core, where it is otherwise under 1%, and the generator was late too. That this is the cause is an inference.
+
+Dropping each full segment from the cache would let the next one reuse its pages. I did not build it: the gain is for one or two minutes on one kind of host, and every restart would then read its log from the disk.
+
 ## Left alone
 
-- At 120,000 a second the table and admission take a fifth to a quarter of the core, with no peak left in them. The rest is syncs, sockets
-  and switching threads, which grow cheaper as a backlog makes the groups larger.
-- While a busy log grows, its segments are filled with zeros first: 5 to 14% of the core, for the first minute or two.
+- Waiting for memory in the table is still a tenth of the core. Huge pages would help, but their first touch stalls (`reservation-table.md`).
+- A collection takes about 9 ms of the core, every few seconds at the top rate. Most of the remaining garbage is the log's blocks (`compaction.md`).
 - The gRPC server is now our own: see `transports.md`.

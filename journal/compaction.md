@@ -41,3 +41,18 @@ one. A start now finishes it.
 Each frame was copied when it was cut, again to join it with its neighbours, and twice for each backup as it was encoded: 62% of a busy
 edge's garbage. Frames are now built end to end in blocks, joining is reslicing, and encoding uses pooled buffers. The blocks themselves
 are still garbage. Reusing them would need the disk and the network to say when they are done with one, for perhaps half as many collections.
+
+## Making room while the log grows
+
+At the top rate a log grows for over a minute, and each new segment is first filled with zeros. That went in bursts: a sync for each 128 KiB, a millisecond apart,
+for a third of the time. In the two quieter runs at 140,000 a second, three quarters of the answers later than 4 ms fell in them.
+
+- Zeros are now handed to the disk without a flush, and a segment is synced once.
+- The rest between steps grows with the spare segments in hand, so the filling settles at the log's own pace. A log that grows quickly therefore has less than
+  half as much again in hand, until it stops growing.
+- A step is 32 KiB, since 128 KiB of untouched pages could hold the core for 3 ms. Two pairs of runs on a busy machine showed no gain from this, so it rests on that reasoning alone.
+
+Allocating the segments without zeros moved the cost into every sync, and was worse. For the backups alone it helped while zeros were synced in bursts, and not afterwards. The figures are in `busy-core.md`.
+
+A second-by-second view then showed some of the worst seconds to be those in which live entries were restated, which doubles every frame. Where tombstones are over four times the live entries in
+bytes, live entries now get a quarter too. By arithmetic the longest log is then about five times its worth.

@@ -35,6 +35,24 @@ cache misses. `Warm` loads for a whole batch in rounds. For 32 operations on 1.5
 The same misses were half of a mass expiry, at 1.7 µs an entry. Expiry, forgetting and replay are now warmed too. My first warming of
 replay took a whole frame at a time, and the profile showed the misses still there: 2,000 keys are more than stay warm. It takes 64 now.
 
+## Expiry without a heap of entries
+
+After warming, the heap of expiries was still a fifth of the table's time at the top rate, and most of a mass expiry. Yet nearly every
+entry leaves it by a release or an extension, and never comes to its top. Benchmarks of `book` with 1.5 million live, one run each on a busy machine:
+
+| Order of expiry | 32 releases and admits | Mass expiry, an entry | Replay, a record |
+| --- | --- | --- | --- |
+| A heap of all entries | 18.0 µs | 1,340 ns | 600 ns |
+| A heap of groups of 16 slots, each with its exact earliest | 14.5 µs | 345 ns | 595 ns |
+| Groups of 64, each with a bound that is corrected when it falls due (kept) | 10.3 µs | 206 ns | 230 ns |
+
+I expected the exact groups to do, since only one release in 16 takes a group's earliest entry. But renewals come oldest first, so
+every one of them does, and replay gained nothing. With a mere bound a release or an extension does no work at all. The price is a wake-up
+for an entry that has gone, and a walk over 64 slots for a lone expiry. The last row also decodes each record once where it was twice, and no longer
+loads ids that a replayed extension will not touch, so its replay figure is not the groups' alone. An entry is 20 bytes smaller.
+
+A mass expiry had been paced at 4 µs an entry, to leave most of the core to requests. It is now 1 µs, for about the same share.
+
 ## Keeping it from the collector
 
 The table has no pointers to follow, but each chunk was an allocation, and the collector allowed as much garbage again as the table's
