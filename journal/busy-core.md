@@ -94,7 +94,7 @@ release. The profile was flat, and the gains were many and small. Shares are of 
 | Change | What it had cost |
 | --- | --- |
 | No heap of expiries, and one look-up for a request (`reservation-table.md`) | About 5% |
-| Admits encoded, and reserves, releases and extensions decoded, without the generated code | 11% in all, of which about a quarter went. I had expected over half |
+| Admits encoded, and reserves, releases and extensions decoded, without the generated code | 10% in all, of which about a quarter went. I had expected over half |
 | Ids kept in their batch's buffer, and peers' write buffers pooled | Two fifths of the garbage |
 | Zeros for new segments written at an even pace, and synced once (`compaction.md`) | Most of the late answers fell in its bursts |
 | A gauge tests before it divides | 3%, now 1% |
@@ -129,7 +129,7 @@ Writing an admit straight into its waiter, to save copying the answer, gained un
 
 ### The first run on a machine
 
-In all seven benchmarks, the first run at a top rate on a fresh machine was far the worst, and Valkey's first run was once too. This guest's host supplies a page when it is first touched, and
+In all six benchmarks, the first run at a top rate on a fresh machine was far the worst, and Valkey's first run was once too. This guest's host supplies a page when it is first touched, and
 takes free pages back. At 140,000 a second an edge touches about 25 MB of new memory a second for its first minute or more, two thirds of it the log's page cache. In such runs on
 another machine, allocating pages was 6 to 9% of the core, where it is otherwise under 1%, and the generator was late too. That this is the cause is an inference.
 
