@@ -225,3 +225,58 @@ synced watermark covers the expiries behind it. The clock starts at that waterma
 requests (12 counting only what was live; 6,562 on the exempt thin link). The settled p99 was 2.6 to 4.6 ms in eight trials, and 2.5 to 3.9 ms while cut off. Two trials were **not judged**, since the disk's own p99
 was over 2.5 ms: `strains` at 5.2 ms and `random-1` at 3.7 ms. The misses were the three documented limits: quota 12.1 s late with 233 false rejects, 6.4 s without core links, and 40 repeats rejected.
 The audit refounds nothing, so this run does not exercise the fix.
+
+## An operator's commands
+
+A model that wrote none of the product listed the promises of the README and the manual afresh. The check left out refounding, ending a fence, every change of plan but a lower capacity, retirement,
+and the order within a batch. Five trials now cover those. The older trials' limits, timing, load and seeds are unchanged, and the new judge prints the same as the old on ten earlier records.
+What is still left out is listed in [the audit's README](../audit/README.md#the-checks).
+
+- **An ended fence is a Release that the operator sends.** The judge adds one to each old id, sent as the command starts and answered as it returns. The checks of revival and overbooking then apply unchanged.
+- **A reservation counts on the links that it shows**, not those of its path, so one link's old and new users add up through any changes.
+
+On 791aa89 the five trials found no wrong answer in 1.38 million calls. To see that they can, four bugs were planted in it, one at a time:
+
+| Planted | Found |
+| --- | --- |
+| A refounded steward takes the word of an edge that lost its disk | `refounds`: 4 `early-reclaim` |
+| The end of a fence is not logged | `fences`: 230 `revived` and 130 `stale-answer` |
+| Ending one fence ends all | `fences`: `overbooked` and `early-reclaim` |
+| Extend is granted on a link that left the path | `plans`: `slow-plan` |
+
+Three mistakes in the check:
+
+- A first draft stopped counting time as settled once a dead edge's quota was due back. No test noticed; judging old records again did, by 11,000 fewer requests in `outages`. A test now holds that.
+- `ruins` destroys a refounded steward inside its fence, and the judge still wanted quota to move 12 s after the first refounding. It now times the later one. Another model checked that change.
+- One Get was reported as a restored reservation that was not marked. It had been sent before the kill, and read 250 ms later by a starved client, 107 ms before the new process opened its folder. So the old process had answered.
+  An unmarked answer is now held against the new process only if the call was sent after the kill.
+
+## The edges or the machine
+
+Earlier misses of 5 ms were not traced, since the record had only a sync probe with no times. It also ran inside the load's process, so it counted that process's waits for a core as the disk's.
+The probe still decides what is judged. Beside it there is now a control: the same open loop into another process that makes one synced write and answers. On three cores, the probe's p99 was 19 to 32 ms where the control's write alone took 5 to 11.
+
+## Runs while the next release was written
+
+All had three cores of a busy machine, so no p99 was judged. Each ran once.
+
+| Commit | Trials | Calls | Exit | Found |
+| --- | --- | --- | --- | --- |
+| 156d043 | All | 4,589,382 | 3 | No wrong answer. In `fences`, every edge took 2.2 s to be killed and back, and another's fence ended 2.5 s past its horizon. That is `limit:late-quota`, but 6 of its 19 false rejects fell outside what the judge excuses. |
+| 4fe7859 | Seed 2: nine random, `votes` and the new five | 4,402,671 | **1** | Only the judge's third mistake above. No settled false reject outside the documented limits. |
+| 03a5314 | All | 4,545,724 | 3 | No wrong answer. After all nine woke from a pause, the first admit took 6.2 s and 3,523 settled tries failed; the control was 3 to 4 s late in those seconds too. One false reject in `random-2`. |
+
+**A rolling upgrade** from 791aa89 to e988cd2 ran under half the load, in network namespaces with TLS: eleven restarts by SIGTERM, one of them back to the old release, and in the mixed cluster kills of one and of all, a partition, and a wipe of an old and of a new edge.
+There was no wrong answer in 443,510 calls, and no false reject in 32,964 settled ones.
+
+## A reading of the tests changed since 791aa89
+
+| Change | Finding |
+| --- | --- |
+| The simulator's new mix of faults | **Weaker in one place.** `TestAFreedReservationIsNotClaimedAgain` pins a seed, which now tells another story. With the fix of 8409525 undone, the core's and the simulator's tests all passed. |
+| A rolled-back voter must also be a minority of the members that its old disk knows | A failing seed was answered by a narrower assumption, not by a fix. The guarantees state it, and the two survivors cannot tell that case from one lost disk. But the promise is weaker than before. |
+| The excuse for frozen clocks | Narrower. |
+| The simulated operator retires no edge that a refounded steward waits for | It follows a fix to `retire`, and uses the same rule. |
+| The rivals | Stricter: the policy must now beat the token and the floor. |
+| `TestGarbageAllowance`, and a compressed gRPC message's status | Exact values that follow the product. |
+| The rest | Added cases, or calls renamed. |
