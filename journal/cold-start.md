@@ -81,3 +81,5 @@ A wide leader's handshakes still take several times the simulator's 33 ms, and t
 
 `faults` stays about 1.9 points above the ideal broker's rejects, against a target of 1. The scenario sends 2.5% of its requests to edges that are dead or paused, 1.7% in the
 second when all are dead, and the ideal broker is never down. No design can meet that target there.
+
+[restart.md](restart.md) takes this up on real machines.

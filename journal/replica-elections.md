@@ -24,6 +24,8 @@ With whole nodes in the simulator (`steady`, 400 edges, 50,000 reserves a second
 leaders were killed one after another. The time until the new leader had sent a statement to each of its edges was
 375 ms at the median and 381 at worst with a 10 ms refill, and 469 and 479 with a 40 ms one.
 
+These timers now serve a leader that falls silent. One that is killed is replaced without them: see [restart.md](restart.md).
+
 ## Wrong guesses
 
 - **Holding vote requests until the candidate's term was saved** looked like the careful choice. With 700 ms syncs,
