@@ -37,7 +37,7 @@ I traced every message of nine processes, each on its own core. An edge listened
    At first no wait had a p99 of 200-260. A second round moved the term under a candidate, which stood again, and the library then counted the refusals of its
    first pre-vote against the second. A refusal that brings no newer term is now ignored.
 3. **The wrong leader.** Edges called on the first founder, whoever had led. They now log their leaders, and the last leader stands first. It then led again
-   after only 44% of starts: a member that had joined without voting did not know who that was, and stood too. Such a member now waits 10 ms, which gives 100%.
+   after only 44% of starts: a member that had joined without voting did not know who that was, and stood too. Such a member now waits 10 ms, which gives 100% when the members start within a few ms, and 85% when they are 100 ms apart.
 4. **A queue behind a needless dial.** To see a wide leader I gave `benchmarks/busiest` the option `-restarts`. With 285 edges, check-ins stopped for 250 ms
    while handshakes went on. A hail waited for its dial's turn although the edge had connected meanwhile. The release had that too, and my ranking of dials behind
    callers had made it worse. The leader's own edge was starved in the same way, and now has a rank of its own.
@@ -45,7 +45,7 @@ I traced every message of nine processes, each on its own core. An edge listened
    Copies of the first messages now go through the other four founders (`peer/relay.go`).
 
 Ms from the start of the real edge until each of its steward's edges has checked in everywhere, as medians of 12 restarts on a quiet machine. The others begin to
-listen between 20 and 80 ms, so about 110 is the least possible.
+listen between 20 and 80 ms, so about 110 is the least possible. The rig does not hold the other founders to one core each, which flatters the relay.
 
 | | 99 edges: mean | Last | 285 edges: mean | Last |
 | --- | --- | --- | --- | --- |
