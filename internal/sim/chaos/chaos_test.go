@@ -19,14 +19,6 @@ func TestHundredsOfSeedsKeepEveryPromise(t *testing.T) {
 	}
 }
 
-// In this seed a restarted edge checks in with a refounded steward while its log still holds a
-// reservation that its last run had freed. A change to the protocol's timing may lose that story.
-func TestAFreedReservationIsNotClaimedAgain(t *testing.T) {
-	if o := chaos.Run(5000018143, nil); o.Violation != nil {
-		t.Error(o.Violation)
-	}
-}
-
 func TestASeedReplaysExactly(t *testing.T) {
 	// These run beside each other, so any state that worlds share would show.
 	digests := map[uint64]uint64{}

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/placement"
 )
 
@@ -231,6 +232,42 @@ func TestARefoundedStewardIsNotToldOfExpiredUse(t *testing.T) {
 		}
 		if books := s.Check.Ledger(id); !books.HoldsFor(dead) {
 			s.fatalf("the dead edge could be retired, and a further refounding would forget it: %+v", books)
+		}
+	})
+}
+
+// The new run has a slow peer, so it holds an expired reservation for longer than the last run did.
+func TestAFreedReservationIsNotClaimedAgain(t *testing.T) {
+	script(t, func(s *stage) {
+		edge := s.bystander()
+		s.obtain(time.Second, "an admit", edge, s.request("home", unit.Gbps, time.Second))
+		var claims [][]wire.Claim
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			c, checkIn := m.(*wire.CheckIn)
+			if checkIn = checkIn && from == edge && c.Group.Generation > 0; checkIn {
+				claims = append(claims, c.Claims)
+			}
+			return checkIn
+		}
+		slow := s.Machines[s.Plan().Nodes[edge].Peers[0]]
+		next, err := placement.Refound(s.Plan(), s.Plan().Links[north].Steward, []unit.NodeID{edge, slow.ID}, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		arbiter := s.leaderOf(core)
+		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
+		s.within(2*time.Second, "it is freed", func() bool { return s.Share(edge, north).Used == 0 })
+		s.Run(2 * tick)
+
+		slow.Crash(powerLoss)
+		slow.Clock.Skew = -150 * time.Millisecond
+		s.Start(slow.ID)
+		s.Machines[edge].Crash(powerLoss)
+		s.Start(edge)
+		claims = nil
+		s.within(time.Second, "it checks in", func() bool { return len(claims) > 0 })
+		if len(claims[0]) > 0 {
+			s.fatalf("it claims %+v", claims[0])
 		}
 	})
 }
