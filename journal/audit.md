@@ -280,3 +280,14 @@ There was no wrong answer in 443,510 calls, and no false reject in 32,964 settle
 | The rivals | Stricter: the policy must now beat the token and the floor. |
 | `TestGarbageAllowance`, and a compressed gRPC message's status | Exact values that follow the product. |
 | The rest | Added cases, or calls renamed. |
+
+## On separate machines, again
+
+1f44336 ran once on nine one-core machines, with the load at `--scale 0.5` on a tenth, also of one core. The author of the plan of faults had written none of the product, and another model started it. Fault times were logged on the client, to within a second.
+The faults were power losses of five edges in turn and of all nine; a region and an edge partitioned; a one-way partition in each direction; 15% loss with 25% reordering on three voters; a clock 8 s ahead on the leader while a dead edge's quota was frozen,
+an hour ahead on a cut-off edge, and an hour behind at a restart; and an emptied disk. **Exit 3.**
+
+- No wrong answer in 672,844 calls. The highest fill was 99.25%, and quota was back 1.0 to 1.2 s after its horizon.
+- No false reject in 36,943 settled requests. That allows 100 ms of skew after each expiry; by live reservations alone there were 736.
+- **Promise 3 was missed:** a p99 of 196 ms, and 122 and 363 ms while cut off. The client's machine was at 100% and one edge's at 94%, and the load's own delay in sending was 44 ms at p99. No control ran there, so the rest is not traced.
+- **The full disk proved nothing.** It had no room left, but the edge logged no failed write in those 18 s. In the rehearsal, on a RAM disk, writes did fail, and no answer was wrong.
