@@ -100,3 +100,45 @@ judges had the first one's time limit.
 
 Two older results are no longer in the manual, as the code has moved on. 1,000 processes on one machine, at 2.5 reserves a second each, started in 20-24 s and
 stayed right at a p99 of 326-393 ms. `stadium --edges 400` on one disk held a fleet p99 of 5 ms at `--rate 500` and not at 1,000.
+
+## The tail had a rhythm
+
+The answer to "why are a hundred worse than seven" was in the reports that I already had. I had read their summaries and never their p99 by the second:
+2.7, 3.8, 2.7, 3.6, 2.5, 4.6, 2.5, 3.8, for the whole fleet at once. Against the wall clock, the bad seconds of six runs overlapped, the baseline's too, and
+the rhythm went on unmoved through a restart of every edge. Nothing in Headroom keeps to the wall clock. So my guess of shared disks was wrong, or at most a small part.
+
+There was one more chance at 100 machines, so I first tried cures on one, beside a program that spins in bursts. The machine was busy, and only large differences count.
+
+| Tried | Result |
+| --- | --- |
+| Bursts of 3 ms at the same priority | Little harm: a waking thread takes the core. p99 1.4-1.5 ms with the data in memory. |
+| A scheduler slice of 100 µs | No clear change. |
+| Bursts of 15 ms at `nice -10`, twice a second | p99 14 ms, and 4.3 for `floor`. An answer needs several wake-ups, and each can wait for a tick. |
+| The same, with us at `nice -15` and the short slice | 5.2 ms. I expected `nice` to be the cure. |
+| Fewer wake-ups: kernel AIO with raw calls, or a sync that keeps Go's processor | 7-9 ms for all three, with a burst each second. AIO took the edge from 12% of a core to 8, not counting the kernel's thread. Dropped. |
+
+Then on the hundred, at 1f44336. A scheduler trace of three machines showed the tunnel's process, at `nice -10`, taking 5 to 11 ms and the kernel 1 to 3 more on its behalf, at the same
+point of every 2 s. Presumably it greets each of its peers, which would explain seven against a hundred. It is the provider's, so we left it alone and changed only our own priority.
+
+| p99 in ms: the fleet; its better and worse seconds | As it is | `nice -20` | `chrt -r 1` |
+| --- | --- | --- | --- |
+| `floor`, pooled | 2.3 | 2.1 | 1.3 |
+| Its answers over 2.5 ms in the tunnel's tenth of the cycle; in the median tenth | 904; 170 | 933; 123 | 43; 68 |
+| `steady`, first run of each | 4.7; 3.5 and 6.1 | 5.2; 3.7 and 7.0 | 2.5; 2.4 and 2.5 |
+
+- The rhythm is there without Headroom, and goes away at real-time priority. `nice` did nothing, against my rehearsal, and I do not know why. The kernel's workers, which a sync waits for, keep their own priority.
+- These machines were worse than the last hundred: the baseline had 8.4-13 against 7.3-7.9. The previous release had 6.0 in `faults` on them, against 5.1, so the rise from 3.4-3.9 is not the code's.
+- Headroom's p99 is about twice the floor's at either priority. The floor alone has 2.3 against an aim of 2.5, and 11 on its worst machine against 5. So no program that syncs could meet the
+  worst-edge aim there, but the factor of two is ours: two processes, a socket each way, and about 13 context switches a sync.
+
+### Why real-time priority is not the default
+
+It would have put three of six runs under 2.5 ms, with one line in the systemd unit. One run each, on one core of a busy machine:
+
+| Stream, reserves a second | 20,000 | 60,000 | 100,000 |
+| --- | --- | --- | --- |
+| p99, as shipped | 4.1 | 7.3 | 14 |
+| Under `chrt -r 1` | 7.2 | 27 | 65 |
+
+A sync needs a kernel worker, and a real-time thread never yields to one. So the edge would be at its worst in a surge, which is when it matters. An edge that steps down from real time when busy
+would have both, at the price of a privilege and a control loop, to suit one provider's tunnel. It was not built.
