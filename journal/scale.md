@@ -123,7 +123,7 @@ point of every 2 s. Presumably it greets each of its peers, which would explain 
 | p99 in ms: the fleet; its better and worse seconds | As it is | `nice -20` | `chrt -r 1` |
 | --- | --- | --- | --- |
 | `floor`, pooled | 2.3 | 2.1 | 1.3 |
-| Its answers over 2.5 ms in the tunnel's tenth of the cycle; in the median tenth | 904; 170 | 933; 123 | 43; 68 |
+| Its answers over 2.5 ms in the tunnel's tenth of the cycle; in the median tenth | 904; 170 | 933; 125 | 43; 68 |
 | `steady`, first run of each | 4.7; 3.5 and 6.1 | 5.2; 3.7 and 7.0 | 2.5; 2.4 and 2.5 |
 
 - The rhythm is there without Headroom, and goes away at real-time priority. `nice` did nothing, against my rehearsal, and I do not know why. The kernel's workers, which a sync waits for, keep their own priority.
