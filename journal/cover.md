@@ -47,6 +47,10 @@ Those runs have the elections of 791aa89, in which a dead leader is found by its
 Slack follows a noisy pace, so more quota moves: `bursts` went from 0.58 to 1.30 of the bandwidth admitted. A roomy link with many busy edges sends up to three quarters more messages (0.043 to 0.076 a request).
 A cluster's messages are mostly about its full links, and fell all the same. The most that one edge can hold, and so strand, is unchanged.
 
+On the published seed, `slow` fell only from 874 to 798 (and from about 1,190 to 728 and 948 at 2 and 40 ms), and `wake` stayed at 20. `faults` rose from 1,491 to 1,647, of which 353 are behind its fences.
+Cover may be the cause, since slack is fenced with a lost disk. I did not isolate it; on two other seeds the fences cost the same before and after (283 and 281, 204 and 209).
+In those two, the busiest node sent a fifth more messages, while all nodes together sent a quarter fewer.
+
 ## What is left
 
 The short runs flattered `slow`. In whole ones the link then climbs to 95% with the steward still slow, and the other edges have 100 to 350 false rejects. Sizing cushions by the link's refill time, where an
