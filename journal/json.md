@@ -31,6 +31,9 @@ I had also suspected page faults in a heap that grew to 240 MiB. They were 3%.
 | net/http and Connect | 2.8 | 11 | 680 | | 569 |
 | fasthttp and the shortcut | | 5.0 | | 5.6 | |
 
+In the final runs the top rate was 4,000, 6,000 and 5,000 (*quiet*). With ten other cores busy it missed 4,000 three times, at 7.6 to 9.3, and
+Valkey missed 5,000 twice.
+
 The shortcut has no rules of its own. It declines anything unusual or wrong before that has had an effect, and a test sends 1,200 requests
 both ways and compares the answers. Four things that net/http did had to be put back:
 
@@ -68,6 +71,8 @@ pool of 256 connections is slowed and never refused, on any machine. The edge ca
 A refusal still costs over half of a call, as nearly all of it is the kernel's. My first rule refused three calls in four. With 512 callers who retry
 at once, it admitted 5,300 a second, where 240 callers, unrefused, had got 13,800 (*shared*). Refusing every other call admitted 11,700, in a spell in which
 the 240 got 22,300. So the floor is a half. Shedding therefore keeps up with only about a quarter more than the edge can serve. Past that, calls wait in their senders.
+In the final runs, with ten other cores busy, a flood of 16,000 a second had its admits in 90 to 130 at p50, and its refusals in 93 to 153: that is near the
+most that the edge can answer. The other client's p99 was 14 to 18, where the second release gave it 9 to 13 on an idle guest.
 
 **Too many connections.** With 5,000 callers, a flood took all 4,096 places and kept them, and a release on a new connection timed out. Above seven eighths of
 the places, an HTTP/1 connection now closes after its response. The release then took 0.4 s, most of it, I infer, in the kernel's queue. The flood's own rate
