@@ -74,6 +74,7 @@ the rest is mostly refusals of bad input.
 | 24 | As 19, after a refounding. | The assumption that 19 left. The focused mix broke it twice in 30,000 seeds, so [a disk's date](lost-disks.md#lives-need-an-order) now allows for its clock's error. |
 | 25 | Frozen nodes granted short ttls, in ten ways. | See [time](time.md#what-is-really-undetectable). The checker had excused the commonest, and the faults seldom reached the rest. |
 | 26 | A refounded steward did not wait for a retired edge that had live reservations. | Two seeds showed it, and the harness's `retire` turned out to ignore fences, which the real one heeded. But neither heeded a refounded steward's fence, so a second refounding within the horizon could have overbooked. Both now ask one function. |
+| 27 | A wiped edge said "not found" for a live id. | Three lost disks: the first released the id, the second lacked that backup and admitted it, and the third believed the old tombstone. A restored tombstone now keeps the id dead but answers "may have been lost", at the price of a second tombstone for a minute. Preferring the later life's record would not cover an admit that was never shipped. |
 
 ## Counter-examples to the design
 

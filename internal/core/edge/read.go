@@ -40,7 +40,7 @@ func (e *Edge) absent(k book.Key, state book.State) call.Answer {
 		return e.catchingUp()
 	}
 	// A restored entry that has expired may have been extended in what was lost.
-	if entry, _ := e.book.Find(k); e.inDoubt() && (state == book.Unknown || entry.Restored) {
+	if entry, _ := e.book.Find(k); e.inDoubt() && (state == book.Unknown || entry.Restored || e.lapsed(k)) {
 		return maybeLost
 	}
 	return notFound

@@ -129,7 +129,7 @@ func (e *Edge) reserve(r *call.Request) call.Answer {
 		return e.catchingUp() // the disk may be from before the admit, a release or an extension
 	case state == book.Live:
 		return exists
-	case e.inDoubt() && (entry.Restored || state == book.Unknown && e.lapsed(k)):
+	case e.inDoubt() && (entry.Restored || e.lapsed(k)):
 		return maybeLost // it has expired as far as a backup knew, but may have been extended
 	case state == book.Dead, e.lapsed(k):
 		return ended

@@ -104,6 +104,7 @@ func (e *Edge) merge(f *backup.Fetcher) bool {
 			e.book.Put(k, string(id), entry)
 		}
 	})
+	e.doubtEnded(theirs)
 	e.recount()
 	e.env.Note("restored reservations from a backup", "backup", f.Node, "restored", e.restored)
 	e.witness.merged, e.sweep.wanted = m, true
@@ -112,13 +113,26 @@ func (e *Edge) merge(f *backup.Fetcher) bool {
 }
 
 func (e *Edge) mergeEnded(theirs *image) {
-	visit := func(k book.Key, _ unit.Time) {
+	theirs.eachEnded(func(k book.Key, _ unit.Time) {
 		if mine, state := e.book.Find(k); state != book.Live || mine.Restored {
 			e.book.End(k, e.deadUntil())
 		}
-	}
-	for cursor := theirs.book.ScanDead(0, math.MaxInt32, visit); cursor != 0; {
-		cursor = theirs.book.ScanDead(cursor, math.MaxInt32, visit)
+	})
+}
+
+// doubtEnded marks a copy's ended ids as lapsed too. They stay dead, but cannot be called so for
+// certain: a later life that lacked this copy may have admitted one of them.
+func (e *Edge) doubtEnded(theirs *image) {
+	theirs.eachEnded(func(k book.Key, _ unit.Time) {
+		if _, state := e.book.Find(lapsedKey(k)); state == book.Unknown {
+			e.book.End(lapsedKey(k), e.deadUntil())
+		}
+	})
+}
+
+func (m *image) eachEnded(visit func(book.Key, unit.Time)) {
+	for cursor := m.book.ScanDead(0, math.MaxInt32, visit); cursor != 0; {
+		cursor = m.book.ScanDead(cursor, math.MaxInt32, visit)
 	}
 }
 

@@ -128,3 +128,29 @@ func TestASlowClockDoesNotLetANewDiskFoundAStewardAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOlderLifesTombstoneDoesNotDenyALaterAdmit(t *testing.T) {
+	script(t, func(s *stage) {
+		h := newHermit(s)
+		r := s.request("out", 5*unit.Mbps, maxTTL)
+		h.deaf = h.backups[1:]
+		s.ask(h.id, call.Request{Op: call.Release, ID: r.ID})
+		s.Run(100 * time.Millisecond)
+
+		h.deaf = h.backups[:1] // the one that knows of the release
+		s.wipe(h.id)
+		s.Start(h.id)
+		s.obtain(time.Second, "an admit", h.id, r)
+		s.Run(100 * time.Millisecond)
+
+		h.deaf = nil
+		s.wipe(h.id)
+		s.Start(h.id)
+		s.within(time.Second, "it is ready", func() bool { return s.Check.Edge(h.id).Ready })
+		for _, again := range []call.Request{{Op: call.Get, ID: r.ID}, r} {
+			if a := s.ask(h.id, again); a.Outcome != call.OK && a.Outcome != call.MaybeLost {
+				s.fatalf("%+v is answered %+v", again, a)
+			}
+		}
+	})
+}
