@@ -66,6 +66,7 @@ of the node and two hand-offs. The edge now takes up to 8 KiB of batches that ha
 encoded as they come: pooled answers and messages had grown to 16 MB that every collection scanned. Decoding and encoding are now about 9% of the
 core at 100,000 a second (*shared*). I did not point ids into a reused buffer: it would save 56 bytes a reserve, and one kept reference would corrupt an id.
 That has since been done: see `busy-core.md`.
+That has since been done: see `busy-core.md`.
 
 ## JSON
 
