@@ -189,7 +189,11 @@ func TestFormat1OpensWhole(t *testing.T) {
 		if r := c.expect(t, kept, call.OK); r.Rate != 9000 || r.Path != "" || r.Unconfirmed != wiped {
 			t.Errorf("wiped %v: the reservation reads %+v", wiped, r)
 		}
-		c.expect(t, call.Request{Op: call.Reserve, ID: "gone", Path: "p", Rate: 1, TTL: time.Second}, call.Ended)
+		refusal := call.Ended
+		if wiped {
+			refusal = call.MaybeLost // which a Reserve gets only if the tombstone was restored
+		}
+		c.expect(t, call.Request{Op: call.Reserve, ID: "gone", Path: "p", Rate: 1, TTL: time.Second}, refusal)
 		books, _ := c.nodes[1].Steward(0, false)
 		if k := books.Links[0]; c.nodes[1].Plan().Version != 2 || k.Capacity != 2*unit.Gbps || k.Quota+k.Fenced < 9000 || (k.Fenced > 0) != wiped {
 			t.Errorf("wiped %v: the ledger reads %+v", wiped, books)
