@@ -115,8 +115,8 @@ the rest is mostly refusals of bad input.
 | The same, with tiny limits | 104,638, nearly half with the narrower mix | 2 | Bugs 19 and 21. |
 | 5d66cd5 | 117,300 | 2 | Bugs 21 and 22. |
 | 967a20a | 87,877 | 2 | Bugs 21 and 23. |
-| 507dec7 to 86e941d, focused, over a third with tiny limits | 170,000 | 6 | Bug 24 twice, bug 25 twice, bug 26, and the rollback to old members. |
-| 1f44336, the same | 130,000 | 1 | Bug 27. |
+| 507dec7 to 86e941d, focused, a third with tiny limits | 180,000 | 6 | Bug 24 twice, bug 25 twice, bug 26, and the rollback to old members. |
+| 1f44336, about half with tiny limits | 130,000 | 1 | Bug 27. |
 | f4c791f, the same | 8,222 | 0 | |
 
 The 100,000 took 19 minutes on ten cores: 1.8 billion steps, 15.4 million admits, 19.9 million transfers, 14,048 reclaims,
