@@ -249,7 +249,7 @@ Three mistakes in the check:
 - A first draft stopped counting time as settled once a dead edge's quota was due back. No test noticed; judging old records again did, by 11,000 fewer requests in `outages`. A test now holds that.
 - `ruins` destroys a refounded steward inside its fence, and the judge still wanted quota to move 12 s after the first refounding. It now times the later one. Another model checked that change.
 - One Get was reported as a restored reservation that was not marked. It had been sent before the kill, and read 250 ms later by a starved client, 107 ms before the new process opened its folder. So the old process had answered.
-  An unmarked answer is now held against the new process only if the call was sent after the kill.
+  An unmarked answer is now held against the new process only if the call was sent after the kill. Another model checked that too.
 
 ## The edges or the machine
 
@@ -273,12 +273,15 @@ There was no wrong answer in 443,510 calls, and no false reject in 32,964 settle
 
 | Change | Finding |
 | --- | --- |
-| The simulator's new mix of faults | **Weaker in one place.** `TestAFreedReservationIsNotClaimedAgain` pins a seed, which now tells another story. With the fix of 8409525 undone, the core's and the simulator's tests all passed. |
+| The simulator's new mix of faults | **Weaker in one place.** `TestAFreedReservationIsNotClaimedAgain` pins a seed, which now tells another story. With the fix of 8409525 undone, the core's and the simulator's tests all passed. A script has replaced the seed, and fails without that fix. |
 | A rolled-back voter must also be a minority of the members that its old disk knows | A failing seed was answered by a narrower assumption, not by a fix. The guarantees state it, and the two survivors cannot tell that case from one lost disk. But the promise is weaker than before. |
-| The excuse for frozen clocks | Narrower. |
-| The simulated operator retires no edge that a refounded steward waits for | It follows a fix to `retire`, and uses the same rule. |
+| The excuse for frozen clocks | Narrower: a slow wall clock no longer excuses a freeze that it shows. In one way **looser**, by up to 50 ms: an answer from a fast clock now counts at its true age, as the guarantee says. |
+| The simulated operator retires no edge that a refounded steward waits for | It follows a fix to `retire`, and leaves out only what that command now refuses. A unit test holds the command to it. |
 | The rivals | Stricter: the policy must now beat the token and the floor. |
-| `TestGarbageAllowance`, and a compressed gRPC message's status | Exact values that follow the product. |
+| `TestGarbageAllowance`, 36 to 54 MiB | As strict. The formula went from a square to a cube, and the value is exact. |
+| A gRPC message flagged as compressed gives status 13, not 12 | As strict, and gRPC asks for 13 where the call names no compression. The case for gzip still wants 12. |
+| The replicas' random faults | Two kinds were added, and the assertions are the same. Each older kind is a seventh rarer. |
+| `TestFormat1OpensWhole` wants `data_loss` for a released id after a wipe | Changed after it failed, but as strict: it follows a fix, and without the restored record the Reserve would be admitted. |
 | The rest | Added cases, or calls renamed. |
 
 ## On separate machines, again
@@ -291,3 +294,23 @@ an hour ahead on a cut-off edge, and an hour behind at a restart; and an emptied
 - No false reject in 36,943 settled requests. That allows 100 ms of skew after each expiry; by live reservations alone there were 736.
 - **Promise 3 was missed:** a p99 of 196 ms, and 122 and 363 ms while cut off. The client's machine was at 100% and one edge's at 94%, and the load's own delay in sending was 44 ms at p99. No control ran there, so the rest is not traced.
 - **The full disk proved nothing.** It had no room left, but the edge logged no failed write in those 18 s. In the rehearsal, on a RAM disk, writes did fail, and no answer was wrong.
+
+## The last run of this release
+
+84510d3 was built from a clean archive and audited once, on 18 cores and the shared disk. The machine was not quiet: simulations ran on other cores, a benchmark was still ending on one of these at the start,
+and the load average went from 17 to about 40. **Exit 4.** Only tests and documents changed between it and 376d4e0.
+
+| | 84510d3 |
+| --- | --- |
+| Calls | 4,561,614 in 15 trials |
+| 1 and 2: wrong answers | None; highest fill 99.64%; 106,365 reads after a crash and 19,916 after a lost disk |
+| 3: p99 in settled time | 4.2 ms in `retirements`. The other 14 were **not judged**, at 8.0 to 31 ms, as the probe's p99 was 4.4 to 16 ms. The control had 6.5 to 23 ms in them. |
+| 3: p99 while cut off | Four cuts, **none judged**, at 3.9 to 19 ms. The control had 3.4 to 14 ms. |
+| 4: reclaimed early | None in 501 frozen quotas; back 1.1 to 1.3 s after the horizon |
+| 5: settled false rejects | 0 of 244,953; 22 counting only what was live |
+| Documented limits, in `outages` | 6.4 s without core links; 39 repeats rejected. No quota was late. |
+
+So this run says little of promise 3. In every trial that was not judged, a bare synced write missed 5 ms too. But the edges' p99 was 1.2 to 1.7 times the control's, and over 5 ms even in the tenths of a second when the control was not, so the machine may not be all of it.
+The slow waking from a pause on 03a5314 did not recur.
+
+To see whether the product had become slower, `quiet` was then played on 791aa89 and 84510d3 at the same time, on nine cores each, and again with the cores swapped. The p99 was 5.6 and 5.7 ms, and then 17 and 14 ms, with the same medians and CPU time.
