@@ -100,6 +100,9 @@ that still hear the leader ignore the pre-votes, but keep the latest in case the
 that loses power. On the 100 machines, `stadium --outage` had no false reject after the kills in two runs, against 257 before. The hot edge's larger slack came in the same version, and may
 be enough for that alone.
 
+It has a price. In `benchmarks/busiest -edges 1000 -role heir -kill`, three alternating runs on a quiet host, the new leader's own edge went from a p99 of 2.9-3.2 ms to 3.5-4.1, and from 53-55 MiB
+to 60-62. Its upkeep messages, which include relayed ones, doubled. So the relay is a suspect here too, but the new policy came in the same version, and the two were not separated.
+
 ## Weighed and not built
 
 - **Admitting before the check-in.** It alone would take elections and wide leaders out of the path, and I now think that nothing else will meet the aim at 400 edges. Logged quota is unsafe, for the

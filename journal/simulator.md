@@ -118,10 +118,11 @@ the rest is mostly refusals of bad input.
 | 507dec7 to 86e941d, focused, a third with tiny limits | 180,000 | 6 | Bug 24 twice, bug 25 twice, bug 26, and the rollback to old members. |
 | 1f44336, about half with tiny limits | 130,000 | 1 | Bug 27. |
 | f4c791f, the same | 8,222 | 0 | |
+| a573100, the same core, ordinary limits | 60,000 from 7,100,000,000 | 0 | |
 
 The 100,000 took 19 minutes on ten cores: 1.8 billion steps, 15.4 million admits, 19.9 million transfers, 14,048 reclaims,
-116,249 fences, 172,814 replicas replaced and 1.8 million faults. No long run has yet been free of failures, and a real bug
-turned up about once in 50,000 seeds, so more seeds would probably find more.
+116,249 fences, 172,814 replicas replaced and 1.8 million faults. Only the last long run has been free of failures. A real bug
+turned up about once in 50,000 seeds, and lately once in 130,000, so more seeds would probably find more.
 
 ## Where the later bugs came from
 
