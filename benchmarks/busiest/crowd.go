@@ -17,8 +17,8 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
-	"headroom/internal/nodedir"
-	"headroom/internal/workload"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/lab/workload"
 )
 
 // crowd is every node but the real one.

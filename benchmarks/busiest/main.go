@@ -22,13 +22,13 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/nodedir"
-	"headroom/internal/pki"
-	"headroom/internal/placement"
-	"headroom/internal/scenario"
-	"headroom/internal/workload"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
+	"headroom/internal/lab/scenario"
+	"headroom/internal/lab/workload"
 )
 
 type options struct {

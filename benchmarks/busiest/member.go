@@ -17,8 +17,8 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
-	"headroom/internal/peer"
-	"headroom/internal/pki"
+	"headroom/internal/host/peer"
+	"headroom/internal/host/pki"
 )
 
 const syncTime = 600 * time.Microsecond

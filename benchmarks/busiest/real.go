@@ -20,15 +20,15 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"headroom/internal/bench"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
-	"headroom/internal/daemon"
-	"headroom/internal/judge"
-	"headroom/internal/nodedir"
-	"headroom/internal/record"
-	"headroom/internal/scenario"
+	"headroom/internal/host/daemon"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/lab/bench"
+	"headroom/internal/lab/judge"
+	"headroom/internal/lab/record"
+	"headroom/internal/lab/scenario"
 )
 
 // realEdge is the measured edge and its load generator, each a process.

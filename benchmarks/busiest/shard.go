@@ -15,7 +15,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
-	"headroom/internal/workload"
+	"headroom/internal/lab/workload"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/judge"
+	"headroom/internal/lab/judge"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/judge"
-	"headroom/internal/workload"
+	"headroom/internal/lab/judge"
+	"headroom/internal/lab/workload"
 )
 
 const (

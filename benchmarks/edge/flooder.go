@@ -20,8 +20,8 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
-	"headroom/internal/bench"
-	"headroom/internal/judge"
+	"headroom/internal/lab/bench"
+	"headroom/internal/lab/judge"
 )
 
 // What one flooder may have unanswered. A stream's limit is the client package's.

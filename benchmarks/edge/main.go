@@ -20,7 +20,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"headroom/internal/bench"
+	"headroom/internal/lab/bench"
 )
 
 // options are the flags.

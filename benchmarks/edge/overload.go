@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"headroom/internal/bench"
-	"headroom/internal/judge"
+	"headroom/internal/lab/bench"
+	"headroom/internal/lab/judge"
 )
 
 // floodOptions are the flags of overload.

@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"headroom/internal/bench"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
-	"headroom/internal/judge"
-	"headroom/internal/record"
+	"headroom/internal/lab/bench"
+	"headroom/internal/lab/judge"
+	"headroom/internal/lab/record"
 )
 
 const (

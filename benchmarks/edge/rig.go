@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"headroom/client"
-	"headroom/internal/local"
-	"headroom/internal/topology"
+	"headroom/internal/config/topology"
+	"headroom/internal/lab/local"
 )
 
 // The cluster starts this program in place of each edge, with these set.

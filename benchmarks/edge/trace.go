@@ -9,9 +9,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
-	"headroom/internal/topology"
-	"headroom/internal/workload"
+	"headroom/internal/lab/workload"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
-	"headroom/internal/record"
-	"headroom/internal/topology"
-	"headroom/internal/workload"
+	"headroom/internal/lab/record"
+	"headroom/internal/lab/workload"
 )
 
 const (

@@ -20,14 +20,14 @@ import (
 	"time"
 
 	"headroom/client"
-	"headroom/internal/bench"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
-	"headroom/internal/judge"
-	"headroom/internal/local"
-	"headroom/internal/record"
-	"headroom/internal/scenario"
-	"headroom/internal/topology"
-	"headroom/internal/workload"
+	"headroom/internal/lab/bench"
+	"headroom/internal/lab/judge"
+	"headroom/internal/lab/local"
+	"headroom/internal/lab/record"
+	"headroom/internal/lab/scenario"
+	"headroom/internal/lab/workload"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
-	"headroom/internal/server"
+	"headroom/internal/serve/server"
 )
 
 // All but the first have a bare handler, with no checks, limits or metrics.

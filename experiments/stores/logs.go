@@ -11,7 +11,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/disk"
-	"headroom/internal/wal"
+	"headroom/internal/host/wal"
 )
 
 // table is a store's memory.

@@ -1,7 +1,7 @@
 // Package syncs keeps the ways of waiting for a sync that lost. Each Go file in testdata stands in for
-// internal/wal/fs_linux.go. From the repository's root:
+// internal/host/wal/fs_linux.go. From the repository's root:
 //
-//	echo '{"Replace":{"internal/wal/fs_linux.go":"experiments/syncs/testdata/aio.go"}}' >/tmp/overlay.json
+//	echo '{"Replace":{"internal/host/wal/fs_linux.go":"experiments/syncs/testdata/aio.go"}}' >/tmp/overlay.json
 //	go build -overlay /tmp/overlay.json -o /tmp/headroom ./cmd/headroom
 //	go run ./benchmarks/edge -binary /tmp/headroom top
 //

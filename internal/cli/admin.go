@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
-	"headroom/internal/nodedir"
-	"headroom/internal/placement"
+	"headroom/internal/host/nodedir"
 )
 
 const (

@@ -11,12 +11,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/local"
-	"headroom/internal/nodedir"
-	"headroom/internal/placement"
-	"headroom/internal/topology"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/lab/local"
 )
 
 // spreadPatience is how long apply waits for stewards to take a change up, and slack to return.

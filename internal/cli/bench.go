@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/bench"
-	"headroom/internal/scenario"
-	"headroom/internal/workload"
+	"headroom/internal/lab/bench"
+	"headroom/internal/lab/scenario"
+	"headroom/internal/lab/workload"
 )
 
 type benchFlags struct {

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v4"
 
-	"headroom/internal/bench"
-	"headroom/internal/local"
-	"headroom/internal/nodedir"
-	"headroom/internal/pki"
-	"headroom/internal/workload"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
+	"headroom/internal/lab/bench"
+	"headroom/internal/lab/local"
+	"headroom/internal/lab/workload"
 )
 
 // benchCluster is the cluster that bench runs against: a running one, one of its own, or one

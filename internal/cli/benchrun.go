@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/bench"
 	"headroom/internal/core/unit"
-	"headroom/internal/gather"
-	"headroom/internal/record"
+	"headroom/internal/lab/bench"
+	"headroom/internal/lab/gather"
+	"headroom/internal/lab/record"
 )
 
 // restTime passes between placing the standing reservations and starting the clock.

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/core/unit"
-	"headroom/internal/nodedir"
-	"headroom/internal/pki"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
 )
 
 // certFlags are shared by the subcommands of cert.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
-	"headroom/internal/topology"
-	"headroom/internal/workload"
+	"headroom/internal/lab/workload"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/core/plan"
-	"headroom/internal/nodedir"
+	"headroom/internal/host/nodedir"
 )
 
 // complete offers the shell names from the plan in the cluster's folder.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/daemon"
-	"headroom/internal/local/tether"
+	"headroom/internal/host/daemon"
+	"headroom/internal/host/tether"
 )
 
 func newEdgeCommand() *cobra.Command {

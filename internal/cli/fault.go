@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/local"
-	"headroom/internal/nodedir"
-	"headroom/internal/topology"
-	"headroom/internal/workload"
+	"headroom/internal/config/topology"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/lab/local"
+	"headroom/internal/lab/workload"
 )
 
 func newFaultCommand() *cobra.Command {

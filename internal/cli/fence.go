@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/nodedir"
+	"headroom/internal/host/nodedir"
 )
 
 func newFenceCommand() *cobra.Command {

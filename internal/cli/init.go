@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/local"
-	"headroom/internal/nodedir"
-	"headroom/internal/pki"
-	"headroom/internal/placement"
-	"headroom/internal/topology"
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
+	"headroom/internal/lab/local"
 )
 
 func newInitCommand() *cobra.Command {

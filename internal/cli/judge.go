@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/gather"
-	"headroom/internal/record"
+	"headroom/internal/lab/gather"
+	"headroom/internal/lab/record"
 )
 
 type judgeFlags struct {

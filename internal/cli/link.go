@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
-	"headroom/internal/nodedir"
-	"headroom/internal/topology"
+	"headroom/internal/host/nodedir"
 )
 
 const linkHolders = 20

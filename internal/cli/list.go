@@ -14,9 +14,9 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
-	"headroom/internal/nodedir"
-	"headroom/internal/topology"
+	"headroom/internal/host/nodedir"
 )
 
 func newListCommand() *cobra.Command {

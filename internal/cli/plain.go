@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"headroom/internal/nodedir"
-	"headroom/internal/operator"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/serve/operator"
 )
 
 // plainError drops the "rpc error: code = ..." wrapping from a gRPC status.

@@ -12,11 +12,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/nodedir"
-	"headroom/internal/placement"
+	"headroom/internal/host/nodedir"
 )
 
 // newDiskWait outlasts the clocks' errors. A disk founds a steward only if it is surely the older of

@@ -16,8 +16,8 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
-	"headroom/internal/nodedir"
-	"headroom/internal/topology"
+	"headroom/internal/config/topology"
+	"headroom/internal/host/nodedir"
 )
 
 var reasonsInWords = map[v1.Reason]string{

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/nodedir"
-	"headroom/internal/placement"
+	"headroom/internal/host/nodedir"
 )
 
 func newRetireCommand() *cobra.Command {

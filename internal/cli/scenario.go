@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/scenario"
+	"headroom/internal/lab/scenario"
 )
 
 func newScenarioCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/report"
-	"headroom/internal/scenario"
-	"headroom/internal/sim/replay"
+	"headroom/internal/lab/report"
+	"headroom/internal/lab/scenario"
+	"headroom/internal/lab/sim/replay"
 )
 
 func newSimCommand() *cobra.Command {

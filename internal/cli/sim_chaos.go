@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/report"
-	"headroom/internal/sim/chaos"
-	"headroom/internal/sim/check"
+	"headroom/internal/lab/report"
+	"headroom/internal/lab/sim/chaos"
+	"headroom/internal/lab/sim/check"
 )
 
 // chaosFlags choose the seeds of 'sim --chaos'.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/nodedir"
+	"headroom/internal/host/nodedir"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
-	"headroom/internal/topology"
 )
 
 // table lines up columns for people.

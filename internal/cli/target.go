@@ -17,8 +17,8 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/plan"
-	"headroom/internal/nodedir"
-	"headroom/internal/pki"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/local"
-	"headroom/internal/nodedir"
-	"headroom/internal/topology"
+	"headroom/internal/config/topology"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/lab/local"
 )
 
 func newUpCommand() *cobra.Command {

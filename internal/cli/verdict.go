@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"headroom/internal/judge"
-	"headroom/internal/record"
-	"headroom/internal/report"
+	"headroom/internal/lab/judge"
+	"headroom/internal/lab/record"
+	"headroom/internal/lab/report"
 )
 
 // reportFlags say where the verdict on a run goes. bench, sim and judge share them.

@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"headroom/internal/record"
-	"headroom/internal/scenario"
-	"headroom/internal/workload"
+	"headroom/internal/lab/record"
+	"headroom/internal/lab/scenario"
+	"headroom/internal/lab/workload"
 )
 
 // workloadFlags say what to replay, and how its clients retry. bench and sim share them.

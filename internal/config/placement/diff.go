@@ -1,0 +1,146 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Verb is what a step does to its subject.
+type Verb string
+
+// The verbs.
+const (
+	Add    Verb = "add"
+	Remove Verb = "remove"
+	Alter  Verb = "change"
+)
+
+// Step is one difference between two plans.
+type Step struct {
+	Verb   Verb   `json:"verb"`
+	Kind   string `json:"kind"` // setting, link, edge, path or steward
+	Name   string `json:"name"` // a path's is EDGE/PATH
+	Detail string `json:"detail,omitempty"`
+}
+
+func (s Step) String() string {
+	return strings.TrimSuffix(fmt.Sprintf("%-6s %s %s: %s", s.Verb, s.Kind, s.Name, s.Detail), ": ")
+}
+
+// Diff is what an operator sees before a change.
+type Diff []Step
+
+// String gives one step a line, each ending in a newline.
+func (d Diff) String() string {
+	var b strings.Builder
+	for _, s := range d {
+		fmt.Fprintln(&b, s)
+	}
+	return b.String()
+}
+
+// Compare lists how a later version of a plan differs from old. It leaves out backups and peers,
+// which move only when edges come and go.
+func Compare(old, next *plan.Plan) Diff {
+	var d Diff
+	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
+	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
+	for id, l := range next.Links {
+		d.link(at(old.Links, id), l)
+	}
+	for id, n := range next.Nodes {
+		d.node(next, at(old.Nodes, id), n)
+	}
+	for id, s := range next.Stewards {
+		founders := joined(s.Founders, func(id unit.NodeID) string { return next.Nodes[id].Name })
+		if id >= len(old.Stewards) {
+			d.add(Add, "steward", s.Name, "on "+founders)
+		} else if s.Generation != old.Stewards[id].Generation {
+			d.add(Alter, "steward", s.Name, "refounded on "+founders)
+		}
+	}
+	return d
+}
+
+func (d *Diff) add(verb Verb, kind, name, detail string) {
+	*d = append(*d, Step{Verb: verb, Kind: kind, Name: name, Detail: detail})
+}
+
+func (d *Diff) altered(kind, name, what, was, is string) {
+	if was != is {
+		d.add(Alter, kind, name, strings.TrimSpace(what+" "+cmp.Or(was, "none"))+" -> "+is)
+	}
+}
+
+func (d *Diff) link(was, is plan.Link) {
+	switch {
+	case was.Capacity == 0 && is.Capacity > 0:
+		d.add(Add, "link", is.Name, topology.FormatCapacity(is.Capacity))
+	case was.Capacity > 0 && is.Capacity == 0:
+		d.add(Remove, "link", is.Name, "its reservations run to their end")
+	default:
+		d.altered("link", is.Name, "capacity", topology.FormatCapacity(was.Capacity), topology.FormatCapacity(is.Capacity))
+	}
+}
+
+func (d *Diff) node(p *plan.Plan, was, is plan.Node) {
+	switch {
+	case was.Name == "":
+		d.add(Add, "edge", is.Name, "in region "+is.Region)
+		was.Region, was.PeerAddr, was.APIAddr = is.Region, is.PeerAddr, is.APIAddr
+	case was.State == is.State:
+	case is.State == plan.Active:
+		d.add(Add, "edge", is.Name, "stops draining")
+	case is.State == plan.Draining:
+		d.add(Remove, "edge", is.Name, "admits nothing more, and drains until it is retired")
+		return
+	default:
+		d.add(Remove, "edge", is.Name, "retired")
+		return
+	}
+	d.altered("edge", is.Name, "region", was.Region, is.Region)
+	d.altered("edge", is.Name, "peer address", was.PeerAddr, is.PeerAddr)
+	d.altered("edge", is.Name, "api address", was.APIAddr, is.APIAddr)
+
+	route := func(path plan.Path) string {
+		return joined(path.Links, func(id unit.LinkID) string { return p.Links[id].Name })
+	}
+	for _, path := range was.Paths {
+		if _, stays := findPath(is.Paths, path.Name); !stays {
+			d.add(Remove, "path", is.Name+"/"+path.Name, "")
+		}
+	}
+	for _, path := range is.Paths {
+		if i, had := findPath(was.Paths, path.Name); !had {
+			d.add(Add, "path", is.Name+"/"+path.Name, route(path))
+		} else if !slices.Equal(was.Paths[i].Links, path.Links) {
+			d.add(Alter, "path", is.Name+"/"+path.Name, route(was.Paths[i])+" -> "+route(path))
+		}
+	}
+}
+
+func findPath(paths []plan.Path, name string) (int, bool) {
+	return slices.BinarySearchFunc(paths, name, func(p plan.Path, name string) int { return strings.Compare(p.Name, name) })
+}
+
+// at returns the zero value for what the older plan does not have yet.
+func at[T any](list []T, i int) (v T) {
+	if i < len(list) {
+		return list[i]
+	}
+	return v
+}
+
+func joined[ID any](ids []ID, name func(ID) string) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = name(id)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,125 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// draft is a plan's next version while it is made. Its nodes, links and stewards are copies, but
+// the slices inside them are still old's: they are replaced, never written to.
+type draft struct {
+	old, next *plan.Plan
+}
+
+func newDraft(old *plan.Plan) *draft {
+	next := *old
+	next.Version++
+	next.Reach = max(old.Reach, old.MaxTTL+old.Lease)
+	next.Nodes = slices.Clone(old.Nodes)
+	next.Links = slices.Clone(old.Links)
+	next.Stewards = slices.Clone(old.Stewards)
+	return &draft{old: old, next: &next}
+}
+
+// follow copies what the operator decides.
+func (d *draft) follow(t *topology.Topology) {
+	d.next.MaxTTL, d.next.Lease = t.MaxTTL, t.Lease
+	d.followEdges(t.Edges, d.followLinks(t.Links))
+	d.findSharers()
+}
+
+// place decides the rest, for whatever lacks it.
+func (d *draft) place(now unit.Time) {
+	d.assignStewards()
+	d.foundStewards(now)
+	d.assignNeighbours()
+}
+
+// followLinks returns the id of each of the topology's links.
+func (d *draft) followLinks(links []topology.Link) []unit.LinkID {
+	known := map[string]unit.LinkID{}
+	for id := range d.next.Links {
+		known[d.next.Links[id].Name] = unit.LinkID(id)
+		d.next.Links[id].Capacity = 0
+	}
+	ids := make([]unit.LinkID, len(links))
+	for i, l := range links {
+		id, ok := known[l.ID]
+		if !ok {
+			id = unit.LinkID(len(d.next.Links))
+			d.next.Links = append(d.next.Links, plan.Link{Name: l.ID})
+		}
+		d.next.Links[id].Capacity = l.Capacity
+		ids[i] = id
+	}
+	return ids
+}
+
+func (d *draft) followEdges(edges []topology.Edge, linkIDs []unit.LinkID) {
+	known := map[string]int{}
+	for id := range d.next.Nodes {
+		if n := &d.next.Nodes[id]; n.State != plan.Retired {
+			known[n.Name] = id
+			n.State, n.Paths = plan.Draining, nil
+		}
+	}
+	for _, e := range edges {
+		id, ok := known[e.ID]
+		if !ok {
+			id = len(d.next.Nodes)
+			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID})
+		}
+		n := &d.next.Nodes[id]
+		n.State, n.Region = plan.Active, e.Region
+		n.PeerAddr, n.APIAddr = cmp.Or(e.Peer, n.PeerAddr), cmp.Or(e.API, n.APIAddr)
+		for _, p := range e.Paths {
+			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs)})
+		}
+	}
+}
+
+func (d *draft) findSharers() {
+	sharers := make([][]unit.NodeID, len(d.next.Links))
+	for id, n := range d.next.Nodes {
+		for _, p := range n.Paths {
+			for _, l := range p.Links {
+				sharers[l] = append(sharers[l], unit.NodeID(id))
+			}
+		}
+	}
+	for id := range d.next.Links {
+		l := &d.next.Links[id]
+		ever := slices.Concat(l.Sharers, l.Former)
+		slices.Sort(ever)
+		l.Sharers = slices.Compact(sharers[id])
+		l.Former = keep(ever, func(n unit.NodeID) bool {
+			_, shares := slices.BinarySearch(l.Sharers, n)
+			return !shares
+		})
+	}
+}
+
+// checkAddresses finds the clashes that the file alone does not show: with an address that an edge
+// kept, and with an edge that is still draining.
+func (d *draft) checkAddresses() error {
+	names, addresses := map[string]string{}, map[string]string{}
+	for _, n := range d.next.Nodes {
+		if n.State == plan.Retired {
+			continue
+		}
+		if other, taken := names[strings.ToLower(n.Name)]; taken {
+			return fmt.Errorf("edge %s differs only in letter case from %s, which is not retired", n.Name, other)
+		}
+		if other, taken := addresses[n.PeerAddr]; taken && n.PeerAddr != "" {
+			return fmt.Errorf("edge %s has the peer address %s of %s, which is not retired", n.Name, n.PeerAddr, other)
+		}
+		names[strings.ToLower(n.Name)], addresses[n.PeerAddr] = n.Name, n.Name
+	}
+	return nil
+}

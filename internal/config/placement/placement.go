@@ -1,0 +1,150 @@
+// Package placement makes a cluster's plan from a topology, and the plan's later versions.
+// It decides which steward keeps each link, which nodes found each steward, and who backs up
+// and watches whom. The same inputs always give the same plan, and no plan passed in is modified.
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Found returns the first plan of a new cluster, with nodes and links numbered in file order.
+func Found(t *topology.Topology, cluster string) *plan.Plan {
+	d := newDraft(&plan.Plan{Cluster: cluster})
+	d.follow(t)
+	d.place(plan.FirstFounding)
+	return d.next
+}
+
+// Change returns the plan that follows old when the topology becomes t, and what differs.
+// If nothing does, it returns old itself. An edge to which t gives no address keeps the one it has.
+func Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*plan.Plan, Diff, error) {
+	d := newDraft(old)
+	d.follow(t)
+	if stay := activeNodes(d.next); int(stay[0]) >= len(old.Nodes) {
+		return nil, nil, errors.New("no present edge is in the new topology; add the new edges first, and remove the old ones once those run")
+	}
+	if err := d.checkAddresses(); err != nil {
+		return nil, nil, err
+	}
+	d.place(now)
+	diff := Compare(old, d.next)
+	if len(diff) == 0 {
+		return old, nil, nil
+	}
+	return d.next, diff, nil
+}
+
+// Drain returns the plan that Change gives when an edge is taken out of the topology.
+// If the edge is already leaving, it returns old itself.
+func Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Plan, error) {
+	n := old.Nodes[node]
+	if n.State != plan.Active {
+		return old, nil
+	}
+	t := Topology(old)
+	t.Edges = slices.DeleteFunc(t.Edges, func(e topology.Edge) bool { return e.ID == n.Name })
+	if len(t.Edges) == 0 {
+		return nil, fmt.Errorf("%s is the cluster's last edge", n.Name)
+	}
+	next, _, err := Change(old, t, now)
+	return next, err
+}
+
+// Retire returns the plan in which a draining edge has left for good. The caller must first see
+// that it holds no quota and no replica. If the edge is already retired, Retire returns old itself.
+func Retire(old *plan.Plan, node unit.NodeID) (*plan.Plan, error) {
+	switch n := old.Nodes[node]; n.State {
+	case plan.Retired:
+		return old, nil
+	case plan.Active:
+		return nil, fmt.Errorf("%s must be drained before it is retired", n.Name)
+	}
+	next := newDraft(old).next
+	n := &next.Nodes[node]
+	n.State, n.Backups, n.Peers = plan.Retired, nil, nil
+	for i := range next.Links {
+		next.Links[i].Former = keep(next.Links[i].Former, func(id unit.NodeID) bool { return id != node })
+	}
+	return next, nil
+}
+
+// Refound returns the plan that starts a steward's next generation, on nodes other than the dead ones.
+func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now unit.Time) (*plan.Plan, error) {
+	next := newDraft(old).next
+	s := &next.Stewards[steward]
+	s.Founders = nil // so that they do not count as load
+	alive := keep(activeNodes(next), func(id unit.NodeID) bool { return !slices.Contains(dead, id) })
+	if len(alive) == 0 {
+		return nil, errors.New("no edge is left to found the steward on")
+	}
+	s.Founders = newHosts(next, alive).founders(s.Region)
+	s.Generation++
+	s.FoundedAt = max(now, s.FoundedAt+1)
+	return next, nil
+}
+
+// Topology returns the network that a plan describes, without what has been removed from it.
+func Topology(p *plan.Plan) *topology.Topology {
+	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease}
+	indexes := make([]unit.LinkID, len(p.Links))
+	for id, l := range p.Links {
+		if l.Capacity > 0 {
+			indexes[id] = unit.LinkID(len(t.Links))
+			t.Links = append(t.Links, topology.Link{ID: l.Name, Capacity: l.Capacity})
+		}
+	}
+	for _, id := range activeNodes(p) {
+		n := p.Nodes[id]
+		e := topology.Edge{ID: n.Name, Region: n.Region, Peer: n.PeerAddr, API: n.APIAddr}
+		for _, path := range n.Paths {
+			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes)})
+		}
+		t.Edges = append(t.Edges, e)
+	}
+	return t
+}
+
+// NodeNamed finds a node. Retired nodes' names may be used again, so it returns the latest.
+func NodeNamed(p *plan.Plan, name string) (unit.NodeID, bool) {
+	for id, n := range slices.Backward(p.Nodes) {
+		if n.Name == name {
+			return unit.NodeID(id), true
+		}
+	}
+	return 0, false
+}
+
+func activeNodes(p *plan.Plan) []unit.NodeID {
+	var ids []unit.NodeID
+	for id, n := range p.Nodes {
+		if n.State == plan.Active {
+			ids = append(ids, unit.NodeID(id))
+		}
+	}
+	return ids
+}
+
+func renumber(links, to []unit.LinkID) []unit.LinkID {
+	out := make([]unit.LinkID, len(links))
+	for i, l := range links {
+		out[i] = to[l]
+	}
+	return out
+}
+
+// keep filters into a new slice, since the old one may belong to a shared plan.
+func keep(ids []unit.NodeID, wanted func(unit.NodeID) bool) []unit.NodeID {
+	var out []unit.NodeID
+	for _, id := range ids {
+		if wanted(id) {
+			out = append(out, id)
+		}
+	}
+	return out
+}

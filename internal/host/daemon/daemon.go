@@ -1,0 +1,240 @@
+// Package daemon is one edge process. It gives the pure node a clock, log files, peers and an
+// API, and starts and stops them in order.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"time"
+
+	"headroom/internal/core/node"
+	"headroom/internal/core/plan"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/peer"
+	"headroom/internal/host/pki"
+	"headroom/internal/host/tether"
+	"headroom/internal/host/wal"
+	"headroom/internal/serve/metrics"
+	"headroom/internal/serve/server"
+)
+
+const (
+	handOverPatience = 3 * time.Second
+	drainPatience    = time.Second
+
+	certWarning = 30 * 24 * time.Hour
+)
+
+// Config is how to run an edge.
+type Config struct {
+	Dir        string // the node's folder
+	PeerListen string // optional; follows from the plan's address
+	APIListen  string // likewise
+	Log        *slog.Logger
+
+	// With these the edge belongs to a local cluster, as package tether describes.
+	TetherIn  io.Reader
+	TetherOut io.Writer
+}
+
+// Run runs an edge until the context ends, and then shuts it down cleanly.
+func Run(ctx context.Context, c Config) error {
+	folder, err := nodedir.OpenNode(c.Dir)
+	if err != nil {
+		return err
+	}
+	log := c.Log.With("edge", folder.Name())
+	identity, err := folder.Identity(log)
+	if err != nil {
+		return err
+	}
+	data, err := folder.OpenData()
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+
+	var order tether.Order
+	var orders <-chan tether.Order
+	if c.TetherIn != nil {
+		orders = readOrders(c.TetherIn)
+		order = <-orders // a cut must be in force before the first message
+	}
+	d, err := open(folder, data, identity, order, log)
+	if err != nil {
+		return err
+	}
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if err := d.serve(c, folder, identity, stop); err != nil {
+		return errors.Join(err, d.shutDown())
+	}
+	go paceCollector(running)
+	go watchCertificate(running, identity, log)
+	if orders != nil {
+		d.serveTether(running, order, orders, c.TetherOut)
+	} else {
+		<-running.Done()
+	}
+
+	// If the tether closed, the whole cluster is going, and there is nobody to hand over to.
+	log.Info("stopping")
+	if running.Err() != nil {
+		d.handOver()
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainPatience)
+	defer cancel()
+	_ = d.api.Shutdown(drain) // it fails only by cutting off a slow client
+	if err = d.shutDown(); ctx.Err() == nil {
+		err = errors.Join(context.Cause(running), err)
+	}
+	log.Info("stopped")
+	return err
+}
+
+func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, order tether.Order, log *slog.Logger) (*driver, error) {
+	transport, err := peer.New(peer.Config{Identity: identity, Plan: folder.Plan, Log: log})
+	if err != nil {
+		return nil, err
+	}
+	d := &driver{
+		self:      folder.ID,
+		log:       log,
+		transport: transport,
+		newPlan:   make(chan struct{}, 1),
+		unflushed: make(chan struct{}, 1),
+		closing:   make(chan struct{}),
+		data:      data,
+		timings:   metrics.NewTimings(),
+		due:       unset,
+	}
+	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, SkimBackups: true})
+	if err != nil {
+		return nil, err
+	}
+	d.store = store
+	d.mu.Lock()
+	d.obey(order)
+	d.now, _ = now()
+	d.node, err = node.Open(node.Config{
+		Self:    folder.ID,
+		Plan:    folder.Plan,
+		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Founder: data.Founder,
+		Copied:  data.Copied,
+	}, effects{d}, logs, d.now)
+	if err != nil {
+		// The lock is kept, so that a write that the node had begun reports to nobody.
+		d.transport.Close()
+		return nil, fmt.Errorf("%s: %w", data.LogDir(), err)
+	}
+	d.timer = time.AfterFunc(time.Hour, d.wake)
+	d.plan.Store(d.node.Plan())
+	d.transport.SetPlan(d.node.Plan())
+	d.mu.Unlock()
+	log.Info("opened", "plan", d.Plan().Version, "founder", data.Founder, "copied", data.Copied)
+	return d, nil
+}
+
+// serve opens both ports and sets the node going. If the API fails later, it calls stop.
+func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity, stop func(error)) error {
+	self := &d.Plan().Nodes[d.self]
+	if self.State == plan.Retired {
+		return fmt.Errorf("%s has been retired from its cluster", self.Name)
+	}
+	peers, err := net.Listen("tcp", cmp.Or(c.PeerListen, listenAddress(self.PeerAddr)))
+	if err != nil {
+		return fmt.Errorf("the peer port: %w", err)
+	}
+	clients, err := net.Listen("tcp", cmp.Or(c.APIListen, listenAddress(self.APIAddr)))
+	if err != nil {
+		return errors.Join(fmt.Errorf("the API port: %w", err), peers.Close())
+	}
+	config := server.Config{Backend: d, IsAdmin: folder.AdminDigest.Matches, CertExpires: identity.Expires, Timings: d.timings, Log: d.log}
+	if !nodedir.IsLoopback(clients.Addr().String()) || !nodedir.IsLoopback(self.APIAddr) {
+		config.TLS, config.IsClient = identity.APIConfig(), folder.ClientDigest.Matches
+	}
+	if d.api, err = server.New(config); err != nil {
+		return errors.Join(err, peers.Close(), clients.Close())
+	}
+	d.transport.Start(peers, d)
+	d.wake()
+	go d.flushWhenAsked()
+	go func() {
+		if err := d.api.Serve(clients); err != nil {
+			stop(fmt.Errorf("the API port: %w", err))
+		}
+	}()
+	d.log.Info("listening", "peer", peers.Addr().String(), "api", clients.Addr().String(), "tls", config.TLS != nil)
+	return nil
+}
+
+// listenAddress takes a host name to mean every interface, because on its own machine the name
+// often resolves to loopback.
+func listenAddress(advertised string) string {
+	if _, err := netip.ParseAddrPort(advertised); err == nil || nodedir.IsLoopback(advertised) {
+		return advertised
+	}
+	_, port, _ := net.SplitHostPort(advertised)
+	return ":" + port
+}
+
+// stamp lets the data folder forget its past, now that the node has saved what it made of it.
+// If that past matters, the node hears of its first sync only after this: a crash must not make
+// it act on the same past twice, with answers given in between.
+func (d *driver) stamp() {
+	for warned := false; ; warned = true {
+		err := d.data.Stamp()
+		if err != nil && !warned {
+			d.log.Warn("cannot stamp the data folder", "error", err)
+		}
+		if err == nil || d.data.Stamped {
+			return
+		}
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-d.closing:
+			return
+		}
+	}
+}
+
+func watchCertificate(ctx context.Context, identity *pki.Identity, log *slog.Logger) {
+	for daily := time.Tick(24 * time.Hour); ; {
+		if expires := identity.Expires(); time.Until(expires) < certWarning {
+			log.Warn("the certificate is running out; 'headroom cert renew' makes a new one", "expires", expires)
+		}
+		select {
+		case <-daily:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// handOver keeps serving while other nodes take over the stewards that this one leads.
+func (d *driver) handOver() {
+	d.with((*node.Node).Stop)
+	for deadline, done := time.Now().Add(handOverPatience), false; !done; {
+		if time.Now().After(deadline) {
+			d.log.Warn("nobody took over in time; the stewards will hold elections")
+			return
+		}
+		time.Sleep(5 * time.Millisecond)
+		d.with(func(n *node.Node) { done = n.Stopped() })
+	}
+}
+
+func (d *driver) shutDown() error {
+	d.close()
+	err := d.store.Close()
+	d.transport.Close()
+	return err
+}

@@ -1,0 +1,260 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/node"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/peer"
+	"headroom/internal/host/wal"
+	"headroom/internal/serve/metrics"
+	"headroom/internal/serve/server"
+)
+
+const (
+	// turnRequests bounds how long one caller's batch keeps the node from everything else.
+	turnRequests = 128
+
+	// turnRounds bounds how often one turn feeds the node the messages it sent to itself.
+	turnRounds = 8
+)
+
+// driver runs a node. Whichever goroutine has an event for the node takes a turn, under the
+// lock, so nothing is queued or copied on the way in.
+type driver struct {
+	self      unit.NodeID
+	log       *slog.Logger
+	data      *nodedir.Data
+	store     *wal.Store
+	transport *peer.Transport
+	api       *server.Server
+	timings   *metrics.Timings
+
+	plan      atomic.Pointer[plan.Plan]
+	newPlan   chan struct{} // signalled when plan changes
+	unflushed chan struct{} // signalled by endSoon
+	closing   chan struct{}
+	firstSync sync.Once
+
+	mu      sync.Mutex
+	node    *node.Node
+	now     unit.Instant // when this turn began
+	began   time.Time    // the same, on a clock that is cheaper to read
+	timer   *time.Timer
+	due     unit.Mono // what the timer is set for
+	tickets tickets
+	yielder yielder
+	toSelf  []wire.Message
+	delay   *delayLine
+	closed  bool
+}
+
+// begin starts a turn.
+func (d *driver) begin() {
+	d.mu.Lock()
+	d.now, d.began = now()
+	d.node.Advance(d.now)
+}
+
+// end lets out what the turn produced, and finishes it.
+func (d *driver) end() {
+	due := d.node.Flush()
+	for round := 0; len(d.toSelf) > 0; round++ {
+		if round == turnRounds {
+			due = d.now.Mono
+			break
+		}
+		for i := 0; i < len(d.toSelf); i++ { //nolint:intrange // Receive may append
+			d.node.Receive(d.self, d.toSelf[i])
+		}
+		clear(d.toSelf)
+		d.toSelf = d.toSelf[:0]
+		due = d.node.Flush()
+	}
+	if due != d.due && !d.closed {
+		d.due = due
+		d.timer.Reset(due.Sub(d.now.Mono))
+	}
+	if p := d.node.Plan(); p != d.plan.Load() {
+		d.plan.Store(p)
+		d.transport.SetPlan(p)
+		signal(d.newPlan)
+	}
+	d.unlock()
+}
+
+func (d *driver) unlock() {
+	d.timings.Turn(time.Since(d.began))
+	d.mu.Unlock()
+}
+
+// endSoon leaves the flush until the goroutines that are ready to run have had their turns, so
+// that requests and messages which arrived together share one sync and one message to each peer.
+func (d *driver) endSoon() {
+	d.yielder.offer(d.now.Mono)
+	d.unlock()
+	signal(d.unflushed)
+}
+
+func (d *driver) flushWhenAsked() {
+	for {
+		select {
+		case <-d.unflushed:
+		case <-d.closing:
+			return
+		}
+		runtime.Gosched()
+		select {
+		case <-d.unflushed:
+		default:
+		}
+		d.begin()
+		d.end()
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (d *driver) wake() {
+	d.begin()
+	d.due = unset
+	d.yielder.offer(d.now.Mono)
+	d.end()
+}
+
+// unset differs from every time that the node may ask to be woken at.
+const unset unit.Mono = -1
+
+func (d *driver) saved(log disk.LogID, frames int) {
+	if log.Kind == disk.Edge {
+		d.firstSync.Do(d.stamp)
+	}
+	d.begin()
+	if log.Kind == disk.Edge {
+		d.yielder.unsaved -= frames
+	}
+	d.node.Saved(log, frames)
+	d.end()
+}
+
+func (d *driver) loaded(log disk.LogID, c disk.Contents) {
+	d.with(func(n *node.Node) { n.Loaded(log, c) })
+}
+
+func (d *driver) with(f func(*node.Node)) {
+	d.begin()
+	f(d.node)
+	d.end()
+}
+
+// close answers whoever still waits. The node may be driven afterwards, but to no effect.
+func (d *driver) close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed = true
+	close(d.closing)
+	d.timer.Stop()
+	d.tickets.answerAll(&stopping)
+}
+
+var stopping = call.Answer{Outcome: call.Unavailable, Cause: "the edge is shutting down"}
+
+// The methods below are peer.Handler and server.Backend.
+
+func (d *driver) Receive(from unit.NodeID, batch []wire.Message) {
+	d.begin()
+	for _, m := range batch {
+		d.node.Receive(from, m)
+	}
+	d.endSoon()
+}
+
+func (d *driver) ServePeer(ctx context.Context, from unit.NodeID, question []byte) ([]byte, error) {
+	return d.api.ServePeer(ctx, from, question)
+}
+
+func (d *driver) Submit(requests []call.Request, to server.Answerer) {
+	for i := 0; i < len(requests); {
+		d.begin()
+		last := min(i+turnRequests, len(requests))
+		d.node.Expect(requests[i:last])
+		for ; i < last; i++ {
+			if d.closed {
+				to.Answer(i, &stopping)
+			} else {
+				d.node.Submit(d.tickets.issue(to, i), &requests[i])
+			}
+		}
+		d.endSoon()
+	}
+}
+
+func (d *driver) Do(f func(server.Core)) { d.with(func(n *node.Node) { f(n) }) }
+
+func (d *driver) Self() unit.NodeID { return d.self }
+
+func (d *driver) Plan() *plan.Plan { return d.plan.Load() }
+
+func (d *driver) Call(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error) {
+	if to == d.self {
+		return d.ServePeer(ctx, to, question)
+	}
+	return d.transport.Call(ctx, to, question)
+}
+
+func (d *driver) Traffic() server.Traffic {
+	t := d.transport.Traffic()
+	return server.Traffic{Sent: t.Sent, SentBytes: t.SentBytes, Dropped: t.Dropped, Connections: t.Connections}
+}
+
+// effects is the node's env.Env. The node calls it only during a turn.
+type effects struct{ *driver }
+
+func (e effects) Send(to unit.NodeID, m wire.Message) {
+	switch {
+	case e.closed:
+	case to == e.self:
+		e.toSelf = append(e.toSelf, m)
+	case e.delay != nil:
+		e.delay.add(to, m)
+	default:
+		e.transport.Send(to, m)
+	}
+}
+
+func (e effects) Write(log disk.LogID, f disk.Frame) {
+	if e.closed {
+		return
+	}
+	if log.Kind == disk.Edge {
+		e.yielder.wrote(e.now.Mono)
+	}
+	e.store.Write(log, f)
+}
+
+func (e effects) Read(log disk.LogID) {
+	if !e.closed {
+		e.store.Read(log)
+	}
+}
+
+func (e effects) Answer(t call.Ticket, a *call.Answer) {
+	if !e.closed {
+		e.tickets.answer(t, a)
+	}
+}

@@ -1,0 +1,202 @@
+package nodedir
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/host/pki"
+)
+
+// clusterIdentity is what every node knows of its cluster, beside the plan.
+type clusterIdentity struct {
+	versioned
+	Cluster      string     `json:"cluster"`
+	AdminDigest  pki.Digest `json:"adminTokenSHA256"`
+	ClientDigest pki.Digest `json:"clientTokenSHA256"`
+}
+
+// Cluster is the operator's folder.
+type Cluster struct {
+	Dir  string
+	Plan *plan.Plan // the newest that was made or seen from this folder
+
+	identity  clusterIdentity
+	authority *pki.Authority
+}
+
+// NewClusterID makes the identity for a new cluster's plan.
+func NewClusterID() string { return rand.Text() }
+
+// Found fills a missing or empty folder for a new cluster. Every node of p needs its addresses.
+func Found(dir string, p *plan.Plan, validity time.Duration) (*Cluster, error) {
+	if err := requireEmpty(dir); err != nil {
+		return nil, err
+	}
+	authority, err := pki.NewAuthority(p.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	key, err := authority.KeyPEM()
+	if err != nil {
+		return nil, err
+	}
+	admin, client := authority.NewCredential(), authority.NewCredential()
+	c := &Cluster{Dir: dir, Plan: p, authority: authority, identity: clusterIdentity{
+		current(), p.Cluster, pki.DigestOf(admin.Token), pki.DigestOf(client.Token),
+	}}
+	// Only one of two racing inits can make this folder.
+	if err := errors.Join(os.MkdirAll(dir, 0o700), os.Mkdir(filepath.Join(dir, nodesDir), 0o700)); err != nil {
+		return nil, err
+	}
+	encoded := encodePlan(p)
+	err = EachNode(p.Unretired(), func(id unit.NodeID) error {
+		return c.writeNode(c.NodeDir(id), id, encoded, validity, true)
+	})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, nodesDir)))
+	}
+	return c, errors.Join(syncDir(filepath.Join(dir, nodesDir)), save(dir,
+		file{planFile, public, encoded},
+		file{caCertFile, public, authority.CertPEM()},
+		file{caKeyFile, private, key},
+		file{AdminFile, private, jsonOf(admin)},
+		file{ClientFile, private, jsonOf(client)},
+		file{"admin.token", private, []byte(admin.Token + "\n")},
+		file{"client.token", private, []byte(client.Token + "\n")},
+		file{clusterFile, public, jsonOf(c.identity)}, // last: it says that the folder is complete
+	))
+}
+
+// ErrNoCluster says that Found did not make a folder, or did not finish it.
+var ErrNoCluster = errors.New("not a cluster's folder")
+
+// OpenCluster reads a folder that Found made.
+func OpenCluster(dir string) (*Cluster, error) {
+	c := &Cluster{Dir: dir}
+	err := load(filepath.Join(dir, clusterFile), json.Unmarshal, &c.identity)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is %w: it has no %s, which 'headroom init' or 'headroom up' writes when it finishes", dir, ErrNoCluster, clusterFile)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if c.Plan, err = loadPlan(dir, c.identity.Cluster); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// NodeNamed finds a node that is not retired.
+func (c *Cluster) NodeNamed(name string) (unit.NodeID, bool) {
+	id, ok := placement.NodeNamed(c.Plan, name)
+	return id, ok && c.Plan.Nodes[id].State != plan.Retired
+}
+
+// NodeDir returns where a node's folder is made.
+func (c *Cluster) NodeDir(id unit.NodeID) string {
+	return filepath.Join(c.Dir, nodesDir, c.Plan.Nodes[id].Name)
+}
+
+// Adopt records a plan that the cluster has committed, and makes the folders of the nodes that
+// it adds. It returns those folders, and does nothing for a plan that is not newer.
+func (c *Cluster) Adopt(p *plan.Plan) ([]string, error) {
+	if p.Cluster != c.identity.Cluster {
+		return nil, fmt.Errorf("%s belongs to another cluster", c.Dir)
+	}
+	if p.Version <= c.Plan.Version {
+		return nil, nil
+	}
+	next := *c
+	next.Plan = p
+	var made []string
+	for _, id := range p.Unretired() {
+		if int(id) < len(c.Plan.Nodes) {
+			continue
+		}
+		if err := next.enroll(id); err != nil {
+			return nil, err
+		}
+		made = append(made, next.NodeDir(id))
+	}
+	if err := save(c.Dir, file{planFile, public, encodePlan(p)}); err != nil {
+		return nil, err
+	}
+	*c = next
+	return made, nil
+}
+
+// enroll makes an added node's folder, unless `apply` and `up` raced and the other has.
+func (c *Cluster) enroll(id unit.NodeID) error {
+	nodes, dir := filepath.Join(c.Dir, nodesDir), c.NodeDir(id)
+	if err := os.MkdirAll(nodes, 0o700); err != nil {
+		return err
+	}
+	lock, err := os.Open(nodes)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := waitForLock(lock); err != nil {
+		return err
+	}
+	var old nodeIdentity
+	if load(filepath.Join(dir, nodeFile), json.Unmarshal, &old) == nil {
+		if old.Node == id {
+			return nil
+		}
+		// A retired edge had this name. Its folder is kept, under a name that no edge can have.
+		if err := os.Rename(dir, fmt.Sprintf("%s+retired-%d", dir, old.Node)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(c.writeNode(dir, id, encodePlan(c.Plan), pki.DefaultValidity, true), lock.Sync())
+}
+
+// Issue makes a fresh folder for a node in a missing or empty dir. The node starts from it as
+// one that has lost its disk.
+func (c *Cluster) Issue(dir string, id unit.NodeID, validity time.Duration) error {
+	if err := requireEmpty(dir); err != nil {
+		return err
+	}
+	return c.writeNode(dir, id, encodePlan(c.Plan), validity, false)
+}
+
+// EachNode calls f for several nodes at once, so that their waits for the disk overlap.
+// It returns the first error.
+func EachNode(ids []unit.NodeID, f func(unit.NodeID) error) error {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for _, id := range ids {
+		group.Go(func() error { return f(id) })
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) writeNode(dir string, id unit.NodeID, encodedPlan []byte, validity time.Duration, founder bool) error {
+	cert, err := c.certificate(id, validity)
+	if err != nil {
+		return err
+	}
+	if founder {
+		mark := stamp{versioned: current(), Cluster: c.identity.Cluster, Node: id, Founder: true}
+		if err := save(filepath.Join(dir, dataDir), file{stampFile, private, jsonOf(mark)}); err != nil {
+			return err
+		}
+	}
+	return save(dir, cert,
+		file{planFile, public, encodedPlan},
+		file{caCertFile, public, c.authority.CertPEM()},
+		file{nodeFile, public, jsonOf(nodeIdentity{c.identity, id, c.Plan.Nodes[id].Name})},
+	)
+}

@@ -1,0 +1,174 @@
+package nodedir
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/host/pki"
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func wantError(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Errorf("got error %v, want one with %q", err, text)
+	}
+}
+
+func named(name string) plan.Node {
+	return plan.Node{Name: name, PeerAddr: "127.0.0.1:1", APIAddr: "127.0.0.1:2"}
+}
+
+func found(t *testing.T) *Cluster {
+	p := &plan.Plan{Cluster: NewClusterID(), Version: 1, Nodes: []plan.Node{named("a"), named("b")}}
+	return must(Found(t.TempDir(), p, time.Hour))
+}
+
+type past struct{ founder, copied bool }
+
+// run opens a node's data as a start does, and leaves a log behind.
+func run(dir string, stamp bool) past {
+	d := must(must(OpenNode(dir)).OpenData())
+	defer d.Close()
+	check(save(d.LogDir(), file{"edge", private, []byte("frames")}))
+	if stamp {
+		check(d.Stamp())
+	}
+	return past{d.Founder, d.Copied}
+}
+
+func TestDataKnowsItsPast(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "machine")
+	check(os.CopyFS(dir, os.DirFS(found(t).NodeDir(0))))
+	data, stampPath := DataDir(dir), filepath.Join(DataDir(dir), stampFile)
+	saved := t.TempDir()
+	expect := func(what string, stamp bool, want past) {
+		t.Helper()
+		if got := run(dir, stamp); got != want {
+			t.Errorf("%s: got %+v, want %+v", what, got, want)
+		}
+	}
+	expect("a fresh folder, copied to its machine", false, past{founder: true})
+	expect("after a crash before the first sync", true, past{founder: true})
+	expect("a restart", true, past{})
+
+	check(os.CopyFS(saved, os.DirFS(data)))
+	expect("after being backed up", true, past{})
+	check(os.WriteFile(stampPath, must(os.ReadFile(filepath.Join(saved, stampFile))), private))
+	expect("an earlier run's copy, written in place", false, past{copied: true})
+	expect("the same after a crash", true, past{copied: true})
+
+	check(os.RemoveAll(data))
+	check(os.CopyFS(data, os.DirFS(saved)))
+	expect("a restored copy", true, past{copied: true})
+
+	check(os.WriteFile(stampPath, []byte("\x00\x00"), private))
+	expect("a damaged stamp", true, past{copied: true})
+	check(os.Remove(stampPath))
+	expect("logs without a stamp", true, past{copied: true})
+	check(os.RemoveAll(data))
+	expect("a wiped disk", true, past{})
+
+	check(os.Rename(dir, dir+"2"))
+	dir += "2"
+	expect("a renamed folder", true, past{})
+}
+
+func TestDataIsRefused(t *testing.T) {
+	c := found(t)
+	a, b := must(OpenNode(c.NodeDir(0))), must(OpenNode(c.NodeDir(1)))
+	first := must(a.OpenData())
+	if _, err := a.OpenData(); !errors.Is(err, ErrLocked) {
+		t.Errorf("a second opening: got %v, want ErrLocked", err)
+	}
+	check(first.Close())
+
+	check(errors.Join(os.RemoveAll(DataDir(b.Dir)), os.Rename(DataDir(a.Dir), DataDir(b.Dir))))
+	_, err := b.OpenData()
+	wantError(t, err, "another node")
+
+	check(os.WriteFile(filepath.Join(DataDir(b.Dir), stampFile), []byte(`{"format":2,"node":"x"}`), private))
+	_, err = b.OpenData()
+	wantError(t, err, "has format 2")
+}
+
+func TestWrongFoldersAreExplained(t *testing.T) {
+	c := found(t)
+	_, err := Found(c.Dir, c.Plan, time.Hour)
+	wantError(t, err, "not empty")
+	_, err = OpenNode(c.Dir)
+	wantError(t, err, "not a node's folder")
+	_, err = OpenCluster(c.NodeDir(0))
+	wantError(t, err, "not a cluster's folder")
+	wantError(t, c.Issue(c.NodeDir(0), 0, time.Hour), "not empty")
+	_, err = c.Adopt(found(t).Plan)
+	wantError(t, err, "another cluster")
+}
+
+func TestNodesCheckTokensWithoutHoldingThem(t *testing.T) {
+	c := found(t)
+	admin, client := must(pki.LoadCredential(filepath.Join(c.Dir, AdminFile))), must(pki.LoadCredential(filepath.Join(c.Dir, ClientFile)))
+	n := must(OpenNode(c.NodeDir(1)))
+	if !n.AdminDigest.Matches(admin.Token) || !n.ClientDigest.Matches(client.Token) || n.AdminDigest.Matches(client.Token) {
+		t.Error("each token must match its own digest only")
+	}
+	if text := string(must(os.ReadFile(filepath.Join(n.Dir, nodeFile)))); strings.Contains(text, admin.Token) || strings.Contains(text, client.Token) {
+		t.Error("a node's folder holds a token")
+	}
+}
+
+func TestLaterFolders(t *testing.T) {
+	c := must(OpenCluster(found(t).Dir))
+	racer := must(OpenCluster(c.Dir))
+	next := *c.Plan
+	next.Version, next.Nodes = 2, []plan.Node{named("a"), named("b"), named("c"), named("b")}
+	next.Nodes[1].State = plan.Retired
+	made := must(c.Adopt(&next))
+	if !slices.Equal(made, []string{c.NodeDir(2), c.NodeDir(3)}) {
+		t.Fatalf("made %v", made)
+	}
+	cert := must(os.ReadFile(filepath.Join(made[0], certFile)))
+	must(racer.Adopt(&next))
+	if again := must(must(OpenCluster(c.Dir)).Adopt(&next)); again != nil || !slices.Equal(cert, must(os.ReadFile(filepath.Join(made[0], certFile)))) {
+		t.Errorf("adopting again changed folders: %v", again)
+	}
+	if id := must(OpenNode(made[1])).ID; id != 3 {
+		t.Errorf("the folder of a name used again is for node %d, want 3", id)
+	}
+	spare := t.TempDir()
+	check(c.Issue(spare, 0, time.Hour))
+	for _, dir := range append(made, spare) {
+		must(must(OpenNode(dir)).Identity(slog.Default()))
+		// An added edge has no past, but a replacement has one that it cannot see.
+		if got := run(dir, true); got != (past{founder: dir != spare}) {
+			t.Errorf("%s: got %+v", dir, got)
+		}
+	}
+}
+
+func TestOnlyASystemsOwnClutterLeavesAFolderEmpty(t *testing.T) {
+	for name, want := range map[string]bool{"lost+found": true, ".DS_Store": true, ".git": false, "notes.txt": false} {
+		dir := t.TempDir()
+		check(os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+		if got := must(IsEmpty(dir)); got != want {
+			t.Errorf("with %s: empty is %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,294 @@
+package peer
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/host/socket"
+)
+
+const (
+	// maxConns leaves room for both nodes dialling at once, and for connections that died unseen.
+	maxConns = 4
+
+	// staleAfter is how long a queue is kept for a node that cannot be dialled. By then the
+	// protocol has sent newer messages, if it still cares.
+	staleAfter = 2 * time.Second
+
+	maxBatch = 64
+)
+
+var errHungUp = errors.New("the connection was lost")
+
+// conn is an authenticated connection. Both ends send on it.
+type conn struct {
+	tls     *tls.Conn
+	socket  *socket.Conn
+	dialled bool        // by this end
+	used    atomic.Bool // since the last sweep
+	writing sync.Mutex  // held from when the pump picks it until the write is done
+
+	// Only its reader uses these.
+	in    *inbox
+	batch []wire.Message
+}
+
+// close does not wait to say goodbye, as tls.Conn.Close would.
+func (c *conn) close() { _ = c.socket.Close() }
+
+// afterWrite is for a connection that the pump will not pick again.
+func (c *conn) afterWrite(f func()) {
+	go func() {
+		c.writing.Lock()
+		defer c.writing.Unlock()
+		f()
+	}()
+}
+
+// link is all that concerns one other node.
+type link struct {
+	t         *Transport
+	peer      unit.NodeID
+	connected chan struct{} // signalled when conns gains one
+	down      atomic.Bool   // a dial has failed since then
+
+	// raft is set once the two nodes have talked as replicas. Followers are silent to each other until
+	// an election, which is just when a dead leader's edges all call on them. So their connection is
+	// kept, and if it must be made, that waits for no turn.
+	raft atomic.Bool
+	own  atomic.Bool // this node's edge has had to dial it
+
+	mu      sync.Mutex
+	conns   []*conn // the last, which is the newest, is sent on
+	out     outbox
+	pumping bool
+
+	// Only the pump uses these.
+	lastConn  *conn
+	lastDial  time.Time
+	dialPause time.Duration
+}
+
+func (l *link) send(p parcel) bool {
+	if p.class == class(wire.ClassRaft) {
+		l.raft.Store(true)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.out.put(p) {
+		return false
+	}
+	if !l.pumping {
+		l.pumping = true
+		go l.pump()
+	}
+	return true
+}
+
+// pump writes until the outbox is empty. What is queued during one write shares the next.
+func (l *link) pump() {
+	waitingSince := time.Now()
+	l.t.writes.Wait()
+	for {
+		l.mu.Lock()
+		if l.t.ctx.Err() != nil || !l.t.canReach(l.peer) || len(l.conns) == 0 && time.Since(waitingSince) > staleAfter {
+			l.discard()
+		}
+		if l.out.empty() {
+			l.pumping = false
+			l.mu.Unlock()
+			return
+		}
+		if len(l.conns) == 0 {
+			l.mu.Unlock()
+			l.dial()
+			continue
+		}
+		c := l.conns[len(l.conns)-1]
+		if c != l.lastConn {
+			l.lastConn, l.out.offset = c, 0 // the pieces sent so far went another way
+		}
+		data := writeBuffers.Get().(*[]byte)
+		*data = l.out.take((*data)[:0])
+		c.writing.Lock()
+		l.mu.Unlock()
+
+		c.used.Store(true)
+		_, err := c.tls.Write(*data)
+		writeBuffers.Put(data)
+		if c.writing.Unlock(); err != nil {
+			l.drop(c)
+			l.reportHangUp()
+		}
+		waitingSince = time.Now()
+	}
+}
+
+// discard empties the outbox. The caller holds l.mu.
+func (l *link) discard() {
+	for class := range classes {
+		l.t.counts[class].dropped.Add(uint64(l.out.inExpress[class] + l.out.inBulk[class]))
+	}
+	l.out = outbox{}
+}
+
+// adopt starts to use a connection whose handshake is done.
+func (l *link) adopt(c *conn) {
+	c.used.Store(true)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.t.ctx.Err() != nil || l.t.isRetired(l.peer) {
+		c.close()
+		return
+	}
+	if len(l.conns) == maxConns {
+		l.conns[0].close()
+		l.conns = slices.Delete(l.conns, 0, 1)
+	}
+	l.conns = append(l.conns, c)
+	l.dropTwin()
+	select {
+	case l.connected <- struct{}{}:
+	default:
+	}
+	if l.down.Swap(false) {
+		l.t.log.Info("reached a peer again", "peer", l.t.plan.Load().Nodes[l.peer].Name)
+	}
+	go l.watch(c)
+}
+
+// dropTwin ends one connection if both nodes have dialled, as they do when a leader is new. The
+// node with the higher id gives up its own, and reads it until the other has closed it too.
+// The caller holds l.mu.
+func (l *link) dropTwin() {
+	own := slices.IndexFunc(l.conns, func(c *conn) bool { return c.dialled })
+	if own < 0 || l.t.identity.Node() < l.peer || !slices.ContainsFunc(l.conns, func(c *conn) bool { return !c.dialled }) {
+		return
+	}
+	c := l.conns[own]
+	l.conns = slices.Delete(l.conns, own, own+1)
+	c.afterWrite(func() { _ = c.tls.CloseWrite() }) // if it fails, so does the reading
+}
+
+func (l *link) drop(c *conn) {
+	c.close()
+	l.forget(c)
+}
+
+func (l *link) forget(c *conn) {
+	l.mu.Lock()
+	l.conns = slices.DeleteFunc(l.conns, func(other *conn) bool { return other == c })
+	last := len(l.conns) == 0
+	l.mu.Unlock()
+	if last {
+		l.t.calls.fail(l.peer, errHungUp)
+	}
+}
+
+// dropIf closes the connections that meet a condition.
+func (l *link) dropIf(condition func(*conn) bool) {
+	l.mu.Lock()
+	conns := slices.Clone(l.conns)
+	l.mu.Unlock()
+	for _, c := range conns {
+		if condition(c) {
+			l.drop(c)
+		}
+	}
+}
+
+func (l *link) disconnect() { l.dropIf(func(*conn) bool { return true }) }
+
+func (l *link) closeIdle() {
+	if !l.raft.Load() {
+		l.dropIf(func(c *conn) bool { return !c.used.Swap(false) })
+	}
+}
+
+func (l *link) connections() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.conns)
+}
+
+func (l *link) watch(c *conn) {
+	select {
+	case <-l.t.started:
+		if l.t.reads.Watch(c.socket, func() { l.read(c) }) == nil {
+			return
+		}
+	case <-l.t.ctx.Done():
+	}
+	l.drop(c)
+}
+
+// read hands on all that has arrived.
+func (l *link) read(c *conn) {
+	var err error
+	for err == nil {
+		var body []byte
+		body, err = c.in.next()
+		c.used.Store(true)
+		if body != nil && l.t.canReach(l.peer) {
+			c.batch, err = l.open(body, c.batch)
+		}
+		if len(c.batch) > 0 && (err != nil || len(c.batch) == maxBatch || !c.in.ready()) {
+			l.t.handler.Receive(l.peer, c.batch)
+			clear(c.batch)
+			c.batch = c.batch[:0]
+		}
+	}
+	switch {
+	case errors.Is(err, socket.ErrDrained):
+		return
+	case errors.Is(err, io.EOF): // the other end may still be reading
+		l.forget(c)
+		c.socket.Unwatch()
+		c.afterWrite(c.close)
+	case errors.Is(err, errBadFrame):
+		l.t.refuse(c.tls, fmt.Errorf("node %d: %w", l.peer, err))
+		fallthrough
+	default:
+		l.drop(c)
+	}
+	l.reportHangUp()
+}
+
+// reportHangUp follows the failure of a connection. A process that is killed has its connections
+// closed for it, which is known long before any message is missed.
+func (l *link) reportHangUp() {
+	select {
+	case <-l.t.started:
+		if l.connections() == 0 && l.t.ctx.Err() == nil && l.t.canReach(l.peer) {
+			l.t.handler.Receive(l.peer, []wire.Message{&wire.HungUp{}})
+		}
+	default:
+	}
+}
+
+// open adds a message to the batch, or deals with part of a call.
+func (l *link) open(body []byte, batch []wire.Message) ([]wire.Message, error) {
+	if kind(body[0]) != kindMessage {
+		return batch, l.receiveCall(body)
+	}
+	m, err := wire.Decode(body[1:])
+	if err != nil {
+		// A newer version's message, perhaps. The frames after it are still good.
+		l.t.complain("ignored a peer's message", "node", l.peer, "error", err)
+		return batch, nil
+	}
+	l.t.counts[m.Class()].received.Add(1)
+	if r, ok := m.(*wire.Relayed); ok {
+		l.receiveRelayed(r)
+		return batch, nil
+	}
+	return append(batch, m), nil
+}

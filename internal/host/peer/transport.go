@@ -1,0 +1,233 @@
+// Package peer carries messages between the nodes of one cluster, over mutual TLS.
+//
+// It promises little, because the protocol needs little: a message may be lost, and sending
+// never blocks. What it does promise is that the sender is the node its certificate names.
+package peer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/host/pki"
+	"headroom/internal/host/socket"
+)
+
+const (
+	// sweepEvery is how long a connection may carry nothing before it is closed, at the least.
+	sweepEvery = time.Minute
+
+	// trafficAtOnce reads or writes take about as long as one step of a handshake: 200 µs.
+	trafficAtOnce  = 8
+	arrivalsAtOnce = 2 // likewise, to accept a connection and read its first message
+)
+
+// Config is what a Transport needs.
+type Config struct {
+	Identity *pki.Identity
+	Plan     *plan.Plan
+	Log      *slog.Logger
+}
+
+// Handler takes what arrives. Its methods are called from many goroutines.
+type Handler interface {
+	// Receive takes the messages that arrived together. The slice is reused afterwards.
+	// Other nodes' messages may wait until it returns. The transport itself adds a wire.HungUp.
+	Receive(from unit.NodeID, batch []wire.Message)
+
+	// ServePeer answers another node's Call.
+	ServePeer(ctx context.Context, from unit.NodeID, request []byte) ([]byte, error)
+}
+
+// Traffic counts messages since the start, by wire.Class.
+type Traffic struct {
+	Sent, Received, SentBytes, Dropped [wire.Classes]uint64
+	Connections                        int
+}
+
+type counters struct{ sent, received, sentBytes, dropped atomic.Uint64 }
+
+// Transport is one node's end of all its connections.
+type Transport struct {
+	identity *pki.Identity
+	log      *slog.Logger
+	handler  Handler
+	started  chan struct{} // closed once handler is set
+	ctx      context.Context
+	cancel   context.CancelFunc
+
+	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
+	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
+	writes, handshakes, arrivals *socket.Turns
+	lobby                        lobby
+	reads                        *socket.Watcher
+
+	plan    atomic.Pointer[routes]
+	blocked atomic.Pointer[map[unit.NodeID]bool]
+	counts  [classes]counters
+	calls   calls
+
+	lastComplaint atomic.Int64 // Unix seconds
+
+	mu    sync.Mutex
+	links map[unit.NodeID]*link
+}
+
+// New makes a transport. It can send at once, and receives from Start on.
+func New(c Config) (*Transport, error) {
+	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
+	var err error
+	if t.writes, err = socket.NewTurns(trafficAtOnce); err != nil {
+		return nil, err
+	}
+	if t.handshakes, err = socket.NewTurns(1); err != nil {
+		return nil, errors.Join(err, t.writes.Close())
+	}
+	if t.arrivals, err = socket.NewTurns(arrivalsAtOnce); err != nil {
+		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close())
+	}
+	if t.reads, err = socket.NewWatcher(trafficAtOnce); err != nil {
+		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close(), t.arrivals.Close())
+	}
+	t.lobby.handshakes = t.handshakes
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.plan.Store(newRoutes(c.Plan))
+	t.Block(nil)
+	return t, nil
+}
+
+// Start accepts connections until Close, which also closes the listener.
+func (t *Transport) Start(l net.Listener, h Handler) {
+	t.handler = h
+	close(t.started)
+	context.AfterFunc(t.ctx, func() { _ = l.Close() })
+	go t.accept(l)
+	go t.sweep()
+}
+
+// Close ends every connection. What is still queued is lost.
+func (t *Transport) Close() {
+	t.cancel()
+	for _, l := range t.allLinks() {
+		l.disconnect()
+	}
+	_ = errors.Join(t.writes.Close(), t.handshakes.Close(), t.arrivals.Close(), t.reads.Close())
+}
+
+// Send queues a message for another node, or drops it if too much is queued already.
+func (t *Transport) Send(to unit.NodeID, m wire.Message) {
+	class := class(m.Class())
+	count := &t.counts[class]
+	if !t.canReach(to) {
+		count.dropped.Add(1)
+		return
+	}
+	body, l := encode(m), t.link(to)
+	if !l.send(parcel{class: class, body: body, copied: l.detour(m)}) {
+		count.dropped.Add(1)
+		return
+	}
+	count.sent.Add(1)
+	count.sentBytes.Add(uint64(len(body)))
+}
+
+// SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires.
+func (t *Transport) SetPlan(p *plan.Plan) {
+	if p == t.plan.Load().Plan {
+		return
+	}
+	t.plan.Store(newRoutes(p))
+	for _, l := range t.allLinks() {
+		if t.isRetired(l.peer) {
+			l.disconnect()
+		}
+	}
+}
+
+// Block drops everything to and from these nodes, in place of any blocked before.
+// It is how a local cluster is partitioned.
+func (t *Transport) Block(nodes []unit.NodeID) {
+	set := map[unit.NodeID]bool{}
+	for _, id := range nodes {
+		set[id] = true
+	}
+	t.blocked.Store(&set)
+}
+
+// Traffic returns the counts so far.
+func (t *Transport) Traffic() Traffic {
+	var out Traffic
+	for class := range wire.Classes {
+		c := &t.counts[class]
+		out.Sent[class], out.Received[class] = c.sent.Load(), c.received.Load()
+		out.SentBytes[class], out.Dropped[class] = c.sentBytes.Load(), c.dropped.Load()
+	}
+	for _, l := range t.allLinks() {
+		out.Connections += l.connections()
+	}
+	return out
+}
+
+// isRetired is false beyond the plan: such a node was added by a version not yet seen here.
+func (t *Transport) isRetired(id unit.NodeID) bool {
+	nodes := t.plan.Load().Nodes
+	return int(id) < len(nodes) && nodes[id].State == plan.Retired
+}
+
+// isNeighbour reports whether either of the two nodes is the other's backup or clock peer.
+func (t *Transport) isNeighbour(id unit.NodeID) bool {
+	nodes, self := t.plan.Load().Nodes, t.identity.Node()
+	return int(max(id, self)) < len(nodes) && (slices.Contains(nodes[self].Peers, id) || slices.Contains(nodes[id].Peers, self))
+}
+
+// canReach is false for a node that nothing may be sent to or taken from.
+func (t *Transport) canReach(id unit.NodeID) bool {
+	return !(*t.blocked.Load())[id] && !t.isRetired(id)
+}
+
+func (t *Transport) link(id unit.NodeID) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[id]
+	if l == nil {
+		l = &link{t: t, peer: id, connected: make(chan struct{}, 1)}
+		t.links[id] = l
+	}
+	return l
+}
+
+func (t *Transport) allLinks() []*link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all := make([]*link, 0, len(t.links))
+	for _, l := range t.links {
+		all = append(all, l)
+	}
+	return all
+}
+
+func (t *Transport) sweep() {
+	for t.sleep(sweepEvery) {
+		for _, l := range t.allLinks() {
+			l.closeIdle()
+		}
+	}
+}
+
+// sleep reports false if the transport closed first.
+func (t *Transport) sleep(d time.Duration) bool {
+	select {
+	case <-t.ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,99 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/record"
+)
+
+// Demand sums up a trace, to find where the action is when nobody has said.
+type Demand struct {
+	net    *record.Network
+	asked  []float64 // by path: kbps asked for during the run
+	moment []float64 // by path: the same, each weighted by when it was due
+	all    []float64 // by path: kbps asked for, standing reservations too
+}
+
+// NewDemand returns an empty sum.
+func NewDemand(net *record.Network) *Demand {
+	n := len(net.Paths)
+	return &Demand{net, make([]float64, n), make([]float64, n), make([]float64, n)}
+}
+
+// Add counts one row of the trace.
+func (d *Demand) Add(r *record.Request) {
+	d.all[r.Path] += float64(r.Rate)
+	if !r.Standing() {
+		d.asked[r.Path] += float64(r.Rate)
+		d.moment[r.Path] += float64(r.Rate) * r.Due.Seconds()
+	}
+}
+
+// Focus fills in whichever of a header's Focus and HotEdge is missing: the edge of the path
+// whose demand grows most, and the link on that path with most demand for its capacity.
+func (d *Demand) Focus(h *record.Header) {
+	link, haveLink := d.net.FindLink(h.Focus)
+	edge, haveEdge := d.net.FindEdge(h.HotEdge)
+	offered := make([]float64, len(d.net.Links))
+	var hot *record.Path
+	var most float64
+	for i := range d.net.Paths {
+		p := &d.net.Paths[i]
+		for _, l := range p.Links {
+			offered[l] += share(d.all[i], float64(d.net.Links[l].Capacity))
+		}
+		if haveLink && !slices.Contains(p.Links, link) || haveEdge && p.Edge != edge {
+			continue
+		}
+		if growth := d.moment[i] - d.asked[i]*h.Duration.Seconds()/2; hot == nil || growth > most {
+			hot, most = p, growth
+		}
+	}
+	if hot == nil {
+		hot = &d.net.Paths[0]
+	}
+	if !haveEdge {
+		h.HotEdge = d.net.Edges[hot.Edge].Name
+	}
+	if !haveLink {
+		link = hot.Links[0]
+		for _, l := range hot.Links {
+			if offered[l] > offered[link] {
+				link = l
+			}
+		}
+		h.Focus = d.net.Links[link].Name
+	}
+}
+
+func (t *trial) chooseFocus() {
+	d := NewDemand(t.net)
+	for i := range t.Requests {
+		d.Add(&t.Requests[i])
+	}
+	h := t.Header
+	d.Focus(&h)
+	t.focus, _ = t.net.FindLink(h.Focus)
+	t.hot, _ = t.net.FindEdge(h.HotEdge)
+	t.onFocus = make([]bool, len(t.net.Paths))
+	for i, p := range t.net.Paths {
+		t.onFocus[i] = slices.Contains(p.Links, t.focus)
+	}
+
+	capacity := t.net.Links[t.focus].Capacity
+	f := &t.res.Focus
+	*f = Focus{Link: h.Focus, HotEdge: h.HotEdge, Sharers: t.sharers[t.focus], CapacityGbps: share(capacity, unit.Gbps)}
+	for at := time.Duration(0); at <= t.Duration; at += t.fillStep() {
+		f.Fill = append(f.Fill, FillPoint{At: seconds(at)})
+	}
+	for _, s := range t.LinkSamples {
+		if s.Link == t.focus && s.At >= 0 && s.At <= t.Duration {
+			f.Books = append(f.Books, BookPoint{seconds(s.At), share(s.Pool, capacity), share(s.Fenced, capacity)})
+		}
+	}
+}
+
+// fillStep is the time between points of the focus link's plot.
+func (t *trial) fillStep() time.Duration { return max(100*time.Millisecond, t.Duration/1000) }

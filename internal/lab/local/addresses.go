@@ -1,0 +1,62 @@
+package local
+
+import (
+	"fmt"
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/host/nodedir"
+)
+
+// AssignAddresses completes the plan that follows old, or a first plan if old is nil. A cluster
+// that is all on loopback stays there, and edges without addresses get free ports. In any other
+// cluster every edge must have its addresses already.
+func AssignAddresses(old, next *plan.Plan) error {
+	switch {
+	case old != nil && isLocal(old):
+		confine(old, next)
+	case old != nil || slices.ContainsFunc(addresses(next), func(addr *string) bool { return *addr != "" && !nodedir.IsLoopback(*addr) }):
+		return requireAddresses(next)
+	}
+	c := claims{}
+	defer c.release()
+	return c.fill(next)
+}
+
+// confine drops the addresses that are not on loopback, so that a production topology can be
+// tried on one machine as it is.
+func confine(old, next *plan.Plan) {
+	for i := range next.Nodes {
+		n, was := &next.Nodes[i], plan.Node{}
+		if old != nil && i < len(old.Nodes) {
+			was = old.Nodes[i]
+		}
+		if !nodedir.IsLoopback(n.APIAddr) {
+			n.APIAddr = was.APIAddr
+		}
+		if !nodedir.IsLoopback(n.PeerAddr) {
+			n.PeerAddr = was.PeerAddr
+		}
+	}
+}
+
+func requireAddresses(p *plan.Plan) error {
+	for _, n := range p.Nodes {
+		if n.State != plan.Retired && (n.PeerAddr == "" || n.APIAddr == "") {
+			return fmt.Errorf("edge %s needs both a peer and an api address, because the cluster is not all on one machine", n.Name)
+		}
+	}
+	return nil
+}
+
+func isLocal(p *plan.Plan) bool {
+	return !slices.ContainsFunc(addresses(p), func(addr *string) bool { return !nodedir.IsLoopback(*addr) })
+}
+
+func addresses(p *plan.Plan) []*string {
+	var all []*string
+	for _, id := range p.Unretired() {
+		all = append(all, &p.Nodes[id].APIAddr, &p.Nodes[id].PeerAddr)
+	}
+	return all
+}

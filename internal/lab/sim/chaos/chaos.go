@@ -1,0 +1,186 @@
+// Package chaos runs small simulated clusters through random faults, under the checker.
+// A seed fixes everything: the network, the load, which kinds of fault occur at all, and when.
+// Leaving most kinds out of each run finds more than mixing all of them into every run, where
+// the common ones would drown the rare. assumptions.go says what the faults never do.
+package chaos
+
+import (
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/rig"
+	"headroom/internal/lab/sim/world"
+)
+
+// A sound run stays far below these.
+const (
+	maxBacklog = 50_000
+	maxSteps   = 3_000_000
+)
+
+// Outcome is what came of one seed.
+type Outcome struct {
+	Seed      uint64           `json:"seed"`
+	Violation *check.Violation `json:"violation,omitempty"`
+	Digest    uint64           `json:"digest"`
+	Counts    Counts           `json:"-"`
+}
+
+// trial is one seed's run.
+type trial struct {
+	*rig.Cluster
+	rand   *rand.Rand
+	counts Counts
+	nodes  []*machineState
+	named  int // for ids and names that must be new
+
+	hot   unit.NodeID // gets half of the load
+	share unit.Kbps   // divides the size of requests
+	focus focus       // zero if faults of every kind may strike
+	brisk bool        // faults are mostly short
+	calm  bool        // the faults are over
+	quiet bool        // so is the load
+
+	calmAt     time.Duration
+	proposed   plan.Rank // the highest that an operator has sent
+	offered    plan.Rank // the highest that a node has taken as a proposal
+	lonely     bool      // some plan has left a node without peers
+	lostData   bool      // some disk has lost something
+	noted      bool      // a node has made a note in the present step
+	rosters    map[founding]view.Steward
+	harmed     map[replica]harm
+	emptied    map[replica]bool           // harmed, or since removed without getting data again
+	leaderless map[founding]time.Duration // since when, after the faults
+}
+
+// machineState is what the clients and faults remember of one machine.
+type machineState struct {
+	recent []request // Reserves that clients may follow up
+	pauses int
+	diskState
+	clockState
+}
+
+// Run plays one seed. If trace is not nil, it gets a line for everything that happens.
+func Run(seed uint64, trace io.Writer) Outcome {
+	r := rand.New(rand.NewPCG(seed, 0x6368616f73))
+	t := &trial{
+		rand: r, counts: Counts{},
+		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
+		leaderless: map[founding]time.Duration{},
+	}
+	t.Cluster = rig.New(t.drawTopology(), world.Config{
+		Seed:       seed,
+		Sync:       world.Span{Min: 200 * time.Microsecond, Max: t.millis(1, 1, 5, 40)},
+		BackupSync: world.Span{Min: time.Millisecond, Max: t.millis(50, 1000)},
+		Gather:     world.Span{Max: t.millis(0, 0, 1, 4)},
+		Noted:      func(*world.Machine) { t.noted = true },
+		Received:   t.heard,
+		Trace:      trace,
+	})
+	t.Watch, t.Check.Blind = t.watch, t.blind
+	violation := t.Play(t.script)
+	t.tally()
+	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts}
+}
+
+func (t *trial) script() {
+	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: t.millis(1, 3, 3, 10, 30)}
+	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
+	t.focus = pick(t.rand, 0, 0, 0, 0, 0, lives, lives, clocks, members, members)
+	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6)
+	t.lonely = lonely(t.Plan())
+	t.Logf("plan %+v", *t.Plan())
+	t.enrol(t.Machines, t.millis(1, 100, 1000))
+	t.startClients()
+
+	length := t.between(4*time.Second, 20*time.Second)
+	if t.focus != 0 {
+		length /= 2
+	}
+	if t.chance(0.03) {
+		length += time.Minute // long enough for ended ids to be forgotten
+	}
+	t.After(t.millis(0, 1000, 1000, 1000), t.startFaults)
+	t.Run(length)
+	t.heal()
+}
+
+// enrol gives new machines their clocks' small errors, and starts them within a while.
+func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
+	for _, m := range machines {
+		t.nodes = append(t.nodes, &machineState{diskState: diskState{saves: map[unit.Mark]int{}, lives: map[unit.LifeID]bool{}}})
+		m.Clock.Skew = pick(t.rand, -maxSkew, maxSkew, world.Span{Min: -maxSkew, Max: maxSkew}.Draw(t.rand))
+		m.Clock.Drift = t.rand.Int64N(2*maxDrift+1) - maxDrift
+		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })
+	}
+}
+
+// watch follows each step, to learn when a fault has run its course.
+func (t *trial) watch(m *world.Machine) {
+	if len(t.Plan().Nodes) > len(t.Machines) {
+		t.enrol(t.Grow(), t.spell())
+	}
+	if t.Backlog() > maxBacklog || t.Steps > maxSteps {
+		t.Check.Fail(check.Storm, "%d events are waiting after %d steps", t.Backlog(), t.Steps)
+	}
+	if t.noted {
+		t.noted = false
+		t.watchRosters(m)
+	}
+	t.watchDisk(m)
+	t.watchReplicas(m)
+	t.watchClock(m)
+}
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+// millis picks one of some numbers of milliseconds.
+func (t *trial) millis(from ...int) time.Duration {
+	return time.Duration(pick(t.rand, from...)) * time.Millisecond
+}
+
+func (t *trial) chance(p float64) bool { return t.rand.Float64() < p }
+
+// between draws a duration whose order of magnitude is even over a range.
+func (t *trial) between(least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), t.rand.Float64()))
+}
+
+// spell draws how long a fault lasts: often past every time-out and horizon.
+func (t *trial) spell() time.Duration {
+	if t.brisk && t.chance(0.85) {
+		return t.moment()
+	}
+	if p := t.Plan(); t.chance(0.25) {
+		return p.MaxTTL + p.Lease + t.between(300*time.Millisecond, 8*time.Second)
+	}
+	return t.between(5*time.Millisecond, 4*time.Second)
+}
+
+// every calls f at random times, about gap apart, until stop is set.
+func (t *trial) every(gap time.Duration, stop *bool, f func()) {
+	var next func()
+	next = func() {
+		if !*stop {
+			f()
+			t.After(time.Duration(t.rand.ExpFloat64()*float64(gap)), next)
+		}
+	}
+	next()
+}
+
+// later calls f after d, unless the faults are over by then.
+func (t *trial) later(d time.Duration, f func()) {
+	t.After(d, func() {
+		if !t.calm {
+			f()
+		}
+	})
+}

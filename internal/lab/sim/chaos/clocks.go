@@ -1,0 +1,127 @@
+package chaos
+
+import (
+	"time"
+
+	"headroom/internal/core/clock"
+	"headroom/internal/lab/sim/world"
+)
+
+// maxDrifted is more than a sound monotonic clock gains in a run.
+const maxDrifted = 10 * time.Millisecond
+
+// clockState is how one node's clocks have been wrong since its time was last right.
+type clockState struct {
+	stepped, suspended bool
+	blindness
+}
+
+func (c *clockState) clockWrong() bool { return c.stepped || c.suspended }
+
+// stepClock sets one wall clock wrong, by anything from milliseconds to years, while its node
+// runs, is suspended or is down.
+func (t *trial) stepClock() bool {
+	m := t.victim()
+	if !t.mayStepClock(m) {
+		return false
+	}
+	switch t.rand.IntN(4) {
+	case 0:
+		t.takeDown(m, t.spell())
+	case 1:
+		t.suspendFor(m, t.spell())
+	case 2:
+		t.later(t.spell(), func() { t.takeDown(m, t.spell()) })
+	}
+	t.setStep(m, t.drawStep(), 2*t.spell())
+	return true
+}
+
+func (t *trial) drawStep() time.Duration {
+	const year = 365 * 24 * time.Hour
+	size := t.between(20*time.Millisecond, pick(t.rand, time.Second, 20*time.Second, 20*year))
+	if t.chance(0.25) || t.focus == clocks && t.chance(0.5) { // just about what peers put up with
+		size = t.between(clock.Tolerance/2, 2*clock.Tolerance)
+	}
+	return pick(t.rand, size, -size)
+}
+
+func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
+	t.Logf("n%d has its wall clock off by %v", m.ID, step)
+	m.Clock.Step, t.nodes[m.ID].stepped = step, true
+	t.later(d, func() {
+		if m.Clock.Step == step {
+			t.Logf("n%d has its wall clock put right", m.ID)
+			m.Clock.Step = 0
+		}
+	})
+}
+
+// suspend stops a machine's monotonic clock for a while. Its wall clock may stop too, as a
+// virtual machine's does, until something puts it right.
+func (t *trial) suspend() bool {
+	m, d := t.victim(), t.spell()
+	if !t.maySuspend(m) || !t.suspendFor(m, d) {
+		return false
+	}
+	if t.chance(0.3) && t.mayStepClock(m) {
+		t.setStep(m, m.Clock.Step-d, d+t.spell())
+	}
+	return true
+}
+
+// freezeOften freezes a node a few times while its wall clock is wrong, and has it admit after each.
+// In a freeze the wall clock runs on, stops, or shows only a part.
+func (t *trial) freezeOften() bool {
+	m := t.target()
+	if !t.mayStepClock(m) {
+		return false
+	}
+	const lasts = 3 * time.Second
+	t.setStep(m, t.drawStep(), lasts)
+	if t.chance(0.3) {
+		t.later(t.moment(), func() { t.takeDown(m, t.moment()) }) // so that it may adopt that clock
+	}
+	var at time.Duration
+	for range 1 + t.rand.IntN(4) {
+		d := t.between(20*time.Millisecond, 800*time.Millisecond)
+		at += t.between(10*time.Millisecond, time.Second)
+		t.later(at, func() {
+			if t.mayStepClock(m) && t.suspendFor(m, d) {
+				t.setStep(m, m.Clock.Step-pick(t.rand, 0, 0, d, t.between(time.Millisecond, 2*d)), lasts)
+			}
+		})
+		at += d
+		for range 4 {
+			t.later(at+t.between(time.Millisecond, time.Second), func() { t.admitLittle(m.ID) })
+		}
+	}
+	return true
+}
+
+// suspendMany is a host of several nodes going to sleep.
+func (t *trial) suspendMany() (struck bool) {
+	d := t.spell()
+	for _, id := range pick(t.rand, t.side(), t.Others()) {
+		struck = t.maySuspend(t.Machines[id]) && t.suspendFor(t.Machines[id], d) || struck
+	}
+	return struck
+}
+
+func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
+	if !m.Running() {
+		return false
+	}
+	m.Suspend()
+	t.nodes[m.ID].suspended = true
+	t.resumeAfter(m, d)
+	return true
+}
+
+// watchClock ends a clock fault once the wall clock is right and the node's own time is too.
+func (t *trial) watchClock(m *world.Machine) {
+	n, own := t.readClocks(m), t.Check.Edge(m.ID).Clock
+	if n.clockWrong() && m.Clock.Step == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= maxSkew+maxDrifted {
+		n.clockState = clockState{blindness: blindness{last: n.last}}
+	}
+}

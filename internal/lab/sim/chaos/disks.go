@@ -1,0 +1,216 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
+)
+
+var edgeLog = disk.LogID{Kind: disk.Edge}
+
+// keptImages is how many old images of each disk there are to go back to.
+const keptImages = 4
+
+// diskState is what the faults remember of one disk.
+type diskState struct {
+	plan   plan.Rank // that it holds
+	losses int       // of its edge log
+	saved  unit.Mark
+	saves  map[unit.Mark]int // the order in which its edge log reached each mark
+	lives  map[unit.LifeID]bool
+
+	images      []image
+	imageWanted bool
+	rolledBack  bool // an older edge log is in place, and the node has yet to notice
+}
+
+// image is a disk as it once was.
+type image struct {
+	*world.Image
+	logs         []disk.LogID
+	edge         []disk.Frame
+	backups      []unit.NodeID                    // by its plan, if that was the newest
+	losses       int                              // how often its edge log had been lost
+	saves        int                              // how many marks its edge log had reached
+	fewestVoters int                              // among the stewards, at the time
+	voters       map[unit.StewardID][]unit.NodeID // as its replicas knew them
+	attested     bool                             // an operator has since sworn that its replicas are gone
+}
+
+// current reports whether the machine's edge log is still as in the image.
+func (t *trial) current(m *world.Machine, im *image) bool {
+	return im.losses == t.nodes[m.ID].losses && m.Disk.Unsynced(edgeLog) == 0 &&
+		slices.EqualFunc(im.edge, m.Disk.Synced(edgeLog), func(a, b disk.Frame) bool { return slices.Equal(a.Data, b.Data) })
+}
+
+// orderImage has a disk copied at the end of its node's next step, when the node has heard of all that is synced.
+func (t *trial) orderImage() {
+	if m := t.anyMachine(); m.Up() {
+		t.nodes[m.ID].imageWanted = true
+	} else {
+		t.takeImage(m)
+	}
+}
+
+func (t *trial) takeImage(m *world.Machine) {
+	n := t.nodes[m.ID]
+	n.imageWanted = false
+	im := image{
+		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
+		losses: n.losses, saves: len(n.saves), fewestVoters: maxMachines, voters: map[unit.StewardID][]unit.NodeID{},
+	}
+	for id := range t.Plan().Stewards {
+		s := unit.StewardID(id)
+		im.fewestVoters, im.voters[s] = min(im.fewestVoters, len(t.voters(s))), t.voters(s)
+		if v, hosted := t.replica(m.ID, s); hosted {
+			im.voters[s] = v.Voters
+		}
+	}
+	if n.plan == t.Plan().Rank() || t.Plan().Version == 1 {
+		im.backups = t.Plan().Nodes[m.ID].Backups
+	}
+	if len(n.images) < keptImages {
+		n.images = append(n.images, im)
+	} else {
+		n.images[t.rand.IntN(keptImages)] = im
+	}
+}
+
+func (t *trial) breakDisk(h world.Health) bool {
+	m := t.victim()
+	t.Logf("n%d has a disk that saves nothing", m.ID)
+	m.Disk.SetHealth(h)
+	t.later(t.spell(), func() {
+		t.Logf("n%d has a sound disk", m.ID)
+		m.Disk.SetHealth(world.Healthy)
+	})
+	return true
+}
+
+func (t *trial) corrupt() bool {
+	m := t.victim()
+	logs := m.Disk.Logs()
+	if len(logs) == 0 || !t.mayLoseDisks(m) {
+		return false
+	}
+	t.takeDown(m, t.spell())
+	for range 1 + t.rand.IntN(2) {
+		t.corruptLog(m, pick(t.rand, logs...))
+	}
+	return true
+}
+
+func (t *trial) corruptLog(m *world.Machine, log disk.LogID) {
+	t.Logf("n%d has %s corrupted", m.ID, world.LogName(log))
+	t.lose(m, []disk.LogID{log}, nil)
+	m.Disk.Corrupt(log)
+}
+
+func (t *trial) wipe() bool {
+	m := t.victim()
+	if !t.mayLoseDisks(m) {
+		return false
+	}
+	t.takeDown(m, t.spell())
+	t.wipeDisk(m)
+	return true
+}
+
+func (t *trial) wipeDisk(m *world.Machine) {
+	t.Logf("n%d is wiped", m.ID)
+	t.lose(m, append(m.Disk.Logs(), edgeLog), nil)
+	m.Disk.Wipe()
+}
+
+func (t *trial) withImage() (*world.Machine, *image) {
+	m := t.victim()
+	if images := t.nodes[m.ID].images; len(images) > 0 {
+		return m, new(pick(t.rand, images...))
+	}
+	return m, nil
+}
+
+func (t *trial) restoreCopy() bool {
+	m, im := t.withImage()
+	if im == nil || im.Founder() || !t.mayLoseDisks(m) {
+		return false
+	}
+	t.takeDown(m, t.spell())
+	t.Logf("n%d gets an old copy of its disk", m.ID)
+	t.lose(m, append(m.Disk.Logs(), edgeLog), nil)
+	m.Disk.Restore(im.Image)
+	return true
+}
+
+// touchedBy lists the logs, other than the edge's own, that putting an image in place may make old.
+func (t *trial) touchedBy(m *world.Machine, im *image) []disk.LogID {
+	logs := slices.Concat(im.logs, m.Disk.Logs())
+	for s, st := range t.Plan().Stewards {
+		if slices.Contains(st.Founders, m.ID) { // it may found the steward again
+			logs = append(logs, disk.LogID{Kind: disk.Replica, N: uint32(s)})
+		}
+	}
+	return slices.DeleteFunc(logs, func(l disk.LogID) bool { return l == edgeLog })
+}
+
+func (t *trial) rollBack() bool {
+	m, im := t.withImage()
+	return im != nil && t.rollBackTo(m, im, t.spell())
+}
+
+func (t *trial) rollBackTo(m *world.Machine, im *image, down time.Duration) bool {
+	if !t.mayRollBack(m, im) {
+		return false
+	}
+	n, lost := t.nodes[m.ID], t.touchedBy(m, im)
+	if !t.current(m, im) {
+		lost, n.rolledBack = append(lost, edgeLog), true
+	}
+	t.takeDown(m, down)
+	t.Logf("n%d has its disk rolled back in place", m.ID)
+	t.lose(m, lost, im)
+	m.Disk.RollBack(im.Image)
+	return true
+}
+
+// lose notes that logs of a machine that is down are gone, or as in an image that it will take for current.
+func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
+	t.lostData = true
+	if slices.Contains(logs, disk.LogID{Kind: disk.Plan}) {
+		t.nodes[m.ID].plan = plan.Rank{}
+	}
+	if slices.Contains(logs, edgeLog) {
+		t.Check.LostDisk(m.ID)
+		t.nodes[m.ID].losses++
+	}
+	for _, s := range replicasIn(logs) {
+		v := t.Check.Ledger(s)
+		h := harm{generation: v.Generation, index: v.Applied}
+		if inPlace != nil {
+			h.rolledBack, h.known = true, inPlace.voters[s]
+		}
+		t.harmed[replica{s, m.ID}], t.emptied[replica{s, m.ID}] = h, true
+	}
+}
+
+// watchDisk follows a node's edge log, and sees when it has noticed a rollback.
+func (t *trial) watchDisk(m *world.Machine) {
+	n, e := t.nodes[m.ID], t.Check.Edge(m.ID)
+	n.plan = t.Node(m.ID).Plan().Rank()
+	if e.Saved != n.saved {
+		n.saved = e.Saved
+		if n.saves[e.Saved] == 0 {
+			n.saves[e.Saved] = len(n.saves) + 1
+		}
+		if !n.lives[e.Saved.Life] {
+			n.lives[e.Saved.Life], n.rolledBack = true, false
+		}
+	}
+	if n.imageWanted {
+		t.takeImage(m)
+	}
+}

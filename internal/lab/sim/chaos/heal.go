@@ -1,0 +1,111 @@
+package chaos
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
+)
+
+const (
+	// patience is how long the healed cluster gets for each stage of coming back. It covers the
+	// longest horizon twice over, and the replacement of several replicas one after another.
+	patience = time.Minute
+	// operatorWait is how long a steward has no leader before an operator looks into why.
+	operatorWait = 4 * time.Second
+	poll         = 100 * time.Millisecond
+	leastAdmits  = 3
+)
+
+// heal ends every fault, and demands that the cluster comes back whole.
+func (t *trial) heal() {
+	t.calm, t.calmAt = true, t.Now()
+	t.Logf("the faults end")
+	t.HealAll()
+	t.goodNetwork()
+	for _, m := range t.Machines {
+		t.mend(m)
+	}
+	for _, m := range t.Machines {
+		t.After(t.between(10*time.Millisecond, time.Second), func() { t.audit(m.ID) })
+	}
+	t.Run(time.Second)
+	t.quiet = true
+
+	t.every(5*poll, new(false), t.rescue)
+	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness()) })
+	if t.Check.Counts.Admits < leastAdmits { // the faults left no room for the load, so it gets some now
+		t.quiet = false
+		t.startClients()
+		t.Await(patience, poll, func() bool { return t.Check.Counts.Admits >= leastAdmits })
+		t.quiet = true
+	}
+	if seen := t.Check.Counts; seen.Admits < leastAdmits || seen.Transfers == 0 {
+		t.Check.Fail(check.EmptyPass, "there were only %d admits and %d transfers", seen.Admits, seen.Transfers)
+	}
+	t.FillEveryLink(patience)
+	t.await("every answer", func() string {
+		if id, r, owed := t.Check.Unanswered(); owed {
+			return t.Plan().Nodes[id].Name + " has not answered for " + r.ID
+		}
+		return ""
+	})
+}
+
+func (t *trial) mend(m *world.Machine) {
+	m.Clock.Step = 0
+	m.Lag, m.LagIn = 0, 0
+	m.SetTrap(nil)
+	m.Disk.SetHealth(world.Healthy)
+	m.Resume()
+	t.Start(m.ID)
+}
+
+func (t *trial) await(what string, lacking func() string) {
+	var last string
+	if !t.Await(patience, poll, func() bool { last = lacking(); return last == "" }) {
+		t.Check.Fail(check.Stuck, "%v after the faults ended, still waiting for %s: %s", patience, what, last)
+	}
+}
+
+// rescue refounds the stewards that lost a majority of their voters' data by chance.
+// One that did not must find a leader by itself.
+func (t *trial) rescue() {
+	for id, st := range t.Plan().Stewards {
+		s := unit.StewardID(id)
+		watched := founding{s, st.Generation}
+		if _, v, ok := t.Leader(s); ok && v.Generation == st.Generation || t.leaderless[watched] == 0 {
+			t.leaderless[watched] = t.Now()
+		}
+		if t.Now()-t.leaderless[watched] < operatorWait || !t.lostData || t.hasMajority(s) {
+			continue
+		}
+		t.Logf("s%d has lost its majority", s)
+		t.counts[rescued]++
+		t.leaderless[watched] = t.Now() + patience
+		t.refound(s, st.Generation)
+	}
+}
+
+// hasMajority reports whether most of a steward's voters have their data. If the leader died with
+// the news of a change of members, the survivors can only go by the members that they know.
+func (t *trial) hasMajority(s unit.StewardID) bool {
+	holds := func(voters []unit.NodeID) bool {
+		intact := slices.DeleteFunc(slices.Clone(voters), func(id unit.NodeID) bool {
+			_, hosted := t.replica(id, s)
+			return t.Machines[id].Up() && !hosted || t.harmed[replica{s, id}].rolledBack
+		})
+		return 2*len(intact) > len(voters)
+	}
+	var known view.Steward // by the survivor that is furthest on
+	for _, id := range t.voters(s) {
+		if v, hosted := t.replica(id, s); hosted && (known.Voters == nil || v.Applied > known.Applied) {
+			known = v
+		}
+	}
+	return holds(t.voters(s)) && holds(known.Voters)
+}

@@ -1,0 +1,83 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/lab/sim/world"
+)
+
+// focus is a set of the areas in which bugs have turned up. Half of the seeds keep to one, and
+// strike there several times as often: those bugs needed three or four faults within a second.
+type focus uint8
+
+const (
+	lives   focus = 1 << iota // lost disks, witnesses and fences
+	clocks                    // steps and suspensions
+	members                   // replicas, plans and refounding
+)
+
+// fault is one kind of trouble. Its strike reports whether it found a way to happen.
+type fault struct {
+	name   string
+	weight int
+	focus  focus
+	strike func(*trial) bool
+}
+
+var faults = []fault{
+	{"bad network", 3, lives | clocks | members, (*trial).badNetwork},
+	{"partition", 4, lives | clocks | members, (*trial).partition},
+	{"one-way partition", 3, lives | members, (*trial).oneWayPartition},
+	{"pause", 3, clocks, (*trial).pause},
+	{"pause in mid-step", 3, members, (*trial).pauseInStep},
+	{"crash", 4, lives | clocks | members, (*trial).crash},
+	{"crash in mid-step", 4, lives | members, (*trial).crashInStep},
+	{"crash of many", 1, lives | members, (*trial).crashMany},
+	{"clean stop", 1, members, (*trial).stop},
+	{"stalled disk", 2, members, func(t *trial) bool { return t.breakDisk(world.Stalled) }},
+	{"full disk", 2, 0, func(t *trial) bool { return t.breakDisk(world.Full) }},
+	{"corrupt log", 2, lives | members, (*trial).corrupt},
+	{"wiped disk", 2, lives | clocks | members, (*trial).wipe},
+	{"old copy", 2, lives | members, (*trial).restoreCopy},
+	{"rollback in place", 4, lives | members, (*trial).rollBack},
+	{"crash behind a stalled disk", 4, lives | members, (*trial).crashUnsynced},
+	{"messages that outlive a run", 4, lives, (*trial).outliveRun},
+	{"return that outlives a run", 3, 0, (*trial).returnLate},
+	{"wipe while cut off", 2, lives, (*trial).wipeUnshipped},
+	{"lives that backups miss", 2, lives, (*trial).liveUnseen},
+	{"rollback that changes sides", 3, members, (*trial).forgetCommits},
+	{"rollback while cut off", 3, lives, (*trial).undoChanges},
+	{"clock step", 3, lives | clocks, (*trial).stepClock},
+	{"suspension", 2, clocks, (*trial).suspend},
+	{"suspension of many", 1, clocks, (*trial).suspendMany},
+	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},
+	{"plan change", 4, lives | members, (*trial).changePlan},
+	{"retirement", 3, members, (*trial).retire},
+	{"fence ended", 2, lives | members, (*trial).endFence},
+	{"refounding", 1, lives | members, (*trial).destroyAndRefound},
+}
+
+// startFaults picks this run's kinds of fault, and lets them strike until the calm.
+func (t *trial) startFaults() {
+	r := t.rand
+	share, gap := pick(r, 0.15, 0.3, 0.3, 0.5, 1), t.millis(200, 500, 1000, 2000)
+	if t.focus != 0 {
+		share, gap = pick(r, 0.3, 0.5, 0.8), t.millis(60, 120, 250, 400)
+	}
+	var mix []fault
+	for len(mix) == 0 {
+		for _, f := range faults {
+			if f.focus&t.focus == t.focus && t.chance(share) {
+				mix = append(mix, slices.Repeat([]fault{f}, f.weight)...)
+			}
+		}
+	}
+	t.every(min(2*gap, 700*time.Millisecond), &t.calm, t.orderImage)
+	t.every(gap, &t.calm, func() {
+		if f := pick(r, mix...); f.strike(t) {
+			t.Logf("FAULT %s", f.name)
+			t.counts[faultPrefix+f.name]++
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package chaos
+
+import (
+	"maps"
+	"slices"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/world"
+)
+
+// founding is one generation of a steward.
+type founding struct {
+	steward    unit.StewardID
+	generation unit.Generation
+}
+
+// replica is one node's part in one steward.
+type replica struct {
+	steward unit.StewardID
+	node    unit.NodeID
+}
+
+// harm is a replica's loss of data, until it has caught up or been replaced.
+type harm struct {
+	generation unit.Generation
+	index      uint64 // that the steward had committed
+	rolledBack bool
+	known      []unit.NodeID // the voters, by the image that it was rolled back to
+}
+
+func replicasIn(logs []disk.LogID) []unit.StewardID {
+	var ids []unit.StewardID
+	for _, l := range logs {
+		if l.Kind == disk.Replica {
+			ids = append(ids, unit.StewardID(l.N))
+		}
+	}
+	return ids
+}
+
+// roster is a steward's membership, as its latest leader last showed it.
+func (t *trial) roster(s unit.StewardID) view.Steward {
+	st := t.Plan().Stewards[s]
+	if v, led := t.rosters[founding{s, st.Generation}]; led {
+		return v
+	}
+	return view.Steward{Voters: st.Founders}
+}
+
+func (t *trial) voters(s unit.StewardID) []unit.NodeID { return t.roster(s).Voters }
+
+// watchRosters is called after a step in which a node made a note, as a leader does of every change of members.
+func (t *trial) watchRosters(m *world.Machine) {
+	for _, s := range t.Node(m.ID).Hosted() {
+		v, current := t.replica(m.ID, s)
+		old := t.roster(s)
+		resigned := slices.Contains(old.Voters, m.ID) && !slices.Contains(v.Voters, m.ID) && !slices.Contains(v.Learners, m.ID)
+		if leads := v.HasLeader && v.Leader == m.ID; !current || !leads && !resigned || v.Term < old.Term {
+			continue
+		}
+		if slices.ContainsFunc(v.Voters, func(id unit.NodeID) bool { return !slices.Contains(old.Voters, id) }) {
+			t.counts[replaced]++
+		}
+		t.rosters[founding{s, v.Generation}] = v
+	}
+}
+
+// replica is a node's own view of a steward, if it is up and hosts the present generation.
+func (t *trial) replica(id unit.NodeID, s unit.StewardID) (view.Steward, bool) {
+	if !t.Machines[id].Up() {
+		return view.Steward{}, false
+	}
+	v, hosted := t.Node(id).Steward(s, false)
+	return v, hosted && v.Generation == t.Plan().Stewards[s].Generation
+}
+
+// watchReplicas sees when a node's replicas have got over a loss.
+func (t *trial) watchReplicas(m *world.Machine) {
+	maps.DeleteFunc(t.harmed, func(r replica, h harm) bool {
+		if r.node != m.ID || m.Disk.Unsynced(disk.LogID{Kind: disk.Replica, N: uint32(r.steward)}) > 0 {
+			return false
+		}
+		generation, index := t.Node(m.ID).Applied(r.steward)
+		gone := index == 0 && t.Node(m.ID).Plan().Rank() == t.Plan().Rank() && !slices.Contains(t.voters(r.steward), m.ID)
+		return gone || generation > h.generation || generation == h.generation && index > h.index
+	})
+	maps.DeleteFunc(t.emptied, func(r replica, _ bool) bool {
+		if _, harmed := t.harmed[r]; r.node != m.ID || harmed {
+			return false
+		}
+		_, index := t.Node(m.ID).Applied(r.steward)
+		return index > 0
+	})
+}
+
+// spoilt counts those among some voters of a steward that have lost data, or would have if more nodes lost their disks.
+func (t *trial) spoilt(s unit.StewardID, voters []unit.NodeID, more []*world.Machine) (count int) {
+	for _, id := range voters {
+		if t.emptied[replica{s, id}] || slices.Contains(more, t.Machines[id]) {
+			count++
+		}
+	}
+	return count
+}

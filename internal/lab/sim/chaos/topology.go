@@ -1,0 +1,135 @@
+package chaos
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/unit"
+)
+
+// maxMachines bounds a cluster, with all the edges that are added while it runs.
+const maxMachines = 14
+
+// drawTopology makes a small network whose few links are soon full.
+func (t *trial) drawTopology() *topology.Topology {
+	r := t.rand
+	net := &topology.Topology{MaxTTL: t.drawTerm(), Lease: t.drawTerm()}
+	for range pick(r, 1, 2, 2, 3, 4) {
+		t.addLink(net)
+	}
+	regions := pick(r, 1, 1, 2, 3)
+	for range pick(r, 1, 2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 6, 6, 7, 8, 9+r.IntN(4)) {
+		t.addEdge(net, fmt.Sprint("r", r.IntN(regions)))
+	}
+	if regions > 1 && t.chance(0.5) { // a link that one region has to itself, and so a steward of its own
+		own, region := t.addLink(net), net.Edges[0].Region
+		for _, e := range net.Edges {
+			if e.Region == region {
+				e.Paths[0].Links = append(e.Paths[0].Links, own)
+			}
+		}
+	}
+	return net
+}
+
+func (t *trial) drawTerm() time.Duration {
+	return t.millis(1000, 2000, 2000, 3000, 5000)
+}
+
+func (t *trial) drawCapacity() unit.Kbps {
+	return pick[unit.Kbps](t.rand, 40, 100, 100, 250) * unit.Mbps
+}
+
+func (t *trial) name(prefix string) string {
+	t.named++
+	return fmt.Sprint(prefix, t.named)
+}
+
+func (t *trial) addLink(net *topology.Topology) unit.LinkID {
+	net.Links = append(net.Links, topology.Link{ID: t.name("link"), Capacity: t.drawCapacity()})
+	return unit.LinkID(len(net.Links) - 1)
+}
+
+func (t *trial) addEdge(net *topology.Topology, region string) {
+	e := topology.Edge{ID: t.name("edge"), Region: region}
+	for range 1 + t.rand.IntN(2) {
+		t.setPath(net, &e)
+	}
+	net.Edges = append(net.Edges, e)
+}
+
+// setPath adds a path to an edge, or reroutes one that it has.
+func (t *trial) setPath(net *topology.Topology, e *topology.Edge) {
+	p := topology.Path{Name: pick(t.rand, "a", "b", "c")}
+	for _, l := range t.rand.Perm(len(net.Links))[:1+t.rand.IntN(min(3, len(net.Links)))] {
+		p.Links = append(p.Links, unit.LinkID(l))
+	}
+	e.Paths = append(slices.DeleteFunc(e.Paths, func(old topology.Path) bool { return old.Name == p.Name }), p)
+	topology.SortPaths(e.Paths)
+}
+
+func (t *trial) removeLink(net *topology.Topology, gone unit.LinkID) {
+	net.Links = slices.Delete(net.Links, int(gone), int(gone)+1)
+	for i := range net.Edges {
+		e := &net.Edges[i]
+		for j := range e.Paths {
+			links := slices.DeleteFunc(e.Paths[j].Links, func(l unit.LinkID) bool { return l == gone })
+			for k := range links {
+				if links[k] > gone {
+					links[k]--
+				}
+			}
+			e.Paths[j].Links = links
+		}
+		if e.Paths = slices.DeleteFunc(e.Paths, func(p topology.Path) bool { return len(p.Links) == 0 }); len(e.Paths) == 0 {
+			t.setPath(net, e)
+		}
+	}
+}
+
+// edit makes one change to a topology, as an operator might. It may find nothing to change.
+func (t *trial) edit(net *topology.Topology) {
+	r := t.rand
+	link, edge := r.IntN(len(net.Links)), r.IntN(len(net.Edges))
+	switch e := &net.Edges[edge]; r.IntN(11) {
+	case 0, 1, 2:
+		net.Links[link].Capacity = t.drawCapacity()
+	case 3:
+		t.addLink(net)
+		t.setPath(net, e)
+	case 4:
+		if len(net.Links) > 1 {
+			t.removeLink(net, unit.LinkID(link))
+		}
+	case 5:
+		t.setPath(net, e)
+	case 6:
+		if len(t.Machines) < maxMachines {
+			t.addEdge(net, pick(r, e.Region, e.Region, "r9"))
+		}
+	case 7, 8:
+		if len(net.Edges) > 1 {
+			net.Edges = slices.Delete(net.Edges, edge, edge+1)
+		}
+	case 9:
+		net.MaxTTL, net.Lease = t.drawTerm(), t.drawTerm()
+	case 10:
+		t.bringBack(net)
+	}
+}
+
+// bringBack puts a removed link or edge into the topology again.
+func (t *trial) bringBack(net *topology.Topology) {
+	p := t.Plan()
+	l, n := pick(t.rand, p.Links...), pick(t.rand, p.Nodes...)
+	if !slices.ContainsFunc(net.Links, func(other topology.Link) bool { return other.ID == l.Name }) {
+		net.Links[t.addLink(net)].ID = l.Name
+		t.setPath(net, &net.Edges[0])
+	}
+	if len(t.Machines) < maxMachines && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
+		t.addEdge(net, n.Region)
+		net.Edges[len(net.Edges)-1].ID = n.Name
+	}
+}

@@ -1,0 +1,187 @@
+package check_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
+)
+
+const ttl = 10 * time.Second
+
+// history is a made-up run of two edges on one link of 100 kbps. It is also the node that the
+// checker reads, and shows whatever the test has put in it.
+type history struct {
+	*world.World
+	checker *check.Checker
+	plan    *plan.Plan
+	edge    view.Edge
+	ledger  view.Steward
+	expires unit.Time // of the last admit
+}
+
+func (h *history) Plan() *plan.Plan                                  { return h.plan }
+func (h *history) Edge() view.Edge                                   { return h.edge }
+func (h *history) Hosted() []unit.StewardID                          { return []unit.StewardID{0} }
+func (h *history) Applied(unit.StewardID) (unit.Generation, uint64)  { return 0, h.ledger.Applied }
+func (h *history) Steward(unit.StewardID, bool) (view.Steward, bool) { return h.ledger, true }
+
+func newHistory() *history {
+	edge := plan.Node{Paths: []plan.Path{{Name: "p", Links: []unit.LinkID{0}}}}
+	h := &history{World: world.New(world.Config{}), plan: &plan.Plan{
+		Version: 1, Nodes: []plan.Node{edge, edge}, Links: []plan.Link{{Name: "l", Capacity: 100}}, Stewards: make([]plan.Steward, 1),
+	}}
+	h.checker = check.New(h.World, h.plan)
+	h.commit(60, 40)
+	return h
+}
+
+// commit shows a later ledger, in which the two edges hold this much.
+func (h *history) commit(quotas ...unit.Kbps) {
+	capacity := h.plan.Links[0].Capacity
+	link := view.Link{Capacity: capacity}
+	h.ledger = view.Steward{Applied: h.ledger.Applied + 1, Plan: h.plan.Version}
+	for id, quota := range quotas {
+		link.Quota += quota
+		link.Holders = append(link.Holders, view.Holder{Node: unit.NodeID(id), Quota: quota})
+		standing := view.Standing{Node: unit.NodeID(id), Epoch: 1, Quota: quota, Horizon: world.Origin.Add(time.Minute)}
+		if quota == 0 {
+			standing.Epoch++
+		}
+		h.ledger.Edges = append(h.ledger.Edges, standing)
+	}
+	link.Pool = max(0, capacity-link.Quota)
+	h.ledger.Links, h.edge = []view.Link{link}, view.Edge{}
+	h.checker.Stepped(0, h)
+}
+
+// believe shows an edge that thinks it has this much slack.
+func (h *history) believe(id unit.NodeID, slack unit.Kbps) {
+	h.edge.Accounts = []view.Account{{CheckedIn: true, Horizon: world.Origin.Add(time.Minute), Links: []view.Share{{Quota: slack}}}}
+	h.checker.Stepped(id, h)
+}
+
+func (h *history) lower(capacity unit.Kbps) {
+	next := *h.plan
+	next.Version, next.Links = 2, []plan.Link{{Name: "l", Capacity: capacity}}
+	h.plan = &next
+}
+
+func (h *history) send(id unit.NodeID, r call.Request) call.Ticket {
+	return h.checker.Submitted(id, h.plan, r)
+}
+
+func (h *history) call(id unit.NodeID, r call.Request, a call.Answer) {
+	h.checker.Answered(h.send(id, r), &a)
+	h.checker.Stepped(id, h)
+}
+
+func reserve(rate unit.Kbps) call.Request {
+	return call.Request{Op: call.Reserve, ID: "r", Path: "p", Rate: rate, TTL: ttl}
+}
+
+func shown(rate unit.Kbps, expires unit.Time) call.Answer {
+	return call.Answer{Outcome: call.OK, Reservation: call.Reservation{ID: "r", Links: []string{"l"}, Rate: rate, Expires: expires}}
+}
+
+func (h *history) admit(id unit.NodeID, rate unit.Kbps) {
+	h.expires = h.Time().Add(ttl)
+	h.call(id, reserve(rate), shown(rate, h.expires))
+}
+
+func (h *history) get(a call.Answer) { h.call(0, call.Request{Op: call.Get, ID: "r"}, a) }
+
+func (h *history) loseDisk() {
+	h.checker.Crashed(0)
+	h.checker.LostDisk(0)
+}
+
+var (
+	release   = call.Request{Op: call.Release, ID: "r"}
+	ok        = call.Answer{Outcome: call.OK}
+	notFound  = call.Answer{Outcome: call.NotFound}
+	maybeLost = call.Answer{Outcome: call.MaybeLost}
+)
+
+// Each history begins with edge 0 admitting 50 kbps of its 60.
+var histories = []struct {
+	name string
+	want check.Name // empty if the history is right
+	rest func(h *history)
+}{
+	{"a link filled exactly", "", func(h *history) { h.commit(50, 50); h.admit(1, 50) }},
+	{"one kbps more", check.Overbooked, func(h *history) { h.admit(1, 51) }},
+	{"quota credited twice", check.OverGranted, func(h *history) { h.believe(1, 80) }},
+	{"quota that no ledger has committed", check.UnbackedQuota, func(h *history) { h.believe(1, 41) }},
+	{"a grant beyond the capacity", check.Unbalanced, func(h *history) { h.commit(60, 41) }},
+	{"a drain that shrinks", "", func(h *history) { h.lower(70); h.commit(60, 40); h.commit(55, 30) }},
+	{"a drain that grows", check.Unbalanced, func(h *history) { h.lower(70); h.commit(60, 30); h.commit(60, 31) }},
+	{"the old capacity after a drain", check.Overbooked, func(h *history) { h.lower(70); h.commit(50, 20); h.admit(1, 21) }},
+	{"replicas that disagree", check.LedgersDiffer, func(h *history) {
+		h.ledger.Links = []view.Link{{Capacity: 100}}
+		h.checker.Stepped(1, h)
+	}},
+	{"quota taken from under a reservation", check.EarlyReclaim, func(h *history) { h.commit(49, 40) }},
+	{"a silent edge reclaimed before its horizon", check.EarlyReclaim, func(h *history) { h.Run(59 * time.Second); h.commit(60, 0) }},
+	{"a silent edge reclaimed after it", "", func(h *history) { h.Run(61 * time.Second); h.commit(0, 0) }},
+
+	{"not found after a restart", check.Lost, func(h *history) { h.checker.Crashed(0); h.get(notFound) }},
+	{"left out of a listing", check.EndedEarly, func(h *history) {
+		h.call(0, call.Request{Op: call.List}, call.Answer{Outcome: call.OK, Page: &call.Page{}})
+	}},
+	{"gone a second early", check.EndedEarly, func(h *history) { h.Run(ttl - time.Second); h.get(notFound) }},
+	{"gone on time", "", func(h *history) { h.Run(ttl); h.get(notFound) }},
+	{"live a second late", check.Revived, func(h *history) { h.Run(ttl + time.Second); h.get(shown(50, h.expires)) }},
+	{"live after its release", check.Revived, func(h *history) { h.call(0, release, ok); h.get(shown(50, h.expires)) }},
+	{"brought back by a late repeat", check.Revived, func(h *history) { h.call(0, release, ok); h.admit(0, 50) }},
+	{"an id used again after a minute", "", func(h *history) { h.call(0, release, ok); h.Run(time.Minute); h.admit(0, 30) }},
+	{"an unanswered release that was made", "", func(h *history) { h.send(0, release); h.checker.Crashed(0); h.get(notFound) }},
+	{"an unanswered release that was not made counts again", check.UnbackedQuota, func(h *history) {
+		h.send(0, release)
+		h.commit(10, 40)
+		h.checker.Crashed(0)
+		h.get(shown(50, h.expires))
+	}},
+	{"an expiry that moves back", check.Shortened, func(h *history) { h.get(shown(50, h.expires-1)) }},
+	{"an extension that falls short", check.Shortened, func(h *history) {
+		h.call(0, call.Request{Op: call.Extend, ID: "r", Until: h.expires + 2}, shown(50, h.expires+1))
+	}},
+	{"a repeat that extends", check.Altered, func(h *history) { h.Run(time.Second); h.admit(0, 50) }},
+	{"a rejected change that was made", check.Altered, func(h *history) {
+		h.call(0, call.Request{Op: call.Modify, ID: "r", Rate: 55}, call.Answer{Outcome: call.Rejected})
+		h.get(shown(55, h.expires))
+	}},
+	{"a repeat taken for other terms", check.RepeatDiffers, func(h *history) { h.call(0, reserve(50), call.Answer{Outcome: call.Exists}) }},
+	{"two answers", check.BadAnswer, func(h *history) { h.checker.Answered(0, &ok) }},
+
+	{"in doubt after a lost disk", "", func(h *history) { h.loseDisk(); h.get(maybeLost) }},
+	{"not found after a lost disk", check.Lost, func(h *history) { h.loseDisk(); h.get(notFound) }},
+	{"confirmed after a lost disk", check.StaleDisk, func(h *history) { h.loseDisk(); h.get(shown(50, h.expires)) }},
+	{"its bandwidth used after a lost disk", check.Overbooked, func(h *history) { h.loseDisk(); h.admit(1, 51) }},
+	{"a fence ended on an operator's word", "", func(h *history) { h.loseDisk(); h.checker.Attested(0); h.commit(1, 99) }},
+	{"in doubt with a sound disk", check.NeedlessDoubt, func(h *history) { h.call(1, call.Request{Op: call.Get, ID: "x"}, maybeLost) }},
+}
+
+func TestHistoriesAreJudgedByName(t *testing.T) {
+	for _, c := range histories {
+		t.Run(c.name, func(t *testing.T) {
+			h := newHistory()
+			if h.admit(0, 50); h.checker.Violation() != nil {
+				t.Fatal(h.checker.Violation())
+			}
+			c.rest(h)
+			var got check.Name
+			if v := h.checker.Violation(); v != nil {
+				got = v.Name
+			}
+			if got != c.want {
+				t.Errorf("got %q (%v), want %q", got, h.checker.Violation(), c.want)
+			}
+		})
+	}
+}

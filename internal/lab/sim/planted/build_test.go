@@ -1,0 +1,67 @@
+package planted
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+)
+
+var keep = flag.String("keep", "", "leave the altered sources in this folder, for 'go run -overlay DIR/overlay.json ./cmd/headroom'")
+
+// sources are altered files of the core, by their path under it.
+type sources map[string]string
+
+const core = "../../../core"
+
+// replace changes the one place where a file matches a pattern.
+func (s sources) replace(t *testing.T, file, pattern, with string) {
+	t.Helper()
+	if s[file] == "" {
+		original, err := os.ReadFile(filepath.Join(core, file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s[file] = string(original)
+	}
+	re := regexp.MustCompile(pattern)
+	if n := len(re.FindAllString(s[file], -1)); n != 1 {
+		t.Fatalf("%s matches %q %d times, not once; bring this test up to date with it", file, pattern, n)
+	}
+	s[file] = re.ReplaceAllLiteralString(s[file], with)
+}
+
+// build compiles testdata/hunt against the altered files.
+func (s sources) build(t *testing.T) (program string) {
+	t.Helper()
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir := t.TempDir()
+	if *keep != "" {
+		dir = *keep
+	}
+	overlay := struct{ Replace map[string]string }{map[string]string{}}
+	for file, source := range s {
+		original, err := filepath.Abs(filepath.Join(core, file))
+		must(err)
+		overlay.Replace[original] = filepath.Join(dir, fmt.Sprint(len(overlay.Replace), ".go"))
+		must(os.WriteFile(overlay.Replace[original], []byte(source), 0o600))
+	}
+	listing, err := json.Marshal(overlay)
+	must(err)
+	must(os.WriteFile(filepath.Join(dir, "overlay.json"), listing, 0o600))
+
+	program = filepath.Join(dir, "hunt")
+	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "./testdata/hunt")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return program
+}

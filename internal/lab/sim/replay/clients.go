@@ -1,0 +1,260 @@
+package replay
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/record"
+	"headroom/internal/lab/sim/world"
+	"headroom/internal/lab/workload"
+)
+
+const (
+	// Standing reservations are placed in batches, a tick apart, at this rate or within placeTime.
+	placeTick = 5 * time.Millisecond
+	placeRate = 100_000 // a second
+	placeTime = 5 * time.Second
+	// A standing reservation is tried for this long, plus ten refills.
+	placePatience = 2 * time.Second
+
+	// Releases wait in slots of this length, which keeps millions of them out of the event queue.
+	releaseSlot = 20 * time.Millisecond
+	retryPause  = 100 * time.Millisecond
+	readBatch   = 256
+	readTries   = 20
+)
+
+// clients is the state of all the clients. A request goes by its index in the record.
+type clients struct {
+	waiting  []call.Op // what each request has sent and not had answered, or zero
+	placing  int       // standing requests still being tried
+	releases [][]uint32
+	nextSlot int
+	owed     []uint32   // releases for edges that are down
+	batches  [][]uint32 // by edge
+	request  call.Request
+
+	unread    []uint32
+	readsSent time.Duration // when this round of reads began
+	lastTry   bool
+}
+
+func ticket(i uint32, op call.Op) call.Ticket { return call.Ticket(i)<<8 | call.Ticket(op) }
+
+func (p *player) add(row workload.Row) uint32 {
+	p.rec.Requests, p.waiting = append(p.rec.Requests, p.rec.Network.Request(row)), append(p.waiting, 0)
+	if n := len(p.waiting); p.options.Progress != nil && n%(1<<14) == 0 {
+		p.options.Progress(n)
+	}
+	return uint32(len(p.waiting) - 1)
+}
+
+func (p *player) machineOf(i uint32) *world.Machine {
+	return p.Machines[p.rec.Network.Paths[p.rec.Requests[i].Path].Edge]
+}
+
+// submit must be called within a step of m.
+func (p *player) submit(m *world.Machine, i uint32, op call.Op) {
+	p.request = call.Request{Op: op, ID: strconv.FormatUint(uint64(i), 32)}
+	if r := &p.rec.Requests[i]; op == call.Reserve {
+		p.request.Path, p.request.Rate, p.request.TTL = p.rec.Network.Paths[r.Path].Name, r.Rate, r.TTL
+	}
+	m.Process.Submit(ticket(i, op), &p.request)
+}
+
+func (p *player) send(i uint32, op call.Op) {
+	m := p.machineOf(i)
+	p.waiting[i] = op
+	if !m.Up() {
+		p.abandon(i)
+		return
+	}
+	m.Do(func() { p.submit(m, i, op) })
+}
+
+// abandon gives up on an answer from a process that is gone.
+func (p *player) abandon(i uint32) {
+	op := p.waiting[i]
+	p.waiting[i] = 0
+	switch op {
+	case call.Reserve:
+		p.rec.Requests[i].Answer(p.now(), record.Reply{})
+		p.planRelease(i)
+	case call.Release:
+		p.owed = append(p.owed, i)
+	}
+}
+
+func (p *player) reserve(i uint32) {
+	p.rec.Requests[i].Send(p.now())
+	p.send(i, call.Reserve)
+}
+
+func (p *player) release(i uint32) {
+	r := &p.rec.Requests[i]
+	r.ReleaseSent = min(r.ReleaseSent, p.now())
+	p.send(i, call.Release)
+}
+
+func (p *player) answered(t call.Ticket, a *call.Answer) {
+	i, op := uint32(t>>8), call.Op(t)
+	r := &p.rec.Requests[i]
+	switch op {
+	case call.Reserve:
+		p.waiting[i] = 0
+		p.reserved(i, r, a)
+	case call.Release:
+		if p.waiting[i] = 0; a.Outcome == call.OK {
+			r.ReleaseAcked = p.now()
+		} else {
+			p.After(retryPause, func() { p.release(i) })
+		}
+	case call.Get:
+		p.read(i, r, a)
+	}
+}
+
+func (p *player) reserved(i uint32, r *record.Request, a *call.Answer) {
+	reply := record.Reply{Outcome: a.Outcome, Reason: a.Reason}
+	switch a.Outcome {
+	case call.OK:
+		reply.Expires = a.Reservation.Expires.Sub(world.Origin) - p.zero
+	case call.Rejected:
+		reply.Link = p.rec.Network.LinkOnPath(r.Path, a.Link)
+	}
+	r.Answer(p.now(), reply)
+	switch {
+	case !r.Standing() && r.WantsRetry(p.options.Retries):
+		p.After(a.RetryAfter, func() { p.reserve(i) })
+	case !r.Standing():
+		p.planRelease(i)
+	case a.Outcome == call.OK || p.now()-r.Sent > placePatience+10*p.options.Refill:
+		p.placing--
+	case a.Reason == call.QuotaOnItsWay:
+		p.After(max(a.RetryAfter, placeTick), func() { p.batch(i) })
+	default:
+		p.After(max(a.RetryAfter, 2*retryPause), func() { p.batch(i) })
+	}
+}
+
+func (p *player) planRelease(i uint32) {
+	switch due := p.rec.Requests[i].ReleaseDue(p.now(), p.options.Retries); {
+	case due > max(p.rec.Duration, p.now()):
+	case int(due/releaseSlot) < p.nextSlot || due > p.rec.Duration:
+		p.After(due-p.now(), func() { p.release(i) })
+	default:
+		p.releases[due/releaseSlot] = append(p.releases[due/releaseSlot], i)
+	}
+}
+
+// sendReleases moves a slot's releases into the event queue as it begins.
+func (p *player) sendReleases(slot int) {
+	p.nextSlot = slot + 1
+	for _, i := range p.releases[slot] {
+		p.planRelease(i)
+	}
+	if p.releases[slot] = nil; p.nextSlot < len(p.releases) {
+		p.After(releaseSlot, func() { p.sendReleases(slot + 1) })
+	}
+}
+
+func (p *player) batch(i uint32) {
+	edge := p.machineOf(i).ID
+	p.batches[edge] = append(p.batches[edge], i)
+}
+
+// sendBatches gives each running edge up to most of its batched requests in one step, and
+// reports whether any are left.
+func (p *player) sendBatches(op call.Op, most int) (left bool) {
+	for edge, all := range p.batches {
+		m, batch := p.Machines[edge], all[:min(most, len(all))]
+		if len(batch) == 0 || !m.Running() {
+			continue
+		}
+		p.batches[edge] = all[len(batch):]
+		left = left || len(all) > most
+		m.Do(func() {
+			for _, i := range batch {
+				if op == call.Reserve {
+					p.rec.Requests[i].Send(p.now())
+				}
+				p.submit(m, i, op)
+			}
+		})
+	}
+	return left
+}
+
+// placeStanding places the rows before zero, and returns the first row after them.
+func (p *player) placeStanding(ctx context.Context, rows *workload.Rows, count int64) (workload.Row, bool) {
+	p.batches = make([][]uint32, len(p.Machines))
+	perTick := int(max(placeRate/int64(time.Second/placeTick), count/int64(placeTime/placeTick)))
+	row, more := rows.Next()
+	for ctx.Err() == nil && (more && row.Standing() || p.placing > 0) {
+		for n := 0; n < perTick && more && row.Standing(); n++ {
+			p.placing++
+			p.batch(p.add(row))
+			row, more = rows.Next()
+		}
+		p.sendBatches(call.Reserve, perTick)
+		p.Run(placeTick)
+	}
+	p.Run(rest)
+	return row, more
+}
+
+// readBack reads every request that was admitted, trying again where an edge gives an error.
+func (p *player) readBack() {
+	for i := range p.rec.Requests {
+		if p.rec.Requests[i].Admitted != record.Never {
+			p.unread = append(p.unread, uint32(i))
+		}
+	}
+	p.rec.Reads = make([]record.Read, 0, len(p.unread))
+	for try := 0; len(p.unread) > 0; try++ {
+		for _, i := range p.unread {
+			p.batch(i)
+		}
+		p.unread, p.readsSent, p.lastTry = p.unread[:0], p.now(), try == readTries
+		for left := true; left; p.Run(time.Millisecond) {
+			left = p.sendBatches(call.Get, readBatch)
+		}
+		p.Run(retryPause)
+	}
+}
+
+func (p *player) read(i uint32, r *record.Request, a *call.Answer) {
+	if failed := a.Outcome == call.Unavailable || a.Outcome == call.Overloaded; failed && !p.lastTry {
+		p.unread = append(p.unread, i)
+		return
+	}
+	p.rec.Reads = append(p.rec.Reads, record.Read{
+		Sent: p.readsSent, Answered: p.now(), Request: i, Outcome: a.Outcome,
+		Unconfirmed: a.Reservation.Unconfirmed, Altered: a.Outcome == call.OK && a.Reservation.Rate != r.Rate,
+	})
+}
+
+// abandonEdges gives up on every answer that some edges owe.
+func (p *player) abandonEdges(edges []unit.NodeID) {
+	gone := make([]bool, len(p.Machines))
+	for _, e := range edges {
+		gone[e] = true
+	}
+	for i, op := range p.waiting {
+		if op != 0 && gone[p.machineOf(uint32(i)).ID] {
+			p.abandon(uint32(i))
+		}
+	}
+}
+
+// resendReleases tries again the releases that found their edge down.
+func (p *player) resendReleases() {
+	owed := p.owed
+	p.owed = nil
+	for _, i := range owed {
+		p.release(i)
+	}
+}

@@ -1,0 +1,74 @@
+package replay
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/lab/judge"
+	"headroom/internal/lab/record"
+	"headroom/internal/lab/workload"
+)
+
+const (
+	nodePeriod = time.Second
+	linkPeriod = 100 * time.Millisecond
+)
+
+// chooseFocus names the link to sample, reading the whole trace if the workload does not say.
+func (p *player) chooseFocus(w *workload.Workload) error {
+	if w.Focus != nil {
+		return nil
+	}
+	rows, err := w.Open()
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	demand := judge.NewDemand(&p.rec.Network)
+	for row, ok := rows.Next(); ok; row, ok = rows.Next() {
+		demand.Add(new(p.rec.Network.Request(row)))
+	}
+	demand.Focus(&p.rec.Header)
+	return rows.Err()
+}
+
+func (p *player) sampleNodes() {
+	for _, m := range p.Machines {
+		if m.Up() {
+			e := m.Process.(edgeProcess).Edge()
+			p.rec.Samples = append(p.rec.Samples, record.Sample{
+				At: p.now(), Edge: m.ID, Messages: m.Sent, Moved: e.Moved, Admitted: e.Admitted, Peers: len(m.Peers),
+			})
+		}
+	}
+	if left := p.rec.Duration - p.now(); left > 0 {
+		p.After(min(nodePeriod, left), p.sampleNodes)
+	}
+}
+
+// stewardHost is a process that keeps ledgers, which the rivals do not.
+type stewardHost interface {
+	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
+}
+
+// sampleLink records the focus link's books, as its steward's latest leader has them.
+func (p *player) sampleLink() {
+	link, _ := p.rec.Network.FindLink(p.rec.Focus)
+	var latest view.Steward
+	for _, m := range p.Machines {
+		if host, ok := m.Process.(stewardHost); ok && m.Running() {
+			if v, ok := host.Steward(p.plan.Links[link].Steward, false); ok && v.Leading && v.Term > latest.Term {
+				latest = v
+			}
+		}
+	}
+	for _, l := range latest.Links {
+		if l.Link == link {
+			p.rec.LinkSamples = append(p.rec.LinkSamples, record.LinkSample{At: p.now(), Link: link, Pool: l.Pool, Fenced: l.Fenced})
+		}
+	}
+	if p.now() < p.rec.Duration {
+		p.After(max(linkPeriod, p.rec.Duration/1000), p.sampleLink)
+	}
+}

@@ -1,0 +1,193 @@
+package rig_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/rig"
+	"headroom/internal/lab/sim/world"
+)
+
+// The network of every script: two regions of six edges. Each edge has the path "home" over its
+// region's link, and the path "out" over that and the core.
+const (
+	core, north, south unit.LinkID = 0, 1, 2
+
+	capacity = 10 * unit.Gbps
+	maxTTL   = 4 * time.Second
+	lease    = 8 * time.Second
+	tick     = time.Millisecond
+)
+
+var northEdges = []unit.NodeID{0, 1, 2, 3, 4, 5}
+
+func network() *topology.Topology {
+	t := &topology.Topology{MaxTTL: maxTTL, Lease: lease, Links: []topology.Link{
+		{ID: "core", Capacity: capacity}, {ID: "north", Capacity: capacity}, {ID: "south", Capacity: capacity},
+	}}
+	for i := range 12 {
+		home := north + unit.LinkID(i/6)
+		t.Edges = append(t.Edges, topology.Edge{ID: fmt.Sprint("edge-", i), Region: t.Links[home].ID, Paths: []topology.Path{
+			{Name: "home", Links: []unit.LinkID{home}}, {Name: "out", Links: []unit.LinkID{home, core}},
+		}})
+	}
+	return t
+}
+
+// stage is a cluster that a script plays on. The checker watches every step of it.
+type stage struct {
+	*rig.Cluster
+	t   *testing.T
+	ids int
+}
+
+// script plays one story on several seeds, with refills of about 10 ms.
+func script(t *testing.T, story func(s *stage)) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s := newStage(t, seed)
+			if v := s.Play(func() { s.begin(); story(s) }); v != nil {
+				t.Error(v)
+			}
+		})
+	}
+}
+
+func newStage(t *testing.T, seed uint64) *stage {
+	sync := world.Span{Min: 400 * time.Microsecond, Max: 800 * time.Microsecond}
+	s := &stage{t: t, Cluster: rig.New(network(), world.Config{Seed: seed, Sync: sync, BackupSync: world.Span{Min: time.Second}})}
+	s.Net.Hop, s.Net.Ordered = world.Span{Min: 2 * time.Millisecond, Max: 2700 * time.Microsecond}, true
+	return s
+}
+
+func (s *stage) begin() {
+	for _, m := range s.Machines {
+		s.Start(m.ID)
+	}
+	s.within(5*time.Second, "the cluster starts", func() bool { return s.Disorder() == "" })
+	s.Run(world.Span{Min: time.Second, Max: 2 * time.Second}.Draw(s.Rand))
+}
+
+func (s *stage) fatalf(format string, args ...any) {
+	s.t.Helper()
+	if v := s.Check.Violation(); v != nil {
+		s.t.Fatal(v)
+	}
+	s.t.Fatalf(format, args...)
+}
+
+// within runs until something has happened, which must take no longer than limit in simulated time.
+func (s *stage) within(limit time.Duration, what string, done func() bool) {
+	s.t.Helper()
+	began := s.Now()
+	if !s.Await(limit, tick, done) {
+		s.fatalf("not within %v: %s", limit, what)
+	}
+	s.t.Logf("after %v: %s", s.Now()-began, what)
+}
+
+// ask waits for the answer to one request.
+func (s *stage) ask(edge unit.NodeID, r call.Request) *call.Answer {
+	s.t.Helper()
+	var answer *call.Answer
+	s.Ask(edge, r, func(a *call.Answer) { answer = a })
+	if !s.Await(time.Second, tick/10, func() bool { return answer != nil }) {
+		s.fatalf("n%d did not answer %+v", edge, r)
+	}
+	return answer
+}
+
+func (s *stage) request(path string, rate unit.Kbps, ttl time.Duration) call.Request {
+	s.ids++
+	return call.Request{Op: call.Reserve, ID: fmt.Sprint("id", s.ids), Path: path, Rate: rate, TTL: ttl}
+}
+
+// obtain repeats a Reserve until it is admitted, which must be within limit.
+func (s *stage) obtain(limit time.Duration, what string, edge unit.NodeID, r call.Request) {
+	s.t.Helper()
+	s.within(limit, what, func() bool { return s.ask(edge, r).Outcome == call.OK })
+}
+
+// load is steady demand, and what has come of it.
+type load struct {
+	stopped  bool
+	admitted []admit
+	refused  []time.Duration // when each request that was not admitted was sent
+	slowest  time.Duration
+}
+
+type admit struct {
+	id string
+	at time.Duration
+}
+
+// demand sends 100 requests a second to each edge, of 5 Mbps for 1 s, so each uses 0.5 Gbps.
+func (s *stage) demand(path string, edges ...unit.NodeID) *load {
+	l := new(load)
+	for _, edge := range edges {
+		var next func()
+		next = func() {
+			if l.stopped {
+				return
+			}
+			r, sent := s.request(path, 5*unit.Mbps, time.Second), s.Now()
+			s.Ask(edge, r, func(a *call.Answer) {
+				if l.slowest = max(l.slowest, s.Now()-sent); a.Outcome == call.OK {
+					l.admitted = append(l.admitted, admit{r.ID, s.Now()})
+				} else {
+					l.refused = append(l.refused, sent)
+				}
+			})
+			s.After(10*time.Millisecond, next)
+		}
+		s.After(world.Span{Max: 10 * time.Millisecond}.Draw(s.Rand), next)
+	}
+	return l
+}
+
+func (l *load) refusedSince(t time.Duration) (count int) {
+	for _, sent := range l.refused {
+		if sent >= t {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *stage) leaderOf(link unit.LinkID) unit.NodeID {
+	s.t.Helper()
+	id, _, ok := s.Leader(s.Plan().Links[link].Steward)
+	if !ok {
+		s.fatalf("link %d has no leader", link)
+	}
+	return id
+}
+
+// bystander is a northern edge that leads no steward, other than the given ones.
+func (s *stage) bystander(but ...unit.NodeID) unit.NodeID {
+	but = append(but, s.leaderOf(core), s.leaderOf(north), s.leaderOf(south))
+	return northEdges[slices.IndexFunc(northEdges, func(id unit.NodeID) bool { return !slices.Contains(but, id) })]
+}
+
+// held is what the committed ledger holds for an edge on the core, and until when.
+func (s *stage) held(edge unit.NodeID) (quota unit.Kbps, horizon unit.Time) {
+	for _, h := range s.Books(core).Holders {
+		if h.Node == edge {
+			quota, horizon = quota+h.Quota, max(horizon, h.Horizon)
+		}
+	}
+	return quota, horizon
+}
+
+// conclude demands that the cluster is whole again.
+func (s *stage) conclude() {
+	s.t.Helper()
+	s.within(time.Minute, "the cluster is in order", func() bool { return s.Disorder() == "" && s.Weakness() == "" })
+	s.FillEveryLink(time.Minute)
+}

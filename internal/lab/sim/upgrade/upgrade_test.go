@@ -1,0 +1,226 @@
+package upgrade
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/node"
+	"headroom/internal/core/unit"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/wal"
+	"headroom/internal/lab/sim/world"
+)
+
+// The archive has the folders of three edges, less their certificates, as commit 7ac18fb left them
+// when it was killed. Their topology had been changed once, and e0 had compacted its log. Before and
+// after that, each took every kind of call, on ids that begin "early-" and "late-". e1 holds 6 of
+// the 10 Gbps of the link core. listed.json is what they listed last.
+//
+// Never write it again: a later release gets a file of its own.
+const archive = "testdata/release1.zip"
+
+type listed struct {
+	ID, Path  string
+	Links     []string
+	Kbps      unit.Kbps
+	ExpiresAt time.Time
+}
+
+type cluster struct {
+	*world.World
+	t       *testing.T
+	folders []*nodedir.Node
+	listed  map[string][]listed
+	answer  *call.Answer
+	ticket  call.Ticket
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func unpack(t *testing.T) *cluster {
+	t.Helper()
+	files, err := zip.OpenReader(archive)
+	check(t, err)
+	defer files.Close()
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, files))
+	var last struct {
+		Killed time.Time
+		Edges  map[string][]listed
+	}
+	text, err := os.ReadFile(filepath.Join(dir, "listed.json"))
+	check(t, err)
+	check(t, json.Unmarshal(text, &last))
+
+	c := &cluster{t: t, listed: last.Edges}
+	quick := world.Span{Min: time.Millisecond}
+	c.World = world.New(world.Config{
+		Sync: quick, BackupSync: quick,
+		Open: func(b world.Boot) (world.Process, error) {
+			return node.Open(node.Config{Self: b.Self, Plan: c.folders[b.Self].Plan, Rand: b.Rand}, b.Env, b.Logs, b.Now)
+		},
+		Answered: func(_ *world.Machine, _ call.Ticket, a *call.Answer) { c.answer = new(*a) },
+	})
+	c.Net.Hop = quick
+	for i := range len(last.Edges) {
+		folder, err := nodedir.OpenNode(filepath.Join(dir, fmt.Sprint("e", i)))
+		check(t, err)
+		c.folders = append(c.folders, folder)
+		m := c.Add()
+		m.Clock.Step = unit.TimeOf(last.Killed.Add(time.Second)).Sub(world.Origin)
+		m.Disk.Install(readLogs(t, folder))
+	}
+	return c
+}
+
+func readLogs(t *testing.T, folder *nodedir.Node) map[disk.LogID]disk.Contents {
+	t.Helper()
+	data, err := folder.OpenData()
+	check(t, err)
+	defer data.Close()
+	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir()})
+	check(t, err)
+	check(t, store.Close())
+	kinds := map[disk.Kind]bool{}
+	for id, contents := range logs {
+		if kinds[id.Kind] = true; contents.Damaged {
+			t.Fatalf("%s: %s is damaged", folder.Name(), world.LogName(id))
+		}
+	}
+	if len(kinds) != 4 {
+		t.Fatalf("%s has only these kinds of log: %v", folder.Name(), kinds)
+	}
+	return logs
+}
+
+func (c *cluster) restart() {
+	c.t.Helper()
+	for _, m := range c.Machines {
+		m.Kill()
+		check(c.t, m.Start())
+	}
+	c.Run(5 * time.Second)
+}
+
+func (c *cluster) node(id unit.NodeID) *node.Node {
+	n, _ := c.Machines[id].Process.(*node.Node)
+	return n
+}
+
+// ask repeats a request for as long as quota is on its way.
+func (c *cluster) ask(id unit.NodeID, r call.Request) call.Answer {
+	c.t.Helper()
+	for range 20 {
+		c.ticket, c.answer = c.ticket+1, nil
+		c.Machines[id].Do(func() { c.node(id).Submit(c.ticket, &r) })
+		if c.Run(100 * time.Millisecond); c.answer == nil {
+			c.t.Fatalf("e%d does not answer %+v", id, r)
+		}
+		if c.answer.Outcome != call.Rejected || c.answer.Reason != call.QuotaOnItsWay {
+			break
+		}
+	}
+	return *c.answer
+}
+
+func (c *cluster) expect(id unit.NodeID, r call.Request, want call.Outcome) {
+	c.t.Helper()
+	if got := c.ask(id, r); got.Outcome != want {
+		c.t.Errorf("e%d answers %+v with %+v; want outcome %d", id, r, got, want)
+	}
+}
+
+func reserve(id, path string, rate unit.Kbps) call.Request {
+	return call.Request{Op: call.Reserve, ID: id, Path: path, Rate: rate, TTL: time.Hour}
+}
+
+// expectListed compares an edge's reservations with those that it last listed.
+func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
+	c.t.Helper()
+	var got, want []string
+	for r, more := (call.Request{Op: call.List, Limit: call.MaxPageSize}), true; more; more = r.Cursor != 0 {
+		a := c.ask(id, r)
+		if a.Outcome != call.OK || a.Page.Incomplete != unconfirmed {
+			c.t.Fatalf("e%d answers a listing with %+v", id, a)
+		}
+		for _, live := range a.Page.Reservations {
+			got = append(got, fmt.Sprintf("%+v", live))
+		}
+		r.Cursor = a.Page.Next
+	}
+	for _, l := range c.listed[c.folders[id].Name()] {
+		want = append(want, fmt.Sprintf("%+v", call.Reservation{
+			ID: l.ID, Path: l.Path, Links: l.Links, Rate: l.Kbps, Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed,
+		}))
+	}
+	slices.Sort(got)
+	if slices.Sort(want); len(want) == 0 || !slices.Equal(got, want) {
+		c.t.Errorf("e%d lists\n%s\nwant\n%s", id, strings.Join(got, "\n"), strings.Join(want, "\n"))
+	}
+}
+
+func TestReleasedFoldersOpenWhole(t *testing.T) {
+	c := unpack(t)
+	for range 2 { // the second start reads the old frames and new ones together
+		c.restart()
+		for _, m := range c.Machines {
+			c.expectListed(m.ID, false)
+			for _, when := range []string{"early-", "late-"} {
+				for _, ended := range []string{"released", "unknown", "expired"} {
+					c.expect(m.ID, reserve(when+ended, "p", 1000), call.Ended)
+				}
+				c.expect(m.ID, reserve(when+"modified", "p", 1000), call.OK) // its first terms
+				c.expect(m.ID, reserve(when+"modified", "q", 2500), call.Exists)
+			}
+			c.expectBooks(m.ID)
+		}
+	}
+	c.expect(2, reserve("over", "p", 4*unit.Gbps), call.Rejected)
+	c.expect(1, call.Request{Op: call.Release, ID: "big"}, call.OK)
+	c.Run(2 * time.Second)
+	c.expect(2, reserve("moved", "p", 6*unit.Gbps), call.OK)
+	c.expect(0, reserve("on the added link", "n", 1000), call.OK)
+}
+
+// expectBooks shows that no replica was replaced, and no ledger begun afresh.
+func (c *cluster) expectBooks(id unit.NodeID) {
+	c.t.Helper()
+	n := c.node(id)
+	if n.Plan().Version != 2 || len(n.Hosted()) != len(n.Plan().Stewards) {
+		c.t.Errorf("e%d has plan %d, and replicas of %v", id, n.Plan().Version, n.Hosted())
+	}
+	for _, s := range n.Hosted() {
+		v, _ := n.Steward(s, false)
+		if !v.HasLeader || len(v.Voters) != len(c.Machines) || v.Plan != 2 {
+			c.t.Errorf("e%d has this replica: %+v", id, v)
+		}
+		for _, link := range v.Links {
+			if link.Fenced > 0 {
+				c.t.Errorf("e%d has a fence on link %d", id, link.Link)
+			}
+		}
+	}
+}
+
+func TestReleasedBackupsRestoreAWipedEdge(t *testing.T) {
+	for id := range unit.NodeID(3) {
+		c := unpack(t)
+		c.Machines[id].Disk.Wipe()
+		c.restart()
+		c.expectListed(id, true)
+	}
+}

@@ -1,0 +1,122 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/unit"
+)
+
+// Action is what an event does to each node of its target.
+type Action string
+
+// The actions.
+const (
+	Kill    Action = "kill"    // end the process at once; it stays down until Restart
+	Restart Action = "restart" // start it again, killing it first if it runs
+	Pause   Action = "pause"   // freeze the process
+	Resume  Action = "resume"  // let it run again
+	Cut     Action = "cut"     // drop its traffic with all nodes outside the target; clients still reach it
+	Heal    Action = "heal"    // end its Cut and its Slow
+	Wipe    Action = "wipe"    // empty the disk of a killed node
+	Copy    Action = "copy"    // save a copy of its data, whether it is killed or running
+	Restore Action = "restore" // put the last Copy back in place of a killed node's data
+	Clock   Action = "clock"   // step its wall clock by Amount, which may be negative; simulator only
+	Slow    Action = "slow"    // delay what it sends to other nodes by Amount, until Heal
+	Shift   Action = "shift"   // does nothing: marks a change of demand, with a label as its target
+)
+
+// Actions lists every action.
+var Actions = []Action{Kill, Restart, Pause, Resume, Cut, Heal, Wipe, Copy, Restore, Clock, Slow, Shift}
+
+// TakesAmount reports whether the action needs an Event.Amount.
+func (a Action) TakesAmount() bool { return a == Clock || a == Slow }
+
+// OnNetwork reports whether the action changes what passes between edges, and so concerns
+// those outside its target too.
+func (a Action) OnNetwork() bool { return a == Cut || a == Heal || a == Slow }
+
+// Targets that are not the id of an edge.
+const (
+	All          = "all"
+	RegionPrefix = "region:"
+)
+
+// Event is a fault, its repair, or a mark.
+type Event struct {
+	At     time.Duration
+	Action Action
+	Target string        // an edge, region:NAME or all; the label of a Shift
+	Edges  []unit.NodeID // the target's edges, sorted; none for a Shift
+	Amount time.Duration // for Clock and Slow
+}
+
+// Among returns those of some edges that the event's target has.
+func (e *Event) Among(edges []unit.NodeID) []unit.NodeID {
+	return slices.DeleteFunc(slices.Clone(edges), func(id unit.NodeID) bool { return !slices.Contains(e.Edges, id) })
+}
+
+// repairs gives the action that undoes each lasting fault.
+var repairs = map[Action]Action{Kill: Restart, Pause: Resume, Cut: Heal, Slow: Heal}
+
+// EventsAndRepairs returns the events, then those that undo the faults still in force when the
+// trace ends, so that every edge can be read back.
+func (w *Workload) EventsAndRepairs() []Event {
+	needed := make([][]Action, len(w.Topology.Edges))
+	for _, ev := range w.Events {
+		for _, e := range ev.Edges {
+			needed[e] = slices.DeleteFunc(needed[e], func(a Action) bool {
+				return a == ev.Action || a == repairs[ev.Action] || a == Resume && (ev.Action == Kill || ev.Action == Restart)
+			})
+			if repair, ok := repairs[ev.Action]; ok {
+				needed[e] = append(needed[e], repair)
+			}
+		}
+	}
+	all := slices.Clone(w.Events)
+	for e, actions := range needed {
+		for _, action := range actions {
+			all = append(all, Event{At: w.Duration, Action: action, Target: w.Topology.Edges[e].ID, Edges: []unit.NodeID{unit.NodeID(e)}})
+		}
+	}
+	return all
+}
+
+// ParseAction reads the name of an action, in any letter case.
+func ParseAction(s string) (Action, error) {
+	if a := Action(strings.ToLower(s)); slices.Contains(Actions, a) {
+		return a, nil
+	}
+	return "", fmt.Errorf("unknown action %.40q; the actions are %s", s, strings.Trim(fmt.Sprint(Actions), "[]"))
+}
+
+// Resolve returns the edges of a target: an edge, region:NAME or all. Letter case is ignored,
+// unless two regions differ only by it.
+func Resolve(t *topology.Topology, target string) ([]unit.NodeID, error) {
+	matching := func(match func(topology.Edge) bool) (edges []unit.NodeID) {
+		for i, e := range t.Edges {
+			if match(e) {
+				edges = append(edges, unit.NodeID(i))
+			}
+		}
+		return edges
+	}
+	if n := len(RegionPrefix); len(target) >= n && strings.EqualFold(target[:n], RegionPrefix) {
+		regions, name := t.Regions(), strings.TrimSpace(target[n:])
+		i, ok := newIndex(regions).find(name)
+		if !ok {
+			return nil, fmt.Errorf("no edge is in region %.70q", name)
+		}
+		return matching(func(e topology.Edge) bool { return e.Region == regions[i] }), nil
+	}
+	if edges := matching(func(e topology.Edge) bool { return strings.EqualFold(e.ID, target) }); edges != nil {
+		return edges, nil
+	}
+	if strings.EqualFold(target, All) {
+		return matching(func(topology.Edge) bool { return true }), nil
+	}
+	return nil, fmt.Errorf("unknown target %.70q; give the id of an edge, %sNAME or %s", target, RegionPrefix, All)
+}

@@ -1,0 +1,126 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/serve/operator"
+)
+
+var reasonNames = [call.Reasons]string{
+	call.LinkFull: "link_full", call.QuotaOnItsWay: "quota_on_its_way", call.CutOff: "cut_off",
+	call.CatchingUp: "catching_up", call.ClockSuspect: "clock_suspect",
+}
+
+var (
+	info         = gauge("edge_info", "Always 1; names this edge.", "edge", "region")
+	planVersion  = gauge("plan_version", "Version of the topology that this node follows.")
+	ready        = gauge("ready", "1 once the edge has checked in with all of its stewards.")
+	diskStalled  = gauge("disk_stalled", "1 while the edge's disk is not saving.")
+	clockTrusted = gauge("clock_trusted", "1 while the clock agrees with the peers'.")
+	clockOffset  = gauge("clock_offset_seconds", "The peers' time less this node's.")
+	reservations = gauge("reservations", "Live reservations.")
+	restored     = gauge("reservations_restored", "Live reservations that were restored from a backup.")
+	admits       = counter("admits_total", "Requests admitted.")
+	rejects      = counter("rejects_total", "Requests rejected.", "reason")
+	admitted     = counter("admitted_kbps_total", "Sum of the rates admitted.")
+	moved        = counter("quota_moved_kbps_total", "Sum of the quota received and returned.")
+	backups      = gauge("backups", "Nodes that should keep a copy of this edge's log.")
+	backupsOK    = gauge("backups_caught_up", "Those among them that are up to date.")
+
+	cutOff  = gauge("account_cut_off", "1 while the steward does not answer this edge.", "steward")
+	fenced  = gauge("account_fenced", "1 while the steward holds a fence for this edge.", "steward")
+	runway  = gauge("account_lease_seconds", "Time left in which this edge may grant max_ttl without hearing from the steward.", "steward")
+	leading = gauge("steward_leading", "1 if this node's replica leads the steward.", "steward")
+
+	voters       = gauge("steward_voters", "Voting members. From the leader only.", "steward")
+	silentEdges  = gauge("steward_silent_edges", "Edges that do not answer. From the leader only.", "steward")
+	linkCapacity = gauge("link_capacity_kbps", "Capacity in the topology. From the steward's leader only.", "link")
+	linkState    = gauge("link_kbps", "Capacity that is reserved, slack, pool or frozen. From the steward's leader only.", "link", "state")
+	linkExcess   = gauge("link_excess_kbps", "Held above a lowered capacity. From the steward's leader only.", "link")
+)
+
+// nodeCollector reads the node's views. Which families it has depends on what the node leads,
+// so it describes none in advance.
+type nodeCollector struct{ node operator.Node }
+
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (n nodeCollector) Collect(out chan<- prometheus.Metric) {
+	var (
+		p      *plan.Plan
+		edge   view.Edge
+		hosted []unit.StewardID
+	)
+	n.node.Do(func(c operator.Core) { p, edge, hosted = c.Plan(), c.Edge(), c.Hosted() })
+	collectEdge(out, p, &edge)
+	// One turn for each steward, so that requests get in between.
+	for _, id := range hosted {
+		var books view.Steward
+		var ok bool
+		n.node.Do(func(c operator.Core) { books, ok = c.Steward(id, false) })
+		if ok {
+			collectSteward(out, p, &books)
+		}
+	}
+}
+
+func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
+	emit(out, info, 1, p.Nodes[e.Node].Name, p.Nodes[e.Node].Region)
+	emit(out, planVersion, p.Version)
+	emit(out, ready, bit(e.Ready))
+	emit(out, diskStalled, bit(e.DiskStalled))
+	emit(out, clockTrusted, bit(e.Clock.Trusted))
+	emit(out, clockOffset, e.Clock.Offset.Seconds())
+	emit(out, reservations, e.Live)
+	emit(out, restored, e.Restored)
+	emit(out, admits, e.Admits)
+	for reason := call.LinkFull; reason < call.Reasons; reason++ {
+		emit(out, rejects, e.Rejects[reason], reasonNames[reason])
+	}
+	emit(out, admitted, e.Admitted)
+	emit(out, moved, e.Moved)
+	caughtUp := 0
+	for _, b := range e.Backups {
+		caughtUp += bit(b.CaughtUp)
+	}
+	emit(out, backups, len(e.Backups))
+	emit(out, backupsOK, caughtUp)
+	for _, a := range e.Accounts {
+		steward := p.Stewards[a.Steward].Name
+		emit(out, cutOff, bit(a.CutOff), steward)
+		emit(out, fenced, bit(a.Fenced), steward)
+		if a.CheckedIn {
+			emit(out, runway, (a.Horizon.Sub(e.Clock.Now) - p.MaxTTL).Seconds(), steward)
+		}
+	}
+}
+
+func collectSteward(out chan<- prometheus.Metric, p *plan.Plan, s *view.Steward) {
+	steward := p.Stewards[s.Steward].Name
+	emit(out, leading, bit(s.Leading), steward)
+	if !s.Leading {
+		return
+	}
+	silent := 0
+	for _, e := range s.Edges {
+		silent += bit(e.Silent)
+	}
+	emit(out, voters, len(s.Voters), steward)
+	emit(out, silentEdges, silent, steward)
+	for _, books := range s.Links {
+		l := operator.DescribeLink(p, books)
+		if l == nil {
+			continue
+		}
+		emit(out, linkCapacity, l.CapacityKbps, l.Id)
+		emit(out, linkState, l.ReservedKbps, l.Id, "reserved")
+		emit(out, linkState, l.SlackKbps, l.Id, "slack")
+		emit(out, linkState, l.PoolKbps, l.Id, "pool")
+		emit(out, linkState, l.FrozenKbps, l.Id, "frozen")
+		emit(out, linkExcess, l.ExcessKbps, l.Id)
+	}
+}

@@ -1,0 +1,124 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// fleet is nodes with scripted views, joined by function calls. Tests run it in a synctest
+// bubble, so that time-outs cost nothing and cannot fire early.
+type fleet struct {
+	nodes []*fakeNode
+	calls atomic.Int64
+}
+
+type fakeNode struct {
+	*Service
+	fleet    *fleet
+	id       unit.NodeID
+	mu       sync.Mutex
+	plan     atomic.Pointer[plan.Plan]
+	dead     bool // it never answers
+	edge     view.Edge
+	stewards map[unit.StewardID]view.Steward
+}
+
+func (n *fakeNode) Self() unit.NodeID        { return n.id }
+func (n *fakeNode) Plan() *plan.Plan         { return n.plan.Load() }
+func (n *fakeNode) Edge() view.Edge          { return n.edge }
+func (n *fakeNode) Hosted() []unit.StewardID { return nil }
+
+func (c fakeCore) EndFences() error {
+	c.edge.Accounts = nil
+	return nil
+}
+
+func (n *fakeNode) Do(f func(Core)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f(fakeCore{n})
+}
+
+// fakeCore keeps Core's methods apart from the Service's of the same names.
+type fakeCore struct{ *fakeNode }
+
+func (c fakeCore) Steward(id unit.StewardID, _ bool) (view.Steward, bool) {
+	s, ok := c.stewards[id]
+	s.Links = append([]view.Link(nil), s.Links...)
+	return s, ok
+}
+
+func (c fakeCore) ProposePlan(next *plan.Plan) error {
+	if next.Version != c.Plan().Version+1 {
+		return errors.New("stale")
+	}
+	c.plan.Store(next)
+	return nil
+}
+
+func (n *fakeNode) Call(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error) {
+	n.fleet.calls.Add(1)
+	if n.fleet.nodes[to].dead {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return n.fleet.nodes[to].ServePeer(ctx, question)
+}
+
+// newFleet has 60 edges, e0 to e59, in one region, with an uplink each and the link "shared".
+// No steward has members until a test seats them.
+func newFleet(t *testing.T) (*fleet, *plan.Plan) {
+	t.Helper()
+	var links, edges strings.Builder
+	for i := range 60 {
+		fmt.Fprintf(&links, "  - {id: up%d, capacity: 1Gbps}\n", i)
+		fmt.Fprintf(&edges, "  - {id: e%d, paths: {p: [up%[1]d, shared]}}\n", i)
+	}
+	topo, err := topology.Parse("test", []byte("max_ttl: 1h\nlinks:\n  - {id: shared, capacity: 1000kbps}\n"+links.String()+"edges:\n"+edges.String()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, f := placement.Found(topo, "test"), &fleet{}
+	for i := range p.Nodes {
+		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}}
+		n.plan.Store(p)
+		n.Service = New(n, func(token string) bool { return token == "admin" })
+		f.nodes = append(f.nodes, n)
+	}
+	return f, p
+}
+
+func (f *fleet) seat(leader unit.NodeID, books view.Steward) {
+	books.Leading, books.Plan = true, f.nodes[leader].Plan().Version
+	f.nodes[leader].stewards[books.Steward] = books
+}
+
+// seatAll puts every steward's leader on its first founder.
+func (f *fleet) seatAll(p *plan.Plan) {
+	for id, s := range p.Stewards {
+		f.seat(s.Founders[0], view.Steward{Steward: unit.StewardID(id)})
+	}
+}
+
+// outsiders are the nodes that found no steward.
+func outsiders(p *plan.Plan) []unit.NodeID {
+	founder := map[unit.NodeID]bool{}
+	for _, s := range p.Stewards {
+		for _, id := range s.Founders {
+			founder[id] = true
+		}
+	}
+	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return founder[id] })
+}

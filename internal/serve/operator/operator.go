@@ -1,0 +1,104 @@
+// Package operator answers operators' calls about the whole cluster. Whichever node is asked
+// puts questions to the nodes that know, off the admission path.
+package operator
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// Node is the running node. Its methods are safe for concurrent use.
+type Node interface {
+	Self() unit.NodeID
+
+	// Plan is the node's current plan.
+	Plan() *plan.Plan
+
+	// Do runs f with the node to itself. Requests wait meanwhile, so f must be quick.
+	Do(f func(Core))
+
+	// Call passes a question to ServePeer on another node, and returns that method's result.
+	Call(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error)
+}
+
+// Core is the part of node.Node that operators read and change.
+type Core interface {
+	Plan() *plan.Plan
+	Edge() view.Edge
+	Hosted() []unit.StewardID
+	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
+	ProposePlan(next *plan.Plan) error
+	EndFences() error
+}
+
+// ErrNotAdmin refuses an admin call.
+var ErrNotAdmin = status.Error(codes.Unauthenticated, `this call needs the admin token, as "Authorization: Bearer TOKEN"`)
+
+// Service is StatusService and AdminService.
+type Service struct {
+	v1.UnimplementedStatusServiceServer
+	node    Node
+	isAdmin func(token string) bool
+
+	leaders    sync.Map // unit.StewardID to the unit.NodeID that last answered as its leader
+	committing sync.Mutex
+	cluster    cache[*v1.GetClusterResponse]
+}
+
+// New makes the service for a node.
+func New(node Node, isAdmin func(token string) bool) *Service {
+	return &Service{node: node, isAdmin: isAdmin}
+}
+
+type tokenKey struct{}
+
+// WithToken notes the caller's admin token. It travels with a change to the node that makes
+// it, because a peer's certificate alone gives no right to change the cluster.
+func WithToken(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, tokenKey{}, token)
+}
+
+func tokenOf(ctx context.Context) string {
+	token, _ := ctx.Value(tokenKey{}).(string)
+	return token
+}
+
+func findNode(p *plan.Plan, name string) (unit.NodeID, error) {
+	id, ok := placement.NodeNamed(p, name)
+	if !ok {
+		return 0, status.Errorf(codes.NotFound, "the cluster has no edge %.128q", name)
+	}
+	if p.Nodes[id].State == plan.Retired {
+		return 0, status.Errorf(codes.NotFound, "edge %q is retired", name)
+	}
+	return id, nil
+}
+
+// Another node's plan may be ahead of ours, so its ids are looked up with care.
+const unknownName = "(new)"
+
+func nodeName(p *plan.Plan, id unit.NodeID) string {
+	if int(id) >= len(p.Nodes) {
+		return unknownName
+	}
+	return p.Nodes[id].Name
+}
+
+func nodeNames(p *plan.Plan, ids []unit.NodeID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = nodeName(p, id)
+	}
+	slices.Sort(names)
+	return names
+}

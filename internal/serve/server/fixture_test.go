@@ -1,0 +1,207 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+var expiry = time.Date(2030, 5, 1, 12, 0, 0, 0, time.UTC)
+
+// stub is a node that admits everything, unless a test scripts it or stalls its disk.
+type stub struct {
+	Core
+	plan *plan.Plan
+
+	mu      sync.Mutex
+	edge    view.Edge
+	script  func(call.Request) call.Answer
+	seen    []call.Request
+	stalled bool
+	held    []func()
+	arrived sync.Cond
+}
+
+func (s *stub) Self() unit.NodeID        { return 0 }
+func (s *stub) Plan() *plan.Plan         { return s.plan }
+func (s *stub) Edge() view.Edge          { return s.edge }
+func (s *stub) Hosted() []unit.StewardID { return nil }
+func (s *stub) Traffic() Traffic         { return Traffic{} }
+func (s *stub) Do(f func(Core))          { s.locked(func() { f(s) }) }
+
+func (s *stub) Steward(unit.StewardID, bool) (view.Steward, bool) { return view.Steward{}, false }
+
+func (s *stub) Call(context.Context, unit.NodeID, []byte) ([]byte, error) {
+	return nil, errors.New("no peers")
+}
+
+func (s *stub) locked(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+}
+
+func (s *stub) Submit(requests []call.Request, to Answerer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, r := range requests {
+		kept := r // its texts are valid only until it is answered
+		kept.ID, kept.Path, kept.Links = strings.Clone(r.ID), strings.Clone(r.Path), nil
+		for _, link := range r.Links {
+			kept.Links = append(kept.Links, strings.Clone(link))
+		}
+		s.seen = append(s.seen, kept)
+		a := call.Answer{Outcome: call.OK, Page: &call.Page{}, Reservation: call.Reservation{
+			ID: r.ID, Path: r.Path, Links: []string{"core-1"}, Rate: r.Rate, Expires: unit.TimeOf(expiry),
+		}}
+		if s.script != nil {
+			a = s.script(r)
+		}
+		if s.stalled {
+			s.held = append(s.held, func() { to.Answer(i, &a) })
+		} else {
+			to.Answer(i, &a)
+		}
+	}
+	s.arrived.Broadcast()
+}
+
+func (s *stub) answerWith(script func(call.Request) call.Answer) {
+	s.locked(func() { s.script = script })
+}
+
+func (s *stub) stall() { s.locked(func() { s.stalled = true }) }
+
+// resume answers newest first, so that the server has to restore the order.
+func (s *stub) resume() {
+	s.locked(func() {
+		for i := len(s.held) - 1; i >= 0; i-- {
+			s.held[i]()
+		}
+		s.stalled, s.held = false, nil
+	})
+}
+
+// await returns the requests so far, once there are at least n.
+func (s *stub) await(n int) []call.Request {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.seen) < n {
+		s.arrived.Wait()
+	}
+	return s.seen
+}
+
+type fixture struct {
+	t      *testing.T
+	node   *stub
+	server *Server
+	url    string
+	http   *http.Client
+}
+
+func is(want string) func(string) bool { return func(token string) bool { return token == want } }
+
+func newServer(t *testing.T, c Config) (*Server, *stub) {
+	t.Helper()
+	node := &stub{plan: placement.Found(topology.Builtin(), "test"), edge: view.Edge{Ready: true, Clock: view.Clock{Trusted: true}}}
+	node.arrived.L = &node.mu
+	c.Backend, c.IsAdmin, c.Log = node, is("admin"), slog.New(slog.DiscardHandler)
+	c.CertExpires = func() time.Time { return expiry }
+	s, err := New(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, node
+}
+
+func start(t *testing.T, c Config) *fixture {
+	t.Helper()
+	s, node := newServer(t, c)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	served := make(chan error)
+	go func() { served <- s.Serve(l) }()
+	f := &fixture{t: t, node: node, server: s, url: "http://" + l.Addr().String(), http: &http.Client{Transport: &http.Transport{}}}
+	t.Cleanup(func() {
+		node.resume()
+		f.http.CloseIdleConnections()
+		if err := errors.Join(s.Shutdown(context.Background()), <-served); err != nil {
+			t.Error(err)
+		}
+	})
+	return f
+}
+
+func (f *fixture) client(o client.Options) *client.Client {
+	f.t.Helper()
+	c, err := client.New(f.url, o)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+// do sends JSON, with headers given as name, value, name, value.
+func (f *fixture) do(method, path, body string, headers ...string) (int, string) {
+	f.t.Helper()
+	r, err := http.NewRequestWithContext(f.t.Context(), method, f.url+path, strings.NewReader(body))
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	r.Header.Set("Content-Type", "application/json")
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	r.Host = r.Header.Get("Host")
+	response, err := f.http.Do(r)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return response.StatusCode, string(text)
+}
+
+func (f *fixture) post(method, body string, headers ...string) (int, string) {
+	f.t.Helper()
+	return f.do(http.MethodPost, "/headroom.v1.AdmissionService/"+method, body, headers...)
+}
+
+const goodReserve = `{"id":"r1","path":"iptv","kbps":8000,"ttl":"3600s"}`
+
+func reserveOf(id string) *v1.ReserveRequest {
+	return &v1.ReserveRequest{Id: id, Path: "iptv", Kbps: 8000, Ttl: durationpb.New(time.Hour)}
+}
+
+func reserveOp(id string) *v1.Operation {
+	return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: reserveOf(id)}}
+}
+
+func releaseOp(id string) *v1.Operation {
+	return &v1.Operation{Call: &v1.Operation_Release{Release: &v1.ReleaseRequest{Id: id}}}
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"headroom/verify/audit/trial"
+	"headroom/verify/audit/verdict"
+)
+
+func newLocalCommand() *cobra.Command {
+	var seed, mixes uint64
+	var only []string
+	var parallel int
+	cmd := &cobra.Command{Use: "local HEADROOM_BINARY", Short: "Run and judge every trial on this machine", Args: cobra.ExactArgs(1)}
+	cmd.Flags().Uint64Var(&seed, "seed", 1, "draws the requests and the random faults")
+	cmd.Flags().Uint64Var(&mixes, "mixes", 2, "how many trials of random faults")
+	cmd.Flags().StringSliceVar(&only, "only", nil, "run only the trials whose names match these patterns, such as 'random-*'")
+	cmd.Flags().IntVar(&parallel, "parallel", 4, "how many trials at a time; each needs about three cores")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dir, err := os.MkdirTemp("", "audit-")
+		if err != nil {
+			return err
+		}
+		fmt.Println("Records and the edges' logs are kept in", dir)
+
+		var mu sync.Mutex
+		var verdicts []verdict.Verdict
+		run := func(t trial.Trial) error {
+			if only != nil && !slices.ContainsFunc(only, func(pattern string) bool {
+				matched, _ := filepath.Match(pattern, t.Name) // a bad pattern matches nothing, which is reported
+				return matched
+			}) {
+				return nil
+			}
+			record, err := playApart(cmd.Context(), args[0], filepath.Join(dir, t.Name), seed, mixes)
+			if err != nil {
+				return fmt.Errorf("%s: %w", t.Name, err)
+			}
+			v := verdict.Judge(record, t.Needs...)
+			mu.Lock()
+			defer mu.Unlock()
+			fmt.Printf("\n== %s\n", t.Name)
+			v.Print(os.Stdout, 2)
+			verdicts = append(verdicts, v)
+			return nil
+		}
+		if err := run(trial.Quiet); err != nil {
+			return err
+		}
+		var lanes errgroup.Group
+		lanes.SetLimit(max(parallel, 1))
+		for _, t := range trial.Together(mixes) {
+			lanes.Go(func() error { return run(t) })
+		}
+		if err := lanes.Wait(); err != nil {
+			return err
+		}
+		if verdicts == nil {
+			return errors.New("no trial matches --only")
+		}
+		return conclude(verdicts...)
+	}
+	return cmd
+}

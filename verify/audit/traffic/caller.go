@@ -1,0 +1,110 @@
+package traffic
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "headroom/api/headroomv1"
+	"headroom/verify/audit/history"
+)
+
+// caller makes and records the calls on one id.
+type caller struct {
+	*Load
+	conn    *conn
+	send    transport
+	id      string
+	timeout time.Duration
+}
+
+func (c caller) call(op history.Op) history.Op {
+	op.Edge, op.ID, op.Sent = c.conn.edge, c.id, c.Now()
+	if c.conn.up() {
+		ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
+		result, err := c.send(ctx, c.request(op))
+		cancel()
+		op.Done = c.Now()
+		c.read(&op, result, err)
+	} else {
+		op.Done, op.Outcome = op.Sent, history.Unsent
+	}
+	c.noteOp(op)
+	return op
+}
+
+// release repeats until it is acknowledged, as the API asks of a caller who is unsure.
+func (c caller) release() {
+	for c.ctx.Err() == nil {
+		if c.conn.up() && c.call(history.Op{Call: history.Release}).Outcome == history.Released {
+			return
+		}
+		c.sleep(250 * time.Millisecond)
+	}
+}
+
+func (c caller) request(op history.Op) *pb.Operation {
+	kbps := uint32(op.Asked.Kbps)
+	switch op.Call {
+	case history.Reserve:
+		return &pb.Operation{Call: &pb.Operation_Reserve{Reserve: &pb.ReserveRequest{Id: op.ID, Path: op.Asked.Path, Kbps: kbps, Ttl: durationpb.New(op.TTL)}}}
+	case history.Modify:
+		return &pb.Operation{Call: &pb.Operation_Modify{Modify: &pb.ModifyRequest{Id: op.ID, Path: op.Asked.Path, Kbps: &kbps}}}
+	case history.Extend:
+		extend := &pb.ExtendRequest{Id: op.ID, Until: &pb.ExtendRequest_Ttl{Ttl: durationpb.New(op.TTL)}}
+		if op.Until != 0 {
+			extend.Until = &pb.ExtendRequest_ExpiresAt{ExpiresAt: timestamppb.New(c.start.Add(op.Until))}
+		}
+		return &pb.Operation{Call: &pb.Operation_Extend{Extend: extend}}
+	case history.Release:
+		return &pb.Operation{Call: &pb.Operation_Release{Release: &pb.ReleaseRequest{Id: op.ID}}}
+	default:
+		return &pb.Operation{Call: &pb.Operation_Get{Get: &pb.GetRequest{Id: op.ID}}}
+	}
+}
+
+var definite = map[codes.Code]history.Outcome{
+	codes.NotFound: history.NotFound, codes.AlreadyExists: history.Exists, codes.FailedPrecondition: history.Ended,
+	codes.DataLoss: history.DataLoss, codes.InvalidArgument: history.Invalid, codes.ResourceExhausted: history.Shed,
+}
+
+func (c caller) read(op *history.Op, result *pb.Result, err error) {
+	if failure := result.GetError(); failure != nil {
+		err = status.Error(codes.Code(failure.GetCode()), failure.GetMessage())
+	}
+	switch {
+	case err != nil:
+		op.Outcome, op.Reason = history.Uncertain, status.Convert(err).Message()
+		if outcome, ok := definite[status.Code(err)]; ok {
+			op.Outcome = outcome
+		}
+	case result.GetRejected() != nil:
+		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), result.GetRejected().GetLink()
+	case result.GetReleased() != nil:
+		op.Outcome = history.Released
+	case result.GetAdmitted() != nil:
+		op.Outcome, op.Got = history.Live, c.reservation(op.Edge, result.GetAdmitted())
+	default:
+		op.Outcome, op.Got = history.Live, c.reservation(op.Edge, result.GetReservation())
+	}
+}
+
+func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
+	got := history.Reservation{
+		ID: r.GetId(), Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps())},
+		Expires: l.offset(r.GetExpiresAt()), Unconfirmed: r.GetUnconfirmed(),
+		Astray: !slices.Equal(r.GetLinks(), l.network.Route(edge, r.GetPath())),
+	}
+	if got.Astray {
+		got.Links = strings.Join(r.GetLinks(), ",")
+	}
+	return got
+}
+
+func (l *Load) offset(t *timestamppb.Timestamp) time.Duration { return t.AsTime().Sub(l.start) }

@@ -1,0 +1,129 @@
+package trial
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"headroom/verify/audit/history"
+	"headroom/verify/audit/traffic"
+)
+
+// cluster is a running `headroom up`.
+type cluster struct {
+	binary, dir, topology string
+	up                    *exec.Cmd
+	access                traffic.Access
+}
+
+func startCluster(ctx context.Context, binary, dir string, network history.Network) (*cluster, error) {
+	c := &cluster{
+		binary: binary, dir: filepath.Join(dir, "cluster"), topology: filepath.Join(dir, "topology.json"),
+		access: traffic.Access{URLs: map[string]string{}},
+	}
+	if err := c.describe(network); err != nil {
+		return nil, err
+	}
+	c.up = exec.Command(binary, "up", "--topology", c.topology, "--dir", c.dir)
+	c.up.Stderr = os.Stderr
+	if err := c.up.Start(); err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		var ready struct{ Edges []struct{ ID, API string } }
+		if text, err := os.ReadFile(filepath.Join(c.dir, "cluster.json")); err == nil && json.Unmarshal(text, &ready) == nil {
+			for _, edge := range ready.Edges {
+				c.access.URLs[edge.ID] = edge.API
+			}
+			return c, nil
+		}
+	}
+	return nil, errors.Join(errors.New("headroom up did not become ready"), c.stop())
+}
+
+func (c *cluster) stop() error {
+	return errors.Join(c.up.Process.Signal(syscall.SIGTERM), c.up.Wait())
+}
+
+func (c *cluster) describe(network history.Network) error {
+	text, err := network.Topology()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(c.topology, text, 0o644)
+}
+
+func (c *cluster) command(args ...string) error {
+	if out, err := exec.Command(c.binary, slices.Concat(args, []string{"--dir", c.dir})...).CombinedOutput(); err != nil {
+		return fmt.Errorf("headroom %v: %w: %s", args, err, out)
+	}
+	return nil
+}
+
+func (c *cluster) apply(network history.Network) error {
+	if err := c.describe(network); err != nil {
+		return err
+	}
+	return c.command("apply", c.topology)
+}
+
+func (c *cluster) logs(edge string) string { return filepath.Join(c.dir, "nodes", edge, "data", "log") }
+
+// snapshot keeps a paused edge's logs, as a storage snapshot would.
+func (c *cluster) snapshot(edge string) error {
+	return os.CopyFS(filepath.Join(c.dir, "snapshot-"+edge), os.DirFS(c.logs(edge)))
+}
+
+// rollBack puts the snapshot back inside the data folder, which therefore does not look like a copy.
+func (c *cluster) rollBack(edge string) error {
+	return errors.Join(os.RemoveAll(c.logs(edge)), os.Rename(filepath.Join(c.dir, "snapshot-"+edge), c.logs(edge)))
+}
+
+// corrupt flips one byte in every 16 KiB of a killed edge's logs, so that live records are hit.
+func (c *cluster) corrupt(edge string) error {
+	files, err := filepath.Glob(filepath.Join(c.logs(edge), "*", "*"))
+	if err != nil || len(files) == 0 {
+		return errors.Join(err, fmt.Errorf("no logs in %s", c.logs(edge)))
+	}
+	for _, file := range files {
+		content, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		for i := 5000; i < len(content); i += 16 << 10 {
+			content[i] ^= 0x55
+		}
+		if err := os.WriteFile(file, content, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// timeSyncs times a small write and sync beside the edges' data, until ctx ends.
+func timeSyncs(ctx context.Context, dir string) ([]time.Duration, error) {
+	file, err := os.Create(filepath.Join(dir, "sync-probe"))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var times []time.Duration
+	for block := make([]byte, 512); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		start := time.Now()
+		if _, err := file.WriteAt(block, 0); err != nil {
+			return nil, err
+		}
+		if err := file.Sync(); err != nil {
+			return nil, err
+		}
+		times = append(times, time.Since(start))
+	}
+	return times, nil
+}

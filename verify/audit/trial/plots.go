@@ -1,0 +1,66 @@
+package trial
+
+import (
+	"maps"
+	"sync"
+
+	"headroom/verify/audit/history"
+)
+
+// staleMajority cuts off two of a steward's five voters while the others commit. One of those
+// then loses its disk, by the label's means, and joins the two. The three must elect nobody.
+func (s *stage) staleMajority(link, label string) {
+	voters := s.voters(link)
+	ahead, spoilt, behind := voters[:2], voters[2], voters[3:]
+	how := s.do("wipe", spoilt)
+	if label == "rollback" {
+		s.snapshot(spoilt)
+		how = func() { s.must(s.cluster.rollBack(spoilt)) }
+	}
+	healBehind := s.cutEach(behind)
+	s.wait(2.5)
+	healAhead := s.cutEach(ahead)
+	s.spoil(label, spoilt, how)
+	healBehind()
+
+	f := history.Fault{Kind: history.StaleMajority, Label: "stale majority", Edges: voters[2:], Link: link}
+	s.record(f, func() {}, func() { s.wait(4) }, func() {})
+	healAhead()
+}
+
+// cutEach cuts each of the edges off from all others, until the result is called.
+func (s *stage) cutEach(edges []string) (heal func()) {
+	return s.untilCalled(edges, func(edge string, meanwhile func()) {
+		s.during(history.Cut, "cut", edge, s.do("cut", edge), meanwhile, s.do("heal", edge))
+	})
+}
+
+// untilCalled makes a fault on each of the edges at once, and keeps them in force until the result is called.
+func (s *stage) untilCalled(edges []string, fault func(edge string, meanwhile func())) (repair func()) {
+	var harmed, repaired sync.WaitGroup
+	repairing := make(chan struct{})
+	for _, edge := range edges {
+		harmed.Add(1)
+		repaired.Go(func() { fault(edge, func() { harmed.Done(); <-repairing }) })
+	}
+	harmed.Wait()
+	return func() { close(repairing); repaired.Wait() }
+}
+
+// lower halves a link's capacity for a while.
+func (s *stage) lower(id string, seconds float64) { s.lowerAround(id, func() { s.wait(seconds) }) }
+
+func (s *stage) lowerAround(id string, meanwhile func()) {
+	link, lowered := s.network.Links[id], s.network
+	link.Capacity /= 2
+	lowered.Links = maps.Clone(lowered.Links)
+	lowered.Links[id] = link
+	f := history.Fault{Kind: history.Lowered, Label: "lowering", Link: id, Capacity: link.Capacity}
+	s.record(f, func() { s.must(s.cluster.apply(lowered)) }, meanwhile, func() { s.must(s.cluster.apply(s.network)) })
+}
+
+// flood sends an edge more at once than it takes in flight.
+func (s *stage) flood(edge string, meanwhile func()) {
+	var flooding sync.WaitGroup
+	s.during(history.Degrade, "flood", edge, func() { flooding.Go(func() { s.Flood(edge) }) }, meanwhile, flooding.Wait)
+}

@@ -1,0 +1,189 @@
+// Package trial runs scripts of faults against `headroom up`, under load.
+package trial
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"headroom/verify/audit/control"
+	"headroom/verify/audit/history"
+	"headroom/verify/audit/traffic"
+)
+
+// Trial is one script on a cluster of its own.
+type Trial struct {
+	Name string
+	// Needs are the kinds of evidence, beyond the usual, without which a pass would be empty.
+	Needs  []string
+	maxTTL time.Duration // zero for the network's own
+	spare  bool          // the network has a further link, on no path at first
+	script func(*stage)
+}
+
+// A collection of the load's heap slows it for a tenth of a second or more, which would count as the
+// edges' latency. So garbage is collected a while after each repair, in time that is not settled.
+const (
+	collectAfter = time.Second
+	heapLimit    = 2 << 30
+)
+
+// Run plays the trial in dir, which it makes, and returns the record, even with an error once the load has run.
+// It wants the process to itself.
+func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*history.Record, error) {
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return nil, err
+	}
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(heapLimit)
+	network := traffic.NewNetwork(1)
+	network.MaxTTL = max(network.MaxTTL, t.maxTTL)
+	if t.spare {
+		network.Links[spareLink] = history.Link{Capacity: spareCapacity}
+	}
+	c, err := startCluster(ctx, binary, dir, network)
+	if err != nil {
+		return nil, err
+	}
+	load, err := traffic.Start(ctx, network, c.access, 1, seed)
+	if err != nil {
+		return nil, errors.Join(err, c.stop())
+	}
+	s := &stage{ctx: ctx, cluster: c, Load: load, network: network, seed: seed}
+	probing, endProbe := context.WithCancel(ctx)
+	var probe sync.WaitGroup
+	var syncs []time.Duration
+	probe.Go(func() {
+		var err error
+		syncs, err = timeSyncs(probing, dir)
+		s.must(err)
+	})
+	var echoes []history.Echo
+	probe.Go(func() {
+		var err error
+		echoes, err = control.Measure(probing, dir, load.Now)
+		s.must(err)
+	})
+
+	s.wait(6) // the links fill
+	t.script(s)
+
+	endProbe()
+	probe.Wait()
+	record, err := load.Stop()
+	record.Syncs, record.Echoes, record.Skew = syncs, echoes, 5*time.Millisecond
+	return record, errors.Join(s.err, err, c.stop(), ctx.Err())
+}
+
+// stage is what a script acts on. It collects errors, so that a script reads as a list of faults.
+type stage struct {
+	*traffic.Load
+	ctx     context.Context
+	cluster *cluster
+	network history.Network
+	seed    uint64
+
+	mu  sync.Mutex
+	err error
+}
+
+func (s *stage) must(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = errors.Join(s.err, err)
+}
+
+func (s *stage) wait(seconds float64) {
+	select {
+	case <-time.After(time.Duration(seconds * float64(time.Second))):
+	case <-s.ctx.Done():
+	}
+}
+
+func (s *stage) do(args ...string) func() {
+	return func() { s.must(s.cluster.command(append([]string{"fault"}, args...)...)) }
+}
+
+func (s *stage) during(kind history.FaultKind, label, target string, harm, meanwhile, repair func()) {
+	s.record(history.Fault{Kind: kind, Label: label, Edges: s.network.Members(target)}, harm, meanwhile, repair)
+}
+
+// record makes a fault, runs meanwhile, repairs the fault and notes it with its times.
+func (s *stage) record(f history.Fault, harm, meanwhile, repair func()) {
+	f.Start = s.Now()
+	harm()
+	f.Began = s.Now()
+	meanwhile()
+	f.Ending = s.Now()
+	repair()
+	f.Ended = s.Now()
+	s.NoteFault(f)
+	time.AfterFunc(collectAfter, runtime.GC)
+}
+
+func (s *stage) kill(target string, seconds float64) {
+	s.killAround(target, func() { s.wait(seconds) })
+}
+
+func (s *stage) killAround(target string, meanwhile func()) {
+	s.during(history.Crash, "kill", target, s.do("kill", target), meanwhile, s.do("restart", target))
+}
+
+func (s *stage) killRegions(seconds float64, regions ...string) {
+	var killing sync.WaitGroup
+	for _, region := range regions {
+		killing.Go(func() { s.kill("region:"+region, seconds) })
+	}
+	killing.Wait()
+}
+
+func (s *stage) pause(target string, seconds float64) {
+	s.during(history.Pause, "pause", target, s.do("pause", target), func() { s.wait(seconds) }, s.do("resume", target))
+}
+
+func (s *stage) cut(target string, seconds float64) {
+	s.during(history.Cut, "cut", target, s.do("cut", target), func() { s.wait(seconds) }, s.do("heal", target))
+}
+
+func (s *stage) slow(target string, seconds float64) {
+	s.during(history.Degrade, "slow", target, s.do("slow", target, "300ms"), func() { s.wait(seconds) }, s.do("heal", target))
+}
+
+func (s *stage) spoil(label, edge string, how func()) {
+	s.during(history.DiskLoss, label, edge, s.do("kill", edge), how, s.do("restart", edge))
+}
+
+func (s *stage) wipe(edge string) { s.spoil("wipe", edge, s.do("wipe", edge)) }
+
+func (s *stage) corrupt(edge string) {
+	s.spoil("corrupt", edge, func() { s.must(s.cluster.corrupt(edge)) })
+}
+
+// restore goes back to a copy so recent that much of what it holds has been released but not expired.
+func (s *stage) restore(edge string) {
+	s.during(history.Degrade, "copy", edge, s.do("copy", edge), func() {}, func() {})
+	s.wait(2.5)
+	s.spoil("restore", edge, s.do("restore", edge))
+}
+
+func (s *stage) rollBack(edge string) {
+	s.snapshot(edge)
+	s.spoil("rollback", edge, func() { s.must(s.cluster.rollBack(edge)) })
+}
+
+func (s *stage) rollBackCutOff(edge string, seconds float64) {
+	s.snapshot(edge)
+	s.during(history.Cut, "cut", edge, s.do("cut", edge), func() {
+		s.spoil("rollback", edge, func() { s.must(s.cluster.rollBack(edge)) })
+		s.wait(seconds)
+	}, s.do("heal", edge))
+}
+
+func (s *stage) snapshot(edge string) {
+	s.during(history.Pause, "snapshot", edge, s.do("pause", edge), func() { s.must(s.cluster.snapshot(edge)) }, s.do("resume", edge))
+	s.wait(2.5)
+}

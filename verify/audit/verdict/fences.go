@@ -1,0 +1,103 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+// dropped is the Reason of the Release that stands for the end of a fence.
+const dropped = "by the end of a fence"
+
+// endOfFence finds the operator's end to the fence that a lost disk began.
+func (j *judge) endOfFence(lost history.Fault) (end history.Fault, ok bool) {
+	for _, f := range j.Faults {
+		if f.Kind == history.FenceEnded && f.Start > lost.Ended && slices.Equal(f.Edges, lost.Edges) {
+			return f, f.Start < lost.Ended+j.Network.Reach()
+		}
+	}
+	return end, false
+}
+
+func makesFence(f history.Fault) bool { return losesDisk(f) || f.Kind == history.Refounded }
+
+// fenceEnds is when the fault is over, with any fence that it made.
+func (j *judge) fenceEnds(f history.Fault) time.Duration {
+	if !makesFence(f) {
+		return f.Ended
+	}
+	if end, ok := j.endOfFence(f); ok {
+		return end.Ended
+	}
+	return f.Ended + j.Network.Reach()
+}
+
+// withDrops adds a Release for each ended fence that covers the id. The operator has stopped its
+// traffic by the command's start, and it is dropped once the command returns. An admit that the
+// disk may have taken with it need not stay dead, so its Release counts as unanswered.
+func (j *judge) withDrops(s story) story {
+	for _, l := range j.losses {
+		if l.edge != s[0].Edge {
+			continue
+		}
+		end, ok := j.endOfFence(l.Fault)
+		if !ok {
+			continue
+		}
+		drop := &history.Op{Call: history.Release, Edge: l.edge, ID: s[0].ID, Sent: end.Start, Done: end.Ended, Reason: dropped}
+		for _, op := range s {
+			switch old := op.Sent < l.Began; {
+			case op.Outcome != history.Live || op.Got.Expires < l.Began:
+			case old && !j.mayForget(op, drop), !old && op.Got.Unconfirmed && op.Done < end.Start && s[0].Sent < l.Began:
+				drop.Outcome = history.Released
+			case old && drop.Outcome == "":
+				drop.Outcome = history.Uncertain
+			}
+		}
+		if drop.Outcome != "" {
+			s = append(s, drop)
+		}
+	}
+	return s
+}
+
+// checkUnfenced times how long stewards show a fence after an operator has ended it.
+func (j *judge) checkUnfenced(f history.Fault) {
+	until, last, fenced := history.Never, f.Ended, false
+	for _, o := range j.Faults {
+		if o.Start > f.Start && o.Silences() {
+			until = min(until, o.Start)
+		}
+	}
+	for _, seen := range j.Links {
+		if _, frozen := seen.Frozen[f.Edges[0]]; frozen && seen.Done < until {
+			last, fenced = max(last, seen.Sent), fenced || seen.Sent > f.Start-refillLimit
+		}
+	}
+	if !fenced {
+		j.violate(Empty, "%v: no steward showed a fence", f)
+	}
+	j.within(QuotaStuck, last-f.Ended, recovery, fmt.Sprintf("%v: quota last seen frozen after it", f))
+}
+
+// checkRefounded wants a baton of the new steward passed on soon after its fence is due to end.
+// If it is refounded again before then, the later fence is the one to time.
+func (j *judge) checkRefounded(f history.Fault) {
+	if slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
+		return o.Kind == history.Refounded && o.Link == f.Link && f.Ended < o.Start && o.Start < j.fenceEnds(f)
+	}) {
+		return
+	}
+	first := j.Length
+	for _, at := range j.handovers(f.Link) {
+		if at > f.Ended {
+			first = min(first, at)
+		}
+	}
+	if first < j.Length {
+		j.Evidence[Refoundings]++
+	}
+	j.within(QuotaStuck, first-f.Ended, j.Network.Reach()+recovery, fmt.Sprintf("%v: first transfer after it", f))
+}

@@ -1,0 +1,318 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+const (
+	staysDead = time.Minute
+	rounding  = time.Millisecond // of stated times
+)
+
+// story is every call on one id, in the order sent.
+type story []*history.Op
+
+func (s story) String() string {
+	var text strings.Builder
+	for _, op := range s {
+		if op.Outcome != history.Unsent {
+			fmt.Fprint(&text, "\n        ", op)
+		}
+	}
+	return text.String()
+}
+
+func mayHaveApplied(op *history.Op) bool {
+	return op.Outcome == history.Live || op.Outcome == history.Released || op.Outcome == history.Uncertain
+}
+
+func (j *judge) checkIDs(edge string) {
+	stories := map[string]story{}
+	for _, op := range j.byEdge[edge] {
+		stories[op.ID] = append(stories[op.ID], op)
+	}
+	j.addListings(edge, stories)
+	for _, id := range slices.Sorted(maps.Keys(stories)) {
+		s := j.withDrops(stories[id])
+		slices.SortStableFunc(s, func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
+		for _, part := range j.splitAtRetirement(s) {
+			j.checkStory(part)
+		}
+	}
+}
+
+func (j *judge) checkStory(s story) {
+	for _, op := range s {
+		if name, why := j.checkAnswer(s, op); name != "" {
+			j.violate(name, "%s %s: the %s at %.3f %s%v", op.Edge, op.ID, op.Call, op.Sent.Seconds(), why, s)
+			if !name.Documented() {
+				break // what follows would rest on a wrong answer
+			}
+		}
+	}
+	j.addHolds(s)
+}
+
+// precedes reports whether one call is sure to be decided before another.
+func precedes(a, b *history.Op) bool {
+	return a.Done < b.Sent || a.Sent == b.Sent && 0 < a.Place && a.Place < b.Place
+}
+
+// addListings makes each listing a read of every id in it, and a not_found for those left out.
+func (j *judge) addListings(edge string, stories map[string]story) {
+	for _, listing := range j.Listings {
+		restarted := slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+			return f.Kills() && f.Hits(edge) && listing.Sent < f.Began && f.Ending < listing.Done
+		})
+		if listing.Edge != edge || restarted {
+			continue
+		}
+		add := func(outcome history.Outcome, r history.Reservation) {
+			stories[r.ID] = append(stories[r.ID], &history.Op{
+				Call: history.List, Edge: edge, ID: r.ID, Sent: listing.Sent, Done: listing.Done, Outcome: outcome, Got: r,
+			})
+		}
+		listed := map[string]bool{}
+		for _, item := range listing.Items {
+			if listed[item.ID] {
+				j.violate(WrongAnswer, "%s listed %s twice at %v", edge, item.ID, listing.Sent)
+			}
+			listed[item.ID] = true
+			add(history.Live, item)
+		}
+		if listing.Incomplete {
+			continue
+		}
+		j.Evidence[listings]++
+		for _, op := range j.byEdge[edge] {
+			if op.Outcome == history.Live && op.Done < listing.Sent && listing.Done < op.Got.Expires && !listed[op.ID] {
+				listed[op.ID] = true
+				add(history.NotFound, history.Reservation{ID: op.ID})
+			}
+		}
+	}
+}
+
+// known is what a caller can be sure of, about one id, during one call.
+type known struct {
+	asked     bool            // a Reserve may have been applied
+	releasing bool            // a Release may have been applied
+	promised  *history.Op     // the earlier answer with the latest expiry
+	kept      *history.Op     // the same, among those that no lost disk may have taken
+	ended     *history.Op     // an earlier answer that says that the id has ended
+	ceiling   time.Duration   // the latest expiry that it can have, but for this call
+	admitted  history.Terms   // what the Reserve that made it asked for, if that is sure
+	terms     []history.Terms // those that it can have now
+}
+
+func (j *judge) know(s story, op *history.Op) known {
+	var k known
+	var candidates []history.Terms // of the Reserves that may have made it
+	for _, o := range s {
+		if o == op || precedes(op, o) {
+			continue
+		}
+		past := precedes(o, op)
+		sure := past && !j.mayForget(o, op)
+		if mayHaveApplied(o) {
+			if o.Call == history.Reserve {
+				k.asked, candidates = true, append(candidates, o.Asked)
+			}
+			k.releasing = k.releasing || o.Call == history.Release
+		}
+		switch o.Outcome {
+		case history.Live:
+			k.ceiling = max(k.ceiling, o.Got.Expires)
+			if past && !o.Got.Unconfirmed {
+				k.promised = outlasting(k.promised, o)
+				if sure {
+					k.kept = outlasting(k.kept, o)
+				}
+			}
+			if o.Call == history.Modify && sure {
+				k.terms = nil
+			}
+			makes := o.Call == history.Reserve && k.admitted == history.Terms{}
+			if o.Call == history.Modify || makes {
+				k.terms = append(k.terms, o.Asked)
+			}
+			if makes && sure && !o.Got.Unconfirmed {
+				k.admitted = o.Asked
+			}
+		case history.Uncertain:
+			if o.Call == history.Extend {
+				k.ceiling = max(k.ceiling, o.Until, op.Done+o.TTL+j.Skew)
+			}
+			if o.Call == history.Modify || o.Call == history.Reserve && k.kept == nil {
+				k.terms = append(k.terms, o.Asked)
+			}
+		case history.Released:
+			if sure && k.ended == nil {
+				k.ended = o
+			}
+		case history.NotFound:
+			if sure && k.ended == nil && k.kept != nil && k.kept.Done < o.Sent {
+				k.ended = o
+			}
+		}
+	}
+	// A read can show that a Reserve took effect, though its own answer was lost or proved nothing.
+	if candidates = slices.Compact(candidates); k.kept != nil && len(candidates) == 1 {
+		k.admitted = candidates[0]
+	}
+	return k
+}
+
+func outlasting(a, b *history.Op) *history.Op {
+	if a == nil || b.Got.Expires > a.Got.Expires {
+		return b
+	}
+	return a
+}
+
+func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
+	switch op.Outcome {
+	case history.Uncertain, history.Unsent, history.Shed, history.Released:
+		return "", ""
+	case history.Invalid:
+		if j.mayLackPath(op) {
+			return "", ""
+		}
+		return WrongAnswer, "was valid"
+	case history.Rejected:
+		if op.Link == "" || op.Call == history.Reserve && !slices.Contains(slices.Concat(j.routes(op.Edge, op.Asked.Path, op.Done)...), op.Link) {
+			return WrongAnswer, "names no link of its path"
+		}
+	}
+	k := j.know(s, op)
+	if k.ended != nil || k.kept != nil && op.Sent > k.ceiling {
+		j.Evidence[deadReads]++
+	}
+	if k.ended != nil && k.ended.Reason == dropped {
+		j.Evidence[DroppedReads]++
+	}
+	if op.Place > 1 {
+		j.Evidence[OrderedCalls]++
+	}
+	if op.Outcome == history.Live {
+		return j.checkLive(s, op, k)
+	}
+	return j.checkDenial(s, op, k)
+}
+
+// checkLive judges an answer that shows the id live.
+func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
+	// An edge that doubts its disk says so, but the promise is that it catches up before it answers.
+	orStale := func(name Name, earlier *history.Op) Name {
+		if op.Got.Unconfirmed && j.between(earlier, op, losesDisk) {
+			return StaleAnswer
+		}
+		return name
+	}
+	reusable := op.Call == history.Reserve && op.Done > s[0].Sent+staysDead
+	// A call that was sent before the kill may have been answered before it too, however late that was read.
+	restored := k.kept != nil && j.between(k.kept, op, func(f history.Fault) bool { return fences(f) && (op.Got.Unconfirmed || op.Sent > f.Began) })
+	least, most := j.expiryAsked(s, op)
+	switch {
+	case op.Got.ID != op.ID || !k.asked && op.Call != history.Reserve:
+		return Phantom, "shows a reservation that was never admitted"
+	case op.Got.Astray && !slices.ContainsFunc(j.routes(op.Edge, op.Got.Path, op.Done), sameAs(j.linksOf(op))):
+		return WrongTerms, "shows other links than its path has"
+	case reusable:
+		return "", ""
+	case k.kept != nil && moved(s, k.kept, op):
+		return WrongTerms, "shows other links than before"
+	case k.ended != nil:
+		return orStale(Revived, k.ended), "shows it live after it ended"
+	case op.Got.Expires < op.Sent-j.Skew || k.kept != nil && k.ceiling < op.Sent-j.Skew:
+		return Revived, "shows it live after its expiry"
+	case k.kept != nil && op.Got.Expires < k.kept.Got.Expires:
+		return orStale(Shortened, k.kept), "shows an earlier expiry than was promised"
+	case op.Got.Expires < least-rounding:
+		return Shortened, "was granted less than it asked"
+	case op.Call == history.Extend && op.Got.Expires > max(most, k.ceiling)+rounding,
+		op.Call == history.Reserve && k.kept == nil && op.Got.Expires > max(most, k.ceiling)+rounding:
+		return WrongTerms, "was granted longer than it asked"
+	case op.Call != history.Extend && k.kept != nil && op.Got.Expires > k.ceiling+rounding:
+		return Revived, "shows it granted anew"
+	case op.Call == history.Reserve && k.admitted != (history.Terms{}) && op.Asked != k.admitted:
+		return WrongAnswer, "had other terms than the live id"
+	case op.Call == history.Modify && op.Got.Terms != op.Asked:
+		return WrongTerms, "shows other terms than it asked"
+	case op.Call != history.Modify && k.kept != nil && !slices.Contains(k.terms, op.Got.Terms):
+		return orStale(WrongTerms, k.kept), "shows terms that it cannot have"
+	case op.Call == history.Reserve && !k.asked && op.Got.Terms != op.Asked:
+		return WrongTerms, "was granted other terms than it asked"
+	case restored && !op.Got.Unconfirmed:
+		return WrongAnswer, "vouches for what it has only from a backup"
+	case restored && (op.Got.Expires > k.ceiling+rounding || !slices.Contains(k.terms, op.Got.Terms)):
+		return WrongAnswer, "changed a restored reservation"
+	}
+	if k.kept != nil {
+		j.Evidence[liveReads]++
+		if !slices.Equal(j.linksOf(op), j.planAt(op.Sent).Route(op.Edge, op.Got.Path)) {
+			j.Evidence[KeptRoutes]++
+		}
+		if j.between(k.kept, op, losesDisk) {
+			j.Evidence[ReadsAfterDiskLoss]++
+		} else if j.between(k.kept, op, history.Fault.Kills) {
+			j.Evidence[ReadsAfterCrash]++
+		}
+	}
+	return "", ""
+}
+
+// expiryAsked bounds the expiry that a Reserve or an Extend asked for.
+func (j *judge) expiryAsked(s story, op *history.Op) (least, most time.Duration) {
+	switch {
+	case op.Until != 0:
+		return op.Until, op.Until
+	case op.Call == history.Extend:
+		return op.Sent + op.TTL - j.Skew, op.Done + op.TTL + j.Skew
+	case op.Call == history.Reserve:
+		first := s[slices.IndexFunc(s, func(o *history.Op) bool { return o.Call == history.Reserve && mayHaveApplied(o) })]
+		return first.Sent + op.TTL - j.Skew, op.Done + op.TTL + j.Skew
+	}
+	return 0, history.Never
+}
+
+// checkDenial judges a rejection or a definite error.
+func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
+	live := func(answer *history.Op) bool {
+		return answer != nil && !k.releasing && op.Done < answer.Got.Expires-j.Skew
+	}
+	changes := op.Call == history.Extend || op.Call == history.Modify
+	diskLost := j.between(s[0], op, losesDisk)
+	switch {
+	case op.Outcome == history.Exists && op.Asked == k.admitted:
+		return WrongAnswer, "repeated the terms that were admitted"
+	case op.Outcome == history.Exists, !live(k.promised), changes && op.Outcome == history.Rejected:
+		return "", ""
+	case changes && op.Outcome == history.Ended && diskLost: // restored reservations cannot be changed
+		return "", ""
+	case changes && op.Outcome == history.Ended && j.mayHaveDeparted(s, op):
+		return "", ""
+	case diskLost && (op.Outcome == history.NotFound || op.Outcome == history.Ended):
+		return WrongNotFound, "denies a live id that the edge cannot know about"
+	case diskLost && !live(k.kept):
+		j.Evidence[forgotten]++
+		return "", ""
+	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s[0], op) && j.mayBeUnvouched(s, op):
+		return LimitRejectsLive, "rejects a live id that its old disk never saw"
+	case diskLost && op.Outcome == history.Rejected:
+		return StaleAnswer, "rejects a live id, as if nothing were reserved"
+	case diskLost:
+		return NotRestored, "cannot find what its backups should have"
+	case j.between(k.promised, op, history.Fault.Kills):
+		return Lost, "denies a live id after a restart"
+	default:
+		return EndedEarly, "denies a live id"
+	}
+}

@@ -1,0 +1,199 @@
+package verdict
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+func (j *judge) checkLinks() {
+	var peaks []string
+	for _, id := range slices.Sorted(maps.Keys(j.Network.Links)) {
+		link := j.Network.Links[id]
+		top := sum(j.holds[id], whenLive).peak(span{0, history.Never})
+		if top.kbps > link.Capacity {
+			j.violate(Overbooked, "%s had %d kbps live of %d at %v", id, top.kbps, link.Capacity, top.at)
+		}
+		if top.kbps*100 >= link.Capacity*95 {
+			j.Evidence[fullLinks]++
+		}
+		if link.Baton == nil {
+			peaks = append(peaks, fmt.Sprintf("%s %.2f%%", id, 100*float64(top.kbps)/float64(link.Capacity)))
+		}
+		for _, f := range j.Faults {
+			// A cut-off group may take a steward with it, and then rightly moves quota.
+			if f.Silences() && (f.Kind != history.Cut || len(f.Edges) == 1) {
+				j.checkFrozen(id, f)
+			}
+		}
+	}
+	j.figure("highest fill: %s", strings.Join(peaks, ", "))
+}
+
+// checkFrozen: what was live on the fault's edges as they fell silent was their quota. Nobody may
+// use it until they report or their horizon has passed, even though those reservations end sooner.
+func (j *judge) checkFrozen(link string, f history.Fault) {
+	frozen := span{f.Began, f.Ending}
+	old := func(h hold) bool { return f.Hits(h.edge) }
+	if fences(f) { // the fence outlasts the restart
+		frozen.to = history.Never
+		if end, ok := j.endOfFence(f); ok {
+			frozen.to = end.Start
+		}
+		old = func(h hold) bool { return f.Hits(h.edge) && h.asked < f.Ending }
+	}
+	var quota history.Kbps
+	holders := map[string]bool{}
+	for _, h := range j.holds[link] {
+		if old(h) && h.live.from < f.Start && f.Began+j.Skew < h.live.to && !j.between(&history.Op{Sent: h.asked}, &history.Op{Edge: h.edge, Done: f.Start}, losesDisk) {
+			quota += h.kbps
+			holders[h.edge] = true
+		}
+	}
+	for edge := range holders {
+		frozen.to = min(frozen.to, j.lastStatus(edge, f.Began).Horizons[link])
+	}
+	if quota == 0 || frozen.from >= frozen.to {
+		return
+	}
+	j.Evidence[FrozenWindows]++
+	others := sum(slices.DeleteFunc(slices.Clone(j.holds[link]), old), whenLive).peak(frozen)
+	if capacity := j.Network.Links[link].Capacity; others.kbps+quota > capacity {
+		j.violate(EarlyReclaim, "%v froze %d kbps of %s until %v, yet others had %d of %d at %v", f, quota, link, frozen.to, others.kbps, capacity, others.at)
+	}
+}
+
+// checkReturn times the reclaim of a silent edge's quota, by what the stewards show.
+func (j *judge) checkReturn(f history.Fault) {
+	var back, late, reach time.Duration = history.Never, 0, 0
+	until := f.Ending
+	if losesDisk(f) {
+		until = f.Ending + j.Network.Reach() + 2*recovery
+	}
+	for link := range j.Network.Links {
+		for _, edge := range f.Edges {
+			horizon, lastFrozen := history.Never, time.Duration(0)
+			for _, seen := range j.Links {
+				if seen.Link != link || seen.Sent < f.Began || seen.Done > until || f.Hits(seen.Leader) && !losesDisk(f) {
+					continue
+				}
+				// A new leader may list a silent edge as well for a moment, so look for its absence.
+				// A new life holds quota too, and is shown as well from its check-in until its fence is committed.
+				gone := !slices.Contains(seen.Holders, edge) || losesDisk(f) && !j.fencedAfter(seen, edge, horizon)
+				if at, frozen := seen.Frozen[edge]; frozen {
+					horizon, lastFrozen = at, seen.Sent
+					late, reach = max(late, seen.Sent-at), max(reach, at-f.Began)
+				} else if gone && horizon != history.Never && seen.Sent > lastFrozen {
+					back = min(back, seen.Done-horizon)
+					j.Evidence[Reclaims]++
+					break
+				}
+			}
+		}
+	}
+	if back < -j.Skew {
+		j.violate(EarlyReclaim, "%v: its quota was back %v before its horizon", f, -back)
+	}
+	if reach > j.Network.Reach()+backupLag+j.Skew { // a last renewal may have been on its way
+		j.violate(QuotaStuck, "%v: its horizon was %v after the fault", f, reach.Round(time.Millisecond))
+	}
+	if back != history.Never || late > 0 {
+		j.within(QuotaStuck, late, recovery, fmt.Sprintf("%v: quota last seen frozen past its horizon", f))
+		seen := "never seen back"
+		if back != history.Never {
+			seen = fmt.Sprintf("first seen back %v after it", back.Round(time.Millisecond))
+		}
+		j.figure("%v: horizon at most %v after the fault; quota %s", f, reach.Round(time.Millisecond), seen)
+	}
+}
+
+// fencedAfter reports whether a look at the link in the next second shows the edge's quota frozen until the same horizon.
+func (j *judge) fencedAfter(seen history.LinkStatus, edge string, horizon time.Duration) bool {
+	return slices.ContainsFunc(j.Links, func(later history.LinkStatus) bool {
+		return later.Link == seen.Link && seen.Sent < later.Sent && later.Sent < seen.Sent+time.Second && later.Frozen[edge] == horizon
+	})
+}
+
+// checkDrain holds a link to its lowered capacity, once what was admitted before has had time to end.
+func (j *judge) checkDrain(f history.Fault) {
+	drained := span{f.Began + recovery + j.Network.MaxTTL, f.Ending}
+	if drained.from >= drained.to {
+		return
+	}
+	j.Evidence[Drains]++
+	top := sum(j.holds[f.Link], whenLive).peak(drained)
+	j.figure("%v: then at most %.2f%% of the lower capacity", f, 100*float64(top.kbps)/float64(f.Capacity))
+	if top.kbps > f.Capacity {
+		j.violate(Overbooked, "%v: %d kbps live of %d at %v", f, top.kbps, f.Capacity, top.at)
+	}
+}
+
+// checkVotes: voters that lack commits can have a leader only by the vote of the one that lost them.
+func (j *judge) checkVotes(f history.Fault) {
+	running := func(edge string) bool {
+		return j.lastStatus(edge, f.Ending).Done > f.Began
+	}
+	if !slices.ContainsFunc(f.Edges, func(edge string) bool { return !running(edge) }) {
+		j.Evidence[StaleMajorities]++
+	}
+	for _, seen := range j.Links {
+		if seen.Link == f.Link && f.Hits(seen.Leader) && f.Began < seen.Sent && seen.Done < f.Ending {
+			j.violate(StaleVote, "%v: %s led the steward of %s at %.2f", f, seen.Leader, f.Link, seen.Sent.Seconds())
+			return
+		}
+	}
+}
+
+// checkThaw finds quota that stays frozen in settled time, whatever faults came before.
+func (j *judge) checkThaw() {
+	worst := map[Name]string{}
+	latest := map[Name]time.Duration{}
+	for _, seen := range j.Links {
+		for edge, horizon := range seen.Frozen {
+			late := seen.Sent - horizon
+			if late <= recovery || !j.settled(&history.Op{Sent: seen.Sent, Done: seen.Done}) {
+				continue
+			}
+			name := QuotaStuck
+			if late <= recovery+j.outage(span{horizon - j.Network.Reach(), seen.Sent}) {
+				name = LimitLateQuota
+				j.overdue[seen.Link] = append(j.overdue[seen.Link], span{seen.Sent - sampling, seen.Done + sampling})
+			}
+			if late > latest[name] {
+				latest[name] = late
+				worst[name] = fmt.Sprintf("%s's quota on %s was still frozen at %.2f, %v past its horizon", edge, seen.Link, seen.Sent.Seconds(), late.Round(time.Millisecond))
+			}
+		}
+	}
+	for name, text := range worst {
+		j.violate(name, "%s", text)
+	}
+}
+
+// sampling is about the longest gap between two answers about a link.
+const sampling = 500 * time.Millisecond
+
+// outage is how much of the span a steward may have been down with members to restart: three edges
+// were silent, or had been in the last second, and some were dead. Pauses and cuts stop no clock.
+func (j *judge) outage(s span) (total time.Duration) {
+	const tick = 50 * time.Millisecond
+	for at := s.from; at < s.to; at += tick {
+		silent, dead := map[string]bool{}, false
+		for _, f := range j.Faults {
+			if f.Silences() && f.Overlaps(at-refillLimit, at) {
+				dead = dead || f.Kills()
+				for _, edge := range f.Edges {
+					silent[edge] = true
+				}
+			}
+		}
+		if dead && len(silent) >= 3 {
+			total += tick
+		}
+	}
+	return total
+}

@@ -1,0 +1,246 @@
+package verdict
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+const (
+	answerLimit  = 5 * time.Millisecond
+	refillLimit  = time.Second
+	restartLimit = time.Second
+	// quickSync is the slowest p99 of the disk under which promise 3 is held to apply.
+	quickSync = 2500 * time.Microsecond
+)
+
+func percentile(times []time.Duration, p int) time.Duration {
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)*p/100]
+}
+
+// firsts are the chosen first requests.
+func (j *judge) firsts(chosen func(*history.Op) bool) (ops []*history.Op) {
+	for i := range j.Ops {
+		if op := &j.Ops[i]; op.First && chosen(op) {
+			ops = append(ops, op)
+		}
+	}
+	return ops
+}
+
+// latencies are those of the chosen first requests, from when each was due.
+func (j *judge) latencies(chosen func(*history.Op) bool) (times []time.Duration) {
+	for _, op := range j.firsts(chosen) {
+		times = append(times, op.Done-op.Due)
+	}
+	return times
+}
+
+// limitP99 holds answers to 5 ms, unless the disk was measured to be slower than the promise assumes.
+func (j *judge) limitP99(what string, chosen func(*history.Op) bool) {
+	defer j.compareWithMachine(j.firsts(chosen))
+	times := j.latencies(chosen)
+	what = fmt.Sprintf("%s: p50 %v, p99", what, rounded(percentile(times, 50)))
+	if sync := percentile(j.Syncs, 99); sync > quickSync {
+		j.figure("%s: %v (NOT JUDGED: the disk's own p99 was %v)", what, rounded(percentile(times, 99)), rounded(sync))
+		return
+	}
+	j.Evidence[LatenciesJudged]++
+	j.within(SlowAnswers, percentile(times, 99), answerLimit, what)
+}
+
+func (j *judge) checkLatency() {
+	j.limitP99("settled answers", j.settled)
+	var delays []time.Duration
+	for _, op := range j.firsts(j.settled) {
+		delays = append(delays, op.Sent-op.Due)
+	}
+	j.figure("of which the load's own delay in sending: p99 %v", rounded(percentile(delays, 99)))
+}
+
+// alone reports whether no other fault was in force with f, or just before or after it.
+func (j *judge) alone(f history.Fault) bool {
+	return !slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
+		o.Ended = j.fenceEnds(o)
+		return o.Start != f.Start && o.Overlaps(f.Start-recovery, f.Ended+recovery)
+	})
+}
+
+// regionOutageAround finds the dead region during which f, a restart, came with no other trouble
+// about. The core's steward then has a majority, and every edge a backup.
+func (j *judge) regionOutageAround(f history.Fault) (outage history.Fault, ok bool) {
+	dead := 0
+	for _, o := range j.Faults {
+		switch {
+		case !o.Overlaps(f.Start-recovery, f.Ended+recovery):
+		case o.Kind != history.Crash || len(o.Edges) != 3:
+			return outage, false
+		case o.Began < f.Start && f.Ended+recovery < o.Ending:
+			outage = o
+			dead++
+		case (o.Ended - f.Ended).Abs() > refillLimit:
+			return outage, false
+		}
+	}
+	return outage, dead == 1
+}
+
+// checkFault shows that a fault landed, and holds one that came alone to the targets of time.
+func (j *judge) checkFault(f history.Fault) {
+	j.Evidence["fault "+f.Label]++
+	switch {
+	case f.Kind == history.StaleMajority:
+		j.checkVotes(f)
+		return
+	case f.Kind == history.Lowered:
+		j.checkDrain(f)
+		return
+	case f.Kind == history.Replanned:
+		j.checkDepartures(f)
+		return
+	case f.Kind == history.Refounded:
+		j.checkRefounded(f)
+		return
+	case f.Kind == history.FenceEnded:
+		j.checkUnfenced(f)
+		return
+	case f.Kills() || f.Kind == history.Pause:
+		for _, edge := range f.Edges {
+			if slices.ContainsFunc(j.byEdge[edge], func(op *history.Op) bool {
+				return op.Outcome == history.Live && f.Began+backupLag < op.Sent && op.Done < f.Ending
+			}) {
+				j.violate(Empty, "%v did not land: %s answered meanwhile", f, edge)
+			}
+		}
+	}
+	if outage, ok := j.regionOutageAround(f); ok {
+		j.Evidence[RestartsInOutage]++
+		j.checkResumes(f, "local", SlowRestart) // the limit covers only stewards with members in the dead region
+		j.checkResumes(f, "wide", LimitFourOfFive)
+		f.Ending, f.Ended = outage.Ending, outage.Ended
+		j.checkResumes(f, "wide", SlowRestart)
+		return
+	}
+	if f.Kind == history.Shift || !j.alone(f) {
+		return
+	}
+	j.checkResumes(f, "wide", SlowRestart)
+	if !f.Silences() {
+		return
+	}
+	if len(f.Edges) < len(j.Network.Edges) {
+		j.checkReturn(f)
+		j.checkRefills(f)
+	}
+	if f.Kind == history.Cut {
+		j.checkCutOff(f)
+	}
+}
+
+// checkResumes times each edge's first admit on a path after the repair.
+func (j *judge) checkResumes(f history.Fault, path string, name Name) {
+	var slowest time.Duration
+	for _, edge := range f.Edges {
+		first, standing := history.Never, map[string]bool{}
+		for _, op := range j.byEdge[edge] {
+			if op.Outcome == history.Live && op.First && op.Asked.Path == path && op.Sent > f.Ending {
+				first = min(first, op.Done)
+			}
+			if op.Outcome == history.Live && op.Done < f.Start && op.Got.Expires > f.Ended+recovery {
+				standing[op.ID] = true
+			}
+		}
+		if f.Kind == history.Crash && len(standing) >= 15_000 {
+			j.Evidence[BigRestarts]++
+		}
+		slowest = max(slowest, min(first, j.Length)-f.Ending)
+	}
+	limit := recovery + f.Ended - f.Ending
+	if f.Kind == history.Crash && len(f.Edges) == 1 {
+		limit = restartLimit
+	}
+	j.within(name, slowest, limit, fmt.Sprintf("%v: first admit on path %s after the repair", f, path))
+}
+
+// checkCutOff compares a cut-off edge, while its lease lasts, with itself before the cut.
+func (j *judge) checkCutOff(f history.Fault) {
+	until := min(f.Ending, f.Began+j.Network.Lease/2)
+	asked := func(op *history.Op) bool {
+		return f.Hits(op.Edge) && op.Asked.Path == "wide" && f.Began < op.Sent && op.Sent < until
+	}
+	tries := len(j.latencies(asked))
+	admits := j.latencies(func(op *history.Op) bool { return asked(op) && op.Outcome == history.Live })
+	j.Evidence[CutOffAdmits] += len(admits)
+	j.figure("%v: admitted %d of %d on a link with room", f, len(admits), tries)
+	if 2*len(admits) < tries {
+		j.violate(StopsCutOff, "%v: admitted only %d of %d on a link with room", f, len(admits), tries)
+	}
+	usual := percentile(j.latencies(func(op *history.Op) bool {
+		// The other edges share the machine's luck at that moment. Without any, take the time before.
+		peer := !f.Hits(op.Edge) && f.Began < op.Sent || len(f.Edges) == len(j.Network.Edges) && f.Start-recovery < op.Sent && op.Sent < f.Start
+		return peer && op.Sent < until && op.Outcome == history.Live
+	}), 50)
+	j.within(SlowCutOff, percentile(admits, 50), 2*usual+time.Millisecond, fmt.Sprintf("%v: median admit, usually %v", f, rounded(usual)))
+	j.limitP99(fmt.Sprintf("%v: answers", f), func(op *history.Op) bool { return f.Hits(op.Edge) && f.Began < op.Sent && op.Sent < f.Ending })
+}
+
+// handovers are the times at which a baton was admitted on the other edge than before.
+func (j *judge) handovers(link string) (times []time.Duration) {
+	holder := ""
+	for i := range j.Ops {
+		if op := &j.Ops[i]; op.Call == history.Reserve && op.Asked.Path == link && op.Outcome == history.Live && op.Edge != holder {
+			if holder != "" {
+				times = append(times, op.Done)
+			}
+			holder = op.Edge
+		}
+	}
+	return times
+}
+
+func (j *judge) checkTransfers() {
+	for id, link := range j.Network.Links {
+		if link.Baton != nil {
+			j.Evidence[transfers] += len(j.handovers(id))
+		}
+	}
+}
+
+// checkRefills finds the longest wait for a baton that a fault should not stop: one between two
+// other edges whose steward lost its leader, or one inside a region that is cut off.
+func (j *judge) checkRefills(f history.Fault) {
+	for _, id := range slices.Sorted(maps.Keys(j.Network.Links)) {
+		ends, leader := j.Network.Links[id].Baton, ""
+		if ends == nil {
+			continue
+		}
+		for _, seen := range j.Links {
+			if seen.Link == id && seen.Done < f.Start {
+				leader = seen.Leader
+			}
+		}
+		watched, limit, evidence := span{f.Began, f.Began + 2*refillLimit}, refillLimit, LeaderLosses
+		switch {
+		case len(f.Edges) == 1 && f.Hits(leader) && !slices.Contains(ends, leader):
+		case f.Kind == history.Cut && f.Hits(ends[0]) && f.Hits(ends[1]):
+			watched.to, limit, evidence = f.Ending, recovery, RegionTransfers
+		default:
+			continue
+		}
+		longest, last := time.Duration(0), watched.from
+		for _, at := range append(j.handovers(id), j.Length) {
+			if at > last && last < watched.to {
+				longest, last = max(longest, at-last), at
+			}
+		}
+		j.Evidence[evidence]++
+		j.within(SlowRefill, longest, limit, fmt.Sprintf("%v: longest gap between transfers on %s", f, id))
+	}
+}

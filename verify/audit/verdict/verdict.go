@@ -1,0 +1,184 @@
+// Package verdict judges a record against the promises. A call without an answer counts as
+// possibly applied, and a record with too little in it fails.
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+// Name names a kind of violation.
+type Name string
+
+// Wrong answers, and a pass that would mean nothing.
+const (
+	Overbooked    Name = "overbooked"
+	Lost          Name = "lost"
+	EndedEarly    Name = "ended-early"
+	Revived       Name = "revived"
+	Shortened     Name = "shortened"
+	WrongNotFound Name = "wrong-not-found"
+	NotRestored   Name = "not-restored"
+	StaleAnswer   Name = "stale-answer"
+	WrongTerms    Name = "wrong-terms"
+	Phantom       Name = "phantom"
+	WrongAnswer   Name = "wrong-answer"
+	EarlyReclaim  Name = "early-reclaim"
+	StaleVote     Name = "stale-vote"
+	Empty         Name = "empty"
+)
+
+// Missed targets of time.
+const (
+	QuotaStuck   Name = "quota-stuck"
+	FalseRejects Name = "false-rejects"
+	SlowAnswers  Name = "slow-answers"
+	SlowCutOff   Name = "slow-cut-off"
+	StopsCutOff  Name = "stops-cut-off"
+	SlowRefill   Name = "slow-refill"
+	SlowRestart  Name = "slow-restart"
+	SlowPlan     Name = "slow-plan"
+)
+
+// Misses that the guarantees own up to. Each is drawn as narrowly as they draw it.
+const (
+	LimitRejectsLive Name = "limit:rejects-live"
+	LimitLateQuota   Name = "limit:late-quota"
+	LimitFourOfFive  Name = "limit:four-of-five"
+)
+
+// Documented reports whether the guarantees state the miss as a limit.
+func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") }
+
+// OfTime reports whether a busy machine alone could cause the violation.
+func (n Name) OfTime() bool {
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan}, n)
+}
+
+// Kinds of evidence that a check had something to judge.
+const (
+	ReadsAfterCrash    = "reads after a crash"
+	ReadsAfterDiskLoss = "reads after a lost disk"
+	CutOffAdmits       = "admits while cut off"
+	RegionTransfers    = "transfers inside a cut-off region"
+	LeaderLosses       = "leader losses timed"
+	Reclaims           = "reclaims timed"
+	FrozenWindows      = "frozen quotas watched"
+	RestartsInOutage   = "restarts while a region is down"
+	BigRestarts        = "restarts with 15,000 live"
+	StaleMajorities    = "stale majorities watched"
+	Drains             = "lowered links watched"
+	LatenciesJudged    = "latencies judged"
+	DroppedReads       = "calls on ids dropped with a fence"
+	Refoundings        = "refounded stewards that moved quota"
+	KeptRoutes         = "reads on a route that its path has left"
+	Departures         = "departed links watched"
+	OrderedCalls       = "calls behind others in a batch"
+
+	liveReads    = "reads of live ids"
+	deadReads    = "calls on ended ids"
+	listings     = "complete listings"
+	transfers    = "transfers"
+	fullLinks    = "links over 95%"
+	settledTries = "settled requests"
+	forgotten    = "reads of what a lost disk took"
+)
+
+// Verdict is what a record shows.
+type Verdict struct {
+	Violations map[Name][]string
+	Evidence   map[string]int
+	Figures    []string
+}
+
+type judge struct {
+	*history.Record
+	Verdict
+	byEdge  map[string][]*history.Op // in the order sent
+	holds   map[string][]hold        // by link
+	losses  []loss
+	plans   []plan
+	overdue map[string][]span // by link: when quota was frozen within LimitLateQuota
+}
+
+// Judge checks the record. It is empty if it lacks any of the needed kinds of evidence.
+func Judge(r *history.Record, needs ...string) Verdict {
+	j := &judge{
+		Record: r, Verdict: Verdict{Violations: map[Name][]string{}, Evidence: map[string]int{}},
+		byEdge: map[string][]*history.Op{}, holds: map[string][]hold{}, overdue: map[string][]span{},
+	}
+	slices.SortStableFunc(r.Ops, func(a, b history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
+	slices.SortStableFunc(r.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	for i := range r.Ops {
+		op := &r.Ops[i]
+		j.byEdge[op.Edge] = append(j.byEdge[op.Edge], op)
+		j.Evidence["calls"]++
+		j.Evidence[fmt.Sprint(op.Call, " ", op.Outcome)]++
+	}
+	j.findLosses()
+	j.findPlans()
+	for _, edge := range r.Network.Edges {
+		j.checkIDs(edge.ID)
+	}
+	j.checkLinks()
+	j.checkThaw()
+	j.checkRejects()
+	j.checkLatency()
+	j.checkTransfers()
+	for _, f := range r.Faults {
+		j.checkFault(f)
+	}
+	usual := []string{"Reserve live", "Reserve rejected", "Release released", "Extend live", "Modify live",
+		liveReads, deadReads, listings, transfers, fullLinks, settledTries}
+	for _, need := range slices.Concat(usual, needs) {
+		if j.Evidence[need] == 0 {
+			j.violate(Empty, "the record has no evidence of this kind: %s", need)
+		}
+	}
+	return j.Verdict
+}
+
+func (j *judge) violate(name Name, format string, args ...any) {
+	j.Violations[name] = append(j.Violations[name], fmt.Sprintf(format, args...))
+}
+
+func (j *judge) figure(format string, args ...any) {
+	j.Figures = append(j.Figures, fmt.Sprintf(format, args...))
+}
+
+// within reports a time, which is a violation if it is over its limit.
+func (j *judge) within(name Name, took, limit time.Duration, what string) {
+	j.figure("%s: %v", what, took.Round(time.Millisecond/10))
+	if took > limit {
+		j.violate(name, "%s: %v, over %v", what, took.Round(time.Millisecond/10), limit)
+	}
+}
+
+// Print writes the verdict, with up to so many examples of each violation.
+func (v Verdict) Print(w io.Writer, examples int) {
+	for _, kind := range slices.Sorted(maps.Keys(v.Evidence)) {
+		fmt.Fprintf(w, "%s %d; ", kind, v.Evidence[kind])
+	}
+	fmt.Fprintln(w)
+	for _, figure := range v.Figures {
+		fmt.Fprintln(w, " ", figure)
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.Violations)) {
+		found := v.Violations[name]
+		heading := "VIOLATION"
+		if name.Documented() {
+			heading = "DOCUMENTED"
+		}
+		fmt.Fprintf(w, "%s %s: %d\n", heading, name, len(found))
+		for _, text := range found[:min(examples, len(found))] {
+			fmt.Fprintln(w, "   ", text)
+		}
+	}
+}

@@ -1,0 +1,209 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/config/topology"
+	"headroom/internal/lab/local"
+	"headroom/internal/lab/workload"
+)
+
+// hung is how long to wait for what should take a moment, before calling it a hang.
+const hung = time.Minute
+
+// binary is headroom, built once for all tests.
+var binary string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "headroom-e2e")
+	if err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	binary = filepath.Join(dir, "headroom")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "headroom/cmd/headroom")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := build.CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v\n%s", err, out))
+	}
+	m.Run()
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// poll repeats f until it succeeds, and otherwise returns its last error.
+func poll(f func() error) error {
+	for deadline := time.Now().Add(hung); ; time.Sleep(20 * time.Millisecond) {
+		if err := f(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func eventually(t *testing.T, f func() error) {
+	t.Helper()
+	check(t, poll(f))
+}
+
+// unless makes an error of a condition that does not hold.
+func unless(holds bool, format string, args ...any) error {
+	if holds {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+func logHas(path, text string) error {
+	log, err := os.ReadFile(path)
+	return errors.Join(err, unless(bytes.Contains(log, []byte(text)), "%s does not have %q", path, text))
+}
+
+// headroom runs a command to its end, and returns all that it printed.
+func headroom(args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), hung)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, binary, args...).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("headroom %s: %w\n%s", strings.Join(args, " "), err, out)
+	}
+	return string(out), err
+}
+
+func succeeds(t *testing.T, args ...string) string {
+	t.Helper()
+	out, err := headroom(args...)
+	check(t, err)
+	return out
+}
+
+func fails(t *testing.T, message string, args ...string) {
+	t.Helper()
+	if out, err := headroom(args...); err == nil || !strings.Contains(out, message) {
+		t.Errorf("headroom %v should fail with %q; got %v: %s", args, message, err, out)
+	}
+}
+
+// background is a command that runs until it is signalled, or the test ends.
+type background struct {
+	*exec.Cmd
+	log string
+}
+
+func spawn(t *testing.T, args ...string) *background {
+	t.Helper()
+	log, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	check(t, err)
+	defer log.Close()
+	b := &background{exec.Command(binary, args...), log.Name()}
+	b.Stdout, b.Stderr = log, log
+	check(t, b.Start())
+	t.Cleanup(func() {
+		_ = b.stop(syscall.SIGTERM)
+		showLogs(t, b.log)
+	})
+	return b
+}
+
+func (b *background) stop(signal syscall.Signal) error {
+	return errors.Join(b.Process.Signal(signal), b.Wait())
+}
+
+// showLogs prints the ends of the matching files if the test has failed.
+func showLogs(t *testing.T, pattern string) {
+	paths, _ := filepath.Glob(pattern)
+	for _, path := range paths {
+		if text, err := os.ReadFile(path); err == nil && t.Failed() {
+			t.Logf("%s:\n%s", path, text[max(0, len(text)-4000):])
+		}
+	}
+}
+
+func connect(t *testing.T, address string, options client.Options) *client.Client {
+	t.Helper()
+	options.Patience = hung
+	c, err := client.New(address, options)
+	check(t, err)
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+// cluster is a local cluster, none of whose edges may crash.
+type cluster struct {
+	*local.Cluster
+	t       *testing.T
+	dir     string
+	names   []string
+	clients map[string]*client.Client
+}
+
+// failer fails its test with whatever is written to it.
+type failer struct{ t *testing.T }
+
+func (f failer) Write(line []byte) (int, error) {
+	f.t.Error(string(line))
+	return len(line), nil
+}
+
+func startCluster(t *testing.T, network *topology.Topology) *cluster {
+	t.Helper()
+	c := &cluster{t: t, dir: t.TempDir(), clients: map[string]*client.Client{}}
+	t.Cleanup(func() { showLogs(t, c.logOf("*")) })
+	ctx, cancel := context.WithTimeout(t.Context(), hung)
+	defer cancel()
+	var err error
+	c.Cluster, err = local.Start(ctx, local.Config{
+		Dir: c.dir, Topology: network, Binary: binary,
+		Log: slog.New(slog.NewTextHandler(failer{t}, &slog.HandlerOptions{Level: slog.LevelError})),
+	})
+	check(t, err)
+	t.Cleanup(func() { check(t, c.Stop()) })
+	for _, e := range c.Edges() {
+		c.names, c.clients[e.ID] = append(c.names, e.ID), connect(t, e.API, client.Options{})
+	}
+	return c
+}
+
+func (c *cluster) folderOf(edge string) string { return filepath.Join(c.dir, "nodes", edge) }
+
+func (c *cluster) logOf(edge string) string { return filepath.Join(c.folderOf(edge), "edge.log") }
+
+func (c *cluster) do(action workload.Action, target string) {
+	c.t.Helper()
+	check(c.t, c.Fault(c.t.Context(), workload.Event{Action: action, Target: target}))
+}
+
+func (c *cluster) awaitReady() error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), hung)
+	defer cancel()
+	return c.AwaitReady(ctx)
+}
+
+func (c *cluster) state(edge string) (*v1.GetEdgeResponse, error) {
+	return c.clients[edge].Status.GetEdge(c.t.Context(), &v1.GetEdgeRequest{})
+}
+
+// link asks one edge who holds a link. The question may be passed to a paused leader, and so
+// is not waited on for long.
+func (c *cluster) link(through, id string) (*v1.GetLinkResponse, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	return c.clients[through].Status.GetLink(ctx, &v1.GetLinkRequest{Id: id})
+}
