@@ -39,6 +39,8 @@ const (
 	Reason_REASON_CATCHING_UP Reason = 4
 	// The edge's clock disagrees with its peers'.
 	Reason_REASON_CLOCK_SUSPECT Reason = 5
+	// An operator has declared the link down, and the route has no protection path that avoids it.
+	Reason_REASON_LINK_DOWN Reason = 6
 )
 
 // Enum value maps for Reason.
@@ -50,6 +52,7 @@ var (
 		3: "REASON_CUT_OFF",
 		4: "REASON_CATCHING_UP",
 		5: "REASON_CLOCK_SUSPECT",
+		6: "REASON_LINK_DOWN",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -58,6 +61,7 @@ var (
 		"REASON_CUT_OFF":          3,
 		"REASON_CATCHING_UP":      4,
 		"REASON_CLOCK_SUSPECT":    5,
+		"REASON_LINK_DOWN":        6,
 	}
 )
 
@@ -88,6 +92,71 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{0}
 }
 
+// Kind is what an event did to its reservation.
+type Kind int32
+
+const (
+	Kind_KIND_UNSPECIFIED Kind = 0
+	Kind_KIND_ADMITTED    Kind = 1
+	// Extend or Modify changed it.
+	Kind_KIND_CHANGED Kind = 2
+	// The edge moved it to another route, because a link went down or came up.
+	Kind_KIND_MOVED Kind = 3
+	// A link under it went down, and it could not be moved.
+	Kind_KIND_STRANDED Kind = 4
+	Kind_KIND_RELEASED Kind = 5
+	Kind_KIND_EXPIRED  Kind = 6
+)
+
+// Enum value maps for Kind.
+var (
+	Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_ADMITTED",
+		2: "KIND_CHANGED",
+		3: "KIND_MOVED",
+		4: "KIND_STRANDED",
+		5: "KIND_RELEASED",
+		6: "KIND_EXPIRED",
+	}
+	Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_ADMITTED":    1,
+		"KIND_CHANGED":     2,
+		"KIND_MOVED":       3,
+		"KIND_STRANDED":    4,
+		"KIND_RELEASED":    5,
+		"KIND_EXPIRED":     6,
+	}
+)
+
+func (x Kind) Enum() *Kind {
+	p := new(Kind)
+	*p = x
+	return p
+}
+
+func (x Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_headroom_v1_admission_proto_enumTypes[1].Descriptor()
+}
+
+func (Kind) Type() protoreflect.EnumType {
+	return &file_headroom_v1_admission_proto_enumTypes[1]
+}
+
+func (x Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Kind.Descriptor instead.
+func (Kind) EnumDescriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{1}
+}
+
 // Reservation is a live reservation as it now stands.
 type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -101,7 +170,13 @@ type Reservation struct {
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// It was read from a disk or backup that may be out of date, so it may have been changed or
 	// released since.
-	Unconfirmed   bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Empty if the cluster has no classes.
+	Class string `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
+	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	// It lies on a link that is down, and no protection path has room for it.
+	Stranded      bool `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +253,34 @@ func (x *Reservation) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Reservation) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *Reservation) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Reservation) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Reservation) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
+}
+
 // Rejection says that this request took nothing, and why. After REASON_CATCHING_UP an earlier
 // attempt with the same id may still be live: repeat the request, or release the id.
 type Rejection struct {
@@ -186,7 +289,9 @@ type Rejection struct {
 	// A link of the route that stood in the way. Always set.
 	Link string `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
 	// How long to wait before asking again.
-	RetryAfter    *durationpb.Duration `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	RetryAfter *durationpb.Duration `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	// With REASON_LINK_FULL, the class whose limit stood in the way. Empty if the whole link is full.
+	Class         string `protobuf:"bytes,4,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +347,74 @@ func (x *Rejection) GetRetryAfter() *durationpb.Duration {
 	return nil
 }
 
+func (x *Rejection) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+// Option is one choice of route and rate. What it leaves out comes from the request.
+type Option struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Links         []string               `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Kbps          uint32                 `protobuf:"varint,3,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Option) Reset() {
+	*x = Option{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Option) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Option) ProtoMessage() {}
+
+func (x *Option) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Option.ProtoReflect.Descriptor instead.
+func (*Option) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Option) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Option) GetLinks() []string {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *Option) GetKbps() uint32 {
+	if x != nil {
+		return x.Kbps
+	}
+	return 0
+}
+
 type ReserveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and unique on this edge: 1 to 128 bytes of UTF-8.
@@ -253,14 +426,27 @@ type ReserveRequest struct {
 	// Decimal kilobits a second, above zero. 32 bits, so that JSON shows it as a number.
 	Kbps uint32 `protobuf:"varint,4,opt,name=kbps,proto3" json:"kbps,omitempty"`
 	// Above zero and at most the cluster's max_ttl. It is granted whole or not at all.
-	Ttl           *durationpb.Duration `protobuf:"bytes,5,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Ttl *durationpb.Duration `protobuf:"bytes,5,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// One of the cluster's classes. Empty means the last, which is the least important.
+	Class string `protobuf:"bytes,6,opt,name=class,proto3" json:"class,omitempty"`
+	// Reservations of one group on one edge share a stream: each link is charged once, at the
+	// highest rate among the members that cross it. At most 128 bytes of UTF-8.
+	Group string `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
+	// Up to eight choices, best first. The first that fits is admitted, and the answer's route and
+	// rate show which.
+	Options []*Option `protobuf:"bytes,8,rep,name=options,proto3" json:"options,omitempty"`
+	// Free text that List can filter by. At most 128 bytes of UTF-8.
+	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	// If quota is on its way, the edge repeats the request for up to this long, at most 10 seconds.
+	// Without it, no answer waits for the network.
+	Wait          *durationpb.Duration `protobuf:"bytes,10,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[2]
+	mi := &file_headroom_v1_admission_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +458,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[2]
+	mi := &file_headroom_v1_admission_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +471,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReserveRequest) GetId() string {
@@ -323,6 +509,41 @@ func (x *ReserveRequest) GetTtl() *durationpb.Duration {
 	return nil
 }
 
+func (x *ReserveRequest) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetOptions() []*Option {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
 type ReserveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Result:
@@ -336,7 +557,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[3]
+	mi := &file_headroom_v1_admission_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +569,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[3]
+	mi := &file_headroom_v1_admission_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +582,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReserveResponse) GetResult() isReserveResponse_Result {
@@ -414,7 +635,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[4]
+	mi := &file_headroom_v1_admission_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +647,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[4]
+	mi := &file_headroom_v1_admission_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +660,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReleaseRequest) GetId() string {
@@ -457,7 +678,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[5]
+	mi := &file_headroom_v1_admission_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +690,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[5]
+	mi := &file_headroom_v1_admission_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +703,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{6}
 }
 
 type ExtendRequest struct {
@@ -501,7 +722,7 @@ type ExtendRequest struct {
 
 func (x *ExtendRequest) Reset() {
 	*x = ExtendRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[6]
+	mi := &file_headroom_v1_admission_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +734,7 @@ func (x *ExtendRequest) String() string {
 func (*ExtendRequest) ProtoMessage() {}
 
 func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[6]
+	mi := &file_headroom_v1_admission_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +747,7 @@ func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
 func (*ExtendRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExtendRequest) GetId() string {
@@ -591,7 +812,7 @@ type ExtendResponse struct {
 
 func (x *ExtendResponse) Reset() {
 	*x = ExtendResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[7]
+	mi := &file_headroom_v1_admission_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +824,7 @@ func (x *ExtendResponse) String() string {
 func (*ExtendResponse) ProtoMessage() {}
 
 func (x *ExtendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[7]
+	mi := &file_headroom_v1_admission_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +837,7 @@ func (x *ExtendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendResponse.ProtoReflect.Descriptor instead.
 func (*ExtendResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExtendResponse) GetResult() isExtendResponse_Result {
@@ -660,20 +881,26 @@ func (*ExtendResponse_Admitted) isExtendResponse_Result() {}
 
 func (*ExtendResponse_Rejected) isExtendResponse_Result() {}
 
-// ModifyRequest gives a new rate, a new route (path or links), or both.
+// ModifyRequest gives a new rate, route (path or links) or group. What it leaves out stays.
 type ModifyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Links         []string               `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
-	Kbps          *uint32                `protobuf:"varint,4,opt,name=kbps,proto3,oneof" json:"kbps,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Path  string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Links []string               `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Kbps  *uint32                `protobuf:"varint,4,opt,name=kbps,proto3,oneof" json:"kbps,omitempty"`
+	// The empty string takes the reservation out of its group.
+	Group *string `protobuf:"bytes,5,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// As in ReserveRequest.
+	Options []*Option `protobuf:"bytes,6,rep,name=options,proto3" json:"options,omitempty"`
+	// As in ReserveRequest.
+	Wait          *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ModifyRequest) Reset() {
 	*x = ModifyRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[8]
+	mi := &file_headroom_v1_admission_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +912,7 @@ func (x *ModifyRequest) String() string {
 func (*ModifyRequest) ProtoMessage() {}
 
 func (x *ModifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[8]
+	mi := &file_headroom_v1_admission_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +925,7 @@ func (x *ModifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModifyRequest.ProtoReflect.Descriptor instead.
 func (*ModifyRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ModifyRequest) GetId() string {
@@ -729,6 +956,27 @@ func (x *ModifyRequest) GetKbps() uint32 {
 	return 0
 }
 
+func (x *ModifyRequest) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
+}
+
+func (x *ModifyRequest) GetOptions() []*Option {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *ModifyRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
 type ModifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Result:
@@ -742,7 +990,7 @@ type ModifyResponse struct {
 
 func (x *ModifyResponse) Reset() {
 	*x = ModifyResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[9]
+	mi := &file_headroom_v1_admission_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +1002,7 @@ func (x *ModifyResponse) String() string {
 func (*ModifyResponse) ProtoMessage() {}
 
 func (x *ModifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[9]
+	mi := &file_headroom_v1_admission_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +1015,7 @@ func (x *ModifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModifyResponse.ProtoReflect.Descriptor instead.
 func (*ModifyResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ModifyResponse) GetResult() isModifyResponse_Result {
@@ -820,7 +1068,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[10]
+	mi := &file_headroom_v1_admission_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1080,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[10]
+	mi := &file_headroom_v1_admission_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1093,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRequest) GetId() string {
@@ -864,7 +1112,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[11]
+	mi := &file_headroom_v1_admission_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1124,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[11]
+	mi := &file_headroom_v1_admission_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1137,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetResponse) GetReservation() *Reservation {
@@ -904,14 +1152,16 @@ type ListRequest struct {
 	// At most 1,000. Zero means 100.
 	PageSize uint32 `protobuf:"varint,1,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The last response's next_page_token, or empty to begin. Begin again if the edge restarts.
-	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// If set, only this owner's reservations are listed.
+	Owner         string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[12]
+	mi := &file_headroom_v1_admission_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1173,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[12]
+	mi := &file_headroom_v1_admission_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1186,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetPageSize() uint32 {
@@ -953,6 +1203,13 @@ func (x *ListRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be fewer than page_size, or none, before the last page.
@@ -960,14 +1217,17 @@ type ListResponse struct {
 	// Empty after the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The edge is catching up or has lost its disk, so some reservations may be missing.
-	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// A cursor for ListEvents and WatchEvents. The events after the first page's cursor cover
+	// every change that the listing may have missed.
+	EventCursor   string `protobuf:"bytes,4,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	mi := &file_headroom_v1_admission_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1239,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[13]
+	mi := &file_headroom_v1_admission_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1252,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetReservations() []*Reservation {
@@ -1016,6 +1276,183 @@ func (x *ListResponse) GetIncomplete() bool {
 	return false
 }
 
+func (x *ListResponse) GetEventCursor() string {
+	if x != nil {
+		return x.EventCursor
+	}
+	return ""
+}
+
+type ListEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last response's next, or List's event_cursor. Empty means the oldest event that is kept.
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// At most 1,000. Zero means 100.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEventsRequest) Reset() {
+	*x = ListEventsRequest{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsRequest) ProtoMessage() {}
+
+func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
+func (*ListEventsRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListEventsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListEventsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type ListEventsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first. Empty if nothing has happened since the cursor.
+	Events []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// The cursor to go on from. It is always set, and outlasts a restart of the edge.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEventsResponse) Reset() {
+	*x = ListEventsResponse{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsResponse) ProtoMessage() {}
+
+func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
+func (*ListEventsResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListEventsResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListEventsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+// Event is one change to a reservation.
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=headroom.v1.Kind" json:"kind,omitempty"`
+	At    *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	// The reservation just after the change, or as it last stood if it has ended.
+	Reservation   *Reservation `protobuf:"bytes,3,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Event) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_KIND_UNSPECIFIED
+}
+
+func (x *Event) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Event) GetReservation() *Reservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000.
@@ -1026,7 +1463,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1475,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[14]
+	mi := &file_headroom_v1_admission_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1488,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BatchRequest) GetOperations() []*Operation {
@@ -1071,7 +1508,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1520,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[15]
+	mi := &file_headroom_v1_admission_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1533,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -1123,7 +1560,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1572,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[16]
+	mi := &file_headroom_v1_admission_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1585,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Operation) GetCall() isOperation_Call {
@@ -1254,7 +1691,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1703,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[17]
+	mi := &file_headroom_v1_admission_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1716,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{17}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetResult() isResult_Result {
@@ -1384,7 +1821,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1833,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admission_proto_msgTypes[18]
+	mi := &file_headroom_v1_admission_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1846,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{18}
+	return file_headroom_v1_admission_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Error) GetCode() uint32 {
@@ -1430,7 +1867,7 @@ var File_headroom_v1_admission_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x01\n" +
+	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x96\x02\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -1438,18 +1875,34 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04kbps\x18\x04 \x01(\rR\x04kbps\x129\n" +
 	"\n" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12 \n" +
-	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\"\x88\x01\n" +
+	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\x12\x14\n" +
+	"\x05class\x18\a \x01(\tR\x05class\x12\x14\n" +
+	"\x05group\x18\b \x01(\tR\x05group\x12\x14\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\x12\x1a\n" +
+	"\bstranded\x18\n" +
+	" \x01(\bR\bstranded\"\x9e\x01\n" +
 	"\tRejection\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.headroom.v1.ReasonR\x06reason\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
 	"\vretry_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfter\"\x8b\x01\n" +
+	"retryAfter\x12\x14\n" +
+	"\x05class\x18\x04 \x01(\tR\x05class\"F\n" +
+	"\x06Option\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +
+	"\x04kbps\x18\x03 \x01(\rR\x04kbps\"\xab\x02\n" +
 	"\x0eReserveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x03 \x03(\tR\x05links\x12\x12\n" +
 	"\x04kbps\x18\x04 \x01(\rR\x04kbps\x12+\n" +
-	"\x03ttl\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\x89\x01\n" +
+	"\x03ttl\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x14\n" +
+	"\x05class\x18\x06 \x01(\tR\x05class\x12\x14\n" +
+	"\x05group\x18\a \x01(\tR\x05group\x12-\n" +
+	"\aoptions\x18\b \x03(\v2\x13.headroom.v1.OptionR\aoptions\x12\x14\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\x12-\n" +
+	"\x04wait\x18\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x89\x01\n" +
 	"\x0fReserveResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejectedB\b\n" +
@@ -1466,13 +1919,17 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x0eExtendResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejectedB\b\n" +
-	"\x06result\"k\n" +
+	"\x06result\"\xee\x01\n" +
 	"\rModifyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x03 \x03(\tR\x05links\x12\x17\n" +
-	"\x04kbps\x18\x04 \x01(\rH\x00R\x04kbps\x88\x01\x01B\a\n" +
-	"\x05_kbps\"\x88\x01\n" +
+	"\x04kbps\x18\x04 \x01(\rH\x00R\x04kbps\x88\x01\x01\x12\x19\n" +
+	"\x05group\x18\x05 \x01(\tH\x01R\x05group\x88\x01\x01\x12-\n" +
+	"\aoptions\x18\x06 \x03(\v2\x13.headroom.v1.OptionR\aoptions\x12-\n" +
+	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04waitB\a\n" +
+	"\x05_kbpsB\b\n" +
+	"\x06_group\"\x88\x01\n" +
 	"\x0eModifyResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejectedB\b\n" +
@@ -1481,17 +1938,29 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"I\n" +
 	"\vGetResponse\x12:\n" +
-	"\vreservation\x18\x01 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"I\n" +
+	"\vreservation\x18\x01 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"_\n" +
 	"\vListRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"\x94\x01\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\"\xb7\x01\n" +
 	"\fListResponse\x12<\n" +
 	"\freservations\x18\x01 \x03(\v2\x18.headroom.v1.ReservationR\freservations\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete\"F\n" +
+	"incomplete\x12!\n" +
+	"\fevent_cursor\x18\x04 \x01(\tR\veventCursor\"F\n" +
+	"\x11ListEventsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"T\n" +
+	"\x12ListEventsResponse\x12*\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.headroom.v1.EventR\x06events\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x96\x01\n" +
+	"\x05Event\x12%\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
+	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
+	"\vreservation\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"F\n" +
 	"\fBatchRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.headroom.v1.OperationR\n" +
@@ -1514,14 +1983,24 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x06result\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\x99\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage*\xaf\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_LINK_FULL\x10\x01\x12\x1b\n" +
 	"\x17REASON_QUOTA_ON_ITS_WAY\x10\x02\x12\x12\n" +
 	"\x0eREASON_CUT_OFF\x10\x03\x12\x16\n" +
 	"\x12REASON_CATCHING_UP\x10\x04\x12\x18\n" +
-	"\x14REASON_CLOCK_SUSPECT\x10\x052\xa5\x04\n" +
+	"\x14REASON_CLOCK_SUSPECT\x10\x05\x12\x14\n" +
+	"\x10REASON_LINK_DOWN\x10\x06*\x89\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rKIND_ADMITTED\x10\x01\x12\x10\n" +
+	"\fKIND_CHANGED\x10\x02\x12\x0e\n" +
+	"\n" +
+	"KIND_MOVED\x10\x03\x12\x11\n" +
+	"\rKIND_STRANDED\x10\x04\x12\x11\n" +
+	"\rKIND_RELEASED\x10\x05\x12\x10\n" +
+	"\fKIND_EXPIRED\x10\x062\xc6\x05\n" +
 	"\x10AdmissionService\x12D\n" +
 	"\aReserve\x12\x1b.headroom.v1.ReserveRequest\x1a\x1c.headroom.v1.ReserveResponse\x12D\n" +
 	"\aRelease\x12\x1b.headroom.v1.ReleaseRequest\x1a\x1c.headroom.v1.ReleaseResponse\x12A\n" +
@@ -1530,7 +2009,10 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x03Get\x12\x17.headroom.v1.GetRequest\x1a\x18.headroom.v1.GetResponse\x12;\n" +
 	"\x04List\x12\x18.headroom.v1.ListRequest\x1a\x19.headroom.v1.ListResponse\x12>\n" +
 	"\x05Batch\x12\x19.headroom.v1.BatchRequest\x1a\x1a.headroom.v1.BatchResponse\x12H\n" +
-	"\vBatchStream\x12\x19.headroom.v1.BatchRequest\x1a\x1a.headroom.v1.BatchResponse(\x010\x01B\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\vBatchStream\x12\x19.headroom.v1.BatchRequest\x1a\x1a.headroom.v1.BatchResponse(\x010\x01\x12M\n" +
+	"\n" +
+	"ListEvents\x12\x1e.headroom.v1.ListEventsRequest\x1a\x1f.headroom.v1.ListEventsResponse\x12P\n" +
+	"\vWatchEvents\x12\x1e.headroom.v1.ListEventsRequest\x1a\x1f.headroom.v1.ListEventsResponse0\x01B\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_admission_proto_rawDescOnce sync.Once
@@ -1544,80 +2026,97 @@ func file_headroom_v1_admission_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_admission_proto_rawDescData
 }
 
-var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_headroom_v1_admission_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_headroom_v1_admission_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_headroom_v1_admission_proto_goTypes = []any{
 	(Reason)(0),                   // 0: headroom.v1.Reason
-	(*Reservation)(nil),           // 1: headroom.v1.Reservation
-	(*Rejection)(nil),             // 2: headroom.v1.Rejection
-	(*ReserveRequest)(nil),        // 3: headroom.v1.ReserveRequest
-	(*ReserveResponse)(nil),       // 4: headroom.v1.ReserveResponse
-	(*ReleaseRequest)(nil),        // 5: headroom.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 6: headroom.v1.ReleaseResponse
-	(*ExtendRequest)(nil),         // 7: headroom.v1.ExtendRequest
-	(*ExtendResponse)(nil),        // 8: headroom.v1.ExtendResponse
-	(*ModifyRequest)(nil),         // 9: headroom.v1.ModifyRequest
-	(*ModifyResponse)(nil),        // 10: headroom.v1.ModifyResponse
-	(*GetRequest)(nil),            // 11: headroom.v1.GetRequest
-	(*GetResponse)(nil),           // 12: headroom.v1.GetResponse
-	(*ListRequest)(nil),           // 13: headroom.v1.ListRequest
-	(*ListResponse)(nil),          // 14: headroom.v1.ListResponse
-	(*BatchRequest)(nil),          // 15: headroom.v1.BatchRequest
-	(*BatchResponse)(nil),         // 16: headroom.v1.BatchResponse
-	(*Operation)(nil),             // 17: headroom.v1.Operation
-	(*Result)(nil),                // 18: headroom.v1.Result
-	(*Error)(nil),                 // 19: headroom.v1.Error
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(Kind)(0),                     // 1: headroom.v1.Kind
+	(*Reservation)(nil),           // 2: headroom.v1.Reservation
+	(*Rejection)(nil),             // 3: headroom.v1.Rejection
+	(*Option)(nil),                // 4: headroom.v1.Option
+	(*ReserveRequest)(nil),        // 5: headroom.v1.ReserveRequest
+	(*ReserveResponse)(nil),       // 6: headroom.v1.ReserveResponse
+	(*ReleaseRequest)(nil),        // 7: headroom.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 8: headroom.v1.ReleaseResponse
+	(*ExtendRequest)(nil),         // 9: headroom.v1.ExtendRequest
+	(*ExtendResponse)(nil),        // 10: headroom.v1.ExtendResponse
+	(*ModifyRequest)(nil),         // 11: headroom.v1.ModifyRequest
+	(*ModifyResponse)(nil),        // 12: headroom.v1.ModifyResponse
+	(*GetRequest)(nil),            // 13: headroom.v1.GetRequest
+	(*GetResponse)(nil),           // 14: headroom.v1.GetResponse
+	(*ListRequest)(nil),           // 15: headroom.v1.ListRequest
+	(*ListResponse)(nil),          // 16: headroom.v1.ListResponse
+	(*ListEventsRequest)(nil),     // 17: headroom.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),    // 18: headroom.v1.ListEventsResponse
+	(*Event)(nil),                 // 19: headroom.v1.Event
+	(*BatchRequest)(nil),          // 20: headroom.v1.BatchRequest
+	(*BatchResponse)(nil),         // 21: headroom.v1.BatchResponse
+	(*Operation)(nil),             // 22: headroom.v1.Operation
+	(*Result)(nil),                // 23: headroom.v1.Result
+	(*Error)(nil),                 // 24: headroom.v1.Error
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_headroom_v1_admission_proto_depIdxs = []int32{
-	20, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
+	25, // 0: headroom.v1.Reservation.expires_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: headroom.v1.Rejection.reason:type_name -> headroom.v1.Reason
-	21, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
-	21, // 3: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
-	1,  // 4: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
-	2,  // 5: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
-	21, // 6: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
-	20, // 7: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
-	1,  // 8: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
-	2,  // 9: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
-	1,  // 10: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
-	2,  // 11: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
-	1,  // 12: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
-	1,  // 13: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
-	17, // 14: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	18, // 15: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
-	3,  // 16: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
-	5,  // 17: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
-	7,  // 18: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
-	9,  // 19: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	11, // 20: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
-	1,  // 21: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	2,  // 22: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	6,  // 23: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	1,  // 24: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	19, // 25: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	3,  // 26: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	5,  // 27: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	7,  // 28: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	9,  // 29: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	11, // 30: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	13, // 31: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	15, // 32: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	15, // 33: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	4,  // 34: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	6,  // 35: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	8,  // 36: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	10, // 37: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	12, // 38: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	14, // 39: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	16, // 40: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	16, // 41: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	34, // [34:42] is the sub-list for method output_type
-	26, // [26:34] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	26, // 2: headroom.v1.Rejection.retry_after:type_name -> google.protobuf.Duration
+	26, // 3: headroom.v1.ReserveRequest.ttl:type_name -> google.protobuf.Duration
+	4,  // 4: headroom.v1.ReserveRequest.options:type_name -> headroom.v1.Option
+	26, // 5: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
+	2,  // 6: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
+	3,  // 7: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
+	26, // 8: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
+	25, // 9: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 10: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
+	3,  // 11: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
+	4,  // 12: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
+	26, // 13: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
+	2,  // 14: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
+	3,  // 15: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
+	2,  // 16: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
+	2,  // 17: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
+	19, // 18: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
+	1,  // 19: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
+	25, // 20: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
+	2,  // 21: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
+	22, // 22: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	23, // 23: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	5,  // 24: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
+	7,  // 25: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
+	9,  // 26: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
+	11, // 27: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
+	13, // 28: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	2,  // 29: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	3,  // 30: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	8,  // 31: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	2,  // 32: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	24, // 33: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	5,  // 34: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	7,  // 35: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	9,  // 36: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	11, // 37: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	13, // 38: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	15, // 39: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	20, // 40: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	20, // 41: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	17, // 42: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	17, // 43: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	6,  // 44: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	8,  // 45: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	10, // 46: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	12, // 47: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	14, // 48: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	16, // 49: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	21, // 50: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	21, // 51: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	18, // 52: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	18, // 53: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	44, // [44:54] is the sub-list for method output_type
+	34, // [34:44] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }
@@ -1625,31 +2124,31 @@ func file_headroom_v1_admission_proto_init() {
 	if File_headroom_v1_admission_proto != nil {
 		return
 	}
-	file_headroom_v1_admission_proto_msgTypes[3].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[4].OneofWrappers = []any{
 		(*ReserveResponse_Admitted)(nil),
 		(*ReserveResponse_Rejected)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[6].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[7].OneofWrappers = []any{
 		(*ExtendRequest_Ttl)(nil),
 		(*ExtendRequest_ExpiresAt)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[7].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[8].OneofWrappers = []any{
 		(*ExtendResponse_Admitted)(nil),
 		(*ExtendResponse_Rejected)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[8].OneofWrappers = []any{}
-	file_headroom_v1_admission_proto_msgTypes[9].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[9].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[10].OneofWrappers = []any{
 		(*ModifyResponse_Admitted)(nil),
 		(*ModifyResponse_Rejected)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[16].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[20].OneofWrappers = []any{
 		(*Operation_Reserve)(nil),
 		(*Operation_Release)(nil),
 		(*Operation_Extend)(nil),
 		(*Operation_Modify)(nil),
 		(*Operation_Get)(nil),
 	}
-	file_headroom_v1_admission_proto_msgTypes[17].OneofWrappers = []any{
+	file_headroom_v1_admission_proto_msgTypes[21].OneofWrappers = []any{
 		(*Result_Admitted)(nil),
 		(*Result_Rejected)(nil),
 		(*Result_Released)(nil),
@@ -1661,8 +2160,8 @@ func file_headroom_v1_admission_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admission_proto_rawDesc), len(file_headroom_v1_admission_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   19,
+			NumEnums:      2,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

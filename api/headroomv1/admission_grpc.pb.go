@@ -27,6 +27,8 @@ const (
 	AdmissionService_List_FullMethodName        = "/headroom.v1.AdmissionService/List"
 	AdmissionService_Batch_FullMethodName       = "/headroom.v1.AdmissionService/Batch"
 	AdmissionService_BatchStream_FullMethodName = "/headroom.v1.AdmissionService/BatchStream"
+	AdmissionService_ListEvents_FullMethodName  = "/headroom.v1.AdmissionService/ListEvents"
+	AdmissionService_WatchEvents_FullMethodName = "/headroom.v1.AdmissionService/WatchEvents"
 )
 
 // AdmissionServiceClient is the client API for AdmissionService service.
@@ -50,7 +52,9 @@ const (
 //	data_loss            The edge lost its disk and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded (try again later), or the message is over 256 KiB.
+//	out_of_range         ListEvents, WatchEvents: the cursor is too old, or from a lost disk.
 //	unauthenticated      The token is missing or wrong.
+//	permission_denied    The token's role does not allow the call.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
 // Every call is safe to repeat.
@@ -65,7 +69,7 @@ type AdmissionServiceClient interface {
 	// Extend moves a live reservation's expiry later. It never shortens and never revives.
 	// If it is rejected, the old expiry stands.
 	Extend(ctx context.Context, in *ExtendRequest, opts ...grpc.CallOption) (*ExtendResponse, error)
-	// Modify changes a live reservation's rate, route or both in one step, and keeps its expiry.
+	// Modify changes a live reservation's rate, route or group in one step, and keeps its expiry.
 	// If it is rejected, the old reservation stands.
 	Modify(ctx context.Context, in *ModifyRequest, opts ...grpc.CallOption) (*ModifyResponse, error)
 	// Get reads a live reservation.
@@ -78,6 +82,10 @@ type AdmissionServiceClient interface {
 	// BatchStream is Batch without waiting, and the fastest way in. Batches are applied in the
 	// order sent, and each gets one response, in that order. It needs HTTP/2.
 	BatchStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error)
+	// ListEvents reads what has happened to this edge's reservations, in order, a page at a time.
+	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error)
+	// WatchEvents sends the same pages as ListEvents, and then new events as they happen.
+	WatchEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListEventsResponse], error)
 }
 
 type admissionServiceClient struct {
@@ -171,6 +179,35 @@ func (c *admissionServiceClient) BatchStream(ctx context.Context, opts ...grpc.C
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AdmissionService_BatchStreamClient = grpc.BidiStreamingClient[BatchRequest, BatchResponse]
 
+func (c *admissionServiceClient) ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListEventsResponse)
+	err := c.cc.Invoke(ctx, AdmissionService_ListEvents_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *admissionServiceClient) WatchEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListEventsResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &AdmissionService_ServiceDesc.Streams[1], AdmissionService_WatchEvents_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListEventsRequest, ListEventsResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsResponse]
+
 // AdmissionServiceServer is the server API for AdmissionService service.
 // All implementations must embed UnimplementedAdmissionServiceServer
 // for forward compatibility.
@@ -192,7 +229,9 @@ type AdmissionService_BatchStreamClient = grpc.BidiStreamingClient[BatchRequest,
 //	data_loss            The edge lost its disk and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded (try again later), or the message is over 256 KiB.
+//	out_of_range         ListEvents, WatchEvents: the cursor is too old, or from a lost disk.
 //	unauthenticated      The token is missing or wrong.
+//	permission_denied    The token's role does not allow the call.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
 // Every call is safe to repeat.
@@ -207,7 +246,7 @@ type AdmissionServiceServer interface {
 	// Extend moves a live reservation's expiry later. It never shortens and never revives.
 	// If it is rejected, the old expiry stands.
 	Extend(context.Context, *ExtendRequest) (*ExtendResponse, error)
-	// Modify changes a live reservation's rate, route or both in one step, and keeps its expiry.
+	// Modify changes a live reservation's rate, route or group in one step, and keeps its expiry.
 	// If it is rejected, the old reservation stands.
 	Modify(context.Context, *ModifyRequest) (*ModifyResponse, error)
 	// Get reads a live reservation.
@@ -220,6 +259,10 @@ type AdmissionServiceServer interface {
 	// BatchStream is Batch without waiting, and the fastest way in. Batches are applied in the
 	// order sent, and each gets one response, in that order. It needs HTTP/2.
 	BatchStream(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error
+	// ListEvents reads what has happened to this edge's reservations, in order, a page at a time.
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
+	// WatchEvents sends the same pages as ListEvents, and then new events as they happen.
+	WatchEvents(*ListEventsRequest, grpc.ServerStreamingServer[ListEventsResponse]) error
 	mustEmbedUnimplementedAdmissionServiceServer()
 }
 
@@ -253,6 +296,12 @@ func (UnimplementedAdmissionServiceServer) Batch(context.Context, *BatchRequest)
 }
 func (UnimplementedAdmissionServiceServer) BatchStream(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method BatchStream not implemented")
+}
+func (UnimplementedAdmissionServiceServer) ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListEvents not implemented")
+}
+func (UnimplementedAdmissionServiceServer) WatchEvents(*ListEventsRequest, grpc.ServerStreamingServer[ListEventsResponse]) error {
+	return status.Error(codes.Unimplemented, "method WatchEvents not implemented")
 }
 func (UnimplementedAdmissionServiceServer) mustEmbedUnimplementedAdmissionServiceServer() {}
 func (UnimplementedAdmissionServiceServer) testEmbeddedByValue()                          {}
@@ -408,6 +457,35 @@ func _AdmissionService_BatchStream_Handler(srv interface{}, stream grpc.ServerSt
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AdmissionService_BatchStreamServer = grpc.BidiStreamingServer[BatchRequest, BatchResponse]
 
+func _AdmissionService_ListEvents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListEventsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdmissionServiceServer).ListEvents(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdmissionService_ListEvents_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdmissionServiceServer).ListEvents(ctx, req.(*ListEventsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdmissionService_WatchEvents_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListEventsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdmissionServiceServer).WatchEvents(m, &grpc.GenericServerStream[ListEventsRequest, ListEventsResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type AdmissionService_WatchEventsServer = grpc.ServerStreamingServer[ListEventsResponse]
+
 // AdmissionService_ServiceDesc is the grpc.ServiceDesc for AdmissionService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -443,6 +521,10 @@ var AdmissionService_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Batch",
 			Handler:    _AdmissionService_Batch_Handler,
 		},
+		{
+			MethodName: "ListEvents",
+			Handler:    _AdmissionService_ListEvents_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -450,6 +532,11 @@ var AdmissionService_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _AdmissionService_BatchStream_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "WatchEvents",
+			Handler:       _AdmissionService_WatchEvents_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "headroom/v1/admission.proto",

@@ -14,22 +14,12 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/intake"
-	"headroom/internal/serve/operator"
 )
 
 // routes serves the gRPC services' own methods through net/http, in the Connect protocol.
 type routes struct {
 	mux *http.ServeMux
 	shortcuts
-}
-
-func (r routes) operator(o *operator.Service) {
-	forClients(r, v1.StatusService_GetCluster_FullMethodName, o.GetCluster)
-	forClients(r, v1.StatusService_GetLink_FullMethodName, o.GetLink)
-	forClients(r, v1.StatusService_GetEdge_FullMethodName, o.GetEdge)
-	forAdmin(r, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
-	forAdmin(r, v1.AdminService_ProposePlan_FullMethodName, o.ProposePlan)
-	forAdmin(r, v1.AdminService_EndFences_FullMethodName, o.EndFences)
 }
 
 func (r routes) health(h *health) {

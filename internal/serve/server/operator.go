@@ -1,0 +1,16 @@
+package server
+
+import (
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/serve/operator"
+)
+
+// operator routes the calls of StatusService and AdminService.
+func (r routes) operator(o *operator.Service) {
+	forClients(r, v1.StatusService_GetCluster_FullMethodName, o.GetCluster)
+	forClients(r, v1.StatusService_GetLink_FullMethodName, o.GetLink)
+	forClients(r, v1.StatusService_GetEdge_FullMethodName, o.GetEdge)
+	forAdmin(r, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
+	forAdmin(r, v1.AdminService_ProposePlan_FullMethodName, o.ProposePlan)
+	forAdmin(r, v1.AdminService_EndFences_FullMethodName, o.EndFences)
+}
