@@ -2,8 +2,11 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +62,16 @@ type driver struct {
 	closed  bool
 }
 
+// exitOnPanic ends the process if a step of the node panics. The node's state can no longer be trusted and
+// its lock is still held, so a server that recovered from the panic would leave the edge hanging. Every
+// function that calls begin defers it.
+func exitOnPanic() {
+	if cause := recover(); cause != nil {
+		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
+		os.Exit(2) // the status that Go gives a panic
+	}
+}
+
 // begin starts a turn.
 func (d *driver) begin() {
 	d.mu.Lock()
@@ -107,6 +120,7 @@ func (d *driver) endSoon() {
 }
 
 func (d *driver) flushWhenAsked() {
+	defer exitOnPanic()
 	for {
 		select {
 		case <-d.unflushed:
@@ -131,6 +145,7 @@ func signal(c chan struct{}) {
 }
 
 func (d *driver) wake() {
+	defer exitOnPanic()
 	d.begin()
 	d.due = unset
 	d.yielder.offer(d.now.Mono)
@@ -141,6 +156,7 @@ func (d *driver) wake() {
 const unset unit.Mono = -1
 
 func (d *driver) saved(log disk.LogID, frames int) {
+	defer exitOnPanic()
 	if log.Kind == disk.Edge {
 		d.firstSync.Do(d.stamp)
 	}
@@ -157,6 +173,7 @@ func (d *driver) loaded(log disk.LogID, c disk.Contents) {
 }
 
 func (d *driver) with(f func(*node.Node)) {
+	defer exitOnPanic()
 	d.begin()
 	f(d.node)
 	d.end()
@@ -177,6 +194,7 @@ var stopping = call.Answer{Outcome: call.Unavailable, Cause: "the edge is shutti
 // The methods below are peer.Handler and server.Backend.
 
 func (d *driver) Receive(from unit.NodeID, batch []wire.Message) {
+	defer exitOnPanic()
 	d.begin()
 	for _, m := range batch {
 		d.node.Receive(from, m)
@@ -189,6 +207,7 @@ func (d *driver) ServePeer(ctx context.Context, from unit.NodeID, question []byt
 }
 
 func (d *driver) Submit(requests []call.Request, to server.Answerer) {
+	defer exitOnPanic()
 	for i := 0; i < len(requests); {
 		d.begin()
 		last := min(i+turnRequests, len(requests))
@@ -215,6 +234,10 @@ func (d *driver) Call(ctx context.Context, to unit.NodeID, question []byte) ([]b
 		return d.ServePeer(ctx, to, question)
 	}
 	return d.transport.Call(ctx, to, question)
+}
+
+func (d *driver) SuggestAddresses(addresses map[unit.NodeID]string) {
+	d.transport.SuggestAddresses(addresses)
 }
 
 func (d *driver) Traffic() server.Traffic {
