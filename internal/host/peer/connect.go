@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -37,9 +39,14 @@ const (
 	fromNeighbour = "headroom-neighbour"
 )
 
-func (t *Transport) accept(l net.Listener) {
+func (t *Transport) acceptConfig() *tls.Config {
 	config := t.identity.AcceptConfig()
 	config.NextProtos, config.GetConfigForClient = []string{protocol}, t.queueCaller
+	return config
+}
+
+func (t *Transport) accept(l net.Listener) {
+	config := t.acceptConfig()
 	slots := make(chan struct{}, maxHandshakes)
 	for {
 		slots <- struct{}{}
@@ -68,13 +75,15 @@ func (t *Transport) accept(l net.Listener) {
 // queueCaller holds back a handshake whose first message has been read, before any of its arithmetic.
 // Anyone can claim to be a neighbour, and gains only a place in the queue.
 func (t *Transport) queueCaller(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	paced := hello.Conn.(*pacedConn) //nolint:forcetypeassert // handshake passes nothing else
+	paced.offered = hello.SupportedProtos
 	r := rankCaller
 	if slices.Contains(hello.SupportedProtos, fromNeighbour) {
 		r = rankNeighbour
 	}
 	t.lobby.wait(r)
-	hello.Conn.(*pacedConn).turns = t.handshakes //nolint:forcetypeassert // handshake passes nothing else
-	return nil, nil                              //nolint:nilnil // crypto/tls then keeps its configuration
+	paced.turns = t.handshakes
+	return nil, nil //nolint:nilnil // crypto/tls then keeps its configuration
 }
 
 func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
@@ -96,7 +105,8 @@ func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
 // pacedConn waits for a turn before each step of a handshake.
 type pacedConn struct {
 	*socket.Conn
-	turns *socket.Turns // nil before a caller is queued, and once the handshake is done
+	turns   *socket.Turns // nil before a caller is queued, and once the handshake is done
+	offered []string      // the protocols that a caller offered
 }
 
 func (c *pacedConn) Read(b []byte) (int, error) {
@@ -115,11 +125,11 @@ func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tl
 	if err != nil {
 		return nil, err
 	}
-	paced := &pacedConn{quiet, turns}
+	paced := &pacedConn{Conn: quiet, turns: turns}
 	secure := side(paced, config)
 	tune(quiet, deadInHandshake)
 	if err := secure.HandshakeContext(ctx); err != nil {
-		return nil, err
+		return nil, explainRefusal(err, paced.offered)
 	}
 	if secure.ConnectionState().NegotiatedProtocol != protocol {
 		return nil, errors.New("it does not speak " + protocol)
@@ -127,6 +137,21 @@ func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tl
 	tune(quiet, deadAfter)
 	paced.turns = nil
 	return &conn{tls: secure, socket: quiet, in: newInbox(secure)}, nil
+}
+
+// errOtherRelease is why two nodes with different peer protocols do not connect.
+var errOtherRelease = errors.New("it runs a release with another peer protocol than " + protocol +
+	"; stop every edge and start them all on one release")
+
+// explainRefusal names the cause of a handshake that failed because the two ends share no protocol.
+func explainRefusal(err error, offered []string) error {
+	const noApplicationProtocol = tls.AlertError(120) // RFC 7301; crypto/tls exposes a received alert only as text
+	var remote *net.OpError
+	refused := errors.As(err, &remote) && remote.Err.Error() == noApplicationProtocol.Error()
+	if refused || slices.ContainsFunc(offered, func(p string) bool { return strings.HasPrefix(p, protocolFamily) }) && !slices.Contains(offered, protocol) {
+		return errOtherRelease
+	}
+	return err
 }
 
 // tune sets the options that only make failures quicker to see, so it reports no error.
@@ -160,30 +185,54 @@ func (l *link) dial() {
 	}
 	l.lastDial, l.dialPause = time.Now(), min(max(2*l.dialPause, firstRedial), redialEvery)
 
-	nodes := l.t.plan.Load().Nodes
-	if int(l.peer) >= len(nodes) {
+	book := l.t.addresses.Load()
+	addresses := book.of(l.peer)
+	if len(addresses) == 0 {
 		l.t.calls.fail(l.peer, errors.New("its address is not known yet"))
 		return
 	}
-	node := &nodes[l.peer]
-	done := make(chan error, 1)
+	done := make(chan error, len(addresses))
 	ctx, cancel := context.WithTimeout(l.t.ctx, connectTimeout)
 	defer cancel()
-	go func() { done <- l.connect(ctx, node.PeerAddr) }()
-	select {
-	case <-l.connected:
-	case err := <-done:
-		if err == nil || l.t.ctx.Err() != nil {
+	for _, address := range addresses {
+		go func() { done <- l.connect(ctx, address) }()
+	}
+	for failures := []error(nil); ; {
+		select {
+		case <-l.connected:
 			return
-		}
-		l.t.calls.fail(l.peer, err)
-		if errors.Is(err, syscall.ECONNREFUSED) && l.raft.Load() {
-			l.reportHangUp()
-		}
-		if !l.down.Swap(true) {
-			l.t.log.Info("cannot reach a peer", "peer", node.Name, "error", err)
+		case <-book.replaced:
+			if book = l.t.addresses.Load(); !slices.Equal(book.of(l.peer), addresses) {
+				l.dialPause = 0
+				return
+			}
+		case err := <-done:
+			if err == nil || l.t.ctx.Err() != nil {
+				return
+			}
+			if failures = append(failures, err); len(failures) == len(addresses) {
+				l.dialFailed(errors.Join(failures...))
+				return
+			}
 		}
 	}
+}
+
+func (l *link) dialFailed(err error) {
+	l.t.calls.fail(l.peer, err)
+	if errors.Is(err, syscall.ECONNREFUSED) && l.raft.Load() {
+		l.reportHangUp()
+	}
+	level := slog.LevelInfo
+	if errors.Is(err, errOtherRelease) {
+		level = slog.LevelWarn
+	}
+	// A node that was down may come back on another release, which deserves a line of its own.
+	if l.down.Swap(true) && level == l.loggedAt {
+		return
+	}
+	l.loggedAt = level
+	l.t.log.Log(l.t.ctx, level, "cannot reach a peer", "peer", l.t.name(l.peer), "error", err)
 }
 
 // awaitTurn holds back a step of dialling.

@@ -10,8 +10,12 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// protocol is offered in the TLS handshake. A change to this file's layout takes a new name.
-const protocol = "headroom-peer/1"
+// The protocol's name is offered in the TLS handshake, and nodes whose names differ refuse each other.
+// The number rises with any change, here or in package wire, that an earlier release would misread.
+const (
+	protocolFamily = "headroom-peer/"
+	protocol       = protocolFamily + "2"
+)
 
 // A connection is a sequence of frames: a shape byte, a two-byte length, and that many bytes.
 // A small body is one frame. A large one is cut into pieces, between which small ones may pass.
@@ -28,10 +32,11 @@ const (
 type kind byte
 
 const (
-	kindMessage kind = iota + 1 // then a wire.Message
-	kindCall                    // then a call's number and its request
-	kindReply                   // then that number and the reply
-	kindFailure                 // then that number and an error's text
+	kindMessage   kind = iota + 1 // then a wire.Message
+	kindCall                      // then a call's number and its request
+	kindReply                     // then that number and the reply
+	kindFailure                   // then that number and an error's text
+	kindAddresses                 // then a table of suggested addresses
 )
 
 const (
@@ -56,6 +61,7 @@ type parcel struct {
 	class  class
 	body   []byte
 	copied bool // a copy has gone by a detour
+	shared bool // other parcels have the same body, so it must not be recycled
 }
 
 // outbox is what waits to go to one node.
@@ -108,7 +114,7 @@ func (o *outbox) take(b []byte) []byte {
 			return appendFrame(b, more, rest[:pieceBytes])
 		}
 		b = appendFrame(b, last, rest)
-		if len(p.body) > pieceBytes {
+		if len(p.body) > pieceBytes && !p.shared {
 			recycle(p.body)
 		}
 		o.bulk[0] = parcel{}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -75,6 +76,7 @@ type link struct {
 	lastConn  *conn
 	lastDial  time.Time
 	dialPause time.Duration
+	loggedAt  slog.Level // the level at which a failed dial was last logged
 }
 
 func (l *link) send(p parcel) bool {
@@ -160,7 +162,7 @@ func (l *link) adopt(c *conn) {
 	default:
 	}
 	if l.down.Swap(false) {
-		l.t.log.Info("reached a peer again", "peer", l.t.plan.Load().Nodes[l.peer].Name)
+		l.t.log.Info("reached a peer again", "peer", l.t.name(l.peer))
 	}
 	go l.watch(c)
 }
@@ -276,7 +278,11 @@ func (l *link) reportHangUp() {
 
 // open adds a message to the batch, or deals with part of a call.
 func (l *link) open(body []byte, batch []wire.Message) ([]wire.Message, error) {
-	if kind(body[0]) != kindMessage {
+	switch kind(body[0]) {
+	case kindMessage:
+	case kindAddresses:
+		return batch, l.t.receiveAddresses(body[1:])
+	default:
 		return batch, l.receiveCall(body)
 	}
 	m, err := wire.Decode(body[1:])

@@ -7,6 +7,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -70,10 +71,11 @@ type Transport struct {
 	lobby                        lobby
 	reads                        *socket.Watcher
 
-	plan    atomic.Pointer[routes]
-	blocked atomic.Pointer[map[unit.NodeID]bool]
-	counts  [classes]counters
-	calls   calls
+	plan      atomic.Pointer[routes]
+	addresses atomic.Pointer[addressBook]
+	blocked   atomic.Pointer[map[unit.NodeID]bool]
+	counts    [classes]counters
+	calls     calls
 
 	lastComplaint atomic.Int64 // Unix seconds
 
@@ -100,6 +102,7 @@ func New(c Config) (*Transport, error) {
 	t.lobby.handshakes = t.handshakes
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.plan.Store(newRoutes(c.Plan))
+	t.addresses.Store(&addressBook{nodes: c.Plan.Nodes, replaced: make(chan struct{})})
 	t.Block(nil)
 	return t, nil
 }
@@ -145,6 +148,7 @@ func (t *Transport) SetPlan(p *plan.Plan) {
 		return
 	}
 	t.plan.Store(newRoutes(p))
+	t.changeAddresses(func(b *addressBook) { b.nodes = p.Nodes })
 	for _, l := range t.allLinks() {
 		if t.isRetired(l.peer) {
 			l.disconnect()
@@ -174,6 +178,14 @@ func (t *Transport) Traffic() Traffic {
 		out.Connections += l.connections()
 	}
 	return out
+}
+
+// name returns what the logs call a node.
+func (t *Transport) name(id unit.NodeID) string {
+	if nodes := t.plan.Load().Nodes; int(id) < len(nodes) {
+		return nodes[id].Name
+	}
+	return fmt.Sprintf("node %d", id)
 }
 
 // isRetired is false beyond the plan: such a node was added by a version not yet seen here.

@@ -224,7 +224,7 @@ func (c *testCluster) dial(protocols ...string) net.Conn {
 func TestOtherProtocolsAreTurnedAway(t *testing.T) {
 	c := newCluster(t, 1)
 	ping := appendFrame(nil, shapeWhole, wire.Append([]byte{byte(kindMessage)}, &wire.Ping{}))
-	for _, raw := range []net.Conn{c.dial(), c.dial("headroom-peer/2")} {
+	for _, raw := range []net.Conn{c.dial(), c.dial("headroom-peer/1")} {
 		_, _ = raw.Write(ping)
 		_, _ = io.Copy(io.Discard, raw) // until it hangs up
 	}

@@ -1,0 +1,96 @@
+package peer
+
+import (
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// A new plan needs a Raft commit, and that needs nodes that can reach each other. When every address
+// has changed, the plan's own addresses cannot provide that. So an operator's change of addresses
+// first goes round as a suggestion, which nodes dial beside the plan's addresses.
+//
+// A suggestion needs no agreement and is never saved, because a wrong one is harmless: the plan's
+// address is still dialled, and the handshake refuses whoever is not the node that was meant.
+
+// suggestionLife is how long suggested addresses are dialled. The plan that holds them commits within seconds.
+const suggestionLife = 10 * time.Minute
+
+// addressBook says where to dial each node. It is never modified once it is shared.
+type addressBook struct {
+	nodes       []plan.Node
+	suggested   map[unit.NodeID]string
+	suggestedAt time.Time
+	replaced    chan struct{} // closed when another book takes its place
+}
+
+// of lists the addresses at which a node may be listening.
+func (b *addressBook) of(id unit.NodeID) []string {
+	if int(id) >= len(b.nodes) {
+		return nil
+	}
+	planned := b.nodes[id].PeerAddr
+	suggested, ok := b.suggested[id]
+	if !ok || time.Since(b.suggestedAt) > suggestionLife {
+		return []string{planned}
+	}
+	// A node that has not heard of its new port still listens on the old one.
+	host, _, _ := net.SplitHostPort(suggested)
+	_, oldPort, _ := net.SplitHostPort(planned)
+	addresses := []string{planned, suggested, net.JoinHostPort(host, oldPort)}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// changeAddresses replaces the address book. Dials to addresses that are out of date then start again.
+func (t *Transport) changeAddresses(change func(*addressBook)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	old := t.addresses.Load()
+	next := *old
+	next.replaced = make(chan struct{})
+	change(&next)
+	t.addresses.Store(&next)
+	close(old.replaced)
+}
+
+// SuggestAddresses has every node that can be reached try these peer addresses beside its plan's.
+// Like any message it may be lost, so the caller repeats it until the new plan is committed.
+func (t *Transport) SuggestAddresses(addresses map[unit.NodeID]string) {
+	p := t.plan.Load()
+	moved := maps.Clone(addresses)
+	maps.DeleteFunc(moved, func(id unit.NodeID, address string) bool {
+		return int(id) >= len(p.Nodes) || p.Nodes[id].PeerAddr == address
+	})
+	if len(moved) == 0 {
+		return
+	}
+	t.takeSuggestion(moved)
+	table := parcel{class: classCall, body: append([]byte{byte(kindAddresses)}, wire.Marshal(moved)...), shared: true}
+	for _, id := range p.Unretired() {
+		if id != t.identity.Node() && t.canReach(id) {
+			t.link(id).send(table)
+		}
+	}
+}
+
+func (t *Transport) receiveAddresses(table []byte) error {
+	var moved map[unit.NodeID]string
+	if wire.Unmarshal(table, &moved) != nil {
+		return errBadFrame
+	}
+	t.takeSuggestion(moved)
+	return nil
+}
+
+func (t *Transport) takeSuggestion(moved map[unit.NodeID]string) {
+	if !maps.Equal(moved, t.addresses.Load().suggested) {
+		t.log.Info("trying suggested addresses beside the plan's", "nodes", len(moved))
+	}
+	t.changeAddresses(func(b *addressBook) { b.suggested, b.suggestedAt = moved, time.Now() })
+}
