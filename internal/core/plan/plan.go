@@ -13,6 +13,9 @@ const Arbiter unit.StewardID = 0
 
 // Plan is one version of the description. It is never modified once shared. A later version
 // only appends to Nodes, Links and Stewards, so ids stay valid.
+//
+// Plans are stored by field name. A field that is added must be omitted when empty, and its zero
+// value must mean what plans meant before it existed.
 type Plan struct {
 	Cluster  string // random identity, made by init
 	Version  Version
@@ -22,6 +25,10 @@ type Plan struct {
 	Nodes    []Node
 	Links    []Link
 	Stewards []Steward
+
+	Features Features `cbor:",omitempty" json:",omitempty"` // Read it with FeatureVersion.
+	Classes  []Class  `cbor:",omitempty" json:",omitempty"` // The most important comes first.
+	Tokens   []Token  `cbor:",omitempty" json:",omitempty"` // They are sorted by name. Read them with Keyring.
 }
 
 // Version orders plans. Each change adds one; the first is 1.
@@ -47,12 +54,43 @@ type Node struct {
 	Paths    []Path        // sorted by name
 	Backups  []unit.NodeID // hold copies of its log and witness it
 	Peers    []unit.NodeID // compare clocks and plan versions with it; includes Backups
+
+	TrustDisk Trust      `cbor:",omitempty" json:",omitempty"` // The edge's own setting, or else the topology's.
+	Steward   Preference `cbor:",omitempty" json:",omitempty"`
+	Labels    []Label    `cbor:",omitempty" json:",omitempty"` // They are sorted by key.
+}
+
+// Trust is what the operator says of an edge's disk: whether a start after a reboot may believe it.
+type Trust uint8
+
+// The settings of trust_disk.
+const (
+	TrustIfPhysical Trust = iota // The key is not set, so the machine decides.
+	TrustAlways
+	TrustNever
+)
+
+// Preference is whether the operator wants steward members on an edge.
+type Preference int8
+
+// The preferences, with the most wanted host lowest.
+const (
+	Prefer      Preference = -1
+	Indifferent Preference = 0
+	Avoid       Preference = 1
+)
+
+// Label is free text that an operator keeps on a link or an edge.
+type Label struct {
+	Key, Value string
 }
 
 // Path is a named route from an edge.
 type Path struct {
 	Name  string
 	Links []unit.LinkID
+	// Protect is where the path's reservations move while one of Links is down. It may be empty.
+	Protect []unit.LinkID `cbor:",omitempty" json:",omitempty"`
 }
 
 // Link is one shared resource.
@@ -60,8 +98,12 @@ type Link struct {
 	Name     string
 	Capacity unit.Kbps // zero once removed
 	Steward  unit.StewardID
-	Sharers  []unit.NodeID // edges with a path over it, sorted
+	Sharers  []unit.NodeID // edges with a path or a protection path over it, sorted
 	Former   []unit.NodeID // edges that once had one and are not retired, sorted
+
+	FirstName string  `cbor:",omitempty" json:",omitempty"` // It is set while the link has been renamed.
+	UpTo      []Class `cbor:",omitempty" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
+	Labels    []Label `cbor:",omitempty" json:",omitempty"` // They are sorted by key.
 }
 
 // Steward is one Raft group and the ledger that it keeps.

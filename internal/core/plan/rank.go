@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,6 +46,9 @@ func (p *Plan) Unretired() []unit.NodeID {
 
 // Follows checks that p may replace old: it is of the same cluster, and every id in either is valid in p.
 func (p *Plan) Follows(old *Plan) error {
+	if err := p.Supported(); err != nil {
+		return err
+	}
 	if p.Cluster != old.Cluster {
 		return errors.New("the plan belongs to another cluster")
 	}
@@ -52,7 +56,7 @@ func (p *Plan) Follows(old *Plan) error {
 		return errors.New("the plan drops nodes, links or stewards")
 	}
 	for i := range old.Links {
-		if p.Links[i].Steward != old.Links[i].Steward || p.Links[i].Name != old.Links[i].Name {
+		if p.Links[i].Steward != old.Links[i].Steward || p.Links[i].origin() != old.Links[i].origin() {
 			return fmt.Errorf("the plan gives link %q's number to another link or steward", old.Links[i].Name)
 		}
 	}
@@ -62,11 +66,14 @@ func (p *Plan) Follows(old *Plan) error {
 	return nil
 }
 
+// origin names a link for good, through any renames.
+func (l *Link) origin() string { return cmp.Or(l.FirstName, l.Name) }
+
 // closed reports whether the plan refers only to what it lists.
 func (p *Plan) closed() bool {
 	for _, n := range p.Nodes {
 		if !below(n.Backups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||
-			slices.ContainsFunc(n.Paths, func(r Path) bool { return !below(r.Links, len(p.Links)) }) {
+			slices.ContainsFunc(n.Paths, func(r Path) bool { return !below(r.Links, len(p.Links)) || !below(r.Protect, len(p.Links)) }) {
 			return false
 		}
 	}
@@ -74,6 +81,9 @@ func (p *Plan) closed() bool {
 		if l.Capacity < 0 || int(l.Steward) >= len(p.Stewards) || !below(l.Holders(), len(p.Nodes)) {
 			return false
 		}
+	}
+	if len(p.Classes) > MaxClasses {
+		return false
 	}
 	return !slices.ContainsFunc(p.Stewards, func(s Steward) bool {
 		return len(s.Founders) == 0 || !below(s.Founders, len(p.Nodes))

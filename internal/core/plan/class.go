@@ -1,0 +1,60 @@
+package plan
+
+import (
+	"math/bits"
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// MaxClasses is how many classes a plan may have. It is RFC 4124's number of class types.
+const MaxClasses = 8
+
+// Share is a part of a link's capacity, in millionths.
+type Share uint32
+
+// Units of a Share.
+const (
+	Percent Share = 10_000
+	Whole         = 100 * Percent
+)
+
+// Of returns that part of a capacity, rounded down.
+func (s Share) Of(capacity unit.Kbps) unit.Kbps {
+	hi, lo := bits.Mul64(uint64(capacity), uint64(s))
+	part, _ := bits.Div64(hi, lo, uint64(Whole))
+	return unit.Kbps(part)
+}
+
+// Class is one priority of traffic. UpTo is what it and all later classes may hold of a link
+// together, as in RFC 4127.
+type Class struct {
+	Name string
+	UpTo Share
+}
+
+// ClassNamed returns a class's place in Plan.Classes. The empty name is the last class. Places
+// change when the operator edits the list, so only the name may be stored.
+func (p *Plan) ClassNamed(name string) (place int, ok bool) {
+	if name == "" {
+		return max(0, len(p.Classes)-1), true
+	}
+	place = slices.IndexFunc(p.Classes, func(c Class) bool { return c.Name == name })
+	return place, place >= 0
+}
+
+// ClassLimits returns, for each of the plan's classes, what it and all later ones may hold of the
+// link together. The limits never rise along the list, and the list is empty without classes.
+func (p *Plan) ClassLimits(link unit.LinkID) []unit.Kbps {
+	l := &p.Links[link]
+	var limits []unit.Kbps
+	share := Whole
+	for _, c := range p.Classes {
+		if i := slices.IndexFunc(l.UpTo, func(own Class) bool { return own.Name == c.Name }); i >= 0 {
+			c = l.UpTo[i]
+		}
+		share = min(share, c.UpTo)
+		limits = append(limits, share.Of(l.Capacity))
+	}
+	return limits
+}
