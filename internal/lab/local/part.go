@@ -62,7 +62,7 @@ func madeFor(p *plan.Plan, t *topology.Topology) error {
 		return fmt.Errorf("their max_ttl and lease are %v and %v, and its are %v and %v", has.MaxTTL, has.Lease, t.MaxTTL, t.Lease)
 	}
 	for i, want := range t.Links {
-		if got := has.Links[i]; got != want {
+		if got := has.Links[i]; got.ID != want.ID || got.Capacity != want.Capacity {
 			return fmt.Errorf("they have link %s of %s where it has %s of %s",
 				got.ID, topology.FormatCapacity(got.Capacity), want.ID, topology.FormatCapacity(want.Capacity))
 		}

@@ -10,10 +10,14 @@ import (
 	"headroom/internal/lab/workload"
 )
 
-// faults takes one fault at a time, except that a steward's leader and a holder of its quota pause
-// together. Lost disks come last, because their fences outlast the run.
 func faults(b *builder) {
 	b.tree()
+	b.addFaults()
+}
+
+// addFaults takes one fault at a time, except that a steward's leader and a holder of its quota pause
+// together. Lost disks come last, because their fences outlast the run.
+func (b *builder) addFaults() {
 	leader := b.focusFounders()[0]
 	// Victims of middling size: a fence on the busiest edge would hide every other figure.
 	victims := slices.DeleteFunc(b.byShare(), func(e unit.NodeID) bool { return e == leader || e == b.focus.Edge })
