@@ -157,12 +157,3 @@ func TestOnlySilenceUsesUpThePatience(t *testing.T) {
 		}
 	})
 }
-
-func TestClockErrorIncludesDrift(t *testing.T) {
-	at := time.Now()
-	first := reading{at, 0, time.Millisecond}
-	last := reading{at.Add(time.Minute), unit.Time(time.Minute - 5*time.Millisecond), 2 * time.Millisecond}
-	if got := clockError(first, last); got != 7*time.Millisecond {
-		t.Errorf("got %v, want 5 ms of drift and 2 ms of doubt about it", got)
-	}
-}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -18,9 +17,6 @@ import (
 )
 
 const (
-	// roundTrips is how many readings of the judge's clock are taken; the quickest counts.
-	roundTrips = 20
-
 	// reachWait is how long the judge may be unreachable, as before it starts or in a partition.
 	reachWait = 2 * time.Minute
 
@@ -33,7 +29,9 @@ type Part struct {
 	judge *url.URL
 	name  string
 	http  *http.Client
-	first reading
+
+	first    reading        // the reading that the run's instants are based on
+	endWatch func() reading // stops the readings during the run, and returns the best recent one
 }
 
 // NewPart prepares to talk to the judge at a URL. The name tells this part from the others.
@@ -77,56 +75,6 @@ func (p *Part) Working(ctx context.Context) (_ context.Context, stop func()) {
 // may need this one's edges, to read their own back.
 func (p *Part) AwaitEnd(ctx context.Context) {
 	_, _ = p.askOnce(ctx, http.MethodGet, p.judge.JoinPath("end").String(), nil)
-}
-
-// reading pairs an instant on this process's monotonic clock with the judge's time.
-type reading struct {
-	local time.Time
-	judge unit.Time
-	error time.Duration // half the round trip: the judge read its clock somewhere within it
-}
-
-// Start tells the judge that this part is ready, and waits for the common start time. It
-// returns that on this process's monotonic clock and on the judge's calendar.
-func (p *Part) Start(ctx context.Context) (time.Time, unit.Time, error) {
-	start, err := p.askTime(ctx, http.MethodPut, "ready", p.name)
-	if err != nil {
-		return time.Time{}, 0, err
-	}
-	// All parts have just been answered together. Taking turns keeps their round trips short.
-	now, err := p.askTime(ctx, http.MethodGet, "clock")
-	if err == nil {
-		time.Sleep(rand.N(min(max(start.Sub(now)/4, 1), 2*time.Second)))
-		p.first, err = p.readClock(ctx)
-	}
-	return p.first.local.Add(start.Sub(p.first.judge)), start, err
-}
-
-// ClockError measures the clock again after the run, and bounds how far from the judge's
-// clock this part's instants were, provided that the two drifted steadily in between.
-func (p *Part) ClockError(ctx context.Context) (time.Duration, error) {
-	last, err := p.readClock(ctx)
-	return clockError(p.first, last), err
-}
-
-func clockError(first, last reading) time.Duration {
-	drift := last.judge.Sub(first.judge) - last.local.Sub(first.local)
-	return max(first.error, drift.Abs()+last.error)
-}
-
-func (p *Part) readClock(ctx context.Context) (reading, error) {
-	best := reading{error: record.Never}
-	for range roundTrips {
-		sent := time.Now()
-		judge, err := p.askTime(ctx, http.MethodGet, "clock")
-		if err != nil {
-			return best, err
-		}
-		if half := time.Since(sent) / 2; half < best.error {
-			best = reading{sent.Add(half), judge, half}
-		}
-	}
-	return best, nil
 }
 
 // Upload sends the part's record.
