@@ -9,10 +9,14 @@ import (
 
 // Limits on a request.
 const (
-	MaxIDBytes  = 128
-	MaxLinks    = 64
-	MaxPageSize = 1000
-	MaxRate     = 1000 * unit.Tbps
+	MaxIDBytes    = 128
+	MaxGroupBytes = 128
+	MaxOwnerBytes = 128
+	MaxLinks      = 64
+	MaxOptions    = 8
+	MaxPageSize   = 1000
+	MaxRate       = 1000 * unit.Tbps
+	MaxWait       = 10 * time.Second
 )
 
 // DeadTime is how long an ended id stays unusable, at the least.
@@ -23,12 +27,13 @@ type Op uint8
 
 // The operations.
 const (
-	Reserve Op = iota + 1 // ID, Path or Links, Rate, TTL
-	Release               // ID
-	Extend                // ID, and Until or TTL; never shortens
-	Modify                // ID, and Rate or a route or both
-	Get                   // ID
-	List                  // Cursor, Limit
+	Reserve    Op = iota + 1 // ID, Path or Links, Rate, TTL; perhaps Class, Group, Owner, Options, Wait
+	Release                  // ID
+	Extend                   // ID, and Until or TTL; never shortens
+	Modify                   // ID, and any of Rate, a route, Group or LeaveGroup, Options; perhaps Wait
+	Get                      // ID
+	List                     // Cursor, Limit; perhaps Owner
+	ListEvents               // After, Limit; with Wait, an answer that would be empty is held back for up to that long
 )
 
 // Ticket pairs an answer with its request. The caller chooses it.
@@ -46,6 +51,22 @@ type Request struct {
 	Until  unit.Time
 	Cursor uint64
 	Limit  int
+
+	Class      string // empty means the least important class
+	Group      string // the members of a group on one edge share a stream
+	LeaveGroup bool   // Modify takes the reservation out of its group
+	Owner      string
+	Options    []Option      // best first
+	Wait       time.Duration // how long the edge may repeat the request while quota is on its way
+	After      EventCursor
+}
+
+// Option is one choice in a request. What it leaves out comes from the request.
+type Option struct {
+	Path  string
+	Links []string
+	Rate  unit.Kbps
+	Group string
 }
 
 // Outcome is the kind of an answer.
@@ -54,7 +75,7 @@ type Outcome uint8
 // The outcomes. All after Rejected are errors, explained by Answer.Cause.
 const (
 	OK          Outcome = iota + 1
-	Rejected            // see Reason, Link and RetryAfter
+	Rejected            // see Reason, Link, Class and RetryAfter
 	Invalid             // invalid_argument
 	Exists              // already_exists: the id is live with other terms
 	Ended               // failed_precondition: the id was released or has expired
@@ -63,6 +84,7 @@ const (
 	MaybeLost           // data_loss: the edge lost its disk and cannot know
 	Unavailable         // unavailable: catching up, or the disk is not saving
 	Overloaded          // resource_exhausted
+	OutOfRange          // out_of_range: the events after this cursor are no longer all kept
 )
 
 // Reason is why a request was rejected.
@@ -75,6 +97,7 @@ const (
 	CutOff                          // the link's steward does not answer, and quota or horizon has run out
 	CatchingUp                      // this run has not checked in yet
 	ClockSuspect                    // this node's clock disagrees with its peers'
+	LinkDown                        // an operator has declared the link cut
 	Reasons                         // one more than the last
 )
 
@@ -85,23 +108,35 @@ type Reservation struct {
 	Links       []string // shared; do not modify
 	Rate        unit.Kbps
 	Expires     unit.Time
+	Class       string // as the request gave it
+	Group       string
+	Owner       string
 	Unconfirmed bool // read from a disk or backup that may be out of date
+	Stranded    bool // one of its links is down
 }
 
 // Answer is the result of one request.
 type Answer struct {
 	Outcome     Outcome
 	Reason      Reason
+	Waited      bool // the first decision was that quota is on its way, and the edge repeated the request
 	Link        string
+	Class       string // with Rejected: the class whose limit on Link refused it, if a limit did
 	RetryAfter  time.Duration
 	Cause       string
 	Reservation Reservation // with OK, for Reserve, Extend, Modify and Get
-	Page        *Page       // with OK, for List
+	Page        *Page       // with OK, for List and ListEvents
 }
 
-// Page is part of a listing. A reservation that is live throughout a listing appears in it once.
+// Page is part of a listing of reservations or of events. A reservation that is live throughout a
+// listing appears in it once.
 type Page struct {
 	Reservations []Reservation
 	Next         uint64 // the next Cursor, or zero after the last page
 	Incomplete   bool   // the edge is catching up or has lost its disk, so some may be missing
+
+	Events []Event
+	// After is where ListEvents goes on from. List sets it on its first page only: the events after it
+	// include every change that the listing may have missed.
+	After EventCursor
 }

@@ -1,0 +1,64 @@
+package call
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+
+	"headroom/internal/core/unit"
+)
+
+// An edge keeps its latest KeptEvents events, or as many as fit into KeptEventBytes if that is fewer.
+const (
+	KeptEvents     = 100_000
+	KeptEventBytes = 16 << 20
+)
+
+// EventKind is what happened to a reservation. The values are written to logs.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	Admitted EventKind = iota + 1
+	Changed            // by Extend or Modify, or because the link on which it was stranded is up again
+	Moved              // by the edge, off a link that is down
+	Stranded           // it lies on a link that is down, and could not be moved
+	Released
+	Expired
+)
+
+// Event is one change to a reservation.
+type Event struct {
+	Kind        EventKind
+	At          unit.Time   // when the edge recorded it; it never falls from one event to the next
+	Reservation Reservation // as the change left it, or as it stood when it ended
+}
+
+// EventCursor is a place in an edge's events. The zero cursor is before the oldest that is kept.
+type EventCursor struct {
+	Stream uint64 // names an unbroken sequence of events; a lost disk begins another
+	Next   uint64 // the number of the next event
+}
+
+// ErrCursor means that a text is not one that EventCursor.String gives.
+var ErrCursor = errors.New("the cursor is not one that an edge gave out")
+
+// String returns the cursor as clients see it. The zero cursor is empty.
+func (c EventCursor) String() string {
+	if c == (EventCursor{}) {
+		return ""
+	}
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.Stream), c.Next))
+}
+
+// ParseEventCursor is the inverse of EventCursor.String.
+func ParseEventCursor(text string) (EventCursor, error) {
+	if text == "" {
+		return EventCursor{}, nil
+	}
+	b, err := hex.DecodeString(text)
+	if err != nil || len(b) != 16 {
+		return EventCursor{}, ErrCursor
+	}
+	return EventCursor{Stream: binary.BigEndian.Uint64(b), Next: binary.BigEndian.Uint64(b[8:])}, nil
+}
