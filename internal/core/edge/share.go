@@ -25,6 +25,7 @@ type share struct {
 	granted  unit.Kbps
 	returned unit.Kbps
 	used     unit.Kbps
+	standby  unit.Kbps // unused quota that is kept for the more important classes
 	carried  unit.Kbps // its quota under the steward's previous generation
 	leaving  bool      // no path uses the link any more
 	draining bool
@@ -37,7 +38,10 @@ type share struct {
 	told     unit.Kbps // used, as last reported
 }
 
-func (s *share) slack() unit.Kbps { return s.granted - s.returned - s.used }
+// taken is the part of the quota that the policy may neither spend nor hand back.
+func (s *share) taken() unit.Kbps { return s.used + s.standby }
+
+func (s *share) slack() unit.Kbps { return s.granted - s.returned - s.taken() }
 
 func (e *Edge) share(link unit.LinkID) *share {
 	s := e.shares[link]
