@@ -51,6 +51,7 @@ func Compare(old, next *plan.Plan) Diff {
 	var d Diff
 	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
 	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
+	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))
 	for id, l := range next.Links {
 		d.link(at(old.Links, id), l)
 	}
@@ -74,7 +75,7 @@ func (d *Diff) add(verb Verb, kind, name, detail string) {
 
 func (d *Diff) altered(kind, name, what, was, is string) {
 	if was != is {
-		d.add(Alter, kind, name, strings.TrimSpace(what+" "+cmp.Or(was, "none"))+" -> "+is)
+		d.add(Alter, kind, name, strings.TrimSpace(what+" "+cmp.Or(was, "none"))+" -> "+cmp.Or(is, "none"))
 	}
 }
 
@@ -86,7 +87,19 @@ func (d *Diff) link(was, is plan.Link) {
 		d.add(Remove, "link", is.Name, "its reservations run to their end")
 	default:
 		d.altered("link", is.Name, "capacity", topology.FormatCapacity(was.Capacity), topology.FormatCapacity(is.Capacity))
+		if is.Capacity > 0 {
+			d.altered("link", is.Name, "up_to", classesText(was.UpTo), classesText(is.UpTo))
+			d.altered("link", is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
+		}
 	}
+}
+
+func classesText(classes []plan.Class) string {
+	return joined(classes, func(c plan.Class) string { return c.Name + " " + topology.FormatShare(c.UpTo) })
+}
+
+func labelsText(labels []plan.Label) string {
+	return joined(labels, func(l plan.Label) string { return fmt.Sprintf("%s=%q", l.Key, l.Value) })
 }
 
 func (d *Diff) node(p *plan.Plan, was, is plan.Node) {
@@ -94,6 +107,7 @@ func (d *Diff) node(p *plan.Plan, was, is plan.Node) {
 	case was.Name == "":
 		d.add(Add, "edge", is.Name, "in region "+is.Region)
 		was.Region, was.PeerAddr, was.APIAddr = is.Region, is.PeerAddr, is.APIAddr
+		was.TrustDisk, was.Steward, was.Labels = is.TrustDisk, is.Steward, is.Labels
 	case was.State == is.State:
 	case is.State == plan.Active:
 		d.add(Add, "edge", is.Name, "stops draining")
@@ -107,9 +121,16 @@ func (d *Diff) node(p *plan.Plan, was, is plan.Node) {
 	d.altered("edge", is.Name, "region", was.Region, is.Region)
 	d.altered("edge", is.Name, "peer address", was.PeerAddr, is.PeerAddr)
 	d.altered("edge", is.Name, "api address", was.APIAddr, is.APIAddr)
+	d.altered("edge", is.Name, "trust_disk", topology.FormatTrust(was.TrustDisk), topology.FormatTrust(is.TrustDisk))
+	d.altered("edge", is.Name, "steward", topology.FormatPreference(was.Steward), topology.FormatPreference(is.Steward))
+	d.altered("edge", is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
 
 	route := func(path plan.Path) string {
-		return joined(path.Links, func(id unit.LinkID) string { return p.Links[id].Name })
+		name := func(id unit.LinkID) string { return p.Links[id].Name }
+		if len(path.Protect) == 0 {
+			return joined(path.Links, name)
+		}
+		return joined(path.Links, name) + " (protected by " + joined(path.Protect, name) + ")"
 	}
 	for _, path := range was.Paths {
 		if _, stays := findPath(is.Paths, path.Name); !stays {
@@ -119,7 +140,7 @@ func (d *Diff) node(p *plan.Plan, was, is plan.Node) {
 	for _, path := range is.Paths {
 		if i, had := findPath(was.Paths, path.Name); !had {
 			d.add(Add, "path", is.Name+"/"+path.Name, route(path))
-		} else if !slices.Equal(was.Paths[i].Links, path.Links) {
+		} else if !slices.Equal(was.Paths[i].Links, path.Links) || !slices.Equal(was.Paths[i].Protect, path.Protect) {
 			d.add(Alter, "path", is.Name+"/"+path.Name, route(was.Paths[i])+" -> "+route(path))
 		}
 	}

@@ -30,7 +30,8 @@ func newDraft(old *plan.Plan) *draft {
 // follow copies what the operator decides.
 func (d *draft) follow(t *topology.Topology) {
 	d.next.MaxTTL, d.next.Lease = t.MaxTTL, t.Lease
-	d.followEdges(t.Edges, d.followLinks(t.Links))
+	d.next.Classes = t.Classes
+	d.followEdges(t, d.followLinks(t.Links))
 	d.findSharers()
 }
 
@@ -55,13 +56,14 @@ func (d *draft) followLinks(links []topology.Link) []unit.LinkID {
 			id = unit.LinkID(len(d.next.Links))
 			d.next.Links = append(d.next.Links, plan.Link{Name: l.ID})
 		}
-		d.next.Links[id].Capacity = l.Capacity
+		link := &d.next.Links[id]
+		link.Capacity, link.UpTo, link.Labels = l.Capacity, l.UpTo, l.Labels
 		ids[i] = id
 	}
 	return ids
 }
 
-func (d *draft) followEdges(edges []topology.Edge, linkIDs []unit.LinkID) {
+func (d *draft) followEdges(t *topology.Topology, linkIDs []unit.LinkID) {
 	known := map[string]int{}
 	for id := range d.next.Nodes {
 		if n := &d.next.Nodes[id]; n.State != plan.Retired {
@@ -69,7 +71,7 @@ func (d *draft) followEdges(edges []topology.Edge, linkIDs []unit.LinkID) {
 			n.State, n.Paths = plan.Draining, nil
 		}
 	}
-	for _, e := range edges {
+	for _, e := range t.Edges {
 		id, ok := known[e.ID]
 		if !ok {
 			id = len(d.next.Nodes)
@@ -78,8 +80,9 @@ func (d *draft) followEdges(edges []topology.Edge, linkIDs []unit.LinkID) {
 		n := &d.next.Nodes[id]
 		n.State, n.Region = plan.Active, e.Region
 		n.PeerAddr, n.APIAddr = cmp.Or(e.Peer, n.PeerAddr), cmp.Or(e.API, n.APIAddr)
+		n.TrustDisk, n.Steward, n.Labels = cmp.Or(e.TrustDisk, t.TrustDisk), e.Steward, e.Labels
 		for _, p := range e.Paths {
-			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs)})
+			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs), Protect: renumber(p.Protect, linkIDs)})
 		}
 	}
 }
@@ -88,7 +91,7 @@ func (d *draft) findSharers() {
 	sharers := make([][]unit.NodeID, len(d.next.Links))
 	for id, n := range d.next.Nodes {
 		for _, p := range n.Paths {
-			for _, l := range p.Links {
+			for _, l := range slices.Concat(p.Links, p.Protect) {
 				sharers[l] = append(sharers[l], unit.NodeID(id))
 			}
 		}

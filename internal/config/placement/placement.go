@@ -15,7 +15,7 @@ import (
 
 // Found returns the first plan of a new cluster, with nodes and links numbered in file order.
 func Found(t *topology.Topology, cluster string) *plan.Plan {
-	d := newDraft(&plan.Plan{Cluster: cluster})
+	d := newDraft(&plan.Plan{Cluster: cluster, Features: plan.SupportedFeatures})
 	d.follow(t)
 	d.place(plan.FirstFounding)
 	return d.next
@@ -91,21 +91,31 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 
 // Topology returns the network that a plan describes, without what has been removed from it.
 func Topology(p *plan.Plan) *topology.Topology {
-	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease}
+	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Classes: p.Classes}
 	indexes := make([]unit.LinkID, len(p.Links))
 	for id, l := range p.Links {
 		if l.Capacity > 0 {
 			indexes[id] = unit.LinkID(len(t.Links))
-			t.Links = append(t.Links, topology.Link{ID: l.Name, Capacity: l.Capacity})
+			t.Links = append(t.Links, topology.Link{ID: l.Name, Capacity: l.Capacity, UpTo: l.UpTo, Labels: l.Labels})
 		}
 	}
 	for _, id := range activeNodes(p) {
 		n := p.Nodes[id]
-		e := topology.Edge{ID: n.Name, Region: n.Region, Peer: n.PeerAddr, API: n.APIAddr}
+		e := topology.Edge{
+			ID: n.Name, Region: n.Region, Peer: n.PeerAddr, API: n.APIAddr,
+			TrustDisk: n.TrustDisk, Steward: n.Steward, Labels: n.Labels,
+		}
 		for _, path := range n.Paths {
-			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes)})
+			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes), Protect: renumber(path.Protect, indexes)})
 		}
 		t.Edges = append(t.Edges, e)
+	}
+	// A setting that every edge has is written once, so that edges added to the file get it too.
+	if trust := t.Edges[0].TrustDisk; !slices.ContainsFunc(t.Edges, func(e topology.Edge) bool { return e.TrustDisk != trust }) {
+		t.TrustDisk = trust
+		for i := range t.Edges {
+			t.Edges[i].TrustDisk = plan.TrustIfPhysical
+		}
 	}
 	return t
 }
@@ -131,7 +141,7 @@ func activeNodes(p *plan.Plan) []unit.NodeID {
 }
 
 func renumber(links, to []unit.LinkID) []unit.LinkID {
-	out := make([]unit.LinkID, len(links))
+	out := slices.Clone(links)
 	for i, l := range links {
 		out[i] = to[l]
 	}

@@ -42,6 +42,17 @@ func checkName(name string) error {
 	return nil
 }
 
+// checkLabel allows any text that fits on one line of a terminal.
+func checkLabel(text string) error {
+	switch {
+	case len(text) > MaxLabelBytes:
+		return fmt.Errorf("is longer than %d bytes", MaxLabelBytes)
+	case strings.ContainsFunc(text, unicode.IsControl):
+		return errors.New("has a line break or another control character")
+	}
+	return nil
+}
+
 func checkAddress(addr string) error {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -37,7 +38,7 @@ func Parse(name string, data []byte) (*Topology, error) {
 	if root == nil {
 		return nil, &FileError{File: name, Problems: []Problem{problem}}
 	}
-	p := parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, addressLines: map[string]int{}}
+	p := parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, addressLines: map[string]int{}, wasLines: map[string]int{}}
 	p.file(root)
 	if len(p.problems) > 0 {
 		slices.SortStableFunc(p.problems, func(a, b Problem) int { return a.Line - b.Line })
@@ -113,14 +114,17 @@ type parser struct {
 	linkLines    []int
 	edgeLines    map[string]int // by id in lower case, since some file systems ignore case
 	addressLines map[string]int
+	wasLines     map[string]int
 	hops         int
 	regionless   []*yaml.Node // edges
 }
 
 func (p *parser) file(root *yaml.Node) {
-	f := p.fields(root, "the topology", []string{"max_ttl", "links", "edges"}, "lease")
+	f := p.fields(root, "the topology", []string{"max_ttl", "links", "edges"}, "lease", "trust_disk", "classes")
 	p.out.MaxTTL = p.duration(f["max_ttl"], "max_ttl")
 	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
+	p.out.TrustDisk = p.trust(f["trust_disk"])
+	p.classes(f["classes"])
 	for _, n := range p.list(f["links"], "links", MaxLinks) {
 		p.link(n)
 	}
@@ -150,7 +154,7 @@ func (p *parser) duration(n *yaml.Node, key string) time.Duration {
 }
 
 func (p *parser) link(n *yaml.Node) {
-	f := p.fields(n, "a link", []string{"id", "capacity"})
+	f := p.fields(n, "a link", []string{"id", "capacity"}, "was", "up_to", "labels")
 	var link Link
 	link.ID, _ = p.checked(f["id"], "link id", checkName)
 	if s, ok := p.text(f["capacity"], "capacity"); ok {
@@ -159,6 +163,12 @@ func (p *parser) link(n *yaml.Node) {
 			p.fail(f["capacity"], "capacity of link %.70q: %v", link.ID, err)
 		}
 	}
+	if was, ok := p.checked(f["was"], "was", checkName); ok {
+		p.unique(p.wasLines, was, f["was"], "was", was)
+		link.Was = was
+	}
+	link.UpTo = p.linkLimits(f["up_to"], link.ID)
+	link.Labels = p.labels(f["labels"])
 	if link.ID == "" {
 		return
 	}
@@ -173,7 +183,7 @@ func (p *parser) link(n *yaml.Node) {
 }
 
 func (p *parser) edge(n *yaml.Node) {
-	f := p.fields(n, "an edge", []string{"id"}, "region", "paths", "peer", "api")
+	f := p.fields(n, "an edge", []string{"id"}, "region", "paths", "peer", "api", "trust_disk", "steward", "labels")
 	id, ok := p.checked(f["id"], "edge id", checkEdgeID)
 	if ok {
 		p.unique(p.edgeLines, strings.ToLower(id), f["id"], "edge id", id)
@@ -188,7 +198,53 @@ func (p *parser) edge(n *yaml.Node) {
 		Peer:   p.address(f["peer"], "peer address"),
 		API:    p.address(f["api"], "api address"),
 		Paths:  p.paths(f["paths"]),
+
+		TrustDisk: p.trust(f["trust_disk"]),
+		Steward:   choice(p, f["steward"], "steward", "prefer or avoid", preferenceWords),
+		Labels:    p.labels(f["labels"]),
 	})
+}
+
+var (
+	trustWords = map[string]plan.Trust{
+		"true": plan.TrustAlways, "yes": plan.TrustAlways, "on": plan.TrustAlways,
+		"false": plan.TrustNever, "no": plan.TrustNever, "off": plan.TrustNever,
+	}
+	preferenceWords = map[string]plan.Preference{"prefer": plan.Prefer, "avoid": plan.Avoid}
+)
+
+func (p *parser) trust(n *yaml.Node) plan.Trust {
+	return choice(p, n, "trust_disk", "true or false", trustWords)
+}
+
+// choice reads one of a few words, in any letter case. An absent key gives the zero value.
+func choice[T any](p *parser, n *yaml.Node, key, allowed string, words map[string]T) T {
+	s, given := p.text(n, key)
+	v, known := words[strings.ToLower(s)]
+	if given && !known {
+		p.fail(n, "%s must be %s, not %.40q", key, allowed, s)
+	}
+	return v
+}
+
+func (p *parser) labels(n *yaml.Node) []plan.Label {
+	entries, _ := p.entries(n, "labels", "a mapping from names to text, such as {site: north}")
+	if len(entries) > MaxLabels {
+		p.fail(n, "there are %d labels; the limit is %d", len(entries), MaxLabels)
+		return nil
+	}
+	var labels []plan.Label
+	lines := map[string]int{}
+	for _, e := range entries {
+		key, ok := p.checked(e.key, "label", checkLabel)
+		if ok {
+			p.unique(lines, key, e.key, "label", key)
+		}
+		value, _ := p.checked(e.value, "a label's value", checkLabel)
+		labels = append(labels, plan.Label{Key: key, Value: value})
+	}
+	slices.SortFunc(labels, func(a, b plan.Label) int { return strings.Compare(a.Key, b.Key) })
+	return labels
 }
 
 func (p *parser) unique(lines map[string]int, key string, n *yaml.Node, what, typed string) {
@@ -221,10 +277,25 @@ func (p *parser) paths(n *yaml.Node) []Path {
 		if ok {
 			p.unique(lines, name, e.key, "path name", name)
 		}
-		paths = append(paths, Path{Name: name, Links: p.route(e.value, fmt.Sprintf("path %.70q", name))})
+		paths = append(paths, p.path(e.value, name))
 	}
 	SortPaths(paths)
 	return paths
+}
+
+// path reads a list of links, or a mapping that gives a protection path too.
+func (p *parser) path(n *yaml.Node, name string) Path {
+	what := fmt.Sprintf("path %.70q", name)
+	if cmp.Or(n.Alias, n).Kind != yaml.MappingNode {
+		return Path{Name: name, Links: p.route(n, what)}
+	}
+	f := p.fields(n, what, []string{"links"}, "protect")
+	path := Path{Name: name, Links: p.route(f["links"], what), Protect: p.route(f["protect"], "the protection of "+what)}
+	avoided := func(l unit.LinkID) bool { return !slices.Contains(path.Protect, l) }
+	if len(path.Links) > 0 && !slices.ContainsFunc(path.Links, avoided) {
+		p.fail(f["protect"], "the protection of %s goes over every link of the path, so it protects against no cut", what)
+	}
+	return path
 }
 
 func (p *parser) route(n *yaml.Node, what string) []unit.LinkID {

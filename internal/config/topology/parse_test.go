@@ -28,8 +28,8 @@ edges:
 
 var parsedSample = &Topology{
 	MaxTTL: 4 * time.Hour, Lease: 10 * time.Minute,
-	Links: []Link{{"up-001", 200 * unit.Gbps}, {"core-1", 3200 * unit.Gbps}},
-	Edges: []Edge{{ID: "edge-001", Region: "north", Paths: []Path{{"call", []unit.LinkID{1}}, {"iptv", []unit.LinkID{0, 1}}}}},
+	Links: []Link{{ID: "up-001", Capacity: 200 * unit.Gbps}, {ID: "core-1", Capacity: 3200 * unit.Gbps}},
+	Edges: []Edge{{ID: "edge-001", Region: "north", Paths: []Path{{Name: "call", Links: []unit.LinkID{1}}, {Name: "iptv", Links: []unit.LinkID{0, 1}}}}},
 }
 
 func edited(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(sample) }

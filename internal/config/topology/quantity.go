@@ -2,12 +2,14 @@ package topology
 
 import (
 	"fmt"
+	"math"
 	"math/big"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -76,6 +78,27 @@ func unitOf(k unit.Kbps) (size unit.Kbps, name string) {
 		return unit.Mbps, "Mbps"
 	}
 	return 1, "kbps"
+}
+
+var sharePattern = regexp.MustCompile(`^([0-9]{1,3}(?:\.[0-9]{0,4})?)[\s\p{Zs}]*%$`)
+
+// ParseShare reads a part of a link, such as 90% or 99.5%. It refuses a bare number, since 0.9 may
+// mean 90% or 0.9%.
+func ParseShare(s string) (plan.Share, error) {
+	m := sharePattern.FindStringSubmatch(s)
+	if m == nil {
+		return 0, fmt.Errorf("%.40q is not a percentage with at most four decimals, such as 90%% or 99.5%%", s)
+	}
+	percent, _ := strconv.ParseFloat(m[1], 64) // The pattern admits only decimals.
+	if percent > 100 {
+		return 0, fmt.Errorf("%q is above 100%%", s)
+	}
+	return plan.Share(math.Round(percent * float64(plan.Percent))), nil
+}
+
+// FormatShare writes a part of a link exactly, as a percentage.
+func FormatShare(s plan.Share) string {
+	return strconv.FormatFloat(float64(s)/float64(plan.Percent), 'f', -1, 64) + "%"
 }
 
 var (

@@ -60,10 +60,11 @@ func TestDurations(t *testing.T) {
 
 func TestThinLinks(t *testing.T) {
 	topo := &Topology{MaxTTL: time.Hour, Links: []Link{
-		{"just enough", 4 * unit.Gbps}, {"thin", 2 * unit.Gbps}, {"hopeless", 100 * unit.Mbps}, {"own", unit.Mbps},
+		{ID: "just enough", Capacity: 4 * unit.Gbps}, {ID: "thin", Capacity: 2 * unit.Gbps},
+		{ID: "hopeless", Capacity: 100 * unit.Mbps}, {ID: "own", Capacity: unit.Mbps},
 	}}
 	for range 4 {
-		topo.Edges = append(topo.Edges, Edge{Paths: []Path{{"a", []unit.LinkID{0, 1, 2}}, {"b", []unit.LinkID{1}}}})
+		topo.Edges = append(topo.Edges, Edge{Paths: []Path{{Name: "a", Links: []unit.LinkID{0, 1, 2}}, {Name: "b", Links: []unit.LinkID{1}}}})
 	}
 	topo.Edges[0].Paths[1].Links = []unit.LinkID{3}
 	thin := topo.ThinLinks(DefaultLargestRequest)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -21,6 +22,8 @@ const (
 	MaxHops        = 2_000_000 // the lengths of all paths, added up
 	MaxEdgeIDBytes = 63
 	MaxNameBytes   = 128 // of a link, a path or a region
+	MaxLabels      = 32  // of one link or edge
+	MaxLabelBytes  = 256 // of a label's key, and of its value
 	MaxCapacity    = call.MaxRate
 	MinDuration    = time.Second
 	MaxDuration    = 366 * 24 * time.Hour
@@ -35,16 +38,21 @@ const (
 // Topology is a network, with links and edges in file order. The plan of a new cluster numbers
 // them the same way, so an index here is that plan's unit.LinkID or unit.NodeID.
 type Topology struct {
-	MaxTTL time.Duration
-	Lease  time.Duration
-	Links  []Link
-	Edges  []Edge
+	MaxTTL    time.Duration
+	Lease     time.Duration
+	TrustDisk plan.Trust   // It applies to the edges that have no setting of their own.
+	Classes   []plan.Class // The most important comes first.
+	Links     []Link
+	Edges     []Edge
 }
 
 // Link is one shared resource.
 type Link struct {
 	ID       string
 	Capacity unit.Kbps
+	Was      string       // The link's id before a rename, or empty.
+	UpTo     []plan.Class // The link's own limits, in the order of the classes.
+	Labels   []plan.Label // They are sorted by key.
 }
 
 // Edge is one access node.
@@ -54,12 +62,17 @@ type Edge struct {
 	Peer   string // host:port, or empty
 	API    string // host:port, or empty
 	Paths  []Path // sorted by name
+
+	TrustDisk plan.Trust
+	Steward   plan.Preference
+	Labels    []plan.Label // They are sorted by key.
 }
 
 // Path is a named route from an edge.
 type Path struct {
-	Name  string
-	Links []unit.LinkID // indexes into Topology.Links
+	Name    string
+	Links   []unit.LinkID // indexes into Topology.Links
+	Protect []unit.LinkID // Reservations move here while one of Links is down. It may be empty.
 }
 
 // SortPaths puts an edge's paths in the order that Edge.Paths requires.
@@ -67,13 +80,13 @@ func SortPaths(paths []Path) {
 	slices.SortFunc(paths, func(a, b Path) int { return strings.Compare(a.Name, b.Name) })
 }
 
-// Sharers returns, for each link, the edges that have a path over it, sorted.
+// Sharers returns, for each link, the edges that have a path or a protection path over it, sorted.
 func (t *Topology) Sharers() [][]unit.NodeID {
 	sharers := make([][]unit.NodeID, len(t.Links))
 	for i, e := range t.Edges {
 		id := unit.NodeID(i)
 		for _, p := range e.Paths {
-			for _, l := range p.Links {
+			for _, l := range slices.Concat(p.Links, p.Protect) {
 				if s := sharers[l]; len(s) == 0 || s[len(s)-1] != id {
 					sharers[l] = append(s, id)
 				}

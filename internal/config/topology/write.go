@@ -4,6 +4,9 @@ import (
 	"io"
 
 	"go.yaml.in/yaml/v4"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 )
 
 // Write writes the topology as YAML that Parse reads back unchanged.
@@ -13,6 +16,13 @@ func (t *Topology) Write(w io.Writer) error {
 		link := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
 		setText(link, "id", l.ID)
 		setText(link, "capacity", FormatCapacity(l.Capacity))
+		setText(link, "was", l.Was)
+		limits := &yaml.Node{Kind: yaml.MappingNode}
+		for _, c := range l.UpTo {
+			setText(limits, c.Name, FormatShare(c.UpTo))
+		}
+		setUnlessEmpty(link, "up_to", limits)
+		setUnlessEmpty(link, "labels", labelsNode(l.Labels))
 		links.Content = append(links.Content, link)
 	}
 	edges := &yaml.Node{Kind: yaml.SequenceNode}
@@ -22,6 +32,8 @@ func (t *Topology) Write(w io.Writer) error {
 	root := &yaml.Node{Kind: yaml.MappingNode}
 	setText(root, "max_ttl", FormatDuration(t.MaxTTL))
 	setText(root, "lease", FormatDuration(t.Lease))
+	setTrust(root, t.TrustDisk)
+	setUnlessEmpty(root, "classes", classesNode(t.Classes))
 	set(root, "links", links)
 	set(root, "edges", edges)
 
@@ -36,9 +48,12 @@ func (t *Topology) Write(w io.Writer) error {
 func (t *Topology) edgeNode(e Edge) *yaml.Node {
 	paths := &yaml.Node{Kind: yaml.MappingNode}
 	for _, p := range e.Paths {
-		route := &yaml.Node{Kind: yaml.SequenceNode, Style: yaml.FlowStyle}
-		for _, l := range p.Links {
-			route.Content = append(route.Content, textNode(t.Links[l].ID))
+		route := t.routeNode(p.Links)
+		if len(p.Protect) > 0 {
+			protected := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
+			set(protected, "links", route)
+			set(protected, "protect", t.routeNode(p.Protect))
+			route = protected
 		}
 		set(paths, p.Name, route)
 	}
@@ -47,8 +62,62 @@ func (t *Topology) edgeNode(e Edge) *yaml.Node {
 	setText(edge, "region", e.Region)
 	setText(edge, "peer", e.Peer)
 	setText(edge, "api", e.API)
+	setTrust(edge, e.TrustDisk)
+	setText(edge, "steward", FormatPreference(e.Steward))
+	setUnlessEmpty(edge, "labels", labelsNode(e.Labels))
 	set(edge, "paths", paths)
 	return edge
+}
+
+func (t *Topology) routeNode(links []unit.LinkID) *yaml.Node {
+	route := &yaml.Node{Kind: yaml.SequenceNode, Style: yaml.FlowStyle}
+	for _, l := range links {
+		route.Content = append(route.Content, textNode(t.Links[l].ID))
+	}
+	return route
+}
+
+func classesNode(classes []plan.Class) *yaml.Node {
+	list := &yaml.Node{Kind: yaml.SequenceNode}
+	for _, c := range classes {
+		class := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
+		setText(class, "id", c.Name)
+		if c.UpTo != plan.Whole {
+			setText(class, "up_to", FormatShare(c.UpTo))
+		}
+		list.Content = append(list.Content, class)
+	}
+	return list
+}
+
+func labelsNode(labels []plan.Label) *yaml.Node {
+	mapping := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
+	for _, l := range labels {
+		set(mapping, l.Key, textNode(l.Value))
+	}
+	return mapping
+}
+
+// FormatTrust writes a setting of trust_disk as a file has it. It is empty if the key is not set.
+func FormatTrust(t plan.Trust) string {
+	return map[plan.Trust]string{plan.TrustAlways: "true", plan.TrustNever: "false"}[t]
+}
+
+// FormatPreference writes a setting of steward as a file has it. It is empty if the key is not set.
+func FormatPreference(p plan.Preference) string {
+	return map[plan.Preference]string{plan.Prefer: "prefer", plan.Avoid: "avoid"}[p]
+}
+
+func setTrust(mapping *yaml.Node, t plan.Trust) {
+	if t != plan.TrustIfPhysical {
+		set(mapping, "trust_disk", &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!bool", Value: FormatTrust(t)})
+	}
+}
+
+func setUnlessEmpty(mapping *yaml.Node, key string, value *yaml.Node) {
+	if len(value.Content) > 0 {
+		set(mapping, key, value)
+	}
 }
 
 func textNode(s string) *yaml.Node {

@@ -1,0 +1,91 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"headroom/internal/core/plan"
+)
+
+// classes reads the list of classes. A class without a limit has that of the class before it.
+func (p *parser) classes(n *yaml.Node) {
+	lines := map[string]int{}
+	before := plan.Class{UpTo: plan.Whole}
+	for _, item := range p.list(n, "classes", plan.MaxClasses) {
+		f := p.fields(item, "a class", []string{"id"}, "up_to")
+		id, ok := p.checked(f["id"], "class id", checkName)
+		if !ok {
+			continue
+		}
+		p.unique(lines, id, f["id"], "class id", id)
+		class := plan.Class{Name: id, UpTo: before.UpTo}
+		if share, given := p.share(f["up_to"], fmt.Sprintf("up_to of class %.70q", id)); given {
+			class.UpTo = share
+		}
+		p.nested(f["up_to"], before, class)
+		p.out.Classes, before = append(p.out.Classes, class), class
+	}
+}
+
+// linkLimits reads a link's own limits, and returns them in the order of the classes.
+func (p *parser) linkLimits(n *yaml.Node, link string) []plan.Class {
+	what := fmt.Sprintf("up_to of link %.70q", link)
+	entries, _ := p.entries(n, what, "a mapping from classes to shares, such as {tv: 80%}")
+	given, lines := map[string]*yaml.Node{}, map[string]int{}
+	for _, e := range entries {
+		name, ok := p.text(e.key, "a class id")
+		if ok && !slices.ContainsFunc(p.out.Classes, func(c plan.Class) bool { return c.Name == name }) {
+			p.fail(e.key, "%s names unknown class %.70q; %s", what, name, p.knownClasses())
+		} else if ok {
+			p.unique(lines, name, e.key, "class", name)
+			given[name] = e.value
+		}
+	}
+	var own []plan.Class
+	before := plan.Class{UpTo: plan.Whole}
+	for _, class := range p.out.Classes {
+		if share, ok := p.share(given[class.Name], what); ok {
+			class.UpTo = share
+			p.nested(given[class.Name], before, class)
+			own = append(own, class)
+		}
+		if class.UpTo < before.UpTo {
+			before = class
+		}
+	}
+	return own
+}
+
+// nested refuses a limit that could never bind, which is a sign that the classes are in the wrong order.
+func (p *parser) nested(n *yaml.Node, before, class plan.Class) {
+	if class.UpTo > before.UpTo {
+		p.fail(n, "class %.70q may hold up to %s, but it counts towards the %s of %.70q, which is listed before it; list the most important class first",
+			class.Name, FormatShare(class.UpTo), FormatShare(before.UpTo), before.Name)
+	}
+}
+
+func (p *parser) share(n *yaml.Node, what string) (plan.Share, bool) {
+	s, ok := p.text(n, what)
+	if !ok {
+		return 0, false
+	}
+	share, err := ParseShare(s)
+	if err != nil {
+		p.fail(n, "%s: %v", what, err)
+	}
+	return share, err == nil
+}
+
+func (p *parser) knownClasses() string {
+	if len(p.out.Classes) == 0 {
+		return "the topology has no classes"
+	}
+	var names []string
+	for _, c := range p.out.Classes {
+		names = append(names, c.Name)
+	}
+	return "the classes are " + strings.Join(names, ", ")
+}
