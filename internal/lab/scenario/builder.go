@@ -21,7 +21,8 @@ type builder struct {
 	regions [][]unit.NodeID
 	shares  []float64 // of the rate, by edge
 	sizes   mix
-	links   []link // the first are the edges' own uplinks
+	links   []link                 // the first are the edges' own uplinks
+	byName  map[string]unit.LinkID // the links that paths add as they need them
 	flows   []*flow
 	focus   workload.Focus
 	events  []workload.Event
@@ -51,7 +52,7 @@ var (
 )
 
 func newBuilder(o Options) *builder {
-	b := &builder{Options: o, rand: rand.New(rand.NewPCG(o.Seed, 0)), sizes: videoMix}
+	b := &builder{Options: o, rand: rand.New(rand.NewPCG(o.Seed, 0)), sizes: videoMix, byName: map[string]unit.LinkID{}}
 	b.shares = shuffled(b.rand, zipf(o.Edges, o.Skew))
 	// Eight regions at 400 edges, and three as soon as each can have two edges.
 	b.regions = make([][]unit.NodeID, max(1, min(3, o.Edges/2), int(math.Round(0.4*math.Sqrt(float64(o.Edges))))))
@@ -83,7 +84,7 @@ func (b *builder) addLink(name string, s sizing) unit.LinkID {
 func (b *builder) addFlow(e unit.NodeID, name string, rate float64, links ...unit.LinkID) *flow {
 	f := &flow{
 		edge: e, name: name, links: append([]unit.LinkID{uplink(e)}, links...),
-		rate: rate, shape: constant, holds: newHolds(b.Hold),
+		rate: rate, shape: constant, holds: newHolds(b.Hold), sizes: b.sizes,
 	}
 	b.flows = append(b.flows, f)
 	return f
@@ -102,7 +103,7 @@ func (b *builder) mark(at time.Duration, label string) time.Duration {
 
 // standing returns the bandwidth that a flow's standing reservations add up to, at the most.
 // Each flow keeps to its own, so that they fit in the links without knowing of each other.
-func (b *builder) standing(f *flow) unit.Kbps { return unit.Kbps(f.live(0) * b.sizes.mean()) }
+func (b *builder) standing(f *flow) unit.Kbps { return unit.Kbps(f.live(0) * f.meanSize()) }
 
 // topology sizes the links and numbers the paths. The flows must not change afterwards.
 func (b *builder) topology() *topology.Topology {
@@ -123,17 +124,18 @@ func (b *builder) topology() *topology.Topology {
 		e := &t.Edges[f.edge]
 		f.path = uint16(len(e.Paths))
 		e.Paths = append(e.Paths, topology.Path{Name: f.name, Links: f.links})
+		stands := b.standing(f)
 		for _, l := range f.links {
-			standing[l] += b.standing(f)
+			standing[l] += stands
 			if b.links[l].roomy {
-				live[l] += f.mostLive(b.Duration)
+				live[l] += f.mostLive(b.Duration) * f.meanSize()
 			} else {
-				live[l] += f.live(b.links[l].at)
+				live[l] += f.live(b.links[l].at) * f.meanSize()
 			}
 		}
 	}
 	for i, l := range b.links {
-		kbps := max(live[i]*b.sizes.mean()/l.fill, float64(standing[i])/standingFill, 4*float64(b.sizes.largest()))
+		kbps := max(live[i]/l.fill, float64(standing[i])/standingFill, 4*float64(b.sizes.largest()))
 		t.Links = append(t.Links, topology.Link{ID: l.name, Capacity: roundUp(kbps)})
 	}
 	b.placed = t

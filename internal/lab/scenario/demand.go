@@ -47,23 +47,65 @@ func (m mix) draw(r *rand.Rand, limit unit.Kbps) (size unit.Kbps) {
 // and one in a thousand is over an hour.
 const holdSigma = 1.5
 
-// holds is a distribution of holding times in seconds: log-normal, cut off at both ends.
-type holds struct{ mu, least, most float64 }
-
-func newHolds(mean time.Duration) holds {
-	m := mean.Seconds()
-	return holds{mu: math.Log(m) - holdSigma*holdSigma/2, least: m / 128, most: min(m*128, longestHold.Seconds())}
+// holds is a distribution of holding times in seconds. A share of them are brief, as when a viewer
+// changes channel, and the rest last.
+type holds struct {
+	lasting, brief logNormal
+	briefShare     float64 // of requests
+	briefStanding  float64 // of the reservations that stand at any moment
 }
 
-func (h holds) draw(r *rand.Rand) float64 { return h.drawAround(r, h.mu) }
+func newHolds(mean time.Duration) holds { return holds{lasting: newLogNormal(mean)} }
+
+// newMixedHolds makes the lasting holds so long that all holds together have the given mean.
+func newMixedHolds(mean, brief time.Duration, briefShare float64) holds {
+	lasting := seconds((mean.Seconds() - briefShare*brief.Seconds()) / (1 - briefShare))
+	return holds{newLogNormal(lasting), newLogNormal(brief), briefShare, briefShare * brief.Seconds() / mean.Seconds()}
+}
+
+// pick returns the brief holds with the given odds, and otherwise the lasting ones.
+func (h holds) pick(r *rand.Rand, odds float64) logNormal {
+	if odds > 0 && r.Float64() < odds {
+		return h.brief
+	}
+	return h.lasting
+}
+
+func (h holds) draw(r *rand.Rand) float64 { return h.pick(r, h.briefShare).draw(r) }
 
 // drawRemaining returns what is left of the hold of a reservation found standing at a random moment.
-// Such a one is picked in proportion to its length, which for a log-normal only moves mu.
 func (h holds) drawRemaining(r *rand.Rand) float64 {
+	return h.pick(r, h.briefStanding).drawRemaining(r)
+}
+
+func (h holds) mean() float64 { return h.liveAfter(h.lasting.most) }
+
+// liveAfter returns how many reservations are live after s seconds of one arriving each second.
+func (h holds) liveAfter(s float64) float64 {
+	live := (1 - h.briefShare) * h.lasting.liveAfter(s)
+	if h.briefShare > 0 {
+		live += h.briefShare * h.brief.liveAfter(s)
+	}
+	return live
+}
+
+// logNormal is a log-normal distribution of seconds, cut off at both ends.
+type logNormal struct{ mu, least, most float64 }
+
+func newLogNormal(mean time.Duration) logNormal {
+	m := mean.Seconds()
+	return logNormal{mu: math.Log(m) - holdSigma*holdSigma/2, least: m / 128, most: min(m*128, longestHold.Seconds())}
+}
+
+func (h logNormal) draw(r *rand.Rand) float64 { return h.drawAround(r, h.mu) }
+
+// drawRemaining picks a hold in proportion to its length, which for a log-normal only moves mu,
+// and returns a random part of it.
+func (h logNormal) drawRemaining(r *rand.Rand) float64 {
 	return h.drawAround(r, h.mu+holdSigma*holdSigma) * r.Float64()
 }
 
-func (h holds) drawAround(r *rand.Rand, mu float64) float64 {
+func (h logNormal) drawAround(r *rand.Rand, mu float64) float64 {
 	for {
 		if s := math.Exp(mu + holdSigma*r.NormFloat64()); s >= h.least && s <= h.most {
 			return s
@@ -71,11 +113,8 @@ func (h holds) drawAround(r *rand.Rand, mu float64) float64 {
 	}
 }
 
-func (h holds) mean() float64 { return h.liveAfter(h.most) }
-
-// liveAfter returns how many reservations are live after s seconds of one arriving each second.
-// That is the mean of min(hold, s).
-func (h holds) liveAfter(s float64) float64 {
+// liveAfter returns the mean of min(hold, s).
+func (h logNormal) liveAfter(s float64) float64 {
 	if s <= h.least {
 		return max(s, 0)
 	}
@@ -107,6 +146,16 @@ func (s shape) until(i int, end time.Duration) time.Duration {
 	return end
 }
 
+// at returns the factor at a time.
+func (s shape) at(t time.Duration) (factor float64) {
+	for _, l := range s {
+		if l.from <= t {
+			factor = l.factor
+		}
+	}
+	return factor
+}
+
 // area returns the shape's integral over a run, in seconds.
 func (s shape) area(end time.Duration) (area float64) {
 	for i, l := range s {
@@ -115,7 +164,25 @@ func (s shape) area(end time.Duration) (area float64) {
 	return area
 }
 
-// flow is the requests of one edge on one path: a Poisson stream, and the standing reservations
+// clumps say how a flow's requests bunch together. The zero value makes a Poisson stream.
+type clumps struct {
+	size float64       // the mean number of requests in a clump
+	gap  time.Duration // the mean time between them
+}
+
+// wait draws the seconds until the next request of a flow with the given rate.
+func (c clumps) wait(r *rand.Rand, rate float64, first bool) float64 {
+	if c.size <= 1 {
+		return r.ExpFloat64() / rate
+	}
+	gap := min(c.gap.Seconds(), 0.5/rate)
+	if !first && r.Float64() > 1/c.size {
+		return r.ExpFloat64() * gap
+	}
+	return r.ExpFloat64() * (c.size/rate - (c.size-1)*gap)
+}
+
+// flow is the requests of one edge on one path: a random stream, and the standing reservations
 // that such a stream leaves behind.
 type flow struct {
 	edge  unit.NodeID
@@ -127,8 +194,22 @@ type flow struct {
 	excess float64 // the share that is asked for on top of that
 	shape  shape
 	holds  holds
+	sizes  mix
+	spread float64 // a request is up to this share below its size in the mix
+	clumps clumps
 
 	dropAt time.Duration // if set, the flow only stands, and is all released then
+}
+
+func (f *flow) meanSize() float64 { return f.sizes.mean() * (1 - f.spread/2) }
+
+// drawSize returns a size of at most limit, or zero if the flow has none so small.
+func (f *flow) drawSize(r *rand.Rand, limit unit.Kbps) unit.Kbps {
+	size := f.sizes.draw(r, limit)
+	if f.spread > 0 {
+		size -= unit.Kbps(float64(size) * f.spread * r.Float64())
+	}
+	return size
 }
 
 func (f *flow) offered() float64 {

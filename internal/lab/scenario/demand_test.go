@@ -11,8 +11,8 @@ import (
 func TestHoldFormulasMatchTheDraws(t *testing.T) {
 	const draws = 400_000
 	r := rand.New(rand.NewPCG(1, 2))
-	h := newHolds(2 * time.Minute)
-	for _, s := range []float64{0.5, 10, 120, 3600, h.most} {
+	h := newMixedHolds(time.Minute, 3*time.Second, 0.5)
+	for _, s := range []float64{0.5, 10, 120, 3600, h.lasting.most} {
 		var live, ended float64
 		for range draws {
 			live += min(h.draw(r), s) / draws

@@ -89,7 +89,7 @@ func (g *generator) standingRound() []workload.Row {
 	for i := range g.streams {
 		s := &g.streams[i]
 		for due := s.budget * unit.Kbps(g.round) / standingRounds; s.placed < due; {
-			size := g.b.sizes.draw(s.rand, s.budget-s.placed)
+			size := s.drawSize(s.rand, s.budget-s.placed)
 			if size == 0 {
 				s.placed = s.budget
 				break
@@ -129,7 +129,7 @@ func (g *generator) timedRow(s *stream) workload.Row {
 	if unreleased {
 		hold = max(hold.Round(time.Second), time.Second)
 	}
-	row := g.row(s, s.next, g.b.sizes.draw(s.rand, math.MaxInt64), hold)
+	row := g.row(s, s.next, s.drawSize(s.rand, math.MaxInt64), hold)
 	if unreleased && row.Hold != workload.Never {
 		row.TTL, row.Hold = hold, workload.Never
 	}
@@ -149,15 +149,15 @@ func (g *generator) row(s *stream, at time.Duration, size unit.Kbps, hold time.D
 
 // advance draws the time of the next request, which is end if there is none.
 func (s *stream) advance(end time.Duration) {
-	for ; s.level < len(s.shape); s.level++ {
+	for first := s.seconds == 0; s.level < len(s.shape); s.level, first = s.level+1, true {
 		until := s.shape.until(s.level, end).Seconds()
 		if rate := s.offered() * s.shape[s.level].factor; rate > 0 {
-			if s.seconds += s.rand.ExpFloat64() / rate; s.seconds < until {
+			if s.seconds += s.clumps.wait(s.rand, rate, first); s.seconds < until {
 				s.next = time.Duration(s.seconds*1e6) * time.Microsecond
 				return
 			}
 		}
-		s.seconds = until // a Poisson stream has no memory, so it can start afresh
+		s.seconds = until // the wait for a clump has no memory, so it can start afresh
 	}
 	s.next = end
 }

@@ -50,7 +50,7 @@ func (o *Options) AddFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.Edges, "edges", cmp.Or(o.Edges, defaultEdges), "edges in the scenario; full size is 400")
 	f.Float64Var(&o.Rate, "rate", o.Rate, "reserves a second over all edges (default 125 an edge, rising to 250 at 1000 edges)")
 	f.DurationVar(&o.Duration, "duration", o.Duration, "length of the scenario (default 30s; stadium 20s, faults 60s)")
-	f.DurationVar(&o.Hold, "hold", o.Hold, "mean time until a release (default 128s, falling to 64s at 1000 edges)")
+	f.DurationVar(&o.Hold, "hold", o.Hold, "mean time until a release (default 32s to 128s by scenario, and half that at 1000 edges)")
 	f.Func("skew", "Zipf `exponent` of the edges' shares of the rate; 0 makes them equal (default 0.5)", func(text string) error {
 		skew, err := strconv.ParseFloat(text, 64)
 		o.Skew = cmp.Or(skew, math.SmallestNonzeroFloat64) // a typed zero is not the default
@@ -64,7 +64,7 @@ func (o Options) withDefaults(k kind) Options {
 	perEdge := 125 * (1 + min(1, max(0, float64(o.Edges-400)/600)))
 	o.Rate = cmp.Or(o.Rate, perEdge*float64(o.Edges))
 	o.Duration = cmp.Or(o.Duration, k.duration, 30*time.Second)
-	o.Hold = cmp.Or(o.Hold, seconds(standingPerEdge/perEdge))
+	o.Hold = cmp.Or(o.Hold, seconds(cmp.Or(k.standing, standingPerEdge)/perEdge))
 	o.Skew = cmp.Or(o.Skew, defaultSkew)
 	return o
 }
@@ -124,27 +124,34 @@ type kind struct {
 	build      func(*builder)
 	leastEdges int
 	duration   time.Duration
+	standing   float64 // in place of standingPerEdge
 	summary    string
 }
 
 var kinds = []kind{
-	{"steady", steady, 1, 0, "unchanging demand on a tree of links, some of them full"},
-	{"stadium", stadium, 2, 20 * time.Second, "one edge rises 20x in 10 s, on a link shared with up to 300 idle ones"},
-	{"shift", shift, 4, 0, "demand moves between regions and back while links are full"},
-	{"mesh", mesh, 2, 0, "as steady, with paths drawn across the whole network"},
-	{"faults", faults, 6, time.Minute, "as steady, with kills, pauses, a cut, a wipe, an old disk and a full restart"},
-	{"step", step, 3, 0, "one edge steps up 20x at once, on a link that is 80% full"},
-	{"release", release, 3, 0, "40% of a full link is released at once, and other edges want it"},
-	{"wake", wake, 3, 0, "a path that was never used becomes busy"},
-	{"contend", contend, 3, 0, "a quiet edge turns hot on a link that is already full"},
-	{"flap", flap, 3, 0, "demand swaps between two halves of a link's edges every second"},
-	{"bursts", bursts, 3, 0, "all edges burst to 8x together, for 250 ms in every 5 s"},
-	{"chain", chain, 4, 0, "a path over three full links, each with cross traffic"},
-	{"hub", hub, 3, 0, "every path crosses one link, which fills as demand rises"},
-	{"slow", slow, 3, 0, "as step, while the link's steward sends everything 100 ms late"},
-	{"overload", overload, 3, 0, "demand doubles, and on one link rises to 10 times its capacity"},
-	{"sizes", sizes, 1, 0, "as steady, with requests from 64 kbps to 1 Gbps"},
-	{"idle", idle, 1, 0, "as steady, until all requests and releases stop"},
+	{"evening", evening.build, 4, 0, 7000, "a tree with 50 uneven paths an edge; viewing drifts from region to region"},
+	{"kickoff", kickoff.build, 4, 0, 7500, "a like tree with more channel changes; whole regions wake together"},
+	{"backbone", backbone.build, 4, 0, 4600, "shortest paths over a mesh of cities, to services hosted all over it"},
+	{"rings", rings.build, 4, 0, 10_000, "edges on metro rings, with long paths and large clumps of requests"},
+	{"longtail", longtail.build, 4, 0, 5000, "caches serve what is popular; the rest crosses links that all edges share"},
+	{"calls", calls.build, 4, 0, 6000, "paths from edge to edge, so that any edge's downlink has 50 sharers"},
+	{"steady", steady, 1, 0, 0, "unchanging demand on a tree of links, some of them full"},
+	{"stadium", stadium, 2, 20 * time.Second, 0, "one edge rises 20x in 10 s, on a link shared with up to 300 idle ones"},
+	{"shift", shift, 4, 0, 0, "demand moves between regions and back while links are full"},
+	{"mesh", mesh, 2, 0, 0, "as steady, with paths drawn across the whole network"},
+	{"faults", faults, 6, time.Minute, 0, "as steady, with kills, pauses, a cut, a wipe, an old disk and a full restart"},
+	{"step", step, 3, 0, 0, "one edge steps up 20x at once, on a link that is 80% full"},
+	{"release", release, 3, 0, 0, "40% of a full link is released at once, and other edges want it"},
+	{"wake", wake, 3, 0, 0, "a path that was never used becomes busy"},
+	{"contend", contend, 3, 0, 0, "a quiet edge turns hot on a link that is already full"},
+	{"flap", flap, 3, 0, 0, "demand swaps between two halves of a link's edges every second"},
+	{"bursts", bursts, 3, 0, 0, "all edges burst to 8x together, for 250 ms in every 5 s"},
+	{"chain", chain, 4, 0, 0, "a path over three full links, each with cross traffic"},
+	{"hub", hub, 3, 0, 0, "every path crosses one link, which fills as demand rises"},
+	{"slow", slow, 3, 0, 0, "as step, while the link's steward sends everything 100 ms late"},
+	{"overload", overload, 3, 0, 0, "demand doubles, and on one link rises to 10 times its capacity"},
+	{"sizes", sizes, 1, 0, 0, "as steady, with requests from 64 kbps to 1 Gbps"},
+	{"idle", idle, 1, 0, 0, "as steady, until all requests and releases stop"},
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
