@@ -28,6 +28,7 @@ type Options struct {
 	Hold     time.Duration // the mean time until a release; about Rate times Hold reservations stand
 	Skew     float64       // Zipf exponent of the edges' shares of the rate
 	Seed     uint64
+	Faults   bool // the faults of the scenario of that name are added
 }
 
 const (
@@ -36,6 +37,10 @@ const (
 	// standingPerEdge sets the default Hold. It is offered, and the full links turn away enough of
 	// it to leave about 15,000.
 	standingPerEdge = 16_000
+
+	// The script of faults needs this many edges, and is written for this length.
+	faultsEdges    = 6
+	faultsDuration = time.Minute
 
 	maxRate     = 10_000_000
 	minDuration = time.Second
@@ -56,6 +61,7 @@ func (o *Options) AddFlags(f *pflag.FlagSet) {
 		o.Skew = cmp.Or(skew, math.SmallestNonzeroFloat64) // a typed zero is not the default
 		return err
 	})
+	f.BoolVar(&o.Faults, "faults", o.Faults, "add the kills, pauses, cut and lost disks of the scenario 'faults'; the default length is then 60s")
 	f.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the scenario's network and requests")
 }
 
@@ -110,12 +116,21 @@ func New(name string, o Options) (*workload.Workload, error) {
 		return nil, fmt.Errorf("unknown scenario %q; the scenarios are %s", name, strings.Join(Names(), ", "))
 	}
 	k := kinds[i]
+	if o.Faults {
+		k.duration, k.leastEdges = faultsDuration, max(k.leastEdges, faultsEdges)
+	}
 	o = o.withDefaults(k)
 	if err := o.check(k); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", k.name, err)
 	}
 	b := newBuilder(o)
 	k.build(b)
+	if o.Faults {
+		if slices.ContainsFunc(b.events, func(e workload.Event) bool { return e.Action != workload.Shift }) {
+			return nil, fmt.Errorf("scenario %s has faults of its own, so none can be added", k.name)
+		}
+		b.addFaults()
+	}
 	return b.workload(k.name)
 }
 
@@ -139,7 +154,7 @@ var kinds = []kind{
 	{"stadium", stadium, 2, 20 * time.Second, 0, "one edge rises 20x in 10 s, on a link shared with up to 300 idle ones"},
 	{"shift", shift, 4, 0, 0, "demand moves between regions and back while links are full"},
 	{"mesh", mesh, 2, 0, 0, "as steady, with paths drawn across the whole network"},
-	{"faults", faults, 6, time.Minute, 0, "as steady, with kills, pauses, a cut, a wipe, an old disk and a full restart"},
+	{"faults", faults, faultsEdges, faultsDuration, 0, "as steady, with kills, pauses, a cut, a wipe, an old disk and a full restart"},
 	{"step", step, 3, 0, 0, "one edge steps up 20x at once, on a link that is 80% full"},
 	{"release", release, 3, 0, 0, "40% of a full link is released at once, and other edges want it"},
 	{"wake", wake, 3, 0, 0, "a path that was never used becomes busy"},
