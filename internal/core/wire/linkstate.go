@@ -1,0 +1,13 @@
+package wire
+
+import "headroom/internal/core/unit"
+
+// LinkState is an operator's latest word on whether a link is cut. Of two states of one link, the
+// later wins. Stewards and edges both keep them and tell each other in every full exchange, so a
+// state outlasts a lost disk on either side, and a refounding too.
+type LinkState struct {
+	_    struct{} `cbor:",toarray"`
+	Link unit.LinkID
+	Down bool
+	At   unit.Time
+}
