@@ -14,56 +14,103 @@ import (
 // allows more than slack, a return never exceeds slack, and a return waits for the sync of
 // the releases and expiries that made it slack.
 
-// decide says whether the share can take on this much more.
-func (s *share) decide(now unit.Mono, k book.Key, more unit.Kbps) policy.Verdict {
-	v := policy.Fits
-	switch {
-	case more <= 0:
-	case s.draining:
-		v = policy.NoRoom
-	default:
-		v = s.gauge.Decide(now, policy.Request{ID: k[0], Rate: more}, s.slack())
+// need is what a request would take of one link.
+type need struct {
+	share   *share
+	more    unit.Kbps // it takes nothing unless this is positive
+	spare   unit.Kbps // the slack that this request may use
+	verdict policy.Verdict
+}
+
+func (n *need) request(k book.Key) policy.Request { return policy.Request{ID: k[0], Rate: n.more} }
+
+// decide says whether the link can take on the need.
+func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
+	if n.more <= 0 {
+		return policy.Fits
 	}
-	if more > s.slack() {
+	v := policy.NoRoom
+	if !n.share.draining {
+		v = n.share.gauge.Decide(now, n.request(k), n.spare)
+	}
+	if n.more > n.spare {
 		return max(v, policy.Short)
 	}
 	return v
 }
 
-// fitQuota checks every link's slack, and tells the gauges of a rejection.
-func (e *Edge) fitQuota(k book.Key, r *route, entry, old book.Entry) (refusal call.Answer, ok bool) {
+// weigh decides every need, and returns the worst verdict and the index of the need that has it.
+func (e *Edge) weigh(k book.Key, needs []need) (worst policy.Verdict, blame int) {
 	now := e.clock.Mono()
-	var verdicts [call.MaxLinks]policy.Verdict
-	blame := 0
-	for i, s := range r.shares {
-		if verdicts[i] = s.decide(now, k, entry.Rate-e.held(old, s)); verdicts[i] > verdicts[blame] {
-			blame = i
+	for i := range needs {
+		n := &needs[i]
+		if n.verdict = n.decide(now, k); n.verdict > worst {
+			worst, blame = n.verdict, i
 		}
 	}
-	worst := verdicts[blame]
+	return worst, blame
+}
+
+// refuse notes that a weighed request is rejected, and fetches quota for its retry. It returns what
+// to tell the caller, and the index of the need whose link to name.
+func (e *Edge) refuse(k book.Key, needs []need, worst policy.Verdict, blame int) (call.Reason, int, time.Duration) {
+	now, reason, retry := e.clock.Mono(), call.QuotaOnItsWay, time.Duration(0)
+	if worst.Full() {
+		reason = call.LinkFull
+	}
+	for i, n := range needs {
+		switch {
+		case n.verdict == policy.Fits:
+		case n.share.account.end.Silent(now):
+			reason, blame, retry = call.CutOff, i, max(retry, retryLater)
+		default:
+			retry = max(retry, n.share.gauge.RetryAfter())
+		}
+	}
+	for _, n := range needs {
+		if n.more > 0 {
+			n.share.gauge.Rejected(now, n.request(k), n.verdict, worst, retry)
+			e.touch(n.share)
+		}
+	}
+	return reason, blame, retry
+}
+
+// missed notes that a weighed option did not fit and that a worse one was admitted. No retry will
+// come, but the next caller should find slack of this size if the links have room.
+func (e *Edge) missed(k book.Key, needs []need, worst policy.Verdict) {
+	for _, n := range needs {
+		if n.verdict == policy.Short && !worst.Full() {
+			n.share.gauge.Missed(e.clock.Mono(), n.request(k))
+			e.touch(n.share)
+		}
+	}
+}
+
+// want asks for slack of the given amount, ahead of any edge's band, until it is next called.
+// Less is of use if it is at least least.
+func (e *Edge) want(s *share, amount, least unit.Kbps) {
+	s.gauge.Want(amount, least)
+	e.touch(s)
+}
+
+// hopeless reports whether the link is known to have no room for the rate, whoever held its quota.
+func (s *share) hopeless(now unit.Mono, rate unit.Kbps) bool {
+	return s.draining || s.gauge.NoRoom(now, rate)
+}
+
+// fitQuota checks every link's slack, and tells the gauges of a rejection.
+func (e *Edge) fitQuota(k book.Key, r *route, entry, old book.Entry) (refusal call.Answer, ok bool) {
+	needs := make([]need, 0, 8)
+	for _, s := range r.shares {
+		needs = append(needs, need{share: s, more: entry.Rate - e.held(old, s), spare: s.slack()})
+	}
+	worst, blame := e.weigh(k, needs)
 	if worst == policy.Fits {
 		return refusal, true
 	}
-	refusal = rejection(call.QuotaOnItsWay, r.names[blame], 0)
-	if worst.Full() {
-		refusal.Reason = call.LinkFull
-	}
-	for i, s := range r.shares {
-		switch {
-		case verdicts[i] == policy.Fits:
-		case s.account.end.Silent(now):
-			refusal = rejection(call.CutOff, r.names[i], max(refusal.RetryAfter, retryLater))
-		default:
-			refusal.RetryAfter = max(refusal.RetryAfter, s.gauge.RetryAfter())
-		}
-	}
-	for i, s := range r.shares {
-		if more := entry.Rate - e.held(old, s); more > 0 {
-			s.gauge.Rejected(now, policy.Request{ID: k[0], Rate: more}, verdicts[i], worst, refusal.RetryAfter)
-			e.touch(s)
-		}
-	}
-	return refusal, false
+	reason, blame, retry := e.refuse(k, needs, worst, blame)
+	return rejection(reason, r.names[blame], retry), false
 }
 
 func (s *share) full() bool { return s.draining || s.gauge.Full() }
@@ -120,7 +167,7 @@ func (e *Edge) review(now unit.Mono) unit.Mono {
 func (e *Edge) reviewShare(now unit.Mono, s *share) {
 	move := policy.Move{Return: s.slack(), Next: unit.Never}
 	if !s.leaving && !s.draining {
-		move = s.gauge.Review(now, s.used, s.slack())
+		move = s.gauge.Review(now, s.taken(), s.slack())
 	} else if move.Return > 0 {
 		move.Send = policy.Urgent // nobody is going to recall it if the message is lost
 	}
@@ -145,8 +192,8 @@ func (s *share) mention(urgent bool) {
 // line is the share's part of a report.
 func (s *share) line(now unit.Mono) wire.ReportLine {
 	l := wire.ReportLine{
-		Link: s.link, Returned: s.returned, Used: s.used, Leaving: s.leaving, Urgent: s.urgent,
-		Signal: s.gauge.Signal(now, s.used),
+		Link: s.link, Returned: s.returned, Used: s.taken(), Leaving: s.leaving, Urgent: s.urgent,
+		Signal: s.gauge.Signal(now, s.taken()),
 	}
 	s.pending, s.urgent, s.told = false, false, s.used
 	return l

@@ -145,6 +145,9 @@ func (d *Dealer) weighNeed(now unit.Mono, s *seat) {
 		// Edges keep quiet about what they free within their bands, so there may be room after all.
 		d.audit = d.audit || s.answer && d.terms.toll == 0 && now.Sub(d.auditedAt) > stale
 	}
+	if s.signal.WantLeast <= free {
+		need = min(need+sane(s.signal.Want), free)
+	}
 	d.needs += need - s.need
 	s.need = need
 }
@@ -202,7 +205,7 @@ func (d *Dealer) serve() (short unit.Kbps) {
 		if wanting {
 			short += a.Low - s.spare()
 		}
-		if wanting || s.signal.Least > t.free { // room may yet turn up for its retry
+		if wanting || max(s.signal.Least, s.signal.WantLeast) > t.free { // room may yet turn up for its retry
 			s.queued, waiting = true, append(waiting, s)
 		}
 	}

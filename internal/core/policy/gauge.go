@@ -18,11 +18,12 @@ type Gauge struct {
 	freedSize       float64 // the recent mean
 	refill          time.Duration
 
-	advice    Advice
-	advisedAt unit.Mono
-	mayReturn unit.Kbps // before it must hear from the steward again
-	owed      float64   // rejections that the toll has called for and not yet had
-	holds     holds
+	advice          Advice
+	advisedAt       unit.Mono
+	mayReturn       unit.Kbps // before it must hear from the steward again
+	owed            float64   // rejections that the toll has called for and not yet had
+	holds           holds
+	want, wantLeast unit.Kbps
 
 	told       Signal
 	toldUsed   unit.Kbps
@@ -55,7 +56,7 @@ func (g *Gauge) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
 	switch {
 	case r.Rate <= slack:
 		return Fits
-	case g.noRoom(now, r.Rate):
+	case g.NoRoom(now, r.Rate):
 		return NoRoom
 	}
 	return Short
@@ -75,9 +76,9 @@ func (g *Gauge) guarded(now unit.Mono, r Request, slack unit.Kbps) unit.Kbps {
 	return h.dueBy(now.Add(2*g.refillTime()), slack)
 }
 
-// noRoom reports whether a request would not fit even if quota were fetched. Word of that soon
+// NoRoom reports whether a request would not fit even if quota were fetched. Word of that soon
 // goes out of date on a link where much is freed.
-func (g *Gauge) noRoom(now unit.Mono, rate unit.Kbps) bool {
+func (g *Gauge) NoRoom(now unit.Mono, rate unit.Kbps) bool {
 	a, age := &g.advice, now.Sub(g.advisedAt)
 	if a.TooLarge == 0 || rate < a.TooLarge {
 		return false
@@ -118,6 +119,19 @@ func (g *Gauge) Rejected(now unit.Mono, r Request, own, worst Verdict, retryAfte
 	}
 }
 
+// Missed notes a request that lacked slack and will not be repeated.
+func (g *Gauge) Missed(now unit.Mono, r Request) {
+	g.note(now, r)
+	g.news = g.news || !g.asking
+}
+
+// Want asks for slack of the given amount, ahead of any edge's band, until it is next called.
+// Less is of use if it is at least least.
+func (g *Gauge) Want(amount, least unit.Kbps) {
+	g.news = g.news || amount > g.told.Want || amount == 0 && g.told.Want > 0
+	g.want, g.wantLeast = amount, min(least, amount)
+}
+
 // grace is how late a retry may be: long where little else happens on the link, so that holding costs little.
 func (g *Gauge) grace(rate unit.Kbps) time.Duration {
 	seconds := min(4*float64(rate)/float64(g.advice.Turnover+1), longestGrace.Seconds())
@@ -155,7 +169,7 @@ func (g *Gauge) Advised(now unit.Mono, a Advice, refill time.Duration) {
 // Review says what to do, given the link's figures. slack is quota less used.
 func (g *Gauge) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	m := Move{Next: g.holds.expire(now)}
-	a, spare, unreported := &g.advice, slack-g.holds.total, used-g.toldUsed
+	a, spare, unreported := &g.advice, slack-g.holds.total-g.want, used-g.toldUsed
 	if a.TooLarge > 0 && spare > a.High || a.Trim && spare > a.Keep {
 		if back := spare - a.Keep; now.Sub(g.advisedAt) < g.refillTime() || back <= g.mayReturn {
 			m.Return, m.Send = back, Quiet
@@ -188,12 +202,14 @@ func (g *Gauge) Signal(now unit.Mono, used unit.Kbps) Signal {
 	g.start(now)
 	refill := g.refillTime()
 	g.toldUsed, g.told = used, Signal{
-		Requests: perThousandSeconds(g.requests.perSecond(now, refill)),
-		Freed:    kbps(g.frees.perSecond(now, refill) * g.freedSize),
-		Refill:   micros(g.lag(now)),
-		Sizes:    g.sizes.summary(),
-		Need:     g.holds.total,
-		Least:    g.holds.least(),
+		Requests:  perThousandSeconds(g.requests.perSecond(now, refill)),
+		Freed:     kbps(g.frees.perSecond(now, refill) * g.freedSize),
+		Refill:    micros(g.lag(now)),
+		Sizes:     g.sizes.summary(),
+		Need:      g.holds.total,
+		Least:     g.holds.least(),
+		Want:      g.want,
+		WantLeast: g.wantLeast,
 	}
 	return g.told
 }

@@ -21,13 +21,15 @@ import (
 
 // Signal is what an edge tells a steward about its demand on one link.
 type Signal struct {
-	_        struct{}  `cbor:",toarray"`
-	Requests uint32    // in a thousand seconds, rejected ones included
-	Freed    unit.Kbps // by releases and expiries, in a second
-	Refill   uint32    // microseconds
-	Sizes    Sizes
-	Need     unit.Kbps // slack that rejected requests will come back for
-	Least    unit.Kbps // the smallest of those requests
+	_         struct{}  `cbor:",toarray"`
+	Requests  uint32    // in a thousand seconds, rejected ones included
+	Freed     unit.Kbps // by releases and expiries, in a second
+	Refill    uint32    // microseconds
+	Sizes     Sizes
+	Need      unit.Kbps // slack that rejected requests will come back for
+	Least     unit.Kbps // the smallest of those requests
+	Want      unit.Kbps // slack that the edge wants until it says otherwise
+	WantLeast unit.Kbps // the smallest part of that which is of use
 }
 
 // Sizes sums up an edge's recent requests.
