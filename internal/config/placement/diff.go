@@ -24,7 +24,7 @@ const (
 // Step is one difference between two plans.
 type Step struct {
 	Verb   Verb   `json:"verb"`
-	Kind   string `json:"kind"` // setting, link, edge, path or steward
+	Kind   string `json:"kind"` // setting, link, edge, path, steward or token
 	Name   string `json:"name"` // a path's is EDGE/PATH
 	Detail string `json:"detail,omitempty"`
 }
@@ -52,11 +52,13 @@ func Compare(old, next *plan.Plan) Diff {
 	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
 	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
 	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))
+	d.altered("setting", "feature version", "", fmt.Sprint(old.FeatureVersion()), fmt.Sprint(next.FeatureVersion()))
+	d.tokens(old.Tokens, next.Tokens)
 	for id, l := range next.Links {
 		d.link(at(old.Links, id), l)
 	}
 	for id, n := range next.Nodes {
-		d.node(next, at(old.Nodes, id), n)
+		d.node(old, next, at(old.Nodes, id), n)
 	}
 	for id, s := range next.Stewards {
 		founders := joined(s.Founders, func(id unit.NodeID) string { return next.Nodes[id].Name })
@@ -80,16 +82,37 @@ func (d *Diff) altered(kind, name, what, was, is string) {
 }
 
 func (d *Diff) link(was, is plan.Link) {
-	switch {
-	case was.Capacity == 0 && is.Capacity > 0:
+	stays := was.Capacity > 0 && sameLink(was, is)
+	if was.Capacity > 0 && !stays {
+		d.add(Remove, "link", was.Name, "its reservations run to their end")
+	}
+	if is.Capacity > 0 && !stays {
 		d.add(Add, "link", is.Name, topology.FormatCapacity(is.Capacity))
-	case was.Capacity > 0 && is.Capacity == 0:
-		d.add(Remove, "link", is.Name, "its reservations run to their end")
-	default:
-		d.altered("link", is.Name, "capacity", topology.FormatCapacity(was.Capacity), topology.FormatCapacity(is.Capacity))
-		if is.Capacity > 0 {
-			d.altered("link", is.Name, "up_to", classesText(was.UpTo), classesText(is.UpTo))
-			d.altered("link", is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
+	}
+	if !stays {
+		return
+	}
+	if was.Name != is.Name {
+		d.add(Alter, "link", is.Name, "renamed from "+was.Name+", with its reservations and quota")
+	}
+	d.altered("link", is.Name, "capacity", topology.FormatCapacity(was.Capacity), topology.FormatCapacity(is.Capacity))
+	d.altered("link", is.Name, "up_to", classesText(was.UpTo), classesText(is.UpTo))
+	d.altered("link", is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
+}
+
+func (d *Diff) tokens(was, is []plan.Token) {
+	for _, t := range is {
+		switch {
+		case slices.Contains(was, t):
+		case t.Role == plan.RoleNone:
+			d.add(Remove, "token", t.Name, "")
+		default:
+			d.add(Add, "token", t.Name, "role "+t.Role.String())
+		}
+	}
+	for _, t := range was {
+		if !slices.ContainsFunc(is, func(kept plan.Token) bool { return kept.Name == t.Name }) {
+			d.add(Remove, "token", t.Name, "")
 		}
 	}
 }
@@ -102,7 +125,7 @@ func labelsText(labels []plan.Label) string {
 	return joined(labels, func(l plan.Label) string { return fmt.Sprintf("%s=%q", l.Key, l.Value) })
 }
 
-func (d *Diff) node(p *plan.Plan, was, is plan.Node) {
+func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 	switch {
 	case was.Name == "":
 		d.add(Add, "edge", is.Name, "in region "+is.Region)
@@ -125,7 +148,7 @@ func (d *Diff) node(p *plan.Plan, was, is plan.Node) {
 	d.altered("edge", is.Name, "steward", topology.FormatPreference(was.Steward), topology.FormatPreference(is.Steward))
 	d.altered("edge", is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
 
-	route := func(path plan.Path) string {
+	route := func(p *plan.Plan, path plan.Path) string {
 		name := func(id unit.LinkID) string { return p.Links[id].Name }
 		if len(path.Protect) == 0 {
 			return joined(path.Links, name)
@@ -139,9 +162,9 @@ func (d *Diff) node(p *plan.Plan, was, is plan.Node) {
 	}
 	for _, path := range is.Paths {
 		if i, had := findPath(was.Paths, path.Name); !had {
-			d.add(Add, "path", is.Name+"/"+path.Name, route(path))
+			d.add(Add, "path", is.Name+"/"+path.Name, route(next, path))
 		} else if !slices.Equal(was.Paths[i].Links, path.Links) || !slices.Equal(was.Paths[i].Protect, path.Protect) {
-			d.add(Alter, "path", is.Name+"/"+path.Name, route(was.Paths[i])+" -> "+route(path))
+			d.add(Alter, "path", is.Name+"/"+path.Name, route(old, was.Paths[i])+" -> "+route(next, path))
 		}
 	}
 }
@@ -164,4 +187,13 @@ func joined[ID any](ids []ID, name func(ID) string) string {
 		names[i] = name(id)
 	}
 	return strings.Join(names, ", ")
+}
+
+// SomeOf lists the first few names.
+func SomeOf(names []string) string {
+	const shown = 8
+	if len(names) <= shown {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
 }

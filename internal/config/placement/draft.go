@@ -28,39 +28,25 @@ func newDraft(old *plan.Plan) *draft {
 }
 
 // follow copies what the operator decides.
-func (d *draft) follow(t *topology.Topology) {
+func (d *draft) follow(t *topology.Topology) error {
 	d.next.MaxTTL, d.next.Lease = t.MaxTTL, t.Lease
 	d.next.Classes = t.Classes
-	d.followEdges(t, d.followLinks(t.Links))
+	linkIDs, err := d.followLinks(t.Links)
+	if err != nil {
+		return err
+	}
+	d.followEdges(t, linkIDs)
 	d.findSharers()
+	return nil
 }
 
 // place decides the rest, for whatever lacks it.
 func (d *draft) place(now unit.Time) {
 	d.assignStewards()
+	d.reuseNumbers()
+	d.next.DeriveLimits(d.old)
 	d.foundStewards(now)
 	d.assignNeighbours()
-}
-
-// followLinks returns the id of each of the topology's links.
-func (d *draft) followLinks(links []topology.Link) []unit.LinkID {
-	known := map[string]unit.LinkID{}
-	for id := range d.next.Links {
-		known[d.next.Links[id].Name] = unit.LinkID(id)
-		d.next.Links[id].Capacity = 0
-	}
-	ids := make([]unit.LinkID, len(links))
-	for i, l := range links {
-		id, ok := known[l.ID]
-		if !ok {
-			id = unit.LinkID(len(d.next.Links))
-			d.next.Links = append(d.next.Links, plan.Link{Name: l.ID})
-		}
-		link := &d.next.Links[id]
-		link.Capacity, link.UpTo, link.Labels = l.Capacity, l.UpTo, l.Labels
-		ids[i] = id
-	}
-	return ids
 }
 
 func (d *draft) followEdges(t *topology.Topology, linkIDs []unit.LinkID) {

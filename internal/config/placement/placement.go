@@ -16,16 +16,22 @@ import (
 // Found returns the first plan of a new cluster, with nodes and links numbered in file order.
 func Found(t *topology.Topology, cluster string) *plan.Plan {
 	d := newDraft(&plan.Plan{Cluster: cluster, Features: plan.SupportedFeatures})
-	d.follow(t)
+	if err := d.follow(t); err != nil {
+		panic(err) // Only a rename can fail, and a new cluster has nothing to rename.
+	}
 	d.place(plan.FirstFounding)
 	return d.next
 }
 
 // Change returns the plan that follows old when the topology becomes t, and what differs.
 // If nothing does, it returns old itself. An edge to which t gives no address keeps the one it has.
-func Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*plan.Plan, Diff, error) {
+// The drained links are removed ones of which their steward, following old, says that nothing is held.
+func Change(old *plan.Plan, t *topology.Topology, now unit.Time, drained ...unit.LinkID) (*plan.Plan, Diff, error) {
 	d := newDraft(old)
-	d.follow(t)
+	if err := d.follow(t); err != nil {
+		return nil, nil, err
+	}
+	d.forget(drained)
 	if stay := activeNodes(d.next); int(stay[0]) >= len(old.Nodes) {
 		return nil, nil, errors.New("no present edge is in the new topology; add the new edges first, and remove the old ones once those run")
 	}
@@ -33,6 +39,10 @@ func Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*plan.Plan, Di
 		return nil, nil, err
 	}
 	d.place(now)
+	if len(d.next.Links) > plan.MaxLinks {
+		return nil, nil, fmt.Errorf("with the removed links that are still draining, the cluster would have %d links, and the limit is %d; add the new ones once those have drained",
+			len(d.next.Links), plan.MaxLinks)
+	}
 	diff := Compare(old, d.next)
 	if len(diff) == 0 {
 		return old, nil, nil

@@ -322,6 +322,9 @@ func checkSuccessor(t *testing.T, old, next *plan.Plan) {
 	if next.Version != old.Version+1 || next.Reach != max(old.Reach, old.MaxTTL+old.Lease) || !reflect.DeepEqual(next.Stewards[:len(old.Stewards)], old.Stewards) {
 		t.Fatalf("%+v follows %+v", next, old)
 	}
+	if err := next.Follows(old); err != nil {
+		t.Fatal(err)
+	}
 	for _, s := range next.Stewards[len(old.Stewards):] {
 		if len(s.Founders) == 0 || int(slices.Max(s.Founders)) >= len(old.Nodes) {
 			t.Fatalf("%+v is not founded on running nodes", s)
@@ -329,6 +332,9 @@ func checkSuccessor(t *testing.T, old, next *plan.Plan) {
 	}
 	for id, was := range old.Links {
 		is := next.Links[id]
+		if (was.Forgotten() || is.Reuses > was.Reuses) && len(was.Holders()) == 0 && is.Steward == was.Steward {
+			continue // Nothing was ever held on it, so its number may be used again.
+		}
 		ever := slices.Concat(is.Sharers, is.Former)
 		lost := slices.ContainsFunc(slices.Concat(was.Sharers, was.Former), func(n unit.NodeID) bool { return !slices.Contains(ever, n) })
 		if is.Name != was.Name || is.Steward != was.Steward || lost || !distinct(ever) || !slices.IsSorted(is.Sharers) || !slices.IsSorted(is.Former) {

@@ -29,13 +29,13 @@ var planLog = disk.LogID{Kind: disk.Plan}
 type plans struct {
 	saving   []*plan.Plan
 	toldAt   map[unit.NodeID]unit.Mono
-	rejected *plan.Plan
+	refused  plan.Rank // The node has said why it refuses this plan, and need not say so each second.
 	remindAt unit.Mono
 }
 
 func newestPlan(first *plan.Plan, stored disk.Contents) (*plan.Plan, error) {
 	if len(stored.Frames) == 0 {
-		return first, nil
+		return first, first.Supported()
 	}
 	data := stored.Frames[len(stored.Frames)-1].Data
 	if len(data) == 0 || data[0] != planFormat {
@@ -48,10 +48,10 @@ func newestPlan(first *plan.Plan, stored disk.Contents) (*plan.Plan, error) {
 	if p.Cluster != first.Cluster {
 		return nil, errors.New("the data folder belongs to another cluster")
 	}
-	if p.Rank().After(first.Rank()) {
-		return p, nil
+	if !p.Rank().After(first.Rank()) {
+		p = first
 	}
-	return first, nil
+	return p, p.Supported()
 }
 
 // Plan returns the current plan.
@@ -109,11 +109,11 @@ func (n *Node) savePlan(p *plan.Plan) {
 	if k := len(n.plans.saving); k > 0 {
 		newest = n.plans.saving[k-1]
 	}
-	if len(p.Stewards) == 0 || !p.Rank().After(newest.Rank()) || p == n.plans.rejected {
+	if len(p.Stewards) == 0 || !p.Rank().After(newest.Rank()) || p.Rank() == n.plans.refused {
 		return
 	}
 	if err := p.Follows(newest); err != nil {
-		n.plans.rejected = p
+		n.plans.refused = p.Rank()
 		n.env.Note("refused a plan", "version", p.Version, "error", err)
 		return
 	}

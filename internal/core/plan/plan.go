@@ -26,9 +26,11 @@ type Plan struct {
 	Links    []Link
 	Stewards []Steward
 
-	Features Features `cbor:",omitempty" json:",omitempty"` // Read it with FeatureVersion.
-	Classes  []Class  `cbor:",omitempty" json:",omitempty"` // The most important comes first.
-	Tokens   []Token  `cbor:",omitempty" json:",omitempty"` // They are sorted by name. Read them with Keyring.
+	Features   Features `cbor:",omitempty" json:",omitempty"` // Read it with FeatureVersion.
+	Classes    []Class  `cbor:",omitempty" json:",omitempty"` // The most important comes first.
+	Limits     []Limit  `cbor:",omitempty" json:",omitempty"` // They are sorted by id. DeriveLimits sets them.
+	LimitsMade uint32   `cbor:",omitempty" json:",omitempty"` // It counts the limits that any version has had.
+	Tokens     []Token  `cbor:",omitempty" json:",omitempty"` // They are sorted by name. Read them with Keyring.
 }
 
 // Version orders plans. Each change adds one; the first is 1.
@@ -93,18 +95,27 @@ type Path struct {
 	Protect []unit.LinkID `cbor:",omitempty" json:",omitempty"`
 }
 
-// Link is one shared resource.
-type Link struct {
-	Name     string
-	Capacity unit.Kbps // zero once removed
-	Steward  unit.StewardID
-	Sharers  []unit.NodeID // edges with a path or a protection path over it, sorted
-	Former   []unit.NodeID // edges that once had one and are not retired, sorted
+// MaxLinks bounds Plan.Links, removed links included. It is the longest list that nodes decode.
+const MaxLinks = 1 << 17
 
-	FirstName string  `cbor:",omitempty" json:",omitempty"` // It is set while the link has been renamed.
+// Link is one shared resource. A removed link keeps its name until it has drained. It is then
+// forgotten, and its number may go to a new link of the same steward.
+type Link struct {
+	Name     string    `cbor:",omitempty"`
+	Capacity unit.Kbps `cbor:",omitempty"` // zero once removed
+	Steward  unit.StewardID
+	Sharers  []unit.NodeID `cbor:",omitempty"` // edges with a path or a protection path over it, sorted
+	Former   []unit.NodeID `cbor:",omitempty"` // edges that once had one and are not retired, sorted
+
+	FirstName string  `cbor:",omitempty" json:",omitempty"` // It is set once the link has been renamed.
+	Was       string  `cbor:",omitempty" json:",omitempty"` // It is the name before the latest rename.
+	Reuses    uint32  `cbor:",omitempty" json:",omitempty"` // It counts the links with this number that were forgotten.
 	UpTo      []Class `cbor:",omitempty" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
 	Labels    []Label `cbor:",omitempty" json:",omitempty"` // They are sorted by key.
 }
+
+// Forgotten reports whether no link has this number at present.
+func (l *Link) Forgotten() bool { return l.Name == "" }
 
 // Steward is one Raft group and the ledger that it keeps.
 type Steward struct {

@@ -56,7 +56,7 @@ func (p *Plan) Follows(old *Plan) error {
 		return errors.New("the plan drops nodes, links or stewards")
 	}
 	for i := range old.Links {
-		if p.Links[i].Steward != old.Links[i].Steward || p.Links[i].origin() != old.Links[i].origin() {
+		if !p.Links[i].follows(&old.Links[i]) {
 			return fmt.Errorf("the plan gives link %q's number to another link or steward", old.Links[i].Name)
 		}
 	}
@@ -66,8 +66,11 @@ func (p *Plan) Follows(old *Plan) error {
 	return nil
 }
 
-// origin names a link for good, through any renames.
-func (l *Link) origin() string { return cmp.Or(l.FirstName, l.Name) }
+// follows reports whether l is old, perhaps renamed, or has its number because old was forgotten.
+func (l *Link) follows(old *Link) bool {
+	same := old.Forgotten() || cmp.Or(l.FirstName, l.Name) == cmp.Or(old.FirstName, old.Name)
+	return l.Steward == old.Steward && (l.Reuses > old.Reuses || l.Reuses == old.Reuses && same)
+}
 
 // closed reports whether the plan refers only to what it lists.
 func (p *Plan) closed() bool {
@@ -82,7 +85,7 @@ func (p *Plan) closed() bool {
 			return false
 		}
 	}
-	if len(p.Classes) > MaxClasses {
+	if len(p.Classes) > MaxClasses || !p.limitsClosed() {
 		return false
 	}
 	return !slices.ContainsFunc(p.Stewards, func(s Steward) bool {

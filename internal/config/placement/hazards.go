@@ -1,0 +1,126 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// Hazards lists, in sentences, the parts of a change that an operator must confirm. They are the
+// ones that a truncated file or an unstated rename would cause: the first takes edges out of
+// service, and the second starts a busy fibre's books from zero. The plan next must be what Change
+// made of old and t.
+func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
+	var edges, idled, links, classes []string
+	for id, was := range old.Nodes {
+		switch is := next.Nodes[id]; {
+		case was.State == plan.Active && is.State != plan.Active:
+			edges = append(edges, was.Name)
+		case len(was.Paths) > 0 && len(is.Paths) == 0:
+			idled = append(idled, was.Name)
+		}
+	}
+	for id, was := range old.Links {
+		if was.Capacity > 0 && !sameLink(was, next.Links[id]) {
+			links = append(links, was.Name)
+		}
+	}
+	for _, c := range old.Classes {
+		if _, stays := next.ClassNamed(c.Name); !stays {
+			classes = append(classes, c.Name)
+		}
+	}
+	var hazards []string
+	count := func(format string, names []string, of int) {
+		if len(names) > 0 {
+			hazards = append(hazards, fmt.Sprintf(format, len(names), of, SomeOf(names)))
+		}
+	}
+	before := Topology(old)
+	count("It removes %d of %d edges: %s.", edges, len(before.Edges))
+	count("It leaves %d of %d edges without any path: %s.", idled, len(before.Edges))
+	count("It removes %d of %d links: %s.", links, len(before.Links))
+	count("It removes %d of %d classes: %s.", classes, len(before.Classes))
+	return slices.Concat(hazards, unstatedRenames(old, next), cutShort(old, next, t))
+}
+
+// sameLink reports whether is carries on the books of was, as a link in service.
+func sameLink(was, is plan.Link) bool { return is.Capacity > 0 && is.Reuses == was.Reuses }
+
+// unstatedRenames finds the links that hand all of their paths to one other link, and then vanish,
+// swap with it, or give it their name.
+func unstatedRenames(old, next *plan.Plan) (hazards []string) {
+	heirs := heirs(old, next)
+	for id, was := range old.Links {
+		heir, ok := heirs[unit.LinkID(id)]
+		if !ok {
+			continue
+		}
+		is, other := next.Links[id], next.Links[heir]
+		fresh := !sameLink(other, at(old.Links, int(heir)))
+		back, swaps := heirs[heir]
+		switch {
+		case fresh && other.Name == was.Name:
+			hazards = append(hazards, fmt.Sprintf("The reservations of %s go with it to the name %s, but its paths now go over a new and empty %[1]s.", was.Name, is.Name))
+		case fresh && !sameLink(was, is):
+			hazards = append(hazards, fmt.Sprintf("%s takes the place of %s, and starts empty. If they are one fibre, it can be overbooked: give it `was: %[2]s` instead.", other.Name, was.Name))
+		case swaps && int(back) == id && id < int(heir):
+			hazards = append(hazards, fmt.Sprintf("%s and %s change places in every path, but not their reservations. If only their names are swapped, they can be overbooked: give each a `was` instead.", is.Name, other.Name))
+		}
+	}
+	const shown = 5
+	if len(hazards) > shown {
+		hazards = append(hazards[:shown], fmt.Sprintf("%d more links look renamed.", len(hazards)-shown))
+	}
+	return hazards
+}
+
+// heirs maps a link to the one other link that stands in its place in all the paths that stay.
+func heirs(old, next *plan.Plan) map[unit.LinkID]unit.LinkID {
+	successors := map[unit.LinkID][]unit.LinkID{}
+	for id, n := range old.Nodes {
+		for _, was := range n.Paths {
+			i, stays := findPath(next.Nodes[id].Paths, was.Name)
+			if !stays || len(next.Nodes[id].Paths[i].Links) != len(was.Links) {
+				continue
+			}
+			for hop, l := range was.Links {
+				if s := next.Nodes[id].Paths[i].Links[hop]; len(successors[l]) < 2 && !slices.Contains(successors[l], s) {
+					successors[l] = append(successors[l], s)
+				}
+			}
+		}
+	}
+	heirs := map[unit.LinkID]unit.LinkID{}
+	for l, s := range successors {
+		if len(s) == 1 && s[0] != l {
+			heirs[l] = s[0]
+		}
+	}
+	return heirs
+}
+
+// cutShort finds what a file that ends in the middle of a path would do: one path of its last edge
+// loses its last links, which the other paths keep. Those links would carry traffic without counting it.
+func cutShort(old, next *plan.Plan, t *topology.Topology) []string {
+	var shortened []string
+	last := t.Edges[len(t.Edges)-1].ID
+	for id, n := range old.Nodes {
+		for _, was := range n.Paths {
+			i, stays := findPath(next.Nodes[id].Paths, was.Name)
+			if !stays {
+				continue
+			}
+			if is := next.Nodes[id].Paths[i].Links; len(is) < len(was.Links) && slices.Equal(is, was.Links[:len(is)]) {
+				if n.Name != last || shortened != nil {
+					return nil
+				}
+				shortened = []string{fmt.Sprintf("Path %s of the file's last edge, %s, loses its last links, as if the file were cut short.", was.Name, last)}
+			}
+		}
+	}
+	return shortened
+}
