@@ -93,10 +93,15 @@ func (i *Identity) Node() unit.NodeID { return i.id }
 // Expires returns when the certificate now in use runs out.
 func (i *Identity) Expires() time.Time { return i.certificate().Leaf.NotAfter }
 
-// APIConfig serves clients, who prove themselves with a token.
+// APIConfig serves clients, who prove themselves with a token. It takes TLS 1.2, which is all that some
+// proxies offer by default, with only the cipher suites that HTTP/2 allows.
 func (i *Identity) APIConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
+		MinVersion: tls.VersionTLS12,
+		CipherSuites: []uint16{
+			tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+			tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+		},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.certificate(), nil },
 	}
 }
@@ -104,6 +109,7 @@ func (i *Identity) APIConfig() *tls.Config {
 // AcceptConfig serves the other nodes of this cluster, and nobody else.
 func (i *Identity) AcceptConfig() *tls.Config {
 	c := i.APIConfig()
+	c.MinVersion = tls.VersionTLS13
 	c.ClientAuth, c.ClientCAs = tls.RequireAndVerifyClientCert, i.roots
 	c.SessionTicketsDisabled = true
 	return c
