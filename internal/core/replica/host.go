@@ -51,8 +51,11 @@ type Config struct {
 	Rand *rand.Rand // must differ at every start: replica ids come from it
 	// Born is when this disk's history began; zero for a disk made by init. A disk founds only
 	// the groups ordered after that, since an earlier disk may have founded the others.
-	Born       unit.Time
-	Copied     bool                   // every replica found on disk is stale
+	Born   unit.Time
+	Copied bool // every replica found on disk is stale
+	// Proven reports that a steward's log is just as the last process of this boot left it, while that
+	// process had it as Surveyed. Nil proves nothing.
+	Proven     func(unit.StewardID) bool
 	NewMachine func(g *Group) Machine // a blank machine; all state comes through Apply and Restore
 }
 
