@@ -31,8 +31,9 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 // Std converts to the standard library's time, in UTC.
 func (t Time) Std() time.Time { return time.Unix(0, int64(t)).UTC() }
 
-// Mono is a reading of one process's monotonic clock, in nanoseconds. It is never negative,
-// and means nothing to another process.
+// Mono is a reading of a machine's monotonic clock, in nanoseconds. No time daemon steps or slews
+// that clock, and it counts time suspended. A reading is never negative, and means nothing on
+// another machine or after a reboot.
 type Mono int64
 
 // Never is later than every reading.

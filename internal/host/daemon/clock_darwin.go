@@ -1,9 +1,16 @@
 package daemon
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
 
-// bootClock reads a clock that counts sleep on macOS, unlike the one of the same name on Linux.
-func bootClock() (ts unix.Timespec, err error) {
-	err = unix.ClockGettime(unix.CLOCK_MONOTONIC, &ts)
-	return ts, err
+	"headroom/internal/core/unit"
+)
+
+// stopwatch reads a clock that is never slewed, and that on macOS also counts sleep.
+func stopwatch() unit.Mono {
+	var ts unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &ts); err != nil {
+		panic(err) // every supported kernel has this clock
+	}
+	return unit.Mono(ts.Nano())
 }

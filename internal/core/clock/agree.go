@@ -1,0 +1,181 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file weighs the peers' replies. Its rule is that nothing which a peer said before a possible
+// freeze of this node may support the time after it.
+
+const (
+	sampleLife  = 10 * time.Second
+	sampleDrift = 2 * time.Millisecond // Two sound clocks part by no more in a sample's life.
+)
+
+// sample is what one peer said.
+type sample struct {
+	peer    unit.NodeID
+	taken   bool
+	at      unit.Mono
+	origin  origin
+	least   origin        // This is the origin as stated, or as first stated if the peer has only repeated itself.
+	margin  time.Duration // This is half the round trip.
+	trusted bool
+	doubted bool // This node may have been frozen since, so the sample supports nothing.
+}
+
+// Hear takes a peer's reply.
+func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
+	i := slices.IndexFunc(c.samples, func(s sample) bool { return s.peer == from })
+	if i < 0 || p.Time <= 0 {
+		return
+	}
+	s := sample{peer: from, taken: true, at: c.mono, origin: p.Time - unit.Time(c.mono), trusted: p.Trusted}
+	s.least = s.origin
+	was := c.trusted
+	if was {
+		c.told = 0
+	}
+	if p.Trusted {
+		c.told = max(c.told, s.origin)
+	}
+	timed := p.Nonce == c.nonce && p.Sent >= 0 && p.Sent <= c.mono
+	switch {
+	case timed:
+		s.margin = c.mono.Sub(p.Sent) / 2
+		s.origin = s.origin.Add(s.margin)
+	case !was || s.origin.Sub(c.origin) <= Tolerance:
+		return // the reply to an earlier question may be of any age, so it can show only that this clock is behind
+	}
+	switch old := c.samples[i]; {
+	case !s.disputes(c.origin), !was && !s.disputes(c.wall):
+	case c.repeats(s, old, timed):
+		s.least = old.least
+	default:
+		c.forgetSupport()
+	}
+	c.samples[i], c.leapt = s, false
+	switch c.decide(); {
+	case !s.confirms(c.origin):
+		c.trusted = c.trusted && was // any support is older than this reply, and a freeze may lie between
+	case p.Nonce == c.nonce:
+		c.forgiveGain(p.Sent)
+	}
+	c.tick()
+}
+
+// forgiveGain accepts what the wall clock had gained when a ping was sent, now that its reply
+// has agreed. A suspension after that may have held the reply up too.
+func (c *Clock) forgiveGain(sent unit.Mono) {
+	then := c.settled
+	if sent == c.pinged.Mono {
+		then = c.pinged.Wall - unit.Time(sent)
+	}
+	c.lowest = max(c.lowest, min(then, c.wall))
+}
+
+// repeats reports whether a peer only says again what it has already held against this clock.
+// If it has gained on this clock since, this node may have been frozen. If it has surely lost, its own
+// clock has been set, which could hide a freeze.
+func (c *Clock) repeats(s, old sample, timed bool) bool {
+	gained := s.least.Sub(old.least) > sampleDrift
+	lost := timed && old.least.Sub(s.origin) > s.margin+sampleDrift
+	return c.fresh(old) && old.disputes(c.origin) && !old.disputes(s.origin) && !gained && !lost
+}
+
+// forgetSupport asks again those who agreed: if this node was frozen since, their word is wrong too.
+// Those who disagreed still count, or each of them would wipe out the last one's vote.
+func (c *Clock) forgetSupport() {
+	for i, s := range c.samples {
+		c.samples[i].taken, c.samples[i].doubted = s.taken && s.disputes(c.origin), true
+	}
+	c.pingAfresh()
+}
+
+func (c *Clock) fresh(s sample) bool { return s.taken && c.mono.Sub(s.at) < sampleLife }
+
+func (s sample) confirms(o origin) bool {
+	return !s.doubted && s.origin.Sub(o).Abs() <= Tolerance-s.margin
+}
+
+func (s sample) disputes(o origin) bool { return s.origin.Sub(o).Abs() > Tolerance+s.margin }
+
+func (c *Clock) votes(o origin) (with, against int) {
+	for _, s := range c.samples {
+		switch {
+		case !c.fresh(s):
+		case s.confirms(o):
+			with++
+		case s.disputes(o):
+			against++
+		}
+	}
+	return with, against
+}
+
+// decide adopts the wall clock if peers prefer it, and then judges whether the time is trusted.
+func (c *Clock) decide() {
+	if c.alone { // a cluster of one has only its wall clock to go by, at start and for drift
+		if !c.adopted && c.plausible(c.wall) || c.adopted && c.wall.Sub(c.origin).Abs() <= Tolerance {
+			c.origin, c.adopted = c.wall, true
+		}
+		c.trusted, c.lowest = c.adopted, c.wall
+		return
+	}
+	with, against := c.votes(c.origin)
+	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with || w == with && c.wallWinsTie()) {
+		c.origin, c.adopted, with, against = c.wall, true, w, a
+	}
+	switch {
+	case with > 0 && with >= against:
+		c.trusted = c.adopted && c.plausible(c.origin)
+		c.noteAgreement()
+	case against > max(with, 1), with == 0 && c.overtaken():
+		c.trusted = false
+	}
+}
+
+// noteAgreement dates the agreement by the newest reply that confirms the time.
+func (c *Clock) noteAgreement() {
+	for _, s := range c.samples {
+		if c.fresh(s) && s.confirms(c.origin) {
+			c.agreed = agreement{max(c.agreed.at, s.at), c.origin}
+		}
+	}
+}
+
+// wallWinsTie follows the wall clock's drift, or nodes whose monotonic clocks drift alike would
+// confirm each other for ever. It follows a step only toward the peers.
+func (c *Clock) wallWinsTie() bool {
+	peers := c.now.Add(c.offset()) - unit.Time(c.mono)
+	return c.wall.Sub(c.origin).Abs() <= creep || c.wall.Sub(peers).Abs() <= c.origin.Sub(peers).Abs()
+}
+
+// plausible reports whether an opinion is not behind what this node has already lived through.
+// If peers confirm one that is, Now stands still until it has caught up.
+func (c *Clock) plausible(o origin) bool { return (o + unit.Time(c.mono)).Add(Tolerance) >= c.now }
+
+// overtaken reports whether a trusted peer is ahead. A trusted time has been confirmed, so one such peer is enough.
+func (c *Clock) overtaken() bool {
+	return slices.ContainsFunc(c.samples, func(s sample) bool {
+		return c.fresh(s) && s.trusted && s.origin > c.origin && s.disputes(c.origin)
+	})
+}
+
+func (c *Clock) offset() time.Duration {
+	var offsets []time.Duration
+	for _, s := range c.samples {
+		if c.fresh(s) {
+			offsets = append(offsets, (s.origin + unit.Time(c.mono)).Sub(c.now))
+		}
+	}
+	if len(offsets) == 0 {
+		return 0
+	}
+	slices.Sort(offsets)
+	return offsets[len(offsets)/2]
+}

@@ -1,0 +1,48 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// memoPeriod is how old a Memo may grow. An older one would only make Lead a little longer.
+const memoPeriod = time.Second
+
+// Memo is what a trusted clock leaves for the next process of the same boot, so that a node which
+// restarts while it is cut off still knows the time. The zero Memo says nothing.
+type Memo struct {
+	_            struct{} `cbor:",toarray"`
+	At           unit.Mono
+	Origin       unit.Time
+	Wall         unit.Time
+	Lowest       unit.Time
+	AgreedAt     unit.Mono
+	AgreedOrigin unit.Time
+}
+
+// Memo changes when Trusted does, and otherwise once in a memoPeriod.
+func (c *Clock) Memo() Memo { return c.memo }
+
+func (c *Clock) updateMemo() {
+	switch {
+	case !c.trusted:
+		c.memo = Memo{}
+	case c.memo.Origin == 0 || c.mono.Sub(c.memo.At) >= memoPeriod:
+		c.memo = Memo{At: c.mono, Origin: c.origin, Wall: c.wall, Lowest: c.lowest, AgreedAt: c.agreed.at, AgreedOrigin: c.agreed.origin}
+	}
+}
+
+// Resume is New for a process that follows another in the same boot. The clock goes on from the
+// other's last Memo, as if that process had only been paused.
+func Resume(now unit.Instant, floor unit.Time, m Memo, rng *rand.Rand) *Clock {
+	c := New(now, floor, rng)
+	if m == (Memo{}) || m.At > now.Mono {
+		return c
+	}
+	c.agreed, c.adopted, c.trusted = agreement{m.AgreedAt, m.AgreedOrigin}, true, c.plausible(m.Origin)
+	c.mono, c.origin, c.settled, c.lowest = m.At, m.Origin, m.Wall, m.Lowest
+	c.Advance(now)
+	return c
+}

@@ -1,0 +1,83 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const (
+	calmPeriod  = time.Second            // A trusted clock pings one peer this often.
+	firstPeriod = 50 * time.Millisecond  // An untrusted clock pings all peers this often at first,
+	slowPeriod  = 400 * time.Millisecond // and backs off to this.
+)
+
+// maxSlip is how far freezes can leave a trusted clock behind a sound wall clock: it was just
+// within Tolerance of a peer whose wall clock errs the other way, and has since missed less than a jump.
+const maxSlip = Tolerance + 2*Accuracy + jump
+
+// pings is the schedule of questions to peers.
+type pings struct {
+	rand    *rand.Rand
+	nonce   uint64 // It changes whenever replies to earlier pings must no longer count.
+	settled origin // This is the wall clock's origin when the nonce last changed.
+	cursor  int    // This is the peer that a trusted clock pinged last.
+	period  time.Duration
+	pingAt  unit.Mono
+	pingAll bool
+	pinged  unit.Instant // These are the clocks at the latest ping.
+}
+
+// Poll sends the pings that are due, and returns when the next one is.
+func (c *Clock) Poll(send func(unit.NodeID, *wire.Ping)) unit.Mono {
+	if len(c.samples) == 0 {
+		return unit.Never
+	}
+	if c.mono < c.pingAt {
+		return c.pingAt
+	}
+	c.cursor, c.pinged = (c.cursor+1)%len(c.samples), unit.Instant{Wall: c.wall + unit.Time(c.mono), Mono: c.mono}
+	for i, s := range c.samples {
+		if c.pingAll || !c.trusted || i == c.cursor {
+			send(s.peer, &wire.Ping{Nonce: c.nonce, Sent: c.mono})
+		}
+	}
+	c.pingAll, c.pingAt = false, c.mono.Add(calmPeriod)
+	if !c.trusted {
+		c.pingAt, c.period = c.mono.Add(c.period), min(2*c.period, slowPeriod)
+	}
+	return c.pingAt
+}
+
+// Retry asks again at once if the clock is waiting for its peers, and this is one of them.
+func (c *Clock) Retry(peer unit.NodeID) {
+	if !c.trusted && slices.ContainsFunc(c.samples, func(s sample) bool { return s.peer == peer }) {
+		c.pingAt = c.mono
+	}
+}
+
+// Answer returns the reply to a ping. A node that is unsure offers its wall clock, or a
+// cluster in which every node has just started could never agree. So does one whose wall clock is a
+// little ahead, or nodes that were suspended together would talk each other into staying behind.
+func (c *Clock) Answer(p *wire.Ping) *wire.Pong {
+	pong := &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: c.now, Trusted: c.trusted}
+	if lead := c.wall.Sub(c.origin); !c.trusted || lead > 0 && lead <= maxSlip {
+		pong.Time = c.wall + unit.Time(c.mono)
+	}
+	return pong
+}
+
+func (c *Clock) askAfresh() {
+	for i := range c.samples {
+		c.samples[i].taken = false
+	}
+	c.pingAfresh()
+}
+
+func (c *Clock) pingAfresh() {
+	c.settled, c.nonce = c.wall, c.rand.Uint64()
+	c.pingAt, c.pingAll, c.period = c.mono, true, firstPeriod
+}
