@@ -1,5 +1,6 @@
 // Package client talks to one Headroom edge over gRPC. Client's methods retry what is safe to
-// retry; Stream carries many operations at once; the raw stubs are there for everything else.
+// retry, a Session keeps a reservation renewed, and a Stream carries many operations at once. The
+// raw stubs are there for everything else.
 package client
 
 import (
@@ -7,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"iter"
 	"net"
 	"net/url"
 	"strings"
@@ -29,12 +29,13 @@ const DefaultPatience = 2 * time.Second
 type Options struct {
 	// TLS is used for an https address. Nil trusts the system's roots.
 	TLS *tls.Config
-	// Token is the client credential. It is sent in the clear only to a loopback address.
+	// Token is the credential, which may be a token file's whole contents. It is sent in the
+	// clear only to a loopback address.
 	Token string
 	// Patience is how long a call may keep retrying. A negative value turns retries off.
 	// It does not cut an attempt short: the context does that.
 	Patience time.Duration
-	// Dial opens the connection to host:port. Nil leaves that to gRPC.
+	// Dial opens the connection to host:port. Nil leaves that to gRPC, which obeys HTTPS_PROXY.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
@@ -66,10 +67,23 @@ func ParseAddress(address string) (*url.URL, error) {
 	return u, nil
 }
 
+// ParseToken reads a token as an editor or a shell may have saved it, with a byte order mark or
+// a line ending.
+func ParseToken(text string) (string, error) {
+	token := strings.TrimSpace(strings.TrimPrefix(text, "\uFEFF"))
+	if strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", errors.New("the token is not one word of ASCII; a token file holds only the token")
+	}
+	return token, nil
+}
+
 // New makes a client for an address that ParseAddress accepts. It connects on first use.
 func New(address string, o Options) (*Client, error) {
 	u, err := ParseAddress(address)
 	if err != nil {
+		return nil, err
+	}
+	if o.Token, err = ParseToken(o.Token); err != nil {
 		return nil, err
 	}
 	transport := insecure.NewCredentials()
@@ -95,6 +109,8 @@ func New(address string, o Options) (*Client, error) {
 	}
 	if o.Dial != nil {
 		dial = append(dial, grpc.WithContextDialer(o.Dial))
+	} else {
+		dial = append(dial, nameProxy(u.Host)...)
 	}
 	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), u.Port()), dial...)
 	if err != nil {
@@ -152,34 +168,4 @@ func (c *Client) Get(ctx context.Context, id string) (*v1.Reservation, error) {
 		return c.Admission.Get(ctx, &v1.GetRequest{Id: id})
 	})
 	return answer.GetReservation(), err
-}
-
-// ErrIncomplete ends a listing from an edge that may not know all of its reservations.
-var ErrIncomplete = errors.New("the edge is catching up or has lost its disk, so some reservations may be missing")
-
-// List yields every live reservation. An error, if any, comes last.
-func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Reservation, error] {
-	return func(yield func(*v1.Reservation, error) bool) {
-		request := &v1.ListRequest{PageSize: 1000}
-		incomplete := false
-		for {
-			page, err := retry(ctx, c.patience, func() (*v1.ListResponse, error) { return c.Admission.List(ctx, request) })
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, r := range page.Reservations {
-				if !yield(r, nil) {
-					return
-				}
-			}
-			incomplete = incomplete || page.Incomplete
-			if request.PageToken = page.NextPageToken; request.PageToken == "" {
-				break
-			}
-		}
-		if incomplete {
-			yield(nil, ErrIncomplete)
-		}
-	}
 }

@@ -18,11 +18,16 @@ import (
 type RejectedError struct {
 	Reason     v1.Reason
 	Link       string
+	Class      string // It is set if a class's limit stood in the way, and not the link's capacity.
 	RetryAfter time.Duration
 }
 
 func (e *RejectedError) Error() string {
-	return fmt.Sprintf("rejected on link %q: %s; retry after %s", e.Link, e.Reason, e.RetryAfter)
+	where := fmt.Sprintf("link %q", e.Link)
+	if e.Class != "" {
+		where += fmt.Sprintf(", at the limit of class %q", e.Class)
+	}
+	return fmt.Sprintf("rejected on %s: %s; retry after %s", where, e.Reason, e.RetryAfter)
 }
 
 type decision interface {
@@ -37,11 +42,14 @@ func decide[Q any, A decision](ctx context.Context, c *Client, call func(context
 			return nil, err
 		}
 		if r := answer.GetRejected(); r != nil {
-			return nil, &RejectedError{Reason: r.Reason, Link: r.Link, RetryAfter: r.RetryAfter.AsDuration()}
+			return nil, &RejectedError{Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration()}
 		}
 		return answer.GetAdmitted(), nil
 	})
 }
+
+// forever is the patience of a call that only its context ends.
+const forever = 100 * 365 * 24 * time.Hour
 
 // retry repeats attempt while waiting can help and the wait fits within both patience and the
 // context. It returns the last attempt's result, which says more than a time-out would.

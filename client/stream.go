@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -20,7 +22,7 @@ const (
 	// streamWindow bounds the operations that are queued or unanswered.
 	streamWindow = 16384
 	// framingBytes is the most that a batch adds to the size of one operation.
-	framingBytes = 4
+	framingBytes = 10
 )
 
 // ErrClosed is Submit's error after Close.
@@ -38,8 +40,17 @@ type Stream struct {
 	work    sync.Cond // the sender waits on it
 	room    sync.Cond // Submit waits on it
 	unsent  []*v1.Operation
-	waiting []func(*v1.Result, error) // for every operation without a result, in order
-	err     error                     // why Submit refuses
+	ordered []callback          // These are for the operations without a wait, in order.
+	tagged  map[uint32]callback // These are for the operations with one, by the tag of their batch.
+	// Operations with a wait are numbered in order, once as they are submitted and again as they are sent.
+	submittedTag, sentTag uint32
+	err                   error // It is why Submit refuses.
+}
+
+type callback = func(*v1.Result, error)
+
+func waits(op *v1.Operation) bool {
+	return op.GetReserve().GetWait() != nil || op.GetModify().GetWait() != nil
 }
 
 // Stream opens a batch stream, which lasts until Close or the end of ctx.
@@ -50,7 +61,7 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 		cancel()
 		return nil, err
 	}
-	s := &Stream{rpc: rpc, cancel: cancel, finished: make(chan struct{})}
+	s := &Stream{rpc: rpc, cancel: cancel, finished: make(chan struct{}), tagged: map[uint32]callback{}}
 	s.work.L, s.room.L = &s.mu, &s.mu
 	go s.send()
 	go s.receive()
@@ -58,8 +69,12 @@ func (c *Client) Stream(ctx context.Context) (*Stream, error) {
 }
 
 // Submit queues an operation, which must not be modified afterwards. It blocks only while 16,384
-// are unanswered. Unless it returns an error, done is called once, in order of submission, with
-// the result or with the error that broke the stream; the operation may then have been applied.
+// are unanswered. Unless it returns an error, done is called once, with the result or with the
+// error that broke the stream; the operation may then have been applied.
+//
+// Results come in the order of submission, except those of operations that have a wait. Such a
+// result comes when it is ready, and holds up no other.
+//
 // All calls of done come from one goroutine, so it must not block, nor call Submit or Close.
 func (s *Stream) Submit(op *v1.Operation, done func(*v1.Result, error)) error {
 	if op.SizeVT()+framingBytes > api.MaxMessageBytes {
@@ -67,14 +82,19 @@ func (s *Stream) Submit(op *v1.Operation, done func(*v1.Result, error)) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.err == nil && len(s.waiting) >= streamWindow {
+	for s.err == nil && len(s.ordered)+len(s.tagged) >= streamWindow {
 		s.room.Wait()
 	}
 	if s.err != nil {
 		return s.err
 	}
 	s.unsent = append(s.unsent, op)
-	s.waiting = append(s.waiting, done)
+	if waits(op) {
+		s.submittedTag++
+		s.tagged[s.submittedTag] = done
+	} else {
+		s.ordered = append(s.ordered, done)
+	}
 	s.work.Signal()
 	return nil
 }
@@ -104,32 +124,35 @@ func (s *Stream) refuse(err error) {
 func (s *Stream) send() {
 	for {
 		batch := s.nextBatch()
-		if len(batch) == 0 {
+		if len(batch.Operations) == 0 {
 			_ = s.rpc.CloseSend() // it always returns nil
 			return
 		}
-		if s.rpc.Send(&v1.BatchRequest{Operations: batch}) != nil {
+		if s.rpc.Send(batch) != nil {
 			return // Recv reports the cause
 		}
 	}
 }
 
 // nextBatch waits for operations, and returns none once there will be no more.
-func (s *Stream) nextBatch() []*v1.Operation {
+func (s *Stream) nextBatch() *v1.BatchRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.unsent) == 0 && s.err == nil {
 		s.work.Wait()
 	}
-	n, size := 0, 0
-	for n < min(len(s.unsent), streamBatch) {
+	batch, n := new(v1.BatchRequest), 0
+	if len(s.unsent) > 0 && waits(s.unsent[0]) {
+		s.sentTag++
+		batch.Tag, n = new(s.sentTag), 1
+	}
+	for size := 0; batch.Tag == nil && n < min(len(s.unsent), streamBatch) && !waits(s.unsent[n]); {
 		if size += s.unsent[n].SizeVT() + framingBytes; size > api.MaxMessageBytes {
 			break
 		}
 		n++
 	}
-	batch := s.unsent[:n:n]
-	s.unsent = s.unsent[n:]
+	batch.Operations, s.unsent = s.unsent[:n:n], s.unsent[n:]
 	return batch
 }
 
@@ -139,14 +162,14 @@ func (s *Stream) receive() {
 	s.cancel()
 
 	s.mu.Lock()
-	orphans := s.waiting
-	s.waiting, s.unsent = nil, nil
+	orphans := slices.AppendSeq(s.ordered, maps.Values(s.tagged))
+	s.ordered, s.tagged, s.unsent = nil, nil, nil
 	switch {
 	case !errors.Is(err, io.EOF):
 	case len(orphans) == 0 && s.err != nil:
 		err = s.err
 	default:
-		err = status.Error(codes.Unavailable, "the edge ended the stream")
+		err = errEnded
 	}
 	s.refuse(err)
 	s.mu.Unlock()
@@ -161,20 +184,29 @@ func (s *Stream) deliver() error {
 		if err != nil {
 			return err
 		}
-		n := len(response.Results)
-		s.mu.Lock()
-		if n > len(s.waiting) {
-			s.mu.Unlock()
-			return fmt.Errorf("the edge sent %d results, more than were asked for", n)
+		callbacks := s.takeCallbacks(response)
+		if len(callbacks) != len(response.Results) {
+			return fmt.Errorf("the edge sent %d results that were not asked for", len(response.Results))
 		}
-		callbacks := s.waiting[:n]
-		s.waiting = s.waiting[n:]
-		s.room.Broadcast()
-		s.mu.Unlock()
 		for i, done := range callbacks {
 			done(response.Results[i], nil)
 		}
 	}
+}
+
+// takeCallbacks returns one callback for each result of the response, or else none.
+func (s *Stream) takeCallbacks(response *v1.BatchResponse) (callbacks []callback) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room.Broadcast()
+	n := len(response.Results)
+	if response.Tag == nil && n <= len(s.ordered) {
+		callbacks, s.ordered = s.ordered[:n], s.ordered[n:]
+	} else if done := s.tagged[response.GetTag()]; done != nil && response.Tag != nil && n == 1 {
+		delete(s.tagged, *response.Tag)
+		callbacks = []callback{done}
+	}
+	return callbacks
 }
 
 // ResultError returns the gRPC status error that a result carries, or nil.

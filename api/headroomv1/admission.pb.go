@@ -98,9 +98,9 @@ type Kind int32
 const (
 	Kind_KIND_UNSPECIFIED Kind = 0
 	Kind_KIND_ADMITTED    Kind = 1
-	// Extend or Modify changed it.
+	// Extend or Modify changed it, or it is no longer stranded because its link came up.
 	Kind_KIND_CHANGED Kind = 2
-	// The edge moved it to another route, because a link went down or came up.
+	// The edge moved it to another route, because a link went down.
 	Kind_KIND_MOVED Kind = 3
 	// A link under it went down, and it could not be moved.
 	Kind_KIND_STRANDED Kind = 4
@@ -175,7 +175,7 @@ type Reservation struct {
 	Class string `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
 	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
-	// It lies on a link that is down, and no protection path has room for it.
+	// It lies on a link that is down, and has not been moved to a protection path.
 	Stranded      bool `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -356,10 +356,12 @@ func (x *Rejection) GetClass() string {
 
 // Option is one choice of route and rate. What it leaves out comes from the request.
 type Option struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Links         []string               `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
-	Kbps          uint32                 `protobuf:"varint,3,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Links []string               `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
+	Kbps  uint32                 `protobuf:"varint,3,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	// Each bit rate of a channel is a stream of its own, and so wants a group of its own.
+	Group         string `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,13 @@ func (x *Option) GetKbps() uint32 {
 		return x.Kbps
 	}
 	return 0
+}
+
+func (x *Option) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 type ReserveRequest struct {
@@ -1456,7 +1465,10 @@ func (x *Event) GetReservation() *Reservation {
 type BatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000.
-	Operations    []*Operation `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	Operations []*Operation `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// On a stream, a batch with a tag is answered whenever it is ready, and no other response waits
+	// for it. Send an operation that has a wait alone, in a batch with a tag.
+	Tag           *uint32 `protobuf:"varint,2,opt,name=tag,proto3,oneof" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,10 +1510,19 @@ func (x *BatchRequest) GetOperations() []*Operation {
 	return nil
 }
 
+func (x *BatchRequest) GetTag() uint32 {
+	if x != nil && x.Tag != nil {
+		return *x.Tag
+	}
+	return 0
+}
+
 type BatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each operation, in the same order.
-	Results       []*Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The request's tag, if it had one.
+	Tag           *uint32 `protobuf:"varint,2,opt,name=tag,proto3,oneof" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,6 +1562,13 @@ func (x *BatchResponse) GetResults() []*Result {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *BatchResponse) GetTag() uint32 {
+	if x != nil && x.Tag != nil {
+		return *x.Tag
+	}
+	return 0
 }
 
 // Operation is one call within a batch.
@@ -1886,11 +1914,12 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
 	"\vretry_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12\x14\n" +
-	"\x05class\x18\x04 \x01(\tR\x05class\"F\n" +
+	"\x05class\x18\x04 \x01(\tR\x05class\"\\\n" +
 	"\x06Option\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +
-	"\x04kbps\x18\x03 \x01(\rR\x04kbps\"\xab\x02\n" +
+	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"\xab\x02\n" +
 	"\x0eReserveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -1960,13 +1989,17 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05Event\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.headroom.v1.KindR\x04kind\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12:\n" +
-	"\vreservation\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"F\n" +
+	"\vreservation\x18\x03 \x01(\v2\x18.headroom.v1.ReservationR\vreservation\"e\n" +
 	"\fBatchRequest\x126\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x16.headroom.v1.OperationR\n" +
-	"operations\">\n" +
+	"operations\x12\x15\n" +
+	"\x03tag\x18\x02 \x01(\rH\x00R\x03tag\x88\x01\x01B\x06\n" +
+	"\x04_tag\"]\n" +
 	"\rBatchResponse\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.headroom.v1.ResultR\aresults\"\x9e\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.headroom.v1.ResultR\aresults\x12\x15\n" +
+	"\x03tag\x18\x02 \x01(\rH\x00R\x03tag\x88\x01\x01B\x06\n" +
+	"\x04_tag\"\x9e\x02\n" +
 	"\tOperation\x127\n" +
 	"\areserve\x18\x01 \x01(\v2\x1b.headroom.v1.ReserveRequestH\x00R\areserve\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.headroom.v1.ReleaseRequestH\x00R\arelease\x124\n" +
@@ -2141,6 +2174,8 @@ func file_headroom_v1_admission_proto_init() {
 		(*ModifyResponse_Admitted)(nil),
 		(*ModifyResponse_Rejected)(nil),
 	}
+	file_headroom_v1_admission_proto_msgTypes[18].OneofWrappers = []any{}
+	file_headroom_v1_admission_proto_msgTypes[19].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[20].OneofWrappers = []any{
 		(*Operation_Reserve)(nil),
 		(*Operation_Release)(nil),

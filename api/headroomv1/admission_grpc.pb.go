@@ -80,7 +80,7 @@ type AdmissionServiceClient interface {
 	// Batch applies operations in order. It is no transaction: each has its own result.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// BatchStream is Batch without waiting, and the fastest way in. Batches are applied in the
-	// order sent, and each gets one response, in that order. It needs HTTP/2.
+	// order sent, and each gets one response, in that order unless it has a tag. It needs HTTP/2.
 	BatchStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error)
 	// ListEvents reads what has happened to this edge's reservations, in order, a page at a time.
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error)
@@ -257,7 +257,7 @@ type AdmissionServiceServer interface {
 	// Batch applies operations in order. It is no transaction: each has its own result.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// BatchStream is Batch without waiting, and the fastest way in. Batches are applied in the
-	// order sent, and each gets one response, in that order. It needs HTTP/2.
+	// order sent, and each gets one response, in that order unless it has a tag. It needs HTTP/2.
 	BatchStream(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error
 	// ListEvents reads what has happened to this edge's reservations, in order, a page at a time.
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)

@@ -22,7 +22,8 @@ func sameJSON(t *testing.T, got, want string) {
 
 func TestJSONShapes(t *testing.T) {
 	f := start(t, Config{})
-	const reservation = `{"id":"r1","path":"iptv","links":["core-1"],"kbps":8000,"expiresAt":"2030-05-01T12:00:00Z","unconfirmed":false}`
+	const reservation = `{"id":"r1","path":"iptv","links":["core-1"],"kbps":8000,"expiresAt":"2030-05-01T12:00:00Z","unconfirmed":false,
+		"class":"","group":"","owner":"","stranded":false}`
 	_, body := f.post("Reserve", goodReserve)
 	sameJSON(t, body, `{"admitted":`+reservation+`}`)
 	_, body = f.post("Reserve", "\uFEFF"+goodReserve+"\r\n", "Content-Type", "application/json; charset=UTF-8")
@@ -30,7 +31,7 @@ func TestJSONShapes(t *testing.T) {
 	_, body = f.post("Release", `{"id":"r1"}`)
 	sameJSON(t, body, `{}`)
 	_, body = f.post("List", ``)
-	sameJSON(t, body, `{"reservations":[],"nextPageToken":"","incomplete":false}`)
+	sameJSON(t, body, `{"reservations":[],"nextPageToken":"","incomplete":false,"eventCursor":""}`)
 	_, body = f.post("Batch", `{"operations":[{"reserve":`+goodReserve+`},{},{"release":{"id":"r1"}}]}`)
 	sameJSON(t, body, `{"results":[{"admitted":`+reservation+`},
 		{"error":{"code":3,"message":"an operation needs one of reserve, release, extend, modify and get"}},{"released":{}}]}`)
@@ -40,7 +41,7 @@ func TestJSONShapes(t *testing.T) {
 	})
 	for method, request := range map[string]string{"Reserve": goodReserve, "Extend": `{"id":"r1","ttl":"9s"}`, "Modify": `{"id":"r1","kbps":1}`} {
 		code, body := f.post(method, request)
-		sameJSON(t, body, `{"rejected":{"reason":"REASON_QUOTA_ON_ITS_WAY","link":"core-1","retryAfter":"0.020s"}}`)
+		sameJSON(t, body, `{"rejected":{"reason":"REASON_QUOTA_ON_ITS_WAY","link":"core-1","retryAfter":"0.020s","class":""}}`)
 		if code != http.StatusOK {
 			t.Errorf("%s: a rejection has status %d", method, code)
 		}

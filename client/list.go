@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+)
+
+const pageSize = 1000
+
+// ErrIncomplete ends a listing from an edge that may not know all of its reservations.
+var ErrIncomplete = errors.New("the edge is catching up or has lost its disk, so some reservations may be missing")
+
+// List yields every live reservation. An error, if any, comes last.
+func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Reservation, error] {
+	return c.ListOwner(ctx, "")
+}
+
+// ListOwner is List for one owner's reservations. The empty owner means every reservation.
+func (c *Client) ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Reservation, error] {
+	return func(yield func(*v1.Reservation, error) bool) {
+		request := &v1.ListRequest{PageSize: pageSize, Owner: owner}
+		incomplete := false
+		for {
+			page, err := retry(ctx, c.patience, func() (*v1.ListResponse, error) { return c.Admission.List(ctx, request) })
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, r := range page.Reservations {
+				if !yield(r, nil) {
+					return
+				}
+			}
+			incomplete = incomplete || page.Incomplete
+			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+				break
+			}
+		}
+		if incomplete {
+			yield(nil, ErrIncomplete)
+		}
+	}
+}
+
+// ListEvents reads one page of the events after a cursor. The empty cursor means the oldest event
+// that the edge keeps. The error has codes.OutOfRange if events after the cursor are gone.
+func (c *Client) ListEvents(ctx context.Context, after string) (*v1.ListEventsResponse, error) {
+	return retry(ctx, c.patience, func() (*v1.ListEventsResponse, error) {
+		return c.Admission.ListEvents(ctx, &v1.ListEventsRequest{After: after, PageSize: pageSize})
+	})
+}
+
+// WatchEvents yields the events after a cursor, a page at a time, and then new ones as they happen.
+// A page may be empty. Save its Next once its events are handled, to go on from there later.
+//
+// If the edge restarts or cannot be reached, WatchEvents keeps trying, and goes on without a gap or a
+// repeat. It ends with an error: that of ctx, or one that waiting cannot cure, such as codes.OutOfRange.
+func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.ListEventsResponse, error] {
+	return func(yield func(*v1.ListEventsResponse, error) bool) {
+		request := &v1.ListEventsRequest{After: after, PageSize: pageSize}
+		stopped, err := retry(ctx, forever, func() (bool, error) { return c.watch(ctx, request, yield) })
+		if !stopped {
+			yield(nil, err)
+		}
+	}
+}
+
+// watch reads one stream, and moves the request's cursor along. It reports whether yield stopped it.
+func (c *Client) watch(ctx context.Context, request *v1.ListEventsRequest, yield func(*v1.ListEventsResponse, error) bool) (stopped bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.Admission.WatchEvents(ctx, request)
+	for err == nil {
+		var page *v1.ListEventsResponse
+		if page, err = stream.Recv(); err == nil {
+			if request.After = page.Next; !yield(page, nil) {
+				return true, nil
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = errEnded
+	}
+	return false, err
+}
+
+var errEnded = status.Error(codes.Unavailable, "the edge ended the stream")

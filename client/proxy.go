@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// ProxyNote returns a remark to append to a failure to reach an edge at host:port over TLS, if the
+// environment sends that connection through a proxy. Otherwise it returns the empty string.
+func ProxyNote(hostPort string) string {
+	edge := &url.URL{Scheme: "https", Host: hostPort}
+	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: edge})
+	if proxy == nil || err != nil {
+		return ""
+	}
+	return fmt.Sprintf(" (HTTPS_PROXY sends this connection through the proxy %s; to go directly, add %s to NO_PROXY)", proxy.Host, edge.Hostname())
+}
+
+// nameProxy returns options that add the ProxyNote to the errors that a proxy can cause.
+func nameProxy(hostPort string) []grpc.DialOption {
+	note := ProxyNote(hostPort)
+	if note == "" {
+		return nil
+	}
+	annotate := func(err error) error {
+		if s := status.Convert(err); s.Code() == codes.Unavailable || s.Code() == codes.DeadlineExceeded {
+			return status.Error(s.Code(), s.Message()+note)
+		}
+		return err
+	}
+	return []grpc.DialOption{
+		grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, o ...grpc.CallOption) error {
+			return annotate(invoke(ctx, method, request, response, conn, o...))
+		}),
+		grpc.WithStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, desc, conn, method, o...)
+			return stream, annotate(err)
+		}),
+	}
+}
