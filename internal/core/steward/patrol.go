@@ -3,6 +3,7 @@ package steward
 import (
 	"time"
 
+	"headroom/internal/core/clock"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -43,8 +44,11 @@ func (l *leader) patrol(now unit.Mono) {
 	}
 }
 
+// passed reports whether a deadline is certainly over, by the agreed time and by the stopwatch.
+// Each reading is lowered by as much as it could be ahead.
 func (l *leader) passed(d ledger.Deadline) bool {
-	return l.site.Clock.Trusted() && d.Left(l.site.Clock.Now(), l.stopwatch()) <= 0
+	longest := max(l.plan.Reach, l.plan.MaxTTL+l.plan.Lease)
+	return l.site.Clock.Trusted() && d.Left(l.site.Clock.Earliest(), l.stopwatch()-clock.Drift(longest)) <= 0
 }
 
 func (l *leader) reclaim(s *session, a *ledger.Account) {
@@ -52,7 +56,7 @@ func (l *leader) reclaim(s *session, a *ledger.Account) {
 		return
 	}
 	l.tick()
-	if l.change(s, ledger.Op{Reclaim: &ledger.Reclaim{Node: s.node, Horizon: a.Deadline.Horizon, Now: l.site.Clock.Now()}}) {
+	if l.change(s, ledger.Op{Reclaim: &ledger.Reclaim{Node: s.node, Horizon: a.Deadline.Horizon, Now: l.site.Clock.Earliest()}}) {
 		l.site.Env.Note("reclaiming a silent edge's quota", "steward", l.name.Steward, "holder", s.node)
 		l.loseTouch(s)
 	}
@@ -63,7 +67,7 @@ func (l *leader) endFences() {
 	for _, f := range l.ahead.Fences {
 		due = due || l.passed(f.Deadline)
 	}
-	if now := l.site.Clock.Now(); due {
+	if now := l.site.Clock.Earliest(); due {
 		l.tick()
 		l.do(ledger.Op{Lapse: &now})
 		l.redealAll()
