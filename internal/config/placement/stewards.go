@@ -25,7 +25,9 @@ func (d *draft) assignStewards() {
 	}
 	pairs := 0
 	for _, l := range d.next.Links {
-		pairs += weight(l)
+		if !l.Forgotten() {
+			pairs += weight(l)
+		}
 	}
 	budget := max(leastBudget, edgesPerSteward*pairs/len(activeNodes(d.next)))
 
@@ -84,8 +86,8 @@ func (d *draft) pack(region string, links []unit.LinkID, budget int) {
 			continue
 		}
 		var kept []plan.Link
-		for _, l := range d.old.Links {
-			if l.Steward == unit.StewardID(id) {
+		for _, l := range d.next.Links[:len(d.old.Links)] {
+			if l.Steward == unit.StewardID(id) && !l.Forgotten() {
 				kept = append(kept, l)
 			}
 		}
