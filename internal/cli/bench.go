@@ -82,7 +82,12 @@ func (f *benchFlags) check() error {
 }
 
 func (f *benchFlags) config(cmd *cobra.Command) (bench.Config, error) {
-	cfg := bench.Config{Transport: bench.Transport(f.transport), Retries: f.workload.retries, ReadyWait: f.readyWait, Progress: cmd.ErrOrStderr()}
+	if err := f.workload.settleRetries(cmd); err != nil {
+		return bench.Config{}, err
+	}
+	cfg := bench.Config{
+		Transport: bench.Transport(f.transport), Retries: f.workload.retries, Wait: f.workload.wait, ReadyWait: f.readyWait, Progress: cmd.ErrOrStderr(),
+	}
 	w, err := f.workload.load()
 	if err != nil {
 		return cfg, err

@@ -48,7 +48,7 @@ times as RFC 3339 or Unix seconds. The exit code is 1 if the run failed.`,
 	flags.DurationVar(&f.gather.Patience, "patience", 3*time.Minute, "give up the missing parts once none of them has been heard from for this long")
 	flags.StringVar(&f.events, "events", "", "CSV `FILE` of faults made from outside, read once the run is over")
 	flags.DurationVar(&f.eventsError, "events-error", 100*time.Millisecond, "how far that file's clock may be from the run's")
-	flags.StringVar(&f.focus, "focus", "", "the `LINK` to plot")
+	flags.StringVar(&f.focus, "focus", "", "the `LINK` to plot (default: the one that refused most)")
 	flags.StringVar(&f.hotEdge, "hot-edge", "", "the `EDGE` to report apart")
 	cmd.MarkFlagsRequiredTogether("listen", "parts")
 	return cmd
@@ -111,7 +111,7 @@ func (f *judgeFlags) load(cmd *cobra.Command, files []string) (*record.Record, e
 
 func (f *judgeFlags) annotate(rec *record.Record) error {
 	if f.focus != "" || f.hotEdge != "" {
-		rec.Focus, rec.HotEdge = f.focus, f.hotEdge
+		rec.Focus, rec.HotEdge, rec.Pinned = f.focus, f.hotEdge, true
 	}
 	if _, ok := rec.Network.FindLink(f.focus); !ok && f.focus != "" {
 		return usagef("the run has no link %q", f.focus)

@@ -53,14 +53,17 @@ Scenarios:
 	flags.Lookup("seed").Usage = "seed of the scenario and of the simulator"
 	flags.DurationVar(&options.Refill, "refill", replay.DefaultRefill, "time from an edge's ask to its grant, on a quiet system")
 	flags.StringVar(&options.Policy, "policy", replay.Shipped, "how links are shared: "+strings.Join(replay.Policies(), ", "))
-	for _, name := range strings.Fields("workload scenario edges rate duration hold skew retries refill policy report plots record") {
+	for _, name := range strings.Fields("workload scenario edges rate duration hold skew faults outage retries wait refill policy report plots record") {
 		cmd.MarkFlagsMutuallyExclusive("chaos", name)
 	}
 	return cmd
 }
 
 func simulate(cmd *cobra.Command, source *workloadFlags, options replay.Options, out *reportFlags) error {
-	options.Seed, options.Retries = source.options.Seed, source.retries
+	if err := source.settleRetries(cmd); err != nil {
+		return err
+	}
+	options.Seed, options.Retries, options.Wait = source.options.Seed, source.retries, source.wait
 	if err := options.Check(); err != nil {
 		return usagef("%w", err)
 	}

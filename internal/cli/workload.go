@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
+	"headroom/internal/core/call"
 	"headroom/internal/lab/record"
 	"headroom/internal/lab/scenario"
 	"headroom/internal/lab/workload"
@@ -14,6 +17,7 @@ type workloadFlags struct {
 	options       scenario.Options
 	outage        bool
 	retries       record.RetryMode
+	wait          time.Duration
 }
 
 func (f *workloadFlags) register(cmd *cobra.Command) {
@@ -21,12 +25,26 @@ func (f *workloadFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.dir, "workload", "", "replay the topology, trace and events in this `DIR`")
 	flags.StringVar(&f.scenario, "scenario", "", "replay the built-in scenario of this `NAME`")
 	flags.Var(&f.retries, "retries", `after "quota on its way": probe (retry once, release at once), keep (retry once) or none`)
+	flags.DurationVar(&f.wait, "wait", 0, "make that retry at once, with this as its wait, and keep what it admits unless --retries says probe")
 	flags.BoolVar(&f.outage, "outage", false, "at the peak, kill a tenth of the edges and cut one more off")
 	f.options.AddFlags(flags)
-	for _, name := range []string{"scenario", "edges", "rate", "duration", "hold", "skew"} {
+	for _, name := range []string{"scenario", "edges", "rate", "duration", "hold", "skew", "faults"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
 	}
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("scenario", cobra.FixedCompletions(scenario.Names(), cobra.ShellCompDirectiveNoFileComp)))
+}
+
+// settleRetries checks how the clients are to retry. A caller that waits means to keep what it gets.
+func (f *workloadFlags) settleRetries(cmd *cobra.Command) error {
+	switch {
+	case f.wait < 0 || f.wait > call.MaxWait:
+		return usagef("--wait is at most %v, and not negative", call.MaxWait)
+	case f.wait > 0 && f.retries == record.RetryNone:
+		return usagef("--wait applies to the retry, which --retries none leaves out")
+	case f.wait > 0 && !cmd.Flags().Changed("retries"):
+		f.retries = record.RetryKeep
+	}
+	return nil
 }
 
 func (f *workloadFlags) load() (*workload.Workload, error) {

@@ -28,6 +28,7 @@ type Config struct {
 	Client    client.Options
 	Transport Transport
 	Retries   record.RetryMode
+	Wait      time.Duration // see record.Header
 
 	// Only lists the edges whose clients run here. Nil means all.
 	Only []unit.NodeID
@@ -71,6 +72,7 @@ type Bench struct {
 	rec record.Record
 	pacer
 	meter    meter
+	refusals *judge.Refusals
 	wantRead chan *edge // has room for every edge
 }
 
@@ -80,6 +82,7 @@ type edge struct {
 	id       unit.NodeID
 	name     string
 	requests []uint32 // its rows, standing ones first
+	follower
 
 	owed    []uint32 // releases that failed, and wait for the edge to answer again
 	probing bool     // one of them is scheduled to find out
@@ -102,6 +105,7 @@ func New(ctx context.Context, cfg Config) (*Bench, error) {
 	b := &Bench{cfg: cfg, ids: newIDMaker(), edges: make([]*edge, len(w.Topology.Edges)), cancel: cancel, zero: time.Now()}
 	b.rec.Header = record.HeaderOf(w)
 	b.rec.Source, b.rec.Retries, b.rec.ReadBack = "real processes, transport "+string(cfg.Transport), cfg.Retries, true
+	b.rec.Wait, b.refusals = cfg.Wait, judge.NewRefusals(&b.rec.Network)
 	err := b.connect(connCtx)
 	if err == nil {
 		err = b.loadRows(ctx)
@@ -156,7 +160,7 @@ func (b *Bench) loadRows(ctx context.Context) error {
 	demand.Focus(&b.rec.Header)
 	focus, _ := net.FindLink(b.rec.Focus)
 	for _, p := range net.Paths {
-		b.onFocus = append(b.onFocus, slices.Contains(p.Links, focus))
+		b.onFocus = append(b.onFocus, p.Crosses(focus))
 	}
 	b.rec.Parts = []record.Part{{Edges: b.cfg.Only, Planned: len(b.rec.Requests)}}
 	return errors.Join(rows.Err(), ctx.Err())
@@ -192,6 +196,9 @@ func (b *Bench) Replay(ctx context.Context, start time.Time, calendar unit.Time)
 	}
 	if b.cfg.TraceOver != nil {
 		b.cfg.TraceOver()
+	}
+	if b.cfg.Workload.CutsFibre() {
+		b.finishFollowing(ctx)
 	}
 	b.say("Reading back %s ids", report.Count(len(b.rec.Requests)))
 	b.rec.Reads = slices.Grow(b.rec.Reads, len(b.rec.Requests))

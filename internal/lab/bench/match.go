@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +26,7 @@ func (b *Bench) checkLinks(ctx context.Context, e *edge, state *v1.GetEdgeRespon
 	}
 	var links []topology.Link
 	for _, p := range t.Edges[e.id].Paths {
-		for _, l := range p.Links {
+		for _, l := range slices.Concat(p.Links, p.Protect) {
 			if unmatched[t.Links[l].ID] == nil {
 				return fmt.Errorf("the workload's path %s crosses link %s, which this edge does not share in the cluster", p.Name, t.Links[l].ID)
 			}

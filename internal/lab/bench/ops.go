@@ -1,9 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
+	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -30,11 +33,29 @@ func (m idMaker) id(request uint32) string {
 	return string(m[:])
 }
 
+// request is the inverse of id. It reports false for an id of another run.
+func (m idMaker) request(id string) (uint32, bool) {
+	const digits = 8
+	suffix, ours := strings.CutPrefix(id, string(m[:len(m)-digits]))
+	n, err := strconv.ParseUint(suffix, 16, 32)
+	return uint32(n), ours && err == nil
+}
+
 func (b *Bench) reserveOp(i uint32) *v1.Operation {
-	r := &b.rec.Requests[i]
-	return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: &v1.ReserveRequest{
-		Id: b.ids.id(i), Path: b.rec.Network.Paths[r.Path].Name, Kbps: uint32(r.Rate), Ttl: durationpb.New(r.TTL),
-	}}}
+	c := b.rec.Reserve(i, b.ids.id(i))
+	r := &v1.ReserveRequest{Id: c.ID, Path: c.Path, Kbps: uint32(c.Rate), Ttl: durationpb.New(c.TTL), Class: c.Class, Group: c.Group, Owner: c.Owner}
+	for _, o := range c.Options {
+		r.Options = append(r.Options, &v1.Option{Path: o.Path, Kbps: uint32(o.Rate)})
+	}
+	if c.Wait > 0 {
+		r.Wait = durationpb.New(c.Wait)
+	}
+	return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}}
+}
+
+func (b *Bench) extendOp(i uint32) *v1.Operation {
+	until := &v1.ExtendRequest_Ttl{Ttl: durationpb.New(b.rec.Requests[i].TTL)}
+	return &v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Id: b.ids.id(i), Until: until}}}
 }
 
 func (b *Bench) releaseOp(i uint32) *v1.Operation {
@@ -53,19 +74,28 @@ func opsFor(requests []uint32, op func(uint32) *v1.Operation) []*v1.Operation {
 	return ops
 }
 
-// reply reads the result of a Reserve.
+// reply reads the result of a Reserve or an Extend.
 func (b *Bench) reply(r *record.Request, result *v1.Result) record.Reply {
-	reply := record.Reply{Outcome: outcomeOf(result), Link: record.NoLink}
-	switch reply.Outcome {
-	case call.OK:
-		reply.Expires = unit.TimeOf(result.GetAdmitted().GetExpiresAt().AsTime()).Sub(b.rec.Start)
-	case call.Rejected:
-		reply.Link = b.rec.Network.LinkOnPath(r.Path, result.GetRejected().Link)
-		if reason := result.GetRejected().Reason; reason > 0 && reason < v1.Reason(call.Reasons) {
-			reply.Reason = call.Reason(reason)
-		}
+	return b.rec.Reply(r, new(answerOf(result)))
+}
+
+// answerOf puts a result in the form that the simulator gives.
+func answerOf(result *v1.Result) call.Answer {
+	a := call.Answer{Outcome: outcomeOf(result), Link: result.GetRejected().GetLink()}
+	if reason := result.GetRejected().GetReason(); reason > 0 && reason < v1.Reason(call.Reasons) {
+		a.Reason = call.Reason(reason)
 	}
-	return reply
+	if shown := cmp.Or(result.GetAdmitted(), result.GetReservation()); shown != nil {
+		a.Reservation = reservationOf(shown)
+	}
+	return a
+}
+
+func reservationOf(r *v1.Reservation) call.Reservation {
+	return call.Reservation{
+		Path: r.Path, Links: r.Links, Rate: unit.Kbps(r.Kbps), Expires: unit.TimeOf(r.ExpiresAt.AsTime()),
+		Class: r.Class, Group: r.Group, Owner: r.Owner, Unconfirmed: r.Unconfirmed,
+	}
 }
 
 func retryAfter(result *v1.Result) time.Duration {

@@ -23,6 +23,7 @@ type taskKind uint8
 const (
 	retryTask taskKind = iota
 	releaseTask
+	renewTask
 	probeTask  // repeat a failed release, to learn whether the edge is back
 	expireTask // for the progress display alone
 )

@@ -32,7 +32,7 @@ func (b *Bench) play(ctx context.Context) error {
 
 	var beside, reading sync.WaitGroup
 	beside.Go(func() { b.showProgress(ctx) })
-	beside.Go(func() { b.sampleLink(ctx) })
+	beside.Go(func() { b.sampleLinks(ctx) })
 	beside.Go(func() { b.sampleMachine(ctx) })
 	beside.Go(func() { b.eachEdge(func(e *edge) { b.sampleEdge(ctx, e) }) })
 	beside.Go(func() {
@@ -42,6 +42,9 @@ func (b *Bench) play(ctx context.Context) error {
 	})
 	readCtx, stopReading := context.WithCancel(ctx)
 	reading.Go(func() { b.readAfterFaults(readCtx) })
+	if b.cfg.Workload.CutsFibre() {
+		reading.Go(func() { b.eachEdge(func(e *edge) { b.follow(readCtx, e) }) })
+	}
 	b.pace(ctx, first)
 	stopReading()
 	reading.Wait()
@@ -97,8 +100,12 @@ func (b *Bench) do(now time.Duration, t task) {
 		b.release(now, t.request)
 	case releaseTask:
 		b.release(now, t.request)
+	case renewTask:
+		b.renew(t.request)
 	case expireTask:
-		b.meter.ended(r, b.onFocus)
+		if r.ReleaseSent > r.Owed() {
+			b.meter.ended(r, b.onFocus)
+		}
 	}
 }
 
@@ -128,9 +135,10 @@ func (b *Bench) reserve(now time.Duration, i uint32) {
 	r.Send(now)
 	b.send(b.edgeOf(r), b.reserveOp(i), func(now time.Duration, result *v1.Result) {
 		r.Answer(now, b.reply(r, result))
+		b.refusals.Add(r)
 		b.meter.answered(r, b.edgeOf(r).id)
 		if r.WantsRetry(b.cfg.Retries) {
-			b.schedule(now, task{now + min(retryAfter(result), patience), i, retryTask})
+			b.schedule(now, task{now + b.rec.RetryDelay(min(retryAfter(result), patience)), i, retryTask})
 		} else {
 			b.afterLastAnswer(now, i)
 		}
@@ -144,8 +152,24 @@ func (b *Bench) afterLastAnswer(now time.Duration, i uint32) {
 	if release <= max(now, b.rec.Duration) {
 		b.schedule(b.now(), task{release, i, releaseTask})
 	}
-	if r.Admitted != record.Never && r.Admitted+r.TTL < min(release, b.rec.Duration) {
-		b.schedule(b.now(), task{r.Admitted + r.TTL, i, expireTask})
+	b.planRenewal(i, b.rec.FirstRenewal(i))
+}
+
+// planRenewal schedules a request's next Extend, or else the note of its expiry.
+func (b *Bench) planRenewal(i uint32, due time.Duration) {
+	switch r := &b.rec.Requests[i]; {
+	case due != record.Never:
+		b.schedule(b.now(), task{due, i, renewTask})
+	case r.Admitted != record.Never && r.Owed() < min(r.HoldEnds(), b.rec.Duration):
+		b.schedule(b.now(), task{r.Owed(), i, expireTask})
+	}
+}
+
+func (b *Bench) renew(i uint32) {
+	if r := &b.rec.Requests[i]; r.ReleaseSent == record.Never {
+		b.send(b.edgeOf(r), b.extendOp(i), func(now time.Duration, result *v1.Result) {
+			b.planRenewal(i, b.rec.Renew(i, now, b.reply(r, result)))
+		})
 	}
 }
 
@@ -155,7 +179,7 @@ func (b *Bench) release(now time.Duration, i uint32) {
 	r := &b.rec.Requests[i]
 	e := b.edgeOf(r)
 	if r.ReleaseSent == record.Never {
-		if r.Admitted != record.Never && now <= r.Admitted+r.TTL {
+		if r.Admitted != record.Never && now <= r.Owed() {
 			b.meter.ended(r, b.onFocus)
 		}
 		r.ReleaseSent = now

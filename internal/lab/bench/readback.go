@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"headroom/internal/core/call"
-	"headroom/internal/core/unit"
 	"headroom/internal/lab/record"
 )
 
@@ -92,16 +90,13 @@ func (b *Bench) readLot(ctx context.Context, e *edge, lot []uint32) bool {
 		var again []uint32
 		b.mu.Lock()
 		for n, a := range answers {
-			i, outcome, found := lot[n], outcomeOf(a.Result), a.GetReservation()
-			if passing(outcome) {
-				if again = append(again, i); !last {
+			found := answerOf(a.Result)
+			if passing(found.Outcome) {
+				if again = append(again, lot[n]); !last {
 					continue
 				}
 			}
-			b.rec.Reads = append(b.rec.Reads, record.Read{
-				Sent: sent, Answered: a.at.Sub(b.zero), Request: i, Outcome: outcome, Unconfirmed: found.GetUnconfirmed(),
-				Altered: outcome == call.OK && unit.Kbps(found.GetKbps()) != b.rec.Requests[i].Rate,
-			})
+			b.rec.NoteRead(lot[n], sent, a.at.Sub(b.zero), &found)
 		}
 		b.mu.Unlock()
 		if lot = again; len(lot) == 0 || last || !sleep(ctx, repeatAfter) {

@@ -34,29 +34,38 @@ func (b *Bench) sampleEdge(ctx context.Context, e *edge) {
 	}
 }
 
-// sampleLink follows the focus link's books. Any edge can fetch them, so after a failure it
-// asks another.
-func (b *Bench) sampleLink(ctx context.Context) {
+// sampleLinks follows the books of the links that may turn out to be the focus. Any edge can fetch
+// them, so after a failure it asks another.
+func (b *Bench) sampleLinks(ctx context.Context) {
 	every := b.cfg.Sample / 2 // each reading takes a turn of the busiest leader
-	link, _ := b.rec.Network.FindLink(b.rec.Focus)
 	failures := 0
 	for at := time.Duration(0); b.leads() && at <= b.rec.Duration && sleep(ctx, at-b.now()); at = max(at, b.now()-every) + every {
-		e := b.mine[len(b.mine)-1-failures%len(b.mine)]
-		callCtx, cancel := context.WithTimeout(ctx, sampleWait)
-		books, err := e.client.Status.GetLink(callCtx, &v1.GetLinkRequest{Id: b.rec.Focus})
-		cancel()
-		if err != nil {
-			failures++
-			continue
-		}
-		s := record.LinkSample{At: b.now(), Link: link, Pool: unit.Kbps(books.GetLink().GetPoolKbps())}
-		for _, h := range books.Holders {
-			if h.Health == v1.Health_HEALTH_FENCED {
-				s.Fenced += unit.Kbps(h.QuotaKbps)
+		b.mu.Lock()
+		links := b.refusals.Candidates(b.rec.Focus)
+		b.mu.Unlock()
+		for _, link := range links {
+			if b.sampleLink(ctx, b.mine[len(b.mine)-1-failures%len(b.mine)], link) != nil {
+				failures++
 			}
 		}
-		b.mu.Lock()
-		b.rec.LinkSamples = append(b.rec.LinkSamples, s)
-		b.mu.Unlock()
 	}
+}
+
+func (b *Bench) sampleLink(ctx context.Context, e *edge, link unit.LinkID) error {
+	ctx, cancel := context.WithTimeout(ctx, sampleWait)
+	defer cancel()
+	books, err := e.client.Status.GetLink(ctx, &v1.GetLinkRequest{Id: b.rec.Network.Links[link].Name})
+	if err != nil {
+		return err
+	}
+	s := record.LinkSample{At: b.now(), Link: link, Pool: unit.Kbps(books.GetLink().GetPoolKbps())}
+	for _, h := range books.Holders {
+		if h.Health == v1.Health_HEALTH_FENCED {
+			s.Fenced += unit.Kbps(h.QuotaKbps)
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.rec.LinkSamples = append(b.rec.LinkSamples, s)
+	return nil
 }

@@ -149,6 +149,9 @@ func (b *Bench) placeOn(ctx context.Context, e *edge, queue []uint32, placed *at
 				return fmt.Errorf("%s refused a standing reservation: %s", e.name, a.GetError().GetMessage())
 			}
 		}
+		if b.cfg.Workload.CutsFibre() {
+			b.catchUp(ctx, e) // an edge keeps only so many events
+		}
 		if !sleep(ctx, wait) {
 			return ctx.Err()
 		}

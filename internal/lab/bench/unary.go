@@ -72,6 +72,12 @@ func (c *unaryConn) next() (w waitingCall, more bool) {
 	return w, more
 }
 
+// decision is the response to a Reserve or an Extend.
+type decision interface {
+	GetAdmitted() *v1.Reservation
+	GetRejected() *v1.Rejection
+}
+
 // resultOf puts a call's response in the form that the stream gives.
 func resultOf(response proto.Message, err error) *v1.Result {
 	if err != nil {
@@ -83,7 +89,7 @@ func resultOf(response proto.Message, err error) *v1.Result {
 		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(s.Code()), Message: s.Message()}}}
 	}
 	switch r := response.(type) {
-	case *v1.ReserveResponse:
+	case decision:
 		if r.GetAdmitted() != nil {
 			return &v1.Result{Result: &v1.Result_Admitted{Admitted: r.GetAdmitted()}}
 		}
@@ -102,6 +108,8 @@ func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Messag
 	switch {
 	case op.GetReserve() != nil:
 		return e.client.Admission.Reserve(ctx, op.GetReserve())
+	case op.GetExtend() != nil:
+		return e.client.Admission.Extend(ctx, op.GetExtend())
 	case op.GetRelease() != nil:
 		return e.client.Admission.Release(ctx, op.GetRelease())
 	}
@@ -112,6 +120,8 @@ func (e *endpoint) callJSON(ctx context.Context, op *v1.Operation) (proto.Messag
 	switch {
 	case op.GetReserve() != nil:
 		return e.post(ctx, v1.AdmissionService_Reserve_FullMethodName, op.GetReserve(), new(v1.ReserveResponse))
+	case op.GetExtend() != nil:
+		return e.post(ctx, v1.AdmissionService_Extend_FullMethodName, op.GetExtend(), new(v1.ExtendResponse))
 	case op.GetRelease() != nil:
 		return e.post(ctx, v1.AdmissionService_Release_FullMethodName, op.GetRelease(), new(v1.ReleaseResponse))
 	}

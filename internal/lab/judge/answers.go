@@ -19,6 +19,7 @@ type edgeSecond struct {
 type tally struct {
 	*trial
 	latency  *latencies
+	retried  Histogram            // until the second answer
 	bySecond map[edgeSecond]int64 // false rejects
 	falseAt  []time.Duration      // when each false reject was due
 	notThin  []time.Duration      // the same, without thin links
@@ -27,11 +28,11 @@ type tally struct {
 // countAnswers goes through every request's first answer, once both replays have run.
 func (t *trial) countAnswers() *latencies {
 	t.res.Answers.Reasons = map[string]int64{}
-	t.res.Retries.Mode = t.Retries.String()
+	t.res.Retries.Mode, t.res.Retries.Wait = t.Retries.String(), millis(t.Wait)
 	y := &tally{trial: t, latency: newLatencies(t.history, len(t.res.Timeline)), bySecond: map[edgeSecond]int64{}}
 	for i := range t.Requests {
 		r := &t.Requests[i]
-		t.checkTTL(r)
+		t.checkAdmit(r)
 		switch {
 		case r.Standing():
 			t.res.Standing.add(r.Admitted != record.Never, t.idealAdmit[i])
@@ -42,11 +43,15 @@ func (t *trial) countAnswers() *latencies {
 	}
 	t.res.FalseRejects.SettledTime = seconds(t.history.settledTime(t.Duration))
 	y.latency.report(t.res, t.hot)
+	t.res.Retries.Latency = y.retried.Summary()
 	y.findWorstSecond()
 	y.timeEvents()
 	for _, e := range t.res.PerEdge {
 		if gap := e.IdealOdds.Share() - e.Odds.Share(); gap > t.res.Ideal.WorstOddsGap {
 			t.res.Ideal.WorstOddsEdge, t.res.Ideal.WorstOddsGap = e.Name, gap
+		}
+		if gap := e.IdealOdds.Share() - e.RetryOdds.Share(); gap > t.res.Ideal.WorstRetryOddsGap {
+			t.res.Ideal.WorstRetryOddsEdge, t.res.Ideal.WorstRetryOddsGap = e.Name, gap
 		}
 	}
 	return y.latency
@@ -62,20 +67,23 @@ func (s *Standing) add(placed, idealPlaced bool) {
 	}
 }
 
-func (t *trial) checkTTL(r *record.Request) {
+func (t *trial) checkAdmit(r *record.Request) {
 	if r.Admitted == record.Never {
 		return
+	}
+	if r.Notes&record.Misplaced != 0 {
+		t.res.violate(Misplaced, "%s was shown with a path, route or rate that it had not asked for", t.describe(r))
 	}
 	if short := r.Sent + r.TTL - r.Expires; short > expiryTolerance+t.skew[t.edgeOf(r)] {
 		t.res.violate(TTLShortened, "%s expires %v short of its ttl of %v", t.describe(r), short.Round(time.Millisecond), r.TTL)
 	}
 }
 
-func (y *tally) add(r *record.Request, uncalled bool) {
+func (y *tally) add(r *record.Request, u uncalled) {
 	res, edge, second := y.res, y.edgeOf(r), y.second(r.Due)
 	// A fault excuses only the requests that it could have caught in flight.
 	flight := window{r.Due, min(r.Answered, r.Due+time.Second)}
-	wrong := uncalled
+	wrong := u.first
 	res.Answers.Requests++
 	res.Timeline[second].Requests++
 	switch {
@@ -95,7 +103,8 @@ func (y *tally) add(r *record.Request, uncalled bool) {
 		y.latency.add(r, edge, second)
 	}
 
-	thin := wrong && r.Link != record.NoLink && y.net.Links[r.Link].Thin
+	onThin := r.Link != record.NoLink && y.net.Links[r.Link].Thin
+	thin := wrong && onThin
 	res.FalseRejects.Whole.count(wrong, thin)
 	if y.history.settled(r.Due) {
 		res.FalseRejects.Settled.count(wrong, thin)
@@ -103,9 +112,17 @@ func (y *tally) add(r *record.Request, uncalled bool) {
 	if edge == y.hot {
 		res.FalseRejects.HotEdge.count(wrong)
 	}
+	// A retry that got an error or no answer leaves the first answer standing.
+	stillWrong := u.last || wrong && r.Last != call.OK && r.Last != call.Rejected
+	res.FalseRejects.AfterRetry.count(stillWrong, stillWrong && onThin)
+	if r.Admitted != record.Never && y.Options(r) > 1 {
+		res.Fallbacks.Taken.count(r.Option > 0)
+		res.Fallbacks.False.count(u.fallback)
+	}
 	rescued := r.Retried && r.Last == call.OK
 	if r.Retried {
 		res.Retries.All.count(rescued)
+		y.retried.Add(r.LastAnswered() - r.Due)
 	}
 	if !wrong {
 		return
@@ -135,6 +152,12 @@ func (t *trial) compare(r *record.Request, ideal bool) {
 	t.res.Ideal.Rejects.count(!ideal)
 	t.res.Ideal.ActualRejects.count(!admitted)
 	t.res.PerEdge[edge].Odds.count(admitted)
+	t.res.PerEdge[edge].RetryOdds.count(r.Last == call.OK)
+	if len(t.res.Classes) > 0 {
+		class := &t.res.Classes[t.kinship[r.Terms].class]
+		class.Odds.count(admitted)
+		class.IdealOdds.count(ideal)
+	}
 	t.res.PerEdge[edge].IdealOdds.count(ideal)
 	if !t.onFocus[r.Path] {
 		return

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (d *Demand) Focus(h *record.Header) {
 		for _, l := range p.Links {
 			offered[l] += share(d.all[i], float64(d.net.Links[l].Capacity))
 		}
-		if haveLink && !slices.Contains(p.Links, link) || haveEdge && p.Edge != edge {
+		if haveLink && !p.Crosses(link) || haveEdge && p.Edge != edge {
 			continue
 		}
 		if growth := d.moment[i] - d.asked[i]*h.Duration.Seconds()/2; hot == nil || growth > most {
@@ -74,12 +75,19 @@ func (t *trial) chooseFocus() {
 		d.Add(&t.Requests[i])
 	}
 	h := t.Header
+	if most := slices.MaxFunc(t.res.PerLink, func(a, b Link) int { return cmp.Compare(a.RefusedRate, b.RefusedRate) }); most.Refused > 0 && !h.Pinned {
+		h.Focus = most.Name
+		worst, _ := t.net.FindLink(most.Name)
+		if !slices.ContainsFunc(t.net.Paths, func(p record.Path) bool { return t.net.Edges[p.Edge].Name == h.HotEdge && p.Crosses(worst) }) {
+			h.HotEdge = ""
+		}
+	}
 	d.Focus(&h)
 	t.focus, _ = t.net.FindLink(h.Focus)
 	t.hot, _ = t.net.FindEdge(h.HotEdge)
 	t.onFocus = make([]bool, len(t.net.Paths))
 	for i, p := range t.net.Paths {
-		t.onFocus[i] = slices.Contains(p.Links, t.focus)
+		t.onFocus[i] = p.Crosses(t.focus)
 	}
 
 	capacity := t.net.Links[t.focus].Capacity

@@ -29,8 +29,7 @@ const (
 // The fault that each action begins, and those that it ends.
 var (
 	begins = map[record.Action]fault{
-		record.Kill: killed, record.Pause: paused, record.Cut: cut, record.Slow: slowed, record.Impair: impaired,
-		record.Wipe: fenced, record.Restore: fenced,
+		record.Kill: killed, record.Stop: killed, record.PowerOff: killed, record.Pause: paused, record.Cut: cut, record.Slow: slowed, record.Impair: impaired,
 	}
 	ends = map[record.Action]fault{
 		record.Restart: down, record.Resume: paused, record.Heal: cut | slowed, record.Repair: impaired, record.Unfence: fenced,
@@ -50,6 +49,7 @@ func (w window) widened(by time.Duration) window {
 type spell struct {
 	window
 	fault fault
+	clean bool // a stop began it
 }
 
 // diskLoss is a wipe, or a return to an old copy.
@@ -57,6 +57,7 @@ type diskLoss struct {
 	crash time.Duration // the kill before it
 	at    time.Duration
 	skew  time.Duration // between the clock that timed it and its edge's clients'
+	clean bool          // the process was stopped, and so handed its whole log to its backups
 }
 
 // history answers what state the cluster was in at any time.
@@ -101,11 +102,13 @@ func newHistory(rec *record.Record, skew []time.Duration) *history {
 }
 
 func (h *history) apply(ev *record.Event, e unit.NodeID, net *record.Network) {
-	crash := ev.At
+	crash, clean := ev.At, false
 	for i := range h.spells[e] {
 		s := &h.spells[e][i]
 		if s.fault == killed && s.until == record.Never {
-			crash = min(crash, s.from)
+			if s.from <= crash {
+				crash, clean = s.from, s.clean
+			}
 		}
 		if s.fault&ends[ev.Action] == 0 {
 			continue
@@ -116,17 +119,20 @@ func (h *history) apply(ev *record.Event, e unit.NodeID, net *record.Network) {
 		}
 		s.until = min(s.until, until)
 	}
-	f, until := begins[ev.Action], record.Never
-	if f == fenced {
-		until = ev.End() + net.MaxTTL + net.Lease
-		loss := diskLoss{crash, ev.End(), h.skew[e]}
+	if f := begins[ev.Action]; f != 0 {
+		h.spells[e] = append(h.spells[e], spell{window{ev.At, record.Never}, f, ev.Action == record.Stop})
+	}
+	lost := ev.Action == record.Wipe || ev.Action == record.Restore
+	if lost {
+		loss := diskLoss{crash, ev.End(), h.skew[e], clean}
 		if ev.Own {
 			loss.skew = 0
 		}
 		h.losses[e] = append(h.losses[e], loss)
 	}
-	if f != 0 {
-		h.spells[e] = append(h.spells[e], spell{window{ev.At, until}, f})
+	// A start is in doubt unless a clean stop came before it, or it can trust its disk after a loss of power.
+	if !clean && (lost || ev.Action == record.PowerOff && !net.Edges[e].TrustDisk) {
+		h.spells[e] = append(h.spells[e], spell{window: window{ev.At, ev.End() + net.MaxTTL + net.Lease}, fault: fenced})
 	}
 }
 

@@ -38,6 +38,9 @@ type trial struct {
 	net     *record.Network
 	res     *Result
 	history *history
+	routes  *routes
+	kinship []kinship // by the id of a request's terms
+	fibre   fibre
 	sharers []int           // by link
 	part    []int           // by edge: an index into Parts, or -1
 	skew    []time.Duration // by edge: its part's clock error
@@ -46,10 +49,9 @@ type trial struct {
 	hot     unit.NodeID
 	onFocus []bool // by path
 
-	idealAdmit []bool // by request
-	uncalled   []bool // by request: rejected while its path had room and was under 95%
-	scratch    []step // empty, with room for two steps a request; each sweep reuses it
-	sorted     []step
+	idealAdmit []bool     // by request
+	uncalled   []uncalled // by request
+	sorted     []step     // each sweep reuses it
 }
 
 // Judge judges a record, which it does not modify. The record must be valid, as one from
@@ -60,6 +62,10 @@ func Judge(rec *record.Record) *Result {
 	t.replayActual()
 	latencies := t.countAnswers()
 	t.checkReads()
+	t.checkCuts()
+	t.checkEvents()
+	t.countRenewals()
+	t.rankLinks()
 	t.readCounters()
 	t.explainTail(latencies)
 	t.checkEffort()
@@ -69,7 +75,7 @@ func Judge(rec *record.Record) *Result {
 
 func newTrial(rec *record.Record) *trial {
 	net := &rec.Network
-	t := &trial{Record: rec, net: net, sharers: make([]int, len(net.Links))}
+	t := &trial{Record: rec, net: net, routes: newRoutes(net), kinship: kinshipOf(&rec.Header), sharers: make([]int, len(net.Links))}
 	t.res = &Result{
 		Name: rec.Name, Source: rec.Source, Violations: []Violation{},
 		Edges: len(net.Edges), Links: len(net.Links), Duration: seconds(rec.Duration),
@@ -81,18 +87,22 @@ func newTrial(rec *record.Record) *trial {
 			t.res.Thin++
 		}
 	}
+	for _, name := range net.Classes {
+		t.res.Classes = append(t.res.Classes, Class{Name: name})
+	}
 	for i, e := range net.Edges {
 		t.res.PerEdge[i].Name = e.Name
 	}
-	for _, l := range newShares(net).link {
+	for _, l := range t.routes.shareLink {
 		t.sharers[l]++
 	}
-	t.scratch = make([]step, 0, 2*len(rec.Requests))
+	t.listLinks()
 	t.readParts()
 	for i := range net.Edges {
 		t.res.PerEdge[i].Machine = t.machine(unit.NodeID(i), window{0, rec.Duration})
 	}
 	t.history = newHistory(rec, t.skew)
+	t.fibre = newFibre(rec, t.history.events)
 	t.chooseFocus()
 	return t
 }
@@ -141,7 +151,8 @@ func (t *trial) checkEffort() {
 	if t.res.Answers.Admitted == 0 {
 		t.res.violate(ShortRun, "no request was admitted")
 	}
-	if t.res.Safety.MovedBy == "" {
+	// A run in which everything was admitted has shown all that its workload could.
+	if a := t.res.Answers; t.res.Safety.MovedBy == "" && (a.Admitted < a.Requests || a.Admitted == 0) {
 		t.res.violate(NoQuotaMoved, "a fixed split of every link would have served this run, and no node counted a transfer")
 	}
 }
@@ -154,7 +165,7 @@ func (t *trial) second(at time.Duration) int {
 }
 
 func reasonName(r *record.Request) string {
-	names := [call.Reasons]string{"unknown", "link full", "quota on its way", "cut off", "catching up", "clock suspect"}
+	names := [...]string{"unknown", "link full", "quota on its way", "cut off", "catching up", "clock suspect", "link down"}
 	switch r.First {
 	case call.Rejected:
 		return names[r.Reason]

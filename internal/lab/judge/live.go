@@ -24,80 +24,159 @@ const (
 	widened  = -1 // it counts while it may have been
 )
 
-// sweep calls visit for every start and end of a live reservation, and every first rejection,
-// in order of time. Starts that come before everything else come in any order, which spares
-// sorting the standing reservations.
-func (t *trial) sweep(lean int, visit func(step)) {
-	span := func(r *record.Request) (from, until time.Duration, ok bool) {
-		if r.Admitted == record.Never {
-			return 0, 0, false
-		}
-		margin := time.Duration(lean) * t.skew[t.edgeOf(r)]
-		from, until = r.Admitted+margin, r.LiveUntil()-margin
-		return from, until, from < until
+// stay is the time that a reservation spent on one route.
+type stay struct {
+	from, until time.Duration
+	route       routeID
+	rate        unit.Kbps
+}
+
+// stays appends where an admitted request was live, in order of time.
+func (t *trial) stays(to []stay, i uint32, lean int) []stay {
+	r := &t.Requests[i]
+	if r.Admitted == record.Never {
+		return to
 	}
-	steps := t.scratch
+	path, rate := t.Held(r)
+	margin := time.Duration(lean) * t.skew[t.edgeOf(r)]
+	from, end, on := r.Admitted+margin, r.LiveUntil()-margin, sideOf(r.Protected)
+	stayUntil := func(until time.Duration, s side) {
+		if until = min(until, end); from < until {
+			to, from = append(to, stay{from, until, routeOf(path, s), rate}), until
+		}
+	}
+	between := common
+	if lean == widened {
+		between = either
+	}
+	for _, m := range t.fibre.movesOf(i) {
+		if next := sideOf(m.Protected); next != on {
+			stayUntil(min(m.Stated, m.Heard)-margin.Abs(), on)
+			stayUntil(m.Heard+margin.Abs(), between)
+			on = next
+		}
+	}
+	stayUntil(end, on)
+	return to
+}
+
+// looks appends the instants at which a request of the run proper was rejected.
+func looks(to []time.Duration, r *record.Request) []time.Duration {
+	if r.First != call.Rejected || r.Standing() {
+		return to
+	}
+	if to = append(to, r.Answered); r.Last == call.Rejected && r.RetryMicros > 0 {
+		to = append(to, r.LastAnswered())
+	}
+	return to
+}
+
+// sweep calls visit for every start and end of a stay, and every rejection, in order of time. Starts
+// that come before everything else come in any order, which spares sorting the standing reservations.
+func (t *trial) sweep(lean int, visit func(step)) {
+	var stays []stay
+	var rejections []time.Duration
 	first, last := time.Duration(0), t.Duration
 	for i := range t.Requests {
-		r := &t.Requests[i]
-		if from, until, ok := span(r); ok {
-			first, last = min(first, until), max(last, from)
+		stays, rejections = t.stays(stays[:0], uint32(i), lean), looks(rejections[:0], &t.Requests[i])
+		for _, s := range stays {
+			first, last = min(first, s.until), max(last, s.from)
 		}
-		if lean == asRead && r.First == call.Rejected && !r.Standing() {
-			steps = append(steps, step{r.Answered, 0, r.Path, uint32(i)})
-			last = max(last, r.Answered)
-		}
-	}
-	for i := range t.Requests {
-		r := &t.Requests[i]
-		from, until, ok := span(r)
-		if !ok {
-			continue
-		}
-		if start := (step{from, r.Rate, r.Path, uint32(i)}); from < first {
-			visit(start)
-		} else {
-			steps = append(steps, start)
-		}
-		if until <= last {
-			steps = append(steps, step{until, -r.Rate, r.Path, uint32(i)})
+		for _, at := range rejections {
+			last = max(last, at)
 		}
 	}
-	for _, s := range t.inOrder(steps) {
+	visitEarly := true
+	sorted := t.inOrder(func(yield func(step) bool) {
+		for i := range uint32(len(t.Requests)) {
+			stays = t.stays(stays[:0], i, lean)
+			for _, s := range stays {
+				if start := (step{s.from, s.rate, s.route, i}); s.from >= first {
+					yield(start)
+				} else if visitEarly {
+					visit(start)
+				}
+				if s.until <= last {
+					yield(step{s.until, -s.rate, s.route, i})
+				}
+			}
+			if lean == asRead {
+				rejections = looks(rejections[:0], &t.Requests[i])
+				for _, at := range rejections {
+					yield(step{at: at, request: i})
+				}
+			}
+		}
+		visitEarly = false
+	})
+	for _, s := range sorted {
 		visit(s)
 	}
 }
 
+// apply starts or ends a stay.
+func (t *trial) apply(f *fills, s step) {
+	if s.rate > 0 {
+		f.add(t.claimOf(s.request, s.route, s.rate), s.at)
+	} else {
+		f.remove(t.claimOf(s.request, s.route, -s.rate))
+	}
+}
+
+// uncalled says which of a request's answers the links' fills did not call for.
+type uncalled struct {
+	first, last bool // rejections
+	fallback    bool // an admit of a lesser option
+}
+
+// anyOpen reports whether one of a request's best few options has room, on links that are under 95% live.
+func (t *trial) anyOpen(f *fills, s step, few int) bool {
+	r := &t.Requests[s.request]
+	for n := range few {
+		path, rate := t.Option(r, n)
+		route, ok := t.usable(path, func(l unit.LinkID) bool { return t.fibre.mayBeDown(l, s.at, t.skew[t.edgeOf(r)]) })
+		if ok && f.open(t.claimOf(s.request, route, rate)) {
+			return true
+		}
+	}
+	return false
+}
+
 // replayActual follows every link's live bandwidth, for overbooking and false rejects.
 func (t *trial) replayActual() {
-	f := newFills(t.net)
-	sh := newShares(t.net)
-	held, most := make([]unit.Kbps, len(sh.link)), make([]unit.Kbps, len(sh.link))
+	f, shares := t.newFills(), t.routes.shareLink
+	f.held, f.mostHeld = make([]unit.Kbps, len(shares)), make([]unit.Kbps, len(shares))
 	blame := make([]LinkBlame, len(t.net.Links))
-	t.uncalled = make([]bool, len(t.Requests))
+	t.uncalled = make([]uncalled, len(t.Requests))
 	p := t.newPlot(func(p *FillPoint) { p.Live = f.fill(t.focus) })
 
 	t.sweep(asRead, func(s step) {
 		p.reach(s.at)
+		r, u := &t.Requests[s.request], &t.uncalled[s.request]
 		if s.rate != 0 {
-			f.apply(s)
-			for _, n := range sh.ofPath[s.path] {
-				held[n] += s.rate
-				most[n] = max(most[n], held[n])
+			if len(t.Terms) > 0 && s.rate > 0 && r.Option > 0 && s.at == r.Admitted && !r.Standing() {
+				u.fallback = t.anyOpen(f, s, int(r.Option))
 			}
-		} else if r := &t.Requests[s.request]; f.under95(s.path) && f.fits(s.path, r.Rate) {
-			t.uncalled[s.request] = true
-			if r.Link != record.NoLink {
-				blame[r.Link].add(r, f.fill(r.Link), t.history.settled(r.Due))
-			}
+			t.apply(f, s)
+			return
+		}
+		wrong := t.anyOpen(f, s, t.Options(r))
+		if u.last = wrong && r.Last == call.Rejected; s.at != r.Answered {
+			return
+		}
+		if u.first = wrong; wrong && r.Link != record.NoLink {
+			blame[r.Link].add(r, f.fill(r.Link), t.history.settled(r.Due))
 		}
 	})
 	p.reach(record.Never)
+	for l := range t.res.PerLink {
+		t.res.PerLink[l].PeakFill, t.res.PerLink[l].False = f.peakFill(unit.LinkID(l)), blame[l].Count
+	}
 
 	// If the edges' peaks add up to more than the link, no fixed split could have served them.
 	peaks := make([]unit.Kbps, len(t.net.Links))
-	for n, l := range sh.link {
-		if peaks[l] += most[n]; peaks[l] > t.net.Links[l].Capacity {
+	for n, l := range shares {
+		if peaks[l] += f.mostHeld[n]; peaks[l] > t.net.Links[l].Capacity {
 			t.res.Safety.MovedBy = "record"
 		}
 	}
@@ -134,9 +213,9 @@ func (t *trial) rankBlame(blame []LinkBlame) {
 func (t *trial) checkOverbooking(read *fills) {
 	least, most := read, read
 	if len(t.Parts) > 1 && t.res.Clock.Error > 0 {
-		least, most = newFills(t.net), newFills(t.net)
-		t.sweep(shrunken, least.apply)
-		t.sweep(widened, most.apply)
+		least, most = t.newFills(), t.newFills()
+		t.sweep(shrunken, func(s step) { t.apply(least, s) })
+		t.sweep(widened, func(s step) { t.apply(most, s) })
 	}
 	clock := &t.res.Clock
 	for i, spans := range t.linksAcrossParts() {
@@ -149,12 +228,23 @@ func (t *trial) checkOverbooking(read *fills) {
 			t.res.Safety.PeakFill, t.res.Safety.PeakLink = read.peakFill(l), link.Name
 		}
 		clock.PeakAtLeast, clock.PeakAtMost = max(clock.PeakAtLeast, least.peakFill(l)), max(clock.PeakAtMost, most.peakFill(l))
-		if least.peak[l] > link.Capacity {
-			t.res.violate(Overbooked, "%s held %d of %d kbps at %.3f s", link.Name, least.peak[l], link.Capacity, least.peakAt[l].Seconds())
-		}
+		t.checkBands(link, least.of(l))
 	}
 	if clock.Error > millis(maxSkew) && clock.PeakAtMost > maxHidden && !t.res.Has(Overbooked) {
 		t.res.violate(ClockUnsure, "with clocks up to %.0f ms out, a link may have been %.1f%% full", clock.Error, 100*clock.PeakAtMost)
+	}
+}
+
+func (t *trial) checkBands(link record.Link, bands []band) {
+	if all := bands[0]; all.peak > link.Capacity {
+		t.res.violate(Overbooked, "%s held %d of %d kbps at %.3f s", link.Name, all.peak, link.Capacity, all.peakAt.Seconds())
+		return
+	}
+	for class, b := range bands {
+		if b.peak > b.limit {
+			t.res.violate(OverLimit, "%s held %d kbps of %s and the classes after it at %.3f s, and their limit is %d",
+				link.Name, b.peak, t.net.Classes[class], b.peakAt.Seconds(), b.limit)
+		}
 	}
 }
 
@@ -162,7 +252,7 @@ func (t *trial) checkOverbooking(read *fills) {
 func (t *trial) linksAcrossParts() []bool {
 	spans, seen := make([]bool, len(t.net.Links)), map[unit.LinkID]int{}
 	for _, p := range t.net.Paths {
-		for _, l := range p.Links {
+		for _, l := range slices.Concat(p.Links, p.Protect) {
 			if part, ok := seen[l]; ok && part != t.part[p.Edge] {
 				spans[l] = true
 			}

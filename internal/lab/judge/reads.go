@@ -15,7 +15,7 @@ func (t *trial) describe(r *record.Request) string {
 
 // surelyLiveUntil allows for the edge's calendar, by which the reservation expires.
 func (t *trial) surelyLiveUntil(r *record.Request) time.Duration {
-	return min(r.ReleaseSent, min(r.Expires, r.Admitted+r.TTL)-expiryTolerance-t.skew[t.edgeOf(r)])
+	return min(r.ReleaseSent, r.Owed()-expiryTolerance-t.skew[t.edgeOf(r)])
 }
 
 // checkReads looks for lost and revived reservations. A read is judged only if its
@@ -39,7 +39,7 @@ func (t *trial) checkReads() {
 		case r.ReleaseAcked <= rd.Sent:
 			safety.EndedReads++
 			t.checkReleased(r, rd, &wiped[rd.Request])
-		case admitted && rd.Sent-expiryTolerance-t.skew[t.edgeOf(r)] > r.Expires:
+		case admitted && r.Notes&record.RenewalUnsure == 0 && rd.Sent-expiryTolerance-t.skew[t.edgeOf(r)] > r.Expires:
 			safety.EndedReads++
 			if rd.Outcome == call.OK {
 				t.res.violate(Revived, "%s expired at %.3f s but read as live at %.3f s", t.describe(r), r.Expires.Seconds(), rd.Sent.Seconds())
@@ -61,7 +61,7 @@ func (t *trial) checkLive(r *record.Request, rd *record.Read, wiped *bool) {
 	switch rd.Outcome {
 	case call.OK:
 		if rd.Altered {
-			lost("read with another rate")
+			lost("read with other terms")
 		}
 	case call.NotFound:
 		lost("was not found")
@@ -72,6 +72,7 @@ func (t *trial) checkLive(r *record.Request, rd *record.Read, wiped *bool) {
 	default:
 		flight := window{rd.Sent, rd.Answered}
 		_, restoring := t.history.lossWithin(edge, window{r.Admitted, rd.Answered})
+		restoring = restoring || t.history.suffered(edge, fenced, flight)
 		if t.history.suffered(edge, down|cut|impaired, flight) || restoring && t.history.outOfReach(edge, 1, flight) {
 			safety.Unreached++
 			return
@@ -100,8 +101,8 @@ func (t *trial) takenByWipe(r *record.Request, acked time.Duration, rd *record.R
 	}
 	// The edge answered no later than its client heard, and died no sooner than the kill began.
 	age := loss.crash - acked - loss.skew
-	late := age > backupLag && !t.history.keptFromBackups(edge, loss, since)
-	if late && age > backupStall {
+	late := (age > backupLag || loss.clean) && !t.history.keptFromBackups(edge, loss, since)
+	if late && (age > backupStall || loss.clean) {
 		return false
 	}
 	if *counted {

@@ -24,6 +24,10 @@ type Result struct {
 	Safety       Safety       `json:"safety"`
 	FalseRejects FalseRejects `json:"false_rejects"`
 	Retries      Retries      `json:"retries"`
+	Fallbacks    Fallbacks    `json:"fallbacks,omitzero"`
+	Renewals     Renewals     `json:"renewals,omitzero"`
+	Classes      []Class      `json:"classes,omitempty"`
+	Cuts         []Cut        `json:"fibre_cuts,omitempty"`
 	Latency      Latencies    `json:"latency"`
 	Ideal        Ideal        `json:"ideal"`
 	Focus        Focus        `json:"focus"`
@@ -32,6 +36,7 @@ type Result struct {
 	Counters     *Counters    `json:"node_counters,omitempty"`
 	Timeline     []Second     `json:"timeline"`
 	PerEdge      []Edge       `json:"per_edge"`
+	PerLink      []Link       `json:"per_link"` // those that refused most come first
 }
 
 // Seconds is a span of time, or an instant counted from the run's zero.
@@ -93,7 +98,8 @@ type Safety struct {
 	ReadBack   bool    `json:"read_back"`
 	LiveReads  int64   `json:"live_reads"`
 	EndedReads int64   `json:"ended_reads"`
-	Unreached  int64   `json:"unreached"` // live at the end on an edge that was down or cut off, and not read
+	EventsOf   int64   `json:"events_checked_of,omitempty"` // requests whose events were all read
+	Unreached  int64   `json:"unreached"`                   // live at the end on an edge that was down or cut off, and not read
 
 	// Admits and releases that a lost disk took before a backup had them, and how long before
 	// the crash the oldest was acknowledged.
@@ -109,6 +115,7 @@ type Safety struct {
 type FalseRejects struct {
 	Whole       Window      `json:"whole_run"`
 	Settled     Window      `json:"settled"`
+	AfterRetry  Window      `json:"after_retry"` // by last answers, as callers that retry or wait see the whole run
 	SettledTime Seconds     `json:"settled_s"`
 	WorstSecond WorstSecond `json:"worst_second"`
 	HotEdge     Ratio       `json:"hot_edge"`
@@ -142,12 +149,28 @@ type LinkBlame struct {
 	Reasons  map[string]int64 `json:"reasons"`
 }
 
-// Retries is the success of the one retry at retryAfter.
+// Retries is the success of the one retry: at retryAfter, or at once and with a wait.
 type Retries struct {
-	Mode    string `json:"mode"`
-	All     Ratio  `json:"all"`      // admitted, of the retries sent
-	OfFalse Ratio  `json:"of_false"` // admitted on retry, of all false rejects, retried or not
-	OfThin  Ratio  `json:"of_thin"`  // the same on thin links
+	Mode    string  `json:"mode"`
+	Wait    Millis  `json:"wait_ms,omitempty"`
+	Latency Latency `json:"latency"`  // from when a request was due until its retry's answer
+	All     Ratio   `json:"all"`      // admitted, of the retries sent
+	OfFalse Ratio   `json:"of_false"` // admitted on retry, of all false rejects, retried or not
+	OfThin  Ratio   `json:"of_thin"`  // the same on thin links
+}
+
+// Fallbacks counts, among the admits of requests with options, those of a lesser option.
+type Fallbacks struct {
+	Taken Ratio `json:"taken"`
+	False Ratio `json:"false"` // a better option had room, on links that were under 95% live
+	Ideal Ratio `json:"ideal"`
+}
+
+// Class is one class's odds of admission on the first answer.
+type Class struct {
+	Name      string `json:"name"`
+	Odds      Ratio  `json:"odds"`
+	IdealOdds Ratio  `json:"ideal_odds"`
 }
 
 // Latency is a distribution, to within 1%.
@@ -185,6 +208,10 @@ type Ideal struct {
 	// The edge whose odds of admission fall furthest below the ideal's, and by how much.
 	WorstOddsEdge string  `json:"worst_odds_edge"`
 	WorstOddsGap  float64 `json:"worst_odds_gap"`
+
+	// The same for its odds after one retry.
+	WorstRetryOddsEdge string  `json:"worst_retry_odds_edge"`
+	WorstRetryOddsGap  float64 `json:"worst_retry_odds_gap"`
 }
 
 // Focus is the link that the report plots, and its hot edge.
@@ -245,6 +272,7 @@ type Second struct {
 	Rejected  int64  `json:"rejected"`
 	False     int64  `json:"false"`
 	FalseThin int64  `json:"false_thin"`
+	Lapsed    int64  `json:"lapsed,omitempty"` // for want of a renewal
 	P50       Millis `json:"p50_ms"`
 	P99       Millis `json:"p99_ms"`
 
@@ -258,7 +286,8 @@ type Second struct {
 // Edge is one edge's figures.
 type Edge struct {
 	Name      string  `json:"name"`
-	Odds      Ratio   `json:"odds"` // admitted on the first answer
+	Odds      Ratio   `json:"odds"`       // admitted on the first answer
+	RetryOdds Ratio   `json:"retry_odds"` // admitted on the first or the second
 	IdealOdds Ratio   `json:"ideal_odds"`
 	False     int64   `json:"false_rejects"`
 	Latency   Latency `json:"latency"`

@@ -11,13 +11,17 @@ type Kind string
 // The violations.
 const (
 	Overbooked   Kind = "overbooked"     // a link's live reservations exceeded its capacity
+	OverLimit    Kind = "over limit"     // some classes together exceeded their limit on a link
+	Misplaced    Kind = "misplaced"      // a reservation held something that was none of its request's options
+	DeadLink     Kind = "dead link"      // a link that was down admitted a request, or kept one in silence
+	WrongEvents  Kind = "wrong events"   // an edge's events did not tell what its answers did
 	Lost         Kind = "lost"           // a live reservation could not be read back as it was made
 	Revived      Kind = "revived"        // an ended reservation read as live
 	LateBackup   Kind = "late backup"    // a lost disk took a record that a backup should just have had
 	Phantom      Kind = "phantom"        // a rejected request read as live
 	TTLShortened Kind = "ttl shortened"  // an admit stated an earlier expiry than was asked for
 	ShortRun     Kind = "short run"      // less was sent, placed or read back than the trace has
-	NoQuotaMoved Kind = "no quota moved" // the run never needed rebalancing, so it shows nothing
+	NoQuotaMoved Kind = "no quota moved" // the run refused requests but never needed rebalancing, so it shows nothing
 	ClockUnsure  Kind = "clock unsure"   // the parts' clocks are too far apart to rule out overbooking
 )
 

@@ -168,13 +168,16 @@ func TestViolations(t *testing.T) {
 		{"read back at the end", pass, func(s *story) { s.ReadBack = true; s.read(s.admit(sec, fromA, 5), 21*sec, call.OK) }},
 		{"read back only before the end", ShortRun, func(s *story) { s.ReadBack = true; s.read(s.admit(sec, fromA, 5), 5*sec, call.OK) }},
 
-		{"a fixed split would do", NoQuotaMoved, func(s *story) { s.at(0).Rate = 400 }},
+		{"a fixed split would do", NoQuotaMoved, func(s *story) { s.at(0).Rate = 400; s.reject(sec, fromA, 5) }},
+		{"but everything was admitted", pass, func(s *story) { s.at(0).Rate = 400 }},
 		{"but the nodes counted a transfer", pass, func(s *story) {
 			s.at(0).Rate = 400
+			s.reject(sec, fromA, 5)
 			s.Samples = []record.Sample{{At: -sec, Moved: 7}, {At: 20 * sec, Moved: 8}}
 		}},
 		{"only before the run", NoQuotaMoved, func(s *story) {
 			s.at(0).Rate = 400
+			s.reject(sec, fromA, 5)
 			s.Samples = []record.Sample{{At: -2 * sec}, {At: -sec, Moved: 7}, {At: 20 * sec, Moved: 7}}
 		}},
 	} {

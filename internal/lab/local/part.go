@@ -67,7 +67,9 @@ func madeFor(p *plan.Plan, t *topology.Topology) error {
 				got.ID, topology.FormatCapacity(got.Capacity), want.ID, topology.FormatCapacity(want.Capacity))
 		}
 	}
-	samePath := func(a, b topology.Path) bool { return a.Name == b.Name && slices.Equal(a.Links, b.Links) }
+	samePath := func(a, b topology.Path) bool {
+		return a.Name == b.Name && slices.Equal(a.Links, b.Links) && slices.Equal(a.Protect, b.Protect)
+	}
 	for i, want := range t.Edges {
 		if got := has.Edges[i]; got.ID != want.ID || got.Region != want.Region || !slices.EqualFunc(got.Paths, want.Paths, samePath) {
 			return fmt.Errorf("its edge %s has another place in the list, another region or other paths", want.ID)

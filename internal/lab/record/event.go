@@ -13,20 +13,24 @@ type Action = workload.Action
 
 // The actions that the judge understands.
 const (
-	Kill    = workload.Kill // also a crash or a loss of power
-	Restart = workload.Restart
-	Pause   = workload.Pause
-	Resume  = workload.Resume
-	Cut     = workload.Cut
-	Slow    = workload.Slow // also a lossy network
-	Heal    = workload.Heal
-	Wipe    = workload.Wipe
-	Restore = workload.Restore
-	Shift   = workload.Shift
+	Kill     = workload.Kill // also a crash
+	Stop     = workload.Stop
+	PowerOff = workload.PowerOff
+	Restart  = workload.Restart
+	Pause    = workload.Pause
+	Resume   = workload.Resume
+	Cut      = workload.Cut
+	Slow     = workload.Slow // also a lossy network
+	Heal     = workload.Heal
+	Wipe     = workload.Wipe
+	Restore  = workload.Restore
+	Unfence  = workload.Unfence
+	LinkDown = workload.LinkDown
+	LinkUp   = workload.LinkUp
+	Shift    = workload.Shift
 
-	Unfence Action = "unfence" // an operator ends the edges' fences
-	Impair  Action = "impair"  // a fault under which the edges may give errors, such as a full disk
-	Repair  Action = "repair"  // ends Impair
+	Impair Action = "impair" // a fault under which the edges may give errors, such as a full disk
+	Repair Action = "repair" // ends Impair
 )
 
 // Event is an action as it really happened.
@@ -34,7 +38,7 @@ type Event struct {
 	At     time.Duration // it had no effect before this
 	Done   time.Duration // it was in force by this; ignored if earlier than At
 	Action Action
-	Target string        // as written, or a shift's label
+	Target string        // as written, a link's name, or a shift's label
 	Edges  []unit.NodeID // the target's edges
 
 	// Own says that the part which ran those edges' clients also did this, and timed it by the same

@@ -13,11 +13,12 @@ import (
 )
 
 // A file is the line magic, then gzip of: a line of JSON with the header and the numbers of
-// rows, then the requests and the reads as varints. A changed layout takes a new version.
-// Version 1 lacks Event.Own, Part.Machine, and a sample's Leading and Timings.
+// rows, then the requests, reads, moves and refusals as varints. A changed layout takes a new version.
+// Version 1 lacks Event.Own, Part.Machine, and a sample's Leading and Timings. Version 2 lacks
+// moves, refusals, and a request's fields from Terms on.
 const (
 	magic   = "headroom record "
-	version = 2
+	version = 3
 )
 
 // Limits on a record.
@@ -29,7 +30,7 @@ const (
 
 type preamble struct {
 	Header
-	Requests, Reads int
+	Requests, Reads, Moves, Refusals int
 }
 
 // Encode writes the record in its file form.
@@ -41,8 +42,8 @@ func (r *Record) Encode(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	c := &codec{out: bufio.NewWriterSize(z, 64<<10)}
-	if err := json.NewEncoder(c.out).Encode(preamble{r.Header, len(r.Requests), len(r.Reads)}); err != nil {
+	c := &codec{version: version, out: bufio.NewWriterSize(z, 64<<10)}
+	if err := json.NewEncoder(c.out).Encode(preamble{r.Header, len(r.Requests), len(r.Reads), len(r.Moves), len(r.Refusals)}); err != nil {
 		return err
 	}
 	for _, row := range r.Requests {
@@ -50,6 +51,12 @@ func (r *Record) Encode(w io.Writer) error {
 	}
 	for _, row := range r.Reads {
 		c.read(&row)
+	}
+	for _, row := range r.Moves {
+		c.move(&row)
+	}
+	for _, row := range r.Refusals {
+		c.refusal(&row)
 	}
 	return errors.Join(c.out.Flush(), z.Close())
 }
@@ -64,14 +71,14 @@ func Decode(in io.Reader) (*Record, error) {
 	if found < 1 || found > version {
 		return nil, fmt.Errorf("the record is of version %d, and this program reads up to version %d", found, version)
 	}
-	r, err := decodeBody(raw)
+	r, err := decodeBody(raw, found)
 	if err != nil {
 		return nil, fmt.Errorf("the record is damaged or incomplete: %w", err)
 	}
 	return r, nil
 }
 
-func decodeBody(raw io.Reader) (*Record, error) {
+func decodeBody(raw io.Reader, version int) (*Record, error) {
 	z, err := gzip.NewReader(raw)
 	if err != nil {
 		return nil, err
@@ -81,14 +88,16 @@ func decodeBody(raw io.Reader) (*Record, error) {
 	if err := head.Decode(&p); err != nil {
 		return nil, err
 	}
-	if min(p.Requests, p.Reads) < 0 || max(p.Requests, p.Reads) > MaxRows {
+	if min(p.Requests, p.Reads, p.Moves, p.Refusals) < 0 || max(p.Requests, p.Reads, p.Moves, p.Refusals) > MaxRows {
 		return nil, fmt.Errorf("it claims more than %d rows", MaxRows)
 	}
-	c := &codec{in: bufio.NewReaderSize(io.MultiReader(head.Buffered(), z), 64<<10)}
+	c := &codec{version: version, in: bufio.NewReaderSize(io.MultiReader(head.Buffered(), z), 64<<10)}
 	_, c.err = c.in.Discard(len("\n"))
 	r := &Record{Header: p.Header}
 	r.Requests = decodeRows(c, p.Requests, c.request)
 	r.Reads = decodeRows(c, p.Reads, c.read)
+	r.Moves = decodeRows(c, p.Moves, c.move)
+	r.Refusals = decodeRows(c, p.Refusals, c.refusal)
 	if c.err != nil {
 		return nil, c.err
 	}
@@ -116,9 +125,10 @@ func decodeRows[T any](c *codec, n int, decode func(*T)) []T {
 
 // codec moves a row's fields in one direction, so that their order is written down once.
 type codec struct {
-	out *bufio.Writer
-	in  *bufio.Reader
-	err error
+	version int
+	out     *bufio.Writer
+	in      *bufio.Reader
+	err     error
 
 	// Numbers are decoded in the reader's buffer, since taking each byte by a call is most of the work.
 	unread []byte
@@ -147,6 +157,28 @@ func (c *codec) request(r *Request) {
 	number(c, &r.Reason)
 	number(c, &r.Last)
 	c.flag(&r.Retried)
+	if c.version < 3 {
+		return
+	}
+	number(c, &r.Terms)
+	number(c, &r.RetryMicros)
+	number(c, &r.Option)
+	c.flag(&r.Protected)
+	number(c, &r.Notes)
+}
+
+func (c *codec) move(m *Move) {
+	number(c, &m.Stated)
+	c.instant(&m.Heard, m.Stated)
+	number(c, &m.Request)
+	c.flag(&m.Protected)
+	c.flag(&m.Stranded)
+}
+
+func (c *codec) refusal(r *Refusal) {
+	number(c, &r.At)
+	number(c, &r.Request)
+	number(c, &r.Outcome)
 }
 
 func (c *codec) read(r *Read) {

@@ -31,7 +31,8 @@ func (m *Merger) Add(part *Record) error {
 	}
 	w := &m.whole
 	switch {
-	case part.Name != w.Name || part.Duration != w.Duration || part.Retries != w.Retries || !reflect.DeepEqual(part.Network, w.Network):
+	case part.Name != w.Name || part.Duration != w.Duration || part.Retries != w.Retries || part.Wait != w.Wait,
+		!reflect.DeepEqual(part.Network, w.Network) || !reflect.DeepEqual(part.Terms, w.Terms):
 		return errors.New("its workload or options differ from the first part's")
 	case part.Start != w.Start:
 		return fmt.Errorf("it started at %v, and the first part at %v", part.Start.Std(), w.Start.Std())
@@ -47,6 +48,14 @@ func (m *Merger) Add(part *Record) error {
 	}
 	for i := range part.Reads {
 		part.Reads[i].Request += uint32(m.rows)
+	}
+	for _, move := range part.Moves {
+		move.Request += uint32(m.rows)
+		w.Moves = append(w.Moves, move)
+	}
+	for _, refusal := range part.Refusals {
+		refusal.Request += uint32(m.rows)
+		w.Refusals = append(w.Refusals, refusal)
 	}
 	m.rows += len(part.Requests)
 	m.requests, m.reads = append(m.requests, part.Requests), append(m.reads, part.Reads)

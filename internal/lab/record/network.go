@@ -10,6 +10,7 @@ import (
 // Network is the topology of a run. Edges and links are numbered in the topology's order.
 type Network struct {
 	MaxTTL, Lease time.Duration
+	Classes       []string `json:",omitempty"` // most important first
 	Links         []Link
 	Edges         []Edge
 	Paths         []Path // of all edges, each edge's together
@@ -20,12 +21,14 @@ type Link struct {
 	Name     string
 	Capacity unit.Kbps
 	Thin     bool
+	UpTo     []unit.Kbps `json:",omitempty"` // by class: what it and all after it may hold together
 }
 
 // Edge is one access node.
 type Edge struct {
 	Name, Region string
 	FirstPath    PathID // its n-th path is FirstPath+n
+	TrustDisk    bool   `json:",omitempty"` // the topology says that a loss of power costs it nothing
 }
 
 // PathID is an index into a network's paths.
@@ -33,22 +36,28 @@ type PathID uint32
 
 // Path is a named route from one edge.
 type Path struct {
-	Edge  unit.NodeID
-	Name  string
-	Links []unit.LinkID
+	Edge    unit.NodeID
+	Name    string
+	Links   []unit.LinkID
+	Protect []unit.LinkID `json:",omitempty"` // what stands in for Links while one of them is down
+}
+
+// Crosses reports whether either of the path's routes has a link.
+func (p *Path) Crosses(l unit.LinkID) bool {
+	return slices.Contains(p.Links, l) || slices.Contains(p.Protect, l)
 }
 
 // NoLink stands where no link is known.
 const NoLink = ^unit.LinkID(0)
 
-// LinkOnPath finds the link that a rejection names, or gives NoLink.
-func (n *Network) LinkOnPath(p PathID, name string) unit.LinkID {
-	for _, l := range n.Paths[p].Links {
-		if n.Links[l].Name == name {
-			return l
+// FindPath looks one edge's path up by name.
+func (n *Network) FindPath(e unit.NodeID, name string) (PathID, bool) {
+	for p := n.Edges[e].FirstPath; int(p) < len(n.Paths) && n.Paths[p].Edge == e; p++ {
+		if n.Paths[p].Name == name {
+			return p, true
 		}
 	}
-	return NoLink
+	return 0, false
 }
 
 // FindLink looks a link up by name.

@@ -10,9 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
@@ -25,11 +22,14 @@ const maxEventsBytes = 16 << 20
 // to be in force, as RFC 3339 or Unix seconds. Both are widened by the error of their clock.
 func (h *Header) AttachEvents(in io.Reader, clockError time.Duration) error {
 	limited := &io.LimitedReader{R: in, N: maxEventsBytes}
-	lines := csv.NewReader(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)))
+	lines := csv.NewReader(workload.Text(limited))
 	lines.FieldsPerRecord, lines.Comment = -1, '#'
 	var edges topology.Topology
 	for _, e := range h.Network.Edges {
 		edges.Edges = append(edges.Edges, topology.Edge{ID: e.Name, Region: e.Region})
+	}
+	for _, l := range h.Network.Links {
+		edges.Links = append(edges.Links, topology.Link{ID: l.Name})
 	}
 	for {
 		fields, err := lines.Read()
@@ -70,11 +70,15 @@ func (h *Header) parseEvent(fields []string, edges *topology.Topology) (ev Event
 		}
 	}
 	ev.Action, ev.Target = Action(strings.ToLower(fields[1])), fields[2]
-	if known := slices.Concat(workload.Actions, []Action{Unfence, Impair, Repair}); !slices.Contains(known, ev.Action) {
+	if known := slices.Concat(workload.Actions, []Action{Impair, Repair}); !slices.Contains(known, ev.Action) {
 		return ev, fmt.Errorf("the action %.40q is none of %v", fields[1], known)
 	}
 	if ev.Action == Shift {
 		return ev, nil
+	}
+	if ev.Action.OnLink() {
+		ev.Target, err = workload.ResolveLink(edges, ev.Target)
+		return ev, err
 	}
 	for target := range strings.FieldsSeq(ev.Target) {
 		some, err := workload.Resolve(edges, target)

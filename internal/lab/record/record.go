@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/workload"
 )
 
 // Never is the instant of something that did not happen.
@@ -20,6 +21,8 @@ type Record struct {
 	Header
 	Requests []Request // in any order
 	Reads    []Read
+	Moves    []Move // in the order in which each request's were heard of
+	Refusals []Refusal
 }
 
 // Header is everything in a record but its rows.
@@ -27,11 +30,17 @@ type Header struct {
 	Name     string // the workload or scenario
 	Source   string // what ran it, in a few words for the report
 	Network  Network
-	Start    unit.Time     // the calendar time of zero
-	Duration time.Duration // how long the trace lasts
-	Focus    string        // the link to plot; empty lets the judge choose
-	HotEdge  string        // the edge to report apart; empty lets the judge choose
+	Terms    workload.TermsTable `json:",omitempty"`
+	Start    unit.Time           // the calendar time of zero
+	Duration time.Duration       // how long the trace lasts
+	Focus    string              // the link to plot if none refuses more; empty lets the judge choose
+	HotEdge  string              // the edge to report apart; empty lets the judge choose
+	Pinned   bool                `json:"-"` // the user named the Focus or the HotEdge, so the judge keeps them
 	Retries  RetryMode
+
+	// Wait, if it is set, makes a retry go at once and carry this as its wait. The first try never
+	// carries one, since an answer that has waited would not show the edge's first decision.
+	Wait time.Duration `json:",omitempty"`
 
 	// ReadBack says that the clients set out to read every live reservation at the end.
 	// Without it, nothing is known about lost or revived ones, and the report says so.
@@ -51,6 +60,10 @@ type Part struct {
 
 	// ClockAssumed says that ClockError was given, not measured.
 	ClockAssumed bool
+
+	// Followed lists the edges whose events the clients read from the first to the last.
+	Followed []unit.NodeID `json:",omitempty"`
+	Renewals int64         `json:",omitempty"` // Extend calls that succeeded
 
 	Machine []MachineSample `json:",omitempty"` // in order of time
 }

@@ -12,6 +12,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/workload"
 )
 
 var testStart = time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
@@ -27,6 +28,7 @@ func part(edge unit.NodeID, rows int) *Record {
 	}
 	r := &Record{Header: Header{
 		Name: "test", Network: NetworkOf(topology.Builtin(), 25*unit.Mbps), Start: unit.TimeOf(testStart), Duration: time.Minute,
+		Terms:    workload.TermsTable{{Group: "news", Fallbacks: []workload.Fallback{{Rate: 8000}}}},
 		ReadBack: true, Parts: []Part{{Edges: []unit.NodeID{edge}, Planned: rows, ClockError: time.Millisecond}},
 		Events: []Event{{At: time.Second, Action: Shift, Target: "surge"}}, Samples: []Sample{{Edge: edge, Moved: 7}},
 	}}
@@ -36,7 +38,10 @@ func part(edge unit.NodeID, rows int) *Record {
 			Expires: instant(), ReleaseSent: instant(), ReleaseAcked: instant(), Rate: 1 + unit.Kbps(rng.Int64N(int64(call.MaxRate))),
 			Path: r.Network.Edges[edge].FirstPath, Link: unit.LinkID(rng.IntN(3)) - 1, Retried: rng.IntN(2) == 0,
 			First: call.Outcome(rng.IntN(9)), Last: call.Outcome(rng.IntN(9)), Reason: call.Reason(rng.IntN(5)),
+			Terms: 1, RetryMicros: rng.Uint32(), Placement: Placement{uint8(rng.IntN(2)), rng.IntN(2) == 0}, Notes: Notes(rng.IntN(64)),
 		})
+		r.Moves = append(r.Moves, Move{time.Duration(i), instant(), uint32(i), rng.IntN(2) == 0, rng.IntN(2) == 0})
+		r.Refusals = append(r.Refusals, Refusal{time.Duration(i), uint32(i), call.Outcome(rng.IntN(9))})
 		r.Reads = append(r.Reads, Read{instant(), instant(), uint32(i), call.Outcome(rng.IntN(9)), rng.IntN(2) == 0, rng.IntN(2) == 0})
 	}
 	return r
@@ -59,14 +64,20 @@ func TestFileRoundTrip(t *testing.T) {
 	}
 }
 
-func TestVersion1StillOpens(t *testing.T) {
-	file, err := os.ReadFile("testdata/version1.record")
-	if err != nil || !bytes.HasPrefix(file, []byte(magic+"1\n")) {
-		t.Fatalf("not a record of version 1 (%v)", err)
-	}
-	r, err := Decode(bytes.NewReader(file))
-	if err != nil || len(r.Requests) != r.Parts[0].Planned || len(r.Reads) != len(r.Requests) || r.Samples[0].Memory == 0 {
-		t.Fatalf("got %+v (%v)", r, err)
+// The files were written by the releases themselves.
+func TestEarlierVersionsStillOpen(t *testing.T) {
+	for version, reads := range map[string]func(*Record) int{
+		"1": func(r *Record) int { return len(r.Requests) },
+		"2": func(*Record) int { return 201 },
+	} {
+		file, err := os.ReadFile("testdata/version" + version + ".record")
+		if err != nil || !bytes.HasPrefix(file, []byte(magic+version+"\n")) {
+			t.Fatalf("not a record of version %s (%v)", version, err)
+		}
+		r, err := Decode(bytes.NewReader(file))
+		if err != nil || len(r.Requests) != r.Parts[0].Planned || len(r.Reads) != reads(r) || r.Samples[len(r.Samples)-1].Admitted == 0 {
+			t.Fatalf("version %s: got %+v (%v)", version, r, err)
+		}
 	}
 }
 
@@ -85,13 +96,17 @@ func TestBadFilesAreRefused(t *testing.T) {
 	flipped := bytes.Clone(file)
 	flipped[len(file)-30] ^= 1
 	for want, file := range map[string][]byte{
-		"not a record":    []byte("at_ms,edge\n"),
-		"version 3":       bytes.Replace(file, []byte("record 2"), []byte("record 3"), 1),
-		"damaged":         flipped,
-		"unknown path":    changed(func(r *Record) { r.Requests[3].Path = 1000 }),
-		"unknown request": changed(func(r *Record) { r.Reads[3].Request = 20 }),
-		"does not fit":    changed(func(r *Record) { r.Events[0].Edges = []unit.NodeID{1000} }),
-		"the limit":       changed(func(r *Record) { r.Duration = Never }),
+		"not a record":     []byte("at_ms,edge\n"),
+		"version 4":        bytes.Replace(file, []byte("record 3"), []byte("record 4"), 1),
+		"damaged":          flipped,
+		"unknown path":     changed(func(r *Record) { r.Requests[3].Path = 1000 }),
+		"unknown terms":    changed(func(r *Record) { r.Requests[3].Terms = 2 }),
+		"holds an option":  changed(func(r *Record) { r.Requests[3].Option = 2 }),
+		"a read, move":     changed(func(r *Record) { r.Moves[3].Request = 20 }),
+		"classes or terms": changed(func(r *Record) { r.Terms[0].Class = "gold" }),
+		"unknown request":  changed(func(r *Record) { r.Reads[3].Request = 20 }),
+		"does not fit":     changed(func(r *Record) { r.Events[0].Edges = []unit.NodeID{1000} }),
+		"the limit":        changed(func(r *Record) { r.Duration = Never }),
 	} {
 		if _, err := Decode(bytes.NewReader(file)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -2,12 +2,14 @@ package record
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/workload"
 )
 
 // Silent is the outcome of a call that got no answer. The edge may have applied it.
@@ -50,23 +52,47 @@ type Request struct {
 	Due  time.Duration // negative for a standing reservation
 	TTL  time.Duration
 	Hold time.Duration // from Due, or from zero if standing; Never if it is not released
-	Rate unit.Kbps
+	Rate unit.Kbps     // of its first option
 
 	Sent     time.Duration // the first Reserve
 	Answered time.Duration // its answer, or when the client gave up
 	Admitted time.Duration // the acknowledgement, of whichever try got it
-	Expires  time.Duration // as stated in that acknowledgement
+	Expires  time.Duration // as stated in that acknowledgement, or in the last renewal
 
 	ReleaseSent  time.Duration // the first Release
 	ReleaseAcked time.Duration
 
-	Path    PathID
-	Link    unit.LinkID // that the first answer's rejection named
-	First   call.Outcome
-	Reason  call.Reason  // of the first answer
-	Retried bool         // Reserve was sent again
-	Last    call.Outcome // of the latest try
+	Path        PathID // of its first option
+	Terms       workload.TermsID
+	RetryMicros uint32      // from the first answer until the retry's
+	Link        unit.LinkID // that the first answer's rejection named
+	First       call.Outcome
+	Reason      call.Reason  // of the first answer
+	Retried     bool         // Reserve was sent again
+	Last        call.Outcome // of the latest try
+
+	Placement // where it was admitted
+	Notes     Notes
 }
+
+// Placement says which of a request's options it holds, and on which of that path's two routes.
+type Placement struct {
+	Option    uint8
+	Protected bool
+}
+
+// Notes is a set of things that a client learned of a request after its admit.
+type Notes uint8
+
+// The notes. Those that begin with Heard come from its edge's events.
+const (
+	Renewed       Notes = 1 << iota
+	RenewalUnsure       // an Extend got no definite answer, so it may outlast Expires
+	Misplaced           // an answer or event showed it on none of the options that it asked for
+	HeardAdmitted
+	HeardEnded
+	HeardOutOfOrder // an event came twice, before the admit, or after the end
+)
 
 // NewRequest returns a request that has not been sent.
 func NewRequest(due time.Duration, path PathID, rate unit.Kbps, ttl, hold time.Duration) Request {
@@ -82,6 +108,8 @@ type Reply struct {
 	Reason  call.Reason
 	Link    unit.LinkID
 	Expires time.Duration
+	Placement
+	Misplaced bool
 }
 
 // Send notes that a Reserve was sent, for the first time or again.
@@ -100,11 +128,22 @@ func (r *Request) Answer(now time.Duration, a Reply) {
 		if a.Outcome == call.Rejected {
 			r.Reason, r.Link = a.Reason, a.Link
 		}
+	} else {
+		// Rounding up keeps the retry's answer after whatever was answered along with it.
+		r.RetryMicros = uint32(min((now-r.Answered+time.Microsecond-1)/time.Microsecond, math.MaxUint32))
 	}
 	r.Last = a.Outcome
 	if a.Outcome == call.OK && r.Admitted == Never {
-		r.Admitted, r.Expires = now, a.Expires
+		r.Admitted, r.Expires, r.Placement = now, a.Expires, a.Placement
 	}
+	if a.Misplaced {
+		r.Notes |= Misplaced
+	}
+}
+
+// LastAnswered is when the latest try was answered.
+func (r *Request) LastAnswered() time.Duration {
+	return r.Answered + time.Duration(r.RetryMicros)*time.Microsecond
 }
 
 // Standing reports whether the request was placed before the clock started.
@@ -135,11 +174,17 @@ func (r *Request) ReleaseDue(now time.Duration, m RetryMode) time.Duration {
 	return max(now, r.HoldEnds())
 }
 
-// LiveUntil is when an admitted request stops being live. An edge whose clock runs ahead
-// states a late expiry, but the ttl is all that it owes.
-func (r *Request) LiveUntil() time.Duration {
-	return min(r.ReleaseSent, r.Expires, r.Admitted+r.TTL)
+// Owed is when an admitted request expires. An edge whose clock runs ahead states a late expiry,
+// but the ttl is all that it owes.
+func (r *Request) Owed() time.Duration {
+	if r.Notes&Renewed != 0 {
+		return r.Expires
+	}
+	return min(r.Expires, r.Admitted+r.TTL)
 }
+
+// LiveUntil is when an admitted request stops being live.
+func (r *Request) LiveUntil() time.Duration { return min(r.ReleaseSent, r.Owed()) }
 
 // Read is one Get of a request's id. A client that repeats a Get after an error records
 // only the last try.
@@ -148,5 +193,5 @@ type Read struct {
 	Request        uint32       // an index into the record's requests
 	Outcome        call.Outcome // OK, NotFound, MaybeLost, another error, or Silent
 	Unconfirmed    bool
-	Altered        bool // it came back with another rate than was reserved
+	Altered        bool // it came back with another rate, class, group or owner than was admitted
 }

@@ -1,14 +1,17 @@
 package record
 
 import (
+	"cmp"
+
 	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
 )
 
 // HeaderOf starts the record of a workload. The caller adds what happens when it is run.
 func HeaderOf(w *workload.Workload) Header {
-	h := Header{Name: w.Name, Network: NetworkOf(w.Topology, w.Largest), Duration: w.Duration}
+	h := Header{Name: w.Name, Network: NetworkOf(w.Topology, w.Largest), Terms: w.Terms, Duration: w.Duration}
 	if f := w.Focus; f != nil {
 		h.Focus, h.HotEdge = w.Topology.Links[f.Link].ID, w.Topology.Edges[f.Edge].ID
 	}
@@ -18,16 +21,21 @@ func HeaderOf(w *workload.Workload) Header {
 // NetworkOf describes a topology whose largest request is known, which decides what is thin.
 func NetworkOf(t *topology.Topology, largest unit.Kbps) Network {
 	n := Network{MaxTTL: t.MaxTTL, Lease: t.Lease}
+	for _, c := range t.Classes {
+		n.Classes = append(n.Classes, c.Name)
+	}
 	for _, l := range t.Links {
-		n.Links = append(n.Links, Link{Name: l.ID, Capacity: l.Capacity})
+		alone := plan.Plan{Classes: t.Classes, Links: []plan.Link{{Capacity: l.Capacity, UpTo: l.UpTo}}}
+		n.Links = append(n.Links, Link{Name: l.ID, Capacity: l.Capacity, UpTo: alone.ClassLimits(0)})
 	}
 	for _, thin := range t.ThinLinks(largest) {
 		n.Links[thin.Link].Thin = true
 	}
 	for i, e := range t.Edges {
-		n.Edges = append(n.Edges, Edge{Name: e.ID, Region: e.Region, FirstPath: PathID(len(n.Paths))})
+		trusted := cmp.Or(e.TrustDisk, t.TrustDisk) == plan.TrustAlways
+		n.Edges = append(n.Edges, Edge{Name: e.ID, Region: e.Region, FirstPath: PathID(len(n.Paths)), TrustDisk: trusted})
 		for _, p := range e.Paths {
-			n.Paths = append(n.Paths, Path{Edge: unit.NodeID(i), Name: p.Name, Links: p.Links})
+			n.Paths = append(n.Paths, Path{Edge: unit.NodeID(i), Name: p.Name, Links: p.Links, Protect: p.Protect})
 		}
 	}
 	return n
@@ -39,5 +47,7 @@ func (n *Network) Request(row workload.Row) Request {
 	if hold == workload.Never {
 		hold = Never
 	}
-	return NewRequest(row.At, n.Edges[row.Edge].FirstPath+PathID(row.Path), row.Rate, row.TTL, hold)
+	r := NewRequest(row.At, n.Edges[row.Edge].FirstPath+PathID(row.Path), row.Rate, row.TTL, hold)
+	r.Terms = row.Terms
+	return r
 }

@@ -22,7 +22,7 @@ func HTML(w io.Writer, res *judge.Result) error {
 	}
 	return page.Execute(w, map[string]any{
 		"Result": res, "Headline": headline(res), "Verdict": verdict(res),
-		"Sections": summarise(res, linksShown), "Plots": drawn,
+		"Sections": summarise(res, linksShown, len(res.PerLink)), "Plots": drawn,
 		"Tiles": []line{
 			{"false rejects in the whole run", perMillion(res.FalseRejects.Whole.All)},
 			{"p99 latency across the fleet", formatMillis(res.Latency.Fleet.P99)},

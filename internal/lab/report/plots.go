@@ -57,9 +57,11 @@ func linkPlot(res *judge.Result) chart {
 	anyFenced := false
 	for _, p := range f.Fill {
 		x, books := float64(p.At), booksAt(f.Books, p.At)
-		// The books are sampled more rarely than the fill, and are older.
-		held := max(p.Live, 1-books.Pool-books.Fenced)
-		all, fenced, quota = append(all, point{x, 100}), append(fenced, point{x, 100 * min(1, held+books.Fenced)}), append(quota, point{x, 100 * held})
+		// The books are sampled more rarely than the fill, and are older. Those of a link that became
+		// the focus by refusing most begin only then.
+		if held := max(p.Live, 1-books.Pool-books.Fenced); len(f.Books) > 0 && p.At+1 >= f.Books[0].At {
+			all, fenced, quota = append(all, point{x, 100}), append(fenced, point{x, 100 * min(1, held+books.Fenced)}), append(quota, point{x, 100 * held})
+		}
 		live, ideal = append(live, point{x, 100 * p.Live}), append(ideal, point{x, 100 * p.Ideal})
 		c.bottom, anyFenced = min(c.bottom, max(0, 100*min(p.Live, p.Ideal)-10)), anyFenced || books.Fenced > 0
 	}

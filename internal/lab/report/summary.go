@@ -23,11 +23,11 @@ func (s *section) add(label, format string, args ...any) {
 	s.Lines = append(s.Lines, line{label, fmt.Sprintf(format, args...)})
 }
 
-// summarise lists up to limit links and events.
-func summarise(res *judge.Result, limit int) []section {
+// summarise lists up to limit entries of each short list, and linkRows rows of the table of links.
+func summarise(res *judge.Result, limit, linkRows int) []section {
 	all := []section{
 		load(res), safety(res), falseRejects(res), latencies(res), worstEdges(res), ideal(res),
-		events(res, limit), topLinks(res, limit), counters(res),
+		cuts(res, limit), events(res, limit), topLinks(res, limit), links(res, linkRows), counters(res),
 	}
 	return slices.DeleteFunc(all, func(s section) bool { return len(s.Lines)+len(s.Table) == 0 })
 }
@@ -65,6 +65,9 @@ func load(res *judge.Result) section {
 	if a.Rejected > 0 {
 		s.add("rejected", "%s", tallies(a.Reasons))
 	}
+	if n := res.Renewals; n != (judge.Renewals{}) {
+		s.add("renewals", "%s granted, %s failed; %s reservations lapsed", Count(n.Granted), Count(n.Failed), Count(n.Lapsed))
+	}
 	if a.Failed+a.EdgeDown > 0 {
 		s.add("errors or silence", "%s from healthy edges, %s from edges that were down", Count(a.Failed), Count(a.EdgeDown))
 	}
@@ -83,6 +86,9 @@ func safety(res *judge.Result) section {
 	}
 	if f.ReadBack {
 		s.add("read back", "%s live and %s ended", Count(f.LiveReads), Count(f.EndedReads))
+	}
+	if f.EventsOf > 0 {
+		s.add("events", "read for %s requests", Count(f.EventsOf))
 	}
 	if f.Unreached > 0 {
 		s.add("not read", "%s, on edges that were down or cut off", Count(f.Unreached))
@@ -111,6 +117,15 @@ func falseRejects(res *judge.Result) section {
 	if r := res.Retries; r.All.Of > 0 && r.OfFalse.Of > 0 {
 		s.add("admitted on retry", "%s; on thin links %s", outOf(r.OfFalse), outOf(r.OfThin))
 	}
+	if r := res.Retries; r.Wait > 0 {
+		window("after a wait", f.AfterRetry)
+		s.add("those that waited", "%s, for up to %g ms: %s", Count(r.All.Of), r.Wait, latency(r.Latency))
+	} else if r.All.Of > 0 {
+		window("after one retry", f.AfterRetry)
+	}
+	if b := res.Fallbacks; b.Taken.Of > 0 {
+		s.add("needless fallbacks", "%s", perMillion(b.False))
+	}
 	return s
 }
 
@@ -120,6 +135,19 @@ func ideal(res *judge.Result) section {
 	s.add("carried", "%s of its bandwidth; %s without standing reservations", percent(id.Carried), percent(id.CarriedNew))
 	if id.WorstOddsEdge != "" {
 		s.add("worst odds", "%.1f points below ideal, on %s", 100*id.WorstOddsGap, id.WorstOddsEdge)
+	}
+	if id.WorstOddsEdge != "" && res.Retries.All.Of > 0 {
+		if id.WorstRetryOddsEdge == "" {
+			s.add("after one retry", "no edge below ideal")
+		} else {
+			s.add("after one retry", "%.1f points below ideal, on %s", 100*id.WorstRetryOddsGap, id.WorstRetryOddsEdge)
+		}
+	}
+	if b := res.Fallbacks; b.Taken.Of > 0 {
+		s.add("lesser options", "%s of admits with options; ideal %s", percent(b.Taken.Share()), percent(b.Ideal.Share()))
+	}
+	for _, c := range res.Classes {
+		s.add("class "+c.Name, "%s admitted; ideal %s", outOf(c.Odds), percent(c.IdealOdds.Share()))
 	}
 	s.add("links past 90%, 95%", "%d, %d; ideal %d, %d", id.ActualPast90, id.ActualPast95, id.Past90, id.Past95)
 	s.add("focus link", "%s peaked at %s; ideal %s", res.Focus.Link, percent(res.Focus.PeakFill), percent(res.Focus.IdealPeak))

@@ -11,11 +11,11 @@ import (
 
 // Text writes a summary for a terminal. The verdict comes last, where the eye ends up.
 func Text(w io.Writer, res *judge.Result) error {
-	const linksShown = 3
+	const linksShown, linkRows = 3, 5
 	var b strings.Builder
 	say := func(format string, args ...any) { b.WriteString(Printable(fmt.Sprintf(format, args...)) + "\n") }
 	say("%s: %s", res.Name, headline(res))
-	for _, s := range summarise(res, linksShown) {
+	for _, s := range summarise(res, linksShown, linkRows) {
 		say("%s", s.Title)
 		for _, l := range s.Lines {
 			say("  %-20s %s", l.Label, l.Value)

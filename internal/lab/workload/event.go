@@ -15,22 +15,35 @@ type Action string
 
 // The actions.
 const (
-	Kill    Action = "kill"    // end the process at once; it stays down until Restart
-	Restart Action = "restart" // start it again, killing it first if it runs
-	Pause   Action = "pause"   // freeze the process
-	Resume  Action = "resume"  // let it run again
-	Cut     Action = "cut"     // drop its traffic with all nodes outside the target; clients still reach it
-	Heal    Action = "heal"    // end its Cut and its Slow
-	Wipe    Action = "wipe"    // empty the disk of a killed node
-	Copy    Action = "copy"    // save a copy of its data, whether it is killed or running
-	Restore Action = "restore" // put the last Copy back in place of a killed node's data
-	Clock   Action = "clock"   // step its wall clock by Amount, which may be negative; simulator only
-	Slow    Action = "slow"    // delay what it sends to other nodes by Amount, until Heal
-	Shift   Action = "shift"   // does nothing: marks a change of demand, with a label as its target
+	Kill     Action = "kill"      // end the process at once; it stays down until Restart
+	Stop     Action = "stop"      // end the process cleanly; it stays down until Restart
+	PowerOff Action = "power-off" // as Kill, and its next start is in a new boot of its machine
+	Restart  Action = "restart"   // start it again, killing it first if it runs
+	Pause    Action = "pause"     // freeze the process
+	Resume   Action = "resume"    // let it run again
+	Cut      Action = "cut"       // drop its traffic with all nodes outside the target; clients still reach it
+	Heal     Action = "heal"      // end its Cut and its Slow
+	Wipe     Action = "wipe"      // empty the disk of a node that is down; its next start is in a new boot
+	Copy     Action = "copy"      // save a copy of its data, whether it is killed or running
+	Restore  Action = "restore"   // as Wipe, and put the last Copy in place of its data
+	Clock    Action = "clock"     // step its wall clock by Amount, which may be negative; simulator only
+	Slow     Action = "slow"      // delay what it sends to other nodes by Amount, until Heal
+	Unfence  Action = "unfence"   // end its fence and keep what it restored, as an operator would
+	LinkDown Action = "link-down" // cut the fibre of the link that is the target
+	LinkUp   Action = "link-up"   // mend it
+	Shift    Action = "shift"     // does nothing: marks a change of demand, with a label as its target
 )
 
 // Actions lists every action.
-var Actions = []Action{Kill, Restart, Pause, Resume, Cut, Heal, Wipe, Copy, Restore, Clock, Slow, Shift}
+var Actions = []Action{
+	Kill, Stop, PowerOff, Restart, Pause, Resume, Cut, Heal, Wipe, Copy, Restore, Clock, Slow, Unfence, LinkDown, LinkUp, Shift,
+}
+
+// EndsProcess reports whether the action leaves its edges down until a Restart.
+func (a Action) EndsProcess() bool { return a == Kill || a == Stop || a == PowerOff }
+
+// OnLink reports whether the action's target is a link, and not edges.
+func (a Action) OnLink() bool { return a == LinkDown || a == LinkUp }
 
 // TakesAmount reports whether the action needs an Event.Amount.
 func (a Action) TakesAmount() bool { return a == Clock || a == Slow }
@@ -49,8 +62,8 @@ const (
 type Event struct {
 	At     time.Duration
 	Action Action
-	Target string        // an edge, region:NAME or all; the label of a Shift
-	Edges  []unit.NodeID // the target's edges, sorted; none for a Shift
+	Target string        // an edge, region:NAME or all; a link; or the label of a Shift
+	Edges  []unit.NodeID // the target's edges, sorted; none for a link or a Shift
 	Amount time.Duration // for Clock and Slow
 }
 
@@ -60,7 +73,7 @@ func (e *Event) Among(edges []unit.NodeID) []unit.NodeID {
 }
 
 // repairs gives the action that undoes each lasting fault.
-var repairs = map[Action]Action{Kill: Restart, Pause: Resume, Cut: Heal, Slow: Heal}
+var repairs = map[Action]Action{Kill: Restart, Stop: Restart, PowerOff: Restart, Pause: Resume, Cut: Heal, Slow: Heal}
 
 // EventsAndRepairs returns the events, then those that undo the faults still in force when the
 // trace ends, so that every edge can be read back.
@@ -69,7 +82,7 @@ func (w *Workload) EventsAndRepairs() []Event {
 	for _, ev := range w.Events {
 		for _, e := range ev.Edges {
 			needed[e] = slices.DeleteFunc(needed[e], func(a Action) bool {
-				return a == ev.Action || a == repairs[ev.Action] || a == Resume && (ev.Action == Kill || ev.Action == Restart)
+				return a == ev.Action || a == repairs[ev.Action] || a == Resume && (ev.Action.EndsProcess() || ev.Action == Restart)
 			})
 			if repair, ok := repairs[ev.Action]; ok {
 				needed[e] = append(needed[e], repair)
@@ -85,9 +98,16 @@ func (w *Workload) EventsAndRepairs() []Event {
 	return all
 }
 
-// ParseAction reads the name of an action, in any letter case.
+// CutsFibre reports whether the workload takes a link down.
+func (w *Workload) CutsFibre() bool {
+	return slices.ContainsFunc(w.Events, func(e Event) bool { return e.Action == LinkDown })
+}
+
+var actionSpelling = strings.NewReplacer(" ", "-", "_", "-")
+
+// ParseAction reads the name of an action, in any letter case, and with a space or underscore for its hyphen.
 func ParseAction(s string) (Action, error) {
-	if a := Action(strings.ToLower(s)); slices.Contains(Actions, a) {
+	if a := Action(actionSpelling.Replace(strings.ToLower(s))); slices.Contains(Actions, a) {
 		return a, nil
 	}
 	return "", fmt.Errorf("unknown action %.40q; the actions are %s", s, strings.Trim(fmt.Sprint(Actions), "[]"))
@@ -119,4 +139,18 @@ func Resolve(t *topology.Topology, target string) ([]unit.NodeID, error) {
 		return matching(func(topology.Edge) bool { return true }), nil
 	}
 	return nil, fmt.Errorf("unknown target %.70q; give the id of an edge, %sNAME or %s", target, RegionPrefix, All)
+}
+
+// ResolveLink returns a link's id as the topology spells it. Letter case is ignored, unless two
+// links differ only by it.
+func ResolveLink(t *topology.Topology, target string) (string, error) {
+	ids := make([]string, len(t.Links))
+	for i, l := range t.Links {
+		ids[i] = l.ID
+	}
+	i, ok := newIndex(ids).find(target)
+	if !ok {
+		return "", fmt.Errorf("link %.70q is not in the topology", target)
+	}
+	return ids[i], nil
 }

@@ -85,6 +85,10 @@ func (e *Event) resolve(topo *topology.Topology) (err error) {
 		}
 		return nil
 	}
+	if e.Action.OnLink() {
+		e.Target, err = ResolveLink(topo, e.Target)
+		return err
+	}
 	if e.Edges, err = Resolve(topo, e.Target); err != nil {
 		return err
 	}
@@ -116,16 +120,18 @@ func (e *Event) readAmount(text string) (err error) {
 
 // CheckEvents finds the first of the sorted events that could not be carried out, and says why.
 func CheckEvents(topo *topology.Topology, events []Event) (int, error) {
-	killed, copied := make([]bool, len(topo.Edges)), make([]bool, len(topo.Edges))
+	down, copied := make([]bool, len(topo.Edges)), make([]bool, len(topo.Edges))
 	for i, e := range events {
 		for _, edge := range e.Edges {
 			switch id := topo.Edges[edge].ID; {
-			case e.Action == Kill || e.Action == Restart:
-				killed[edge] = e.Action == Kill
+			case e.Action.EndsProcess() || e.Action == Restart:
+				down[edge] = e.Action != Restart
+			case e.Action == Unfence && down[edge]:
+				return i, fmt.Errorf("%s needs %s to be restarted first", e.Action, id)
 			case e.Action == Copy:
 				copied[edge] = true
-			case (e.Action == Wipe || e.Action == Restore) && !killed[edge]:
-				return i, fmt.Errorf("%s needs %s to be killed first", e.Action, id)
+			case (e.Action == Wipe || e.Action == Restore) && !down[edge]:
+				return i, fmt.Errorf("%s needs %s to be killed, stopped or powered off first", e.Action, id)
 			case e.Action == Restore && !copied[edge]:
 				return i, fmt.Errorf("%s needs an earlier %s of %s", Restore, Copy, id)
 			}

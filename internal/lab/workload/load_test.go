@@ -106,6 +106,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 			s, _ = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(replacing(",", "\t")(s))
 			return s
 		},
+		"CR":               replacing("\n", "\r"),
 		"CRLF":             replacing("\n", "\r\n"),
 		"no final newline": strings.TrimSpace,
 		"blank rows":       replacing("\n", "\n\n  \n,,,\n"),
@@ -153,7 +154,6 @@ func TestBadTraces(t *testing.T) {
 		"line 1: there is no header":                    replacing(header, ""),
 		"line 1: there is no column hold_s":             replacing("hold_s", "hold_ms"),
 		"line 1: there are two columns named kbps":      replacing("hold_s", "hold_s,kbps"),
-		"line 1: lines must end in LF or CRLF":          replacing("\n", "\r"),
 		"line 1: this is not UTF-8":                     replacing("_", "_\x00"),
 		`line 3: edge "z" is not in the topology`:       replacing(",b,", ",z,"),
 		`line 3: edge b has no path "call"`:             replacing("b,tv", "b,call"),
@@ -198,8 +198,8 @@ func TestBadEvents(t *testing.T) {
 		"1,slow,a,-5s":                    "cannot delay",
 		"1,kill,a,5s":                     "takes no amount",
 		"1,shift,\x1b[2J":                 "a label is one line",
-		"5,kill,a\n4,wipe,a":              "line 3: wipe needs a to be killed first",
-		"1,kill,a\n2,wipe,region:north":   "line 3: wipe needs b to be killed first",
+		"5,kill,a\n4,wipe,a":              "line 3: wipe needs a to be killed, stopped or powered off first",
+		"1,kill,a\n2,wipe,region:north":   "line 3: wipe needs b to be killed, stopped or powered off first",
 		"1,kill,a\n2,restart,a\n3,wipe,a": "line 4: wipe needs a",
 		"1,kill,a\n2,restore,a":           "line 3: restore needs an earlier copy of a",
 	} {

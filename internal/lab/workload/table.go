@@ -10,9 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"headroom/internal/config/topology"
 )
 
@@ -50,7 +47,7 @@ func openTable(path string, required []string, optional ...string) (*table, erro
 		return nil, err
 	}
 	t := &table{file: f, names: slices.Concat(required, optional)}
-	t.budget.R = transform.NewReader(bufio.NewReaderSize(f, 256<<10), unicode.BOMOverride(transform.Nop))
+	t.budget.R = Text(bufio.NewReaderSize(f, 256<<10))
 	if err := t.readHeader(len(required)); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -70,8 +67,8 @@ func (t *table) readHeader(required int) error {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if t.budget.N == 0 || strings.Contains(strings.TrimSpace(line), "\r") {
-			return t.problemAt(t.skipped, "lines must end in LF or CRLF, and be at most %d KiB long", MaxLineBytes>>10)
+		if t.budget.N == 0 {
+			return t.problemAt(t.skipped, "the line is longer than %d KiB", MaxLineBytes>>10)
 		}
 		if strings.ContainsRune(line, 0) {
 			return t.problemAt(t.skipped, "this is not UTF-8 text, nor UTF-16 with a byte order mark; save it as CSV")

@@ -17,6 +17,10 @@ const (
 	columnRate
 	columnTTL
 	columnHold
+	columnClass
+	columnGroup
+	columnFallback
+	columnRenew
 )
 
 // trace is a trace file, with the names that its rows may use.
@@ -25,11 +29,15 @@ type trace struct {
 	topology *topology.Topology
 	edges    index
 	paths    []index
+	classes  index
+
+	terms    TermsTable
+	termsIDs map[termsKey]TermsID
 }
 
 func newTrace(path string, t *topology.Topology) *trace {
-	tr := &trace{path: path, topology: t}
-	var ids []string
+	tr := &trace{path: path, topology: t, termsIDs: map[termsKey]TermsID{}}
+	var ids, classes []string
 	for _, e := range t.Edges {
 		var names []string
 		for _, p := range e.Paths {
@@ -37,7 +45,10 @@ func newTrace(path string, t *topology.Topology) *trace {
 		}
 		ids, tr.paths = append(ids, e.ID), append(tr.paths, newIndex(names))
 	}
-	tr.edges = newIndex(ids)
+	for _, c := range t.Classes {
+		classes = append(classes, c.Name)
+	}
+	tr.edges, tr.classes = newIndex(ids), newIndex(classes)
 	return tr
 }
 
@@ -48,6 +59,7 @@ func (tr *trace) survey(w *Workload) error {
 		return err
 	}
 	defer r.Close()
+	r.surveying = true
 	err = r.each(func() error {
 		row, _, err := r.row()
 		if row.Standing() {
@@ -58,6 +70,12 @@ func (tr *trace) survey(w *Workload) error {
 		w.Duration, w.Largest = max(w.Duration, row.At), max(w.Largest, row.Rate)
 		return err
 	})
+	w.Terms = tr.terms
+	for _, t := range w.Terms {
+		for _, f := range t.Fallbacks {
+			w.Largest = max(w.Largest, f.Rate)
+		}
+	}
 	if err == nil && w.Size.Rows() == 0 {
 		return r.problemAt(0, "there are no rows below the header")
 	}
@@ -65,7 +83,7 @@ func (tr *trace) survey(w *Workload) error {
 }
 
 func (tr *trace) open(wanted []bool) (*traceReader, error) {
-	t, err := openTable(tr.path, traceColumns)
+	t, err := openTable(tr.path, traceColumns, termColumns...)
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +95,8 @@ type traceReader struct {
 	trace  *trace
 	wanted []bool // nil for all edges
 	last   time.Duration
+
+	surveying bool
 }
 
 func (r *traceReader) Read(rows []Row) (n int, err error) {
@@ -118,7 +138,10 @@ func (r *traceReader) row() (row Row, wanted bool, err error) {
 	if row.TTL, err = r.ttl(); err != nil {
 		return row, false, err
 	}
-	row.Hold, err = r.hold()
+	if row.Hold, err = r.hold(); err != nil {
+		return row, false, err
+	}
+	row.Terms, err = r.terms(&row)
 	return row, true, err
 }
 

@@ -24,6 +24,8 @@ type Row struct {
 	Edge unit.NodeID // index into Topology.Edges
 	Seq  uint32      // counts its edge's rows from 0, so Edge and Seq name it in any part of the workload
 	Path uint16      // index into its edge's Paths
+
+	Terms TermsID // in the workload's Terms
 }
 
 // Standing reports whether the row is placed, with retries, before the clock starts.
@@ -51,6 +53,7 @@ func (s Size) Rows() int64 { return s.Standing + s.Timed }
 type Workload struct {
 	Name     string
 	Topology *topology.Topology
+	Terms    TermsTable
 	Events   []Event       // sorted by time
 	Duration time.Duration // no row or event is later
 	Size     Size

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -55,7 +56,11 @@ func (w *Workload) writeTrace(ctx context.Context, out io.Writer) error {
 	}
 	defer rows.Close()
 	c := csv.NewWriter(out)
-	if err := c.Write(traceColumns); err != nil {
+	header := traceColumns
+	if len(w.Terms) > 0 {
+		header = slices.Concat(traceColumns, termColumns)
+	}
+	if err := c.Write(header); err != nil {
 		return err
 	}
 	for row, ok := rows.Next(); ok && ctx.Err() == nil; row, ok = rows.Next() {
@@ -63,10 +68,14 @@ func (w *Workload) writeTrace(ctx context.Context, out io.Writer) error {
 		if row.Hold != Never {
 			hold = decimal(row.Hold, time.Second)
 		}
-		if err := c.Write([]string{
+		fields := []string{
 			decimal(row.At, time.Millisecond), edge.ID, edge.Paths[row.Path].Name,
 			strconv.FormatInt(int64(row.Rate), 10), decimal(row.TTL, time.Second), hold,
-		}); err != nil {
+		}
+		if len(w.Terms) > 0 {
+			fields = append(fields, w.Terms.At(row.Terms).fields()...)
+		}
+		if err := c.Write(fields); err != nil {
 			return err
 		}
 	}

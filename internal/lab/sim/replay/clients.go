@@ -2,11 +2,14 @@ package replay
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strconv"
 	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/judge"
 	"headroom/internal/lab/record"
 	"headroom/internal/lab/sim/world"
 	"headroom/internal/lab/workload"
@@ -25,17 +28,22 @@ const (
 	retryPause  = 100 * time.Millisecond
 	readBatch   = 256
 	readTries   = 20
+
+	idBase = 32 // a request's id is its index, written in this base
 )
 
 // clients is the state of all the clients. A request goes by its index in the record.
 type clients struct {
-	waiting  []call.Op // what each request has sent and not had answered, or zero
-	placing  int       // standing requests still being tried
-	releases [][]uint32
-	nextSlot int
-	owed     []uint32   // releases for edges that are down
-	batches  [][]uint32 // by edge
-	request  call.Request
+	waiting   []call.Op // what each request has sent and not had answered, or zero
+	placing   int       // standing requests still being tried
+	releases  [][]uint32
+	nextSlot  int
+	owed      []uint32   // releases for edges that are down
+	batches   [][]uint32 // by edge
+	request   call.Request
+	renewing  map[uint32]bool // those whose Extend has not been answered
+	followers []follower      // by edge; nil unless a fibre is cut
+	refusals  *judge.Refusals
 
 	unread    []uint32
 	readsSent time.Duration // when this round of reads began
@@ -58,9 +66,13 @@ func (p *player) machineOf(i uint32) *world.Machine {
 
 // submit must be called within a step of m.
 func (p *player) submit(m *world.Machine, i uint32, op call.Op) {
-	p.request = call.Request{Op: op, ID: strconv.FormatUint(uint64(i), 32)}
-	if r := &p.rec.Requests[i]; op == call.Reserve {
-		p.request.Path, p.request.Rate, p.request.TTL = p.rec.Network.Paths[r.Path].Name, r.Rate, r.TTL
+	switch id := strconv.FormatUint(uint64(i), idBase); op {
+	case call.Reserve:
+		p.request = p.rec.Reserve(i, id)
+	case call.Extend:
+		p.request = call.Request{Op: op, ID: id, TTL: p.rec.Requests[i].TTL}
+	default:
+		p.request = call.Request{Op: op, ID: id}
 	}
 	m.Process.Submit(ticket(i, op), &p.request)
 }
@@ -101,8 +113,14 @@ func (p *player) release(i uint32) {
 
 func (p *player) answered(t call.Ticket, a *call.Answer) {
 	i, op := uint32(t>>8), call.Op(t)
+	if op == call.ListEvents {
+		p.heard(unit.NodeID(i), a)
+		return
+	}
 	r := &p.rec.Requests[i]
 	switch op {
+	case call.Extend:
+		p.renewed(i, p.rec.Reply(r, a))
 	case call.Reserve:
 		p.waiting[i] = 0
 		p.reserved(i, r, a)
@@ -113,24 +131,18 @@ func (p *player) answered(t call.Ticket, a *call.Answer) {
 			p.After(retryPause, func() { p.release(i) })
 		}
 	case call.Get:
-		p.read(i, r, a)
+		p.read(i, a)
 	}
 }
 
 func (p *player) reserved(i uint32, r *record.Request, a *call.Answer) {
-	reply := record.Reply{Outcome: a.Outcome, Reason: a.Reason}
-	switch a.Outcome {
-	case call.OK:
-		reply.Expires = a.Reservation.Expires.Sub(world.Origin) - p.zero
-	case call.Rejected:
-		reply.Link = p.rec.Network.LinkOnPath(r.Path, a.Link)
-	}
-	r.Answer(p.now(), reply)
+	r.Answer(p.now(), p.rec.Reply(r, a))
+	p.refusals.Add(r)
 	switch {
 	case !r.Standing() && r.WantsRetry(p.options.Retries):
-		p.After(a.RetryAfter, func() { p.reserve(i) })
+		p.After(p.rec.RetryDelay(a.RetryAfter), func() { p.reserve(i) })
 	case !r.Standing():
-		p.planRelease(i)
+		p.afterLastAnswer(i)
 	case a.Outcome == call.OK || p.now()-r.Sent > placePatience+10*p.options.Refill:
 		p.placing--
 	case a.Reason == call.QuotaOnItsWay:
@@ -138,6 +150,11 @@ func (p *player) reserved(i uint32, r *record.Request, a *call.Answer) {
 	default:
 		p.After(max(a.RetryAfter, 2*retryPause), func() { p.batch(i) })
 	}
+}
+
+func (p *player) afterLastAnswer(i uint32) {
+	p.planRelease(i)
+	p.planRenewal(i, p.rec.FirstRenewal(i))
 }
 
 func (p *player) planRelease(i uint32) {
@@ -226,15 +243,12 @@ func (p *player) readBack() {
 	}
 }
 
-func (p *player) read(i uint32, r *record.Request, a *call.Answer) {
+func (p *player) read(i uint32, a *call.Answer) {
 	if failed := a.Outcome == call.Unavailable || a.Outcome == call.Overloaded; failed && !p.lastTry {
 		p.unread = append(p.unread, i)
 		return
 	}
-	p.rec.Reads = append(p.rec.Reads, record.Read{
-		Sent: p.readsSent, Answered: p.now(), Request: i, Outcome: a.Outcome,
-		Unconfirmed: a.Reservation.Unconfirmed, Altered: a.Outcome == call.OK && a.Reservation.Rate != r.Rate,
-	})
+	p.rec.NoteRead(i, p.readsSent, p.now(), a)
 }
 
 // abandonEdges gives up on every answer that some edges owe.
@@ -247,6 +261,14 @@ func (p *player) abandonEdges(edges []unit.NodeID) {
 		if op != 0 && gone[p.machineOf(uint32(i)).ID] {
 			p.abandon(uint32(i))
 		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(p.renewing)) {
+		if gone[p.machineOf(i).ID] {
+			p.renewed(i, record.Reply{})
+		}
+	}
+	for e := range p.followers {
+		p.followers[e].asking = p.followers[e].asking && !gone[e]
 	}
 }
 

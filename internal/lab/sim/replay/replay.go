@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
+	"headroom/internal/lab/judge"
 	"headroom/internal/lab/record"
 	"headroom/internal/lab/sim/world"
 	"headroom/internal/lab/workload"
@@ -33,7 +34,8 @@ type Options struct {
 	Refill   time.Duration
 	Seed     uint64 // of the delays and the nodes' own choices
 	Retries  record.RetryMode
-	ReadBack bool // read every admitted reservation at the end
+	Wait     time.Duration // see record.Header
+	ReadBack bool          // read every admitted reservation at the end
 	// Progress, if set, is told how many rows have been sent.
 	Progress func(rows int)
 }
@@ -102,13 +104,14 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*record.Record, 
 		p.RunUntil(p.zero + row.At)
 		p.reserve(p.add(row))
 	}
-	for end := p.zero + w.Duration + drain; p.Now() < end && ctx.Err() == nil && p.err == nil; {
+	for end := p.zero + w.Duration + o.Wait + drain; p.Now() < end && ctx.Err() == nil && p.err == nil; {
 		p.Run(min(time.Second, end-p.Now()))
 	}
 	if o.ReadBack && ctx.Err() == nil {
 		p.readBack()
 	}
-	p.rec.Parts = []record.Part{{Planned: len(p.rec.Requests)}}
+	p.rec.Parts[0].Planned = len(p.rec.Requests)
+	p.noteFollowed(&p.rec.Parts[0])
 	return p.rec, errors.Join(p.err, rows.Err(), ctx.Err())
 }
 
@@ -141,7 +144,12 @@ func (p *player) build(w *workload.Workload) error {
 		p.Add()
 	}
 	p.rec.Source = fmt.Sprintf("the simulator (%s, %v a refill)", policyName(p.options.Policy), p.options.Refill)
-	p.rec.Retries, p.rec.ReadBack = p.options.Retries, p.options.ReadBack
+	p.rec.Retries, p.rec.Wait, p.rec.ReadBack = p.options.Retries, p.options.Wait, p.options.ReadBack
+	p.rec.Start, p.rec.Parts, p.refusals = world.Origin, []record.Part{{}}, judge.NewRefusals(&p.rec.Network)
+	p.renewing = map[uint32]bool{}
+	if w.CutsFibre() {
+		p.followers = make([]follower, len(p.Machines))
+	}
 	return nil
 }
 
@@ -164,6 +172,7 @@ func (p *player) boot(m *world.Machine) {
 		p.err = fmt.Errorf("%s does not start: %w", p.plan.Nodes[m.ID].Name, err)
 		p.Halt()
 	}
+	p.follow(m)
 }
 
 // now is the time on the record's clock.
@@ -180,11 +189,11 @@ func (p *player) beginClock(w *workload.Workload) {
 				*at -= p.zero
 			}
 		}
-		p.planRelease(uint32(i))
+		p.afterLastAnswer(uint32(i))
 	}
 	p.sendReleases(0)
 	p.sampleNodes()
-	p.sampleLink()
+	p.sampleLinks()
 	for _, e := range w.EventsAndRepairs() {
 		p.After(e.At, func() { p.apply(e) })
 	}

@@ -52,9 +52,18 @@ type stewardHost interface {
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 }
 
-// sampleLink records the focus link's books, as its steward's latest leader has them.
-func (p *player) sampleLink() {
-	link, _ := p.rec.Network.FindLink(p.rec.Focus)
+// sampleLinks records the books of the links that may turn out to be the focus.
+func (p *player) sampleLinks() {
+	for _, link := range p.refusals.Candidates(p.rec.Focus) {
+		p.sampleLink(link)
+	}
+	if p.now() < p.rec.Duration {
+		p.After(max(linkPeriod, p.rec.Duration/1000), p.sampleLinks)
+	}
+}
+
+// sampleLink records a link's books, as its steward's latest leader has them.
+func (p *player) sampleLink(link unit.LinkID) {
 	var latest view.Steward
 	for _, m := range p.Machines {
 		if host, ok := m.Process.(stewardHost); ok && m.Running() {
@@ -67,8 +76,5 @@ func (p *player) sampleLink() {
 		if l.Link == link {
 			p.rec.LinkSamples = append(p.rec.LinkSamples, record.LinkSample{At: p.now(), Link: link, Pool: l.Pool, Fenced: l.Fenced})
 		}
-	}
-	if p.now() < p.rec.Duration {
-		p.After(max(linkPeriod, p.rec.Duration/1000), p.sampleLink)
 	}
 }

@@ -1,0 +1,37 @@
+package report
+
+import (
+	"fmt"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/judge"
+)
+
+// links is the planner's table: how full each link got, and how much it turned away.
+func links(res *judge.Result, rows int) section {
+	s := section{Title: "Links, by refused bandwidth and then by fill"}
+	if rows < len(res.PerLink) {
+		s.Title += fmt.Sprintf(" (the first %d; --report and --json have all)", rows)
+	}
+	s.Table = [][]string{{"link", "Gbps", "sharers", "peak fill", "ideal", "refused", "refused Gbps", "false"}}
+	for _, l := range res.PerLink[:min(rows, len(res.PerLink))] {
+		sharers := Count(l.Sharers)
+		if l.Thin {
+			sharers += " (thin)"
+		}
+		s.Table = append(s.Table, []string{
+			l.Name, fmt.Sprintf("%.4g", l.CapacityGbps), sharers, percent(l.PeakFill), percent(l.IdealPeak),
+			Count(l.Refused), fmt.Sprintf("%.3f", float64(l.RefusedRate)/float64(unit.Gbps)), Count(l.False),
+		})
+	}
+	return s
+}
+
+func cuts(res *judge.Result, limit int) section {
+	s := section{Title: "Fibre cuts"}
+	for _, c := range res.Cuts[:min(len(res.Cuts), 4*limit)] {
+		s.add(fmt.Sprintf("%.1f s", c.At), "%s carried %s: within %.2f s, %s moved and %s were stranded, of which %s moved later",
+			c.Link, Count(c.Lying), c.Took, Count(c.Moved-c.Later), Count(c.Stranded), Count(c.Later))
+	}
+	return s
+}

@@ -1,0 +1,30 @@
+package replay
+
+import (
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/lab/record"
+)
+
+func (p *player) planRenewal(i uint32, due time.Duration) {
+	if due != record.Never {
+		p.After(max(due-p.now(), 0), func() { p.renew(i) })
+	}
+}
+
+func (p *player) renew(i uint32) {
+	switch m := p.machineOf(i); {
+	case p.rec.Requests[i].ReleaseSent != record.Never:
+	case !m.Up():
+		p.renewed(i, record.Reply{})
+	default:
+		p.renewing[i] = true
+		m.Do(func() { p.submit(m, i, call.Extend) })
+	}
+}
+
+func (p *player) renewed(i uint32, reply record.Reply) {
+	delete(p.renewing, i)
+	p.planRenewal(i, p.rec.Renew(i, p.now(), reply))
+}
