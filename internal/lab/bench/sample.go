@@ -60,8 +60,11 @@ func (b *Bench) sampleLink(ctx context.Context, e *edge, link unit.LinkID) error
 	}
 	s := record.LinkSample{At: b.now(), Link: link, Pool: unit.Kbps(books.GetLink().GetPoolKbps())}
 	for _, h := range books.Holders {
-		if h.Health == v1.Health_HEALTH_FENCED {
+		switch h.Health {
+		case v1.Health_HEALTH_FENCED:
 			s.Fenced += unit.Kbps(h.QuotaKbps)
+		case v1.Health_HEALTH_SILENT:
+			s.Silent += unit.Kbps(h.QuotaKbps)
 		}
 	}
 	b.mu.Lock()

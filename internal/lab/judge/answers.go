@@ -225,10 +225,14 @@ func (y *tally) timeEvents() {
 			}
 			quiet = at
 		}
+		wrong, last := between(y.falseAt, ev.At, until), ev.At
+		if len(wrong) > 0 {
+			last = wrong[len(wrong)-1]
+		}
 		y.res.Events = append(y.res.Events, Event{
 			At: seconds(ev.At), Action: ev.Action, Target: ev.Target,
-			FalseRejects: int64(len(between(y.falseAt, ev.At, until))),
-			Settle:       seconds(quiet - ev.At), Settled: quiet == ev.At || until-quiet >= time.Second,
+			FalseRejects: int64(len(wrong)), LastFalse: seconds(last - ev.At),
+			Settle: seconds(quiet - ev.At), Settled: quiet == ev.At || until-quiet >= time.Second,
 		})
 	}
 }

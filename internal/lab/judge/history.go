@@ -32,7 +32,8 @@ var (
 		record.Kill: killed, record.Stop: killed, record.PowerOff: killed, record.Pause: paused, record.Cut: cut, record.Slow: slowed, record.Impair: impaired,
 	}
 	ends = map[record.Action]fault{
-		record.Restart: down, record.Resume: paused, record.Heal: cut | slowed, record.Repair: impaired, record.Unfence: fenced,
+		record.Restart: down, record.Resume: paused, record.Heal: cut | slowed, record.Repair: impaired, record.Wipe: impaired,
+		record.Unfence: fenced,
 	}
 )
 

@@ -246,6 +246,7 @@ type Event struct {
 	Action       record.Action `json:"action"`
 	Target       string        `json:"target"`
 	FalseRejects int64         `json:"false_rejects"`
+	LastFalse    Seconds       `json:"last_false_s"` // from the event until the last of them was due
 
 	// Settle is how long it took until a whole second passed with no false reject on a link
 	// that is not thin. Settled is false if the next event or the end came first.

@@ -28,9 +28,8 @@ const (
 	LinkDown = workload.LinkDown
 	LinkUp   = workload.LinkUp
 	Shift    = workload.Shift
-
-	Impair Action = "impair" // a fault under which the edges may give errors, such as a full disk
-	Repair Action = "repair" // ends Impair
+	Impair   = workload.Impair // also any other fault under which the edges may give errors
+	Repair   = workload.Repair
 )
 
 // Event is an action as it really happened.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -69,12 +68,9 @@ func (h *Header) parseEvent(fields []string, edges *topology.Topology) (ev Event
 			return ev, err
 		}
 	}
-	ev.Action, ev.Target = Action(strings.ToLower(fields[1])), fields[2]
-	if known := slices.Concat(workload.Actions, []Action{Impair, Repair}); !slices.Contains(known, ev.Action) {
-		return ev, fmt.Errorf("the action %.40q is none of %v", fields[1], known)
-	}
-	if ev.Action == Shift {
-		return ev, nil
+	ev.Target = fields[2]
+	if ev.Action, err = workload.ParseAction(fields[1]); err != nil || ev.Action == Shift {
+		return ev, err
 	}
 	if ev.Action.OnLink() {
 		ev.Target, err = workload.ResolveLink(edges, ev.Target)

@@ -57,9 +57,10 @@ type MachineSample struct {
 	Generator time.Duration // the part's own share of Busy
 }
 
-// LinkSample is a steward's books for one link. What it does not list is the edges' quota.
+// LinkSample is a steward's books for one link. What is neither Pool nor Fenced is the edges' quota.
 type LinkSample struct {
 	At           time.Duration
 	Link         unit.LinkID
 	Pool, Fenced unit.Kbps
+	Silent       unit.Kbps `json:",omitempty"` // the part of that quota whose edges do not answer
 }

@@ -49,6 +49,29 @@ func (b *builder) addFaults() {
 	do(53, workload.Restart, restored)
 }
 
+// outages has what a site and its operator do to machines: a planned move, a loss of power, and a
+// machine that is destroyed. The operator ends each fence soon after.
+func outages(b *builder) {
+	b.tree()
+	victims := b.byShare()[b.Edges/2-1:]
+	moved, unplugged, destroyed := b.edgeID(victims[0]), b.edgeID(victims[1]), b.edgeID(victims[2])
+	do := func(second float64, action workload.Action, target string) {
+		b.fault(b.at(second/60), action, target, 0)
+	}
+	do(4, workload.Stop, moved)
+	do(8, workload.Wipe, moved)
+	do(9, workload.Restart, moved)
+	do(15, workload.PowerOff, unplugged)
+	do(18, workload.Restart, unplugged)
+	do(24, workload.Unfence, unplugged)
+	do(30, workload.PowerOff, destroyed)
+	do(31, workload.Wipe, destroyed)
+	do(33, workload.Restart, destroyed)
+	do(39, workload.Unfence, destroyed)
+	do(45, workload.Stop, workload.All)
+	do(50, workload.Restart, workload.All)
+}
+
 // slow delays every founder, so that a change of leader is no way out.
 func slow(b *builder) {
 	step(b)

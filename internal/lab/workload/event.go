@@ -28,6 +28,8 @@ const (
 	Restore  Action = "restore"   // as Wipe, and put the last Copy in place of its data
 	Clock    Action = "clock"     // step its wall clock by Amount, which may be negative; simulator only
 	Slow     Action = "slow"      // delay what it sends to other nodes by Amount, until Heal
+	Impair   Action = "impair"    // make its disk fail every write, until Repair or Wipe; simulator only
+	Repair   Action = "repair"    // end its Impair
 	Unfence  Action = "unfence"   // end its fence and keep what it restored, as an operator would
 	LinkDown Action = "link-down" // cut the fibre of the link that is the target
 	LinkUp   Action = "link-up"   // mend it
@@ -36,7 +38,8 @@ const (
 
 // Actions lists every action.
 var Actions = []Action{
-	Kill, Stop, PowerOff, Restart, Pause, Resume, Cut, Heal, Wipe, Copy, Restore, Clock, Slow, Unfence, LinkDown, LinkUp, Shift,
+	Kill, Stop, PowerOff, Restart, Pause, Resume, Cut, Heal, Wipe, Copy, Restore, Clock, Slow, Impair, Repair,
+	Unfence, LinkDown, LinkUp, Shift,
 }
 
 // EndsProcess reports whether the action leaves its edges down until a Restart.
@@ -73,7 +76,7 @@ func (e *Event) Among(edges []unit.NodeID) []unit.NodeID {
 }
 
 // repairs gives the action that undoes each lasting fault.
-var repairs = map[Action]Action{Kill: Restart, Stop: Restart, PowerOff: Restart, Pause: Resume, Cut: Heal, Slow: Heal}
+var repairs = map[Action]Action{Kill: Restart, Stop: Restart, PowerOff: Restart, Pause: Resume, Cut: Heal, Slow: Heal, Impair: Repair}
 
 // EventsAndRepairs returns the events, then those that undo the faults still in force when the
 // trace ends, so that every edge can be read back.

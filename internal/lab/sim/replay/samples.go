@@ -74,7 +74,7 @@ func (p *player) sampleLink(link unit.LinkID) {
 	}
 	for _, l := range latest.Links {
 		if l.Link == link {
-			p.rec.LinkSamples = append(p.rec.LinkSamples, record.LinkSample{At: p.now(), Link: link, Pool: l.Pool, Fenced: l.Fenced})
+			p.rec.LinkSamples = append(p.rec.LinkSamples, record.LinkSample{At: p.now(), Link: link, Pool: l.Pool, Fenced: l.Fenced, Silent: l.Silent})
 		}
 	}
 }
