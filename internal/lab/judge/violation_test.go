@@ -10,12 +10,7 @@ import (
 
 // Each wrong record stands beside the nearest right one.
 func TestViolations(t *testing.T) {
-	const pass Kind = ""
-	for _, c := range []struct {
-		name string
-		want Kind
-		tell func(*story)
-	}{
+	checkVerdicts(t, []verdictCase{
 		{"nothing more", pass, func(*story) {}},
 
 		{"a link exactly full", pass, func(s *story) { s.admit(sec, fromA, 600); s.admit(2*sec, fromB, 400) }},
@@ -180,7 +175,20 @@ func TestViolations(t *testing.T) {
 			s.reject(sec, fromA, 5)
 			s.Samples = []record.Sample{{At: -2 * sec}, {At: -sec, Moved: 7}, {At: 20 * sec, Moved: 7}}
 		}},
-	} {
+	})
+}
+
+const pass Kind = ""
+
+// verdictCase is a story, and the one violation that it shows or else pass.
+type verdictCase struct {
+	name string
+	want Kind
+	tell func(*story)
+}
+
+func checkVerdicts(t *testing.T, cases []verdictCase) {
+	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			s := newStory()
 			c.tell(s)

@@ -96,3 +96,17 @@ func TestBadOptionsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkEvening is the simulator's own speed, at full size but for a short while.
+func BenchmarkEvening(b *testing.B) {
+	w, err := scenario.New("evening", scenario.Options{Edges: 400, Duration: 10 * time.Second, Hold: 10 * time.Second})
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		if _, err := replay.Run(b.Context(), w, replay.Options{Refill: replay.DefaultRefill, ReadBack: true}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(w.Size.Rows()), "rows")
+}
