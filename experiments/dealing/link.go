@@ -1,0 +1,106 @@
+package main
+
+import (
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+)
+
+// link is one link and its steward's books.
+type link struct {
+	name                 string
+	capacity, pool, used unit.Kbps
+	ideal                unit.Kbps // used under the ideal broker
+	thin                 bool
+	steward              unit.StewardID
+	dealer               policy.Dealer
+	dealAt               unit.Mono
+	shares               map[unit.NodeID]*share
+	missed               int
+}
+
+// share is one edge's part of a link.
+type share struct {
+	link                 *link
+	node                 unit.NodeID
+	gauge                policy.Gauge
+	quota, booked, used  unit.Kbps // booked is the quota as the steward has it
+	advice               policy.Advice
+	reviewAt, admittedAt unit.Mono
+	gate                 unit.Mono // no statement arrives before this
+}
+
+func (s *share) slack() unit.Kbps { return s.quota - s.used }
+
+func (r *run) review(s *share) { r.answer(s, false) }
+
+// answer reviews a share, which sends its line in any case if it has been recalled.
+func (r *run) answer(s *share, recalled bool) {
+	m := s.gauge.Review(r.now, s.used, s.slack())
+	if m.Next < s.reviewAt {
+		s.reviewAt = m.Next
+		r.at(m.Next, func() {
+			if s.reviewAt == m.Next {
+				s.reviewAt = unit.Never
+				r.review(s)
+			}
+		})
+	}
+	switch {
+	case recalled:
+		r.send(s, m.Return, m.Send == policy.Urgent, "recalled")
+	case m.Send == policy.Urgent && s.slack() > s.advice.High:
+		r.send(s, m.Return, true, "offer")
+	case m.Send == policy.Urgent:
+		r.send(s, m.Return, true, "ask")
+	case m.Send == policy.Quiet:
+		r.send(s, m.Return, false, "return")
+	}
+}
+
+func (r *run) send(s *share, back unit.Kbps, urgent bool, kind string) {
+	l, used := s.link, s.used
+	s.quota -= back
+	signal := s.gauge.Signal(r.now, used)
+	r.countLine(s, true, kind)
+	r.at(r.now.Add(r.hop), func() {
+		l.pool, s.booked = l.pool+back, s.booked-back
+		l.dealer.Hear(r.now, s.node, signal, used, s.booked, urgent)
+		if urgent {
+			r.deal(l, s)
+		} else {
+			r.deal(l, nil)
+		}
+	})
+}
+
+func (r *run) deal(l *link, asker *share) {
+	orders, next := l.dealer.Deal(r.now, policy.Books{Capacity: l.capacity, Pool: l.pool}, len(l.shares), nil)
+	if next < l.dealAt {
+		l.dealAt = next
+		r.at(next, func() {
+			if l.dealAt == next {
+				l.dealAt = unit.Never
+				r.deal(l, nil)
+			}
+		})
+	}
+	for _, o := range orders {
+		s, arrives, kind, took := l.shares[o.Node], r.now.Add(r.hop), "push", *refill
+		if o.Grant > 0 {
+			l.pool, s.booked, arrives = l.pool-o.Grant, s.booked+o.Grant, arrives.Add(2*r.hop+r.sync)
+			r.countGrant()
+		}
+		if s == asker {
+			kind = "answer"
+		} else if took = 0; o.Send == policy.Urgent {
+			kind = "recall"
+		}
+		r.countLine(s, false, kind)
+		s.gate = max(s.gate, arrives)
+		r.at(s.gate, func() {
+			s.quota, s.advice = s.quota+o.Grant, o.Advice
+			s.gauge.Advised(r.now, o.Advice, took)
+			r.answer(s, o.Send == policy.Urgent)
+		})
+	}
+}
