@@ -131,7 +131,11 @@ func New(name string, o Options) (*workload.Workload, error) {
 		}
 		b.addFaults()
 	}
-	return b.workload(k.name)
+	w, err := b.workload(k.name)
+	if err == nil && len(w.Topology.Classes) > 0 {
+		b.addTerms(w)
+	}
+	return w, err
 }
 
 type kind struct {
@@ -155,6 +159,8 @@ var kinds = []kind{
 	{"shift", shift, 4, 0, 0, "demand moves between regions and back while links are full"},
 	{"mesh", mesh, 2, 0, 0, "as steady, with paths drawn across the whole network"},
 	{"faults", faults, faultsEdges, faultsDuration, 0, "as steady, with kills, pauses, a cut, a wipe, an old disk and a full restart"},
+	{"outages", outages, faultsEdges, faultsDuration, 0, "as steady, with a planned move, a power cut, a destroyed machine and their repairs"},
+	{"primetime", primetime, 4, 0, 8000, "shared channels, classes, fallbacks, renewals and two fibre cuts"},
 	{"step", step, 3, 0, 0, "one edge steps up 20x at once, on a link that is 80% full"},
 	{"release", release, 3, 0, 0, "40% of a full link is released at once, and other edges want it"},
 	{"wake", wake, 3, 0, 0, "a path that was never used becomes busy"},

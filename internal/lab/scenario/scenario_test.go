@@ -65,8 +65,13 @@ func TestEveryScenarioIsAValidWorkloadAtEverySmallSize(t *testing.T) {
 					t.Fatal(err)
 				}
 				rows := rowsOf(t, w, everyEdge)
+				sameRow := func(a, b workload.Row) bool { // a folder numbers its terms by first use
+					same := reflect.DeepEqual(read.Terms.At(a.Terms), w.Terms.At(b.Terms))
+					a.Terms, b.Terms = 0, 0
+					return same && a == b
+				}
 				if !reflect.DeepEqual(read.Topology, w.Topology) || !reflect.DeepEqual(read.Events, w.Events) ||
-					!slices.Equal(rowsOf(t, read, everyEdge), rows) {
+					!slices.EqualFunc(rowsOf(t, read, everyEdge), rows, sameRow) {
 					t.Error("the folder differs from the scenario")
 				}
 				if read.Duration > w.Duration {
@@ -84,8 +89,14 @@ func TestEveryScenarioIsAValidWorkloadAtEverySmallSize(t *testing.T) {
 func checkStandingFit(t *testing.T, w *workload.Workload, rows []workload.Row) {
 	t.Helper()
 	used := make([]unit.Kbps, len(w.Topology.Links))
+	type stream struct {
+		edge  unit.NodeID
+		group string
+	}
+	charged := map[stream]bool{}
 	for _, row := range rows {
-		if row.Standing() {
+		if s := (stream{row.Edge, w.Terms.At(row.Terms).Group}); row.Standing() && !charged[s] {
+			charged[s] = s.group != ""
 			for _, l := range w.Links(row) {
 				used[l] += row.Rate
 			}
@@ -253,7 +264,7 @@ func TestEveryFaultIsRepaired(t *testing.T) {
 		workload.Kill: workload.Restart, workload.Pause: workload.Resume, workload.Cut: workload.Heal, workload.Slow: workload.Heal,
 	}
 	seen := map[workload.Action]bool{}
-	for _, name := range []string{"faults", "slow"} {
+	for _, name := range []string{"faults", "slow", "outages", "primetime"} {
 		w := build(t, name, scenario.Options{})
 		for i, e := range w.Events {
 			seen[e.Action] = true
@@ -265,7 +276,7 @@ func TestEveryFaultIsRepaired(t *testing.T) {
 		}
 	}
 	for _, a := range workload.Actions {
-		if !seen[a] && a != workload.Clock { // real processes share one clock
+		if !seen[a] && a != workload.Clock && a != workload.Impair && a != workload.Repair { // only the simulator has these
 			t.Errorf("no scenario has %s", a)
 		}
 	}

@@ -31,6 +31,9 @@ func opener(name string, p *plan.Plan, w *workload.Workload, commit time.Duratio
 			return node.Open(node.Config{Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied}, b.Env, b.Logs, b.Now)
 		}, nil
 	}
+	if len(w.Terms) > 0 {
+		return nil, fmt.Errorf("the policy %s knows no classes, groups, fallbacks or renewals, and this workload has some", name)
+	}
 	for _, e := range w.Events {
 		if e.Action != workload.Shift && e.Action != workload.Slow && e.Action != workload.Heal {
 			return nil, fmt.Errorf("the policy %s survives no fault, and this workload has a %s", name, e.Action)
