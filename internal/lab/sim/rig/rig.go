@@ -50,7 +50,7 @@ func New(t *topology.Topology, config world.Config) *Cluster {
 func (c *Cluster) Grow() []*world.Machine {
 	had := len(c.Machines)
 	for p := c.Plan(); len(c.Machines) < len(p.Nodes); {
-		c.Add()
+		c.Add().Physical = true
 		c.folders = append(c.folders, p)
 	}
 	return c.Machines[had:]
@@ -66,8 +66,7 @@ func (c *Cluster) Node(id unit.NodeID) *node.Node {
 }
 
 func (c *Cluster) open(b world.Boot) (world.Process, error) {
-	config := node.Config{Self: b.Self, Plan: c.folders[b.Self], Rand: b.Rand, Founder: b.Founder, Copied: b.Copied}
-	return node.Open(config, b.Env, b.Logs, b.Now)
+	return node.Open(b.Config(c.folders[b.Self]), b.Env, b.Logs, b.Now)
 }
 
 // Start boots a machine, unless it is up.

@@ -71,7 +71,7 @@ func unpack(t *testing.T) *cluster {
 	c.World = world.New(world.Config{
 		Sync: quick, BackupSync: quick,
 		Open: func(b world.Boot) (world.Process, error) {
-			return node.Open(node.Config{Self: b.Self, Plan: c.folders[b.Self].Plan, Rand: b.Rand}, b.Env, b.Logs, b.Now)
+			return node.Open(b.Config(c.folders[b.Self].Plan), b.Env, b.Logs, b.Now)
 		},
 		Answered: func(_ *world.Machine, _ call.Ticket, a *call.Answer) { c.answer = new(*a) },
 	})

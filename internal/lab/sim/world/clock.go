@@ -6,27 +6,38 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Clock is a machine's two clocks.
+// Clock is a machine's two clocks. No time daemon slews the monotonic one, which restarts at each boot.
 type Clock struct {
 	// Skew is the wall clock's small standing error, and Step is a gross one on top of it.
 	Skew, Step time.Duration
 	// Drift is how much the monotonic clock gains, in parts a million. Set it only while
-	// the machine is down.
+	// the power is off.
 	Drift int64
 	// Missed is how long the monotonic clock has stood still, in all.
 	Missed time.Duration
 
 	world *World
 	zero  time.Duration // the true time at which the monotonic clock would have read zero
+
+	slew      int64 // how much the wall clock gains, in parts a million
+	slewSince time.Duration
 }
 
 const million = 1_000_000
+
+// Off is the wall clock's gross error: its steps, and what it has been slewed by.
+func (c *Clock) Off() time.Duration {
+	return c.Step + (c.world.now-c.slewSince)/million*time.Duration(c.slew)
+}
+
+// Slew makes the wall clock gain so many parts a million from now on. What it had gained becomes part of Step.
+func (c *Clock) Slew(ppm int64) { c.Step, c.slew, c.slewSince = c.Off(), ppm, c.world.now }
 
 // Read is what the machine's clocks show now.
 func (c *Clock) Read() unit.Instant {
 	ran := int64(c.world.now - c.zero)
 	return unit.Instant{
-		Wall: c.world.Time().Add(c.Skew + c.Step),
+		Wall: c.world.Time().Add(c.Skew + c.Off()),
 		Mono: unit.Mono(ran + ran*c.Drift/million),
 	}
 }

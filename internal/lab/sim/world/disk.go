@@ -126,7 +126,7 @@ func (d *Disk) read(id disk.LogID) disk.Contents {
 }
 
 // crash keeps, of each log's unsynced frames that reached the cache, as many as keep says.
-func (d *Disk) crash(keep func(id disk.LogID, unsynced int) int) {
+func (d *Disk) crash(keep Keep) {
 	for i, l := range d.logs {
 		d.persist(l, keep(l.id, l.taken))
 		l.retired = true
@@ -186,6 +186,16 @@ func (d *Disk) Corrupt(id disk.LogID) {
 	l.saved, l.damaged = nil, true
 }
 
+// ZeroTail makes up to so many of a log's last frames read back as zeros, which looks as if they
+// had never been written. It stops at the last compaction, and returns how many it took. The machine must be down.
+func (d *Disk) ZeroTail(id disk.LogID, frames int) (taken int) {
+	l := d.open(id)
+	for ; taken < frames && len(l.saved) > 0 && !l.saved[len(l.saved)-1].Trim; taken++ {
+		l.saved = slices.Clip(l.saved[:len(l.saved)-1])
+	}
+	return taken
+}
+
 // Wipe empties the disk. The machine must be down.
 func (d *Disk) Wipe() { *d = Disk{machine: d.machine} }
 
@@ -209,8 +219,8 @@ func (d *Disk) Image() *Image {
 	return im
 }
 
-// RollBack puts an image back in place, as reverting a virtual machine does, so that the
-// folder's identity is unchanged. The machine must be down.
+// RollBack puts an image in place block by block, as reverting or cloning a virtual machine does,
+// so that the folder's identity is unchanged. The machine must be down.
 func (d *Disk) RollBack(im *Image) {
 	*d = Disk{machine: d.machine, founder: im.founder, copied: im.copied}
 	for _, l := range im.logs {

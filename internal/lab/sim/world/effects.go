@@ -1,6 +1,8 @@
 package world
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"headroom/internal/core/call"
@@ -12,13 +14,14 @@ import (
 // Trap interrupts a process in the middle of a step.
 type Trap struct {
 	// When is asked before each write (with a nil message) and each send. Once it is true,
-	// that one and the rest of the step's are held back.
+	// that one and the rest of the step's effects are held back.
 	When func(m wire.Message) bool
 	// Then runs when the step ends. It must crash the machine, which drops what was held,
 	// or pause it, which delays that until it resumes.
 	Then func()
 
-	sprung bool
+	sprung    bool
+	holdsMark bool // a change to the boot mark is among the effects held back
 }
 
 // SetTrap arms a trap on a running machine, in place of any other. Nil disarms it.
@@ -33,6 +36,8 @@ func (m *Machine) trapped(message wire.Message) bool {
 	return t.sprung
 }
 
+func (m *Machine) sprung() bool { return m.trap != nil && m.trap.sprung }
+
 // effects is a machine as its process sees it.
 type effects struct{ *Machine }
 
@@ -40,6 +45,9 @@ func (e effects) Send(to unit.NodeID, m wire.Message) {
 	if e.trapped(m) {
 		e.held = append(e.held, func() { e.Send(to, m) })
 		return
+	}
+	if e.world.Sending != nil {
+		e.world.Sending(e.Machine, m)
 	}
 	e.world.Net.send(e.Machine, to, m)
 }
@@ -51,14 +59,23 @@ func (e effects) Write(log disk.LogID, f disk.Frame) {
 	}
 	w := e.world
 	if w.Trace != nil {
-		w.Logf("n%d writes %d bytes to %s (base %t, trim %t)", e.ID, len(f.Data), LogName(log), f.Base, f.Trim)
+		w.Logf("%v writes %d bytes to %s (base %t, trim %t)", e.Machine, len(f.Data), LogName(log), f.Base, f.Trim)
 	}
 	w.mix(xxh3.Hash(f.Data))
 	e.Disk.write(log, f)
 }
 
+func (e effects) Remember(key disk.LogID, value []byte) {
+	if e.sprung() {
+		value := slices.Clone(value)
+		e.held, e.trap.holdsMark = append(e.held, func() { e.Remember(key, value) }), true
+		return
+	}
+	e.marks[key] = append(e.marks[key][:0], value...)
+}
+
 func (e effects) Read(log disk.LogID) {
-	if e.trap != nil && e.trap.sprung { // it must see the writes held before it
+	if e.sprung() { // it must see the writes held before it
 		e.held = append(e.held, func() { e.Read(log) })
 		return
 	}
@@ -70,9 +87,15 @@ func (e effects) Read(log disk.LogID) {
 	})
 }
 
-// Answer is never held by a trap: an answer that a client may have had binds the node
-// at least as much as one that it did not.
+// Answer is held by a trap only behind a change to the boot mark. Otherwise an answer that a
+// client may have had binds the node at least as much as one that it did not.
 func (e effects) Answer(t call.Ticket, a *call.Answer) {
+	if e.sprung() && e.trap.holdsMark {
+		kept := *a
+		kept.Reservation.Links = slices.Clone(a.Reservation.Links)
+		e.held = append(e.held, func() { e.Answer(t, &kept) })
+		return
+	}
 	w := e.world
 	w.mix(uint64(t)<<8 ^ uint64(a.Outcome) ^ uint64(a.Reservation.Expires))
 	if w.Answered != nil {
@@ -82,7 +105,7 @@ func (e effects) Answer(t call.Ticket, a *call.Answer) {
 
 func (e effects) Note(event string, args ...any) {
 	w := e.world
-	w.Logf("n%d notes %q %v", e.ID, event, args)
+	w.Logf("%v notes %q %v", e.Machine, event, args)
 	if w.Noted != nil {
 		w.Noted(e.Machine)
 	}

@@ -19,12 +19,12 @@ func (m *Machine) HangUp() {
 // refuse handles a message that found no process.
 func (m *Machine) refuse(in *input) {
 	if m.Starts > 0 && m.refusesAfter == m.Starts && in.message.Class() == wire.ClassRaft {
-		m.hangUpOn(in.from)
+		m.hangUpOn(in.from.ID)
 	}
 }
 
 func (m *Machine) hangUpOn(peer unit.NodeID) {
-	if net, hint := &m.world.Net, new(wire.HungUp); net.Blocked == nil || !net.Blocked(m.ID, peer, hint) {
+	if net, hint := &m.world.Net, new(wire.HungUp); !net.blocks(m, peer, hint) {
 		net.carry(m, peer, hint)
 	}
 }

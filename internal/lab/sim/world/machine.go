@@ -1,7 +1,7 @@
 package world
 
 import (
-	"math/rand/v2"
+	"fmt"
 	"time"
 
 	"headroom/internal/core/disk"
@@ -16,6 +16,11 @@ type Machine struct {
 	Disk    Disk
 	Process Process // nil while the machine is down
 	Starts  int
+	Boots   int
+	// Physical says that the machine and its disk are known not to be virtual.
+	Physical bool
+	// Unplugged stops all messages to and from this machine, but not another that has the same node.
+	Unplugged bool
 	// Lag and LagIn are added to what it sends to other machines, and to what they send it.
 	Lag, LagIn time.Duration
 	Sent       [wire.Classes]uint64 // to other machines, since it last started
@@ -30,6 +35,10 @@ type Machine struct {
 	alarmAt     time.Duration // the earliest wake event in the queue
 	lastArrival []time.Duration
 
+	marks   map[disk.LogID][]byte    // the boot mark; nil while the power is off
+	callers map[unit.NodeID]*Machine // which of a node's machines it last heard from
+	stopped func()                   // set during a clean stop
+
 	refusesAfter int // the start after which it last hung up
 
 	paused    bool
@@ -42,7 +51,7 @@ type Machine struct {
 
 // input is one call into a process: a message, a report of synced frames, or any other.
 type input struct {
-	from    unit.NodeID
+	from    *Machine
 	message wire.Message
 	log     *log
 	count   int
@@ -55,65 +64,27 @@ const (
 	turn = 20 * time.Microsecond
 )
 
+// Replaced reports whether another machine has taken over the node's address.
+func (m *Machine) Replaced() bool { return m.world.Machines[m.ID] != m }
+
+// String names the machine's node, with a star if the machine has been replaced.
+func (m *Machine) String() string {
+	if m.Replaced() {
+		return fmt.Sprintf("n%d*", m.ID)
+	}
+	return fmt.Sprintf("n%d", m.ID)
+}
+
 // Up reports whether a process is there, running or paused.
 func (m *Machine) Up() bool { return m.Process != nil }
 
 // Running reports whether the process is there and not paused.
 func (m *Machine) Running() bool { return m.Up() && !m.paused }
 
-// Start boots a machine that is down.
-func (m *Machine) Start() error {
-	w := m.world
-	w.Logf("n%d starts", m.ID)
-	m.Starts++
-	clear(m.Sent[:])
-	m.Peers = map[unit.NodeID]struct{}{}
-	for _, other := range w.Machines { // its connections are new
-		if int(m.ID) < len(other.lastArrival) {
-			other.lastArrival[m.ID] = 0
-		}
-	}
-	clear(m.lastArrival)
-	m.Clock.zero = w.now - Span{0, time.Minute}.Draw(w.Rand)
-	m.wakeAt, m.alarmAt = never, never
-	p, err := w.Open(Boot{
-		Self:    m.ID,
-		Rand:    rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64())),
-		Founder: m.Disk.founder,
-		Copied:  m.Disk.copied,
-		Env:     effects{m},
-		Logs:    m.Disk.contents(),
-		Now:     m.Clock.Read(),
-	})
-	if err != nil {
-		return err
-	}
-	m.Process = p
-	m.wakeBy(w.now)
-	return nil
-}
-
-// Kill ends the process as SIGKILL does: whatever the disk has taken survives.
-func (m *Machine) Kill() { m.Crash(func(_ disk.LogID, unsynced int) int { return unsynced }) }
-
-// Crash ends the process. Of each log's unsynced frames, the first keep(log, unsynced) survive.
-func (m *Machine) Crash(keep func(log disk.LogID, unsynced int) int) {
-	if !m.Up() {
-		return
-	}
-	m.world.Logf("n%d crashes", m.ID)
-	m.Process, m.inbox, m.held, m.trap = nil, nil, nil, nil
-	m.paused, m.suspended = false, false
-	m.Disk.crash(keep)
-	if m.world.Crashed != nil {
-		m.world.Crashed(m)
-	}
-}
-
 // Pause freezes the process, as SIGSTOP does. Its inputs queue up.
 func (m *Machine) Pause() {
 	if m.Running() {
-		m.world.Logf("n%d pauses", m.ID)
+		m.world.Logf("%v pauses", m)
 		m.paused, m.pausedAt = true, m.world.now
 	}
 }
@@ -131,18 +102,22 @@ func (m *Machine) Resume() {
 	if !m.paused {
 		return
 	}
-	m.world.Logf("n%d resumes", m.ID)
-	if m.suspended {
-		m.Clock.zero += m.world.now - m.pausedAt
-		m.Clock.Missed += m.world.now - m.pausedAt
-	}
-	m.paused, m.suspended = false, false
+	m.world.Logf("%v resumes", m)
+	m.thaw()
 	held := m.held
 	m.held = nil
 	for _, effect := range held {
 		effect()
 	}
 	m.wakeBy(m.world.now)
+}
+
+func (m *Machine) thaw() {
+	if m.suspended {
+		m.Clock.zero += m.world.now - m.pausedAt
+		m.Clock.Missed += m.world.now - m.pausedAt
+	}
+	m.paused, m.suspended = false, false
 }
 
 // Do calls f within a step of the process, between Advance and Flush. If the process is
@@ -215,6 +190,8 @@ func (m *Machine) step() {
 	if t := m.trap; t != nil && t.sprung {
 		m.trap = nil
 		t.Then()
+	} else {
+		m.exitIfDone()
 	}
 }
 
@@ -223,15 +200,15 @@ func (m *Machine) apply(in *input) {
 	switch {
 	case in.message != nil:
 		if w.Trace != nil {
-			w.Logf("n%d <- n%d %s", m.ID, in.from, describe(in.message))
+			w.Logf("%v <- %v %s", m, in.from, describe(in.message))
 		}
-		m.Process.Receive(in.from, in.message)
+		m.Process.Receive(in.from.ID, in.message)
 		if w.Received != nil {
-			w.Received(m, in.from, in.message)
+			w.Received(m, in.from.ID, in.message)
 		}
 	case in.log != nil:
 		if w.Trace != nil {
-			w.Logf("n%d saved %d of %s", m.ID, in.count, LogName(in.log.id))
+			w.Logf("%v saved %d of %s", m, in.count, LogName(in.log.id))
 		}
 		m.Process.Saved(in.log.id, in.count)
 	default:

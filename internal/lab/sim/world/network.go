@@ -27,7 +27,8 @@ type Network struct {
 
 	Lost, Repeated, Delayed uint64
 
-	world *World
+	world    *World
+	replaced bool // some node has had two machines
 }
 
 // selfHop is how long a node's message to itself takes.
@@ -39,12 +40,12 @@ func (n *Network) send(from *Machine, to unit.NodeID, m wire.Message) {
 		return
 	}
 	if to == from.ID {
-		w.queue.push(w.now+selfHop, event{messageEvent, from, input{from: to, message: m}})
+		w.queue.push(w.now+selfHop, event{messageEvent, from, input{from: from, message: m}})
 		return
 	}
 	from.Sent[m.Class()]++
 	from.Peers[to] = struct{}{}
-	if n.Blocked != nil && n.Blocked(from.ID, to, m) {
+	if n.blocks(from, to, m) {
 		return
 	}
 	if n.chance(n.Lose, &n.Lost) {
@@ -59,9 +60,22 @@ func (n *Network) send(from *Machine, to unit.NodeID, m wire.Message) {
 	}
 }
 
+func (n *Network) blocks(from *Machine, to unit.NodeID, m wire.Message) bool {
+	return from.Unplugged || n.route(from, to).Unplugged || n.Blocked != nil && n.Blocked(from.ID, to, m)
+}
+
+// route picks among a node's machines. Two nodes keep one connection, so a message goes to the
+// machine that spoke last, while that one is still there.
+func (n *Network) route(from *Machine, to unit.NodeID) *Machine {
+	if caller := from.callers[to]; caller != nil && caller.Up() && !caller.Unplugged {
+		return caller
+	}
+	return n.world.Machines[to]
+}
+
 func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
-	w := n.world
-	at := w.now + n.Hop.Draw(w.Rand) + from.Lag + w.Machines[to].LagIn
+	w, target := n.world, n.route(from, to)
+	at := w.now + n.Hop.Draw(w.Rand) + from.Lag + target.LagIn
 	if n.Ordered {
 		if missing := int(to) + 1 - len(from.lastArrival); missing > 0 {
 			from.lastArrival = append(from.lastArrival, make([]time.Duration, missing)...)
@@ -72,7 +86,7 @@ func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
 	if n.chance(n.Delay, &n.Delayed) {
 		at += n.Straggle.Draw(w.Rand)
 	}
-	w.queue.push(at, event{messageEvent, w.Machines[to], input{from: from.ID, message: m}})
+	w.queue.push(at, event{messageEvent, target, input{from: from, message: m}})
 }
 
 func (n *Network) chance(p float64, count *uint64) bool {
@@ -94,12 +108,18 @@ func (n *Network) reencode(m wire.Message) wire.Message {
 }
 
 func (n *Network) arrive(to *Machine, in *input) {
-	if to.Up() {
-		if in.from != to.ID {
-			to.Peers[in.from] = struct{}{}
-		}
-		to.give(in)
-	} else {
+	if !to.Up() {
 		to.refuse(in)
+		return
 	}
+	if in.from != to {
+		to.Peers[in.from.ID] = struct{}{}
+		if n.replaced {
+			if to.callers == nil {
+				to.callers = map[unit.NodeID]*Machine{}
+			}
+			to.callers[in.from.ID] = in.from
+		}
+	}
+	to.give(in)
 }

@@ -12,6 +12,8 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
+	"headroom/internal/core/node"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -31,13 +33,20 @@ type Process interface {
 
 // Boot is what a process finds when its machine starts it.
 type Boot struct {
-	Self    unit.NodeID
-	Rand    *rand.Rand
-	Founder bool
-	Copied  bool
-	Env     env.Env
-	Logs    map[disk.LogID]disk.Contents
-	Now     unit.Instant
+	Self     unit.NodeID
+	Rand     *rand.Rand
+	Founder  bool
+	Copied   bool
+	Physical bool
+	Marks    map[disk.LogID][]byte // what earlier processes of this boot left in the boot mark
+	Env      env.Env
+	Logs     map[disk.LogID]disk.Contents
+	Now      unit.Instant
+}
+
+// Config is the configuration of a node whose folder holds the plan p.
+func (b Boot) Config(p *plan.Plan) node.Config {
+	return node.Config{Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied}
 }
 
 // Span is a range of durations, drawn from evenly.
@@ -66,8 +75,10 @@ type Config struct {
 	Noted    func(m *Machine)
 	Received func(m *Machine, from unit.NodeID, message wire.Message)
 	Stepped  func(m *Machine) // after each batch of inputs and its Flush
-	Crashed  func(m *Machine)
-	Trace    io.Writer // gets a line for everything that happens
+	Sending  func(m *Machine, message wire.Message)
+	Crashed  func(m *Machine) // when a process ends, in any way
+	Rebooted func(m *Machine) // when a machine loses its boot mark
+	Trace    io.Writer        // gets a line for everything that happens
 }
 
 // World is a set of machines and the true time.
@@ -75,7 +86,7 @@ type World struct {
 	Config
 	Rand     *rand.Rand
 	Net      Network
-	Machines []*Machine
+	Machines []*Machine // by node; each is the machine that has the node's address
 	Steps    uint64
 
 	now    time.Duration
@@ -93,10 +104,28 @@ func New(c Config) *World {
 
 // Add makes the next machine. It is down, and its disk is as init leaves it.
 func (w *World) Add() *Machine {
-	m := &Machine{ID: unit.NodeID(len(w.Machines)), world: w}
-	m.Clock.world = w
-	m.Disk = Disk{machine: m, founder: true}
+	m := w.newMachine(unit.NodeID(len(w.Machines)))
+	m.Disk.founder = true
 	w.Machines = append(w.Machines, m)
+	return m
+}
+
+func (w *World) newMachine(id unit.NodeID) *Machine {
+	m := &Machine{ID: id, world: w}
+	m.Clock.world, m.Disk.machine = w, m
+	return m
+}
+
+// Replace gives a node's address to a new machine, which is down and has an empty disk. The old
+// machine goes on as it was, and a node that hears from it answers it in place of the new one.
+func (w *World) Replace(old *Machine) *Machine {
+	m := w.newMachine(old.ID)
+	m.Physical, m.Clock.Skew, m.Clock.Drift = old.Physical, old.Clock.Skew, old.Clock.Drift
+	w.Logf("n%d moves to a new machine", m.ID)
+	w.Machines[m.ID], w.Net.replaced = m, true
+	for _, other := range w.Machines {
+		delete(other.callers, m.ID)
+	}
 	return m
 }
 

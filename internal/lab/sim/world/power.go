@@ -1,0 +1,156 @@
+package world
+
+import (
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+)
+
+// This file is how processes begin and end. The boot mark and the monotonic clock outlive a
+// process, and only a loss of power resets them.
+
+// stopLimit is how long a supervisor waits for a clean stop before it kills the process.
+const stopLimit = 10 * time.Second
+
+// Keep says how many of a log's unsynced frames survive the end of a process.
+type Keep func(log disk.LogID, unsynced int) int
+
+func keepAll(_ disk.LogID, unsynced int) int { return unsynced }
+
+// Start runs a process on a machine that has none, and boots the machine first if its power was off.
+func (m *Machine) Start() error {
+	w := m.world
+	w.Logf("%v starts", m)
+	m.Starts++
+	clear(m.Sent[:])
+	m.Peers, m.callers = map[unit.NodeID]struct{}{}, nil
+	for _, other := range w.Machines { // its connections are new
+		if int(m.ID) < len(other.lastArrival) {
+			other.lastArrival[m.ID] = 0
+		}
+	}
+	clear(m.lastArrival)
+	if m.marks == nil {
+		m.Boots++
+		m.marks = map[disk.LogID][]byte{}
+		m.Clock.zero = w.now - Span{0, time.Minute}.Draw(w.Rand)
+	}
+	m.wakeAt, m.alarmAt = never, never
+	marks := maps.Clone(m.marks)
+	for key, value := range marks {
+		marks[key] = append([]byte{}, value...)
+	}
+	p, err := w.Open(Boot{
+		Self:     m.ID,
+		Rand:     rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64())),
+		Founder:  m.Disk.founder,
+		Copied:   m.Disk.copied,
+		Physical: m.Physical,
+		Marks:    marks,
+		Env:      effects{m},
+		Logs:     m.Disk.contents(),
+		Now:      m.Clock.Read(),
+	})
+	if err != nil {
+		return err
+	}
+	m.Process = p
+	m.wakeBy(w.now)
+	return nil
+}
+
+// Booted reports whether the machine has a boot mark from an earlier start.
+func (m *Machine) Booted() bool { return m.marks != nil }
+
+// Kill ends the process as SIGKILL does: the boot mark survives, and whatever the disk has taken.
+func (m *Machine) Kill() { m.KillKeeping(keepAll) }
+
+// KillKeeping is Kill at an instant when some frames were still on their way to the disk.
+func (m *Machine) KillKeeping(keep Keep) {
+	if !m.Up() {
+		return
+	}
+	m.world.Logf("%v ends", m)
+	stopped := m.stopped
+	m.Process, m.inbox, m.held, m.trap, m.stopped = nil, nil, nil, nil, nil
+	m.thaw()
+	m.Disk.crash(keep)
+	if m.world.Crashed != nil {
+		m.world.Crashed(m)
+	}
+	if stopped != nil {
+		m.world.After(0, stopped)
+	}
+}
+
+// PowerOff is Kill, and the next start is a new boot. The machine may be down already.
+func (m *Machine) PowerOff() { m.Crash(keepAll) }
+
+// Crash is PowerOff with the loss of unsynced frames.
+func (m *Machine) Crash(keep Keep) {
+	m.KillKeeping(keep)
+	if !m.Booted() {
+		return
+	}
+	m.world.Logf("%v loses power", m)
+	m.marks = nil
+	if m.world.Rebooted != nil {
+		m.world.Rebooted(m)
+	}
+}
+
+// stopper is a process that can stop cleanly.
+type stopper interface {
+	Stop()
+	Stopped() bool
+}
+
+// Stop ends the process as a supervisor does, and then calls done, which may be nil. The boot goes on.
+func (m *Machine) Stop(done func()) {
+	w, starts := m.world, m.Starts
+	if done == nil {
+		done = func() {}
+	}
+	p, clean := m.Process.(stopper)
+	if !clean {
+		m.exit()
+		w.After(0, done)
+		return
+	}
+	w.Logf("%v is told to stop", m)
+	if earlier := m.stopped; earlier != nil {
+		m.stopped = func() { earlier(); done() }
+		return
+	}
+	m.stopped = done
+	w.After(stopLimit, func() {
+		if m.Starts == starts {
+			m.exit()
+		}
+	})
+	m.inbox = append(m.inbox, input{do: p.Stop})
+	m.wakeBy(w.now)
+}
+
+// Stopping reports whether the process has been told to stop.
+func (m *Machine) Stopping() bool { return m.stopped != nil }
+
+// exitIfDone ends a process that has stopped cleanly, or that a later one has superseded.
+func (m *Machine) exitIfDone() {
+	if p, ok := m.Process.(interface{ Superseded() error }); ok && p.Superseded() != nil {
+		m.world.Logf("%v is superseded", m)
+		m.exit()
+	} else if p, ok := m.Process.(stopper); ok && m.Stopping() && len(m.inbox) == 0 && p.Stopped() {
+		m.exit()
+	}
+}
+
+func (m *Machine) exit() {
+	if m.Up() {
+		m.Kill()
+		m.HangUp()
+	}
+}
