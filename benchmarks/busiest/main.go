@@ -7,6 +7,9 @@
 // fixed delay between them. Each has its own certificate and TLS connection to the real edge.
 //
 //	go run ./benchmarks/busiest -edges 400 -core 3
+//
+// To give the real edge a machine of its own, run this with -listen on a large machine, and with
+// -join and the same scenario on the small one.
 package main
 
 import (
@@ -15,11 +18,13 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"os/signal"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"time"
 
 	"headroom/internal/config/placement"
@@ -35,12 +40,14 @@ type options struct {
 	scenario string
 	size     scenario.Options
 	role     string
+	link     string
 	kill     bool
 	restarts int
 	hop      time.Duration
 
 	core, clientCore, shards, port int
 	dir, binary, profiler, child   string
+	listen, join                   string
 }
 
 func main() {
@@ -49,6 +56,7 @@ func main() {
 	flag.IntVar(&o.size.Edges, "edges", 400, "edges in the fleet")
 	flag.DurationVar(&o.size.Duration, "duration", 30*time.Second, "length of the run")
 	flag.StringVar(&o.role, "role", "leader", "of the real edge in the widest link's steward: leader, heir, follower or none")
+	flag.StringVar(&o.link, "link", "", "take this link in place of the widest; a thin one that is full makes most work")
 	flag.BoolVar(&o.kill, "kill", false, "kill a tenth of the fleet for the middle third of the run; an heir's leader is among them")
 	flag.IntVar(&o.restarts, "restarts", 0, "time so many restarts of the whole fleet, 4 s apart, in place of the latency")
 	flag.DurationVar(&o.hop, "hop", 1500*time.Microsecond, "the delay between two nodes, one way")
@@ -59,6 +67,8 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "", "a folder on the disk to use (default: the temporary one)")
 	flag.StringVar(&o.binary, "binary", "", "a headroom program for the real edge (default: this tree's code)")
 	flag.StringVar(&o.profiler, "pprof", "", "serve the real edge's profiles and traces at this address; not with -binary")
+	flag.StringVar(&o.listen, "listen", "", "wait at this address for the real edge's machine to -join")
+	flag.StringVar(&o.join, "join", "", "be the real edge's machine for the fleet that listens at this address")
 	flag.StringVar(&o.child, "child", "", "for internal use")
 	flag.Parse()
 	if o.clientCore < 0 {
@@ -72,6 +82,12 @@ func main() {
 }
 
 func run(ctx context.Context, o options) error {
+	if o.join != "" {
+		return join(ctx, o)
+	}
+	if o.listen != "" && o.restarts > 0 {
+		return errors.New("-restarts needs the real edge on this machine")
+	}
 	// A collection here would hold up the whole fleet at once.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(o.size.Edges) * 20 << 20)
@@ -83,11 +99,13 @@ func run(ctx context.Context, o options) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(o.dir) }()
-	cluster, err := found(o, w)
-	if err != nil {
-		return err
+	var other *apart
+	if o.listen != "" {
+		if other, err = awaitJoin(o.listen); err != nil {
+			return err
+		}
 	}
-	roles, err := cast(cluster.Plan, o.role)
+	cluster, roles, err := found(o, w, other)
 	if err != nil {
 		return err
 	}
@@ -100,7 +118,14 @@ func run(ctx context.Context, o options) error {
 	if err := c.boot(); err != nil {
 		return err
 	}
-	edge, err := startReal(ctx, o, cluster, roles.measured)
+	var edge measured
+	var local *realEdge
+	if dir := cluster.NodeDir(roles.measured); other != nil {
+		edge, err = other, other.start(dir)
+	} else {
+		local, err = startReal(ctx, o, dir)
+		edge = local
+	}
 	if err != nil {
 		return err
 	}
@@ -121,7 +146,7 @@ func run(ctx context.Context, o options) error {
 	}
 	log.Printf("%s is the real edge; the run starts in 3 s", cluster.Plan.Nodes[roles.measured].Name)
 	if o.restarts > 0 {
-		return c.timeRestarts(edge, zero)
+		return c.timeRestarts(local, zero)
 	}
 	if err := edge.measure(zero, w.Duration); err != nil {
 		return err
@@ -130,13 +155,24 @@ func run(ctx context.Context, o options) error {
 	return nil
 }
 
-func found(o options, w *workload.Workload) (*nodedir.Cluster, error) {
-	for i := range w.Topology.Edges {
-		e := &w.Topology.Edges[i]
-		e.Peer, e.API = fmt.Sprint("127.0.0.1:", o.port+1+i), o.api()
-	}
+// found makes the cluster's folders. other is nil if the real edge is on this machine.
+func found(o options, w *workload.Workload, other *apart) (*nodedir.Cluster, casting, error) {
 	p := placement.Found(w.Topology, nodedir.NewClusterID())
-	return nodedir.Found(o.dir, p, pki.DefaultValidity)
+	roles, err := cast(p, o.role, o.link)
+	if err != nil {
+		return nil, roles, err
+	}
+	for i := range p.Nodes {
+		host := "127.0.0.1"
+		if other != nil && unit.NodeID(i) == roles.measured {
+			host = hostOf(other.conn.RemoteAddr())
+		} else if other != nil {
+			host = hostOf(other.conn.LocalAddr())
+		}
+		p.Nodes[i].PeerAddr, p.Nodes[i].APIAddr = net.JoinHostPort(host, strconv.Itoa(o.port+1+i)), o.api()
+	}
+	cluster, err := nodedir.Found(o.dir, p, pki.DefaultValidity)
+	return cluster, roles, err
 }
 
 // api is the real edge's address. No other node has an API.
@@ -149,8 +185,13 @@ type casting struct {
 	measured unit.NodeID    // the real edge
 }
 
-func cast(p *plan.Plan, role string) (casting, error) {
+func cast(p *plan.Plan, role, link string) (casting, error) {
 	widest := slices.MaxFunc(p.Links, func(a, b plan.Link) int { return len(a.Sharers) - len(b.Sharers) })
+	if i := slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Name == link }); i >= 0 {
+		widest = p.Links[i]
+	} else if link != "" {
+		return casting{}, fmt.Errorf("the scenario has no link %q", link)
+	}
 	founders := p.Stewards[widest.Steward].Founders
 	if i := slices.Index([]string{"leader", "heir", "follower"}, role); i >= 0 {
 		return casting{widest.Steward, founders[0], founders[i]}, nil

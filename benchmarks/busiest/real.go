@@ -39,13 +39,13 @@ type realEdge struct {
 	fromClient   *bufio.Reader
 }
 
-func startReal(ctx context.Context, o options, cluster *nodedir.Cluster, id unit.NodeID) (*realEdge, error) {
+func startReal(ctx context.Context, o options, dir string) (*realEdge, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	child := func(role string) []string {
-		return slices.Concat([]string{self}, os.Args[1:], []string{"-child", role, "-dir", cluster.NodeDir(id)})
+		return slices.Concat([]string{self}, os.Args[1:], []string{"-child", role, "-dir", dir})
 	}
 	pinned := func(core int, args []string) *exec.Cmd {
 		cmd := exec.CommandContext(ctx, "taskset", append([]string{"-c", strconv.Itoa(core)}, args...)...)
@@ -54,7 +54,7 @@ func startReal(ctx context.Context, o options, cluster *nodedir.Cluster, id unit
 	}
 	edgeArgs := child("edge")
 	if o.binary != "" {
-		edgeArgs = []string{o.binary, "edge", "--dir", cluster.NodeDir(id)}
+		edgeArgs = []string{o.binary, "edge", "--dir", dir}
 	}
 	r := &realEdge{newEdge: func() *exec.Cmd { return pinned(o.core, edgeArgs) }, client: pinned(o.clientCore, child("client"))}
 	r.edge = r.newEdge()
@@ -94,10 +94,11 @@ func (r *realEdge) measure(zero time.Time, length time.Duration) error {
 	fmt.Printf("edge: %.1f%% of a core; %.0f MiB, and %.0f at most; a second: %.0f context switches, %.0f reads, %.0f writes\n",
 		rate(after.nanos, before.nanos)/1e7, float64(after.memory)/(1<<20), float64(after.peak)/(1<<20),
 		rate(after.switches, before.switches), rate(after.reads, before.reads), rate(after.writes, before.writes))
+	fmt.Printf("machine: %.2f cores idle\n", rate(after.idle, before.idle)/1e9)
 	return errors.Join(err1, err2, err3)
 }
 
-type usage struct{ nanos, switches, reads, writes, memory, peak uint64 }
+type usage struct{ nanos, idle, switches, reads, writes, memory, peak uint64 }
 
 func usageOf(pid int) (u usage, err error) {
 	p, err := procfs.NewProc(pid)
@@ -112,8 +113,11 @@ func usageOf(pid int) (u usage, err error) {
 			u.nanos, u.switches = u.nanos+s.RunningNanoseconds, u.switches+s.RunTimeslices
 		}
 	}
+	machine, err4 := procfs.NewDefaultFS()
+	all, err5 := machine.Stat()
+	u.idle = uint64((all.CPUTotal.Idle + all.CPUTotal.Iowait) * 1e9)
 	u.memory, u.peak, u.reads, u.writes = status.VmRSS, status.VmHWM, calls.SyscR, calls.SyscW
-	return u, errors.Join(err1, err2, err3)
+	return u, errors.Join(err1, err2, err3, err4, err5)
 }
 
 func runEdge(ctx context.Context, o options) error {
