@@ -55,6 +55,7 @@ func main() {
 	flag.StringVar(&o.scenario, "scenario", "steady", "the built-in scenario; its events are left out")
 	flag.IntVar(&o.size.Edges, "edges", 400, "edges in the fleet")
 	flag.DurationVar(&o.size.Duration, "duration", 30*time.Second, "length of the run")
+	flag.DurationVar(&o.size.Hold, "hold", 0, "the mean time until a release (default: the scenario's); less is quicker to set up, and makes links thinner")
 	flag.StringVar(&o.role, "role", "leader", "of the real edge in the widest link's steward: leader, heir, follower or none")
 	flag.StringVar(&o.link, "link", "", "take this link in place of the widest; a thin one that is full makes most work")
 	flag.BoolVar(&o.kill, "kill", false, "kill a tenth of the fleet for the middle third of the run; an heir's leader is among them")
