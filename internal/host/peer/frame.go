@@ -60,7 +60,6 @@ const (
 type parcel struct {
 	class  class
 	body   []byte
-	copied bool // a copy has gone by a detour
 	shared bool // other parcels have the same body, so it must not be recycled
 }
 
@@ -73,15 +72,12 @@ type outbox struct {
 	inBulk    [classes]int
 	bulkBytes int
 	offset    int // how much of bulk[0] has been taken
-
-	sole bool // it has been given something that went no other way, since it was last empty
 }
 
 func (o *outbox) empty() bool { return len(o.express) == 0 && len(o.bulk) == 0 }
 
 // put reports whether there was room.
 func (o *outbox) put(p parcel) bool {
-	o.sole = o.sole && !o.empty() || !p.copied
 	if len(p.body) <= pieceBytes && o.inBulk[p.class] == 0 {
 		if len(o.express) >= expressLimit {
 			return false

@@ -65,7 +65,7 @@ type link struct {
 	// an election, which is just when a dead leader's edges all call on them. So their connection is
 	// kept, and if it must be made, that waits for no turn.
 	raft atomic.Bool
-	own  atomic.Bool // this node's edge has had to dial it
+	own  atomic.Bool // this node's edge deals with a steward there
 
 	mu      sync.Mutex
 	conns   []*conn // the last, which is the newest, is sent on
@@ -292,9 +292,5 @@ func (l *link) open(body []byte, batch []wire.Message) ([]wire.Message, error) {
 		return batch, nil
 	}
 	l.t.counts[m.Class()].received.Add(1)
-	if r, ok := m.(*wire.Relayed); ok {
-		l.receiveRelayed(r)
-		return batch, nil
-	}
 	return append(batch, m), nil
 }

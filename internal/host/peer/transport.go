@@ -71,7 +71,7 @@ type Transport struct {
 	lobby                        lobby
 	reads                        *socket.Watcher
 
-	plan      atomic.Pointer[routes]
+	plan      atomic.Pointer[plan.Plan]
 	addresses atomic.Pointer[addressBook]
 	blocked   atomic.Pointer[map[unit.NodeID]bool]
 	counts    [classes]counters
@@ -101,7 +101,7 @@ func New(c Config) (*Transport, error) {
 	}
 	t.lobby.handshakes = t.handshakes
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.plan.Store(newRoutes(c.Plan))
+	t.plan.Store(c.Plan)
 	t.addresses.Store(&addressBook{nodes: c.Plan.Nodes, replaced: make(chan struct{})})
 	t.Block(nil)
 	return t, nil
@@ -134,7 +134,11 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 		return
 	}
 	body, l := encode(m), t.link(to)
-	if !l.send(parcel{class: class, body: body, copied: l.detour(m)}) {
+	switch m.(type) {
+	case *wire.Hello, *wire.CheckIn, *wire.Report:
+		l.own.Store(true)
+	}
+	if !l.send(parcel{class: class, body: body}) {
 		count.dropped.Add(1)
 		return
 	}
@@ -144,10 +148,10 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 
 // SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires.
 func (t *Transport) SetPlan(p *plan.Plan) {
-	if p == t.plan.Load().Plan {
+	if p == t.plan.Load() {
 		return
 	}
-	t.plan.Store(newRoutes(p))
+	t.plan.Store(p)
 	t.changeAddresses(func(b *addressBook) { b.nodes = p.Nodes })
 	for _, l := range t.allLinks() {
 		if t.isRetired(l.peer) {
