@@ -24,7 +24,9 @@ const (
 type GetPlanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ask every node and return the newest plan, rather than ask the leader that orders plans.
-	Survey        bool `protobuf:"varint,1,opt,name=survey,proto3" json:"survey,omitempty"`
+	Survey bool `protobuf:"varint,1,opt,name=survey,proto3" json:"survey,omitempty"`
+	// Also ask the stewards which removed links have drained.
+	Drained       bool `protobuf:"varint,2,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,11 +68,24 @@ func (x *GetPlanRequest) GetSurvey() bool {
 	return false
 }
 
+func (x *GetPlanRequest) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
 type GetPlanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Plan  []byte                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// With survey: the nodes that did not answer.
-	Unreachable   []string `protobuf:"bytes,2,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []string `protobuf:"bytes,2,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// With survey: the nodes that answered with an older plan.
+	Behind []string `protobuf:"bytes,3,rep,name=behind,proto3" json:"behind,omitempty"`
+	// With survey: the highest feature version that all of the nodes that answered support.
+	SupportedFeatures uint32 `protobuf:"varint,4,opt,name=supported_features,json=supportedFeatures,proto3" json:"supported_features,omitempty"`
+	// With drained: the numbers of the removed links of which nothing is held any more.
+	DrainedLinks  []uint32 `protobuf:"varint,5,rep,packed,name=drained_links,json=drainedLinks,proto3" json:"drained_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +134,117 @@ func (x *GetPlanResponse) GetUnreachable() []string {
 	return nil
 }
 
+func (x *GetPlanResponse) GetBehind() []string {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
+func (x *GetPlanResponse) GetSupportedFeatures() uint32 {
+	if x != nil {
+		return x.SupportedFeatures
+	}
+	return 0
+}
+
+func (x *GetPlanResponse) GetDrainedLinks() []uint32 {
+	if x != nil {
+		return x.DrainedLinks
+	}
+	return nil
+}
+
+type SuggestAddressesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each edge's id, with its peer address as host:port.
+	Peers         map[string]string `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuggestAddressesRequest) Reset() {
+	*x = SuggestAddressesRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuggestAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuggestAddressesRequest) ProtoMessage() {}
+
+func (x *SuggestAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuggestAddressesRequest.ProtoReflect.Descriptor instead.
+func (*SuggestAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SuggestAddressesRequest) GetPeers() map[string]string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+type SuggestAddressesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of them differ from the plan of the edge that was asked.
+	Moved         uint32 `protobuf:"varint,1,opt,name=moved,proto3" json:"moved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuggestAddressesResponse) Reset() {
+	*x = SuggestAddressesResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuggestAddressesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuggestAddressesResponse) ProtoMessage() {}
+
+func (x *SuggestAddressesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuggestAddressesResponse.ProtoReflect.Descriptor instead.
+func (*SuggestAddressesResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SuggestAddressesResponse) GetMoved() uint32 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
 type ProposePlanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Plan          []byte                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -128,7 +254,7 @@ type ProposePlanRequest struct {
 
 func (x *ProposePlanRequest) Reset() {
 	*x = ProposePlanRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	mi := &file_headroom_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -140,7 +266,7 @@ func (x *ProposePlanRequest) String() string {
 func (*ProposePlanRequest) ProtoMessage() {}
 
 func (x *ProposePlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	mi := &file_headroom_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -153,7 +279,7 @@ func (x *ProposePlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposePlanRequest.ProtoReflect.Descriptor instead.
 func (*ProposePlanRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProposePlanRequest) GetPlan() []byte {
@@ -171,7 +297,7 @@ type ProposePlanResponse struct {
 
 func (x *ProposePlanResponse) Reset() {
 	*x = ProposePlanResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	mi := &file_headroom_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +309,7 @@ func (x *ProposePlanResponse) String() string {
 func (*ProposePlanResponse) ProtoMessage() {}
 
 func (x *ProposePlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	mi := &file_headroom_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +322,7 @@ func (x *ProposePlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposePlanResponse.ProtoReflect.Descriptor instead.
 func (*ProposePlanResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type EndFencesRequest struct {
@@ -208,7 +334,7 @@ type EndFencesRequest struct {
 
 func (x *EndFencesRequest) Reset() {
 	*x = EndFencesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[4]
+	mi := &file_headroom_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +346,7 @@ func (x *EndFencesRequest) String() string {
 func (*EndFencesRequest) ProtoMessage() {}
 
 func (x *EndFencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[4]
+	mi := &file_headroom_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +359,7 @@ func (x *EndFencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFencesRequest.ProtoReflect.Descriptor instead.
 func (*EndFencesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EndFencesRequest) GetEdge() string {
@@ -251,7 +377,7 @@ type EndFencesResponse struct {
 
 func (x *EndFencesResponse) Reset() {
 	*x = EndFencesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[5]
+	mi := &file_headroom_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +389,7 @@ func (x *EndFencesResponse) String() string {
 func (*EndFencesResponse) ProtoMessage() {}
 
 func (x *EndFencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[5]
+	mi := &file_headroom_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,28 +402,41 @@ func (x *EndFencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFencesResponse.ProtoReflect.Descriptor instead.
 func (*EndFencesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 var File_headroom_v1_admin_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\"(\n" +
+	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\"B\n" +
 	"\x0eGetPlanRequest\x12\x16\n" +
-	"\x06survey\x18\x01 \x01(\bR\x06survey\"G\n" +
+	"\x06survey\x18\x01 \x01(\bR\x06survey\x12\x18\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\"\xb3\x01\n" +
 	"\x0fGetPlanResponse\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12 \n" +
-	"\vunreachable\x18\x02 \x03(\tR\vunreachable\"(\n" +
+	"\vunreachable\x18\x02 \x03(\tR\vunreachable\x12\x16\n" +
+	"\x06behind\x18\x03 \x03(\tR\x06behind\x12-\n" +
+	"\x12supported_features\x18\x04 \x01(\rR\x11supportedFeatures\x12#\n" +
+	"\rdrained_links\x18\x05 \x03(\rR\fdrainedLinks\"\x9a\x01\n" +
+	"\x17SuggestAddressesRequest\x12E\n" +
+	"\x05peers\x18\x01 \x03(\v2/.headroom.v1.SuggestAddressesRequest.PeersEntryR\x05peers\x1a8\n" +
+	"\n" +
+	"PeersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
+	"\x18SuggestAddressesResponse\x12\x14\n" +
+	"\x05moved\x18\x01 \x01(\rR\x05moved\"(\n" +
 	"\x12ProposePlanRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\"\x15\n" +
 	"\x13ProposePlanResponse\"&\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\"\x13\n" +
-	"\x11EndFencesResponse2\xf2\x01\n" +
+	"\x11EndFencesResponse2\xd3\x02\n" +
 	"\fAdminService\x12D\n" +
 	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12P\n" +
-	"\vProposePlan\x12\x1f.headroom.v1.ProposePlanRequest\x1a .headroom.v1.ProposePlanResponse\x12J\n" +
+	"\vProposePlan\x12\x1f.headroom.v1.ProposePlanRequest\x1a .headroom.v1.ProposePlanResponse\x12_\n" +
+	"\x10SuggestAddresses\x12$.headroom.v1.SuggestAddressesRequest\x1a%.headroom.v1.SuggestAddressesResponse\x12J\n" +
 	"\tEndFences\x12\x1d.headroom.v1.EndFencesRequest\x1a\x1e.headroom.v1.EndFencesResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
@@ -312,27 +451,33 @@ func file_headroom_v1_admin_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_admin_proto_rawDescData
 }
 
-var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_headroom_v1_admin_proto_goTypes = []any{
-	(*GetPlanRequest)(nil),      // 0: headroom.v1.GetPlanRequest
-	(*GetPlanResponse)(nil),     // 1: headroom.v1.GetPlanResponse
-	(*ProposePlanRequest)(nil),  // 2: headroom.v1.ProposePlanRequest
-	(*ProposePlanResponse)(nil), // 3: headroom.v1.ProposePlanResponse
-	(*EndFencesRequest)(nil),    // 4: headroom.v1.EndFencesRequest
-	(*EndFencesResponse)(nil),   // 5: headroom.v1.EndFencesResponse
+	(*GetPlanRequest)(nil),           // 0: headroom.v1.GetPlanRequest
+	(*GetPlanResponse)(nil),          // 1: headroom.v1.GetPlanResponse
+	(*SuggestAddressesRequest)(nil),  // 2: headroom.v1.SuggestAddressesRequest
+	(*SuggestAddressesResponse)(nil), // 3: headroom.v1.SuggestAddressesResponse
+	(*ProposePlanRequest)(nil),       // 4: headroom.v1.ProposePlanRequest
+	(*ProposePlanResponse)(nil),      // 5: headroom.v1.ProposePlanResponse
+	(*EndFencesRequest)(nil),         // 6: headroom.v1.EndFencesRequest
+	(*EndFencesResponse)(nil),        // 7: headroom.v1.EndFencesResponse
+	nil,                              // 8: headroom.v1.SuggestAddressesRequest.PeersEntry
 }
 var file_headroom_v1_admin_proto_depIdxs = []int32{
-	0, // 0: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
-	2, // 1: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
-	4, // 2: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
-	1, // 3: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
-	3, // 4: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
-	5, // 5: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	8, // 0: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
+	0, // 1: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
+	4, // 2: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
+	2, // 3: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
+	6, // 4: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
+	1, // 5: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
+	5, // 6: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
+	3, // 7: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
+	7, // 8: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admin_proto_init() }
@@ -346,7 +491,7 @@ func file_headroom_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admin_proto_rawDesc), len(file_headroom_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,17 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	AdminService_GetPlan_FullMethodName     = "/headroom.v1.AdminService/GetPlan"
-	AdminService_ProposePlan_FullMethodName = "/headroom.v1.AdminService/ProposePlan"
-	AdminService_EndFences_FullMethodName   = "/headroom.v1.AdminService/EndFences"
+	AdminService_GetPlan_FullMethodName          = "/headroom.v1.AdminService/GetPlan"
+	AdminService_ProposePlan_FullMethodName      = "/headroom.v1.AdminService/ProposePlan"
+	AdminService_SuggestAddresses_FullMethodName = "/headroom.v1.AdminService/SuggestAddresses"
+	AdminService_EndFences_FullMethodName        = "/headroom.v1.AdminService/EndFences"
 )
 
 // AdminServiceClient is the client API for AdminService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// AdminService is what `headroom apply`, `retire`, `fence` and `refound` call. It always needs
-// the admin token. It is served over HTTP POST only, because a plan can be far larger than
+// AdminService is what the commands that change a cluster call. It always needs a token with
+// the admin role. It is served over HTTP POST only, because a plan can be far larger than
 // the gRPC server lets a message be. Plans are opaque: use the commands.
 type AdminServiceClient interface {
 	// GetPlan returns the cluster's description of itself.
@@ -38,6 +39,9 @@ type AdminServiceClient interface {
 	// in force. It fails with aborted if another change came first, and with failed_precondition
 	// if it would refound a steward that has a leader or retire an edge that is still needed.
 	ProposePlan(ctx context.Context, in *ProposePlanRequest, opts ...grpc.CallOption) (*ProposePlanResponse, error)
+	// SuggestAddresses has edges try other peer addresses for a while, beside those in the plan.
+	// That is how a cluster whose machines have moved can commit the plan that says so.
+	SuggestAddresses(ctx context.Context, in *SuggestAddressesRequest, opts ...grpc.CallOption) (*SuggestAddressesResponse, error)
 	// EndFences drops an edge's restored reservations and returns its fenced quota to the pools.
 	EndFences(ctx context.Context, in *EndFencesRequest, opts ...grpc.CallOption) (*EndFencesResponse, error)
 }
@@ -70,6 +74,16 @@ func (c *adminServiceClient) ProposePlan(ctx context.Context, in *ProposePlanReq
 	return out, nil
 }
 
+func (c *adminServiceClient) SuggestAddresses(ctx context.Context, in *SuggestAddressesRequest, opts ...grpc.CallOption) (*SuggestAddressesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SuggestAddressesResponse)
+	err := c.cc.Invoke(ctx, AdminService_SuggestAddresses_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminServiceClient) EndFences(ctx context.Context, in *EndFencesRequest, opts ...grpc.CallOption) (*EndFencesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(EndFencesResponse)
@@ -84,8 +98,8 @@ func (c *adminServiceClient) EndFences(ctx context.Context, in *EndFencesRequest
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
 //
-// AdminService is what `headroom apply`, `retire`, `fence` and `refound` call. It always needs
-// the admin token. It is served over HTTP POST only, because a plan can be far larger than
+// AdminService is what the commands that change a cluster call. It always needs a token with
+// the admin role. It is served over HTTP POST only, because a plan can be far larger than
 // the gRPC server lets a message be. Plans are opaque: use the commands.
 type AdminServiceServer interface {
 	// GetPlan returns the cluster's description of itself.
@@ -94,6 +108,9 @@ type AdminServiceServer interface {
 	// in force. It fails with aborted if another change came first, and with failed_precondition
 	// if it would refound a steward that has a leader or retire an edge that is still needed.
 	ProposePlan(context.Context, *ProposePlanRequest) (*ProposePlanResponse, error)
+	// SuggestAddresses has edges try other peer addresses for a while, beside those in the plan.
+	// That is how a cluster whose machines have moved can commit the plan that says so.
+	SuggestAddresses(context.Context, *SuggestAddressesRequest) (*SuggestAddressesResponse, error)
 	// EndFences drops an edge's restored reservations and returns its fenced quota to the pools.
 	EndFences(context.Context, *EndFencesRequest) (*EndFencesResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
@@ -111,6 +128,9 @@ func (UnimplementedAdminServiceServer) GetPlan(context.Context, *GetPlanRequest)
 }
 func (UnimplementedAdminServiceServer) ProposePlan(context.Context, *ProposePlanRequest) (*ProposePlanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProposePlan not implemented")
+}
+func (UnimplementedAdminServiceServer) SuggestAddresses(context.Context, *SuggestAddressesRequest) (*SuggestAddressesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SuggestAddresses not implemented")
 }
 func (UnimplementedAdminServiceServer) EndFences(context.Context, *EndFencesRequest) (*EndFencesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method EndFences not implemented")
@@ -172,6 +192,24 @@ func _AdminService_ProposePlan_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_SuggestAddresses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuggestAddressesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).SuggestAddresses(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_SuggestAddresses_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).SuggestAddresses(ctx, req.(*SuggestAddressesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminService_EndFences_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(EndFencesRequest)
 	if err := dec(in); err != nil {
@@ -204,6 +242,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProposePlan",
 			Handler:    _AdminService_ProposePlan_Handler,
+		},
+		{
+			MethodName: "SuggestAddresses",
+			Handler:    _AdminService_SuggestAddresses_Handler,
 		},
 		{
 			MethodName: "EndFences",

@@ -1,11 +1,10 @@
 package cli
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
@@ -33,10 +33,13 @@ const (
 // admin is a command's line to the cluster for changing it.
 type admin struct {
 	*connection
-	cmd    *cobra.Command
-	to     *target
-	http   *http.Client
-	result changeResult
+	cmd      *cobra.Command
+	to       *target
+	http     *http.Client
+	talk     io.Writer // It is standard error when standard output is for a result.
+	patience time.Duration
+	shown    placement.Diff // It is the difference that the next change must make, if the operator has seen one.
+	result   changeResult
 }
 
 // changeResult is what --json prints for a change.
@@ -46,38 +49,63 @@ type changeResult struct {
 	Version    plan.Version   `json:"planVersion,omitempty"`
 	NewFolders []string       `json:"newFolders,omitempty"`
 	Draining   []string       `json:"drainingLinks,omitempty"`
+	Hazards    []string       `json:"warnings,omitempty"`
+	Token      string         `json:"token,omitempty"`
+	Stragglers []string       `json:"edgesBehind,omitempty"`
+}
+
+func connectAdmin(cmd *cobra.Command, to *target) (*admin, error) {
+	edge, err := to.anyEdge(cmd.Context())
+	if err != nil {
+		return nil, err
+	}
+	a := &admin{connection: edge, cmd: cmd, to: to, talk: cmd.OutOrStdout(), patience: adminPatience, result: changeResult{Changes: placement.Diff{}}}
+	if to.json {
+		a.talk = cmd.ErrOrStderr()
+	}
+	// The transport takes the same way as the gRPC connection, through a proxy or not.
+	transport := &http.Transport{TLSClientConfig: edge.options.TLS, Proxy: http.ProxyFromEnvironment}
+	a.http = &http.Client{Transport: transport, Timeout: adminTimeout}
+	return a, nil
+}
+
+func (a *admin) close() {
+	a.http.CloseIdleConnections()
+	_ = a.Close() // Nothing that the command did depends on it.
 }
 
 // withAdmin connects, runs a change, and prints its result if JSON is wanted.
 func withAdmin(cmd *cobra.Command, to *target, run func(*admin) error) error {
-	edge, err := to.anyEdge(cmd.Context())
+	a, err := connectAdmin(cmd, to)
 	if err != nil {
 		return err
 	}
-	defer edge.Close()
-	a := &admin{connection: edge, cmd: cmd, to: to, result: changeResult{Changes: placement.Diff{}}}
-	a.http = &http.Client{Transport: &http.Transport{TLSClientConfig: edge.options.TLS}, Timeout: adminTimeout}
-	defer a.http.CloseIdleConnections()
-	if err := run(a); err != nil {
+	defer a.close()
+	if err := run(a); err != nil || !to.json {
 		return plainError(err)
 	}
-	if !to.json {
-		return nil
-	}
-	encoder := json.NewEncoder(cmd.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(a.result)
+	return printJSON(cmd.OutOrStdout(), a.result)
 }
 
-// say talks to the operator, on stderr when stdout is for JSON.
-func (a *admin) say(format string, args ...any) {
-	w := a.cmd.OutOrStdout()
-	if a.to.json {
-		w = a.cmd.ErrOrStderr()
+// runningPlan fetches the plan in force. If the steward that orders changes has no leader, that is
+// the newest plan of any edge in reach.
+func runningPlan(cmd *cobra.Command, to *target) (*plan.Plan, error) {
+	a, err := connectAdmin(cmd, to)
+	if err != nil {
+		return nil, err
 	}
-	fmt.Fprintf(w, format, args...)
+	defer a.close()
+	p, _, err := a.getPlan(false)
+	if status.Code(err) == codes.Unavailable {
+		if p, _, err = a.getPlan(true); err == nil {
+			cmd.PrintErrln("Note: the steward that orders changes has no leader, so this is the newest that the edges in reach have.")
+		}
+	}
+	return p, plainError(err)
 }
+
+// say talks to the operator.
+func (a *admin) say(format string, args ...any) { fmt.Fprintf(a.talk, format, args...) }
 
 // adminCall makes one call of AdminService, and returns gRPC status errors as other calls do.
 func adminCall[A, Q any](a *admin, method string, request *Q) (*A, error) {
@@ -85,7 +113,11 @@ func adminCall[A, Q any](a *admin, method string, request *Q) (*A, error) {
 	r.Header().Set("Authorization", "Bearer "+a.options.Token)
 	answer, err := connect.NewClient[Q, A](a.http, a.url+method).CallUnary(a.cmd.Context(), r)
 	if failure, ok := errors.AsType[*connect.Error](err); ok {
-		return nil, status.Error(codes.Code(failure.Code()), failure.Message())
+		message := failure.Message()
+		if host, secure := strings.CutPrefix(a.url, "https://"); secure && !connect.IsWireError(err) {
+			message += client.ProxyNote(host)
+		}
+		return nil, status.Error(codes.Code(failure.Code()), message)
 	} else if err != nil {
 		return nil, err
 	}
@@ -108,13 +140,21 @@ func persist(ctx context.Context, patience time.Duration, attempt func() error, 
 	}
 }
 
-func (a *admin) getPlan(survey bool) (p *plan.Plan, unreachable []string, err error) {
-	answer, err := adminCall[v1.GetPlanResponse](a, v1.AdminService_GetPlan_FullMethodName, &v1.GetPlanRequest{Survey: survey})
+func (a *admin) fetchPlan(request *v1.GetPlanRequest) (*plan.Plan, *v1.GetPlanResponse, error) {
+	answer, err := adminCall[v1.GetPlanResponse](a, v1.AdminService_GetPlan_FullMethodName, request)
 	if err != nil {
 		return nil, nil, err
 	}
-	p = new(plan.Plan)
-	return p, answer.Unreachable, wire.Unmarshal(answer.Plan, p)
+	p := new(plan.Plan)
+	if err := wire.Unmarshal(answer.Plan, p); err != nil {
+		return nil, nil, err
+	}
+	return p, answer, p.Supported()
+}
+
+func (a *admin) getPlan(survey bool) (p *plan.Plan, unreachable []string, err error) {
+	p, answer, err := a.fetchPlan(&v1.GetPlanRequest{Survey: survey})
+	return p, answer.GetUnreachable(), err
 }
 
 // change commits the plan that derive makes of the current one, and returns the plan then in
@@ -122,8 +162,9 @@ func (a *admin) getPlan(survey bool) (p *plan.Plan, unreachable []string, err er
 // race or an unknown outcome, so a change is never made twice, nor on top of a plan it did not see.
 func (a *admin) change(survey bool, derive func(old *plan.Plan, unreachable []string) (*plan.Plan, error)) (*plan.Plan, error) {
 	var next *plan.Plan
-	var shown placement.Diff
-	err := persist(a.cmd.Context(), adminPatience, func() error {
+	shown, proposed := a.shown, false
+	a.shown = nil
+	err := persist(a.cmd.Context(), a.patience, func() error {
 		old, unreachable, err := a.getPlan(survey)
 		if err != nil {
 			return err
@@ -135,18 +176,37 @@ func (a *admin) change(survey bool, derive func(old *plan.Plan, unreachable []st
 		if shown == nil {
 			shown = diff
 		} else if !slices.Equal(shown, diff) {
-			return errors.New("another change came first, or has replaced this one; run the command again to see the difference now")
+			return fmt.Errorf("another change came first, or has replaced this one (version %d, by token %q); run the command again to see the difference now", old.Version, old.Author)
 		}
+		proposed = true
 		_, err = adminCall[v1.ProposePlanResponse](a, v1.AdminService_ProposePlan_FullMethodName, &v1.ProposePlanRequest{Plan: wire.Marshal(next)})
 		return err
 	}, codes.Unavailable, codes.Aborted)
 	if err != nil {
 		return nil, err
 	}
-	a.result.Changes = append(a.result.Changes, shown...)
+	if proposed {
+		a.result.Changes = append(a.result.Changes, shown...)
+		a.say("%s", shown)
+	}
 	a.result.Applied, a.result.Version = len(a.result.Changes) > 0, next.Version
-	a.say("%s", shown)
 	return next, a.record(next)
+}
+
+// reportStragglers waits a moment for the newest plan to reach every edge, and names those that lack it.
+func (a *admin) reportStragglers(consequence string) {
+	err := persist(a.cmd.Context(), spreadPatience, func() error {
+		_, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true})
+		if a.result.Stragglers = slices.Concat(fleet.GetBehind(), fleet.GetUnreachable()); len(fleet.GetBehind()) > 0 {
+			return status.Error(codes.Aborted, "the change is still spreading")
+		}
+		return err
+	}, codes.Aborted)
+	if len(a.result.Stragglers) > 0 {
+		a.say("These edges have not confirmed the change, and %s: %s.\n", consequence, someOf(a.result.Stragglers))
+	} else if err != nil {
+		a.say("Cannot tell how far the change has spread: %v.\n", plainError(err))
+	}
 }
 
 // record brings the cluster's folder up to date, which makes the folders of added edges. With
@@ -171,26 +231,3 @@ func (a *admin) record(p *plan.Plan) error {
 }
 
 func (a *admin) hasFolder() bool { return a.to.api == "" || a.cmd.Flags().Changed("dir") }
-
-// attest has the operator vouch for what the cluster cannot check, by typing a name.
-func (a *admin) attest(yes bool, name, statement string) error {
-	a.cmd.PrintErrf("%s\n", statement)
-	if yes {
-		return nil
-	}
-	a.cmd.PrintErrf("\nType %s to attest this: ", name)
-	typed := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(a.cmd.InOrStdin()).ReadString('\n') // the end of input is a refusal
-		typed <- strings.TrimSpace(line)
-	}()
-	select {
-	case line := <-typed:
-		if line == name {
-			return nil
-		}
-	case <-a.cmd.Context().Done():
-	}
-	a.cmd.PrintErrln()
-	return errors.New("not attested, so nothing was changed; a script can attest with --yes")
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,8 +25,8 @@ const spreadPatience = 3 * time.Second
 
 func newApplyCommand() *cobra.Command {
 	var (
-		to     target
-		dryRun bool
+		to          target
+		dryRun, yes bool
 	)
 	cmd := &cobra.Command{
 		Use:   "apply FILE",
@@ -33,9 +34,13 @@ func newApplyCommand() *cobra.Command {
 		Long: `Compare FILE with the running cluster's topology, and make the difference in one step.
 It is safe to interrupt and to repeat. If someone else's change comes first, nothing is done.
 
+It asks before it removes an edge, a link or a class, and if the file looks cut short or seems to rename
+a link without 'was'. Without a terminal it refuses such a change, unless it is given --yes.
+
 No reservation is ever evicted. A lowered or removed link drains as its reservations end. A removed
 edge admits nothing more and waits for 'headroom retire'. An added edge gets a folder in
-DIR/nodes to run from; 'headroom up' starts it by itself.`,
+DIR/nodes to run from; 'headroom up' starts it by itself. Edges whose machines have moved are sought
+at the file's addresses too.`,
 		Example: "  headroom apply network.yaml --dry-run",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -43,22 +48,32 @@ DIR/nodes to run from; 'headroom up' starts it by itself.`,
 			if err != nil {
 				return err
 			}
-			return withAdmin(cmd, &to, func(a *admin) error {
-				if dryRun {
-					return a.preview(wanted)
-				}
-				return a.apply(wanted)
-			})
+			to.moving = wanted
+			return withAdmin(cmd, &to, func(a *admin) error { return a.apply(wanted, dryRun, yes) })
 		},
 	}
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show the difference and change nothing")
+	cmd.Flags().BoolVar(&yes, "yes", false, "remove edges and links without asking")
 	return cmd
 }
 
-// planFor returns old itself if it already describes the topology.
-func planFor(old *plan.Plan, wanted *topology.Topology) (*plan.Plan, error) {
-	next, _, err := placement.Change(old, wanted, unit.TimeOf(time.Now()))
+// proposal is a change of topology as the operator is shown it.
+type proposal struct {
+	wanted    *topology.Topology
+	old, next *plan.Plan
+	drained   []unit.LinkID // These are true only of old.
+}
+
+// derive returns old itself if it already describes the topology.
+func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
+	if p.next != nil && old.Rank() == p.old.Rank() {
+		return p.next, nil
+	}
+	if p.next != nil {
+		p.drained = nil
+	}
+	next, _, err := placement.Change(old, p.wanted, unit.TimeOf(time.Now()), p.drained...)
 	if err != nil || next == old {
 		return next, err
 	}
@@ -66,51 +81,91 @@ func planFor(old *plan.Plan, wanted *topology.Topology) (*plan.Plan, error) {
 		return nil, err
 	}
 	if len(placement.Compare(old, next)) == 0 {
-		return old, nil // only addresses differed, which a local cluster ignores
+		return old, nil // Only addresses differed, which a local cluster ignores.
 	}
-	return next, nil
+	return next, placement.CheckSize(next)
 }
 
-func (a *admin) preview(wanted *topology.Topology) error {
-	old, _, err := a.getPlan(false)
-	if err != nil {
-		return err
-	}
-	next, err := planFor(old, wanted)
-	if err != nil {
-		return err
-	}
-	a.result.Changes, a.result.Version = append(a.result.Changes, placement.Compare(old, next)...), old.Version
-	if next == old {
-		a.say("The cluster already has this topology (version %d).\n", old.Version)
-	} else {
-		a.say("%sDry run: nothing was changed.\n", a.result.Changes)
-	}
-	return nil
-}
-
-func (a *admin) apply(wanted *topology.Topology) error {
-	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
-		next, err := planFor(old, wanted)
-		if err == nil && len(next.Nodes) > len(old.Nodes) && !a.hasFolder() {
-			return nil, errors.New("adding an edge needs the cluster's folder, to sign its certificate: give --dir")
+func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
+	p := &proposal{wanted: wanted}
+	err := persist(a.cmd.Context(), a.patience, func() error {
+		old, answer, err := a.fetchPlan(&v1.GetPlanRequest{Drained: true})
+		p.old = old
+		for _, link := range answer.GetDrainedLinks() {
+			p.drained = append(p.drained, unit.LinkID(link))
 		}
-		return next, err
-	})
+		return err
+	}, codes.Unavailable)
+	if err == nil {
+		p.next, err = p.derive(p.old, nil)
+	}
+	return p, err
+}
+
+func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
+	stop, err := a.suggestAddresses(wanted)
+	defer stop()
 	if err != nil {
 		return err
 	}
-	if a.result.Applied {
-		a.say("The topology is now version %d.\n", p.Version)
-	} else {
-		a.say("The cluster already has this topology (version %d).\n", p.Version)
+	p, err := a.propose(wanted)
+	if err != nil {
+		return err
 	}
-	for _, n := range p.Nodes {
+	if p.next == p.old {
+		a.result.Version = p.old.Version
+		a.say("The cluster already has this topology (version %d).\n", p.old.Version)
+		if dryRun {
+			return nil
+		}
+		return a.finish(p.old, p.old, a.record(p.old))
+	}
+	diff := placement.Compare(p.old, p.next)
+	a.result.Hazards = placement.Hazards(p.old, p.next, wanted)
+	warning := strings.Join(append(a.result.Hazards, ""), "\n")
+	switch {
+	case dryRun:
+		a.result.Changes, a.result.Version = diff, p.old.Version
+		a.say("%s%sDry run: nothing was changed.\n", diff, warning)
+		return nil
+	case len(p.next.Nodes) > len(p.old.Nodes) && !a.hasFolder():
+		return errors.New("adding an edge needs the cluster's folder, to sign its certificate: give --dir")
+	case warning != "" && !yes:
+		a.cmd.PrintErrf("%s\n%s", diff, warning)
+		if err := a.confirm(); err != nil {
+			return err
+		}
+	default:
+		a.cmd.PrintErr(warning)
+	}
+	a.shown = diff
+	now, err := a.change(false, p.derive)
+	if err == nil && a.result.Applied {
+		a.say("The topology is now version %d.\n", now.Version)
+	} else if err == nil {
+		a.say("The cluster already has this topology (version %d).\n", now.Version)
+	}
+	return a.finish(p.old, now, err)
+}
+
+// finish says what is left to do after a change, unless it has failed.
+func (a *admin) finish(old, now *plan.Plan, err error) error {
+	if err != nil {
+		return err
+	}
+	var moved []string
+	for id, n := range now.Nodes {
 		if n.State == plan.Draining {
 			a.say("%s is draining; 'headroom retire %[1]s' finishes its removal.\n", n.Name)
 		}
+		if id < len(old.Nodes) && hostOf(n.APIAddr) != hostOf(old.Nodes[id].APIAddr) {
+			moved = append(moved, n.Name)
+		}
 	}
-	a.reportSpread(p.Version)
+	if len(moved) > 0 {
+		a.say("Callers that check the host's name need new certificates for %s: see 'headroom cert renew'.\n", someOf(moved))
+	}
+	a.reportSpread(now.Version)
 	return nil
 }
 

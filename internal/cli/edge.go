@@ -2,6 +2,8 @@ package cli
 
 import (
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +26,8 @@ Off loopback the API uses TLS and asks clients for a token. Logs go to standard 
 		Example: "  headroom edge --dir /var/lib/headroom",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// Operators send SIGHUP to make a daemon read its certificate again. An edge does that by itself.
+			signal.Ignore(syscall.SIGHUP)
 			logs := daemon.NewLogQueue(cmd.ErrOrStderr())
 			defer logs.Flush()
 			switch format {

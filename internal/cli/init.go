@@ -35,6 +35,9 @@ missing ones are free ports on this machine.`,
 			if err := local.AssignAddresses(nil, p); err != nil {
 				return err
 			}
+			if err := placement.CheckSize(p); err != nil {
+				return err
+			}
 			cluster, err := nodedir.Found(dir, p, pki.DefaultValidity)
 			if err != nil {
 				return err

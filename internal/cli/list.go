@@ -4,30 +4,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	v1 "headroom/api/headroomv1"
 	"headroom/client"
-	"headroom/internal/config/topology"
-	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 )
 
 func newListCommand() *cobra.Command {
 	var to target
+	var owner string
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "List an edge's live reservations",
 		Long: `List an edge's live reservations, soonest to expire first.
 
-One marked "unconfirmed" was read from a disk or backup that may be out of date.`,
-		Example: "  headroom list --edge edge-001",
+One marked "unconfirmed" was read from a disk or backup that may be out of date.
+One marked "stranded" lies on a link that is down, and no protection path has room for it.`,
+		Example: "  headroom list --edge edge-001 --owner home-17",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			edge, err := to.oneEdge()
@@ -41,44 +36,28 @@ One marked "unconfirmed" was read from a disk or backup that may be out of date.
 			stalled := time.AfterFunc(callTimeout, func() { cancel(errors.New("the edge did not answer in time")) })
 			defer stalled.Stop()
 
-			var all v1.ListResponse
-			for r, err := range edge.List(ctx) {
+			var all listing
+			incomplete := false
+			for r, err := range edge.ListOwner(ctx, owner) {
 				switch {
 				case errors.Is(err, client.ErrIncomplete):
-					all.Incomplete = true
+					incomplete = true
 					cmd.PrintErrf("Note: %v.\n", err)
 				case err != nil:
 					return cmp.Or(context.Cause(ctx), plainError(err))
 				default:
-					all.Reservations = append(all.Reservations, r)
+					all.add(r)
 					stalled.Reset(callTimeout)
 				}
 			}
-			slices.SortFunc(all.Reservations, func(a, b *v1.Reservation) int {
-				return cmp.Or(a.ExpiresAt.AsTime().Compare(b.ExpiresAt.AsTime()), cmp.Compare(a.Id, b.Id))
-			})
+			all.sort()
 			if to.json {
-				return printMessage(cmd.OutOrStdout(), &all)
+				return all.printJSON(cmd.OutOrStdout(), incomplete)
 			}
-			return printReservations(cmd.OutOrStdout(), all.Reservations)
+			return all.print(cmd.OutOrStdout())
 		},
 	}
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge")
+	cmd.Flags().StringVar(&owner, "owner", "", "list only this owner's reservations")
 	return cmd
-}
-
-func printReservations(w io.Writer, all []*v1.Reservation) error {
-	if len(all) == 0 {
-		_, err := fmt.Fprintln(w, "No reservations.")
-		return err
-	}
-	t := newTable(w, "ID", "RATE", "PATH", "LINKS", "EXPIRES")
-	for _, r := range all {
-		expires := moment(r.ExpiresAt)
-		if r.Unconfirmed {
-			expires += ", unconfirmed"
-		}
-		t.row(r.Id, topology.FormatCapacity(unit.Kbps(r.Kbps)), cmp.Or(r.Path, "-"), strings.Join(r.Links, ","), expires)
-	}
-	return t.end()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,14 @@ import (
 	"headroom/internal/serve/operator"
 )
 
+// proxyNoteStart begins the remark that the client adds to a failure if a proxy is in the way.
+const proxyNoteStart = " (HTTPS_PROXY"
+
+// outcomeUnknown reports whether a call that failed may have taken effect.
+func outcomeUnknown(err error) bool {
+	return slices.Contains([]codes.Code{codes.Canceled, codes.Unavailable, codes.DeadlineExceeded}, status.Code(err))
+}
+
 // plainError drops the "rpc error: code = ..." wrapping from a gRPC status.
 func plainError(err error) error {
 	s, ok := status.FromError(err)
@@ -20,11 +29,15 @@ func plainError(err error) error {
 	case err == nil || !ok:
 		return err
 	case s.Code() == codes.DeadlineExceeded:
-		return errors.New("the edge did not answer in time")
+		_, proxy, _ := strings.Cut(s.Message(), proxyNoteStart)
+		if proxy != "" {
+			proxy = proxyNoteStart + proxy
+		}
+		return errors.New("the edge did not answer in time" + proxy)
 	case s.Code() == codes.Canceled:
 		return errors.New("interrupted; it is safe to run the command again")
 	case errors.Is(err, operator.ErrNotAdmin):
-		return fmt.Errorf("this needs the admin token; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
+		return fmt.Errorf("this needs the admin token, or another with that role that has not been revoked; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "no application protocol"):
 		return errors.New("that is not an edge's api address; it may be its peer address")
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "does not look like a TLS handshake"):
@@ -35,7 +48,7 @@ func plainError(err error) error {
 		return errors.New("that address does not serve plain gRPC; if it is an edge's, use https")
 	case s.Code() == codes.Unavailable && strings.HasPrefix(s.Message(), "connection error"):
 		_, cause, _ := strings.Cut(s.Message(), "transport: ")
-		return fmt.Errorf("cannot reach the edge: %s", strings.TrimSuffix(cmp.Or(cause, s.Message()), `"`))
+		return fmt.Errorf("cannot reach the edge: %s", strings.NewReplacer(`\"`, "", `"`, "").Replace(cmp.Or(cause, s.Message())))
 	}
 	return errors.New(s.Message())
 }

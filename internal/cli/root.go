@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
+
+	"headroom/internal/core/view"
 )
 
 // Exit codes.
@@ -26,10 +29,26 @@ func addCommands(root *cobra.Command) {
 		}
 	}
 	group("Run a cluster:", newUpCommand(), newCheckCommand(), newInitCommand(), newEdgeCommand(), newCertCommand())
-	group("Reserve:", newReserveCommand(), newReleaseCommand(), newListCommand())
-	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newApplyCommand(), newRetireCommand(), newFenceCommand(), newRefoundCommand())
+	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newListCommand(), newEventsCommand())
+	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newTopologyCommand(), newApplyCommand(), newRetireCommand(),
+		newTokenCommand(), newFinishUpgradeCommand())
+	group("Answer a fault:", newFenceCommand(), newRefoundCommand())
 	group("Test and measure:", newFaultCommand(), newBenchCommand(), newSimCommand(), newScenarioCommand(), newJudgeCommand())
 	root.AddCommand(newVersionCommand())
+}
+
+// commandGroup makes a command that only holds others.
+func commandGroup(name, short string, commands ...*cobra.Command) *cobra.Command {
+	var uses []string
+	for _, cmd := range commands {
+		uses = append(uses, fmt.Sprintf("'headroom %s %s'", name, cmd.Use))
+	}
+	group := &cobra.Command{
+		Use: name, Short: short, Args: cobra.ArbitraryArgs,
+		RunE: func(*cobra.Command, []string) error { return usagef("say %s", strings.Join(uses, " or ")) },
+	}
+	group.AddCommand(commands...)
+	return group
 }
 
 // usageError is a mistake in the command line that only a command's handler can see.
@@ -43,7 +62,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root := &cobra.Command{
 		Use:           "headroom",
 		Short:         "Admit bandwidth reservations at the edge without ever overbooking a link",
-		Version:       version(),
+		Version:       view.Release,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

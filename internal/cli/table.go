@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 )
@@ -46,16 +47,40 @@ func printable(s string) string {
 
 // printMessage writes what the API's JSON would be, with spacing that does not vary.
 func printMessage(w io.Writer, m proto.Message) error {
-	text, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m)
+	var text bytes.Buffer
+	if err := indentMessage(&text, "", m); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(w, &text)
+	return err
+}
+
+var messageJSON = protojson.MarshalOptions{EmitDefaultValues: true}
+
+func indentMessage(to *bytes.Buffer, prefix string, m proto.Message) error {
+	text, err := messageJSON.Marshal(m)
 	if err != nil {
 		return err
 	}
-	var indented bytes.Buffer
-	if err := json.Indent(&indented, text, "", "  "); err != nil {
+	return json.Indent(to, text, prefix, "  ")
+}
+
+// printMessageLine is printMessage on one line.
+func printMessageLine(w io.Writer, m proto.Message) error {
+	text, err := messageJSON.Marshal(m)
+	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(w, &indented)
-	return err
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(json.RawMessage(text))
+}
+
+func printJSON(w io.Writer, v any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(v)
 }
 
 func roundedRate(kbps float64) string {
@@ -72,7 +97,11 @@ func moment(t *timestamppb.Timestamp) string {
 	if t == nil {
 		return "-"
 	}
-	stamp, left := t.AsTime().Format(time.RFC3339), time.Until(t.AsTime()).Round(time.Second)
+	return momentFrom(time.Now(), t.AsTime())
+}
+
+func momentFrom(now, t time.Time) string {
+	stamp, left := t.Format(time.RFC3339), t.Sub(now).Round(time.Second)
 	if left <= 0 {
 		return stamp + " (due)"
 	}
@@ -80,10 +109,4 @@ func moment(t *timestamppb.Timestamp) string {
 }
 
 // someOf lists the first few names.
-func someOf(names []string) string {
-	const shown = 8
-	if len(names) <= shown {
-		return strings.Join(names, ", ")
-	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)
-}
+func someOf(names []string) string { return placement.SomeOf(names) }

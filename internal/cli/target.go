@@ -16,6 +16,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
@@ -25,14 +26,16 @@ const (
 	callTimeout  = 10 * time.Second
 	probeTimeout = 2 * time.Second
 	probedEdges  = 12
+	mostProbed   = 256
 )
 
 // target says which running edge a command talks to, and with what credential.
 type target struct {
 	dir, edge, api, credential string
 
-	credentialName string // its file in the cluster's folder
-	avoid          string // an edge that anyEdge must not pick
+	credentialName string             // its file in the cluster's folder
+	avoid          string             // an edge that anyEdge must not pick
+	moving         *topology.Topology // The edges may be at its addresses already. It is set only by apply.
 	json           bool
 }
 
@@ -54,11 +57,13 @@ const anyEdgeUsage = "ask through the edge with this `ID` (default any that answ
 // connection is an open line to one edge.
 type connection struct {
 	*client.Client
-	url     string
-	options client.Options
+	url        string
+	options    client.Options
+	credential pki.Credential
 }
 
-func (t *target) dial(address string) (*connection, error) {
+// dial connects to an address, at which it expects the edge with this name, or with "" any edge.
+func (t *target) dial(name, address string) (*connection, error) {
 	u, err := client.ParseAddress(address)
 	if err != nil {
 		return nil, usageError{err}
@@ -69,11 +74,13 @@ func (t *target) dial(address string) (*connection, error) {
 		path = filepath.Join(t.dir, t.credentialName)
 	}
 	if path != "" {
-		credential, err := pki.LoadCredential(path)
-		if err != nil {
+		if c.credential, err = pki.LoadCredential(path); err != nil {
 			return nil, fmt.Errorf("this needs the cluster's %s, by --dir or --credential: %w", t.credentialName, err)
 		}
-		c.options = client.Options{TLS: credential.TLS(), Token: credential.Token}
+		c.options = client.Options{TLS: c.credential.TLS(), Token: c.credential.Token}
+		if name = cmp.Or(name, t.edgeAt(u.Hostname())); name != "" {
+			expectEdge(c.options.TLS, name, u.Hostname())
+		}
 	}
 	c.Client, err = client.New(c.url, c.options)
 	return c, err
@@ -90,12 +97,20 @@ func (t *target) folder() (*nodedir.Cluster, error) {
 // oneEdge connects to the edge that the command line names.
 func (t *target) oneEdge() (*connection, error) {
 	if t.api != "" {
-		return t.dial(t.api)
+		return t.dial("", t.api)
 	}
 	folder, err := t.folder()
 	if err != nil {
 		return nil, err
 	}
+	n, err := t.namedEdge(folder)
+	if err != nil {
+		return nil, err
+	}
+	return t.dial(n.Name, n.APIAddr)
+}
+
+func (t *target) namedEdge(folder *nodedir.Cluster) (*plan.Node, error) {
 	names := edgeNames(folder.Plan)
 	if t.edge == "" && len(names) > 1 {
 		return nil, usagef("say which edge with --edge: %s", someOf(names))
@@ -104,72 +119,98 @@ func (t *target) oneEdge() (*connection, error) {
 	if !ok {
 		return nil, usagef("the cluster in %s has no edge %q; it has %s", t.dir, t.edge, someOf(names))
 	}
-	return t.dial(folder.Plan.Nodes[id].APIAddr)
+	return &folder.Plan.Nodes[id], nil
 }
 
 // anyEdge is oneEdge if an edge is named. Otherwise it tries several at once, and prefers one
 // that is in touch with its stewards.
 func (t *target) anyEdge(ctx context.Context) (*connection, error) {
-	if t.api != "" || t.edge != "" {
+	if t.api != "" || t.edge != "" && t.moving == nil {
 		return t.oneEdge()
 	}
 	folder, err := t.folder()
 	if err != nil {
 		return nil, err
 	}
-	var nodes []plan.Node
-	for _, id := range folder.Plan.Unretired() {
-		nodes = append(nodes, folder.Plan.Nodes[id])
+	nodes, err := t.candidates(folder)
+	if err != nil {
+		return nil, err
 	}
-	if len(nodes) > 1 {
-		nodes = slices.DeleteFunc(nodes, func(n plan.Node) bool { return n.Name == t.avoid })
-	}
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	var last error
-	for group := range slices.Chunk(nodes, probedEdges) {
-		var address string
-		if address, last = t.probe(ctx, group); last == nil {
-			return t.dial(address)
+	// Each round is four times the last, so that a fleet that is mostly dark costs a few rounds.
+	for size, left := probedEdges, nodes; len(left) > 0; size = min(4*size, mostProbed) {
+		group := left[:min(size, len(left))]
+		left = left[len(group):]
+		var best probed
+		if best, last = t.probe(ctx, group); last == nil {
+			return t.dial(best.name, best.address)
 		}
 		if status.Code(last) != codes.Unavailable && status.Code(last) != codes.DeadlineExceeded {
 			return nil, plainError(last)
 		}
 	}
-	if nodedir.IsLoopback(nodes[0].APIAddr) {
+	if isLocal(nodes[0]) {
 		return nil, fmt.Errorf("no edge of the cluster in %s answers; 'headroom up' with the same --dir starts it", t.dir)
 	}
 	return nil, fmt.Errorf("no edge of the cluster in %s can be reached; for example: %w", t.dir, plainError(last))
 }
 
-func (t *target) probe(ctx context.Context, nodes []plan.Node) (string, error) {
+func isLocal(n *plan.Node) bool { return nodedir.IsLoopback(n.APIAddr) }
+
+// candidates lists the edges that anyEdge may pick, in random order.
+func (t *target) candidates(folder *nodedir.Cluster) ([]*plan.Node, error) {
+	if t.edge != "" {
+		n, err := t.namedEdge(folder)
+		return []*plan.Node{n}, err
+	}
+	var nodes []*plan.Node
+	for _, id := range folder.Plan.Unretired() {
+		nodes = append(nodes, &folder.Plan.Nodes[id])
+	}
+	if len(nodes) > 1 {
+		nodes = slices.DeleteFunc(nodes, func(n *plan.Node) bool { return n.Name == t.avoid })
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes, nil
+}
+
+// probed is what came of asking for an edge at one address.
+type probed struct {
+	name, address string
+	edge          *v1.GetEdgeResponse
+	err           error
+}
+
+func (t *target) probe(ctx context.Context, nodes []*plan.Node) (probed, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	type outcome struct {
-		address string
-		edge    *v1.GetEdgeResponse
-		err     error
-	}
-	outcomes := make(chan outcome, len(nodes))
+	var asked []probed
 	for _, n := range nodes {
-		c, err := t.dial(n.APIAddr)
+		for _, address := range t.addressesOf(n) {
+			asked = append(asked, probed{name: n.Name, address: address})
+		}
+	}
+	outcomes := make(chan probed, len(asked))
+	for _, o := range asked {
+		c, err := t.dial(o.name, o.address)
 		if err != nil {
-			return "", err
+			return probed{}, err
 		}
 		go func() {
 			defer c.Close()
-			edge, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
-			outcomes <- outcome{n.APIAddr, edge, err}
+			o.edge, o.err = c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
+			outcomes <- o
 		}()
 	}
-	var best outcome
-	for range nodes {
+	var best probed
+	for range asked {
 		o := <-outcomes
 		if o.edge.GetReady() && len(o.edge.Shares) > 0 && !slices.ContainsFunc(o.edge.Shares, (*v1.Share).GetCutOff) {
-			return o.address, nil
+			return o, nil
 		}
 		if best.edge == nil {
 			best = o
 		}
 	}
-	return best.address, best.err
+	return best, best.err
 }

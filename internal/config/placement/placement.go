@@ -11,6 +11,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // Found returns the first plan of a new cluster, with nodes and links numbered in file order.
@@ -39,15 +40,27 @@ func Change(old *plan.Plan, t *topology.Topology, now unit.Time, drained ...unit
 		return nil, nil, err
 	}
 	d.place(now)
-	if len(d.next.Links) > plan.MaxLinks {
-		return nil, nil, fmt.Errorf("with the removed links that are still draining, the cluster would have %d links, and the limit is %d; add the new ones once those have drained",
-			len(d.next.Links), plan.MaxLinks)
-	}
 	diff := Compare(old, d.next)
 	if len(diff) == 0 {
 		return old, nil, nil
 	}
 	return d.next, diff, nil
+}
+
+// maxPlanBytes leaves room in a message for what surrounds a plan.
+const maxPlanBytes = wire.MaxBytes - 2<<20
+
+// CheckSize refuses a plan that nodes could not send each other.
+func CheckSize(p *plan.Plan) error {
+	switch size := len(wire.Marshal(p)); {
+	case len(p.Links) > plan.MaxListed:
+		return fmt.Errorf("with the removed links that are still draining, the cluster would have %d links, and the limit is %d; add the new ones once those have drained", len(p.Links), plan.MaxListed)
+	case len(p.Limits) > plan.MaxListed:
+		return fmt.Errorf("the classes put %d limits on links, and there can be at most %d", len(p.Limits), plan.MaxListed)
+	case size > maxPlanBytes:
+		return fmt.Errorf("the topology takes %d MiB as edges store it, and the limit is %d MiB; it needs fewer paths or labels, or shorter names", size>>20, maxPlanBytes>>20)
+	}
+	return nil
 }
 
 // Drain returns the plan that Change gives when an edge is taken out of the topology.

@@ -16,7 +16,7 @@ func (p *parser) classes(n *yaml.Node) {
 	before := plan.Class{UpTo: plan.Whole}
 	for _, item := range p.list(n, "classes", plan.MaxClasses) {
 		f := p.fields(item, "a class", []string{"id"}, "up_to")
-		id, ok := p.checked(f["id"], "class id", checkName)
+		id, ok := p.checked(f["id"], "class id", CheckName)
 		if !ok {
 			continue
 		}

@@ -17,7 +17,7 @@ var (
 	hostPattern   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 )
 
-// checkEdgeID is stricter than checkName, because an edge's id names its folder and its certificate.
+// checkEdgeID is stricter than CheckName, because an edge's id names its folder and its certificate.
 func checkEdgeID(id string) error {
 	switch {
 	case len(id) > MaxEdgeIDBytes:
@@ -28,8 +28,8 @@ func checkEdgeID(id string) error {
 	return nil
 }
 
-// checkName keeps out what a terminal, a log reader or a spreadsheet would take for more than text.
-func checkName(name string) error {
+// CheckName keeps out what a terminal, a log reader or a spreadsheet would take for more than text.
+func CheckName(name string) error {
 	first, _ := utf8.DecodeRuneInString(name)
 	switch {
 	case len(name) > MaxNameBytes:

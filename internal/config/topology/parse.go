@@ -156,14 +156,14 @@ func (p *parser) duration(n *yaml.Node, key string) time.Duration {
 func (p *parser) link(n *yaml.Node) {
 	f := p.fields(n, "a link", []string{"id", "capacity"}, "was", "up_to", "labels")
 	var link Link
-	link.ID, _ = p.checked(f["id"], "link id", checkName)
+	link.ID, _ = p.checked(f["id"], "link id", CheckName)
 	if s, ok := p.text(f["capacity"], "capacity"); ok {
 		var err error
 		if link.Capacity, err = ParseCapacity(s); err != nil {
 			p.fail(f["capacity"], "capacity of link %.70q: %v", link.ID, err)
 		}
 	}
-	if was, ok := p.checked(f["was"], "was", checkName); ok {
+	if was, ok := p.checked(f["was"], "was", CheckName); ok {
 		p.unique(p.wasLines, was, f["was"], "was", was)
 		link.Was = was
 	}
@@ -191,7 +191,7 @@ func (p *parser) edge(n *yaml.Node) {
 	if f != nil && f["region"] == nil {
 		p.regionless = append(p.regionless, n)
 	}
-	region, _ := p.checked(f["region"], "region", checkName)
+	region, _ := p.checked(f["region"], "region", CheckName)
 	p.out.Edges = append(p.out.Edges, Edge{
 		ID:     id,
 		Region: cmp.Or(region, DefaultRegion),
@@ -273,7 +273,7 @@ func (p *parser) paths(n *yaml.Node) []Path {
 	var paths []Path
 	lines := make(map[string]int, len(entries))
 	for _, e := range entries {
-		name, ok := p.checked(e.key, "path name", checkName)
+		name, ok := p.checked(e.key, "path name", CheckName)
 		if ok {
 			p.unique(lines, name, e.key, "path name", name)
 		}

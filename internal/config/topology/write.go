@@ -1,7 +1,9 @@
 package topology
 
 import (
+	"encoding/json"
 	"io"
+	"slices"
 
 	"go.yaml.in/yaml/v4"
 
@@ -11,6 +13,43 @@ import (
 
 // Write writes the topology as YAML that Parse reads back unchanged.
 func (t *Topology) Write(w io.Writer) error {
+	encoder := yaml.NewEncoder(w)
+	encoder.SetIndent(2)
+	if err := encoder.Encode(t.node()); err != nil {
+		return err
+	}
+	return encoder.Close()
+}
+
+// WriteJSON is Write in JSON.
+func (t *Topology) WriteJSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(plainValue(t.node()))
+}
+
+func plainValue(n *yaml.Node) any {
+	switch {
+	case n.Kind == yaml.SequenceNode:
+		list := make([]any, len(n.Content))
+		for i, item := range n.Content {
+			list[i] = plainValue(item)
+		}
+		return list
+	case n.Kind == yaml.MappingNode:
+		object := map[string]any{}
+		for pair := range slices.Chunk(n.Content, 2) {
+			object[pair[0].Value] = plainValue(pair[1])
+		}
+		return object
+	case n.Tag == "!!bool":
+		return n.Value == "true"
+	}
+	return n.Value
+}
+
+func (t *Topology) node() *yaml.Node {
 	links := &yaml.Node{Kind: yaml.SequenceNode}
 	for _, l := range t.Links {
 		link := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
@@ -36,13 +75,7 @@ func (t *Topology) Write(w io.Writer) error {
 	setUnlessEmpty(root, "classes", classesNode(t.Classes))
 	set(root, "links", links)
 	set(root, "edges", edges)
-
-	encoder := yaml.NewEncoder(w)
-	encoder.SetIndent(2)
-	if err := encoder.Encode(root); err != nil {
-		return err
-	}
-	return encoder.Close()
+	return root
 }
 
 func (t *Topology) edgeNode(e Edge) *yaml.Node {

@@ -16,6 +16,8 @@ import (
 var (
 	ErrNotLeader = errors.New("this node does not lead the steward that orders changes")
 	ErrStalePlan = errors.New("another change came first")
+	ErrBusy      = errors.New("the steward that orders changes has not finished with an earlier proposal; it needs most of its members, with working disks")
+	ErrNoTime    = errors.New("the steward that orders changes has been refounded, and takes none until a peer confirms its leader's clock; start more edges, or mend their clocks")
 )
 
 const (
@@ -73,10 +75,15 @@ func (n *Node) ProposePlan(next *plan.Plan) error {
 	if g == nil || !stewardOf(g).Leading() {
 		return ErrNotLeader
 	}
-	if next.Version != current.Version+1 || next.Rank().Arbiter != g.Generation() || !stewardOf(g).Order(next) {
+	switch arbiter := stewardOf(g); {
+	case next.Version != current.Version+1 || next.Rank().Arbiter != g.Generation():
 		return ErrStalePlan
+	case arbiter.Order(next):
+		return nil
+	case arbiter.View(false).Plan == 0 && !n.clock.Trusted():
+		return ErrNoTime
 	}
-	return nil
+	return ErrBusy
 }
 
 func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
@@ -131,5 +138,5 @@ func (n *Node) planSaved(frames int) {
 	n.clock.SetPeers(p.Nodes[n.self].Peers) // which pings them all, and so spreads the plan
 	clear(n.plans.toldAt)
 	n.plans.remindAt = 0
-	n.env.Note("adopted a plan", "version", p.Version)
+	n.env.Note("adopted a plan", "version", p.Version, "by", p.Author)
 }

@@ -31,6 +31,7 @@ type Plan struct {
 	Limits     []Limit  `cbor:",omitempty" json:",omitempty"` // They are sorted by id. DeriveLimits sets them.
 	LimitsMade uint32   `cbor:",omitempty" json:",omitempty"` // It counts the limits that any version has had.
 	Tokens     []Token  `cbor:",omitempty" json:",omitempty"` // They are sorted by name. Read them with Keyring.
+	Author     string   `cbor:",omitempty" json:",omitempty"` // It names the token with which this version was made.
 }
 
 // Version orders plans. Each change adds one; the first is 1.
@@ -95,8 +96,8 @@ type Path struct {
 	Protect []unit.LinkID `cbor:",omitempty" json:",omitempty"`
 }
 
-// MaxLinks bounds Plan.Links, removed links included. It is the longest list that nodes decode.
-const MaxLinks = 1 << 17
+// MaxListed bounds each list in a plan. It is the longest that nodes decode.
+const MaxListed = 1 << 17
 
 // Link is one shared resource. A removed link keeps its name until it has drained. It is then
 // forgotten, and its number may go to a new link of the same steward.

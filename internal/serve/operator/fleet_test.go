@@ -40,6 +40,8 @@ func (n *fakeNode) Plan() *plan.Plan         { return n.plan.Load() }
 func (n *fakeNode) Edge() view.Edge          { return n.edge }
 func (n *fakeNode) Hosted() []unit.StewardID { return nil }
 
+func (n *fakeNode) SuggestAddresses(map[unit.NodeID]string) {}
+
 func (c fakeCore) EndFences() error {
 	c.edge.Accounts = nil
 	return nil

@@ -4,6 +4,7 @@ package operator
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -15,6 +16,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/host/pki"
 )
 
 // Node is the running node. Its methods are safe for concurrent use.
@@ -29,6 +31,9 @@ type Node interface {
 
 	// Call passes a question to ServePeer on another node, and returns that method's result.
 	Call(ctx context.Context, to unit.NodeID, question []byte) ([]byte, error)
+
+	// SuggestAddresses has all nodes try these peer addresses for a while, beside the plan's.
+	SuggestAddresses(peers map[unit.NodeID]string)
 }
 
 // Core is the part of node.Node that operators read and change.
@@ -47,6 +52,11 @@ var ErrNotAdmin = status.Error(codes.Unauthenticated, `this call needs the admin
 // Service is StatusService and AdminService.
 type Service struct {
 	v1.UnimplementedStatusServiceServer
+
+	// Log gets a line for each change to the cluster that this node makes, with the name of the token
+	// that asked for it. It may be replaced before the first call.
+	Log *slog.Logger
+
 	node    Node
 	isAdmin func(token string) bool
 
@@ -57,7 +67,7 @@ type Service struct {
 
 // New makes the service for a node.
 func New(node Node, isAdmin func(token string) bool) *Service {
-	return &Service{node: node, isAdmin: isAdmin}
+	return &Service{Log: slog.New(slog.DiscardHandler), node: node, isAdmin: isAdmin}
 }
 
 type tokenKey struct{}
@@ -71,6 +81,23 @@ func WithToken(ctx context.Context, token string) context.Context {
 func tokenOf(ctx context.Context) string {
 	token, _ := ctx.Value(tokenKey{}).(string)
 	return token
+}
+
+// author returns the name of an admin token, which the change that it asks for is logged under.
+func (s *Service) author(token string) (string, error) {
+	if token == "" || !s.isAdmin(token) {
+		return "", ErrNotAdmin
+	}
+	for _, t := range s.node.Plan().Tokens {
+		if pki.Digest(t.Digest).Matches(token) {
+			return t.Name, nil
+		}
+	}
+	return plan.FoundingAdminToken, nil
+}
+
+func (s *Service) logChange(author, change string) {
+	s.Log.Info("cluster changed", "by", author, "change", change)
 }
 
 func findNode(p *plan.Plan, name string) (unit.NodeID, error) {

@@ -3,15 +3,19 @@ package operator
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 )
 
@@ -20,21 +24,14 @@ const (
 	pollInterval  = 20 * time.Millisecond
 )
 
-var errRaced = status.Error(codes.Aborted, "another change to the cluster came first")
-
 // GetPlan implements AdminService.
 func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
-	out := &v1.GetPlanResponse{}
+	var all []heard
 	var from unit.NodeID
 	var err error
 	if r.Survey {
-		all := s.survey(ctx, plan.Arbiter)
+		all = s.survey(ctx, plan.Arbiter)
 		from = s.newest(all)
-		for _, h := range all {
-			if h.err != nil {
-				out.Unreachable = append(out.Unreachable, nodeName(s.node.Plan(), h.from))
-			}
-		}
 	} else if from, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}
@@ -42,7 +39,58 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	if err != nil {
 		return nil, err
 	}
-	out.Plan = wire.Marshal(p)
+	out := &v1.GetPlanResponse{Plan: wire.Marshal(p)}
+	for _, h := range all {
+		if h.err != nil {
+			out.Unreachable = append(out.Unreachable, nodeName(p, h.from))
+			continue
+		}
+		if p.Rank().After(h.Rank) {
+			out.Behind = append(out.Behind, nodeName(p, h.from))
+		}
+		if out.SupportedFeatures == 0 || uint32(h.Features) < out.SupportedFeatures {
+			out.SupportedFeatures = uint32(h.Features)
+		}
+	}
+	if r.Drained {
+		out.DrainedLinks = s.drained(ctx, p)
+	}
+	return out, nil
+}
+
+// drained lists the removed links of which nothing is held. Their stewards follow p, in which they
+// have no capacity, so nothing of them can be held until a later plan says otherwise.
+func (s *Service) drained(ctx context.Context, p *plan.Plan) (links []uint32) {
+	removed := func(l plan.Link) bool { return l.Capacity == 0 && !l.Forgotten() }
+	if !slices.ContainsFunc(p.Links, removed) {
+		return nil
+	}
+	for id, h := range s.gather(ctx, p) {
+		// A refounded steward does not know what the edges that it awaits may hold.
+		if h.err != nil || h.Books.Plan != p.Version || h.Books.Generation != p.Stewards[id].Generation || len(h.Books.Awaited) > 0 {
+			continue
+		}
+		for _, l := range h.Books.Links {
+			if int(l.Link) < len(p.Links) && removed(p.Links[l.Link]) && l.Quota+l.Fenced == 0 {
+				links = append(links, uint32(l.Link))
+			}
+		}
+	}
+	return links
+}
+
+// SuggestAddresses implements AdminService.
+func (s *Service) SuggestAddresses(_ context.Context, r *v1.SuggestAddressesRequest) (*v1.SuggestAddressesResponse, error) {
+	p, peers, out := s.node.Plan(), map[unit.NodeID]string{}, &v1.SuggestAddressesResponse{}
+	for _, id := range p.Unretired() {
+		if address := r.Peers[p.Nodes[id].Name]; address != "" && address != p.Nodes[id].PeerAddr {
+			peers[id] = address
+			out.Moved++
+		}
+	}
+	if out.Moved > 0 {
+		s.node.SuggestAddresses(peers)
+	}
 	return out, nil
 }
 
@@ -85,6 +133,9 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	if err := wire.Unmarshal(r.Plan, next); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "the plan cannot be read: %v", err)
 	}
+	if err := next.Supported(); err != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "edge %q cannot take this plan: %v", nodeName(s.node.Plan(), s.node.Self()), err)
+	}
 	own := s.node.Plan()
 	if next.Cluster != own.Cluster || len(next.Stewards) == 0 {
 		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
@@ -111,14 +162,16 @@ func refounds(current, next *plan.Plan, id unit.StewardID) bool {
 
 // commit runs on the node that can adopt the plan. The node's ProposePlan is the
 // compare-and-swap; this adds the checks that need other nodes' word, and waits for the outcome.
-func (s *Service) commit(ctx context.Context, next *plan.Plan) error {
+func (s *Service) commit(ctx context.Context, next *plan.Plan, author string) error {
 	if next == nil {
 		return status.Error(codes.InvalidArgument, "no plan was given")
 	}
 	// One at a time, or the next change could replace this one before it is seen to have won.
 	s.committing.Lock()
 	defer s.committing.Unlock()
-	if current := s.node.Plan(); next.Version > current.Version {
+	next.Author = author
+	current := s.node.Plan()
+	if next.Version > current.Version {
 		if err := s.vet(ctx, current, next); err != nil {
 			return err
 		}
@@ -131,10 +184,25 @@ func (s *Service) commit(ctx context.Context, next *plan.Plan) error {
 	if !await(ctx, func() bool { return s.node.Plan().Version >= next.Version }) {
 		return status.Error(codes.Unavailable, "the change is not committed yet, but may still be")
 	}
-	if !bytes.Equal(wire.Marshal(s.node.Plan()), wire.Marshal(next)) {
-		return errRaced
+	if now := s.node.Plan(); !bytes.Equal(wire.Marshal(now), wire.Marshal(next)) {
+		return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d, by token %q", now.Version, now.Author)
+	}
+	if next.Version > current.Version {
+		s.logPlan(current, next)
 	}
 	return nil
+}
+
+// logPlan logs the steps of a change, or the first of them if they are very many.
+func (s *Service) logPlan(old, next *plan.Plan) {
+	const logged = 100
+	diff := placement.Compare(old, next)
+	for _, step := range diff[:min(len(diff), logged)] {
+		s.logChange(next.Author, fmt.Sprintf("version %d: %s", next.Version, strings.Join(strings.Fields(step.String()), " ")))
+	}
+	if len(diff) > logged {
+		s.logChange(next.Author, fmt.Sprintf("version %d: %d more steps", next.Version, len(diff)-logged))
+	}
 }
 
 // vet refuses the changes that would harm a healthy cluster.
@@ -144,6 +212,9 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
 	}
 	if err := next.Follows(current); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	if err := s.vetFeatures(ctx, current, next); err != nil {
+		return err
 	}
 	for i := range current.Stewards {
 		if id := unit.StewardID(i); refounds(current, next, id) {
@@ -159,6 +230,32 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// vetFeatures lets the feature version rise only when every node says that it supports the new one.
+// A plan with a lower version comes from a program that drops the fields it does not know.
+func (s *Service) vetFeatures(ctx context.Context, current, next *plan.Plan) error {
+	if next.Features < current.FeatureVersion() {
+		return status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
+	}
+	if next.Features == current.FeatureVersion() {
+		return nil
+	}
+	return checkSupport(current, next.Features, s.survey(ctx, plan.Arbiter))
+}
+
+func checkSupport(p *plan.Plan, wanted plan.Features, all []heard) error {
+	var lacking []string
+	for _, h := range all {
+		if h.err != nil || h.Features < wanted {
+			lacking = append(lacking, nodeName(p, h.from))
+		}
+	}
+	if len(lacking) > 0 {
+		return status.Errorf(codes.FailedPrecondition, "feature version %d needs every edge, and these do not answer or do not support it: %s",
+			wanted, placement.SomeOf(lacking))
 	}
 	return nil
 }

@@ -39,12 +39,13 @@ type reply struct {
 	Code    codes.Code // with Message, the answer is this error
 	Message string
 
-	Rank    plan.Rank
-	Leading bool
-	Hints   []unit.NodeID // nodes that may lead, or know who does
-	Books   *view.Steward
-	Edge    *view.Edge
-	Plan    *plan.Plan
+	Rank     plan.Rank
+	Features plan.Features // It is the highest feature version that the node supports.
+	Leading  bool
+	Hints    []unit.NodeID // nodes that may lead, or know who does
+	Books    *view.Steward
+	Edge     *view.Edge
+	Plan     *plan.Plan
 }
 
 // ask returns gRPC status errors.
@@ -103,13 +104,14 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	case topicPlan:
 		return reply{Plan: s.node.Plan()}, nil
 	case topicPropose, topicEndFences:
-		if q.Token == "" || !s.isAdmin(q.Token) {
-			return reply{}, ErrNotAdmin
+		author, err := s.author(q.Token)
+		if err != nil {
+			return reply{}, err
 		}
 		if q.Topic == topicEndFences {
 			return reply{}, s.endOwnFences(ctx)
 		}
-		return reply{}, s.commit(ctx, q.Plan)
+		return reply{}, s.commit(ctx, q.Plan, author)
 	}
 	return reply{}, status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)
 }
@@ -126,7 +128,7 @@ func (s *Service) aboutSteward(q question) reply {
 		hosted bool
 	)
 	s.node.Do(func(c Core) {
-		r.Rank = c.Plan().Rank()
+		r.Rank, r.Features = c.Plan().Rank(), plan.SupportedFeatures
 		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
 	})
 	r.Leading = hosted && books.Leading

@@ -12,5 +12,6 @@ func (r routes) operator(o *operator.Service) {
 	forClients(r, v1.StatusService_GetEdge_FullMethodName, o.GetEdge)
 	forAdmin(r, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
 	forAdmin(r, v1.AdminService_ProposePlan_FullMethodName, o.ProposePlan)
+	forAdmin(r, v1.AdminService_SuggestAddresses_FullMethodName, o.SuggestAddresses)
 	forAdmin(r, v1.AdminService_EndFences_FullMethodName, o.EndFences)
 }

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/unit"
+	"headroom/internal/host/nodedir"
+)
+
+const eventTime = "2006-01-02T15:04:05.000Z07:00"
+
+func newEventsCommand() *cobra.Command {
+	var (
+		to           target
+		after, owner string
+		follow       bool
+	)
+	cmd := &cobra.Command{
+		Use:   "events",
+		Short: "Show what has happened to an edge's reservations",
+		Long: `Show each admit, change, move, stranding, release and expiry that the edge still keeps, oldest first.
+At the end, the cursor to give to --after next time goes to standard error.
+
+With --json, each line is one answer of ListEvents, with its events and its cursor.`,
+		Example: "  headroom events --edge edge-001 --owner home-17 --follow",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			edge, err := to.oneEdge()
+			if err != nil {
+				return err
+			}
+			defer edge.Close()
+			show := func(page *v1.ListEventsResponse) error {
+				after = page.Next
+				page.Events = slices.DeleteFunc(page.Events, func(e *v1.Event) bool { return owner != "" && e.Reservation.GetOwner() != owner })
+				return printEvents(cmd.OutOrStdout(), page, to.json)
+			}
+			if follow {
+				err = watchEvents(cmd.Context(), edge, after, show)
+			} else {
+				err = listEvents(cmd.Context(), edge, after, show)
+			}
+			if err == nil && !to.json && after != "" {
+				cmd.PrintErrf("Go on from here with --after %s\n", after)
+			}
+			return plainError(err)
+		},
+	}
+	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge")
+	cmd.Flags().StringVar(&after, "after", "", "begin after this `CURSOR` (default the oldest event that is kept)")
+	cmd.Flags().StringVar(&owner, "owner", "", "show only the events of this owner's reservations")
+	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "keep showing new events, until interrupted")
+	return cmd
+}
+
+func listEvents(ctx context.Context, edge *connection, after string, show func(*v1.ListEventsResponse) error) error {
+	for {
+		limited, cancel := context.WithTimeout(ctx, callTimeout)
+		page, err := edge.ListEvents(limited, after)
+		cancel()
+		if err != nil {
+			return err
+		}
+		// A busy edge always has a few more events, so a page that is not full is the last.
+		last := len(page.Events) < fullPage
+		after = page.Next
+		if err := show(page); err != nil || last {
+			return err
+		}
+	}
+}
+
+// fullPage is how many events the client asks for at a time.
+const fullPage = 1000
+
+func watchEvents(ctx context.Context, edge *connection, after string, show func(*v1.ListEventsResponse) error) error {
+	for page, err := range edge.WatchEvents(ctx, after) {
+		if ctx.Err() != nil {
+			break // An interrupt is how following ends.
+		}
+		if err != nil {
+			return err
+		}
+		if err := show(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printEvents(w io.Writer, page *v1.ListEventsResponse, asJSON bool) error {
+	if asJSON {
+		return printMessageLine(w, page)
+	}
+	var lines strings.Builder
+	for _, e := range page.Events {
+		r, kind := e.Reservation, strings.ToLower(strings.TrimPrefix(e.Kind.String(), "KIND_"))
+		fmt.Fprintf(&lines, "%s  %-8s  %s  %s  %s", e.At.AsTime().Format(eventTime), kind, printable(r.GetId()),
+			topology.FormatCapacity(unit.Kbps(r.GetKbps())), cmp.Or(r.GetPath(), strings.Join(r.GetLinks(), ",")))
+		for _, field := range [][2]string{{"class", r.GetClass()}, {"group", r.GetGroup()}, {"owner", r.GetOwner()}} {
+			if field[1] != "" {
+				fmt.Fprintf(&lines, "  %s=%s", field[0], printable(field[1]))
+			}
+		}
+		lines.WriteByte('\n')
+	}
+	_, err := io.WriteString(w, lines.String())
+	return err
+}

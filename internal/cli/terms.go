@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+	"headroom/internal/config/topology"
+)
+
+// terms are the flags that reserve and modify share.
+type terms struct {
+	path, rate, group, wait string
+	links, options          []string
+}
+
+func (t *terms) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&t.path, "path", "", "the `NAME` of one of the edge's paths")
+	flags.StringSliceVar(&t.links, "links", nil, "a route given as `LINK,LINK,...` instead")
+	flags.StringVar(&t.rate, "rate", "", "the `RATE`, such as 8Mbps")
+	flags.StringVar(&t.group, "group", "", "share one stream with the edge's other reservations of this `NAME`")
+	flags.StringArrayVar(&t.options, "option", nil, "a `CHOICE` of RATE, PATH@RATE or PATH@; repeat it, best first")
+	flags.StringVar(&t.wait, "wait", "", "let the edge wait up to this `DURATION` for quota that is on its way")
+	cmd.MarkFlagsMutuallyExclusive("path", "links")
+}
+
+// request reads the flags. Its Kbps is zero without --rate.
+func (t *terms) request() (*v1.ReserveRequest, error) {
+	r := &v1.ReserveRequest{Path: t.path, Group: t.group}
+	for _, link := range t.links {
+		r.Links = append(r.Links, strings.TrimSpace(link))
+	}
+	var rateErr, waitErr error
+	r.Kbps, rateErr = rateFlag("--rate", t.rate)
+	r.Wait, waitErr = durationFlag("--wait", t.wait)
+	for _, text := range t.options {
+		at := strings.LastIndex(text, "@")
+		kbps, err := rateFlag("--option", text[at+1:])
+		if err != nil {
+			return nil, err
+		}
+		r.Options = append(r.Options, &v1.Option{Path: text[:max(at, 0)], Kbps: kbps})
+	}
+	return r, errors.Join(rateErr, waitErr)
+}
+
+func rateFlag(flag, text string) (uint32, error) {
+	if text == "" {
+		return 0, nil
+	}
+	kbps, err := topology.ParseCapacity(text)
+	if err != nil {
+		return 0, usagef("%s: %w", flag, err)
+	}
+	if kbps > math.MaxUint32 {
+		return 0, usagef("%s: one reservation can be at most %s", flag, topology.FormatCapacity(math.MaxUint32))
+	}
+	return uint32(kbps), nil
+}
+
+func durationFlag(flag, text string) (*durationpb.Duration, error) {
+	if text == "" {
+		return nil, nil
+	}
+	d, err := topology.ParseDuration(text)
+	if err != nil {
+		return nil, usagef("%s: %w", flag, err)
+	}
+	return durationpb.New(d), nil
+}
+
+var reasonsInWords = map[v1.Reason]string{
+	v1.Reason_REASON_LINK_FULL:        "it is full, as far as the edge knows",
+	v1.Reason_REASON_QUOTA_ON_ITS_WAY: "the edge holds too little of it, and has asked for more",
+	v1.Reason_REASON_CUT_OFF:          "the edge is cut off from its steward, and lacks the quota or may not promise so late an expiry",
+	v1.Reason_REASON_CATCHING_UP:      "the edge is catching up after a start or a lost disk, and has no quota for it",
+	v1.Reason_REASON_CLOCK_SUSPECT:    "the edge's clock disagrees with its peers'",
+	v1.Reason_REASON_LINK_DOWN:        "it has been declared down",
+}
+
+// decide puts a Reserve, a Modify or an Extend to the edge that the command line names, and prints
+// the answer. All three answer alike in JSON.
+func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration, call func(context.Context, *client.Client) (*v1.Reservation, error)) error {
+	edge, err := to.oneEdge()
+	if err != nil {
+		return err
+	}
+	defer edge.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout+max(wait.AsDuration(), 0))
+	defer cancel()
+	out := cmd.OutOrStdout()
+
+	reservation, err := call(ctx, edge.Client)
+	if rejected, ok := errors.AsType[*client.RejectedError](err); ok {
+		why := reasonsInWords[rejected.Reason]
+		if rejected.Class != "" {
+			why = fmt.Sprintf("%s (this is about the limit of class %s)", why, printable(rejected.Class))
+		}
+		err = fmt.Errorf("rejected at link %s: %s. Try again after %s; 'headroom link %[1]s' shows who holds it",
+			printable(rejected.Link), why, rejected.RetryAfter.Round(time.Millisecond))
+		if to.json {
+			rejection := &v1.Rejection{Reason: rejected.Reason, Link: rejected.Link, Class: rejected.Class, RetryAfter: durationpb.New(rejected.RetryAfter)}
+			err = errors.Join(err, printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection}}))
+		}
+		return err
+	}
+	switch {
+	case outcomeUnknown(err):
+		return fmt.Errorf("%w; to be sure of the outcome, repeat the command with the ID %s", plainError(err), printable(id))
+	case err != nil:
+		return plainError(err)
+	case to.json:
+		return printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reservation}})
+	}
+	return printReservation(out, reservation)
+}

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
+)
+
+const rolesHelp = `A token with the role "read" may read reservations, events, status and metrics. One with "reserve" may
+also reserve, modify, extend and release. One with "admin" may also change the cluster.`
+
+func newTokenCommand() *cobra.Command {
+	return commandGroup("token", "Add, list and revoke named tokens", newTokenAddCommand(), newTokenListCommand(), newTokenRevokeCommand())
+}
+
+func newTokenAddCommand() *cobra.Command {
+	var (
+		to            target
+		roleName, out string
+	)
+	cmd := &cobra.Command{
+		Use:   "add NAME --role read|reserve|admin",
+		Short: "Make a token, and print it once",
+		Long: `Make a token, and print it alone on standard output. The cluster keeps only its hash.
+
+` + rolesHelp,
+		Example: "  headroom token add prometheus --role read > prometheus.token\n  headroom token add alice --role admin --out alice.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			role, ok := plan.RoleNamed(roleName)
+			if !ok {
+				return usagef("--role is read, reserve or admin, not %.40q", roleName)
+			}
+			if err := topology.CheckName(args[0]); err != nil {
+				return usagef("a token's name %w", err)
+			}
+			return withAdmin(cmd, &to, func(a *admin) error { return a.addToken(args[0], role, out) })
+		},
+	}
+	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	cmd.Flags().StringVar(&roleName, "role", "", "what the token may do: read, reserve or admin")
+	cmd.Flags().StringVar(&out, "out", "", "also write a credential `FILE`, for --credential")
+	cobra.CheckErr(cmd.MarkFlagRequired("role"))
+	return cmd
+}
+
+func (a *admin) addToken(name string, role plan.Role, out string) error {
+	a.talk = a.cmd.ErrOrStderr()
+	credential := a.credential
+	credential.Token = rand.Text()
+	// The file comes first, because a token that was added but could not be saved is of no use.
+	if out != "" {
+		if err := writeCredential(out, credential); err != nil {
+			return err
+		}
+	}
+	token := plan.Token{Name: name, Role: role, Digest: string(pki.DigestOf(credential.Token))}
+	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.AddToken(old, token) })
+	if p == nil {
+		if out != "" {
+			err = errors.Join(plainError(err), os.Remove(out))
+		}
+		return err
+	}
+	a.reportStragglers("do not know the token yet")
+	a.result.Token = credential.Token
+	if !a.to.json || err != nil {
+		fmt.Fprintln(a.cmd.OutOrStdout(), credential.Token)
+	}
+	return err
+}
+
+func writeCredential(path string, c pki.Credential) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(f).Encode(c), f.Sync(), f.Close())
+}
+
+func newTokenListCommand() *cobra.Command {
+	var to target
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the valid tokens' names and roles",
+		Long:  "List the valid tokens. Those named admin and client were made with the cluster.\n\n" + rolesHelp,
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			p, err := runningPlan(cmd, &to)
+			if err != nil {
+				return err
+			}
+			type listed struct {
+				Name string `json:"name"`
+				Role string `json:"role"`
+			}
+			var all []listed
+			t := newTable(cmd.OutOrStdout(), "TOKEN", "ROLE")
+			for _, token := range placement.Tokens(p) {
+				all = append(all, listed{token.Name, token.Role.String()})
+				t.row(token.Name, token.Role.String())
+			}
+			if to.json {
+				return printJSON(cmd.OutOrStdout(), map[string]any{"tokens": all})
+			}
+			return t.end()
+		},
+	}
+	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	return cmd
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	var to target
+	cmd := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Make every edge refuse a token",
+		Long: `Make every edge refuse a token. The reservations that were made with it stand.
+An edge that is cut off or down takes the token until it hears of the change, and is named.
+
+The tokens named admin and client can be revoked too, but the last admin token cannot.`,
+		Example: "  headroom token revoke prometheus",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return withAdmin(cmd, &to, func(a *admin) error { return a.revokeToken(args[0]) })
+		},
+	}
+	cmd.ValidArgsFunction = complete(&to.dir, tokenNames)
+	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	return cmd
+}
+
+func (a *admin) revokeToken(name string) error {
+	seen := false
+	_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
+		// A mistyped name must not pass for a token that is gone.
+		if seen = seen || slices.Contains(tokenNames(old), name); !seen {
+			return nil, fmt.Errorf("the cluster has no token %q; it has %s", name, someOf(tokenNames(old)))
+		}
+		return placement.RevokeToken(old, name)
+	})
+	if err == nil {
+		a.reportStragglers("may still take the token")
+	}
+	return err
+}
+
+func tokenNames(p *plan.Plan) (names []string) {
+	for _, t := range placement.Tokens(p) {
+		names = append(names, t.Name)
+	}
+	return names
+}
