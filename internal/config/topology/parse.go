@@ -1,9 +1,7 @@
 package topology
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -45,66 +43,6 @@ func Parse(name string, data []byte) (*Topology, error) {
 		return nil, &FileError{File: name, Problems: slices.Compact(p.problems)}
 	}
 	return &p.out, nil
-}
-
-// decode returns the root of the file's one document, or else why there is none.
-func decode(data []byte) (*yaml.Node, Problem) {
-	if len(data) > MaxFileBytes {
-		return nil, Problem{Cause: fmt.Sprintf("the file is larger than the limit of %d MiB", MaxFileBytes>>20)}
-	}
-	var root *yaml.Node
-	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
-		var doc yaml.Node
-		switch err := decoder.Decode(&doc); {
-		case errors.Is(err, io.EOF):
-			return root, Problem{Cause: "the file is empty; it needs max_ttl, links and edges"}
-		case err != nil:
-			return nil, syntaxProblem(data, err)
-		case doc.Content[0].Tag == "!!null":
-		case root != nil:
-			return nil, Problem{Line: doc.Line, Cause: "a second document starts here; a topology is one"}
-		default:
-			root = doc.Content[0]
-		}
-	}
-}
-
-func syntaxProblem(data []byte, err error) Problem {
-	e, ok := errors.AsType[*yaml.LoadError](err)
-	switch {
-	case !ok:
-		return Problem{Cause: "not valid YAML or JSON: " + err.Error()}
-	case e.Stage == yaml.ReaderStage: // which knows only the offset
-		line := 1 + bytes.Count(data[:min(e.Mark.Index, len(data))], []byte("\n"))
-		return Problem{Line: line, Cause: "not text in UTF-8, nor in UTF-16 with a byte order mark: " + e.Message}
-	case e.Stage == yaml.ScannerStage && indentedByTab(data, e.Mark.Line):
-		return Problem{Line: e.Mark.Line, Cause: "not valid YAML, which is indented with spaces, never tabs"}
-	case bytes.HasPrefix(lineOf(data, e.Mark.Line), []byte("```")):
-		return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: remove this Markdown fence"}
-	case bytes.Contains(data, gluedKey): // the library notices it only on a later line
-		before, _, _ := bytes.Cut(data, gluedKey)
-		line := 1 + bytes.Count(before, []byte("\n"))
-		return Problem{Line: line, Cause: "not valid YAML or JSON: a colon is followed by a no-break space; type a plain one"}
-	case e.ContextMark.Line > 0 && e.ContextMark.Line != e.Mark.Line:
-		return Problem{Line: e.Mark.Line, Cause: fmt.Sprintf("not valid YAML or JSON: %s, %s from line %d", e.Message, e.ContextMsg, e.ContextMark.Line)}
-	}
-	return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: " + e.Message}
-}
-
-// gluedKey comes of copying from a web page.
-var gluedKey = []byte(":\u00a0")
-
-// lineOf counts from one, and is empty outside the text.
-func lineOf(data []byte, line int) []byte {
-	if lines := bytes.SplitN(data, []byte("\n"), line+1); line > 0 && line <= len(lines) {
-		return lines[line-1]
-	}
-	return nil
-}
-
-// indentedByTab is false of JSON, where tabs are allowed.
-func indentedByTab(data []byte, line int) bool {
-	return !bytes.HasPrefix(bytes.TrimSpace(data), []byte("{")) && bytes.HasPrefix(bytes.TrimLeft(lineOf(data, line), " "), []byte("\t"))
 }
 
 type parser struct {

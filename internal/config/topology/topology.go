@@ -15,6 +15,7 @@ import (
 // Limits on a topology.
 const (
 	MaxFileBytes   = 32 << 20
+	MaxValues      = 4_500_000 // keys and values in a file, counted by the marks that separate them
 	MaxEdges       = 10_000
 	MaxLinks       = 100_000
 	MaxPaths       = 10_000 // of one edge

@@ -60,8 +60,9 @@ func Found(dir string, p *plan.Plan, validity time.Duration) (*Cluster, error) {
 		return nil, err
 	}
 	encoded := encodePlan(p)
+	copies := &planCopies{encoded: encoded}
 	err = EachNode(p.Unretired(), func(id unit.NodeID) error {
-		return c.writeNode(c.NodeDir(id), id, encoded, validity, true)
+		return c.writeNode(c.NodeDir(id), id, copies, validity, true)
 	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(filepath.Join(dir, nodesDir)))
@@ -120,16 +121,17 @@ func (c *Cluster) Adopt(p *plan.Plan) ([]string, error) {
 	next := *c
 	next.Plan = p
 	var made []string
+	copies := &planCopies{encoded: encodePlan(p)}
 	for _, id := range p.Unretired() {
 		if int(id) < len(c.Plan.Nodes) {
 			continue
 		}
-		if err := next.enroll(id); err != nil {
+		if err := next.enroll(id, copies); err != nil {
 			return nil, err
 		}
 		made = append(made, next.NodeDir(id))
 	}
-	if err := save(c.Dir, file{planFile, public, encodePlan(p)}); err != nil {
+	if err := save(c.Dir, file{planFile, public, copies.encoded}); err != nil {
 		return nil, err
 	}
 	*c = next
@@ -137,7 +139,7 @@ func (c *Cluster) Adopt(p *plan.Plan) ([]string, error) {
 }
 
 // enroll makes an added node's folder, unless `apply` and `up` raced and the other has.
-func (c *Cluster) enroll(id unit.NodeID) error {
+func (c *Cluster) enroll(id unit.NodeID, copies *planCopies) error {
 	nodes, dir := filepath.Join(c.Dir, nodesDir), c.NodeDir(id)
 	if err := os.MkdirAll(nodes, 0o700); err != nil {
 		return err
@@ -160,7 +162,7 @@ func (c *Cluster) enroll(id unit.NodeID) error {
 			return err
 		}
 	}
-	return errors.Join(c.writeNode(dir, id, encodePlan(c.Plan), pki.DefaultValidity, true), lock.Sync())
+	return errors.Join(c.writeNode(dir, id, copies, pki.DefaultValidity, true), lock.Sync())
 }
 
 // Issue makes a fresh folder for a node in a missing or empty dir. The node starts from it as
@@ -169,7 +171,7 @@ func (c *Cluster) Issue(dir string, id unit.NodeID, validity time.Duration) erro
 	if err := requireEmpty(dir); err != nil {
 		return err
 	}
-	return c.writeNode(dir, id, encodePlan(c.Plan), validity, false)
+	return c.writeNode(dir, id, &planCopies{encoded: encodePlan(c.Plan)}, validity, false)
 }
 
 // EachNode calls f for several nodes at once, so that their waits for the disk overlap.
@@ -183,7 +185,7 @@ func EachNode(ids []unit.NodeID, f func(unit.NodeID) error) error {
 	return group.Wait()
 }
 
-func (c *Cluster) writeNode(dir string, id unit.NodeID, encodedPlan []byte, validity time.Duration, founder bool) error {
+func (c *Cluster) writeNode(dir string, id unit.NodeID, copies *planCopies, validity time.Duration, founder bool) error {
 	cert, err := c.certificate(id, validity)
 	if err != nil {
 		return err
@@ -194,8 +196,10 @@ func (c *Cluster) writeNode(dir string, id unit.NodeID, encodedPlan []byte, vali
 			return err
 		}
 	}
+	if err := copies.saveIn(dir); err != nil {
+		return err
+	}
 	return save(dir, cert,
-		file{planFile, public, encodedPlan},
 		file{caCertFile, public, c.authority.CertPEM()},
 		file{nodeFile, public, jsonOf(nodeIdentity{c.identity, id, c.Plan.Nodes[id].Name})},
 	)

@@ -18,6 +18,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/google/renameio/v2"
 
@@ -90,6 +91,31 @@ type storedPlan struct {
 }
 
 func encodePlan(p *plan.Plan) []byte { return wire.Marshal(storedPlan{current(), *p}) }
+
+// planCopies puts one plan in many nodes' folders. They share it as hard links, because a plan grows
+// with the fleet, and copies would grow with its square. Nothing writes to the file again, and a
+// folder that is copied to its machine takes the contents along.
+type planCopies struct {
+	encoded []byte
+
+	mu    sync.Mutex
+	first string // It is the path that the others link to, once that has been saved.
+}
+
+func (p *planCopies) saveIn(dir string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	path := filepath.Join(dir, planFile)
+	if p.first != "" && os.MkdirAll(dir, 0o700) == nil && os.Link(p.first, path) == nil {
+		return nil
+	}
+	// This is the first copy, or the file system has no hard links.
+	err := save(dir, file{planFile, public, p.encoded})
+	if err == nil {
+		p.first = path
+	}
+	return err
+}
 
 func loadPlan(dir, cluster string) (*plan.Plan, error) {
 	var stored storedPlan
