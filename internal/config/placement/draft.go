@@ -32,7 +32,7 @@ func newDraft(old *plan.Plan) *draft {
 func (d *draft) follow(t *topology.Topology) error {
 	d.next.MaxTTL, d.next.Lease = t.MaxTTL, t.Lease
 	d.next.Classes = t.Classes
-	linkIDs, err := d.followLinks(t.Links)
+	linkIDs, err := d.followLinks(t)
 	if err != nil {
 		return err
 	}

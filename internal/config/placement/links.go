@@ -14,8 +14,9 @@ import (
 // be reserved on a fibre, the fibre keeps its number, whatever the file calls it.
 
 // followLinks returns the id of each of the topology's links.
-func (d *draft) followLinks(links []topology.Link) ([]unit.LinkID, error) {
-	matches, err := matchLinks(d.next.Links, links)
+func (d *draft) followLinks(t *topology.Topology) ([]unit.LinkID, error) {
+	links := t.Links
+	matches, err := matchLinks(d.old.Links, links, places(d.old, t))
 	if err != nil {
 		return nil, err
 	}
@@ -65,16 +66,43 @@ func (m matching) pair(name string, id unit.LinkID) {
 	}
 }
 
+// places returns, for each link of a file that has a `was`, the plan's links that stand in its places
+// in the paths of the same names.
+func places(old *plan.Plan, t *topology.Topology) map[string][]unit.LinkID {
+	places := map[string][]unit.LinkID{}
+	paths := map[string][]plan.Path{}
+	for _, n := range old.Nodes {
+		paths[n.Name] = n.Paths
+	}
+	for _, e := range t.Edges {
+		for _, p := range e.Paths {
+			i, ok := findPath(paths[e.ID], p.Name)
+			if !ok || len(paths[e.ID][i].Links) != len(p.Links) {
+				continue
+			}
+			for hop, was := range paths[e.ID][i].Links {
+				if l := &t.Links[p.Links[hop]]; l.Was != "" && !slices.Contains(places[l.ID], was) {
+					places[l.ID] = append(places[l.ID], was)
+				}
+			}
+		}
+	}
+	return places
+}
+
 // matchLinks finds the plan's link for each link of a file, by four rules in order of strength.
-func matchLinks(old []plan.Link, links []topology.Link) (matching, error) {
+func matchLinks(old []plan.Link, links []topology.Link, places map[string][]unit.LinkID) (matching, error) {
 	m := matching{map[string]unit.LinkID{}, map[unit.LinkID]string{}}
 	known, formerly := map[string]unit.LinkID{}, map[string]unit.LinkID{}
 	for id, l := range old {
 		known[l.Name], formerly[l.Was] = unit.LinkID(id), unit.LinkID(id)
 	}
 	// A rename that has been made is not made again, or each repeat of a swap would undo it.
+	// A swap back has the same `was` as a repeat, and only its paths tell the two apart.
 	for _, l := range links {
-		if id, ok := known[l.ID]; ok && l.Was != "" && old[id].Was == l.Was {
+		other, exists := known[l.Was]
+		back := exists && old[other].Was == l.ID && slices.Equal(places[l.ID], []unit.LinkID{other})
+		if id, ok := known[l.ID]; ok && l.Was != "" && old[id].Was == l.Was && !back {
 			m.pair(l.ID, id)
 		}
 	}

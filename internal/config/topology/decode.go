@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"unicode/utf8"
 
@@ -121,6 +122,9 @@ func syntaxProblem(data []byte, bracketed bool, err error) Problem {
 		return Problem{Line: e.Mark.Line, Cause: "not valid YAML, which is indented with spaces, never tabs"}
 	case bytes.HasPrefix(lineOf(data, e.Mark.Line), []byte("```")):
 		return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: remove this Markdown fence"}
+	case bracketed && slashComment.Match(data):
+		line := 1 + bytes.Count(data[:slashComment.FindIndex(data)[1]], []byte("\n"))
+		return Problem{Line: line, Cause: "not valid YAML or JSON: a comment begins with #, not with a slash"}
 	case bytes.Contains(data, gluedKey): // the library notices it only on a later line
 		before, _, _ := bytes.Cut(data, gluedKey)
 		line := 1 + bytes.Count(before, []byte("\n"))
@@ -130,6 +134,8 @@ func syntaxProblem(data []byte, bracketed bool, err error) Problem {
 	}
 	return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: " + e.Message}
 }
+
+var slashComment = regexp.MustCompile(`\s/[/*]`)
 
 // gluedKey comes of copying from a web page.
 var gluedKey = []byte(":\u00a0")

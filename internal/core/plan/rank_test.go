@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ func TestFollows(t *testing.T) {
 		"another cluster": func(p *Plan) { p.Cluster = "d" },
 		"drops":           func(p *Plan) { p.Links = nil },
 		"another link":    func(p *Plan) { p.Links[0].Name = "metro" },
+		"feature version": func(p *Plan) { p.Features = SupportedFeatures + 1 },
 		"malformed":       func(p *Plan) { p.Nodes[0].Backups = []unit.NodeID{1} },
 	} {
 		next := sample()
@@ -32,5 +34,14 @@ func TestFollows(t *testing.T) {
 		if err := next.Follows(sample()); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("error %v, want one that says %q", err, want)
 		}
+	}
+}
+
+func TestClassLimitsAreNested(t *testing.T) {
+	p := sample()
+	p.Classes = []Class{{"emergency", Whole}, {"call", 98 * Percent}, {"tv", 90 * Percent}}
+	p.Links[0].Capacity, p.Links[0].UpTo = 1000*unit.Tbps, []Class{{"call", 70 * Percent}}
+	if got, want := p.ClassLimits(0), []unit.Kbps{1000 * unit.Tbps, 700 * unit.Tbps, 700 * unit.Tbps}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
