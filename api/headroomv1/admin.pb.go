@@ -9,6 +9,7 @@ package headroomv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -20,6 +21,58 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+// Disk is what an operator knows of an edge's disk.
+type Disk int32
+
+const (
+	Disk_DISK_UNSPECIFIED Disk = 0
+	// It has lost nothing and has not been cloned, so its replicas need not wait for other members.
+	Disk_DISK_INTACT Disk = 1
+	// It was put back to an earlier state, so nothing on it is to be believed.
+	Disk_DISK_PUT_BACK Disk = 2
+)
+
+// Enum value maps for Disk.
+var (
+	Disk_name = map[int32]string{
+		0: "DISK_UNSPECIFIED",
+		1: "DISK_INTACT",
+		2: "DISK_PUT_BACK",
+	}
+	Disk_value = map[string]int32{
+		"DISK_UNSPECIFIED": 0,
+		"DISK_INTACT":      1,
+		"DISK_PUT_BACK":    2,
+	}
+)
+
+func (x Disk) Enum() *Disk {
+	p := new(Disk)
+	*p = x
+	return p
+}
+
+func (x Disk) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Disk) Descriptor() protoreflect.EnumDescriptor {
+	return file_headroom_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Disk) Type() protoreflect.EnumType {
+	return &file_headroom_v1_admin_proto_enumTypes[0]
+}
+
+func (x Disk) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Disk.Descriptor instead.
+func (Disk) EnumDescriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{0}
+}
 
 type GetPlanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -326,8 +379,13 @@ func (*ProposePlanResponse) Descriptor() ([]byte, []int) {
 }
 
 type EndFencesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	// The restored reservations take their bandwidth from the fence. Without this they are dropped.
+	KeepRestored bool `protobuf:"varint,2,opt,name=keep_restored,json=keepRestored,proto3" json:"keep_restored,omitempty"`
+	// GetEdge's start, as the operator saw it. The call fails if the edge has been in doubt again since.
+	// Empty means whichever fence it has now.
+	Start         string `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +427,20 @@ func (x *EndFencesRequest) GetEdge() string {
 	return ""
 }
 
+func (x *EndFencesRequest) GetKeepRestored() bool {
+	if x != nil {
+		return x.KeepRestored
+	}
+	return false
+}
+
+func (x *EndFencesRequest) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
 type EndFencesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -405,11 +477,276 @@ func (*EndFencesResponse) Descriptor() ([]byte, []int) {
 	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
+type ForfeitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	// If set, the call fails if a steward has heard from the edge after this time.
+	SilentSince   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForfeitRequest) Reset() {
+	*x = ForfeitRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForfeitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForfeitRequest) ProtoMessage() {}
+
+func (x *ForfeitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForfeitRequest.ProtoReflect.Descriptor instead.
+func (*ForfeitRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ForfeitRequest) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *ForfeitRequest) GetSilentSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SilentSince
+	}
+	return nil
+}
+
+type ForfeitResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForfeitResponse) Reset() {
+	*x = ForfeitResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForfeitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForfeitResponse) ProtoMessage() {}
+
+func (x *ForfeitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForfeitResponse.ProtoReflect.Descriptor instead.
+func (*ForfeitResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+type AttestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Disk          Disk                   `protobuf:"varint,2,opt,name=disk,proto3,enum=headroom.v1.Disk" json:"disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestRequest) Reset() {
+	*x = AttestRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestRequest) ProtoMessage() {}
+
+func (x *AttestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
+func (*AttestRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AttestRequest) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *AttestRequest) GetDisk() Disk {
+	if x != nil {
+		return x.Disk
+	}
+	return Disk_DISK_UNSPECIFIED
+}
+
+type AttestResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestResponse) Reset() {
+	*x = AttestResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestResponse) ProtoMessage() {}
+
+func (x *AttestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
+func (*AttestResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+type SetLinkStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Link          string                 `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	Down          bool                   `protobuf:"varint,2,opt,name=down,proto3" json:"down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLinkStateRequest) Reset() {
+	*x = SetLinkStateRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLinkStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLinkStateRequest) ProtoMessage() {}
+
+func (x *SetLinkStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLinkStateRequest.ProtoReflect.Descriptor instead.
+func (*SetLinkStateRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetLinkStateRequest) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
+func (x *SetLinkStateRequest) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
+type SetLinkStateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLinkStateResponse) Reset() {
+	*x = SetLinkStateResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLinkStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLinkStateResponse) ProtoMessage() {}
+
+func (x *SetLinkStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLinkStateResponse.ProtoReflect.Descriptor instead.
+func (*SetLinkStateResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
 var File_headroom_v1_admin_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\"B\n" +
+	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"B\n" +
 	"\x0eGetPlanRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\bR\x06survey\x12\x18\n" +
 	"\adrained\x18\x02 \x01(\bR\adrained\"\xb3\x01\n" +
@@ -429,15 +766,36 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x05moved\x18\x01 \x01(\rR\x05moved\"(\n" +
 	"\x12ProposePlanRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\"\x15\n" +
-	"\x13ProposePlanResponse\"&\n" +
+	"\x13ProposePlanResponse\"a\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
-	"\x04edge\x18\x01 \x01(\tR\x04edge\"\x13\n" +
-	"\x11EndFencesResponse2\xd3\x02\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12#\n" +
+	"\rkeep_restored\x18\x02 \x01(\bR\fkeepRestored\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\tR\x05start\"\x13\n" +
+	"\x11EndFencesResponse\"c\n" +
+	"\x0eForfeitRequest\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12=\n" +
+	"\fsilent_since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\"\x11\n" +
+	"\x0fForfeitResponse\"J\n" +
+	"\rAttestRequest\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12%\n" +
+	"\x04disk\x18\x02 \x01(\x0e2\x11.headroom.v1.DiskR\x04disk\"\x10\n" +
+	"\x0eAttestResponse\"=\n" +
+	"\x13SetLinkStateRequest\x12\x12\n" +
+	"\x04link\x18\x01 \x01(\tR\x04link\x12\x12\n" +
+	"\x04down\x18\x02 \x01(\bR\x04down\"\x16\n" +
+	"\x14SetLinkStateResponse*@\n" +
+	"\x04Disk\x12\x14\n" +
+	"\x10DISK_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vDISK_INTACT\x10\x01\x12\x11\n" +
+	"\rDISK_PUT_BACK\x10\x022\xb1\x04\n" +
 	"\fAdminService\x12D\n" +
 	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12P\n" +
 	"\vProposePlan\x12\x1f.headroom.v1.ProposePlanRequest\x1a .headroom.v1.ProposePlanResponse\x12_\n" +
 	"\x10SuggestAddresses\x12$.headroom.v1.SuggestAddressesRequest\x1a%.headroom.v1.SuggestAddressesResponse\x12J\n" +
-	"\tEndFences\x12\x1d.headroom.v1.EndFencesRequest\x1a\x1e.headroom.v1.EndFencesResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
+	"\tEndFences\x12\x1d.headroom.v1.EndFencesRequest\x1a\x1e.headroom.v1.EndFencesResponse\x12D\n" +
+	"\aForfeit\x12\x1b.headroom.v1.ForfeitRequest\x1a\x1c.headroom.v1.ForfeitResponse\x12A\n" +
+	"\x06Attest\x12\x1a.headroom.v1.AttestRequest\x1a\x1b.headroom.v1.AttestResponse\x12S\n" +
+	"\fSetLinkState\x12 .headroom.v1.SetLinkStateRequest\x1a!.headroom.v1.SetLinkStateResponseB\x19Z\x17headroom/api/headroomv1b\x06proto3"
 
 var (
 	file_headroom_v1_admin_proto_rawDescOnce sync.Once
@@ -451,33 +809,50 @@ func file_headroom_v1_admin_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_admin_proto_rawDescData
 }
 
-var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_headroom_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_headroom_v1_admin_proto_goTypes = []any{
-	(*GetPlanRequest)(nil),           // 0: headroom.v1.GetPlanRequest
-	(*GetPlanResponse)(nil),          // 1: headroom.v1.GetPlanResponse
-	(*SuggestAddressesRequest)(nil),  // 2: headroom.v1.SuggestAddressesRequest
-	(*SuggestAddressesResponse)(nil), // 3: headroom.v1.SuggestAddressesResponse
-	(*ProposePlanRequest)(nil),       // 4: headroom.v1.ProposePlanRequest
-	(*ProposePlanResponse)(nil),      // 5: headroom.v1.ProposePlanResponse
-	(*EndFencesRequest)(nil),         // 6: headroom.v1.EndFencesRequest
-	(*EndFencesResponse)(nil),        // 7: headroom.v1.EndFencesResponse
-	nil,                              // 8: headroom.v1.SuggestAddressesRequest.PeersEntry
+	(Disk)(0),                        // 0: headroom.v1.Disk
+	(*GetPlanRequest)(nil),           // 1: headroom.v1.GetPlanRequest
+	(*GetPlanResponse)(nil),          // 2: headroom.v1.GetPlanResponse
+	(*SuggestAddressesRequest)(nil),  // 3: headroom.v1.SuggestAddressesRequest
+	(*SuggestAddressesResponse)(nil), // 4: headroom.v1.SuggestAddressesResponse
+	(*ProposePlanRequest)(nil),       // 5: headroom.v1.ProposePlanRequest
+	(*ProposePlanResponse)(nil),      // 6: headroom.v1.ProposePlanResponse
+	(*EndFencesRequest)(nil),         // 7: headroom.v1.EndFencesRequest
+	(*EndFencesResponse)(nil),        // 8: headroom.v1.EndFencesResponse
+	(*ForfeitRequest)(nil),           // 9: headroom.v1.ForfeitRequest
+	(*ForfeitResponse)(nil),          // 10: headroom.v1.ForfeitResponse
+	(*AttestRequest)(nil),            // 11: headroom.v1.AttestRequest
+	(*AttestResponse)(nil),           // 12: headroom.v1.AttestResponse
+	(*SetLinkStateRequest)(nil),      // 13: headroom.v1.SetLinkStateRequest
+	(*SetLinkStateResponse)(nil),     // 14: headroom.v1.SetLinkStateResponse
+	nil,                              // 15: headroom.v1.SuggestAddressesRequest.PeersEntry
+	(*timestamppb.Timestamp)(nil),    // 16: google.protobuf.Timestamp
 }
 var file_headroom_v1_admin_proto_depIdxs = []int32{
-	8, // 0: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
-	0, // 1: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
-	4, // 2: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
-	2, // 3: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
-	6, // 4: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
-	1, // 5: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
-	5, // 6: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
-	3, // 7: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
-	7, // 8: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	15, // 0: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
+	16, // 1: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
+	0,  // 2: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
+	1,  // 3: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
+	5,  // 4: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
+	3,  // 5: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
+	7,  // 6: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
+	9,  // 7: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
+	11, // 8: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
+	13, // 9: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
+	2,  // 10: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
+	6,  // 11: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
+	4,  // 12: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
+	8,  // 13: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
+	10, // 14: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
+	12, // 15: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
+	14, // 16: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admin_proto_init() }
@@ -490,13 +865,14 @@ func file_headroom_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admin_proto_rawDesc), len(file_headroom_v1_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   9,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_headroom_v1_admin_proto_goTypes,
 		DependencyIndexes: file_headroom_v1_admin_proto_depIdxs,
+		EnumInfos:         file_headroom_v1_admin_proto_enumTypes,
 		MessageInfos:      file_headroom_v1_admin_proto_msgTypes,
 	}.Build()
 	File_headroom_v1_admin_proto = out.File

@@ -23,6 +23,9 @@ const (
 	AdminService_ProposePlan_FullMethodName      = "/headroom.v1.AdminService/ProposePlan"
 	AdminService_SuggestAddresses_FullMethodName = "/headroom.v1.AdminService/SuggestAddresses"
 	AdminService_EndFences_FullMethodName        = "/headroom.v1.AdminService/EndFences"
+	AdminService_Forfeit_FullMethodName          = "/headroom.v1.AdminService/Forfeit"
+	AdminService_Attest_FullMethodName           = "/headroom.v1.AdminService/Attest"
+	AdminService_SetLinkState_FullMethodName     = "/headroom.v1.AdminService/SetLinkState"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -42,8 +45,15 @@ type AdminServiceClient interface {
 	// SuggestAddresses has edges try other peer addresses for a while, beside those in the plan.
 	// That is how a cluster whose machines have moved can commit the plan that says so.
 	SuggestAddresses(ctx context.Context, in *SuggestAddressesRequest, opts ...grpc.CallOption) (*SuggestAddressesResponse, error)
-	// EndFences drops an edge's restored reservations and returns its fenced quota to the pools.
+	// EndFences ends the fence on a running edge's old quota, and answers once it has ended.
 	EndFences(ctx context.Context, in *EndFencesRequest, opts ...grpc.CallOption) (*EndFencesResponse, error)
+	// Forfeit returns a dead edge's quota and fences to the pools. It fails with failed_precondition
+	// if the edge answers, or if a steward hears from it.
+	Forfeit(ctx context.Context, in *ForfeitRequest, opts ...grpc.CallOption) (*ForfeitResponse, error)
+	// Attest passes on an operator's word about one running edge's disk.
+	Attest(ctx context.Context, in *AttestRequest, opts ...grpc.CallOption) (*AttestResponse, error)
+	// SetLinkState declares a link cut or mended, and answers once its steward has committed that.
+	SetLinkState(ctx context.Context, in *SetLinkStateRequest, opts ...grpc.CallOption) (*SetLinkStateResponse, error)
 }
 
 type adminServiceClient struct {
@@ -94,6 +104,36 @@ func (c *adminServiceClient) EndFences(ctx context.Context, in *EndFencesRequest
 	return out, nil
 }
 
+func (c *adminServiceClient) Forfeit(ctx context.Context, in *ForfeitRequest, opts ...grpc.CallOption) (*ForfeitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForfeitResponse)
+	err := c.cc.Invoke(ctx, AdminService_Forfeit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) Attest(ctx context.Context, in *AttestRequest, opts ...grpc.CallOption) (*AttestResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AttestResponse)
+	err := c.cc.Invoke(ctx, AdminService_Attest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) SetLinkState(ctx context.Context, in *SetLinkStateRequest, opts ...grpc.CallOption) (*SetLinkStateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetLinkStateResponse)
+	err := c.cc.Invoke(ctx, AdminService_SetLinkState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -111,8 +151,15 @@ type AdminServiceServer interface {
 	// SuggestAddresses has edges try other peer addresses for a while, beside those in the plan.
 	// That is how a cluster whose machines have moved can commit the plan that says so.
 	SuggestAddresses(context.Context, *SuggestAddressesRequest) (*SuggestAddressesResponse, error)
-	// EndFences drops an edge's restored reservations and returns its fenced quota to the pools.
+	// EndFences ends the fence on a running edge's old quota, and answers once it has ended.
 	EndFences(context.Context, *EndFencesRequest) (*EndFencesResponse, error)
+	// Forfeit returns a dead edge's quota and fences to the pools. It fails with failed_precondition
+	// if the edge answers, or if a steward hears from it.
+	Forfeit(context.Context, *ForfeitRequest) (*ForfeitResponse, error)
+	// Attest passes on an operator's word about one running edge's disk.
+	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
+	// SetLinkState declares a link cut or mended, and answers once its steward has committed that.
+	SetLinkState(context.Context, *SetLinkStateRequest) (*SetLinkStateResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -134,6 +181,15 @@ func (UnimplementedAdminServiceServer) SuggestAddresses(context.Context, *Sugges
 }
 func (UnimplementedAdminServiceServer) EndFences(context.Context, *EndFencesRequest) (*EndFencesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method EndFences not implemented")
+}
+func (UnimplementedAdminServiceServer) Forfeit(context.Context, *ForfeitRequest) (*ForfeitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Forfeit not implemented")
+}
+func (UnimplementedAdminServiceServer) Attest(context.Context, *AttestRequest) (*AttestResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Attest not implemented")
+}
+func (UnimplementedAdminServiceServer) SetLinkState(context.Context, *SetLinkStateRequest) (*SetLinkStateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetLinkState not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -228,6 +284,60 @@ func _AdminService_EndFences_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_Forfeit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForfeitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).Forfeit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_Forfeit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).Forfeit(ctx, req.(*ForfeitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_Attest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AttestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).Attest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_Attest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).Attest(ctx, req.(*AttestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_SetLinkState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetLinkStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).SetLinkState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_SetLinkState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).SetLinkState(ctx, req.(*SetLinkStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -250,6 +360,18 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "EndFences",
 			Handler:    _AdminService_EndFences_Handler,
+		},
+		{
+			MethodName: "Forfeit",
+			Handler:    _AdminService_Forfeit_Handler,
+		},
+		{
+			MethodName: "Attest",
+			Handler:    _AdminService_Attest_Handler,
+		},
+		{
+			MethodName: "SetLinkState",
+			Handler:    _AdminService_SetLinkState_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

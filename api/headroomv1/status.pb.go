@@ -23,19 +23,27 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Health is what an edge's stewards know of it.
+// Health is what an edge's stewards know of it. If they do not hear from it, it is asked too.
 type Health int32
 
 const (
-	// None of its stewards answered, or it has not checked in yet.
+	// None of its stewards knows of it, and there were too many such edges to ask each.
 	Health_HEALTH_UNSPECIFIED Health = 0
 	Health_HEALTH_OK          Health = 1
-	// At least one steward does not hear from it. Its quota there is frozen.
+	// At least one steward does not hear from it, or it does not answer. Its quota is frozen.
 	Health_HEALTH_SILENT Health = 2
-	// It lost its disk. Its earlier quota is frozen.
+	// It started without proof that its disk is current. Its earlier quota is frozen.
 	Health_HEALTH_FENCED Health = 3
 	// It was removed from the topology and waits to be retired.
 	Health_HEALTH_DRAINING Health = 4
+	// Its disk is not saving, so it confirms nothing.
+	Health_HEALTH_DISK_STALLED Health = 5
+	// No peer agrees with its clock, so it admits nothing.
+	Health_HEALTH_CLOCK_SUSPECT Health = 6
+	// It runs, but cannot admit on all of its paths yet.
+	Health_HEALTH_WAITING Health = 7
+	// It was stopped cleanly, and holds only what its reservations use.
+	Health_HEALTH_STOPPED Health = 8
 )
 
 // Enum value maps for Health.
@@ -46,13 +54,21 @@ var (
 		2: "HEALTH_SILENT",
 		3: "HEALTH_FENCED",
 		4: "HEALTH_DRAINING",
+		5: "HEALTH_DISK_STALLED",
+		6: "HEALTH_CLOCK_SUSPECT",
+		7: "HEALTH_WAITING",
+		8: "HEALTH_STOPPED",
 	}
 	Health_value = map[string]int32{
-		"HEALTH_UNSPECIFIED": 0,
-		"HEALTH_OK":          1,
-		"HEALTH_SILENT":      2,
-		"HEALTH_FENCED":      3,
-		"HEALTH_DRAINING":    4,
+		"HEALTH_UNSPECIFIED":   0,
+		"HEALTH_OK":            1,
+		"HEALTH_SILENT":        2,
+		"HEALTH_FENCED":        3,
+		"HEALTH_DRAINING":      4,
+		"HEALTH_DISK_STALLED":  5,
+		"HEALTH_CLOCK_SUSPECT": 6,
+		"HEALTH_WAITING":       7,
+		"HEALTH_STOPPED":       8,
 	}
 )
 
@@ -81,6 +97,59 @@ func (x Health) Number() protoreflect.EnumNumber {
 // Deprecated: Use Health.Descriptor instead.
 func (Health) EnumDescriptor() ([]byte, []int) {
 	return file_headroom_v1_status_proto_rawDescGZIP(), []int{0}
+}
+
+// PowerLoss is what it would cost an edge to lose power and start again.
+type PowerLoss int32
+
+const (
+	// The edge has not said.
+	PowerLoss_POWER_LOSS_UNSPECIFIED PowerLoss = 0
+	// It would believe its disk, and go on as soon as it has checked in.
+	PowerLoss_POWER_LOSS_FREE PowerLoss = 1
+	// It would doubt its disk, and its quota would be fenced until an operator ends that.
+	PowerLoss_POWER_LOSS_FENCES PowerLoss = 2
+)
+
+// Enum value maps for PowerLoss.
+var (
+	PowerLoss_name = map[int32]string{
+		0: "POWER_LOSS_UNSPECIFIED",
+		1: "POWER_LOSS_FREE",
+		2: "POWER_LOSS_FENCES",
+	}
+	PowerLoss_value = map[string]int32{
+		"POWER_LOSS_UNSPECIFIED": 0,
+		"POWER_LOSS_FREE":        1,
+		"POWER_LOSS_FENCES":      2,
+	}
+)
+
+func (x PowerLoss) Enum() *PowerLoss {
+	p := new(PowerLoss)
+	*p = x
+	return p
+}
+
+func (x PowerLoss) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PowerLoss) Descriptor() protoreflect.EnumDescriptor {
+	return file_headroom_v1_status_proto_enumTypes[1].Descriptor()
+}
+
+func (PowerLoss) Type() protoreflect.EnumType {
+	return &file_headroom_v1_status_proto_enumTypes[1]
+}
+
+func (x PowerLoss) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PowerLoss.Descriptor instead.
+func (PowerLoss) EnumDescriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{1}
 }
 
 type GetClusterRequest struct {
@@ -144,7 +213,15 @@ type GetClusterResponse struct {
 	// How many links the cluster has.
 	LinkCount uint32 `protobuf:"varint,8,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
 	// The sum over edges.
-	Rejects       *Rejects `protobuf:"bytes,9,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	Rejects *Rejects `protobuf:"bytes,9,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	// The links on which bandwidth was refused in the last minute, most first, and at most 30.
+	MostRefused []*Link `protobuf:"bytes,10,rep,name=most_refused,json=mostRefused,proto3" json:"most_refused,omitempty"`
+	// What needs an operator, most urgent first.
+	Problems []*Problem `protobuf:"bytes,11,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The feature version in force.
+	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	// The longest that quota stays frozen while its steward runs: max_ttl plus lease.
+	LongestFreeze *durationpb.Duration `protobuf:"bytes,13,opt,name=longest_freeze,json=longestFreeze,proto3" json:"longest_freeze,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,23 +319,122 @@ func (x *GetClusterResponse) GetRejects() *Rejects {
 	return nil
 }
 
+func (x *GetClusterResponse) GetMostRefused() []*Link {
+	if x != nil {
+		return x.MostRefused
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetLongestFreeze() *durationpb.Duration {
+	if x != nil {
+		return x.LongestFreeze
+	}
+	return nil
+}
+
+// Problem is something wrong with the cluster, in sentences for people.
+type Problem struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What is wrong, and what it costs.
+	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// Which machines to power up or which command to run, and what that command attests.
+	Remedy string `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// It freezes capacity, or stops an edge or a steward.
+	Critical      bool `protobuf:"varint,3,opt,name=critical,proto3" json:"critical,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Problem) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Problem) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *Problem) GetCritical() bool {
+	if x != nil {
+		return x.Critical
+	}
+	return false
+}
+
 // Steward is a Raft group that keeps the books of some links.
 type Steward struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Empty if no leader answered; the fields below are then unknown.
-	Leader   string   `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Empty if no leader answered.
+	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Without a leader, these are the members as those that answer last knew them.
 	Voters   []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	Learners []string `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
 	// The version of the topology that its books follow.
-	PlanVersion   uint32 `protobuf:"varint,5,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	PlanVersion uint32 `protobuf:"varint,5,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	// Without a leader: the voters that do not answer.
+	Dark []string `protobuf:"bytes,6,rep,name=dark,proto3" json:"dark,omitempty"`
+	// Without a leader: the voters that have rebooted, and wait to hear from more of the others.
+	Waiting []string `protobuf:"bytes,7,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// Without a leader: the voters that answer, but have lost their replica.
+	Lost          []string `protobuf:"bytes,8,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Steward) Reset() {
 	*x = Steward{}
-	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	mi := &file_headroom_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +446,7 @@ func (x *Steward) String() string {
 func (*Steward) ProtoMessage() {}
 
 func (x *Steward) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	mi := &file_headroom_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +459,7 @@ func (x *Steward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steward.ProtoReflect.Descriptor instead.
 func (*Steward) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Steward) GetId() string {
@@ -321,6 +497,27 @@ func (x *Steward) GetPlanVersion() uint32 {
 	return 0
 }
 
+func (x *Steward) GetDark() []string {
+	if x != nil {
+		return x.Dark
+	}
+	return nil
+}
+
+func (x *Steward) GetWaiting() []string {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Steward) GetLost() []string {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type EdgeSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -331,15 +528,25 @@ type EdgeSummary struct {
 	// A steward holds a fence for it, whatever its health.
 	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// No reservation of its own expires later. A silent edge's quota returns soon after this.
-	Horizon       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Rejects       *Rejects               `protobuf:"bytes,7,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	Horizon *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Rejects *Rejects               `protobuf:"bytes,7,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	// The release that it runs. Empty if it has not said.
+	Version   string            `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	PowerLoss PowerLoss         `protobuf:"varint,9,opt,name=power_loss,json=powerLoss,proto3,enum=headroom.v1.PowerLoss" json:"power_loss,omitempty"`
+	Labels    map[string]string `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// It was asked because no steward hears from it, and it answered.
+	Answers bool `protobuf:"varint,11,opt,name=answers,proto3" json:"answers,omitempty"`
+	// What it waits for, if it answered and is not ready.
+	Waiting string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// When a steward last heard from it, if it is silent and that is known.
+	LastHeard     *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeSummary) Reset() {
 	*x = EdgeSummary{}
-	mi := &file_headroom_v1_status_proto_msgTypes[3]
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +558,7 @@ func (x *EdgeSummary) String() string {
 func (*EdgeSummary) ProtoMessage() {}
 
 func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[3]
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +571,7 @@ func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSummary.ProtoReflect.Descriptor instead.
 func (*EdgeSummary) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EdgeSummary) GetId() string {
@@ -416,6 +623,48 @@ func (x *EdgeSummary) GetRejects() *Rejects {
 	return nil
 }
 
+func (x *EdgeSummary) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *EdgeSummary) GetPowerLoss() PowerLoss {
+	if x != nil {
+		return x.PowerLoss
+	}
+	return PowerLoss_POWER_LOSS_UNSPECIFIED
+}
+
+func (x *EdgeSummary) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *EdgeSummary) GetAnswers() bool {
+	if x != nil {
+		return x.Answers
+	}
+	return false
+}
+
+func (x *EdgeSummary) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
+func (x *EdgeSummary) GetLastHeard() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastHeard
+	}
+	return nil
+}
+
 // Rejects counts rejections by reason since an edge last started.
 type Rejects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -424,13 +673,14 @@ type Rejects struct {
 	CutOff        float64                `protobuf:"fixed64,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	CatchingUp    float64                `protobuf:"fixed64,4,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	ClockSuspect  float64                `protobuf:"fixed64,5,opt,name=clock_suspect,json=clockSuspect,proto3" json:"clock_suspect,omitempty"`
+	LinkDown      float64                `protobuf:"fixed64,6,opt,name=link_down,json=linkDown,proto3" json:"link_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rejects) Reset() {
 	*x = Rejects{}
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +692,7 @@ func (x *Rejects) String() string {
 func (*Rejects) ProtoMessage() {}
 
 func (x *Rejects) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +705,7 @@ func (x *Rejects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejects.ProtoReflect.Descriptor instead.
 func (*Rejects) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rejects) GetLinkFull() float64 {
@@ -493,6 +743,13 @@ func (x *Rejects) GetClockSuspect() float64 {
 	return 0
 }
 
+func (x *Rejects) GetLinkDown() float64 {
+	if x != nil {
+		return x.LinkDown
+	}
+	return 0
+}
+
 // Link is one link's books. Reserved, slack, pool and frozen add up to capacity plus excess.
 type Link struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -508,14 +765,19 @@ type Link struct {
 	// Held by silent edges, or fenced after a lost disk.
 	FrozenKbps float64 `protobuf:"fixed64,7,opt,name=frozen_kbps,json=frozenKbps,proto3" json:"frozen_kbps,omitempty"`
 	// Still held above a lowered capacity. It drains as reservations end.
-	ExcessKbps    float64 `protobuf:"fixed64,8,opt,name=excess_kbps,json=excessKbps,proto3" json:"excess_kbps,omitempty"`
+	ExcessKbps float64 `protobuf:"fixed64,8,opt,name=excess_kbps,json=excessKbps,proto3" json:"excess_kbps,omitempty"`
+	// The sum of the rates that were refused on it in about the last minute. Each retry counts.
+	RefusedKbps float64 `protobuf:"fixed64,9,opt,name=refused_kbps,json=refusedKbps,proto3" json:"refused_kbps,omitempty"`
+	// An operator has declared it cut.
+	Down          bool              `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +789,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +802,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Link) GetId() string {
@@ -599,6 +861,27 @@ func (x *Link) GetExcessKbps() float64 {
 	return 0
 }
 
+func (x *Link) GetRefusedKbps() float64 {
+	if x != nil {
+		return x.RefusedKbps
+	}
+	return 0
+}
+
+func (x *Link) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
+func (x *Link) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type GetLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -608,7 +891,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +903,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +916,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetLinkRequest) GetId() string {
@@ -649,14 +932,16 @@ type GetLinkResponse struct {
 	// The edge that leads the link's steward.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Largest first.
-	Holders       []*Holder `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []*Holder `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Most important first.
+	Limits        []*ClassLimit `protobuf:"bytes,4,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +953,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +966,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetLinkResponse) GetLink() *Link {
@@ -705,6 +990,75 @@ func (x *GetLinkResponse) GetHolders() []*Holder {
 	return nil
 }
 
+func (x *GetLinkResponse) GetLimits() []*ClassLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// ClassLimit is what a class and all later ones may hold of a link together.
+type ClassLimit struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Class     string                 `protobuf:"bytes,1,opt,name=class,proto3" json:"class,omitempty"`
+	LimitKbps float64                `protobuf:"fixed64,2,opt,name=limit_kbps,json=limitKbps,proto3" json:"limit_kbps,omitempty"`
+	// Under their reservations, as edges last reported.
+	ReservedKbps  float64 `protobuf:"fixed64,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassLimit) Reset() {
+	*x = ClassLimit{}
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassLimit) ProtoMessage() {}
+
+func (x *ClassLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassLimit.ProtoReflect.Descriptor instead.
+func (*ClassLimit) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ClassLimit) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *ClassLimit) GetLimitKbps() float64 {
+	if x != nil {
+		return x.LimitKbps
+	}
+	return 0
+}
+
+func (x *ClassLimit) GetReservedKbps() float64 {
+	if x != nil {
+		return x.ReservedKbps
+	}
+	return 0
+}
+
 // Holder is an edge's quota on a link, or a fence.
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -722,7 +1076,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +1088,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +1101,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holder) GetEdge() string {
@@ -795,7 +1149,7 @@ type GetEdgeRequest struct {
 
 func (x *GetEdgeRequest) Reset() {
 	*x = GetEdgeRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +1161,7 @@ func (x *GetEdgeRequest) String() string {
 func (*GetEdgeRequest) ProtoMessage() {}
 
 func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +1174,7 @@ func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeRequest.ProtoReflect.Descriptor instead.
 func (*GetEdgeRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetEdgeRequest) GetId() string {
@@ -846,18 +1200,36 @@ type GetEdgeResponse struct {
 	// Those among them that were restored from a backup.
 	Restored uint32 `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Set while an unknown id may be one that was lost with a disk.
-	DoubtUntil    *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
-	Admits        float64                `protobuf:"fixed64,11,opt,name=admits,proto3" json:"admits,omitempty"`
-	Rejects       *Rejects               `protobuf:"bytes,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
-	Shares        []*Share               `protobuf:"bytes,13,rep,name=shares,proto3" json:"shares,omitempty"`
-	Backups       []*Backup              `protobuf:"bytes,14,rep,name=backups,proto3" json:"backups,omitempty"`
+	DoubtUntil *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
+	Admits     float64                `protobuf:"fixed64,11,opt,name=admits,proto3" json:"admits,omitempty"`
+	Rejects    *Rejects               `protobuf:"bytes,12,opt,name=rejects,proto3" json:"rejects,omitempty"`
+	Shares     []*Share               `protobuf:"bytes,13,rep,name=shares,proto3" json:"shares,omitempty"`
+	Backups    []*Backup              `protobuf:"bytes,14,rep,name=backups,proto3" json:"backups,omitempty"`
+	// The release that it runs.
+	Version   string            `protobuf:"bytes,15,opt,name=version,proto3" json:"version,omitempty"`
+	Labels    map[string]string `protobuf:"bytes,16,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	PowerLoss PowerLoss         `protobuf:"varint,17,opt,name=power_loss,json=powerLoss,proto3,enum=headroom.v1.PowerLoss" json:"power_loss,omitempty"`
+	// A crash of its process would cost nothing, because it keeps a mark in the machine's memory.
+	KeepsMark bool `protobuf:"varint,18,opt,name=keeps_mark,json=keepsMark,proto3" json:"keeps_mark,omitempty"`
+	// What let it believe its disk when it started: same-boot, closed, trusted-disk or none.
+	Proof string `protobuf:"bytes,19,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Names the start whose fence `headroom fence end` ends.
+	Start string `protobuf:"bytes,20,opt,name=start,proto3" json:"start,omitempty"`
+	// If it restored its reservations: the time of the last record that it has of its earlier disk.
+	RestoredTo *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
+	// If it is fenced: about when a steward last heard from it before this start.
+	LastHeard *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
+	// If it is fenced: when the last of its fences ends by itself.
+	FencedUntil *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=fenced_until,json=fencedUntil,proto3" json:"fenced_until,omitempty"`
+	// Its reservations that lie on a link that is down.
+	Stranded      uint32 `protobuf:"varint,24,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
 	*x = GetEdgeResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1241,7 @@ func (x *GetEdgeResponse) String() string {
 func (*GetEdgeResponse) ProtoMessage() {}
 
 func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1254,7 @@ func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeResponse.ProtoReflect.Descriptor instead.
 func (*GetEdgeResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetEdgeResponse) GetId() string {
@@ -983,6 +1355,76 @@ func (x *GetEdgeResponse) GetBackups() []*Backup {
 	return nil
 }
 
+func (x *GetEdgeResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *GetEdgeResponse) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *GetEdgeResponse) GetPowerLoss() PowerLoss {
+	if x != nil {
+		return x.PowerLoss
+	}
+	return PowerLoss_POWER_LOSS_UNSPECIFIED
+}
+
+func (x *GetEdgeResponse) GetKeepsMark() bool {
+	if x != nil {
+		return x.KeepsMark
+	}
+	return false
+}
+
+func (x *GetEdgeResponse) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
+func (x *GetEdgeResponse) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *GetEdgeResponse) GetRestoredTo() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestoredTo
+	}
+	return nil
+}
+
+func (x *GetEdgeResponse) GetLastHeard() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastHeard
+	}
+	return nil
+}
+
+func (x *GetEdgeResponse) GetFencedUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FencedUntil
+	}
+	return nil
+}
+
+func (x *GetEdgeResponse) GetStranded() uint32 {
+	if x != nil {
+		return x.Stranded
+	}
+	return 0
+}
+
 // Share is an edge's part of one link, as the edge sees it.
 type Share struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -998,14 +1440,16 @@ type Share struct {
 	// The steward holds a fence for this edge.
 	Fenced bool `protobuf:"varint,8,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// The latest expiry that the edge may promise on this link.
-	Horizon       *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Horizon *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The edge knows that the link is down.
+	Down          bool `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1461,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1474,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Share) GetLink() string {
@@ -1096,6 +1540,13 @@ func (x *Share) GetHorizon() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Share) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
 // Backup is another edge that keeps a copy of this one's log.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1107,7 +1558,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1570,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1583,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Backup) GetEdge() string {
@@ -1155,7 +1606,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\")\n" +
 	"\x11GetClusterRequest\x12\x14\n" +
-	"\x05links\x18\x01 \x01(\rR\x05links\"\x85\x03\n" +
+	"\x05links\x18\x01 \x01(\rR\x05links\"\xd8\x04\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1b\n" +
 	"\tseen_from\x18\x02 \x01(\tR\bseenFrom\x12;\n" +
@@ -1167,13 +1618,25 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x05links\x18\a \x03(\v2\x11.headroom.v1.LinkR\x05links\x12\x1d\n" +
 	"\n" +
 	"link_count\x18\b \x01(\rR\tlinkCount\x12.\n" +
-	"\arejects\x18\t \x01(\v2\x14.headroom.v1.RejectsR\arejects\"\x88\x01\n" +
+	"\arejects\x18\t \x01(\v2\x14.headroom.v1.RejectsR\arejects\x124\n" +
+	"\fmost_refused\x18\n" +
+	" \x03(\v2\x11.headroom.v1.LinkR\vmostRefused\x120\n" +
+	"\bproblems\x18\v \x03(\v2\x14.headroom.v1.ProblemR\bproblems\x12'\n" +
+	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x12@\n" +
+	"\x0elongest_freeze\x18\r \x01(\v2\x19.google.protobuf.DurationR\rlongestFreeze\"Q\n" +
+	"\aProblem\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
+	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x1a\n" +
+	"\bcritical\x18\x03 \x01(\bR\bcritical\"\xca\x01\n" +
 	"\aSteward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\tR\blearners\x12!\n" +
-	"\fplan_version\x18\x05 \x01(\rR\vplanVersion\"\xff\x01\n" +
+	"\fplan_version\x18\x05 \x01(\rR\vplanVersion\x12\x12\n" +
+	"\x04dark\x18\x06 \x03(\tR\x04dark\x12\x18\n" +
+	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
+	"\x04lost\x18\b \x03(\tR\x04lost\"\xb8\x04\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -1182,14 +1645,27 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"quota_kbps\x18\x04 \x01(\x01R\tquotaKbps\x12\x16\n" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x124\n" +
 	"\ahorizon\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\ahorizon\x12.\n" +
-	"\arejects\x18\a \x01(\v2\x14.headroom.v1.RejectsR\arejects\"\xae\x01\n" +
+	"\arejects\x18\a \x01(\v2\x14.headroom.v1.RejectsR\arejects\x12\x18\n" +
+	"\aversion\x18\b \x01(\tR\aversion\x125\n" +
+	"\n" +
+	"power_loss\x18\t \x01(\x0e2\x16.headroom.v1.PowerLossR\tpowerLoss\x12<\n" +
+	"\x06labels\x18\n" +
+	" \x03(\v2$.headroom.v1.EdgeSummary.LabelsEntryR\x06labels\x12\x18\n" +
+	"\aanswers\x18\v \x01(\bR\aanswers\x12\x18\n" +
+	"\awaiting\x18\f \x01(\tR\awaiting\x129\n" +
+	"\n" +
+	"last_heard\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +
 	"\aRejects\x12\x1b\n" +
 	"\tlink_full\x18\x01 \x01(\x01R\blinkFull\x12'\n" +
 	"\x10quota_on_its_way\x18\x02 \x01(\x01R\rquotaOnItsWay\x12\x17\n" +
 	"\acut_off\x18\x03 \x01(\x01R\x06cutOff\x12\x1f\n" +
 	"\vcatching_up\x18\x04 \x01(\x01R\n" +
 	"catchingUp\x12#\n" +
-	"\rclock_suspect\x18\x05 \x01(\x01R\fclockSuspect\"\xf8\x01\n" +
+	"\rclock_suspect\x18\x05 \x01(\x01R\fclockSuspect\x12\x1b\n" +
+	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\"\xa1\x03\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12#\n" +
@@ -1201,13 +1677,27 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\vfrozen_kbps\x18\a \x01(\x01R\n" +
 	"frozenKbps\x12\x1f\n" +
 	"\vexcess_kbps\x18\b \x01(\x01R\n" +
-	"excessKbps\" \n" +
+	"excessKbps\x12!\n" +
+	"\frefused_kbps\x18\t \x01(\x01R\vrefusedKbps\x12\x12\n" +
+	"\x04down\x18\n" +
+	" \x01(\bR\x04down\x125\n" +
+	"\x06labels\x18\v \x03(\v2\x1d.headroom.v1.Link.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\" \n" +
 	"\x0eGetLinkRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x7f\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xb0\x01\n" +
 	"\x0fGetLinkResponse\x12%\n" +
 	"\x04link\x18\x01 \x01(\v2\x11.headroom.v1.LinkR\x04link\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12-\n" +
-	"\aholders\x18\x03 \x03(\v2\x13.headroom.v1.HolderR\aholders\"\xc8\x01\n" +
+	"\aholders\x18\x03 \x03(\v2\x13.headroom.v1.HolderR\aholders\x12/\n" +
+	"\x06limits\x18\x04 \x03(\v2\x17.headroom.v1.ClassLimitR\x06limits\"f\n" +
+	"\n" +
+	"ClassLimit\x12\x14\n" +
+	"\x05class\x18\x01 \x01(\tR\x05class\x12\x1d\n" +
+	"\n" +
+	"limit_kbps\x18\x02 \x01(\x01R\tlimitKbps\x12#\n" +
+	"\rreserved_kbps\x18\x03 \x01(\x01R\freservedKbps\"\xc8\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1d\n" +
 	"\n" +
@@ -1217,7 +1707,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x9a\x04\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x86\b\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -1234,7 +1724,24 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x06admits\x18\v \x01(\x01R\x06admits\x12.\n" +
 	"\arejects\x18\f \x01(\v2\x14.headroom.v1.RejectsR\arejects\x12*\n" +
 	"\x06shares\x18\r \x03(\v2\x12.headroom.v1.ShareR\x06shares\x12-\n" +
-	"\abackups\x18\x0e \x03(\v2\x13.headroom.v1.BackupR\abackups\"\x93\x02\n" +
+	"\abackups\x18\x0e \x03(\v2\x13.headroom.v1.BackupR\abackups\x12\x18\n" +
+	"\aversion\x18\x0f \x01(\tR\aversion\x12@\n" +
+	"\x06labels\x18\x10 \x03(\v2(.headroom.v1.GetEdgeResponse.LabelsEntryR\x06labels\x125\n" +
+	"\n" +
+	"power_loss\x18\x11 \x01(\x0e2\x16.headroom.v1.PowerLossR\tpowerLoss\x12\x1d\n" +
+	"\n" +
+	"keeps_mark\x18\x12 \x01(\bR\tkeepsMark\x12\x14\n" +
+	"\x05proof\x18\x13 \x01(\tR\x05proof\x12\x14\n" +
+	"\x05start\x18\x14 \x01(\tR\x05start\x12;\n" +
+	"\vrestored_to\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"restoredTo\x129\n" +
+	"\n" +
+	"last_heard\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12=\n" +
+	"\ffenced_until\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vfencedUntil\x12\x1a\n" +
+	"\bstranded\x18\x18 \x01(\rR\bstranded\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -1246,16 +1753,26 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"checked_in\x18\x06 \x01(\bR\tcheckedIn\x12\x17\n" +
 	"\acut_off\x18\a \x01(\bR\x06cutOff\x12\x16\n" +
 	"\x06fenced\x18\b \x01(\bR\x06fenced\x124\n" +
-	"\ahorizon\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\ahorizon\"9\n" +
+	"\ahorizon\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\ahorizon\x12\x12\n" +
+	"\x04down\x18\n" +
+	" \x01(\bR\x04down\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*j\n" +
+	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xc5\x01\n" +
 	"\x06Health\x12\x16\n" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tHEALTH_OK\x10\x01\x12\x11\n" +
 	"\rHEALTH_SILENT\x10\x02\x12\x11\n" +
 	"\rHEALTH_FENCED\x10\x03\x12\x13\n" +
-	"\x0fHEALTH_DRAINING\x10\x042\xea\x01\n" +
+	"\x0fHEALTH_DRAINING\x10\x04\x12\x17\n" +
+	"\x13HEALTH_DISK_STALLED\x10\x05\x12\x18\n" +
+	"\x14HEALTH_CLOCK_SUSPECT\x10\x06\x12\x12\n" +
+	"\x0eHEALTH_WAITING\x10\a\x12\x12\n" +
+	"\x0eHEALTH_STOPPED\x10\b*S\n" +
+	"\tPowerLoss\x12\x1a\n" +
+	"\x16POWER_LOSS_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fPOWER_LOSS_FREE\x10\x01\x12\x15\n" +
+	"\x11POWER_LOSS_FENCES\x10\x022\xea\x01\n" +
 	"\rStatusService\x12M\n" +
 	"\n" +
 	"GetCluster\x12\x1e.headroom.v1.GetClusterRequest\x1a\x1f.headroom.v1.GetClusterResponse\x12D\n" +
@@ -1274,56 +1791,75 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 	return file_headroom_v1_status_proto_rawDescData
 }
 
-var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
-	(*GetClusterRequest)(nil),     // 1: headroom.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),    // 2: headroom.v1.GetClusterResponse
-	(*Steward)(nil),               // 3: headroom.v1.Steward
-	(*EdgeSummary)(nil),           // 4: headroom.v1.EdgeSummary
-	(*Rejects)(nil),               // 5: headroom.v1.Rejects
-	(*Link)(nil),                  // 6: headroom.v1.Link
-	(*GetLinkRequest)(nil),        // 7: headroom.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),       // 8: headroom.v1.GetLinkResponse
-	(*Holder)(nil),                // 9: headroom.v1.Holder
-	(*GetEdgeRequest)(nil),        // 10: headroom.v1.GetEdgeRequest
-	(*GetEdgeResponse)(nil),       // 11: headroom.v1.GetEdgeResponse
-	(*Share)(nil),                 // 12: headroom.v1.Share
-	(*Backup)(nil),                // 13: headroom.v1.Backup
-	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
+	(*GetClusterRequest)(nil),     // 2: headroom.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),    // 3: headroom.v1.GetClusterResponse
+	(*Problem)(nil),               // 4: headroom.v1.Problem
+	(*Steward)(nil),               // 5: headroom.v1.Steward
+	(*EdgeSummary)(nil),           // 6: headroom.v1.EdgeSummary
+	(*Rejects)(nil),               // 7: headroom.v1.Rejects
+	(*Link)(nil),                  // 8: headroom.v1.Link
+	(*GetLinkRequest)(nil),        // 9: headroom.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),       // 10: headroom.v1.GetLinkResponse
+	(*ClassLimit)(nil),            // 11: headroom.v1.ClassLimit
+	(*Holder)(nil),                // 12: headroom.v1.Holder
+	(*GetEdgeRequest)(nil),        // 13: headroom.v1.GetEdgeRequest
+	(*GetEdgeResponse)(nil),       // 14: headroom.v1.GetEdgeResponse
+	(*Share)(nil),                 // 15: headroom.v1.Share
+	(*Backup)(nil),                // 16: headroom.v1.Backup
+	nil,                           // 17: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 18: headroom.v1.Link.LabelsEntry
+	nil,                           // 19: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	14, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
-	3,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
-	4,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
-	6,  // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
-	5,  // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
-	0,  // 5: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	14, // 6: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
-	5,  // 7: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
-	6,  // 8: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	9,  // 9: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	0,  // 10: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	14, // 11: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	15, // 12: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	14, // 13: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	5,  // 14: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	12, // 15: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	13, // 16: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	14, // 17: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	1,  // 18: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	7,  // 19: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	10, // 20: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	2,  // 21: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	8,  // 22: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	11, // 23: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	5,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
+	6,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
+	8,  // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
+	7,  // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
+	8,  // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
+	4,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
+	21, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	0,  // 8: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
+	20, // 9: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	7,  // 10: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
+	1,  // 11: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
+	17, // 12: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	20, // 13: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	18, // 14: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	8,  // 15: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	12, // 16: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	11, // 17: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 18: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	20, // 19: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	21, // 20: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	20, // 21: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	7,  // 22: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	15, // 23: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	16, // 24: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	19, // 25: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 26: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	20, // 27: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	20, // 28: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	20, // 29: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	20, // 30: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	2,  // 31: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	9,  // 32: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	13, // 33: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	3,  // 34: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	10, // 35: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	14, // 36: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	34, // [34:37] is the sub-list for method output_type
+	31, // [31:34] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -1336,8 +1872,8 @@ func file_headroom_v1_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
