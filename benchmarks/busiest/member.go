@@ -156,3 +156,6 @@ func (m *member) Note(event string, _ ...any) {
 		m.shard.elections.Add(1)
 	}
 }
+
+// Remember keeps nothing, since a member never restarts.
+func (*member) Remember(disk.LogID, []byte) {}

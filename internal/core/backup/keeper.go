@@ -5,7 +5,6 @@ package backup
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -20,31 +19,40 @@ const (
 	format     = 1
 	headerSize = 1 + 3*8 // the format, then the mark at which the frame ends
 
-	maxUnsaved = 64 << 20 // bytes of one copy waiting for a slow disk
-	chunkBytes = 256 << 10
-	loanTime   = 10 * time.Second // how long a copy stays in memory after its last Fetch
+	maxUnsaved  = 64 << 20               // bytes of one copy waiting for a slow disk
+	offerPeriod = 500 * time.Millisecond // A former backup offers its copy this often.
+	chunkBytes  = 256 << 10
+	loanTime    = 10 * time.Second // how long a copy stays in memory after its last Fetch
 )
 
 // Keeper holds this node's copies of other edges' logs.
 type Keeper struct {
-	env    env.Env
-	self   unit.NodeID
-	plan   *plan.Plan
-	copies map[unit.NodeID]*stored
-	lent   []*stored // those that are in memory
+	env     env.Env
+	self    unit.NodeID
+	plan    *plan.Plan
+	copies  map[unit.NodeID]*stored
+	lent    []*stored // those that are in memory
+	offerAt unit.Mono
 }
 
 // stored is the copy of one edge's log.
 type stored struct {
 	log          disk.LogID
 	end          unit.Mark
-	unsaved      []int // the size of each frame not yet synced
+	synced       unit.Mark
+	unsaved      []unsavedFrame
 	unsavedBytes int
+	owed         *wire.Attempt // This stream waits to hear that the whole copy is synced.
 
 	reading bool
 	loan    []disk.Frame // the copy in memory, while its edge fetches it
 	loanEnd unit.Mark
 	loanDue unit.Mono
+}
+
+type unsavedFrame struct {
+	end  unit.Mark
+	size int
 }
 
 // NewKeeper returns a keeper of the backup logs found on disk.
@@ -58,19 +66,51 @@ func NewKeeper(self unit.NodeID, p *plan.Plan, e env.Env, logs map[disk.LogID]di
 		if err != nil {
 			return nil, fmt.Errorf("backup of node %d: %w", id.N, err)
 		}
-		k.copies[unit.NodeID(id.N)] = &stored{log: id, end: end}
+		k.copies[unit.NodeID(id.N)] = &stored{log: id, end: end, synced: end}
 	}
 	return k, nil
 }
 
-// SetPlan empties the copies that this node no longer has to keep.
-func (k *Keeper) SetPlan(p *plan.Plan) {
-	k.plan = p
-	for _, owner := range slices.Sorted(maps.Keys(k.copies)) {
-		if s := k.copies[owner]; int(owner) < len(p.Nodes) && !k.keeps(owner) && s.end != (unit.Mark{}) {
-			k.write(s, wire.Part{Frame: disk.Frame{Base: true, Trim: true}})
+// SetPlan adopts a plan. A copy that it no longer asks for is kept until its edge has new ones.
+func (k *Keeper) SetPlan(p *plan.Plan) { k.plan, k.offerAt = p, 0 }
+
+// Former lists the edges whose copies this node keeps although it is no longer their backup.
+func (k *Keeper) Former() (owners []unit.NodeID) {
+	for owner, s := range k.copies {
+		if int(owner) < len(k.plan.Nodes) && !k.keeps(owner) && s.end != (unit.Mark{}) {
+			owners = append(owners, owner)
 		}
 	}
+	slices.Sort(owners)
+	return owners
+}
+
+// Discard erases a former copy that its edge no longer needs.
+func (k *Keeper) Discard(owner unit.NodeID, m *wire.Discard) {
+	if s := k.copies[owner]; s != nil && !k.keeps(owner) && s.end == m.Has {
+		k.erase(s)
+	}
+}
+
+func (k *Keeper) erase(s *stored) { k.write(s, wire.Part{Frame: disk.Frame{Base: true, Trim: true}}) }
+
+// Flush offers the former copies to their edges, frees the copies that nobody is fetching any more,
+// and returns when to call it again.
+func (k *Keeper) Flush(now unit.Mono) unit.Mono {
+	k.endLoans(now)
+	if now < k.offerAt {
+		return k.offerAt
+	}
+	k.offerAt = unit.Never
+	for _, owner := range k.Former() {
+		if s := k.copies[owner]; k.plan.Nodes[owner].State == plan.Retired {
+			k.erase(s)
+		} else {
+			k.env.Send(owner, &wire.Holding{Has: s.end})
+			k.offerAt = now.Add(offerPeriod)
+		}
+	}
+	return k.offerAt
 }
 
 func (k *Keeper) keeps(owner unit.NodeID) bool {
@@ -93,11 +133,15 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 	refused := m.Prev != s.end
 	if !refused {
 		for _, part := range m.Parts {
+			part.Frame.Prompt = m.Sync
 			k.write(s, part)
 		}
 	}
+	if m.Sync && !refused && s.synced != s.end {
+		s.owed = &m.Attempt
+	}
 	if refused || m.Confirm {
-		k.env.Send(owner, &wire.Receipt{Attempt: m.Attempt, Has: s.end, Refused: refused})
+		k.env.Send(owner, &wire.Receipt{Attempt: m.Attempt, Has: s.end, Synced: s.synced, Refused: refused})
 	}
 }
 
@@ -107,7 +151,7 @@ func (k *Keeper) write(s *stored, p wire.Part) {
 		data = binary.LittleEndian.AppendUint64(data, v)
 	}
 	p.Frame.Data = append(data, p.Frame.Data...)
-	s.end, s.unsaved, s.unsavedBytes = p.End, append(s.unsaved, len(p.Frame.Data)), s.unsavedBytes+len(p.Frame.Data)
+	s.end, s.unsaved, s.unsavedBytes = p.End, append(s.unsaved, unsavedFrame{p.End, len(p.Frame.Data)}), s.unsavedBytes+len(p.Frame.Data)
 	k.env.Write(s.log, p.Frame)
 }
 
@@ -123,10 +167,13 @@ func EndOf(f disk.Frame) (unit.Mark, error) {
 // Saved notes that frames of a copy are synced.
 func (k *Keeper) Saved(log disk.LogID, frames int) {
 	s := k.copies[unit.NodeID(log.N)]
-	for _, size := range s.unsaved[:frames] {
-		s.unsavedBytes -= size
+	for _, f := range s.unsaved[:frames] {
+		s.synced, s.unsavedBytes = f.end, s.unsavedBytes-f.size
 	}
-	s.unsaved = s.unsaved[frames:]
+	if s.unsaved = s.unsaved[frames:]; s.owed != nil && len(s.unsaved) == 0 {
+		k.env.Send(unit.NodeID(log.N), &wire.Receipt{Attempt: *s.owed, Has: s.end, Synced: s.synced})
+		s.owed = nil
+	}
 }
 
 // Lend answers an edge that wants its log back, reading it from disk first if need be.
@@ -158,7 +205,7 @@ func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
 	}
 	if c.Damaged {
 		s.loan, s.loanEnd = nil, unit.Mark{}
-		k.write(s, wire.Part{Frame: disk.Frame{Base: true, Trim: true}})
+		k.erase(s)
 	}
 	if !slices.Contains(k.lent, s) {
 		k.lent = append(k.lent, s)
@@ -178,8 +225,7 @@ func (k *Keeper) sendChunk(now unit.Mono, s *stored, from int) {
 	k.env.Send(unit.NodeID(s.log.N), &wire.Chunk{Copy: s.loanEnd, From: from, Frames: s.loan[from:to], Last: to == len(s.loan)})
 }
 
-// Tidy frees copies that nobody is fetching any more.
-func (k *Keeper) Tidy(now unit.Mono) {
+func (k *Keeper) endLoans(now unit.Mono) {
 	k.lent = slices.DeleteFunc(k.lent, func(s *stored) bool {
 		if now < s.loanDue {
 			return false

@@ -11,8 +11,12 @@ import (
 )
 
 const (
-	// shipPeriod leaves 60 ms of the promised 100 for the network.
-	shipPeriod    = 40 * time.Millisecond
+	// A frame must reach each backup within shipWithin of its sync. Frames gather for what is left
+	// of that after a round trip, which allows twice the usual time for the way there.
+	shipWithin  = 100 * time.Millisecond
+	leastGather = 40 * time.Millisecond
+	mostGather  = 80 * time.Millisecond
+
 	confirmPeriod = 500 * time.Millisecond
 	idlePeriod    = 5 * time.Second // between checks that a quiet backup still has its copy
 	firstProbe    = 50 * time.Millisecond
@@ -38,6 +42,7 @@ type Shipper struct {
 	before  unit.Mark // where the log stood before tail[0]
 
 	unfinished bool // a backup has begun at a base, and no trim has followed it
+	finished   bool // The log has its last frame.
 }
 
 // target is the stream to one backup.
@@ -48,6 +53,9 @@ type target struct {
 	knew    bool // and then had a copy
 	cleared bool // the edge needs nothing more from its copy, so it may be written to
 	has     unit.Mark
+	synced  unit.Mark
+	wholeAt unit.Position // Its copy is complete from this frame on. It is zero until that is known.
+	trip    time.Duration // The last receipt took this long to come. It is zero until one has.
 	sent    unit.Mark     // where its copy ends if all has arrived
 	next    unit.Position // the frame to send next; zero while waiting for a base
 	start   unit.Position // the frame that this attempt began with
@@ -87,7 +95,17 @@ func (s *Shipper) target(node unit.NodeID) *target {
 // Append takes the log's next synced frame. If its data lies in the spare capacity of the frame
 // before, right behind it, the two are shipped as one.
 func (s *Shipper) Append(p wire.Part) {
-	s.unfinished = s.unfinished && !p.Frame.Trim
+	if n := len(s.tail); n > 0 && p.End.Pos != s.tail[n-1].End.Pos+1 { // An inherited log goes on from a later position.
+		s.tail, s.offsets, s.before = nil, nil, unit.Mark{}
+	}
+	if p.Frame.Trim {
+		s.unfinished = false
+		for _, t := range s.targets {
+			if t.next != 0 && t.wholeAt == 0 {
+				t.wholeAt = p.End.Pos
+			}
+		}
+	}
 	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
 	s.total += len(p.Frame.Data)
 	for len(s.tail) > 1 && (s.total-s.offsets[1] > TailBytes || len(s.tail) > tailParts || s.everywhere(s.tail[0].End.Pos)) {
@@ -122,12 +140,15 @@ func (s *Shipper) bytesFrom(pos unit.Position) int {
 }
 
 // Hear takes a backup's receipt. If it returns true, the stream is stopped until Clear.
-func (s *Shipper) Hear(from unit.NodeID, r *wire.Receipt) (stopped bool) {
+func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stopped bool) {
 	t := s.target(from)
 	if t == nil || r.Attempt != (wire.Attempt{Run: s.run, N: t.attempt}) {
 		return false
 	}
-	t.has, t.askedAt, t.probe = r.Has, unit.Never, firstProbe
+	if t.askedAt != unit.Never {
+		t.trip = max(now.Sub(t.askedAt), t.trip/2, 1)
+	}
+	t.has, t.synced, t.askedAt, t.probe = r.Has, r.Synced, unit.Never, firstProbe
 	if r.Refused || !t.heard {
 		t.knew = t.knew || !t.heard && r.Has != unit.Mark{}
 		t.heard, t.cleared, t.sent, t.next = true, false, r.Has, 0
@@ -185,6 +206,18 @@ func (s *Shipper) NeedsBase(now unit.Mono) bool {
 // NeedsTrim reports whether a backup's copy is incomplete until the log has been restated to the end.
 func (s *Shipper) NeedsTrim() bool { return s.unfinished }
 
+// Finish says that the log has its last frame, which the backups are to sync at once.
+func (s *Shipper) Finish() { s.finished = true }
+
+// Complete reports whether every backup has synced a whole copy of this run's log. After Finish,
+// each must have its last frame too.
+func (s *Shipper) Complete() bool {
+	return s.vouched && !slices.ContainsFunc(s.targets, func(t *target) bool {
+		whole := t.next != 0 && t.wholeAt != 0 && t.synced.Life == s.life && t.synced.Pos >= t.wholeAt
+		return !whole || s.finished && t.synced != s.tail[len(s.tail)-1].End
+	})
+}
+
 // Congested reports whether a backup that is answering is in danger of falling off the tail.
 func (s *Shipper) Congested(now unit.Mono) bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool {
@@ -213,14 +246,26 @@ func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
 	}
 	for t.next != 0 && !t.absent(now) && s.index(t.next) < len(s.tail) {
 		bulk := s.bytesFrom(t.next) >= shipBytes
-		if now < t.shipAt && !bulk {
+		if now < t.shipAt && !bulk && !s.finished {
 			return t.shipAt
 		}
-		t.shipAt = now.Add(shipPeriod)
+		t.shipAt = s.nextShipment(now, t)
 		t.askAt = min(t.askAt, now.Add(confirmPeriod))
-		s.send(now, t, s.gather(t), bulk || t.askAt.Sub(now) < 2*shipPeriod)
+		s.send(now, t, s.gather(t), bulk || s.finished || t.askAt.Sub(now) < 2*mostGather)
 	}
 	return unit.Never
+}
+
+// nextShipment keeps the backups out of step, so that between them they miss less of the log.
+func (s *Shipper) nextShipment(now unit.Mono, t *target) unit.Mono {
+	gather := leastGather
+	if t.trip > 0 {
+		gather = min(max(shipWithin-t.trip, leastGather), mostGather)
+	}
+	if slices.ContainsFunc(s.targets, func(other *target) bool { return other != t && other.shipAt == now.Add(gather) }) {
+		gather /= 2
+	}
+	return now.Add(gather)
 }
 
 // resume finds where in the tail a backup's stream can go on: right after its copy's end,
@@ -229,10 +274,17 @@ func (s *Shipper) resume(t *target) {
 	t.next = 0
 	i := s.index(t.sent.Pos)
 	if t.sent.Life == s.life && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
-		t.next = t.sent.Pos + 1
+		t.next, t.wholeAt = t.sent.Pos+1, 0
+		if !s.unfinished {
+			t.wholeAt = t.sent.Pos
+		}
 	} else if i := slices.IndexFunc(s.tail, func(p wire.Part) bool { return p.Frame.Base && p.End.Life == s.life }); i >= 0 {
-		t.next = s.tail[i].End.Pos
-		s.unfinished = s.unfinished || !slices.ContainsFunc(s.tail[i:], func(p wire.Part) bool { return p.Frame.Trim })
+		t.next, t.wholeAt = s.tail[i].End.Pos, 0
+		if trim := slices.IndexFunc(s.tail[i:], func(p wire.Part) bool { return p.Frame.Trim }); trim >= 0 {
+			t.wholeAt = s.tail[i+trim].End.Pos
+		} else if s.unfinished = true; s.finished {
+			t.next = 0 // The copy would end in a close record although it is incomplete.
+		}
 	}
 	t.start = t.next
 }
@@ -267,7 +319,7 @@ func join(p *wire.Part, next wire.Part) bool {
 }
 
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
-	s.env.Send(t.node, &wire.Ship{Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, Confirm: confirm})
+	s.env.Send(t.node, &wire.Ship{Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, Confirm: confirm, Sync: s.finished})
 	if len(parts) > 0 {
 		t.sent = parts[len(parts)-1].End
 	}
@@ -277,7 +329,7 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 	switch {
 	case !t.heard:
 		t.askAt, t.probe = now.Add(t.probe), min(2*t.probe, confirmPeriod)
-	case t.has == t.sent && t.cleared && t.askedAt == unit.Never:
+	case t.synced == t.sent && t.cleared && t.askedAt == unit.Never:
 		t.askAt = now.Add(idlePeriod)
 	default:
 		t.askAt = now.Add(confirmPeriod)

@@ -11,7 +11,15 @@ const (
 	Plan                    // the newest plan; N is zero
 	Replica                 // one steward's Raft state; N is the steward
 	Backup                  // a copy of another edge's log; N is that node
+	Tip                     // a second copy of the edge log's position; N is zero
+
+	// These name entries of the boot mark only.
+	Account // the edge's quota with one steward; N is the steward
+	Clock   // the node's agreed time; N is zero
 )
+
+// Lazy reports whether a log of this kind is written at once, but synced up to a second later.
+func (k Kind) Lazy() bool { return k == Backup || k == Tip }
 
 // LogID names one log of a node.
 type LogID struct {
@@ -30,10 +38,19 @@ type Frame struct {
 	Base bool
 	Trim bool
 	Data []byte
+
+	Prompt bool `cbor:"-"` // A lazy log is synced at once after this frame.
 }
 
 // Contents is a log as found at start.
 type Contents struct {
 	Frames  []Frame // from the last Base that a Trim completed, or else from the beginning
 	Damaged bool    // saved frames were unreadable; Frames is empty and the log starts afresh
+}
+
+// Boot is what earlier processes have left in the boot mark, which is memory that outlives a
+// process but not a reboot, and is no part of the data disk.
+type Boot struct {
+	Marks     map[LogID][]byte // These are the last values given to Env.Remember.
+	Contested bool             // Another process of this node is alive on this machine, and owns the mark.
 }

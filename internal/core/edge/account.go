@@ -14,8 +14,9 @@ import (
 // maxOutbox stops reports from piling up behind a stalled disk.
 const maxOutbox = 16
 
-// account is this edge's standing with one steward. None of it is logged: each run's check-in
-// fetches it from the ledger, which from then on ignores earlier runs.
+// account is this edge's standing with one steward. None of it is logged. A run's check-in
+// fetches it from the ledger, which from then on ignores earlier runs, and the boot mark keeps it
+// for the run's next process.
 type account struct {
 	group  wire.Group
 	shares []*share
@@ -25,8 +26,11 @@ type account struct {
 	stocked   bool // the steward has answered its first report
 	epoch     unit.Epoch
 	horizon   unit.Time
-	fenced    bool
-	endFences bool // an operator wants its fences ended
+	unmarked  bool // The boot mark is behind.
+	offering  bool // The run has closed, and the steward has yet to take the offer of its slack.
+
+	fenceKnown bool      // The steward has said whether it holds a fence for this edge.
+	fenceUntil unit.Time // The fence lasts until then. It is zero if there is none.
 
 	carriedUntil unit.Time // its horizon under the steward's previous generation, if known
 
@@ -67,9 +71,10 @@ func (a *account) refound(p *plan.Plan) {
 
 // enter begins an epoch, whose totals start from zero.
 func (a *account) enter(epoch unit.Epoch) {
-	a.epoch, a.checkedIn, a.horizon = epoch, false, 0
+	a.epoch, a.checkedIn, a.horizon, a.unmarked = epoch, false, 0, true
+	a.fenceKnown, a.fenceUntil = false, 0
 	for _, s := range a.shares {
-		s.granted, s.returned, s.draining, s.gauge = 0, 0, false, policy.Gauge{}
+		s.granted, s.returned, s.sent, s.fence.held, s.draining, s.gauge = 0, 0, 0, 0, false, policy.Gauge{}
 	}
 }
 
@@ -87,8 +92,14 @@ func (e *Edge) serve(now unit.Mono, a *account) {
 		a.wake = min(a.end.Wake(), a.renewAt)
 	}
 	n := 0
-	for ; n < len(a.outbox) && a.outbox[n].after <= e.log.saved; n++ {
-		e.env.Send(a.outbox[n].to, a.outbox[n].message)
+	for ; n < len(a.outbox) && a.outbox[n].after <= e.log.Synced(); n++ {
+		e.noteSent(a, a.outbox[n].message)
+	}
+	if a.unmarked && a.epoch != 0 {
+		e.markAccount(a)
+	}
+	for _, o := range a.outbox[:n] {
+		e.env.Send(o.to, o.message)
 	}
 	if n > 0 && len(a.outbox) >= maxOutbox {
 		a.wake = now
@@ -96,25 +107,45 @@ func (e *Edge) serve(now unit.Mono, a *account) {
 	a.outbox = slices.Delete(a.outbox, 0, n)
 }
 
+// noteSent notes the returns in a message that is about to leave.
+func (e *Edge) noteSent(a *account, m wire.Message) {
+	r, ok := m.(*wire.Report)
+	if !ok || r.Epoch != a.epoch {
+		return
+	}
+	for i := range r.Lines {
+		if s := e.shares[r.Lines[i].Link]; s != nil && r.Lines[i].Returned > s.sent {
+			s.sent, a.unmarked = r.Lines[i].Returned, true
+		}
+	}
+}
+
 func (a *account) post(to unit.NodeID, m wire.Message) {
 	a.outbox = append(a.outbox, outgoing{after: a.gate, to: to, message: m})
 }
 
 func (e *Edge) report(now unit.Mono, a *account) {
-	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.state.Lineage.Head().Run, EndFences: a.endFences}
-	r.Pos = max(e.log.saved, a.gate) // synced by the time it leaves, and past the releases behind its returns
-	renew, to := now >= a.renewAt, a.leader
+	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.recovery.Head().Run, EndFences: e.fenceOrder(a)}
+	if a.offering {
+		r.Closing = a.keep(func(s *share) unit.Kbps { return s.used })
+	}
+	r.Pos = max(e.log.Synced(), a.gate) // synced by the time it leaves, and past the releases behind its returns
+	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
+	urgent := slices.ContainsFunc(a.shares, func(s *share) bool { return s.urgent })
+	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-e.plan.Renewal()/4), a.leader
 	if renew {
 		// The spread keeps edges that started together from renewing together.
 		period := e.plan.Renewal()
 		a.renewAt = now.Add(period - time.Duration(e.rand.Int64N(int64(period/4))))
-		rejects := e.rejects
-		r.Rejects, r.Routine = &rejects, !a.news && !a.end.Due(now)
+		r.Condition, r.Routine = e.condition(a), !a.news && !a.end.Due(now)
 	}
 	if a.end.Overdue(now) {
 		to = e.nextContact(a, a.end.Tries())
 	}
-	r.Header = a.end.Next(now, renew || slices.ContainsFunc(a.shares, func(s *share) bool { return s.urgent }))
+	r.Header = a.end.Next(now, renew || urgent)
+	if r.Header.Full {
+		r.States = e.linkStates(a)
+	}
 	for _, s := range a.shares {
 		// A full report stands in for ones that were lost, and an ask may have been among them.
 		s.urgent = s.urgent || r.Header.Full && s.gauge.Asking()
@@ -141,7 +172,10 @@ func (e *Edge) commonRenewal(a *account) unit.Mono {
 
 func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 	a := e.account(m.Group)
-	if a == nil || m.Run != e.state.Lineage.Head().Run || m.Epoch < a.epoch || m.Term < a.term || !e.witness.vouched {
+	if a == nil || m.Run != e.recovery.Head().Run || m.Epoch < a.epoch || m.Term < a.term {
+		return
+	}
+	if e.hearLinkStates(m.States); !e.knowsLimit(m.NewestLimit) {
 		return
 	}
 	if m.Epoch > a.epoch {
@@ -159,7 +193,8 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if answered {
 		refill, a.stocked = a.end.Trip(), true
 	}
-	a.horizon, a.wake = max(a.horizon, m.Horizon), 0
+	a.horizon, a.wake, a.unmarked = max(a.horizon, m.Horizon), 0, true
+	e.hearFence(a, m)
 	for i := range m.Lines {
 		l := &m.Lines[i]
 		s := e.shares[l.Link]
@@ -169,13 +204,10 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 		if a.checkedIn {
 			e.moved += max(0, l.Granted-s.granted)
 		}
-		s.granted, s.returned = max(s.granted, l.Granted), max(s.returned, l.Returned)
+		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
 		if e.touch(s); fresh {
 			e.advise(now, s, l, refill)
 		}
-	}
-	if fresh {
-		a.fenced, a.endFences = m.Fenced, a.endFences && m.Fenced
 	}
 	if m.Header.Full {
 		e.rememberLeaders()

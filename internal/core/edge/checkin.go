@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"headroom/internal/core/lineage"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -41,7 +41,7 @@ func (c *contact) follow(leader unit.NodeID, term unit.Term) (elected bool) {
 // answers several greetings and sends a hail too, and has no time for a check-in after each.
 func (c *contact) repeats(now unit.Mono, m *wire.Standing) bool {
 	old := c.heard
-	return old != nil && now.Sub(c.heardAt) < firstHello && old.Term == m.Term && old.Epoch == m.Epoch && old.Mark == m.Mark && old.Open == m.Open
+	return old != nil && now.Sub(c.heardAt) < firstHello && old.Term == m.Term && old.Epoch == m.Epoch && old.Mark == m.Mark && old.Open == m.Open && old.Forfeited == m.Forfeited
 }
 
 // nextContact picks whom to try after some tries that went unanswered: by turns the last known
@@ -90,8 +90,12 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if a == nil {
 		return
 	}
-	if e.hearWitness(from, m.Mark) == lineage.Former && m.Open && !a.checkedIn {
-		e.doubtUntil(m.Horizon)
+	finding, stands := e.hearWitness(unit.Mark{Life: m.Mark.Life, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
+	if !stands {
+		return
+	}
+	if finding != recovery.Consistent && m.Open && !a.checkedIn {
+		e.recovery.DoubtUntil(m.Horizon)
 	}
 	if m.Term < a.term || m.Epoch < a.epoch {
 		return
@@ -118,16 +122,17 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 // checkIn takes the next step toward being the account's current run, and returns when to take another.
 func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 	switch {
-	case a.standing != nil && !e.witness.vouched:
+	case a.standing != nil && !e.rules().Show:
 		return unit.Never // vouch wakes it
 	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !e.caughtUpOnExpiry():
 		// A refounded steward takes what is claimed off the fence that it keeps for the others.
 		// What has expired may be theirs by now, so none of it may be in the claim.
 		return now.Add(expiryGrain)
 	case a.standing != nil:
+		e.acceptForfeit(a, a.standing)
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-			Mark: e.state.Lineage.Head(), InDoubt: e.inDoubt(), OldHorizon: a.carriedUntil,
+			Mark: e.recovery.Head(), InDoubt: e.recovery.Doubtful(), OldHorizon: a.carriedUntil, Forfeited: a.standing.Forfeited,
 		}
 		for _, s := range a.shares {
 			if max(s.used, s.carried) > 0 && c.SeenEpoch == 0 {
@@ -135,7 +140,9 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 			}
 		}
 		// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
-		a.gate, a.standing = max(e.log.needed, e.log.written), nil
+		// The position is past the frame that unsealed the log, so a copy from before it is found out.
+		a.gate, a.standing = e.log.Latest(), nil
+		c.Mark.Pos = a.gate
 		a.post(a.leader, c)
 		a.helloAt = now.Add(slowHello / 2)
 	case now >= a.helloAt:
@@ -165,5 +172,5 @@ func (e *Edge) welcome(a *account) {
 	for _, s := range a.shares {
 		e.touch(s)
 	}
-	e.confirm()
+	e.recovery.CheckedIn(e.unchecked() == nil)
 }

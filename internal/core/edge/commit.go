@@ -1,99 +1,49 @@
 package edge
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
-	"time"
 
-	"headroom/internal/core/call"
-	"headroom/internal/core/disk"
+	"headroom/internal/core/book"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-// stallAfter is how long a write may take before the disk counts as not saving.
-const stallAfter = 2 * time.Second
-
-// Frames are built end to end in blocks, which the shipper sends on without copying.
+// The notes that the log holds beside the book's own records.
 const (
-	framesPerBlock = 64
-	leastBlock     = 8 << 10
-	largestBlock   = 256 << 10
+	noteState byte = iota + 1 // A loggedState leads every base.
+	noteRoute                 // A routeNote precedes the route's first use in each run and base.
+	noteStamp                 // A position and a watermark end every frame.
+	noteClear                 // Every Restored entry is dead until the time that it holds.
+	noteDoubt                 // Every entry is Restored from here on.
+	noteKeep                  // Every entry is ordinary from here on.
 )
 
-var logID = disk.LogID{Kind: disk.Edge}
-
-var notSaving = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is not saving; the request may yet take effect, so repeat it"}
-
-// commitLog groups records into frames, one in flight at a time, and holds answers back until
-// all that they rest on is synced.
-type commitLog struct {
-	buf     []byte        // the records of the next frame
-	written unit.Position // the last frame handed to the disk
-	saved   unit.Position // the last frame synced
-	needed  unit.Position // the frame that holds the latest change
-	freedAt unit.Position // the last written frame that holds a release or an expiry
-	freed   bool          // the next frame will hold one
-
-	flight   wire.Part
-	flightAt unit.Mono
-	waiters  []waiter // in order of position
+// state is what the log says of the edge, beside its reservations and its history.
+type state struct {
+	Leaders  []lastLeader `cbor:",omitempty"` // They are only a hint.
+	Ending   *fenceEnd    `cbor:",omitempty"`
+	Forfeits []forfeit    `cbor:",omitempty"`
 }
 
-type waiter struct {
-	after  unit.Position
-	ticket call.Ticket
-	answer call.Answer
-}
-
-// changed notes that the next frame must be written, if only for its watermark.
-func (l *commitLog) changed() { l.needed = l.written + 1 }
-
-// cut returns the records so far, and begins the next frame behind them.
-func (l *commitLog) cut() []byte {
-	data := l.buf
-	if l.buf = data[len(data):]; cap(l.buf) < len(data) {
-		l.buf = make([]byte, 0, min(max(framesPerBlock*len(data), leastBlock), largestBlock))
-	}
-	return data
-}
-
-// lastFree is the frame that must be synced before present slack may be given away.
-func (l *commitLog) lastFree() unit.Position {
-	if l.freed {
-		return max(l.needed, l.written) // an expiry that an earlier watermark covers needs no new frame
-	}
-	return l.freedAt
+type loggedState struct {
+	recovery.Record
+	state
 }
 
 // Stalled reports whether the disk has stopped saving.
-func (e *Edge) Stalled() bool {
-	return e.log.saved < e.log.written && e.clock.Mono().Sub(e.log.flightAt) >= stallAfter
-}
+func (e *Edge) Stalled() bool { return e.clock.Mono() >= e.log.StallsAt() }
 
-// answerSaved gives an answer once every change so far is synced.
-func (e *Edge) answerSaved(t call.Ticket, a call.Answer) {
-	switch l := &e.log; {
-	case l.saved >= l.needed:
-		e.answer(t, a)
-	case e.Stalled():
-		e.env.Answer(t, &notSaving)
-	default:
-		l.waiters = append(l.waiters, waiter{after: l.needed, ticket: t, answer: a})
-	}
-}
-
-func (e *Edge) answer(t call.Ticket, a call.Answer) { e.env.Answer(t, &a) }
-
-// Saved takes the news that the frame in flight is synced.
-func (e *Edge) Saved() {
-	l := &e.log
-	l.saved = l.written
-	n := 0
-	for ; n < len(l.waiters) && l.waiters[n].after <= l.saved; n++ {
-		e.env.Answer(l.waiters[n].ticket, &l.waiters[n].answer)
-	}
-	l.waiters = slices.Delete(l.waiters, 0, n)
-	e.shipper.Append(l.flight)
+// Saved takes the news that more frames are synced.
+func (e *Edge) Saved(frames int) {
+	e.synced = e.inFlight[frames-1]
+	e.inFlight = slices.Delete(e.inFlight, 0, frames)
+	e.log.Saved(frames)
+	e.ship()
+	e.saveTip()
 	for _, a := range e.accounts {
 		if len(a.outbox) > 0 {
 			a.wake = 0
@@ -101,49 +51,112 @@ func (e *Edge) Saved() {
 	}
 }
 
-// commit writes the next frame if the disk is free and there is anything to write.
+// ship passes the last frame written to the backups.
+func (e *Edge) ship() {
+	if e.unshipped.End != (unit.Mark{}) {
+		e.shipper.Append(e.unshipped)
+		e.unshipped = wire.Part{}
+	}
+}
+
+// commit writes the next frame if there is anything to write. One frame is in flight at a time,
+// except while the run closes, when the backups must not have to wait for the disk.
 func (e *Edge) commit(now unit.Mono) unit.Mono {
-	l := &e.log
 	if e.Stalled() {
-		for _, w := range l.waiters {
-			e.env.Answer(w.ticket, &notSaving)
+		e.log.Abandon(&commitlog.NotSaving)
+	}
+	wake := e.log.StallsAt()
+	if wake <= now {
+		wake = unit.Never
+	}
+	if e.log.Busy() && !e.closing.begun {
+		return wake
+	}
+	e.planCompaction(now)
+	if e.closing.begun && !e.compactionNeeded(now) {
+		e.seal(now)
+		return now
+	}
+	compacting := e.compaction.phase != resting && !e.shipper.Congested(now)
+	if !e.log.Due() {
+		if !compacting {
+			return wake
+		} else if due := e.compaction.ownFrameAt(); now < due {
+			return min(wake, due)
 		}
-		l.waiters = nil
-		return unit.Never
 	}
-	if l.saved < l.written {
-		return l.flightAt.Add(stallAfter)
+	e.writeFrame(now, compacting)
+	e.planCompaction(now)
+	if e.closing.begun {
+		return now
 	}
-	e.planSweep(now)
-	sweeping := e.sweep.phase != resting && !e.shipper.Congested(now)
-	if l.needed <= l.written {
-		if !sweeping {
-			return unit.Never
-		} else if due := e.sweep.ownFrameAt(); now < due {
-			return due
-		}
-	}
-	f := disk.Frame{Base: e.sweep.base}
-	e.sweep.base = false
-	if sweeping {
-		f.Trim = e.advanceSweep(now)
-	}
-	if l.written++; l.freed {
-		l.freedAt, l.freed = l.written, false
-	}
-	e.state.Lineage.Reach(l.written)
+	return e.log.StallsAt()
+}
+
+func (e *Edge) writeFrame(now unit.Mono, compacting bool) {
+	base := e.compaction.base
+	e.compaction.base = false
+	trim := compacting && e.advanceCompaction(now)
+
+	e.recovery.Reach(e.log.Next())
+	head := e.recovery.Head()
 	e.watermark = e.clock.Now()
-	l.buf = appendStamp(l.buf, l.written, e.watermark)
-	f.Data = l.cut()
-	l.flight, l.flightAt = wire.Part{End: e.state.Lineage.Head(), Frame: f}, now
-	f.Data = slices.Clip(f.Data)
-	e.sweep.count(f)
-	e.env.Write(logID, f)
-	e.planSweep(now)
-	return now.Add(stallAfter)
+	e.log.Append(appendStamp(e.log.Spare(), head.Pos, e.watermark))
+	e.markPosition(head)
+	f := e.log.Write(now, base, trim)
+	e.compaction.count(f)
+	e.inFlight, e.unshipped = append(e.inFlight, head), wire.Part{End: head, Frame: f}
+	if e.closing.begun {
+		e.ship()
+	}
+}
+
+// markPosition notes in the boot mark how far a run that can admit has got. A later start of
+// this boot then believes a log from elsewhere only if it reaches that far.
+func (e *Edge) markPosition(head unit.Mark) {
+	if e.recovery.CanAdmit() {
+		e.restorer.marked = head
+		e.env.Remember(tipLog, wire.Marshal(head))
+	}
 }
 
 func (e *Edge) saveState() {
-	e.log.buf = appendState(e.log.buf, e.state)
-	e.log.changed()
+	body := wire.Marshal(loggedState{e.recovery.Record(), e.state})
+	e.log.Append(book.AppendNote(e.log.Spare(), noteState, body))
+}
+
+func appendStamp(buf []byte, pos unit.Position, watermark unit.Time) []byte {
+	var body [16]byte
+	binary.LittleEndian.PutUint64(body[:], uint64(pos))
+	binary.LittleEndian.PutUint64(body[8:], uint64(watermark))
+	return book.AppendNote(buf, noteStamp, body[:])
+}
+
+// replayNote applies a note that is not about reservations.
+func (m *image) replayNote(tag byte, body []byte) error {
+	switch {
+	case tag == noteState:
+		return m.replayState(body)
+	case tag == noteStamp && len(body) == 16 && m.replayed != nil:
+		m.replayed.Lineage.Reach(unit.Position(binary.LittleEndian.Uint64(body)))
+		m.watermark = max(m.watermark, unit.Time(binary.LittleEndian.Uint64(body[8:])))
+		return nil
+	}
+	return fmt.Errorf("note %d is unknown or malformed", tag)
+}
+
+func (m *image) replayState(body []byte) error {
+	var s loggedState
+	if err := wire.Unmarshal(body, &s); err != nil {
+		return err
+	}
+	if err := s.Check(); err != nil {
+		return err
+	}
+	// Format 1 has no noteDoubt. A change of incarnation stands for it.
+	if s.Format == 1 && m.replayed != nil && m.replayed.Lineage.Head().Life != s.Lineage.Head().Life {
+		m.setRestored(true)
+	}
+	m.replayed, m.state = &s.Record, s.state
+	return nil
 }

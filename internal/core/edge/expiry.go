@@ -22,7 +22,7 @@ const (
 // expire frees what has expired, and returns when to look again. Expiries need no records:
 // each frame's watermark implies them.
 func (e *Edge) expire(now unit.Mono) unit.Mono {
-	if !e.witness.vouched {
+	if !e.rules().Show {
 		return unit.Never // a backup may know of an extension
 	}
 	if now < e.expireAt {
@@ -58,7 +58,7 @@ func (e *Edge) expireSlice(most int) unit.Mono {
 
 func (e *Edge) lapse(k book.Key, entry book.Entry, allowance time.Duration) {
 	if entry.Expires.Add(allowance) > e.watermark {
-		e.log.changed()
+		e.log.Touch()
 	}
 	e.free(entry)
 	if entry.Restored {
@@ -80,7 +80,7 @@ func (e *Edge) caughtUpOnExpiry() bool {
 func lapsedKey(k book.Key) book.Key { return book.Key{k[0], ^k[1]} }
 
 func (e *Edge) lapsed(k book.Key) bool {
-	if !e.state.Lost && e.state.Basis == (unit.Mark{}) { // nothing was ever restored; such tombstones outlast an ended fence
+	if !e.recovery.EverRestored() {
 		return false
 	}
 	_, state := e.book.Find(lapsedKey(k))

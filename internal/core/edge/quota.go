@@ -130,7 +130,7 @@ func (e *Edge) use(s *share, k book.Key, more unit.Kbps) {
 func (e *Edge) vacate(s *share, less unit.Kbps) {
 	s.used -= less
 	s.gauge.Freed(e.clock.Mono(), less)
-	e.log.freed = true
+	e.log.NoteFreed()
 	e.touch(s)
 }
 
@@ -174,7 +174,7 @@ func (e *Edge) reviewShare(now unit.Mono, s *share) {
 	if back := min(move.Return, s.slack()); back > 0 {
 		s.returned += back
 		e.moved += back
-		s.account.gate = max(s.account.gate, e.log.lastFree())
+		s.account.gate = max(s.account.gate, e.log.LastFree())
 		move.Send = max(move.Send, policy.Quiet)
 	}
 	s.reviewAt, e.reviewAt = move.Next, min(e.reviewAt, move.Next)

@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/recovery"
 )
 
 var (
@@ -29,25 +30,26 @@ func (e *Edge) expired(entry book.Entry) bool {
 		return false
 	}
 	if entry.Expires > e.watermark {
-		e.log.changed()
+		e.log.Touch()
 	}
 	return true
 }
 
 // absent answers for an id that is not live, saying "not found" only if that is certain.
 func (e *Edge) absent(k book.Key, state book.State) call.Answer {
-	if !e.witness.confirmed {
+	absence := e.rules().Absent
+	if absence == recovery.CannotKnow {
 		return e.catchingUp()
 	}
 	// A restored entry that has expired may have been extended in what was lost.
-	if entry, _ := e.book.Find(k); e.inDoubt() && (state == book.Unknown || entry.Restored || e.lapsed(k)) {
+	if entry, _ := e.book.Find(k); absence == recovery.MaybeLost && (state == book.Unknown || entry.Restored || e.lapsed(k)) {
 		return maybeLost
 	}
 	return notFound
 }
 
 func (e *Edge) catchingUp() call.Answer {
-	return call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for " + e.waiting()}
+	return call.Answer{Outcome: call.Unavailable, Cause: e.unavailable()}
 }
 
 func (e *Edge) get(r *call.Request) call.Answer {
@@ -62,13 +64,13 @@ func (e *Edge) get(r *call.Request) call.Answer {
 // list pages through the book. A cursor's upper half names the run, as the order changes at a restart.
 func (e *Edge) list(r *call.Request) call.Answer {
 	const half = 1<<32 - 1
-	run := uint64(e.state.Lineage.Head().Run) &^ half
+	run := uint64(e.recovery.Head().Run) &^ half
 	switch {
 	case r.Limit < 0 || r.Limit > call.MaxPageSize:
 		return *invalid("page size must be at most %d", call.MaxPageSize)
 	case r.Cursor != 0 && r.Cursor&^half != run:
 		return *invalid("the page token is not from this run of the edge; list again from the start")
-	case !e.witness.vouched:
+	case !e.rules().Show:
 		return e.catchingUp()
 	}
 	limit := r.Limit
@@ -77,7 +79,7 @@ func (e *Edge) list(r *call.Request) call.Answer {
 	}
 	page := &call.Page{
 		Reservations: make([]call.Reservation, 0, min(limit, e.book.Live())),
-		Incomplete:   !e.witness.confirmed || !e.clock.Trusted() || e.inDoubt(),
+		Incomplete:   e.rules().Absent != recovery.NotFound || !e.clock.Trusted(),
 	}
 	latest := e.clock.Latest()
 	var ids strings.Builder // the page's ids share an allocation

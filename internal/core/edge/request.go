@@ -7,6 +7,8 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
 
@@ -22,7 +24,6 @@ var (
 	overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is past its limit; try again shortly"}
 	ended      = call.Answer{Outcome: call.Ended, Cause: "this id has been released or has expired; use a new id"}
 	exists     = call.Answer{Outcome: call.Exists, Cause: "this id is reserved with other terms"}
-	frozen     = call.Answer{Outcome: call.Frozen, Cause: "this reservation was restored after a lost disk; it stands until it expires, but cannot be changed"}
 )
 
 func invalid(format string, args ...any) *call.Answer {
@@ -68,6 +69,9 @@ func (e *Edge) Submit(t call.Ticket, r *call.Request) {
 	case call.Invalid, call.Overloaded, call.Unavailable:
 		e.answer(t, a)
 	case call.Rejected:
+		if r.Op == call.Reserve && e.rules().Absent != recovery.NotFound && a.Reason != call.ClockSuspect {
+			a.Reason = call.CatchingUp // Any other reason would say that the id holds nothing.
+		}
 		e.rejects[a.Reason]++
 		if r.Op == call.Reserve {
 			e.answer(t, a) // it claims nothing about any reservation
@@ -75,13 +79,13 @@ func (e *Edge) Submit(t call.Ticket, r *call.Request) {
 		}
 		fallthrough
 	default:
-		e.answerSaved(t, a)
+		e.log.AnswerSaved(e.clock.Mono(), t, a)
 	}
 }
 
 // screen refuses what is malformed or too much, before anything is looked up.
 func (e *Edge) screen(r *call.Request) *call.Answer {
-	waiting := len(e.log.waiters)
+	waiting := e.log.Waiting()
 	switch {
 	case r.Op != call.List && r.ID == "":
 		return invalid("id is missing")
@@ -94,8 +98,11 @@ func (e *Edge) screen(r *call.Request) *call.Answer {
 	case r.TTL < 0, r.TTL == 0 && r.Op == call.Reserve:
 		return invalid("ttl must be above zero")
 	case r.Op != call.Release && r.Op != call.Get && r.Op != call.List && e.Stalled():
-		return &notSaving
-	case waiting >= maxWaitingReleases, len(e.log.buf) > maxUnwritten, waiting >= maxWaiting && r.Op != call.Release:
+		return &commitlog.NotSaving
+	case e.rules() == recovery.Rules{}:
+		refusal := e.catchingUp()
+		return &refusal
+	case waiting >= maxWaitingReleases, e.log.Pending() > maxUnwritten, waiting >= maxWaiting && r.Op != call.Release:
 		return &overloaded
 	}
 	return nil
@@ -120,16 +127,16 @@ func (e *Edge) reserve(r *call.Request) call.Answer {
 		return e.describe(r.ID, entry)
 	}
 	route, refusal := e.resolve(r)
-	switch {
+	switch may := e.rules(); {
 	case refusal != nil:
 		return *refusal
 	case r.TTL > e.plan.MaxTTL:
 		return *invalid("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
-	case e.restoring(), state == book.Live && !e.witness.vouched, state == book.Dead && !e.witness.confirmed:
+	case !may.Reserve, state == book.Live && !may.Show, may.Absent == recovery.CannotKnow && (state == book.Dead || state != book.Live && e.lapsed(k)):
 		return e.catchingUp() // the disk may be from before the admit, a release or an extension
 	case state == book.Live:
 		return exists
-	case e.inDoubt() && (entry.Restored || e.lapsed(k)):
+	case may.Absent == recovery.MaybeLost && (entry.Restored || e.lapsed(k)):
 		return maybeLost // it has expired as far as a backup knew, but may have been extended
 	case state == book.Dead, e.lapsed(k):
 		return ended
@@ -148,18 +155,24 @@ func (e *Edge) reserve(r *call.Request) call.Answer {
 func (e *Edge) release(r *call.Request) call.Answer {
 	k := book.KeyOf(r.ID)
 	switch entry, state := e.book.Find(k); {
+	case !e.rules().Release:
+		return e.catchingUp()
 	case state == book.Live:
 		e.free(entry)
-	case state == book.Dead && e.witness.confirmed:
+	case state == book.Dead && e.rules().Absent != recovery.CannotKnow:
 		return call.Answer{Outcome: call.OK}
 	case e.crowded():
 		return overloaded
 	}
+	e.end(k)
+	return call.Answer{Outcome: call.OK}
+}
+
+// end leaves a tombstone for an id whose bandwidth has been freed.
+func (e *Edge) end(k book.Key) {
 	until := e.deadUntil()
 	e.End(k, until)
-	e.log.buf = book.AppendEnd(e.log.buf, k, until)
-	e.log.changed()
-	return call.Answer{Outcome: call.OK}
+	e.log.Append(book.AppendEnd(e.log.Spare(), k, until))
 }
 
 func (e *Edge) extend(r *call.Request) call.Answer {
@@ -208,29 +221,33 @@ func (e *Edge) modify(r *call.Request) call.Answer {
 func (e *Edge) change(id string, edit func(*book.Entry)) call.Answer {
 	k := book.KeyOf(id)
 	old, state := e.find(k)
-	if state != book.Live || !e.witness.vouched {
+	if state != book.Live || !e.rules().Show {
 		return e.absent(k, state)
 	}
 	entry := old
 	edit(&entry)
-	switch {
-	case entry == old:
+	if entry.Restored = false; entry == old {
 		return e.describe(id, old)
-	case old.Restored:
-		return frozen
 	}
-	if a, ok := e.fit(k, entry, old); !ok {
+	// A restored reservation's bandwidth is behind a fence, so changing it is charged as a new admit.
+	charged := old
+	if old.Restored {
+		charged = book.Entry{}
+	}
+	if a, ok := e.fit(k, entry, charged); !ok {
 		return a
 	}
-	return e.put(k, id, entry, old)
+	if old.Restored {
+		e.free(old)
+	}
+	return e.put(k, id, entry, charged)
 }
 
 // put admits an entry in place of old, which is zero for a new reservation.
 func (e *Edge) put(k book.Key, id string, entry, old book.Entry) call.Answer {
 	e.take(k, entry, old)
 	e.book.Put(k, id, entry)
-	e.log.buf = book.AppendPut(e.log.buf, id, entry)
-	e.log.changed()
+	e.log.Append(book.AppendPut(e.log.Spare(), id, entry))
 	return e.describe(id, entry)
 }
 
@@ -239,12 +256,12 @@ func (e *Edge) reservation(id string, entry book.Entry) call.Reservation {
 	r := e.routes.byNumber[entry.Route]
 	return call.Reservation{
 		ID: id, Path: r.path, Links: r.names, Rate: entry.Rate, Expires: entry.Expires,
-		Unconfirmed: entry.Restored || !e.clock.Trusted() || !e.witness.confirmed && !r.checkedIn(),
+		Unconfirmed: entry.Restored || !e.clock.Trusted() || e.rules().Absent == recovery.CannotKnow && !r.checkedIn(),
 	}
 }
 
 func (e *Edge) describe(id string, entry book.Entry) call.Answer {
-	if entry.Expires <= e.clock.Latest() || !e.witness.vouched {
+	if entry.Expires <= e.clock.Latest() || !e.rules().Show {
 		return e.catchingUp()
 	}
 	if !e.named(entry) {
@@ -259,8 +276,8 @@ func (e *Edge) deadUntil() unit.Time {
 		return undated
 	}
 	until := e.clock.Now().Add(call.DeadTime)
-	if _, unheard := e.shipper.Cleared(); unheard > 0 && e.state.Lost {
-		until = max(until, e.state.Born.Add(mergeWindow)) // or a backup that comes back late would revive it
+	if _, unheard := e.shipper.Cleared(); unheard > 0 {
+		until = max(until, e.recovery.MergeUntil()) // or a backup that comes back late would revive it
 	}
 	return until
 }

@@ -1,72 +1,75 @@
 package edge
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"headroom/internal/core/backup"
-	"headroom/internal/core/book"
-	"headroom/internal/core/lineage"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-// mergeWindow is how long after a lost disk a backup's copy is still restored. Ids that end in
-// that time are remembered to its end, so that a late copy cannot revive them.
-const mergeWindow = 10 * time.Minute
+// restorer gets an earlier incarnation's log back from the backups, one copy at a time.
+type restorer struct {
+	fetchers []*backup.Fetcher
+	intake   *intake
+	marked   unit.Mark // A run on this machine got this far in this boot.
+}
 
-// merged is a copy whose records are in the book, but not yet all in the log. Until they are,
+// intake is a copy whose records are in the book, but not yet all in the log. Until they are,
 // the lineage must not claim them, and the backup must keep them.
-type merged struct {
-	from    unit.NodeID
-	lineage lineage.Lineage
-	newest  bool          // it includes all that was restored before
-	savedAt unit.Position // the frame that completes it; zero until that is written
+type intake struct {
+	from      unit.NodeID
+	record    *recovery.Record
+	state     state
+	reaches   unit.Time
+	inherited bool          // The copy was closed, and its image has replaced this edge's.
+	savedAt   unit.Position // This frame completes it. It is zero until that is written.
 }
 
-// settle lets shipping to a backup go on, unless its copy has records to restore first.
-func (e *Edge) settle(node unit.NodeID, has unit.Mark) {
-	w := &e.witness
-	switch {
-	case w.merged != nil && w.merged.from == node, e.fetcher(node) != nil:
-	case e.wants(has):
-		w.fetchers = append(w.fetchers, backup.NewFetcher(e.clock.Mono(), node))
-	default:
-		e.shipper.Clear(node)
-	}
+// busy reports whether a copy is on its way, which the run must not be vouched for without.
+func (r *restorer) busy(now unit.Mono) bool {
+	return r.intake != nil || slices.ContainsFunc(r.fetchers, func(f *backup.Fetcher) bool { return !f.Stuck(now) })
 }
 
-func (e *Edge) wants(m unit.Mark) bool {
-	return e.state.Lost && !e.state.Lineage.Includes(m) && (e.state.Born == 0 || e.clock.Now() < e.state.Born.Add(mergeWindow))
-}
-
-func (e *Edge) fetcher(node unit.NodeID) *backup.Fetcher {
-	if i := slices.IndexFunc(e.witness.fetchers, func(f *backup.Fetcher) bool { return f.Node == node }); i >= 0 {
-		return e.witness.fetchers[i]
+func (r *restorer) fetcher(node unit.NodeID) *backup.Fetcher {
+	if i := slices.IndexFunc(r.fetchers, func(f *backup.Fetcher) bool { return f.Node == node }); i >= 0 {
+		return r.fetchers[i]
 	}
 	return nil
 }
 
+// fetch begins to restore a node's copy if it has anything to restore, and reports whether the copy is still needed.
+func (e *Edge) fetch(node unit.NodeID, has unit.Mark) bool {
+	switch r := &e.restorer; {
+	case r.intake != nil && r.intake.from == node, r.fetcher(node) != nil:
+	case e.recovery.Wants(has):
+		r.fetchers = append(r.fetchers, backup.NewFetcher(e.clock.Mono(), node))
+	default:
+		return false
+	}
+	return true
+}
+
 func (e *Edge) hearChunk(from unit.NodeID, c *wire.Chunk) {
-	if f := e.fetcher(from); f != nil {
+	if f := e.restorer.fetcher(from); f != nil {
 		f.Hear(e.clock.Mono(), c)
 	}
 }
 
-// restore drives the fetches, and merges the finished copies one at a time.
+// restore drives the fetches, takes the finished copies in, and returns when to look again.
 func (e *Edge) restore(now unit.Mono) unit.Mono {
-	w, wake := &e.witness, unit.Never
-	if m := w.merged; m != nil && m.savedAt != 0 && m.savedAt <= e.log.saved {
-		e.shipper.Clear(m.from)
-		w.merged = nil
+	r, wake := &e.restorer, unit.Never
+	if in := r.intake; in != nil && in.savedAt != 0 && in.savedAt <= e.log.Synced() {
+		e.shipper.Clear(in.from)
+		r.intake = nil
 	}
-	w.fetchers = slices.DeleteFunc(w.fetchers, func(f *backup.Fetcher) bool {
-		if !f.Done || w.merged != nil || !e.clock.Trusted() {
+	r.fetchers = slices.DeleteFunc(r.fetchers, func(f *backup.Fetcher) bool {
+		if !f.Done || r.intake != nil || !e.clock.Trusted() {
 			wake = min(wake, f.Flush(now, e.env))
-			return !slices.Contains(e.plan.Nodes[e.self].Backups, f.Node)
+			return f.Stuck(now) && !slices.Contains(e.plan.Nodes[e.self].Backups, f.Node)
 		}
-		if !e.wants(f.Copy) || !e.merge(f) {
+		if !e.recovery.Wants(f.Copy) || !e.takeIn(f) {
 			e.shipper.Clear(f.Node)
 		}
 		return true
@@ -74,9 +77,8 @@ func (e *Edge) restore(now unit.Mono) unit.Mono {
 	return wake
 }
 
-// merge restores a backup's copy into the book, and reports whether it was readable. What this
-// life has admitted or ended stands; the rest is as the newest copy has it.
-func (e *Edge) merge(f *backup.Fetcher) bool {
+// takeIn brings a copy into the book, and reports whether it was readable.
+func (e *Edge) takeIn(f *backup.Fetcher) bool {
 	theirs := newImage()
 	for _, frame := range f.Frames {
 		if err := theirs.replay(frame); err != nil {
@@ -84,67 +86,41 @@ func (e *Edge) merge(f *backup.Fetcher) bool {
 			return false
 		}
 	}
-	if len(f.Frames) == 0 {
+	if theirs.replayed == nil {
 		return false
 	}
-	m := &merged{from: f.Node, lineage: theirs.state.Lineage, newest: theirs.state.Lineage.Includes(e.state.Basis)}
-	e.book.Forget(e.clock.Now(), math.MaxInt) // an old disk's tombstones say nothing of ids that were used again
-	if m.newest {
-		e.each(func(k book.Key, _ []byte, entry book.Entry) {
-			if entry.Restored {
-				e.book.Drop(k)
-			}
-		})
+	in := &intake{from: f.Node, record: theirs.replayed, state: theirs.state, reaches: theirs.watermark}
+	if in.inherited = e.recovery.MayInherit(in.record, e.restorer.marked); in.inherited {
+		// Whatever the closed run saw expire must not be live here, since it may have returned that quota.
+		e.clock.NotBefore(theirs.watermark)
+		theirs.state = e.state
+		e.image = theirs
+		e.openAdmission()
+		e.log.SkipPast(in.record.Lineage.Head().Pos)
+		e.env.Note("took over the log of a run that stopped cleanly", "backup", f.Node, "reservations", e.book.Live())
+	} else {
+		e.merge(theirs, e.recovery.Newest(in.record))
+		e.env.Note("restored reservations from a backup", "backup", f.Node, "restored", e.restored)
 	}
-	e.mergeEnded(theirs)
-	theirs.each(func(k book.Key, id []byte, entry book.Entry) {
-		if mine, state := e.book.Find(k); state == book.Unknown || mine.Restored && mine.Expires < entry.Expires {
-			r := theirs.routes.byNumber[entry.Route]
-			entry.Route, entry.Restored = e.route(r.path, r.links).number, true
-			e.book.Put(k, string(id), entry)
-		}
-	})
-	e.doubtEnded(theirs)
-	e.recount()
-	e.env.Note("restored reservations from a backup", "backup", f.Node, "restored", e.restored)
-	e.witness.merged, e.sweep.wanted = m, true
-	e.log.changed()
+	e.restorer.intake, e.compaction.wanted = in, true
+	e.log.Touch()
 	return true
 }
 
-func (e *Edge) mergeEnded(theirs *image) {
-	theirs.eachEnded(func(k book.Key, _ unit.Time) {
-		if mine, state := e.book.Find(k); state != book.Live || mine.Restored {
-			e.book.End(k, e.deadUntil())
-		}
-	})
-}
-
-// doubtEnded marks a copy's ended ids as lapsed too. They stay dead, but cannot be called so for
-// certain: a later life that lacked this copy may have admitted one of them.
-func (e *Edge) doubtEnded(theirs *image) {
-	theirs.eachEnded(func(k book.Key, _ unit.Time) {
-		if _, state := e.book.Find(lapsedKey(k)); state == book.Unknown {
-			e.book.End(lapsedKey(k), e.deadUntil())
-		}
-	})
-}
-
-func (m *image) eachEnded(visit func(book.Key, unit.Time)) {
-	for cursor := m.book.ScanDead(0, math.MaxInt32, visit); cursor != 0; {
-		cursor = m.book.ScanDead(cursor, math.MaxInt32, visit)
-	}
-}
-
-// finishMerge is called as a sweep ends, when the log is about to hold the whole book.
-func (e *Edge) finishMerge() {
-	m := e.witness.merged
-	if m == nil || m.savedAt != 0 {
+// finishIntake is called as a compaction ends, when the log is about to hold the whole book and nothing else.
+func (e *Edge) finishIntake() {
+	in := e.restorer.intake
+	if in == nil || in.savedAt != 0 {
 		return
 	}
-	if e.state.Lineage = e.state.Lineage.Absorb(m.lineage); m.newest {
-		e.state.Basis = m.lineage.Head()
+	if in.inherited {
+		e.state = in.state
+		e.recovery.Inherit(in.record)
+		e.beginRun()
+		e.resetAccounts() // Every witness is judged afresh, against the inherited ancestry.
+		e.restorer.fetchers = nil
+	} else {
+		e.recovery.Merged(in.record, in.reaches)
 	}
-	e.saveState()
-	m.savedAt = e.log.needed
+	in.savedAt = e.log.Latest()
 }

@@ -57,7 +57,7 @@ func (e *Edge) route(path string, links []unit.LinkID) *route {
 	r, isNew := e.routes.intern(path, links)
 	if isNew {
 		e.bind(r)
-		e.log.buf = appendRoute(e.log.buf, r)
+		e.log.Append(appendRoute(e.log.Spare(), r))
 	}
 	return r
 }
@@ -72,7 +72,7 @@ func (e *Edge) restateRoutes() {
 			delete(t.byKey, r.key)
 			t.byNumber[r.number], t.free = nil, append(t.free, r.number)
 		default:
-			e.log.buf = appendRoute(e.log.buf, r)
+			e.log.Append(appendRoute(e.log.Spare(), r))
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (e *Edge) resolve(r *call.Request) (*route, *call.Answer) {
 		links = append(links, id)
 	}
 	if len(e.routes.byKey) >= maxRoutes+len(e.paths) {
-		e.sweep.wanted = e.sweep.wanted || !e.sweep.hurried // a base forgets the unused ones
+		e.compaction.wanted = e.compaction.wanted || !e.compaction.hurried // a base forgets the unused ones
 		return nil, &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf("%d different lists of links are in use; name a path", maxRoutes)}
 	}
 	return e.route("", links), nil

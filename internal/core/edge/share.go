@@ -24,7 +24,9 @@ type share struct {
 	account  *account // nil while the plan does not list this edge on the link
 	granted  unit.Kbps
 	returned unit.Kbps
+	sent     unit.Kbps // This much of returned has left in reports, or is known to the steward.
 	used     unit.Kbps
+	fence    fencePart
 	standby  unit.Kbps // unused quota that is kept for the more important classes
 	carried  unit.Kbps // its quota under the steward's previous generation
 	leaving  bool      // no path uses the link any more
@@ -39,7 +41,7 @@ type share struct {
 }
 
 // taken is the part of the quota that the policy may neither spend nor hand back.
-func (s *share) taken() unit.Kbps { return s.used + s.standby }
+func (s *share) taken() unit.Kbps { return s.used + s.standby + s.fence.setAside() }
 
 func (s *share) slack() unit.Kbps { return s.granted - s.returned - s.taken() }
 

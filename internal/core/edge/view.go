@@ -3,19 +3,34 @@ package edge
 import (
 	"fmt"
 
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/view"
 )
 
+// unavailable says why a request that the rules forbid cannot be answered.
+func (e *Edge) unavailable() string {
+	switch e.recovery.Stage() {
+	case recovery.Closed:
+		return "the edge is shutting down"
+	case recovery.Superseded:
+		return superseded.Cause
+	}
+	return "the edge cannot know yet: it is waiting for " + e.waiting()
+}
+
 // waiting says what keeps the edge from admitting on every path, or nothing.
 func (e *Edge) waiting() string {
-	switch a := e.unchecked(); {
+	switch a, stage := e.unchecked(), e.recovery.Stage(); {
+	case stage == recovery.Closed, stage == recovery.Superseded:
+		return "its process to end"
 	case e.clock.Disputed():
 		return "its clock to agree with its peers'"
 	case !e.clock.Trusted():
 		return "a peer to confirm its clock"
-	case !e.witness.vouched && e.restoring():
+	case stage == recovery.Restoring:
 		return "a backup to restore its reservations"
-	case !e.witness.vouched:
+	case stage == recovery.Unvouched:
 		return "a backup to confirm that its disk is current"
 	case a != nil:
 		return fmt.Sprintf("steward %s to check it in", e.plan.Stewards[a.group.Steward].Name)
@@ -28,12 +43,15 @@ func (e *Edge) View() view.Edge {
 	now := e.clock.Mono()
 	v := view.Edge{
 		Node: e.self, Plan: e.plan.Version, Waiting: e.waiting(), Clock: e.clock.View(),
-		Saved: e.state.Lineage.Head(), DiskStalled: e.Stalled(), Live: e.book.Live(), Restored: e.restored,
+		Saved: e.recovery.Head(), DiskStalled: e.Stalled(), Live: e.book.Live(), Restored: e.restored,
 		Admits: e.admits, Rejects: e.rejects, Admitted: e.admitted, Moved: e.moved, Backups: e.shipper.View(now),
 	}
-	v.Saved.Pos = e.log.saved
-	if e.inDoubt() {
-		v.DoubtUntil = e.state.DoubtUntil
+	verdict := e.recovery.Verdict()
+	v.Stage, v.Proof, v.Start = e.recovery.Stage().String(), verdict.Proof.String(), verdict.Why
+	v.Saved.Pos, v.DiskTrustWhy = e.log.Synced(), e.distrust()
+	v.DiskTrusted, v.EndingFences = v.DiskTrustWhy == "", e.state.Ending != nil
+	if record := e.recovery.Record(); e.recovery.Doubtful() {
+		v.DoubtUntil, v.RestoredTo = record.DoubtUntil, record.RestoredTo
 	}
 	for _, a := range e.accounts {
 		if v.Waiting == "" && !a.stocked {
@@ -41,13 +59,25 @@ func (e *Edge) View() view.Edge {
 		}
 		shown := view.Account{
 			Steward: a.group.Steward, Leader: a.leader, CheckedIn: a.checkedIn, CutOff: a.end.Silent(now),
-			Epoch: a.epoch, Horizon: a.horizon, Fenced: a.fenced, Links: make([]view.Share, len(a.shares)),
+			Epoch: a.epoch, Horizon: a.horizon, Fenced: a.fenceUntil != 0, FenceUntil: a.fenceUntil, Links: make([]view.Share, len(a.shares)),
 		}
 		for i, s := range a.shares {
-			shown.Links[i] = view.Share{Link: s.link, Quota: s.granted - s.returned, Used: s.used, Full: s.full()}
+			shown.Links[i] = view.Share{Link: s.link, Quota: s.granted - s.returned, Used: s.used, Fenced: s.fence.held, Full: s.full()}
+		}
+		if shown.Fenced {
+			shown.LastHeard = a.fenceUntil.Add(-e.plan.MaxTTL - e.plan.Lease)
 		}
 		v.Accounts = append(v.Accounts, shown)
 	}
+	e.describeAdmission(&v)
 	v.Ready = v.Waiting == ""
 	return v
+}
+
+// condition is what the edge says of itself to an account's steward.
+func (e *Edge) condition(a *account) *view.Condition {
+	return &view.Condition{
+		Release: view.Release, Features: plan.SupportedFeatures, Rejects: e.rejects, Refused: e.refusals(a),
+		DiskStalled: e.Stalled(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: e.distrust() == "",
+	}
 }

@@ -16,12 +16,15 @@ type Env interface {
 
 	// Write appends a frame to a log, creating the log if need be, and owns the frame's data
 	// from then on, read-only. Node.Saved reports frames in order once they are synced. A disk
-	// that fails only delays that report. A Backup log is written at once but may be synced
-	// up to a second later.
+	// that fails only delays that report. A lazy log may be synced up to a second later.
 	Write(log disk.LogID, f disk.Frame)
 
 	// Read asks for a log's frames, including all written so far. Node.Loaded delivers them.
 	Read(log disk.LogID)
+
+	// Remember sets an entry of the boot mark, which the next process of this boot finds in
+	// disk.Boot. It takes effect whole, and before any later call. The value is valid only during the call.
+	Remember(key disk.LogID, value []byte)
 
 	// Answer replies to a request, once. The answer is valid only during the call.
 	Answer(t call.Ticket, a *call.Answer)

@@ -21,6 +21,7 @@ func (l *Ledger) adopt(a *Adopt) bool {
 		}
 		link.Capacity = s.Capacity
 	}
+	l.adoptLimits(a.Limits)
 	if a.Term.Length > 0 {
 		l.extend(&l.Unowned, a.Term)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"headroom/internal/core/invariant"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -34,11 +35,21 @@ func (l *Ledger) perform(op Op) bool {
 	case op.Lapse != nil:
 		return l.lapse(*op.Lapse)
 	case op.EndFences != nil:
-		return l.Current(*op.EndFences) != nil && l.endFences(func(f Fence) bool { return f.Node == op.EndFences.Node })
+		return l.unfence(&Keeping{Caller: *op.EndFences})
+	case op.Unfence != nil:
+		return l.unfence(op.Unfence)
+	case op.Offer != nil:
+		return l.offer(op.Offer)
+	case op.Accept != nil:
+		return l.accept(*op.Accept)
+	case op.Forfeit != nil:
+		return l.forfeit(op.Forfeit)
 	case op.Adopt != nil:
 		return l.adopt(op.Adopt)
 	case op.Order != nil:
 		return l.order(op.Order)
+	case op.SetState != nil:
+		return l.setState(*op.SetState)
 	}
 	return false
 }
@@ -54,7 +65,7 @@ func (l *Ledger) Current(c Caller) *Account {
 
 func (l *Ledger) grant(t *Transfer) bool {
 	a, link := l.Current(t.Caller), l.Link(t.Link)
-	if a == nil || link == nil {
+	if a == nil || link == nil || l.OfferOf(a.Node) != nil {
 		return false
 	}
 	granted := a.Total(t.Link).Granted
@@ -62,6 +73,7 @@ func (l *Ledger) grant(t *Transfer) bool {
 		return false
 	}
 	a.credit(link, t.Total-granted)
+	invariant.Check(link.Quota+link.Fenced+link.Unowned <= link.Capacity, "a grant leaves quota and fences within the capacity")
 	return true
 }
 
@@ -83,10 +95,15 @@ func (l *Ledger) takeBack(t *Transfer) bool {
 	if !ok || t.Total <= a.Totals[i].Returned || t.Total > a.Totals[i].Granted {
 		return false
 	}
-	l.Link(t.Link).Quota -= t.Total - a.Totals[i].Returned
-	a.Totals[i].Returned = t.Total
+	l.debit(&a.Totals[i], t.Total-a.Totals[i].Returned)
 	a.Mark.Pos = max(a.Mark.Pos, t.Caller.Pos)
 	return true
+}
+
+func (l *Ledger) debit(t *Total, amount unit.Kbps) {
+	link := l.Link(t.Link)
+	t.Returned, link.Quota = t.Returned+amount, link.Quota-amount
+	invariant.Check(t.Quota() >= 0 && link.Quota >= 0, "no more quota comes back than was granted")
 }
 
 func (l *Ledger) renew(r *Renew) bool {
@@ -111,7 +128,7 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 		a = l.Accounts[i]
 	}
 	r := &c.Request
-	if a.Epoch != r.SeenEpoch || a.Mark != r.SeenMark || r.Mark.Run == 0 {
+	if a.Epoch != r.SeenEpoch || a.Mark != r.SeenMark || r.Mark.Run == 0 || r.Forfeited != slices.Contains(l.Forfeited, c.Node) {
 		return false
 	}
 	switch {
@@ -119,10 +136,13 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 		l.Accounts = slices.Insert(l.Accounts, i, a)
 		a.Epoch = 1
 		l.claim(a, c)
+		l.claimLimits(a)
 	case a.Mark.Life != r.Mark.Life:
 		l.fence(a)
 	}
 	a.Mark, a.Open = r.Mark, true
+	l.withdrawOffer(c.Node)
+	l.Forfeited = slices.DeleteFunc(l.Forfeited, func(n unit.NodeID) bool { return n == c.Node })
 	l.extend(&a.Deadline, c.Term)
 	return true
 }

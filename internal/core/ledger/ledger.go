@@ -22,12 +22,16 @@ const format = 1
 
 // Ledger is the whole replicated state. Only Apply changes it.
 type Ledger struct {
-	Format   int
-	Applied  uint64 // operations so far
-	Plan     plan.Rank
-	Links    []*Link    // sorted by id
-	Accounts []*Account // sorted by node
-	Fences   []Fence
+	Format    int
+	Applied   uint64 // operations so far
+	Plan      plan.Rank
+	Links     []*Link    // sorted by id
+	Accounts  []*Account // sorted by node
+	Fences    []Fence
+	Offers    []Offer          `cbor:",omitempty"`
+	Forfeited []unit.NodeID    `cbor:",omitempty"` // These edges have yet to hear that their quota was freed.
+	Limits    []Limit          `cbor:",omitempty"` // sorted by id; each is among the Links too
+	States    []wire.LinkState `cbor:",omitempty"` // of the links that have ever been declared down or up
 
 	// Stopwatch is time that leaders have seen pass on their monotonic clocks. It may run
 	// slow, as when every replica is down, but never fast.
@@ -121,7 +125,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 // Clone returns a copy that shares nothing that Apply changes.
 func (l *Ledger) Clone() *Ledger {
 	c := *l
-	c.Fences = slices.Clone(l.Fences)
+	c.Fences, c.Offers, c.Forfeited = slices.Clone(l.Fences), slices.Clone(l.Offers), slices.Clone(l.Forfeited)
 	c.Links, c.Accounts = nil, nil
 	for _, link := range l.Links {
 		twin := *link

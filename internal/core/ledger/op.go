@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"headroom/internal/core/plan"
@@ -11,16 +13,21 @@ import (
 
 // Op is one change to the ledger. Exactly one field is set.
 type Op struct {
-	Grant     *Transfer      `cbor:"1,keyasint,omitempty"`
-	Return    *Transfer      `cbor:"2,keyasint,omitempty"`
-	Tick      *time.Duration `cbor:"3,keyasint,omitempty"` // the stopwatch's new reading
-	Renew     *Renew         `cbor:"4,keyasint,omitempty"`
-	CheckIn   *CheckIn       `cbor:"5,keyasint,omitempty"`
-	Reclaim   *Reclaim       `cbor:"6,keyasint,omitempty"`
-	Lapse     *unit.Time     `cbor:"7,keyasint,omitempty"` // end the fences that are due at this time
-	EndFences *Caller        `cbor:"8,keyasint,omitempty"` // end this edge's fences on an operator's word
-	Adopt     *Adopt         `cbor:"9,keyasint,omitempty"`
-	Order     *plan.Plan     `cbor:"10,keyasint,omitempty"` // make this the next plan
+	Grant     *Transfer       `cbor:"1,keyasint,omitempty"`
+	Return    *Transfer       `cbor:"2,keyasint,omitempty"`
+	Tick      *time.Duration  `cbor:"3,keyasint,omitempty"` // the stopwatch's new reading
+	Renew     *Renew          `cbor:"4,keyasint,omitempty"`
+	CheckIn   *CheckIn        `cbor:"5,keyasint,omitempty"`
+	Reclaim   *Reclaim        `cbor:"6,keyasint,omitempty"`
+	Lapse     *unit.Time      `cbor:"7,keyasint,omitempty"` // end the fences that are due at this time
+	EndFences *Caller         `cbor:"8,keyasint,omitempty"` // Logs of format 1 hold this, which is Unfence with nothing kept.
+	Adopt     *Adopt          `cbor:"9,keyasint,omitempty"`
+	Order     *plan.Plan      `cbor:"10,keyasint,omitempty"` // make this the next plan
+	Unfence   *Keeping        `cbor:"11,keyasint,omitempty"` // End this edge's fences on an operator's word.
+	Offer     *Keeping        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
+	Accept    *unit.NodeID    `cbor:"13,keyasint,omitempty"` // Take the slack that this edge's closed run offered.
+	Forfeit   *Forfeit        `cbor:"14,keyasint,omitempty"`
+	SetState  *wire.LinkState `cbor:"20,keyasint,omitempty"`
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current
@@ -69,11 +76,24 @@ type Reclaim struct {
 	Now     unit.Time
 }
 
+// Keeping names a run, and what its reservations need of each link.
+type Keeping struct {
+	Caller Caller
+	Keep   []wire.Amount
+}
+
+// Forfeit frees all that is held for a dead edge, on an operator's word, if its epoch is still this one.
+type Forfeit struct {
+	Node  unit.NodeID
+	Epoch unit.Epoch
+}
+
 // Adopt takes over the steward's part of a plan.
 type Adopt struct {
-	Plan  plan.Rank
-	Links []Setting
-	Term  Term // on refounding: how long reservations under the old ledger can last
+	Plan   plan.Rank
+	Links  []Setting
+	Limits []Limit `cbor:",omitempty"` // sorted by id
+	Term   Term    // on refounding: how long reservations under the old ledger can last
 }
 
 // Setting is a link as a plan has it.
@@ -92,5 +112,12 @@ func Decode(entry []byte) (ops []Op, err error) {
 	if len(entry) == 0 || entry[0] != format {
 		return nil, fmt.Errorf("ledger entry is not of format %d", format)
 	}
-	return ops, wire.Unmarshal(entry[1:], &ops)
+	if err := wire.Unmarshal(entry[1:], &ops); err != nil {
+		return nil, err
+	}
+	// Decoding drops the fields that it does not know, and a replica that skipped one would differ from the others.
+	if slices.Contains(ops, Op{}) {
+		return nil, errors.New("ledger entry holds an operation that this release does not know; upgrade this node")
+	}
+	return ops, nil
 }

@@ -16,17 +16,38 @@ const maxRuns = 1024
 // Runs of earlier lives are there if their records were restored, or a witness named them.
 type Lineage []unit.Mark
 
-// Undated names a life that has no place in the order: that of a folder that init made, or one that
-// no witness has been told of yet. Earlier releases named every life so.
-func Undated(random uint64) unit.LifeID { return unit.LifeID(random | 1) }
+// An incarnation's name is either a date or a random number, told apart by the lowest bit.
+// Logs and ledgers store these names, so the encoding is fixed.
+const undatedBit = 1
 
-// Dated names a life that follows a lost disk. The time must be one at which it truly held the
-// edge, so that the names of such lives are in the order of the lives.
-func Dated(t unit.Time) unit.LifeID { return unit.LifeID(t) &^ 1 }
+func dated(life unit.LifeID) bool { return life&undatedBit == 0 }
 
-// precedes reports whether one life is known to have begun before another. An undated life that
-// comes after a dated one learns that it is not the first, and takes a date before it acts.
-func precedes(a, b unit.LifeID) bool { return b&1 == 0 && (a&1 == 1 || a < b) }
+// Undated names an incarnation that has no place in the order: that of a folder that init made,
+// or one that no witness has been told of yet.
+func Undated(random uint64) unit.LifeID { return unit.LifeID(random | undatedBit) }
+
+// Dated names an incarnation that follows another. The time must be one at which it truly held
+// the edge, so that such names are in the order of the incarnations.
+func Dated(t unit.Time) unit.LifeID { return unit.LifeID(t) &^ undatedBit }
+
+// DatedAfter reports whether an incarnation is known to have held the edge after a time.
+func DatedAfter(life unit.LifeID, t unit.Time) bool { return dated(life) && unit.Time(life) > t }
+
+// precedes reports whether one incarnation is known to have begun before another. An undated one
+// that follows a dated one learns that it is not the first, and takes a date before it acts.
+func precedes(a, b unit.LifeID) bool { return dated(b) && (!dated(a) || a < b) }
+
+// Successor is Dated, but comes after every incarnation in the ancestry, even one that a rival
+// process dated a moment ago. Otherwise each of the two would take the other for the earlier.
+func (l Lineage) Successor(t unit.Time) unit.LifeID {
+	life := Dated(t)
+	for _, run := range l {
+		if dated(run.Life) && run.Life >= life {
+			life = run.Life + undatedBit + 1
+		}
+	}
+	return life
+}
 
 // Verdict is what a witness's mark says about the disk.
 type Verdict uint8

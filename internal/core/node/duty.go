@@ -26,11 +26,8 @@ type duty struct {
 	since    unit.Mono
 }
 
-// Stop begins handing over leadership. The node must be driven as before until Stopped.
-func (n *Node) Stop() { n.duty.stopping = true }
-
-// Stopped reports whether the node leads no steward that another could lead.
-func (n *Node) Stopped() bool {
+// handedOver reports whether the node leads no steward that another could lead.
+func (n *Node) handedOver() bool {
 	return !slices.ContainsFunc(n.host.Groups(), func(g *replica.Group) bool {
 		leader, known := g.Leader()
 		return known && leader == n.self && len(g.Voters()) > 1

@@ -221,3 +221,5 @@ func FuzzEdgeLog(f *testing.F) {
 		}
 	})
 }
+
+func (member) Remember(disk.LogID, []byte) {}

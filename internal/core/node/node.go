@@ -5,6 +5,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"headroom/internal/core/edge"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
@@ -30,12 +32,20 @@ type Config struct {
 	Rand    *rand.Rand // must differ at every start
 	Founder bool       // the data folder is as init made it, and has never been started
 	Copied  bool       // the data folder is a copy
+
+	Boot        disk.Boot
+	NoBootMark  bool   // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
+	Physical    bool   // The machine is known to be physical, with a plain local disk that has no snapshots.
+	NotPhysical string // This says why it is not, for operators.
+	Memory      int64  // The process may use this many bytes. Zero means no limit.
 }
 
 // Node is the state machine.
 type Node struct {
 	self   unit.NodeID
 	env    env.Env
+	trail  *recovery.Trail
+	marked bool // The boot mark is being kept.
 	clock  *clock.Clock
 	site   *steward.Site
 	edge   *edge.Edge
@@ -43,7 +53,9 @@ type Node struct {
 	keeper *backup.Keeper
 	plans  plans
 	duty   duty
-	copied bool // and its replicas are still on disk
+	alone  bool      // The whole cluster is stopping.
+	stopAt unit.Mono // A stopping node closes its run by then, whether or not it still leads.
+	copied bool      // and its replicas are still on disk
 
 	announced bool
 }
@@ -57,9 +69,15 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	if int(c.Self) >= len(p.Nodes) {
 		return nil, fmt.Errorf("the plan has no node %d", c.Self)
 	}
-	n := &Node{self: c.Self, env: e, copied: c.Copied, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
-	config := edge.Config{Self: c.Self, Plan: p, Env: e, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied}
-	if n.edge, err = edge.Open(config, logs[disk.LogID{Kind: disk.Edge}], now); err != nil {
+	trail := recovery.NewTrail(e, c.Boot.Marks, logs)
+	trail.Believe(planLog, true)
+	e = trail
+	n := &Node{self: c.Self, env: e, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
+	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, Memory: c.Memory}
+	if !c.Physical {
+		config.Virtual = cmp.Or(c.NotPhysical, "the machine is not known to be physical")
+	}
+	if n.edge, err = edge.Open(config, logs, now); err != nil {
 		return nil, err
 	}
 	if n.keeper, err = backup.NewKeeper(c.Self, p, e, logs); err != nil {
@@ -71,6 +89,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.duty.born = n.born()
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Born: n.duty.born, Copied: c.Copied,
+		Proven:     func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
 		NewMachine: func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
 	return n, err
@@ -126,6 +145,8 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.savePlan(&m.Plan)
 	case *wire.Ship:
 		n.keeper.Store(from, m)
+	case *wire.Discard:
+		n.keeper.Discard(from, m)
 	case *wire.Fetch:
 		n.keeper.Lend(n.clock.Mono(), from, m)
 	default:
@@ -152,15 +173,18 @@ func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
 	}
 }
 
+func replicaLog(id unit.StewardID) disk.LogID { return disk.LogID{Kind: disk.Replica, N: uint32(id)} }
+
 func stewardOf(g *replica.Group) *steward.Steward {
 	return g.Machine().(*steward.Steward) //nolint:forcetypeassert // NewMachine makes nothing else
 }
 
 // Saved tells the node that more frames of a log are synced.
 func (n *Node) Saved(log disk.LogID, frames int) {
+	n.trail.Saved(log, frames)
 	switch log.Kind {
 	case disk.Edge:
-		n.edge.Saved()
+		n.edge.Saved(frames)
 	case disk.Plan:
 		n.planSaved(frames)
 	case disk.Replica:
@@ -175,21 +199,21 @@ func (n *Node) Loaded(log disk.LogID, c disk.Contents) { n.keeper.Loaded(n.clock
 
 // Flush emits writes and messages, and returns when to wake the node if nothing happens.
 func (n *Node) Flush() unit.Mono {
-	wake := unit.Never
+	wake := n.stop()
 	// Once the edge has saved a frame, the folder stops counting as a copy. The copy's replicas
 	// must be discarded on disk by then, or a crash would bring them back as current.
 	if n.copied = n.copied && n.host.Opening(); !n.copied {
-		wake = n.edge.Flush()
+		wake = min(wake, n.edge.Flush())
 	}
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind())
-	n.keeper.Tidy(n.clock.Mono())
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keeper.Flush(n.clock.Mono()))
 	n.updateDuty()
 	raftWake := n.host.Flush()
 	leading := false
 	for _, g := range n.host.Groups() {
+		n.trail.Believe(replicaLog(g.ID()), n.host.Surveyed(g.ID()))
 		s := stewardOf(g)
 		wake, leading = min(wake, s.Flush()), leading || s.Leading()
 		if p := s.Ordered(); p != nil {
@@ -219,10 +243,11 @@ func (n *Node) ping(to unit.NodeID, p *wire.Ping) {
 }
 
 // Edge describes this node's edge.
-func (n *Node) Edge() view.Edge { return n.edge.View() }
-
-// EndFences ends this edge's restored reservations and its fences, on an operator's word.
-func (n *Node) EndFences() error { return n.edge.EndFences() }
+func (n *Node) Edge() view.Edge {
+	v := n.edge.View()
+	v.BootMark, v.FormerCopies = n.marked, n.keeper.Former()
+	return v
+}
 
 // Hosted lists the stewards that have a replica here.
 func (n *Node) Hosted() (ids []unit.StewardID) {
@@ -250,5 +275,6 @@ func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
 	v := stewardOf(g).View(holders)
 	v.Term, v.Voters, v.Learners = g.Term(), append(v.Voters, g.Voters()...), append(v.Learners, g.Learners()...)
 	v.Leader, v.HasLeader = g.Leader()
+	v.WaitsFor = g.Awaited()
 	return v, true
 }

@@ -440,3 +440,5 @@ func (m *testMachine) Follow() {
 	}
 	m.leading = false
 }
+
+func (*testNode) Remember(disk.LogID, []byte) {}

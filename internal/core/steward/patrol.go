@@ -24,6 +24,7 @@ func (l *leader) patrol(now unit.Mono) {
 	if waiting && l.site.Clock.Trusted() {
 		l.endFences()
 	}
+	l.acceptOffers()
 	for _, s := range l.roster {
 		if s.inTouch && now.Sub(s.heardAt) > 2*l.plan.Renewal()+time.Second {
 			l.loseTouch(s)

@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"slices"
+
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/unit"
@@ -16,11 +18,12 @@ type session struct {
 	end    exchange.End
 	seats  []*seat
 
-	inTouch bool
-	heardAt unit.Mono
-	hailAt  unit.Mono
-	hails   int
-	rejects view.Rejects
+	inTouch   bool
+	heardAt   unit.Mono
+	hailAt    unit.Mono
+	hails     int
+	openedAt  unit.Mono
+	condition view.Condition
 
 	listed  bool // it is in leader.due
 	news    bool // some seat is pending
@@ -30,7 +33,7 @@ type session struct {
 func (l *leader) session(node unit.NodeID) *session {
 	s := l.sessions[node]
 	if s == nil {
-		s = &session{node: node}
+		s = &session{node: node, openedAt: l.site.Clock.Mono()}
 		l.sessions[node], l.roster = s, append(l.roster, s)
 	}
 	return s
@@ -70,7 +73,11 @@ func (l *leader) sendStanding(s *session) {
 	m := &wire.Standing{Group: l.name, Term: l.term, Voters: append([]unit.NodeID(nil), l.group.Voters()...)}
 	if a := l.ahead.Account(s.node); a != nil {
 		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon
+		if s.caller.Run == a.Mark.Run {
+			m.Heard = s.caller.Pos
+		}
 	}
+	m.Closed, m.Forfeited = l.ahead.OfferOf(s.node) != nil, slices.Contains(l.ahead.Forfeited, s.node)
 	l.send(s, m)
 }
 
@@ -101,7 +108,7 @@ func (l *leader) greet(s *session, c ledger.Caller) {
 func (l *leader) hear(s *session, m *wire.Report) {
 	c := ledger.Caller{Node: s.node, Epoch: m.Epoch, Run: m.Run, Pos: m.Pos}
 	a := l.ahead.Current(c)
-	if a == nil {
+	if a == nil || l.closed(s, c, m) {
 		l.sendStanding(s)
 		return
 	}
@@ -109,16 +116,23 @@ func (l *leader) hear(s *session, m *wire.Report) {
 		l.greet(s, c)
 	}
 	now := l.site.Clock.Mono()
+	c.Pos = max(c.Pos, s.caller.Pos)
 	s.caller, s.heardAt = c, now
 	s.routine = m.Routine && !s.listed
 	fresh, _ := s.end.Receive(now, m.Header)
 	for i := range m.Lines {
 		l.hearLine(now, s, a, &m.Lines[i], fresh)
 	}
-	if m.Rejects != nil {
-		s.rejects = *m.Rejects
+	for _, state := range m.States {
+		l.setState(state)
 	}
-	if m.EndFences && l.change(s, ledger.Op{EndFences: &c}) {
+	if m.Condition != nil {
+		s.condition = *m.Condition
+	}
+	if m.EndFences != nil && l.change(s, ledger.Op{Unfence: &ledger.Keeping{Caller: c, Keep: m.EndFences.Amounts}}) {
+		// The dealers learn of the new quota from a full exchange.
+		l.reseat(s)
+		l.greet(s, c)
 		l.redealAll()
 	}
 	term := l.horizon()
@@ -163,13 +177,17 @@ func (l *leader) sendStatement(now unit.Mono, s *session) {
 	a := l.ahead.Account(s.node)
 	m := &wire.Statement{
 		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
-		Fenced: l.ahead.HasFence(s.node), Routine: s.routine && !s.news,
+		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(),
 	}
+	var fenced []wire.Amount
+	m.FenceUntil, fenced = l.ahead.FencesOf(s.node)
 	urgent := false
 	for _, seat := range s.seats {
 		urgent = urgent || seat.urgent
 	}
-	m.Header = s.end.Next(now, urgent)
+	if m.Header = s.end.Next(now, urgent); m.Header.Full {
+		m.States, m.Fenced = l.ahead.States, fenced
+	}
 	for _, seat := range s.seats {
 		if seat.pending || m.Header.Full {
 			m.Lines = append(m.Lines, seat.line(a))

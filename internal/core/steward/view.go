@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -17,7 +18,7 @@ func (s *Steward) View(holders bool) view.Steward {
 	}
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {
-		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool()}
+		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool(), Down: l.State(k.ID).Down}
 		links[k.ID], v.Awaited = &v.Links[i], append(v.Awaited, k.Awaited...)
 		if holders && len(k.Awaited) > 0 {
 			v.Links[i].Holders = []view.Holder{{Quota: k.Unowned, Fence: true, Unowned: true, Horizon: l.Unowned.Horizon}}
@@ -35,6 +36,8 @@ func (s *Steward) View(holders bool) view.Steward {
 			}
 		}
 	}
+	n := len(l.Links) - len(l.Limits) // the ids of limits are the highest
+	v.Links, v.Limits = v.Links[:n:n], v.Links[n:]
 	return v
 }
 
@@ -45,11 +48,17 @@ func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Lin
 		talk = s.leader.sessions[a.Node]
 	}
 	if talk != nil {
-		v.Silent, v.Rejects = !talk.inTouch, talk.rejects
+		v.Silent, v.Condition, v.Rejects = !talk.inTouch, talk.condition, talk.condition.Rejects
+		if talk.heardAt != 0 {
+			v.SilentFor = s.site.Clock.Mono().Sub(talk.heardAt)
+		}
 	}
+	v.Closed = s.committed.OfferOf(a.Node) != nil
 	for _, t := range a.Totals {
 		h, k := view.Holder{Node: a.Node, Quota: t.Quota(), Silent: v.Silent, Horizon: v.Horizon}, links[t.Link]
-		v.Quota += h.Quota
+		if !plan.IsLimit(t.Link) {
+			v.Quota += h.Quota
+		}
 		if v.Silent {
 			k.Silent += h.Quota
 		} else if talk != nil && s.leader.tables[t.Link].seats[a.Node] != nil {

@@ -15,22 +15,32 @@ type Rejects [call.Reasons]uint64
 
 // Edge is one edge's own state.
 type Edge struct {
-	Node        unit.NodeID
-	Plan        plan.Version
-	Ready       bool   // checked in with every steward, so it can admit on every path
-	Waiting     string // what it is waiting for, if it is not ready
-	Clock       Clock
-	Saved       unit.Mark // the end of its synced log
-	DiskStalled bool
-	Live        int // reservations, Restored among them
-	Restored    int
-	DoubtUntil  unit.Time // until when an unknown id may be one that was lost with a disk
-	Admits      uint64
-	Rejects     Rejects
-	Admitted    unit.Kbps // the sum of all rates admitted in this run
-	Moved       unit.Kbps // the sum of all quota received and returned in this run
-	Accounts    []Account
-	Backups     []Backup
+	Node         unit.NodeID
+	Plan         plan.Version
+	Ready        bool          // checked in with every steward, so it can admit on every path
+	Waiting      string        // what it is waiting for, if it is not ready
+	Stage        string        // This is the name of a recovery.Stage.
+	Proof        string        // This is the name of a recovery.Proof.
+	Start        string        // This is the verdict on the start, in words.
+	DiskTrusted  bool          // A start after a power loss would believe the disk.
+	DiskTrustWhy string        // This says why it would not.
+	BootMark     bool          // A start after a crash of the process would go on at once.
+	RestoredTo   unit.Time     // In doubt, the restored log reaches this time.
+	EndingFences bool          // An operator's order to end the fences is under way.
+	FormerCopies []unit.NodeID // This node keeps copies of their logs until their new backups are complete.
+	Clock        Clock
+	Saved        unit.Mark // the end of its synced log
+	DiskStalled  bool
+	Live         int // reservations, Restored among them
+	Restored     int
+	Stranded     int       // reservations that lie on a link that is down
+	DoubtUntil   unit.Time // until when an unknown id may be one that was lost with a disk
+	Admits       uint64
+	Rejects      Rejects
+	Admitted     unit.Kbps // the sum of all rates admitted in this run
+	Moved        unit.Kbps // the sum of all quota received and returned in this run
+	Accounts     []Account
+	Backups      []Backup
 }
 
 // Clock is a node's opinion of the time.
@@ -42,21 +52,26 @@ type Clock struct {
 
 // Account is an edge's standing with one steward, as the edge sees it.
 type Account struct {
-	Steward   unit.StewardID
-	Leader    unit.NodeID // a guess, unless CheckedIn and not CutOff
-	CheckedIn bool
-	CutOff    bool
-	Epoch     unit.Epoch
-	Horizon   unit.Time
-	Fenced    bool // the steward still holds a fence for this edge
-	Links     []Share
+	Steward    unit.StewardID
+	Leader     unit.NodeID // a guess, unless CheckedIn and not CutOff
+	CheckedIn  bool
+	CutOff     bool
+	Epoch      unit.Epoch
+	Horizon    unit.Time
+	Fenced     bool // the steward still holds a fence for this edge
+	FenceUntil unit.Time
+	LastHeard  unit.Time // The fenced incarnation last renewed its horizon at about this time.
+	Links      []Share
+	Limits     []Share // of class limits, by the limits' ids
 }
 
 // Share is an edge's part of one link.
 type Share struct {
 	Link        unit.LinkID
 	Quota, Used unit.Kbps
-	Full        bool // as far as the edge knows
+	Fenced      unit.Kbps // The steward holds this much for the edge's earlier incarnations.
+	Full        bool      // as far as the edge knows
+	Down        bool
 }
 
 // Backup is how far one backup has copied an edge's log.
@@ -77,9 +92,11 @@ type Steward struct {
 	HasLeader  bool
 	Voters     []unit.NodeID
 	Learners   []unit.NodeID
+	WaitsFor   []unit.NodeID // This replica takes no part until it has heard from enough of these members.
 	Plan       plan.Version
 	Stopwatch  time.Duration // its last reading; see ledger.Ledger
 	Links      []Link
+	Limits     []Link // the books of class limits, by the limits' ids
 	Edges      []Standing
 	Awaited    []unit.NodeID // edges for which a refounded steward keeps links fenced, sorted
 }
@@ -99,7 +116,8 @@ type Link struct {
 	Pool     unit.Kbps
 	Reserved unit.Kbps // leader: the part of Quota that edges which answer last reported as used
 	Silent   unit.Kbps // leader: the part of Quota held by edges that do not answer
-	Holders  []Holder  // only on request
+	Down     bool
+	Holders  []Holder // only on request
 }
 
 // Holder is an edge's quota on a link, or a fence.
@@ -115,12 +133,15 @@ type Holder struct {
 
 // Standing is an account as its steward sees it.
 type Standing struct {
-	Node    unit.NodeID
-	Epoch   unit.Epoch
-	Heard   unit.Mark
-	Horizon unit.Time
-	Quota   unit.Kbps // over all of the steward's links
-	Fenced  bool
-	Silent  bool    // leader
-	Rejects Rejects // leader: as of its last renewal
+	Node      unit.NodeID
+	Epoch     unit.Epoch
+	Heard     unit.Mark
+	Horizon   unit.Time
+	Quota     unit.Kbps // over all of the steward's links
+	Fenced    bool
+	Silent    bool          // leader
+	Closed    bool          // The edge's last run stopped cleanly.
+	SilentFor time.Duration // leader: since it last heard the edge, or zero if it never has
+	Condition Condition     // leader: as of its last renewal
+	Rejects   Rejects       // leader: as of its last renewal
 }

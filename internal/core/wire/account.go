@@ -28,13 +28,16 @@ type Redirect struct {
 // Standing is an account as the ledger has it. A leader sends it to any edge that is not in
 // touch: one that has not checked in, has been reclaimed, or has yet to hear of the election.
 type Standing struct {
-	Group   Group
-	Term    unit.Term
-	Voters  []unit.NodeID
-	Epoch   unit.Epoch
-	Mark    unit.Mark
-	Open    bool
-	Horizon unit.Time
+	Group     Group
+	Term      unit.Term
+	Voters    []unit.NodeID
+	Epoch     unit.Epoch
+	Mark      unit.Mark
+	Heard     unit.Position // The leader has heard the run get this far, which the ledger may not show.
+	Open      bool
+	Closed    bool // The run has offered its slack.
+	Forfeited bool // An operator has freed the quota, so the edge must end its reservations.
+	Horizon   unit.Time
 }
 
 // CheckIn asks that a run become the account's current one, if its Standing is still as seen.
@@ -47,6 +50,7 @@ type CheckIn struct {
 	Claims     []Claim   // what the edge holds; only a refounded steward takes its word
 	OldHorizon unit.Time // until when the quota in Claims cannot have been reclaimed
 	InDoubt    bool      // it may have admitted more than it knows
+	Forfeited  bool      `cbor:",omitempty"` // The edge has ended its reservations, as a Standing told it to.
 }
 
 // Claim is what an edge used and held of a link under a steward's previous generation.
@@ -83,9 +87,33 @@ type Report struct {
 	Run       unit.RunID
 	Pos       unit.Position
 	Lines     []ReportLine
-	Rejects   *view.Rejects // set once each renewal period
-	Routine   bool          // only the time for a renewal prompted this report
-	EndFences bool
+	Condition *view.Condition // set once each renewal period
+	Routine   bool            // only the time for a renewal prompted this report
+	EndFences *Keep           // An operator has ended the fences, and this much of them becomes quota.
+	Closing   *Keep           // The run has closed, and offers all its quota but this.
+	States    []LinkState     // set in a full report
+}
+
+// Amount is some of one link.
+type Amount struct {
+	_    struct{} `cbor:",toarray"`
+	Link unit.LinkID
+	Kbps unit.Kbps
+}
+
+// AmountOf returns the sum of a link's amounts in a list.
+func AmountOf(amounts []Amount, link unit.LinkID) (sum unit.Kbps) {
+	for _, a := range amounts {
+		if a.Link == link {
+			sum += min(max(a.Kbps, 0), maxAmount)
+		}
+	}
+	return sum
+}
+
+// Keep is what an edge's reservations need of a steward's links.
+type Keep struct {
+	Amounts []Amount
 }
 
 // ReportLine is an edge's news of one link.
@@ -94,23 +122,30 @@ type ReportLine struct {
 	Link     unit.LinkID
 	Returned unit.Kbps
 	Used     unit.Kbps
-	Leaving  bool // the edge has no path over the link any more
-	Urgent   bool // answer with this link's line
+	Standby  unit.Kbps // the part of Used that is only kept ready for important classes
+	Leaving  bool      // the edge has no path over the link any more
+	Urgent   bool      // answer with this link's line
 	Signal   policy.Signal
 }
 
 // Statement is what a steward tells a checked-in edge. All its totals are committed.
 type Statement struct {
-	_       struct{} `cbor:",toarray"`
-	Group   Group
-	Header  exchange.Header
-	Term    unit.Term
-	Epoch   unit.Epoch
-	Run     unit.RunID
-	Horizon unit.Time
-	Lines   []StatementLine
-	Fenced  bool
-	Routine bool // only a renewal prompted this statement
+	_          struct{} `cbor:",toarray"`
+	Group      Group
+	Header     exchange.Header
+	Term       unit.Term
+	Epoch      unit.Epoch
+	Run        unit.RunID
+	Horizon    unit.Time
+	Lines      []StatementLine
+	FenceUntil unit.Time   // The last fence for this edge ends then. It is zero if there is none.
+	Fenced     []Amount    // A full statement says what the fences hold.
+	Routine    bool        // only a renewal prompted this statement
+	States     []LinkState // set in a full statement
+
+	// NewestLimit is the highest id among the steward's class limits. An edge whose plan is older must
+	// not take quota, since it would spend it outside a limit that it does not know.
+	NewestLimit unit.LinkID
 }
 
 // StatementLine is a steward's news of one link.

@@ -13,6 +13,7 @@ type Ship struct {
 	Prev    unit.Mark
 	Parts   []Part
 	Confirm bool // send a Receipt even if all is well
+	Sync    bool // The backup syncs the parts at once, and sends a Receipt when it has.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.
@@ -34,7 +35,18 @@ type Receipt struct {
 	_       struct{} `cbor:",toarray"`
 	Attempt Attempt
 	Has     unit.Mark
+	Synced  unit.Mark // This much of the copy would outlast a power loss.
 	Refused bool
+}
+
+// Holding is a former backup's word that it still has a copy, and where that ends.
+type Holding struct {
+	Has unit.Mark
+}
+
+// Discard lets a former backup erase its copy, if that still ends where it said.
+type Discard struct {
+	Has unit.Mark
 }
 
 // Fetch is an edge that lost its disk asking a backup for its copy, from a given frame on.
@@ -55,12 +67,16 @@ func init() {
 	register[Receipt]()
 	register[Fetch]()
 	register[Chunk]()
+	register[Holding]()
+	register[Discard]()
 }
 
 func (*Ship) kind() kind    { return 20 }
 func (*Receipt) kind() kind { return 21 }
 func (*Fetch) kind() kind   { return 22 }
 func (*Chunk) kind() kind   { return 23 }
+func (*Holding) kind() kind { return 24 }
+func (*Discard) kind() kind { return 25 }
 
 // Class implements Message.
 func (*Ship) Class() Class { return ClassBackup }
@@ -73,3 +89,9 @@ func (*Fetch) Class() Class { return ClassBackup }
 
 // Class implements Message.
 func (*Chunk) Class() Class { return ClassBackup }
+
+// Class implements Message.
+func (*Holding) Class() Class { return ClassBackup }
+
+// Class implements Message.
+func (*Discard) Class() Class { return ClassBackup }

@@ -3,17 +3,15 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
-	"net/netip"
 	"time"
 
+	"headroom/internal/core/edge"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
@@ -26,11 +24,17 @@ import (
 )
 
 const (
-	handOverPatience = 3 * time.Second
-	drainPatience    = time.Second
+	stopPatience  = 8 * time.Second // A clean stop may take this long to get its log to the backups.
+	drainPatience = time.Second
 
 	certWarning = 30 * 24 * time.Hour
 )
+
+// ErrSuperseded ends a run that must not be restarted.
+var ErrSuperseded = edge.ErrSuperseded
+
+// ErrRetired refuses the start of a node that has left its cluster.
+var ErrRetired = errors.New("has been retired from its cluster")
 
 // Config is how to run an edge.
 type Config struct {
@@ -67,13 +71,16 @@ func Run(ctx context.Context, c Config) error {
 		orders = readOrders(c.TetherIn)
 		order = <-orders // a cut must be in force before the first message
 	}
-	d, err := open(folder, data, identity, order, log)
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	d, err := open(folder, data, identity, order, stop, log)
 	if err != nil {
 		return err
 	}
-	running, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	if err := d.serve(c, folder, identity, stop); err != nil {
+	if d.mark != nil {
+		defer d.mark.Close()
+	}
+	if err := d.serve(c, folder, identity); err != nil {
 		return errors.Join(err, d.shutDown())
 	}
 	go paceCollector(running)
@@ -87,7 +94,9 @@ func Run(ctx context.Context, c Config) error {
 	// If the tether closed, the whole cluster is going, and there is nobody to hand over to.
 	log.Info("stopping")
 	if running.Err() != nil {
-		d.handOver()
+		d.closeRun((*node.Node).Stop)
+	} else {
+		d.closeRun((*node.Node).StopAlone)
 	}
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainPatience)
 	defer cancel()
@@ -99,36 +108,44 @@ func Run(ctx context.Context, c Config) error {
 	return err
 }
 
-func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, order tether.Order, log *slog.Logger) (*driver, error) {
+func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, order tether.Order, stop func(error), log *slog.Logger) (*driver, error) {
 	transport, err := peer.New(peer.Config{Identity: identity, Plan: folder.Plan, Log: log})
 	if err != nil {
 		return nil, err
 	}
 	d := &driver{
-		self:      folder.ID,
-		log:       log,
-		transport: transport,
-		newPlan:   make(chan struct{}, 1),
-		unflushed: make(chan struct{}, 1),
-		closing:   make(chan struct{}),
-		data:      data,
-		timings:   metrics.NewTimings(),
-		due:       unset,
+		self:         folder.ID,
+		log:          log,
+		transport:    transport,
+		newPlan:      make(chan struct{}, 1),
+		newAddresses: make(chan struct{}, 1),
+		stop:         stop,
+		unflushed:    make(chan struct{}, 1),
+		closing:      make(chan struct{}),
+		data:         data,
+		timings:      metrics.NewTimings(),
+		due:          unset,
 	}
 	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, SkimBackups: true})
 	if err != nil {
 		return nil, err
 	}
 	d.store = store
+	mark, boot := openMark(folder, log)
+	d.mark = mark
 	d.mu.Lock()
 	d.obey(order)
 	d.now, _ = now()
 	d.node, err = node.Open(node.Config{
-		Self:    folder.ID,
-		Plan:    folder.Plan,
-		Rand:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Founder: data.Founder,
-		Copied:  data.Copied,
+		Self:        folder.ID,
+		Plan:        folder.Plan,
+		Rand:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Founder:     data.Founder,
+		Copied:      data.Copied,
+		Boot:        boot,
+		NoBootMark:  mark == nil,
+		Physical:    data.Disk.Distrust == "",
+		NotPhysical: data.Disk.Distrust,
 	}, effects{d}, logs, d.now)
 	if err != nil {
 		// The lock is kept, so that a write that the node had begun reports to nobody.
@@ -138,22 +155,23 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 	d.timer = time.AfterFunc(time.Hour, d.wake)
 	d.plan.Store(d.node.Plan())
 	d.transport.SetPlan(d.node.Plan())
+	opened := d.node.Edge()
 	d.mu.Unlock()
-	log.Info("opened", "plan", d.Plan().Version, "founder", data.Founder, "copied", data.Copied)
+	log.Info("opened", "plan", d.Plan().Version, "proof", opened.Proof, "because", opened.Start)
 	return d, nil
 }
 
-// serve opens both ports and sets the node going. If the API fails later, it calls stop.
-func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity, stop func(error)) error {
+// serve opens both ports and sets the node going.
+func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity) error {
 	self := &d.Plan().Nodes[d.self]
 	if self.State == plan.Retired {
-		return fmt.Errorf("%s has been retired from its cluster", self.Name)
+		return fmt.Errorf("%s %w", self.Name, ErrRetired)
 	}
-	peers, err := net.Listen("tcp", cmp.Or(c.PeerListen, listenAddress(self.PeerAddr)))
+	peers, err := listen(c.PeerListen, self.PeerAddr)
 	if err != nil {
 		return fmt.Errorf("the peer port: %w", err)
 	}
-	clients, err := net.Listen("tcp", cmp.Or(c.APIListen, listenAddress(self.APIAddr)))
+	clients, err := listen(c.APIListen, self.APIAddr)
 	if err != nil {
 		return errors.Join(fmt.Errorf("the API port: %w", err), peers.Close())
 	}
@@ -167,23 +185,34 @@ func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity, s
 	d.transport.Start(peers, d)
 	d.wake()
 	go d.flushWhenAsked()
+	go d.followAddresses(peers, clients, config.TLS != nil)
 	go func() {
 		if err := d.api.Serve(clients); err != nil {
-			stop(fmt.Errorf("the API port: %w", err))
+			d.stop(fmt.Errorf("the API port: %w", err))
 		}
 	}()
 	d.log.Info("listening", "peer", peers.Addr().String(), "api", clients.Addr().String(), "tls", config.TLS != nil)
 	return nil
 }
 
-// listenAddress takes a host name to mean every interface, because on its own machine the name
-// often resolves to loopback.
-func listenAddress(advertised string) string {
-	if _, err := netip.ParseAddrPort(advertised); err == nil || nodedir.IsLoopback(advertised) {
-		return advertised
+// followAddresses listens at the addresses that later plans give this node. An API without TLS
+// must stay on loopback, so it moves elsewhere only at a restart.
+func (d *driver) followAddresses(peers, clients *listener, secure bool) {
+	for {
+		select {
+		case <-d.newAddresses:
+		case <-d.closing:
+			return
+		}
+		self := &d.Plan().Nodes[d.self]
+		err := peers.follow(self.PeerAddr)
+		if secure != nodedir.IsLoopback(self.APIAddr) {
+			err = errors.Join(err, clients.follow(self.APIAddr))
+		}
+		if err != nil {
+			d.log.Warn("cannot listen at a new address until the next restart", "error", err)
+		}
 	}
-	_, port, _ := net.SplitHostPort(advertised)
-	return ":" + port
 }
 
 // stamp lets the data folder forget its past, now that the node has saved what it made of it.
@@ -219,17 +248,16 @@ func watchCertificate(ctx context.Context, identity *pki.Identity, log *slog.Log
 	}
 }
 
-// handOver keeps serving while other nodes take over the stewards that this one leads.
-func (d *driver) handOver() {
-	d.with((*node.Node).Stop)
-	for deadline, done := time.Now().Add(handOverPatience), false; !done; {
-		if time.Now().After(deadline) {
-			d.log.Warn("nobody took over in time; the stewards will hold elections")
+// closeRun drives the node until it has handed over what it can, and closed its run.
+func (d *driver) closeRun(begin func(*node.Node)) {
+	d.with(begin)
+	for deadline := time.Now().Add(stopPatience); time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
+		done := false
+		if d.with(func(n *node.Node) { done = n.Stopped() }); done {
 			return
 		}
-		time.Sleep(5 * time.Millisecond)
-		d.with(func(n *node.Node) { done = n.Stopped() })
 	}
+	d.log.Warn("the run's close has reached neither this disk nor every backup, so the next start may be in doubt")
 }
 
 func (d *driver) shutDown() error {

@@ -17,6 +17,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/peer"
 	"headroom/internal/host/wal"
@@ -43,11 +44,12 @@ type driver struct {
 	api       *server.Server
 	timings   *metrics.Timings
 
-	plan      atomic.Pointer[plan.Plan]
-	newPlan   chan struct{} // signalled when plan changes
-	unflushed chan struct{} // signalled by endSoon
-	closing   chan struct{}
-	firstSync sync.Once
+	plan         atomic.Pointer[plan.Plan]
+	newPlan      chan struct{} // signalled when plan changes
+	newAddresses chan struct{} // So is this, for the listeners.
+	unflushed    chan struct{} // signalled by endSoon
+	closing      chan struct{}
+	firstSync    sync.Once
 
 	mu      sync.Mutex
 	node    *node.Node
@@ -60,6 +62,8 @@ type driver struct {
 	toSelf  []wire.Message
 	delay   *delayLine
 	closed  bool
+	mark    *bootmark.Mark // It is nil if the node has none.
+	stop    func(error)    // It ends Run with a cause.
 }
 
 // exitOnPanic ends the process if a step of the node panics. The node's state can no longer be trusted and
@@ -102,6 +106,10 @@ func (d *driver) end() {
 		d.plan.Store(p)
 		d.transport.SetPlan(p)
 		signal(d.newPlan)
+		signal(d.newAddresses)
+	}
+	if err := d.node.Superseded(); err != nil {
+		d.stop(err)
 	}
 	d.unlock()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/host/machine"
 )
 
 // stamp says whose a data folder is, and records the identity of the very file that holds it,
@@ -22,6 +23,7 @@ type stamp struct {
 	Node    unit.NodeID  `json:"node"`
 	Founder bool         `json:"founder,omitempty"`
 	File    fileIdentity `json:"file,omitzero"`
+	Device  string       `json:"device,omitempty"` // The disk's serial tells a copy of its blocks from the original.
 }
 
 // fileIdentity leaves out the device number, which may change at a reboot. The birth time
@@ -36,6 +38,8 @@ type Data struct {
 	Founder bool // it is as init or apply made it, and has never been started
 	Copied  bool // it is not the folder that this node last wrote to
 	Stamped bool // it has a stamp from an earlier run, and is no copy
+
+	Disk machine.Disk
 
 	dir  string
 	mine stamp
@@ -59,12 +63,17 @@ func (n *Node) OpenData() (*Data, error) {
 }
 
 func (d *Data) inspect() error {
+	var err error
+	if d.Disk, err = machine.DiskOf(d.dir); err != nil {
+		return err
+	}
+	d.mine.Device = d.Disk.Serial
 	path := filepath.Join(d.dir, stampFile)
 	var found stamp
-	err := load(path, json.Unmarshal, &found)
-	switch {
-	case errors.Is(err, errFormat), errors.Is(err, fs.ErrPermission):
-		return err
+	var unread *fs.PathError
+	switch err := load(path, json.Unmarshal, &found); {
+	case errors.Is(err, errFormat), errors.As(err, &unread) && !errors.Is(err, fs.ErrNotExist):
+		return err // An error may pass, while calling the folder a copy would fence its quota for hours.
 	case err != nil:
 		// Nothing vouches for whatever logs are here.
 		empty, err := IsEmpty(d.LogDir())
@@ -77,7 +86,8 @@ func (d *Data) inspect() error {
 		return nil
 	}
 	actual, err := identify(path)
-	d.Copied, d.Stamped = actual != found.File, actual == found.File
+	d.Copied = actual != found.File || found.Device != "" && d.mine.Device != "" && found.Device != d.mine.Device
+	d.Stamped = !d.Copied
 	return err
 }
 

@@ -109,7 +109,7 @@ func listLogs(fs fileSystem, dir string) (map[disk.LogID]bool, error) {
 	return ids, fs.SyncDir(dir)
 }
 
-var kindNames = map[disk.Kind]string{disk.Edge: "edge", disk.Plan: "plan", disk.Replica: "replica", disk.Backup: "backup"}
+var kindNames = map[disk.Kind]string{disk.Edge: "edge", disk.Plan: "plan", disk.Replica: "replica", disk.Backup: "backup", disk.Tip: "tip"}
 
 func nameOf(id disk.LogID) string { return fmt.Sprintf("%s-%d", kindNames[id.Kind], id.N) }
 

@@ -151,8 +151,8 @@ func TestBackupIsWrittenAtOnceAndSyncedOnceASecond(t *testing.T) {
 		}
 		u.await(len(frames) + 1)
 		start := time.Now()
-		u.Write(backupLog, disk.Frame{Data: make([]byte, backupSyncBytes)})
-		if u.await(1); time.Since(start) >= backupSyncGap/2 {
+		u.Write(backupLog, disk.Frame{Data: make([]byte, lazySyncBytes)})
+		if u.await(1); time.Since(start) >= lazySyncGap/2 {
 			t.Error("a large backlog waited for the next second")
 		}
 		u.mustClose(t)

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A backup is synced once a second, or sooner if this much is waiting. A larger sync would hold up
+	// A lazy log is synced once a second, or sooner if this much is waiting. A larger sync would hold up
 	// the edge's own log on the same disk.
-	backupSyncGap   = time.Second
-	backupSyncBytes = 256 << 10
+	lazySyncGap   = time.Second
+	lazySyncBytes = 256 << 10
 
 	firstPause   = 5 * time.Millisecond
 	longestPause = 500 * time.Millisecond
@@ -60,8 +60,8 @@ type worker struct {
 
 func newWorker(id disk.LogID, w *writer, c Config) *worker {
 	k := &worker{id: id, writer: w, config: c, wake: newSignal()}
-	if id.Kind == disk.Backup {
-		k.syncGap = backupSyncGap
+	if id.Kind.Lazy() {
+		k.syncGap = lazySyncGap
 	}
 	return k
 }
@@ -143,7 +143,7 @@ func (k *worker) step(now time.Time) time.Duration {
 	w := k.writer
 	err := w.write()
 	if err == nil && w.written > 0 {
-		if now.Before(k.nextSync) && w.writtenBytes < backupSyncBytes {
+		if now.Before(k.nextSync) && w.writtenBytes < lazySyncBytes && !w.unsaved[w.written-1].Prompt {
 			return k.nextSync.Sub(now)
 		}
 		k.nextSync = now.Add(k.syncGap)

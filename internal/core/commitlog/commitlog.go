@@ -1,0 +1,184 @@
+// Package commitlog groups an edge's records into frames, and holds answers back until all that
+// they rest on is synced.
+//
+// It keeps two invariants. Every record that is appended is in a frame that is due to be written,
+// so nothing can linger in memory. And no answer given to AnswerSaved leaves before every record
+// appended ahead of it is synced.
+package commitlog
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/invariant"
+	"headroom/internal/core/unit"
+)
+
+// stallAfter is how long a write may take before the disk counts as not saving.
+const stallAfter = 2 * time.Second
+
+// Frames are built end to end in blocks, so that they can be shipped to backups without copying.
+const (
+	framesPerBlock = 64
+	leastBlock     = 8 << 10
+	largestBlock   = 256 << 10
+)
+
+// ID names the edge's log.
+var ID = disk.LogID{Kind: disk.Edge}
+
+// NotSaving is the answer to a request whose records the disk has failed to sync.
+var NotSaving = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk is not saving; the request may yet take effect, so repeat it"}
+
+// Log is the writing end of an edge's log.
+type Log struct {
+	env    env.Env
+	buf    []byte // These are the records of the next frame.
+	sealed bool
+
+	next    unit.Position // The next frame will have this position.
+	written unit.Position // This is the last frame handed to the disk.
+	saved   unit.Position // This is the last frame synced.
+	needed  unit.Position // This frame holds the latest change.
+	freedAt unit.Position // This is the last written frame that holds a release or an expiry.
+	freed   bool          // The next frame will hold one.
+
+	flights []flight // They are written but not synced, oldest first.
+	waiters []waiter // They are in order of position.
+}
+
+type flight struct {
+	pos unit.Position
+	at  unit.Mono
+}
+
+type waiter struct {
+	after  unit.Position
+	ticket call.Ticket
+	answer call.Answer
+}
+
+// New continues a log that is synced up to a position.
+func New(e env.Env, end unit.Position) *Log {
+	return &Log{env: e, next: end + 1, written: end, saved: end}
+}
+
+// Spare returns an empty slice to encode a record onto. Appending that record then copies nothing.
+func (l *Log) Spare() []byte { return l.buf[len(l.buf):] }
+
+// Append adds records to the next frame. It is the only way into the log.
+func (l *Log) Append(records []byte) {
+	l.buf = append(l.buf, records...)
+	l.Touch()
+}
+
+// Touch makes the next frame due even if it has no records, for the sake of its watermark.
+func (l *Log) Touch() {
+	invariant.Check(!l.sealed, "nothing is logged after a close record")
+	l.needed = l.next
+}
+
+// NoteFreed says that bandwidth has been freed by a record or by the next watermark.
+func (l *Log) NoteFreed() { l.freed = true }
+
+// SkipPast makes the next frame's position follow that of another log, which this one continues.
+func (l *Log) SkipPast(end unit.Position) {
+	l.next = max(l.next, end+1)
+	l.Touch()
+}
+
+// Pending returns how many bytes of records wait for the next frame.
+func (l *Log) Pending() int { return len(l.buf) }
+
+// Waiting returns how many answers wait for a sync.
+func (l *Log) Waiting() int { return len(l.waiters) }
+
+// Due reports whether a frame must be written.
+func (l *Log) Due() bool { return l.needed > l.written }
+
+// Busy reports whether a frame is on its way to the disk.
+func (l *Log) Busy() bool { return len(l.flights) > 0 }
+
+// Next returns the position of the frame that is being filled.
+func (l *Log) Next() unit.Position { return l.next }
+
+// Synced returns the position of the last frame that is synced.
+func (l *Log) Synced() unit.Position { return l.saved }
+
+// Latest returns the frame that must be synced before every change so far is.
+func (l *Log) Latest() unit.Position { return max(l.needed, l.written) }
+
+// LastFree returns the frame that must be synced before present slack may be given away.
+func (l *Log) LastFree() unit.Position {
+	if l.freed {
+		return l.Latest() // An expiry that an earlier watermark covers needs no new frame.
+	}
+	return l.freedAt
+}
+
+// StallsAt returns when the disk will count as not saving, unless a sync ends first.
+func (l *Log) StallsAt() unit.Mono {
+	if len(l.flights) == 0 {
+		return unit.Never
+	}
+	return l.flights[0].at.Add(stallAfter)
+}
+
+// AnswerSaved gives an answer once every change so far is synced.
+func (l *Log) AnswerSaved(now unit.Mono, t call.Ticket, a call.Answer) {
+	switch {
+	case l.saved >= l.needed:
+		l.answer(t, a)
+	case now >= l.StallsAt():
+		l.env.Answer(t, &NotSaving)
+	default:
+		l.waiters = append(l.waiters, waiter{after: l.needed, ticket: t, answer: a})
+	}
+}
+
+// answer is apart from AnswerSaved so that an answer which waits is not moved to the heap.
+func (l *Log) answer(t call.Ticket, a call.Answer) { l.env.Answer(t, &a) }
+
+// Abandon gives every waiting request the same answer.
+func (l *Log) Abandon(a *call.Answer) {
+	for _, w := range l.waiters {
+		l.env.Answer(w.ticket, a)
+	}
+	l.waiters = nil
+}
+
+// Write hands the pending records to the disk as one frame. The frame that it returns has the
+// following frames in its spare capacity.
+func (l *Log) Write(now unit.Mono, base, trim bool) disk.Frame {
+	f := disk.Frame{Base: base, Trim: trim, Data: l.buf}
+	if l.buf = l.Spare(); cap(l.buf) < len(f.Data) {
+		l.buf = make([]byte, 0, min(max(framesPerBlock*len(f.Data), leastBlock), largestBlock))
+	}
+	l.written, l.next = l.next, l.next+1
+	if l.freed {
+		l.freedAt, l.freed = l.written, false
+	}
+	l.flights = append(l.flights, flight{l.written, now})
+	l.env.Write(ID, disk.Frame{Base: base, Trim: trim, Data: slices.Clip(f.Data)})
+	return f
+}
+
+// Seal forbids any more records.
+func (l *Log) Seal() { l.sealed = true }
+
+// Sealed reports whether Seal has been called.
+func (l *Log) Sealed() bool { return l.sealed }
+
+// Saved takes the news that more frames are synced, and gives the answers that waited for them.
+func (l *Log) Saved(frames int) {
+	invariant.Check(frames > 0 && frames <= len(l.flights), "only written frames are synced")
+	l.saved, l.flights = l.flights[frames-1].pos, slices.Delete(l.flights, 0, frames)
+	n := 0
+	for ; n < len(l.waiters) && l.waiters[n].after <= l.saved; n++ {
+		l.env.Answer(l.waiters[n].ticket, &l.waiters[n].answer)
+	}
+	l.waiters = slices.Delete(l.waiters, 0, n)
+}

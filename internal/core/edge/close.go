@@ -1,0 +1,132 @@
+package edge
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file ends a run, either cleanly or because a later incarnation has taken over.
+//
+// A close record says that the log is complete, so it is written only when no backup is partway
+// through a base, and nothing is written after it. From the moment that a run begins to close, its
+// frames go to the backups without waiting for the disk, which may be dead.
+
+// closePatience is how long a run whose close record is on its own disk waits for the other nodes.
+const closePatience = time.Second
+
+// ErrSuperseded says why a run has stopped for good.
+var ErrSuperseded = errors.New("a later start of this edge, on another disk or machine, has taken over; starting this one again would fence that one in turn")
+
+var superseded = call.Answer{Outcome: call.Unavailable, Cause: "another machine has taken over this edge"}
+
+type closing struct {
+	begun    bool      // The run is on its way to a close record.
+	sealedAt unit.Mono // The record was written then.
+}
+
+// Close stops the answering of requests, and begins to end the run.
+func (e *Edge) Close() {
+	if stage := e.recovery.Stage(); stage == recovery.Closed || stage == recovery.Superseded {
+		return
+	}
+	e.dismissWaiting()
+	if e.closing.begun = e.recovery.Close(); !e.closing.begun {
+		e.log.Seal()
+		return
+	}
+	e.restorer = restorer{intake: e.restorer.intake}
+	e.trail.Insist(commitlog.ID)
+	e.ship()
+}
+
+// seal writes the close record, and offers the slack to the stewards once that is synced.
+func (e *Edge) seal(now unit.Mono) {
+	e.recovery.Seal()
+	e.writeFrame(now, false)
+	e.log.Seal()
+	e.shipper.Finish()
+	e.closing.sealedAt = now
+	for _, a := range e.accounts {
+		if a.offering = a.checkedIn && e.state.Ending == nil; a.offering {
+			a.gate, a.wake = e.log.Latest(), 0
+			a.end.Restart()
+		}
+	}
+}
+
+func (e *Edge) hearClosed(from unit.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Receipt:
+		if e.shipper.Hear(e.clock.Mono(), from, m) && e.recovery.Record().Lineage.Includes(m.Has) {
+			e.shipper.Clear(from)
+		}
+	case *wire.Redirect:
+		e.hearRedirect(m)
+	case *wire.Standing:
+		if a := e.account(m.Group); a != nil && m.Term >= a.term && m.Epoch >= a.epoch {
+			a.offering = a.offering && !m.Closed && m.Epoch == a.epoch
+			if a.follow(from, m.Term) {
+				a.end.Restart()
+				a.wake = 0
+			}
+		}
+	}
+}
+
+func (e *Edge) flushClosed(now unit.Mono) unit.Mono {
+	if !e.closing.begun {
+		return unit.Never
+	}
+	wake := e.shipper.Flush(now)
+	for _, a := range e.accounts {
+		if a.offering && now >= a.wake {
+			e.serve(now, a)
+		}
+		if a.offering {
+			wake = min(wake, a.wake)
+		}
+	}
+	return wake
+}
+
+// Sealed reports whether the run has written its last frame.
+func (e *Edge) Sealed() bool { return e.log.Sealed() }
+
+// Closed reports whether a stopping process has nothing more to wait for.
+func (e *Edge) Closed() bool {
+	switch {
+	case !e.log.Sealed():
+		return false
+	case !e.closing.begun:
+		return true
+	case e.log.Busy():
+		return e.Stalled() && e.shipper.Complete()
+	}
+	offering := slices.ContainsFunc(e.accounts, func(a *account) bool { return a.offering })
+	return e.shipper.Complete() && !offering || e.clock.Mono().Sub(e.closing.sealedAt) >= closePatience
+}
+
+// standDown ends a run that has been superseded. Its disk is no longer the edge's, so the next
+// start from it is in doubt, even in this boot.
+func (e *Edge) standDown() {
+	e.env.Note("this run has been superseded, and stops for good")
+	e.trail.Void(commitlog.ID)
+	e.dismissWaiting()
+	e.log.Abandon(&superseded)
+	e.log.Seal()
+}
+
+// Superseded returns ErrSuperseded once the process must stop.
+func (e *Edge) Superseded() error {
+	if e.recovery.Stage() == recovery.Superseded {
+		return ErrSuperseded
+	}
+	return nil
+}

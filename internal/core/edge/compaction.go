@@ -1,0 +1,149 @@
+package edge
+
+import (
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+)
+
+const (
+	compactionSlice = 32 << 10         // bytes restated in one frame, in a hurry
+	compactionRest  = time.Millisecond // between such slices
+	frameOverhead   = 48
+	tombstoneSize   = 28
+	slackBytes      = 1 << 20 // a log is never compacted for less gain than this
+
+	// Tombstones get only this part of the room. They last a minute, so the slower they are restated,
+	// the fewer are left to restate. So do live entries where they are few beside the tombstones, as at
+	// the top rates: doubling every frame for their sake would hardly shorten the log.
+	tombstoneShare = 4
+)
+
+// compaction shortens the log by restating the book into it, a slice in each frame, so that no
+// request waits for a snapshot. The same frames bring a new backup up to date.
+//
+// As a rule it causes no sync: a frame that is being written anyway takes as many bytes again as
+// it holds. It hurries, in frames of its own, only if something waits for it or the log is far too long.
+type compaction struct {
+	wanted  bool // begin at the next chance, even if one is under way
+	hurried bool
+	base    bool // the next frame is the first of a compaction
+	phase   phase
+	cursor  uint64
+	sliceAt unit.Mono // when a hurried compaction takes its next slice
+
+	logBytes  int // in the log as a restart would read it
+	baseBytes int // since the latest base
+	puts      int // entries restated by the latest compaction
+	putBytes  int
+}
+
+type phase uint8
+
+const (
+	resting phase = iota
+	restatingLive
+	restatingDead
+)
+
+// recall counts a frame that an earlier process wrote.
+func (s *compaction) recall(f disk.Frame) {
+	s.logBytes += len(f.Data) + frameOverhead
+	// A backup may have begun at the base of a compaction that was left unfinished.
+	s.wanted = (s.wanted || f.Base) && !f.Trim
+}
+
+// compactionNeeded reports whether the log or a backup's copy is incomplete until a compaction has ended.
+func (e *Edge) compactionNeeded(now unit.Mono) bool {
+	return e.compaction.wanted || e.compaction.hurried || e.compaction.base || e.shipper.NeedsBase(now)
+}
+
+func (s *compaction) count(f disk.Frame) {
+	if f.Base {
+		s.baseBytes = 0
+	}
+	s.logBytes += len(f.Data) + frameOverhead
+	s.baseBytes += len(f.Data) + frameOverhead
+	if f.Trim {
+		s.logBytes = s.baseBytes
+	}
+}
+
+// ownFrameAt is when a compaction that is under way needs a frame, even if nothing else does.
+func (s *compaction) ownFrameAt() unit.Mono {
+	if s.hurried || s.base {
+		return s.sliceAt
+	}
+	return unit.Never
+}
+
+// entrySize is how many bytes it takes to restate a live entry.
+func (s *compaction) entrySize() int { return (s.putBytes + 48) / (s.puts + 1) }
+
+// worth is how many bytes it would take to restate what is live, and the tombstones.
+func (e *Edge) worth() (live, dead int) {
+	return e.book.Live()*e.compaction.entrySize() + len(e.routes.byKey)*64, e.book.Dead() * tombstoneSize
+}
+
+// planCompaction begins a compaction if one is called for. That can happen only at the start of a frame:
+// records ahead of the base would rest on notes that the trim is going to drop.
+func (e *Edge) planCompaction(now unit.Mono) {
+	s := &e.compaction
+	live, dead := e.worth()
+	worth := live + dead
+	// An unhurried compaction ends with the log at four or five times its worth.
+	hurry := s.wanted || e.shipper.NeedsTrim() || s.logBytes > 6*worth+2*slackBytes
+	s.hurried = s.phase != resting && (s.hurried || hurry)
+	trimming := e.unshipped.Frame.Trim
+	switch {
+	case e.log.Pending() > 0:
+		return
+	case s.wanted:
+	case s.hurried, trimming:
+		return
+	case e.shipper.NeedsBase(now):
+		hurry = true
+	case s.phase != resting, !hurry && s.logBytes < 2*worth+slackBytes:
+		return
+	}
+	*s = compaction{base: true, hurried: hurry, phase: restatingLive, sliceAt: now, logBytes: s.logBytes}
+	e.saveState()
+	e.restateRoutes()
+}
+
+// advanceCompaction restates the next slice, and reports whether it was the last.
+func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
+	s, l := &e.compaction, e.log
+	room := l.Pending() + frameOverhead
+	if live, dead := e.worth(); s.phase == restatingDead || dead > tombstoneShare*live {
+		room /= tombstoneShare
+	}
+	if s.hurried && now >= s.sliceAt {
+		room, s.sliceAt = max(room, compactionSlice), now.Add(compactionRest)
+	}
+	if s.phase == restatingLive {
+		before := l.Pending()
+		s.cursor = e.book.Scan(s.cursor, room/s.entrySize()+1, func(_ book.Key, id []byte, entry book.Entry) {
+			l.Append(book.AppendPut(l.Spare(), id, entry))
+			s.puts++
+		})
+		s.putBytes += l.Pending() - before
+		if s.cursor != 0 {
+			return false
+		}
+		s.phase = restatingDead
+	}
+	s.cursor = e.book.ScanDead(s.cursor, room/tombstoneSize+1, func(k book.Key, until unit.Time) {
+		l.Append(book.AppendEnd(l.Spare(), k, until))
+	})
+	if s.cursor != 0 {
+		return false
+	}
+	s.phase, s.hurried = resting, false
+	if !s.wanted {
+		e.finishIntake()
+	}
+	return true
+}

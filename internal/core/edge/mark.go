@@ -1,0 +1,129 @@
+package edge
+
+import (
+	"headroom/internal/core/clock"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file keeps what a later start judges the log by, and what lets a crashed process go on.
+//
+// The quota is in the boot mark and not in the log, since only a process of the same boot may spend
+// it without a check-in. The marked quota never exceeds the ledger's: a grant is marked after it is
+// committed, and a return before it is sent.
+
+var (
+	clockKey = disk.LogID{Kind: disk.Clock}
+	tipLog   = disk.LogID{Kind: disk.Tip} // It also names the boot mark's copy of the position.
+)
+
+// diskTrust is the state of proving the disk to later starts.
+type diskTrust struct {
+	virtual string
+	tip     unit.Position // The tip log has been given this position.
+	memo    clock.Memo
+}
+
+// distrust says why a start after a power loss would not believe the disk, or nothing if it would.
+func (e *Edge) distrust() string {
+	switch e.plan.Nodes[e.self].TrustDisk {
+	case plan.TrustAlways:
+		return ""
+	case plan.TrustNever:
+		return "trust_disk is false"
+	}
+	return e.disk.virtual
+}
+
+// saveTip copies the synced position to a second file, where it shows if the log's end is ever
+// lost. Only a trusted disk needs that, since any other is in doubt after a reboot anyway.
+func (e *Edge) saveTip() {
+	if e.distrust() == "" && e.disk.tip < e.synced.Pos && e.synced.Run == e.recovery.Record().Vouched {
+		e.disk.tip = e.synced.Pos
+		e.env.Write(tipLog, disk.Frame{Base: true, Trim: true, Data: wire.Marshal(e.synced)})
+	}
+}
+
+// readTip returns the zero Mark if the tip log says nothing, as when it is itself damaged.
+func readTip(c disk.Contents) (tip unit.Mark) {
+	if n := len(c.Frames); n == 0 || wire.Unmarshal(c.Frames[n-1].Data, &tip) != nil {
+		return unit.Mark{}
+	}
+	return tip
+}
+
+// recall returns an entry of the boot mark, or the zero value if there is none.
+func recall[T any](b disk.Boot, key disk.LogID) (value T) {
+	if wire.Unmarshal(b.Marks[key], &value) != nil {
+		var none T
+		return none
+	}
+	return value
+}
+
+func (e *Edge) markClock() {
+	if memo := e.clock.Memo(); memo != e.disk.memo {
+		e.disk.memo = memo
+		e.env.Remember(clockKey, wire.Marshal(memo))
+	}
+}
+
+// markedAccount is an account as the boot mark holds it.
+type markedAccount struct {
+	_         struct{} `cbor:",toarray"`
+	Group     wire.Group
+	Run       unit.RunID
+	CheckedIn bool
+	Epoch     unit.Epoch
+	Horizon   unit.Time
+	Leader    unit.NodeID
+	Shares    []markedShare
+}
+
+type markedShare struct {
+	_        struct{} `cbor:",toarray"`
+	Link     unit.LinkID
+	Granted  unit.Kbps
+	Returned unit.Kbps
+	Draining bool
+}
+
+func (a *account) markKey() disk.LogID {
+	return disk.LogID{Kind: disk.Account, N: uint32(a.group.Steward)}
+}
+
+func (e *Edge) markAccount(a *account) {
+	m := markedAccount{
+		Group: a.group, Run: e.recovery.Head().Run, CheckedIn: a.checkedIn, Epoch: a.epoch, Horizon: a.horizon, Leader: a.leader,
+		Shares: make([]markedShare, len(a.shares)),
+	}
+	for i, s := range a.shares {
+		m.Shares[i] = markedShare{Link: s.link, Granted: s.granted, Returned: s.sent, Draining: s.draining}
+	}
+	e.env.Remember(a.markKey(), wire.Marshal(&m))
+	a.unmarked = false
+}
+
+// resume takes up the run where its last process left it.
+func (e *Edge) resume(b disk.Boot) {
+	if !e.rules().Show {
+		return
+	}
+	e.shipper.Vouch(e.recovery.Head().Life)
+	for _, a := range e.accounts {
+		a.end.Resume(e.clock.Mono())
+		m := recall[markedAccount](b, a.markKey())
+		if !m.CheckedIn || m.Group != a.group || m.Run != e.recovery.Head().Run || int(m.Leader) >= len(e.plan.Nodes) {
+			continue
+		}
+		a.epoch, a.horizon, a.leader, a.stocked = m.Epoch, m.Horizon, m.Leader, true
+		for _, marked := range m.Shares {
+			if s := e.shares[marked.Link]; s != nil && s.account == a {
+				s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
+			}
+		}
+		e.welcome(a)
+	}
+}

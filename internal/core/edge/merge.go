@@ -1,0 +1,105 @@
+package edge
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// This file holds what recovery does to the whole book. Each function visits every entry.
+
+// restoreAll hands every reservation over to the fence of the incarnation that admitted it.
+// The caller recounts.
+func (e *Edge) restoreAll() {
+	e.setRestored(true)
+	e.log.Append(book.AppendNote(e.log.Spare(), noteDoubt, nil))
+}
+
+// restoredUse returns how much more of each link would be used if the restored reservations were ordinary.
+func (e *Edge) restoredUse() map[*share]unit.Kbps {
+	use := map[*share]unit.Kbps{}
+	e.each(func(_ book.Key, _ []byte, entry book.Entry) {
+		if entry.Restored && entry.Expires > e.clock.Earliest() {
+			for _, s := range e.routes.byNumber[entry.Route].shares {
+				use[s] += entry.Rate
+			}
+		}
+	})
+	return use
+}
+
+// keepRestored makes the restored reservations ordinary.
+func (e *Edge) keepRestored() {
+	e.setRestored(false)
+	e.log.Append(book.AppendNote(e.log.Spare(), noteKeep, nil))
+	e.recount()
+}
+
+// endRestored ends the restored reservations.
+func (e *Edge) endRestored() {
+	until := e.clock.Now().Add(call.DeadTime)
+	e.clearRestored(until)
+	e.log.Append(book.AppendNote(e.log.Spare(), noteClear, binary.LittleEndian.AppendUint64(nil, uint64(until))))
+	e.recount()
+}
+
+// endOn ends the reservations that cross any of an account's links.
+func (e *Edge) endOn(a *account) {
+	e.each(func(k book.Key, _ []byte, entry book.Entry) {
+		if slices.ContainsFunc(e.routes.byNumber[entry.Route].shares, func(s *share) bool { return s.account == a }) {
+			e.free(entry)
+			e.end(k)
+		}
+	})
+}
+
+// merge restores a backup's copy into the book. What this incarnation has admitted or ended
+// stands, and the rest is as the newest copy has it.
+func (e *Edge) merge(theirs *image, newest bool) {
+	e.book.Forget(e.clock.Now(), math.MaxInt) // An old disk's tombstones say nothing of ids that were used again.
+	if newest {
+		e.each(func(k book.Key, _ []byte, entry book.Entry) {
+			if entry.Restored {
+				e.book.Drop(k)
+			}
+		})
+	}
+	e.mergeEnded(theirs)
+	theirs.each(func(k book.Key, id []byte, entry book.Entry) {
+		if mine, state := e.book.Find(k); state == book.Unknown || mine.Restored && mine.Expires < entry.Expires {
+			r := theirs.routes.byNumber[entry.Route]
+			entry.Route, entry.Restored = e.route(r.path, r.links).number, true
+			e.book.Put(k, string(id), entry)
+		}
+	})
+	e.doubtEnded(theirs)
+	e.recount()
+}
+
+func (e *Edge) mergeEnded(theirs *image) {
+	theirs.eachEnded(func(k book.Key, _ unit.Time) {
+		if mine, state := e.book.Find(k); state != book.Live || mine.Restored {
+			e.book.End(k, e.deadUntil())
+		}
+	})
+}
+
+// doubtEnded marks a copy's ended ids as lapsed too. They stay dead, but cannot be called so for
+// certain: a later incarnation that lacked this copy may have admitted one of them.
+func (e *Edge) doubtEnded(theirs *image) {
+	theirs.eachEnded(func(k book.Key, _ unit.Time) {
+		if _, state := e.book.Find(lapsedKey(k)); state == book.Unknown {
+			e.book.End(lapsedKey(k), e.deadUntil())
+		}
+	})
+}
+
+func (m *image) eachEnded(visit func(book.Key, unit.Time)) {
+	for cursor := m.book.ScanDead(0, math.MaxInt32, visit); cursor != 0; {
+		cursor = m.book.ScanDead(cursor, math.MaxInt32, visit)
+	}
+}

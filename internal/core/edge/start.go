@@ -1,0 +1,176 @@
+package edge
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file carries out what package recovery decides, from the start until the run is serving.
+
+// Config is what an edge is started with.
+type Config struct {
+	Self    unit.NodeID
+	Plan    *plan.Plan
+	Trail   *recovery.Trail // It is the edge's Env.
+	Boot    disk.Boot
+	Rand    *rand.Rand
+	Founder bool   // The disk is as init made it.
+	Copied  bool   // The disk is a copy, and so of unknown age.
+	Virtual string // This says why the disk might be cloned or put back. It is empty for a plain physical disk.
+	Memory  int64  // The process may use this many bytes. Zero means no limit.
+}
+
+// Open starts or continues a run on what the disk holds.
+func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge, error) {
+	e := &Edge{
+		image: newImage(), self: c.Self, plan: c.Plan, env: c.Trail, trail: c.Trail, rand: c.Rand,
+		shipper: backup.NewShipper(c.Trail), disk: diskTrust{virtual: c.Virtual},
+		admission: admission{memory: c.Memory, shares: map[unit.LinkID]*share{}},
+	}
+	stored := logs[commitlog.ID]
+	for _, f := range stored.Frames {
+		if err := e.replay(f); err != nil {
+			return nil, fmt.Errorf("reservation log: %w", err)
+		}
+		e.shipper.Append(wire.Part{End: e.replayed.Lineage.Head(), Frame: f})
+		e.compaction.recall(f)
+	}
+	e.clock = clock.Resume(now, e.watermark, recall[clock.Memo](c.Boot, clockKey), c.Rand)
+	e.restorer.marked = recall[unit.Mark](c.Boot, tipLog)
+	e.recovery = recovery.Start(recovery.Facts{
+		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, Trusted: e.distrust() == "",
+		Contested: c.Boot.Contested, EdgeLog: c.Trail.Found(commitlog.ID), PlanLog: c.Trail.Found(disk.LogID{Kind: disk.Plan}),
+		Marked: e.restorer.marked, Tip: readTip(logs[tipLog]),
+	}, e.clock, c.Rand, e.saveState)
+	e.log = commitlog.New(e.env, e.recovery.Head().Pos)
+	e.trail.BelieveWrites(commitlog.ID)
+
+	if len(stored.Frames) == 0 {
+		e.compaction.wanted = true
+		e.planCompaction(now.Mono)
+	}
+	verdict := e.recovery.Verdict()
+	if verdict.Proof == recovery.NoProof {
+		e.enterDoubt()
+	} else {
+		e.beginRun()
+	}
+	e.openAdmission()
+	e.setNeeds()
+	e.recallLeaders()
+	if verdict.Proof == recovery.SameBoot {
+		e.resume(c.Boot)
+	}
+	return e, nil
+}
+
+// beginRun logs the run, and has every backup asked about it.
+func (e *Edge) beginRun() {
+	e.saveState()
+	e.shipper.Begin(e.recovery.Head(), e.plan.Nodes[e.self].Backups)
+}
+
+// enterDoubt follows the machine into a new incarnation. Checking in under it fences the old quota.
+func (e *Edge) enterDoubt() {
+	e.env.Note("this start is in doubt, so its old quota is fenced and its reservations are restored", "because", e.recovery.Verdict().Why)
+	e.state.Ending = nil
+	e.beginRun()
+	e.restoreAll()
+	e.resetAccounts()
+	e.compaction.wanted = true
+}
+
+func (e *Edge) resetAccounts() {
+	for _, a := range e.accounts {
+		a.reset(e.plan, a.group.Steward)
+	}
+	e.recallLeaders()
+	e.setNeeds()
+}
+
+// hearWitness acts on what another node remembers of this edge, and reports whether the run goes on as it was.
+func (e *Edge) hearWitness(mark unit.Mark) (finding recovery.Finding, stands bool) {
+	if e.recovery.Stage() == recovery.Closed {
+		return recovery.Consistent, true // The next start will be judged by the same witnesses.
+	}
+	switch finding = e.recovery.Hear(mark); finding {
+	case recovery.Disproved:
+		e.enterDoubt()
+		e.recount()
+	case recovery.Overtaken:
+		e.standDown()
+	}
+	return finding, finding != recovery.Overtaken
+}
+
+func (e *Edge) hearReceipt(from unit.NodeID, r *wire.Receipt) {
+	if !slices.Contains(e.plan.Nodes[e.self].Backups, from) {
+		return
+	}
+	if _, stands := e.hearWitness(r.Has); stands && e.shipper.Hear(e.clock.Mono(), from, r) && !e.fetch(from, r.Has) {
+		e.shipper.Clear(from)
+	}
+}
+
+// hearHolding answers a former backup, which keeps its copy until the present ones have the whole log.
+func (e *Edge) hearHolding(from unit.NodeID, h *wire.Holding) {
+	if _, stands := e.hearWitness(h.Has); stands && !e.fetch(from, h.Has) && e.shipper.Complete() {
+		e.env.Send(from, &wire.Discard{Has: h.Has})
+	}
+}
+
+// Retry takes the news that a node has started. If it is a backup, it may have missed the question.
+func (e *Edge) Retry(node unit.NodeID) { e.shipper.Retry(node) }
+
+// recover does what waits on the clock and the backups, and returns when to look again.
+func (e *Edge) recover(now unit.Mono) unit.Mono {
+	e.markClock()
+	e.recovery.Date(max(e.plan.MaxTTL, e.plan.Reach))
+	e.finishFenceEnd()
+	wake := e.restore(now)
+	if e.rules().Show || e.restorer.busy(now) {
+		return wake
+	}
+	heard, unheard := e.shipper.Cleared()
+	if at := e.recovery.VouchAt(recovery.Backups{Heard: heard, Unheard: unheard, Witnessed: e.shipper.Witnessed()}); now < at {
+		return min(wake, at)
+	}
+	if e.recovery.Stage() == recovery.Restoring {
+		e.compaction.wanted = true // The backups need a base under the incarnation's final name.
+	}
+	e.recovery.Vouch()
+	e.shipper.Vouch(e.recovery.Head().Life)
+	for _, a := range e.accounts {
+		a.wake = 0
+	}
+	if len(e.accounts) == 0 {
+		e.recovery.CheckedIn(true)
+	}
+	return wake
+}
+
+// unchecked returns an account that has not checked in, or nil.
+func (e *Edge) unchecked() *account {
+	if i := slices.IndexFunc(e.accounts, func(a *account) bool { return !a.checkedIn }); i >= 0 {
+		return e.accounts[i]
+	}
+	return nil
+}
+
+// Distrust puts the run in doubt on an operator's word that its disk was put back.
+func (e *Edge) Distrust() {
+	if e.recovery.Disprove("an operator declared that the disk was put back") {
+		e.enterDoubt()
+		e.recount()
+	}
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file holds the three ways in which quota comes back before its horizon without a return:
+// a closed run's offer, an operator's end of a fence, and an operator's forfeit of a dead edge.
+
+// Offer is a closed run's word that it needs only some of its quota. It stands until another run checks in.
+type Offer struct {
+	Keeping
+	At       time.Duration // The stopwatch read this when it was made.
+	Accepted bool
+}
+
+// OfferOf returns an edge's offer, or nil if its current run has not closed.
+func (l *Ledger) OfferOf(node unit.NodeID) *Offer {
+	if i := slices.IndexFunc(l.Offers, func(o Offer) bool { return o.Caller.Node == node }); i >= 0 {
+		return &l.Offers[i]
+	}
+	return nil
+}
+
+// offer also records the position of the close, so that no shorter log can take the account over.
+func (l *Ledger) offer(k *Keeping) bool {
+	a := l.Current(k.Caller)
+	if a == nil || l.OfferOf(a.Node) != nil {
+		return false
+	}
+	a.Mark.Pos = max(a.Mark.Pos, k.Caller.Pos)
+	l.Offers = append(l.Offers, Offer{Keeping: *k, At: l.Stopwatch})
+	return true
+}
+
+func (l *Ledger) withdrawOffer(node unit.NodeID) {
+	l.Offers = slices.DeleteFunc(l.Offers, func(o Offer) bool { return o.Caller.Node == node })
+}
+
+func (l *Ledger) accept(node unit.NodeID) bool {
+	o := l.OfferOf(node)
+	if o == nil || o.Accepted {
+		return false
+	}
+	o.Accepted = true
+	totals := l.Account(node).Totals
+	for i := range totals {
+		t := &totals[i]
+		l.debit(t, max(0, t.Quota()-l.needed(o.Keep, t.Link)))
+	}
+	return true
+}
+
+// FencesOf returns when an edge's last fence ends, which is zero if it has none, and what they hold.
+func (l *Ledger) FencesOf(node unit.NodeID) (until unit.Time, held []wire.Amount) {
+	for _, f := range l.Fences {
+		if f.Node != node {
+			continue
+		}
+		until = max(until, f.Deadline.Horizon)
+		for _, t := range f.Totals {
+			held = append(held, wire.Amount{Link: t.Link, Kbps: t.Quota()})
+		}
+	}
+	return until, held
+}
+
+// unfence never credits more than the fences held, so it takes nothing from the pool.
+func (l *Ledger) unfence(k *Keeping) bool {
+	a := l.Current(k.Caller)
+	_, held := l.FencesOf(k.Caller.Node)
+	if a == nil || !l.endFences(func(f Fence) bool { return f.Node == a.Node }) {
+		return false
+	}
+	for _, link := range l.Links {
+		if kept := min(l.needed(k.Keep, link.ID), wire.AmountOf(held, link.ID)); kept > 0 {
+			a.credit(link, kept)
+		}
+	}
+	return true
+}
+
+func (l *Ledger) forfeit(f *Forfeit) bool {
+	a := l.Account(f.Node)
+	if a == nil && f.Epoch != 0 || a != nil && a.Epoch != f.Epoch {
+		return false
+	}
+	if a != nil && a.Open {
+		l.endEpoch(a)
+	}
+	l.endFences(func(fence Fence) bool { return fence.Node == f.Node })
+	for _, link := range l.Links {
+		if link.Awaited = slices.DeleteFunc(link.Awaited, func(n unit.NodeID) bool { return n == f.Node }); len(link.Awaited) == 0 {
+			link.Unowned = 0
+		}
+	}
+	l.copyUnowned()
+	if !slices.Contains(l.Forfeited, f.Node) {
+		l.Forfeited = append(l.Forfeited, f.Node)
+	}
+	return true
+}
+
+// needed returns what a list keeps of a link. A class's limit that the list does not name may be
+// newer than the edge's plan, so it counts as needed as much as its link.
+func (l *Ledger) needed(keep []wire.Amount, id unit.LinkID) unit.Kbps {
+	named := slices.ContainsFunc(keep, func(a wire.Amount) bool { return a.Link == id })
+	if i := slices.IndexFunc(l.Limits, func(m Limit) bool { return m.ID == id }); i >= 0 && !named {
+		id = l.Limits[i].Of
+	}
+	return wire.AmountOf(keep, id)
+}

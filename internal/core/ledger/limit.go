@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// A class's limit on a link has books of its own, just as a link does. One invariant ties the two
+// together: whatever an edge may have admitted under a limit is covered by its quota of that limit,
+// even if it admitted it before the limit existed. So a new limit begins with a copy of the link's
+// quotas and fences. If those exceed it, it drains like a link whose capacity was lowered.
+
+// Limit is a class's limit as a plan has it.
+type Limit struct {
+	_        struct{} `cbor:",toarray"`
+	ID       unit.LinkID
+	Of       unit.LinkID
+	Capacity unit.Kbps
+}
+
+// NewestLimit returns the highest id of a limit, or zero if there is none.
+func (l *Ledger) NewestLimit() unit.LinkID {
+	if len(l.Limits) == 0 {
+		return 0
+	}
+	return l.Limits[len(l.Limits)-1].ID
+}
+
+// adoptLimits replaces the limits with a list that is sorted by id.
+func (l *Ledger) adoptLimits(limits []Limit) {
+	kept := make(map[unit.LinkID]bool, len(limits))
+	l.Limits = slices.DeleteFunc(slices.Clone(limits), func(m Limit) bool { return !plan.IsLimit(m.ID) || l.Link(m.Of) == nil })
+	for _, m := range l.Limits {
+		i, ok := l.findLink(m.ID)
+		if !ok {
+			l.Links = slices.Insert(l.Links, i, &Link{ID: m.ID})
+			l.seed(l.Links[i], m.Of)
+		}
+		l.Links[i].Capacity, kept[m.ID] = m.Capacity, true
+	}
+	l.dropLimits(func(id unit.LinkID) bool { return plan.IsLimit(id) && !kept[id] })
+	l.copyUnowned()
+}
+
+func (l *Ledger) seed(limit *Link, of unit.LinkID) {
+	for _, a := range l.Accounts {
+		if quota := a.Total(of).Quota(); quota > 0 {
+			a.credit(limit, quota)
+		}
+	}
+	for i := range l.Fences {
+		f := &l.Fences[i]
+		if at := slices.IndexFunc(f.Totals, func(t Total) bool { return t.Link == of }); at >= 0 {
+			// Clones of the ledger share a fence's totals, so the list is copied.
+			f.Totals = append(slices.Clip(f.Totals), Total{Link: limit.ID, Granted: f.Totals[at].Quota()})
+			limit.Fenced += f.Totals[at].Quota()
+		}
+	}
+}
+
+func (l *Ledger) dropLimits(gone func(unit.LinkID) bool) {
+	l.Links = slices.DeleteFunc(l.Links, func(k *Link) bool { return gone(k.ID) })
+	ended := func(t Total) bool { return gone(t.Link) }
+	for _, a := range l.Accounts {
+		a.Totals = slices.DeleteFunc(a.Totals, ended)
+	}
+	for i := range l.Fences {
+		l.Fences[i].Totals = slices.DeleteFunc(slices.Clone(l.Fences[i].Totals), ended)
+	}
+}
+
+// claimLimits gives an edge that has just claimed its links from a refounded steward as much of their limits.
+func (l *Ledger) claimLimits(a *Account) {
+	for _, m := range l.Limits {
+		if quota := a.Total(m.Of).Quota(); quota > 0 {
+			a.credit(l.Link(m.ID), quota)
+		}
+	}
+	l.copyUnowned()
+}
+
+// copyUnowned keeps as much of each limit as of its link for the edges that a refounded steward awaits.
+func (l *Ledger) copyUnowned() {
+	for _, m := range l.Limits {
+		l.Link(m.ID).Unowned = l.Link(m.Of).Unowned
+	}
+}

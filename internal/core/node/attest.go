@@ -1,0 +1,39 @@
+package node
+
+import (
+	"errors"
+
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+)
+
+// This file holds what a node does on an operator's word, because no node can know it.
+
+// ErrNotStewardLeader means that another node must be asked, or this one a little later.
+var ErrNotStewardLeader = errors.New("this node does not lead that steward")
+
+// EndDoubt ends this edge's doubt and its fences. That is done once the edge's view no longer shows EndingFences.
+func (n *Node) EndDoubt(order recovery.FenceEnd) error { return n.edge.EndFences(order) }
+
+// EndFences is EndDoubt for the present start, keeping nothing.
+func (n *Node) EndFences() error { return n.EndDoubt(recovery.FenceEnd{Start: n.Edge().Saved.Life}) }
+
+// Forfeit frees all that a steward holds for a dead edge, if the edge's epoch is still the one that was seen.
+func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error {
+	g := n.host.Group(steward)
+	if g == nil || !stewardOf(g).Leading() || int(edge) >= len(n.Plan().Nodes) {
+		return ErrNotStewardLeader
+	}
+	return stewardOf(g).Forfeit(edge, seen)
+}
+
+// VouchForReplicas lets this node's replicas stop waiting for other members, and returns their
+// stewards. The operator attests that this disk has lost nothing and has not been cloned.
+func (n *Node) VouchForReplicas() []unit.StewardID { return n.host.Vouch() }
+
+// DeclarePutBack treats this node's disk as one that was put back to an earlier state. Its edge
+// goes into doubt, and its replicas are discarded.
+func (n *Node) DeclarePutBack() {
+	n.edge.Distrust()
+	n.host.Disown()
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// handOverPatience is how long a stopping node goes on serving while others take over the stewards that it leads.
+const handOverPatience = 2 * time.Second
+
+// Stop begins a clean stop: the node hands over its stewards, and then closes its run. It must be
+// driven as before until Stopped.
+func (n *Node) Stop() {
+	if !n.duty.stopping {
+		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
+	}
+}
+
+// StopAlone is Stop for when the whole cluster is stopping. It closes the run at once, and the
+// process may end as soon as it has synced what the node has written.
+func (n *Node) StopAlone() { n.duty.stopping, n.stopAt, n.alone = true, 0, true }
+
+// Stopped reports whether a clean stop has nothing more to wait for.
+func (n *Node) Stopped() bool { return n.edge.Closed() || n.alone && n.edge.Sealed() }
+
+// Superseded returns an error once a later start has taken over this edge. The process must then end.
+func (n *Node) Superseded() error { return n.edge.Superseded() }
+
+// stop closes the run when its time has come, and returns when that will be.
+func (n *Node) stop() unit.Mono {
+	if !n.duty.stopping {
+		return unit.Never
+	}
+	if n.clock.Mono() < n.stopAt && !n.handedOver() {
+		return n.stopAt
+	}
+	n.edge.Close()
+	return unit.Never
+}

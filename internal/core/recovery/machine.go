@@ -1,0 +1,334 @@
+package recovery
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"headroom/internal/core/clock"
+	"headroom/internal/core/invariant"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+const (
+	// witnessWait is how long a start waits for the other backups once one has answered.
+	witnessWait = 250 * time.Millisecond
+
+	// mergeWindow is how long into an incarnation a backup's copy is still restored.
+	mergeWindow = 10 * time.Minute
+
+	// ancient is the birth time of a disk that init made, which is before any steward was founded.
+	ancient = plan.FirstFounding - 1
+)
+
+// Machine is the recovery state machine of one process.
+type Machine struct {
+	record  Record
+	stage   Stage // It differs from the record's only once the run has ended without a close record.
+	verdict Verdict
+
+	clock *clock.Clock
+	rand  *rand.Rand
+	save  func()
+
+	reached   unit.Time // The log's last frame from a run that could admit was written then.
+	startedAt unit.Mono // The run began then, and no other incarnation is known to be later.
+	vouchAt   unit.Mono // The wait for more backups ends then. It is zero until one has answered.
+}
+
+// Start begins or continues a run. The caller must log the first Record itself. After that the
+// machine calls save whenever the Record has changed.
+func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
+	m := &Machine{record: Record{Format: Format}, verdict: Judge(f), clock: c, rand: rng, save: func() {}, reached: f.Reached, startedAt: c.Mono()}
+	if f.Record != nil {
+		m.record = f.Record.migrated(f.Copied)
+	}
+	switch r := &m.record; {
+	case m.verdict.Proof == SameBoot:
+	case m.verdict.Proof == NoProof:
+		m.beginIncarnation()
+	case f.Record == nil:
+		r.Stage, r.Sealed, r.Born = Unvouched, true, ancient
+		m.beginRun(lineage.Undated(rng.Uint64()))
+	default:
+		r.Stage = Unvouched
+		if f.Copied {
+			r.Born = 0 // The original disk may have founded stewards since the copy was made.
+		}
+		m.beginRun(m.Head().Life)
+	}
+	m.stage, m.save = m.record.Stage, save
+	return m
+}
+
+// Record returns what the log must say. The caller must not modify it.
+func (m *Machine) Record() Record { return m.record }
+
+// Verdict returns why the run believes its log, or why it does not.
+func (m *Machine) Verdict() Verdict { return m.verdict }
+
+// Head returns the run and the position that its log has reached.
+func (m *Machine) Head() unit.Mark { return m.record.Lineage.Head() }
+
+// Reach notes that the log has been written up to a position.
+func (m *Machine) Reach(pos unit.Position) { m.record.Lineage.Reach(pos) }
+
+// Stage returns how far the run has got.
+func (m *Machine) Stage() Stage {
+	if m.stage == Serving && m.Doubtful() {
+		return InDoubt
+	}
+	return m.stage
+}
+
+// CanAdmit reports whether a backup has vouched for the run, so that its frames may hold answers.
+func (m *Machine) CanAdmit() bool { return m.record.Vouched == m.Head().Run }
+
+// Doubtful reports whether a reservation that this log knows nothing of may still be live.
+func (m *Machine) Doubtful() bool {
+	r := &m.record
+	return r.Lost && (r.LostAt == 0 || m.clock.Now() < r.DoubtUntil)
+}
+
+// EverRestored reports whether the book may hold traces of an earlier incarnation.
+func (m *Machine) EverRestored() bool { return m.record.Lost || m.record.Basis != unit.Mark{} }
+
+func (m *Machine) enter(next Stage) {
+	invariant.Check(m.stage.leadsTo(next), "a run follows the table of stages")
+	m.stage = next
+}
+
+// advance enters a stage and logs it.
+func (m *Machine) advance(next Stage) {
+	m.enter(next)
+	m.record.Stage = next
+	m.save()
+}
+
+func (m *Machine) beginRun(life unit.LifeID) {
+	var pos unit.Position
+	if len(m.record.Lineage) > 0 {
+		pos = m.Head().Pos
+	}
+	m.record.Lineage = m.record.Lineage.Begin(unit.Mark{Life: life, Run: unit.RunID(m.rand.Uint64() | 1), Pos: pos})
+}
+
+// beginIncarnation gives up the claim to the old quota. The incarnation has a provisional name,
+// which no witness hears, until Vouch dates it.
+func (m *Machine) beginIncarnation() {
+	r := &m.record
+	if i := slices.IndexFunc(r.Lineage, func(run unit.Mark) bool { return run.Run == r.Vouched }); i >= 0 {
+		r.Basis = r.Lineage[i]
+	}
+	if r.Stage != Restoring {
+		r.RestoredTo = m.reached
+	}
+	r.Stage, r.Sealed, r.Born, r.Vouched = Restoring, false, 0, 0
+	r.Lost, r.LostAt = true, 0
+	m.beginRun(lineage.Undated(m.rand.Uint64()))
+	m.startedAt, m.vouchAt = m.clock.Mono(), 0
+}
+
+// Finding is what a witness's mark means for the run.
+type Finding uint8
+
+// The findings.
+const (
+	Consistent Finding = iota // The log holds all that the witness heard.
+	Earlier                   // The witness heard an earlier incarnation, whose quota a check-in will fence.
+	Disproved                 // The run's proof was wrong, and a new incarnation has begun in doubt.
+	Overtaken                 // A later incarnation has taken over, and the run is Superseded.
+)
+
+// Hear judges what a backup or a steward remembers of this edge, however late it speaks up.
+func (m *Machine) Hear(mark unit.Mark) Finding {
+	r := &m.record
+	switch r.Lineage.Judge(mark) {
+	case lineage.Current:
+		return Consistent
+	case lineage.Former:
+		return Earlier
+	}
+	if m.stage.leadsTo(Superseded) && lineage.DatedAfter(mark.Life, r.VouchedAt) {
+		m.enter(Superseded)
+		return Overtaken
+	}
+	finding := Earlier
+	if m.Disprove("another node has heard from this edge what its log lacks") {
+		finding = Disproved
+	}
+	r.Lineage = r.Lineage.Acknowledge(mark)
+	m.save()
+	return finding
+}
+
+// Disprove begins a new incarnation in doubt, and reports whether the run had a proof to lose.
+func (m *Machine) Disprove(why string) bool {
+	if !m.stage.leadsTo(Restoring) {
+		return false
+	}
+	if m.stage.Rules().Release {
+		m.reached = m.clock.Now()
+	}
+	m.enter(Restoring)
+	m.beginIncarnation()
+	m.verdict = Verdict{NoProof, why}
+	return true
+}
+
+// Backups is what the backups have said to this run.
+type Backups struct {
+	Heard, Unheard int
+	Witnessed      bool // One that was heard remembered this edge.
+}
+
+// VouchAt returns when the backups' word is enough to vouch for the run. It is Never until the
+// clock is trusted and one of them has answered.
+func (m *Machine) VouchAt(b Backups) unit.Mono {
+	if m.stage != Restoring && m.stage != Unvouched || !m.clock.Trusted() {
+		return unit.Never
+	}
+	if b.Heard > 0 && m.vouchAt == 0 {
+		m.vouchAt = m.clock.Mono().Add(witnessWait)
+	}
+	var at unit.Mono
+	switch {
+	case b.Unheard == 0:
+	case b.Heard == 0, m.record.Vouched != 0 && !b.Witnessed: // A new or wiped backup cannot tell an old disk.
+		return unit.Never
+	default:
+		at = m.vouchAt
+	}
+	if m.stage == Restoring {
+		// By then the earliest that the time may be lies within this run, so an incarnation that
+		// is named for that time comes after all before it, whatever their clocks' errors.
+		at = max(at, m.startedAt.Add(m.clock.Lead()+m.clock.Lag()))
+	}
+	return at
+}
+
+// Vouch lets the run check in. A new incarnation takes its date for a name.
+func (m *Machine) Vouch() {
+	r := &m.record
+	r.VouchedAt = m.clock.Now().Add(m.clock.Lag())
+	if m.stage == Restoring {
+		m.beginRun(r.Lineage.Successor(m.clock.Now().Add(-m.clock.Lead())))
+		r.VouchedAt = unit.Time(m.Head().Life)
+	}
+	r.Sealed, r.Vouched = false, m.Head().Run
+	m.advance(Vouched)
+}
+
+// CheckedIn takes the news that some stewards have checked the run in, or all.
+func (m *Machine) CheckedIn(all bool) {
+	switch {
+	case all && m.stage.leadsTo(Serving):
+		m.advance(Serving)
+	case m.stage == Vouched:
+		m.advance(CheckingIn)
+	}
+}
+
+// Date fills in the times that had to wait for a trusted clock. No reservation of an earlier
+// incarnation lasts longer than reach.
+func (m *Machine) Date(reach time.Duration) {
+	r := &m.record
+	if !m.clock.Trusted() {
+		return
+	}
+	if r.Born == 0 || r.Lost && r.LostAt == 0 {
+		// This is the latest that a sound clock may now read. A disk that seemed older than a
+		// steward which the last disk founded would found it again.
+		r.Born = m.clock.Now().Add(m.clock.Lag() + clock.Accuracy)
+		if r.Lost && r.LostAt == 0 {
+			r.LostAt = r.Born
+		}
+		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
+		m.save()
+	}
+	if m.stage != Serving || m.Doubtful() {
+		// A wiped node may learn only later that max_ttl was once higher.
+		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
+	}
+}
+
+// DoubtUntil takes the news that an earlier incarnation's reservations may last until a time.
+func (m *Machine) DoubtUntil(t unit.Time) {
+	if r := &m.record; r.Lost && t > r.DoubtUntil {
+		r.DoubtUntil = t
+		m.save()
+	}
+}
+
+// FenceEnd is an operator's order to end a doubt.
+type FenceEnd struct {
+	Start        unit.LifeID // The operator was shown this incarnation.
+	KeepRestored bool        // The restored reservations stand. Otherwise they end.
+}
+
+// EndDoubt takes an operator's word that nothing is in use but what the book holds.
+func (m *Machine) EndDoubt() {
+	m.record.Lost, m.record.LostAt, m.record.DoubtUntil = false, 0, 0
+	m.save()
+}
+
+// MergeUntil returns the time until which a backup's copy may still be restored, or zero if none may.
+func (m *Machine) MergeUntil() unit.Time {
+	if !m.record.Lost {
+		return 0
+	}
+	return m.record.LostAt.Add(mergeWindow)
+}
+
+// Wants reports whether a copy that ends at the mark has records to restore.
+func (m *Machine) Wants(end unit.Mark) bool {
+	r := &m.record
+	return r.Lost && !r.Lineage.Includes(end) && (r.LostAt == 0 || m.clock.Now() < m.MergeUntil())
+}
+
+// Newest reports whether a copy includes all that has been restored so far.
+func (m *Machine) Newest(theirs *Record) bool { return theirs.Lineage.Includes(m.record.Basis) }
+
+// Merged notes that the log now holds a copy's reservations, which reach a time.
+func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
+	r := &m.record
+	if m.Newest(theirs) {
+		r.Basis = theirs.Lineage.Head()
+	}
+	r.Lineage, r.RestoredTo = r.Lineage.Absorb(theirs.Lineage), max(r.RestoredTo, reaches)
+	m.save()
+}
+
+// MayInherit reports whether a copy is a closed log that nothing on this machine is later than.
+func (m *Machine) MayInherit(theirs *Record, marked unit.Mark) bool {
+	return m.stage == Restoring && theirs.Stage == Closed && m.Newest(theirs) && theirs.Lineage.Includes(marked)
+}
+
+// Inherit continues the incarnation of a closed copy, whose whole book the log now holds.
+func (m *Machine) Inherit(theirs *Record) {
+	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
+	born, pos := m.record.Born, m.Head().Pos
+	m.record = *theirs
+	m.record.Born = born
+	m.beginRun(theirs.Lineage.Head().Life)
+	m.Reach(pos)
+	m.verdict, m.vouchAt = Verdict{SealedLog, "a backup holds the log of a run that stopped cleanly"}, 0
+	m.advance(Unvouched)
+}
+
+// Close ends the run, and reports whether it has a close record to write. A run that was never
+// vouched for has none, since its log is already all that it can be.
+func (m *Machine) Close() (sealable bool) {
+	sealable = m.stage.leadsTo(Superseded)
+	m.enter(Closed)
+	return sealable
+}
+
+// Seal logs the close record. Nothing may be logged after it.
+func (m *Machine) Seal() {
+	invariant.Check(m.stage == Closed, "only a closed run seals its log")
+	m.record.Stage, m.record.Sealed = Closed, true
+	m.save()
+}

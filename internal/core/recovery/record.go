@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"fmt"
+
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+)
+
+// Format versions an edge's log.
+const Format = 2
+
+// Record is what an edge's log says of its own history.
+type Record struct {
+	Format  int
+	Lineage lineage.Lineage
+	Stage   Stage
+
+	// Sealed means that the log's author can admit nothing more without first checking in at a
+	// later position. The stewards' compare-and-swap then shows whether the log is complete.
+	Sealed bool `cbor:",omitempty"`
+
+	Born      unit.Time  // This disk's history began then. It is zero until the clock is trusted.
+	Vouched   unit.RunID // This is the last run that a backup vouched for. Later ones admitted nothing.
+	VouchedAt unit.Time  // An incarnation with a later date has superseded that run.
+
+	Lost       bool      // An earlier incarnation may have admitted what this log lacks.
+	LostAt     unit.Time `cbor:",omitempty"` // This incarnation began then. It is zero until the clock is trusted.
+	DoubtUntil unit.Time // All that the log may lack has expired by then.
+	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
+	RestoredTo unit.Time `cbor:",omitempty"` // The restored log reaches this time.
+}
+
+// Check refuses a record that this release cannot read.
+func (r *Record) Check() error {
+	if r.Format < 1 || r.Format > Format || len(r.Lineage) == 0 || r.Stage > Closed || r.Format == Format && r.Stage == 0 {
+		return fmt.Errorf("it has format %d; this release reads formats 1 to %d", r.Format, Format)
+	}
+	return nil
+}
+
+// migrated brings a record of format 1 up to date. Those releases wrote no close record and
+// believed any disk that was not a copy, so such a log counts as sealed this once.
+func (r Record) migrated(copied bool) Record {
+	if r.Format != 1 {
+		return r
+	}
+	r.Format, r.Stage, r.Sealed = Format, Closed, !copied
+	if r.Lost {
+		r.LostAt = r.Born
+	}
+	if r.Lost && r.Vouched == 0 {
+		r.Stage, r.Sealed = Restoring, false
+	}
+	return r
+}

@@ -1,0 +1,169 @@
+package recovery
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+)
+
+const (
+	pointSize = 1 + 8
+	// maxPoints bounds a log's entry in the boot mark. A log that ends further on proves nothing.
+	maxPoints = 64
+)
+
+// Trail is an Env that keeps the boot mark in step with the logs that are written through it.
+//
+// For each log the mark lists the points at which a crash of the process can leave it: the last
+// synced frame, and each frame in flight. A point is listed before its frame is written, and the
+// points before a synced frame are dropped before anything that rests on that frame leaves.
+type Trail struct {
+	env.Env
+	logs    map[disk.LogID]*track
+	found   map[disk.LogID]Evidence
+	scratch []byte
+}
+
+// track is one log's entry in the mark.
+type track struct {
+	points   []point // The first is the last synced frame.
+	believed bool    // Frames written now prove the log to the next process.
+	strict   bool    // Only the last frame written may end the log.
+}
+
+// point is a possible end of a log, and what it would tell the next process to find it there.
+type point struct {
+	digest   uint64
+	evidence Evidence
+}
+
+// NewTrail compares the logs with the marks that the last process of this boot left.
+func NewTrail(e env.Env, marks map[disk.LogID][]byte, logs map[disk.LogID]disk.Contents) *Trail {
+	t := &Trail{Env: e, logs: map[disk.LogID]*track{}, found: map[disk.LogID]Evidence{}}
+	for id := range logs {
+		t.open(id, marks, logs[id])
+	}
+	for id := range marks {
+		t.open(id, marks, logs[id])
+	}
+	return t
+}
+
+func tracked(id disk.LogID) bool {
+	return id.Kind == disk.Edge || id.Kind == disk.Plan || id.Kind == disk.Replica
+}
+
+func (t *Trail) open(id disk.LogID, marks map[disk.LogID][]byte, c disk.Contents) {
+	if !tracked(id) || t.logs[id] != nil {
+		return
+	}
+	var end point
+	for _, f := range c.Frames {
+		end.digest = digest(end.digest, f)
+	}
+	if entry, marked := marks[id]; marked {
+		end.evidence = Contradicts
+		for ; len(entry) >= pointSize && !c.Damaged; entry = entry[pointSize:] {
+			if binary.LittleEndian.Uint64(entry[1:]) == end.digest {
+				end.evidence = Evidence(entry[0])
+			}
+		}
+	}
+	t.found[id], t.logs[id] = end.evidence, &track{points: []point{end}}
+}
+
+// digest extends the digest of a log over one more frame. It starts afresh at a base, because
+// the frames before one may have been dropped.
+func digest(before uint64, f disk.Frame) uint64 {
+	if f.Base {
+		before = 0
+	}
+	return xxh3.HashSeed(f.Data, before)
+}
+
+func (t *Trail) track(id disk.LogID) *track {
+	k := t.logs[id]
+	if k == nil {
+		k = &track{points: []point{{}}}
+		t.logs[id] = k
+	}
+	return k
+}
+
+// Found returns what the mark said of a log when this process started.
+func (t *Trail) Found(id disk.LogID) Evidence { return t.found[id] }
+
+// BelieveWrites makes the frames that are written from now on prove the log. It suits a log whose
+// first new frame records what the process made of the old ones.
+func (t *Trail) BelieveWrites(id disk.LogID) { t.track(id).believed = true }
+
+// Believe says whether the log, as it stands and as it grows, may be believed by the next process.
+func (t *Trail) Believe(id disk.LogID, believed bool) {
+	k := t.track(id)
+	if k.believed == believed {
+		return
+	}
+	k.believed = believed
+	for i := range k.points {
+		k.points[i].evidence = k.evidence()
+	}
+	t.publish(id, k)
+}
+
+func (k *track) evidence() Evidence {
+	if k.believed {
+		return Matches
+	}
+	return Unmarked
+}
+
+// Insist lets frames leave the machine before they are synced. From now on, a log that lacks the
+// last frame written is contradicted.
+func (t *Trail) Insist(id disk.LogID) {
+	k := t.track(id)
+	k.strict = true
+	t.publish(id, k)
+}
+
+// Void contradicts the log wherever it ends. Nothing may be written to it afterwards.
+func (t *Trail) Void(id disk.LogID) {
+	k := t.track(id)
+	for i := range k.points {
+		k.points[i].evidence = Contradicts
+	}
+	t.publish(id, k)
+}
+
+// Write implements env.Env.
+func (t *Trail) Write(id disk.LogID, f disk.Frame) {
+	if tracked(id) {
+		k := t.track(id)
+		k.points = append(k.points, point{digest(k.points[len(k.points)-1].digest, f), k.evidence()})
+		t.publish(id, k)
+	}
+	t.Env.Write(id, f)
+}
+
+// Saved notes that frames are synced. It must be called before their owner hears of that.
+func (t *Trail) Saved(id disk.LogID, frames int) {
+	if k := t.logs[id]; k != nil {
+		k.points = slices.Delete(k.points, 0, frames)
+		t.publish(id, k)
+	}
+}
+
+func (t *Trail) publish(id disk.LogID, k *track) {
+	points := k.points[:min(len(k.points), maxPoints)]
+	if k.strict {
+		points = k.points[len(k.points)-1:]
+	}
+	t.scratch = t.scratch[:0]
+	for _, p := range points {
+		t.scratch = binary.LittleEndian.AppendUint64(append(t.scratch, byte(p.evidence)), p.digest)
+	}
+	t.Remember(id, t.scratch)
+}

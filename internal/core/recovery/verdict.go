@@ -1,0 +1,78 @@
+package recovery
+
+import "headroom/internal/core/unit"
+
+// Evidence is what the boot mark says of a log.
+type Evidence uint8
+
+// The kinds of evidence. The values are stored in the boot mark.
+const (
+	Unmarked    Evidence = iota // The machine has rebooted, or the log's last writer had not proven it.
+	Matches                     // The log is as a process of this boot left it.
+	Contradicts                 // A process of this boot wrote what the log lacks, or ended its run.
+)
+
+// Facts is all that a start knows before it hears from any other node.
+type Facts struct {
+	Record  *Record   // It is nil if the log is empty or unreadable.
+	Reached unit.Time // The log's last frame was written then.
+	Founder bool      // The folder is as init made it, and its log is not damaged.
+	Copied  bool      // The folder is not the one that this node last wrote to.
+	Trusted bool      // The disk is known never to be cloned or put back.
+
+	Contested bool      // Another process of this node is alive on this machine.
+	EdgeLog   Evidence  // The boot mark says this of the edge's log.
+	PlanLog   Evidence  // The boot mark says this of the plan's log.
+	Marked    unit.Mark // The boot mark says that a run on this machine got this far.
+	Tip       unit.Mark // This is the second copy of the log's position.
+}
+
+// Proof is the reason for which a start believes its log.
+type Proof uint8
+
+// The proofs.
+const (
+	NoProof     Proof = iota // The start is in doubt, and the old quota is fenced.
+	SameBoot                 // The process continues the run, and spends its quota at once.
+	SealedLog                // A new run takes everything over once it has checked in.
+	TrustedDisk              // The same holds, on the word of the machine or the topology.
+)
+
+func (p Proof) String() string { return [...]string{"none", "same-boot", "closed", "trusted-disk"}[p] }
+
+// Verdict is a start's proof, with the reason in an operator's words.
+type Verdict struct {
+	Proof Proof
+	Why   string
+}
+
+// Judge gives the one verdict of a start. Evidence against the disk outranks every proof.
+func Judge(f Facts) Verdict {
+	var r Record
+	if f.Record != nil {
+		r = f.Record.migrated(f.Copied)
+	}
+	switch {
+	case f.Contested:
+		return Verdict{NoProof, "another process of this edge is alive on this machine"}
+	case f.EdgeLog == Contradicts && !(r.Sealed && r.Lineage.Includes(f.Marked)): // The edge may have moved away and back.
+		return Verdict{NoProof, "the log is not as this machine's last process left it"}
+	case !r.Lineage.Includes(f.Tip) && (f.Record == nil || f.Tip.Life == r.Lineage.Head().Life):
+		return Verdict{NoProof, "the end of the log is missing"}
+	case f.Record == nil && f.Founder:
+		return Verdict{SealedLog, "the folder has never been started"}
+	case f.Record == nil:
+		return Verdict{NoProof, "the disk is empty or its log is unreadable"}
+	case r.Stage == Restoring:
+		return Verdict{NoProof, "the last start had not finished restoring"}
+	case f.EdgeLog == Matches && f.PlanLog != Contradicts && !f.Copied && r.Stage != Closed:
+		return Verdict{SameBoot, "the process was restarted within one boot of the machine"}
+	case r.Sealed:
+		return Verdict{SealedLog, "the last run stopped cleanly"}
+	case f.Copied:
+		return Verdict{NoProof, "the data folder is a copy of one that had not stopped cleanly"}
+	case f.Trusted:
+		return Verdict{TrustedDisk, "the last run did not stop cleanly, but the disk is trusted"}
+	}
+	return Verdict{NoProof, "the last run did not stop cleanly, the boot mark is gone, and the disk is not trusted"}
+}

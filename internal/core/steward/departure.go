@@ -1,0 +1,60 @@
+package steward
+
+import (
+	"errors"
+	"time"
+
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const (
+	// offerWait is how long a closed run's slack is kept for its successor, as in a restart or a move.
+	offerWait = 5 * time.Second
+	// forfeitWait is how long a new leader must have hailed an edge in vain before it calls it dead.
+	forfeitWait = 2 * time.Second
+)
+
+// Why an edge's quota was not forfeited.
+var (
+	ErrNotSilent = errors.New("the edge is in touch with this steward, or has not been silent for long enough")
+	ErrChanged   = errors.New("the edge's account has changed since it was shown")
+)
+
+// closed takes the offer in a closed run's report, and reports whether the run has made one.
+func (l *leader) closed(s *session, c ledger.Caller, m *wire.Report) bool {
+	if m.Closing != nil && l.ahead.OfferOf(s.node) == nil {
+		l.tick()
+		l.change(s, ledger.Op{Offer: &ledger.Keeping{Caller: c, Keep: m.Closing.Amounts}})
+		l.loseTouch(s)
+	}
+	return l.ahead.OfferOf(s.node) != nil
+}
+
+// acceptOffers takes the slack of the closed runs that no other run has followed in time.
+func (l *leader) acceptOffers() {
+	for _, o := range l.ahead.Offers {
+		if s := l.session(o.Caller.Node); !o.Accepted && l.stopwatch()-o.At >= offerWait && l.change(s, ledger.Op{Accept: &s.node}) {
+			l.reseat(s)
+		}
+	}
+}
+
+// Forfeit frees all that is held for a dead edge. The operator attests that its machine is powered
+// off, and that none of its reservations is in use. Only a leader may be asked.
+func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
+	l := s.leader
+	l.adopt()
+	talk := l.session(node)
+	if l.plan == nil || talk.inTouch || l.site.Clock.Mono().Sub(talk.openedAt) < forfeitWait {
+		return ErrNotSilent
+	}
+	if !l.change(talk, ledger.Op{Forfeit: &ledger.Forfeit{Node: node, Epoch: seen}}) {
+		return ErrChanged
+	}
+	l.site.Env.Note("freeing a dead edge's quota on an operator's word", "steward", l.name.Steward, "holder", node)
+	l.loseTouch(talk)
+	l.redealAll()
+	return nil
+}

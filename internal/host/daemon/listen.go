@@ -1,0 +1,122 @@
+package daemon
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+
+	"headroom/internal/host/nodedir"
+)
+
+// listener accepts connections at every address that a node has had since its process started,
+// so that a new address takes effect at once and clients of the old one are not cut off.
+type listener struct {
+	first    net.Listener
+	arrivals chan arrival
+	closing  chan struct{}
+	close    func()
+
+	addresses map[string]bool
+}
+
+type arrival struct {
+	conn net.Conn
+	err  error
+}
+
+// listen opens the address that a flag names, or else the one in the plan.
+func listen(flag, advertised string) (*listener, error) {
+	l := &listener{arrivals: make(chan arrival), closing: make(chan struct{})}
+	l.close = sync.OnceFunc(func() { close(l.closing) })
+	var err error
+	if flag != "" {
+		l.first, err = net.Listen("tcp", flag)
+	} else {
+		l.first, err = listenAs(advertised)
+		l.addresses = map[string]bool{advertised: true}
+	}
+	if err != nil {
+		return nil, err
+	}
+	l.run(l.first)
+	return l, nil
+}
+
+// listenAs listens on every interface if the machine does not have the address. It may have
+// moved, and must be reachable to hear of the plan that says so.
+func listenAs(advertised string) (net.Listener, error) {
+	socket, err := net.Listen("tcp", listenAddress(advertised))
+	if _, port, _ := net.SplitHostPort(advertised); errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return net.Listen("tcp", ":"+port)
+	}
+	return socket, err
+}
+
+// listenAddress takes a host name to mean every interface, because on its own machine the name
+// often resolves to loopback.
+func listenAddress(advertised string) string {
+	if _, err := netip.ParseAddrPort(advertised); err == nil || nodedir.IsLoopback(advertised) {
+		return advertised
+	}
+	_, port, _ := net.SplitHostPort(advertised)
+	return ":" + port
+}
+
+// follow also listens at an address from a later plan, unless a flag has chosen the address.
+func (l *listener) follow(advertised string) error {
+	if l.addresses == nil || l.addresses[advertised] {
+		return nil
+	}
+	l.addresses[advertised] = true
+	if to, _ := netip.ParseAddrPort(advertised); l.covers(to.Port()) {
+		return nil
+	}
+	socket, err := listenAs(advertised)
+	if err == nil {
+		l.run(socket)
+	}
+	return err
+}
+
+func (l *listener) covers(port uint16) bool {
+	at, _ := netip.ParseAddrPort(l.Addr().String())
+	return at.Addr().IsUnspecified() && at.Port() == port
+}
+
+func (l *listener) run(socket net.Listener) {
+	go func() {
+		<-l.closing
+		_ = socket.Close() // Nothing is lost with a listening socket.
+	}()
+	go func() {
+		for {
+			conn, err := socket.Accept()
+			select {
+			case l.arrivals <- arrival{conn, err}:
+			case <-l.closing:
+				if err == nil {
+					_ = conn.Close()
+				}
+				return
+			}
+		}
+	}()
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case a := <-l.arrivals:
+		return a.conn, a.err
+	case <-l.closing:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Addr() net.Addr { return l.first.Addr() }
+
+func (l *listener) Close() error {
+	l.close()
+	return nil
+}
