@@ -37,8 +37,14 @@ func (t *trial) stays(to []stay, i uint32, lean int) []stay {
 	if r.Admitted == record.Never {
 		return to
 	}
-	path, rate := t.Held(r)
-	margin := time.Duration(lean) * t.skew[t.edgeOf(r)]
+	path, rate := r.Path, r.Rate
+	if r.Option > 0 {
+		path, rate = t.Held(r)
+	}
+	var margin time.Duration
+	if lean != asRead {
+		margin = time.Duration(lean) * t.skew[t.edgeOf(r)]
+	}
 	from, end, on := r.Admitted+margin, r.LiveUntil()-margin, sideOf(r.Protected)
 	stayUntil := func(until time.Duration, s side) {
 		if until = min(until, end); from < until {
