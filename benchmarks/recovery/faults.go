@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -39,25 +38,9 @@ func until(ctx context.Context, f func(context.Context) bool) error {
 func (c *cluster) do(ctx context.Context, action workload.Action, target string) error {
 	edges, err := workload.Resolve(c.network, target)
 	at := time.Since(c.zero)
-	if action == stop {
-		action = workload.Kill // as the judge knows it
-		err = errors.Join(err, c.terminate(ctx, target))
-	} else {
-		err = errors.Join(err, c.Fault(ctx, workload.Event{Action: action, Target: target}))
-	}
+	err = errors.Join(err, c.Fault(ctx, workload.Event{Action: action, Target: target}))
 	c.events = append(c.events, record.Event{At: at, Done: time.Since(c.zero), Action: action, Target: target, Edges: edges})
 	return err
-}
-
-// stop is SIGTERM. Its time includes the wait for the process to exit.
-const stop workload.Action = "stop"
-
-func (c *cluster) terminate(ctx context.Context, edge string) error {
-	pid := c.PID(edge)
-	if pid == 0 {
-		return errors.New(edge + " is not running")
-	}
-	return errors.Join(syscall.Kill(pid, syscall.SIGTERM), until(ctx, func(context.Context) bool { return c.PID(edge) == 0 }))
 }
 
 func (c *cluster) link(ctx context.Context, through string) (link *v1.GetLinkResponse, err error) {
@@ -113,7 +96,7 @@ func (c *cluster) round(ctx context.Context) error {
 		what        string
 		fault, undo workload.Action
 	}{
-		{"refill after the leader stops cleanly", stop, workload.Restart},
+		{"refill after the leader stops cleanly", workload.Stop, workload.Restart},
 		{"refill after the leader is killed", workload.Kill, workload.Restart},
 		{"refill after the leader is paused", workload.Pause, workload.Resume},
 		{"refill in a region after its cut heals", workload.Cut, workload.Heal},

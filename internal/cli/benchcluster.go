@@ -47,6 +47,9 @@ func (c *benchCluster) register(cmd *cobra.Command) {
 
 // open says in cfg how to reach the cluster. It leaves a part's edges to be started.
 func (c *benchCluster) open(cmd *cobra.Command, cfg *bench.Config) error {
+	if i := slices.IndexFunc(cfg.Workload.Events, func(e workload.Event) bool { return e.Action.OnlySimulated() }); i >= 0 && !c.skipFaults {
+		return usagef("the workload's %s cannot be done to real processes; use 'headroom sim', or --skip-faults", cfg.Workload.Events[i].Action)
+	}
 	reach := c.start
 	if c.file != "" {
 		reach = c.find
@@ -85,6 +88,11 @@ func (c *benchCluster) openPart(cmd *cobra.Command, cfg *bench.Config) (_ []loca
 	c.part, err = local.OpenPart(local.Config{Dir: c.nodes, Topology: cfg.Workload.Topology, Binary: c.binary, Log: log}, cfg.Only)
 	if err != nil {
 		return nil, err
+	}
+	if i := slices.IndexFunc(cfg.Workload.Events, local.NeedsAdmin); i >= 0 && !c.skipFaults {
+		if _, err := pki.LoadCredential(filepath.Join(c.nodes, nodedir.AdminFile)); err != nil {
+			return nil, fmt.Errorf("the workload's %s is an operator's command, so each part needs %s: %w", cfg.Workload.Events[i].Action, nodedir.AdminFile, err)
+		}
 	}
 	cfg.Only, cfg.Fault, cfg.OwnEdges = c.part.IDs(), c.part.Fault, true
 	return c.part.Edges(), useCredential(cmp.Or(c.credential, filepath.Join(c.nodes, nodedir.ClientFile)), cfg)

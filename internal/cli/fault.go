@@ -19,15 +19,17 @@ func newFaultCommand() *cobra.Command {
 		Long: `Do something to a local cluster, and return once it is in force. The target is an edge,
 region:NAME or all. Nodes started with 'headroom edge' accept no such command.
 
-  kill      end the process at once; it stays down until restart
-  restart   start it again, killing it first if it runs; returns once it listens
-  pause     freeze the process, until resume
-  cut       drop its traffic with nodes outside the target, until heal; clients still reach it.
-            With all, every edge is cut from every other
-  slow      add DELAY to what it sends to other nodes, until heal
-  wipe      empty the disk of a killed edge
-  copy      save a copy of its data
-  restore   put that copy back in place of a killed edge's data`,
+  kill       end the process at once; it stays down until restart
+  stop       end it cleanly, as SIGTERM does
+  power-off  as kill, and its next start is in a new boot of its machine
+  restart    start it again, killing it first if it runs; returns once it listens
+  pause      freeze the process, until resume
+  cut        drop its traffic with nodes outside the target, until heal; clients still reach it.
+             With all, every edge is cut from every other
+  slow       add DELAY to what it sends to other nodes, until heal
+  wipe       empty the disk of an edge that is down; its next start is in a new boot
+  copy       save a copy of its data
+  restore    as wipe, and put that copy in place of its data`,
 		Example: "  headroom fault cut region:north\n  headroom fault heal all --dir /tmp/trial",
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -52,7 +54,7 @@ region:NAME or all. Nodes started with 'headroom edge' accept no such command.
 			return complete(&dir, edgeNames)(cmd, args, typed)
 		}
 		for _, action := range workload.Actions {
-			if action != workload.Clock && action != workload.Shift {
+			if !action.OnlySimulated() && action != workload.Shift && !local.NeedsAdmin(workload.Event{Action: action}) {
 				words = append(words, string(action))
 			}
 		}

@@ -31,14 +31,14 @@ func (b *Bench) concerns(ev workload.Event) bool {
 		return true
 	case b.cfg.Fault == nil:
 		return false
-	case b.cfg.OwnEdges:
+	case b.cfg.OwnEdges && !ev.Action.OnLink():
 		return ev.Action.OnNetwork() || len(ev.Among(b.cfg.Only)) > 0
 	}
 	return b.leads()
 }
 
 func callsForRead(a workload.Action) bool {
-	return a == workload.Restart || a == workload.Resume || a == workload.Heal
+	return a == workload.Restart || a == workload.Resume || a == workload.Heal || a == workload.Unfence
 }
 
 // readsExpected is about how often a part will read each of its ids, and zero for a whole run,
@@ -64,7 +64,7 @@ func (b *Bench) apply(ctx context.Context, ev workload.Event) error {
 		if err := b.cfg.Fault(ctx, ev); err != nil {
 			return fmt.Errorf("%s %s at %v: %w", ev.Action, ev.Target, happened.At.Round(time.Millisecond), err)
 		}
-		if happened.Done = b.now(); b.cfg.OwnEdges {
+		if happened.Done = b.now(); b.cfg.OwnEdges && !ev.Action.OnLink() {
 			happened.Edges, happened.Own = ev.Among(b.cfg.Only), true
 		}
 	}

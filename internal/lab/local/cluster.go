@@ -8,8 +8,10 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -217,18 +219,10 @@ func (c *Cluster) Stop() error {
 	if c.control != nil {
 		errs = append(errs, c.control.Close(), c.unpublish())
 	}
-	for _, p := range c.processes {
-		p.letGo()
-	}
-	impatient := time.AfterFunc(stopPatience, func() {
-		for _, p := range c.processes {
-			p.end(syscall.SIGKILL)
-		}
-	})
-	for _, p := range c.processes {
-		p.wait()
-	}
-	impatient.Stop()
+	ids := slices.Collect(maps.Keys(c.processes))
+	c.endAll(ids, (*process).letGo)
+	// An edge that has closed its log needs no mark, which would take memory until the next reboot.
+	errs = append(errs, c.endBoots(slices.DeleteFunc(ids, func(id unit.NodeID) bool { return !c.processes[id].cmd.ProcessState.Success() })))
 	c.ports.release()
 	if !c.partial {
 		errs = append(errs, c.lock.Close())

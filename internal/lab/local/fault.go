@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"headroom/internal/config/placement"
 	"headroom/internal/core/unit"
+	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/tether"
 	"headroom/internal/lab/workload"
@@ -32,6 +34,9 @@ func (c *Cluster) Fault(ctx context.Context, event workload.Event) error {
 	if c.stopped {
 		return errors.New("the cluster has stopped")
 	}
+	if event.Action.OnLink() {
+		return c.do(ctx, event, nil)
+	}
 	ids, err := c.resolve(event.Target)
 	if err != nil {
 		return err
@@ -45,6 +50,16 @@ func (c *Cluster) do(ctx context.Context, event workload.Event, ids []unit.NodeI
 	case workload.Kill:
 		c.kill(ids)
 		return nil
+	case workload.Stop:
+		c.endAll(ids, func(p *process) { p.end(syscall.SIGTERM) })
+		return nil
+	case workload.PowerOff:
+		c.kill(ids)
+		return c.endBoots(ids)
+	case workload.Unfence:
+		return c.endFences(ctx, ids)
+	case workload.LinkDown, workload.LinkUp:
+		return c.setLink(ctx, event.Target, event.Action == workload.LinkDown)
 	case workload.Restart:
 		c.kill(ids)
 		return c.launch(ids)
@@ -78,12 +93,31 @@ func (c *Cluster) resolve(target string) ([]unit.NodeID, error) {
 }
 
 func (c *Cluster) kill(ids []unit.NodeID) {
+	c.endAll(ids, func(p *process) { p.end(syscall.SIGKILL) })
+}
+
+// endAll tells edges to end, kills those that take too long, and returns once all are gone.
+func (c *Cluster) endAll(ids []unit.NodeID, tell func(*process)) {
+	var ending []*process
 	for _, id := range ids {
-		c.processes[id].end(syscall.SIGKILL)
+		tell(c.processes[id])
+		ending = append(ending, c.processes[id])
 	}
-	for _, id := range ids {
-		c.processes[id].wait()
+	impatient := time.AfterFunc(stopPatience, func() {
+		for _, p := range ending {
+			p.end(syscall.SIGKILL)
+		}
+	})
+	defer impatient.Stop()
+	for _, p := range ending {
+		p.wait()
 	}
+}
+
+// endBoots makes the next start of each edge one in a new boot. All share this machine's real
+// boot, so it takes from them what a reboot would: their marks in memory.
+func (c *Cluster) endBoots(ids []unit.NodeID) error {
+	return nodedir.EachNode(ids, func(id unit.NodeID) error { return bootmark.Forget(c.folder.Plan.Cluster, id) })
 }
 
 func (c *Cluster) eachRunning(ids []unit.NodeID, f func(*process) error) error {
@@ -156,11 +190,14 @@ func (c *Cluster) replaceData(ids []unit.NodeID, withCopy bool) error {
 	for _, id := range ids {
 		name := c.folder.Plan.Nodes[id].Name
 		if c.processes[id].running() {
-			return fmt.Errorf("%s is running; kill it first", name)
+			return fmt.Errorf("%s is running; kill it, stop it or power it off first", name)
 		}
 		if _, err := os.Stat(filepath.Join(c.folder.NodeDir(id), copyDir)); withCopy && errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("there is no copy of the data of %s; the copy action makes one", name)
 		}
+	}
+	if err := c.endBoots(ids); err != nil {
+		return err
 	}
 	return nodedir.EachNode(ids, func(id unit.NodeID) error {
 		dir := c.folder.NodeDir(id)

@@ -10,12 +10,12 @@ import (
 // This file is what real and simulated clients have in common: how a request becomes a call, and
 // how answers and events become the record.
 
-// homes is how many owners share the requests that have terms.
+// homes is how many owners share the requests that have one.
 const homes = 1000
 
-// ownerOf gives an owner to each request that has terms. A plain request stays plain.
+// ownerOf gives an owner to each request that has a class or a group. A plain request stays plain.
 func (r *Record) ownerOf(i uint32) string {
-	if r.Requests[i].Terms == 0 {
+	if terms := r.Terms.At(r.Requests[i].Terms); terms.Class == "" && terms.Group == "" {
 		return ""
 	}
 	return "home-" + strconv.Itoa(int(i%homes))

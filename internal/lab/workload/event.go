@@ -45,6 +45,9 @@ var Actions = []Action{
 // EndsProcess reports whether the action leaves its edges down until a Restart.
 func (a Action) EndsProcess() bool { return a == Kill || a == Stop || a == PowerOff }
 
+// OnlySimulated reports whether the action cannot be done to a real process.
+func (a Action) OnlySimulated() bool { return a == Clock || a == Impair || a == Repair }
+
 // OnLink reports whether the action's target is a link, and not edges.
 func (a Action) OnLink() bool { return a == LinkDown || a == LinkUp }
 

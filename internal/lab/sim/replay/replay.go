@@ -105,7 +105,9 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*record.Record, 
 		p.reserve(p.add(row))
 	}
 	for end := p.zero + w.Duration + o.Wait + drain; p.Now() < end && ctx.Err() == nil && p.err == nil; {
-		p.Run(min(time.Second, end-p.Now()))
+		if p.Run(min(time.Second, end-p.Now())); p.applying {
+			end = max(end, p.Now()+drain)
+		}
 	}
 	if o.ReadBack && ctx.Err() == nil {
 		p.readBack()
@@ -194,7 +196,5 @@ func (p *player) beginClock(w *workload.Workload) {
 	p.sendReleases(0)
 	p.sampleNodes()
 	p.sampleLinks()
-	for _, e := range w.EventsAndRepairs() {
-		p.After(e.At, func() { p.apply(e) })
-	}
+	p.applyEvents(w.EventsAndRepairs())
 }

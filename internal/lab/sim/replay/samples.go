@@ -1,12 +1,14 @@
 package replay
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/judge"
 	"headroom/internal/lab/record"
+	"headroom/internal/lab/sim/world"
 	"headroom/internal/lab/workload"
 )
 
@@ -62,19 +64,25 @@ func (p *player) sampleLinks() {
 	}
 }
 
-// sampleLink records a link's books, as its steward's latest leader has them.
 func (p *player) sampleLink(link unit.LinkID) {
+	if _, l, ok := p.leaderOf(link); ok {
+		p.rec.LinkSamples = append(p.rec.LinkSamples, record.LinkSample{At: p.now(), Link: link, Pool: l.Pool, Fenced: l.Fenced, Silent: l.Silent})
+	}
+}
+
+// leaderOf finds the latest leader of a link's steward, and the link's books as it has them.
+func (p *player) leaderOf(link unit.LinkID) (leader *world.Machine, books view.Link, ok bool) {
 	var latest view.Steward
 	for _, m := range p.Machines {
 		if host, ok := m.Process.(stewardHost); ok && m.Running() {
 			if v, ok := host.Steward(p.plan.Links[link].Steward, false); ok && v.Leading && v.Term > latest.Term {
-				latest = v
+				leader, latest = m, v
 			}
 		}
 	}
-	for _, l := range latest.Links {
-		if l.Link == link {
-			p.rec.LinkSamples = append(p.rec.LinkSamples, record.LinkSample{At: p.now(), Link: link, Pool: l.Pool, Fenced: l.Fenced, Silent: l.Silent})
-		}
+	i := slices.IndexFunc(latest.Links, func(l view.Link) bool { return l.Link == link })
+	if i < 0 {
+		return nil, books, false
 	}
+	return leader, latest.Links[i], true
 }
