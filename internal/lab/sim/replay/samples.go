@@ -65,17 +65,27 @@ func (p *player) sampleLinks() {
 }
 
 func (p *player) sampleLink(link unit.LinkID) {
-	if _, l, ok := p.leaderOf(link); ok {
-		p.rec.LinkSamples = append(p.rec.LinkSamples, record.LinkSample{At: p.now(), Link: link, Pool: l.Pool, Fenced: l.Fenced, Silent: l.Silent})
+	_, l, ok := p.leaderOf(link)
+	if !ok {
+		return
 	}
+	s := record.LinkSample{At: p.now(), Link: link, Pool: l.Pool, Fenced: l.Fenced}
+	for _, h := range l.Holders {
+		// A steward takes some seconds to call an edge silent, but the simulator knows at once.
+		if !h.Fence && (h.Silent || !p.Machines[h.Node].Up() || p.sides[h.Node] != 0) {
+			s.Silent += h.Quota
+		}
+	}
+	p.rec.LinkSamples = append(p.rec.LinkSamples, s)
 }
 
 // leaderOf finds the latest leader of a link's steward, and the link's books as it has them.
+// They list the holders only once there has been an event, as that takes time.
 func (p *player) leaderOf(link unit.LinkID) (leader *world.Machine, books view.Link, ok bool) {
 	var latest view.Steward
 	for _, m := range p.Machines {
 		if host, ok := m.Process.(stewardHost); ok && m.Running() {
-			if v, ok := host.Steward(p.plan.Links[link].Steward, false); ok && v.Leading && v.Term > latest.Term {
+			if v, ok := host.Steward(p.plan.Links[link].Steward, p.sides != nil); ok && v.Leading && v.Term > latest.Term {
 				leader, latest = m, v
 			}
 		}
