@@ -62,7 +62,7 @@ pack() {
   rm "$scratch"/cluster/nodes/*/plan.cbor
   printf '%s\n' "$bench" "$edge" >"$scratch/programs"
   printf '%s\n' --scenario "$scenario" "$@" >"$scratch/options"
-  tar -czf "$folder/$run.tar.gz" -C "$scratch" judge edges programs options cluster/{client.json,plan.cbor,nodes}
+  tar -czf "$folder/$run.tar.gz" -C "$scratch" judge edges programs options cluster/{admin.json,client.json,plan.cbor,nodes}
   echo "$run: $(wc -l <"$scratch/edges") edges on $(machines <"$scratch/edges") machines, judged at $(<"$scratch/judge")"
 }
 
@@ -102,7 +102,7 @@ part() {
     ((${#nodes[@]})) || continue
     mkdir -p "$dir"
     rm -rf "$dir/cluster"
-    tar -xzf "$here/$run.tar.gz" -C "$dir" judge programs options cluster/{client.json,plan.cbor} "${nodes[@]}"
+    tar -xzf "$here/$run.tar.gz" -C "$dir" judge programs options cluster/{admin.json,client.json,plan.cbor} "${nodes[@]}"
     for node in "${nodes[@]}"; do cp "$dir/cluster/plan.cbor" "$dir/$node"; done
     mapfile -t options <"$dir/options"
     mapfile -t programs <"$dir/programs"
