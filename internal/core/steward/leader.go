@@ -145,7 +145,7 @@ func (l *leader) adopt() {
 		return
 	}
 	l.plan = p
-	op := &ledger.Adopt{Plan: p.Rank()}
+	op := &ledger.Adopt{Plan: p.Rank(), Limits: limitsOf(p, l.name.Steward)}
 	if refounding {
 		l.tick()
 		op.Term = ledger.Term{Now: l.site.Clock.Now(), Length: max(p.Reach, p.MaxTTL+p.Lease)}
