@@ -19,6 +19,8 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/host/pki"
 	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/metrics"
@@ -33,7 +35,7 @@ const (
 	maxCallsPerConn = 4096
 	maxHeaderBytes  = 16 << 10
 	maxHeldBytes    = 64 << 20
-	maxAdminBytes   = 16 << 20
+	maxAdminBytes   = wire.MaxBytes
 	maxProbeBytes   = 1 << 10 // a health check needs no token
 	greetingTimeout = 10 * time.Second
 	idleTimeout     = 2 * time.Minute
@@ -41,13 +43,15 @@ const (
 
 // Config is what a server needs.
 type Config struct {
-	Backend     Backend
-	TLS         *tls.Config             // nil means plain text, which is allowed only on loopback
-	IsClient    func(token string) bool // nil asks clients for no token, which is allowed only on loopback
-	IsAdmin     func(token string) bool // the admin token also serves as a client's
-	CertExpires func() time.Time        // of the node's certificate, for the metrics
-	Timings     *metrics.Timings        // optional
-	Log         *slog.Logger
+	Backend  Backend
+	TLS      *tls.Config             // nil means plain text, which is allowed only on loopback
+	IsClient func(token string) bool // nil asks clients for no token, which is allowed only on loopback
+	IsAdmin  func(token string) bool // the admin token also serves as a client's
+	// The digests of the cluster's founding tokens. They replace IsClient and IsAdmin.
+	AdminDigest, ClientDigest pki.Digest
+	CertExpires               func() time.Time // of the node's certificate, for the metrics
+	Timings                   *metrics.Timings // optional
+	Log                       *slog.Logger
 }
 
 // Server serves one node's API.
@@ -63,10 +67,16 @@ type Server struct {
 
 // New prepares a server. Nothing runs until Serve.
 func New(c Config) (*Server, error) {
+	if c.AdminDigest != "" {
+		if c.IsAdmin = c.AdminDigest.Matches; c.TLS != nil {
+			c.IsClient = c.ClientDigest.Matches
+		}
+	}
 	if c.IsAdmin == nil || c.CertExpires == nil {
 		return nil, errors.New("the API needs an admin credential and the node's certificate")
 	}
 	s := &Server{config: c, operator: operator.New(c.Backend, c.IsAdmin)}
+	s.operator.Log = c.Log
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires)
 	if c.Timings != nil {
