@@ -22,8 +22,11 @@ const (
 	// burst, as when demand leaps, entries leave entryGap apart, and operations share them.
 	entryGap   = 5 * time.Millisecond
 	entryBurst = 200
-	// Nobody waits for a return to be committed, so it waits this long for company.
-	returnWait = 50 * time.Millisecond
+
+	// An operation that is not pressing waits for others to share its entry. Nobody waits for a return to be
+	// committed. An edge does wait for a renewal, and takes the wait for the time that a refill needs.
+	returnWait  = 50 * time.Millisecond
+	renewalWait = 20 * time.Millisecond
 )
 
 // leader is a steward in office. It works on a ledger that runs ahead of the committed one,
@@ -71,16 +74,32 @@ func newLeader(site *Site, g Group, term unit.Term, ahead *ledger.Ledger, zero t
 
 // do applies an operation ahead of its commit, and reports whether the ledger allowed it.
 func (l *leader) do(op ledger.Op) bool {
+	switch {
+	case op.Return != nil:
+		return l.doWithin(op, returnWait)
+	case op.Renew != nil, op.Tick != nil:
+		return l.doWithin(op, renewalWait)
+	}
+	return l.doWithin(op, 0)
+}
+
+// doWithin is do for an operation that may wait so long before it is proposed.
+func (l *leader) doWithin(op ledger.Op, wait time.Duration) bool {
 	if !l.ahead.Apply(op) {
 		return false
 	}
-	if op.Return == nil {
-		l.opsDue = 0
-	} else if len(l.ops) == 0 {
-		l.opsDue = l.site.Clock.Mono().Add(returnWait)
+	if due := l.site.Clock.Mono().Add(wait); len(l.ops) == 0 || due < l.opsDue {
+		l.opsDue = due
 	}
 	l.ops = append(l.ops, op)
 	return true
+}
+
+// grant raises an edge's total on a link. The edge hears of it once it is committed, which may be put off for so long.
+func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps, wait time.Duration) {
+	if l.doWithin(ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link, Total: total}}, wait) {
+		s.gate = l.ahead.Applied
+	}
 }
 
 func (l *leader) stopwatch() time.Duration { return time.Duration(l.site.Clock.Mono()) - l.zero }
