@@ -1222,9 +1222,13 @@ type GetEdgeResponse struct {
 	// If it is fenced: when the last of its fences ends by itself.
 	FencedUntil *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=fenced_until,json=fencedUntil,proto3" json:"fenced_until,omitempty"`
 	// Its reservations that lie on a link that is down.
-	Stranded      uint32 `protobuf:"varint,24,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stranded uint32 `protobuf:"varint,24,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// What it made of its disk when it started, in words.
+	Verdict string `protobuf:"bytes,25,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// Why it would not believe its disk after a power loss, if it would not.
+	WhyPowerLossFences string `protobuf:"bytes,26,opt,name=why_power_loss_fences,json=whyPowerLossFences,proto3" json:"why_power_loss_fences,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
@@ -1425,6 +1429,20 @@ func (x *GetEdgeResponse) GetStranded() uint32 {
 	return 0
 }
 
+func (x *GetEdgeResponse) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *GetEdgeResponse) GetWhyPowerLossFences() string {
+	if x != nil {
+		return x.WhyPowerLossFences
+	}
+	return ""
+}
+
 // Share is an edge's part of one link, as the edge sees it.
 type Share struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1442,7 +1460,9 @@ type Share struct {
 	// The latest expiry that the edge may promise on this link.
 	Horizon *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// The edge knows that the link is down.
-	Down          bool `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
+	Down bool `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
+	// What the steward holds of this link in the edge's fence.
+	FencedKbps    float64 `protobuf:"fixed64,11,opt,name=fenced_kbps,json=fencedKbps,proto3" json:"fenced_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,6 +1565,13 @@ func (x *Share) GetDown() bool {
 		return x.Down
 	}
 	return false
+}
+
+func (x *Share) GetFencedKbps() float64 {
+	if x != nil {
+		return x.FencedKbps
+	}
+	return 0
 }
 
 // Backup is another edge that keeps a copy of this one's log.
@@ -1707,7 +1734,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x86\b\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd3\b\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -1738,10 +1765,12 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"last_heard\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12=\n" +
 	"\ffenced_until\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vfencedUntil\x12\x1a\n" +
-	"\bstranded\x18\x18 \x01(\rR\bstranded\x1a9\n" +
+	"\bstranded\x18\x18 \x01(\rR\bstranded\x12\x18\n" +
+	"\averdict\x18\x19 \x01(\tR\averdict\x121\n" +
+	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc8\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -1755,7 +1784,9 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x06fenced\x18\b \x01(\bR\x06fenced\x124\n" +
 	"\ahorizon\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\ahorizon\x12\x12\n" +
 	"\x04down\x18\n" +
-	" \x01(\bR\x04down\"9\n" +
+	" \x01(\bR\x04down\x12\x1f\n" +
+	"\vfenced_kbps\x18\v \x01(\x01R\n" +
+	"fencedKbps\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xc5\x01\n" +

@@ -12,11 +12,15 @@ import (
 
 var reasonNames = [call.Reasons]string{
 	call.LinkFull: "link_full", call.QuotaOnItsWay: "quota_on_its_way", call.CutOff: "cut_off",
-	call.CatchingUp: "catching_up", call.ClockSuspect: "clock_suspect",
+	call.CatchingUp: "catching_up", call.ClockSuspect: "clock_suspect", call.LinkDown: "link_down",
 }
 
 var (
-	info         = gauge("edge_info", "Always 1; names this edge.", "edge", "region")
+	info         = gauge("edge_info", "Always 1; names this edge and its release.", "edge", "region", "version")
+	features     = gauge("feature_version", "The feature version in force at this node.")
+	diskTrusted  = gauge("disk_trusted", "1 if a start after a power loss would believe the disk, and so fence nothing.")
+	keepsMark    = gauge("keeps_mark", "1 if a start after a crash of the process would go on at once.")
+	stranded     = gauge("reservations_stranded", "Live reservations that lie on a link that is down.")
 	planVersion  = gauge("plan_version", "Version of the topology that this node follows.")
 	ready        = gauge("ready", "1 once the edge has checked in with all of its stewards.")
 	diskStalled  = gauge("disk_stalled", "1 while the edge's disk is not saving.")
@@ -41,6 +45,8 @@ var (
 	linkCapacity = gauge("link_capacity_kbps", "Capacity in the topology. From the steward's leader only.", "link")
 	linkState    = gauge("link_kbps", "Capacity that is reserved, slack, pool or frozen. From the steward's leader only.", "link", "state")
 	linkExcess   = gauge("link_excess_kbps", "Held above a lowered capacity. From the steward's leader only.", "link")
+	linkRefused  = gauge("link_refused_kbps", "Sum of the rates refused in about the last minute. From the steward's leader only.", "link")
+	linkDown     = gauge("link_down", "1 while the link is declared cut. From the steward's leader only.", "link")
 )
 
 // nodeCollector reads the node's views. Which families it has depends on what the node leads,
@@ -69,7 +75,11 @@ func (n nodeCollector) Collect(out chan<- prometheus.Metric) {
 }
 
 func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
-	emit(out, info, 1, p.Nodes[e.Node].Name, p.Nodes[e.Node].Region)
+	emit(out, info, 1, p.Nodes[e.Node].Name, p.Nodes[e.Node].Region, view.Release)
+	emit(out, features, int(p.FeatureVersion()))
+	emit(out, diskTrusted, bit(e.DiskTrusted))
+	emit(out, keepsMark, bit(e.BootMark))
+	emit(out, stranded, e.Stranded)
 	emit(out, planVersion, p.Version)
 	emit(out, ready, bit(e.Ready))
 	emit(out, diskStalled, bit(e.DiskStalled))
@@ -111,11 +121,9 @@ func collectSteward(out chan<- prometheus.Metric, p *plan.Plan, s *view.Steward)
 	}
 	emit(out, voters, len(s.Voters), steward)
 	emit(out, silentEdges, silent, steward)
-	for _, books := range s.Links {
-		l := operator.DescribeLink(p, books)
-		if l == nil {
-			continue
-		}
+	for _, l := range operator.DescribeLinks(p, s) {
+		emit(out, linkRefused, l.RefusedKbps, l.Id)
+		emit(out, linkDown, bit(l.Down), l.Id)
 		emit(out, linkCapacity, l.CapacityKbps, l.Id)
 		emit(out, linkState, l.ReservedKbps, l.Id, "reserved")
 		emit(out, linkState, l.SlackKbps, l.Id, "slack")

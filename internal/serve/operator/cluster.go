@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
@@ -15,15 +16,21 @@ import (
 	"headroom/internal/core/view"
 )
 
-// clusterMaxAge keeps any number of open pages down to one round of questions a second.
-const clusterMaxAge = 900 * time.Millisecond
+const (
+	// clusterMaxAge keeps any number of open pages down to one round of questions a second.
+	clusterMaxAge = 900 * time.Millisecond
+	mostRefused   = 30
+)
 
 // GetCluster implements StatusService.
 func (s *Service) GetCluster(ctx context.Context, r *v1.GetClusterRequest) (*v1.GetClusterResponse, error) {
 	all := s.cluster.get(clusterMaxAge, func() *v1.GetClusterResponse {
-		p := s.node.Plan()
 		// Others share the result, so this caller's leaving must not spoil it.
-		return describeCluster(p, s.node.Self(), s.gather(context.WithoutCancel(ctx), p))
+		ctx, p := context.WithoutCancel(ctx), s.node.Plan()
+		stewards := s.gather(ctx, p)
+		edges := standingsOf(p, stewards)
+		s.askUnheard(ctx, p, edges)
+		return describeCluster(p, s.node.Self(), stewards, edges)
 	})
 	if r.Links == 0 || int64(r.Links) >= int64(len(all.Links)) {
 		return all, nil
@@ -31,90 +38,92 @@ func (s *Service) GetCluster(ctx context.Context, r *v1.GetClusterRequest) (*v1.
 	return &v1.GetClusterResponse{
 		Cluster: all.Cluster, SeenFrom: all.SeenFrom, GatheredAt: all.GatheredAt, PlanVersion: all.PlanVersion,
 		Stewards: all.Stewards, Edges: all.Edges, Links: all.Links[:r.Links], LinkCount: all.LinkCount, Rejects: all.Rejects,
+		MostRefused: all.MostRefused, Problems: all.Problems, FeatureVersion: all.FeatureVersion, LongestFreeze: all.LongestFreeze,
 	}, nil
 }
 
-func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard) *v1.GetClusterResponse {
+func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []standing) *v1.GetClusterResponse {
 	out := &v1.GetClusterResponse{
-		Cluster:     p.Cluster,
-		SeenFrom:    nodeName(p, self),
-		GatheredAt:  timestamppb.Now(),
-		PlanVersion: uint32(p.Version),
+		Cluster:        p.Cluster,
+		SeenFrom:       nodeName(p, self),
+		GatheredAt:     timestamppb.Now(),
+		PlanVersion:    uint32(p.Version),
+		FeatureVersion: uint32(p.FeatureVersion()),
+		LongestFreeze:  durationpb.New(p.MaxTTL + p.Lease),
 	}
 	for i := range p.Links {
 		if p.Links[i].Capacity > 0 {
 			out.LinkCount++
 		}
 	}
-	standings := make([]standing, len(p.Nodes))
 	for i, h := range stewards {
-		steward := &v1.Steward{Id: p.Stewards[i].Name}
-		out.Stewards = append(out.Stewards, steward)
-		if h.Books == nil {
-			continue
-		}
-		steward.Leader, steward.PlanVersion = nodeName(p, h.from), uint32(h.Books.Plan)
-		steward.Voters, steward.Learners = nodeNames(p, h.Books.Voters), nodeNames(p, h.Books.Learners)
-		for _, l := range h.Books.Links {
-			if link := DescribeLink(p, l); link != nil {
-				out.Links = append(out.Links, link)
-			}
-		}
-		for _, e := range h.Books.Edges {
-			if int(e.Node) < len(standings) {
-				standings[e.Node].add(e)
-			}
+		out.Stewards = append(out.Stewards, describeSteward(p, unit.StewardID(i), h))
+		if h.Books != nil {
+			out.Links = append(out.Links, DescribeLinks(p, h.Books)...)
 		}
 	}
 	slices.SortFunc(out.Links, func(a, b *v1.Link) int {
 		return cmp.Or(cmp.Compare(Fill(b), Fill(a)), cmp.Compare(a.Id, b.Id))
 	})
+	refusing := slices.DeleteFunc(slices.Clone(out.Links), func(l *v1.Link) bool { return l.RefusedKbps == 0 })
+	slices.SortStableFunc(refusing, func(a, b *v1.Link) int { return cmp.Compare(b.RefusedKbps, a.RefusedKbps) })
+	out.MostRefused = refusing[:min(len(refusing), mostRefused)]
 
 	var total view.Rejects
 	for _, id := range p.Unretired() {
-		out.Edges = append(out.Edges, standings[id].describe(&p.Nodes[id]))
-		for reason, n := range standings[id].Rejects {
+		out.Edges = append(out.Edges, edges[id].describe(&p.Nodes[id], out.GatheredAt.AsTime()))
+		for reason, n := range edges[id].Rejects {
 			total[reason] += n
 		}
 	}
 	out.Rejects = describeRejects(total)
+	out.Problems = findProblems(out, awaitedEdges(p, stewards))
 	return out
 }
 
-// standing is an edge's accounts taken together.
-type standing struct {
-	view.Standing
-	known bool
-}
-
-func (s *standing) add(e view.Standing) {
-	s.known = true
-	s.Quota += e.Quota
-	s.Horizon = max(s.Horizon, e.Horizon)
-	s.Fenced = s.Fenced || e.Fenced
-	s.Silent = s.Silent || e.Silent
-	// Each steward is told the edge's whole counts, at its own times.
-	for reason, n := range e.Rejects {
-		s.Rejects[reason] = max(s.Rejects[reason], n)
+// describeSteward says, of a steward without a leader, what has become of each member.
+func describeSteward(p *plan.Plan, id unit.StewardID, h heard) *v1.Steward {
+	out := &v1.Steward{Id: p.Stewards[id].Name}
+	if h.Books != nil {
+		out.Leader, out.PlanVersion = nodeName(p, h.from), uint32(h.Books.Plan)
+		out.Voters, out.Learners = nodeNames(p, h.Books.Voters), nodeNames(p, h.Books.Learners)
+		return out
 	}
-}
-
-func (s *standing) describe(n *plan.Node) *v1.EdgeSummary {
-	out := &v1.EdgeSummary{
-		Id: n.Name, Region: n.Region, QuotaKbps: float64(s.Quota), Fenced: s.Fenced,
-		Horizon: timestamp(s.Horizon), Rejects: describeRejects(s.Rejects),
+	voters, newest := p.Stewards[id].Founders, replica{}
+	replicas := map[unit.NodeID]*replica{}
+	for _, other := range h.others {
+		r := other.Replica
+		if r != nil && r.Generation != p.Stewards[id].Generation {
+			r = nil
+		}
+		if replicas[other.from] = r; r != nil && len(r.Voters) > 0 && (newest.Voters == nil || r.after(&newest)) {
+			voters, newest = r.Voters, *r
+		}
 	}
-	switch {
-	case n.State == plan.Draining:
-		out.Health = v1.Health_HEALTH_DRAINING
-	case s.Silent:
-		out.Health = v1.Health_HEALTH_SILENT
-	case s.Fenced:
-		out.Health = v1.Health_HEALTH_FENCED
-	case s.known:
-		out.Health = v1.Health_HEALTH_OK
+	var dark, waiting, lost []unit.NodeID
+	for _, member := range voters {
+		switch r, answered := replicas[member]; {
+		case !answered:
+			dark = append(dark, member)
+		case r == nil:
+			lost = append(lost, member)
+		case r.Waiting:
+			waiting = append(waiting, member)
+		}
 	}
+	out.Voters, out.Dark, out.Waiting, out.Lost = nodeNames(p, voters), nodeNames(p, dark), nodeNames(p, waiting), nodeNames(p, lost)
 	return out
+}
+
+// awaitedEdges lists the edges for which some refounded steward keeps links fenced.
+func awaitedEdges(p *plan.Plan, stewards []heard) []string {
+	var awaited []unit.NodeID
+	for _, h := range stewards {
+		if h.Books != nil {
+			awaited = append(awaited, h.Books.Awaited...)
+		}
+	}
+	return slices.Compact(nodeNames(p, awaited))
 }
 
 func describeRejects(r view.Rejects) *v1.Rejects {
@@ -124,7 +133,19 @@ func describeRejects(r view.Rejects) *v1.Rejects {
 		CutOff:        float64(r[call.CutOff]),
 		CatchingUp:    float64(r[call.CatchingUp]),
 		ClockSuspect:  float64(r[call.ClockSuspect]),
+		LinkDown:      float64(r[call.LinkDown]),
 	}
+}
+
+func describeLabels(labels []plan.Label) map[string]string {
+	if len(labels) == 0 {
+		return nil
+	}
+	out := make(map[string]string, len(labels))
+	for _, l := range labels {
+		out[l.Key] = l.Value
+	}
+	return out
 }
 
 // timestamp leaves the zero time unset.

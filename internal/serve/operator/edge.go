@@ -7,6 +7,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
@@ -25,39 +26,58 @@ func (s *Service) GetEdge(ctx context.Context, r *v1.GetEdgeRequest) (*v1.GetEdg
 	if err != nil {
 		return nil, err
 	}
-	return describeEdge(p, answer.Edge), nil
+	out := describeEdge(p, answer.Edge)
+	out.Version, out.Labels = answer.Release, describeLabels(p.Nodes[id].Labels)
+	return out, nil
 }
 
 func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 	out := &v1.GetEdgeResponse{
-		Id:           nodeName(p, e.Node),
-		PlanVersion:  uint32(e.Plan),
-		Ready:        e.Ready,
-		Waiting:      e.Waiting,
-		ClockTrusted: e.Clock.Trusted,
-		ClockOffset:  durationpb.New(e.Clock.Offset),
-		DiskStalled:  e.DiskStalled,
-		Reservations: uint32(e.Live),
-		Restored:     uint32(e.Restored),
-		Admits:       float64(e.Admits),
-		Rejects:      describeRejects(e.Rejects),
+		Id:                 nodeName(p, e.Node),
+		PlanVersion:        uint32(e.Plan),
+		Ready:              e.Ready,
+		Waiting:            e.Waiting,
+		ClockTrusted:       e.Clock.Trusted,
+		ClockOffset:        durationpb.New(e.Clock.Offset),
+		DiskStalled:        e.DiskStalled,
+		Reservations:       uint32(e.Live),
+		Restored:           uint32(e.Restored),
+		Admits:             float64(e.Admits),
+		Rejects:            describeRejects(e.Rejects),
+		PowerLoss:          describePowerLoss(e.DiskTrusted),
+		WhyPowerLossFences: e.DiskTrustWhy,
+		KeepsMark:          e.BootMark,
+		Proof:              e.Proof,
+		Verdict:            e.Start,
+		Start:              startName(e),
+		RestoredTo:         timestamp(e.RestoredTo),
+		Stranded:           uint32(e.Stranded),
 	}
+	var lastHeard, fencedUntil unit.Time
 	if e.DoubtUntil > e.Clock.Now {
 		out.DoubtUntil = timestamp(e.DoubtUntil)
 	}
 	for _, a := range e.Accounts {
+		if a.Fenced {
+			lastHeard, fencedUntil = max(lastHeard, a.LastHeard), max(fencedUntil, a.FenceUntil)
+		}
 		for _, share := range a.Links {
 			if int(share.Link) >= len(p.Links) {
 				continue
 			}
 			link := &p.Links[share.Link]
+			if link.Forgotten() || link.Capacity == 0 && share.Quota+share.Used+share.Fenced == 0 {
+				continue
+			}
 			out.Shares = append(out.Shares, &v1.Share{
 				Link: link.Name, Steward: p.Stewards[link.Steward].Name,
 				QuotaKbps: float64(share.Quota), ReservedKbps: float64(share.Used), Full: share.Full,
 				CheckedIn: a.CheckedIn, CutOff: a.CutOff, Fenced: a.Fenced, Horizon: timestamp(a.Horizon),
+				Down: share.Down, FencedKbps: float64(share.Fenced),
 			})
 		}
 	}
+	out.LastHeard, out.FencedUntil = timestamp(lastHeard), timestamp(fencedUntil)
 	for _, b := range e.Backups {
 		out.Backups = append(out.Backups, &v1.Backup{Edge: nodeName(p, b.Node), CaughtUp: b.CaughtUp})
 	}

@@ -2,40 +2,160 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strconv"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
+// startName is how operators see the incarnation whose fence they end.
+func startName(e *view.Edge) string { return strconv.FormatUint(uint64(e.Saved.Life), 16) }
+
 // EndFences implements AdminService.
 func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.EndFencesResponse, error) {
-	id, err := findNode(s.node.Plan(), r.Edge)
+	return &v1.EndFencesResponse{}, s.order(ctx, r.Edge, question{Topic: topicEndFences, Start: r.Start, KeepRestored: r.KeepRestored})
+}
+
+// order has one edge act on an admin's word.
+func (s *Service) order(ctx context.Context, edge string, q question) error {
+	id, err := findNode(s.node.Plan(), edge)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*changeTimeout)
 	defer cancel()
-	if _, err := s.ask(ctx, id, question{Topic: topicEndFences, Token: tokenOf(ctx)}); err != nil {
-		return nil, err
-	}
-	return &v1.EndFencesResponse{}, nil
+	q.Token = tokenOf(ctx)
+	_, err = s.ask(ctx, id, q)
+	return err
 }
 
-func (s *Service) endOwnFences(ctx context.Context) error {
+func (s *Service) endOwnFences(ctx context.Context, q question, author string) error {
 	var err error
-	s.node.Do(func(c Core) { err = c.EndFences() })
+	s.node.Do(func(c Core) {
+		e := c.Edge()
+		if q.Start != "" && q.Start != startName(&e) {
+			err = errors.New("it has started in doubt again since it was shown; run the command again")
+			return
+		}
+		err = c.EndDoubt(recovery.FenceEnd{Start: e.Saved.Life, KeepRestored: q.KeepRestored})
+	})
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
+	if q.KeepRestored {
+		s.logChange(author, "end this edge's fence, and keep its restored reservations")
+	} else {
+		s.logChange(author, "end this edge's fence, and drop its restored reservations")
+	}
 	ended := await(ctx, func() bool {
-		return !slices.ContainsFunc(s.edge().Accounts, func(a view.Account) bool { return a.Fenced })
+		e := s.edge()
+		return !e.EndingFences && !slices.ContainsFunc(e.Accounts, func(a view.Account) bool { return a.Fenced })
 	})
 	if !ended {
-		return status.Error(codes.Unavailable, "some stewards have not ended their fences yet")
+		return status.Error(codes.Unavailable, "some stewards have not ended their fences yet; the edge keeps asking them")
 	}
 	return nil
+}
+
+// Forfeit implements AdminService. It frees nothing unless every steward that may hold something for
+// the edge has a leader that does not hear from it.
+func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.ForfeitResponse, error) {
+	p := s.node.Plan()
+	id, err := findNode(p, r.Edge)
+	if err != nil {
+		return nil, err
+	}
+	probe, cancel := context.WithTimeout(ctx, unheardTimeout)
+	defer cancel()
+	if _, err := s.ask(probe, id, question{Topic: topicEdge}); err == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "edge %q is running", r.Edge)
+	}
+	var stewards []unit.StewardID
+	for _, l := range p.Links {
+		if slices.Contains(l.Holders(), id) && !slices.Contains(stewards, l.Steward) {
+			stewards = append(stewards, l.Steward)
+		}
+	}
+	var orders []question
+	for _, steward := range stewards {
+		h, err := s.askLeader(ctx, question{Topic: topicBooks, Steward: steward})
+		if err != nil {
+			return nil, err
+		}
+		i := slices.IndexFunc(h.Books.Edges, func(e view.Standing) bool { return e.Node == id })
+		if i < 0 || h.Books.Edges[i].Quota == 0 && !h.Books.Edges[i].Fenced {
+			continue
+		}
+		e := h.Books.Edges[i]
+		if !e.Silent || r.SilentSince != nil && e.SilentFor > 0 && time.Since(r.SilentSince.AsTime()) > e.SilentFor {
+			return nil, status.Errorf(codes.FailedPrecondition, "steward %q has heard from edge %q too lately to count it as dead", p.Stewards[steward].Name, r.Edge)
+		}
+		orders = append(orders, question{Topic: topicForfeit, Steward: steward, Node: id, Epoch: e.Epoch})
+	}
+	var group errgroup.Group
+	for _, q := range orders {
+		group.Go(func() error { return s.orderLeader(ctx, q) })
+	}
+	return &v1.ForfeitResponse{}, group.Wait()
+}
+
+// orderLeader has a steward's leader act on an admin's word.
+func (s *Service) orderLeader(ctx context.Context, q question) error {
+	h, err := s.askLeader(ctx, question{Topic: topicLeader, Steward: q.Steward})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*changeTimeout)
+	defer cancel()
+	q.Token = tokenOf(ctx)
+	_, err = s.ask(ctx, h.from, q)
+	return err
+}
+
+// actAsLeader proposes something to a steward that this node leads, and waits for its books to show it.
+func (s *Service) actAsLeader(ctx context.Context, id unit.StewardID, propose func(Core) error, done func(*view.Steward) bool) error {
+	var err error
+	s.node.Do(func(c Core) { err = propose(c) })
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	committed := await(ctx, func() (ok bool) {
+		s.node.Do(func(c Core) {
+			books, hosted := c.Steward(id, false)
+			ok = hosted && done(&books)
+		})
+		return ok
+	})
+	if !committed {
+		return status.Error(codes.Unavailable, "the steward has not committed it yet, but may still")
+	}
+	return nil
+}
+
+func (s *Service) forfeit(ctx context.Context, q question, author string) error {
+	err := s.actAsLeader(ctx, q.Steward, func(c Core) error { return c.Forfeit(q.Steward, q.Node, q.Epoch) }, func(books *view.Steward) bool {
+		return !slices.ContainsFunc(books.Edges, func(e view.Standing) bool { return e.Node == q.Node && e.Epoch == q.Epoch && (e.Quota > 0 || e.Fenced) })
+	})
+	if err == nil {
+		s.logChange(author, "free the quota of dead edge "+nodeName(s.node.Plan(), q.Node))
+	}
+	return err
+}
+
+// Attest implements AdminService.
+func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestResponse, error) {
+	topic, ok := map[v1.Disk]topic{v1.Disk_DISK_INTACT: topicIntact, v1.Disk_DISK_PUT_BACK: topicPutBack}[r.Disk]
+	if !ok {
+		return nil, status.Error(codes.InvalidArgument, "say what is attested of the disk")
+	}
+	return &v1.AttestResponse{}, s.order(ctx, r.Edge, question{Topic: topic})
 }

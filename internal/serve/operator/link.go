@@ -9,14 +9,34 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
 
-// DescribeLink splits a leader's books for a link into the parts that operators see. It returns
-// nil for a link that p does not have yet, or that has been removed and is empty.
-func DescribeLink(p *plan.Plan, l view.Link) *v1.Link {
+// DescribeLinks splits a leader's books for each link into the parts that operators see. It leaves out
+// a link that p does not have yet, or that has been removed and is empty.
+func DescribeLinks(p *plan.Plan, books *view.Steward) (links []*v1.Link) {
+	refused := map[unit.LinkID]unit.Kbps{}
+	for _, e := range books.Edges {
+		if e.Silent {
+			continue // What it last said is getting old.
+		}
+		for _, r := range e.Condition.Refused {
+			refused[r.Link] += r.Rate
+		}
+	}
+	for _, l := range books.Links {
+		if link := describeLink(p, l); link != nil {
+			link.RefusedKbps = float64(refused[l.Link])
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
+func describeLink(p *plan.Plan, l view.Link) *v1.Link {
 	if int(l.Link) >= len(p.Links) {
 		return nil
 	}
@@ -34,38 +54,85 @@ func DescribeLink(p *plan.Plan, l view.Link) *v1.Link {
 		PoolKbps:     float64(max(planned.Capacity-held, 0)),
 		FrozenKbps:   float64(l.Silent + l.Fenced),
 		ExcessKbps:   float64(max(held-planned.Capacity, 0)),
+		Down:         l.Down,
+		Labels:       describeLabels(planned.Labels),
 	}
 }
 
-// Fill is the share of a link, from 0 to 1, that new reservations cannot have.
+// Fill is the share of a link that new reservations cannot have. It is above 1 while the link drains.
 func Fill(l *v1.Link) float64 {
-	return (l.ReservedKbps + l.FrozenKbps) / max(l.CapacityKbps+l.ExcessKbps, 1)
+	return (l.ReservedKbps + l.FrozenKbps) / max(l.CapacityKbps, 1)
 }
 
 // GetLink implements StatusService.
 func (s *Service) GetLink(ctx context.Context, r *v1.GetLinkRequest) (*v1.GetLinkResponse, error) {
 	p := s.node.Plan()
-	id := slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Name == r.Id })
-	if id < 0 {
-		return nil, status.Errorf(codes.NotFound, "the cluster has no link %.128q", r.Id)
+	id, err := findLink(p, r.Id)
+	if err != nil {
+		return nil, err
 	}
-	h, err := s.askLeader(ctx, question{Topic: topicLink, Steward: p.Links[id].Steward, Link: unit.LinkID(id)})
+	h, err := s.askLeader(ctx, question{Topic: topicLink, Steward: p.Links[id].Steward, Link: id})
 	if err != nil {
 		return nil, err
 	}
 	if len(h.Books.Links) == 0 {
 		return nil, status.Errorf(codes.Unavailable, "link %q is new, and its steward has not taken it up yet", r.Id)
 	}
-	books := h.Books.Links[0]
-	out := &v1.GetLinkResponse{Link: DescribeLink(p, books), Leader: nodeName(p, h.from)}
-	if out.Link == nil {
+	described := DescribeLinks(p, h.Books)
+	if len(described) == 0 {
 		return nil, status.Errorf(codes.NotFound, "link %q has been removed", r.Id)
 	}
-	for _, holder := range books.Holders {
+	out := &v1.GetLinkResponse{Link: described[0], Leader: nodeName(p, h.from), Limits: describeLimits(p, id, h.Books.Limits)}
+	for _, holder := range h.Books.Links[0].Holders {
 		out.Holders = append(out.Holders, describeHolder(p, holder))
 	}
 	slices.SortStableFunc(out.Holders, func(a, b *v1.Holder) int { return cmp.Compare(b.QuotaKbps, a.QuotaKbps) })
 	return out, nil
+}
+
+func findLink(p *plan.Plan, name string) (unit.LinkID, error) {
+	if id, ok := placement.LinkNamed(p, name); ok {
+		return id, nil
+	}
+	if i := slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Was == name && name != "" && l.Capacity > 0 }); i >= 0 {
+		return 0, status.Errorf(codes.NotFound, "link %q has been renamed to %q", name, p.Links[i].Name)
+	}
+	return 0, status.Errorf(codes.NotFound, "the cluster has no link %.128q", name)
+}
+
+func describeLimits(p *plan.Plan, link unit.LinkID, books []view.Link) (limits []*v1.ClassLimit) {
+	for _, b := range books {
+		if l := p.Limit(b.Link); l != nil && l.Link == link {
+			limits = append(limits, &v1.ClassLimit{Class: p.Classes[l.Class].Name, LimitKbps: float64(l.Capacity), ReservedKbps: float64(b.Reserved)})
+		}
+	}
+	slices.SortFunc(limits, func(a, b *v1.ClassLimit) int { return cmp.Compare(b.LimitKbps, a.LimitKbps) })
+	return limits
+}
+
+// SetLinkState implements AdminService. It needs only the link's steward.
+func (s *Service) SetLinkState(ctx context.Context, r *v1.SetLinkStateRequest) (*v1.SetLinkStateResponse, error) {
+	p := s.node.Plan()
+	id, err := findLink(p, r.Link)
+	if err != nil {
+		return nil, err
+	}
+	return &v1.SetLinkStateResponse{}, s.orderLeader(ctx, question{Topic: topicLinkState, Steward: p.Links[id].Steward, Link: id, Down: r.Down})
+}
+
+func (s *Service) setLinkState(ctx context.Context, q question, author string) error {
+	err := s.actAsLeader(ctx, q.Steward, func(c Core) error { return c.SetLinkDown(q.Link, q.Down) }, func(books *view.Steward) bool {
+		return slices.ContainsFunc(books.Links, func(l view.Link) bool { return l.Link == q.Link && l.Down == q.Down })
+	})
+	if err != nil {
+		return err
+	}
+	command := "link-up "
+	if q.Down {
+		command = "link-down "
+	}
+	s.logChange(author, command+s.node.Plan().Links[q.Link].Name)
+	return nil
 }
 
 func describeHolder(p *plan.Plan, h view.Holder) *v1.Holder {

@@ -14,6 +14,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/host/pki"
@@ -43,7 +44,11 @@ type Core interface {
 	Hosted() []unit.StewardID
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 	ProposePlan(next *plan.Plan) error
-	EndFences() error
+	EndDoubt(order recovery.FenceEnd) error
+	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error
+	VouchForReplicas() []unit.StewardID
+	DeclarePutBack()
+	SetLinkDown(link unit.LinkID, down bool) error
 }
 
 // ErrNotAdmin refuses an admin call.

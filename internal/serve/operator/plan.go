@@ -282,6 +282,16 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 			return needed("%q still holds quota from steward %q, until its reservations end", name, steward)
 		}
 	}
+	// It may be dead, and then has nothing to hand over.
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if r, err := s.ask(ctx, node, question{Topic: topicEdge}); err == nil {
+		for _, owner := range r.Edge.FormerCopies {
+			if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired {
+				return needed("%q keeps a copy of the log of %q, whose new backups are not complete; start or retire that edge", name, p.Nodes[owner].Name)
+			}
+		}
+	}
 	return nil
 }
 

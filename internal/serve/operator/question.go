@@ -16,14 +16,19 @@ import (
 
 type topic uint8
 
+// The topics from topicPropose on change something, and need an admin's token.
 const (
-	topicLeader    topic = iota + 1 // do you lead Steward, and which plan have you?
-	topicBooks                      // the same, with the ledger if you do
-	topicLink                       // the same, with only Link and its holders
-	topicEdge                       // how is your edge?
-	topicPlan                       // send your plan
-	topicPropose                    // admin: commit Plan
-	topicEndFences                  // admin: end your edge's fences
+	topicLeader    topic = iota + 1 // Do you lead Steward, and which plan have you?
+	topicBooks                      // The same, with the ledger if you do.
+	topicLink                       // The same, with only Link and its holders.
+	topicEdge                       // How is your edge?
+	topicPlan                       // Send your plan.
+	topicPropose                    // Commit Plan.
+	topicEndFences                  // End your edge's fences.
+	topicForfeit                    // Free what Steward holds for Node.
+	topicIntact                     // Your disk has lost nothing.
+	topicPutBack                    // Your disk was put back.
+	topicLinkState                  // Link is Down, or is up.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -33,19 +38,41 @@ type question struct {
 	Link    unit.LinkID
 	Plan    *plan.Plan
 	Token   string
+
+	Start        string      `cbor:",omitempty"`
+	KeepRestored bool        `cbor:",omitempty"`
+	Node         unit.NodeID `cbor:",omitempty"`
+	Epoch        unit.Epoch  `cbor:",omitempty"`
+	Down         bool        `cbor:",omitempty"`
 }
 
 type reply struct {
-	Code    codes.Code // with Message, the answer is this error
+	Code    codes.Code // With Message, the answer is this error.
 	Message string
 
 	Rank     plan.Rank
 	Features plan.Features // It is the highest feature version that the node supports.
+	Release  string        `cbor:",omitempty"`
 	Leading  bool
-	Hints    []unit.NodeID // nodes that may lead, or know who does
+	Hints    []unit.NodeID // These nodes may lead, or know who does.
+	Replica  *replica      // It is set by a member that does not lead.
 	Books    *view.Steward
 	Edge     *view.Edge
 	Plan     *plan.Plan
+}
+
+// replica is what a member that does not lead says of itself.
+type replica struct {
+	Generation unit.Generation
+	Term       unit.Term
+	Applied    uint64
+	Voters     []unit.NodeID
+	Waiting    bool // It has rebooted, and takes no part until it has heard from more members.
+}
+
+// after reports whether r knows the members as of a later time than other does.
+func (r *replica) after(other *replica) bool {
+	return r.Applied > other.Applied || r.Applied == other.Applied && r.Term > other.Term
 }
 
 // ask returns gRPC status errors.
@@ -100,20 +127,37 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		return s.aboutSteward(q), nil
 	case topicEdge:
 		edge := s.edge()
-		return reply{Edge: &edge}, nil
+		return reply{Edge: &edge, Release: view.Release}, nil
 	case topicPlan:
 		return reply{Plan: s.node.Plan()}, nil
-	case topicPropose, topicEndFences:
-		author, err := s.author(q.Token)
-		if err != nil {
-			return reply{}, err
-		}
-		if q.Topic == topicEndFences {
-			return reply{}, s.endOwnFences(ctx)
-		}
-		return reply{}, s.commit(ctx, q.Plan, author)
 	}
-	return reply{}, status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)
+	author, err := s.author(q.Token)
+	if err != nil {
+		return reply{}, err
+	}
+	return reply{}, s.obey(ctx, q, author)
+}
+
+func (s *Service) obey(ctx context.Context, q question, author string) error {
+	switch q.Topic {
+	case topicPropose:
+		return s.commit(ctx, q.Plan, author)
+	case topicEndFences:
+		return s.endOwnFences(ctx, q, author)
+	case topicForfeit:
+		return s.forfeit(ctx, q, author)
+	case topicLinkState:
+		return s.setLinkState(ctx, q, author)
+	case topicIntact:
+		s.node.Do(func(c Core) { c.VouchForReplicas() })
+		s.logChange(author, "attest that this edge's disk has lost nothing")
+	case topicPutBack:
+		s.node.Do(func(c Core) { c.DeclarePutBack() })
+		s.logChange(author, "declare that this edge's disk was put back")
+	default:
+		return status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)
+	}
+	return nil
 }
 
 func (s *Service) edge() (edge view.Edge) {
@@ -132,11 +176,14 @@ func (s *Service) aboutSteward(q question) reply {
 		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
 	})
 	r.Leading = hosted && books.Leading
+	if hosted && !r.Leading {
+		r.Replica = &replica{books.Generation, books.Term, books.Applied, slices.Clone(books.Voters), len(books.WaitsFor) > 0}
+	}
 	switch {
 	case r.Leading && q.Topic == topicBooks:
 		r.Books = &books
 	case r.Leading && q.Topic == topicLink:
-		books.Edges = nil
+		books.Edges = slices.DeleteFunc(books.Edges, func(e view.Standing) bool { return len(e.Condition.Refused) == 0 })
 		books.Links = slices.DeleteFunc(books.Links, func(l view.Link) bool { return l.Link != q.Link })
 		r.Books = &books
 	case r.Leading:

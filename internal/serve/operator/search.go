@@ -26,7 +26,8 @@ const (
 type heard struct {
 	from unit.NodeID
 	reply
-	err error
+	err    error
+	others []heard // If no leader was found, these nodes answered.
 }
 
 // askLeader puts q to whichever node leads q.Steward. It asks ever wider circles and follows
@@ -46,11 +47,12 @@ func (s *Service) askLeader(ctx context.Context, q question) (heard, error) {
 			waiting++
 			go func() {
 				r, err := s.ask(ctx, id, q)
-				replies <- heard{id, r, err}
+				replies <- heard{from: id, reply: r, err: err}
 			}()
 		}
 	}
 
+	var others []heard
 	waves := []func() []unit.NodeID{
 		func() []unit.NodeID {
 			if last, ok := s.leaders.Load(q.Steward); ok {
@@ -60,6 +62,14 @@ func (s *Service) askLeader(ctx context.Context, q question) (heard, error) {
 		},
 		func() []unit.NodeID { return []unit.NodeID{s.node.Self()} },
 		func() []unit.NodeID { return p.Stewards[q.Steward].Founders },
+		func() (members []unit.NodeID) {
+			for _, h := range others {
+				if h.Replica != nil {
+					members = append(members, h.Replica.Voters...)
+				}
+			}
+			return members
+		},
 		// Members move, but the edges that share the steward's links keep up with them.
 		func() []unit.NodeID { return sample(sharers(p, q.Steward)) },
 		func() []unit.NodeID { return sample(p.Unretired()) },
@@ -84,13 +94,16 @@ func (s *Service) askLeader(ctx context.Context, q question) (heard, error) {
 				s.leaders.Store(q.Steward, h.from)
 				return h, nil
 			}
+			if h.err == nil {
+				others = append(others, h)
+			}
 			askAll(h.Hints)
 		case <-impatient.C:
 			nextWave()
 		case <-ctx.Done():
 		}
 	}
-	return heard{}, s.noLeader(q.Steward)
+	return heard{others: others}, s.noLeader(q.Steward)
 }
 
 func (s *Service) noLeader(id unit.StewardID) error {
@@ -127,7 +140,7 @@ func (s *Service) survey(ctx context.Context, steward unit.StewardID) []heard {
 			ctx, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
 			r, err := s.ask(ctx, id, question{Topic: topicLeader, Steward: steward})
-			all[i] = heard{id, r, err}
+			all[i] = heard{from: id, reply: r, err: err}
 			return nil
 		})
 	}

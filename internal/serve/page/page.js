@@ -1,21 +1,23 @@
 // Names come from the topology, so they reach the document only as text nodes and attributes.
 
 const shownLinks = 30;
-const shownTroubles = 12;
+const shownProblems = 8;
+const shownRefusing = 10;
 const rateWindowMs = 60_000;
 
-const healthNames = { HEALTH_OK: "ok", HEALTH_SILENT: "silent", HEALTH_FENCED: "fenced", HEALTH_DRAINING: "draining" };
 const reasons = {
   linkFull: "Link full",
   quotaOnItsWay: "Quota on its way",
   cutOff: "Cut off",
   catchingUp: "Catching up",
   clockSuspect: "Clock suspect",
+  linkDown: "Link down",
 };
 
 const byId = (id) => document.getElementById(id);
 const count = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
-const health = (edge) => healthNames[edge.health] ?? "unknown";
+const health = (edge) => edge.health.replace("HEALTH_", "").replace("UNSPECIFIED", "unknown").replace("_", "-").toLowerCase();
+const labelled = (text, { labels }) => [text, ...Object.entries(labels).map(([key, value]) => `${key}: ${value}`)].join("\n");
 
 function element(tag, className, ...children) {
   const e = document.createElement(tag);
@@ -31,28 +33,38 @@ function rate(kbps) {
   return `${Number((kbps / size).toPrecision(3))} ${unit}`;
 }
 
+function share(kbps, link) {
+  if (!kbps) return "–";
+  return link.capacityKbps ? `${((100 * kbps) / link.capacityKbps).toFixed(1)}%` : rate(kbps);
+}
+
+const linkName = (link) => (link.down ? `${link.id} (down)` : link.id);
+
 function linkRow(link) {
-  const whole = link.capacityKbps + link.excessKbps;
-  const parts = ["reserved", "frozen", "slack", "pool"].map((name) => [name, (100 * link[`${name}Kbps`]) / whole]);
+  const parts = ["reserved", "frozen", "slack", "pool"].map((name) => [name, link[`${name}Kbps`]]);
   const bar = element("div", "bar");
-  for (const [name, percent] of parts) {
+  for (const [name, kbps] of parts) {
     const part = element("i", name);
-    part.style.width = `${percent}%`;
+    part.style.width = `${(100 * kbps) / (link.capacityKbps + link.excessKbps)}%`;
     bar.append(part);
   }
-  const capacity = rate(link.capacityKbps) + (link.excessKbps ? ` +${rate(link.excessKbps)}` : "");
-  const tr = row(link.id, bar, capacity, ...parts.map(([, percent]) => (percent ? `${percent.toFixed(1)}%` : "–")));
-  tr.title = `${link.id}, kept by steward ${link.steward}`;
+  const tr = row(linkName(link), bar, link.capacityKbps ? rate(link.capacityKbps) : "removed", ...parts.map(([, kbps]) => share(kbps, link)));
+  tr.title = labelled(`${link.id}, kept by steward ${link.steward}`, link);
   return tr;
 }
 
-function trouble(edge) {
-  const until = edge.horizon ? ` by ${new Date(edge.horizon).toLocaleString()}` : "";
-  return {
-    silent: `${edge.id} is silent` + (edge.quotaKbps ? `; its quota returns${until} unless it reports` : ""),
-    fenced: `${edge.id} lost its disk; its old quota is fenced`,
-    draining: `${edge.id} is draining`,
-  }[health(edge)];
+function showProblems({ problems }) {
+  const items = problems
+    .slice(0, shownProblems)
+    .map((problem) => element("li", problem.critical ? "critical" : "", element("strong", "", problem.text), " ", problem.remedy));
+  if (problems.length > shownProblems) items.push(element("li", "", `${count(problems.length - shownProblems)} more: see headroom status --all`));
+  byId("problems").replaceChildren(...items);
+}
+
+function showRefused({ mostRefused }) {
+  const rows = mostRefused.slice(0, shownRefusing).map((link) => row(linkName(link), rate(link.refusedKbps), share(link.reservedKbps, link)));
+  byId("refused").replaceChildren(...rows);
+  byId("refusing").hidden = rows.length === 0;
 }
 
 function showEdges(cluster) {
@@ -63,19 +75,11 @@ function showEdges(cluster) {
 
   const regions = [];
   for (const [region, edges] of Map.groupBy(cluster.edges, (edge) => edge.region)) {
-    const tiles = edges.map((edge) => Object.assign(element("i", health(edge)), { title: `${edge.id}: ${health(edge)}` }));
+    const title = (edge) => labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim(), edge);
+    const tiles = edges.map((edge) => Object.assign(element("i", health(edge)), { title: title(edge) }));
     regions.push(element("span", "", region), element("div", "tiles", ...tiles));
   }
   byId("regions").replaceChildren(...regions);
-
-  const troubles = [
-    ...cluster.stewards.filter((s) => !s.leader).map((s) => `Steward ${s.id} has no reachable leader; its links are not shown`),
-    ...cluster.links.filter((l) => l.excessKbps).map((l) => `${l.id} is draining ${rate(l.excessKbps)} to a lower capacity`),
-    ...cluster.edges.map(trouble).filter(Boolean),
-  ];
-  const more = troubles.length - shownTroubles;
-  if (more > 0) troubles.splice(shownTroubles, more, `and ${count(more)} more: see headroom status`);
-  byId("troubles").replaceChildren(...troubles.map((text) => element("li", "", text)));
 }
 
 // Edges report their counts only every few seconds, so rates are taken over a longer window.
@@ -105,6 +109,8 @@ function show(cluster) {
     `${count(cluster.edges.length)} edges, ${count(cluster.linkCount)} links, ${count(cluster.stewards.length)} stewards. ` +
     `Topology version ${cluster.planVersion}. Seen from ${cluster.seenFrom} at ${new Date(cluster.gatheredAt).toLocaleTimeString()}.`;
   byId("links").replaceChildren(...cluster.links.map(linkRow));
+  showProblems(cluster);
+  showRefused(cluster);
   showEdges(cluster);
   showRejects(cluster);
 }
@@ -122,7 +128,7 @@ async function refresh() {
     signal: AbortSignal.timeout(10_000),
   });
   byId("login").hidden = response.status !== 401;
-  if (response.status === 401) return token ? "That token was refused." : "This edge needs the client token.";
+  if (response.status === 401) return token ? "That token was refused." : "This edge needs a token. One with the role read is enough.";
   const body = await response.json();
   if (!response.ok) return `The edge answered with an error: ${body.message}`;
   show(body);

@@ -70,6 +70,9 @@ func bigCluster() *v1.GetClusterResponse {
 		})
 	}
 	c.Links[0] = &v1.Link{Id: markup, CapacityKbps: 400e6, ReservedKbps: 300e6, FrozenKbps: 90e6, SlackKbps: 6e6, PoolKbps: 4e6}
+	c.Links[1] = &v1.Link{Id: "lowered", CapacityKbps: 100e6, ReservedKbps: 141e6, ExcessKbps: 41e6, RefusedKbps: 25e6}
+	c.MostRefused = c.Links[1:2]
+	c.Problems = []*v1.Problem{{Text: "Silent: " + markup + ".", Remedy: "Power it up.", Critical: true}}
 	return c
 }
 
@@ -88,7 +91,7 @@ func TestShowsAThousandEdgesAndKeepsNamesAsText(t *testing.T) {
 	for _, want := range []string{
 		"1,000 edges, 5,000 links", "997 ok", "1 silent", "1 fenced",
 		"<td>" + escaped + "</td>", `class="frozen" style="width: 22.5%;"`, "<td>75.0%</td><td>22.5%</td><td>1.5%</td><td>1.0%</td>",
-		"<td>Link full</td><td>12,345</td>", escaped + " is silent", "Steward " + escaped + " has no reachable leader",
+		"<td>Link full</td><td>12,345</td>", "Silent: " + escaped + ".</strong> Power it up.", "<td>lowered</td><td>25 Gbps</td><td>141.0%</td>",
 	} {
 		if !strings.Contains(document, want) {
 			t.Errorf("the page lacks %s", want)
@@ -104,7 +107,7 @@ func TestShowsAThousandEdgesAndKeepsNamesAsText(t *testing.T) {
 
 func TestAsksForTheToken(t *testing.T) {
 	document := render(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
-	if !strings.Contains(document, `<form id="login">`) || !strings.Contains(document, "needs the client token") {
+	if !strings.Contains(document, `<form id="login">`) || !strings.Contains(document, "needs a token") {
 		t.Errorf("got %s", document)
 	}
 }

@@ -13,5 +13,8 @@ func (r routes) operator(o *operator.Service) {
 	forAdmin(r, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
 	forAdmin(r, v1.AdminService_ProposePlan_FullMethodName, o.ProposePlan)
 	forAdmin(r, v1.AdminService_SuggestAddresses_FullMethodName, o.SuggestAddresses)
+	forAdmin(r, v1.AdminService_Forfeit_FullMethodName, o.Forfeit)
+	forAdmin(r, v1.AdminService_Attest_FullMethodName, o.Attest)
+	forAdmin(r, v1.AdminService_SetLinkState_FullMethodName, o.SetLinkState)
 	forAdmin(r, v1.AdminService_EndFences_FullMethodName, o.EndFences)
 }

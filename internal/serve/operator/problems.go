@@ -1,0 +1,173 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
+)
+
+// findProblems turns a cluster's state into what an operator should do, most urgent first. The
+// command line and the live page both show these sentences.
+func findProblems(c *v1.GetClusterResponse, awaited []string) (problems []*v1.Problem) {
+	for _, s := range c.Stewards {
+		if s.Leader == "" {
+			problems = append(problems, leaderless(s, c.SeenFrom))
+		}
+	}
+	for _, kind := range edgeProblems {
+		var names []string
+		var horizon time.Time
+		for _, e := range c.Edges {
+			if !kind.has(e) {
+				continue
+			}
+			names = append(names, e.Id)
+			if e.Horizon.AsTime().After(horizon) && e.QuotaKbps > 0 {
+				horizon = e.Horizon.AsTime()
+			}
+		}
+		if len(names) == 0 {
+			continue
+		}
+		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical}
+		if kind.freezes && !horizon.IsZero() {
+			problem.Text += " It stays frozen until " + horizon.Format(time.RFC3339) + " at the latest."
+		}
+		problems = append(problems, problem)
+	}
+	if len(awaited) > 0 {
+		problems = append(problems, &v1.Problem{
+			Text:     "A refounded steward does not know what these edges hold: " + placement.SomeOf(awaited) + ". All that others do not hold of their links is frozen.",
+			Remedy:   "Start those that are down. Otherwise it ends by itself, max_ttl plus lease after the refounding.",
+			Critical: true,
+		})
+	}
+	problems = append(problems, linkProblems(c.Links)...)
+	slices.SortStableFunc(problems, func(a, b *v1.Problem) int { return cmp.Compare(urgency(b), urgency(a)) })
+	return problems
+}
+
+func urgency(p *v1.Problem) int {
+	if p.Critical {
+		return 1
+	}
+	return 0
+}
+
+// leaderless says what would give a steward its leader back.
+func leaderless(s *v1.Steward, seenFrom string) *v1.Problem {
+	p := &v1.Problem{Text: "Steward " + s.Id + " has no leader, so no quota moves on its links and they are not shown.", Critical: true}
+	for _, part := range []struct {
+		members []string
+		state   string
+	}{{s.Dark, "Members that do not answer"}, {s.Waiting, "Members that have rebooted and wait for more of the others"}, {s.Lost, "Members that have lost their replica"}} {
+		if len(part.members) > 0 {
+			p.Text += " " + part.state + ": " + placement.SomeOf(part.members) + "."
+		}
+	}
+	missing := len(s.Voters)/2 + 1 - (len(s.Voters) - len(s.Dark) - len(s.Lost))
+	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", s.Id)
+	attest := fmt.Sprintf("'headroom attest %s' attests that the rebooted members' disks lost nothing and were not cloned, and lets them go on.", s.Id)
+	switch dark := placement.SomeOf(s.Dark); {
+	case missing > len(s.Dark):
+		p.Remedy = "Too few replicas are left. " + refound
+	case missing > 0:
+		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If their disks are lost, %s", missing, dark, seenFrom, refound)
+	case len(s.Waiting) > 0 && len(s.Dark) > 0:
+		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
+	case len(s.Waiting) > 0:
+		p.Remedy = "If this lasts, check that its members reach each other's peer ports. Otherwise " + attest
+	default:
+		p.Remedy = "Enough members run for an election. If this lasts, check their disks, and that they reach each other's peer ports."
+	}
+	return p
+}
+
+func fixed(remedy string) func([]string) string { return func([]string) string { return remedy } }
+
+// target is what to type for a command that takes one edge, or many.
+func target(names []string, many string) string {
+	if len(names) == 1 {
+		return names[0]
+	}
+	return many
+}
+
+func is(health v1.Health) func(*v1.EdgeSummary) bool {
+	return func(e *v1.EdgeSummary) bool { return e.Health == health }
+}
+
+var edgeProblems = []struct {
+	has               func(*v1.EdgeSummary) bool
+	text, cost        string
+	remedy            func(names []string) string
+	critical, freezes bool
+}{{
+	has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && !e.Answers },
+	text: "Silent", cost: "Their quota is frozen.", critical: true, freezes: true,
+	remedy: func(names []string) string {
+		return fmt.Sprintf("Power up or reconnect them. For one that stays dark, 'headroom fence end %s' attests that its machine is off and that "+
+			"none of its reservations carries traffic, and frees its quota.", target(names, "EDGE"))
+	},
+}, {
+	has: func(e *v1.EdgeSummary) bool {
+		return e.Fenced && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
+	},
+	text: "Started without proof that their disks are current", cost: "Their old quota is fenced.", critical: true,
+	remedy: func(names []string) string {
+		return fmt.Sprintf("'headroom fence end %s --keep-restored' frees it and stops no traffic. It attests that the machine that ran before has been "+
+			"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so.", target(names, "all"))
+	},
+}, {
+	has: is(v1.Health_HEALTH_DISK_STALLED), text: "Disk not saving", cost: "They confirm nothing.", critical: true,
+	remedy: fixed("Free space or mend the disk. To replace it, stop the edge cleanly first, and nothing is fenced."),
+}, {
+	has: is(v1.Health_HEALTH_CLOCK_SUSPECT), text: "Clock not confirmed by any peer", cost: "They admit nothing.", critical: true,
+	remedy: fixed("Mend their time synchronisation."),
+}, {
+	has: is(v1.Health_HEALTH_WAITING), text: "Running, but not ready", cost: "They reject on some or all paths.", critical: true,
+	remedy: func(names []string) string {
+		return fmt.Sprintf("'headroom status %s' says what it waits for.", target(names, "EDGE"))
+	},
+}, {
+	has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && e.Answers },
+	text: "Running, but out of touch with a steward", cost: "They admit only from the quota that they hold.", critical: true, freezes: true,
+	remedy: fixed("Mend the network, or give the steward its leader back."),
+}, {
+	has: is(v1.Health_HEALTH_STOPPED), text: "Stopped", cost: "Their reservations stand, and their slack has been offered back.",
+	remedy: fixed("Start them, or remove them with 'headroom retire'."),
+}, {
+	has: is(v1.Health_HEALTH_DRAINING), text: "Draining", cost: "They admit nothing.",
+	remedy: func(names []string) string {
+		return fmt.Sprintf("'headroom retire %s' finishes the removal.", target(names, "EDGE"))
+	},
+}}
+
+func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
+	var down, over []string
+	for _, l := range links {
+		if l.Down {
+			down = append(down, l.Id)
+		}
+		if l.ExcessKbps > 0 {
+			over = append(over, l.Id)
+		}
+	}
+	if len(down) > 0 {
+		problems = append(problems, &v1.Problem{
+			Text:   "Links declared down: " + placement.SomeOf(down) + ". They admit and extend nothing.",
+			Remedy: fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
+		})
+	}
+	if len(over) > 0 {
+		problems = append(problems, &v1.Problem{
+			Text:   "Links that hold more than their lowered capacity: " + placement.SomeOf(over) + ". They admit nothing until that has drained.",
+			Remedy: "Wait for reservations to end, or release some. Do not reduce the real link before then.",
+		})
+	}
+	return problems
+}

@@ -1,0 +1,145 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// unheardTimeout is short, because every look at a cluster with a dead edge waits for it.
+const unheardTimeout = askTimeout / 2
+
+// standing is all that is known of one edge: its accounts taken together, and its own word if it was asked.
+type standing struct {
+	view.Condition
+	quota            unit.Kbps
+	horizon          unit.Time
+	accounts, closed int
+	fenced, silent   bool
+	silentFor        time.Duration
+
+	asked bool
+	own   *view.Edge // It is set if the edge answered.
+}
+
+func standingsOf(p *plan.Plan, stewards []heard) []standing {
+	edges := make([]standing, len(p.Nodes))
+	for _, h := range stewards {
+		if h.Books == nil {
+			continue
+		}
+		for _, e := range h.Books.Edges {
+			if int(e.Node) < len(edges) {
+				edges[e.Node].add(e)
+			}
+		}
+	}
+	return edges
+}
+
+func (s *standing) add(e view.Standing) {
+	s.accounts++
+	if e.Closed {
+		s.closed++
+	}
+	s.quota += e.Quota
+	s.horizon = max(s.horizon, e.Horizon)
+	s.fenced = s.fenced || e.Fenced
+	s.silent = s.silent || e.Silent
+	if e.SilentFor > 0 {
+		s.silentFor = min(cmp.Or(s.silentFor, e.SilentFor), e.SilentFor)
+	}
+	// Each steward is told the edge's whole condition, at its own times. The latest word counts.
+	rejects := s.Rejects
+	if e.Condition.Release != "" && (s.Release == "" || e.SilentFor <= s.silentFor) {
+		s.Condition = e.Condition
+	}
+	for reason, n := range e.Condition.Rejects {
+		s.Rejects[reason] = max(rejects[reason], n)
+	}
+}
+
+// askUnheard asks some of the edges that no steward hears from, to tell the dark from the stuck.
+func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing) {
+	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	asked := 0
+	// Edges of which nothing is known come first.
+	for _, unknown := range []bool{true, false} {
+		for _, id := range p.Unretired() {
+			e := &edges[id]
+			if asked == maxParallel || unknown != (e.accounts == 0) || !unknown && !e.silent {
+				continue
+			}
+			e.asked, asked = true, asked+1
+			group.Go(func() {
+				if r, err := s.ask(ctx, id, question{Topic: topicEdge}); err == nil {
+					e.own = r.Edge
+					e.Release, e.Rejects = r.Release, r.Edge.Rejects
+					e.DiskStalled, e.DiskTrusted, e.ClockSuspect = r.Edge.DiskStalled, r.Edge.DiskTrusted, !r.Edge.Clock.Trusted
+				}
+			})
+		}
+	}
+	group.Wait()
+}
+
+func (s *standing) describe(n *plan.Node, now time.Time) *v1.EdgeSummary {
+	out := &v1.EdgeSummary{
+		Id: n.Name, Region: n.Region, Labels: describeLabels(n.Labels), Health: s.health(n), Version: s.Release,
+		QuotaKbps: float64(s.quota), Fenced: s.fenced, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
+	}
+	if s.Release != "" {
+		out.PowerLoss = describePowerLoss(s.DiskTrusted)
+	}
+	if s.own != nil {
+		out.Answers, out.Waiting = true, s.own.Waiting
+	}
+	if s.silent && s.silentFor > 0 {
+		out.LastHeard = timestamppb.New(now.Add(-s.silentFor))
+	}
+	return out
+}
+
+func (s *standing) health(n *plan.Node) v1.Health {
+	current := s.own != nil || !s.silent // What a silent edge last said may no longer be so.
+	switch {
+	case n.State == plan.Draining:
+		return v1.Health_HEALTH_DRAINING
+	case current && s.DiskStalled:
+		return v1.Health_HEALTH_DISK_STALLED
+	case s.own != nil && !s.own.Ready:
+		return v1.Health_HEALTH_WAITING
+	case current && s.ClockSuspect:
+		return v1.Health_HEALTH_CLOCK_SUSPECT
+	case s.own == nil && s.accounts > 0 && s.closed == s.accounts:
+		return v1.Health_HEALTH_STOPPED
+	case s.silent || s.asked && s.own == nil:
+		return v1.Health_HEALTH_SILENT
+	case s.fenced:
+		return v1.Health_HEALTH_FENCED
+	case s.accounts > 0:
+		return v1.Health_HEALTH_OK
+	case s.own != nil && len(s.own.Accounts) == 0:
+		return v1.Health_HEALTH_OK // It has no paths, and so no stewards.
+	case s.own != nil:
+		return v1.Health_HEALTH_SILENT
+	}
+	return v1.Health_HEALTH_UNSPECIFIED
+}
+
+func describePowerLoss(diskTrusted bool) v1.PowerLoss {
+	if diskTrusted {
+		return v1.PowerLoss_POWER_LOSS_FREE
+	}
+	return v1.PowerLoss_POWER_LOSS_FENCES
+}
