@@ -47,9 +47,23 @@ groups:
 
       - alert: HeadroomEdgeFenced
         expr: max without (steward) (headroom_account_fenced) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} started in doubt, and its old quota is fenced."
+
+      - alert: HeadroomNoBootMark
+        expr: headroom_keeps_mark == 0
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lost its disk, and its old quota is fenced."
+          summary: "{{ $labels.instance }} keeps no boot mark, so a crash would count as a power loss."
+
+      - alert: HeadroomStranded
+        expr: headroom_reservations_stranded > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has reservations on a link that is down, and no room to move them."
 
       - alert: HeadroomNoBackup
         expr: headroom_backups_caught_up == 0 and headroom_backups > 0
@@ -114,11 +128,17 @@ groups:
       - alert: HeadroomLinkFrozen
         expr: >
           max by (job, link) (headroom_link_kbps{state="frozen"})
-          / max by (job, link) (headroom_link_capacity_kbps > 0) > 0.05
-        for: 5m
+          / max by (job, link) (headroom_link_capacity_kbps > 0) > 0.01
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of link {{ $labels.link }} is held by silent edges or fenced."
+
+      - alert: HeadroomLinkDown
+        expr: max by (job, link) (headroom_link_down) == 1
         labels: {severity: warning}
         annotations:
-          summary: "More than 5% of link {{ $labels.link }} is held by silent edges or fenced."
+          summary: "Link {{ $labels.link }} has been declared cut, and admits nothing."
 
       - alert: HeadroomTopologyNotSpreading
         expr: max by (job) (headroom_plan_version) > min by (job) (headroom_plan_version)

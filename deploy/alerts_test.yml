@@ -84,8 +84,27 @@ tests:
       - alertname: HeadroomEdgeFenced
         eval_time: 19m
         exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: critical}
+            exp_annotations: {summary: "a started in doubt, and its old quota is fenced."}
+
+  - name: "HeadroomNoBootMark and HeadroomStranded"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_keeps_mark{job="headroom", instance="a"}', values: 0x30}
+      - {series: 'headroom_keeps_mark{job="headroom", instance="b"}', values: 1x30}
+      - {series: 'headroom_reservations_stranded{job="headroom", instance="a"}', values: 0x30}
+      - {series: 'headroom_reservations_stranded{job="headroom", instance="b"}', values: 7x30}
+    alert_rule_test:
+      - alertname: HeadroomNoBootMark
+        eval_time: 19m
+        exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
-            exp_annotations: {summary: "a lost its disk, and its old quota is fenced."}
+            exp_annotations: {summary: "a keeps no boot mark, so a crash would count as a power loss."}
+      - alertname: HeadroomStranded
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: b, severity: warning}
+            exp_annotations: {summary: "b has reservations on a link that is down, and no room to move them."}
 
   - name: "HeadroomNoBackup: b is alone, and needs none"
     interval: 1m
@@ -206,16 +225,28 @@ tests:
   - name: "HeadroomLinkFrozen"
     interval: 1m
     input_series:
-      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="core-1", state="frozen"}', values: 6x30}
+      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="core-1", state="frozen"}', values: 2x30}
       - {series: 'headroom_link_capacity_kbps{job="headroom", instance="a", link="core-1"}', values: 100x30}
-      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="core-2", state="frozen"}', values: 4x30}
+      - {series: 'headroom_link_kbps{job="headroom", instance="a", link="core-2", state="frozen"}', values: 0.5x30}
       - {series: 'headroom_link_capacity_kbps{job="headroom", instance="a", link="core-2"}', values: 100x30}
     alert_rule_test:
       - alertname: HeadroomLinkFrozen
         eval_time: 19m
         exp_alerts:
+          - exp_labels: {job: headroom, link: core-1, severity: critical}
+            exp_annotations: {summary: "More than 1% of link core-1 is held by silent edges or fenced."}
+
+  - name: "HeadroomLinkDown"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_link_down{job="headroom", instance="a", link="core-1"}', values: 1x30}
+      - {series: 'headroom_link_down{job="headroom", instance="a", link="core-2"}', values: 0x30}
+    alert_rule_test:
+      - alertname: HeadroomLinkDown
+        eval_time: 19m
+        exp_alerts:
           - exp_labels: {job: headroom, link: core-1, severity: warning}
-            exp_annotations: {summary: "More than 5% of link core-1 is held by silent edges or fenced."}
+            exp_annotations: {summary: "Link core-1 has been declared cut, and admits nothing."}
 
   - name: "HeadroomTopologyNotSpreading"
     interval: 1m

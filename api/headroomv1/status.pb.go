@@ -539,7 +539,9 @@ type EdgeSummary struct {
 	// What it waits for, if it answered and is not ready.
 	Waiting string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// When a steward last heard from it, if it is silent and that is known.
-	LastHeard     *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
+	LastHeard *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
+	// A refounded steward keeps its links fenced, because it does not know what this edge holds.
+	Awaited       bool `protobuf:"varint,14,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +665,13 @@ func (x *EdgeSummary) GetLastHeard() *timestamppb.Timestamp {
 		return x.LastHeard
 	}
 	return nil
+}
+
+func (x *EdgeSummary) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 // Rejects counts rejections by reason since an edge last started.
@@ -1663,7 +1672,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fplan_version\x18\x05 \x01(\rR\vplanVersion\x12\x12\n" +
 	"\x04dark\x18\x06 \x03(\tR\x04dark\x12\x18\n" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
-	"\x04lost\x18\b \x03(\tR\x04lost\"\xb8\x04\n" +
+	"\x04lost\x18\b \x03(\tR\x04lost\"\xd2\x04\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -1681,7 +1690,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aanswers\x18\v \x01(\bR\aanswers\x12\x18\n" +
 	"\awaiting\x18\f \x01(\tR\awaiting\x129\n" +
 	"\n" +
-	"last_heard\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x1a9\n" +
+	"last_heard\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12\x18\n" +
+	"\aawaited\x18\x0e \x01(\bR\aawaited\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +

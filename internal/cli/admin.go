@@ -64,7 +64,7 @@ func connectAdmin(cmd *cobra.Command, to *target) (*admin, error) {
 		a.talk = cmd.ErrOrStderr()
 	}
 	// The transport takes the same way as the gRPC connection, through a proxy or not.
-	transport := &http.Transport{TLSClientConfig: edge.options.TLS, Proxy: http.ProxyFromEnvironment}
+	transport := &http.Transport{TLSClientConfig: edge.options.TLS, Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: atOnce}
 	a.http = &http.Client{Transport: transport, Timeout: adminTimeout}
 	return a, nil
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -42,9 +41,7 @@ may be rejected with a time at which to try again. A thin link is never overbook
 			}
 			result, err := checkInput(args[0], largest)
 			if asJSON {
-				encoder := json.NewEncoder(cmd.OutOrStdout())
-				encoder.SetIndent("", "  ")
-				return errors.Join(err, encoder.Encode(result))
+				return errors.Join(err, printJSON(cmd.OutOrStdout(), result))
 			}
 			if err != nil {
 				return err
@@ -149,6 +146,9 @@ func (s *checkSummary) print(out io.Writer, path string) error {
 	fmt.Fprintf(out, "%s is valid. Edges: %d, regions: %d, links: %d, paths: %d.\n", path, s.Edges, s.Regions, s.Links, s.Paths)
 	if w := s.Workload; w != nil {
 		fmt.Fprintf(out, "Standing rows: %d, timed rows: %d over %.1f s, events: %d.\n", w.Standing, w.Timed, w.Seconds, w.Events)
+	}
+	if s.Regions == 2 {
+		fmt.Fprintln(out, "With two regions, the blackout of one can stop a steward. With three or more it cannot.")
 	}
 	largest := topology.FormatCapacity(s.Largest)
 	if len(s.Thin) == 0 {

@@ -16,8 +16,6 @@ import (
 	"headroom/internal/host/nodedir"
 )
 
-const eventTime = "2006-01-02T15:04:05.000Z07:00"
-
 func newEventsCommand() *cobra.Command {
 	var (
 		to           target
@@ -104,7 +102,7 @@ func printEvents(w io.Writer, page *v1.ListEventsResponse, asJSON bool) error {
 	var lines strings.Builder
 	for _, e := range page.Events {
 		r, kind := e.Reservation, strings.ToLower(strings.TrimPrefix(e.Kind.String(), "KIND_"))
-		fmt.Fprintf(&lines, "%s  %-8s  %s  %s  %s", e.At.AsTime().Format(eventTime), kind, printable(r.GetId()),
+		fmt.Fprintf(&lines, "%s  %-8s  %s  %s  %s", e.At.AsTime().Format(millisecondTime), kind, printable(r.GetId()),
 			topology.FormatCapacity(unit.Kbps(r.GetKbps())), cmp.Or(r.GetPath(), strings.Join(r.GetLinks(), ",")))
 		for _, field := range [][2]string{{"class", r.GetClass()}, {"group", r.GetGroup()}, {"owner", r.GetOwner()}} {
 			if field[1] != "" {

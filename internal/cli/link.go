@@ -27,7 +27,7 @@ func newLinkCommand() *cobra.Command {
 		Long: `Show a link's books as its steward's leader has them: frozen holders first, then the largest.
 
 A silent edge keeps its quota until it reports, or until all that it could have admitted has
-expired. A fence is the quota of an edge that lost its disk. Both return to the pool at the
+expired. A fence is the quota of an edge that started in doubt. Both return to the pool at the
 time shown, later only if the steward was down.`,
 		Example: "  headroom link core-1",
 		Args:    cobra.ExactArgs(1),
@@ -45,29 +45,45 @@ time shown, later only if the steward was down.`,
 func printLinks(w io.Writer, links []*v1.Link) error {
 	t := newTable(w, "LINK", "STEWARD", "CAPACITY", "RESERVED", "FROZEN", "SLACK", "POOL")
 	for _, l := range links {
-		part := func(kbps float64) string {
-			if kbps == 0 {
-				return "0"
-			}
-			return fmt.Sprintf("%s (%.1f%%)", roundedRate(kbps), 100*kbps/(l.CapacityKbps+l.ExcessKbps))
-		}
-		capacity := "removed"
-		if l.CapacityKbps > 0 {
-			capacity = topology.FormatCapacity(unit.Kbps(l.CapacityKbps))
-		}
-		if l.ExcessKbps > 0 {
-			capacity += ", " + roundedRate(l.ExcessKbps) + " to drain"
-		}
-		t.row(l.Id, l.Steward, capacity, part(l.ReservedKbps), part(l.FrozenKbps), part(l.SlackKbps), part(l.PoolKbps))
+		t.row(l.Id, l.Steward, capacityInWords(l), partOf(l, l.ReservedKbps), partOf(l, l.FrozenKbps), partOf(l, l.SlackKbps), partOf(l, l.PoolKbps))
 	}
 	return t.end()
+}
+
+func capacityInWords(l *v1.Link) string {
+	capacity := "removed"
+	if l.CapacityKbps > 0 {
+		capacity = topology.FormatCapacity(unit.Kbps(l.CapacityKbps))
+	}
+	if l.ExcessKbps > 0 {
+		capacity += ", " + roundedRate(l.ExcessKbps) + " to drain"
+	}
+	if l.Down {
+		capacity += ", DOWN"
+	}
+	return capacity
+}
+
+// partOf gives a bandwidth with its share of the link's capacity, which is above 100% while the link drains.
+func partOf(l *v1.Link, kbps float64) string {
+	if kbps == 0 || l.CapacityKbps == 0 {
+		return roundedRate(kbps)
+	}
+	return fmt.Sprintf("%s (%.1f%%)", roundedRate(kbps), 100*kbps/l.CapacityKbps)
 }
 
 func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 	if err := printLinks(w, []*v1.Link{l.Link}); err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "\n%s\n\n", linkOutlook(l.Link))
+	fmt.Fprintf(w, "\n%s%s\n", labelsInWords(l.Link.Labels), linkOutlook(l.Link))
+	for _, limit := range l.Limits {
+		fmt.Fprintf(w, "Class %s and those after it hold %s, and may hold %s.\n", limit.Class, partOf(l.Link, limit.ReservedKbps), partOf(l.Link, limit.LimitKbps))
+	}
+	if l.Link.RefusedKbps > 0 {
+		fmt.Fprintf(w, "Requests for %s were refused in the last minute.\n", roundedRate(l.Link.RefusedKbps))
+	}
+	fmt.Fprintln(w)
 
 	var frozen, others []*v1.Holder
 	for _, h := range l.Holders {
@@ -104,6 +120,8 @@ func linkOutlook(l *v1.Link) string {
 		frozen = roundedRate(l.FrozenKbps) + " is frozen, and no other edge can have it until it returns.\n"
 	}
 	switch {
+	case l.Down:
+		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + l.Id + "'. What is reserved on it is stranded."
 	case l.ExcessKbps > 0:
 		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. Requests are rejected until that has drained."
 	case free == 0 && l.FrozenKbps > 0:

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/plan"
@@ -106,9 +104,7 @@ If the old steward is still granting somewhere, links can be overbooked.`, name,
 
 // checkRefoundable fails with codes.Aborted if all that is missing is the Arbiter's leader.
 func (a *admin) checkRefoundable(name, arbiter string) error {
-	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
-	defer cancel()
-	cluster, err := a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1})
+	cluster, err := a.getCluster()
 	if err != nil {
 		return err
 	}

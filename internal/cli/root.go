@@ -11,12 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"headroom/internal/core/view"
+	"headroom/internal/host/daemon"
 )
 
 // Exit codes.
 const (
 	exitFailed = 1
 	exitUsage  = 2
+	// exitForGood tells a supervisor not to start an edge again: deploy/headroom.service names it.
+	exitForGood = 3
 )
 
 // addCommands lists the subcommands under the headings that help shows.
@@ -32,7 +35,7 @@ func addCommands(root *cobra.Command) {
 	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newListCommand(), newEventsCommand())
 	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newTopologyCommand(), newApplyCommand(), newRetireCommand(),
 		newTokenCommand(), newFinishUpgradeCommand())
-	group("Answer a fault:", newFenceCommand(), newRefoundCommand())
+	group("Answer a fault:", newLinkDownCommand(), newLinkUpCommand(), newFenceCommand(), newAttestCommand(), newRefoundCommand(), newPutBackCommand())
 	group("Test and measure:", newFaultCommand(), newBenchCommand(), newSimCommand(), newScenarioCommand(), newJudgeCommand())
 	root.AddCommand(newVersionCommand())
 }
@@ -90,6 +93,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		}
 		_, _ = fmt.Fprintf(stderr, "Try '%s --help'.\n", cmd.CommandPath())
 		return exitUsage
+	}
+	if errors.Is(err, daemon.ErrSuperseded) || errors.Is(err, daemon.ErrRetired) {
+		return exitForGood
 	}
 	return exitFailed
 }

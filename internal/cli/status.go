@@ -12,23 +12,28 @@ import (
 	"github.com/spf13/cobra"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
 	"headroom/internal/host/nodedir"
 )
 
+// How much status shows without --all.
 const (
-	statusLinks = 10
-	statusEdges = 20
+	statusLinks    = 10
+	statusEdges    = 20
+	statusStewards = 20
+	statusProblems = 10
 )
 
-const noLeaderAdvice = `A steward without a leader grants nothing, and its links are not shown. Bring back its members.
-If most of them have lost their disks, or run from copies of them, see 'headroom refound --help'.`
-
 var healthInWords = map[v1.Health]string{
-	v1.Health_HEALTH_UNSPECIFIED: "unknown",
-	v1.Health_HEALTH_OK:          "ok",
-	v1.Health_HEALTH_SILENT:      "silent",
-	v1.Health_HEALTH_FENCED:      "fenced",
-	v1.Health_HEALTH_DRAINING:    "draining",
+	v1.Health_HEALTH_UNSPECIFIED:   "unknown",
+	v1.Health_HEALTH_OK:            "ok",
+	v1.Health_HEALTH_SILENT:        "silent",
+	v1.Health_HEALTH_FENCED:        "fenced",
+	v1.Health_HEALTH_DRAINING:      "draining",
+	v1.Health_HEALTH_DISK_STALLED:  "disk not saving",
+	v1.Health_HEALTH_CLOCK_SUSPECT: "clock suspect",
+	v1.Health_HEALTH_WAITING:       "not ready",
+	v1.Health_HEALTH_STOPPED:       "stopped",
 }
 
 func newStatusCommand() *cobra.Command {
@@ -39,10 +44,11 @@ func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status [EDGE]",
 		Short: "Show the cluster's health and fullest links, or one edge's own view",
-		Long: `Show the stewards, the edges (troubled ones first) and the fullest links.
+		Long: `Show what needs an operator and what to do about it. Then show the stewards and the edges (troubled
+ones first), the fullest links, and the links that have refused the most bandwidth.
 
 Of a link's capacity, RESERVED is under reservations as edges last reported, SLACK is ready
-at edges, POOL is held by none, and FROZEN is held by silent edges or fenced after a lost disk.
+at edges, POOL is held by none, and FROZEN is held by silent edges or fenced after a start in doubt.
 
 With EDGE, show what that edge holds of each link, and why it would reject a request there.`,
 		Example: "  headroom status\n  headroom status edge-001",
@@ -57,68 +63,135 @@ With EDGE, show what that edge holds of each link, and why it would reject a req
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(cmd, nodedir.ClientFile, anyEdgeUsage)
-	cmd.Flags().BoolVar(&all, "all", false, "list every edge and link")
+	cmd.Flags().BoolVar(&all, "all", false, "list every problem, steward, edge and link")
 	return cmd
 }
 
 func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
-	counts := map[v1.Health]int{}
+	healths, releases, costs := map[v1.Health]int{}, map[string]int{}, map[v1.PowerLoss]int{}
 	for _, e := range c.Edges {
-		counts[e.Health]++
-	}
-	var healths []string
-	for _, health := range slices.Sorted(maps.Keys(counts)) {
-		healths = append(healths, fmt.Sprint(counts[health], " ", healthInWords[health]))
+		healths[e.Health]++
+		releases[cmp.Or(e.Version, "unknown")]++
+		costs[e.PowerLoss]++
 	}
 	fmt.Fprintf(w, "Topology version %d, seen from %s.\n", c.PlanVersion, c.SeenFrom)
-	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", strings.Join(healths, ", "), c.LinkCount)
+	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", tally(healths, func(h v1.Health) string { return healthInWords[h] }), c.LinkCount)
+	fmt.Fprintf(w, "Releases: %s. Feature version %d.\n", tally(releases, func(r string) string { return "run " + printable(r) }), c.FeatureVersion)
+	if fencing := costs[v1.PowerLoss_POWER_LOSS_FENCES]; fencing > 0 {
+		fmt.Fprintf(w, "A power loss would fence the quota of %d of the edges for up to %s, or until 'headroom fence end'.\n",
+			fencing, topology.FormatDuration(c.LongestFreeze.AsDuration()))
+	}
 	fmt.Fprintf(w, "Rejects since edges started, as last reported: %s.\n\n", rejectsInWords(c.Rejects))
 
-	stewards := newTable(w, "STEWARD", "LEADER", "MEMBERS")
-	for _, s := range c.Stewards {
-		members := strings.Join(s.Voters, ",")
-		if len(s.Learners) > 0 {
-			members += "; joining: " + strings.Join(s.Learners, ",")
+	var hidden []string
+	// show returns how many of n things to print, and notes the rest.
+	show := func(n, limit int, things string) int {
+		if all || n <= limit {
+			return n
 		}
-		stewards.row(s.Id, cmp.Or(s.Leader, "NONE IN REACH"), cmp.Or(members, "-"))
+		hidden = append(hidden, fmt.Sprintf("%d of %d %s", limit, n, things))
+		return limit
 	}
-	err := stewards.end()
-	if slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" }) {
-		fmt.Fprintln(w, "\n"+noLeaderAdvice)
+	for _, p := range c.Problems[:show(len(c.Problems), statusProblems, "problems")] {
+		heading := "Note"
+		if p.Critical {
+			heading = "CRITICAL"
+		}
+		fmt.Fprintf(w, "%s: %s\n  %s\n\n", heading, p.Text, p.Remedy)
 	}
-	fmt.Fprintln(w)
-
-	edges, links := c.Edges, c.Links
 	if !all {
-		untroubled := func(e *v1.EdgeSummary) int {
-			if e.Health == v1.Health_HEALTH_OK {
-				return 1
-			}
-			return 0
-		}
-		slices.SortStableFunc(edges, func(a, b *v1.EdgeSummary) int { return untroubled(a) - untroubled(b) })
-		edges, links = edges[:min(len(edges), statusEdges)], links[:min(len(links), statusLinks)]
+		troubledFirst(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
+		troubledFirst(c.Edges, func(e *v1.EdgeSummary) bool { return e.Health != v1.Health_HEALTH_OK })
 	}
-	err = errors.Join(err, printEdges(w, edges))
+	err := printStewards(w, c.Stewards[:show(len(c.Stewards), statusStewards, "stewards")])
 	fmt.Fprintln(w)
-	err = errors.Join(err, printLinks(w, links))
-	if len(edges) < len(c.Edges) || len(links) < len(c.Links) {
-		fmt.Fprintf(w, "\nShowing %d of %d edges and the fullest %d of %d links; --all shows the rest.\n",
-			len(edges), len(c.Edges), len(links), c.LinkCount)
+	err = errors.Join(err, printEdges(w, c.Edges[:show(len(c.Edges), statusEdges, "edges")], len(releases) > 1))
+	fmt.Fprintln(w)
+	err = errors.Join(err, printLinks(w, c.Links[:show(len(c.Links), statusLinks, "links")]))
+	if len(c.MostRefused) > 0 {
+		fmt.Fprintln(w)
+		err = errors.Join(err, printRefusing(w, c.MostRefused[:show(len(c.MostRefused), statusLinks, "refusing links")]))
+	}
+	if len(hidden) > 0 {
+		fmt.Fprintf(w, "\nShowing %s; --all shows the rest.\n", strings.Join(hidden, ", "))
 	}
 	return err
 }
 
-func printEdges(w io.Writer, edges []*v1.EdgeSummary) error {
-	t := newTable(w, "EDGE", "REGION", "HEALTH", "REJECTS")
+// tally writes counts as in "5 ok, 1 silent".
+func tally[K cmp.Ordered](counts map[K]int, words func(K) string) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprint(counts[key], " ", words(key)))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func troubledFirst[T any](list []T, troubled func(T) bool) {
+	rank := map[bool]int{true: 0, false: 1}
+	slices.SortStableFunc(list, func(a, b T) int { return rank[troubled(a)] - rank[troubled(b)] })
+}
+
+func printStewards(w io.Writer, stewards []*v1.Steward) error {
+	t := newTable(w, "STEWARD", "LEADER", "MEMBERS")
+	for _, s := range stewards {
+		members := strings.Join(s.Voters, ",")
+		for _, part := range []struct {
+			state string
+			names []string
+		}{{"joining", s.Learners}, {"dark", s.Dark}, {"waiting", s.Waiting}, {"lost", s.Lost}} {
+			if len(part.names) > 0 {
+				members += "; " + part.state + ": " + strings.Join(part.names, ",")
+			}
+		}
+		t.row(s.Id, cmp.Or(s.Leader, "NONE IN REACH"), cmp.Or(members, "-"))
+	}
+	return t.end()
+}
+
+var powerLossInWords = map[v1.PowerLoss]string{
+	v1.PowerLoss_POWER_LOSS_UNSPECIFIED: "unknown",
+	v1.PowerLoss_POWER_LOSS_FREE:        "costs nothing",
+	v1.PowerLoss_POWER_LOSS_FENCES:      "fences its quota",
+}
+
+// printEdges leaves out the releases unless they differ.
+func printEdges(w io.Writer, edges []*v1.EdgeSummary, releases bool) error {
+	columns := func(release string, others ...string) []string {
+		if releases {
+			return slices.Insert(others, 3, release)
+		}
+		return others
+	}
+	t := newTable(w, columns("RELEASE", "EDGE", "REGION", "HEALTH", "POWER LOSS", "REJECTS")...)
 	for _, e := range edges {
 		health := healthInWords[e.Health]
 		if e.Health == v1.Health_HEALTH_SILENT && e.QuotaKbps > 0 {
 			health += "; quota returns " + moment(e.Horizon)
 		}
-		t.row(e.Id, e.Region, health, rejectsInWords(e.Rejects))
+		t.row(columns(cmp.Or(e.Version, "unknown"), e.Id, e.Region, health, powerLossInWords[e.PowerLoss], rejectsInWords(e.Rejects))...)
 	}
 	return t.end()
+}
+
+func printRefusing(w io.Writer, links []*v1.Link) error {
+	t := newTable(w, "REFUSES MOST", "REFUSED IN THE LAST MINUTE", "CAPACITY", "RESERVED")
+	for _, l := range links {
+		t.row(l.Id, roundedRate(l.RefusedKbps), capacityInWords(l), partOf(l, l.ReservedKbps))
+	}
+	return t.end()
+}
+
+// labelsInWords ends with a line break, unless it is empty.
+func labelsInWords(labels map[string]string) string {
+	if len(labels) == 0 {
+		return ""
+	}
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		parts = append(parts, printable(key)+"="+printable(labels[key]))
+	}
+	return "Labels: " + strings.Join(parts, ", ") + "\n"
 }
 
 func rejectsInWords(r *v1.Rejects) string {
@@ -128,7 +201,7 @@ func rejectsInWords(r *v1.Rejects) string {
 		name  string
 	}{
 		{r.GetLinkFull(), "link full"}, {r.GetQuotaOnItsWay(), "quota on its way"}, {r.GetCutOff(), "cut off"},
-		{r.GetCatchingUp(), "catching up"}, {r.GetClockSuspect(), "clock suspect"},
+		{r.GetCatchingUp(), "catching up"}, {r.GetClockSuspect(), "clock suspect"}, {r.GetLinkDown(), "link down"},
 	} {
 		if reason.count > 0 {
 			parts = append(parts, wholeNumber(reason.count)+" "+reason.name)

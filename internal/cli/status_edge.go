@@ -26,19 +26,20 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	if !e.Ready {
 		state = "not ready: it is waiting for " + e.Waiting
 	}
-	fmt.Fprintf(w, "%s is %s. Topology version %d.\n", e.Id, state, e.PlanVersion)
+	fmt.Fprintf(w, "%s is %s. Topology version %d. Release %s.\n%s", e.Id, state, e.PlanVersion, printable(e.Version), labelsInWords(e.Labels))
+	printRecovery(w, e)
 	if e.DiskStalled {
 		fmt.Fprintln(w, "Its disk is not saving, so it confirms nothing.")
 	}
 	if !e.ClockTrusted {
 		fmt.Fprintf(w, "Its clock is not confirmed by its peers (offset %s), so it admits nothing.\n", e.ClockOffset.AsDuration().Round(time.Millisecond))
 	}
-	if e.DoubtUntil != nil {
-		fmt.Fprintf(w, "It lost its disk. Until %s an unknown id may be one that was lost.\n", moment(e.DoubtUntil))
-	}
 	fmt.Fprintf(w, "Reservations: %d", e.Reservations)
 	if e.Restored > 0 {
-		fmt.Fprintf(w, ", of which %d restored from a backup", e.Restored)
+		fmt.Fprintf(w, ", of which %d restored and unconfirmed", e.Restored)
+	}
+	if e.Stranded > 0 {
+		fmt.Fprintf(w, ", with %d stranded on a link that is down", e.Stranded)
 	}
 	fmt.Fprintf(w, ".\nAdmits since it started: %s. Rejects: %s.\n", wholeNumber(e.Admits), rejectsInWords(e.Rejects))
 	var backups []string
@@ -58,9 +59,30 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	return t.end()
 }
 
+func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
+	fmt.Fprintf(w, "Its start: %s.\n", e.Verdict)
+	if e.DoubtUntil != nil {
+		fmt.Fprintf(w, "It is in doubt. Until %s an unknown id may be one that was lost.\n", moment(e.DoubtUntil))
+	}
+	if e.FencedUntil != nil {
+		fmt.Fprintf(w, "Its old quota is fenced until %s; 'headroom fence end %s --keep-restored' frees it sooner.\n", moment(e.FencedUntil), e.Id)
+		fmt.Fprintf(w, "Its restored log reaches %s. Before this start it was last heard at about %s.\n", pastMoment(e.RestoredTo), pastMoment(e.LastHeard))
+	}
+	if e.PowerLoss == v1.PowerLoss_POWER_LOSS_FREE {
+		fmt.Fprintln(w, "A power loss would cost nothing, because its disk is trusted.")
+	} else {
+		fmt.Fprintf(w, "A power loss would fence its quota, because %s.\n", e.WhyPowerLossFences)
+	}
+	if !e.KeepsMark {
+		fmt.Fprintln(w, "A crash of its process would count as a power loss, because it has no place for its boot mark; its log says why.")
+	}
+}
+
 func shareState(s *v1.Share) string {
 	state := "ok"
 	switch {
+	case s.Down:
+		state = "down: admits and extends nothing"
 	case !s.CheckedIn:
 		state = "catching up: admits nothing"
 	case s.CutOff:
@@ -68,8 +90,8 @@ func shareState(s *v1.Share) string {
 	case s.Full:
 		state = "link full: admits only from slack"
 	}
-	if s.Fenced {
-		state += "; old quota is fenced"
+	if s.FencedKbps > 0 {
+		state += "; " + roundedRate(s.FencedKbps) + " of old quota is fenced"
 	}
 	return state
 }

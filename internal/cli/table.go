@@ -100,6 +100,16 @@ func moment(t *timestamppb.Timestamp) string {
 	return momentFrom(time.Now(), t.AsTime())
 }
 
+// pastMoment is moment for a time that has passed, to the millisecond.
+func pastMoment(t *timestamppb.Timestamp) string {
+	if t == nil {
+		return "unknown"
+	}
+	return fmt.Sprintf("%s (%s ago)", t.AsTime().Format(millisecondTime), topology.FormatDuration(max(time.Since(t.AsTime()), 0).Round(time.Second)))
+}
+
+const millisecondTime = "2006-01-02T15:04:05.000Z07:00"
+
 func momentFrom(now, t time.Time) string {
 	stamp, left := t.Format(time.RFC3339), t.Sub(now).Round(time.Second)
 	if left <= 0 {

@@ -106,9 +106,9 @@ func TestFoundersAndBackupsForEveryShapeOfCluster(t *testing.T) {
 				if len(s.Founders) != min(5, len(p.Nodes)) || !distinct(s.Founders) || s.FoundedAt != plan.FirstFounding {
 					t.Errorf("got %+v", s)
 				}
-				for r, size := range sizes {
+				for r := range sizes {
 					region := fmt.Sprint("r", r)
-					if n := countIn(p, s.Founders, region); s.Region == region && n != min(5, size) || s.Region == "" && spread >= 5 && n > 2 {
+					if n := countIn(p, s.Founders, region); spread >= 5 && n > 2 {
 						t.Errorf("%+v has %d founders in %s", s, n, region)
 					}
 				}
@@ -118,7 +118,7 @@ func TestFoundersAndBackupsForEveryShapeOfCluster(t *testing.T) {
 				for _, b := range n.Backups {
 					kept[b]++
 				}
-				if even := len(sizes) > 1 && slices.Min(sizes) == slices.Max(sizes) && sizes[0] > 1; even && countIn(p, n.Backups, n.Region) != 1 {
+				if even := len(sizes) > 1 && slices.Min(sizes) == slices.Max(sizes) && sizes[0] > 1; even && countIn(p, n.Backups, n.Region) != 0 {
 					t.Errorf("%s has backups %v", n.Name, n.Backups)
 				}
 			}

@@ -12,12 +12,14 @@ import (
 var opNames = [...]string{
 	0: "unknown", call.Reserve: "reserve", call.Release: "release", call.Extend: "extend",
 	call.Modify: "modify", call.Get: "get", call.List: "list",
+	call.ListEvents: "list_events",
 }
 
 var outcomeNames = [...]string{
 	call.OK: "ok", call.Rejected: "rejected", call.Invalid: "invalid", call.Exists: "exists",
 	call.Ended: "ended", call.Frozen: "frozen", call.NotFound: "not_found", call.MaybeLost: "maybe_lost",
 	call.Unavailable: "unavailable", call.Overloaded: "overloaded",
+	call.OutOfRange: "out_of_range",
 }
 
 var (

@@ -77,7 +77,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 		}
 	}
 	out.Rejects = describeRejects(total)
-	out.Problems = findProblems(out, awaitedEdges(p, stewards))
+	out.Problems = findProblems(out)
 	return out
 }
 
@@ -113,17 +113,6 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard) *v1.Steward {
 	}
 	out.Voters, out.Dark, out.Waiting, out.Lost = nodeNames(p, voters), nodeNames(p, dark), nodeNames(p, waiting), nodeNames(p, lost)
 	return out
-}
-
-// awaitedEdges lists the edges for which some refounded steward keeps links fenced.
-func awaitedEdges(p *plan.Plan, stewards []heard) []string {
-	var awaited []unit.NodeID
-	for _, h := range stewards {
-		if h.Books != nil {
-			awaited = append(awaited, h.Books.Awaited...)
-		}
-	}
-	return slices.Compact(nodeNames(p, awaited))
 }
 
 func describeRejects(r view.Rejects) *v1.Rejects {

@@ -24,7 +24,7 @@ func BenchmarkRefresh(b *testing.B) {
 			}
 		}
 		for _, id := range sharers(p, books.Steward) {
-			books.Edges = append(books.Edges, view.Standing{Node: id, Horizon: 2e18, Quota: unit.Gbps})
+			books.Edges = append(books.Edges, view.Standing{Node: id, Horizon: 2e18, Quota: unit.Gbps, SilentFor: 5e9, Condition: view.Condition{Release: "v0.0.0-20300501120000-0123456789ab", Features: 1}})
 		}
 		replies[i] = wire.Marshal(reply{Leading: true, Books: &books})
 	}
@@ -36,7 +36,7 @@ func BenchmarkRefresh(b *testing.B) {
 		return all
 	}
 	all := decode()
-	cluster := describeCluster(p, 0, all)
+	cluster := describeCluster(p, 0, all, standingsOf(p, all))
 	cluster.Links = cluster.Links[:30]
 	b.Run("decode", func(b *testing.B) {
 		for b.Loop() {
@@ -45,7 +45,7 @@ func BenchmarkRefresh(b *testing.B) {
 	})
 	b.Run("describe", func(b *testing.B) {
 		for b.Loop() {
-			describeCluster(p, 0, all)
+			describeCluster(p, 0, all, standingsOf(p, all))
 		}
 	})
 	b.Run("json", func(b *testing.B) {

@@ -91,13 +91,17 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 		if err != nil {
 			return nil, err
 		}
-		i := slices.IndexFunc(h.Books.Edges, func(e view.Standing) bool { return e.Node == id })
-		if i < 0 || h.Books.Edges[i].Quota == 0 && !h.Books.Edges[i].Fenced {
-			continue
+		e := view.Standing{Silent: true} // A refounded steward may await an edge that has no account.
+		if i := slices.IndexFunc(h.Books.Edges, func(e view.Standing) bool { return e.Node == id }); i >= 0 {
+			e = h.Books.Edges[i]
 		}
-		e := h.Books.Edges[i]
-		if !e.Silent || r.SilentSince != nil && e.SilentFor > 0 && time.Since(r.SilentSince.AsTime()) > e.SilentFor {
-			return nil, status.Errorf(codes.FailedPrecondition, "steward %q has heard from edge %q too lately to count it as dead", p.Stewards[steward].Name, r.Edge)
+		switch name := p.Stewards[steward].Name; {
+		case r.SilentSince != nil && e.SilentFor > 0 && time.Since(r.SilentSince.AsTime()) > e.SilentFor:
+			return nil, status.Errorf(codes.FailedPrecondition, "steward %q has just heard from edge %q, so it is running", name, r.Edge)
+		case !h.Books.HoldsFor(id):
+			continue
+		case !e.Silent:
+			return nil, status.Errorf(codes.Unavailable, "steward %q does not count edge %q as silent yet", name, r.Edge)
 		}
 		orders = append(orders, question{Topic: topicForfeit, Steward: steward, Node: id, Epoch: e.Epoch})
 	}
@@ -143,7 +147,7 @@ func (s *Service) actAsLeader(ctx context.Context, id unit.StewardID, propose fu
 
 func (s *Service) forfeit(ctx context.Context, q question, author string) error {
 	err := s.actAsLeader(ctx, q.Steward, func(c Core) error { return c.Forfeit(q.Steward, q.Node, q.Epoch) }, func(books *view.Steward) bool {
-		return !slices.ContainsFunc(books.Edges, func(e view.Standing) bool { return e.Node == q.Node && e.Epoch == q.Epoch && (e.Quota > 0 || e.Fenced) })
+		return !books.HoldsFor(q.Node)
 	})
 	if err == nil {
 		s.logChange(author, "free the quota of dead edge "+nodeName(s.node.Plan(), q.Node))

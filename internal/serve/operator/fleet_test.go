@@ -13,6 +13,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -42,19 +43,36 @@ func (n *fakeNode) Hosted() []unit.StewardID { return nil }
 
 func (n *fakeNode) SuggestAddresses(map[unit.NodeID]string) {}
 
-func (c fakeCore) EndFences() error {
+func (c fakeCore) EndDoubt(recovery.FenceEnd) error {
 	c.edge.Accounts = nil
+	return nil
+}
+
+func (c fakeCore) Forfeit(id unit.StewardID, edge unit.NodeID, _ unit.Epoch) error {
+	books := c.stewards[id]
+	books.Edges = slices.DeleteFunc(slices.Clone(books.Edges), func(e view.Standing) bool { return e.Node == edge })
+	c.stewards[id] = books
 	return nil
 }
 
 func (n *fakeNode) Do(f func(Core)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	f(fakeCore{n})
+	f(fakeCore{fakeNode: n})
 }
 
 // fakeCore keeps Core's methods apart from the Service's of the same names.
-type fakeCore struct{ *fakeNode }
+type fakeCore struct {
+	*fakeNode
+	unscripted
+}
+
+// unscripted stands in for the methods of Core that no test here reaches.
+type unscripted interface {
+	VouchForReplicas() []unit.StewardID
+	DeclarePutBack()
+	SetLinkDown(unit.LinkID, bool) error
+}
 
 func (c fakeCore) Steward(id unit.StewardID, _ bool) (view.Steward, bool) {
 	s, ok := c.stewards[id]

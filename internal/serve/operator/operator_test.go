@@ -72,14 +72,15 @@ func TestClusterShowsWhatAnswersAndIsCached(t *testing.T) {
 		f.seat(p.Stewards[steward].Founders[0], view.Steward{
 			Steward: steward,
 			Links:   []view.Link{{Link: 1, Quota: 10}, {Link: 0, Quota: 1200, Reserved: 1200}, {Link: 9999}},
-			Edges:   []view.Standing{{Node: 0, Rejects: view.Rejects{1: 5}}, {Node: 1, Silent: true, Rejects: view.Rejects{1: 2}}, {Node: 9999}},
+			Edges:   []view.Standing{{Node: 0, Condition: view.Condition{Rejects: view.Rejects{1: 5}}}, {Node: 1, Silent: true, Condition: view.Condition{Rejects: view.Rejects{1: 2}}}, {Node: 9999}},
 		})
 		asker := f.nodes[outsiders(p)[0]]
+		f.nodes[1].dead, f.nodes[2].dead = true, true
 		c := must(asker.GetCluster(t.Context(), &v1.GetClusterRequest{Links: 1}))
 		if len(c.Links) != 1 || c.Links[0].Id != "shared" || c.Links[0].ExcessKbps != 200 || c.LinkCount != 61 || c.Rejects.LinkFull != 7 {
 			t.Errorf("links %v of %d, rejects %v", c.Links, c.LinkCount, c.Rejects)
 		}
-		for i, want := range []v1.Health{v1.Health_HEALTH_OK, v1.Health_HEALTH_SILENT, v1.Health_HEALTH_UNSPECIFIED} {
+		for i, want := range []v1.Health{v1.Health_HEALTH_OK, v1.Health_HEALTH_SILENT, v1.Health_HEALTH_SILENT} {
 			if c.Edges[i].Health != want {
 				t.Errorf("edge %d is %v", i, c.Edges[i].Health)
 			}

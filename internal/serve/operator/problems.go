@@ -12,7 +12,7 @@ import (
 
 // findProblems turns a cluster's state into what an operator should do, most urgent first. The
 // command line and the live page both show these sentences.
-func findProblems(c *v1.GetClusterResponse, awaited []string) (problems []*v1.Problem) {
+func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
 	for _, s := range c.Stewards {
 		if s.Leader == "" {
 			problems = append(problems, leaderless(s, c.SeenFrom))
@@ -35,16 +35,9 @@ func findProblems(c *v1.GetClusterResponse, awaited []string) (problems []*v1.Pr
 		}
 		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical}
 		if kind.freezes && !horizon.IsZero() {
-			problem.Text += " It stays frozen until " + horizon.Format(time.RFC3339) + " at the latest."
+			problem.Text += " It returns by itself soon after " + horizon.Format(time.RFC3339) + "."
 		}
 		problems = append(problems, problem)
-	}
-	if len(awaited) > 0 {
-		problems = append(problems, &v1.Problem{
-			Text:     "A refounded steward does not know what these edges hold: " + placement.SomeOf(awaited) + ". All that others do not hold of their links is frozen.",
-			Remedy:   "Start those that are down. Otherwise it ends by itself, max_ttl plus lease after the refounding.",
-			Critical: true,
-		})
 	}
 	problems = append(problems, linkProblems(c.Links)...)
 	slices.SortStableFunc(problems, func(a, b *v1.Problem) int { return cmp.Compare(urgency(b), urgency(a)) })
@@ -123,6 +116,10 @@ var edgeProblems = []struct {
 			"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so.", target(names, "all"))
 	},
 }, {
+	has:  (*v1.EdgeSummary).GetAwaited,
+	text: "A refounded steward does not know what these edges hold", cost: "All that others do not hold of their links is frozen.", critical: true,
+	remedy: fixed("Start those that are down, and use 'headroom fence end' for those in doubt or dead. Otherwise it ends max_ttl plus lease after the refounding."),
+}, {
 	has: is(v1.Health_HEALTH_DISK_STALLED), text: "Disk not saving", cost: "They confirm nothing.", critical: true,
 	remedy: fixed("Free space or mend the disk. To replace it, stop the edge cleanly first, and nothing is fenced."),
 }, {
@@ -135,7 +132,7 @@ var edgeProblems = []struct {
 	},
 }, {
 	has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && e.Answers },
-	text: "Running, but out of touch with a steward", cost: "They admit only from the quota that they hold.", critical: true, freezes: true,
+	text: "Running, but out of touch with a steward", cost: "They admit only from the quota that they hold.", critical: true,
 	remedy: fixed("Mend the network, or give the steward its leader back."),
 }, {
 	has: is(v1.Health_HEALTH_STOPPED), text: "Stopped", cost: "Their reservations stand, and their slack has been offered back.",

@@ -20,11 +20,11 @@ const unheardTimeout = askTimeout / 2
 // standing is all that is known of one edge: its accounts taken together, and its own word if it was asked.
 type standing struct {
 	view.Condition
-	quota            unit.Kbps
-	horizon          unit.Time
-	accounts, closed int
-	fenced, silent   bool
-	silentFor        time.Duration
+	quota                   unit.Kbps
+	horizon                 unit.Time
+	accounts, closed        int
+	fenced, silent, awaited bool
+	silentFor               time.Duration
 
 	asked bool
 	own   *view.Edge // It is set if the edge answered.
@@ -39,6 +39,11 @@ func standingsOf(p *plan.Plan, stewards []heard) []standing {
 		for _, e := range h.Books.Edges {
 			if int(e.Node) < len(edges) {
 				edges[e.Node].add(e)
+			}
+		}
+		for _, id := range h.Books.Awaited {
+			if int(id) < len(edges) {
+				edges[id].awaited = true
 			}
 		}
 	}
@@ -96,7 +101,7 @@ func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing
 func (s *standing) describe(n *plan.Node, now time.Time) *v1.EdgeSummary {
 	out := &v1.EdgeSummary{
 		Id: n.Name, Region: n.Region, Labels: describeLabels(n.Labels), Health: s.health(n), Version: s.Release,
-		QuotaKbps: float64(s.quota), Fenced: s.fenced, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
+		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
 	}
 	if s.Release != "" {
 		out.PowerLoss = describePowerLoss(s.DiskTrusted)

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
+	"headroom/internal/host/nodedir"
+)
+
+func newAttestCommand() *cobra.Command {
+	var (
+		to  target
+		yes bool
+	)
+	cmd := &cobra.Command{
+		Use:   "attest TARGET",
+		Short: "Let a steward's rebooted members go on without its dark ones",
+		Long: `After a reboot a steward's member cannot tell whether its disk has lost anything, so it waits to hear from
+more of the others than a majority. If too few come back, the steward has no leader. Powering up a dark
+member is the safe way out. This is the other: you attest that the waiting members' disks are intact.
+
+TARGET is a steward, an edge, region:NAME or all. Only members that are waiting are affected.`,
+		Example: "  headroom attest north-s1",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return withAdmin(cmd, &to, func(a *admin) error { return a.attestIntact(args[0], yes) })
+		},
+	}
+	cmd.ValidArgsFunction = complete(&to.dir, stewardNames)
+	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	cmd.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
+	return cmd
+}
+
+func (a *admin) attestIntact(target string, yes bool) error {
+	cluster, err := a.getCluster()
+	if err != nil {
+		return err
+	}
+	waiting, err := waitingMembers(cluster, target)
+	if err != nil {
+		return err
+	}
+	if len(waiting) == 0 {
+		a.say("No member in %s is waiting. 'headroom status' says what a steward without a leader needs.\n", target)
+		return nil
+	}
+	err = a.attest(yes, target, fmt.Sprintf(`These edges have rebooted, and their stewards wait for members that do not answer: %s.
+You attest that each of their disks:
+  - has lost nothing that it had synced, and was not put back to a snapshot;
+  - is not a copy whose original may run elsewhere.
+After a mere power loss, both are so. If either is untrue, links can be overbooked.`, someOf(waiting)))
+	if err != nil {
+		return err
+	}
+	done, err := a.attestDisks(waiting, v1.Disk_DISK_INTACT, "its disk is intact")
+	if len(done) > 0 {
+		a.say("The replicas on %s go on. 'headroom status' shows when their stewards have leaders.\n", someOf(done))
+	}
+	return err
+}
+
+func waitingMembers(cluster *v1.GetClusterResponse, target string) (waiting []string, err error) {
+	if i := slices.IndexFunc(cluster.Stewards, func(s *v1.Steward) bool { return s.Id == target }); i >= 0 {
+		return cluster.Stewards[i].Waiting, nil
+	}
+	edges, err := selectEdges(cluster, target)
+	if err != nil {
+		return nil, fmt.Errorf("%w, or a steward", err)
+	}
+	for _, e := range edges {
+		if slices.ContainsFunc(cluster.Stewards, func(s *v1.Steward) bool { return slices.Contains(s.Waiting, e.Id) }) {
+			waiting = append(waiting, e.Id)
+		}
+	}
+	return waiting, nil
+}
+
+// attestDisks returns the edges that have taken the operator's word.
+func (a *admin) attestDisks(edges []string, disk v1.Disk, detail string) ([]string, error) {
+	done, err := forEach(edges, func(name string) string { return name }, func(name string) error {
+		_, err := adminCall[v1.AttestResponse](a, v1.AdminService_Attest_FullMethodName, &v1.AttestRequest{Edge: name, Disk: disk})
+		return err
+	})
+	for _, name := range done {
+		a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Alter, Kind: "edge", Name: name, Detail: detail})
+	}
+	a.result.Applied = len(done) > 0
+	return done, err
+}

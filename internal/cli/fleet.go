@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	v1 "headroom/api/headroomv1"
+)
+
+// This file is for the commands whose TARGET is an edge, region:NAME or all.
+
+const (
+	everyEdge    = "all"
+	regionPrefix = "region:"
+	// atOnce is how many edges a command deals with at a time.
+	atOnce = 64
+)
+
+func isOneEdge(target string) bool {
+	return target != everyEdge && !strings.HasPrefix(target, regionPrefix)
+}
+
+func (a *admin) getCluster() (*v1.GetClusterResponse, error) {
+	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
+	defer cancel()
+	return a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1})
+}
+
+func (a *admin) getEdge(name string) (*v1.GetEdgeResponse, error) {
+	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
+	defer cancel()
+	return a.Status.GetEdge(ctx, &v1.GetEdgeRequest{Id: name})
+}
+
+// edgesOf returns the cluster as it is now, and its edges that a target names.
+func (a *admin) edgesOf(target string) (*v1.GetClusterResponse, []*v1.EdgeSummary, error) {
+	cluster, err := a.getCluster()
+	if err != nil {
+		return nil, nil, err
+	}
+	edges, err := selectEdges(cluster, target)
+	return cluster, edges, err
+}
+
+func selectEdges(cluster *v1.GetClusterResponse, target string) ([]*v1.EdgeSummary, error) {
+	region, isRegion := strings.CutPrefix(target, regionPrefix)
+	var edges []*v1.EdgeSummary
+	var regions []string
+	for _, e := range cluster.Edges {
+		if target == everyEdge || isRegion && e.Region == region || e.Id == target {
+			edges = append(edges, e)
+		}
+		if !slices.Contains(regions, e.Region) {
+			regions = append(regions, e.Region)
+		}
+	}
+	switch {
+	case len(edges) > 0:
+		return edges, nil
+	case isRegion:
+		return nil, fmt.Errorf("the cluster has no region %q; it has %s", region, someOf(regions))
+	}
+	return nil, fmt.Errorf("the cluster has no edge %q; give an edge, region:NAME or all", target)
+}
+
+// forEach calls f for several items at once. It returns the names of those for which f succeeded, and
+// one error for all the others, in which those that failed alike share a line.
+func forEach[T any](items []T, name func(T) string, f func(T) error) (done []string, _ error) {
+	outcomes := make([]error, len(items))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i, item := range items {
+		group.Go(func() error {
+			outcomes[i] = plainError(f(item))
+			return nil
+		})
+	}
+	_ = group.Wait() // The failures are in outcomes.
+	var causes []string
+	failed := map[string][]string{}
+	for i, err := range outcomes {
+		if err == nil {
+			done = append(done, name(items[i]))
+			continue
+		}
+		if failed[err.Error()] == nil {
+			causes = append(causes, err.Error())
+		}
+		failed[err.Error()] = append(failed[err.Error()], name(items[i]))
+	}
+	var errs []error
+	for _, cause := range causes {
+		errs = append(errs, fmt.Errorf("%s: %s", someOf(failed[cause]), cause))
+	}
+	return done, errors.Join(errs...)
+}

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/host/nodedir"
+)
+
+const afterPutBack = `Next, 'headroom status' names the stewards that need 'headroom refound'. Apply the topology and revoke tokens
+again if they changed after the snapshot.`
+
+func newPutBackCommand() *cobra.Command {
+	var (
+		to      target
+		nodeDir string
+		yes     bool
+	)
+	cmd := &cobra.Command{
+		Use:   "put-back TARGET | --node-dir DIR",
+		Short: "Declare that edges' disks were put back to a snapshot",
+		Long: `Edges notice when some disks are put back to an earlier state, because the others remember more. If a whole
+fleet is put back together, or several members of one steward are, nobody is left to notice. This says so.
+Each such edge then doubts its disk and discards its stewards' replicas.
+
+Use --node-dir on each machine before its edge starts, so that nothing is ever admitted from the old state.
+For edges that run already, give a TARGET: an edge, region:NAME or all.`,
+		Example: "  headroom put-back --node-dir /var/lib/headroom\n  headroom put-back all",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if (nodeDir == "") == (len(args) == 0) {
+				return usagef("give either a TARGET or --node-dir")
+			}
+			if nodeDir == "" {
+				return withAdmin(cmd, &to, func(a *admin) error { return a.putBack(args[0], yes) })
+			}
+			node, err := nodedir.OpenNode(nodeDir)
+			if err != nil {
+				return err
+			}
+			if err := node.DeclarePutBack(); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "At its next start, %s will not believe its disk.\n%s\n", node.Name(), afterPutBack)
+			return nil
+		},
+	}
+	cmd.ValidArgsFunction = complete(&to.dir, edgeNames)
+	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	cmd.Flags().StringVar(&nodeDir, "node-dir", "", "mark this stopped edge's `FOLDER` instead")
+	cmd.Flags().BoolVar(&yes, "yes", false, "go on without being asked")
+	return cmd
+}
+
+func (a *admin) putBack(target string, yes bool) error {
+	_, edges, err := a.edgesOf(target)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, e := range edges {
+		names = append(names, e.Id)
+	}
+	err = a.attest(yes, target, fmt.Sprintf(`This cannot overbook a link, but it stops service, and cannot be undone. On %s:
+  - all quota is fenced, until you end the fences or max_ttl plus the lease has passed;
+  - every replica is discarded, and a steward that loses most of its members must be refounded.`, someOf(names)))
+	if err != nil {
+		return err
+	}
+	done, err := a.attestDisks(names, v1.Disk_DISK_PUT_BACK, "its disk was put back")
+	if len(done) > 0 {
+		a.say("These edges no longer believe their disks: %s.\n%s\n", someOf(done), afterPutBack)
+	}
+	return err
+}
