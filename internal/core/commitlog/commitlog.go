@@ -175,7 +175,8 @@ func (l *Log) Sealed() bool { return l.sealed }
 // Saved takes the news that more frames are synced, and gives the answers that waited for them.
 func (l *Log) Saved(frames int) {
 	invariant.Check(frames > 0 && frames <= len(l.flights), "only written frames are synced")
-	l.saved, l.flights = l.flights[frames-1].pos, slices.Delete(l.flights, 0, frames)
+	l.saved = l.flights[frames-1].pos
+	l.flights = slices.Delete(l.flights, 0, frames)
 	n := 0
 	for ; n < len(l.waiters) && l.waiters[n].after <= l.saved; n++ {
 		l.env.Answer(l.waiters[n].ticket, &l.waiters[n].answer)

@@ -41,7 +41,7 @@ func (l *Ledger) perform(op Op) bool {
 	case op.Offer != nil:
 		return l.offer(op.Offer)
 	case op.Accept != nil:
-		return l.accept(*op.Accept)
+		return l.accept(op.Accept.Node)
 	case op.Forfeit != nil:
 		return l.forfeit(op.Forfeit)
 	case op.Adopt != nil:

@@ -25,7 +25,7 @@ type Op struct {
 	Order     *plan.Plan      `cbor:"10,keyasint,omitempty"` // make this the next plan
 	Unfence   *Keeping        `cbor:"11,keyasint,omitempty"` // End this edge's fences on an operator's word.
 	Offer     *Keeping        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
-	Accept    *unit.NodeID    `cbor:"13,keyasint,omitempty"` // Take the slack that this edge's closed run offered.
+	Accept    *Caller         `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
 	Forfeit   *Forfeit        `cbor:"14,keyasint,omitempty"`
 	SetState  *wire.LinkState `cbor:"20,keyasint,omitempty"`
 }

@@ -189,6 +189,7 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 		n.planSaved(frames)
 	case disk.Replica:
 		n.host.Saved(log, frames)
+		n.trail.Believe(log, n.host.Surveyed(unit.StewardID(log.N)))
 	case disk.Backup:
 		n.keeper.Saved(log, frames)
 	}

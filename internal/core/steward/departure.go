@@ -35,7 +35,7 @@ func (l *leader) closed(s *session, c ledger.Caller, m *wire.Report) bool {
 // acceptOffers takes the slack of the closed runs that no other run has followed in time.
 func (l *leader) acceptOffers() {
 	for _, o := range l.ahead.Offers {
-		if s := l.session(o.Caller.Node); !o.Accepted && l.stopwatch()-o.At >= offerWait && l.change(s, ledger.Op{Accept: &s.node}) {
+		if s := l.session(o.Caller.Node); !o.Accepted && l.stopwatch()-o.At >= offerWait && l.change(s, ledger.Op{Accept: &o.Caller}) {
 			l.reseat(s)
 		}
 	}
