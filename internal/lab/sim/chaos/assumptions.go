@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
 
-// This file is every limit on the faults, and so everything that the promises are assumed to
-// need. Whatever is not ruled out here may happen, in any number and order: crashes, pauses,
-// partitions, and disks that stall, fill, are corrupted, wiped or replaced by copies.
+// This file is every limit on the faults, and so everything that the promises are assumed to need.
+// Whatever is not ruled out here may happen, in any number and order: crashes, reboots, pauses,
+// partitions, and disks that stall, die, lose their tails, or are wiped, cloned or put back.
 
 // Sound clocks are a little wrong.
 const (
@@ -24,7 +24,7 @@ const (
 // mayStepClock allows a wall clock that is worse than that on one node at a time, while the
 // others have the right time, in a cluster whose every plan gives each node a peer.
 func (t *trial) mayStepClock(m *world.Machine) bool {
-	return !t.lonely && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].clockWrong() })
+	return !t.lonely && !m.Replaced() && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].clockWrong() })
 }
 
 // maySuspend allows any number of monotonic clocks to stand still, while the other wall clocks are right.
@@ -32,32 +32,79 @@ func (t *trial) maySuspend(m *world.Machine) bool {
 	return !t.lonely && !slices.ContainsFunc(t.Others(m.ID), func(id unit.NodeID) bool { return t.nodes[id].stepped })
 }
 
-// mayRollBack limits the one loss that a node cannot see for itself, a disk put back in place.
-// A fresh copy of the folder that init made counts as one.
+// refuterOf is the one assumption about an edge's own disk. One that is trusted goes back only within
+// a boot, or to before what each backup that has a copy has synced. Any other disk may go back at will.
+func (t *trial) refuterOf(m *world.Machine, im *image, reboot bool) (by refuter, allowed bool) {
+	switch {
+	case !t.Trusts(m):
+		return nothingToRefute, true
+	case t.nodes[m.ID].refuter != nothingToRefute:
+		return nothingToRefute, false
+	case reboot && t.witnessed(m.ID, im):
+		return backups, true
+	}
+	return bootMark, m.Booted()
+}
+
+// mayReboot keeps the boot mark while it alone shows that a trusted disk is old.
+func (t *trial) mayReboot(m *world.Machine) bool { return t.states[m].refuter != bootMark }
+
+// tipIsCurrent is false for up to a second after each sync. A trusted disk must not lose both its
+// power and its tail within that time.
+func (t *trial) tipIsCurrent(m *world.Machine) bool {
+	var tip unit.Mark
+	frames := m.Disk.Synced(disk.LogID{Kind: disk.Tip})
+	return len(frames) > 0 && wire.Unmarshal(frames[len(frames)-1].Data, &tip) == nil && tip == t.nodes[m.ID].saved
+}
+
+// mayReplace allows a few machines to be replaced, each while its clock is right. A clone of a
+// trusted disk is always one that the node can tell from the original.
+func (t *trial) mayReplace(m *world.Machine) bool {
+	const most = 6
+	n := t.nodes[m.ID]
+	return len(t.Originals) < most && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
+}
+
+// mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.
 //
-//   - Either the edge log has not changed since the image, or the node has the backups that it had
-//     then, some of them have a copy, and each that has one has saved past the image.
-//     For a folder that was never started, all of them have one: a first start waits for only one.
-//   - Of a steward's replicas, only one at a time has been rolled back, and it is not the only one,
+//   - Of a steward's replicas, only one at a time has gone back, and it is not the only one,
 //     now, in the image or at the founding. If others have lost their data too, they and it are a minority,
 //     of the present voters and of those that the image knows.
 //   - It brings back no replica that an operator has attested is gone.
-func (t *trial) mayRollBack(m *world.Machine, im *image) bool {
-	n := t.nodes[m.ID]
-	if im.attested || !t.mayLoseDisks(m) || !t.current(m, im) && !t.witnessed(m.ID, im) {
-		return false
-	}
-	for _, s := range replicasIn(t.touchedBy(m, im)) {
-		if slices.Equal(t.Plan().Stewards[s].Founders, []unit.NodeID{m.ID}) || len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, im.voters[s], m) {
+func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
+	for r, h := range t.harmed {
+		if h.rolledBack && r.node != m.ID && slices.Contains(replicasIn(t.touchedBy(m, im)), r.steward) {
 			return false
 		}
-		for r, h := range t.harmed {
-			if r.steward == s && r.node != m.ID && h.rolledBack {
+	}
+	return t.mayPutBackTogether([]*world.Machine{m}, map[*world.Machine]*image{m: im})
+}
+
+// mayPutBackTogether allows any minority of a steward to go back, provided that the rest answer.
+func (t *trial) mayPutBackTogether(all []*world.Machine, images map[*world.Machine]*image) bool {
+	for _, m := range all {
+		im := images[m]
+		if im.attested {
+			return false
+		}
+		for _, s := range replicasIn(t.touchedBy(m, im)) {
+			founders := t.Plan().Stewards[s].Founders
+			if slices.Equal(founders, []unit.NodeID{m.ID}) || len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, im.voters[s], all...) {
 				return false
 			}
 		}
 	}
-	return !n.rolledBack
+	return t.mayLoseDisks(all...)
+}
+
+// mayVouchFor is what an operator attests of a node's replicas.
+func (t *trial) mayVouchFor(m *world.Machine) bool {
+	for r := range t.emptied {
+		if r.node == m.ID {
+			return false
+		}
+	}
+	return !m.Replaced() && !t.nodes[m.ID].cloned
 }
 
 func (t *trial) outvoted(s unit.StewardID, known []unit.NodeID, more ...*world.Machine) bool {
@@ -69,10 +116,7 @@ func (t *trial) outvoted(s unit.StewardID, known []unit.NodeID, more ...*world.M
 
 func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 	for _, keeper := range im.backups {
-		var has unit.Mark
-		if frames := t.Machines[keeper].Disk.Synced(disk.LogID{Kind: disk.Backup, N: uint32(id)}); len(frames) > 0 {
-			has, _ = backup.EndOf(frames[len(frames)-1])
-		}
+		has := t.BackedUp(id, keeper)
 		if (has != unit.Mark{} || im.Founder()) && t.nodes[id].saves[has] <= im.saves {
 			return false
 		}
@@ -86,6 +130,9 @@ func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 // It also leaves the newest plan on some node, since a cluster that has forgotten a plan
 // cannot know how much was admitted under it, nor for how long.
 func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
+	if slices.ContainsFunc(lost, (*world.Machine).Replaced) {
+		return false
+	}
 	for r, h := range t.harmed {
 		if h.rolledBack && !t.outvoted(r.steward, h.known, lost...) {
 			return false
@@ -94,7 +141,7 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 	p, planKept := t.Plan(), t.Plan().Version == 1
 	for id, n := range t.nodes {
 		isLost := func(id unit.NodeID) bool { return slices.Contains(lost, t.Machines[id]) }
-		if n.rolledBack && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {
+		if n.refuter == backups && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {
 			return false
 		}
 		planKept = planKept || n.plan == p.Rank() && p.Nodes[id].State != plan.Retired && !isLost(unit.NodeID(id))
@@ -104,7 +151,7 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 
 // mayPropose keeps the backups and peers that those rules count on.
 func (t *trial) mayPropose(next *plan.Plan) bool {
-	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.rolledBack || n.clockWrong() && lonely(next) })
+	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
 }
 
 // mayRefoundArbiter has the operator start from the newest plan. If a change was under way when
@@ -119,7 +166,8 @@ func lonely(p *plan.Plan) bool {
 
 // Operators attest truthfully:
 //
-//   - Before ending a fence, they have torn down all that the edge admitted before it lost its disk.
+//   - Before ending a fence, they have powered off the edge's old machines, and torn down all that those
+//     admitted but what is kept.
 //   - They retire only an edge that holds no quota, fenced or not, and no replica.
 //   - They refound only a steward of whose voters, as its furthest survivor knows them, no more than
 //     this many still have their data.

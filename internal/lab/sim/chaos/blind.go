@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -15,7 +16,7 @@ import (
 // shows is the gain of the wall clock on the monotonic one beyond which a freeze has shown.
 const shows = 100 * time.Millisecond
 
-// blindness is the freezes that one process has been through.
+// blindness is the freezes that one boot of a machine has been through.
 type blindness struct {
 	last    reading
 	freezes []freeze
@@ -26,7 +27,7 @@ type blindness struct {
 
 // reading is a machine's clocks at one step of a process.
 type reading struct {
-	run    int
+	boot   int
 	gap    unit.Time // the wall clock less the monotonic one
 	missed time.Duration
 }
@@ -38,9 +39,9 @@ type freeze struct {
 
 // readClocks notes any freeze since a machine's last step. It must be called in every step.
 func (t *trial) readClocks(m *world.Machine) *machineState {
-	n, clocks := t.nodes[m.ID], m.Clock.Read()
-	now := reading{run: m.Starts, gap: clocks.Wall - unit.Time(clocks.Mono), missed: m.Clock.Missed}
-	if length := now.missed - n.last.missed; now.run != n.last.run { // a new process takes nothing for granted
+	n, clocks := t.states[m], m.Clock.Read()
+	now := reading{boot: m.Boots, gap: clocks.Wall - unit.Time(clocks.Mono), missed: m.Clock.Missed}
+	if length := now.missed - n.last.missed; now.boot != n.last.boot { // a new boot takes nothing for granted
 		n.blindness = blindness{}
 	} else if length > 0 {
 		n.freezes = append(n.freezes, freeze{length, n.last.gap})
@@ -51,8 +52,8 @@ func (t *trial) readClocks(m *world.Machine) *machineState {
 }
 
 // blind is how much time has passed that neither a node's clocks nor its peers' answers show.
-func (t *trial) blind(id unit.NodeID) (hidden time.Duration) {
-	n := t.readClocks(t.Machines[id])
+func (t *trial) blind(m *world.Machine) (hidden time.Duration) {
+	n := t.readClocks(m)
 	for _, f := range n.freezes {
 		if n.last.gap.Sub(f.gap) <= shows {
 			hidden += f.length
@@ -69,7 +70,7 @@ func (t *trial) heard(m *world.Machine, from unit.NodeID, message wire.Message) 
 		return
 	}
 	n := t.readClocks(m)
-	if n.untold == 0 || !slices.Contains(t.Node(m.ID).Plan().Nodes[m.ID].Peers, from) {
+	if n.untold == 0 || !slices.Contains(rig.NodeOn(m).Plan().Nodes[m.ID].Peers, from) {
 		return
 	}
 	age := max(0, t.Time().Sub(pong.Time)+max(0, t.Machines[from].Clock.Skew)) // a fast clock makes it no younger

@@ -37,15 +37,17 @@ type trial struct {
 	*rig.Cluster
 	rand   *rand.Rand
 	counts Counts
-	nodes  []*machineState
+	nodes  []*machineState // of the machines that have the nodes' addresses
+	states map[*world.Machine]*machineState
 	named  int // for ids and names that must be new
 
-	hot   unit.NodeID // gets half of the load
-	share unit.Kbps   // divides the size of requests
-	focus focus       // zero if faults of every kind may strike
-	brisk bool        // faults are mostly short
-	calm  bool        // the faults are over
-	quiet bool        // so is the load
+	hot      unit.NodeID // gets half of the load
+	share    unit.Kbps   // divides the size of requests
+	focus    focus       // zero if faults of every kind may strike
+	physical float64     // the share of the machines that are known to be physical
+	brisk    bool        // faults are mostly short
+	calm     bool        // the faults are over
+	quiet    bool        // so is the load
 
 	calmAt     time.Duration
 	proposed   plan.Rank // the highest that an operator has sent
@@ -71,7 +73,7 @@ type machineState struct {
 func Run(seed uint64, trace io.Writer) Outcome {
 	r := rand.New(rand.NewPCG(seed, 0x6368616f73))
 	t := &trial{
-		rand: r, counts: Counts{},
+		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{},
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
 		leaderless: map[founding]time.Duration{},
 	}
@@ -93,8 +95,9 @@ func Run(seed uint64, trace io.Writer) Outcome {
 func (t *trial) script() {
 	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: t.millis(1, 3, 3, 10, 30)}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
-	t.focus = pick(t.rand, 0, 0, 0, 0, 0, lives, lives, clocks, members, members)
+	t.focus = pick(t.rand, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, members, members)
 	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6)
+	t.physical = pick(t.rand, 0, 0, 0.5, 1, 1)
 	t.lonely = lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
@@ -112,10 +115,12 @@ func (t *trial) script() {
 	t.heal()
 }
 
-// enrol gives new machines their clocks' small errors, and starts them within a while.
+// enrol gives new machines their kind and their clocks' small errors, and starts them within a while.
 func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
 	for _, m := range machines {
-		t.nodes = append(t.nodes, &machineState{diskState: diskState{saves: map[unit.Mark]int{}, lives: map[unit.LifeID]bool{}}})
+		t.nodes = append(t.nodes, &machineState{diskState: diskState{saves: map[unit.Mark]int{}}})
+		t.nodes[m.ID].asMade = t.imageOf(m)
+		t.states[m], m.Physical = t.nodes[m.ID], t.chance(t.physical)
 		m.Clock.Skew = pick(t.rand, -maxSkew, maxSkew, world.Span{Min: -maxSkew, Max: maxSkew}.Draw(t.rand))
 		m.Clock.Drift = t.rand.Int64N(2*maxDrift+1) - maxDrift
 		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })
@@ -134,9 +139,16 @@ func (t *trial) watch(m *world.Machine) {
 		t.noted = false
 		t.watchRosters(m)
 	}
+	if t.readClocks(m); m.Replaced() {
+		return
+	}
 	t.watchDisk(m)
 	t.watchReplicas(m)
 	t.watchClock(m)
+	if rig.NodeOn(m).Superseded() != nil {
+		t.counts[superseded]++
+		t.startAfter(m, t.spell()) // An operator finds it stopped.
+	}
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }

@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
 )
 
 type request = call.Request
@@ -18,36 +19,41 @@ func (t *trial) startClients() {
 	t.share = pick[unit.Kbps](r, 1, 1, 3, 3, 8)
 	t.every(2*time.Second, &t.quiet, func() { t.hot = t.anyMachine().ID })
 	t.every(t.millis(8, 15, 25, 50), &t.quiet, func() {
-		edge := pick(r, t.hot, t.anyMachine().ID)
+		m := t.target()
 		for range pick(r, 1, 1, 1, 1, 1, 4) {
-			t.send(edge, t.drawRequest(edge))
+			t.send(m, t.drawRequest(m))
+		}
+		for _, m := range t.Originals { // Some clients have not heard of the failover.
+			if m.Up() && t.chance(0.5) {
+				t.send(m, t.drawRequest(m))
+			}
 		}
 	})
 }
 
 // send asks, and sometimes asks again: as a client that retries, or as a copy that was delayed.
-func (t *trial) send(edge unit.NodeID, r request) {
+func (t *trial) send(m *world.Machine, r request) {
 	if t.chance(0.1) {
 		t.After(t.between(100*time.Microsecond, 10*time.Second), func() {
 			if !t.quiet {
-				t.Ask(edge, r, nil)
+				t.AskOn(m, r, nil)
 			}
 		})
 	}
-	t.Ask(edge, r, func(a *call.Answer) {
+	t.AskOn(m, r, func(a *call.Answer) {
 		switch {
 		case t.quiet:
 		case a.Page != nil && a.Page.Next != 0:
 			r.Cursor = a.Page.Next
-			t.send(edge, r)
+			t.send(m, r)
 		case a.Reason == call.QuotaOnItsWay && t.chance(0.7):
-			t.After(a.RetryAfter, func() { t.send(edge, r) })
+			t.After(a.RetryAfter, func() { t.send(m, r) })
 		}
 	})
 }
 
-func (t *trial) drawRequest(edge unit.NodeID) request {
-	r, n := t.rand, t.nodes[edge]
+func (t *trial) drawRequest(m *world.Machine) request {
+	r, n, edge := t.rand, t.states[m], m.ID
 	kind := r.IntN(100)
 	if kind < 40 || len(n.recent) == 0 {
 		fresh := request{Op: call.Reserve, ID: t.name("id"), Rate: t.drawRate(), TTL: t.drawTTL()}
@@ -121,10 +127,10 @@ func (t *trial) admitLittle(edge unit.NodeID) {
 	t.Ask(edge, r, nil)
 }
 
-// audit reads back what an edge was last asked for, as its clients would after a fault.
-func (t *trial) audit(edge unit.NodeID) {
-	for _, r := range t.nodes[edge].recent {
-		t.Ask(edge, pick(t.rand, r, request{Op: call.Get, ID: r.ID}, request{Op: call.Get, ID: r.ID}), nil)
+// audit reads back what a machine was last asked for, as its clients would after a fault.
+func (t *trial) audit(m *world.Machine) {
+	for _, r := range t.states[m].recent {
+		t.AskOn(m, pick(t.rand, r, request{Op: call.Get, ID: r.ID}, request{Op: call.Get, ID: r.ID}), nil)
 	}
-	t.Ask(edge, request{Op: call.List, Limit: call.MaxPageSize}, nil)
+	t.AskOn(m, request{Op: call.List, Limit: call.MaxPageSize}, nil)
 }

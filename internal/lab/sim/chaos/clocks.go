@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/clock"
+	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -48,6 +49,7 @@ func (t *trial) drawStep() time.Duration {
 
 func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
 	t.Logf("n%d has its wall clock off by %v", m.ID, step)
+	m.Clock.Slew(0)
 	m.Clock.Step, t.nodes[m.ID].stepped = step, true
 	t.later(d, func() {
 		if m.Clock.Step == step {
@@ -55,6 +57,37 @@ func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
 			m.Clock.Step = 0
 		}
 	})
+}
+
+// chronySlew is the fastest that chrony slews a clock by default, in parts a million.
+const chronySlew = 83_333
+
+// slewClock has a time daemon run one wall clock fast or slow for a while, and then step it or slew it back.
+func (t *trial) slewClock() bool {
+	m, d := t.victim(), t.between(200*time.Millisecond, 20*time.Second)
+	if !t.mayStepClock(m) || t.nodes[m.ID].stepped {
+		return false
+	}
+	rate := pick(t.rand, chronySlew, chronySlew, 500, t.rand.Int64N(chronySlew)) * pick[int64](t.rand, 1, -1)
+	t.Logf("n%d has its wall clock slewed by %d ppm", m.ID, rate)
+	m.Clock.Slew(rate)
+	m.Clock.Step++ // The fault has begun, though the clock has yet to show it.
+	t.nodes[m.ID].stepped = true
+	if t.chance(0.4) {
+		t.later(t.spell(), t.Isolate([]unit.NodeID{m.ID}))
+	}
+	back := pick(t.rand, 0, -rate)
+	t.later(d, func() {
+		if m.Clock.Off() != 0 {
+			m.Clock.Slew(back)
+		}
+	})
+	t.later(2*d, func() {
+		if m.Clock.Off() != 0 {
+			t.setStep(m, 0, 0)
+		}
+	})
+	return true
 }
 
 // suspend stops a machine's monotonic clock for a while. Its wall clock may stop too, as a
@@ -65,7 +98,7 @@ func (t *trial) suspend() bool {
 		return false
 	}
 	if t.chance(0.3) && t.mayStepClock(m) {
-		t.setStep(m, m.Clock.Step-d, d+t.spell())
+		t.setStep(m, m.Clock.Off()-d, d+t.spell())
 	}
 	return true
 }
@@ -88,7 +121,7 @@ func (t *trial) freezeOften() bool {
 		at += t.between(10*time.Millisecond, time.Second)
 		t.later(at, func() {
 			if t.mayStepClock(m) && t.suspendFor(m, d) {
-				t.setStep(m, m.Clock.Step-pick(t.rand, 0, 0, d, t.between(time.Millisecond, 2*d)), lasts)
+				t.setStep(m, m.Clock.Off()-pick(t.rand, 0, 0, d, t.between(time.Millisecond, 2*d)), lasts)
 			}
 		})
 		at += d
@@ -109,7 +142,7 @@ func (t *trial) suspendMany() (struck bool) {
 }
 
 func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
-	if !m.Running() {
+	if !m.Running() || m.Replaced() {
 		return false
 	}
 	m.Suspend()
@@ -121,7 +154,7 @@ func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
 // watchClock ends a clock fault once the wall clock is right and the node's own time is too.
 func (t *trial) watchClock(m *world.Machine) {
 	n, own := t.readClocks(m), t.Check.Edge(m.ID).Clock
-	if n.clockWrong() && m.Clock.Step == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= maxSkew+maxDrifted {
+	if n.clockWrong() && m.Clock.Off() == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= maxSkew+maxDrifted {
 		n.clockState = clockState{blindness: blindness{last: n.last}}
 	}
 }

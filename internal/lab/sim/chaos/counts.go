@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"headroom/internal/core/recovery"
 )
 
 // Counts says how often each thing happened, by a name fit for people.
@@ -14,33 +16,43 @@ const (
 	replaced    = "replicas replaced"
 	rescued     = "refoundings after chance losses"
 	tornFrames  = "unsynced frames lost"
+	superseded  = "runs superseded"
+	fencesEnded = "fences ended"
+	forfeits    = "quotas forfeited"
+	regionBack  = faultPrefix + "region put back"
+	proofPrefix = "starts with proof: "
 )
 
 func (t *trial) tally() {
 	seen := t.Check.Counts
 	maps.Copy(t.counts, Counts{
-		"steps":             t.Steps,
-		"simulated seconds": uint64(t.Now() / time.Second),
-		"admits":            seen.Admits,
-		"rejects":           seen.Rejects,
-		"repeats":           seen.Repeats,
-		"releases":          seen.Releases,
-		"extends":           seen.Extends,
-		"modifies":          seen.Modifies,
-		"reads":             seen.Reads,
-		"answers in doubt":  seen.Doubts,
-		"transfers":         seen.Transfers,
-		"reclaims":          seen.Reclaims,
-		"fences":            seen.Fences,
-		replaced:            t.counts[replaced],
-		"drains":            seen.Drains,
-		"plans adopted":     uint64(t.Plan().Version - 1),
-		"messages lost":     t.Net.Lost,
-		"messages repeated": t.Net.Repeated,
-		"messages delayed":  t.Net.Delayed,
-		rescued:             t.counts[rescued],
-		tornFrames:          t.counts[tornFrames],
+		"steps":                t.Steps,
+		"simulated seconds":    uint64(t.Now() / time.Second),
+		"admits":               seen.Admits,
+		"rejects":              seen.Rejects,
+		"repeats":              seen.Repeats,
+		"releases":             seen.Releases,
+		"extends":              seen.Extends,
+		"modifies":             seen.Modifies,
+		"reads":                seen.Reads,
+		"answers in doubt":     seen.Doubts,
+		"transfers":            seen.Transfers,
+		"reclaims":             seen.Reclaims,
+		"fences":               seen.Fences,
+		"drains":               seen.Drains,
+		"plans adopted":        uint64(t.Plan().Version - 1),
+		"messages lost":        t.Net.Lost,
+		"messages repeated":    t.Net.Repeated,
+		"messages delayed":     t.Net.Delayed,
+		"restored and renewed": seen.Renewed,
+		"restored and kept":    seen.Kept,
 	})
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, fencesEnded, forfeits, regionBack} {
+		t.counts[name] += 0
+	}
+	for proof := range recovery.TrustedDisk + 1 {
+		t.counts[proofPrefix+proof.String()] += 0
+	}
 	for _, f := range faults {
 		t.counts[faultPrefix+f.name] += 0
 	}

@@ -7,10 +7,11 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
-var edgeLog = disk.LogID{Kind: disk.Edge}
+var edgeLog = rig.EdgeLog
 
 // keptImages is how many old images of each disk there are to go back to.
 const keptImages = 4
@@ -19,14 +20,25 @@ const keptImages = 4
 type diskState struct {
 	plan   plan.Rank // that it holds
 	losses int       // of its edge log
+	starts int
 	saved  unit.Mark
 	saves  map[unit.Mark]int // the order in which its edge log reached each mark
-	lives  map[unit.LifeID]bool
 
+	asMade      *image // by init
 	images      []image
 	imageWanted bool
-	rolledBack  bool // an older edge log is in place, and the node has yet to notice
+	refuter     refuter // until the node has noticed an older edge log that it would otherwise trust
+	cloned      bool
 }
+
+// refuter is what will show a start that its trusted disk is old.
+type refuter uint8
+
+const (
+	nothingToRefute refuter = iota
+	bootMark
+	backups
+)
 
 // image is a disk as it once was.
 type image struct {
@@ -57,9 +69,17 @@ func (t *trial) orderImage() {
 }
 
 func (t *trial) takeImage(m *world.Machine) {
+	n, im := t.nodes[m.ID], t.imageOf(m)
+	if n.imageWanted = false; len(n.images) < keptImages {
+		n.images = append(n.images, *im)
+	} else {
+		n.images[t.rand.IntN(keptImages)] = *im
+	}
+}
+
+func (t *trial) imageOf(m *world.Machine) *image {
 	n := t.nodes[m.ID]
-	n.imageWanted = false
-	im := image{
+	im := &image{
 		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
 		losses: n.losses, saves: len(n.saves), fewestVoters: maxMachines, voters: map[unit.StewardID][]unit.NodeID{},
 	}
@@ -73,11 +93,7 @@ func (t *trial) takeImage(m *world.Machine) {
 	if n.plan == t.Plan().Rank() || t.Plan().Version == 1 {
 		im.backups = t.Plan().Nodes[m.ID].Backups
 	}
-	if len(n.images) < keptImages {
-		n.images = append(n.images, im)
-	} else {
-		n.images[t.rand.IntN(keptImages)] = im
-	}
+	return im
 }
 
 func (t *trial) breakDisk(h world.Health) bool {
@@ -163,17 +179,74 @@ func (t *trial) rollBack() bool {
 }
 
 func (t *trial) rollBackTo(m *world.Machine, im *image, down time.Duration) bool {
-	if !t.mayRollBack(m, im) {
+	if !t.mayPutBackReplicas(m, im) {
 		return false
 	}
-	n, lost := t.nodes[m.ID], t.touchedBy(m, im)
+	return t.putBack(m, im, down)
+}
+
+// putBack reverts a disk in place, across a reboot if the assumptions allow that.
+func (t *trial) putBack(m *world.Machine, im *image, down time.Duration) bool {
+	n, lost, reboot := t.nodes[m.ID], t.touchedBy(m, im), !m.Booted() || t.chance(0.7)
 	if !t.current(m, im) {
-		lost, n.rolledBack = append(lost, edgeLog), true
+		by, ok := t.refuterOf(m, im, reboot)
+		if !ok {
+			return false
+		}
+		lost, n.refuter, reboot = append(lost, edgeLog), by, reboot && by != bootMark
 	}
-	t.takeDown(m, down)
-	t.Logf("n%d has its disk rolled back in place", m.ID)
+	t.end(m, reboot && t.mayReboot(m))
+	t.Logf("n%d has its disk put back in place", m.ID)
 	t.lose(m, lost, im)
 	m.Disk.RollBack(im.Image)
+	t.startAfter(m, down)
+	return true
+}
+
+// zeroTail has the end of a log read back as zeros, often after a spell in which nobody heard the edge.
+func (t *trial) zeroTail() bool {
+	m, unheard := t.target(), t.between(10*time.Millisecond, time.Second)
+	if t.chance(0.6) {
+		t.later(unheard+pick(t.rand, 0, t.spell()), t.Isolate([]unit.NodeID{m.ID}))
+	}
+	t.later(unheard, func() {
+		logs := append(slices.DeleteFunc(m.Disk.Logs(), func(l disk.LogID) bool { return l.Kind != disk.Replica }), edgeLog, edgeLog)
+		log, im := pick(t.rand, logs...), t.imageOf(m)
+		if !t.mayLoseDisks(m) || t.nodes[m.ID].refuter != nothingToRefute || log != edgeLog && !t.mayPutBackReplicas(m, im) {
+			return
+		}
+		t.end(m, false)
+		if t.startAfter(m, t.moment()); log == edgeLog && t.Trusts(m) && !t.tipIsCurrent(m) {
+			if !m.Booted() {
+				return
+			}
+			t.nodes[m.ID].refuter = bootMark
+		} else if t.chance(0.7) {
+			m.PowerOff()
+		}
+		if zeroed := m.Disk.ZeroTail(log, 1+t.rand.IntN(8)); zeroed > 0 {
+			t.Logf("n%d reads the last %d frames of %s as zeros", m.ID, zeroed, world.LogName(log))
+			t.lose(m, []disk.LogID{log}, im)
+		}
+	})
+	return true
+}
+
+// replaceDeadDisk has a disk die under a running process, which an operator then stops to put in a new one.
+func (t *trial) replaceDeadDisk() bool {
+	m := t.victim()
+	t.Logf("n%d has a disk that saves nothing", m.ID)
+	m.Disk.SetHealth(world.Full)
+	t.later(t.spell(), func() {
+		t.stopThen(m, func() {
+			if t.chance(0.5) && t.mayReboot(m) {
+				m.PowerOff()
+			}
+			if m.Disk.SetHealth(world.Healthy); t.chance(0.8) && t.mayLoseDisks(m) {
+				t.wipeDisk(m)
+			}
+		})
+	})
 	return true
 }
 
@@ -184,7 +257,7 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 		t.nodes[m.ID].plan = plan.Rank{}
 	}
 	if slices.Contains(logs, edgeLog) {
-		t.Check.LostDisk(m.ID)
+		t.Check.Excuse(m.ID)
 		t.nodes[m.ID].losses++
 	}
 	for _, s := range replicasIn(logs) {
@@ -201,14 +274,15 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 func (t *trial) watchDisk(m *world.Machine) {
 	n, e := t.nodes[m.ID], t.Check.Edge(m.ID)
 	n.plan = t.Node(m.ID).Plan().Rank()
-	if e.Saved != n.saved {
-		n.saved = e.Saved
-		if n.saves[e.Saved] == 0 {
-			n.saves[e.Saved] = len(n.saves) + 1
-		}
-		if !n.lives[e.Saved.Life] {
-			n.lives[e.Saved.Life], n.rolledBack = true, false
-		}
+	if n.saved = e.Saved; n.saves[e.Saved] == 0 {
+		n.saves[e.Saved] = len(n.saves) + 1
+	}
+	if e.Ready {
+		n.refuter = nothingToRefute
+	}
+	if n.starts != m.Starts {
+		n.starts = m.Starts
+		t.counts[proofPrefix+e.Proof]++
 	}
 	if n.imageWanted {
 		t.takeImage(m)

@@ -88,7 +88,7 @@ func (t *trial) pauseFor(m *world.Machine, d time.Duration) bool {
 }
 
 func (t *trial) resumeAfter(m *world.Machine, d time.Duration) {
-	n := t.nodes[m.ID]
+	n := t.states[m]
 	n.pauses++
 	this := n.pauses
 	t.later(d, func() {
@@ -144,50 +144,64 @@ func (t *trial) crashMany() bool {
 	return len(side) > 1
 }
 
-// takeDown crashes a machine, which keeps all, none or some of its unsynced frames, and starts it again after d.
+// takeDown kills a process or cuts its machine's power, and starts it again after d.
 func (t *trial) takeDown(m *world.Machine, d time.Duration) {
-	kind := t.rand.IntN(3)
-	m.Crash(func(_ disk.LogID, unsynced int) int {
+	t.end(m, t.chance(0.5) && t.mayReboot(m))
+	t.startAfter(m, d)
+}
+
+// end crashes a process, which keeps all, none or some of its unsynced frames.
+func (t *trial) end(m *world.Machine, reboot bool) {
+	kind, wasUp := t.rand.IntN(3), m.Up()
+	keep := func(_ disk.LogID, unsynced int) int {
 		kept := [...]int{0, unsynced, t.rand.IntN(unsynced + 1)}[kind]
 		t.counts[tornFrames] += uint64(unsynced - kept)
 		return kept
-	})
-	if kind == 1 { // only the process died
+	}
+	if reboot {
+		m.Crash(keep)
+	} else if m.KillKeeping(keep); wasUp {
 		m.HangUp()
 	}
 	if other := t.victim(); kind == 2 && other.Up() { // a reset that means nothing
 		other.HangUp()
 	}
-	t.later(d, func() {
-		if !m.Up() {
-			t.Start(m.ID)
-			t.After(t.between(time.Millisecond, 50*time.Millisecond), func() { t.audit(m.ID) })
-			t.After(t.between(50*time.Millisecond, time.Second), func() { t.audit(m.ID) })
+}
+
+// startAfter starts a process after d, and has its clients read back what they had.
+func (t *trial) startAfter(m *world.Machine, d time.Duration) {
+	t.After(d, func() {
+		if m.Up() || m.Replaced() && !m.Booted() {
+			return
+		}
+		t.StartOn(m)
+		t.later(t.between(time.Millisecond, 50*time.Millisecond), func() { t.audit(m) })
+		t.later(t.between(50*time.Millisecond, time.Second), func() { t.audit(m) })
+	})
+}
+
+// stop ends a process cleanly. Its machine may be rebooted before the next start.
+func (t *trial) stop() bool {
+	m := t.victim()
+	return t.stopThen(m, func() {
+		if t.chance(0.6) && t.mayReboot(m) {
+			m.PowerOff()
 		}
 	})
 }
 
-// stop shuts a node down as the daemon does: it may hand over its leaderships first.
-func (t *trial) stop() bool {
-	m := t.victim()
-	n, deadline := t.Node(m.ID), t.Now()+time.Second
-	if n == nil {
+// stopThen stops a process cleanly, calls then unless the faults are over, and starts the node again.
+func (t *trial) stopThen(m *world.Machine, then func()) bool {
+	if !m.Up() || m.Stopping() || m.Replaced() {
 		return false
 	}
-	m.Do(n.Stop)
-	var poll func()
-	poll = func() {
-		switch {
-		case t.Node(m.ID) != n:
-		case t.calm:
-			m.Kill()
+	m.Stop(func() {
+		if t.calm {
 			t.Start(m.ID)
-		case n.Stopped() || t.Now() > deadline:
-			t.takeDown(m, t.spell())
-		default:
-			t.After(10*time.Millisecond, poll)
+		} else if !m.Up() && !m.Replaced() {
+			then()
+			t.startAfter(t.Machines[m.ID], t.spell())
 		}
-	}
-	t.After(time.Millisecond, poll)
+	})
 	return true
 }

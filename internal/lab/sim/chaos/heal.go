@@ -17,8 +17,10 @@ const (
 	patience = time.Minute
 	// operatorWait is how long a steward has no leader before an operator looks into why.
 	operatorWait = 4 * time.Second
-	poll         = 100 * time.Millisecond
-	leastAdmits  = 3
+	// backupPatience covers a message that straggles, and a lazy sync.
+	backupPatience = maxStraggle + 5*time.Second
+	poll           = 100 * time.Millisecond
+	leastAdmits    = 3
 )
 
 // heal ends every fault, and demands that the cluster comes back whole.
@@ -27,17 +29,24 @@ func (t *trial) heal() {
 	t.Logf("the faults end")
 	t.HealAll()
 	t.goodNetwork()
+	for _, m := range t.Originals {
+		m.PowerOff()
+	}
 	for _, m := range t.Machines {
 		t.mend(m)
 	}
 	for _, m := range t.Machines {
-		t.After(t.between(10*time.Millisecond, time.Second), func() { t.audit(m.ID) })
+		t.After(t.between(10*time.Millisecond, time.Second), func() { t.audit(m) })
 	}
 	t.Run(time.Second)
 	t.quiet = true
 
 	t.every(5*poll, new(false), t.rescue)
-	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness()) })
+	t.awaitOrder()
+	if t.chance(0.15) && t.putRegionBack() {
+		t.counts[regionBack]++
+		t.awaitOrder()
+	}
 	if t.Check.Counts.Admits < leastAdmits { // the faults left no room for the load, so it gets some now
 		t.quiet = false
 		t.startClients()
@@ -56,7 +65,13 @@ func (t *trial) heal() {
 	})
 }
 
+func (t *trial) awaitOrder() {
+	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness()) })
+	t.AwaitBackups(backupPatience)
+}
+
 func (t *trial) mend(m *world.Machine) {
+	m.Clock.Slew(0)
 	m.Clock.Step = 0
 	m.Lag, m.LagIn = 0, 0
 	m.SetTrap(nil)

@@ -7,12 +7,13 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// focus is a set of the areas in which bugs have turned up. Half of the seeds keep to one, and
+// focus is a set of the areas in which bugs have turned up. Over half of the seeds keep to one, and
 // strike there several times as often: those bugs needed three or four faults within a second.
 type focus uint8
 
 const (
-	lives   focus = 1 << iota // lost disks, witnesses and fences
+	disks   focus = 1 << iota // lost disks, witnesses and fences
+	clones                    // moves, clones whose originals go on, and the ending of doubt
 	clocks                    // steps and suspensions
 	members                   // replicas, plans and refounding
 )
@@ -26,36 +27,46 @@ type fault struct {
 }
 
 var faults = []fault{
-	{"bad network", 3, lives | clocks | members, (*trial).badNetwork},
-	{"partition", 4, lives | clocks | members, (*trial).partition},
-	{"one-way partition", 3, lives | members, (*trial).oneWayPartition},
+	{"bad network", 3, clones | disks | clocks | members, (*trial).badNetwork},
+	{"partition", 4, clones | disks | clocks | members, (*trial).partition},
+	{"one-way partition", 3, clones | disks | members, (*trial).oneWayPartition},
 	{"pause", 3, clocks, (*trial).pause},
 	{"pause in mid-step", 3, members, (*trial).pauseInStep},
-	{"crash", 4, lives | clocks | members, (*trial).crash},
-	{"crash in mid-step", 4, lives | members, (*trial).crashInStep},
-	{"crash of many", 1, lives | members, (*trial).crashMany},
-	{"clean stop", 1, members, (*trial).stop},
+	{"crash", 4, clones | disks | clocks | members, (*trial).crash},
+	{"crash in mid-step", 4, clones | disks | members, (*trial).crashInStep},
+	{"crash of many", 1, disks | members, (*trial).crashMany},
+	{"clean stop", 2, clones | disks | members, (*trial).stop},
 	{"stalled disk", 2, members, func(t *trial) bool { return t.breakDisk(world.Stalled) }},
 	{"full disk", 2, 0, func(t *trial) bool { return t.breakDisk(world.Full) }},
-	{"corrupt log", 2, lives | members, (*trial).corrupt},
-	{"wiped disk", 2, lives | clocks | members, (*trial).wipe},
-	{"old copy", 2, lives | members, (*trial).restoreCopy},
-	{"rollback in place", 4, lives | members, (*trial).rollBack},
-	{"crash behind a stalled disk", 4, lives | members, (*trial).crashUnsynced},
-	{"messages that outlive a run", 4, lives, (*trial).outliveRun},
+	{"corrupt log", 2, disks | members, (*trial).corrupt},
+	{"wiped disk", 2, clones | disks | clocks | members, (*trial).wipe},
+	{"old copy", 2, disks | members, (*trial).restoreCopy},
+	{"rollback in place", 4, disks | members, (*trial).rollBack},
+	{"zeroed tail", 3, clones | disks, (*trial).zeroTail},
+	{"snapshot put back while cut off", 3, clones | disks, (*trial).undoUnheard},
+	{"clone", 4, clones | members, (*trial).clone},
+	{"planned move", 2, clones, (*trial).move},
+	{"disk that dies", 2, clones | disks, (*trial).replaceDeadDisk},
+	{"two starts from one closed disk", 3, clones, (*trial).startTwice},
+	{"crash behind a stalled disk", 4, clones | disks | members, (*trial).crashUnsynced},
+	{"messages that outlive a run", 4, clones | disks, (*trial).outliveRun},
 	{"return that outlives a run", 3, 0, (*trial).returnLate},
-	{"wipe while cut off", 2, lives, (*trial).wipeUnshipped},
-	{"lives that backups miss", 2, lives, (*trial).liveUnseen},
+	{"wipe while cut off", 2, disks, (*trial).wipeUnshipped},
+	{"incarnations that backups miss", 2, disks, (*trial).liveUnseen},
 	{"rollback that changes sides", 3, members, (*trial).forgetCommits},
-	{"rollback while cut off", 3, lives, (*trial).undoChanges},
-	{"clock step", 3, lives | clocks, (*trial).stepClock},
+	{"rollback while cut off", 3, disks, (*trial).undoChanges},
+	{"clock step", 3, disks | clocks, (*trial).stepClock},
+	{"clock slew", 3, clocks, (*trial).slewClock},
 	{"suspension", 2, clocks, (*trial).suspend},
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
 	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},
-	{"plan change", 4, lives | members, (*trial).changePlan},
+	{"plan change", 4, disks | members, (*trial).changePlan},
 	{"retirement", 3, members, (*trial).retire},
-	{"fence ended", 2, lives | members, (*trial).endFence},
-	{"refounding", 1, lives | members, (*trial).destroyAndRefound},
+	{"fence ended", 4, clones | disks | members, (*trial).endFence},
+	{"dead edge freed", 1, clones | disks, (*trial).forfeit},
+	{"replicas vouched for", 1, members, (*trial).vouchForReplicas},
+	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
+	{"refounding", 1, disks | members, (*trial).destroyAndRefound},
 }
 
 // startFaults picks this run's kinds of fault, and lets them strike until the calm.

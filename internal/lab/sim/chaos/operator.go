@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -50,7 +51,7 @@ func (t *trial) propose(next *plan.Plan) {
 
 func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 	m.Do(func() {
-		if n := t.Node(m.ID); next.Version == n.Plan().Version+1 && n.ProposePlan(next) == nil {
+		if n := rig.NodeOn(m); next.Version == n.Plan().Version+1 && n.ProposePlan(next) == nil {
 			if next.Rank().After(t.offered) {
 				t.offered = next.Rank()
 			}
@@ -89,18 +90,56 @@ func (t *trial) holdsNothing(id unit.NodeID) bool {
 
 func (t *trial) endFence() bool {
 	for _, i := range t.rand.Perm(len(t.Machines)) {
-		m := t.Machines[i]
-		if !slices.ContainsFunc(t.Check.Edge(m.ID).Accounts, func(a view.Account) bool { return a.Fenced }) {
-			continue
+		if id := unit.NodeID(i); slices.ContainsFunc(t.Check.Edge(id).Accounts, func(a view.Account) bool { return a.Fenced }) {
+			t.EndFences(id, t.chance(0.7), func(err error) {
+				if err == nil {
+					t.counts[fencesEnded]++
+				}
+			})
+			return true
 		}
-		m.Do(func() {
-			t.Logf("an operator ends the fences of n%d", m.ID)
-			t.Check.Attested(m.ID)
-			_ = t.Node(m.ID).EndFences() // a refusal only leaves more held than is in use
-		})
-		return true
 	}
 	return false
+}
+
+// forfeit cuts an edge's power, and has its quota freed once the stewards have missed it.
+func (t *trial) forfeit() bool {
+	m, dark := t.target(), t.between(time.Second, 4*time.Second)
+	if !t.mayReboot(m) {
+		return false
+	}
+	t.end(m, true)
+	t.later(dark, func() { t.Forfeit(m.ID, func() { t.counts[forfeits]++ }) })
+	t.startAfter(m, dark+t.moment())
+	return true
+}
+
+// vouchForReplicas lets every replica that waits for the others go on, where an operator truthfully can.
+func (t *trial) vouchForReplicas() bool {
+	for _, m := range t.Machines {
+		m.Do(func() {
+			if t.mayVouchFor(m) {
+				if stewards := rig.NodeOn(m).VouchForReplicas(); len(stewards) > 0 {
+					t.Logf("an operator vouches for the replicas of %v on %v", stewards, m)
+				}
+			}
+		})
+	}
+	return true
+}
+
+// declarePutBack has a node give up a disk that may well be sound.
+func (t *trial) declarePutBack() bool {
+	m := t.victim()
+	m.Do(func() {
+		if t.mayLoseDisks(m) {
+			t.Logf("an operator declares that the disk of %v was put back", m)
+			t.lose(m, slices.DeleteFunc(m.Disk.Logs(), func(l disk.LogID) bool { return l.Kind != disk.Replica }), nil)
+			t.Check.Excuse(m.ID)
+			rig.NodeOn(m).DeclarePutBack()
+		}
+	})
+	return m.Up()
 }
 
 // destroyAndRefound takes a steward's majority for good, and a while later an operator notices.

@@ -104,7 +104,7 @@ func (t *trial) wipeUnshipped() bool {
 	return true
 }
 
-// liveUnseen gives a node a few short lives and runs, each of which some of the others miss.
+// liveUnseen gives a node a few short incarnations and runs, each of which some of the others miss.
 func (t *trial) liveUnseen() bool {
 	m := t.target()
 	var live func(left int)
@@ -171,6 +171,23 @@ func (t *trial) undoChanges() bool {
 	t.later(t.between(200*time.Millisecond, 2*time.Second), func() {
 		if len(n.images) > 0 && t.rollBackTo(m, new(n.images[0]), t.moment()) {
 			t.later(t.spell(), t.Cut(pick(t.rand, t.Others(m.ID), t.Plan().Nodes[m.ID].Backups), []unit.NodeID{m.ID}))
+		}
+	})
+	return true
+}
+
+// undoUnheard takes a snapshot of a node that its backups cannot hear, lets it admit, and puts the snapshot back.
+func (t *trial) undoUnheard() bool {
+	m, admitting := t.target(), t.between(100*time.Millisecond, time.Second)
+	if !m.Running() {
+		return false
+	}
+	n := t.nodes[m.ID]
+	heal := t.Cut([]unit.NodeID{m.ID}, pick(t.rand, t.Others(m.ID), t.Plan().Nodes[m.ID].Backups))
+	t.later(100*time.Millisecond, func() { n.images, n.imageWanted = nil, true })
+	t.later(100*time.Millisecond+admitting, func() {
+		if t.later(pick(t.rand, 0, t.spell()), heal); len(n.images) > 0 {
+			t.rollBackTo(m, new(n.images[0]), t.moment())
 		}
 	})
 	return true

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -53,8 +54,8 @@ func (t *trial) voters(s unit.StewardID) []unit.NodeID { return t.roster(s).Vote
 
 // watchRosters is called after a step in which a node made a note, as a leader does of every change of members.
 func (t *trial) watchRosters(m *world.Machine) {
-	for _, s := range t.Node(m.ID).Hosted() {
-		v, current := t.replica(m.ID, s)
+	for _, s := range rig.NodeOn(m).Hosted() {
+		v, current := t.replicaOn(m, s)
 		old := t.roster(s)
 		resigned := slices.Contains(old.Voters, m.ID) && !slices.Contains(v.Voters, m.ID) && !slices.Contains(v.Learners, m.ID)
 		if leads := v.HasLeader && v.Leader == m.ID; !current || !leads && !resigned || v.Term < old.Term {
@@ -69,10 +70,14 @@ func (t *trial) watchRosters(m *world.Machine) {
 
 // replica is a node's own view of a steward, if it is up and hosts the present generation.
 func (t *trial) replica(id unit.NodeID, s unit.StewardID) (view.Steward, bool) {
-	if !t.Machines[id].Up() {
+	return t.replicaOn(t.Machines[id], s)
+}
+
+func (t *trial) replicaOn(m *world.Machine, s unit.StewardID) (view.Steward, bool) {
+	if !m.Up() {
 		return view.Steward{}, false
 	}
-	v, hosted := t.Node(id).Steward(s, false)
+	v, hosted := rig.NodeOn(m).Steward(s, false)
 	return v, hosted && v.Generation == t.Plan().Stewards[s].Generation
 }
 

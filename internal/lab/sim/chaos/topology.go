@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -19,7 +20,7 @@ func (t *trial) drawTopology() *topology.Topology {
 	for range pick(r, 1, 2, 2, 3, 4) {
 		t.addLink(net)
 	}
-	regions := pick(r, 1, 1, 2, 3)
+	regions := pick(r, 1, 1, 2, 3, 3, 4)
 	for range pick(r, 1, 2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 6, 6, 7, 8, 9+r.IntN(4)) {
 		t.addEdge(net, fmt.Sprint("r", r.IntN(regions)))
 	}
@@ -53,7 +54,8 @@ func (t *trial) addLink(net *topology.Topology) unit.LinkID {
 }
 
 func (t *trial) addEdge(net *topology.Topology, region string) {
-	e := topology.Edge{ID: t.name("edge"), Region: region}
+	trust := pick(t.rand, plan.TrustIfPhysical, plan.TrustIfPhysical, plan.TrustIfPhysical, plan.TrustAlways, plan.TrustNever)
+	e := topology.Edge{ID: t.name("edge"), Region: region, TrustDisk: trust}
 	for range 1 + t.rand.IntN(2) {
 		t.setPath(net, &e)
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"reflect"
 	"slices"
 
 	"headroom/internal/core/call"
@@ -16,53 +17,88 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		return
 	}
 	c.ops[t] = nil
-	if o.Op == call.List {
+	c.settle(o)
+	r := o.about
+	switch {
+	case o.Op == call.List:
 		c.listed(o, a)
 		return
+	case o.Op == call.ListEvents:
+		c.eventsListed(o, a)
+		return
+	case a.Waited:
+		c.Counts.Waits++
 	}
-	r := o.about
 	switch a.Outcome {
 	case call.OK:
 		c.succeeded(o, a)
 	case call.NotFound, call.Ended:
 		c.absent(o, r)
 	case call.Exists:
-		if r.terms != nil && r.terms.ticket < t && sameTerms(r.terms, o) {
+		if r.terms != nil && r.terms.order < o.order && sameTerms(r.terms, o) && !o.unsure {
 			c.Fail(RepeatDiffers, "n%d calls a repeat of %s other terms", o.edge.id, r.id)
 		}
 	case call.Rejected:
-		c.Counts.Rejects++
-		if o.Op == call.Reserve {
-			c.missing(o, r, "is rejected when repeated")
-		}
+		c.rejected(o, a)
 	case call.MaybeLost, call.Frozen:
-		if a.Outcome == call.Frozen && r.onFormerLink(o.plan) {
-			break
-		}
-		c.Counts.Doubts++
-		c.missing(o, r, "is in doubt")
-		if !o.edge.lostDisk {
-			c.Fail(NeedlessDoubt, "n%d never lost its disk, but says of %s: %s", o.edge.id, r.id, a.Cause)
-		}
+		c.doubted(o, a)
 	}
 	// Unavailable is also what an edge says of a change that is waiting on a stalled disk.
 	if a.Outcome != call.Unavailable {
 		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
 	}
+	if a.Outcome == call.OK {
+		r.answered = max(r.answered, o.order)
+	}
 	c.recount(r)
+}
+
+// rejected checks that a rejected Reserve holds nothing. Only the reason CatchingUp says nothing
+// of earlier attempts, and it is the only one that an edge in doubt may give.
+func (c *Checker) rejected(o *op, a *call.Answer) {
+	c.Counts.Rejects++
+	switch {
+	case o.Op != call.Reserve:
+	case a.Reason != call.CatchingUp:
+		c.denied(o, o.about, "is rejected when repeated")
+	case !o.unsure:
+		c.missing(o, o.about, "is rejected when repeated")
+	}
+}
+
+func (c *Checker) doubted(o *op, a *call.Answer) {
+	r := o.about
+	if a.Outcome == call.Frozen && (r.onFormerLink(o.plan) || r.claim == nil && len(r.namesakes()) > 0) {
+		return
+	}
+	c.Counts.Doubts++
+	if !o.unsure {
+		c.missing(o, r, "is in doubt")
+	}
+	if !o.edge.excused {
+		c.Fail(NeedlessDoubt, "n%d never lost its disk, but says of %s: %s", o.edge.id, r.id, a.Cause)
+	}
 }
 
 // onFormerLink reports whether the id may be live on a link that is no longer on its edge's paths.
 func (r *reservation) onFormerLink(p *plan.Plan) bool {
-	former := func(l unit.LinkID) bool {
-		return int(l) >= len(p.Links) || !slices.Contains(p.Links[l].Sharers, r.edge.id)
+	former := func(route []unit.LinkID) bool {
+		return slices.ContainsFunc(route, func(l unit.LinkID) bool {
+			return int(l) >= len(p.Links) || !slices.Contains(p.Links[l].Sharers, r.in.edge.id)
+		})
 	}
-	return r.claim != nil && slices.ContainsFunc(r.claim.route, former) ||
-		slices.ContainsFunc(r.open, func(o *op) bool { return slices.ContainsFunc(o.route, former) })
+	for _, o := range r.open {
+		if slices.ContainsFunc(o.choices, func(ch choice) bool { return slices.ContainsFunc(ch.routes, former) }) {
+			return true
+		}
+	}
+	return r.tornDown || r.claim != nil && (former(r.claim.route) || slices.ContainsFunc(r.in.edge.routes[r.claim.path], former))
 }
 
 func sameTerms(a, b *op) bool {
-	return a.Path == b.Path && slices.Equal(a.Links, b.Links) && a.Rate == b.Rate && a.TTL == b.TTL
+	x, y := a.Request, b.Request
+	x.Wait, y.Wait = 0, 0
+	return reflect.DeepEqual(x, y)
 }
 
 func (c *Checker) succeeded(o *op, a *call.Answer) {
@@ -71,7 +107,7 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 	case call.Release:
 		c.Counts.Releases++
 		r.released = true
-		r.end(o, o.at)
+		r.end(o)
 		return
 	case call.Extend:
 		c.Counts.Extends++
@@ -89,38 +125,41 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 	}
 }
 
-func (r *reservation) end(o *op, at unit.Time) {
+func (r *reservation) end(o *op) {
 	if r.ended == nil {
-		r.ended, r.endedAt = o, at
+		r.ended, r.endedAt = o, o.at
 		for _, other := range r.open {
 			r.endedAt = min(r.endedAt, other.at)
 		}
-	} else if o.ticket < r.ended.ticket {
+	} else if o.order < r.ended.order {
 		r.ended = o
 	}
 }
 
 // absent handles an answer that says the id is not live.
 func (c *Checker) absent(o *op, r *reservation) {
-	c.missing(o, r, "reads as ended")
-	for _, g := range r.ghosts {
-		if !g.superseded && r.claim == nil && !r.mayBe(call.Reserve, o.ticket) && o.at.Add(Allowance) < g.expires {
-			c.Fail(Lost, "n%d lost its disk, and says that %s has ended though it has %v to run", o.edge.id, r.id, g.expires.Sub(o.at))
-		}
-	}
-	if r.claim != nil && r.claim.first < o.ticket {
-		r.released = r.released || r.mayBe(call.Release, o.ticket)
-		r.end(o, o.at)
+	c.denied(o, r, "reads as ended")
+	if r.claim != nil && r.claim.first < o.order {
+		r.released = r.released || r.mayBe(call.Release, o.order)
+		r.end(o)
 	}
 }
 
-// missing fails if the id had to be live when o was taken.
+// denied is missing for an answer that speaks for earlier incarnations too.
+func (c *Checker) denied(o *op, r *reservation, how string) {
+	c.missing(o, r, how)
+	if k := r.inherited(o); k != nil {
+		c.Fail(Lost, "%s on n%d %s, though an earlier incarnation admitted it and it has %v to run", r.id, o.edge.id, how, k.expires.Sub(o.at))
+	}
+}
+
+// missing fails if the id had to be live when o was decided.
 func (c *Checker) missing(o *op, r *reservation, how string) {
 	k := r.claim
-	if k == nil || k.first > o.ticket || o.at.Add(Allowance) >= k.expires {
+	if k == nil || k.first > o.order || o.decided.Add(Allowance) >= k.expires {
 		return
 	}
-	if r.mayBe(call.Release, o.ticket) || r.released && r.ended.ticket < o.ticket {
+	if r.mayBe(call.Release, o.order) || r.released && r.ended.order < o.order {
 		return
 	}
 	name := EndedEarly
@@ -132,17 +171,22 @@ func (c *Checker) missing(o *op, r *reservation, how string) {
 
 // present handles an answer that shows the id as live, and reports whether the edge vouches for it.
 func (c *Checker) present(o *op, r *reservation, got *call.Reservation) bool {
+	known := r.claim != nil || r.in.number == 0 && !r.tornDown
 	switch {
-	case r.ended != nil && r.ended.ticket < o.ticket:
-		c.Fail(Revived, "%s on n%d reads as live after request %d showed it ended", r.id, o.edge.id, r.ended.ticket)
+	case got.Unconfirmed && o.unsure:
+		// It may come from an old disk, as the edge has said.
+	case r.ended != nil && r.ended.order < o.order:
+		c.Fail(Revived, "%s on n%d reads as live after request %.0f showed it ended", r.id, o.edge.id, r.ended.order)
 	case !got.Unconfirmed && o.at.Sub(got.Expires) > Allowance+o.blind:
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
-	case r.claim == nil && r.forgettable && got.Unconfirmed:
-		// It may be the old one, restored. That is a ghost, if it is live at all.
-	case r.claim == nil && r.forgettable && !r.mayBe(call.Reserve, o.ticket+1):
-		c.Fail(StaleDisk, "n%d vouches for %s, which it knows only from before its disk was lost", o.edge.id, r.id)
-	case r.claim != nil && r.claim.latest > o.ticket:
-		return true // a later answer has overtaken it
+	case got.Unconfirmed && (!known || r.claim == nil && r.reused):
+		// It may be one that was restored, which the record of its own incarnation counts.
+	case r.claim != nil && r.claim.latest > o.order:
+		return true // A later answer has overtaken it.
+	case !known && (r.tornDown || len(r.namesakes()) > 0 && (r.renewed || r.in.kept)):
+		c.takeOver(o, r, got)
+	case !known && !r.mayBe(call.Reserve, o.order+1):
+		c.Fail(StaleDisk, "n%d vouches for %s, which it knows only from an earlier incarnation", o.edge.id, r.id)
 	default:
 		c.restate(o, r, got)
 		return true
@@ -150,45 +194,101 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) bool {
 	return false
 }
 
+// takeOver records a reservation that an incarnation has made its own, on the terms that it states.
+func (c *Checker) takeOver(o *op, r *reservation, got *call.Reservation) {
+	switch {
+	case o.Op == call.Extend && got.Expires < o.earliest():
+		c.Fail(Shortened, "%s on n%d is renewed for %v too little", r.id, o.edge.id, o.earliest().Sub(got.Expires))
+	case r.tornDown:
+	case r.in.kept:
+		c.Counts.Kept++
+	default:
+		c.Counts.Renewed++
+	}
+	c.record(o, r, c.linksNamed(o.plan, got.Links), got)
+}
+
 // restate checks a reservation against the changes that may have been made, and records it.
 func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
-	route := linksNamed(c.plan, got.Links)
-	earliest, latest, rateOK, routeOK := unit.Time(unit.Never), unit.Time(0), false, false
-	if k := r.claim; k != nil {
-		earliest, latest, rateOK, routeOK = k.expires, k.expires, k.rate == got.Rate, sameLinks(k.route, route)
-	}
-	for _, change := range r.open {
-		made := change.Op == call.Reserve && r.claim == nil
-		if change.ticket > o.ticket {
-			continue
-		}
-		if made {
-			earliest = min(earliest, change.target().Add(-Allowance-change.blind))
-		}
-		if made || change.Op == call.Extend {
-			latest = max(latest, change.target().Add(Allowance))
-		}
-		if made || change.Op == call.Modify {
-			rateOK = rateOK || change.Rate == got.Rate
-			routeOK = routeOK || sameLinks(change.route, route)
-		}
-	}
+	shown := charge{c.linksNamed(o.plan, got.Links), got.Rate, got.Class, got.Group}
+	earliest, latest := c.expiryRange(o, r)
 	switch {
-	case o.Op == call.Extend && o.Until != 0:
-		earliest = max(earliest, o.Until)
-	case o.Op == call.Extend:
-		earliest = max(earliest, o.target().Add(-Allowance-o.blind))
-	case o.Op == call.Modify:
-		rateOK = rateOK && (o.Rate == 0 || o.Rate == got.Rate)
-		routeOK = routeOK && (o.route == nil || sameLinks(o.route, route))
-	}
-	switch {
-	case got.Expires > latest || !rateOK || !routeOK:
+	case got.Expires > latest || !c.possible(o, r, &shown, got):
 		c.Fail(Altered, "%s on n%d reads as %+v, which no request made it", r.id, o.edge.id, *got)
 	case got.Expires < earliest:
 		c.Fail(Shortened, "%s on n%d expires %v too soon", r.id, o.edge.id, earliest.Sub(got.Expires))
 	}
-	c.record(o, r, route, got)
+	c.checkCuts(o, r, &shown, got)
+	c.record(o, r, shown.route, got)
+}
+
+func (c *Checker) expiryRange(o *op, r *reservation) (earliest, latest unit.Time) {
+	earliest = unit.Time(unit.Never)
+	if k := r.claim; k != nil {
+		earliest, latest = k.expires, k.expires
+	}
+	for _, change := range r.open {
+		made := change.Op == call.Reserve && r.claim == nil
+		if change.order > o.order {
+			continue
+		}
+		if made {
+			earliest = min(earliest, change.earliest())
+		}
+		if made || change.Op == call.Extend {
+			latest = max(latest, change.latest(c.world.Time()))
+		}
+	}
+	if o.Op == call.Extend {
+		earliest = max(earliest, o.earliest())
+	}
+	return earliest, latest
+}
+
+// possible reports whether each of a reservation's terms is as it was last stated, or as some
+// request may have made it. The answer to a Modify must also be one of its own choices.
+func (c *Checker) possible(o *op, r *reservation, shown *charge, got *call.Reservation) bool {
+	var rate, route, group, rest bool
+	if k := r.claim; k != nil {
+		rate, route, group = k.rate == shown.rate, sameLinks(k.route, shown.route), k.group == shown.group
+		rest = k.class == shown.class && k.owner == got.Owner
+	}
+	for _, change := range r.open {
+		made := change.Op == call.Reserve && r.claim == nil
+		if change.order > o.order || !made && change.Op != call.Modify {
+			continue
+		}
+		rest = rest || made && change.Class == shown.class && change.Owner == got.Owner
+		for _, ch := range change.choices {
+			rate, route = rate || ch.rate == shown.rate, route || ch.allows(shown.route)
+			group = group || ch.group == shown.group && (made || ch.group != "" || change.LeaveGroup)
+		}
+	}
+	if !route && got.Path != "" && slices.ContainsFunc(c.links, func(l *link) bool { return l.cut }) {
+		if route = (choice{routes: r.in.edge.routes[got.Path]}).allows(shown.route); route {
+			c.Counts.Moves++
+		}
+	}
+	granted := o.Op != call.Modify || slices.ContainsFunc(o.choices, func(ch choice) bool {
+		return (ch.rate == 0 || ch.rate == shown.rate) && (ch.routes == nil || ch.allows(shown.route)) &&
+			(ch.group == shown.group || ch.group == "" && !o.LeaveGroup)
+	})
+	return rate && route && group && rest && granted
+}
+
+func (ch choice) allows(route []unit.LinkID) bool {
+	return slices.ContainsFunc(ch.routes, func(allowed []unit.LinkID) bool { return sameLinks(allowed, route) })
+}
+
+// checkCuts fails if a request was given anything new on a link that the edge knew to be down.
+func (c *Checker) checkCuts(o *op, r *reservation, shown *charge, got *call.Reservation) {
+	i := slices.IndexFunc(shown.route, func(l unit.LinkID) bool { return slices.Contains(o.down, l) })
+	if i < 0 || o.Wait > 0 || len(r.open) != 1 || r.open[0] != o {
+		return
+	}
+	if k := r.claim; k == nil || got.Expires > k.expires || got.Rate > k.rate {
+		c.Fail(AdmittedOnCut, "n%d knows that %s is down, but grants %s on it", o.edge.id, got.Links[i], r.id)
+	}
 }
 
 func sameLinks(a, b []unit.LinkID) bool {
@@ -197,64 +297,27 @@ func sameLinks(a, b []unit.LinkID) bool {
 
 func (c *Checker) record(o *op, r *reservation, route []unit.LinkID, got *call.Reservation) {
 	if r.claim == nil {
-		c.Counts.Admits++
-		r.claim = &claim{first: o.ticket, crashes: o.edge.crashes}
-		for _, g := range r.ghosts {
-			g.superseded = true
-		}
+		c.tallyAdmit(o, route, got)
+		r.claim, r.touched, r.tornDown = &claim{first: o.order, crashes: o.edge.crashes}, true, false
+		c.dropKept(r)
 	}
 	k := r.claim
 	if got.Expires != k.expires {
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}
-	k.route, k.rate, k.expires, k.latest = route, got.Rate, got.Expires, o.ticket
+	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
+	k.expires, k.latest = got.Expires, o.order
 	// The answer settles what came of every change before it, a Release that a crash lost too.
-	r.open = slices.DeleteFunc(r.open, func(change *op) bool { return change.ticket < o.ticket })
+	r.open = slices.DeleteFunc(r.open, func(change *op) bool { return change.order < o.order && change.decided != 0 })
 	c.recount(r)
 }
 
-// listing is a List in progress, page by page, within one run.
-type listing struct {
-	first call.Ticket
-	next  uint64
-	seen  map[string]bool
-}
-
-func (c *Checker) listed(o *op, a *call.Answer) {
-	if a.Outcome != call.OK {
-		return
+func (c *Checker) tallyAdmit(o *op, route []unit.LinkID, got *call.Reservation) {
+	c.Counts.Admits++
+	if len(route) > 0 && len(c.links[route[0]].stake(o.edge.id).groups[got.Group].members) > 0 {
+		c.Counts.Joins++
 	}
-	e := o.edge
-	for i := range a.Page.Reservations {
-		got := &a.Page.Reservations[i]
-		if r := e.ids[got.ID]; r != nil {
-			c.present(o, r, got)
-		} else {
-			c.Fail(Altered, "n%d lists %q, which nobody asked for", e.id, got.ID)
-		}
-	}
-	if o.Cursor == 0 {
-		e.listing = &listing{first: o.ticket, seen: map[string]bool{}}
-	}
-	l := e.listing
-	if l == nil || l.next != o.Cursor || a.Page.Incomplete {
-		e.listing = nil
-		return
-	}
-	throughout := func(r *reservation) bool { return r != nil && r.claim != nil && r.claim.first < l.first }
-	for _, got := range a.Page.Reservations {
-		if l.seen[got.ID] && throughout(e.ids[got.ID]) {
-			c.Fail(BadAnswer, "n%d lists %s twice", e.id, got.ID)
-		}
-		l.seen[got.ID] = true
-	}
-	if l.next = a.Page.Next; l.next != 0 {
-		return
-	}
-	e.listing = nil
-	for _, r := range e.order {
-		if !l.seen[r.id] && (r.claim == nil || throughout(r)) {
-			c.absent(o, r)
-		}
+	if o.Op == call.Reserve && len(o.choices) > 1 && o.choices[0].rate != got.Rate {
+		c.Counts.Fallbacks++
 	}
 }

@@ -5,6 +5,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"headroom/internal/core/call"
@@ -31,39 +32,52 @@ type Node interface {
 type Counts struct {
 	Admits, Rejects, Repeats, Releases, Extends, Modifies, Reads, Doubts uint64
 	Transfers, Reclaims, Fences, Drains                                  uint64
+	Renewed, Kept                                                        uint64 // restored reservations that became ordinary
+	Joins, Fallbacks, Waits, Moves, Events                               uint64
 }
 
 // Checker watches one world. The first violation halts it.
 type Checker struct {
 	Counts Counts
-	// Blind, if set, says how much time has passed that nothing has shown a node. It
+	// Blind, if set, says how much time has passed that nothing has shown a machine. Its process
 	// may then count a ttl, or show an expired reservation, by the time that it believes.
-	Blind func(unit.NodeID) time.Duration
+	Blind func(*world.Machine) time.Duration
 
 	world     *world.World
 	violation *Violation
+	founding  *plan.Plan
 	plan      *plan.Plan // the newest that any node has adopted
 	ops       []*op      // by ticket; nil once answered or abandoned
 	edges     []*edge
 	links     []*link
+	linkIDs   map[string]unit.LinkID // by every name that a link has had
 	stewards  []*steward
 }
 
-// edge is the record of one node.
+// edge is what the checker knows of one node.
 type edge struct {
-	id       unit.NodeID
-	ids      map[string]*reservation
-	order    []*reservation // the same, oldest first
-	crashes  int
-	lostDisk bool
-	listing  *listing
-	view     view.Edge
-	applied  map[unit.StewardID]position
+	id           unit.NodeID
+	processes    []*process // more than one while a clone runs beside its original
+	incarnations []*incarnation
+	routes       map[string][][]unit.LinkID // by path: every route that a plan has given it, protection included
+	crashes      int
+	excused      bool // something has happened to it that may rightly put it in doubt
+	forfeited    bool // an operator has had its quota taken
+}
+
+// process is what the checker knows of one running process.
+type process struct {
+	edge        *edge
+	machine     *world.Machine
+	incarnation *incarnation // the last in which it could show reservations, or else its edge's latest
+	view        view.Edge
+	applied     map[unit.StewardID]position
+	listing     *listing
 }
 
 // New returns a checker for a cluster founded with p.
 func New(w *world.World, p *plan.Plan) *Checker {
-	c := &Checker{world: w}
+	c := &Checker{world: w, founding: p, linkIDs: map[string]unit.LinkID{}}
 	c.adopt(p)
 	return c
 }
@@ -85,25 +99,49 @@ func (c *Checker) Fail(name Name, format string, args ...any) {
 
 func (c *Checker) edge(id unit.NodeID) *edge {
 	for int(id) >= len(c.edges) {
-		c.edges = append(c.edges, &edge{
-			id:      unit.NodeID(len(c.edges)),
-			ids:     map[string]*reservation{},
-			applied: map[unit.StewardID]position{},
-		})
+		e := &edge{id: unit.NodeID(len(c.edges)), routes: map[string][][]unit.LinkID{}}
+		e.begin(0)
+		c.edges = append(c.edges, e)
 	}
 	return c.edges[id]
 }
 
-// Stepped checks promises 1 and 4 after a step of one node.
-func (c *Checker) Stepped(id unit.NodeID, n Node) {
-	e := c.edge(id)
+func (c *Checker) find(m *world.Machine) *process {
+	for _, p := range c.edge(m.ID).processes {
+		if p.machine == m {
+			return p
+		}
+	}
+	return nil
+}
+
+func (c *Checker) process(m *world.Machine) *process {
+	p := c.find(m)
+	if p == nil {
+		e := c.edge(m.ID)
+		p = &process{edge: e, machine: m, incarnation: e.incarnations[len(e.incarnations)-1], applied: map[unit.StewardID]position{}}
+		e.processes = append(e.processes, p)
+	}
+	return p
+}
+
+// observe reads a process's plan and its view of itself.
+func (c *Checker) observe(m *world.Machine, n Node) *process {
 	if p := n.Plan(); p.Rank().After(c.plan.Rank()) {
 		c.adopt(p)
 	}
-	e.view = n.Edge()
-	c.readSlack(e)
+	p := c.process(m)
+	p.view = n.Edge()
+	c.follow(p)
+	return p
+}
+
+// Stepped checks promises 1 and 4 after a step of one process.
+func (c *Checker) Stepped(m *world.Machine, n Node) {
+	p := c.observe(m, n)
+	c.readSlack(p)
 	for _, s := range n.Hosted() {
-		c.readLedger(e, n, s)
+		c.readLedger(p, n, s)
 	}
 	for _, l := range c.links {
 		if l.changed {
@@ -112,16 +150,26 @@ func (c *Checker) Stepped(id unit.NodeID, n Node) {
 	}
 }
 
-// Crashed notes that a node's process is gone, and with it the answers that it owed.
-func (c *Checker) Crashed(id unit.NodeID) {
-	e := c.edge(id)
-	e.crashes++
-	e.listing, e.view = nil, view.Edge{}
-	clear(e.applied)
-	c.readSlack(e)
+// Granting reads a steward's committed ledger as its leader tells an edge of it. By the end of the
+// step the replica may have been discarded, and the checker would never see that ledger.
+func (c *Checker) Granting(m *world.Machine, n Node, s unit.StewardID) {
+	if p := n.Plan(); p.Rank().After(c.plan.Rank()) {
+		c.adopt(p)
+	}
+	c.readLedger(c.process(m), n, s)
+}
+
+// Crashed notes that a machine's process is gone, and with it the answers that it owed.
+func (c *Checker) Crashed(m *world.Machine) {
+	p := c.process(m)
+	p.edge.crashes++
+	p.view = view.Edge{}
+	c.readSlack(p)
+	p.edge.processes = slices.DeleteFunc(p.edge.processes, func(other *process) bool { return other == p })
 	for t, o := range c.ops {
-		if o != nil && o.edge == e {
+		if o != nil && o.process == p {
 			c.ops[t] = nil
+			c.settle(o)
 		}
 	}
 }
@@ -136,8 +184,16 @@ func (c *Checker) Unanswered() (unit.NodeID, call.Request, bool) {
 	return 0, call.Request{}, false
 }
 
-// Edge is a node's view of itself after its last step, or zero if it is down.
-func (c *Checker) Edge(id unit.NodeID) *view.Edge { return &c.edge(id).view }
+// Edge is View of the machine that has a node's address.
+func (c *Checker) Edge(id unit.NodeID) *view.Edge { return c.View(c.world.Machines[id]) }
+
+// View is a process's view of itself when it was last observed, or zero if the machine is down.
+func (c *Checker) View(m *world.Machine) *view.Edge {
+	if p := c.find(m); p != nil {
+		return &p.view
+	}
+	return new(view.Edge)
+}
 
 // Ledger is the latest committed state of a steward that any replica has shown.
 func (c *Checker) Ledger(id unit.StewardID) *view.Steward { return &c.stewards[id].view }

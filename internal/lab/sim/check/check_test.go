@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
@@ -36,7 +37,9 @@ func newHistory() *history {
 	h := &history{World: world.New(world.Config{}), plan: &plan.Plan{
 		Version: 1, Nodes: []plan.Node{edge, edge}, Links: []plan.Link{{Name: "l", Capacity: 100}}, Stewards: make([]plan.Steward, 1),
 	}}
-	h.checker = check.New(h.World, h.plan)
+	h.Add()
+	h.Add()
+	h.checker, h.edge = check.New(h.World, h.plan), view.Edge{Stage: recovery.Serving.String(), Saved: unit.Mark{Life: 1}}
 	h.commit(60, 40)
 	return h
 }
@@ -56,14 +59,14 @@ func (h *history) commit(quotas ...unit.Kbps) {
 		h.ledger.Edges = append(h.ledger.Edges, standing)
 	}
 	link.Pool = max(0, capacity-link.Quota)
-	h.ledger.Links, h.edge = []view.Link{link}, view.Edge{}
-	h.checker.Stepped(0, h)
+	h.ledger.Links, h.edge.Accounts = []view.Link{link}, nil
+	h.checker.Stepped(h.Machines[0], h)
 }
 
 // believe shows an edge that thinks it has this much slack.
 func (h *history) believe(id unit.NodeID, slack unit.Kbps) {
 	h.edge.Accounts = []view.Account{{CheckedIn: true, Horizon: world.Origin.Add(time.Minute), Links: []view.Share{{Quota: slack}}}}
-	h.checker.Stepped(id, h)
+	h.checker.Stepped(h.Machines[id], h)
 }
 
 func (h *history) lower(capacity unit.Kbps) {
@@ -73,12 +76,12 @@ func (h *history) lower(capacity unit.Kbps) {
 }
 
 func (h *history) send(id unit.NodeID, r call.Request) call.Ticket {
-	return h.checker.Submitted(id, h.plan, r)
+	return h.checker.Submitted(h.Machines[id], h, r)
 }
 
 func (h *history) call(id unit.NodeID, r call.Request, a call.Answer) {
 	h.checker.Answered(h.send(id, r), &a)
-	h.checker.Stepped(id, h)
+	h.checker.Stepped(h.Machines[id], h)
 }
 
 func reserve(rate unit.Kbps) call.Request {
@@ -96,9 +99,41 @@ func (h *history) admit(id unit.NodeID, rate unit.Kbps) {
 
 func (h *history) get(a call.Answer) { h.call(0, call.Request{Op: call.Get, ID: "r"}, a) }
 
+// loseDisk has edge 0 start in doubt, as a new incarnation.
 func (h *history) loseDisk() {
-	h.checker.Crashed(0)
-	h.checker.LostDisk(0)
+	h.checker.Crashed(h.Machines[0])
+	h.checker.Excuse(0)
+	h.edge.Saved.Life++
+	h.checker.Stepped(h.Machines[0], h)
+}
+
+// clone has a second machine start as edge 0 in doubt, while the original goes on.
+func (h *history) clone() {
+	h.Replace(h.Machines[0])
+	h.checker.Excuse(0)
+	h.edge.Saved.Life++
+	h.checker.Stepped(h.Machines[0], h)
+}
+
+func (h *history) keep(kept ...call.Reservation) { h.checker.Attested(h.Machines[0], kept) }
+
+// join admits a member of a group on edge 0.
+func (h *history) join(id string, rate unit.Kbps) {
+	r, a := reserve(rate), shown(rate, h.Time().Add(ttl))
+	r.ID, r.Group, a.Reservation.ID, a.Reservation.Group = id, "g", id, "g"
+	h.call(0, r, a)
+}
+
+func (h *history) events(after uint64, events ...call.Event) {
+	r := call.Request{Op: call.ListEvents, Limit: 10}
+	if after > 0 {
+		r.After = call.EventCursor{Stream: 1, Next: after}
+	}
+	h.call(0, r, call.Answer{Outcome: call.OK, Page: &call.Page{Events: events, After: call.EventCursor{Stream: 1, Next: after + uint64(len(events))}}})
+}
+
+func (h *history) event(kind call.EventKind, rate unit.Kbps) call.Event {
+	return call.Event{Kind: kind, Reservation: shown(rate, h.expires).Reservation}
 }
 
 var (
@@ -124,13 +159,13 @@ var histories = []struct {
 	{"the old capacity after a drain", check.Overbooked, func(h *history) { h.lower(70); h.commit(50, 20); h.admit(1, 21) }},
 	{"replicas that disagree", check.LedgersDiffer, func(h *history) {
 		h.ledger.Links = []view.Link{{Capacity: 100}}
-		h.checker.Stepped(1, h)
+		h.checker.Stepped(h.Machines[1], h)
 	}},
 	{"quota taken from under a reservation", check.EarlyReclaim, func(h *history) { h.commit(49, 40) }},
 	{"a silent edge reclaimed before its horizon", check.EarlyReclaim, func(h *history) { h.Run(59 * time.Second); h.commit(60, 0) }},
 	{"a silent edge reclaimed after it", "", func(h *history) { h.Run(61 * time.Second); h.commit(0, 0) }},
 
-	{"not found after a restart", check.Lost, func(h *history) { h.checker.Crashed(0); h.get(notFound) }},
+	{"not found after a restart", check.Lost, func(h *history) { h.checker.Crashed(h.Machines[0]); h.get(notFound) }},
 	{"left out of a listing", check.EndedEarly, func(h *history) {
 		h.call(0, call.Request{Op: call.List}, call.Answer{Outcome: call.OK, Page: &call.Page{}})
 	}},
@@ -140,11 +175,11 @@ var histories = []struct {
 	{"live after its release", check.Revived, func(h *history) { h.call(0, release, ok); h.get(shown(50, h.expires)) }},
 	{"brought back by a late repeat", check.Revived, func(h *history) { h.call(0, release, ok); h.admit(0, 50) }},
 	{"an id used again after a minute", "", func(h *history) { h.call(0, release, ok); h.Run(time.Minute); h.admit(0, 30) }},
-	{"an unanswered release that was made", "", func(h *history) { h.send(0, release); h.checker.Crashed(0); h.get(notFound) }},
+	{"an unanswered release that was made", "", func(h *history) { h.send(0, release); h.checker.Crashed(h.Machines[0]); h.get(notFound) }},
 	{"an unanswered release that was not made counts again", check.UnbackedQuota, func(h *history) {
 		h.send(0, release)
 		h.commit(10, 40)
-		h.checker.Crashed(0)
+		h.checker.Crashed(h.Machines[0])
 		h.get(shown(50, h.expires))
 	}},
 	{"an expiry that moves back", check.Shortened, func(h *history) { h.get(shown(50, h.expires-1)) }},
@@ -157,13 +192,44 @@ var histories = []struct {
 		h.get(shown(55, h.expires))
 	}},
 	{"a repeat taken for other terms", check.RepeatDiffers, func(h *history) { h.call(0, reserve(50), call.Answer{Outcome: call.Exists}) }},
+	{"a group that counts once", "", func(h *history) { h.join("a", 10); h.join("b", 10); h.join("c", 5) }},
+	{"a group that counts at its highest", check.UnbackedQuota, func(h *history) { h.join("a", 10); h.join("b", 11) }},
+	{"events that are exact", "", func(h *history) {
+		h.events(0, h.event(call.Admitted, 50))
+		h.call(0, release, ok)
+		h.events(1, h.event(call.Released, 50))
+	}},
+	{"an admit with no event", check.BadEvents, func(h *history) { h.events(0) }},
+	{"an event that changes", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50)); h.events(0, h.event(call.Admitted, 49)) }},
+	{"an event told twice", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50), h.event(call.Admitted, 50)) }},
 	{"two answers", check.BadAnswer, func(h *history) { h.checker.Answered(0, &ok) }},
 
 	{"in doubt after a lost disk", "", func(h *history) { h.loseDisk(); h.get(maybeLost) }},
 	{"not found after a lost disk", check.Lost, func(h *history) { h.loseDisk(); h.get(notFound) }},
 	{"confirmed after a lost disk", check.StaleDisk, func(h *history) { h.loseDisk(); h.get(shown(50, h.expires)) }},
 	{"its bandwidth used after a lost disk", check.Overbooked, func(h *history) { h.loseDisk(); h.admit(1, 51) }},
-	{"a fence ended on an operator's word", "", func(h *history) { h.loseDisk(); h.checker.Attested(0); h.commit(1, 99) }},
+	{"a fence ended on an operator's word", "", func(h *history) { h.loseDisk(); h.keep(); h.commit(1, 99) }},
+	{"a kept reservation whose fence is freed", check.EarlyReclaim, func(h *history) {
+		h.loseDisk()
+		h.keep(shown(50, h.expires).Reservation)
+		h.commit(1, 99)
+	}},
+	{"a kept reservation that becomes ordinary", "", func(h *history) {
+		h.loseDisk()
+		h.keep(shown(50, h.expires).Reservation)
+		h.get(shown(50, h.expires))
+	}},
+	{"a restored reservation renewed free of charge", check.UnbackedQuota, func(h *history) {
+		h.loseDisk()
+		h.call(0, call.Request{Op: call.Extend, ID: "r", Until: h.expires + 1}, shown(50, h.expires+1))
+	}},
+	{"a full link after a lost disk", check.Lost, func(h *history) {
+		h.loseDisk()
+		h.call(0, reserve(50), call.Answer{Outcome: call.Rejected, Reason: call.LinkFull})
+	}},
+	{"an old disk that is believed", check.Lost, func(h *history) { h.checker.Crashed(h.Machines[0]); h.checker.Excuse(0); h.get(maybeLost) }},
+	{"a clone that spends what its original has", check.UnbackedQuota, func(h *history) { h.believe(0, 10); h.clone(); h.believe(0, 10) }},
+	{"a start in doubt for no reason", check.NeedlessDoubt, func(h *history) { h.edge.Stage = recovery.Restoring.String(); h.believe(0, 0) }},
 	{"in doubt with a sound disk", check.NeedlessDoubt, func(h *history) { h.call(1, call.Request{Op: call.Get, ID: "x"}, maybeLost) }},
 }
 

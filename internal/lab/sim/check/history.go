@@ -1,108 +1,151 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
 )
 
-// op is a request that an edge has taken. An edge decides in the order in which it takes
-// them, which is the order of their tickets, though it may answer in another.
+// turn is a place in the order in which requests were decided. An edge decides them in the order
+// in which it takes them, though it may answer in another. The exception is a request that waits
+// for quota, which gets a turn between two others once its answer shows where it belongs.
+type turn float64
+
+const anyTurn = turn(1 << 62)
+
+// op is a request that an edge has taken.
 type op struct {
 	call.Request
-	ticket call.Ticket
-	at     unit.Time
-	blind  time.Duration // see Checker.Blind
-	edge   *edge
-	plan   *plan.Plan    // the edge's, at the time
-	about  *reservation  // nil for List
-	route  []unit.LinkID // that it names, if it names one that the edge knows
+	order   turn
+	at      unit.Time     // when it was taken
+	decided unit.Time     // no earlier than it was decided; zero while it may still be waiting
+	blind   time.Duration // see Checker.Blind
+
+	edge    *edge
+	process *process
+	in      *incarnation
+	plan    *plan.Plan    // the edge's, at the time
+	unsure  bool          // a witness may yet show the process that its disk is old
+	down    []unit.LinkID // the links that the edge knew to be down
+	about   *reservation  // nil for List and ListEvents
+	choices []choice
 }
 
-// target is the expiry that a Reserve or an Extend asks for.
-func (o *op) target() unit.Time {
+// choice is one way in which a Reserve or a Modify may be granted. A Modify leaves alone what is zero here.
+type choice struct {
+	routes [][]unit.LinkID // the links that it names, or those of its path and that path's protection
+	rate   unit.Kbps
+	group  string
+}
+
+// earliest and latest bound the expiry that a Reserve or an Extend may rightly give.
+func (o *op) earliest() unit.Time {
 	if o.Until != 0 {
 		return o.Until
 	}
-	return o.at.Add(o.TTL)
+	return o.at.Add(o.TTL - Allowance - o.blind)
+}
+
+func (o *op) latest(now unit.Time) unit.Time {
+	if o.Until != 0 {
+		return o.Until
+	}
+	return cmp.Or(o.decided, now).Add(o.TTL + Allowance)
 }
 
 // claim is an acknowledged admit, as last stated.
 type claim struct {
-	route   []unit.LinkID
-	rate    unit.Kbps
-	expires unit.Time
-	first   call.Ticket // the earliest request whose answer showed it
-	latest  call.Ticket
-	crashes int // of its edge, when it was first shown
+	charge
+	path, owner string
+	expires     unit.Time
+	first       turn // of the earliest request whose answer showed it
+	latest      turn
+	crashes     int // of its edge, when it was first shown
 
-	counted     []unit.LinkID // where it now counts as live
-	countedRate unit.Kbps
+	counted charge // how it now counts as live
 }
 
-// ghost is a claim whose edge has since lost its disk. The edge need not know of it, but its
-// bandwidth must stay held, and nobody may say that it has ended.
-type ghost struct {
-	claim
-	superseded bool // its id may have been admitted afresh
-}
-
-// reservation is all that is known of one id on one edge.
+// reservation is all that is known of one id in one incarnation.
 type reservation struct {
-	id    string
-	edge  *edge
-	claim *claim
-	terms *op   // a Reserve that was answered OK
-	open  []*op // changes that may or may not have been made
+	id       string
+	in       *incarnation
+	claim    *claim
+	terms    *op   // a Reserve that was answered OK
+	open     []*op // changes that may or may not have been made
+	answered turn  // the latest that has had an answer which rests on the log
 
 	ended    *op // the first request whose answer showed that it had ended
 	released bool
 	endedAt  unit.Time // no later than it ended
 
-	ghosts []*ghost
-	// forgettable is set once the edge may rightly have no record of the id's past.
-	forgettable bool
+	touched  bool // this incarnation has admitted or released the id
+	renewed  bool // an Extend or a Modify may have made a restored one ordinary
+	reused   bool // the id was dead for so long that the edge may have forgotten it
+	kept     bool // an operator has had a later incarnation take the claim over
+	tornDown bool // an operator has ended it without this incarnation's knowledge
 }
 
-func (r *reservation) mayBe(kind call.Op, before call.Ticket) bool {
-	return slices.ContainsFunc(r.open, func(o *op) bool { return o.Op == kind && o.ticket < before })
+func (r *reservation) mayBe(kind call.Op, before turn) bool {
+	return slices.ContainsFunc(r.open, func(o *op) bool { return o.Op == kind && o.order < before })
 }
 
-const anyTicket = ^call.Ticket(0)
-
-// Submitted notes that an edge, whose plan is p, is taking a request, and returns its ticket.
-func (c *Checker) Submitted(id unit.NodeID, p *plan.Plan, req call.Request) call.Ticket {
-	e := c.edge(id)
-	o := &op{Request: req, ticket: call.Ticket(len(c.ops)), at: c.world.Time(), edge: e, plan: p}
+// Submitted notes that a process is taking a request, and returns its ticket.
+func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Ticket {
+	p, ticket := c.observe(m, n), call.Ticket(len(c.ops))
+	o := &op{
+		Request: req, order: turn(ticket), at: c.world.Time(),
+		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), unsure: p.unsure(), down: p.linksDown(),
+	}
 	c.ops = append(c.ops, o)
+	if req.Wait == 0 {
+		o.decided = o.at
+	}
 	if c.Blind != nil {
-		o.blind = c.Blind(id)
+		o.blind = c.Blind(m)
 	}
-	if req.Op == call.List {
-		return o.ticket
+	if req.Op == call.List || req.Op == call.ListEvents {
+		return ticket
 	}
-	r := e.ids[req.ID]
-	if r == nil {
-		r = &reservation{id: req.ID, edge: e}
-		e.ids[req.ID], e.order = r, append(e.order, r)
-	}
-	o.about, o.route = r, routeOf(p, id, &req)
+	r := o.in.reservation(req.ID)
+	o.about, o.choices = r, c.choicesOf(o)
 	switch req.Op {
 	case call.Get:
-		return o.ticket
+		return ticket
 	case call.Reserve:
-		if r.deadLongEnough(o.at) {
-			c.forget(r)
+		if r.deadLongEnough(o.at.Add(req.Wait)) {
+			c.count(p.edge, cmp.Or(r.claim, new(claim)), charge{})
+			*r = reservation{id: r.id, in: r.in, touched: r.touched, reused: true}
 		}
+	case call.Extend:
+		r.renewed = true
+	case call.Modify:
+		r.renewed = true
+		c.dropKept(r)
 	case call.Release:
-		c.dropGhosts(r)
+		r.touched = true
+		c.dropKept(r)
 	}
 	r.open = append(r.open, o)
 	c.recount(r)
-	return o.ticket
+	return ticket
+}
+
+// settle notes that a request is waiting no longer. Answers that rest on the log leave in the order
+// of their decisions, so it was decided after all of those that have been answered.
+func (c *Checker) settle(o *op) {
+	if o.decided != 0 {
+		return
+	}
+	o.decided = c.world.Time()
+	if r := o.about; r != nil && r.answered > o.order {
+		const between = 1.0 / 1024
+		o.order = r.answered + between
+	}
 }
 
 // deadLongEnough reports whether the id may have been dead for so long that it can be used again.
@@ -122,92 +165,49 @@ func (r *reservation) deadLongEnough(now unit.Time) bool {
 	return now.Sub(since) > call.DeadTime-2*Allowance
 }
 
-func routeOf(p *plan.Plan, id unit.NodeID, req *call.Request) []unit.LinkID {
-	for _, path := range p.Nodes[id].Paths {
-		if path.Name == req.Path {
-			return path.Links
-		}
+func (c *Checker) choicesOf(o *op) (choices []choice) {
+	if o.Op != call.Reserve && o.Op != call.Modify {
+		return nil
 	}
-	return linksNamed(p, req.Links)
+	options := o.Options
+	if len(options) == 0 {
+		options = make([]call.Option, 1)
+	}
+	for _, option := range options {
+		if option.Path == "" && option.Links == nil {
+			option.Path, option.Links = o.Path, o.Links
+		}
+		choices = append(choices, choice{c.routesOf(o, option), cmp.Or(option.Rate, o.Rate), cmp.Or(option.Group, o.Group)})
+	}
+	return choices
 }
 
-func linksNamed(p *plan.Plan, names []string) []unit.LinkID {
+func (c *Checker) routesOf(o *op, option call.Option) [][]unit.LinkID {
+	switch {
+	case option.Links != nil:
+		return [][]unit.LinkID{c.linksNamed(o.plan, option.Links)}
+	case option.Path == "":
+		return nil
+	case o.Wait > 0: // The edge may have another plan by the time that it decides.
+		return o.edge.routes[option.Path]
+	}
+	for _, path := range o.plan.Nodes[o.edge.id].Paths {
+		if path.Name == option.Path {
+			return [][]unit.LinkID{path.Links, path.Protect}
+		}
+	}
+	return nil
+}
+
+// linksNamed goes by the given plan where it can, since a link may have been renamed.
+func (c *Checker) linksNamed(p *plan.Plan, names []string) []unit.LinkID {
 	var route []unit.LinkID
 	for _, name := range names {
 		if i := slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Name == name }); i >= 0 {
 			route = append(route, unit.LinkID(i))
+		} else if id, known := c.linkIDs[name]; known {
+			route = append(route, id)
 		}
 	}
 	return route
-}
-
-// LostDisk notes that a node that is down has lost its edge log, or has an old one.
-func (c *Checker) LostDisk(id unit.NodeID) {
-	e := c.edge(id)
-	e.lostDisk = true
-	for _, r := range e.order {
-		c.forget(r)
-	}
-}
-
-// forget starts an id's record afresh, keeping its claim as a ghost if that is live.
-func (c *Checker) forget(r *reservation) {
-	if k := r.claim; k != nil && k.counted != nil {
-		g := &ghost{claim: *k}
-		k.counted = nil
-		r.ghosts = append(r.ghosts, g)
-		c.world.After(k.expires.Sub(c.world.Time()), func() { c.count(r.edge, &g.claim, nil, 0) })
-	}
-	for _, g := range r.ghosts {
-		g.superseded = g.superseded || r.mayBe(call.Reserve, anyTicket) && r.claim == nil
-	}
-	*r = reservation{id: r.id, edge: r.edge, ghosts: r.ghosts, forgettable: true}
-}
-
-func (c *Checker) dropGhosts(r *reservation) {
-	for _, g := range r.ghosts {
-		c.count(r.edge, &g.claim, nil, 0)
-	}
-	r.ghosts = nil
-}
-
-// Attested notes that an operator has torn down every reservation that an edge acknowledged
-// before it last lost its disk, as ending a fence requires.
-func (c *Checker) Attested(id unit.NodeID) {
-	for _, r := range c.edge(id).order {
-		c.dropGhosts(r)
-	}
-}
-
-// recount brings a claim's share of the links' live totals up to date. A change that has not
-// been answered may have been made, so only what holds either way counts.
-func (c *Checker) recount(r *reservation) {
-	k := r.claim
-	if k == nil {
-		return
-	}
-	route, rate := k.route, k.rate
-	for _, o := range r.open {
-		if o.Op == call.Modify && o.Rate > 0 {
-			rate = min(rate, o.Rate)
-		}
-		if o.Op == call.Modify && o.route != nil {
-			route = slices.DeleteFunc(slices.Clone(route), func(l unit.LinkID) bool { return !slices.Contains(o.route, l) })
-		}
-	}
-	if r.released || r.mayBe(call.Release, anyTicket) || c.world.Time() >= k.expires {
-		route = nil
-	}
-	c.count(r.edge, k, route, rate)
-}
-
-func (c *Checker) count(e *edge, k *claim, route []unit.LinkID, rate unit.Kbps) {
-	for _, l := range k.counted {
-		c.links[l].stake(e.id).live -= k.countedRate
-	}
-	for _, l := range route {
-		c.links[l].stake(e.id).live += rate
-		c.links[l].changed = true
-	}
-	k.counted, k.countedRate = route, rate
 }

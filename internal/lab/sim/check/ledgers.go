@@ -28,17 +28,17 @@ type steward struct {
 }
 
 // readLedger compares a replica's ledger with the others', if it has moved.
-func (c *Checker) readLedger(e *edge, n Node, id unit.StewardID) {
+func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 	var at position
 	at.generation, at.index = n.Applied(id)
-	if at.index == 0 || e.applied[id] == at {
+	if at.index == 0 || p.applied[id] == at {
 		return
 	}
-	e.applied[id] = at
+	p.applied[id] = at
 	v, _ := n.Steward(id, true)
 	s, sum := c.stewards[id], digest(&v)
 	if known, ok := s.digests[at]; ok && known != sum {
-		c.Fail(LedgersDiffer, "n%d has another ledger of s%d at index %d than was shown before: %+v", e.id, id, at.index, v)
+		c.Fail(LedgersDiffer, "n%d has another ledger of s%d at index %d than was shown before: %+v", p.edge.id, id, at.index, v)
 	}
 	s.digests[at] = sum
 	// A reclaim waits for the wall clock too, so a fast stopwatch does no harm that the other rules could see.
@@ -132,7 +132,7 @@ func (c *Checker) compare(old, v *view.Steward) {
 			c.Counts.Fences++
 		case c.world.Time() >= was.Horizon:
 			c.Counts.Reclaims++
-		case now.Heard == was.Heard:
+		case now.Heard == was.Heard && !c.edge(now.Node).forfeited:
 			c.Fail(EarlyReclaim, "s%d took the quota of the silent n%d %v before its horizon", v.Steward, now.Node, was.Horizon.Sub(c.world.Time()))
 		}
 	}

@@ -1,7 +1,10 @@
 package check
 
 import (
+	"slices"
+
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
 
@@ -10,7 +13,9 @@ type link struct {
 	id      unit.LinkID
 	stakes  []stake // by node
 	limits  []limit // the capacity in force, then those ordered since
+	classes load    // the highest limit that each class has ever had
 	changed bool
+	cut     bool // it has been declared down at some time
 
 	// From the latest committed ledger.
 	pool    unit.Kbps
@@ -25,19 +30,29 @@ type limit struct {
 
 // stake is one edge's part of a link.
 type stake struct {
-	live    unit.Kbps // by the checker's record
-	slack   unit.Kbps // by the edge's own count
-	horizon unit.Time // whatever the slack can still buy has expired by then
+	live    load // by the checker's record
+	groups  map[string]stream
+	hands   []hand
 	held    unit.Kbps // quota and fences, by the ledger
 	wasHeld unit.Kbps // before the step being checked
 }
 
+// hand is what one process could still admit, by its own count.
+type hand struct {
+	process *process
+	slack   unit.Kbps
+	horizon unit.Time // whatever the slack can buy has expired by then
+}
+
 // need is all that the edge has promised or could promise without asking anyone.
 func (s *stake) need(now unit.Time) unit.Kbps {
-	if now < s.horizon {
-		return s.live + s.slack
+	need := s.live[0]
+	for _, h := range s.hands {
+		if now < h.horizon {
+			need += h.slack
+		}
 	}
-	return s.live
+	return need
 }
 
 func (l *link) stake(id unit.NodeID) *stake {
@@ -72,41 +87,77 @@ func (c *Checker) adopt(p *plan.Plan) {
 		if n := len(l.limits); n == 0 || l.limits[n-1].capacity != pl.Capacity {
 			l.limits = append(l.limits, limit{version, pl.Capacity})
 		}
+		for class, most := range p.ClassLimits(l.id) {
+			l.classes[class] = max(l.classes[class], most)
+		}
+		c.linkIDs[pl.Name] = l.id
+	}
+	for id, n := range p.Nodes {
+		routes := c.edge(unit.NodeID(id)).routes
+		for _, path := range n.Paths {
+			for _, route := range [][]unit.LinkID{path.Links, path.Protect} {
+				if len(route) > 0 && !(choice{routes: routes[path.Name]}).allows(route) {
+					routes[path.Name] = append(routes[path.Name], route)
+				}
+			}
+		}
 	}
 	for len(c.stewards) < len(p.Stewards) {
 		c.stewards = append(c.stewards, &steward{digests: map[position]uint64{}})
 	}
 }
 
-// readSlack takes from an edge's view what it could admit now.
-func (c *Checker) readSlack(e *edge) {
+// readSlack takes from a process's view what it could admit now.
+func (c *Checker) readSlack(p *process) {
 	for _, l := range c.links {
-		l.stake(e.id).horizon = 0
+		s := l.stake(p.edge.id)
+		s.hands = slices.DeleteFunc(s.hands, func(h hand) bool { return h.process == p })
 	}
-	for i := range e.view.Accounts {
-		account := &e.view.Accounts[i]
+	if p.at(recovery.Closed, recovery.Superseded) {
+		return
+	}
+	for i := range p.view.Accounts {
+		account := &p.view.Accounts[i]
 		if !account.CheckedIn {
 			continue
 		}
 		for _, share := range account.Links {
 			l := c.links[share.Link]
-			s := l.stake(e.id)
-			s.slack, s.horizon, l.changed = max(share.Quota-share.Used, 0), account.Horizon, true
+			s := l.stake(p.edge.id)
+			s.hands, l.changed = append(s.hands, hand{p, max(share.Quota-share.Used, 0), account.Horizon}), true
 		}
 	}
 }
 
+// linksDown lists the links that a process knows to be down.
+func (p *process) linksDown() (down []unit.LinkID) {
+	for i := range p.view.Accounts {
+		for _, share := range p.view.Accounts[i].Links {
+			if share.Down {
+				down = append(down, share.Link)
+			}
+		}
+	}
+	return down
+}
+
 func (c *Checker) checkLink(l *link) {
 	now, ceiling, name := c.world.Time(), l.ceiling(), c.plan.Links[l.id].Name
-	var live, need, spoken unit.Kbps
+	var live load
+	var need, spoken unit.Kbps
 	for i := range l.stakes {
 		s := &l.stakes[i]
-		live += s.live
+		live.add(s.live, 1)
 		need += s.need(now)
 		spoken += max(s.need(now), s.held)
 	}
-	if live > ceiling {
-		c.Fail(Overbooked, "%s has %d kbps live, over its %d", name, live, ceiling)
+	if live[0] > ceiling {
+		c.Fail(Overbooked, "%s has %d kbps live, over its %d", name, live[0], ceiling)
+	}
+	for class, named := range c.founding.Classes {
+		if live[class] > l.classes[class] {
+			c.Fail(OverLimit, "%s has %d kbps live of %s and later classes, over their %d", name, live[class], named.Name, l.classes[class])
+		}
 	}
 	if need > ceiling {
 		c.Fail(OverGranted, "%s has %d kbps live or in edges' hands, over its %d", name, need, ceiling)
@@ -122,7 +173,7 @@ func (c *Checker) checkLink(l *link) {
 		}
 		if s.wasHeld = s.held; !l.awaited && s.need(now) > s.held {
 			c.Fail(failure, "n%d has %d kbps live and %d in hand on %s, but the ledger holds %d for it",
-				id, s.live, s.need(now)-s.live, name, s.held)
+				id, s.live[0], s.need(now)-s.live[0], name, s.held)
 		}
 	}
 }
@@ -130,7 +181,7 @@ func (c *Checker) checkLink(l *link) {
 // Live is the bandwidth of a link's live reservations.
 func (c *Checker) Live(id unit.LinkID) (live unit.Kbps) {
 	for _, s := range c.links[id].stakes {
-		live += s.live
+		live += s.live[0]
 	}
 	return live
 }

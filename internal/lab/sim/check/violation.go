@@ -13,21 +13,24 @@ const (
 	Overbooked    Name = "overbooked"     // live reservations exceed a link's capacity
 	OverGranted   Name = "over-granted"   // so would they, if the edges spent the quota they have
 	UnbackedQuota Name = "unbacked-quota" // an edge has more than the committed ledger gives it
+	OverLimit     Name = "over-limit"     // live reservations exceed a class's limit on a link
 	Unbalanced    Name = "unbalanced"     // a ledger handed out more than the capacity, or grew while draining
 	LedgersDiffer Name = "ledgers-differ" // two replicas disagree at one index
 )
 
 // Promise 2, and the rest of what callers are told.
 const (
-	Lost          Name = "lost"           // a live reservation is missing after a restart
-	EndedEarly    Name = "ended-early"    // or without one
-	Revived       Name = "revived"        // an ended reservation reads as live
-	Shortened     Name = "shortened"      // an expiry is earlier than was asked for or stated
-	Altered       Name = "altered"        // a reservation reads as no request made it
-	RepeatDiffers Name = "repeat-differs" // a repeated Reserve was not answered as the first was
-	StaleDisk     Name = "stale-disk"     // an edge vouches for what it read from an old disk
-	NeedlessDoubt Name = "needless-doubt" // an edge that never lost its disk acts as if it had
-	BadAnswer     Name = "bad-answer"     // a request was answered twice or never, or a listing repeats
+	Lost          Name = "lost"            // a live reservation is missing after a restart
+	EndedEarly    Name = "ended-early"     // or without one
+	Revived       Name = "revived"         // an ended reservation reads as live
+	Shortened     Name = "shortened"       // an expiry is earlier than was asked for or stated
+	Altered       Name = "altered"         // a reservation reads as no request made it
+	RepeatDiffers Name = "repeat-differs"  // a repeated Reserve was not answered as the first was
+	StaleDisk     Name = "stale-disk"      // an edge vouches for what it read from an old disk
+	NeedlessDoubt Name = "needless-doubt"  // an edge that never lost its disk acts as if it had
+	AdmittedOnCut Name = "admitted-on-cut" // an edge gave out more of a link that it knew to be down
+	BadEvents     Name = "bad-events"      // events changed, came out of order, or left out a change
+	BadAnswer     Name = "bad-answer"      // a request was answered twice or never, or a listing repeats
 )
 
 // Promise 4.
@@ -42,6 +45,7 @@ const (
 	Storm     Name = "storm"      // messages bred faster than they were consumed
 	Stuck     Name = "stuck"      // the healed cluster did not come back into order
 	Leaked    Name = "leaked"     // the healed cluster cannot use all of a link
+	NoBackup  Name = "no-backup"  // a backup in the healed cluster did not catch up
 	EmptyPass Name = "empty-pass" // too little happened for a pass to mean anything
 )
 

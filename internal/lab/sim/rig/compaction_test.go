@@ -81,7 +81,7 @@ func TestABackupThatJoinsDuringACompactionGetsAWholeCopy(t *testing.T) {
 				// While a backup is away, the edge keeps the frames from the base on for it.
 				ids := s.crowdedLog(edge, func() { wiped.Crash(powerLoss) })
 				wiped.Disk.Wipe()
-				s.Check.LostDisk(wiped.ID)
+				s.Check.Excuse(wiped.ID)
 				if restarts {
 					s.Machines[edge].Crash(powerLoss)
 					s.Start(edge)
@@ -92,7 +92,7 @@ func TestABackupThatJoinsDuringACompactionGetsAWholeCopy(t *testing.T) {
 				s.Machines[backups[1]].Crash(powerLoss)
 				s.Machines[edge].Crash(powerLoss)
 				s.Machines[edge].Disk.Wipe()
-				s.Check.LostDisk(edge)
+				s.Check.Excuse(edge)
 				s.Start(edge)
 				s.expectLive(edge, ids)
 			})

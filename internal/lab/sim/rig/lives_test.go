@@ -50,7 +50,7 @@ func (h *hermit) liveUnseen() {
 func (s *stage) wipe(edge unit.NodeID) {
 	s.Machines[edge].Crash(powerLoss)
 	s.Machines[edge].Disk.Wipe()
-	s.Check.LostDisk(edge)
+	s.Check.Excuse(edge)
 }
 
 func TestLateWordOfAnEarlierLifeFencesNothing(t *testing.T) {

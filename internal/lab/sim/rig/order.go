@@ -3,10 +3,14 @@ package rig
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"headroom/internal/core/backup"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/check"
 )
 
 // Others lists every machine but the given ones.
@@ -65,6 +69,38 @@ func (c *Cluster) Weakness() string {
 		}
 	}
 	return ""
+}
+
+// AwaitBackups demands that within limit each edge's backups have synced all that the edge has synced by now.
+func (c *Cluster) AwaitBackups(limit time.Duration) {
+	wanted := map[unit.NodeID]unit.Mark{}
+	for _, id := range c.Active() {
+		wanted[id] = c.Check.Edge(id).Saved
+	}
+	var lacking string
+	if !c.Await(limit, fillTick, func() bool { lacking = c.unbacked(wanted); return lacking == "" }) {
+		c.Check.Fail(check.NoBackup, "after %v, %s", limit, lacking)
+	}
+}
+
+func (c *Cluster) unbacked(wanted map[unit.NodeID]unit.Mark) string {
+	for _, id := range c.Active() {
+		for _, keeper := range c.Plan().Nodes[id].Backups {
+			has, want := c.BackedUp(id, keeper), wanted[id]
+			if now := c.Check.Edge(id).Saved; has.Run != now.Run || has.Run == want.Run && has.Pos < want.Pos {
+				return fmt.Sprintf("n%d has synced %+v of the log of n%d, which had reached %+v", keeper, has, id, want)
+			}
+		}
+	}
+	return ""
+}
+
+// BackedUp is how far a node's disk holds another edge's log, or zero if it has none of it.
+func (c *Cluster) BackedUp(id, keeper unit.NodeID) (has unit.Mark) {
+	if frames := c.Machines[keeper].Disk.Synced(disk.LogID{Kind: disk.Backup, N: uint32(id)}); len(frames) > 0 {
+		has, _ = backup.EndOf(frames[len(frames)-1])
+	}
+	return has
 }
 
 // Share is an edge's own view of its part of a link.

@@ -127,7 +127,7 @@ func TestAWipeLosesOnlyTheLastTenthOfASecond(t *testing.T) {
 		crashAt, live := s.Now(), s.Check.Live(core)
 		s.Machines[edge].Crash(powerLoss)
 		s.Machines[edge].Disk.Wipe()
-		s.Check.LostDisk(edge)
+		s.Check.Excuse(edge)
 		s.Start(edge)
 		s.within(500*time.Millisecond, "it is ready", func() bool { return s.Check.Edge(edge).Ready })
 
@@ -162,7 +162,7 @@ func TestEndingAFenceRevivesNoExpiredReservation(t *testing.T) {
 		s.Run(200 * time.Millisecond)
 		s.Machines[edge].Crash(powerLoss)
 		s.Machines[edge].Disk.Wipe()
-		s.Check.LostDisk(edge)
+		s.Check.Excuse(edge)
 		s.Start(edge)
 		s.Run(2 * time.Second) // it is restored, and expires
 		if err := s.Node(edge).EndFences(); err != nil {

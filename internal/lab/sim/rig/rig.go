@@ -4,9 +4,7 @@
 package rig
 
 import (
-	"fmt"
 	"runtime/debug"
-	"time"
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
@@ -27,7 +25,11 @@ type Cluster struct {
 	// Watch, if set, is called after each step has been checked.
 	Watch func(m *world.Machine)
 
-	folders []*plan.Plan // the plan that each node's folder was made with
+	// Originals are the machines whose nodes have been given to others.
+	Originals []*world.Machine
+
+	closed  map[*world.Machine]bool // its last process has synced a close record
+	folders []*plan.Plan            // the plan that each node's folder was made with
 	cuts    map[route]int
 	waiting map[call.Ticket]func(*call.Answer)
 }
@@ -36,9 +38,9 @@ type route struct{ from, to unit.NodeID }
 
 // New founds a cluster, with every machine still down. It sets the config's hooks itself.
 func New(t *topology.Topology, config world.Config) *Cluster {
-	c := &Cluster{cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
+	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
-	config.Crashed = func(m *world.Machine) { c.Check.Crashed(m.ID) }
+	config.Sending, config.Crashed, config.Rebooted = c.sending, c.crashed, c.rebooted
 	c.World = world.New(config)
 	c.Net.Blocked = c.blocked
 	c.Check = check.New(c.World, placement.Found(t, "simulated"))
@@ -59,9 +61,12 @@ func (c *Cluster) Grow() []*world.Machine {
 // Plan is the newest plan that any node has adopted.
 func (c *Cluster) Plan() *plan.Plan { return c.Check.Plan() }
 
-// Node returns a machine's process, or nil if it is down.
-func (c *Cluster) Node(id unit.NodeID) *node.Node {
-	n, _ := c.Machines[id].Process.(*node.Node)
+// Node returns the process at a node's address, or nil if it is down.
+func (c *Cluster) Node(id unit.NodeID) *node.Node { return NodeOn(c.Machines[id]) }
+
+// NodeOn returns a machine's process, or nil if it is down.
+func NodeOn(m *world.Machine) *node.Node {
+	n, _ := m.Process.(*node.Node)
 	return n
 }
 
@@ -69,29 +74,49 @@ func (c *Cluster) open(b world.Boot) (world.Process, error) {
 	return node.Open(b.Config(c.folders[b.Self]), b.Env, b.Logs, b.Now)
 }
 
-// Start boots a machine, unless it is up.
-func (c *Cluster) Start(id unit.NodeID) {
-	if m := c.Machines[id]; !m.Up() {
-		if err := m.Start(); err != nil {
-			c.Check.Fail(check.Stuck, "n%d does not start: %v", id, err)
-		}
+// Start runs a node, unless it is up.
+func (c *Cluster) Start(id unit.NodeID) { c.StartOn(c.Machines[id]) }
+
+// StartOn runs a process on a machine, unless it has one.
+func (c *Cluster) StartOn(m *world.Machine) {
+	if m.Up() {
+		return
+	}
+	delete(c.closed, m)
+	if err := m.Start(); err != nil {
+		c.Check.Fail(check.Stuck, "%v does not start: %v", m, err)
 	}
 }
 
 func (c *Cluster) stepped(m *world.Machine) {
-	c.Check.Stepped(m.ID, c.Node(m.ID))
+	n := NodeOn(m)
+	if m.Stopping() {
+		c.closed[m] = n.Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
+	}
+	c.Check.Stepped(m, n)
 	if c.Watch != nil {
 		c.Watch(m)
 	}
 }
 
+func (c *Cluster) sending(m *world.Machine, message wire.Message) {
+	if s, ok := message.(*wire.Statement); ok && len(s.Lines) > 0 {
+		c.Check.Granting(m, NodeOn(m), s.Group.Steward)
+	}
+}
+
 // Ask sends a client's request. If then is not nil, it gets the answer, should one come.
 func (c *Cluster) Ask(id unit.NodeID, r call.Request, then func(*call.Answer)) {
-	c.Machines[id].Do(func() {
-		n := c.Node(id)
-		t := c.Check.Submitted(id, n.Plan(), r)
+	c.AskOn(c.Machines[id], r, then)
+}
+
+// AskOn is Ask for a client that talks to one machine, which may have been replaced.
+func (c *Cluster) AskOn(m *world.Machine, r call.Request, then func(*call.Answer)) {
+	m.Do(func() {
+		n := NodeOn(m)
+		t := c.Check.Submitted(m, n, r)
 		if c.Trace != nil {
-			c.Logf("n%d takes #%d %s", id, t, describeRequest(&r))
+			c.Logf("%v takes #%d %s", m, t, describeRequest(&r))
 		}
 		if then != nil {
 			c.waiting[t] = then
@@ -102,7 +127,7 @@ func (c *Cluster) Ask(id unit.NodeID, r call.Request, then func(*call.Answer)) {
 
 func (c *Cluster) answered(m *world.Machine, t call.Ticket, a *call.Answer) {
 	if c.Trace != nil {
-		c.Logf("n%d answers #%d %s", m.ID, t, describeAnswer(a))
+		c.Logf("%v answers #%d %s", m, t, describeAnswer(a))
 	}
 	c.Check.Answered(t, a)
 	if then := c.waiting[t]; then != nil {
@@ -174,34 +199,4 @@ func (c *Cluster) Play(script func()) (v *check.Violation) {
 	}()
 	script()
 	return nil
-}
-
-func describeRequest(r *call.Request) string {
-	name := [...]string{"?", "reserve", "release", "extend", "modify", "get", "list"}[r.Op]
-	if r.Op == call.List {
-		return fmt.Sprintf("list from %d, %d at most", r.Cursor, r.Limit)
-	}
-	return fmt.Sprintf("%s %s path=%q links=%v kbps=%d ttl=%v until=%v", name, r.ID, r.Path, r.Links, r.Rate, r.TTL, sinceOrigin(r.Until))
-}
-
-func describeAnswer(a *call.Answer) string {
-	name := [...]string{
-		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded",
-	}[a.Outcome]
-	switch r := &a.Reservation; {
-	case a.Outcome == call.Rejected:
-		return fmt.Sprintf("%s: %s %s", name, a.Link, [...]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock"}[a.Reason])
-	case a.Page != nil:
-		return fmt.Sprintf("%s %+v", name, *a.Page)
-	case r.ID != "":
-		return fmt.Sprintf("%s %s %v kbps=%d expires=%v unconfirmed=%t", name, r.ID, r.Links, r.Rate, sinceOrigin(r.Expires), r.Unconfirmed)
-	}
-	return name + " " + a.Cause
-}
-
-func sinceOrigin(t unit.Time) time.Duration {
-	if t == 0 {
-		return 0
-	}
-	return t.Sub(world.Origin)
 }

@@ -41,6 +41,8 @@ func LogName(id disk.LogID) string {
 		return "its edge log"
 	case disk.Plan:
 		return "its plan log"
+	case disk.Tip:
+		return "its tip log"
 	case disk.Replica:
 		return fmt.Sprintf("its replica of s%d", id.N)
 	default:

@@ -33,6 +33,8 @@ type log struct {
 	pending []disk.Frame
 	taken   int // how many of pending have reached the disk's cache
 	syncing bool
+	prompt  bool // a lazy log has a frame that must be synced at once
+	round   int  // counts the lazy syncs that a prompt one has replaced
 	damaged bool
 	retired bool // replaced at a crash, so that a sync still in flight does nothing
 }
@@ -56,9 +58,12 @@ func (d *Disk) open(id disk.LogID) *log {
 func (d *Disk) write(id disk.LogID, f disk.Frame) {
 	l := d.open(id)
 	if d.machine.world.Forgetful {
-		f = disk.Frame{}
+		f = disk.Frame{Prompt: f.Prompt}
 	}
 	l.pending = append(l.pending, f)
+	if l.prompt = l.prompt || f.Prompt; f.Prompt && l.syncing { // The lazy sync that is pending comes too late.
+		l.syncing, l.round = false, l.round+1
+	}
 	d.startSync(l)
 }
 
@@ -72,25 +77,29 @@ func (d *Disk) startSync(l *log) {
 	w := d.machine.world
 	l.syncing = true
 	takes, frames := w.Sync, len(l.pending)
-	if l.id.Kind == disk.Backup {
-		takes, frames = w.BackupSync, everything
+	if l.id.Kind.Lazy() {
+		if frames = lazySync(l.round); !l.prompt {
+			takes = w.BackupSync
+		}
 	}
 	w.queue.push(w.now+takes.Draw(w.Rand), event{syncEvent, d.machine, input{log: l, count: frames}})
 }
 
-// everything is the size of a sync that covers whatever has been written when it ends.
-const everything = -1
+// lazySync is the count of a sync that covers whatever has been written when it ends.
+func lazySync(round int) int { return -1 - round }
 
 func (d *Disk) finishSync(l *log, frames int) {
+	if lazy := l.id.Kind.Lazy(); lazy && frames != lazySync(l.round) {
+		return
+	} else if lazy {
+		frames = len(l.pending)
+	}
 	l.syncing = false
 	if l.retired || d.health != Healthy {
 		return
 	}
-	if frames == everything {
-		frames = len(l.pending)
-	}
 	d.persist(l, frames)
-	if l.id.Kind == disk.Edge {
+	if l.prompt = false; l.id.Kind == disk.Edge {
 		d.founder, d.copied = false, false
 	}
 	d.startSync(l)

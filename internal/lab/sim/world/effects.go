@@ -36,6 +36,9 @@ func (m *Machine) trapped(message wire.Message) bool {
 	return t.sprung
 }
 
+// Holding reports whether a trap has held back some effects of the process.
+func (m *Machine) Holding() bool { return len(m.held) > 0 }
+
 func (m *Machine) sprung() bool { return m.trap != nil && m.trap.sprung }
 
 // effects is a machine as its process sees it.

@@ -21,6 +21,8 @@ type Machine struct {
 	Physical bool
 	// Unplugged stops all messages to and from this machine, but not another that has the same node.
 	Unplugged bool
+	// Shuns lists nodes with which this machine alone exchanges no messages.
+	Shuns []unit.NodeID
 	// Lag and LagIn are added to what it sends to other machines, and to what they send it.
 	Lag, LagIn time.Duration
 	Sent       [wire.Classes]uint64 // to other machines, since it last started

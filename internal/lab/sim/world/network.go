@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -61,13 +62,17 @@ func (n *Network) send(from *Machine, to unit.NodeID, m wire.Message) {
 }
 
 func (n *Network) blocks(from *Machine, to unit.NodeID, m wire.Message) bool {
-	return from.Unplugged || n.route(from, to).Unplugged || n.Blocked != nil && n.Blocked(from.ID, to, m)
+	return !from.reaches(to) || !n.route(from, to).reaches(from.ID) || n.Blocked != nil && n.Blocked(from.ID, to, m)
+}
+
+func (m *Machine) reaches(other unit.NodeID) bool {
+	return !m.Unplugged && !slices.Contains(m.Shuns, other)
 }
 
 // route picks among a node's machines. Two nodes keep one connection, so a message goes to the
 // machine that spoke last, while that one is still there.
 func (n *Network) route(from *Machine, to unit.NodeID) *Machine {
-	if caller := from.callers[to]; caller != nil && caller.Up() && !caller.Unplugged {
+	if caller := from.callers[to]; caller != nil && caller.Up() && caller.reaches(from.ID) {
 		return caller
 	}
 	return n.world.Machines[to]

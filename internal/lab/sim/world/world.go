@@ -46,7 +46,9 @@ type Boot struct {
 
 // Config is the configuration of a node whose folder holds the plan p.
 func (b Boot) Config(p *plan.Plan) node.Config {
-	return node.Config{Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied}
+	return node.Config{
+		Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied, Physical: b.Physical, Boot: disk.Boot{Marks: b.Marks},
+	}
 }
 
 // Span is a range of durations, drawn from evenly.
@@ -66,7 +68,7 @@ type Config struct {
 	Open func(Boot) (Process, error)
 
 	Sync       Span // how long a sync takes
-	BackupSync Span // how long a Backup log waits for its sync
+	BackupSync Span // how long a lazy log waits for its sync
 	Gather     Span // how long inputs collect before a process wakes to them as one batch
 	// Forgetful disks keep no frames, which saves memory when nothing will restart.
 	Forgetful bool

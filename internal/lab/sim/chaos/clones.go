@@ -1,0 +1,133 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
+)
+
+// This file gives nodes to new machines, while the old ones may go on.
+
+// clone starts a copy of a disk on another machine, as a hypervisor's failover does. The original is
+// paused or cut off for a while, if at all.
+func (t *trial) clone() bool {
+	old := t.victim()
+	im := t.imageOf(old)
+	if images := t.nodes[old.ID].images; len(images) > 0 && t.chance(0.3) {
+		im = new(pick(t.rand, images...))
+	}
+	if !old.Up() || !t.replace(old, im) {
+		return false
+	}
+	t.startAfter(t.Machines[old.ID], t.moment())
+	t.goOn(old)
+	return true
+}
+
+// goOn lets a machine that has been replaced keep running, through faults of its own.
+func (t *trial) goOn(old *world.Machine) {
+	switch d := t.spell(); t.rand.IntN(4) {
+	case 0:
+		t.pauseFor(old, d)
+	case 1, 2:
+		old.Unplugged = true
+		t.later(d, func() { old.Unplugged = false })
+	}
+	if t.chance(0.4) {
+		t.later(t.spell(), func() {
+			old.Kill()
+			t.startAfter(old, t.spell())
+		})
+	}
+}
+
+// move stops a node cleanly, and starts it on a new machine with a copy of its disk or an empty one.
+func (t *trial) move() bool {
+	old := t.victim()
+	return t.stopThen(old, func() {
+		if t.replace(old, pick(t.rand, nil, t.imageOf(old))) {
+			old.PowerOff()
+		}
+	})
+}
+
+// startTwice stops a node cleanly, and starts it on both the old machine and a new one. Each has
+// some of the other nodes to itself at first, so that each may win some stewards.
+func (t *trial) startTwice() bool {
+	old := t.target()
+	return t.stopThen(old, func() {
+		if !t.replace(old, pick(t.rand, nil, t.imageOf(old), t.imageOf(old))) {
+			return
+		}
+		t.startAfter(t.Machines[old.ID], t.moment())
+		t.startAfter(old, t.moment())
+		for _, m := range []*world.Machine{old, t.Machines[old.ID]} {
+			m.Shuns = slices.DeleteFunc(t.Others(m.ID), func(unit.NodeID) bool { return t.chance(0.7) })
+			t.After(t.between(10*time.Millisecond, time.Second), func() { m.Shuns = nil })
+		}
+	})
+}
+
+// replace gives a node to a new machine whose disk is the image, or is empty if that is nil.
+func (t *trial) replace(old *world.Machine, im *image) bool {
+	if !t.mayReplace(old) {
+		return false
+	}
+	exact := im != nil && (im.Founder() || t.chance(0.7) && !t.Trusts(old))
+	if exact && (!t.mayPutBackReplicas(old, im) || t.Trusts(old)) {
+		return false
+	}
+	lost, was := old.Disk.Logs(), t.nodes[old.ID]
+	if exact {
+		lost = t.touchedBy(old, im)
+	}
+	m := t.Replace(old.ID)
+	n := &machineState{recent: slices.Clone(was.recent), diskState: was.diskState}
+	n.images, n.cloned = slices.Clone(n.images), true
+	t.nodes[m.ID], t.states[m] = n, n
+	switch lost = append(lost, edgeLog); {
+	case exact:
+		t.Logf("n%d has a clone of the old disk", m.ID)
+		m.Disk.RollBack(im.Image)
+		t.lose(m, lost, im)
+	case im != nil:
+		t.Logf("n%d has a copy of the old folder", m.ID)
+		m.Disk.Restore(im.Image)
+		fallthrough
+	default:
+		t.lose(m, lost, nil)
+	}
+	return true
+}
+
+// putRegionBack reverts every disk of one region to a snapshot or to how init made it, under load.
+// It follows the other faults, because two of a steward's members may go back only while the rest answer.
+func (t *trial) putRegionBack() bool {
+	t.Run(maxStraggle)
+	region, images := t.Plan().Nodes[t.anyMachine().ID].Region, map[*world.Machine]*image{}
+	var members []*world.Machine
+	for _, id := range t.Active() {
+		if m := t.Machines[id]; t.Plan().Nodes[id].Region == region {
+			members, images[m] = append(members, m), t.imageOf(m)
+		}
+	}
+	if t.chance(0.5) {
+		for _, m := range members {
+			images[m] = t.nodes[m.ID].asMade
+		}
+	}
+	t.quiet = false
+	t.startClients()
+	defer func() { t.Run(time.Second); t.quiet = true }()
+	t.Run(2 * time.Second)
+	if t.Disorder() != "" || !t.mayPutBackTogether(members, images) {
+		return false
+	}
+	t.Logf("FAULT the region %s is put back", region)
+	for _, m := range members {
+		t.putBack(m, images[m], t.moment())
+	}
+	return true
+}

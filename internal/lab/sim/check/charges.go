@@ -1,0 +1,141 @@
+package check
+
+import (
+	"slices"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// charge is the bandwidth that a reservation takes.
+type charge struct {
+	route        []unit.LinkID
+	rate         unit.Kbps
+	class, group string
+}
+
+// load is bandwidth by class. Each entry includes all later classes, so the first is the whole.
+type load [plan.MaxClasses]unit.Kbps
+
+// recount brings a claim's share of the links' live totals up to date. A change that has not
+// been answered may have been made, so only what holds either way counts.
+func (c *Checker) recount(r *reservation) {
+	k := r.claim
+	if k == nil {
+		return
+	}
+	sure := k.charge
+	for _, o := range r.open {
+		if o.Op == call.Modify {
+			sure.narrow(o)
+		}
+	}
+	if c.mayHaveMoved(r) {
+		sure.within(r.in.edge.routes[k.path])
+	}
+	if r.released || r.mayBe(call.Release, anyTurn) || c.world.Time() >= k.expires {
+		sure = charge{}
+	}
+	c.count(r.in.edge, k, sure)
+}
+
+// narrow lowers a charge to what it is at least, whichever choice of a Modify is granted.
+func (ch *charge) narrow(o *op) {
+	for _, to := range o.choices {
+		if to.rate > 0 {
+			ch.rate = min(ch.rate, to.rate)
+		}
+		if ch.within(to.routes); to.group != "" && to.group != ch.group || o.LeaveGroup {
+			ch.rate = 0
+		}
+	}
+}
+
+// within keeps only the links that lie on every one of the routes.
+func (ch *charge) within(routes [][]unit.LinkID) {
+	for _, route := range routes {
+		if len(route) > 0 {
+			ch.route = slices.DeleteFunc(slices.Clone(ch.route), func(l unit.LinkID) bool { return !slices.Contains(route, l) })
+		}
+	}
+}
+
+// mayHaveMoved reports whether the edge may have taken a reservation off a link that was cut.
+func (c *Checker) mayHaveMoved(r *reservation) bool {
+	cut := func(l unit.LinkID) bool { return c.links[l].cut }
+	k := r.claim
+	return k.path != "" && slices.ContainsFunc(k.route, cut) || slices.ContainsFunc(r.open, func(o *op) bool {
+		return o.Op == call.Modify && slices.ContainsFunc(c.links, func(l *link) bool { return l.cut })
+	})
+}
+
+// LinkCut notes that an operator is declaring a link down. From then on, what lies on it may move.
+func (c *Checker) LinkCut(id unit.LinkID) {
+	c.links[id].cut = true
+	for _, e := range c.edges {
+		for _, in := range e.incarnations {
+			for _, r := range in.order {
+				c.recount(r)
+			}
+		}
+	}
+}
+
+// count makes a claim count as the given charge, in place of whatever it counted as.
+func (c *Checker) count(e *edge, k *claim, now charge) {
+	for _, l := range k.counted.route {
+		s := c.links[l].stake(e.id)
+		if group := k.counted.group; group != "" {
+			c.regroup(s, group, slices.DeleteFunc(s.groups[group].members, func(other *claim) bool { return other == k }))
+		} else {
+			s.live.add(c.loadOf(&k.counted), -1)
+		}
+	}
+	k.counted = now
+	for _, l := range now.route {
+		s := c.links[l].stake(e.id)
+		if now.group != "" {
+			c.regroup(s, now.group, append(s.groups[now.group].members, k))
+		} else {
+			s.live.add(c.loadOf(&now), 1)
+		}
+		c.links[l].changed = true
+	}
+}
+
+// stream is the members of one group that cross one link.
+type stream struct {
+	members []*claim
+	load    load // the highest rate among them, by class
+}
+
+func (c *Checker) regroup(s *stake, group string, members []*claim) {
+	now := stream{members: members}
+	for _, k := range members {
+		for class, rate := range c.loadOf(&k.counted) {
+			now.load[class] = max(now.load[class], rate)
+		}
+	}
+	if s.groups == nil {
+		s.groups = map[string]stream{}
+	}
+	s.live.add(s.groups[group].load, -1)
+	s.live.add(now.load, 1)
+	s.groups[group] = now
+}
+
+// loadOf goes by the classes of the first plan. The checker does not follow changes to that list.
+func (c *Checker) loadOf(ch *charge) (l load) {
+	place, _ := c.founding.ClassNamed(ch.class)
+	for class := range max(place, 0) + 1 {
+		l[class] = ch.rate
+	}
+	return l
+}
+
+func (l *load) add(other load, sign unit.Kbps) {
+	for class, rate := range other {
+		l[class] += sign * rate
+	}
+}

@@ -1,0 +1,84 @@
+package check
+
+import (
+	"reflect"
+
+	"headroom/internal/core/call"
+)
+
+// eventRecord is the events that one incarnation has shown.
+type eventRecord struct {
+	stream uint64
+	shown  map[uint64]call.Event // by number
+	// The events up to next have been played in order, and live is what they leave.
+	next  uint64
+	whole bool // they began with the incarnation's first admit
+	live  map[string]call.Reservation
+}
+
+// eventsListed checks that events never change once shown, that each follows from those before
+// it, and that a reader who has caught up has heard of all that was acknowledged.
+func (c *Checker) eventsListed(o *op, a *call.Answer) {
+	v := &o.in.events
+	if a.Outcome == call.OutOfRange && !o.edge.excused {
+		c.Fail(BadEvents, "n%d has lost the events after %+v", o.edge.id, o.After)
+	}
+	if a.Outcome != call.OK || o.unsure || o.process.incarnation != o.in {
+		return
+	}
+	page, first := a.Page, a.Page.After.Next-uint64(len(a.Page.Events))
+	if v.shown == nil {
+		*v = eventRecord{stream: page.After.Stream, shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}}
+		v.whole = o.in.number == 0 && o.After == call.EventCursor{}
+	}
+	if page.After.Stream != v.stream || o.After != (call.EventCursor{}) && o.After != (call.EventCursor{Stream: v.stream, Next: first}) {
+		c.Fail(BadEvents, "n%d answers the cursor %+v with %d events up to %+v", o.edge.id, o.After, len(page.Events), page.After)
+		return
+	}
+	for i, event := range page.Events {
+		number := first + uint64(i)
+		// A link may have been renamed since, and a reservation's flags depend on when it is shown.
+		event.Reservation.Links, event.Reservation.Unconfirmed, event.Reservation.Stranded = nil, false, false
+		if before, again := v.shown[number]; again && !reflect.DeepEqual(before, event) {
+			c.Fail(BadEvents, "event %d of n%d was %+v, and is now %+v", number, o.edge.id, before, event)
+		}
+		if v.shown[number] = event; number == v.next {
+			c.play(o, v, &event)
+		}
+	}
+	if caughtUp := len(page.Events) < o.Limit && page.After.Next == v.next; caughtUp && v.whole && !o.edge.forfeited {
+		c.compareEvents(o, v)
+	}
+}
+
+func (c *Checker) play(o *op, v *eventRecord, event *call.Event) {
+	c.Counts.Events++
+	id := event.Reservation.ID
+	_, live := v.live[id]
+	switch previous := v.shown[v.next-1]; {
+	case event.At < previous.At:
+		c.Fail(BadEvents, "event %d of n%d is dated before the one that it follows", v.next, o.edge.id)
+	case event.Kind == call.Admitted && live, event.Kind != call.Admitted && !live && v.whole:
+		c.Fail(BadEvents, "event %d of n%d, %+v, does not follow from those before it", v.next, o.edge.id, *event)
+	case event.Kind == call.Released, event.Kind == call.Expired:
+		delete(v.live, id)
+	default:
+		v.live[id] = event.Reservation
+	}
+	v.next++
+}
+
+// compareEvents holds what the events leave against what was acknowledged before they were asked for.
+func (c *Checker) compareEvents(o *op, v *eventRecord) {
+	for _, r := range o.in.order {
+		got, live := v.live[r.id]
+		switch k := r.claim; {
+		case k == nil || k.latest > o.order:
+		case r.released && r.ended.order < o.order && live && got.Expires > o.decided && !r.mayBe(call.Reserve, anyTurn):
+			c.Fail(BadEvents, "the events of n%d lack the release of %s", o.edge.id, r.id)
+		case r.ended != nil || len(r.open) > 0 || o.decided.Add(Allowance) >= k.expires:
+		case !live || got.Rate != k.rate || got.Expires != k.expires || got.Group != k.group:
+			c.Fail(BadEvents, "the events of n%d leave %s as %+v, but it was acknowledged as %+v", o.edge.id, r.id, got, *k)
+		}
+	}
+}

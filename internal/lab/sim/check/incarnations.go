@@ -1,0 +1,155 @@
+package check
+
+import (
+	"slices"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
+)
+
+// The checker is never told which admits a fault has taken. It keeps one record for each
+// incarnation that an edge declares, and holds every process to all that its own incarnation has
+// acknowledged. So an edge that believes an old disk is caught by what it has forgotten.
+//
+// What other incarnations acknowledged stays live too. The edge need not know of it, but its
+// bandwidth must stay held, and nobody may say that it has ended.
+
+// incarnation is the record of one unbroken history of an edge.
+type incarnation struct {
+	edge   *edge
+	name   unit.LifeID // zero until a process has declared one
+	number int         // its place in edge.incarnations
+	ids    map[string]*reservation
+	order  []*reservation // the same, oldest first
+	kept   bool           // an operator has had its restored reservations made ordinary
+	events eventRecord
+}
+
+func (e *edge) begin(name unit.LifeID) *incarnation {
+	in := &incarnation{edge: e, name: name, number: len(e.incarnations), ids: map[string]*reservation{}}
+	e.incarnations = append(e.incarnations, in)
+	return in
+}
+
+func (in *incarnation) reservation(id string) *reservation {
+	r := in.ids[id]
+	if r == nil {
+		r = &reservation{id: id, in: in}
+		in.ids[id], in.order = r, append(in.order, r)
+	}
+	return r
+}
+
+func (p *process) at(stages ...recovery.Stage) bool {
+	return slices.ContainsFunc(stages, func(s recovery.Stage) bool { return p.view.Stage == s.String() })
+}
+
+// unsure reports whether a witness may yet show the process that its disk is old.
+func (p *process) unsure() bool { return p.edge.excused && !p.at(recovery.Serving, recovery.InDoubt) }
+
+// follow moves a process to the record of the incarnation that it declares.
+func (c *Checker) follow(p *process) {
+	e, name := p.edge, p.view.Saved.Life
+	if !e.excused && p.at(recovery.Restoring, recovery.InDoubt, recovery.Superseded) {
+		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d, but it is %s", e.id, p.view.Stage)
+	}
+	if name == p.incarnation.name || p.at(recovery.Restoring, recovery.Unvouched, recovery.Closed, recovery.Superseded) {
+		return
+	}
+	switch i := slices.IndexFunc(e.incarnations, func(in *incarnation) bool { return in.name == name || in.name == 0 }); {
+	case i < 0:
+		p.incarnation = e.begin(name)
+	default:
+		p.incarnation = e.incarnations[i]
+		p.incarnation.name = name
+	}
+}
+
+// namesakes lists the records that the edge's other incarnations have of the same id.
+func (r *reservation) namesakes() (others []*reservation) {
+	for _, in := range r.in.edge.incarnations {
+		if other := in.ids[r.id]; other != nil && other != r {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// inherited returns a live admit of the id by an earlier incarnation, unless a later one may have
+// ended it or admitted it afresh.
+func (r *reservation) inherited(o *op) *claim {
+	for _, in := range slices.Backward(r.in.edge.incarnations[:r.in.number+1]) {
+		switch old := in.ids[r.id]; {
+		case old == nil:
+		case old != r && old.claim != nil && old.claim.counted.route != nil && o.at.Add(Allowance) < old.claim.expires:
+			return old.claim
+		case old.touched, old.mayBe(call.Reserve, o.order):
+			return nil
+		}
+	}
+	return nil
+}
+
+// Excuse notes an event after which an edge may rightly be in doubt: a lost, old or cloned disk,
+// or a reboot that nothing can tell from those.
+func (c *Checker) Excuse(id unit.NodeID) { c.edge(id).excused = true }
+
+// Attested notes that an operator has ended the fences of the process's edge, and has torn down
+// all that other incarnations admitted, except what the edge lists as kept.
+func (c *Checker) Attested(m *world.Machine, kept []call.Reservation) {
+	present := c.process(m).incarnation
+	present.kept = present.kept || len(kept) > 0
+	listed := map[string]*call.Reservation{}
+	for i := range kept {
+		listed[kept[i].ID] = &kept[i]
+	}
+	for _, in := range slices.Backward(present.edge.incarnations) {
+		for _, r := range in.order {
+			now := present.ids[r.id]
+			switch k, got := r.claim, listed[r.id]; {
+			case in == present:
+			case k != nil && got != nil && (now == nil || !now.touched && !now.renewed && len(now.open) == 0) && c.shows(k, got):
+				r.kept = true
+				delete(listed, r.id)
+			default:
+				c.tearDown(r)
+			}
+		}
+	}
+}
+
+func (c *Checker) shows(k *claim, got *call.Reservation) bool {
+	return k.rate == got.Rate && k.group == got.Group && k.class == got.Class && k.expires == got.Expires && sameLinks(k.route, c.linksNamed(c.plan, got.Links))
+}
+
+// Forfeited notes that an operator has had the quota of a dark edge freed. None of its reservations
+// is in use any more, though the edge may still show those that another steward holds quota for.
+func (c *Checker) Forfeited(id unit.NodeID) {
+	e := c.edge(id)
+	e.forfeited = true
+	for _, in := range e.incarnations {
+		for _, r := range in.order {
+			c.tearDown(r)
+		}
+	}
+}
+
+// tearDown ends a reservation in the world, without its edge's knowledge.
+func (c *Checker) tearDown(r *reservation) {
+	if r.claim != nil {
+		c.count(r.in.edge, r.claim, charge{})
+	}
+	*r = reservation{id: r.id, in: r.in, tornDown: true}
+}
+
+// dropKept stops counting an earlier incarnation's admit that has been kept, because the present
+// one may now change it, or answers for it.
+func (c *Checker) dropKept(r *reservation) {
+	for _, other := range r.namesakes() {
+		if other.kept {
+			c.tearDown(other)
+		}
+	}
+}
