@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"slices"
+
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
@@ -40,24 +42,36 @@ type dealing struct {
 
 // setTables follows the ledger's links and the plan's sharers.
 func (l *leader) setTables() {
-	first := len(l.tables) == 0
+	old := l.tables
+	l.tables = make(map[unit.LinkID]*table, len(l.ahead.Links))
 	for _, link := range l.ahead.Links {
-		if l.tables[link.ID] == nil {
-			l.tables[link.ID] = &table{link: link, seats: map[unit.NodeID]*seat{}}
+		t := old[link.ID]
+		if t == nil || t.link != link {
+			t = &table{link: link, seats: map[unit.NodeID]*seat{}}
+			l.seatHolders(t)
 		}
-		if int(link.ID) < len(l.plan.Links) {
-			l.tables[link.ID].sharers = len(l.plan.Links[link.ID].Sharers)
-		}
+		l.tables[link.ID], t.sharers = t, len(l.plan.Sharers(link.ID))
 	}
+	gone := func(t *table) bool { return l.tables[t.link.ID] != t }
+	l.dealing.due = slices.DeleteFunc(l.dealing.due, gone)
 	for _, s := range l.roster {
-		if first {
-			l.reseat(s)
-		} else if s.inTouch {
+		s.seats = slices.DeleteFunc(s.seats, func(seat *seat) bool { return gone(seat.table) })
+		if s.inTouch {
 			s.end.Restart() // it may have reported on a link before this leader knew of it
 			l.list(s)
 		}
 	}
 	l.redealAll()
+}
+
+// seatHolders tells a new table's dealer who holds quota of its link.
+func (l *leader) seatHolders(t *table) {
+	for _, a := range l.ahead.Accounts {
+		if total := a.Total(t.link.ID); total.Granted > 0 {
+			t.seat(l.session(a.Node)).used = total.Quota()
+			t.dealer.Seat(a.Node, total.Quota())
+		}
+	}
 }
 
 func (t *table) seat(s *session) *seat {
@@ -110,11 +124,12 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 		return
 	}
 	seat, quota := t.seat(s), a.Total(line.Link).Quota()
-	seat.used = min(max(line.Used, 0), quota)
+	taken := min(max(line.Used, 0), quota)
+	seat.used = taken - min(max(line.Standby, 0), taken)
 	if line.Leaving {
 		t.dealer.Seat(s.node, quota)
 	} else {
-		t.dealer.Hear(now, s.node, line.Signal, seat.used, quota, line.Urgent)
+		t.dealer.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)
 	}
 	l.redeal(t)
 }
