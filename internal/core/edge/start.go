@@ -26,6 +26,7 @@ type Config struct {
 	Rand    *rand.Rand
 	Founder bool   // The disk is as init made it.
 	Copied  bool   // The disk is a copy, and so of unknown age.
+	PutBack bool   // An operator has declared that the disk was put back.
 	Virtual string // This says why the disk might be cloned or put back. It is empty for a plain physical disk.
 	Memory  int64  // The process may use this many bytes. Zero means no limit.
 }
@@ -48,7 +49,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	e.clock = clock.Resume(now, e.watermark, recall[clock.Memo](c.Boot, clockKey), c.Rand)
 	e.restorer.marked = recall[unit.Mark](c.Boot, tipLog)
 	e.recovery = recovery.Start(recovery.Facts{
-		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, Trusted: e.distrust() == "",
+		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, PutBack: c.PutBack, Trusted: e.distrust() == "",
 		Contested: c.Boot.Contested, EdgeLog: c.Trail.Found(commitlog.ID), PlanLog: c.Trail.Found(disk.LogID{Kind: disk.Plan}),
 		Marked: e.restorer.marked, Tip: readTip(logs[tipLog]),
 	}, e.clock, c.Rand, e.saveState)
@@ -169,7 +170,7 @@ func (e *Edge) unchecked() *account {
 
 // Distrust puts the run in doubt on an operator's word that its disk was put back.
 func (e *Edge) Distrust() {
-	if e.recovery.Disprove("an operator declared that the disk was put back") {
+	if e.recovery.Disprove(recovery.DeclaredPutBack) {
 		e.enterDoubt()
 		e.recount()
 	}

@@ -33,6 +33,7 @@ type Config struct {
 	Founder bool       // the data folder is as init made it, and has never been started
 	Copied  bool       // the data folder is a copy
 
+	PutBack     bool // An operator has declared that the disk was put back.
 	Boot        disk.Boot
 	NoBootMark  bool   // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
 	Physical    bool   // The machine is known to be physical, with a plain local disk that has no snapshots.
@@ -69,11 +70,12 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	if int(c.Self) >= len(p.Nodes) {
 		return nil, fmt.Errorf("the plan has no node %d", c.Self)
 	}
+	c.Copied = c.Copied || c.PutBack // Either way, no replica on the disk can be believed.
 	trail := recovery.NewTrail(e, c.Boot.Marks, logs)
 	trail.Believe(planLog, true)
 	e = trail
 	n := &Node{self: c.Self, env: e, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
-	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, Memory: c.Memory}
+	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, PutBack: c.PutBack, Memory: c.Memory}
 	if !c.Physical {
 		config.Virtual = cmp.Or(c.NotPhysical, "the machine is not known to be physical")
 	}

@@ -18,6 +18,7 @@ type Facts struct {
 	Reached unit.Time // The log's last frame was written then.
 	Founder bool      // The folder is as init made it, and its log is not damaged.
 	Copied  bool      // The folder is not the one that this node last wrote to.
+	PutBack bool      // An operator has declared that the disk was put back.
 	Trusted bool      // The disk is known never to be cloned or put back.
 
 	Contested bool      // Another process of this node is alive on this machine.
@@ -46,16 +47,22 @@ type Verdict struct {
 	Why   string
 }
 
+// DeclaredPutBack is the reason for a doubt that an operator has ordered.
+const DeclaredPutBack = "an operator declared that the disk was put back"
+
 // Judge gives the one verdict of a start. Evidence against the disk outranks every proof.
 func Judge(f Facts) Verdict {
 	var r Record
 	if f.Record != nil {
 		r = f.Record.migrated(f.Copied)
 	}
+	movedBack := r.Sealed && r.Lineage.Includes(f.Marked) // The edge may have run elsewhere since, and closed there.
 	switch {
+	case f.PutBack:
+		return Verdict{NoProof, DeclaredPutBack}
 	case f.Contested:
 		return Verdict{NoProof, "another process of this edge is alive on this machine"}
-	case f.EdgeLog == Contradicts && !(r.Sealed && r.Lineage.Includes(f.Marked)): // The edge may have moved away and back.
+	case f.EdgeLog == Contradicts && !movedBack:
 		return Verdict{NoProof, "the log is not as this machine's last process left it"}
 	case !r.Lineage.Includes(f.Tip) && (f.Record == nil || f.Tip.Life == r.Lineage.Head().Life):
 		return Verdict{NoProof, "the end of the log is missing"}

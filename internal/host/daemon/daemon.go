@@ -126,6 +126,13 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 		timings:      metrics.NewTimings(),
 		due:          unset,
 	}
+	putBack, err := folder.PutBack()
+	if err != nil {
+		return nil, err
+	}
+	if putBack {
+		d.forgetPutBack = folder.ForgetPutBack
+	}
 	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, SkimBackups: true})
 	if err != nil {
 		return nil, err
@@ -142,6 +149,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 		Rand:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Founder:     data.Founder,
 		Copied:      data.Copied,
+		PutBack:     putBack,
 		Boot:        boot,
 		NoBootMark:  mark == nil,
 		Physical:    data.Disk.Distrust == "",
@@ -219,6 +227,11 @@ func (d *driver) followAddresses(peers, clients *listener, secure bool) {
 // If that past matters, the node hears of its first sync only after this: a crash must not make
 // it act on the same past twice, with answers given in between.
 func (d *driver) stamp() {
+	if d.forgetPutBack != nil {
+		if err := d.forgetPutBack(); err != nil {
+			d.log.Warn("the next start will count the disk as put back again", "error", err)
+		}
+	}
 	for warned := false; ; warned = true {
 		err := d.data.Stamp()
 		if err != nil && !warned {

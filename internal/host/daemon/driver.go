@@ -44,12 +44,13 @@ type driver struct {
 	api       *server.Server
 	timings   *metrics.Timings
 
-	plan         atomic.Pointer[plan.Plan]
-	newPlan      chan struct{} // signalled when plan changes
-	newAddresses chan struct{} // So is this, for the listeners.
-	unflushed    chan struct{} // signalled by endSoon
-	closing      chan struct{}
-	firstSync    sync.Once
+	plan          atomic.Pointer[plan.Plan]
+	newPlan       chan struct{} // signalled when plan changes
+	newAddresses  chan struct{} // So is this, for the listeners.
+	unflushed     chan struct{} // signalled by endSoon
+	closing       chan struct{}
+	forgetPutBack func() error // It is nil unless an operator has declared the disk put back.
+	firstSync     sync.Once
 
 	mu      sync.Mutex
 	node    *node.Node

@@ -1,0 +1,106 @@
+package recovery
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"headroom/internal/core/clock"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+)
+
+const origin unit.Time = 1e18
+
+// start returns a machine with a trusted clock, which reads origin and as much again as it is advanced.
+func start(f Facts, seed uint64) (*Machine, func(time.Duration)) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	c := clock.New(unit.Instant{Wall: origin}, 0, rng)
+	c.SetPeers(nil)
+	return Start(f, c, rng, func() {}), func(d time.Duration) {
+		mono := c.Mono().Add(d)
+		c.Advance(unit.Instant{Wall: origin + unit.Time(mono), Mono: mono})
+	}
+}
+
+func TestASealedLogStaysSealedUntilItsRunIsVouchedFor(t *testing.T) {
+	m, _ := start(Facts{Record: logged(Closed)}, 1)
+	if r := m.Record(); Judge(Facts{Record: &r}).Proof != SealedLog {
+		t.Error("a power loss before the run could admit has cost the close record's proof")
+	}
+	m.Vouch()
+	if r := m.Record(); Judge(Facts{Record: &r}).Proof != NoProof {
+		t.Error("a log that may admit still counts as sealed")
+	}
+}
+
+func TestAWitnessDisprovesAnOldDisk(t *testing.T) {
+	m, _ := start(Facts{Record: logged(Closed)}, 1)
+	if got := m.Hear(at(10)); got != Consistent {
+		t.Fatalf("the log's own end is finding %d", got)
+	}
+	if got := m.Hear(at(11)); got != Disproved || m.Stage() != Restoring || m.Head().Life == 1 {
+		t.Fatalf("a later position is finding %d, and leaves stage %v", got, m.Stage())
+	}
+	if got := m.Hear(at(12)); got != Earlier {
+		t.Errorf("a second witness of the same loss is finding %d", got)
+	}
+}
+
+func TestOfTwoIncarnationsExactlyOneGoesOn(t *testing.T) {
+	for name, secondHearsFirst := range map[string]bool{"before its own date": true, "after it": false} {
+		first, advanceFirst := start(Facts{Record: logged(Serving)}, 1)
+		second, advanceSecond := start(Facts{Record: logged(Serving)}, 2)
+		advanceFirst(2 * time.Second)
+		first.Vouch()
+		if advanceSecond(time.Second); secondHearsFirst { // Its clock is the slower of the two.
+			second.Hear(first.Head())
+		}
+		second.Vouch()
+		a, b := first.Hear(second.Head()), second.Hear(first.Head())
+		if (a == Overtaken) == (b == Overtaken) || a == Disproved || b == Disproved {
+			t.Errorf("%s: the findings are %d and %d", name, a, b)
+		}
+	}
+}
+
+func TestAnOriginalStandsDownOnlyForALaterIncarnation(t *testing.T) {
+	for offset, want := range map[time.Duration]Finding{-time.Second: Disproved, time.Second: Overtaken} {
+		m, _ := start(Facts{Record: logged(Closed)}, 1)
+		m.Vouch()
+		if got := m.Hear(unit.Mark{Life: lineage.Dated(origin.Add(offset)), Run: 3, Pos: 1}); got != want {
+			t.Errorf("an incarnation dated %v from the run's start is finding %d; want %d", offset, got, want)
+		}
+	}
+}
+
+func TestOnlyABackupThatRemembersCanVouchAlone(t *testing.T) {
+	m, _ := start(Facts{Record: logged(Closed)}, 1)
+	for _, c := range []struct {
+		backups Backups
+		want    unit.Mono
+	}{
+		{Backups{Unheard: 2}, unit.Never},
+		{Backups{Heard: 1, Unheard: 1}, unit.Never},
+		{Backups{Heard: 1, Unheard: 1, Witnessed: true}, unit.Mono(witnessWait)},
+		{Backups{Heard: 2}, 0},
+	} {
+		if got := m.VouchAt(c.backups); got != c.want {
+			t.Errorf("%+v: vouched for at %d; want %d", c.backups, got, c.want)
+		}
+	}
+}
+
+func TestDoubtLastsUntilAllThatWasLostHasExpired(t *testing.T) {
+	m, advance := start(Facts{}, 1)
+	m.Date(time.Minute)
+	m.Vouch()
+	m.CheckedIn(true)
+	m.DoubtUntil(origin.Add(2 * time.Minute))
+	if advance(119 * time.Second); m.Stage() != InDoubt {
+		t.Errorf("before the fence's horizon the stage is %v", m.Stage())
+	}
+	if advance(2 * time.Second); m.Stage() != Serving {
+		t.Errorf("after it the stage is %v", m.Stage())
+	}
+}

@@ -1,0 +1,70 @@
+package recovery
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+)
+
+var edgeLog = disk.LogID{Kind: disk.Edge}
+
+// machine is a boot mark, and every frame that was ever handed to the disk.
+type machine struct {
+	env.Env
+	marks  map[disk.LogID][]byte
+	frames []disk.Frame
+}
+
+func (m *machine) Remember(key disk.LogID, value []byte) { m.marks[key] = bytes.Clone(value) }
+func (m *machine) Write(_ disk.LogID, f disk.Frame)      { m.frames = append(m.frames, f) }
+
+func (m *machine) open(frames int) *Trail {
+	return NewTrail(m, m.marks, map[disk.LogID]disk.Contents{edgeLog: {Frames: m.frames[:frames]}})
+}
+
+// expect checks what a process would find if the log had kept none of its frames, one, and so on.
+func (m *machine) expect(t *testing.T, when string, want ...Evidence) {
+	t.Helper()
+	var got []Evidence
+	for n := range len(m.frames) + 1 {
+		got = append(got, m.open(n).Found(edgeLog))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("%s: the evidence is %v; want %v", when, got, want)
+	}
+}
+
+func TestTheMarkAcceptsJustWhatACrashCanLeave(t *testing.T) {
+	m := &machine{marks: map[disk.LogID][]byte{}, frames: []disk.Frame{{Data: []byte("before the reboot")}}}
+	m.expect(t, "after a reboot", Unmarked, Unmarked)
+
+	trail := m.open(1)
+	trail.BelieveWrites(edgeLog)
+	trail.Write(edgeLog, disk.Frame{Data: []byte("same")})
+	m.expect(t, "with the verdict in flight", Contradicts, Unmarked, Matches)
+
+	trail.Saved(edgeLog, 1)
+	trail.Write(edgeLog, disk.Frame{Data: []byte("same")})
+	m.expect(t, "with a frame in flight", Contradicts, Contradicts, Matches, Matches)
+
+	trail.Insist(edgeLog)
+	m.expect(t, "once that frame may have left", Contradicts, Contradicts, Contradicts, Matches)
+
+	trail.Void(edgeLog)
+	m.expect(t, "once superseded", Contradicts, Contradicts, Contradicts, Contradicts)
+}
+
+func TestATrimmedLogStillMatches(t *testing.T) {
+	m := &machine{marks: map[disk.LogID][]byte{}}
+	trail := m.open(0)
+	trail.Believe(edgeLog, true)
+	for _, f := range []disk.Frame{{Data: []byte("old")}, {Base: true, Data: []byte("a")}, {Trim: true, Data: []byte("b")}} {
+		trail.Write(edgeLog, f)
+	}
+	trail.Saved(edgeLog, 3)
+	m.frames = m.frames[1:]
+	m.expect(t, "after a trim", Contradicts, Contradicts, Matches)
+}

@@ -1,0 +1,93 @@
+package bootmark
+
+import (
+	"bytes"
+	"crypto/rand"
+	"os"
+	"testing"
+
+	"headroom/internal/core/disk"
+)
+
+var one, two = disk.LogID{Kind: disk.Edge}, disk.LogID{Kind: disk.Account, N: 7}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// cluster returns a name that no other test shares.
+func cluster(t *testing.T) string {
+	t.Helper()
+	name := "test-" + rand.Text()
+	t.Cleanup(func() { check(t, Forget(name, 0)) })
+	return name
+}
+
+func open(t *testing.T, name string) (*Mark, disk.Boot) {
+	t.Helper()
+	m, boot, err := Open(name, 0)
+	check(t, err)
+	return m, boot
+}
+
+func TestValuesOutliveTheProcessAndTheFileStaysSmall(t *testing.T) {
+	name := cluster(t)
+	m, _ := open(t, name)
+	check(t, m.Set(two, []byte("early")))
+	for i := range 30_000 {
+		check(t, m.Set(one, bytes.Repeat([]byte{byte(i)}, 20)))
+	}
+	check(t, m.Set(one, nil))
+	check(t, m.Close())
+	info, err := os.Stat(m.path)
+	check(t, err)
+
+	m, boot := open(t, name)
+	defer m.Close()
+	if value, ok := boot.Marks[one]; !ok || len(value) > 0 || string(boot.Marks[two]) != "early" || info.Size() > 2*growth {
+		t.Errorf("found %v in a file of %d bytes", boot.Marks, info.Size())
+	}
+}
+
+func TestATornWriteLeavesTheValueBefore(t *testing.T) {
+	name := cluster(t)
+	for cut := int64(1); cut < recordOverhead+3; cut++ {
+		m, _ := open(t, name)
+		check(t, m.Set(one, []byte("old")))
+		check(t, m.Set(one, []byte("new")))
+		check(t, m.Close())
+		check(t, os.Truncate(m.path, int64(m.size)-cut))
+		m, boot := open(t, name)
+		if check(t, m.Close()); string(boot.Marks[one]) != "old" {
+			t.Errorf("with %d bytes cut off, found %q", cut, boot.Marks[one])
+		}
+	}
+}
+
+func TestAMarkFromAnotherBootSaysNothing(t *testing.T) {
+	name := cluster(t)
+	m, _ := open(t, name)
+	check(t, m.Close())
+	check(t, os.WriteFile(m.path, appendRecord([]byte(magic+"another boot\n"), one, []byte("x")), 0o600))
+	m, boot := open(t, name)
+	if check(t, m.Close()); len(boot.Marks) > 0 {
+		t.Errorf("found %v", boot.Marks)
+	}
+}
+
+func TestASecondProcessIsContestedAndChangesNothing(t *testing.T) {
+	name := cluster(t)
+	first, _ := open(t, name)
+	check(t, first.Set(one, []byte("mine")))
+	if second, boot := open(t, name); second != nil || !boot.Contested || boot.Marks != nil {
+		t.Errorf("the second process got %+v", boot)
+	}
+	check(t, first.Close())
+	first, boot := open(t, name)
+	if check(t, first.Close()); boot.Contested || string(boot.Marks[one]) != "mine" {
+		t.Errorf("the next process got %+v", boot)
+	}
+}
