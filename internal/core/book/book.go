@@ -11,7 +11,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 )
 
@@ -37,8 +36,11 @@ type Entry struct {
 	Rate     unit.Kbps
 	Route    Route
 	Expires  unit.Time
-	Terms    uint64 // a hash of the first request's terms
-	Restored bool   // it came from a backup
+	Terms    uint64 // It is a hash of the first request's terms
+	Restored bool   // It was admitted by an earlier incarnation, and its bandwidth is behind a fence.
+	Stranded bool   // The edge has recorded that it lies on a link that is down.
+	GroupLen uint8  // See Split.
+	OwnerLen uint8
 }
 
 // State is what the book knows of a key.
@@ -51,40 +53,49 @@ const (
 	Dead
 )
 
-// slot is an Entry with its key and id, ordered to waste no padding.
+// slot is an Entry with its key and text, ordered to waste no padding.
 type slot struct {
 	key      Key
 	rate     unit.Kbps
 	expires  unit.Time
 	terms    uint64
 	route    Route
-	id       idRef // in a vacant slot: the next vacant slot's number plus one
-	idLen    uint8
+	text     textRef // In a vacant slot it is the next vacant slot's number plus one.
+	textLen  uint16
+	groupLen uint8
+	ownerLen uint8
 	restored bool
+	stranded bool
 }
 
 func (s *slot) entry() Entry {
-	return Entry{Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Restored: s.restored}
+	return Entry{
+		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms,
+		Restored: s.restored, Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen,
+	}
 }
 
 func (s *slot) set(e Entry) {
 	s.rate, s.route, s.expires, s.terms, s.restored = e.Rate, e.Route, e.Expires, e.Terms, e.Restored
+	s.stranded, s.groupLen, s.ownerLen = e.Stranded, e.GroupLen, e.OwnerLen
 }
 
 // Book is the table. It is not safe for concurrent use.
 type Book struct {
-	index  index
-	slots  chunked[slot] // an entry never moves, which is what makes scans resumable
-	groups chunked[group]
-	vacant uint32 // the first vacant slot's number plus one
-	ids    idStore
-	live   int
-	expiry dueHeap // of groups, by their bounds
-	graves graveyard
+	index     index
+	slots     chunked[slot] // an entry never moves, which is what makes scans resumable
+	blocks    chunked[block]
+	vacant    uint32 // the first vacant slot's number plus one
+	texts     textStore
+	owners    chunked[ownerTag] // by slot; it reaches only as far as entries have had owners
+	live      int
+	textBytes int     // the sum of the live entries' lengths
+	expiry    dueHeap // of blocks, by their bounds
+	dead      tombstones
 
-	visited [call.MaxIDBytes]byte // Scan's copy of an id, which outlasts the entry
-	ahead   [warmRound]record     // that Replay is about to hand over
-	warmed  uint32                // keeps the compiler from dropping Warm's loads
+	visited [maxTextBytes]byte // Scan's copy of a text, which outlasts the entry
+	ahead   [warmRound]record  // that Replay is about to hand over
+	warmed  uint32             // keeps the compiler from dropping Warm's loads
 }
 
 // New returns an empty book.
@@ -94,7 +105,22 @@ func New() *Book { return &Book{index: newIndex()} }
 func (b *Book) Live() int { return b.live }
 
 // Dead returns the number of tombstones.
-func (b *Book) Dead() int { return b.graves.count }
+func (b *Book) Dead() int { return b.dead.count }
+
+// What an entry and a tombstone take of memory, apart from the text. Each includes a cell of the
+// index when that is at its emptiest.
+const (
+	entryMemory     = 84
+	tombstoneMemory = 48
+)
+
+// Memory is how many bytes the book's contents take. What has been vacated is not counted, since it is used again first.
+func (b *Book) Memory() int { return b.live*entryMemory + b.texts.bytes() + b.Dead()*tombstoneMemory }
+
+// RecordBytes is about how many bytes of records it takes to restate the live entries, and the tombstones.
+func (b *Book) RecordBytes() (live, dead int) {
+	return b.live*putBytes + b.textBytes, b.Dead() * endBytes
+}
 
 // locate returns k's place in the index, and what that holds: nowhere if k is unknown.
 func (b *Book) locate(k Key) (probe, ref) {
@@ -105,7 +131,7 @@ func (b *Book) locate(k Key) (probe, ref) {
 		r := p.match()
 		switch {
 		case r == nowhere,
-			r.dead() && b.graves.at(r.number()).key == k,
+			r.dead() && b.dead.at(r.number()).key == k,
 			!r.dead() && b.slots.at(r.number()).key == k:
 			b.index.last = lookUp{k, p, r}
 			return p, r
@@ -125,45 +151,65 @@ func (b *Book) Find(k Key) (Entry, State) {
 	}
 }
 
-// Put makes k live with the given entry, whatever its state was. It copies id, which has at
-// most call.MaxIDBytes. A replaced entry keeps its place in the order of Scan.
-func (b *Book) Put(k Key, id string, e Entry) { copy(b.put(k, len(id), e), id) }
+// Text returns the text of a live entry, which is valid until the book next changes.
+func (b *Book) Text(k Key) []byte {
+	_, r := b.locate(k)
+	return b.textOf(b.slots.at(r.number()))
+}
 
-// PutBytes is Put for an id that was read from a record.
-func (b *Book) PutBytes(k Key, id []byte, e Entry) { copy(b.put(k, len(id), e), id) }
+func (b *Book) textOf(s *slot) []byte { return b.texts.get(s.text, int(s.textLen)) }
 
-// put returns where the id goes, if it is not there already.
-func (b *Book) put(k Key, idLen int, e Entry) (id []byte) {
+// Put makes k live with the given entry, whatever its state was. It copies the text, which must not
+// be the book's own. A replaced entry keeps its place in the order of Scan.
+func (b *Book) Put(k Key, text string, e Entry) { put(b, k, text, e) }
+
+// PutBytes is Put for a text in bytes.
+func (b *Book) PutBytes(k Key, text []byte, e Entry) { put(b, k, text, e) }
+
+func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 	p, r := b.locate(k)
-	if r != nowhere && !r.dead() {
-		b.slots.at(r.number()).set(e)
-		b.schedule(r.number(), e.Expires)
-		return nil
+	n := r.number()
+	if r == nowhere || r.dead() {
+		if r.dead() {
+			b.dead.cancel(n)
+		}
+		n = b.fillSlot()
+		b.index.set(p, liveRef(n))
+	} else if s := b.slots.at(n); s.groupLen|s.ownerLen|e.GroupLen|e.OwnerLen != 0 {
+		b.dropText(s)
+	} else { // The text is only the id, which is there already.
+		s.set(e)
+		b.schedule(n, e.Expires)
+		return
 	}
-	if r != nowhere {
-		b.graves.cancel(r.number())
-	}
-	n := b.fillSlot()
 	s := b.slots.at(n)
-	s.key, s.id, s.idLen = k, b.ids.add(idLen), uint8(idLen)
+	s.key, s.text, s.textLen = k, b.texts.add(len(text)), uint16(len(text))
 	s.set(e)
 	b.schedule(n, e.Expires)
-	b.index.set(p, liveRef(n))
-	return b.ids.get(s.id, s.idLen)
+	b.textBytes += len(text)
+	kept := b.textOf(s)
+	if copy(kept, text); e.OwnerLen > 0 {
+		b.tagOwner(n, kept[len(kept)-int(e.OwnerLen):])
+	}
+}
+
+func (b *Book) dropText(s *slot) {
+	b.texts.remove(s.text, int(s.textLen))
+	b.textBytes -= int(s.textLen)
 }
 
 // End makes k dead until the given time at least. If it is dead already, the later time holds.
 func (b *Book) End(k Key, until unit.Time) {
 	p, r := b.locate(k)
 	if r.dead() {
-		g := b.graves.at(r.number())
+		g := b.dead.at(r.number())
 		g.until = max(g.until, until)
 		return
 	}
 	if r != nowhere {
 		b.vacate(r.number())
 	}
-	b.index.set(p, deadRef(b.graves.add(k, until)))
+	b.index.set(p, deadRef(b.dead.add(k, until)))
 }
 
 // Drop removes k if it is live, and leaves no tombstone.
@@ -177,11 +223,11 @@ func (b *Book) Drop(k Key) {
 // Forget drops up to most tombstones whose time is not after now, and reports whether a
 // further call may find more. One that was made after a later one may have to wait for it.
 func (b *Book) Forget(now unit.Time, most int) (more bool) {
-	for warm := 0; most > 0 && b.graves.due(now); most, warm = most-1, warm-1 {
+	for warm := 0; most > 0 && b.dead.due(now); most, warm = most-1, warm-1 {
 		if warm == 0 {
-			warm = b.warmGraves(b.graves.nextDue(now, min(most, warmRound)))
+			warm = b.warmTombstones(b.dead.nextDue(now, min(most, warmRound)))
 		}
-		if k, n, ok := b.graves.take(now); ok {
+		if k, n, ok := b.dead.take(now); ok {
 			p := b.index.probe(k)
 			for p.match() != deadRef(n) {
 				p.skip()
@@ -189,60 +235,68 @@ func (b *Book) Forget(now unit.Time, most int) (more bool) {
 			b.index.remove(p)
 		}
 	}
-	return b.graves.due(now)
+	return b.dead.due(now)
 }
 
 // Scan visits up to most live entries, and returns the cursor to go on from: zero starts a scan,
 // and ends it. It may visit none and still have more to come. An entry that is live throughout a
 // scan is visited exactly once. A cursor means nothing to another book, but does no harm there.
 //
-// The id is valid only during the visit, which may Put, End or Drop the visited key.
-func (b *Book) Scan(cursor uint64, most int, visit func(k Key, id []byte, e Entry)) (next uint64) {
-	left := b.slots.size // scans run downwards, so growth cannot keep one from finishing
-	if cursor != 0 {
-		left = uint32(min(cursor, uint64(left)))
-	}
+// The text is valid only during the visit, which may Put, End or Drop the visited key.
+func (b *Book) Scan(cursor uint64, most int, visit func(k Key, text []byte, e Entry)) (next uint64) {
+	left := scanStart(cursor, b.slots.size)
 	for most = max(most, 1); most > 0 && left > 0; most-- {
 		last := left - 1
-		ahead := b.groups.at(last/groupSize).filled << (groupSize - 1 - last%groupSize)
+		ahead := b.blocks.at(last/blockSize).filled << (blockSize - 1 - last%blockSize)
 		if ahead == 0 {
-			left = last - last%groupSize
+			left = last - last%blockSize
 			continue
 		}
 		left = last - uint32(bits.LeadingZeros64(ahead))
-		s := b.slots.at(left)
-		n := copy(b.visited[:], b.ids.get(s.id, s.idLen))
-		visit(s.key, b.visited[:n], s.entry())
+		b.visit(b.slots.at(left), visit)
 	}
 	return uint64(left)
+}
+
+// scanStart returns how many slots a scan has yet to look at. Scans run downwards, so growth cannot
+// keep one from finishing.
+func scanStart(cursor uint64, size uint32) uint32 {
+	if cursor == 0 {
+		return size
+	}
+	return uint32(min(cursor, uint64(size)))
+}
+
+func (b *Book) visit(s *slot, visit func(Key, []byte, Entry)) {
+	visit(s.key, b.visited[:copy(b.visited[:], b.textOf(s))], s.entry())
 }
 
 // ScanDead is Scan for tombstones. It goes from the newest to the oldest, so a slow scan never meets
 // those that are forgotten meanwhile, nor any made after it began.
 func (b *Book) ScanDead(cursor uint64, most int, visit func(k Key, until unit.Time)) (next uint64) {
-	return b.graves.scan(cursor, most, visit)
+	return b.dead.scan(cursor, most, visit)
 }
 
 func (b *Book) fillSlot() uint32 {
 	n := b.slots.size
 	if b.vacant == 0 {
 		b.slots.extend(n + 1)
-		if n%groupSize == 0 {
-			b.addGroup()
+		if n%blockSize == 0 {
+			b.addBlock()
 		}
 	} else {
 		n = b.vacant - 1
-		b.vacant = uint32(b.slots.at(n).id)
+		b.vacant = uint32(b.slots.at(n).text)
 	}
-	b.groups.at(n / groupSize).filled |= 1 << (n % groupSize)
+	b.blocks.at(n / blockSize).filled |= 1 << (n % blockSize)
 	b.live++
 	return n
 }
 
 func (b *Book) vacate(n uint32) {
 	s := b.slots.at(n)
-	b.ids.remove(s.id, s.idLen)
-	b.groups.at(n / groupSize).filled &^= 1 << (n % groupSize)
+	b.dropText(s)
+	b.blocks.at(n / blockSize).filled &^= 1 << (n % blockSize)
 	b.live--
-	s.id, b.vacant = idRef(b.vacant), n+1
+	s.text, b.vacant = textRef(b.vacant), n+1
 }

@@ -1,6 +1,7 @@
 package book
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -23,6 +24,7 @@ type twin struct {
 	live map[Key]Entry
 	dead map[Key]unit.Time
 	name map[Key]string
+	text map[Key]string
 
 	// What a scan in progress must still visit, and what it must not visit again.
 	owed, done map[Key]bool
@@ -30,8 +32,10 @@ type twin struct {
 
 func newTwin(t *testing.T, seed uint64, ids int) *twin {
 	return &twin{T: t, book: New(), rand: rand.New(rand.NewPCG(seed, 1)), ids: ids,
-		live: map[Key]Entry{}, dead: map[Key]unit.Time{}, name: map[Key]string{}}
+		live: map[Key]Entry{}, dead: map[Key]unit.Time{}, name: map[Key]string{}, text: map[Key]string{}}
 }
+
+var owners = []string{"", "", "", "home-1", "home-2", strings.Repeat("o", call.MaxOwnerBytes)}
 
 func (w *twin) left(k Key) {
 	delete(w.owed, k)
@@ -43,8 +47,10 @@ func (w *twin) change(k Key) {
 	_, dead := w.dead[k]
 	switch n := w.rand.IntN(10); {
 	case n < 5:
-		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), n == 0}
-		w.book.Put(k, w.name[k], e)
+		e := Entry{unit.Kbps(w.rand.Int64()), Route(w.rand.Uint32()), w.now + unit.Time(w.rand.IntN(9999)), w.rand.Uint64(), n == 0, n == 1, 0, 0}
+		group, owner := strings.Repeat("g", max(0, w.rand.IntN(3*call.MaxGroupBytes)-2*call.MaxGroupBytes)), owners[w.rand.IntN(len(owners))]
+		w.text[k] = string(AppendText(nil, &e, w.name[k], group, owner))
+		w.book.Put(k, w.text[k], e)
 		w.live[k] = e
 		if dead {
 			delete(w.dead, k)
@@ -88,6 +94,9 @@ func (w *twin) check(k Key) {
 	}
 	if e, state := w.book.Find(k); state != want || e != w.live[k] {
 		w.Fatalf("Find(%q) = %v, %v; want %v, %v", w.name[k], e, state, w.live[k], want)
+	}
+	if want == Live && string(w.book.Text(k)) != w.text[k] {
+		w.Fatalf("Text = %q; want %q", w.book.Text(k), w.text[k])
 	}
 	if w.book.Live() != len(w.live) || w.book.Dead() != len(w.dead) {
 		w.Fatalf("%d live and %d dead; want %d and %d", w.book.Live(), w.book.Dead(), len(w.live), len(w.dead))
@@ -142,15 +151,39 @@ func scan[V any](w *twin, present map[Key]V, slice func(cursor uint64, most int)
 }
 
 func (w *twin) scanLive(cursor uint64, most int) uint64 {
-	return w.book.Scan(cursor, most, func(k Key, id []byte, e Entry) {
+	return w.book.Scan(cursor, most, func(k Key, text []byte, e Entry) {
 		if want, ok := w.live[k]; !ok || e != want {
-			w.Fatalf("Scan gave %v for %q; want %v", e, id, want)
+			w.Fatalf("Scan gave %v for %q; want %v", e, text, want)
 		}
+		want := w.text[k]
 		w.visited(k)
-		if string(id) != w.name[k] {
-			w.Fatalf("Scan gave id %q; want %q", id, w.name[k])
+		if id, _, _ := Split(text, &e); string(text) != want || string(id) != w.name[k] {
+			w.Fatalf("Scan gave text %q and id %q; want %q", text, id, want)
 		}
 	})
+}
+
+func (w *twin) scanOwners() {
+	for _, owner := range []string{"home-1", "home-2", "home-3"} {
+		want := map[Key]Entry{}
+		for k, e := range w.live {
+			if _, _, has := Split(w.text[k], &e); has == owner {
+				want[k] = e
+			}
+		}
+		visit := func(k Key, text []byte, e Entry) {
+			if wanted, ok := want[k]; !ok || e != wanted || string(text) != w.text[k] {
+				w.Fatalf("ScanOwner(%q) gave %q", owner, text)
+			}
+			delete(want, k)
+		}
+		for cursor := w.book.ScanOwner(owner, 0, 7, visit); cursor != 0; {
+			cursor = w.book.ScanOwner(owner, cursor, 7, visit)
+		}
+		if len(want) > 0 {
+			w.Fatalf("ScanOwner(%q) missed %d", owner, len(want))
+		}
+	}
 }
 
 func (w *twin) scanDead(cursor uint64, most int) uint64 {
@@ -198,6 +231,9 @@ func (w *twin) drain() {
 	if _, _, ok := w.book.Earliest(); ok || w.book.Dead() != 0 {
 		w.Fatalf("%d live and %d dead are left", w.book.Live(), w.book.Dead())
 	}
+	if live, dead := w.book.RecordBytes(); live+dead+w.book.Memory() != 0 {
+		w.Fatalf("an empty book counts %d and %d bytes of records, and %d of memory", live, dead, w.book.Memory())
+	}
 }
 
 func TestAgreesWithMaps(t *testing.T) {
@@ -210,6 +246,7 @@ func TestAgreesWithMaps(t *testing.T) {
 			for range 2 {
 				scan(w, w.live, w.scanLive)
 				scan(w, w.dead, w.scanDead)
+				w.scanOwners()
 				w.expire()
 			}
 			w.drain()
@@ -369,6 +406,40 @@ func TestSteadyTurnoverReusesMemory(t *testing.T) {
 	}
 }
 
+func TestTextsOfAnotherLengthReuseMemory(t *testing.T) {
+	const live = 20_000
+	b, first := New(), 0
+	for length := call.MaxIDBytes; length > 0; length -= textStep {
+		for i := range uint64(live) {
+			b.Put(Key{i}, strings.Repeat("x", length), Entry{})
+		}
+		for i := range uint64(live) {
+			b.Drop(Key{i})
+		}
+		if first = cmp.Or(first, len(b.texts.pages)); len(b.texts.pages) > first {
+			t.Fatalf("ids of %d bytes took the store from %d pages to %d", length, first, len(b.texts.pages))
+		}
+	}
+}
+
+func TestMemoryIsNotUnderstated(t *testing.T) {
+	heap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	before, b := heap(), New()
+	for i := range uint64(400_000) {
+		if b.Put(Key{i}, uuid+"o", Entry{OwnerLen: 1}); i%2 == 0 {
+			b.End(Key{i}, 1)
+		}
+	}
+	if real := heap() - before; b.Memory() < real || b.Memory() > real*5/4 {
+		t.Fatalf("the book counts %d bytes, and takes %d", b.Memory(), real)
+	}
+}
+
 func BenchmarkTurnover(b *testing.B) {
 	for _, size := range [][2]uint64{{15_000, 7_500}, {1_500_000, 7_500}, {15_000, 10_000_000}} {
 		b.Run(fmt.Sprintf("live=%d,dead=%d", size[0], size[1]), func(b *testing.B) {
@@ -487,5 +558,7 @@ func (r plainReader) Put(k Key, id []byte, e Entry) error {
 	r.PutBytes(k, id, e)
 	return nil
 }
+
+func (plainReader) Event(Key, []byte, Entry, Event) error { return nil }
 
 func (plainReader) Note(byte, []byte) error { return nil }

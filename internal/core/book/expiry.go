@@ -8,53 +8,53 @@ import (
 )
 
 const (
-	groupSize = 64
+	blockSize = 64
 
-	// noExpiry is the bound of a group that was found empty. That of any other is earlier.
+	// noExpiry is the bound of a block that was found empty. That of any other is earlier.
 	noExpiry unit.Time = math.MaxInt64
 )
 
-// group is a stretch of slots, which share one place in the order of expiry.
+// block is a stretch of slots, which share one place in the order of expiry.
 //
 // Most reservations are released or extended before they expire, and a heap of them all would wait for
 // memory several times at each such change. Here those cost nothing: the bound is left as it is, and
 // corrected when its time comes.
-type group struct {
+type block struct {
 	filled uint64    // a bit for each slot
 	bound  unit.Time // none of its entries expires before this
 }
 
-func (b *Book) addGroup() {
-	n := b.groups.size
-	b.groups.extend(n + 1)
-	b.groups.at(n).bound = noExpiry
+func (b *Book) addBlock() {
+	n := b.blocks.size
+	b.blocks.extend(n + 1)
+	b.blocks.at(n).bound = noExpiry
 	b.expiry.add(n, noExpiry)
 }
 
-// schedule makes a slot's group come up no later than the given time.
+// schedule makes a slot's block come up no later than the given time.
 func (b *Book) schedule(slot uint32, expires unit.Time) {
-	if bound := min(expires, noExpiry-1); bound < b.groups.at(slot/groupSize).bound {
-		b.setBound(slot/groupSize, bound)
+	if bound := min(expires, noExpiry-1); bound < b.blocks.at(slot/blockSize).bound {
+		b.setBound(slot/blockSize, bound)
 	}
 }
 
 func (b *Book) setBound(n uint32, bound unit.Time) {
-	b.groups.at(n).bound = bound
+	b.blocks.at(n).bound = bound
 	b.expiry.move(n, bound)
 }
 
-// members yields the filled slots of a group.
+// members yields the filled slots of a block.
 func (b *Book) members(n uint32) func(yield func(*slot) bool) {
 	return func(yield func(*slot) bool) {
-		for rest := b.groups.at(n).filled; rest != 0; rest &= rest - 1 {
-			if !yield(b.slots.at(n*groupSize + uint32(bits.TrailingZeros64(rest)))) {
+		for rest := b.blocks.at(n).filled; rest != 0; rest &= rest - 1 {
+			if !yield(b.slots.at(n*blockSize + uint32(bits.TrailingZeros64(rest)))) {
 				return
 			}
 		}
 	}
 }
 
-// tighten makes a group's bound exact, and returns its earliest entry, if it has any.
+// tighten makes a block's bound exact, and returns its earliest entry, if it has any.
 func (b *Book) tighten(n uint32) (earliest *slot) {
 	bound := noExpiry
 	for s := range b.members(n) {
@@ -82,7 +82,7 @@ func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
 		return 0
 	}
 	n := b.expiry.first().item
-	keys, slots := make([]Key, 0, groupSize), make([]*slot, 0, groupSize)
+	keys, slots := make([]Key, 0, blockSize), make([]*slot, 0, blockSize)
 	for s := range b.members(n) {
 		if s.expires <= by {
 			keys, slots = append(keys, s.key), append(slots, s)
@@ -101,7 +101,7 @@ func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
 func (b *Book) Earliest() (Key, Entry, bool) {
 	for b.live > 0 {
 		first := b.expiry.first()
-		if s := b.tighten(first.item); b.groups.at(first.item).bound == first.when {
+		if s := b.tighten(first.item); b.blocks.at(first.item).bound == first.when {
 			return s.key, s.entry(), true
 		}
 	}

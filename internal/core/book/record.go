@@ -8,28 +8,102 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// A record's first byte. Times and hashes are little-endian words, as varints would be longer.
+// A record's first byte is its kind. Times and hashes are little-endian words, as varints would be
+// longer. An entry is written as its text, its rate and route as varints, and its expiry.
 const (
-	recordPut      = iota + 1 // id length, id, rate and route as varints, expiry, terms
-	recordRestored            // the same, for a Restored entry
-	recordEnd                 // key, until
-	recordNote                // tag, length as a varint, body
+	recordPut       = iota + 1 // id length, entry, terms
+	recordRestored             // the same, for a Restored entry
+	recordEnd                  // key, until
+	recordNote                 // tag, length as a varint, body
+	recordFullPut              // flags, lengths, entry, terms
+	recordEvent                // event kind, time, flags, lengths, entry, and then terms, or until if the event ends the entry
+	recordPastEvent            // event kind, time, flags, lengths, entry, the event's number
 )
+
+// The flags of an entry. Its lengths are the id's, and if it is labelled then the group's and the owner's.
+const (
+	flagRestored = 1 << iota
+	flagStranded
+	flagLabelled
+	allFlags = 1<<iota - 1
+)
+
+// The usual sizes of records, apart from the text.
+const (
+	putBytes = 24
+	endBytes = 25
+	// EventBytes is that of an event.
+	EventBytes = 32
+)
+
+// Event is what a record says of a change, beside the entry that it leaves.
+type Event struct {
+	Kind  call.EventKind
+	At    unit.Time
+	Until unit.Time // If the event ends the entry, its id stays dead until then.
+
+	// Number is set in an event that is only restated, and changes no entry. The first event is number 1.
+	Number uint64
+}
+
+// Ends reports whether the event ends its entry.
+func (v Event) Ends() bool { return v.Kind >= call.Released }
 
 // ErrMalformed means that data is not a sequence of whole records.
 var ErrMalformed = errors.New("malformed reservation record")
 
-// AppendPut appends the record of a Put.
-func AppendPut[ID string | []byte](buf []byte, id ID, e Entry) []byte {
-	kind := byte(recordPut)
-	if e.Restored {
-		kind = recordRestored
+// AppendPut appends the record of a Put that is no event.
+func AppendPut[T string | []byte](buf []byte, text T, e Entry) []byte {
+	switch flags := e.flags(); flags {
+	case 0:
+		buf = append(buf, recordPut, byte(len(text)))
+	case flagRestored:
+		buf = append(buf, recordRestored, byte(len(text)))
+	default:
+		buf = e.appendHead(append(buf, recordFullPut), len(text))
 	}
-	buf = append(append(buf, kind, byte(len(id))), id...)
+	return e.appendFigures(append(buf, text...), e.Terms)
+}
+
+// AppendEvent appends the record of an event, which also stands for the Put or End that it implies.
+func AppendEvent(buf, text []byte, e *Entry, v Event) []byte {
+	kind, last := byte(recordEvent), e.Terms
+	if v.Number != 0 {
+		kind, last = recordPastEvent, v.Number
+	} else if v.Ends() {
+		last = uint64(v.Until)
+	}
+	buf = binary.LittleEndian.AppendUint64(append(buf, kind, byte(v.Kind)), uint64(v.At))
+	return e.appendFigures(append(e.appendHead(buf, len(text)), text...), last)
+}
+
+func (e *Entry) flags() (flags byte) {
+	if e.Restored {
+		flags |= flagRestored
+	}
+	if e.Stranded {
+		flags |= flagStranded
+	}
+	if e.GroupLen|e.OwnerLen != 0 {
+		flags |= flagLabelled
+	}
+	return flags
+}
+
+func (e *Entry) appendHead(buf []byte, textLen int) []byte {
+	flags := e.flags()
+	buf = append(buf, flags, byte(textLen-int(e.GroupLen)-int(e.OwnerLen)))
+	if flags&flagLabelled != 0 {
+		buf = append(buf, e.GroupLen, e.OwnerLen)
+	}
+	return buf
+}
+
+func (e *Entry) appendFigures(buf []byte, last uint64) []byte {
 	buf = binary.AppendUvarint(buf, uint64(e.Rate))
 	buf = binary.AppendUvarint(buf, uint64(e.Route))
 	buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Expires))
-	return binary.LittleEndian.AppendUint64(buf, e.Terms)
+	return binary.LittleEndian.AppendUint64(buf, last)
 }
 
 // AppendEnd appends the record of an End.
@@ -47,7 +121,8 @@ func AppendNote(buf []byte, tag byte, body []byte) []byte {
 
 // Reader receives records. The slices point into the data being read.
 type Reader interface {
-	Put(k Key, id []byte, e Entry) error
+	Put(k Key, text []byte, e Entry) error
+	Event(k Key, text []byte, e Entry, v Event) error
 	End(k Key, until unit.Time)
 	Note(tag byte, body []byte) error
 }
@@ -56,8 +131,9 @@ type Reader interface {
 type record struct {
 	kind, tag byte
 	key       Key
-	text      []byte // an id, or a note's body
+	text      []byte // an entry's text, or a note's body
 	entry     Entry  // of an End, only Expires is set
+	event     Event
 }
 
 // Replay hands each record of data to r, which is expected to apply it to this book. It stops
@@ -67,8 +143,8 @@ func (b *Book) Replay(data []byte, r Reader) error {
 	for d := (decoder{rest: data}); len(d.rest) > 0; keys = keys[:0] {
 		n, ending := 0, false
 		for ; n < warmRound && len(d.rest) > 0 && d.record(&b.ahead[n]); n++ {
-			if next := &b.ahead[n]; next.kind != recordNote {
-				keys, ending = append(keys, next.key), ending || next.kind == recordEnd
+			if next := &b.ahead[n]; next.kind != recordNote && next.kind != recordPastEvent {
+				keys, ending = append(keys, next.key), ending || next.kind == recordEnd || next.kind == recordEvent && next.event.Ends()
 			}
 		}
 		b.warm(keys, ending)
@@ -93,6 +169,8 @@ func (c *record) handTo(r Reader) error {
 	case recordEnd:
 		r.End(c.key, c.entry.Expires)
 		return nil
+	case recordEvent, recordPastEvent:
+		return r.Event(c.key, text, c.entry, c.event)
 	}
 	return r.Put(c.key, text, c.entry)
 }
@@ -106,12 +184,14 @@ type decoder struct {
 // record decodes the next record into c, and reports whether it is well formed.
 func (d *decoder) record(c *record) bool {
 	switch c.kind = d.byte(); c.kind {
-	case recordPut, recordRestored:
-		c.text = d.bytes(uint64(d.byte()))
-		rate, route := d.varint(), d.varint()
-		c.key, c.entry = keyOfBytes(c.text), Entry{Rate: unit.Kbps(rate), Route: Route(route), Restored: c.kind == recordRestored}
-		c.entry.Expires, c.entry.Terms = unit.Time(d.word()), d.word()
-		d.bad = d.bad || len(c.text) > call.MaxIDBytes || uint64(c.entry.Route) != route
+	case recordPut:
+		d.entry(c, 0)
+	case recordRestored:
+		d.entry(c, flagRestored)
+	case recordFullPut:
+		d.entry(c, d.byte())
+	case recordEvent, recordPastEvent:
+		d.event(c)
 	case recordEnd:
 		c.key, c.entry.Expires = Key{d.word(), d.word()}, unit.Time(d.word())
 	case recordNote:
@@ -120,6 +200,33 @@ func (d *decoder) record(c *record) bool {
 		d.bad = true
 	}
 	return !d.bad
+}
+
+func (d *decoder) entry(c *record, flags byte) {
+	e, idLen := Entry{Restored: flags&flagRestored != 0, Stranded: flags&flagStranded != 0}, d.byte()
+	if flags&flagLabelled != 0 {
+		e.GroupLen, e.OwnerLen = d.byte(), d.byte()
+	}
+	c.text = d.bytes(uint64(idLen) + uint64(e.GroupLen) + uint64(e.OwnerLen))
+	rate, route := d.varint(), d.varint()
+	e.Rate, e.Route, e.Expires, e.Terms = unit.Kbps(rate), Route(route), unit.Time(d.word()), d.word()
+	d.bad = d.bad || flags > allFlags || uint64(e.Route) != route ||
+		idLen > call.MaxIDBytes || e.GroupLen > call.MaxGroupBytes || e.OwnerLen > call.MaxOwnerBytes
+	if !d.bad {
+		c.key, c.entry = keyOfBytes(c.text[:idLen]), e
+	}
+}
+
+func (d *decoder) event(c *record) {
+	v := Event{Kind: call.EventKind(d.byte()), At: unit.Time(d.word())}
+	d.entry(c, d.byte())
+	if last := &c.entry.Terms; c.kind == recordPastEvent {
+		v.Number, *last = *last, 0
+		d.bad = d.bad || v.Number == 0
+	} else if v.Ends() {
+		v.Until, *last = unit.Time(*last), 0
+	}
+	c.event, d.bad = v, d.bad || v.Kind < call.Admitted || v.Kind > call.Expired
 }
 
 func (d *decoder) bytes(n uint64) []byte {

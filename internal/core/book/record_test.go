@@ -17,11 +17,20 @@ type rewriter struct {
 	err error
 }
 
-func (w *rewriter) Put(k Key, id []byte, e Entry) error {
-	if k != KeyOf(string(id)) {
+func (w *rewriter) Put(k Key, text []byte, e Entry) error {
+	w.out = AppendPut(w.out, text, e)
+	return w.checkKey(k, text, e)
+}
+
+func (w *rewriter) Event(k Key, text []byte, e Entry, v Event) error {
+	w.out = AppendEvent(w.out, text, &e, v)
+	return w.checkKey(k, text, e)
+}
+
+func (w *rewriter) checkKey(k Key, text []byte, e Entry) error {
+	if id, _, _ := Split(text, &e); k != KeyOf(string(id)) {
 		return errors.New("the key is not the id's")
 	}
-	w.out = AppendPut(w.out, id, e)
 	return w.err
 }
 
@@ -38,6 +47,10 @@ func samples() [][]byte {
 		AppendPut(nil, []byte("r2"), Entry{Rate: 1, Route: 300, Expires: -1, Restored: true}),
 		AppendEnd(nil, Key{5, 6}, 7),
 		AppendNote(nil, 9, []byte("hi")),
+		AppendPut(nil, "r3goo", Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4, Stranded: true, GroupLen: 1, OwnerLen: 2}),
+		AppendEvent(nil, []byte("r4"), &Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4}, Event{Kind: call.Admitted, At: 5}),
+		AppendEvent(nil, []byte("r5o"), &Entry{Rate: 1, Route: 2, Expires: 3, OwnerLen: 1}, Event{Kind: call.Expired, At: 5, Until: 6}),
+		AppendEvent(nil, []byte("r6"), &Entry{Rate: 1, Route: 2, Expires: 3, Restored: true}, Event{Kind: call.Released, At: 5, Number: 7}),
 	}
 }
 
@@ -45,7 +58,11 @@ func TestRecordFormatIsStable(t *testing.T) {
 	const want = "01027231c03e0302010000000000000403000000000000" +
 		"0202723201ac02ffffffffffffffff0000000000000000" +
 		"03050000000000000006000000000000000700000000000000" +
-		"0409026869"
+		"0409026869" +
+		"05060201027233676f6f010203000000000000000400000000000000" +
+		"0601050000000000000000027234010203000000000000000400000000000000" +
+		"060605000000000000000402000172356f010203000000000000000600000000000000" +
+		"0705050000000000000001027236010203000000000000000700000000000000"
 	data := bytes.Join(samples(), nil)
 	var w rewriter
 	if err := New().Replay(data, &w); err != nil || hex.EncodeToString(data) != want || !bytes.Equal(w.out, data) {
@@ -77,7 +94,7 @@ func TestReplayStopsAtReadersError(t *testing.T) {
 
 func TestReplayDeliversAllBeforeABreak(t *testing.T) {
 	var data []byte
-	for range warmRound {
+	for range warmRound / 2 {
 		for _, record := range samples() {
 			for n := range record {
 				var w rewriter

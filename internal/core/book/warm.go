@@ -30,28 +30,28 @@ func (b *Book) warm(keys []Key, ending bool) {
 		}
 		for _, number := range live {
 			s := b.slots.at(number)
-			sum += uint32(s.key[0]) + uint32(s.idLen) + uint32(b.groups.at(number/groupSize).filled)
+			sum += uint32(s.key[0]) + uint32(s.textLen) + uint32(b.blocks.at(number/blockSize).filled)
 		}
 		if !ending {
 			live = nil
 		}
 		for _, number := range live {
 			s := b.slots.at(number)
-			sum += uint32(b.ids.get(s.id, s.idLen)[:1][0])
+			sum += uint32(b.textOf(s)[:1][0])
 		}
 		b.warmed, keys = sum, keys[n:]
 	}
 }
 
-// warmGraves does the same for tombstones that are about to be forgotten, and returns their number.
-func (b *Book) warmGraves(graves []grave) int {
+// warmTombstones does the same for tombstones that are about to be forgotten, and returns their number.
+func (b *Book) warmTombstones(list []tombstone) int {
 	var cells [warmRound]*cell
-	for i := range graves {
-		p := b.index.probe(graves[i].key)
+	for i := range list {
+		p := b.index.probe(list[i].key)
 		cells[i] = &p.page.cells[p.at]
 	}
-	for _, c := range cells[:len(graves)] {
+	for _, c := range cells[:len(list)] {
 		b.warmed += c.tag
 	}
-	return len(graves)
+	return len(list)
 }

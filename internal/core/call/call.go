@@ -2,6 +2,7 @@
 package call
 
 import (
+	"strings"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -59,6 +60,24 @@ type Request struct {
 	Options    []Option      // best first
 	Wait       time.Duration // how long the edge may repeat the request while quota is on its way
 	After      EventCursor
+}
+
+// Clone returns a copy that shares nothing with the request.
+func (r *Request) Clone() Request {
+	c := *r
+	c.ID, c.Path, c.Links = strings.Clone(r.ID), strings.Clone(r.Path), cloneAll(r.Links)
+	c.Class, c.Group, c.Owner, c.Options = strings.Clone(r.Class), strings.Clone(r.Group), strings.Clone(r.Owner), nil
+	for _, o := range r.Options {
+		c.Options = append(c.Options, Option{Path: strings.Clone(o.Path), Links: cloneAll(o.Links), Rate: o.Rate, Group: strings.Clone(o.Group)})
+	}
+	return c
+}
+
+func cloneAll(texts []string) (clones []string) {
+	for _, text := range texts {
+		clones = append(clones, strings.Clone(text))
+	}
+	return clones
 }
 
 // Option is one choice in a request. What it leaves out comes from the request.

@@ -30,7 +30,7 @@ const (
 // Event is one change to a reservation.
 type Event struct {
 	Kind        EventKind
-	At          unit.Time   // when the edge recorded it; it never falls from one event to the next
+	At          unit.Time   // when the edge recorded it, which for an expiry is a little after the reservation's
 	Reservation Reservation // as the change left it, or as it stood when it ended
 }
 

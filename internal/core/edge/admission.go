@@ -1,22 +1,35 @@
 package edge
 
 import (
-	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 )
 
-// admission is the state of deciding requests.
+// admission is the state of deciding requests. None of it is logged: it follows from the image, the
+// plan and what the stewards say.
 type admission struct {
 	memory int64 // The process may use this many bytes. Zero means no limit.
+	budget budget
 
-	paths    map[string]*route
+	paths    map[string]*path
 	linkIDs  map[string]unit.LinkID // These are the links of its paths.
 	shares   map[unit.LinkID]*share
 	touched  []*share // They are to be reviewed at the next Flush.
 	reviewAt unit.Mono
+
+	limitsChanged bool   // The use of the limits has yet to be worked out.
+	listing       uint64 // It is random, and tells page tokens from those of an earlier book.
+
+	groups groupTable
+	mover  mover
+	waits  waits
+
+	// These are reused by each request.
+	choices  [call.MaxOptions]choice
+	replaced holding // The reservation that it would change takes this.
+	reply    call.Answer
 
 	expireAt     unit.Mono // No expiry is worked on before this.
 	replayedTo   unit.Time // An earlier run may have freed whatever expired by then.
@@ -32,9 +45,11 @@ type admission struct {
 
 // openAdmission readies admission for an image that was replayed or inherited.
 func (e *Edge) openAdmission() {
-	e.replayedTo = e.watermark
-	for _, r := range e.routes.byNumber { // Replay numbered them afresh.
-		e.log.Append(appendRoute(e.log.Spare(), r))
+	e.replayedTo, e.listing, e.numbers, e.groups = e.watermark, e.rand.Uint64(), nil, groupTable{}
+	e.setBudget()
+	e.beginEra()
+	if e.history.stream == 0 {
+		e.breakStream()
 	}
 	e.bindShares()
 	e.bindRoutes()
@@ -43,27 +58,49 @@ func (e *Edge) openAdmission() {
 
 // work does admission's share of a Flush, and returns when there is more.
 func (e *Edge) work(now unit.Mono) unit.Mono {
+	wake := unit.Never
 	if e.clock.Trusted() {
 		e.dateTombstones()
 	}
-	return e.expire(now)
+	if e.rules().Show { // Before that, a backup may know of a release or an extension.
+		wake = e.expire(now)
+		wake = min(wake, e.moveReservations(now))
+	}
+	if len(e.waits.kept) > 0 {
+		e.restock()
+		wake = min(wake, e.repeatKept(now))
+	}
+	e.restock()
+	return wake
 }
 
-func (e *Edge) dateTombstones() {
-	for _, k := range e.undated {
-		if _, state := e.book.Find(k); state == book.Dead {
-			e.book.End(k, e.deadUntil())
-			e.log.Append(book.AppendEnd(e.log.Spare(), k, e.deadUntil()))
+// describeAdmission adds what only admission knows to a view whose accounts list every share.
+func (e *Edge) describeAdmission(v *view.Edge) {
+	for _, m := range e.mover.moves {
+		if m.from.down {
+			v.Stranded += m.from.live
 		}
 	}
-	e.undated = nil
+	for i := range v.Accounts {
+		a := &v.Accounts[i]
+		all := a.Links
+		a.Links = all[:0]
+		for _, shown := range all {
+			if shown.Down = e.shares[shown.Link].down; plan.IsLimit(shown.Link) {
+				a.Limits = append(a.Limits, shown)
+			} else {
+				a.Links = append(a.Links, shown)
+			}
+		}
+	}
 }
 
-func (e *Edge) answer(t call.Ticket, a call.Answer) { e.env.Answer(t, &a) }
-
-func (e *Edge) hearLinkStates([]wire.LinkState)      {}
-func (e *Edge) knowsLimit(unit.LinkID) bool          { return true }
-func (e *Edge) linkStates(*account) []wire.LinkState { return nil }
-func (e *Edge) describeAdmission(*view.Edge)         {}
-func (e *Edge) dismissWaiting()                      {}
-func (e *Edge) refusals(*account) []view.Refusal     { return nil }
+// refusals lists the demand that the edge has lately refused on an account's links.
+func (e *Edge) refusals(a *account) (list []view.Refusal) {
+	for _, s := range a.shares {
+		if rate := s.refused.Sum(e.clock.Mono()); rate > 0 {
+			list = append(list, view.Refusal{Link: s.link, Rate: rate})
+		}
+	}
+	return list
+}

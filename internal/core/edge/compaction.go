@@ -12,11 +12,10 @@ const (
 	compactionSlice = 32 << 10         // bytes restated in one frame, in a hurry
 	compactionRest  = time.Millisecond // between such slices
 	frameOverhead   = 48
-	tombstoneSize   = 28
 	slackBytes      = 1 << 20 // a log is never compacted for less gain than this
 
-	// Tombstones get only this part of the room. They last a minute, so the slower they are restated,
-	// the fewer are left to restate. So do live entries where they are few beside the tombstones, as at
+	// Tombstones and events get only this part of the room. They do not last, so the slower they are
+	// restated, the fewer are left to restate. So do live entries where they are few beside the tombstones, as at
 	// the top rates: doubling every frame for their sake would hardly shorten the log.
 	tombstoneShare = 4
 )
@@ -32,12 +31,11 @@ type compaction struct {
 	base    bool // the next frame is the first of a compaction
 	phase   phase
 	cursor  uint64
+	events  uint64    // The events before this one are still to be restated.
 	sliceAt unit.Mono // when a hurried compaction takes its next slice
 
 	logBytes  int // in the log as a restart would read it
 	baseBytes int // since the latest base
-	puts      int // entries restated by the latest compaction
-	putBytes  int
 }
 
 type phase uint8
@@ -46,6 +44,7 @@ const (
 	resting phase = iota
 	restatingLive
 	restatingDead
+	restatingEvents
 )
 
 // recall counts a frame that an earlier process wrote.
@@ -79,22 +78,13 @@ func (s *compaction) ownFrameAt() unit.Mono {
 	return unit.Never
 }
 
-// entrySize is how many bytes it takes to restate a live entry.
-func (s *compaction) entrySize() int { return (s.putBytes + 48) / (s.puts + 1) }
-
-// worth is how many bytes it would take to restate what is live, and the tombstones.
-func (e *Edge) worth() (live, dead int) {
-	return e.book.Live()*e.compaction.entrySize() + len(e.routes.byKey)*64, e.book.Dead() * tombstoneSize
-}
-
 // planCompaction begins a compaction if one is called for. That can happen only at the start of a frame:
 // records ahead of the base would rest on notes that the trim is going to drop.
 func (e *Edge) planCompaction(now unit.Mono) {
 	s := &e.compaction
-	live, dead := e.worth()
-	worth := live + dead
+	worth, events := e.tableWorth(), e.history.records
 	// An unhurried compaction ends with the log at four or five times its worth.
-	hurry := s.wanted || e.shipper.NeedsTrim() || s.logBytes > 6*worth+2*slackBytes
+	hurry := s.wanted || e.shipper.NeedsTrim() || s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes
 	s.hurried = s.phase != resting && (s.hurried || hurry)
 	trimming := e.unshipped.Frame.Trim
 	switch {
@@ -105,40 +95,38 @@ func (e *Edge) planCompaction(now unit.Mono) {
 		return
 	case e.shipper.NeedsBase(now):
 		hurry = true
-	case s.phase != resting, !hurry && s.logBytes < 2*worth+slackBytes:
+	case s.phase != resting, !hurry && s.logBytes < 2*worth+events+slackBytes:
 		return
 	}
-	*s = compaction{base: true, hurried: hurry, phase: restatingLive, sliceAt: now, logBytes: s.logBytes}
+	*s = compaction{base: true, hurried: hurry, phase: restatingLive, events: e.history.next, sliceAt: now, logBytes: s.logBytes}
 	e.saveState()
-	e.restateRoutes()
+	e.beginEra()
 }
 
 // advanceCompaction restates the next slice, and reports whether it was the last.
 func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
-	s, l := &e.compaction, e.log
-	room := l.Pending() + frameOverhead
-	if live, dead := e.worth(); s.phase == restatingDead || dead > tombstoneShare*live {
+	s := &e.compaction
+	room := e.log.Pending() + frameOverhead
+	live, dead := e.book.RecordBytes()
+	if s.phase != restatingLive || dead > tombstoneShare*live {
 		room /= tombstoneShare
 	}
 	if s.hurried && now >= s.sliceAt {
 		room, s.sliceAt = max(room, compactionSlice), now.Add(compactionRest)
 	}
 	if s.phase == restatingLive {
-		before := l.Pending()
-		s.cursor = e.book.Scan(s.cursor, room/s.entrySize()+1, func(_ book.Key, id []byte, entry book.Entry) {
-			l.Append(book.AppendPut(l.Spare(), id, entry))
-			s.puts++
-		})
-		s.putBytes += l.Pending() - before
-		if s.cursor != 0 {
+		if s.cursor = e.book.Scan(s.cursor, room*e.book.Live()/(live+1)+1, e.restateEntry); s.cursor != 0 {
 			return false
 		}
 		s.phase = restatingDead
 	}
-	s.cursor = e.book.ScanDead(s.cursor, room/tombstoneSize+1, func(k book.Key, until unit.Time) {
-		l.Append(book.AppendEnd(l.Spare(), k, until))
-	})
-	if s.cursor != 0 {
+	if s.phase == restatingDead {
+		if s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.restateTombstone); s.cursor != 0 {
+			return false
+		}
+		s.phase = restatingEvents
+	}
+	if s.events = e.restateEvents(s.events, room); s.events > e.history.first {
 		return false
 	}
 	s.phase, s.hurried = resting, false
@@ -146,4 +134,25 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 		e.finishIntake()
 	}
 	return true
+}
+
+func (e *Edge) restateEntry(_ book.Key, text []byte, entry book.Entry) {
+	entry.Route = e.logged(e.routes.byNumber[entry.Route])
+	e.log.Append(book.AppendPut(e.log.Spare(), text, entry))
+}
+
+func (e *Edge) restateTombstone(k book.Key, until unit.Time) {
+	e.log.Append(book.AppendEnd(e.log.Spare(), k, until))
+}
+
+// restateEvents restates some of the events before one, the newest first, and returns the oldest that it reached.
+func (e *Edge) restateEvents(before uint64, room int) uint64 {
+	before = min(before, e.history.next)
+	for end := e.log.Pending() + room; before > e.history.first && e.log.Pending() <= end; {
+		before--
+		v, text, entry := e.history.at(before)
+		entry.Route = e.logged(v.route)
+		e.log.Append(book.AppendEvent(e.log.Spare(), text, &entry, book.Event{Kind: v.kind, At: v.at, Number: before}))
+	}
+	return before
 }

@@ -19,12 +19,9 @@ const (
 	expiryGrain = 10 * time.Millisecond  // expiries this close together share a wake-up and a sync
 )
 
-// expire frees what has expired, and returns when to look again. Expiries need no records:
-// each frame's watermark implies them.
+// expire frees what has expired, and returns when to look again. Clients see a reservation end
+// without it, by the watermark of any later frame.
 func (e *Edge) expire(now unit.Mono) unit.Mono {
-	if !e.rules().Show {
-		return unit.Never // a backup may know of an extension
-	}
 	if now < e.expireAt {
 		return e.expireAt
 	}
@@ -40,8 +37,7 @@ func (e *Edge) expire(now unit.Mono) unit.Mono {
 }
 
 func (e *Edge) expireSlice(most int) unit.Mono {
-	allowance := e.clock.Lead() // capacity stays held for this long, in case the clock is ahead
-	lapse := func(k book.Key, entry book.Entry) { e.lapse(k, entry, allowance) }
+	allowance := e.clock.Lead() // Capacity stays held for this long, in case the clock is ahead.
 	for {
 		next, ok := e.book.NextExpiry()
 		switch due := next.Add(allowance); {
@@ -49,23 +45,15 @@ func (e *Edge) expireSlice(most int) unit.Mono {
 			return unit.Never
 		case due > e.clock.Now():
 			return e.clock.At(due).Add(expiryGrain)
-		case most <= 0:
+		case most <= 0, e.backlogged():
 			return e.clock.Mono()
 		}
-		most -= e.book.Expire(e.clock.Now().Add(-allowance), lapse) + lookCost
+		most -= e.book.Expire(e.clock.Now().Add(-allowance), e.lapse) + lookCost
 	}
 }
 
-func (e *Edge) lapse(k book.Key, entry book.Entry, allowance time.Duration) {
-	if entry.Expires.Add(allowance) > e.watermark {
-		e.log.Touch()
-	}
-	e.free(entry)
-	if entry.Restored {
-		e.book.Drop(k)
-		k = lapsedKey(k)
-	}
-	e.book.End(k, entry.Expires.Add(clock.MaxLead+call.DeadTime))
+func (e *Edge) lapse(k book.Key, entry book.Entry) {
+	e.end(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 }
 
 // caughtUpOnExpiry reports whether use is free of all that has expired. After a start it is not:

@@ -7,10 +7,18 @@ import (
 	"math"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+)
+
+// These notes are admission's. Each base restates them.
+const (
+	noteClassRoute byte = iota + 32 // A classRouteNote is a noteRoute for a route with a class.
+	noteHistory                     // The events that follow have this stream, and are numbered from here.
+	noteLinkState                   // It holds a wire.LinkState.
 )
 
 // undated is the time of a tombstone that was made while the clock was not trusted.
@@ -23,22 +31,32 @@ type routeNote struct {
 	Links  []unit.LinkID
 }
 
+type classRouteNote struct {
+	_     struct{} `cbor:",toarray"`
+	Route routeNote
+	Class string
+}
+
 // image is everything that a log rebuilds, be it this disk's or a backup's copy.
 type image struct {
 	book      *book.Book
 	routes    routeTable
+	history   history
+	links     linkStates
 	state     state
 	replayed  *recovery.Record // This is the history as the log had it. It is nil for an empty log.
-	watermark unit.Time        // reservations that expire by this time have ended
-	undated   []book.Key       // tombstones that wait for a trusted clock
+	watermark unit.Time        // Reservations that expire by this time have ended.
+	undated   []book.Key       // These tombstones wait for a trusted clock.
 
-	numbers map[book.Route]*route // while replaying: routes by the log's numbers
+	numbers map[book.Route]*route // While a log is replayed, it holds the routes by the log's numbers.
 }
 
 func newImage() *image {
-	return &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, numbers: map[book.Route]*route{}}
+	return &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(), numbers: map[book.Route]*route{}}
 }
 
+// replay applies a frame. It forgets ended ids as the edge that wrote the log did, since a long
+// log may name many more of them than were ever in memory together.
 func (m *image) replay(f disk.Frame) error {
 	if err := m.book.Replay(f.Data, m); err != nil {
 		return err
@@ -46,18 +64,55 @@ func (m *image) replay(f disk.Frame) error {
 	if m.replayed == nil {
 		return errors.New("it does not begin with a state")
 	}
+	if len(m.undated) == 0 {
+		m.book.Forget(m.watermark, math.MaxInt)
+	}
 	return nil
 }
 
-// Put implements book.Reader.
-func (m *image) Put(k book.Key, id []byte, e book.Entry) error {
-	r := m.numbers[e.Route]
-	if r == nil {
-		return fmt.Errorf("a reservation has unknown route %d", e.Route)
+func (m *image) loggedRoute(number book.Route) (*route, error) {
+	if r := m.numbers[number]; r != nil {
+		return r, nil
 	}
-	e.Route = r.number
-	m.book.PutBytes(k, id, e)
+	return nil, fmt.Errorf("a reservation has unknown route %d", number)
+}
+
+// Put implements book.Reader.
+func (m *image) Put(k book.Key, text []byte, e book.Entry) error {
+	r, err := m.loggedRoute(e.Route)
+	if err == nil {
+		e.Route = r.number
+		m.book.PutBytes(k, text, e)
+	}
+	return err
+}
+
+// Event implements book.Reader.
+func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error {
+	r, err := m.loggedRoute(e.Route)
+	switch {
+	case err != nil:
+		return err
+	case v.Number != 0:
+		m.history.addPast(v, text, &e, r)
+		return nil
+	case v.Ends():
+		m.bury(k, e, v)
+	default:
+		e.Route = r.number
+		m.book.PutBytes(k, text, e)
+	}
+	m.history.add(v.Kind, v.At, text, &e, r)
 	return nil
+}
+
+// bury replaces an entry that an event has ended with its tombstone.
+func (m *image) bury(k book.Key, e book.Entry, v book.Event) {
+	if e.Restored && v.Kind == call.Expired {
+		m.book.Drop(k)
+		k = lapsedKey(k)
+	}
+	m.End(k, v.Until)
 }
 
 // End implements book.Reader.
@@ -71,12 +126,15 @@ func (m *image) End(k book.Key, until unit.Time) {
 // Note implements book.Reader.
 func (m *image) Note(tag byte, body []byte) error {
 	switch {
-	case tag == noteRoute:
-		var n routeNote
-		if err := wire.Unmarshal(body, &n); err != nil {
-			return err
-		}
-		m.numbers[n.Number], _ = m.routes.intern(n.Path, n.Links)
+	case tag == noteRoute, tag == noteClassRoute:
+		return m.replayRoute(tag, body)
+	case tag == noteLinkState:
+		var state wire.LinkState
+		err := wire.Unmarshal(body, &state)
+		m.links.take(state)
+		return err
+	case tag == noteHistory && len(body) == 16:
+		m.history.replayNote(body)
 	case tag == noteDoubt, tag == noteKeep:
 		m.setRestored(tag == noteDoubt)
 	case tag == noteClear && len(body) == 8:
@@ -87,17 +145,30 @@ func (m *image) Note(tag byte, body []byte) error {
 	return nil
 }
 
+func (m *image) replayRoute(tag byte, body []byte) error {
+	var n classRouteNote
+	into := any(&n)
+	if tag == noteRoute {
+		into = &n.Route
+	}
+	err := wire.Unmarshal(body, into)
+	if err == nil {
+		m.numbers[n.Route.Number] = m.routes.file(m.routes.find(n.Route.Path, n.Class, n.Route.Links))
+	}
+	return err
+}
+
 // each visits every live entry at once, so it is for starts and lost disks only.
-func (m *image) each(visit func(k book.Key, id []byte, e book.Entry)) {
+func (m *image) each(visit func(k book.Key, text []byte, e book.Entry)) {
 	for cursor := m.book.Scan(0, math.MaxInt32, visit); cursor != 0; {
 		cursor = m.book.Scan(cursor, math.MaxInt32, visit)
 	}
 }
 
 func (m *image) setRestored(restored bool) {
-	m.each(func(k book.Key, id []byte, e book.Entry) {
+	m.each(func(k book.Key, text []byte, e book.Entry) {
 		e.Restored = restored
-		m.book.PutBytes(k, id, e)
+		m.book.PutBytes(k, text, e)
 	})
 }
 
@@ -107,8 +178,4 @@ func (m *image) clearRestored(until unit.Time) {
 			m.book.End(k, until)
 		}
 	})
-}
-
-func appendRoute(buf []byte, r *route) []byte {
-	return book.AppendNote(buf, noteRoute, wire.Marshal(routeNote{Number: r.number, Path: r.path, Links: r.links}))
 }

@@ -16,16 +16,29 @@ import (
 // The caller recounts.
 func (e *Edge) restoreAll() {
 	e.setRestored(true)
-	e.log.Append(book.AppendNote(e.log.Spare(), noteDoubt, nil))
+	e.note(noteDoubt, nil)
+	e.breakStream()
 }
 
 // restoredUse returns how much more of each link would be used if the restored reservations were ordinary.
+// It does not count on their groups' ordinary members, which may leave at any time.
 func (e *Edge) restoredUse() map[*share]unit.Kbps {
-	use := map[*share]unit.Kbps{}
-	e.each(func(_ book.Key, _ []byte, entry book.Entry) {
-		if entry.Restored && entry.Expires > e.clock.Earliest() {
-			for _, s := range e.routes.byNumber[entry.Route].shares {
+	type flow struct {
+		group string
+		share *share
+	}
+	use, flows := map[*share]unit.Kbps{}, map[flow]unit.Kbps{}
+	e.each(func(_ book.Key, text []byte, entry book.Entry) {
+		if !entry.Restored || entry.Expires <= e.clock.Earliest() {
+			return
+		}
+		_, group, _ := book.Split(text, &entry)
+		for _, s := range e.routes.byNumber[entry.Route].shares {
+			if len(group) == 0 {
 				use[s] += entry.Rate
+			} else if f := (flow{string(group), s}); entry.Rate > flows[f] {
+				use[s] += entry.Rate - flows[f]
+				flows[f] = entry.Rate
 			}
 		}
 	})
@@ -35,7 +48,7 @@ func (e *Edge) restoredUse() map[*share]unit.Kbps {
 // keepRestored makes the restored reservations ordinary.
 func (e *Edge) keepRestored() {
 	e.setRestored(false)
-	e.log.Append(book.AppendNote(e.log.Spare(), noteKeep, nil))
+	e.note(noteKeep, nil)
 	e.recount()
 }
 
@@ -43,7 +56,10 @@ func (e *Edge) keepRestored() {
 func (e *Edge) endRestored() {
 	until := e.clock.Now().Add(call.DeadTime)
 	e.clearRestored(until)
-	e.log.Append(book.AppendNote(e.log.Spare(), noteClear, binary.LittleEndian.AppendUint64(nil, uint64(until))))
+	e.note(noteClear, binary.LittleEndian.AppendUint64(nil, uint64(until)))
+	if e.restored > 0 {
+		e.breakStream()
+	}
 	e.recount()
 }
 
@@ -51,8 +67,7 @@ func (e *Edge) endRestored() {
 func (e *Edge) endOn(a *account) {
 	e.each(func(k book.Key, _ []byte, entry book.Entry) {
 		if slices.ContainsFunc(e.routes.byNumber[entry.Route].shares, func(s *share) bool { return s.account == a }) {
-			e.free(entry)
-			e.end(k)
+			e.end(k, entry, call.Released, e.deadUntil())
 		}
 	})
 }
@@ -69,14 +84,15 @@ func (e *Edge) merge(theirs *image, newest bool) {
 		})
 	}
 	e.mergeEnded(theirs)
-	theirs.each(func(k book.Key, id []byte, entry book.Entry) {
+	theirs.each(func(k book.Key, text []byte, entry book.Entry) {
 		if mine, state := e.book.Find(k); state == book.Unknown || mine.Restored && mine.Expires < entry.Expires {
 			r := theirs.routes.byNumber[entry.Route]
-			entry.Route, entry.Restored = e.route(r.path, r.links).number, true
-			e.book.Put(k, string(id), entry)
+			entry.Route, entry.Restored = e.routes.file(e.route(r.path, r.class, r.links)).number, true
+			e.book.PutBytes(k, text, entry)
 		}
 	})
 	e.doubtEnded(theirs)
+	e.breakStream()
 	e.recount()
 }
 

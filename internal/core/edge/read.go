@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"strings"
 
 	"headroom/internal/core/book"
@@ -8,10 +9,14 @@ import (
 	"headroom/internal/core/recovery"
 )
 
+// This file holds the handlers of the requests that change nothing.
+
 var (
 	notFound   = call.Answer{Outcome: call.NotFound, Cause: "no live reservation has this id"}
 	planBehind = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for the cluster's current plan"}
 	maybeLost  = call.Answer{Outcome: call.MaybeLost, Cause: "this edge lost its disk, and the id may have been lost with it; its bandwidth stays held until it would have expired"}
+	tooOld     = call.Answer{Outcome: call.OutOfRange, Cause: "the edge no longer keeps the events after this cursor; List gives a cursor to start again from"}
+	elsewhere  = call.Answer{Outcome: call.OutOfRange, Cause: "this cursor is another edge's, or from before this edge lost its disk or ended a fence; List gives a cursor to start again from"}
 )
 
 // find looks a key up as clients are to see it: an expired entry is dead, although its
@@ -36,68 +41,135 @@ func (e *Edge) expired(entry book.Entry) bool {
 }
 
 // absent answers for an id that is not live, saying "not found" only if that is certain.
-func (e *Edge) absent(k book.Key, state book.State) call.Answer {
+func (e *Edge) absent(k book.Key, state book.State) *call.Answer {
 	absence := e.rules().Absent
 	if absence == recovery.CannotKnow {
 		return e.catchingUp()
 	}
 	// A restored entry that has expired may have been extended in what was lost.
 	if entry, _ := e.book.Find(k); absence == recovery.MaybeLost && (state == book.Unknown || entry.Restored || e.lapsed(k)) {
-		return maybeLost
+		return &maybeLost
 	}
-	return notFound
+	return &notFound
 }
 
-func (e *Edge) catchingUp() call.Answer {
-	return call.Answer{Outcome: call.Unavailable, Cause: e.unavailable()}
+func (e *Edge) catchingUp() *call.Answer {
+	return &call.Answer{Outcome: call.Unavailable, Cause: e.unavailable()}
 }
 
-func (e *Edge) get(r *call.Request) call.Answer {
+func (e *Edge) get(r *call.Request) *call.Answer {
 	k := book.KeyOf(r.ID)
 	entry, state := e.find(k)
 	if state != book.Live {
 		return e.absent(k, state)
 	}
-	return e.describe(r.ID, entry)
+	return e.describe(r.ID, k, &entry)
 }
 
-// list pages through the book. A cursor's upper half names the run, as the order changes at a restart.
-func (e *Edge) list(r *call.Request) call.Answer {
-	const half = 1<<32 - 1
-	run := uint64(e.recovery.Head().Run) &^ half
+// describe answers with a live reservation.
+func (e *Edge) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 	switch {
-	case r.Limit < 0 || r.Limit > call.MaxPageSize:
-		return *invalid("page size must be at most %d", call.MaxPageSize)
-	case r.Cursor != 0 && r.Cursor&^half != run:
-		return *invalid("the page token is not from this run of the edge; list again from the start")
+	case entry.Expires <= e.clock.Latest() || !e.rules().Show:
+		return e.catchingUp()
+	case !e.routes.byNumber[entry.Route].named:
+		return &planBehind
+	}
+	if entry.GroupLen|entry.OwnerLen != 0 {
+		id = string(e.book.Text(k))
+	}
+	e.reply = call.Answer{Outcome: call.OK}
+	e.present(&e.reply.Reservation, id, entry)
+	return &e.reply
+}
+
+// present shows a live entry.
+func (e *Edge) present(to *call.Reservation, text string, entry *book.Entry) {
+	r := e.routes.byNumber[entry.Route]
+	r.present(to, text, entry)
+	to.Stranded = r.down
+	to.Unconfirmed = entry.Restored || !e.clock.Trusted() || e.rules().Absent == recovery.CannotKnow && !r.checkedIn()
+}
+
+func (r *route) present(to *call.Reservation, text string, entry *book.Entry) {
+	to.ID, to.Group, to.Owner = book.Split(text, entry)
+	to.Path, to.Links, to.Class, to.Rate, to.Expires = r.path, r.names, r.class, entry.Rate, entry.Expires
+}
+
+// pageTexts lets the texts of a page share an allocation.
+type pageTexts struct{ strings.Builder }
+
+func (p *pageTexts) add(text []byte, expected int) string {
+	if p.Len() == 0 {
+		p.Grow(len(text) * expected)
+	}
+	p.Builder.Write(text)
+	return p.String()[p.Len()-len(text):]
+}
+
+// list pages through the book. A cursor's upper half names the process, as the order changes at a restart.
+func (e *Edge) list(r *call.Request) *call.Answer {
+	const half = 1<<32 - 1
+	switch {
+	case r.Cursor != 0 && r.Cursor&^half != e.listing&^half:
+		return invalid("the page token is from before the edge restarted; list again from the start")
 	case !e.rules().Show:
 		return e.catchingUp()
 	}
-	limit := r.Limit
-	if limit == 0 {
-		limit = call.MaxPageSize
+	limit, latest := cmp.Or(r.Limit, call.MaxPageSize), e.clock.Latest()
+	page := &call.Page{Incomplete: e.rules().Absent != recovery.NotFound || !e.clock.Trusted()}
+	if r.Cursor == 0 {
+		page.After = e.eventCursor(e.history.next)
 	}
-	page := &call.Page{
-		Reservations: make([]call.Reservation, 0, min(limit, e.book.Live())),
-		Incomplete:   e.rules().Absent != recovery.NotFound || !e.clock.Trusted(),
-	}
-	latest := e.clock.Latest()
-	var ids strings.Builder // the page's ids share an allocation
-	next := e.book.Scan(r.Cursor&half, limit, func(_ book.Key, id []byte, entry book.Entry) {
+	var texts pageTexts
+	visit := func(_ book.Key, text []byte, entry book.Entry) {
 		switch {
 		case e.expired(entry), entry.Expires <= latest:
-		case !e.named(entry):
+		case !e.routes.byNumber[entry.Route].named:
 			page.Incomplete = true
 		default:
-			if ids.Len() == 0 {
-				ids.Grow(len(id) * cap(page.Reservations))
-			}
-			ids.Write(id)
-			page.Reservations = append(page.Reservations, e.reservation(ids.String()[ids.Len()-len(id):], entry))
+			page.Reservations = append(page.Reservations, call.Reservation{})
+			e.present(&page.Reservations[len(page.Reservations)-1], texts.add(text, cap(page.Reservations)), &entry)
 		}
-	})
-	if next != 0 {
-		page.Next = run | next
 	}
-	return call.Answer{Outcome: call.OK, Page: page}
+	if r.Owner == "" {
+		page.Reservations = make([]call.Reservation, 0, min(limit, e.book.Live()))
+		page.Next = e.book.Scan(r.Cursor&half, limit, visit)
+	} else {
+		page.Next = e.book.ScanOwner(r.Owner, r.Cursor&half, limit, visit)
+	}
+	if page.Next != 0 {
+		page.Next |= e.listing &^ half
+	}
+	return &call.Answer{Outcome: call.OK, Page: page}
+}
+
+func (e *Edge) eventCursor(next uint64) call.EventCursor {
+	return call.EventCursor{Stream: e.history.stream, Next: next}
+}
+
+// listEvents answers with the events after a cursor. Like any answer it waits for the sync of all that
+// it shows, so no reader sees an event that a restart would take back.
+func (e *Edge) listEvents(r *call.Request) *call.Answer {
+	h, from := &e.history, cmp.Or(r.After, e.eventCursor(e.history.first))
+	switch foreign := from.Stream != h.stream || from.Next > h.next; {
+	case !e.rules().Show, foreign && e.rules().Absent == recovery.CannotKnow:
+		return e.catchingUp()
+	case foreign:
+		return &elsewhere
+	case from.Next < h.first:
+		return &tooOld
+	}
+	page := &call.Page{Events: make([]call.Event, min(uint64(cmp.Or(r.Limit, call.MaxPageSize)), h.next-from.Next))}
+	var texts pageTexts
+	for i := range page.Events {
+		v, text, entry := h.at(from.Next + uint64(i))
+		if !v.route.named { // It has left the table, or the plan is behind.
+			e.name(v.route)
+		}
+		to := &page.Events[i]
+		v.route.present(&to.Reservation, texts.add(text, len(page.Events)), &entry)
+		to.Kind, to.At, to.Reservation.Stranded, to.Reservation.Unconfirmed = v.kind, v.at, entry.Stranded, entry.Restored
+	}
+	page.After = e.eventCursor(from.Next + uint64(len(page.Events)))
+	return &call.Answer{Outcome: call.OK, Page: page}
 }

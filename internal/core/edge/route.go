@@ -2,129 +2,215 @@ package edge
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
-// maxRoutes bounds the different lists of links that live reservations may use.
-const maxRoutes = 1 << 14
-
-// route is a list of links, shared by all the reservations that use it.
+// route is a list of links and a class, shared by all the reservations that have them.
 type route struct {
-	number book.Route
-	key    string
-	path   string
-	links  []unit.LinkID
+	key   string
+	path  string // It is empty if the caller gave the links.
+	class string // It is as the caller gave it.
+	links []unit.LinkID
+
+	// A route is in the table while it has reservations, or while it is a path's.
+	filed, pinned bool
+	number        book.Route
+
+	// The log has numbers of its own for routes, which begin again at each base and each start.
+	notedIn uint32 // It is the routeTable.era in which the route was last noted.
+	notedAs book.Route
+
+	// These follow the plan.
 	names  []string
-	shares []*share
-	live   int // reservations on it
+	shares []*share // The links' shares come first, and then those of the limits that bind the class.
+	rank   int      // It is the class's place in the plan.
+	down   bool
+	named  bool // The plan knows all of its links. It may not, after the plan's log was lost.
+
+	live, stranded int       // They count its reservations, and those recorded as stranded.
+	plain, grouped unit.Kbps // Its reservations outside groups take this much, and its groups at most this much.
 }
 
-// routeTable numbers routes.
+func (r *route) crosses(s *share) bool { return slices.Contains(r.shares, s) }
+
+// memory is about how many bytes a route takes.
+func (r *route) memory() int { return 320 + 48*len(r.links) }
+
+// routeTable numbers the routes for the book.
 type routeTable struct {
-	byNumber []*route // nil where free
+	byNumber []*route // It has nil where a number is free.
 	byKey    map[string]*route
 	free     []book.Route
+	memory   int
 	scratch  []byte
+
+	era   uint32
+	noted book.Route // It counts the routes that were noted in this era.
 }
 
-func (t *routeTable) intern(path string, links []unit.LinkID) (r *route, isNew bool) {
+// find returns the route in the table, or else a new one that is not filed yet.
+func (t *routeTable) find(path, class string, links []unit.LinkID) *route {
 	key := binary.AppendUvarint(t.scratch[:0], uint64(len(links)))
 	for _, l := range links {
 		key = binary.AppendUvarint(key, uint64(l))
 	}
-	key = append(key, path...)
-	t.scratch = key
+	t.scratch = append(append(binary.AppendUvarint(key, uint64(len(path))), path...), class...)
 	if r := t.byKey[string(t.scratch)]; r != nil {
-		return r, false
+		return r
 	}
-	r = &route{number: book.Route(len(t.byNumber)), key: string(t.scratch), path: path, links: slices.Clone(links)}
+	r := &route{key: string(t.scratch), links: slices.Clone(links)}
+	names := r.key[len(r.key)-len(path)-len(class):] // The caller's strings may be overwritten.
+	r.path, r.class = names[:len(path)], names[len(path):]
+	return r
+}
+
+// file puts a route into the table, unless it is there.
+func (t *routeTable) file(r *route) *route {
+	if r.filed {
+		return r
+	}
+	r.filed, r.number = true, book.Route(len(t.byNumber))
 	if n := len(t.free); n > 0 {
 		r.number, t.free = t.free[n-1], t.free[:n-1]
 	} else {
 		t.byNumber = append(t.byNumber, nil)
 	}
 	t.byNumber[r.number], t.byKey[r.key] = r, r
-	return r, true
+	t.memory += r.memory()
+	return r
 }
 
-// route returns the route with these links, logging it if it is new.
-func (e *Edge) route(path string, links []unit.LinkID) *route {
-	r, isNew := e.routes.intern(path, links)
-	if isNew {
+// forgetUnused takes a route out of the table if nothing needs it there.
+func (t *routeTable) forgetUnused(r *route) {
+	if r.live == 0 && !r.pinned {
+		delete(t.byKey, r.key)
+		t.byNumber[r.number], t.free = nil, append(t.free, r.number)
+		t.memory -= r.memory()
+		r.filed = false
+	}
+}
+
+// all yields the routes in the table.
+func (t *routeTable) all(yield func(*route) bool) {
+	for _, r := range t.byNumber {
+		if r != nil && !yield(r) {
+			return
+		}
+	}
+}
+
+// path is one of the plan's paths from this edge.
+type path struct {
+	*plan.Path
+	routes []*route // New reservations take these, one for each class that has been asked for.
+}
+
+// route returns the bound route with these links. It is not filed if it is new, so a request that is
+// refused leaves nothing behind.
+func (e *Edge) route(path, class string, links []unit.LinkID) *route {
+	r := e.routes.find(path, class, links)
+	if !r.filed {
 		e.bind(r)
-		e.log.Append(appendRoute(e.log.Spare(), r))
 	}
 	return r
 }
 
-// restateRoutes forgets the routes that nothing uses, and logs the rest.
-func (e *Edge) restateRoutes() {
-	t := &e.routes
-	for _, r := range t.byNumber {
-		switch {
-		case r == nil:
-		case r.live == 0 && e.paths[r.path] != r:
-			delete(t.byKey, r.key)
-			t.byNumber[r.number], t.free = nil, append(t.free, r.number)
-		default:
-			e.log.Append(appendRoute(e.log.Spare(), r))
+// pathRoute returns the route that a class now takes on a path: its protection links while only those are up.
+func (e *Edge) pathRoute(p *path, class string) *route {
+	for _, r := range p.routes {
+		if r.class == class {
+			return r
 		}
 	}
+	links := p.Links
+	if len(p.Protect) > 0 && e.anyDown(links) && !e.anyDown(p.Protect) {
+		links = p.Protect
+	}
+	r := e.routes.file(e.route(p.Name, class, links))
+	r.pinned, p.routes = true, append(p.routes, r)
+	return r
 }
 
+func (e *Edge) anyDown(links []unit.LinkID) bool {
+	return slices.ContainsFunc(links, func(l unit.LinkID) bool { return e.share(l).down })
+}
+
+// bindRoutes makes the paths and routes follow the plan.
 func (e *Edge) bindRoutes() {
-	for _, r := range e.routes.byNumber {
-		if r != nil {
-			e.bind(r)
-		}
-	}
-	e.paths, e.linkIDs = map[string]*route{}, map[string]unit.LinkID{}
-	for _, p := range e.plan.Nodes[e.self].Paths {
-		e.paths[p.Name] = e.route(p.Name, p.Links)
-		for _, l := range p.Links {
+	e.paths, e.linkIDs = map[string]*path{}, map[string]unit.LinkID{}
+	paths := e.plan.Nodes[e.self].Paths
+	for i, p := range paths {
+		e.paths[p.Name] = &path{Path: &paths[i]}
+		for _, l := range slices.Concat(p.Links, p.Protect) {
 			e.linkIDs[e.plan.Links[l].Name] = l
 		}
 	}
+	for r := range e.routes.all {
+		e.bind(r)
+		if r.pinned {
+			r.pinned = false
+			e.routes.forgetUnused(r)
+		}
+	}
+	if e.limitsChanged {
+		e.recharge()
+	}
+	e.bindLinkStates()
 }
 
-// bind looks up a route's links. A restored route may have some that this plan does not know yet.
+// bind looks up a route's links and limits. A class that the plan no longer has counts as the last.
 func (e *Edge) bind(r *route) {
-	r.names, r.shares = make([]string, len(r.links)), make([]*share, len(r.links))
+	var known bool
+	if r.rank, known = e.plan.ClassNamed(r.class); !known {
+		r.rank, _ = e.plan.ClassNamed("")
+	}
+	e.name(r)
+	r.shares, r.down = make([]*share, len(r.links)), e.anyDown(r.links)
 	for i, l := range r.links {
 		r.shares[i] = e.share(l)
+	}
+	for _, link := range r.shares[:len(r.links)] {
+		for _, s := range link.nest {
+			if s != link && s.rank <= r.rank {
+				r.shares = append(r.shares, s)
+			}
+		}
+	}
+}
+
+// name looks up the names of a route's links. Answers share the list, so it is replaced.
+func (e *Edge) name(r *route) {
+	r.names = make([]string, len(r.links))
+	for i, l := range r.links {
 		if int(l) < len(e.plan.Links) {
 			r.names[i] = e.plan.Links[l].Name
 		}
 	}
+	r.named = !slices.Contains(r.names, "")
 }
 
-// named reports whether the plan knows every link of an entry. It may not, after the plan's log was lost.
-func (e *Edge) named(entry book.Entry) bool {
-	return !slices.Contains(e.routes.byNumber[entry.Route].names, "")
-}
-
-// resolve finds the route that a request names, or else the error to answer with.
-func (e *Edge) resolve(r *call.Request) (*route, *call.Answer) {
+// resolve finds the route that a caller names, or else the error to answer with.
+func (e *Edge) resolve(pathName string, linkNames []string, class string) (*route, *call.Answer) {
 	switch {
-	case r.Path != "" && len(r.Links) > 0:
+	case pathName != "" && len(linkNames) > 0:
 		return nil, invalid("give a path or links, not both")
-	case r.Path != "":
-		if found := e.paths[r.Path]; found != nil {
-			return found, nil
+	case pathName != "":
+		if p := e.paths[pathName]; p != nil {
+			return e.pathRoute(p, class), nil
 		}
-		return nil, invalid("edge %s has no path %.130q", e.plan.Nodes[e.self].Name, r.Path)
-	case len(r.Links) == 0:
+		return nil, invalid("edge %s has no path %.130q", e.plan.Nodes[e.self].Name, pathName)
+	case len(linkNames) == 0:
 		return nil, invalid("give a path or links")
-	case len(r.Links) > call.MaxLinks:
-		return nil, invalid("%d links are more than the limit of %d", len(r.Links), call.MaxLinks)
+	case len(linkNames) > call.MaxLinks:
+		return nil, invalid("%d links are more than the limit of %d", len(linkNames), call.MaxLinks)
 	}
 	links := make([]unit.LinkID, 0, call.MaxLinks)
-	for _, name := range r.Links {
+	for _, name := range linkNames {
 		id, ok := e.linkIDs[name]
 		if !ok {
 			return nil, invalid("link %.130q is on none of edge %s's paths", name, e.plan.Nodes[e.self].Name)
@@ -134,9 +220,5 @@ func (e *Edge) resolve(r *call.Request) (*route, *call.Answer) {
 		}
 		links = append(links, id)
 	}
-	if len(e.routes.byKey) >= maxRoutes+len(e.paths) {
-		e.compaction.wanted = e.compaction.wanted || !e.compaction.hurried // a base forgets the unused ones
-		return nil, &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf("%d different lists of links are in use; name a path", maxRoutes)}
-	}
-	return e.route("", links), nil
+	return e.route("", class, links), nil
 }

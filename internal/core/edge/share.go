@@ -3,53 +3,63 @@ package edge
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"headroom/internal/core/book"
-	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 )
 
-// When to try again after a rejection that no refill will cure.
-const (
-	retryCatchingUp = 100 * time.Millisecond
-	retryLater      = time.Second
-)
-
-// share is this edge's part of one link.
+// share is this edge's part of one link, or of one class's limit on a link.
 type share struct {
 	link     unit.LinkID
-	account  *account // nil while the plan does not list this edge on the link
+	account  *account // It is nil while the plan does not list this edge on the link.
 	granted  unit.Kbps
 	returned unit.Kbps
-	sent     unit.Kbps // This much of returned has left in reports, or is known to the steward.
 	used     unit.Kbps
+	standby  unit.Kbps // This unused quota is kept for the more important classes.
 	fence    fencePart
-	standby  unit.Kbps // unused quota that is kept for the more important classes
-	carried  unit.Kbps // its quota under the steward's previous generation
-	leaving  bool      // no path uses the link any more
+	capacity unit.Kbps
+	leaving  bool // No path uses the link any more.
 	draining bool
+	down     bool
+	touched  bool    // It is in Edge.touched.
+	wanting  bool    // It has asked for quota for its standby or its claims.
+	claims   *claims // It is nil unless reservations wait to move onto it.
+
+	of            *share    // This is the link's own share, which may be this one.
+	nest          []*share  // A link with limits lists its own share and then theirs, the widest first.
+	rank          int       // A limit binds the classes from this place in the plan on.
+	name, class   string    // A rejection names these.
+	band          unit.Kbps // This is the edge's part of what this share allows and the next in the nest does not.
+	standbyWanted unit.Kbps
+	standbyShown  unit.Kbps // The policy has seen this standby.
 
 	gauge    policy.Gauge
-	touched  bool // it is in Edge.touched
 	reviewAt unit.Mono
-	pending  bool      // it is in its account's next report
-	urgent   bool      // and wants an answer
-	told     unit.Kbps // used, as last reported
+	pending  bool      // It is in its account's next report.
+	urgent   bool      // That report wants an answer.
+	told     unit.Kbps // The last report gave this as its use.
+	sent     unit.Kbps // This much of returned has left in reports, or is known to the steward.
+	carried  unit.Kbps // It had this quota under the steward's previous generation.
+	refused  view.Meter
 }
+
+func (s *share) isLimit() bool { return plan.IsLimit(s.link) }
+
+func (s *share) quota() unit.Kbps { return s.granted - s.returned }
 
 // taken is the part of the quota that the policy may neither spend nor hand back.
 func (s *share) taken() unit.Kbps { return s.used + s.standby + s.fence.setAside() }
 
-func (s *share) slack() unit.Kbps { return s.granted - s.returned - s.taken() }
+func (s *share) slack() unit.Kbps { return s.quota() - s.taken() }
 
 func (e *Edge) share(link unit.LinkID) *share {
 	s := e.shares[link]
 	if s == nil {
 		s = &share{link: link, leaving: true}
-		e.shares[link] = s
+		s.of, e.shares[link] = s, s
 	}
 	return s
 }
@@ -65,7 +75,7 @@ func (e *Edge) bindShares() {
 			continue
 		}
 		s := e.share(unit.LinkID(i))
-		s.leaving = !sharer
+		s.leaving, s.name, s.capacity = !sharer, link.Name, link.Capacity
 		if s.account == nil {
 			at, ok := e.findAccount(link.Steward)
 			if !ok {
@@ -75,8 +85,8 @@ func (e *Edge) bindShares() {
 			s.account = e.accounts[at]
 			s.account.shares = append(s.account.shares, s)
 		}
-		e.touch(s)
 	}
+	e.bindLimits()
 	for _, a := range e.accounts {
 		if a.group.Generation != e.plan.Stewards[a.group.Steward].Generation {
 			a.refound(e.plan)
@@ -102,96 +112,4 @@ func (s *share) checkedIn() bool { return s.account != nil && s.account.checkedI
 
 func (r *route) checkedIn() bool {
 	return !slices.ContainsFunc(r.shares, func(s *share) bool { return !s.checkedIn() })
-}
-
-// recount works out use from the book.
-func (e *Edge) recount() {
-	e.restored = 0
-	for _, s := range e.shares {
-		s.used = 0
-	}
-	for _, r := range e.routes.byKey {
-		r.live = 0
-	}
-	e.each(func(_ book.Key, _ []byte, entry book.Entry) {
-		r := e.routes.byNumber[entry.Route]
-		r.live++
-		if entry.Restored {
-			e.restored++
-			return
-		}
-		for _, s := range r.shares {
-			s.used += entry.Rate
-		}
-	})
-}
-
-// held is how much of a link an entry takes. The zero entry takes nothing.
-func (e *Edge) held(entry book.Entry, s *share) unit.Kbps {
-	if entry.Rate != 0 && slices.Contains(e.routes.byNumber[entry.Route].shares, s) {
-		return entry.Rate
-	}
-	return 0
-}
-
-func rejection(reason call.Reason, link string, retry time.Duration) call.Answer {
-	return call.Answer{Outcome: call.Rejected, Reason: reason, Link: link, RetryAfter: retry}
-}
-
-// fit decides whether entry may stand in place of old: on every link it must use quota of the
-// current epoch, and expire by the horizon.
-func (e *Edge) fit(k book.Key, entry, old book.Entry) (refusal call.Answer, ok bool) {
-	r := e.routes.byNumber[entry.Route]
-	switch {
-	case e.clock.Trusted():
-	case e.clock.Disputed():
-		return rejection(call.ClockSuspect, r.names[0], retryLater), false
-	default:
-		return rejection(call.CatchingUp, r.names[0], retryCatchingUp), false
-	}
-	for i, s := range r.shares {
-		switch {
-		case s.leaving && (entry.Expires > old.Expires || entry.Rate > e.held(old, s)):
-			return call.Answer{Outcome: call.Frozen, Cause: "link " + r.names[i] + " is no longer on this edge's paths; the reservation stands until it expires"}, false
-		case !s.checkedIn():
-			return rejection(call.CatchingUp, r.names[i], retryCatchingUp), false
-		case entry.Expires > s.account.horizon:
-			return rejection(call.CutOff, r.names[i], retryLater), false
-		case entry.Rate > e.plan.Links[s.link].Capacity && entry.Rate > e.held(old, s):
-			return rejection(call.LinkFull, r.names[i], retryLater), false
-		}
-	}
-	return e.fitQuota(k, r, entry, old)
-}
-
-// take moves use from old to entry, which fits.
-func (e *Edge) take(k book.Key, entry, old book.Entry) {
-	r := e.routes.byNumber[entry.Route]
-	for _, s := range r.shares {
-		e.use(s, k, entry.Rate-e.held(old, s))
-	}
-	r.live++
-	if old.Rate == 0 {
-		return
-	}
-	was := e.routes.byNumber[old.Route]
-	for _, s := range was.shares {
-		if !slices.Contains(r.shares, s) {
-			e.vacate(s, old.Rate)
-		}
-	}
-	was.live--
-}
-
-// free ends an entry's use. A restored one frees nothing: its bandwidth is behind a fence.
-func (e *Edge) free(entry book.Entry) {
-	r := e.routes.byNumber[entry.Route]
-	r.live--
-	if entry.Restored {
-		e.restored--
-		return
-	}
-	for _, s := range r.shares {
-		e.vacate(s, entry.Rate)
-	}
 }

@@ -1,6 +1,9 @@
 package wire
 
-import "headroom/internal/core/unit"
+import (
+"headroom/internal/core/plan"
+"headroom/internal/core/unit"
+)
 
 // LinkState is an operator's latest word on whether a link is cut. Of two states of one link, the
 // later wins. Stewards and edges both keep them and tell each other in every full exchange, so a
@@ -10,4 +13,10 @@ type LinkState struct {
 	Link unit.LinkID
 	Down bool
 	At   unit.Time
+	Reuses uint32 // It is the plan.Link's, and so tells the link from a later one with its id.
+}
+
+// DownIn reports whether the link that a plan has under the state's id is down.
+func (s LinkState) DownIn(p *plan.Plan) bool {
+	return s.Down && (int(s.Link) >= len(p.Links) || p.Links[s.Link].Reuses <= s.Reuses)
 }

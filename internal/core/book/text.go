@@ -1,0 +1,116 @@
+package book
+
+import (
+	"encoding/binary"
+
+	"headroom/internal/core/call"
+)
+
+const (
+	maxTextBytes = call.MaxIDBytes + call.MaxGroupBytes + call.MaxOwnerBytes
+
+	textStep     = 8 // Texts are padded to a multiple of this.
+	textPageSize = 16 << 10
+	cellsPerPage = textPageSize / textStep // A page has at most this many cells.
+)
+
+// An entry's text is its id, its group and its owner, end to end. The entry says how long the last two are.
+
+// AppendText appends the text of a reservation, and sets the lengths in its entry.
+func AppendText[T string | []byte](buf []byte, e *Entry, id, group, owner T) []byte {
+	e.GroupLen, e.OwnerLen = uint8(len(group)), uint8(len(owner))
+	return append(append(append(buf, id...), group...), owner...)
+}
+
+// Split returns the parts of an entry's text.
+func Split[T string | []byte](text T, e *Entry) (id, group, owner T) {
+	ownerAt := len(text) - int(e.OwnerLen)
+	groupAt := ownerAt - int(e.GroupLen)
+	return text[:groupAt], text[groupAt:ownerAt], text[ownerAt:]
+}
+
+// textRef is a page's number times cellsPerPage, plus the place in that page in steps.
+type textRef uint32
+
+// textStore keeps the texts of live entries in pages, each cut into cells of one width. A page that
+// empties can be cut to another width, so the store does not grow when callers change their ids' length.
+type textStore struct {
+	pages []textPage
+	open  [maxTextBytes/textStep + 1][]uint32 // For each width in steps, these pages have a vacant cell.
+	empty []uint32
+	slab  slab[byte]
+}
+
+// textPage counts its places in steps.
+type textPage struct {
+	data   *[textPageSize]byte
+	place  uint32 // It is the page's index in its list of open pages.
+	filled uint16
+	fresh  uint16 // The cells from this place on have never been used.
+	vacant uint16 // It is the first vacant cell's place plus one. Each vacant cell holds the next one's.
+}
+
+func stepsOf(length int) int { return max(1, (length+textStep-1)/textStep) }
+
+func (p *textPage) full(steps int) bool { return p.vacant == 0 && int(p.fresh)+steps > cellsPerPage }
+
+// bytes is how much memory the pages in use take.
+func (s *textStore) bytes() int { return (len(s.pages) - len(s.empty)) * textPageSize }
+
+func (s *textStore) get(r textRef, length int) []byte {
+	return s.pages[r/cellsPerPage].data[r%cellsPerPage*textStep:][:length]
+}
+
+func (s *textStore) add(length int) textRef {
+	steps := stepsOf(length)
+	if len(s.open[steps]) == 0 {
+		s.list(s.emptyPage(), steps)
+	}
+	number := s.open[steps][len(s.open[steps])-1]
+	p := &s.pages[number]
+	at := p.fresh
+	if p.vacant == 0 {
+		p.fresh += uint16(steps)
+	} else {
+		at = p.vacant - 1
+		p.vacant = binary.LittleEndian.Uint16(p.data[int(at)*textStep:])
+	}
+	if p.filled++; p.full(steps) {
+		s.unlist(number, steps)
+	}
+	return textRef(number*cellsPerPage + uint32(at))
+}
+
+func (s *textStore) remove(r textRef, length int) {
+	steps, number, at := stepsOf(length), uint32(r/cellsPerPage), uint16(r%cellsPerPage)
+	p := &s.pages[number]
+	if p.full(steps) {
+		s.list(number, steps)
+	}
+	binary.LittleEndian.PutUint16(p.data[int(at)*textStep:], p.vacant)
+	p.vacant = at + 1
+	if p.filled--; p.filled == 0 {
+		s.unlist(number, steps)
+		*p, s.empty = textPage{data: p.data}, append(s.empty, number)
+	}
+}
+
+func (s *textStore) emptyPage() (number uint32) {
+	if last := len(s.empty) - 1; last >= 0 {
+		number, s.empty = s.empty[last], s.empty[:last]
+		return number
+	}
+	s.pages = append(s.pages, textPage{data: (*[textPageSize]byte)(s.slab.take(textPageSize))})
+	return uint32(len(s.pages) - 1)
+}
+
+func (s *textStore) list(number uint32, steps int) {
+	s.pages[number].place, s.open[steps] = uint32(len(s.open[steps])), append(s.open[steps], number)
+}
+
+func (s *textStore) unlist(number uint32, steps int) {
+	open, place := s.open[steps], s.pages[number].place
+	last := open[len(open)-1]
+	open[place], s.pages[last].place = last, place
+	s.open[steps] = open[:len(open)-1]
+}

@@ -1,0 +1,160 @@
+package book
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"headroom/internal/core/unit"
+)
+
+const (
+	// Rows are longer in a large tombstones, so that the collector has fewer to visit.
+	rowSize = 1024
+	longRow = 8 * rowSize
+	crowd   = 64 * longRow
+
+	// cancelled marks a tombstone whose key is live again.
+	cancelled unit.Time = math.MinInt64
+)
+
+type tombstone struct {
+	key   Key
+	until unit.Time
+}
+
+// row is a queue of tombstones, in the order in which they were made.
+type row struct {
+	list       []tombstone // nil while the row is unused
+	head, tail uint32
+	place      uint64 // of its first tombstone, in a scan; higher in each row than in those before
+}
+
+func (r *row) full() bool { return int(r.tail) == len(r.list) }
+
+// tombstones keeps tombstones at 24 bytes each. Their times nearly always rise, so a queue would
+// do, but one time far in the future would then hold up all behind it. With many short queues it
+// holds up only its own row.
+type tombstones struct {
+	rows   []row
+	unused []uint32
+	byAge  []uint32    // the rows in use, oldest first
+	places uint64      // given to rows so far
+	open   uint32      // the number, plus one, of the row being filled
+	order  dueHeap     // of rows in use; never later than the time of the row's head
+	spare  []tombstone // one is enough for steady turnover; a burst's memory goes back
+	count  int
+}
+
+func (t *tombstones) at(n uint32) *tombstone { return &t.rows[n/longRow].list[n%longRow] }
+
+func (t *tombstones) add(k Key, until unit.Time) uint32 {
+	if t.open == 0 || t.rows[t.open-1].full() {
+		t.openRow(until)
+	}
+	r := &t.rows[t.open-1]
+	r.list[r.tail] = tombstone{k, max(until, cancelled+1)}
+	r.tail++
+	t.count++
+	return (t.open-1)*longRow + r.tail - 1
+}
+
+func (t *tombstones) openRow(until unit.Time) {
+	n := uint32(len(t.rows))
+	if last := len(t.unused) - 1; last >= 0 {
+		n, t.unused = t.unused[last], t.unused[:last]
+	} else {
+		t.rows = append(t.rows, row{})
+	}
+	size := rowSize
+	if t.count >= crowd {
+		size = longRow
+	}
+	if len(t.spare) != size {
+		t.spare = make([]tombstone, size)
+	}
+	t.rows[n], t.spare = row{list: t.spare, place: t.places}, nil
+	t.byAge, t.places = append(t.byAge, n), t.places+uint64(size)
+	t.order.add(n, until)
+	t.open = n + 1
+}
+
+func (t *tombstones) cancel(n uint32) {
+	t.at(n).until = cancelled
+	t.count--
+}
+
+func (t *tombstones) due(now unit.Time) bool {
+	return t.order.size > 0 && t.order.first().when <= now
+}
+
+// take does one step of forgetting, and returns the tombstone that it removed, if any.
+func (t *tombstones) take(now unit.Time) (k Key, n uint32, ok bool) {
+	number := t.order.first().item
+	r := &t.rows[number]
+	stone := r.list[r.head]
+	if stone.until > now {
+		t.order.move(number, stone.until)
+		return Key{}, 0, false
+	}
+	n, ok = number*longRow+r.head, stone.until != cancelled
+	if ok {
+		t.count--
+	}
+	r.head++
+	if r.head == r.tail {
+		t.closeRow(number)
+	} else if next := r.list[r.head].until; next > now {
+		t.order.move(number, next)
+	}
+	return stone.key, n, ok
+}
+
+func (t *tombstones) closeRow(number uint32) {
+	t.order.remove(number)
+	age := t.rowsBelow(t.rows[number].place)
+	t.byAge = slices.Delete(t.byAge, age, age+1)
+	t.spare, t.rows[number] = t.rows[number].list, row{}
+	t.unused = append(t.unused, number)
+	if t.open == number+1 {
+		t.open = 0
+	}
+}
+
+// nextDue returns the tombstones that take will come to next, or the first few of them.
+func (t *tombstones) nextDue(now unit.Time, most int) []tombstone {
+	r := &t.rows[t.order.first().item]
+	next, n := r.list[r.head:r.tail], 1
+	for n < min(most, len(next)) && next[n].until <= now {
+		n++
+	}
+	return next[:n]
+}
+
+// rowsBelow counts the rows that begin below a place.
+func (t *tombstones) rowsBelow(place uint64) int {
+	return sort.Search(len(t.byAge), func(i int) bool { return t.rows[t.byAge[i]].place >= place })
+}
+
+func (t *tombstones) scan(cursor uint64, most int, visit func(Key, unit.Time)) uint64 {
+	left := cmp.Or(cursor, t.places)
+	for most = max(most, 1); most > 0; {
+		rows := t.rowsBelow(left)
+		if rows == 0 {
+			return 0
+		}
+		r := t.rows[t.byAge[rows-1]]
+		first := r.place + uint64(r.head)
+		for left = min(left, r.place+uint64(r.tail)); left > first && most > 0; most-- {
+			left--
+			if stone := r.list[left-r.place]; stone.until != cancelled {
+				visit(stone.key, stone.until)
+			}
+		}
+		if left <= first {
+			left = r.place
+		}
+	}
+	return left
+}

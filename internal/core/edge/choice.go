@@ -1,0 +1,230 @@
+package edge
+
+import (
+	"fmt"
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+)
+
+// When to try again after a rejection that no refill will cure.
+const (
+	retryCatchingUp = 100 * time.Millisecond
+	retryLater      = time.Second
+)
+
+// choice is one way in which a reservation could stand. A request without options has one.
+type choice struct {
+	holding
+	entry book.Entry // Its rate and route are set only when it is admitted.
+	text  []byte
+
+	// These say how it was weighed.
+	refusal *call.Answer // It is set if something other than quota bars it.
+	needs   []need
+	verdict policy.Verdict
+	blame   int
+}
+
+// choiceFrom returns the first choice, set to leave a live entry as it is.
+func (e *Edge) choiceFrom(k book.Key, entry book.Entry) *choice {
+	c := &e.choices[0]
+	c.entry, c.text = entry, append(c.text[:0], e.book.Text(k)...)
+	c.holding = e.holdingOf(c.text, &entry)
+	c.route, c.rate = e.routes.byNumber[entry.Route], entry.Rate
+	return c
+}
+
+// defaults are what a request's choices have unless they say otherwise.
+type defaults struct {
+	entry        book.Entry
+	route        *route // It is nil for a Reserve.
+	class        string
+	group, owner string
+}
+
+// listChoices returns the choices that a request gives, best first, or else the error to answer with.
+func (e *Edge) listChoices(r *call.Request, d *defaults) ([]choice, *call.Answer) {
+	own := call.Option{Path: r.Path, Links: r.Links, Rate: r.Rate, Group: r.Group}
+	if len(r.Options) == 0 {
+		return e.choices[:1], e.fillChoice(&e.choices[0], r.ID, &own, d)
+	}
+	for i, o := range r.Options {
+		if o.Path == "" && len(o.Links) == 0 {
+			o.Path, o.Links = own.Path, own.Links
+		}
+		if o.Rate == 0 {
+			o.Rate = own.Rate
+		}
+		if o.Group == "" {
+			o.Group = own.Group
+		}
+		if refusal := e.fillChoice(&e.choices[i], r.ID, &o, d); refusal != nil {
+			refusal.Cause = fmt.Sprintf("option %d: %s", i+1, refusal.Cause)
+			return nil, refusal
+		}
+	}
+	return e.choices[:len(r.Options)], nil
+}
+
+func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (refusal *call.Answer) {
+	c.entry, c.holding = d.entry, holding{route: d.route, rate: d.entry.Rate}
+	if o.Rate != 0 {
+		c.rate = o.Rate
+	}
+	switch {
+	case c.rate <= 0:
+		return invalid("kbps must be above zero")
+	case c.rate > call.MaxRate:
+		return invalid("kbps is above the limit of %d", call.MaxRate)
+	case len(o.Group) > call.MaxGroupBytes:
+		return invalid("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
+	case c.route == nil || o.Path != "" || len(o.Links) > 0:
+		if c.route, refusal = e.resolve(o.Path, o.Links, d.class); refusal != nil {
+			return refusal
+		}
+	}
+	group := d.group
+	if o.Group != "" {
+		group = o.Group
+	}
+	if group != "" {
+		c.group = e.groups.byName[group]
+	}
+	c.entry.Stranded = d.entry.Stranded && c.route == d.route
+	c.text = book.AppendText(c.text[:0], &c.entry, id, group, d.owner)
+	return nil
+}
+
+// choose returns the first choice that fits in place of old, or else the answer that refuses them all.
+// A patient caller is refused rather than given a worse choice while quota for a better one is on its way.
+func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry, patient bool) (*choice, *call.Answer) {
+	var coming *choice // It is the best that lacks only quota which the links have room for.
+	for i := range choices {
+		c := &choices[i]
+		if old.Rate != 0 && e.changesNothing(k, c, old) {
+			c.verdict, c.refusal = policy.Fits, nil
+		} else if c.refusal = e.barred(c, was, old); c.refusal == nil {
+			c.verdict, c.blame = e.weigh(k, c.listNeeds(was))
+		}
+		switch {
+		case c.refusal != nil:
+		case c.verdict == policy.Fits:
+			if coming != nil {
+				e.missed(k, coming.needs, coming.verdict)
+			}
+			return c, nil
+		case c.verdict == policy.Short && coming == nil && !c.cutOff(e.clock.Mono()):
+			if coming = c; patient {
+				return nil, e.rejectChoice(k, c)
+			}
+		}
+	}
+	if coming != nil {
+		return nil, e.rejectChoice(k, coming)
+	}
+	// Only this reason leaves open whether an earlier attempt holds anything, so it must not be hidden.
+	for i := range choices {
+		if a := choices[i].refusal; a != nil && a.Reason == call.CatchingUp {
+			return nil, a
+		}
+	}
+	return nil, e.rejectChoice(k, &choices[len(choices)-1])
+}
+
+func (e *Edge) changesNothing(k book.Key, c *choice, old book.Entry) bool {
+	return !old.Restored && c.rate == old.Rate && c.entry.Expires == old.Expires && c.route == e.routes.byNumber[old.Route] &&
+		c.entry.GroupLen == old.GroupLen && string(c.text) == string(e.book.Text(k))
+}
+
+// barred returns the answer to a choice that no amount of slack would let in, or nil. On every link a
+// reservation must use quota of the current epoch, and expire by the horizon.
+func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
+	if !e.clock.Trusted() {
+		return e.untimely(c)
+	}
+	later := old.Restored || c.entry.Expires > old.Expires
+	for _, s := range c.route.shares {
+		switch {
+		case s.leaving && (later || c.rate > was.rateOn(s)):
+			return &call.Answer{Outcome: call.Frozen, Cause: "link " + s.name + " is no longer on this edge's paths; the reservation stands until it expires"}
+		case !s.checkedIn():
+			return s.rejection(call.CatchingUp, retryCatchingUp)
+		case s.down && (later || c.rate > was.rateOn(s)):
+			return s.rejection(call.LinkDown, retryLater)
+		case c.entry.Expires > s.account.horizon:
+			return s.rejection(call.CutOff, retryLater)
+		case c.rate > s.capacity && c.more(s, was) > 0:
+			return s.rejection(call.LinkFull, retryLater)
+		case c.group != nil && s.used > s.quota() && (c.group != was.group || c.rate > was.rateOn(s)):
+			// The members that it would share with may have expired under an earlier epoch, and hold no quota.
+			return s.rejection(call.CatchingUp, retryCatchingUp)
+		}
+	}
+	return nil
+}
+
+// untimely returns the rejection of a choice while the clock is not trusted, or nil.
+func (e *Edge) untimely(c *choice) *call.Answer {
+	switch {
+	case e.clock.Trusted():
+		return nil
+	case e.clock.Disputed():
+		return c.route.shares[0].rejection(call.ClockSuspect, retryLater)
+	}
+	return c.route.shares[0].rejection(call.CatchingUp, retryCatchingUp)
+}
+
+// takesMemory reports whether the choice would need more memory than the entry that it replaces.
+func (c *choice) takesMemory(old *book.Entry) bool {
+	return !c.route.filed || c.entry.GroupLen > old.GroupLen || c.entry.GroupLen > 0 && c.group == nil
+}
+
+// listNeeds says what the choice would take of each share, and how much slack it may use there.
+func (c *choice) listNeeds(was *holding) []need {
+	c.needs = c.needs[:0]
+	for _, s := range c.route.shares {
+
+		more := c.more(s, was)
+		if s.nest != nil {
+			s.keepStandby()
+		}
+		standby := s.standbyFor(c.route.rank)
+		if more <= standby {
+			more = 0 // The policy's rationing does not apply to a reserved band.
+		}
+		spare := s.slack() + standby
+		if s.claims != nil {
+			spare = max(standby, spare-s.claims.before(c.route.rank+1))
+		}
+		c.needs = append(c.needs, need{share: s, more: more, spare: spare})
+	}
+	return c.needs
+}
+
+// cutOff reports whether the choice lacks quota from a steward that does not answer.
+func (c *choice) cutOff(now unit.Mono) bool {
+	for _, n := range c.needs {
+		if n.verdict != policy.Fits && n.share.account.end.Silent(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// rejectChoice answers with the reason why a choice does not fit, and fetches quota for its retry.
+func (e *Edge) rejectChoice(k book.Key, c *choice) *call.Answer {
+	if c.refusal != nil {
+		return c.refusal
+	}
+	reason, blame, retry := e.refuse(k, c.needs, c.verdict, c.blame)
+	e.waits.lacking = c.needs
+	return c.needs[blame].share.rejection(reason, retry)
+}
+
+func (s *share) rejection(reason call.Reason, retry time.Duration) *call.Answer {
+	return &call.Answer{Outcome: call.Rejected, Reason: reason, Link: s.name, Class: s.class, RetryAfter: retry}
+}

@@ -1,0 +1,71 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+func TestEachClassFillsALinkToItsLimitAndNoFurther(t *testing.T) {
+	c := newCluster(t, network{classes: threeClasses})
+	var held unit.Kbps
+	for _, want := range []struct {
+		class, named string
+		limit        unit.Kbps
+	}{{"", "tv", 900 * mbps}, {"call", "call", 980 * mbps}, {"emergency", "", 1000 * mbps}} {
+		admitted, last := c.fill(0, "bare", 2*mbps, inClass(want.class))
+		if held += unit.Kbps(len(admitted)) * 2 * mbps; held > want.limit || held < want.limit*95/100 {
+			t.Fatalf("class %q took the link to %d; its limit is %d", want.class, held, want.limit)
+		}
+		rejected(t, last, call.LinkFull, "main", want.named)
+	}
+}
+
+func TestAnImportantCallIsAdmittedOnItsFirstTryOnALinkFullOfTelevision(t *testing.T) {
+	c := newCluster(t, network{classes: threeClasses})
+	quiet := c.follower()
+	c.fill(0, "tv", 25*mbps)
+	c.fill(0, "tv", 64)
+	c.cutOff[quiet] = true
+	c.fill(quiet, "tv", 64) // Television takes all the slack that it may, and none is replaced.
+	c.Run(10 * time.Minute)
+	for id := range unit.NodeID(edges) {
+		c.atOnce(id, c.reserve("tv", 64, inClass("call")))
+		c.atOnce(id, c.reserve("tv", 64, inClass("emergency")))
+	}
+	c.fill(quiet, "tv", 64, inClass("call"))
+	c.atOnce(quiet, c.reserve("tv", 64, inClass("emergency")))
+}
+
+func TestALimitAddedUnderLoadDrainsAndCountsAnEdgeThatIsCutOff(t *testing.T) {
+	c := newCluster(t, network{})
+	away := c.follower()
+	for range 20 {
+		c.must(away, c.reserve("bare", 25*mbps))
+	}
+	mine, _ := c.fill(0, "bare", 25*mbps)
+	c.cutOff[away] = true
+	c.apply(network{classes: "[{id: call}, {id: tv, up_to: 70%}]"})
+	c.Run(time.Second)
+	c.release(0, mine[:4]...) // At least 800 Mbps are left.
+	rejected(t, c.ask(0, c.reserve("bare", 25*mbps, waiting)), call.LinkFull, "main", "tv")
+	c.must(0, c.reserve("bare", 25*mbps, inClass("call")))
+	c.atOnce(0, call.Request{Op: call.Extend, ID: mine[4].ID, TTL: 90 * time.Minute})
+	if live := len(c.list(0, "")) + len(c.list(away, "")); live != 20+len(mine)-4+1 {
+		t.Fatalf("%d reservations are left of %d", live, 20+len(mine)-4+1)
+	}
+
+	c.release(0, mine[4:]...)
+	c.cutOff[away] = false
+	c.Run(5 * time.Second)
+	if again, _ := c.fill(0, "bare", 25*mbps); len(again) < 7 || len(again) > 8 {
+		t.Fatalf("%d more fit under a limit that has room for 8", len(again))
+	}
+	c.apply(network{})
+	c.Run(time.Second)
+	if more, _ := c.fill(0, "bare", 25*mbps); len(more) < 9 {
+		t.Fatalf("only %d more fit once the limit is gone", len(more))
+	}
+}

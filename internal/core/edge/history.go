@@ -1,0 +1,136 @@
+package edge
+
+import (
+	"encoding/binary"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// The log has one record for each event, which is also the record of the change itself. So an event
+// is saved by the same sync as its change, and a replay counts the events again in the same order.
+// Compaction restates the events that are kept, the newest first. Readers only hold cursors, so a
+// slow one costs the edge nothing.
+
+// history is the latest events. They are numbered from 1.
+type history struct {
+	stream uint64 // It is random, and changes whenever reservations change without events.
+	first  uint64 // It is the number of the oldest event that is kept.
+	next   uint64
+
+	pages   []*eventPage // The first holds the event numbered first.
+	spare   *eventPage
+	memory  int
+	records int // It is about how many bytes it takes to restate the events.
+	room    int // It is the most memory that they may take.
+}
+
+const (
+	eventsPerPage = 128
+	eventMemory   = 48 // An event takes this many bytes, apart from its text.
+)
+
+// eventPage holds the events whose numbers have one quotient by eventsPerPage.
+type eventPage struct {
+	texts   []byte
+	memory  int
+	records int
+	events  [eventsPerPage]event
+}
+
+// event is a change, with the entry that it left.
+type event struct {
+	at, expires        unit.Time
+	rate               unit.Kbps
+	route              *route // It outlasts the route's place in the table.
+	textAt, textLen    uint16
+	groupLen, ownerLen uint8
+	kind               call.EventKind
+	restored, stranded bool
+}
+
+func newHistory() history { return history{first: 1, next: 1, room: call.KeptEventBytes} }
+
+func (h *history) page(number uint64) *eventPage {
+	return h.pages[number/eventsPerPage-h.first/eventsPerPage]
+}
+
+// at returns an event that is kept, with its text and its entry. The entry's route is not set.
+func (h *history) at(number uint64) (*event, []byte, book.Entry) {
+	p := h.page(number)
+	v := &p.events[number%eventsPerPage]
+	return v, p.texts[v.textAt:][:v.textLen], book.Entry{
+		Rate: v.rate, Expires: v.expires, Restored: v.restored, Stranded: v.stranded, GroupLen: v.groupLen, OwnerLen: v.ownerLen,
+	}
+}
+
+// add appends the next event.
+func (h *history) add(kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *route) {
+	if len(h.pages) == 0 || h.next%eventsPerPage == 0 {
+		h.trim()
+		h.pages = append(h.pages, h.newPage())
+	}
+	h.store(h.pages[len(h.pages)-1], h.next, kind, at, text, entry, r)
+	h.next++
+}
+
+// addPast takes a restated event, if it is the one just before those that are kept.
+func (h *history) addPast(v book.Event, text []byte, entry *book.Entry, r *route) {
+	if v.Number != h.first-1 || h.next-h.first >= call.KeptEvents+2*eventsPerPage {
+		return
+	}
+	if len(h.pages) == 0 || h.first%eventsPerPage == 0 {
+		h.pages = append([]*eventPage{h.newPage()}, h.pages...)
+	}
+	h.first--
+	h.store(h.pages[0], h.first, v.Kind, v.At, text, entry, r)
+}
+
+func (h *history) store(p *eventPage, number uint64, kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *route) {
+	p.events[number%eventsPerPage] = event{
+		at: at, expires: entry.Expires, rate: entry.Rate, route: r, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
+		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, kind: kind, restored: entry.Restored, stranded: entry.Stranded,
+	}
+	p.texts = append(p.texts, text...)
+	memory, record := eventMemory+len(text), book.EventBytes+len(text)
+	if r.path == "" { // The event may be all that keeps a caller's list of links in memory.
+		memory += r.memory()
+	}
+	p.memory, p.records = p.memory+memory, p.records+record
+	h.memory, h.records = h.memory+memory, h.records+record
+}
+
+func (h *history) newPage() *eventPage {
+	p := h.spare
+	if h.spare = nil; p == nil {
+		return new(eventPage)
+	}
+	p.texts, p.memory, p.records = p.texts[:0], 0, 0
+	return p
+}
+
+// trim drops the oldest pages, as far as the stated retention allows. It keeps the newest page.
+func (h *history) trim() {
+	for len(h.pages) > 1 {
+		oldest, second := h.pages[0], h.first-h.first%eventsPerPage+eventsPerPage
+		if h.next-second < call.KeptEvents && h.memory-oldest.memory < h.room {
+			return
+		}
+		h.first, h.memory, h.records = second, h.memory-oldest.memory, h.records-oldest.records
+		h.spare, h.pages[0] = oldest, nil
+		h.pages = h.pages[1:]
+	}
+}
+
+// note returns the body of a noteHistory, which says where the events stand.
+func (h *history) note() []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, h.stream), h.next)
+}
+
+func (h *history) replayNote(body []byte) {
+	if next := binary.LittleEndian.Uint64(body[8:]); next != h.next {
+		*h = history{first: next, next: next, room: h.room}
+	}
+	h.stream = binary.LittleEndian.Uint64(body)
+}

@@ -1,0 +1,82 @@
+package edge
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"headroom/internal/core/call"
+)
+
+// An edge must never hold more than it could start again with. The start that needs most follows a
+// lost disk: it has both backups' logs in memory at once, and one of their books beside its own.
+// So the edge counts what it holds as twice its tables plus twice the longest that its log can get,
+// and refuses whatever would take that past a budget. Releases, expiries and extensions never do.
+const (
+	// The log is compacted at once if it is longer than this many times its worth and memory is short.
+	// It grows by its worth again meanwhile.
+	shortLog   = 2
+	longestLog = shortLog + 1
+
+	// The rest of the machine's memory is for the program, its connections, its events and garbage.
+	budgetEighths = 5
+	programMemory = 16 << 20
+	largestBudget = 16 << 30
+
+	// Releases of unknown ids may take half the budget, and each minute a sixteenth beyond that.
+	unknownPart = 16
+	unknownCost = 256 // The tombstone of one counts as about this many bytes.
+)
+
+// budget is how much memory the edge's reservations and ended ids may count as.
+type budget struct {
+	bytes   int
+	minute  time.Duration
+	unknown int // It counts the releases of unknown ids in that minute.
+}
+
+func (e *Edge) setBudget() {
+	limit := int(cmp.Or(e.memory, 1<<50))
+	e.budget.bytes = min(max(limit/8*budgetEighths-programMemory, limit/4), largestBudget)
+	e.history.room = min(limit/64, call.KeptEventBytes)
+}
+
+func (e *Edge) tableMemory() int { return e.book.Memory() + e.groups.memory + e.routes.memory }
+
+// tableWorth is how many bytes it takes to restate the tables.
+func (e *Edge) tableWorth() int {
+	live, dead := e.book.RecordBytes()
+	return live + dead + e.routes.memory/8
+}
+
+// footprint is what the edge's holdings count as.
+func (e *Edge) footprint() int { return 2*e.tableMemory() + 2*longestLog*e.tableWorth() }
+
+// logRoom is the length past which the tables' part of the log must be compacted at once for the sake of memory.
+func (e *Edge) logRoom() int {
+	worth := e.tableWorth()
+	return max(e.budget.bytes/2-e.tableMemory()-worth, shortLog*worth)
+}
+
+// crowded reports whether requests that would take more memory must be refused.
+func (e *Edge) crowded() bool { return e.footprint() >= e.budget.bytes }
+
+func (e *Edge) outOfMemory() *call.Answer {
+	return &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf(
+		"the edge holds as much as its memory allows it to restart with: %d reservations and %d ids that ended in the last minute",
+		e.book.Live(), e.book.Dead())}
+}
+
+// countUnknown counts the release of an unknown id, or returns the answer that refuses it.
+func (e *Edge) countUnknown() *call.Answer {
+	b := &e.budget
+	if minute := time.Duration(e.clock.Mono()).Truncate(call.DeadTime); minute != b.minute {
+		b.minute, b.unknown = minute, 0
+	}
+	if most := b.bytes / unknownPart / unknownCost; b.unknown >= most && e.footprint() >= b.bytes/2 {
+		return &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf(
+			"the edge is short of memory, and remembers at most %d releases of unknown ids a minute; try again shortly", most)}
+	}
+	b.unknown++
+	return nil
+}

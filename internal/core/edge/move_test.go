@@ -1,0 +1,125 @@
+package edge_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// kinds lists what happened to one reservation.
+func kinds(events []call.Event, id string) (list []call.EventKind) {
+	for _, v := range events {
+		if v.Reservation.ID == id {
+			list = append(list, v.Kind)
+		}
+	}
+	return list
+}
+
+func TestACutMovesReservationsToTheirProtectionAndLinkUpLeavesThemThere(t *testing.T) {
+	c := newCluster(t, network{})
+	var before call.Reservation
+	for range 30 {
+		before = c.must(0, c.reserve("tv", 20*mbps))
+		c.must(0, c.reserve("tv", 25*mbps, inGroup("news")))
+	}
+	bare := c.must(0, c.reserve("bare", mbps))
+	c.setDown(mainLink, true)
+	c.Run(200 * tick)
+	c.uses(0, 625*mbps, mbps, 625*mbps)
+	if after := c.get(0, before.ID); !slices.Equal(after.Links, []string{"up", "spare"}) || after.Path != "tv" || after.Expires != before.Expires || after.Stranded {
+		t.Fatalf("%+v has become %+v", before, after)
+	}
+	if !c.get(0, bare.ID).Stranded || c.node(0).Edge().Stranded != 1 {
+		t.Fatal("a reservation without protection is not stranded")
+	}
+	rejected(t, c.ask(0, c.reserve("bare", mbps)), call.LinkDown, "main", "")
+	rejected(t, c.ask(0, call.Request{Op: call.Extend, ID: bare.ID, TTL: 2 * hour}), call.LinkDown, "main", "")
+	if fresh := c.must(0, c.reserve("tv", mbps)); fresh.Links[1] != "spare" {
+		t.Fatalf("a new reservation is %+v", fresh)
+	}
+
+	c.setDown(mainLink, false)
+	c.Run(200 * tick)
+	c.uses(0, 626*mbps, mbps, 626*mbps)
+	c.must(0, call.Request{Op: call.Modify, ID: before.ID, Path: "tv"})
+	c.uses(0, 626*mbps, 21*mbps, 606*mbps)
+	c.setDown(spare, true)
+	c.Run(200 * tick)
+	c.uses(0, 626*mbps, 627*mbps, 0)
+
+	events, _ := c.events(0, call.EventCursor{})
+	for id, want := range map[string][]call.EventKind{
+		bare.ID:   {call.Admitted, call.Stranded, call.Changed},
+		before.ID: {call.Admitted, call.Moved, call.Changed},
+		"r1":      {call.Admitted, call.Moved, call.Moved},
+	} {
+		if got := kinds(events, id); !slices.Equal(got, want) {
+			t.Errorf("%s has the events %v; want %v", id, got, want)
+		}
+	}
+}
+
+func TestImportantClassesOfAllEdgesMoveFirstAndTheRestAsRoomIsMade(t *testing.T) {
+	c := newCluster(t, network{spare: "400Mbps", classes: "[{id: call}, {id: tv}]"})
+	var calls []call.Reservation
+	for range 30 {
+		c.must(0, c.reserve("tv", 10*mbps))
+		calls = append(calls, c.must(1, c.reserve("tv", 10*mbps, inClass("call"))))
+	}
+	c.setDown(mainLink, true)
+	c.Run(2 * time.Second)
+	c.uses(1, 300*mbps, 0, 300*mbps)
+	if stranded := c.node(0).Edge().Stranded; stranded < 20 || stranded > 22 || len(c.list(0, "")) != 30 {
+		t.Fatalf("%d of the 30 are stranded where 10 fit", stranded)
+	}
+	c.reboot(0)
+
+	// Room goes to what is stranded, although a new request comes in the same step.
+	moved := slices.DeleteFunc(c.list(0, ""), func(r call.Reservation) bool { return r.Stranded })
+	if a := c.askAll(0, call.Request{Op: call.Release, ID: moved[0].ID}, c.reserve("alt", mbps)); a[1].Outcome != call.Rejected {
+		t.Fatalf("a new request overtook the stranded ones: %+v", a[1])
+	}
+	c.release(1, calls...)
+	c.within(3*time.Second, "all have moved", func() bool { return c.node(0).Edge().Stranded == 0 })
+	c.uses(0, 290*mbps, 0, 290*mbps)
+
+	events, _ := c.events(0, call.EventCursor{})
+	for _, r := range c.list(0, "") {
+		got := kinds(events, r.ID)
+		if !slices.Equal(got, []call.EventKind{call.Admitted, call.Moved}) && !slices.Equal(got, []call.EventKind{call.Admitted, call.Stranded, call.Moved}) {
+			t.Errorf("%s has the events %v", r.ID, got)
+		}
+	}
+}
+
+func TestAStrandedReservationThatCannotFitBlocksNoSmallerOne(t *testing.T) {
+	c := newCluster(t, network{spare: "400Mbps"})
+	c.must(0, c.reserve("tv", 500*mbps))
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	for id := range unit.NodeID(2) {
+		c.must(id, c.reserve("alt", 150*mbps))
+	}
+}
+
+func TestACutIsRememberedThroughRestartsAndLostDisks(t *testing.T) {
+	c := newCluster(t, network{})
+	away := c.follower()
+	c.setDown(mainLink, true)
+	c.Run(time.Second)
+	c.cutOff[away] = true
+	c.Machines[away].Kill()
+	c.start(away)
+	c.Run(100 * tick)
+	rejected(t, c.ask(away, c.reserve("bare", 64)), call.LinkDown, "main", "")
+
+	c.cutOff[away] = false
+	c.wipe(away)
+	if a := c.ask(away, c.reserve("bare", 64, waiting)); a.Outcome != call.Rejected || !c.share(away, mainLink).Down {
+		t.Fatalf("after a lost disk the answer is %+v", a)
+	}
+}

@@ -1,0 +1,60 @@
+package edge
+
+import (
+	"headroom/internal/core/book"
+	"headroom/internal/core/wire"
+)
+
+// This file writes the records that image.go replays.
+
+func (e *Edge) note(tag byte, body []byte) { e.log.Append(book.AppendNote(e.log.Spare(), tag, body)) }
+
+// beginEra lets the records from here on be read without any before them, as at a base or a start.
+func (e *Edge) beginEra() {
+	e.routes.era++
+	e.routes.noted = 0
+	e.note(noteHistory, e.history.note())
+	for _, state := range e.links {
+		e.noteLinkState(state)
+	}
+}
+
+func (e *Edge) noteLinkState(state wire.LinkState) { e.note(noteLinkState, wire.Marshal(state)) }
+
+// breakStream puts every cursor that has been given out of range. It goes with any change to the
+// reservations that events do not describe.
+func (e *Edge) breakStream() {
+	e.history.stream = e.rand.Uint64() | 1
+	e.note(noteHistory, e.history.note())
+}
+
+// logged returns the number that the log knows a route by. A route is noted when a record first needs it.
+func (e *Edge) logged(r *route) book.Route {
+	if r.notedIn != e.routes.era {
+		e.noteRoute(r)
+	}
+	return r.notedAs
+}
+
+func (e *Edge) noteRoute(r *route) {
+	r.notedIn, r.notedAs = e.routes.era, e.routes.noted
+	e.routes.noted++
+	if n := (routeNote{Number: r.notedAs, Path: r.path, Links: r.links}); r.class == "" {
+		e.note(noteRoute, wire.Marshal(n))
+	} else {
+		e.note(noteClassRoute, wire.Marshal(classRouteNote{Route: n, Class: r.class}))
+	}
+}
+
+// recordEvent logs a change that is happening now, and adds it to the history.
+func (e *Edge) recordEvent(v book.Event, text []byte, entry book.Entry, r *route) {
+	v.At, entry.Route = e.clock.Now(), e.logged(r)
+	e.log.Append(book.AppendEvent(e.log.Spare(), text, &entry, v))
+	e.history.add(v.Kind, v.At, text, &entry, r)
+}
+
+// backlogged reports whether so much waits to be written that work which can wait should.
+func (e *Edge) backlogged() bool {
+	const backlog = 256 << 10
+	return e.log.Pending() > backlog
+}

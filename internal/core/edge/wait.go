@@ -1,0 +1,143 @@
+package edge
+
+import (
+	"slices"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+)
+
+// A request with a wait is decided like any other. If quota is on its way, or a reader has no events
+// yet, the edge keeps the request instead of answering, and decides it afresh when that may have
+// changed. A kept request holds no bandwidth and is not logged, so it is no different from a retry.
+
+// maxKept bounds the requests that wait. Past it a request gets its first decision.
+const maxKept = 4096
+
+// waits is the requests that wait.
+type waits struct {
+	kept    []*keptRequest // They are in the order of arrival.
+	changes map[string]int // It counts the Modify requests among them, by id.
+	lacking []need         // These are the needs of the latest rejection.
+}
+
+type keptRequest struct {
+	ticket   call.Ticket
+	request  call.Request
+	deadline unit.Mono
+	retryAt  unit.Mono
+	lacking  []lack
+	hopeless bool // It has been repeated once on the news that a link has no room.
+}
+
+// lack is a share that had too little for a request.
+type lack struct {
+	share *share
+	more  unit.Kbps
+	slack unit.Kbps // The request is worth repeating once the share has this much.
+}
+
+// worthWaiting reports whether a later decision may be better than this answer.
+func worthWaiting(r *call.Request, a *call.Answer) bool {
+	if r.Op == call.ListEvents {
+		return a.Outcome == call.OK && len(a.Page.Events) == 0
+	}
+	return a.Outcome == call.Rejected && a.Reason == call.QuotaOnItsWay
+}
+
+// keep makes a request wait.
+func (e *Edge) keep(t call.Ticket, r *call.Request, a *call.Answer) {
+	w := &keptRequest{ticket: t, request: r.Clone(), deadline: e.clock.Mono().Add(r.Wait)}
+	if r.Op == call.Modify {
+		if e.waits.changes == nil {
+			e.waits.changes = map[string]int{}
+		}
+		e.waits.changes[w.request.ID]++
+	}
+	e.noteLack(w, a)
+	e.waits.kept = append(e.waits.kept, w)
+}
+
+func (e *Edge) noteLack(w *keptRequest, a *call.Answer) {
+	if w.retryAt, w.lacking = w.deadline, w.lacking[:0]; w.request.Op == call.ListEvents {
+		w.request.After = a.Page.After
+		return
+	}
+	w.retryAt = min(w.deadline, e.clock.Mono().Add(a.RetryAfter))
+	for _, n := range e.waits.lacking {
+		if n.verdict != policy.Fits {
+			w.lacking = append(w.lacking, lack{n.share, n.more, n.share.slack() + max(n.more-n.spare, 1)})
+		}
+	}
+}
+
+func (e *Edge) due(now unit.Mono, w *keptRequest) bool {
+	switch {
+	case now >= w.retryAt:
+		return true
+	case w.request.Op == call.ListEvents:
+		return w.request.After != e.eventCursor(e.history.next)
+	}
+	covered := true
+	for _, l := range w.lacking {
+		if l.share.slack() < l.slack {
+			if covered = false; !w.hopeless && l.share.hopeless(now, l.more) {
+				w.hopeless = true
+				return true
+			}
+		}
+	}
+	return covered
+}
+
+// repeatKept decides again the requests that are due, and returns when to look again.
+func (e *Edge) repeatKept(now unit.Mono) unit.Mono {
+	wake, next := unit.Never, e.history.next
+	e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
+		if e.due(now, w) && e.repeat(w, now < w.deadline) {
+			return true
+		}
+		wake = min(wake, w.retryAt)
+		return false
+	})
+	if e.history.next != next && len(e.waits.kept) > 0 {
+		return now // A reader that was passed over may have an event by now.
+	}
+	return wake
+}
+
+// repeat decides a kept request again, and reports whether that answered it.
+func (e *Edge) repeat(w *keptRequest, patient bool) bool {
+	r := &w.request
+	a := *e.decide(r, patient)
+	if patient && worthWaiting(r, &a) {
+		e.noteLack(w, &a)
+		return false
+	}
+	if r.Op == call.Modify {
+		if e.waits.changes[r.ID]--; e.waits.changes[r.ID] == 0 {
+			delete(e.waits.changes, r.ID)
+		}
+	}
+	a.Waited = r.Op != call.ListEvents
+	e.conclude(w.ticket, r, &a)
+	return true
+}
+
+// concludeChanges gives the waiting Modify of an id its last decision, so that it cannot undo a later one.
+func (e *Edge) concludeChanges(id string) {
+	if e.waits.changes[id] > 0 {
+		e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
+			return w.request.Op == call.Modify && w.request.ID == id && e.repeat(w, false)
+		})
+	}
+}
+
+// dismissWaiting gives every waiting request its last decision.
+func (e *Edge) dismissWaiting() {
+	for _, w := range e.waits.kept {
+		e.repeat(w, false)
+	}
+	e.waits.kept = nil
+}
