@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -30,6 +31,7 @@ type member struct {
 	identity *pki.Identity
 	standing []uint32                     // rows still to be placed
 	logs     map[disk.LogID]disk.Contents // nil unless it is to be restarted
+	marks    map[disk.LogID][]byte        // its boot mark, likewise
 
 	node      *node.Node // nil while it is dead
 	transport *peer.Transport
@@ -49,14 +51,14 @@ func (m *member) boot(founder bool) error {
 func (m *member) open(founder bool) (_ *node.Node, err error) {
 	c := m.shard.crowd
 	if founder && (c.restarts > 0 || c.kill && c.mortal(m.id)) {
-		m.logs = map[disk.LogID]disk.Contents{}
+		m.logs, m.marks = map[disk.LogID]disk.Contents{}, map[disk.LogID][]byte{}
 	}
 	if m.transport, err = peer.New(peer.Config{Identity: m.identity, Plan: c.plan, Log: slog.New(slog.DiscardHandler)}); err != nil {
 		return nil, err
 	}
 	now := c.now()
 	m.now = now.Mono
-	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Founder: founder}
+	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Founder: founder, Boot: disk.Boot{Marks: maps.Clone(m.marks)}}
 	return node.Open(config, m, m.logs, now)
 }
 
@@ -157,5 +159,8 @@ func (m *member) Note(event string, _ ...any) {
 	}
 }
 
-// Remember keeps nothing, since a member never restarts.
-func (*member) Remember(disk.LogID, []byte) {}
+func (m *member) Remember(key disk.LogID, value []byte) {
+	if m.marks != nil {
+		m.marks[key] = slices.Clone(value)
+	}
+}
