@@ -34,7 +34,7 @@ type conn struct {
 	tls     *tls.Conn
 	socket  *socket.Conn
 	dialled bool        // by this end
-	used    atomic.Bool // since the last sweep
+	used    atomic.Bool // since the idle reaper last looked
 	writing sync.Mutex  // held from when the pump picks it until the write is done
 
 	// Only its reader uses these.

@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// sweepEvery is how long a connection may carry nothing before it is closed, at the least.
-	sweepEvery = time.Minute
+	// A connection that has carried nothing for one or two of these periods is closed. Every standing
+	// relation speaks at least every 10 s, so this ends only what a search for a leader has left behind.
+	idlePeriod = 12 * time.Second
 
 	// trafficAtOnce reads or writes take about as long as one step of a handshake: 200 µs.
 	trafficAtOnce  = 8
@@ -113,7 +114,7 @@ func (t *Transport) Start(l net.Listener, h Handler) {
 	close(t.started)
 	context.AfterFunc(t.ctx, func() { _ = l.Close() })
 	go t.accept(l)
-	go t.sweep()
+	go t.reapIdle()
 }
 
 // Close ends every connection. What is still queued is lost.
@@ -230,8 +231,8 @@ func (t *Transport) allLinks() []*link {
 	return all
 }
 
-func (t *Transport) sweep() {
-	for t.sleep(sweepEvery) {
+func (t *Transport) reapIdle() {
+	for t.sleep(idlePeriod) {
 		for _, l := range t.allLinks() {
 			l.closeIdle()
 		}
