@@ -28,6 +28,10 @@ type Header struct {
 	Full   bool   // this message says everything, not only what changed
 	Urgent bool   // answer now
 	Resend bool   // answer with a full message
+
+	// Deferred is for how long the sender chose to keep this message back. It does not count toward the
+	// round trip, which should show how quickly the sender can answer when it must.
+	Deferred time.Duration
 }
 
 // End is one side's state. The zero End has sent and heard nothing.
@@ -67,7 +71,8 @@ func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
 	e.full = e.full || h.Resend
 	if e.timed != 0 && h.Ack >= e.timed {
 		if e.repeated == 0 || h.Ack < e.repeated {
-			e.measure(now.Sub(e.timedAt))
+			trip := now.Sub(e.timedAt)
+			e.measure(trip - min(max(h.Deferred, 0), trip))
 		}
 		e.timed = 0
 	}

@@ -24,3 +24,13 @@ func TestTripIsLearntFromASlowPeer(t *testing.T) {
 		t.Errorf("trip is %v", e.Trip())
 	}
 }
+
+func TestAWaitThatTheOtherSideChoseIsNoPartOfTheTrip(t *testing.T) {
+	var edge, leader End
+	leader.Receive(0, edge.Next(0, true))
+	answer := leader.Next(0, false)
+	answer.Deferred = 20 * time.Millisecond
+	if edge.Receive(unit.Mono(27*time.Millisecond), answer); edge.Trip() != 7*time.Millisecond {
+		t.Errorf("the trip is %v, want 7ms", edge.Trip())
+	}
+}

@@ -24,7 +24,7 @@ const (
 	entryBurst = 200
 
 	// An operation that is not pressing waits for others to share its entry. Nobody waits for a return to be
-	// committed. An edge does wait for a renewal, and takes the wait for the time that a refill needs.
+	// committed. An edge does wait for a renewal, and repeats itself after 100 ms.
 	returnWait  = 50 * time.Millisecond
 	renewalWait = 20 * time.Millisecond
 )
@@ -60,6 +60,7 @@ type leader struct {
 
 type heldMessage struct {
 	after   uint64
+	since   unit.Mono
 	to      unit.NodeID
 	message wire.Message
 }
@@ -131,7 +132,7 @@ func (l *leader) send(s *session, m wire.Message) {
 	if s.gate <= l.done {
 		l.site.Env.Send(s.node, m)
 	} else if len(l.held) < maxBacklog {
-		l.held = append(l.held, heldMessage{after: s.gate, to: s.node, message: m})
+		l.held = append(l.held, heldMessage{after: s.gate, since: l.site.Clock.Mono(), to: s.node, message: m})
 	}
 }
 
@@ -150,10 +151,21 @@ func (l *leader) flush() unit.Mono {
 		if !l.group.Propose(ledger.Encode(l.ops[:n])) {
 			return min(wake, now.Add(proposeRetry))
 		}
+		l.noteDeferral(min(now, l.opsDue))
 		l.inFlight, l.ops = append(l.inFlight, l.ops[:n:n]), l.ops[n:]
 		l.pacedUntil = max(l.pacedUntil, now).Add(entryGap)
 	}
 	return wake
+}
+
+// noteDeferral tells the statements that rest on unproposed operations how long those waited for company.
+func (l *leader) noteDeferral(until unit.Mono) {
+	proposed := l.ahead.Applied - uint64(len(l.ops))
+	for _, h := range l.held {
+		if m, ok := h.message.(*wire.Statement); ok && h.after > proposed {
+			m.Header.Deferred = max(until.Sub(h.since), 0)
+		}
+	}
 }
 
 // adopt brings the ledger and the leader up to the node's plan.
