@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -25,11 +26,11 @@ import (
 type crowd struct {
 	options
 	casting
-	plan      *plan.Plan
-	members   []*member // nil for the real one
-	shards    []*shard
-	nearLinks []bool
-	epoch     time.Time // of the monotonic clock
+	plan     *plan.Plan
+	members  []*member // nil for the real one
+	shards   []*shard
+	topology *topology.Topology
+	epoch    time.Time // of the monotonic clock
 
 	begun     atomic.Bool
 	placing   atomic.Int32 // shards that still have standing reservations to place
@@ -40,8 +41,7 @@ type crowd struct {
 }
 
 func newCrowd(o options, w *workload.Workload, cluster *nodedir.Cluster, roles casting) (*crowd, error) {
-	c := &crowd{options: o, plan: cluster.Plan, casting: roles, members: make([]*member, len(cluster.Plan.Nodes)), epoch: time.Now()}
-	c.findNearLinks()
+	c := &crowd{options: o, plan: cluster.Plan, casting: roles, topology: w.Topology, members: make([]*member, len(cluster.Plan.Nodes)), epoch: time.Now()}
 	var group errgroup.Group
 	for i := range o.shards {
 		s := &shard{crowd: c, zero: unit.Never}
@@ -68,15 +68,33 @@ func newCrowd(o options, w *workload.Workload, cluster *nodedir.Cluster, roles c
 	return c, group.Wait()
 }
 
-// near tells whether the real edge uses a link, or founds its steward. Requests that cross no such
-// link are left out, or a fleet of 1,000 would need more than six threads.
+// near tells whether the fleet uses a link. Requests that cross no such link are left out.
 func (c *crowd) near(link unit.LinkID) bool { return c.nearLinks[link] }
 
-func (c *crowd) findNearLinks() {
-	for _, l := range c.plan.Links {
-		founders := c.plan.Stewards[l.Steward].Founders
-		c.nearLinks = append(c.nearLinks, slices.Contains(l.Sharers, c.measured) || slices.Contains(founders, c.measured))
+// keepNearLinks takes all links off the fleet's paths but those of the real edge's stewards or, if it is
+// a member of none, those that it uses. A whole fleet of 1,000 would need more threads than a machine has.
+func keepNearLinks(p *plan.Plan, measured unit.NodeID) (near []bool) {
+	member := func(s plan.Steward) bool { return slices.Contains(s.Founders, measured) }
+	ordinary := !slices.ContainsFunc(p.Stewards, member)
+	for i := range p.Links {
+		l := &p.Links[i]
+		near = append(near, member(p.Stewards[l.Steward]) || ordinary && slices.Contains(l.Sharers, measured))
+		if !near[i] {
+			l.Sharers = slices.DeleteFunc(l.Sharers, func(id unit.NodeID) bool { return id != measured })
+		}
 	}
+	for id := range p.Nodes {
+		if n := &p.Nodes[id]; unit.NodeID(id) != measured {
+			var paths []plan.Path
+			for _, path := range n.Paths {
+				if links := slices.DeleteFunc(slices.Clone(path.Links), func(l unit.LinkID) bool { return !near[l] }); len(links) > 0 {
+					paths = append(paths, plan.Path{Name: path.Name, Links: links})
+				}
+			}
+			n.Paths = paths
+		}
+	}
+	return near
 }
 
 func (c *crowd) dealsWith(id unit.NodeID, steward unit.StewardID) bool {

@@ -163,6 +163,7 @@ func found(o options, w *workload.Workload, other *apart) (*nodedir.Cluster, cas
 	if err != nil {
 		return nil, roles, err
 	}
+	roles.nearLinks = keepNearLinks(p, roles.measured)
 	for i := range p.Nodes {
 		host := "127.0.0.1"
 		if other != nil && unit.NodeID(i) == roles.measured {
@@ -181,9 +182,10 @@ func (o options) api() string { return fmt.Sprint("127.0.0.1:", o.port) }
 
 // casting is who plays which part.
 type casting struct {
-	steward  unit.StewardID // of the widest link
-	leader   unit.NodeID    // its first
-	measured unit.NodeID    // the real edge
+	steward   unit.StewardID // of the widest link
+	leader    unit.NodeID    // its first
+	measured  unit.NodeID    // the real edge
+	nearLinks []bool         // by link: the fleet uses it
 }
 
 func cast(p *plan.Plan, role, link string) (casting, error) {
@@ -195,11 +197,11 @@ func cast(p *plan.Plan, role, link string) (casting, error) {
 	}
 	founders := p.Stewards[widest.Steward].Founders
 	if i := slices.Index([]string{"leader", "heir", "follower"}, role); i >= 0 {
-		return casting{widest.Steward, founders[0], founders[i]}, nil
+		return casting{steward: widest.Steward, leader: founders[0], measured: founders[i]}, nil
 	}
 	for id := unit.NodeID(len(p.Nodes) / 2); role == "none" && int(id) < len(p.Nodes); id++ {
 		if !slices.ContainsFunc(p.Stewards, func(s plan.Steward) bool { return slices.Contains(s.Founders, id) }) {
-			return casting{widest.Steward, founders[0], id}, nil
+			return casting{steward: widest.Steward, leader: founders[0], measured: id}, nil
 		}
 	}
 	return casting{}, fmt.Errorf("no node has the role %q", role)

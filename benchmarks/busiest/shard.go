@@ -136,7 +136,7 @@ func (s *shard) run(ctx context.Context) {
 func (s *shard) submit(m *member, i uint32, op call.Op) {
 	r := call.Request{Op: op, ID: strconv.FormatUint(uint64(i), 32)}
 	if row := &s.rows[i]; op == call.Reserve {
-		r.Path, r.Rate, r.TTL = s.plan.Nodes[m.id].Paths[row.Path].Name, row.Rate, row.TTL
+		r.Path, r.Rate, r.TTL = s.topology.Edges[m.id].Paths[row.Path].Name, row.Rate, row.TTL
 	}
 	m.node.Submit(call.Ticket(i)<<8|call.Ticket(op), &r)
 }
