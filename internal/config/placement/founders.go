@@ -1,17 +1,11 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-)
-
-const (
-	replicas = 5
-	// mostInRegion is how many of a core steward's replicas one region can take with it and still
-	// leave a majority.
-	mostInRegion = (replicas - 1) / 2
 )
 
 // foundStewards picks the founders of the stewards that are new. Regional ones pick first, since
@@ -35,7 +29,7 @@ func (d *draft) foundStewards(now unit.Time) {
 // hosts spreads replicas over nodes. It knows only who founded each steward, not who has
 // replaced a dead replica since.
 type hosts struct {
-	nodes      []plan.Node
+	plan       *plan.Plan
 	candidates []unit.NodeID
 	hosted     []int
 	led        []int
@@ -43,7 +37,7 @@ type hosts struct {
 
 func newHosts(p *plan.Plan, candidates []unit.NodeID) *hosts {
 	h := &hosts{
-		nodes: p.Nodes, candidates: candidates,
+		plan: p, candidates: candidates,
 		hosted: make([]int, len(p.Nodes)), led: make([]int, len(p.Nodes)),
 	}
 	for _, s := range p.Stewards {
@@ -65,21 +59,16 @@ func (h *hosts) count(founders []unit.NodeID) {
 // to lead, so that place is spread most carefully.
 func (h *hosts) founders(region string) []unit.NodeID {
 	var picked []unit.NodeID
-	inRegion := map[string]int{}
-	for range min(replicas, len(h.candidates)) {
+	for range min(plan.Members, len(h.candidates)) {
+		rate := h.plan.RateJoining(region, picked)
 		id, _ := cheapest(h.candidates, picked, func(id unit.NodeID) cost {
-			r := h.nodes[id].Region
-			misplaced, led := one(r != region), 0
-			if region == "" {
-				misplaced = max(0, inRegion[r]+1-mostInRegion)
-			}
+			led := 0
 			if len(picked) == 0 {
 				led = h.led[id]
 			}
-			return cost{misplaced, led, h.hosted[id], inRegion[r], h.scatter(id)}
+			return cost{rate(id), [5]int{led, h.hosted[id], h.scatter(id)}}
 		})
 		picked = append(picked, id)
-		inRegion[h.nodes[id].Region]++
 	}
 	h.count(picked)
 	return picked
@@ -89,7 +78,14 @@ func (h *hosts) founders(region string) []unit.NodeID {
 func (h *hosts) scatter(id unit.NodeID) int { return mix(id, unit.NodeID(h.hosted[id])) }
 
 // cost ranks a choice. Earlier entries outweigh all later ones.
-type cost [5]int
+type cost struct {
+	rating plan.Rating
+	ties   [5]int
+}
+
+func (c cost) less(other cost) bool {
+	return cmp.Or(c.rating.Compare(other.rating), slices.Compare(c.ties[:], other.ties[:])) < 0
+}
 
 // cheapest returns the best of the candidates that are not taken.
 func cheapest(candidates, taken []unit.NodeID, costOf func(unit.NodeID) cost) (best unit.NodeID, found bool) {
@@ -98,7 +94,7 @@ func cheapest(candidates, taken []unit.NodeID, costOf func(unit.NodeID) cost) (b
 		if slices.Contains(taken, id) {
 			continue
 		}
-		if c := costOf(id); !found || slices.Compare(c[:], least[:]) < 0 {
+		if c := costOf(id); !found || c.less(least) {
 			best, least, found = id, c, true
 		}
 	}

@@ -19,14 +19,16 @@ const (
 	mostChosen = 6
 )
 
-// assignNeighbours replaces backups and peers that are leaving, and gives new nodes theirs.
+// assignNeighbours replaces backups and peers that are leaving, and gives new nodes theirs. Backups are
+// in other regions, so that they witness a region whose disks are all put back together. Half of the
+// peers are in the node's own region, so that it still knows the time when that region is cut off.
 func (d *draft) assignNeighbours() {
 	nodes, active := d.next.Nodes, activeNodes(d.next)
 	isActive := func(id unit.NodeID) bool { return nodes[id].State == plan.Active }
 	for id := range nodes {
 		nodes[id].Backups = keep(nodes[id].Backups, isActive)
 	}
-	d.complete(active, Backups, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
+	d.complete(active, Backups, 0, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
 
 	// A ring through all nodes makes the peer graph connected. The other peers, being scattered,
 	// make its diameter logarithmic.
@@ -46,12 +48,12 @@ func (d *draft) assignNeighbours() {
 		}
 		n.Peers = list
 	}
-	d.complete(active, peers, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
+	d.complete(active, peers, peers/2, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
 }
 
-// complete fills a list of every node that is not retired, half from its own region and half from
-// outside, with the nodes that are on the fewest such lists.
-func (d *draft) complete(active []unit.NodeID, size int, listOf func(*plan.Node) *[]unit.NodeID) {
+// complete fills a list of every node that is not retired, with so many from its own region and the
+// rest from as many others as it can. It takes the nodes that are on the fewest such lists.
+func (d *draft) complete(active []unit.NodeID, size, fromOwnRegion int, listOf func(*plan.Node) *[]unit.NodeID) {
 	nodes := d.next.Nodes
 	chosen := make([]int, len(nodes))
 	region := make([]int, len(nodes))
@@ -70,9 +72,11 @@ func (d *draft) complete(active []unit.NodeID, size int, listOf func(*plan.Node)
 				continue
 			}
 			inside := len(keep(*list, func(id unit.NodeID) bool { return region[id] == region[self] }))
-			wantInside := 2*inside <= len(*list)
+			wantInside := inside < fromOwnRegion
 			id, found := cheapest(active, append([]unit.NodeID{self}, *list...), func(id unit.NodeID) cost {
-				return cost{one(chosen[id] >= mostChosen), one((region[id] == region[self]) != wantInside), chosen[id], mix(self, id)}
+				misplaced := (region[id] == region[self]) != wantInside
+				repeated := slices.ContainsFunc(*list, func(other unit.NodeID) bool { return region[other] == region[id] })
+				return cost{ties: [5]int{one(chosen[id] >= mostChosen), one(misplaced), one(repeated), chosen[id], mix(self, id)}}
 			})
 			if found {
 				*list = append(*list, id)

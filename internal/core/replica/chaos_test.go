@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -32,9 +33,12 @@ func TestASeedReplays(t *testing.T) {
 // chaos runs rounds of random faults, each with at most one spoilt disk, and demands
 // a whole group after each.
 func chaos(t *testing.T, seed uint64) *cluster {
-	regions := []string{"abc", "abcc", "aabbc", "aabbcc", "aaabbbcc", "aabbbbbb"}[seed%6]
+	regions := []string{"abc", "abcc", "aabbc", "aabbcc", "aaabbbcc", "aabbbbbb", "aaaaabbc"}[seed%7]
 	c := running(t, seed, regions, func(c *cluster) {
 		c.padding, c.proposeEvery = c.rand.IntN(2)*3000, 30*ms
+		if c.rand.IntN(2) == 0 {
+			backedUpOutside(c)
+		}
 		if c.rand.IntN(2) == 0 {
 			regional(c)
 		}
@@ -42,6 +46,7 @@ func chaos(t *testing.T, seed uint64) *cluster {
 	for range 3 {
 		c.loss = []float64{0, 0.05, 0.3}[c.rand.IntN(3)]
 		c.spread, c.syncTime, c.refuses = c.upTo(60*ms), c.upTo(30*ms), c.rand.IntN(2) == 0
+		c.twinsShare = c.rand.IntN(2) == 0
 		victim := c.nodes[c.rand.IntN(len(c.nodes))]
 		old, spoilAt := victim.frames, c.rand.IntN(20)
 		for step := range 20 {
@@ -57,7 +62,7 @@ func chaos(t *testing.T, seed uint64) *cluster {
 		c.run(3 * time.Second) // the longest that a stall or a delayed message lasts
 		c.awaitCommit(5 * time.Second)
 		c.run(time.Second)
-		c.awaitVoters(15*time.Second, func(v []unit.NodeID) bool { return len(v) == min(groupSize, len(c.nodes)) })
+		c.awaitVoters(15*time.Second, func(v []unit.NodeID) bool { return len(v) == min(plan.Members, len(c.nodes)) })
 		c.run(time.Second)
 	}
 	return c
@@ -68,6 +73,10 @@ func (c *cluster) upTo(d time.Duration) time.Duration {
 }
 
 func (c *cluster) spoil(n *testNode, old []disk.Frame) {
+	if c.rand.IntN(3) == 0 {
+		n.clone(old)
+		return
+	}
 	n.crash()
 	switch c.rand.IntN(8) {
 	case 0:
@@ -92,11 +101,14 @@ func (c *cluster) randomFault() {
 	if leader := c.leader(); leader != nil && c.rand.IntN(3) == 0 {
 		n = leader
 	}
+	if n.twin != nil && c.rand.IntN(2) == 0 {
+		n.swapWithTwin()
+	}
 	switch c.rand.IntN(14) {
 	case 0:
-		n.crash()
+		c.stop(n)
 	case 1:
-		n.crash()
+		c.stop(n)
 		n.start()
 	case 2:
 		n.paused = n.host != nil
@@ -111,7 +123,7 @@ func (c *cluster) randomFault() {
 		n.handle(func() { n.host.SetFitness(Fitness(c.rand.IntN(3))) })
 	case 7:
 		for _, n := range c.nodes {
-			n.crash()
+			c.stop(n)
 		}
 		for _, n := range c.nodes {
 			n.start()
@@ -131,6 +143,15 @@ func (c *cluster) randomFault() {
 	}
 }
 
+// stop ends a node's process, and half of the time its boot too.
+func (c *cluster) stop(n *testNode) {
+	if c.rand.IntN(2) == 0 {
+		n.crashInBoot()
+	} else {
+		n.crash()
+	}
+}
+
 func (c *cluster) revive(n *testNode) {
 	if n.resume(); n.host == nil {
 		n.start()
@@ -140,6 +161,10 @@ func (c *cluster) revive(n *testNode) {
 func (c *cluster) heal() {
 	c.blocked, c.loss, c.spread, c.syncTime = nil, 0, 2*ms, ms
 	for _, n := range c.nodes {
+		if n.twin != nil {
+			n.twin.crash()
+			n.twin = nil
+		}
 		c.revive(n)
 		n.host.SetFitness(Fit)
 	}

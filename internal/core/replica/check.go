@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxCounter = 1 << 62 // keeps terms and indexes far from overflow
+	maxCounter = 1 << 62 // This keeps terms and indexes far from overflow.
 	maxMembers = 32
 )
 
@@ -18,15 +18,15 @@ const (
 func plausible(m wire.RaftMessage) bool {
 	switch m := m.(type) {
 	case *wire.Raft:
-		return validID(m.Route.From) && plausibleRaft(m)
-	case *wire.RaftSurvey:
-		return m.Jump < maxCounter
-	case *wire.RaftStanding:
+		return validID(m.Route.From) && validIncarnations(m.Incarnation, m.Known) && plausibleRaft(m)
+	case *wire.RaftProbe:
+		return m.Jump < maxCounter && validIncarnations(m.Incarnation, nil)
+	case *wire.RaftProbeReply:
 		invalid := func(r wire.Roster) bool { return !validRoster(r) }
-		return m.Term < maxCounter && m.Last.Term <= m.Term && validRoster(m.Settled.Roster) &&
+		return m.Term < maxCounter && m.Last.Term <= m.Term && validRoster(m.Settled.Roster) && validIncarnations(m.Incarnation, m.Known) &&
 			len(m.Pending) <= maxMembers && !slices.ContainsFunc(m.Pending, invalid)
 	case *wire.RaftNotice:
-		return m.Settled.Roster.Index == 0 || validRoster(m.Settled.Roster)
+		return m.Latest < maxCounter && (m.Settled.Roster.Index == 0 || validRoster(m.Settled.Roster))
 	case *wire.RaftInvite:
 		return validRoster(m.Settled.Roster)
 	}
@@ -55,6 +55,11 @@ func plausibleRaft(m *wire.Raft) bool {
 		return true
 	}
 	return false
+}
+
+func validIncarnations(own wire.Incarnation, known wire.Incarnations) bool {
+	return own < maxCounter && len(known) <= 2*maxMembers &&
+		!slices.ContainsFunc(known, func(k wire.ReplicaIncarnation) bool { return k.Incarnation >= maxCounter })
 }
 
 func validSnapshot(s *wire.RaftSnapshot) bool {

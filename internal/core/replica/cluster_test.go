@@ -3,6 +3,7 @@ package replica
 import (
 	"container/heap"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -34,9 +35,12 @@ type cluster struct {
 
 	delay, spread, syncTime time.Duration
 	loss                    float64
+	twinsShare              bool // A message to a node with a twin reaches either of them.
 	refuses                 bool // a message to a node that is down brings a hang-up
 	blocked                 func(from, to unit.NodeID, m wire.Message) bool
+	reaches                 func(from, to *testNode) bool // It can tell twins apart.
 	proposeEvery            time.Duration
+	unreadable              bool // No machine understands the entries.
 	padding                 int
 
 	history   map[unit.Generation][]uint64 // a running digest of the committed entries
@@ -78,7 +82,7 @@ func newCluster(t testing.TB, seed uint64, regions string, adjust ...func(*clust
 	for i, region := range regions {
 		c.plan.Nodes = append(c.plan.Nodes, plan.Node{Region: string(region)})
 		c.nodes = append(c.nodes, &testNode{c: c, id: unit.NodeID(i)})
-		if i < groupSize {
+		if i < plan.Members {
 			c.plan.Stewards[0].Founders = append(c.plan.Stewards[0].Founders, unit.NodeID(i))
 		}
 	}
@@ -136,7 +140,7 @@ func (c *cluster) awaitVoters(limit time.Duration, ok func(voters []unit.NodeID)
 			return false
 		}
 		for _, id := range n.group().roster.Voters {
-			if g := c.nodes[id.Node()].group(); g == nil || g.id != id || g.caveat == nil {
+			if g := c.nodes[id.Node()].group(); g == nil || g.id != id || g.state == Recovering {
 				return false
 			}
 		}
@@ -150,8 +154,10 @@ func exactly(want ...unit.NodeID) func([]unit.NodeID) bool {
 
 func (c *cluster) offerLoad() {
 	for _, n := range c.nodes {
-		if n.leading() && c.proposeEvery > 0 {
-			n.handle(n.propose)
+		for _, process := range []*testNode{n, n.twin} {
+			if process != nil && process.leading() && c.proposeEvery > 0 {
+				process.handle(process.propose)
+			}
 		}
 	}
 	c.after(max(c.proposeEvery, ms), c.offerLoad)
@@ -194,8 +200,8 @@ func (c *cluster) String() (s string) {
 	for _, n := range c.nodes {
 		s += fmt.Sprintf("node %d: up=%v paused=%v", n.id, n.host != nil, n.paused)
 		if g := n.group(); g != nil {
-			s += fmt.Sprintf(" id=%d %v term=%d last=%v applied=%d roster=%v caveat=%v survey=%v",
-				g.id, g.role, g.hard.Term, g.log.last(), g.applied, g.roster, g.caveat, g.survey)
+			s += fmt.Sprintf(" id=%d %v term=%d last=%v applied=%d roster=%v %v floor=%v awaits=%v",
+				g.id, g.role, g.store.hard.Term, g.store.log.last(), g.applied, g.roster, g.state, g.store.recovery.Floor, g.Awaited())
 		}
 		s += fmt.Sprintf(" discards=%q\n", n.discards)
 	}
@@ -209,6 +215,8 @@ type testNode struct {
 
 	born            unit.Time
 	copied, damaged bool
+	proven          bool         // The next start is in the same boot, after one that had recovered.
+	twin            *testNode    // This process runs from a clone of the disk, or is the original.
 	frames          []disk.Frame // synced
 	unsynced        []disk.Frame
 	syncing         bool
@@ -241,9 +249,11 @@ func (n *testNode) propose() {
 }
 
 func (n *testNode) start() {
-	c := n.c
+	c, proven := n.c, n.proven
+	n.proven = false
 	h, err := Open(Config{
 		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Born: n.born, Copied: n.copied,
+		Proven:     func(unit.StewardID) bool { return proven },
 		NewMachine: func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },
 	}, c.plan, map[disk.LogID]disk.Contents{replicaLog: {Frames: n.frames, Damaged: n.damaged}}, c.now)
 	if err != nil {
@@ -253,8 +263,29 @@ func (n *testNode) start() {
 	n.handle(func() {})
 }
 
-// crash keeps some of the frames that were not synced.
+// crashInBoot ends only the process, so the log is proven if the replica had recovered.
+func (n *testNode) crashInBoot() {
+	if n.host != nil {
+		proven := n.host.Surveyed(0)
+		n.crash()
+		n.proven = proven
+	}
+}
+
+// clone starts the node on another machine from a copy of its disk, and leaves the original running as its twin.
+func (n *testNode) clone(frames []disk.Frame) *testNode {
+	clone := &testNode{c: n.c, id: n.id, born: n.born, frames: slices.Clone(frames), twin: n}
+	n.c.nodes[n.id], n.twin = clone, clone
+	clone.start()
+	return clone
+}
+
+// swapWithTwin gives the node's address to its twin. Both can always send.
+func (n *testNode) swapWithTwin() { n.c.nodes[n.id] = n.twin }
+
+// crash is a power loss, which keeps some of the frames that were not synced.
 func (n *testNode) crash() {
+	n.proven = false
 	n.keep(n.c.rand.IntN(len(n.unsynced) + 1))
 	n.host, n.unsynced, n.syncing, n.paused, n.backlog = nil, nil, false, false, nil
 }
@@ -320,11 +351,16 @@ func (n *testNode) Send(to unit.NodeID, m wire.Message) {
 			delay += time.Duration(c.rand.Int64N(int64(2 * time.Second)))
 			copies += c.rand.IntN(2)
 		}
-		c.after(delay, func() { c.deliver(n.id, to, encoded) })
+		c.after(delay, func() { c.deliverFrom(n, to, encoded) })
 	}
 }
 
 func (c *cluster) deliver(from, to unit.NodeID, encoded []byte) {
+	c.deliverFrom(c.nodes[from], to, encoded)
+}
+
+func (c *cluster) deliverFrom(sender *testNode, to unit.NodeID, encoded []byte) {
+	from := sender.id
 	m, err := wire.Decode(encoded)
 	if err != nil {
 		c.t.Fatal(err)
@@ -335,12 +371,21 @@ func (c *cluster) deliver(from, to unit.NodeID, encoded []byte) {
 	if c.refuses && c.nodes[to].host == nil {
 		c.hangUp(to, from)
 	}
-	c.nodes[to].handle(func() { c.nodes[to].host.Receive(from, m) })
+	n := c.nodes[to]
+	if n.twin != nil && (c.twinsShare && c.rand.IntN(2) == 0 || c.reaches != nil && !c.reaches(sender, n)) {
+		n = n.twin
+	}
+	if c.reaches == nil || c.reaches(sender, n) {
+		n.handle(func() { n.host.Receive(from, m) })
+	}
 }
 
 // hangUp arrives behind what was sent before it, stragglers aside.
 func (c *cluster) hangUp(from, to unit.NodeID) {
-	c.after(c.delay+c.spread+c.upTo(c.spread), func() { c.nodes[to].handle(func() { c.nodes[to].host.HungUp(from) }) })
+	c.after(c.delay+c.spread+c.upTo(c.spread), func() {
+		n := c.nodes[to]
+		n.handle(func() { n.host.HungUp(from) })
+	})
 }
 
 // kill is a crash that the others are told of.
@@ -404,6 +449,9 @@ func (m *testMachine) Apply(entry []byte) error {
 			c.t.Fatalf("leader %d applied an entry that is not its next proposal", m.n.id)
 		}
 		m.proposed = m.proposed[1:]
+	}
+	if c.unreadable {
+		return errors.New("an operation from the future")
 	}
 	m.count, m.sum = m.count+1, digest(m.sum, entry)
 	if history := c.history[m.generation]; m.count > uint64(len(history)) {

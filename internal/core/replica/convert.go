@@ -83,7 +83,7 @@ func fromWireSnapshot(s *wire.RaftSnapshot) *pb.Snapshot {
 func toWireSnapshot(s *pb.Snapshot) *wire.RaftSnapshot {
 	var out wire.RaftSnapshot
 	if err := wire.Unmarshal(s.GetData(), &out); err != nil {
-		panic(err) // fromWireSnapshot encoded it, in this process
+		panic(err) // This process encoded it, in fromWireSnapshot.
 	}
 	return &out
 }

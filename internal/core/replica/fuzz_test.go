@@ -9,17 +9,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
 // FuzzReceive feeds a running group nonsense that is addressed well enough to get inside it.
-// Nonsense from a member may cost the group its data, but must not stop the node.
+// Nonsense from a member may cost the group its data, but stops a node only by a named invariant.
 func FuzzReceive(f *testing.F) {
 	for seed := range uint64(100) {
 		f.Add(seed, wire.Append(nil, &wire.Raft{}))
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, encoded []byte) {
+		defer allowViolation()
 		c := newCluster(t, seed, "aabbcc", func(c *cluster) { c.tolerant = true })
 		c.run(200 * ms)
 		if m, err := wire.Decode(encoded); err == nil {
@@ -46,14 +48,23 @@ func FuzzReplay(f *testing.F) {
 		f.Add(uint8(i), frames[(i+1)%len(frames)].Data)
 	}
 	f.Fuzz(func(t *testing.T, at uint8, data []byte) {
+		defer allowViolation()
 		spoilt := append([]disk.Frame(nil), frames...)
-		spoilt[int(at)%len(spoilt)].Data = append([]byte{formatVersion}, data[min(len(data), 1):]...)
+		spoilt[int(at)%len(spoilt)].Data = append([]byte{recordFormat + at%2}, data[min(len(data), 1):]...)
 		c := newCluster(t, 1, "a", func(c *cluster) { c.nodes[0].frames, c.tolerant = spoilt, true })
 		c.run(100 * ms)
 		if _, err := replay(spoilt); err != nil {
 			c.wantDiscard(0, "damaged")
 		}
 	})
+}
+
+func allowViolation() {
+	if r := recover(); r != nil {
+		if _, named := r.(invariant.Violation); !named {
+			panic(r)
+		}
+	}
 }
 
 // nonsense draws messages whose values lie near a replica's own, or at the extremes.
@@ -69,7 +80,7 @@ func (r nonsense) near(n uint64) uint64 {
 func (r nonsense) term() unit.Term { return unit.Term(r.near(uint64(r.g.Term()))) }
 
 func (r nonsense) entry() wire.EntryID {
-	last := r.g.log.last()
+	last := r.g.store.log.last()
 	return wire.EntryID{Term: unit.Term(r.near(uint64(last.Term))), Index: r.near(last.Index)}
 }
 
@@ -94,15 +105,15 @@ func (r nonsense) message(from unit.NodeID) wire.Message {
 	route := wire.Route{From: wire.NewReplicaID(from, r.near(founderNumber)), To: r.g.id}
 	switch r.IntN(30) {
 	case 0:
-		return &wire.RaftSurvey{Route: route, Jump: r.term()}
+		return &wire.RaftProbe{Route: route, Incarnation: incarnationOf(r.g.store.recovery.Incarnations, route.From), Jump: r.term()}
 	case 1:
-		m := &wire.RaftStanding{Route: route, Term: r.term(), Last: r.entry(), Settled: r.settled(), Pending: []wire.Roster{r.roster()}}
-		if r.g.survey != nil {
-			m.Nonce = r.g.survey.nonce
+		m := &wire.RaftProbeReply{Route: route, Incarnation: incarnationOf(r.g.store.recovery.Incarnations, route.From), Term: r.term(), Last: r.entry(), Settled: r.settled(), Pending: []wire.Roster{r.roster()}}
+		if r.g.probe != nil {
+			m.Nonce = r.g.probe.nonce
 		}
 		return m
 	case 2:
-		return &wire.RaftNotice{Route: route, Gone: r.IntN(2) == 0, Settled: r.settled()}
+		return &wire.RaftNotice{Route: route, Gone: r.IntN(2) == 0, Latest: wire.Incarnation(r.near(uint64(r.g.incarnation()))), Settled: r.settled()}
 	case 3:
 		return &wire.RaftInvite{Route: route, Settled: r.settled()}
 	case 4:
@@ -110,14 +121,15 @@ func (r nonsense) message(from unit.NodeID) wire.Message {
 	}
 	m := &wire.Raft{
 		Route: route, Type: uint8(r.IntN(25)), Term: r.term(), Entry: r.entry(), Commit: r.entry().Index, Reject: r.IntN(2) == 0,
-		Hint: r.entry().Index, Roster: r.roster().Index, Fitness: uint8(r.IntN(5)), Ballot: r.g.ballot,
+		Incarnation: wire.Incarnation(r.near(uint64(incarnationOf(r.g.store.recovery.Incarnations, route.From)))),
+		Hint:        r.entry().Index, Roster: r.roster().Index, Fitness: uint8(r.IntN(5)), VoteNonce: r.g.election.voteNonce,
 	}
 	for range r.IntN(3) {
 		change, _ := proto.Marshal(&pb.ConfChange{Type: pb.ConfChangeType(r.IntN(5)).Enum(), NodeId: new(r.near(uint64(r.g.id)))})
 		m.Entries = append(m.Entries, wire.RaftEntry{Term: r.term(), Change: r.IntN(2) == 0, Data: change[r.IntN(2):]})
 	}
 	if r.IntN(2) == 0 {
-		m.Snapshot = &wire.RaftSnapshot{Last: r.entry(), Roster: r.roster(), State: wire.Marshal([2]uint64{})[r.IntN(2):]}
+		m.Snapshot = &wire.RaftSnapshot{Last: r.entry(), Roster: r.roster(), State: wire.Marshal([2]uint64{})}
 	}
 	return m
 }

@@ -12,58 +12,43 @@ import (
 
 const (
 	maxAppendBytes = 256 << 10
-	maxInflight    = 256  // appends to one follower
-	maxUnapplied   = 4096 // entries that a leader may have proposed
-	maxHeld        = 4096 // messages that wait for the disk
-
-	// proposal starts every proposed entry, so that an empty one differs from the library's own.
-	proposal = 1
+	maxInflight    = 256 // So many appends may be on their way to one follower.
 )
 
-// Group is this node's replica of one steward.
+// Group is this node's replica of one steward. It routes messages and timers to its parts, each of
+// which has one job.
 type Group struct {
 	host       *Host
 	slot       *slot
 	generation unit.Generation
 	id         wire.ReplicaID
-	raft       *raft.RawNode
-	stirred    bool       // the library may have output that has not been absorbed
-	ballot     uint64     // random; marks the votes that this run asked for
-	answering  *wire.Raft // while the library handles it
-	machine    Machine    // nil until the replica has data
+	state      State
+	machine    Machine     // It is nil while the replica is Blank.
+	applied    uint64      // The machine holds the entries up to this index.
+	roster     wire.Roster // These are the members as of applied.
+	arrivals   arrivals
 
-	hard     hardState
-	log      entryLog
-	applied  uint64
-	arrivals []arrival   // of the entries that are not yet applied, oldest first
-	roster   wire.Roster // as of applied
-	role     raft.StateType
-	leader   wire.ReplicaID
-	former   wire.ReplicaID // whom it had voted for when this run began: as a rule, the last leader
+	raft      *raft.RawNode
+	role      raft.StateType
+	leader    wire.ReplicaID
+	stirred   bool       // The library may have output that has not been absorbed.
+	answering *wire.Raft // The library is handling this message.
 
-	saving
-	election
-	survey *survey      // while one is under way
-	caveat *caveat      // nil until the first survey is done; the replica takes no part until then
-	early  []*wire.Raft // requests for pre-votes that came before then, or since the leader last spoke
-	office *leadership  // while the library has this replica as leader
+	store      store
+	election   election
+	probe      *probe      // It is set while Recovering, and at times while Following without a leader.
+	leadership *leadership // It is set just while Leading.
 }
 
+// newGroup returns a Blank replica around what its log holds.
 func newGroup(s *slot, d *durable) *Group {
-	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, hard: d.hard, log: d.log, roster: d.snapshot.Roster}
-	g.former = d.hard.Vote
-	g.ballot, g.unwritten = s.host.Rand.Uint64(), g.log.last().Index
-	g.termSaved, g.rosterSaved = s.written, s.written
-	g.arrivals = []arrival{{at: s.host.nodeTime()}}
-	for _, e := range g.log.entries {
-		g.grown += len(e.GetData()) + entryOverhead
-	}
-	if d.log.base.Index == 0 {
-		g.caveat = &caveat{} // a new id has nothing to have forgotten
-	}
+	g := &Group{host: s.host, slot: s, generation: d.generation, id: d.id, roster: d.snapshot.Roster}
+	g.store = newStore(s, d)
+	g.election = election{g: g, voteNonce: s.host.Rand.Uint64()}
+	g.arrivals.add(0, s.host.nodeTime())
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(d.id),
-		ElectionTick:              1 << 30, // never: see election.go
+		ElectionTick:              1 << 30, // The library's timer never fires: see election.go.
 		HeartbeatTick:             1,
 		Storage:                   storage{g},
 		AsyncStorageWrites:        true,
@@ -76,7 +61,7 @@ func newGroup(s *slot, d *durable) *Group {
 		Logger:                    newSilent(),
 	})
 	if err != nil {
-		panic(err) // the configuration is constant
+		panic(err) // The configuration is constant.
 	}
 	g.raft = node
 	return g
@@ -92,10 +77,10 @@ func (g *Group) Generation() unit.Generation { return g.generation }
 func (g *Group) Machine() Machine { return g.machine }
 
 // Term is the latest that this replica knows of.
-func (g *Group) Term() unit.Term { return g.hard.Term }
+func (g *Group) Term() unit.Term { return g.store.hard.Term }
 
 // Leader returns the node that leads the group, if this replica has heard from it lately.
-func (g *Group) Leader() (unit.NodeID, bool) { return g.leader.Node(), g.led() }
+func (g *Group) Leader() (unit.NodeID, bool) { return g.leader.Node(), g.election.led() }
 
 // Voters lists the nodes of the voting members.
 func (g *Group) Voters() []unit.NodeID { return nodesOf(g.roster.Voters) }
@@ -103,24 +88,26 @@ func (g *Group) Voters() []unit.NodeID { return nodesOf(g.roster.Voters) }
 // Learners lists the nodes of the members that are still catching up.
 func (g *Group) Learners() []unit.NodeID { return nodesOf(g.roster.Learners) }
 
+// HeldSince is when the entry being applied reached this replica, or was found on its disk. That
+// may be long ago, if there was no leader meanwhile to say that it is committed.
+func (g *Group) HeldSince() unit.Mono { return g.arrivals[0].at }
+
 // Propose offers an entry, between Lead and Follow. If it returns true, the entry is applied
 // unless Follow comes first. If false, as during a handover, it may be offered again later.
-func (g *Group) Propose(entry []byte) bool {
-	o := g.office
-	// No entry follows a change of members until it is applied. So whoever holds a later entry
-	// knows of the change, and a survey can tell whose acks may have counted.
-	if o == nil || !o.announced || o.changing || o.unapplied >= maxUnapplied || g.raft.Propose(append([]byte{proposal}, entry...)) != nil {
-		return false
+func (g *Group) Propose(entry []byte) bool { return g.state == Leading && g.leadership.propose(entry) }
+
+// fitness is the node's, made worse if the leader should rather be in the steward's own region.
+func (g *Group) fitness() Fitness {
+	h, fitness := g.host, g.slot.fitness()
+	if home := h.plan.Stewards[g.ID()].Region; home != "" && h.node(h.Self).Region != home {
+		for _, id := range g.roster.Voters {
+			if id != g.election.lastLeader && h.node(id.Node()).Region == home {
+				return max(fitness, Busy)
+			}
+		}
 	}
-	o.unapplied++
-	g.stirred = true
-	return true
+	return fitness
 }
-
-// blank tells whether this is a replica that was offered to a leader, and has been sent no data yet.
-func (g *Group) blank() bool { return g.machine == nil }
-
-func (g *Group) dropped() bool { return g.slot.group != g }
 
 func (g *Group) route(to wire.ReplicaID) wire.Route {
 	return wire.Route{Steward: g.ID(), Generation: g.generation, From: g.id, To: to}
@@ -128,48 +115,34 @@ func (g *Group) route(to wire.ReplicaID) wire.Route {
 
 func (g *Group) since(t unit.Mono) time.Duration { return g.host.now.Sub(t) }
 
-// step feeds the library and takes in the result, so that the group's fields are always current.
-func (g *Group) step(m *pb.Message) {
-	_ = g.raft.Step(m) // it refuses only answers from replicas that are no longer members
-	g.absorb()
-}
-
-func (g *Group) stepPeer(m *wire.Raft) {
-	g.answering = m
-	g.step(fromWire(m))
-	g.answering = nil
-}
-
-// reachTerm moves on to a later term, with no leader and no vote cast.
-func (g *Group) reachTerm(t unit.Term) {
-	if t > g.hard.Term {
-		g.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(uint64(t))})
-	}
-}
-
 func (g *Group) receive(m wire.RaftMessage) {
-	g.absorb()
+	if g.absorb(); g.state == Discarded {
+		return
+	}
+	from := m.Routing().From
 	switch m := m.(type) {
 	case *wire.Raft:
-		if g.caveat != nil && !g.turnAway(m.Route.From, m.Roster) {
+		if g.state == Recovering {
+			g.election.keepEarly(m)
+		} else if !g.turnAway(from, m.Roster) && g.admit(from, m.Incarnation, m.Known) {
 			g.receiveRaft(m)
-		} else if g.caveat == nil && pb.MessageType(m.Type) == pb.MsgPreVote {
-			g.keepEarly(m)
 		}
-	case *wire.RaftSurvey:
-		if !g.blank() && !g.turnAway(m.Route.From, m.Roster) {
-			g.answerSurvey(m)
+	case *wire.RaftProbe:
+		if g.state != Blank && !g.turnAway(from, m.Roster) && g.admit(from, m.Incarnation, nil) {
+			g.answerProbe(m)
 		}
-	case *wire.RaftStanding:
-		if g.survey != nil && m.Nonce == g.survey.nonce && !g.removedBy(m.Settled) {
-			g.surveyed(m)
+	case *wire.RaftProbeReply:
+		if g.probe != nil && m.Nonce == g.probe.nonce && !g.removedBy(m.Settled) && g.admit(from, m.Incarnation, m.Known) {
+			g.probe.replied(m)
 		}
 	case *wire.RaftNotice:
-		if !g.removedBy(m.Settled) && m.Gone {
-			g.memberGone(m)
+		if !g.removedBy(m.Settled) {
+			g.noticed(m)
 		}
 	case *wire.RaftOffer:
-		g.offered(m.Route.From)
+		if g.state == Leading {
+			g.leadership.repairer.offered(from)
+		}
 	}
 }
 
@@ -178,100 +151,97 @@ func (g *Group) receiveRaft(m *wire.Raft) {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		g.fromLeader(m)
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		g.fromFollower(m)
-	case pb.MsgPreVote, pb.MsgVote:
-		g.fromCandidate(m)
-	case pb.MsgTimeoutNow:
-		if g.mayCampaign() && g.slot.fitness() != Unfit {
+		if g.state != Leading || g.leadership.fromFollower(m) {
 			g.stepPeer(m)
 		}
+	case pb.MsgPreVote, pb.MsgVote:
+		g.election.fromCandidate(m)
+	case pb.MsgTimeoutNow:
+		g.election.takeOver(m)
 	default:
-		g.fromVoter(m)
+		g.election.fromVoter(m)
 	}
 }
 
 func (g *Group) fromLeader(m *wire.Raft) {
-	heartbeat, current := pb.MessageType(m.Type) == pb.MsgHeartbeat, m.Term >= g.hard.Term
-	if heartbeat && current && g.forgot(m.Entry) {
+	heartbeat, current := pb.MessageType(m.Type) == pb.MsgHeartbeat, m.Term >= g.Term()
+	if heartbeat && current && g.store.log.lacks(m.Entry) {
+		// The leader would never send the entry again, and the library would panic, or commit whatever is in its place.
 		g.slot.discard("it has lost entries that it acknowledged", g.settled())
 		return
 	}
-	if heartbeat || len(g.held) < maxHeld {
+	if heartbeat || !g.store.backlogged() {
 		g.stepPeer(m)
 	}
 	if current && g.leader == m.Route.From {
-		g.heardLeader(m.Calm)
-		g.early = nil
+		g.election.heardLeader(m.Calm)
+		g.election.early = nil
 	}
 }
 
-// forgot tells whether the log lacks an entry that the leader knows it once had. The leader would
-// never send it again, and the library would panic, or commit whatever is there in its place.
-func (g *Group) forgot(acknowledged wire.EntryID) bool {
-	own, ok := g.log.id(acknowledged.Index)
-	return acknowledged.Index > g.log.last().Index || ok && acknowledged.Term != 0 && own != acknowledged
+func (g *Group) noticed(m *wire.RaftNotice) {
+	if m.Latest > g.incarnation() {
+		g.superseded(m.Latest)
+	}
+	if m.Gone && g.state == Leading {
+		g.leadership.memberGone(m.Route.From)
+	}
+	if m.Gone && g.probe != nil {
+		g.probe.repliedGone(m)
+	}
 }
 
-func (g *Group) memberGone(m *wire.RaftNotice) {
-	if g.office != nil {
-		if p := g.office.peer(m.Route.From); p != nil {
-			p.gone = true
-			g.office.repairAt = g.host.now
-		}
-	}
-	if g.survey != nil {
-		g.surveyedGone(m)
+// hungUp stops waiting for a node that seems dead.
+func (g *Group) hungUp(node unit.NodeID) {
+	switch g.absorb(); g.state {
+	case Recovering:
+		g.probe.hungUp(node)
+	case Following:
+		g.election.hungUp(node)
+	case Blank, Leading, Discarded:
 	}
 }
 
 // flush does all that is due, and returns when there will be more.
 func (g *Group) flush() unit.Mono {
-	if g.release(); g.stirred { // a flush follows every request, so it must cost next to nothing
+	if g.release(); g.stirred { // A flush follows every request, so it must cost next to nothing.
 		g.absorb()
 	}
-	if g.host.now >= g.due() && !g.dropped() {
+	if g.host.now >= g.due() {
 		g.runTimers()
 		g.absorb()
 	}
-	if g.dropped() {
-		return unit.Never
+	if g.store.dirty && g.state != Discarded {
+		g.store.write(g.applied, g.snapshot)
 	}
-	g.write()
 	return g.due()
 }
 
 func (g *Group) runTimers() {
-	if g.survey != nil {
-		g.pursueSurvey()
+	if g.probe != nil {
+		g.probe.pursue()
 	}
 	switch {
-	case g.office != nil:
-		g.govern()
-	case g.caveat != nil && g.host.now >= g.electAt:
-		g.leaderless()
+	case g.state == Leading:
+		g.leadership.runTimers()
+	case g.state == Following && g.host.now >= g.election.campaignAt:
+		g.election.timeOut()
 	}
 }
 
 func (g *Group) due() unit.Mono {
 	due := unit.Never
-	switch {
-	case g.office != nil:
-		due = min(g.office.beatAt, g.office.repairAt, g.office.lateAt())
-	case g.caveat != nil && !g.blank():
-		due = g.electAt
+	switch g.state {
+	case Blank, Discarded:
+		return due
+	case Leading:
+		due = g.leadership.due()
+	case Following:
+		due = g.election.campaignAt
+	case Recovering:
 	}
-	if g.survey != nil {
-		due = min(due, g.survey.askAt)
+	if g.probe != nil {
+		due = min(due, g.probe.askAt)
 	}
 	return due
 }
-
-// arrival is when the entries from an index on, up to the next arrival, were put in the log.
-type arrival struct {
-	first uint64
-	at    unit.Mono
-}
-
-// HeldSince is when the entry being applied reached this replica, or was found on its disk. That
-// may be long ago, if there was no leader meanwhile to say that it is committed.
-func (g *Group) HeldSince() unit.Mono { return g.arrivals[0].at }

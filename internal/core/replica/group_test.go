@@ -27,6 +27,18 @@ func running(t testing.TB, seed uint64, regions string, adjust ...func(*cluster)
 
 func regional(c *cluster) { c.plan.Stewards[0].Region = "a" }
 
+// backedUpOutside gives each node the next two of other regions as its backups.
+func backedUpOutside(c *cluster) {
+	nodes := c.plan.Nodes
+	for i := range nodes {
+		for step := 1; step < len(nodes) && len(nodes[i].Backups) < 2; step++ {
+			if other := (i + step) % len(nodes); nodes[other].Region != nodes[i].Region {
+				nodes[i].Backups = append(nodes[i].Backups, unit.NodeID(other))
+			}
+		}
+	}
+}
+
 func (c *cluster) wantLeaders(want int) {
 	c.t.Helper()
 	if len(c.leaders) != want {
@@ -299,7 +311,7 @@ func TestOnlyADiskOlderThanTheOrderFounds(t *testing.T) {
 }
 
 func TestALaterFormatIsRefused(t *testing.T) {
-	logs := map[disk.LogID]disk.Contents{replicaLog: {Frames: []disk.Frame{{Data: []byte{formatVersion + 1}}}}}
+	logs := map[disk.LogID]disk.Contents{replicaLog: {Frames: []disk.Frame{{Data: []byte{recoveryFormat + 1}}}}}
 	if _, err := Open(Config{}, &plan.Plan{}, logs, 0); !errors.Is(err, errVersion) {
 		t.Fatalf("got %v", err)
 	}

@@ -62,7 +62,7 @@ func TestAMinorityThatIsHungUpOnDisturbsNobody(t *testing.T) {
 	c.wantLeaders(1)
 }
 
-// The times count from the start of the fourth member, before which no survey can end.
+// The times count from the start of the fourth member, before which no probe can end.
 func TestColdStart(t *testing.T) {
 	for _, spread := range []time.Duration{ms, 5 * ms, 20 * ms, 100 * ms} {
 		var times []time.Duration
@@ -83,7 +83,7 @@ func TestColdStart(t *testing.T) {
 			slices.Sort(starts)
 			c.run(starts[3])
 			began := c.now
-			c.await("a leader", 4*turn, func() bool { return c.leader() != nil })
+			c.await("a leader", 4*stagger, func() bool { return c.leader() != nil })
 			times = append(times, c.now.Sub(began))
 			c.run(time.Second)
 			if c.leader() == former {

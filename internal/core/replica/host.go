@@ -1,11 +1,16 @@
 // Package replica runs one node's share of the stewards' Raft groups. It is a pure state machine:
 // time, messages and finished writes go in, and messages and frames come out through env.Env.
 //
-// On top of the Raft library it adds what a fleet with unreliable disks needs. A replica that
-// restarts cannot know that its disk is current, so it surveys the others before it takes part
-// (survey.go). One that is found stale or empty gives up its id for good. The leader replaces
-// members that are gone, silent or misplaced (repair.go). Timers are kept here too, because the
-// library draws its own from a source that cannot be seeded (election.go).
+// Its invariant is that all replicas of a group apply the same entries in the same order, although a
+// minority of their disks may be lost, put back or cloned. Each file states its share of that:
+//
+//   - state.go names a replica's states, and group.go routes inputs by them.
+//   - ready.go drives the Raft library, and store.go saves its state before anything rests on it.
+//   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
+//   - incarnation.go silences the original of a clone.
+//   - election.go keeps the timers, because the library's cannot be seeded.
+//   - leader.go and pacing.go send entries, and repair.go replaces and moves members.
+//   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good.
 package replica
 
 import (
@@ -27,12 +32,12 @@ import (
 // Machine is the state that a group replicates. Any method of Host may call it.
 // It must not modify the bytes that it is given.
 type Machine interface {
-	// Apply delivers the committed entries in order. An error ends the replica, since skipping
+	// Apply delivers the committed entries in order. An error stops the process, since skipping
 	// an entry would let replicas differ.
 	Apply(entry []byte) error
 	// Snapshot encodes the effect of every entry applied so far.
 	Snapshot() []byte
-	// Restore replaces the whole state. It is never called on a leader.
+	// Restore replaces the whole state. It is never called on a leader. An error stops the process.
 	Restore(snapshot []byte) error
 	// Lead says that this replica is the leader, and has applied everything from earlier terms.
 	// Until Follow, Apply delivers exactly what this replica proposes, in order.
@@ -48,15 +53,15 @@ const Unborn = unit.Time(math.MaxInt64)
 type Config struct {
 	Self unit.NodeID
 	Env  env.Env
-	Rand *rand.Rand // must differ at every start: replica ids come from it
+	Rand *rand.Rand // It must differ at every start, since replica ids come from it.
 	// Born is when this disk's history began; zero for a disk made by init. A disk founds only
 	// the groups ordered after that, since an earlier disk may have founded the others.
 	Born   unit.Time
-	Copied bool // every replica found on disk is stale
+	Copied bool // Every replica that is found on disk is stale.
 	// Proven reports that a steward's log is just as the last process of this boot left it, while that
 	// process had it as Surveyed. Nil proves nothing.
 	Proven     func(unit.StewardID) bool
-	NewMachine func(g *Group) Machine // a blank machine; all state comes through Apply and Restore
+	NewMachine func(g *Group) Machine // It returns an empty machine. All state comes through Apply and Restore.
 }
 
 // Fitness is how suitable a node is to lead. Lower is better.
@@ -65,8 +70,8 @@ type Fitness uint8
 // The degrees of fitness.
 const (
 	Fit   Fitness = iota
-	Busy          // hands leadership to a Fit member, if there is one
-	Unfit         // hands it to any other member, and campaigns only as a last resort
+	Busy          // A Busy node hands leadership to a Fit member, if there is one.
+	Unfit         // An Unfit node hands it to any other member, and campaigns only as a last resort.
 )
 
 // lateness is how long after its wake-up time a process may run before it counts as having been paused.
@@ -77,8 +82,8 @@ type Host struct {
 	Config
 	plan    *plan.Plan
 	fitness Fitness
-	slots   []*slot  // sorted by steward
-	groups  []*Group // those that hold data, sorted by steward
+	slots   []*slot  // They are sorted by steward.
+	groups  []*Group // These are the replicas that hold data, sorted by steward.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.
@@ -139,8 +144,8 @@ func (h *Host) Advance(now unit.Mono) {
 		h.paused += now.Sub(counted)
 		now = counted
 		for _, g := range h.groups {
-			if g.office != nil {
-				g.office.beatAt = now // its followers' clocks may have kept running
+			if g.state == Leading {
+				g.leadership.beatAt = now // Its followers' clocks may have kept running.
 			}
 		}
 	}
@@ -180,6 +185,13 @@ func (h *Host) Saved(log disk.LogID, frames int) {
 	}
 }
 
+// Surveyed reports whether a steward's log holds all that its replica must remember. That is so once
+// the replica has saved the outcome of its recovery probe, or if it needed none.
+func (h *Host) Surveyed(id unit.StewardID) bool {
+	g := h.Group(id)
+	return g != nil && g.state != Recovering && g.store.saved(g.store.floorFrame)
+}
+
 // Opening reports whether some log has yet to save its first frame of this run.
 func (h *Host) Opening() bool {
 	return slices.ContainsFunc(h.slots, func(s *slot) bool { return s.saved == 0 && s.written > 0 })
@@ -217,7 +229,7 @@ func (h *Host) Group(id unit.StewardID) *Group {
 func (h *Host) relist() {
 	h.groups = nil
 	for _, s := range h.slots {
-		if s.group != nil && !s.group.blank() {
+		if s.holdsData() {
 			h.groups = append(h.groups, s.group)
 		}
 	}

@@ -13,232 +13,282 @@ import (
 )
 
 const (
-	answerEvery     = 250 * time.Millisecond // an idle follower answers heartbeats no more often
-	calmRate        = 10                     // entries a second; a group that stays below it is calm
-	calmAfter       = 2 * time.Second        // of excess before it is busy, and of rest before it is calm again
-	liveWithin      = 700 * time.Millisecond // a member heard from this lately can be counted on
-	quorumEvery     = time.Second            // a leader that hears no majority in one such period resigns
+	maxUnapplied    = 4096                   // A leader may have proposed so many entries.
+	answerEvery     = 250 * time.Millisecond // An idle follower answers heartbeats no more often.
+	calmRate        = 10                     // A group that stays below so many entries a second is calm.
+	calmAfter       = 2 * time.Second        // It takes this much excess to end calm, and this much rest to regain it.
+	liveWithin      = 700 * time.Millisecond // A member that was heard this lately can be counted on.
+	quorumEvery     = time.Second            // A leader that hears no majority in one such period resigns.
 	snapshotTimeout = time.Second
-	handoverTimeout = 300 * time.Millisecond // nothing can be proposed meanwhile
+	handoverTimeout = 300 * time.Millisecond // Nothing can be proposed meanwhile.
 	handoverRetry   = time.Second
-	minTenure       = 5 * time.Second // of a leader that is only Busy, so that the office does not bounce
+	minTenure       = 5 * time.Second // A leader that is only Busy stays this long, so that leadership does not bounce.
+
+	// proposal starts every proposed entry, so that an empty one differs from the library's own.
+	proposal = 1
 )
 
 // leadership is what a replica keeps while it leads.
 type leadership struct {
+	g         *Group
 	term      unit.Term
 	began     unit.Mono
-	announced bool // to the machine
-	unapplied int  // proposals
-	peers     []*peer
+	announced bool // The machine has been told that it leads.
+	unapplied int  // So many proposals are not yet applied.
+	followers []*follower
+	repairer  repairer
 
-	beatIndex uint64    // the end of the log at the last heartbeat
-	busyUntil unit.Mono // when a log growing at calmRate would have caught up with this one
+	beatIndex uint64    // The log ended here at the last heartbeat.
+	busyUntil unit.Mono // A log that grew at calmRate would catch up with this one then.
 
 	beatAt, quorumAt, repairAt unit.Mono
-	abortAt                    unit.Mono // of the handover under way, or zero
-	handoverAt                 unit.Mono // the earliest for the next one
-
-	changing bool // a change of membership is proposed, and not applied
-	search   search
+	handingOver                bool
+	abortAt                    unit.Mono // The handover under way is called off then.
+	handoverAt                 unit.Mono // The next one may begin then.
 }
 
-// peer is another member, as the leader sees it.
-type peer struct {
-	id         wire.ReplicaID
-	heardAt    unit.Mono
-	keptUpAt   unit.Mono // when it last had the whole log, or acknowledged more of it
-	snapshotAt unit.Mono // when it was last not waiting for one
-	match      uint64    // as of the last heartbeat
-	acked      uint64    // the same, as of its last answer
-	streaming  bool      // it takes entries as they come
-	answered   bool      // in this term
-	probe      bool      // it has answered a heartbeat, and the library may test where its log ends
-	gone       bool
-	fitness    Fitness
-	relay
+// follower is another member, as the leader sees it.
+type follower struct {
+	id          wire.ReplicaID
+	heardAt     unit.Mono
+	keptUpAt    unit.Mono // It last had the whole log then, or acknowledged more of it.
+	snapshotAt  unit.Mono // It was last not waiting for a snapshot then.
+	match       uint64    // Its log matched up to here at the last heartbeat.
+	acked       uint64    // It has acknowledged the log up to here.
+	ackedAtBeat uint64    // It had acknowledged this much at the last heartbeat.
+	streaming   bool      // It takes entries as they come.
+	answered    bool      // It has answered in this term.
+	mayTest     bool      // It has just answered, so the library may test with an empty append where its log ends.
+	gone        bool
+	fitness     Fitness
+	pacing
 }
 
-func (g *Group) takeOffice() {
+func newLeadership(g *Group) *leadership {
 	now := g.host.now
-	g.office = &leadership{term: g.hard.Term, began: now, beatIndex: g.log.last().Index, busyUntil: now.Add(2 * calmAfter), beatAt: now.Add(heartbeatEvery), quorumAt: now.Add(quorumEvery), repairAt: unit.Never}
-	g.calm = false
-	g.listPeers()
+	l := &leadership{
+		g: g, term: g.Term(), began: now, beatIndex: g.store.log.last().Index, busyUntil: now.Add(2 * calmAfter),
+		beatAt: now.Add(heartbeatEvery), quorumAt: now.Add(quorumEvery), repairAt: unit.Never,
+	}
+	l.repairer = repairer{g: g, l: l}
+	g.election.calm, g.election.lastLeader = false, g.id
+	l.listFollowers()
+	return l
 }
 
-func (g *Group) listPeers() {
-	o, now := g.office, g.host.now
-	var peers []*peer
-	for _, id := range without(members(g.roster), g.id) {
-		p := o.peer(id)
-		if p == nil {
-			p = &peer{id: id, heardAt: now, keptUpAt: now, snapshotAt: now}
+func (l *leadership) listFollowers() {
+	now := l.g.host.now
+	var followers []*follower
+	for _, id := range without(members(l.g.roster), l.g.id) {
+		f := l.follower(id)
+		if f == nil {
+			f = &follower{id: id, heardAt: now, keptUpAt: now, snapshotAt: now}
 		}
-		peers = append(peers, p)
+		followers = append(followers, f)
 	}
-	o.peers = peers
+	l.followers = followers
 }
 
-// follow leaves office, if the replica holds it.
-func (g *Group) follow() {
-	o := g.office
-	if o == nil {
-		return
-	}
-	g.office = nil
-	g.heardLeader(false)
-	if o.announced {
-		g.machine.Follow()
-	}
-}
-
-func (o *leadership) peer(id wire.ReplicaID) *peer {
-	if i := slices.IndexFunc(o.peers, func(p *peer) bool { return p.id == id }); i >= 0 {
-		return o.peers[i]
+func (l *leadership) follower(id wire.ReplicaID) *follower {
+	if i := slices.IndexFunc(l.followers, func(f *follower) bool { return f.id == id }); i >= 0 {
+		return l.followers[i]
 	}
 	return nil
 }
 
-// wantsProbe tells whether an append without entries is worth sending.
-func (o *leadership) wantsProbe(id wire.ReplicaID) bool {
-	if o == nil {
+func (l *leadership) live(f *follower) bool {
+	return f.answered && !f.gone && l.g.since(f.heardAt) < liveWithin
+}
+
+func (l *leadership) caughtUp(f *follower) bool {
+	return l.live(f) && f.streaming && l.g.since(f.keptUpAt) < answerEvery && f.match+keptEntries >= l.g.applied
+}
+
+// announce runs when the term's first entry is applied, and with it everything from earlier terms.
+func (l *leadership) announce() {
+	if !l.announced {
+		l.announced = true
+		l.g.host.Env.Note("leading", "steward", l.g.ID(), "term", l.term)
+		l.g.machine.Lead(l.term)
+	}
+}
+
+func (l *leadership) propose(entry []byte) bool {
+	// No entry follows a change of members until it is applied. So whoever holds a later entry
+	// knows of the change, and a recovery probe can tell whose acks may have counted.
+	if !l.announced || l.repairer.changing || l.unapplied >= maxUnapplied || l.g.raft.Propose(append([]byte{proposal}, entry...)) != nil {
 		return false
 	}
-	p := o.peer(id)
-	if p == nil || !p.probe {
-		return false
-	}
-	p.probe = false
+	l.unapplied++
+	l.g.stirred = true
 	return true
 }
 
-func (g *Group) live(p *peer) bool { return p.answered && !p.gone && g.since(p.heardAt) < liveWithin }
-
-func (g *Group) fromFollower(m *wire.Raft) {
-	if o := g.office; o != nil && m.Term == o.term {
-		p := o.peer(m.Route.From)
-		if p == nil || m.Entry.Index > g.log.last().Index {
-			return
-		}
-		p.heardAt, p.answered, p.fitness = g.host.now, true, min(Fitness(m.Fitness), Unfit)
-		switch {
-		case pb.MessageType(m.Type) != pb.MsgAppResp:
-		case !m.Reject:
-			p.acked = max(p.acked, m.Entry.Index)
-			p.acknowledged(p.acked, g.host.now)
-		case m.Entry.Index <= p.acked:
-			// It is late, or the follower has been rolled back and will learn so from a heartbeat.
-			// The library would send the same entries again at once, for every refusal.
-			return
-		default:
-			g.keepNothing()
-		}
-		p.probe = pb.MessageType(m.Type) == pb.MsgHeartbeatResp || m.Reject
+// fromFollower notes an answer, and reports whether the library should see it.
+func (l *leadership) fromFollower(m *wire.Raft) bool {
+	if m.Term != l.term {
+		return true
 	}
-	g.stepPeer(m)
-}
-
-// govern runs the leader's timers.
-func (g *Group) govern() {
-	o, now := g.office, g.host.now
-	if now >= o.quorumAt {
-		o.quorumAt = now.Add(quorumEvery)
-		if g.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)}); g.office == nil {
-			return
-		}
-	}
-	g.observeProgress()
-	if now >= o.beatAt {
-		g.heartbeat()
-	} else if now >= o.lateAt() {
-		g.keepNothing()
-	}
-	o.repairAt = unit.Never
-	if o.abortAt != 0 && now >= o.abortAt {
-		o.abortAt = 0
-		g.raft.TransferLeader(uint64(g.id)) // the library's way to call one off
-	}
-	if fitness := g.slot.fitness(); fitness == Unfit || fitness == Busy && g.since(o.began) >= minTenure {
-		g.handOver(fitness - 1)
-	}
-	if o.announced && !o.changing && o.abortAt == 0 {
-		g.repair()
-	}
-}
-
-func (g *Group) heartbeat() {
-	o, now, last := g.office, g.host.now, g.log.last().Index
-	earned := time.Duration(last-o.beatIndex) * time.Second / calmRate
-	o.busyUntil = min(max(o.busyUntil, now).Add(earned), now.Add(2*calmAfter))
-	o.beatIndex, g.calm = last, o.busyUntil.Sub(now) < calmAfter
-	// On a grid, so that one wake-up serves all the groups that this node leads.
-	o.beatAt = (now - now%unit.Mono(g.beat())).Add(g.beat())
-	g.choosePrompt()
-	g.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
-}
-
-func (g *Group) observeProgress() {
-	now := g.host.now
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		p := g.office.peer(wire.ReplicaID(id))
-		if p == nil {
-			return
-		}
-		if pr.Match > p.match || pr.Match >= g.applied {
-			p.keptUpAt = now
-		}
-		if pr.State != tracker.StateSnapshot {
-			p.snapshotAt = now
-		}
-		p.match, p.streaming = pr.Match, pr.State == tracker.StateReplicate
-	})
-	for _, p := range g.office.peers {
-		if g.since(p.snapshotAt) > snapshotTimeout {
-			p.snapshotAt = now
-			g.raft.ReportSnapshot(uint64(p.id), raft.SnapshotFailure)
-		}
-	}
-}
-
-// completeHeartbeat adds what the follower needs to notice that its log has been rolled back.
-func (g *Group) completeHeartbeat(m *wire.Raft) bool {
-	if g.office == nil {
+	f, now := l.follower(m.Route.From), l.g.host.now
+	if f == nil || m.Entry.Index > l.g.store.log.last().Index {
 		return false
 	}
-	p := g.office.peer(m.Route.To)
-	if p == nil {
+	f.heardAt, f.answered, f.fitness = now, true, min(Fitness(m.Fitness), Unfit)
+	switch {
+	case pb.MessageType(m.Type) != pb.MsgAppResp:
+	case !m.Reject:
+		f.acked = max(f.acked, m.Entry.Index)
+		f.acknowledged(f.acked, now)
+	case m.Entry.Index <= f.acked:
+		// The refusal is late, or the follower has been rolled back and will learn so from a heartbeat.
+		// The library would send the same entries again at once, for every refusal.
+		return false
+	default:
+		l.keepNothing()
+	}
+	f.mayTest = pb.MessageType(m.Type) == pb.MsgHeartbeatResp || m.Reject
+	return true
+}
+
+func (l *leadership) memberGone(id wire.ReplicaID) {
+	if f := l.follower(id); f != nil {
+		f.gone, l.repairAt = true, l.g.host.now
+	}
+}
+
+// rosterChanged runs when a change of members is applied.
+func (l *leadership) rosterChanged(change *pb.ConfChange) {
+	g := l.g
+	l.repairer.changing, l.beatAt = false, g.host.now // The others should not stay under the old roster for long.
+	l.listFollowers()
+	if change.GetType() == pb.ConfChangeRemoveNode {
+		g.tellMembers(wire.ReplicaID(change.GetNodeId()))
+	}
+	g.host.Env.Note("members changed", "steward", g.ID(), "voters", g.Voters(), "learners", g.Learners())
+}
+
+func (l *leadership) due() unit.Mono { return min(l.beatAt, l.repairAt, l.lateAt()) }
+
+func (l *leadership) runTimers() {
+	g, now := l.g, l.g.host.now
+	if now >= l.quorumAt {
+		l.quorumAt = now.Add(quorumEvery)
+		if g.stepTimer(pb.MsgCheckQuorum); g.state != Leading {
+			return
+		}
+	}
+	l.observeProgress()
+	if now >= l.beatAt {
+		l.heartbeat()
+	} else if now >= l.lateAt() {
+		l.keepNothing()
+	}
+	l.repairAt = unit.Never
+	if l.handingOver && now >= l.abortAt {
+		l.handingOver = false
+		g.raft.TransferLeader(uint64(g.id)) // This is the library's way to call a handover off.
+	}
+	if fitness := g.fitness(); fitness == Unfit || fitness == Busy && g.since(l.began) >= minTenure {
+		l.handOver(fitness - 1)
+	}
+	if l.announced && !l.repairer.changing && !l.handingOver {
+		l.repairer.repair()
+	}
+}
+
+func (l *leadership) heartbeat() {
+	g := l.g
+	now, last := g.host.now, g.store.log.last().Index
+	earned := time.Duration(last-l.beatIndex) * time.Second / calmRate
+	l.busyUntil = min(max(l.busyUntil, now).Add(earned), now.Add(2*calmAfter))
+	l.beatIndex, g.election.calm = last, l.busyUntil.Sub(now) < calmAfter
+	// Heartbeats lie on a grid, so that one wake-up serves all the groups that this node leads.
+	beat := g.election.beat()
+	l.beatAt = (now - now%unit.Mono(beat)).Add(beat)
+	l.choosePrompt()
+	g.stepTimer(pb.MsgBeat)
+}
+
+func (l *leadership) observeProgress() {
+	g, now := l.g, l.g.host.now
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		f := l.follower(wire.ReplicaID(id))
+		if f == nil {
+			return
+		}
+		if pr.Match > f.match || pr.Match >= g.applied {
+			f.keptUpAt = now
+		}
+		if pr.State != tracker.StateSnapshot {
+			f.snapshotAt = now
+		}
+		f.match, f.streaming = pr.Match, pr.State == tracker.StateReplicate
+	})
+	for _, f := range l.followers {
+		if g.since(f.snapshotAt) > snapshotTimeout {
+			f.snapshotAt = now
+			g.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
+		}
+	}
+}
+
+// send sends a leader's message once a frame is saved, unless the follower can do without it.
+func (l *leadership) send(frame frameCount, m *wire.Raft) {
+	f := l.follower(m.Route.To)
+	switch kind := pb.MessageType(m.Type); {
+	case f == nil:
+		return
+	case kind == pb.MsgApp && len(m.Entries) > 0:
+		l.sendOrKeep(f, m)
+		return
+	case kind == pb.MsgApp:
+		if !f.mayTest {
+			return // It only announces a commit, which the next append or heartbeat does too.
+		}
+		f.mayTest = false
+	case kind == pb.MsgHeartbeat:
+		if !l.completeHeartbeat(f, m) {
+			return
+		}
+	}
+	l.sendKept(f)
+	l.g.store.sendAfter(frame, m)
+}
+
+// completeHeartbeat adds what the follower needs to notice that its log has been rolled back. It reports
+// false if appends have done a heartbeat's work: one has just been sent, and the follower keeps taking them.
+func (l *leadership) completeHeartbeat(f *follower, m *wire.Raft) bool {
+	g := l.g
+	progressed := f.acked > f.ackedAtBeat
+	if f.ackedAtBeat = f.acked; progressed && f.streaming && g.since(f.sentAt) < heartbeatEvery && g.applied > g.roster.Index+1 {
 		return false
 	}
 	var known bool
-	if m.Entry, known = g.log.id(p.match); !known {
+	if m.Entry, known = g.store.log.id(f.match); !known {
 		m.Commit = 0
 	}
 	// An append that is on its way will be answered instead.
-	whole := p.match == g.log.last().Index || len(p.flights) > 0 && p.waited(g.host.now) < heartbeatEvery/2
-	m.Quiet = p.streaming && whole && g.since(p.heardAt) < answerEvery
+	whole := f.match == g.store.log.last().Index || len(f.pending) > 0 && f.waited(g.host.now) < heartbeatEvery/2
+	m.Quiet = f.streaming && whole && g.since(f.heardAt) < answerEvery
 	return true
 }
 
-// handOver passes the office to the fittest voter that keeps up, if it is no worse than a limit.
-func (g *Group) handOver(limit Fitness) {
-	o, now := g.office, g.host.now
-	if now < o.handoverAt {
+// handOver passes the leadership to the fittest voter that keeps up, if it is no worse than a limit.
+func (l *leadership) handOver(limit Fitness) {
+	g, now := l.g, l.g.host.now
+	if now < l.handoverAt {
 		return
 	}
-	var heir *peer
-	for _, i := range g.host.Rand.Perm(len(o.peers)) {
-		p := o.peers[i]
-		if p.fitness <= limit && g.caughtUp(p) && slices.Contains(g.roster.Voters, p.id) && (heir == nil || p.fitness < heir.fitness) {
-			heir = p
+	var successor *follower
+	for _, i := range g.host.Rand.Perm(len(l.followers)) {
+		f := l.followers[i]
+		if f.fitness <= limit && l.caughtUp(f) && slices.Contains(g.roster.Voters, f.id) && (successor == nil || f.fitness < successor.fitness) {
+			successor = f
 		}
 	}
-	if heir != nil {
-		o.abortAt, o.handoverAt = now.Add(handoverTimeout), now.Add(handoverRetry)
-		g.keepNothing()
-		g.raft.TransferLeader(uint64(heir.id))
+	if successor != nil {
+		l.handingOver, l.abortAt, l.handoverAt = true, now.Add(handoverTimeout), now.Add(handoverRetry)
+		l.keepNothing()
+		g.raft.TransferLeader(uint64(successor.id))
 	}
-}
-
-func (g *Group) caughtUp(p *peer) bool {
-	return g.live(p) && p.streaming && g.since(p.keptUpAt) < answerEvery && p.match+keptEntries >= g.applied
 }

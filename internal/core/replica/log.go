@@ -16,7 +16,7 @@ const entryOverhead = 160
 
 // entryLog is a replica's log in memory, saved or not.
 type entryLog struct {
-	base    wire.EntryID // the entry before the first
+	base    wire.EntryID // This is the entry before the first.
 	entries []*pb.Entry
 }
 
@@ -38,12 +38,18 @@ func (l *entryLog) id(index uint64) (wire.EntryID, bool) {
 	return wire.EntryID{Term: unit.Term(l.entries[index-l.base.Index-1].GetTerm()), Index: index}, true
 }
 
+// lacks tells whether the log is without an entry, rather than only having compacted it.
+func (l *entryLog) lacks(entry wire.EntryID) bool {
+	own, ok := l.id(entry.Index)
+	return entry.Index > l.last().Index || ok && entry.Term != 0 && own != entry
+}
+
 func (l *entryLog) after(index uint64) []*pb.Entry { return l.entries[index-l.base.Index:] }
 
 // append replaces everything from the first of the entries on.
 func (l *entryLog) append(entries []*pb.Entry) {
 	if keep := int(entries[0].GetIndex() - l.base.Index - 1); keep < len(l.entries) {
-		l.entries = slices.Clip(l.entries[:keep]) // the library may still hold the old ones
+		l.entries = slices.Clip(l.entries[:keep]) // The library may still hold the old ones.
 	}
 	l.entries = append(l.entries, entries...)
 }
@@ -65,15 +71,15 @@ func compareLogs(a, b wire.EntryID) int {
 type storage struct{ g *Group }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	h := s.g.hard
+	h := s.g.store.hard
 	return &pb.HardState{Term: new(uint64(h.Term)), Vote: new(uint64(h.Vote)), Commit: new(h.Commit)}, confState(s.g.roster), nil
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	if lo <= s.g.log.base.Index {
+	if lo <= s.g.store.log.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	entries := s.g.log.after(lo - 1)[:hi-lo]
+	entries := s.g.store.log.after(lo - 1)[:hi-lo]
 	var size uint64
 	for i, e := range entries {
 		if size += uint64(len(e.GetData())) + entryOverhead; size > maxSize && i > 0 {
@@ -84,17 +90,17 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 }
 
 func (s storage) Term(index uint64) (uint64, error) {
-	id, ok := s.g.log.id(index)
+	id, ok := s.g.store.log.id(index)
 	switch {
 	case ok:
 		return uint64(id.Term), nil
-	case index < s.g.log.base.Index:
+	case index < s.g.store.log.base.Index:
 		return 0, raft.ErrCompacted
 	}
 	return 0, raft.ErrUnavailable
 }
 
-func (s storage) LastIndex() (uint64, error)  { return s.g.log.last().Index, nil }
-func (s storage) FirstIndex() (uint64, error) { return s.g.log.base.Index + 1, nil }
+func (s storage) LastIndex() (uint64, error)  { return s.g.store.log.last().Index, nil }
+func (s storage) FirstIndex() (uint64, error) { return s.g.store.log.base.Index + 1, nil }
 
 func (s storage) Snapshot() (*pb.Snapshot, error) { return fromWireSnapshot(s.g.snapshot()), nil }

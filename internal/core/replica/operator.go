@@ -4,21 +4,22 @@ import (
 	"slices"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
-
-// Surveyed reports whether a steward's log holds all that its replica must remember.
-func (h *Host) Surveyed(id unit.StewardID) bool {
-	g := h.Group(id)
-	return g != nil && g.caveat != nil
-}
 
 // Vouch lets every replica that waits for other members go on without them, on an operator's word
 // that this disk has lost nothing and has not been cloned. It returns the stewards that were waiting.
 func (h *Host) Vouch() (ended []unit.StewardID) {
 	for _, g := range h.groups {
-		if g.caveat == nil {
+		if g.state == Recovering {
 			ended = append(ended, g.ID())
-			g.endSurvey(&caveat{term: g.survey.term, log: g.survey.bestLog()})
+			h.Env.Note("an operator has vouched for this replica's disk", "steward", g.ID(), "silent", g.Awaited())
+			// The floor of an earlier probe still holds, since the disk has lost nothing.
+			floor, earlier := g.probe.floor(), g.store.recovery.Floor
+			if floor.Term = max(floor.Term, earlier.Term); compareLogs(earlier.Log, floor.Log) > 0 {
+				floor.Log = earlier.Log
+			}
+			g.probe.end(floor)
 		}
 	}
 	return ended
@@ -26,16 +27,20 @@ func (h *Host) Vouch() (ended []unit.StewardID) {
 
 // Disown discards every replica, on an operator's word that this disk was put back to an earlier state.
 func (h *Host) Disown() {
-	for _, g := range h.groups {
-		g.slot.discard("the operator declared that its disk was put back", g.settled())
+	for _, s := range h.slots {
+		const why = "an operator has declared that its disk was put back"
+		if s.dormant != nil {
+			s.discard(why, wire.Settled{})
+		} else if s.holdsData() {
+			s.discard(why, s.group.settled())
+		}
 	}
 }
 
-// Awaited lists the nodes that this replica is waiting to hear from before it takes part.
-// It is empty once the replica does.
+// Awaited lists the nodes that a Recovering replica has yet to hear from. It may not need them all.
 func (g *Group) Awaited() []unit.NodeID {
-	if g.caveat != nil {
+	if g.state != Recovering {
 		return nil
 	}
-	return nodesOf(slices.DeleteFunc(without(g.roster.Voters, g.id), g.survey.answered))
+	return slices.Compact(slices.Sorted(slices.Values(nodesOf(g.probe.unanswered()))))
 }

@@ -6,64 +6,65 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-const (
-	compactAfter  = 1 << 20 // bytes of entries, or compactFactor times the last snapshot if that is more
-	compactFactor = 4
-	keptEntries   = 256 // stay in memory after compaction, for followers that are a little behind
-)
+// This file drives the Raft library. Its output is taken after every step, so that the group's
+// fields are always current.
 
-// saving tracks what has yet to reach the disk, and what waits for it.
-type saving struct {
-	dirty       bool
-	unwritten   uint64 // the entries after this index are not in any frame
-	restate     bool   // the next frame must hold a snapshot
-	grown, size int    // bytes since the last snapshot, and of it
-
-	termSaved   frameCount // holds the current term and vote
-	rosterSaved frameCount // holds the commit index of the current roster
-	held        []heldMessage
+func (g *Group) step(m *pb.Message) {
+	g.stepLater(m)
+	g.absorb()
 }
 
-// heldMessage waits for a frame to be saved. It is for a peer, or else for the library.
-type heldMessage struct {
-	frame frameCount
-	out   wire.RaftMessage
-	local *pb.Message
+// stepLater feeds the library, and leaves its output for the next absorb.
+func (g *Group) stepLater(m *pb.Message) {
+	_ = g.raft.Step(m) // It refuses only answers from replicas that are no longer members.
+	g.stirred = true
 }
 
-// change notes that there is something to write, and returns the frame that will hold it.
-func (g *Group) change() frameCount {
-	g.dirty = !g.blank() // a blank replica promises nothing, and its id ends with the process
-	return g.allSaved()
+func (g *Group) stepPeer(m *wire.Raft) {
+	g.answering = m
+	g.step(fromWire(m))
+	g.answering = nil
 }
 
-// allSaved is the frame that holds the replica's present state.
-func (g *Group) allSaved() frameCount {
-	if g.dirty {
-		return g.slot.written + 1
+// stepTimer tells the library that one of its timers has fired.
+func (g *Group) stepTimer(timer pb.MessageType) {
+	g.step(&pb.Message{Type: timer.Enum(), From: new(raft.LocalAppendThread)})
+}
+
+// reachTerm moves on to a later term, with no leader and no vote cast.
+func (g *Group) reachTerm(t unit.Term) {
+	if t > g.Term() {
+		g.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(uint64(t))})
 	}
-	return g.slot.written
+}
+
+// release goes on with whatever has waited for frames that are now saved.
+func (g *Group) release() {
+	if g.election.awaitingDisk && g.store.saved(g.store.termFrame) {
+		g.election.termSaved()
+	}
+	g.store.release(g.stepLater)
 }
 
 // absorb takes all of the library's output.
 func (g *Group) absorb() {
-	for !g.dropped() && g.raft.HasReady() {
+	for g.state != Discarded && g.raft.HasReady() {
 		rd := g.raft.Ready()
 		g.takeState(&rd)
-		if rd.Snapshot != nil && !g.install(toWireSnapshot(rd.Snapshot)) {
-			return
+		if rd.Snapshot != nil {
+			g.install(toWireSnapshot(rd.Snapshot))
 		}
 		if len(rd.Entries) > 0 {
-			g.takeEntries(rd.Entries)
+			g.store.append(rd.Entries, g.applied)
+			g.arrivals.add(rd.Entries[0].GetIndex(), g.host.nodeTime())
 		}
 		for _, e := range rd.CommittedEntries {
-			if g.apply(e); g.dropped() {
-				return
-			}
+			g.apply(e)
 		}
 		for _, m := range rd.Messages {
 			g.dispatch(m)
@@ -77,92 +78,87 @@ func (g *Group) takeState(rd *raft.Ready) {
 		g.role, g.leader = rd.RaftState, wire.ReplicaID(rd.Lead)
 	}
 	if hs := rd.HardState; hs != nil {
-		was := g.hard
-		g.hard = hardState{Term: unit.Term(hs.GetTerm()), Vote: wire.ReplicaID(hs.GetVote()), Commit: hs.GetCommit()}
-		// A commit index alone is not worth a sync. It goes with the next frame.
-		if g.hard.Term != was.Term || g.hard.Vote != was.Vote {
-			g.termSaved = g.change()
-			g.termChanged()
+		if g.store.setHard(hardState{Term: unit.Term(hs.GetTerm()), Vote: wire.ReplicaID(hs.GetVote()), Commit: hs.GetCommit()}) {
+			g.election.termChanged()
 		}
 	}
-	if g.office != nil && (g.role != raft.StateLeader || g.office.term != g.hard.Term) {
+	if g.state == Leading && (g.role != raft.StateLeader || g.leadership.term != g.Term()) {
 		g.follow()
 	}
-	if g.office == nil && g.role == raft.StateLeader {
-		g.takeOffice()
+	if g.state != Leading && g.role == raft.StateLeader {
+		g.enter(Leading)
+		g.leadership = newLeadership(g)
 	}
 }
 
-func (g *Group) takeEntries(entries []*pb.Entry) {
-	g.log.append(entries)
-	first := entries[0].GetIndex()
-	g.arrivals = append(slices.DeleteFunc(g.arrivals, func(a arrival) bool { return a.first >= first }), arrival{first, g.host.nodeTime()})
-	g.unwritten = min(g.unwritten, entries[0].GetIndex()-1)
-	for _, e := range entries {
-		g.grown += len(e.GetData()) + entryOverhead
+// follow ends the replica's leadership, if it leads.
+func (g *Group) follow() {
+	if g.state != Leading {
+		return
 	}
-	g.change()
+	announced := g.leadership.announced
+	g.enter(Following)
+	g.leadership = nil
+	g.election.heardLeader(false)
+	if announced {
+		g.machine.Follow()
+	}
 }
 
 // install replaces the log and the machine by the leader's snapshot.
-func (g *Group) install(s *wire.RaftSnapshot) bool {
-	g.log.reset(s.Last)
-	g.arrivals = nil
-	if !g.restore(s) {
-		return false
+func (g *Group) install(s *wire.RaftSnapshot) {
+	if g.store.install(s); g.state == Blank {
+		g.enter(Following) // A new id has nothing to have forgotten.
 	}
-	g.restate = true
-	g.rosterSaved = g.change()
-	return true
+	g.arrivals = nil
+	g.restore(s)
 }
 
-func (g *Group) restore(s *wire.RaftSnapshot) bool {
-	g.applied, g.roster, g.size = s.Last.Index, s.Roster, len(s.State)
-	if g.blank() {
+func (g *Group) restore(s *wire.RaftSnapshot) {
+	g.applied, g.roster = s.Last.Index, s.Roster
+	if g.machine == nil {
 		g.machine = g.host.NewMachine(g)
 		g.host.relist()
 	}
-	if s.Last.Index == foundingIndex {
-		return true
+	if s.Last.Index != foundingIndex {
+		mustUnderstand(g.machine.Restore(s.State))
 	}
-	err := g.machine.Restore(s.State)
+}
+
+// mustUnderstand stops the process if the machine cannot read what is committed, as when a later
+// version wrote it. Skipping it would let replicas differ, and discarding the replica on every
+// such node could lose the ledger.
+func mustUnderstand(err error) {
 	if err != nil {
-		g.slot.discard("its snapshot is unreadable: "+err.Error(), settledIn(s))
+		invariant.Check(false, "a replica understands all that its steward has committed (does this node run an older version?): "+err.Error())
 	}
-	return err == nil
 }
 
 func (g *Group) snapshot() *wire.RaftSnapshot {
-	last, _ := g.log.id(g.applied)
+	last, _ := g.store.log.id(g.applied)
 	return &wire.RaftSnapshot{Last: last, Roster: g.roster, State: g.machine.Snapshot()}
 }
 
 func (g *Group) apply(e *pb.Entry) {
+	invariant.Check(e.GetIndex() == g.applied+1, "a replica applies every entry, in order")
 	g.applied = e.GetIndex()
-	for len(g.arrivals) > 1 && g.arrivals[1].first <= g.applied {
-		g.arrivals = g.arrivals[1:]
-	}
-	o := g.office
+	g.arrivals.dropBefore(g.applied)
 	switch {
 	case e.GetType() == pb.EntryConfChange:
 		if next, change := changed(g.roster, e); change != nil {
-			g.roster, g.rosterSaved = next, g.change()
-			if o != nil {
-				g.rosterChanged(change)
+			g.roster, g.store.rosterFrame = next, g.store.change()
+			if g.state == Leading {
+				g.leadership.rosterChanged(change)
 			}
 			g.raft.ApplyConfChange(change)
 		}
 	case len(e.GetData()) > 0:
-		if o != nil && o.announced {
-			o.unapplied--
+		if g.state == Leading && g.leadership.announced {
+			g.leadership.unapplied--
 		}
-		if err := g.machine.Apply(e.GetData()[1:]); err != nil {
-			g.slot.discard("an entry is unreadable: "+err.Error(), g.settled())
-		}
-	case o != nil && !o.announced && unit.Term(e.GetTerm()) == o.term:
-		o.announced = true
-		g.host.Env.Note("leading", "steward", g.ID(), "term", o.term)
-		g.machine.Lead(o.term)
+		mustUnderstand(g.machine.Apply(e.GetData()[1:]))
+	case g.state == Leading && unit.Term(e.GetTerm()) == g.leadership.term:
+		g.leadership.announce()
 	}
 }
 
@@ -171,103 +167,72 @@ func (g *Group) dispatch(m *pb.Message) {
 	switch m.GetTo() {
 	case raft.LocalApplyThread:
 		for _, done := range m.GetResponses() {
-			_ = g.raft.Step(done)
+			g.stepLater(done)
 		}
 	case raft.LocalAppendThread:
 		for _, answer := range m.GetResponses() {
-			switch frame := g.allSaved(); {
-			case answer.GetTo() != uint64(g.id):
-				g.sendRaft(frame, answer)
-			case frame <= g.slot.saved && len(g.held) == 0:
-				_ = g.raft.Step(answer)
-			default:
-				g.held = append(g.held, heldMessage{frame: frame, local: answer})
+			if answer.GetTo() == uint64(g.id) {
+				g.store.stepAfter(answer, g.stepLater)
+			} else {
+				g.send(g.store.latestFrame(), answer)
 			}
 		}
 	default:
-		g.sendRaft(g.termSaved, m) // so a leader's entries travel while it syncs them
+		g.send(g.store.termFrame, m) // A leader's entries thus travel while it syncs them.
 	}
 }
 
-func (g *Group) sendRaft(frame frameCount, m *pb.Message) {
-	to, ballot := wire.ReplicaID(m.GetTo()), uint64(0)
+// send sends one of the library's messages to a peer once a frame is saved.
+func (g *Group) send(frame frameCount, m *pb.Message) {
+	w := toWire(m)
+	w.Route, w.Roster, w.Incarnation = g.route(wire.ReplicaID(m.GetTo())), g.roster.Index, g.incarnation()
+	w.Fitness, w.Calm = uint8(g.fitness()), g.election.calm
+	// Nothing counts as committed until the leader has saved it too, which it has if it is applied.
+	// So the leader's reply to a probe shows every entry that a forgotten ack has helped to commit.
+	w.Commit = min(w.Commit, g.applied)
+	if spreadsIncarnations(w) {
+		w.Known = g.store.recovery.Incarnations
+	}
 	switch m.GetType() {
 	case pb.MsgVote:
-		// Were it to wait for a slow disk, all the others would stand meanwhile. If the term is
-		// lost in a crash, the ballot keeps the next run from counting this one's votes.
-		frame, ballot = 0, g.ballot
+		// Were the request to wait for a slow disk, all the others would campaign meanwhile. If the term
+		// is lost in a crash, the nonce keeps the next process from counting this one's votes.
+		frame, w.VoteNonce = 0, g.election.voteNonce
 	case pb.MsgVoteResp:
 		if g.answering != nil {
-			ballot = g.answering.Ballot
+			w.VoteNonce = g.answering.VoteNonce
 		}
 	case pb.MsgHeartbeatResp:
-		if g.answering.Quiet || frame > g.slot.saved {
+		if g.answering.Quiet || !g.store.saved(frame) {
 			return
 		}
-	case pb.MsgApp:
-		if len(m.GetEntries()) == 0 && !g.office.wantsProbe(to) {
-			return // it only announces a commit, which the next append or heartbeat does too
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgTimeoutNow:
+		if g.state == Leading {
+			g.leadership.send(frame, w)
+			return
 		}
-	}
-	w := toWire(m)
-	w.Route, w.Roster, w.Ballot = g.route(to), g.roster.Index, ballot
-	w.Fitness, w.Calm = uint8(g.slot.fitness()), g.calm
-	// Nothing counts as committed until the leader has saved it too, which it has if it is applied.
-	// So a survey that the leader answers shows every entry that a forgotten ack has helped to commit.
-	w.Commit = min(w.Commit, g.applied)
-	if m.GetType() == pb.MsgHeartbeat && !g.completeHeartbeat(w) {
-		return
-	}
-	if g.office != nil {
-		if p := g.office.peer(to); p != nil && g.keep(p, w) {
+		if m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgApp && len(w.Entries) == 0 {
 			return
 		}
 	}
-	g.sendAfter(frame, w)
+	g.store.sendAfter(frame, w)
 }
 
-func (g *Group) sendAfter(frame frameCount, m wire.RaftMessage) {
-	switch {
-	case frame <= g.slot.saved:
-		g.host.Env.Send(m.Routing().To.Node(), m)
-	case len(g.held) < maxHeld:
-		g.held = append(g.held, heldMessage{frame: frame, out: m})
-	}
+// arrivals says when the entries that are not yet applied were put in the log, oldest first.
+type arrivals []arrival
+
+// arrival is the time for the entries from an index on, up to the next arrival.
+type arrival struct {
+	first uint64
+	at    unit.Mono
 }
 
-// release lets go of the messages whose frames are saved.
-func (g *Group) release() {
-	if g.awaitingDisk && g.termSaved <= g.slot.saved {
-		g.termWasSaved()
-	}
-	waiting := g.held[:0]
-	for _, m := range g.held {
-		switch {
-		case m.frame > g.slot.saved:
-			waiting = append(waiting, m)
-		case m.out != nil:
-			g.host.Env.Send(m.out.Routing().To.Node(), m.out)
-		default:
-			_ = g.raft.Step(m.local)
-			g.stirred = true
-		}
-	}
-	clear(g.held[len(waiting):])
-	g.held = waiting
+func (a *arrivals) add(first uint64, at unit.Mono) {
+	*a = append(slices.DeleteFunc(*a, func(old arrival) bool { return old.first >= first }), arrival{first, at})
 }
 
-// write puts everything that has changed into one frame.
-func (g *Group) write() {
-	if !g.dirty {
-		return
+func (a *arrivals) dropBefore(index uint64) {
+	for len(*a) > 1 && (*a)[1].first <= index {
+		*a = (*a)[1:]
 	}
-	r := record{Generation: g.generation, ID: g.id, Hard: g.hard, After: g.unwritten}
-	if g.restate || g.grown > max(compactAfter, compactFactor*g.size) {
-		r.Snapshot, r.After = g.snapshot(), g.applied
-		g.restate, g.grown, g.size = false, 0, len(r.Snapshot.State)
-		g.log.forget(g.applied - min(g.applied, keptEntries))
-	}
-	r.Entries = toWireEntries(g.log.after(r.After))
-	g.slot.write(&r)
-	g.dirty, g.unwritten = false, g.log.last().Index
 }

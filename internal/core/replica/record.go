@@ -9,8 +9,11 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// formatVersion is the first byte of every frame.
-const formatVersion = 1
+// The first byte of every frame is its format.
+const (
+	recordFormat   = 1 // The frame is a record.
+	recoveryFormat = 2 // The frame is a record and a recoveryState.
+)
 
 var (
 	errVersion = errors.New("it was written by another version of the program")
@@ -24,18 +27,51 @@ type hardState struct {
 	Commit uint64
 }
 
-// record is one frame of a replica's log.
+// record is a change to a replica's Raft state.
 type record struct {
 	_          struct{} `cbor:",toarray"`
 	Generation unit.Generation
-	ID         wire.ReplicaID // zero in a tombstone
+	ID         wire.ReplicaID // It is zero in a tombstone.
 	Hard       hardState
-	Snapshot   *wire.RaftSnapshot // if set, nothing earlier counts
-	After      uint64             // Entries replace whatever follows this index
+	Snapshot   *wire.RaftSnapshot // If it is set, nothing earlier counts.
+	After      uint64             // Entries replace whatever follows this index.
 	Entries    []wire.RaftEntry
 }
 
-func (r *record) encode() []byte { return append([]byte{formatVersion}, wire.Marshal(r)...) }
+// recoveryState is what recovery probes have left with a replica, its own and those of other members.
+type recoveryState struct {
+	_            struct{} `cbor:",toarray"`
+	Floor        voteFloor
+	Incarnations wire.Incarnations
+}
+
+// frame is one frame of a replica's log.
+type frame struct {
+	_        struct{} `cbor:",toarray"`
+	Record   record
+	Recovery *recoveryState // It is nil if nothing has changed.
+}
+
+func (f *frame) encode() []byte {
+	if f.Recovery == nil {
+		return append([]byte{recordFormat}, wire.Marshal(&f.Record)...)
+	}
+	return append([]byte{recoveryFormat}, wire.Marshal(f)...)
+}
+
+func decodeFrame(data []byte) (f frame, err error) {
+	switch {
+	case len(data) == 0:
+		return f, errDamaged
+	case data[0] == recordFormat:
+		err = wire.Unmarshal(data[1:], &f.Record)
+	case data[0] == recoveryFormat:
+		err = wire.Unmarshal(data[1:], &f)
+	default:
+		err = fmt.Errorf("%w (format %d, where this one reads up to %d)", errVersion, data[0], recoveryFormat)
+	}
+	return f, err
+}
 
 // durable is what a log's records add up to.
 type durable struct {
@@ -44,21 +80,17 @@ type durable struct {
 	hard       hardState
 	snapshot   wire.RaftSnapshot
 	log        entryLog
+	recovery   recoveryState
 }
 
 func replay(frames []disk.Frame) (*durable, error) {
 	var d *durable
-	for _, f := range frames {
-		if len(f.Data) == 0 {
-			return nil, errDamaged
-		}
-		if f.Data[0] != formatVersion {
-			return nil, fmt.Errorf("%w (format %d, where this one reads %d)", errVersion, f.Data[0], formatVersion)
-		}
-		var r record
-		if err := wire.Unmarshal(f.Data[1:], &r); err != nil {
+	for _, stored := range frames {
+		f, err := decodeFrame(stored.Data)
+		if err != nil {
 			return nil, err
 		}
+		r := &f.Record
 		if r.Snapshot != nil {
 			d = &durable{generation: r.Generation, id: r.ID, snapshot: *r.Snapshot}
 			d.log.reset(r.Snapshot.Last)
@@ -72,7 +104,9 @@ func replay(frames []disk.Frame) (*durable, error) {
 			}
 			d.log.append(fromWireEntries(r.After, r.Entries))
 		}
-		d.hard = r.Hard
+		if d.hard = r.Hard; f.Recovery != nil {
+			d.recovery = *f.Recovery
+		}
 	}
 	if d == nil || d.id != 0 && !d.consistent() {
 		return nil, errDamaged

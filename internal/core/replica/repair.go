@@ -13,71 +13,82 @@ import (
 )
 
 const (
-	groupSize       = 5
-	perRegion       = 2                // of a core steward's members, where that can be done
-	replaceAfter    = 10 * time.Second // of silence, or of acknowledging nothing
-	learnerPatience = 3 * time.Second  // a silent learner is in the way of the next one
+	replaceAfter    = 10 * time.Second // A member is replaced after this much silence, or of acknowledging nothing.
+	learnerPatience = 3 * time.Second  // A silent learner goes sooner, since it is in the way of the next one.
 	inviteAtOnce    = 4
 	inviteEvery     = 300 * time.Millisecond
-	searchEvery     = time.Second // after every candidate has failed to answer
+	searchEvery     = time.Second // A search begins again this long after every candidate has failed to answer.
 )
 
-// search is the leader's walk through the nodes that could join.
-type search struct {
-	queue    []candidate
-	invited  []unit.NodeID // in this walk
+// repairer is the part of a leader that keeps the group full, healthy and well placed.
+//
+// Its invariants are these:
+//  1. At most one change of members is proposed and not yet applied.
+//  2. A voter that still has its data is removed only once the group is too large with it, and
+//     only while a majority of the rest is answering.
+//  3. A sound voter is exchanged only for a strictly better plan.Rating, so moves come to an end.
+type repairer struct {
+	g        *Group
+	l        *leadership
+	changing bool
+
+	queue    []candidate   // These nodes are yet to be invited in this search.
+	invited  []unit.NodeID // These have been.
 	inviteAt unit.Mono
+	bestIn   *plan.Plan // No exchange improves the present voters under this plan.
 }
 
+// candidate is a node that could join. The fields are in order of weight, and lower is better.
 type candidate struct {
-	node       unit.NodeID
-	cost, load int
+	bystander int // It is 0 for an outside witness of an insular roster, which must come first, and else 1.
+	rating    plan.Rating
+	load      int
+	node      unit.NodeID
 }
 
-// repair makes at most one change towards a full, healthy and well placed group. A voter that
-// still has its data is removed only once the group is too large with it.
-func (g *Group) repair() {
-	o := g.office
-	for _, p := range o.peers {
-		learner := slices.Contains(g.roster.Learners, p.id)
+func (c candidate) compareSite(other candidate) int {
+	return cmp.Or(cmp.Compare(c.bystander, other.bystander), c.rating.Compare(other.rating))
+}
+
+// repair makes at most one change.
+func (r *repairer) repair() {
+	g, l := r.g, r.l
+	for _, f := range l.followers {
+		learner := slices.Contains(g.roster.Learners, f.id)
 		switch {
-		case p.gone, learner && (g.failing(p.id) || g.since(p.heardAt) > learnerPatience):
-			g.propose(pb.ConfChangeRemoveNode, p.id)
+		case f.gone, learner && (r.failing(f.id) || g.since(f.heardAt) > learnerPatience):
+			r.propose(pb.ConfChangeRemoveNode, f.id)
 			return
-		case learner && g.caughtUp(p):
-			g.propose(pb.ConfChangeAddNode, p.id)
+		case learner && l.caughtUp(f):
+			r.propose(pb.ConfChangeAddNode, f.id)
 			return
 		}
 	}
-	size, voters := g.wantedSize(), g.roster.Voters
-	sound := voters
-	if slices.ContainsFunc(voters, g.failing) {
-		sound = slices.DeleteFunc(slices.Clone(voters), g.failing)
+	size, sound := r.wantedSize(), g.roster.Voters
+	if slices.ContainsFunc(sound, r.failing) {
+		sound = slices.DeleteFunc(slices.Clone(sound), r.failing)
 	}
-	worst := g.worstVoter(sound)
 	switch {
-	case len(voters) > size && worst == g.id:
-		g.handOver(Busy)
-	case len(voters) > size:
-		if g.holdsWithout(worst) {
-			g.propose(pb.ConfChangeRemoveNode, worst)
+	case len(g.roster.Voters) > size:
+		if worst := r.worstVoter(); worst == g.id {
+			l.handOver(Busy)
+		} else if r.holdsWithout(worst) {
+			r.propose(pb.ConfChangeRemoveNode, worst)
 		}
 	case len(g.roster.Learners) > 0:
 	case len(sound) < size:
-		g.recruit(sound, len(voters)+1)
+		r.recruit(func() []candidate { return r.additions(sound) })
+	case r.bestIn != g.host.plan && !slices.ContainsFunc(l.followers, func(f *follower) bool { return !l.live(f) }):
+		r.recruit(r.improvements)
 	default:
-		if cost := g.misplacement(worst.Node(), sound, worst); cost > 0 {
-			g.recruit(without(sound, worst), cost)
-		} else {
-			o.search = search{}
-		}
+		r.queue, r.invited = nil, nil
 	}
 }
 
-func (g *Group) wantedSize() int {
-	active := 0
-	for i := 0; i < len(g.host.plan.Nodes) && active < groupSize; i++ {
-		if g.host.plan.Nodes[i].State == plan.Active {
+func (r *repairer) wantedSize() int {
+	nodes, active := r.g.host.plan.Nodes, 0
+	for i := 0; i < len(nodes) && active < plan.Members; i++ {
+		if nodes[i].State == plan.Active {
 			active++
 		}
 	}
@@ -85,92 +96,86 @@ func (g *Group) wantedSize() int {
 }
 
 // failing tells whether a member should be replaced.
-func (g *Group) failing(id wire.ReplicaID) bool {
-	p := g.office.peer(id)
-	return g.host.node(id.Node()).State != plan.Active || p != nil && g.since(min(p.heardAt, p.keptUpAt)) > replaceAfter
+func (r *repairer) failing(id wire.ReplicaID) bool {
+	f := r.l.follower(id)
+	return r.g.host.node(id.Node()).State != plan.Active || f != nil && r.g.since(min(f.heardAt, f.keptUpAt)) > replaceAfter
 }
 
-// misplacement is zero if the placement rules allow a node beside the given members, one of which
-// may be left out. The worse it breaks them, the higher it is.
-func (g *Group) misplacement(node unit.NodeID, beside []wire.ReplicaID, except wire.ReplicaID) int {
-	region, home := g.host.node(node).Region, g.host.plan.Stewards[g.ID()].Region
-	if home != "" {
-		if region == home {
-			return 0
+func (r *repairer) home() string { return r.g.host.plan.Stewards[r.g.ID()].Region }
+
+// worstVoter picks the one to do without: one that is failing, or else the one that leaves the best
+// placed. Of equals it takes one that is not answering, then the newest, and the leader last.
+func (r *repairer) worstVoter() wire.ReplicaID {
+	g := r.g
+	rest := func(id wire.ReplicaID) plan.Rating {
+		return g.host.plan.Rate(r.home(), nodesOf(without(g.roster.Voters, id)))
+	}
+	worth := func(id wire.ReplicaID) int {
+		f := r.l.follower(id)
+		return one(f == nil) + one(f == nil || r.l.live(f))
+	}
+	newestFirst := slices.Clone(g.roster.Voters)
+	slices.Reverse(newestFirst)
+	return slices.MinFunc(newestFirst, func(a, b wire.ReplicaID) int {
+		if r.failing(a) || r.failing(b) {
+			return cmp.Or(cmp.Compare(one(!r.failing(a)), one(!r.failing(b))), cmp.Compare(worth(a), worth(b)))
 		}
+		return cmp.Or(rest(a).Compare(rest(b)), cmp.Compare(worth(a), worth(b)))
+	})
+}
+
+func one(b bool) int {
+	if b {
 		return 1
 	}
-	neighbours := 0
-	for _, id := range beside {
-		if id != except && g.host.node(id.Node()).Region == region {
-			neighbours++
-		}
-	}
-	return max(neighbours+1-perRegion, 0)
-}
-
-// worstVoter picks the one to do without: failing, or else the most misplaced. Of equals it takes
-// one that is not answering, then the newest, and the leader last.
-func (g *Group) worstVoter(sound []wire.ReplicaID) (worst wire.ReplicaID) {
-	highest := -1
-	for _, id := range g.roster.Voters {
-		rank := g.misplacement(id.Node(), sound, id)
-		if g.failing(id) {
-			rank = maxMembers
-		}
-		rank *= 3
-		if p := g.office.peer(id); p != nil && g.live(p) {
-			rank++
-		} else if p != nil {
-			rank += 2
-		}
-		if rank >= highest {
-			worst, highest = id, rank
-		}
-	}
-	return worst
+	return 0
 }
 
 // holdsWithout tells whether a majority of the other voters is answering.
-func (g *Group) holdsWithout(id wire.ReplicaID) bool {
-	live := 1
-	for _, p := range g.office.peers {
-		if p.id != id && g.live(p) && slices.Contains(g.roster.Voters, p.id) {
+func (r *repairer) holdsWithout(id wire.ReplicaID) bool {
+	voters, live := r.g.roster.Voters, 1
+	for _, f := range r.l.followers {
+		if f.id != id && r.l.live(f) && slices.Contains(voters, f.id) {
 			live++
 		}
 	}
-	return live >= majority(len(g.roster.Voters)-1)
+	return live >= majority(len(voters)-1)
 }
 
-// recruit invites the next few nodes whose misplacement beside some members is below a limit.
-func (g *Group) recruit(beside []wire.ReplicaID, limit int) {
-	s, now := &g.office.search, g.host.now
-	if now < s.inviteAt {
-		return
+// additions lists the nodes that could join the sound voters.
+func (r *repairer) additions(sound []wire.ReplicaID) []candidate {
+	rate := r.g.host.plan.RateJoining(r.home(), nodesOf(sound))
+	return r.candidates(func(node unit.NodeID) (plan.Rating, bool) { return rate(node), true })
+}
+
+// improvements lists the nodes that would be better placed than one of the voters.
+func (r *repairer) improvements() []candidate {
+	p, voters := r.g.host.plan, r.g.roster.Voters
+	var exchanges []func(unit.NodeID) plan.Rating
+	for _, id := range voters {
+		exchanges = append(exchanges, p.RateJoining(r.home(), nodesOf(without(voters, id))))
 	}
-	if len(s.queue) == 0 {
-		*s = search{queue: g.candidates(beside, limit)}
-	}
-	n := 0
-	for ; n < min(inviteAtOnce, len(s.queue)) && s.queue[n].cost == s.queue[0].cost; n++ {
-		node := s.queue[n].node
-		s.invited = append(s.invited, node)
-		g.sendAfter(g.rosterSaved, &wire.RaftInvite{Route: g.route(wire.NewReplicaID(node, 0)), Settled: g.settled()})
-		if len(s.invited) == 1 {
-			n++
-			break // the best has a head start
+	present := p.Rate(r.home(), nodesOf(voters))
+	all := r.candidates(func(node unit.NodeID) (plan.Rating, bool) {
+		best := present
+		for _, rate := range exchanges {
+			if rating := rate(node); rating.Compare(best) < 0 {
+				best = rating
+			}
 		}
+		return best, best != present
+	})
+	if len(all) == 0 {
+		r.bestIn = p
 	}
-	if s.queue, s.inviteAt = s.queue[n:], now.Add(inviteEvery); len(s.queue) == 0 {
-		s.inviteAt = now.Add(searchEvery)
-	}
+	return all
 }
 
 // candidates puts the best placed first. Of equals, this steward's founders come first, since the
 // plan spread them with care, and then the nodes that founded the fewest others.
-func (g *Group) candidates(beside []wire.ReplicaID, limit int) (all []candidate) {
-	p := g.host.plan
-	load := make(map[unit.NodeID]int)
+func (r *repairer) candidates(rate func(unit.NodeID) (rating plan.Rating, eligible bool)) (all []candidate) {
+	g, p := r.g, r.g.host.plan
+	load := make([]int, len(p.Nodes))
 	for _, st := range p.Stewards {
 		for _, node := range st.Founders {
 			load[node]++
@@ -179,37 +184,56 @@ func (g *Group) candidates(beside []wire.ReplicaID, limit int) (all []candidate)
 	for _, node := range p.Stewards[g.ID()].Founders {
 		load[node] = -1
 	}
+	var witnesses []unit.NodeID
+	for _, node := range g.Voters() {
+		witnesses = append(witnesses, witnessesOutside(g.host, g.host.node(node).Region, g.roster.Voters)...)
+	}
 	taken := nodesOf(members(g.roster))
 	for _, i := range g.host.Rand.Perm(len(p.Nodes)) {
 		node := unit.NodeID(i)
-		if cost := g.misplacement(node, beside, 0); cost < limit && p.Nodes[i].State == plan.Active && !slices.Contains(taken, node) {
-			all = append(all, candidate{node, cost, load[node]})
+		if p.Nodes[i].State != plan.Active || slices.Contains(taken, node) {
+			continue
+		}
+		if rating, eligible := rate(node); eligible {
+			all = append(all, candidate{one(!slices.Contains(witnesses, node)), rating, load[i], node})
 		}
 	}
-	slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.load, b.load)) })
+	slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Or(a.compareSite(b), cmp.Compare(a.load, b.load)) })
 	return all
 }
 
+// recruit invites the next few equally placed candidates. The very best one has a head start.
+func (r *repairer) recruit(candidates func() []candidate) {
+	g, now := r.g, r.g.host.now
+	if now < r.inviteAt {
+		return
+	}
+	batch := inviteAtOnce
+	if len(r.queue) == 0 {
+		r.queue, r.invited, batch = candidates(), nil, 1
+	}
+	n := 0
+	for ; n < min(batch, len(r.queue)) && r.queue[n].compareSite(r.queue[0]) == 0; n++ {
+		node := r.queue[n].node
+		r.invited = append(r.invited, node)
+		g.store.sendAfter(g.store.rosterFrame, &wire.RaftInvite{Route: g.route(anyReplicaOn(node)), Settled: g.settled()})
+	}
+	if r.queue = r.queue[n:]; len(r.queue) > 0 {
+		r.inviteAt = now.Add(inviteEvery)
+	} else if n > 0 || r.bestIn != g.host.plan {
+		r.inviteAt = now.Add(searchEvery)
+	}
+}
+
 // offered takes the first node that accepts an invitation.
-func (g *Group) offered(id wire.ReplicaID) {
-	if o := g.office; o != nil && !o.changing && slices.Contains(o.search.invited, id.Node()) {
-		g.propose(pb.ConfChangeAddLearnerNode, id)
+func (r *repairer) offered(id wire.ReplicaID) {
+	if !r.changing && slices.Contains(r.invited, id.Node()) {
+		r.propose(pb.ConfChangeAddLearnerNode, id)
 	}
 }
 
-func (g *Group) propose(what pb.ConfChangeType, id wire.ReplicaID) {
-	o := g.office
-	o.search, g.stirred = search{}, true
-	o.changing = g.raft.ProposeConfChange(&pb.ConfChange{Type: what.Enum(), NodeId: new(uint64(id))}) == nil
-}
-
-// rosterChanged runs on the leader when a change is applied.
-func (g *Group) rosterChanged(change *pb.ConfChange) {
-	o, id := g.office, wire.ReplicaID(change.GetNodeId())
-	o.changing, o.beatAt = false, g.host.now // the others should not stay under the old roster for long
-	g.listPeers()
-	if change.GetType() == pb.ConfChangeRemoveNode {
-		g.sendAfter(g.rosterSaved, &wire.RaftNotice{Route: g.route(id), Settled: g.settled()})
-	}
-	g.host.Env.Note("members changed", "steward", g.ID(), "voters", g.Voters(), "learners", g.Learners())
+func (r *repairer) propose(what pb.ConfChangeType, id wire.ReplicaID) {
+	*r = repairer{g: r.g, l: r.l}
+	r.changing = r.g.raft.ProposeConfChange(&pb.ConfChange{Type: what.Enum(), NodeId: new(uint64(id))}) == nil
+	r.g.stirred = true
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 func TestADeadMemberIsReplacedByOneThatAnswers(t *testing.T) {
-	c := running(t, 1, "aaaaaaaaab", regional)
+	c := running(t, 1, "aabbcbbbaa")
 	for _, i := range []int{3, 4, 5, 6, 7} {
 		c.nodes[i].crash()
 	}
@@ -20,7 +21,7 @@ func TestADeadMemberIsReplacedByOneThatAnswers(t *testing.T) {
 	}
 	c.awaitVoters(5*time.Second, exactly(0, 1, 2, 8, 9))
 	c.nodes[3].start()
-	c.awaitVoters(5*time.Second, exactly(0, 1, 2, 3, 8))
+	c.awaitVoters(5*time.Second, func(v []unit.NodeID) bool { return len(v) == 5 && slices.Contains(v, 3) })
 	c.wantDiscard(3, "removed")
 }
 
@@ -63,27 +64,74 @@ func TestAGroupFollowsTheClusterUpAndDown(t *testing.T) {
 	c.awaitCommit(time.Second)
 }
 
-func TestACoreStewardSpreadsOverRegions(t *testing.T) {
-	c := running(t, 1, "aaaaabbbcc")
-	c.awaitVoters(10*time.Second, func(voters []unit.NodeID) bool {
-		count := map[string]int{}
-		for _, n := range voters {
-			count[c.plan.Nodes[n].Region]++
-		}
-		return len(voters) == 5 && max(count["a"], count["b"], count["c"]) == 2
-	})
+// regionsOf spells the regions of some nodes, in order.
+func (c *cluster) regionsOf(nodes []unit.NodeID) string {
+	var regions []string
+	for _, n := range nodes {
+		regions = append(regions, c.plan.Nodes[n].Region)
+	}
+	slices.Sort(regions)
+	return strings.Join(regions, "")
+}
+
+// awaitSpread runs until the voters' regions are one of the wanted ones, and demands that they stay so.
+func (c *cluster) awaitSpread(want ...string) {
+	c.t.Helper()
+	c.awaitVoters(30*time.Second, func(voters []unit.NodeID) bool { return slices.Contains(want, c.regionsOf(voters)) })
+	c.run(10 * time.Second)
 	settled := c.leader().group().roster.Index
-	if c.run(30 * time.Second); c.leader().group().roster.Index != settled {
-		t.Fatalf("members keep changing\n%s", c)
+	if c.run(30 * time.Second); c.leader().group().roster.Index != settled || !slices.Contains(want, c.regionsOf(c.leader().group().Voters())) {
+		c.t.Fatalf("members keep changing\n%s", c)
 	}
 }
 
+func TestAStewardFoundedInOneRegionSpreadsAndIsLedFromHome(t *testing.T) {
+	for regions, want := range map[string][]string{
+		"aaaaab":        {"aaaab"},
+		"aaaaabbbbb":    {"aaabb"},
+		"aaaaabbbccc":   {"aabbc", "aabcc"},
+		"aaaaabbccddee": {"abcde"},
+	} {
+		t.Run(regions, func(t *testing.T) {
+			c := running(t, 1, regions, regional, backedUpOutside)
+			if c.awaitSpread(want...); c.plan.Nodes[c.leader().id].Region != "a" {
+				t.Fatalf("it is led from outside its region\n%s", c)
+			}
+		})
+	}
+}
+
+func TestAReplacementKeepsTheSpread(t *testing.T) {
+	for seed := range uint64(10) {
+		c := running(t, seed, "abcdeaabbccdde")
+		c.nodes[4].crash()
+		c.awaitVoters(replaceAfter+2*time.Second, exactly(0, 1, 2, 3, 13))
+	}
+}
+
+func TestMembersGoWhereTheOperatorWantsThem(t *testing.T) {
+	c := running(t, 1, "aabbcabcc")
+	c.changePlan(func(p *plan.Plan) {
+		p.Nodes[0].Steward, p.Nodes[4].Steward = plan.Avoid, plan.Avoid
+		p.Nodes[6].Steward, p.Nodes[8].Steward = plan.Prefer, plan.Prefer
+	})
+	c.awaitVoters(20*time.Second, func(v []unit.NodeID) bool {
+		return len(v) == 5 && v[0] != 0 && !slices.Contains(v, 4) && slices.Contains(v, 6) && slices.Contains(v, 8)
+	})
+	c.awaitSpread("aabbc", "aabcc", "abbcc")
+}
+
+func TestAnAvoidedEdgeServesRatherThanLetOneRegionRule(t *testing.T) {
+	c := running(t, 1, "aabbcab", func(c *cluster) { c.plan.Nodes[4].Steward = plan.Avoid })
+	c.awaitSpread("aabbc")
+}
+
 func TestAStewardComesHomeAfterItsRegionHeals(t *testing.T) {
-	c := running(t, 1, "aabbbbb", regional)
+	c := running(t, 1, "aabbcbcc", regional)
 	c.isolate(0, 1)
-	c.awaitVoters(30*time.Second, exactly(2, 3, 4, 5, 6))
+	c.awaitVoters(30*time.Second, func(v []unit.NodeID) bool { return len(v) == 5 && v[0] > 1 })
 	c.blocked = nil
-	c.awaitVoters(10*time.Second, func(v []unit.NodeID) bool { return len(v) == 5 && v[1] == 1 && c.leader().id < 2 })
+	c.awaitVoters(15*time.Second, func(v []unit.NodeID) bool { return len(v) == 5 && v[1] == 1 && c.leader().id < 2 })
 }
 
 func TestLostAndStaleDisksRejoinUnderNewIDs(t *testing.T) {

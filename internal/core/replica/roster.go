@@ -60,7 +60,7 @@ func changed(r wire.Roster, e *pb.Entry) (wire.Roster, *pb.ConfChange) {
 // pendingRosters lists the memberships that the unapplied part of the log leads through.
 func (g *Group) pendingRosters() (pending []wire.Roster) {
 	r := g.roster
-	for _, e := range g.log.after(g.applied) {
+	for _, e := range g.store.log.after(g.applied) {
 		if next, change := changed(r, e); change != nil {
 			r = next
 			pending = append(pending, r)
@@ -73,7 +73,7 @@ func (g *Group) pendingRosters() (pending []wire.Roster) {
 func (g *Group) votes() bool {
 	r := g.roster
 	for _, next := range g.pendingRosters() {
-		if next.Index <= g.hard.Commit {
+		if next.Index <= g.store.hard.Commit {
 			r = next
 		}
 	}
@@ -81,7 +81,7 @@ func (g *Group) votes() bool {
 }
 
 func (g *Group) settled() wire.Settled {
-	entry, _ := g.log.id(g.hard.Commit)
+	entry, _ := g.store.log.id(g.store.hard.Commit)
 	return wire.Settled{Entry: entry, Roster: g.roster}
 }
 
@@ -92,7 +92,7 @@ func settledIn(s *wire.RaftSnapshot) wire.Settled {
 // removedBy discards this replica if another's roster shows that it has been removed. A replica
 // never does so on its own word: until some other knows of the change, they may need its vote.
 func (g *Group) removedBy(s wire.Settled) bool {
-	if g.blank() || s.Roster.Index < g.roster.Index || isMember(s.Roster, g.id) {
+	if g.state == Blank || s.Roster.Index < g.roster.Index || isMember(s.Roster, g.id) {
 		return false
 	}
 	g.slot.discard("it was removed from the group", s)
@@ -105,6 +105,11 @@ func (g *Group) turnAway(from wire.ReplicaID, roster uint64) bool {
 	if roster > g.roster.Index || isMember(g.roster, from) {
 		return false
 	}
-	g.sendAfter(g.rosterSaved, &wire.RaftNotice{Route: g.route(from), Settled: g.settled()})
+	g.tellMembers(from)
 	return true
+}
+
+// tellMembers tells a replica who the members are, once that is saved.
+func (g *Group) tellMembers(to wire.ReplicaID) {
+	g.store.sendAfter(g.store.rosterFrame, &wire.RaftNotice{Route: g.route(to), Settled: g.settled()})
 }

@@ -17,23 +17,23 @@ type frameCount uint64
 // stallAfter is how long a disk may save nothing before its replica is Unfit.
 const stallAfter = time.Second
 
-// The number in every founder's id, and the entry that stands for a group's blank machine.
 const (
-	founderNumber = 1
-	foundingIndex = 1
+	founderNumber = 1 // This is the number in every founder's id.
+	foundingIndex = 1 // This entry stands for a group's empty machine.
 )
 
 // slot is one steward's log on this node. It outlives the replicas that are kept in it.
 type slot struct {
-	host    *Host
-	steward unit.StewardID
-	group   *Group
-	dormant *durable // found on disk, and waiting for the plan to reach its generation
+	host     *Host
+	steward  unit.StewardID
+	group    *Group
+	dormant  *durable       // This replica was found on disk, and waits for the plan to reach its generation.
+	lastVote wire.ReplicaID // The replica had voted for this one when it was started. As a rule, that is the last leader.
 
-	used       bool // the log holds a replica or a tombstone of this generation
-	unburied   bool // the log is damaged, and has no tombstone yet
+	used       bool // The log holds a replica or a tombstone of this generation.
+	unburied   bool // The log is damaged, and has no tombstone yet.
 	generation unit.Generation
-	tombstone  wire.Settled // what a discarded replica last knew
+	tombstone  wire.Settled // This is what a discarded replica last knew.
 
 	written, saved frameCount
 	waitingSince   unit.Mono
@@ -78,7 +78,7 @@ func (s *slot) bury(planLost bool) {
 // obey drops, starts or founds the replica, as the plan has it.
 func (s *slot) obey(st *plan.Steward) {
 	if s.generation < st.Generation {
-		if s.dormant != nil || s.group != nil && !s.group.blank() {
+		if s.dormant != nil || s.holdsData() {
 			s.discard("the steward was refounded", wire.Settled{})
 		}
 		s.group, s.used, s.generation, s.tombstone = nil, false, st.Generation, wire.Settled{}
@@ -88,7 +88,7 @@ func (s *slot) obey(st *plan.Steward) {
 	case s.dormant != nil:
 		d := s.dormant
 		s.dormant = nil
-		s.start(d)
+		s.start(d, s.host.Proven != nil && s.host.Proven(s.steward))
 	case s.unfounded(st) && s.host.Born < st.FoundedAt:
 		s.found(st)
 	}
@@ -106,53 +106,59 @@ func (s *slot) found(st *plan.Steward) {
 	id := wire.NewReplicaID(s.host.Self, founderNumber)
 	d := &durable{generation: st.Generation, id: id, hard: hardState{Term: 1, Commit: foundingIndex}, snapshot: first}
 	d.log.reset(first.Last)
-	s.write(&record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first})
-	s.start(d)
+	s.write(&frame{Record: record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first}})
+	s.start(d, false) // The disk may have been put back to how init made it.
 }
 
-// start runs a replica that may have forgotten something. That includes a founder, whose disk
-// may have been put back to how init made it.
-func (s *slot) start(d *durable) {
+// start runs a replica from its log. Unless that is proven, the replica may have forgotten something.
+func (s *slot) start(d *durable, proven bool) {
 	g := newGroup(s, d)
-	s.group = g
-	if g.restore(&d.snapshot) {
-		g.beginSurvey(0)
-		g.absorb()
+	s.group, s.lastVote = g, d.hard.Vote
+	if proven {
+		g.enter(Following)
+	} else {
+		g.enter(Recovering)
 	}
+	g.restore(&d.snapshot)
+	if proven {
+		g.election.begin(false, func(wire.ReplicaID) bool { return true })
+	} else {
+		g.reincarnate(g.incarnation())
+	}
+	g.absorb()
 }
+
+func (s *slot) holdsData() bool { return s.group != nil && s.group.state != Blank }
 
 // discard gives up the replica's id and data for good. The tombstone keeps the node from founding
 // the group again, and lets it point replicas that are further behind to the later members.
 func (s *slot) discard(why string, last wire.Settled) {
 	if s.group != nil {
 		s.group.follow()
+		s.group.enter(Discarded)
 	}
 	s.group, s.dormant, s.tombstone = nil, nil, last
-	s.write(&record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}})
+	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}}})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)
 }
 
-// write appends a record to the log. One with a snapshot replaces all before it.
-func (s *slot) write(r *record) {
+// write appends a frame to the log. One with a snapshot replaces all before it.
+func (s *slot) write(f *frame) {
 	if s.written == s.saved {
 		s.waitingSince = s.host.now
 	}
 	s.used, s.unburied = true, false
 	s.written++
-	whole, data := r.Snapshot != nil, r.encode()
+	whole, data := f.Record.Snapshot != nil, f.encode()
 	s.host.Env.Write(disk.LogID{Kind: disk.Replica, N: uint32(s.steward)}, disk.Frame{Base: whole, Trim: whole, Data: data})
 }
 
-// fitness is the node's, made worse by what is known of this steward and its log.
+// fitness is the node's, made worse if it is leaving or this log's disk has stalled.
 func (s *slot) fitness() Fitness {
 	h := s.host
-	self, region := h.node(h.Self), h.plan.Stewards[s.steward].Region
-	switch {
-	case self.State != plan.Active, s.saved < s.written && h.now.Sub(s.waitingSince) > stallAfter:
+	if h.node(h.Self).State != plan.Active || s.saved < s.written && h.now.Sub(s.waitingSince) > stallAfter {
 		return Unfit
-	case region != "" && region != self.Region:
-		return max(h.fitness, Busy)
 	}
 	return h.fitness
 }
@@ -176,10 +182,15 @@ func (s *slot) receive(m wire.RaftMessage) {
 		return
 	}
 	r.From, r.To = r.To, r.From
-	if s.group == nil || s.group.blank() {
-		s.host.Env.Send(r.To.Node(), &wire.RaftNotice{Route: r, Gone: true, Settled: s.tombstone})
+	notice := &wire.RaftNotice{Route: r, Gone: true, Settled: s.tombstone}
+	if probe, ok := m.(*wire.RaftProbe); ok {
+		notice.Nonce = probe.Nonce
+	}
+	if s.holdsData() {
+		notice.Settled = s.group.settled()
+		s.group.store.sendAfter(s.group.store.rosterFrame, notice)
 	} else {
-		s.group.sendAfter(s.group.rosterSaved, &wire.RaftNotice{Route: r, Gone: true, Settled: s.group.settled()})
+		s.host.Env.Send(r.To.Node(), notice)
 	}
 }
 
@@ -187,7 +198,7 @@ func (s *slot) receive(m wire.RaftMessage) {
 // memory until it has data, so no message can ever talk it into an id that it used before.
 func (s *slot) invited(m *wire.RaftInvite) {
 	h := s.host
-	if s.group != nil && !s.group.blank() && !s.group.removedBy(m.Settled) || s.fitness() == Unfit {
+	if s.holdsData() && !s.group.removedBy(m.Settled) || s.fitness() == Unfit {
 		return
 	}
 	if s.group == nil {

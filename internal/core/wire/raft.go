@@ -4,8 +4,8 @@ import "headroom/internal/core/unit"
 
 const (
 	kindRaft kind = 32 + iota
-	kindRaftSurvey
-	kindRaftStanding
+	kindRaftProbe
+	kindRaftProbeReply
 	kindRaftNotice
 	kindRaftInvite
 	kindRaftOffer
@@ -13,8 +13,8 @@ const (
 
 func init() {
 	register[Raft]()
-	register[RaftSurvey]()
-	register[RaftStanding]()
+	register[RaftProbe]()
+	register[RaftProbeReply]()
 	register[RaftNotice]()
 	register[RaftInvite]()
 	register[RaftOffer]()
@@ -34,6 +34,21 @@ func NewReplicaID(node unit.NodeID, number uint64) ReplicaID {
 // Node is where the replica runs.
 func (r ReplicaID) Node() unit.NodeID { return unit.NodeID(r & (1<<replicaNodeBits - 1)) }
 
+// Incarnation tells apart the processes that have run a replica from one disk, or from copies of it.
+// A start that cannot prove its disk draws a higher one, and members heed only the highest.
+type Incarnation uint64
+
+// Incarnations holds the highest Incarnation that is known of each replica, in no order.
+// A replica that is not listed is in its first, which is zero.
+type Incarnations []ReplicaIncarnation
+
+// ReplicaIncarnation is one entry of Incarnations.
+type ReplicaIncarnation struct {
+	_           struct{} `cbor:",toarray"`
+	Replica     ReplicaID
+	Incarnation Incarnation
+}
+
 // RaftMessage is any message of ClassRaft.
 type RaftMessage interface {
 	Message
@@ -52,7 +67,7 @@ type Route struct {
 // Roster is a group's committed membership.
 type Roster struct {
 	_        struct{} `cbor:",toarray"`
-	Index    uint64   // of the entry that made it; zero if none is known
+	Index    uint64   // The entry at this index made the roster. It is zero if none is known.
 	Voters   []ReplicaID
 	Learners []ReplicaID
 }
@@ -75,7 +90,7 @@ type Settled struct {
 type RaftEntry struct {
 	_      struct{} `cbor:",toarray"`
 	Term   unit.Term
-	Change bool // of membership
+	Change bool // The entry changes the members.
 	Data   []byte
 }
 
@@ -91,48 +106,61 @@ type RaftSnapshot struct {
 type Raft struct {
 	_        struct{} `cbor:",toarray"`
 	Route    Route
-	Type     uint8 // a raftpb.MessageType
+	Type     uint8 // This is a raftpb.MessageType.
 	Term     unit.Term
-	Entry    EntryID // in a heartbeat, the last entry that the receiver has acknowledged
+	Entry    EntryID // In a heartbeat, this is the last entry that the receiver has acknowledged.
 	Commit   uint64
 	Reject   bool
 	Hint     uint64
 	Entries  []RaftEntry
 	Snapshot *RaftSnapshot
-	Roster   uint64 // the Index of the sender's
-	Fitness  uint8  // the sender's
-	Ballot   uint64 // in a request for a vote and its answer, tells the candidate's runs apart
-	Calm     bool   // from a leader: heartbeats come at the slower pace
-	Quiet    bool   // a heartbeat that needs no answer
+
+	Roster      uint64       // This is the Index of the sender's roster.
+	Fitness     uint8        // This is the sender's fitness to lead.
+	Incarnation Incarnation  // This is the sender's own.
+	Known       Incarnations // Votes, snapshots and changes of members carry what the sender knows.
+	VoteNonce   uint64       // A vote repeats its request's nonce, which tells the candidate's processes apart.
+	Calm        bool         // The leader sends heartbeats at the slower pace.
+	Quiet       bool         // The heartbeat needs no answer.
 }
 
-// RaftSurvey asks a replica how far it has come.
-type RaftSurvey struct {
-	_      struct{} `cbor:",toarray"`
-	Route  Route
-	Nonce  uint64
-	Roster uint64    // the Index of the sender's
-	Jump   unit.Term // reach this term, and save it, before answering
+// RaftProbe asks a replica how far it has come. One whose Route.To has the number zero asks a node
+// what it knows of the group, and is answered by a RaftNotice.
+type RaftProbe struct {
+	_           struct{} `cbor:",toarray"`
+	Route       Route
+	Incarnation Incarnation // This is the sender's own.
+	Nonce       uint64
+	Roster      uint64    // This is the Index of the sender's roster.
+	Jump        unit.Term // The receiver must reach this term, and save it, before it answers.
 }
 
-// RaftStanding answers a RaftSurvey.
-type RaftStanding struct {
-	_       struct{} `cbor:",toarray"`
-	Route   Route
-	Nonce   uint64
-	Term    unit.Term
-	Last    EntryID // of its log; zero unless it is a voter
-	Led     bool    // it has a live leader
-	Settled Settled
-	Pending []Roster // what the changes still unapplied in its log lead to
+// RaftSurvey is the former name of RaftProbe.
+type RaftSurvey = RaftProbe
+
+// RaftProbeReply answers a RaftProbe.
+type RaftProbeReply struct {
+	_           struct{} `cbor:",toarray"`
+	Route       Route
+	Incarnation Incarnation // This is the sender's own.
+	Known       Incarnations
+	Nonce       uint64
+	Term        unit.Term
+	Last        EntryID // This is the end of the sender's log, or zero unless it is a voter.
+	Led         bool    // The sender has a live leader.
+	Recovered   bool    // The sender is not itself waiting for the end of a recovery probe.
+	Settled     Settled
+	Pending     []Roster // The changes that are still unapplied in the sender's log lead to these.
 }
 
 // RaftNotice corrects a replica that is out of date about who the members are.
 type RaftNotice struct {
 	_       struct{} `cbor:",toarray"`
 	Route   Route
-	Gone    bool    // the replica Route.From no longer exists
-	Settled Settled // the most that the sending node knows
+	Gone    bool        // The replica Route.From no longer exists.
+	Settled Settled     // This is the most that the sending node knows.
+	Nonce   uint64      // This is the nonce of the RaftProbe that the notice answers, if any.
+	Latest  Incarnation // This is the highest that the sender knows of the replica Route.To.
 }
 
 // RaftInvite asks the node of Route.To for a new replica.
@@ -156,18 +184,18 @@ func (*Raft) kind() kind   { return kindRaft }
 func (m *Raft) Routing() Route { return m.Route }
 
 // Class implements Message.
-func (*RaftSurvey) Class() Class { return ClassRaft }
-func (*RaftSurvey) kind() kind   { return kindRaftSurvey }
+func (*RaftProbe) Class() Class { return ClassRaft }
+func (*RaftProbe) kind() kind   { return kindRaftProbe }
 
 // Routing implements RaftMessage.
-func (m *RaftSurvey) Routing() Route { return m.Route }
+func (m *RaftProbe) Routing() Route { return m.Route }
 
 // Class implements Message.
-func (*RaftStanding) Class() Class { return ClassRaft }
-func (*RaftStanding) kind() kind   { return kindRaftStanding }
+func (*RaftProbeReply) Class() Class { return ClassRaft }
+func (*RaftProbeReply) kind() kind   { return kindRaftProbeReply }
 
 // Routing implements RaftMessage.
-func (m *RaftStanding) Routing() Route { return m.Route }
+func (m *RaftProbeReply) Routing() Route { return m.Route }
 
 // Class implements Message.
 func (*RaftNotice) Class() Class { return ClassRaft }

@@ -20,7 +20,7 @@ func TestABusyLeaderTroublesOnlyAMajority(t *testing.T) {
 	if entries < 990 || sent > 5*entries || frames > entries/10 {
 		t.Fatalf("%d entries took %d messages, and %d syncs on the last follower", entries, sent, frames)
 	}
-	if behind := c.nodes[0].group().log.last().Index - c.nodes[4].group().log.last().Index; behind > 22 {
+	if behind := c.nodes[0].group().store.log.last().Index - c.nodes[4].group().store.log.last().Index; behind > 22 {
 		t.Fatalf("the last follower is %d entries behind, more than a heartbeat's worth", behind)
 	}
 }
@@ -29,7 +29,7 @@ func TestCommitsGoOnWhenThePromptFollowersDie(t *testing.T) {
 	for offset := time.Duration(0); offset < heartbeatEvery; offset += 7 * ms {
 		c := busy(t)
 		c.run(offset)
-		for _, p := range c.nodes[0].group().office.peers {
+		for _, p := range c.nodes[0].group().leadership.followers {
 			if p.counted {
 				c.nodes[p.id.Node()].crash()
 			}
@@ -44,7 +44,7 @@ func TestCommitsGoOnWhenThePromptFollowersDie(t *testing.T) {
 
 func TestAFollowerThatStallsIsNoLongerCountedOn(t *testing.T) {
 	c := busy(t)
-	stalled := c.nodes[0].group().office.peers[0]
+	stalled := c.nodes[0].group().leadership.followers[0]
 	if !stalled.counted {
 		t.Fatal("of equals, the first in the roster should be prompt")
 	}

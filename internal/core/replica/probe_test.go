@@ -16,27 +16,27 @@ func isType(m wire.Message, t pb.MessageType) bool {
 	return ok && pb.MessageType(r.Type) == t
 }
 
-// The two rules that the survey improves on, as a replica would apply them to what it has heard.
-func noSurvey(g *Group) { g.endSurvey(&caveat{}) }
+// The two rules that the probe improves on, as a replica would apply them to what it has heard.
+func noProbe(g *Group) { g.probe.end(voteFloor{}) }
 
 func threeOfFour(g *Group) {
-	if s := g.survey; len(s.live) >= 3 {
-		g.endSurvey(&caveat{term: s.term, log: s.log})
+	if s := g.probe; len(s.live) >= 3 {
+		s.end(voteFloor{Term: s.term, Log: s.log})
 	}
 }
 
 func shipped(*Group) {}
 
-// rollBack restarts a node from an earlier state of its disk, and lets a rule end its survey.
+// rollBack restarts a node from an earlier state of its disk, and lets a rule end its probe.
 func (c *cluster) rollBack(n *testNode, frames int, rule func(*Group)) {
 	n.crash()
 	n.frames = n.frames[:frames]
 	n.start()
-	c.await("the survey", time.Second, func() bool {
-		if g := n.group(); g.caveat == nil {
+	c.await("the probe", time.Second, func() bool {
+		if g := n.group(); g.state == Recovering {
 			rule(g)
 		}
-		return n.group().caveat != nil
+		return n.group().state != Recovering
 	})
 }
 
@@ -79,7 +79,7 @@ func TestAForgottenAckOfACommittedEntry(t *testing.T) {
 		c.carryOnWithout(0, 1) // none of the rest has the entry
 		return c
 	}
-	play(noSurvey).wantViolation("histories differ")
+	play(noProbe).wantViolation("histories differ")
 
 	c := play(shipped)
 	c.wantViolation("")
@@ -90,7 +90,7 @@ func TestAForgottenAckOfACommittedEntry(t *testing.T) {
 }
 
 // Hearing from three of the other four is not enough. The fourth is a paused leader, which holds
-// the forgotten ack and finds the rest of its majority after the survey.
+// the forgotten ack and finds the rest of its majority after the probe.
 func TestAForgottenAckHeldByASilentLeader(t *testing.T) {
 	play := func(rule func(*Group)) *cluster {
 		c := quiet(t)
@@ -152,10 +152,11 @@ func TestAForgottenVoteHeldByASilentCandidate(t *testing.T) {
 		// Nodes 2, 3 and 4 elect a leader. Then the slow request arrives, and node 1 wakes up.
 		c.isolate(0, 1)
 		c.await("a leader", 2*time.Second, func() bool { return c.leader() != nil })
+		c.nodes[0].group().setIncarnation(c.nodes[2].group().id, 0) // Its vote would give node 2's restart away, and this tests the jump alone.
 		c.deliver(1, 0, slow)
 		candidate.resume()
 		c.run(10 * ms)
-		if g := candidate.group(); g.office != nil && g.Term() == c.leader().group().Term() {
+		if g := candidate.group(); g.state == Leading && g.Term() == c.leader().group().Term() {
 			c.violate("two leaders in term %d", g.Term())
 		}
 		return c
@@ -164,7 +165,7 @@ func TestAForgottenVoteHeldByASilentCandidate(t *testing.T) {
 	play(shipped).wantViolation("")
 }
 
-func TestACaveatIsLiftedWhenTheLogThatItNamesIsLost(t *testing.T) {
+func TestAVoteFloorIsLoweredWhenTheLogThatItNamesIsLost(t *testing.T) {
 	c := quiet(t)
 	c.tolerant = false
 	c.blocked = func(_, _ unit.NodeID, m wire.Message) bool { return isType(m, pb.MsgApp) }
@@ -239,15 +240,15 @@ func TestVotersDoNotWaitForALearnersNewerTerm(t *testing.T) {
 		return isType(m, pb.MsgAppResp) || isType(m, pb.MsgApp) && to != learner.id
 	}
 	c.run(10 * ms)
-	promotion := learner.group().log.last()
+	promotion := learner.group().store.log.last()
 	first.crash()
 	first.start()
-	c.await("a new leader's entry", 3*time.Second, func() bool { return learner.group().log.last().Term > promotion.Term })
+	c.await("a new leader's entry", 3*time.Second, func() bool { return learner.group().store.log.last().Term > promotion.Term })
 	c.run(10 * ms)
 
 	c.blocked, c.proposeEvery = nil, 20*ms
 	for _, n := range c.nodes {
-		led := n.group().log.last().Term > promotion.Term && n != learner
+		led := n.group().store.log.last().Term > promotion.Term && n != learner
 		if n.crash(); !led {
 			n.start()
 		}
@@ -255,7 +256,7 @@ func TestVotersDoNotWaitForALearnersNewerTerm(t *testing.T) {
 	c.awaitCommit(3 * time.Second)
 }
 
-// The survey's bound on a silent candidate's term rests on this.
+// The probe's bound on a silent candidate's term rests on this.
 func TestAPreVoteIsGrantedOnlyOnceTheTermBeforeIsSaved(t *testing.T) {
 	c := quiet(t)
 	voter, term, granted := c.nodes[2], c.nodes[2].group().Term()+10, false
@@ -271,6 +272,6 @@ func TestAPreVoteIsGrantedOnlyOnceTheTermBeforeIsSaved(t *testing.T) {
 	c.run(time.Second)
 	g := voter.group()
 	route := wire.Route{From: c.nodes[1].group().id, To: g.id}
-	c.deliver(1, voter.id, wire.Append(nil, &wire.Raft{Route: route, Type: uint8(pb.MsgPreVote), Term: term, Entry: g.log.last()}))
+	c.deliver(1, voter.id, wire.Append(nil, &wire.Raft{Route: route, Incarnation: c.nodes[1].group().incarnation(), Type: uint8(pb.MsgPreVote), Term: term, Entry: g.store.log.last()}))
 	c.await("the grant", time.Second, func() bool { return granted })
 }

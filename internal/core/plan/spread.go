@@ -1,0 +1,83 @@
+package plan
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// Members is how many replicas a steward has, in a cluster with as many active nodes.
+const Members = 5
+
+// Rating says how well a set of nodes suits a steward as its members. Lower is better, and each
+// element outweighs all later ones. Only sets of one size are compared.
+type Rating [6]int
+
+// The elements of a Rating.
+const (
+	crowding     = iota // Members beyond a minority in one region let that region stop or outvote the steward.
+	avoided             // These members are on edges that the operator wants spared.
+	sharedRegion        // These pairs of members share a region.
+	noneAtHome          // No member could lead from the steward's own region.
+	notPreferred        // These members are on edges that the operator did not ask for.
+	awayFromHome        // These members are outside the steward's own region.
+)
+
+// Compare orders ratings, with the better one first.
+func (r Rating) Compare(other Rating) int { return slices.Compare(r[:], other[:]) }
+
+// Rate rates the members of a steward whose region is home. A core steward has no home.
+// A node that only a later plan knows is taken to be in no region.
+func (p *Plan) Rate(home string, members []unit.NodeID) (r Rating) {
+	r[noneAtHome] = 1
+	for i, id := range members {
+		site := p.siteOf(id)
+		before := 0 // This counts the earlier members in the same region.
+		for _, other := range members[:i] {
+			if p.siteOf(other).region == site.region {
+				before++
+			}
+		}
+		r[crowding] += max(0, before+1-Members/2)
+		r[sharedRegion] += before
+		if site.preference == Avoid {
+			r[avoided]++
+		}
+		if site.preference != Prefer {
+			r[notPreferred]++
+		}
+		if home == "" || site.region == home {
+			r[noneAtHome] = 0
+		} else {
+			r[awayFromHome]++
+		}
+	}
+	return r
+}
+
+// RateJoining returns a function that rates the members together with one more node. It is quick
+// enough to be asked about every node.
+func (p *Plan) RateJoining(home string, members []unit.NodeID) func(unit.NodeID) Rating {
+	known := map[site]Rating{}
+	return func(id unit.NodeID) Rating {
+		r, ok := known[p.siteOf(id)]
+		if !ok {
+			r = p.Rate(home, append(slices.Clip(members), id))
+			known[p.siteOf(id)] = r
+		}
+		return r
+	}
+}
+
+// site is all that a Rating takes from a node.
+type site struct {
+	region     string
+	preference Preference
+}
+
+func (p *Plan) siteOf(id unit.NodeID) site {
+	if int(id) >= len(p.Nodes) {
+		return site{}
+	}
+	return site{p.Nodes[id].Region, p.Nodes[id].Steward}
+}

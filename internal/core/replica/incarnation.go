@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"headroom/internal/core/wire"
+)
+
+// A replica that starts on an unproven disk may be a clone whose original still runs. Two processes
+// under one id could each vote and acknowledge, so the later must silence the earlier. It draws a
+// higher incarnation, and members ignore all lower ones of that id.
+//
+// The invariant is that nobody counts the word of an incarnation, once a later one has recovered,
+// unless that one's vote floor covers it. It holds for these reasons:
+//  1. Each member that answers a recovery probe has saved the prober's incarnation first, and every
+//     majority includes such a member.
+//  2. A leader or candidate of that time has either answered, or been deposed by the second round.
+//  3. Every vote carries what its voter knows, so each later leader knows it before it has won.
+//  4. Every snapshot and change of members carries it too, so it outlasts the members who were told.
+
+const (
+	// Each incarnation is above the last by a random step of up to this, so two clones draw different ones.
+	incarnationStep = 1 << 32
+
+	// A replica that has been superseded waits this long before it takes its id back. If it is the
+	// original of a clone, its node will have learned so by then, and stopped.
+	supersededPause = time.Second
+)
+
+func incarnationOf(known wire.Incarnations, id wire.ReplicaID) wire.Incarnation {
+	for _, k := range known {
+		if k.Replica == id {
+			return k.Incarnation
+		}
+	}
+	return 0
+}
+
+// spreadsIncarnations tells whether a message must carry all the incarnations that its sender knows.
+func spreadsIncarnations(m *wire.Raft) bool {
+	return pb.MessageType(m.Type) == pb.MsgVoteResp || m.Snapshot != nil ||
+		slices.ContainsFunc(m.Entries, func(e wire.RaftEntry) bool { return e.Change })
+}
+
+func (g *Group) incarnation() wire.Incarnation {
+	return incarnationOf(g.store.recovery.Incarnations, g.id)
+}
+
+// setIncarnation makes a new list, since messages may hold the old one. The least recent entry of a
+// former member gives way when the list is full.
+func (g *Group) setIncarnation(id wire.ReplicaID, to wire.Incarnation) {
+	known := slices.DeleteFunc(slices.Clone(g.store.recovery.Incarnations), func(k wire.ReplicaIncarnation) bool { return k.Replica == id })
+	former := slices.IndexFunc(known, func(k wire.ReplicaIncarnation) bool { return k.Replica != g.id && !isMember(g.roster, k.Replica) })
+	if len(known) >= maxMembers && former >= 0 {
+		known = slices.Delete(known, former, former+1)
+	}
+	g.store.recovery.Incarnations = append(known, wire.ReplicaIncarnation{Replica: id, Incarnation: to})
+	g.store.recoveryChanged()
+}
+
+// reincarnate draws an incarnation above a given one, and begins the recovery probe that announces it.
+func (g *Group) reincarnate(above wire.Incarnation) {
+	g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))
+	g.probe = newProbe(g, 0)
+}
+
+// admit learns the incarnations that a message shows, and reports whether its sender is the latest
+// of its id. One that is not is told so.
+func (g *Group) admit(from wire.ReplicaID, own wire.Incarnation, known wire.Incarnations) bool {
+	if latest := incarnationOf(g.store.recovery.Incarnations, from); own < latest {
+		g.store.sendAfter(g.store.rosterFrame, &wire.RaftNotice{Route: g.route(from), Latest: latest})
+		return false
+	}
+	g.learnIncarnation(from, own)
+	for _, k := range known {
+		if k.Replica != g.id {
+			g.learnIncarnation(k.Replica, k.Incarnation)
+		}
+	}
+	return true
+}
+
+// learnIncarnation stops counting on what an earlier incarnation has said in a vote or a probe under way.
+func (g *Group) learnIncarnation(id wire.ReplicaID, latest wire.Incarnation) {
+	if latest <= incarnationOf(g.store.recovery.Incarnations, id) {
+		return
+	}
+	g.setIncarnation(id, latest)
+	g.election.discount(id)
+	if g.probe != nil {
+		g.probe.discount(id)
+	}
+}
+
+// superseded handles word that another process has run this replica, or has at least tried to.
+// This one then lacks whatever that one promised, just as if its disk had been put back.
+func (g *Group) superseded(latest wire.Incarnation) {
+	switch g.state {
+	case Recovering:
+		if g.probe.asked {
+			g.reincarnate(latest)
+		}
+	case Following, Leading:
+		if g.role != raft.StateFollower {
+			g.reachTerm(g.Term() + 1)
+		}
+		g.enter(Recovering)
+		g.probe = newProbe(g, 0)
+		g.probe.postpone(supersededPause)
+		g.host.Env.Note("another process has run this replica; it will recover again", "steward", g.ID())
+	case Blank, Discarded:
+	}
+}

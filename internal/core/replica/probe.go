@@ -1,0 +1,337 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// A replica whose disk was put back has forgotten acks and votes that others still count on, and it
+// cannot tell. So unless its log is proven, it first probes the other voters for their terms and
+// logs. From then on it behaves as if it had voted in the highest term and held the best log.
+//
+// The invariant is that this vote floor covers every forgotten word that can still count. If all the
+// voters answer, the leader or candidate that holds such a word is among them. If one is silent, it
+// may be that very one, and may yet complete a majority with members that have already answered.
+// A second round prevents this: enough members to block every majority move past any term that the
+// silent one can be in, save that, and only then answer.
+
+const (
+	askEvery       = 100 * time.Millisecond // A silent member is asked this often at first,
+	askAtLeast     = 500 * time.Millisecond // and never less often than this.
+	askAgainIn     = 10 * time.Millisecond  // It is asked this soon when it shows that it is up.
+	waitForLast    = 250 * time.Millisecond // A second round costs an election, so the first waits this long.
+	waitForFounder = 2 * time.Second        // At a founding it waits longer, since a late founder also loses its id.
+	reprobeEvery   = time.Second            // A follower with no leader probes again this often.
+)
+
+// voteFloor limits what a replica may vote for, itself included. The zero floor allows everything.
+type voteFloor struct {
+	_    struct{} `cbor:",toarray"`
+	Term unit.Term
+	Log  wire.EntryID
+}
+
+func (f voteFloor) allows(term unit.Term, log wire.EntryID) bool {
+	return term > f.Term && compareLogs(log, f.Log) >= 0
+}
+
+// probe is one round of questions. A Recovering replica's probe sets its vote floor. A follower's
+// only finds out whether it has been removed, or whether its floor names a log that has been lost.
+type probe struct {
+	g              *Group
+	nonce          uint64
+	jump           unit.Term // It is zero in the first round.
+	began, heardAt unit.Mono
+	asked          bool
+	askedAt, askAt unit.Mono
+
+	live, gone []wire.ReplicaID // These have answered, with their data or without.
+	down       []unit.NodeID    // These have hung up, and not spoken since.
+	outside    outsideWitnesses
+
+	term    unit.Term
+	log     wire.EntryID
+	holders []wire.ReplicaID // These hold that log.
+	pending []wire.Roster    // That log leads through these rosters.
+	led     bool
+	settled wire.Settled // This is the most that any answer showed. The replica's own roster may be as old as its disk.
+}
+
+func newProbe(g *Group, jump unit.Term) *probe {
+	now := g.host.now
+	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.settled()}
+	if g.state == Recovering && jump == 0 {
+		p.outside = newOutsideWitnesses(g.host, g.roster.Voters)
+	}
+	return p
+}
+
+func (p *probe) postpone(d time.Duration) {
+	p.began = p.began.Add(d)
+	p.heardAt, p.askAt = p.began, p.began
+}
+
+// answerProbe answers once the prober's incarnation, and any jump of the term, are saved.
+func (g *Group) answerProbe(m *wire.RaftProbe) {
+	wasLeading := g.state == Leading
+	g.reachTerm(m.Jump)
+	frame := max(g.store.rosterFrame, g.store.recoveryFrame)
+	if m.Jump != 0 {
+		frame = max(frame, g.store.termFrame)
+	}
+	reply := &wire.RaftProbeReply{
+		Route: g.route(m.Route.From), Incarnation: g.incarnation(), Known: g.store.recovery.Incarnations,
+		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering, Settled: g.settled(),
+	}
+	if g.votes() { // Otherwise the others could wait for ever on a log whose holder cannot campaign.
+		reply.Last, reply.Pending = g.store.log.last(), g.pendingRosters()
+	}
+	g.store.sendAfter(frame, reply)
+	wasCampaigning := g.election.campaigning() && m.Jump == g.Term() && g.store.hard.Vote == 0
+	if (wasLeading || wasCampaigning) && g.role == raft.StateFollower {
+		g.election.campaign() // Nothing was wrong with this replica, so it need not wait.
+	}
+	if g.state == Recovering {
+		g.probe.cameUp(m.Route.From)
+	}
+}
+
+// cameUp takes the hint that a member can now be reached.
+func (p *probe) cameUp(id wire.ReplicaID) {
+	if p.asked && p.jump == 0 && !p.answered(id) {
+		p.askAt = min(p.askAt, p.askedAt.Add(askAgainIn))
+		p.down = slices.DeleteFunc(p.down, func(n unit.NodeID) bool { return n == id.Node() })
+	}
+}
+
+// hungUp takes the hint that a node's answer is not on its way. It ends only the wait for that
+// answer: the member still counts as silent.
+func (p *probe) hungUp(node unit.NodeID) {
+	if !slices.Contains(p.down, node) && slices.Contains(p.g.Voters(), node) {
+		p.down = append(p.down, node)
+		p.judge()
+	}
+}
+
+func (p *probe) answered(id wire.ReplicaID) bool {
+	return slices.Contains(p.live, id) || slices.Contains(p.gone, id)
+}
+
+// discount forgets that a member has answered, so that its later incarnation is asked.
+func (p *probe) discount(id wire.ReplicaID) { p.live = without(p.live, id) }
+
+func (p *probe) replied(m *wire.RaftProbeReply) {
+	from := m.Route.From
+	if p.answered(from) || m.Term < p.jump || p.foundEmpty(m.Settled) {
+		return
+	}
+	p.live = append(p.live, from)
+	p.outside.memberReplied(from.Node(), m.Recovered)
+	p.term, p.led = max(p.term, m.Term), p.led || m.Led
+	if compareLogs(m.Last, p.log) > 0 {
+		p.log, p.pending, p.holders = m.Last, m.Pending, nil
+	}
+	if m.Last == p.log {
+		p.holders = append(p.holders, from)
+	}
+	p.learn(m.Settled)
+}
+
+// repliedGone takes an answer from a node that has no such replica.
+func (p *probe) repliedGone(m *wire.RaftNotice) {
+	from := m.Route.From
+	if p.answered(from) || p.foundEmpty(m.Settled) {
+		return
+	}
+	if from != anyReplicaOn(from.Node()) {
+		p.gone = append(p.gone, from)
+	}
+	if m.Nonce == p.nonce {
+		p.outside.replied(from.Node())
+	}
+	p.learn(m.Settled)
+}
+
+func (p *probe) learn(known wire.Settled) {
+	now := p.g.host.now
+	if p.heardAt = now; p.lastCall() > now {
+		p.askAt = min(p.askAt, p.lastCall())
+	}
+	if known.Roster.Index > p.settled.Roster.Index {
+		p.settled.Roster, p.askAt = known.Roster, now
+	}
+	if known.Entry.Index > p.settled.Entry.Index {
+		p.settled.Entry = known.Entry
+	}
+	p.judge()
+}
+
+// foundEmpty discards a founder that has never held an entry, if the group has committed some.
+// It may only be late, but it looks just the same as a lost disk set up again from init's files.
+func (p *probe) foundEmpty(known wire.Settled) bool {
+	g := p.g
+	if g.state != Recovering || g.store.log.last().Index > foundingIndex || known.Entry.Index <= foundingIndex {
+		return false
+	}
+	g.slot.discard("it is empty, and the group is already running", known)
+	return true
+}
+
+// floor is the vote floor that the answers so far call for.
+func (p *probe) floor() voteFloor {
+	if compareLogs(p.settled.Entry, p.log) > 0 {
+		return voteFloor{Term: p.term, Log: p.settled.Entry}
+	}
+	return voteFloor{Term: p.term, Log: p.log}
+}
+
+// electorates lists the memberships under which this replica's forgotten word may count.
+func (p *probe) electorates() []wire.Roster {
+	pending := p.pending
+	if compareLogs(p.g.store.log.last(), p.log) > 0 {
+		pending = p.g.pendingRosters()
+	}
+	newest := p.settled.Roster
+	if p.g.roster.Index > newest.Index {
+		newest = p.g.roster
+	}
+	all := []wire.Roster{newest}
+	for _, r := range pending {
+		if r.Index > newest.Index {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+// unanswered lists the voters and outside witnesses that have yet to answer.
+func (p *probe) unanswered() (ids []wire.ReplicaID) {
+	for _, r := range p.electorates() {
+		for _, id := range r.Voters {
+			if id != p.g.id && !p.answered(id) && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	for _, node := range p.outside.awaited() {
+		ids = append(ids, anyReplicaOn(node))
+	}
+	return ids
+}
+
+// pursue asks those who have not answered.
+func (p *probe) pursue() {
+	g, now := p.g, p.g.host.now
+	if now >= p.began {
+		p.judge()
+	}
+	if p = g.probe; p == nil || g.state == Discarded || now < p.askAt { // The round may have ended, or given way to a second.
+		return
+	}
+	p.asked, p.askedAt = true, now
+	p.askAt = now.Add(min(max(askEvery, g.since(p.began)/8), askAtLeast))
+	if lastCall := p.lastCall(); now < lastCall {
+		p.askAt = min(p.askAt, lastCall)
+	}
+	for _, id := range p.unanswered() {
+		if id.Node() == g.host.Self {
+			p.gone = append(p.gone, id) // It was an earlier replica in this same slot.
+			continue
+		}
+		g.host.Env.Send(id.Node(), &wire.RaftProbe{Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump})
+	}
+}
+
+// lastCall is when the probe stops waiting to hear from everyone.
+func (p *probe) lastCall() unit.Mono {
+	g := p.g
+	onItsWay := func(id wire.ReplicaID) bool {
+		return id != g.id && !p.answered(id) && !slices.Contains(p.down, id.Node())
+	}
+	switch {
+	case g.state == Recovering && g.store.log.last().Index == foundingIndex:
+		return p.began.Add(waitForFounder)
+	case g.state != Recovering || p.led:
+		return p.began.Add(waitForLast)
+	case slices.ContainsFunc(g.roster.Voters, onItsWay):
+		// An election is needed anyway. The wait is only for an answer that is on its way, since a
+		// second round would upset the campaign of a member that has heard everyone.
+		return p.heardAt.Add(stagger)
+	default:
+		return p.heardAt
+	}
+}
+
+// tally says whether, in every electorate, all the other voters have answered with their data,
+// whether all have answered at all, and whether enough have for a second round.
+func (p *probe) tally() (allLive, allAnswered, enough bool) {
+	allLive, allAnswered, enough = true, true, true
+	for _, r := range p.electorates() {
+		others, live, answered := without(r.Voters, p.g.id), 0, 0
+		for _, id := range others {
+			if slices.Contains(p.live, id) {
+				live++
+			}
+			if p.answered(id) {
+				answered++
+			}
+		}
+		allLive = allLive && live == len(others)
+		allAnswered = allAnswered && answered == len(others)
+		// More than a minority shares a member with every majority. And once all have answered,
+		// there is nothing more to learn, even if some had lost their data.
+		enough = enough && (live > len(r.Voters)-majority(len(r.Voters)) || answered == len(others))
+	}
+	return allLive, allAnswered, enough
+}
+
+// judge ends the round if it has heard enough.
+func (p *probe) judge() {
+	g, following := p.g, p.g.state != Recovering
+	switch allLive, allAnswered, enough := p.tally(); {
+	case !p.outside.satisfied():
+	case allLive, enough && p.jump != 0:
+		p.end(p.floor())
+	case !allAnswered && g.host.now < p.lastCall():
+	case following && (p.led || !p.awaitsLostLog()):
+		p.end(g.store.recovery.Floor) // A new floor is not worth an election.
+	case enough:
+		// A candidate is at most one term ahead of a majority, so two is past it.
+		g.probe = newProbe(g, p.term+2)
+		g.probe.settled = p.settled
+	case following && g.since(p.began) > reprobeEvery:
+		p.end(g.store.recovery.Floor) // The next probe starts from fresh answers.
+	}
+}
+
+// awaitsLostLog tells whether the vote floor names a log that nobody within reach has.
+func (p *probe) awaitsLostLog() bool {
+	needed := p.g.store.recovery.Floor.Log
+	return compareLogs(p.g.store.log.last(), needed) < 0 && compareLogs(p.floor().Log, needed) < 0
+}
+
+func (p *probe) end(floor voteFloor) {
+	g := p.g
+	g.probe, g.election.reprobeAt = nil, g.host.now.Add(reprobeEvery)
+	if own := &g.store.recovery.Floor; g.state != Recovering {
+		// Nothing has been forgotten since the replica recovered, so a later probe can only lower the floor.
+		if compareLogs(floor.Log, own.Log) < 0 {
+			own.Log = floor.Log
+			g.store.recoveryChanged()
+		}
+		return
+	}
+	g.store.recovery.Floor = floor
+	g.store.recoveryChanged()
+	g.store.floorFrame = g.store.recoveryFrame
+	g.enter(Following)
+	g.reachTerm(floor.Term)
+	// Only a holder of the best log can win an election.
+	ownIsBest := compareLogs(g.store.log.last(), p.log) > 0
+	g.election.begin(p.led, func(id wire.ReplicaID) bool { return !ownIsBest && slices.Contains(p.holders, id) })
+}
