@@ -147,6 +147,8 @@ func TestAForgottenVoteHeldByASilentCandidate(t *testing.T) {
 		c.await("node 2's vote", time.Second, func() bool { return c.nodes[2].group().Term() > term })
 		c.run(10 * ms)
 		candidate.paused = true
+		blocked := c.blocked
+		c.blocked = func(from, to unit.NodeID, m wire.Message) bool { return to == candidate.id || blocked(from, to, m) }
 		c.rollBack(c.nodes[2], before, rule)
 
 		// Nodes 2, 3 and 4 elect a leader. Then the slow request arrives, and node 1 wakes up.
