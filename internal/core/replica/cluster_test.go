@@ -215,6 +215,7 @@ type testNode struct {
 
 	born            unit.Time
 	copied, damaged bool
+	contradicted    bool
 	proven          bool         // The next start is in the same boot, after one that had recovered.
 	twin            *testNode    // This process runs from a clone of the disk, or is the original.
 	frames          []disk.Frame // synced
@@ -249,12 +250,13 @@ func (n *testNode) propose() {
 }
 
 func (n *testNode) start() {
-	c, proven := n.c, n.proven
-	n.proven = false
+	c, proven, contradicted := n.c, n.proven, n.contradicted
+	n.proven, n.contradicted = false, false
 	h, err := Open(Config{
 		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Born: n.born, Copied: n.copied,
-		Proven:     func(unit.StewardID) bool { return proven },
-		NewMachine: func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },
+		Proven:       func(unit.StewardID) bool { return proven },
+		Contradicted: func(unit.StewardID) bool { return contradicted },
+		NewMachine:   func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },
 	}, c.plan, map[disk.LogID]disk.Contents{replicaLog: {Frames: n.frames, Damaged: n.damaged}}, c.now)
 	if err != nil {
 		c.t.Fatal(err)

@@ -60,8 +60,11 @@ type Config struct {
 	Copied bool // Every replica that is found on disk is stale.
 	// Proven reports that a steward's log is just as the last process of this boot left it, while that
 	// process had it as Surveyed. Nil proves nothing.
-	Proven     func(unit.StewardID) bool
-	NewMachine func(g *Group) Machine // It returns an empty machine. All state comes through Apply and Restore.
+	Proven func(unit.StewardID) bool
+	// Contradicted reports that a steward's log lacks something that a process of this boot had saved.
+	// Nil contradicts nothing.
+	Contradicted func(unit.StewardID) bool
+	NewMachine   func(g *Group) Machine // It returns an empty machine. All state comes through Apply and Restore.
 }
 
 // Fitness is how suitable a node is to lead. Lower is better.

@@ -139,6 +139,7 @@ func TestLostAndStaleDisksRejoinUnderNewIDs(t *testing.T) {
 		"":        func(n *testNode) { n.wipe() },
 		"copy":    func(n *testNode) { n.copied = true },
 		"damaged": func(n *testNode) { n.frames, n.damaged = nil, true },
+		"older":   func(n *testNode) { n.contradicted = true },
 		"empty":   func(n *testNode) { n.frames = nil },
 		"lost":    func(n *testNode) { n.frames = n.frames[:len(n.frames)/2] },
 	} {

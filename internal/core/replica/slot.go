@@ -58,6 +58,9 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 		s.tombstone = settledIn(&d.snapshot)
 	case s.host.Copied:
 		s.discard("its data folder is a copy", settledIn(&d.snapshot))
+	case s.host.Contradicted != nil && s.host.Contradicted(s.steward):
+		// A recovery probe will not do, since a majority that was put back together would pass each other's.
+		s.discard("its log is older than what this boot had saved", settledIn(&d.snapshot))
 	default:
 		s.dormant = d
 	}

@@ -1,0 +1,29 @@
+package plan
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// Keys says which certificates the nodes accept from one another. A node trusts the authorities in
+// its own folder and those in Authorities, unless they are in Retired. The zero Keys adds and revokes nothing.
+type Keys struct {
+	Authorities [][]byte     `cbor:",omitempty" json:",omitempty"` // These are certificates in DER. The one that signs comes last.
+	Retired     []string     `cbor:",omitempty" json:",omitempty"` // These are the SHA-256 digests of former authorities' certificates.
+	Revocations []Revocation `cbor:",omitempty" json:",omitempty"`
+}
+
+// Revocation refuses all the certificates that a node was given before some point.
+type Revocation struct {
+	Node  unit.NodeID
+	Count int // The node's keys have been revoked so many times. A certificate states the count when it was issued.
+}
+
+// RevocationsOf returns the count that a node's certificate must at least state.
+func (k *Keys) RevocationsOf(node unit.NodeID) int {
+	if i := slices.IndexFunc(k.Revocations, func(r Revocation) bool { return r.Node == node }); i >= 0 {
+		return k.Revocations[i].Count
+	}
+	return 0
+}
