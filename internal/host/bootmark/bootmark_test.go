@@ -3,6 +3,7 @@ package bootmark
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"os"
 	"testing"
 
@@ -89,5 +90,19 @@ func TestASecondProcessIsContestedAndChangesNothing(t *testing.T) {
 	first, boot := open(t, name)
 	if check(t, first.Close()); boot.Contested || string(boot.Marks[one]) != "mine" {
 		t.Errorf("the next process got %+v", boot)
+	}
+}
+
+func BenchmarkSet(b *testing.B) {
+	name := "bench-" + rand.Text()
+	m, _, err := Open(name, 0)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer func() { _ = errors.Join(m.Close(), Forget(name, 0)) }()
+	for value := make([]byte, 18); b.Loop(); {
+		if err := m.Set(one, value); err != nil {
+			b.Fatal(err)
+		}
 	}
 }
