@@ -62,7 +62,7 @@ func (e *Edge) View() view.Edge {
 			Epoch: a.epoch, Horizon: a.horizon, Fenced: a.fenceUntil != 0, FenceUntil: a.fenceUntil, Links: make([]view.Share, len(a.shares)),
 		}
 		for i, s := range a.shares {
-			shown.Links[i] = view.Share{Link: s.link, Quota: s.granted - s.returned, Used: s.used, Fenced: s.fence.held, Full: s.full()}
+			shown.Links[i] = view.Share{Link: s.link, Quota: s.granted - s.returned, Used: s.used + s.fence.setAside(), Fenced: s.fence.held, Full: s.full()}
 		}
 		if shown.Fenced {
 			shown.LastHeard = a.fenceUntil.Add(-e.plan.MaxTTL - e.plan.Lease)

@@ -18,7 +18,7 @@ func (s *Steward) View(holders bool) view.Steward {
 	}
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {
-		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool(), Down: l.State(k.ID).Down}
+		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool(), Down: l.State(k.ID).DownIn(s.site.Plan)}
 		links[k.ID], v.Awaited = &v.Links[i], append(v.Awaited, k.Awaited...)
 		if holders && len(k.Awaited) > 0 {
 			v.Links[i].Holders = []view.Holder{{Quota: k.Unowned, Fence: true, Unowned: true, Horizon: l.Unowned.Horizon}}

@@ -1,0 +1,96 @@
+# One verdict for each start
+
+## The problem
+
+Release 14e712e believed its disk unless a witness contradicted it. An outside client overbooked a link in four ways with that: a
+block-level clone beside a paused original (114%), a region put back together (172-180%), a log whose last 4 KiB read as zeros (109%), and a
+snapshot taken while no backup could hear (115-142%). In each, nobody was in a position to contradict. The guarantees listed most of them
+as assumptions. The same release answered every loss that it did notice with a four-hour fence, and after any crash it admitted nothing until a backup spoke.
+
+So the default was turned around: a start is in doubt unless it has a proof. The design came as a page of rules with three proofs (same
+boot, closed, trusted disk). This entry records where the built design differs from that page, and why. The Spin model
+(`verify/model/recovery.pml`) was written alongside the code, from a two-page note of the design, and was done before the code landed.
+
+## The quota is in the boot mark, not in the log
+
+The page has the edge log its quota, and sync each return before sending it, so that a crashed process can go on while cut off.
+
+But only a start of the same boot may spend without a check-in, and that start has the mark. Every other start gets its totals from the
+compare-and-swap, as before. So the quota never needs to outlive the boot.
+
+| Where the quota lives | A return | A renewal, on an idle edge with 40 stewards | Format |
+| --- | --- | --- | --- |
+| In the edge's log | Waits for a sync of its own (0.3-0.4 ms here), on every recall | About 4 frames a second, each shipped to two backups | New records, restated at every base |
+| In a log of its own | The same sync, competing with the answers' | 4 syncs a second | A new log |
+| **In the mark** (chosen) | One write to memory, 0.82 µs | Nothing on disk | None that must outlive a release |
+
+Only the last was built, since it is better in every column. One rule makes it safe: the mark holds `returned` as of the reports that have
+*left*, not as decided. A return that is decided but waits for the sync of its release may lose that release in the crash.
+
+## The mark lists ends, and is written before the frame too
+
+The page updates the mark after each sync. Then a crash between the sync and the update leaves a log one frame ahead of the mark, and
+"at or past the mark" has to be accepted. That also accepts a log that a clone has extended, and it cannot work when the frame in flight trims away
+the marked one. So the mark lists a running digest for the last synced frame and for each frame in flight, and the log must end at exactly one of them.
+
+Three cases needed more than "matches or not", so each listed end carries what it would prove:
+
+- A start with a weaker proof that is killed before its first frame lands must not resume the *old* run, and must not count as contradicted
+  either. That end is listed as "no evidence".
+- A replica that has rebooted and is killed before its probe of the others ends must not be excused next time. A single `SameBoot` flag, which was
+  the first interface, had this hole.
+- A closing run ships frames before they are synced. From then on only the last frame written is accepted.
+
+The model found that the mark must change before the close record is *written*, not only before it is sent: copying the disk is also a way of leaving.
+
+## "Sealed" replaces "closed"
+
+With the page's rule, a clean stop followed by a start and a power loss 100 ms later is in doubt, although that run admitted nothing. What
+makes a close safe is that its author cannot admit again without checking in at a later position. That is equally true of `init`'s folder, of a run
+that has not been vouched for, and of a log from an earlier release. So one flag covers all four, and the migration needs no rule of its own. The check-in
+must carry the position of the frame that cleared the flag. It used to carry the last frame written, which could be one short.
+
+## Releases wait for the first check-in
+
+Earlier releases took a Release at any stage. The model showed that two starts from one closed disk break that: the first acknowledges a release and dies, the
+second wins every steward with no doubt, and the id is live again. A new run now answers `unavailable` until one steward has checked it in.
+That is a cost for an edge that reboots while cut off. It also removed a case: an inherited log never has to be merged with releases taken in the meantime.
+
+## A closed log from a backup is inherited whole
+
+| Option | Why not |
+| --- | --- |
+| Merge it as after a lost disk, then tell the stewards not to fence | It needs a second ledger rule, and a second "restored" bit, because the closed run may itself have been in doubt. Events and link states would each need merging too. |
+| Write the fetched frames into the own log verbatim | A crash halfway leaves a log that claims the other's ancestry with half of its contents. |
+| One frame with the whole image | 60 MB at 1.5 million reservations, past the limit of a peer message. |
+| **Swap the image in memory, restate it, and change the ancestry in the last frame** (chosen) | The ledger needs no change at all: the heir has the same incarnation. |
+
+## The second copy of the position
+
+It exists to show a tail that reads back as zeros on a trusted disk. `experiments/tip` times a commit at 250 a second, in three runs on a busy machine:
+
+| Second copy | p50, µs | Hole |
+| --- | --- | --- |
+| None | 301, 315, 378 | Any zeroed tail that no backup had heard past |
+| **Written after the sync, synced within a second** (chosen) | 335, 346, 426 | A disk that loses synced data in a power cut, within a second of writing it, while no backup hears |
+| Synced before the answer | 475, 507, 647 | None |
+
+The p99s (0.6-3.2 ms) were the machine's noise in every row. The synced copy makes every answer 60-70% slower, and cannot overlap the log's sync, because a copy that is ahead
+of the log would turn ordinary power cuts into doubt. It would also break "one sync", and with it the target of twice a bare sync. The hole that is left is a trusted disk that goes back while nobody can hear, which the guarantees state anyway.
+An untrusted disk writes no second copy, as it is in doubt after a reboot in any case.
+
+## Who wins between two live copies
+
+An unknown incarnation in a witness's memory can mean "this disk is old" or "this run has been replaced". The first must take over and the second must stop, or the two fence
+each other for ever. Incarnations were already named by date, so the rule is that a run stands down for a date after its own vouching.
+
+My first version had a hole that I found on paper. A restoring start hears of a rival dated 30 ms ago, and then dates itself by the *earliest* that the time may be, which is 60 ms ago.
+Each then takes the other for the earlier. A new date is now also later than every date in the ancestry.
+
+A superseded process exits with status 3 and voids its mark. We considered making its disk refuse every later start. But an operator whose new machine has died would then have to wipe the only disk left,
+so a later start is simply in doubt, and takes over.
+
+## A mistake
+
+The first landing answered nothing at all for seven minutes. `l.saved, l.flights = l.flights[n-1].pos, slices.Delete(l.flights, 0, n)` clears the slice before it indexes it, since Go does not order an index against a call.
+The format test showed it at once, but I had landed before running it, to unblock other work.
