@@ -1,0 +1,33 @@
+package daemon
+
+import (
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"golang.org/x/sys/unix"
+)
+
+// limitMemory returns how many bytes the process may use: the least of the machine's memory, its
+// cgroup's limit, its resource limits and GOMEMLIMIT. It also has the collector keep garbage within that.
+func limitMemory() int64 {
+	given := debug.SetMemoryLimit(-1)
+	limit := uint64(given)
+	for _, source := range []memlimit.Provider{
+		memlimit.FromSystem, memlimit.FromCgroup, resourceLimit(unix.RLIMIT_DATA),
+		memlimit.ApplyRatio(resourceLimit(unix.RLIMIT_AS), 1.0/3), // Go reserves far more addresses than it uses.
+	} {
+		if bytes, err := source(); err == nil { // An error means that this source sets no limit.
+			limit = min(limit, bytes)
+		}
+	}
+	debug.SetMemoryLimit(min(given, int64(limit/4*3)))
+	return int64(limit)
+}
+
+func resourceLimit(resource int) memlimit.Provider {
+	return func() (uint64, error) {
+		var l unix.Rlimit
+		err := unix.Getrlimit(resource, &l)
+		return l.Cur, err
+	}
+}
