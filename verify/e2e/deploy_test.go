@@ -24,7 +24,12 @@ import (
 // startEdge runs a node with its API on any free port, and returns that host:port.
 func startEdge(t *testing.T, folder string, args ...string) (*background, string) {
 	t.Helper()
-	b := spawn(t, append([]string{"edge", "--dir", folder, "--api-listen", "127.0.0.1:0", "--log-format", "json"}, args...)...)
+	return startEdgeWith(t, nil, folder, args...)
+}
+
+func startEdgeWith(t *testing.T, env []string, folder string, args ...string) (*background, string) {
+	t.Helper()
+	b := spawnWith(t, func(b *background) { b.Env = append(os.Environ(), env...) }, append([]string{"edge", "--dir", folder, "--api-listen", "127.0.0.1:0", "--log-format", "json"}, args...)...)
 	eventually(t, func() error { return logHas(b.log, `"msg":"listening"`) })
 	log, err := os.ReadFile(b.log)
 	check(t, err)

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -200,17 +199,10 @@ func TestCorruptionInMidLog(t *testing.T) {
 func TestRollingRestart(t *testing.T) {
 	tr := newTrial(t, "steady", 8*time.Second)
 	for i, edge := range tr.names {
-		tr.at(0.5+0.5*float64(i), edge, workload.Kill, workload.Restart)
+		tr.at(0.5+0.5*float64(i), edge, workload.Stop, workload.Restart)
 	}
-	tr.instead[workload.Kill] = func(edge string) error {
-		err, pid := tr.awaitReady(), tr.PID(edge)
-		if err != nil || pid == 0 {
-			return errors.Join(err, unless(pid != 0, "%s is not running", edge))
-		}
-		if err := syscall.Kill(pid, syscall.SIGTERM); err != nil {
-			return err
-		}
-		return poll(func() error { return unless(tr.PID(edge) == 0, "%s has not stopped", edge) })
+	tr.instead[workload.Stop] = func(edge string) error {
+		return errors.Join(tr.awaitReady(), tr.Fault(t.Context(), workload.Event{Action: workload.Stop, Target: edge}))
 	}
 	tr.run()
 	tr.expectLostDisks()

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/topology"
+	"headroom/internal/host/bootmark"
 	"headroom/internal/lab/local"
 	"headroom/internal/lab/workload"
 )
@@ -34,12 +36,22 @@ func TestMain(m *testing.M) {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	binary = filepath.Join(dir, "headroom")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "headroom/cmd/headroom")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if out, err := build.CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
+	if err := build(".", binary); err != nil {
+		panic(err)
+	}
+	// The edges' boot marks need a folder in memory, and killed edges would leave theirs behind.
+	if marks, err := os.MkdirTemp("/dev/shm", "headroom-e2e"); err == nil && os.Setenv(bootmark.DirVariable, marks) == nil {
+		defer func() { _ = os.RemoveAll(marks) }()
 	}
 	m.Run()
+}
+
+// build makes the headroom program of the module that a folder is in.
+func build(dir, program string, flags ...string) error {
+	cmd := exec.Command("go", slices.Concat([]string{"build", "-trimpath", "-buildvcs=false", "-o", program}, flags, []string{"headroom/cmd/headroom"})...)
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
+	out, err := cmd.CombinedOutput()
+	return unless(err == nil, "building %s: %v\n%s", program, err, out)
 }
 
 func check(t *testing.T, err error) {
@@ -109,11 +121,18 @@ type background struct {
 
 func spawn(t *testing.T, args ...string) *background {
 	t.Helper()
+	return spawnWith(t, func(*background) {}, args...)
+}
+
+// spawnWith lets the caller change the command before it starts.
+func spawnWith(t *testing.T, change func(*background), args ...string) *background {
+	t.Helper()
 	log, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	check(t, err)
 	defer log.Close()
 	b := &background{exec.Command(binary, args...), log.Name()}
 	b.Stdout, b.Stderr = log, log
+	change(b)
 	check(t, b.Start())
 	t.Cleanup(func() {
 		_ = b.stop(syscall.SIGTERM)
@@ -123,7 +142,15 @@ func spawn(t *testing.T, args ...string) *background {
 }
 
 func (b *background) stop(signal syscall.Signal) error {
-	return errors.Join(b.Process.Signal(signal), b.Wait())
+	err := b.Process.Signal(signal)
+	_ = b.Process.Signal(syscall.SIGCONT) // it may be paused, or gone by now
+	return errors.Join(err, b.exit())
+}
+
+// exit waits for the command to end, and kills it if it hangs.
+func (b *background) exit() error {
+	defer time.AfterFunc(hung, func() { _ = b.Process.Kill() }).Stop()
+	return b.Wait()
 }
 
 // showLogs prints the ends of the matching files if the test has failed.
@@ -164,13 +191,18 @@ func (f failer) Write(line []byte) (int, error) {
 
 func startCluster(t *testing.T, network *topology.Topology) *cluster {
 	t.Helper()
-	c := &cluster{t: t, dir: t.TempDir(), clients: map[string]*client.Client{}}
+	return startClusterIn(t, t.TempDir(), binary, network)
+}
+
+func startClusterIn(t *testing.T, dir, program string, network *topology.Topology) *cluster {
+	t.Helper()
+	c := &cluster{t: t, dir: dir, clients: map[string]*client.Client{}}
 	t.Cleanup(func() { showLogs(t, c.logOf("*")) })
 	ctx, cancel := context.WithTimeout(t.Context(), hung)
 	defer cancel()
 	var err error
 	c.Cluster, err = local.Start(ctx, local.Config{
-		Dir: c.dir, Topology: network, Binary: binary,
+		Dir: c.dir, Topology: network, Binary: program,
 		Log: slog.New(slog.NewTextHandler(failer{t}, &slog.HandlerOptions{Level: slog.LevelError})),
 	})
 	check(t, err)

@@ -24,7 +24,12 @@ import (
 
 func up(t *testing.T, dir string, args ...string) (*background, []local.Edge) {
 	t.Helper()
-	b := spawn(t, append([]string{"up", "--dir", dir}, args...)...)
+	return upWith(t, binary, dir, args...)
+}
+
+func upWith(t *testing.T, program, dir string, args ...string) (*background, []local.Edge) {
+	t.Helper()
+	b := spawnWith(t, func(b *background) { b.Path = program }, append([]string{"up", "--dir", dir}, args...)...)
 	eventually(t, func() error { return logHas(b.log, "Live page") })
 	edges, err := local.ReadEdges(dir)
 	check(t, err)

@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"headroom/client"
+	"headroom/internal/lab/workload"
+)
+
+// buildRelease builds a release from the repository's history.
+func buildRelease(t *testing.T, commit string) string {
+	dir := t.TempDir()
+	archive, program := filepath.Join(dir, "source.tar"), filepath.Join(dir, "headroom-"+commit)
+	if out, err := exec.Command("git", "-C", "../..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {
+		t.Skipf("this checkout has no history that reaches %s, so only the simulator tests its folders: %v: %s", commit, err, out)
+	}
+	check(t, errors.Join(exec.Command("tar", "-xf", archive, "-C", dir).Run(), build(dir, program)))
+	return program
+}
+
+// A stopped cluster has no claim on its ports, so this test does not run beside others.
+func TestTheFoldersOfEachReleaseOpenWhole(t *testing.T) {
+	for commit, signal := range map[string]syscall.Signal{"7ac18fb": syscall.SIGTERM, "791aa89": syscall.SIGKILL, "14e712e": syscall.SIGTERM} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			program, dir := buildRelease(t, commit), t.TempDir()
+			old, edges := upWith(t, program, dir, "--topology", writeFile(t, siteNetwork(3, "")))
+			before := &site{console: console{&cluster{t: t, clients: map[string]*client.Client{}}}}
+			for _, e := range edges {
+				before.clients[e.ID] = connect(t, e.API, client.Options{})
+			}
+			before.admit(rival, 20)
+			before.admit(victim, 31)
+			released := before.viewers[len(before.viewers)-1]
+			check(t, before.clients[victim].Release(t.Context(), released.id))
+			_ = old.stop(signal) // a killed one has failed
+			eventually(t, func() error { return unless(!slices.ContainsFunc(edges, listening), "the release's edges still run") })
+
+			s := siteOn(startClusterIn(t, dir, binary, nil))
+			s.viewers, s.asked = before.viewers[:len(before.viewers)-1], before.asked
+			s.nothingLost()
+			if found, _ := s.read(released); found != nil {
+				t.Errorf("%v was released, but reads as %v", released, found)
+			}
+			s.fillsUp(victim)
+			s.restart(workload.All)
+			s.nothingLost()
+		})
+	}
+}
