@@ -160,11 +160,15 @@ func (p *player) start() error {
 	for _, m := range p.Machines {
 		p.After(world.Span{Max: 100 * time.Millisecond}.Draw(p.Rand), func() { p.boot(m) })
 	}
-	ready := func() bool {
-		return !slices.ContainsFunc(p.Machines, func(m *world.Machine) bool { return !m.Up() || !m.Process.(edgeProcess).Edge().Ready })
+	unready := func() int {
+		return slices.IndexFunc(p.Machines, func(m *world.Machine) bool { return !m.Up() || !m.Process.(edgeProcess).Edge().Ready })
 	}
-	if !p.Await(startLimit, 100*time.Millisecond, ready) && p.err == nil {
-		return fmt.Errorf("the cluster was not ready after %v of simulated time", startLimit)
+	if !p.Await(startLimit, 100*time.Millisecond, func() bool { return unready() < 0 }) && p.err == nil {
+		m, why := p.Machines[unready()], "has exited"
+		if m.Up() {
+			why = "waits for " + m.Process.(edgeProcess).Edge().Waiting
+		}
+		return fmt.Errorf("the cluster was not ready after %v of simulated time: %s %s", startLimit, p.plan.Nodes[m.ID].Name, why)
 	}
 	return p.err
 }
