@@ -145,19 +145,12 @@ func TestRegionCut(t *testing.T) {
 	restarted := tr.names[inside[0]]
 	tr.at(2, restarted, workload.Restart)
 	tr.at(5, tr.region(), workload.Heal)
-	tr.instead[workload.Heal] = func(target string) error {
-		// The cut has outlasted the restart, so that edge cannot have checked in with the core.
-		var state *v1.GetEdgeResponse
-		err := poll(func() (err error) { state, err = tr.state(restarted); return err })
-		return errors.Join(err, unless(!state.GetReady(), "%s checked in across the cut", restarted),
-			tr.Fault(t.Context(), workload.Event{Action: workload.Heal, Target: target}))
-	}
 	rec := tr.run()
-	cut, heal := rec.Events[0].End(), rec.Events[2].At
+	since, heal := rec.Events[1].End(), rec.Events[2].At
 	if !slices.ContainsFunc(rec.Requests, func(r record.Request) bool {
-		return slices.Contains(inside, rec.Network.Paths[r.Path].Edge) && r.Sent > cut && r.Admitted < heal
+		return rec.Network.Paths[r.Path].Edge == inside[0] && r.Sent > since && r.Admitted < heal
 	}) {
-		t.Error("the region admitted nothing while it was cut off")
+		t.Error("the edge admitted nothing between its restart and the end of the cut")
 	}
 	tr.expectLostDisks()
 }

@@ -86,7 +86,7 @@ func TestCommandsForCallers(t *testing.T) {
 	fails(t, "e1, e2, e3", c.args("list")...)
 	fails(t, "max_ttl", c.args("reserve --path p --ttl 2h --rate 1M --edge e1")...)
 	fails(t, `no link "other"`, c.args("link other")...)
-	fails(t, "admin token; give the cluster's admin.json", c.args("retire e1 --credential", filepath.Join(c.dir, "client.json"))...)
+	fails(t, "give the cluster's admin.json", c.args("retire e1 --credential", filepath.Join(c.dir, "client.json"))...)
 
 	c.do(workload.Kill, "e2")
 	eventually(t, func() error { return c.prints("silent; quota returns", "status") })

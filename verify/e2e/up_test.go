@@ -107,7 +107,7 @@ func TestFaultCommand(t *testing.T) {
 	_, edges := up(t, dir)
 	fails(t, "unknown action", "fault", "explode", "edge-001", "--dir", dir)
 	fails(t, "unknown target", "fault", "kill", "edge-999", "--dir", dir)
-	fails(t, "kill it first", "fault", "wipe", "edge-001", "--dir", dir)
+	fails(t, "kill it, stop it or power it off first", "fault", "wipe", "edge-001", "--dir", dir)
 	succeeds(t, "fault", "kill", "region:north", "--dir", dir)
 	for i, e := range edges {
 		if north := i < 3; listening(e) == north {

@@ -133,6 +133,24 @@ func TestViolationsOfFeatures(t *testing.T) {
 			s.read(i, 4*sec, call.OK)
 		}},
 
+		{"an operator ends a fence, and with it what went with the disk", pass, func(s *story) {
+			s.wipeA()
+			s.event(14*sec, record.Unfence, 0)
+			s.read(s.admit(9990*ms, fromA, 600), 15*sec, call.NotFound)
+			s.read(s.release(s.admit(sec, fromA, 5), 9990*ms), 15*sec, call.OK)
+			s.admit(16*sec, fromB, 600)
+		}},
+		{"but not what was restored", Overbooked, func(s *story) {
+			s.wipeA()
+			s.event(14*sec, record.Unfence, 0)
+			s.read(s.admit(9990*ms, fromA, 600), 15*sec, call.OK)
+			s.admit(16*sec, fromB, 600)
+		}},
+		{"nor what the backups should have had", Lost, func(s *story) {
+			s.wipeA()
+			s.event(14*sec, record.Unfence, 0)
+			s.read(s.admit(sec, fromA, 600), 15*sec, call.NotFound)
+		}},
 		{"a clean stop excuses no loss", Lost, func(s *story) {
 			s.event(10*sec, record.Stop, 0)
 			s.event(11*sec, record.Wipe, 0)

@@ -59,6 +59,8 @@ type diskLoss struct {
 	at    time.Duration
 	skew  time.Duration // between the clock that timed it and its edge's clients'
 	clean bool          // the process was stopped, and so handed its whole log to its backups
+
+	attested time.Duration // when an operator began to end its fence, or Never
 }
 
 // history answers what state the cluster was in at any time.
@@ -123,9 +125,14 @@ func (h *history) apply(ev *record.Event, e unit.NodeID, net *record.Network) {
 	if f := begins[ev.Action]; f != 0 {
 		h.spells[e] = append(h.spells[e], spell{window{ev.At, record.Never}, f, ev.Action == record.Stop})
 	}
+	for i := range h.losses[e] {
+		if l := &h.losses[e][i]; ev.Action == record.Unfence {
+			l.attested = min(l.attested, ev.At)
+		}
+	}
 	lost := ev.Action == record.Wipe || ev.Action == record.Restore
 	if lost {
-		loss := diskLoss{crash, ev.End(), h.skew[e], clean}
+		loss := diskLoss{crash, ev.End(), h.skew[e], clean, record.Never}
 		if ev.Own {
 			loss.skew = 0
 		}

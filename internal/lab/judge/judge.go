@@ -35,15 +35,16 @@ const (
 // trial is the state of judging one record.
 type trial struct {
 	*record.Record
-	net     *record.Network
-	res     *Result
-	history *history
-	routes  *routes
-	kinship []kinship // by the id of a request's terms
-	fibre   fibre
-	sharers []int           // by link
-	part    []int           // by edge: an index into Parts, or -1
-	skew    []time.Duration // by edge: its part's clock error
+	net      *record.Network
+	res      *Result
+	history  *history
+	routes   *routes
+	kinship  []kinship // by the id of a request's terms
+	fibre    fibre
+	disowned map[uint32]time.Duration // by request; see findDisowned
+	sharers  []int                    // by link
+	part     []int                    // by edge: an index into Parts, or -1
+	skew     []time.Duration          // by edge: its part's clock error
 
 	focus   unit.LinkID
 	hot     unit.NodeID
@@ -102,6 +103,7 @@ func newTrial(rec *record.Record) *trial {
 		t.res.PerEdge[i].Machine = t.machine(unit.NodeID(i), window{0, rec.Duration})
 	}
 	t.history = newHistory(rec, t.skew)
+	t.findDisowned()
 	t.fibre = newFibre(rec, t.history.events)
 	t.chooseFocus()
 	return t

@@ -46,6 +46,9 @@ func (t *trial) stays(to []stay, i uint32, lean int) []stay {
 		margin = time.Duration(lean) * t.skew[t.edgeOf(r)]
 	}
 	from, end, on := r.Admitted+margin, r.LiveUntil()-margin, sideOf(r.Protected)
+	if at, ok := t.disowned[i]; ok {
+		end = min(end, at-margin)
+	}
 	stayUntil := func(until time.Duration, s side) {
 		if until = min(until, end); from < until {
 			to, from = append(to, stay{from, until, routeOf(path, s), rate}), until

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"headroom/internal/core/call"
@@ -64,7 +65,9 @@ func (t *trial) checkLive(r *record.Request, rd *record.Read, wiped *bool) {
 			lost("read with other terms")
 		}
 	case call.NotFound:
-		lost("was not found")
+		if !t.attested(r, r.Admitted, rd) || !t.takenByWipe(r, r.Admitted, rd, wiped, &safety.WipedAdmits) {
+			lost("was not found")
+		}
 	case call.MaybeLost:
 		if !t.takenByWipe(r, r.Admitted, rd, wiped, &safety.WipedAdmits) {
 			lost("went with a disk that backups should have covered")
@@ -82,13 +85,44 @@ func (t *trial) checkLive(r *record.Request, rd *record.Read, wiped *bool) {
 	safety.LiveReads++
 }
 
-// checkReleased lets a released reservation come back only as the unconfirmed copy of a backup
-// that had not heard of the release.
+// checkReleased lets a released reservation come back only as the copy of a backup that had not
+// heard of the release, which is unconfirmed until an operator says otherwise.
 func (t *trial) checkReleased(r *record.Request, rd *record.Read, wiped *bool) {
-	if rd.Outcome != call.OK || rd.Unconfirmed && t.takenByWipe(r, r.ReleaseAcked, rd, wiped, &t.res.Safety.WipedReleases) {
+	if rd.Outcome != call.OK || (rd.Unconfirmed || t.attested(r, r.ReleaseAcked, rd)) && t.takenByWipe(r, r.ReleaseAcked, rd, wiped, &t.res.Safety.WipedReleases) {
 		return
 	}
 	t.res.violate(Revived, "%s was released at %.3f s but read as live at %.3f s", t.describe(r), r.ReleaseAcked.Seconds(), rd.Sent.Seconds())
+}
+
+// attested reports whether an operator had ended the doubt, by the time of a read, over a disk that
+// was lost since some answer. The edge then takes what it restored for the whole truth.
+func (t *trial) attested(r *record.Request, acked time.Duration, rd *record.Read) bool {
+	loss, ok := t.history.lossWithin(t.edgeOf(r), window{acked, rd.Answered})
+	return ok && loss.attested-loss.skew <= rd.Answered
+}
+
+// findDisowned finds the admits that a lost disk took, and whose edge's fence an operator then ended.
+// That says that nothing else is in use, so they are live no longer.
+func (t *trial) findDisowned() {
+	if !slices.ContainsFunc(t.Events, func(ev record.Event) bool { return ev.Action == record.Unfence }) {
+		return
+	}
+	lastFound := make([]time.Duration, len(t.Requests))
+	for _, rd := range t.Reads {
+		if rd.Outcome == call.OK {
+			lastFound[rd.Request] = max(lastFound[rd.Request], rd.Sent)
+		}
+	}
+	t.disowned = map[uint32]time.Duration{}
+	for i := range t.Requests {
+		r := &t.Requests[i]
+		since := window{r.Admitted, t.Duration}
+		loss, ok := t.history.lossWithin(t.edgeOf(r), since)
+		if ok && r.Admitted != record.Never && lastFound[i] < loss.at && loss.attested != record.Never &&
+			(loss.crash-r.Admitted <= backupStall || t.history.keptFromBackups(t.edgeOf(r), loss, window{r.Admitted, loss.attested})) {
+			t.disowned[uint32(i)] = loss.attested
+		}
+	}
 }
 
 // takenByWipe reports whether a disk may have been lost before any backup had a record that
