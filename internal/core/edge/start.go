@@ -168,6 +168,9 @@ func (e *Edge) unchecked() *account {
 	return nil
 }
 
+// Attest lets a start go on without its backups, on an operator's word, and reports whether it was waiting for them.
+func (e *Edge) Attest() bool { return e.recovery.Attest() }
+
 // Distrust puts the run in doubt on an operator's word that its disk was put back.
 func (e *Edge) Distrust() {
 	if e.recovery.Disprove(recovery.DeclaredPutBack) {

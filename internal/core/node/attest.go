@@ -31,6 +31,9 @@ func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch
 // stewards. The operator attests that this disk has lost nothing and has not been cloned.
 func (n *Node) VouchForReplicas() []unit.StewardID { return n.host.Vouch() }
 
+// VouchForEdge lets this node's edge start without its backups, on the same word, and reports whether it was waiting for them.
+func (n *Node) VouchForEdge() bool { return n.edge.Attest() }
+
 // DeclarePutBack treats this node's disk as one that was put back to an earlier state. Its edge
 // goes into doubt, and its replicas are discarded.
 func (n *Node) DeclarePutBack() {

@@ -34,6 +34,7 @@ type Machine struct {
 	save  func()
 
 	reached   unit.Time // The log's last frame from a run that could admit was written then.
+	attested  bool      // An operator has said that the disk lost nothing, which stands in for the backups.
 	startedAt unit.Mono // The run began then, and no other incarnation is known to be later.
 	vouchAt   unit.Mono // The wait for more backups ends then. It is zero until one has answered.
 }
@@ -128,7 +129,7 @@ func (m *Machine) beginIncarnation() {
 	r.Stage, r.Sealed, r.Born, r.Vouched = Restoring, false, 0, 0
 	r.Lost, r.LostAt = true, 0
 	m.beginRun(lineage.Undated(m.rand.Uint64()))
-	m.startedAt, m.vouchAt = m.clock.Mono(), 0
+	m.startedAt, m.vouchAt, m.attested = m.clock.Mono(), 0, false
 }
 
 // Finding is what a witness's mark means for the run.
@@ -195,7 +196,7 @@ func (m *Machine) VouchAt(b Backups) unit.Mono {
 	}
 	var at unit.Mono
 	switch {
-	case b.Unheard == 0:
+	case b.Unheard == 0, m.attested:
 	case b.Heard == 0, m.record.Vouched != 0 && !b.Witnessed: // A new or wiped backup cannot tell an old disk.
 		return unit.Never
 	default:
@@ -207,6 +208,13 @@ func (m *Machine) VouchAt(b Backups) unit.Mono {
 		at = max(at, m.startedAt.Add(m.clock.Lead()+m.clock.Lag()))
 	}
 	return at
+}
+
+// Attest takes an operator's word that the disk has lost nothing, and reports whether the run was
+// waiting for a backup. The word lets it go on, and changes no verdict.
+func (m *Machine) Attest() bool {
+	m.attested = m.stage == Restoring || m.stage == Unvouched
+	return m.attested
 }
 
 // Vouch lets the run check in. A new incarnation takes its date for a name.

@@ -89,6 +89,9 @@ func TestOnlyABackupThatRemembersCanVouchAlone(t *testing.T) {
 			t.Errorf("%+v: vouched for at %d; want %d", c.backups, got, c.want)
 		}
 	}
+	if !m.Attest() || m.VouchAt(Backups{Unheard: 2}) != 0 {
+		t.Error("an operator's word does not stand in for the backups")
+	}
 }
 
 func TestDoubtLastsUntilAllThatWasLostHasExpired(t *testing.T) {

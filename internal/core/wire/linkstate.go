@@ -1,18 +1,18 @@
 package wire
 
 import (
-"headroom/internal/core/plan"
-"headroom/internal/core/unit"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 )
 
 // LinkState is an operator's latest word on whether a link is cut. Of two states of one link, the
 // later wins. Stewards and edges both keep them and tell each other in every full exchange, so a
 // state outlasts a lost disk on either side, and a refounding too.
 type LinkState struct {
-	_    struct{} `cbor:",toarray"`
-	Link unit.LinkID
-	Down bool
-	At   unit.Time
+	_      struct{} `cbor:",toarray"`
+	Link   unit.LinkID
+	Down   bool
+	At     unit.Time
 	Reuses uint32 // It is the plan.Link's, and so tells the link from a later one with its id.
 }
 

@@ -175,11 +175,11 @@ func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity) e
 	if self.State == plan.Retired {
 		return fmt.Errorf("%s %w", self.Name, ErrRetired)
 	}
-	peers, err := listen(c.PeerListen, self.PeerAddr)
+	peers, err := listen(c.PeerListen, self.PeerAddr, d.log)
 	if err != nil {
 		return fmt.Errorf("the peer port: %w", err)
 	}
-	clients, err := listen(c.APIListen, self.APIAddr)
+	clients, err := listen(c.APIListen, self.APIAddr, d.log)
 	if err != nil {
 		return errors.Join(fmt.Errorf("the API port: %w", err), peers.Close())
 	}

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
@@ -13,7 +14,7 @@ import (
 // listener accepts connections at every address that a node has had since its process started,
 // so that a new address takes effect at once and clients of the old one are not cut off.
 type listener struct {
-	first    net.Listener
+	first    net.Addr
 	arrivals chan arrival
 	closing  chan struct{}
 	close    func()
@@ -27,21 +28,27 @@ type arrival struct {
 }
 
 // listen opens the address that a flag names, or else the one in the plan.
-func listen(flag, advertised string) (*listener, error) {
+func listen(flag, advertised string, log *slog.Logger) (*listener, error) {
 	l := &listener{arrivals: make(chan arrival), closing: make(chan struct{})}
 	l.close = sync.OnceFunc(func() { close(l.closing) })
+	var socket net.Listener
 	var err error
 	if flag != "" {
-		l.first, err = net.Listen("tcp", flag)
+		socket, err = net.Listen("tcp", flag)
 	} else {
-		l.first, err = listenAs(advertised)
+		socket, err = listenAs(advertised)
 		l.addresses = map[string]bool{advertised: true}
 	}
-	if err != nil {
-		return nil, err
+	switch {
+	case flag == "" && errors.Is(err, syscall.EADDRNOTAVAIL):
+		// The node can still call its peers, and so hear of its new address.
+		log.Warn("not listening until the topology gives an address that this machine has", "error", err)
+		l.first, err = net.ResolveTCPAddr("tcp", advertised)
+	case err == nil:
+		l.first = socket.Addr()
+		l.run(socket)
 	}
-	l.run(l.first)
-	return l, nil
+	return l, err
 }
 
 // listenAs listens on every interface if the machine does not have the address. It may have
@@ -49,7 +56,9 @@ func listen(flag, advertised string) (*listener, error) {
 func listenAs(advertised string) (net.Listener, error) {
 	socket, err := net.Listen("tcp", listenAddress(advertised))
 	if _, port, _ := net.SplitHostPort(advertised); errors.Is(err, syscall.EADDRNOTAVAIL) {
-		return net.Listen("tcp", ":"+port)
+		if everywhere, err := net.Listen("tcp", ":"+port); err == nil {
+			return everywhere, nil
+		}
 	}
 	return socket, err
 }
@@ -114,7 +123,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *listener) Addr() net.Addr { return l.first.Addr() }
+func (l *listener) Addr() net.Addr { return l.first }
 
 func (l *listener) Close() error {
 	l.close()

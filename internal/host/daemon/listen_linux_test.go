@@ -1,12 +1,13 @@
 package daemon
 
 import (
+	"log/slog"
 	"net"
 	"testing"
 )
 
 func TestAListenerFollowsItsAddressAndKeepsTheOld(t *testing.T) {
-	l, err := listen("", "127.0.0.1:0")
+	l, err := listen("", "127.0.0.1:0", slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
