@@ -68,7 +68,7 @@ type link struct {
 	own  atomic.Bool // this node's edge deals with a steward there
 
 	mu      sync.Mutex
-	conns   []*conn // the last, which is the newest, is sent on
+	conns   []*conn // The last is sent on. It is the one most recently made or heard from.
 	out     outbox
 	pumping bool
 
@@ -180,6 +180,16 @@ func (l *link) dropTwin() {
 	c.afterWrite(func() { _ = c.tls.CloseWrite() }) // if it fails, so does the reading
 }
 
+// prefer makes answers go to the connection that has just been heard from. Two processes may hold one node's
+// key, as when a machine has been cloned, and the one that is superseded must be able to hear of that.
+func (l *link) prefer(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(l.conns, c); i >= 0 {
+		l.conns = append(slices.Delete(l.conns, i, i+1), c)
+	}
+}
+
 func (l *link) drop(c *conn) {
 	c.close()
 	l.forget(c)
@@ -240,6 +250,7 @@ func (l *link) read(c *conn) {
 		body, err = c.in.next()
 		c.used.Store(true)
 		if body != nil && l.t.canReach(l.peer) {
+			l.prefer(c)
 			c.batch, err = l.open(body, c.batch)
 		}
 		if len(c.batch) > 0 && (err != nil || len(c.batch) == maxBatch || !c.in.ready()) {

@@ -271,7 +271,7 @@ func TestADeadNodeIsReported(t *testing.T) {
 	if from := <-c.nodes[0].hangUps; from != 1 {
 		t.Errorf("node %d was said to have hung up", from)
 	}
-	c.nodes[2].Send(1, &wire.RaftSurvey{}) // it never had a connection
+	c.nodes[2].Send(1, &wire.RaftProbe{}) // it never had a connection
 	if from := <-c.nodes[2].hangUps; from != 1 {
 		t.Errorf("node %d was said to have refused", from)
 	}
@@ -283,7 +283,7 @@ func TestADeadNodeIsReported(t *testing.T) {
 func TestReplicasKeepAnIdleConnection(t *testing.T) {
 	c := newCluster(t, 2)
 	for from, n := range c.nodes {
-		n.Send(unit.NodeID(1-from), &wire.RaftSurvey{})
+		n.Send(unit.NodeID(1-from), &wire.RaftProbe{})
 		<-c.nodes[1-from].arrivals
 	}
 	for from, n := range c.nodes {
@@ -304,5 +304,13 @@ func TestIdleConnectionsAreClosedAndRedialled(t *testing.T) {
 	}
 	if from := reach(c.nodes[1], 0, c.nodes[0]); from != 1 {
 		t.Errorf("heard from node %d", from)
+	}
+}
+
+func TestEachProcessOfAClonedNodeGetsItsAnswers(t *testing.T) {
+	c := newCluster(t, 2)
+	original, clone := c.nodes[1], c.start(1, c.plan, listen())
+	for _, caller := range []*testNode{original, clone, original, clone} {
+		callUntil(t, time.Minute, caller, 0)
 	}
 }
