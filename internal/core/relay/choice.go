@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"math/bits"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// DefaultWidth is the number of edges above which a steward is wide.
+const DefaultWidth = 512
+
+// Wide tells, for each steward, whether more than so many edges share its links.
+func Wide(p *plan.Plan, width int) []bool {
+	wide := make([]bool, len(p.Stewards))
+	if len(p.Nodes) <= width {
+		return wide
+	}
+	words := len(p.Nodes)/64 + 1
+	sharers := make([]uint64, words*len(p.Stewards)) // a set of nodes for each steward
+	for i := range p.Links {
+		set := sharers[words*int(p.Links[i].Steward):]
+		for _, id := range p.Links[i].Sharers {
+			set[id/64] |= 1 << (id % 64)
+		}
+	}
+	for s := range wide {
+		edges := 0
+		for _, word := range sharers[words*s:][:words] {
+			edges += bits.OnesCount64(word)
+		}
+		wide[s] = edges > width
+	}
+	return wide
+}
+
+// Assigned picks an edge's relay from the members that are usable, or returns the fallback if none is.
+// It hashes each pair (rendezvous hashing), so a change of members moves only the edges that must move.
+func Assigned(edge unit.NodeID, members []unit.NodeID, usable func(unit.NodeID) bool, fallback unit.NodeID) unit.NodeID {
+	const golden = 0x9e3779b97f4a7c15
+	best, highest := fallback, uint64(0)
+	for _, member := range members {
+		hash := (uint64(edge)<<32 | uint64(member) + 1) * golden
+		if hash = (hash ^ hash>>32) * golden; hash >= highest && usable(member) {
+			best, highest = member, hash
+		}
+	}
+	return best
+}
