@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
@@ -255,6 +256,7 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.lostData = true
 	if slices.Contains(logs, disk.LogID{Kind: disk.Plan}) {
 		t.nodes[m.ID].plan = plan.Rank{}
+		t.Check.Excuse(m.ID)
 	}
 	if slices.Contains(logs, edgeLog) {
 		t.Check.Excuse(m.ID)
@@ -274,17 +276,24 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 func (t *trial) watchDisk(m *world.Machine) {
 	n, e := t.nodes[m.ID], t.Check.Edge(m.ID)
 	n.plan = t.Node(m.ID).Plan().Rank()
-	if n.saved = e.Saved; n.saves[e.Saved] == 0 {
-		n.saves[e.Saved] = len(n.saves) + 1
-	}
-	if e.Ready {
-		n.refuter = nothingToRefute
-	}
 	if n.starts != m.Starts {
 		n.starts = m.Starts
 		t.counts[proofPrefix+e.Proof]++
 	}
+	if n.saved = e.Saved; n.saves[e.Saved] == 0 {
+		n.saves[e.Saved] = len(n.saves) + 1
+	}
+	if e.Ready || t.hasSavedDoubt(m) {
+		n.refuter = nothingToRefute
+	}
 	if n.imageWanted {
 		t.takeImage(m)
 	}
+}
+
+// hasSavedDoubt reports whether a new incarnation has been vouched for, and its disk says so.
+func (t *trial) hasSavedDoubt(m *world.Machine) bool {
+	e := t.Check.View(m)
+	return e.Proof == recovery.NoProof.String() && e.Stage != recovery.Restoring.String() && e.Stage != recovery.Closed.String() &&
+		m.Disk.Unsynced(edgeLog) == 0 && !m.Holding()
 }

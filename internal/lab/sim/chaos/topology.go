@@ -95,7 +95,7 @@ func (t *trial) removeLink(net *topology.Topology, gone unit.LinkID) {
 func (t *trial) edit(net *topology.Topology) {
 	r := t.rand
 	link, edge := r.IntN(len(net.Links)), r.IntN(len(net.Edges))
-	switch e := &net.Edges[edge]; r.IntN(11) {
+	switch e := &net.Edges[edge]; r.IntN(12) {
 	case 0, 1, 2:
 		net.Links[link].Capacity = t.drawCapacity()
 	case 3:
@@ -119,6 +119,10 @@ func (t *trial) edit(net *topology.Topology) {
 		net.MaxTTL, net.Lease = t.drawTerm(), t.drawTerm()
 	case 10:
 		t.bringBack(net)
+	case 11:
+		if l := &net.Links[link]; l.Was == "" {
+			l.ID, l.Was = t.name("link"), l.ID
+		}
 	}
 }
 
@@ -126,7 +130,7 @@ func (t *trial) edit(net *topology.Topology) {
 func (t *trial) bringBack(net *topology.Topology) {
 	p := t.Plan()
 	l, n := pick(t.rand, p.Links...), pick(t.rand, p.Nodes...)
-	if !slices.ContainsFunc(net.Links, func(other topology.Link) bool { return other.ID == l.Name }) {
+	if l.Name != "" && !slices.ContainsFunc(net.Links, func(other topology.Link) bool { return other.ID == l.Name }) {
 		net.Links[t.addLink(net)].ID = l.Name
 		t.setPath(net, &net.Edges[0])
 	}

@@ -165,9 +165,11 @@ func TestEndingAFenceRevivesNoExpiredReservation(t *testing.T) {
 		s.Check.Excuse(edge)
 		s.Start(edge)
 		s.Run(2 * time.Second) // it is restored, and expires
-		if err := s.Node(edge).EndFences(); err != nil {
-			s.fatalf("%v", err)
-		}
+		s.EndFences(edge, false, func(err error) {
+			if err != nil {
+				s.t.Error(err)
+			}
+		})
 		if a := s.ask(edge, brief); a.Outcome != call.Ended {
 			s.fatalf("a late copy of its Reserve is answered %+v", a)
 		}

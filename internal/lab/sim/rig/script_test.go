@@ -47,11 +47,13 @@ type stage struct {
 }
 
 // script plays one story on several seeds, with refills of about 10 ms.
-func script(t *testing.T, story func(s *stage)) {
+func script(t *testing.T, story func(s *stage)) { scriptOn(t, network, 5, story) }
+
+func scriptOn(t *testing.T, net func() *topology.Topology, seeds uint64, story func(s *stage)) {
 	t.Parallel()
-	for seed := range uint64(5) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			s := newStage(t, seed)
+			s := stageOn(t, net(), seed)
 			if v := s.Play(func() { s.begin(); story(s) }); v != nil {
 				t.Error(v)
 			}
@@ -59,9 +61,11 @@ func script(t *testing.T, story func(s *stage)) {
 	}
 }
 
-func newStage(t *testing.T, seed uint64) *stage {
+func newStage(t *testing.T, seed uint64) *stage { return stageOn(t, network(), seed) }
+
+func stageOn(t *testing.T, net *topology.Topology, seed uint64) *stage {
 	sync := world.Span{Min: 400 * time.Microsecond, Max: 800 * time.Microsecond}
-	s := &stage{t: t, Cluster: rig.New(network(), world.Config{Seed: seed, Sync: sync, BackupSync: world.Span{Min: time.Second}})}
+	s := &stage{t: t, Cluster: rig.New(net, world.Config{Seed: seed, Sync: sync, BackupSync: world.Span{Min: time.Second}})}
 	s.Net.Hop, s.Net.Ordered = world.Span{Min: 2 * time.Millisecond, Max: 2700 * time.Microsecond}, true
 	return s
 }
@@ -189,5 +193,6 @@ func (s *stage) held(edge unit.NodeID) (quota unit.Kbps, horizon unit.Time) {
 func (s *stage) conclude() {
 	s.t.Helper()
 	s.within(time.Minute, "the cluster is in order", func() bool { return s.Disorder() == "" && s.Weakness() == "" })
+	s.AwaitBackups(5 * time.Second)
 	s.FillEveryLink(time.Minute)
 }
