@@ -44,6 +44,7 @@ type trial struct {
 	hot      unit.NodeID // gets half of the load
 	share    unit.Kbps   // divides the size of requests
 	focus    focus       // zero if faults of every kind may strike
+	features features
 	physical float64     // the share of the machines that are known to be physical
 	brisk    bool        // faults are mostly short
 	calm     bool        // the faults are over
@@ -64,6 +65,7 @@ type trial struct {
 // machineState is what the clients and faults remember of one machine.
 type machineState struct {
 	recent []request // Reserves that clients may follow up
+	cursor call.EventCursor
 	pauses int
 	diskState
 	clockState
@@ -77,6 +79,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
 		leaderless: map[founding]time.Duration{},
 	}
+	t.features = t.drawFeatures()
 	t.Cluster = rig.New(t.drawTopology(), world.Config{
 		Seed:       seed,
 		Sync:       world.Span{Min: 200 * time.Microsecond, Max: t.millis(1, 1, 5, 40)},
@@ -87,6 +90,9 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		Trace:      trace,
 	})
 	t.Watch, t.Check.Blind = t.watch, t.blind
+	if t.uses(littleMemory) {
+		t.Memory, t.Check.FewEvents = 256<<10, true
+	}
 	violation := t.Play(t.script)
 	t.tally()
 	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts}

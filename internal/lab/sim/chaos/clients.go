@@ -23,6 +23,9 @@ func (t *trial) startClients() {
 		for range pick(r, 1, 1, 1, 1, 1, 4) {
 			t.send(m, t.drawRequest(m))
 		}
+		if t.uses(events) && t.chance(0.3) {
+			t.readEvents(m)
+		}
 		for _, m := range t.Originals { // Some clients have not heard of the failover.
 			if m.Up() && t.chance(0.5) {
 				t.send(m, t.drawRequest(m))
@@ -58,6 +61,7 @@ func (t *trial) drawRequest(m *world.Machine) request {
 	if kind < 40 || len(n.recent) == 0 {
 		fresh := request{Op: call.Reserve, ID: t.name("id"), Rate: t.drawRate(), TTL: t.drawTTL()}
 		t.drawRoute(edge, &fresh)
+		t.adorn(edge, &fresh)
 		if len(n.recent) == remembered {
 			n.recent = n.recent[1:]
 		}
@@ -78,13 +82,15 @@ func (t *trial) drawRequest(m *world.Machine) request {
 		change.Op, change.Until = call.Extend, t.Time().Add(t.drawTTL())
 	case kind < 72:
 		change.Op, change.Rate = call.Modify, t.drawRate()
+		t.adorn(edge, &change)
 	case kind < 76:
 		change.Op, change.Rate = call.Modify, pick(r, 0, t.drawRate())
 		t.drawRoute(edge, &change)
+		t.adorn(edge, &change)
 	case kind < 89:
 		change.Op = call.Get
 	case kind < 92:
-		return request{Op: call.List, Limit: pick(r, 2, call.MaxPageSize)}
+		return request{Op: call.List, Limit: pick(r, 2, call.MaxPageSize), Owner: pick(r, "", "", t.drawOwner())}
 	case kind < 98:
 		return old
 	default:

@@ -84,7 +84,7 @@ func (t *trial) replace(old *world.Machine, im *image) bool {
 		lost = t.touchedBy(old, im)
 	}
 	m := t.Replace(old.ID)
-	n := &machineState{recent: slices.Clone(was.recent), diskState: was.diskState}
+	n := &machineState{recent: slices.Clone(was.recent), cursor: was.cursor, diskState: was.diskState}
 	n.images, n.cloned = slices.Clone(n.images), true
 	t.nodes[m.ID], t.states[m] = n, n
 	switch lost = append(lost, edgeLog); {

@@ -45,6 +45,11 @@ func (t *trial) tally() {
 		"messages repeated":    t.Net.Repeated,
 		"messages delayed":     t.Net.Delayed,
 		"restored and renewed": seen.Renewed,
+		"admits into a flowing group": seen.Joins,
+		"admits at a later option": seen.Fallbacks,
+		"answers after a wait": seen.Waits,
+		"moves off a cut link": seen.Moves,
+		"events read": seen.Events,
 		"restored and kept":    seen.Kept,
 	})
 	for _, name := range []string{replaced, rescued, tornFrames, superseded, fencesEnded, forfeits, regionBack} {

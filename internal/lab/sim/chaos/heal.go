@@ -42,6 +42,7 @@ func (t *trial) heal() {
 	t.quiet = true
 
 	t.every(5*poll, new(false), t.rescue)
+	t.every(5*poll, new(false), t.mendFibres)
 	t.awaitOrder()
 	if t.chance(0.15) && t.putRegionBack() {
 		t.counts[regionBack]++

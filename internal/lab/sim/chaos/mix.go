@@ -60,6 +60,7 @@ var faults = []fault{
 	{"suspension", 2, clocks, (*trial).suspend},
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
 	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},
+	{"fibre cut", 6, disks | clones | members, (*trial).cutFibre},
 	{"plan change", 4, disks | members, (*trial).changePlan},
 	{"retirement", 3, members, (*trial).retire},
 	{"fence ended", 4, clones | disks | members, (*trial).endFence},

@@ -16,7 +16,7 @@ const maxMachines = 14
 // drawTopology makes a small network whose few links are soon full.
 func (t *trial) drawTopology() *topology.Topology {
 	r := t.rand
-	net := &topology.Topology{MaxTTL: t.drawTerm(), Lease: t.drawTerm()}
+	net := &topology.Topology{MaxTTL: t.drawTerm(), Lease: t.drawTerm(), Classes: t.drawClasses()}
 	for range pick(r, 1, 2, 2, 3, 4) {
 		t.addLink(net)
 	}
@@ -68,6 +68,7 @@ func (t *trial) setPath(net *topology.Topology, e *topology.Edge) {
 	for _, l := range t.rand.Perm(len(net.Links))[:1+t.rand.IntN(min(3, len(net.Links)))] {
 		p.Links = append(p.Links, unit.LinkID(l))
 	}
+	t.protect(net, &p)
 	e.Paths = append(slices.DeleteFunc(e.Paths, func(old topology.Path) bool { return old.Name == p.Name }), p)
 	topology.SortPaths(e.Paths)
 }
@@ -77,13 +78,10 @@ func (t *trial) removeLink(net *topology.Topology, gone unit.LinkID) {
 	for i := range net.Edges {
 		e := &net.Edges[i]
 		for j := range e.Paths {
-			links := slices.DeleteFunc(e.Paths[j].Links, func(l unit.LinkID) bool { return l == gone })
-			for k := range links {
-				if links[k] > gone {
-					links[k]--
-				}
+			p := &e.Paths[j]
+			if p.Links, p.Protect = without(p.Links, gone), without(p.Protect, gone); len(p.Protect) == 0 || len(p.Links) <= len(p.Protect) {
+				p.Protect = nil
 			}
-			e.Paths[j].Links = links
 		}
 		if e.Paths = slices.DeleteFunc(e.Paths, func(p topology.Path) bool { return len(p.Links) == 0 }); len(e.Paths) == 0 {
 			t.setPath(net, e)
@@ -91,11 +89,22 @@ func (t *trial) removeLink(net *topology.Topology, gone unit.LinkID) {
 	}
 }
 
+// without takes a link out of a route, and renumbers the links after it.
+func without(route []unit.LinkID, gone unit.LinkID) []unit.LinkID {
+	route = slices.DeleteFunc(route, func(l unit.LinkID) bool { return l == gone })
+	for i := range route {
+		if route[i] > gone {
+			route[i]--
+		}
+	}
+	return route
+}
+
 // edit makes one change to a topology, as an operator might. It may find nothing to change.
 func (t *trial) edit(net *topology.Topology) {
 	r := t.rand
 	link, edge := r.IntN(len(net.Links)), r.IntN(len(net.Edges))
-	switch e := &net.Edges[edge]; r.IntN(12) {
+	switch e := &net.Edges[edge]; r.IntN(13) {
 	case 0, 1, 2:
 		net.Links[link].Capacity = t.drawCapacity()
 	case 3:
@@ -119,6 +128,12 @@ func (t *trial) edit(net *topology.Topology) {
 		net.MaxTTL, net.Lease = t.drawTerm(), t.drawTerm()
 	case 10:
 		t.bringBack(net)
+	case 12:
+		if len(net.Classes) > 0 {
+			net.Classes = append(slices.Clone(net.Classes[:2]), plan.Class{Name: "tv", UpTo: t.drawLastShare()})
+		} else {
+			net.Classes = []plan.Class{{Name: "emergency", UpTo: plan.Whole}, {Name: "call", UpTo: plan.Whole}, {Name: "tv", UpTo: t.drawLastShare()}}
+		}
 	case 11:
 		if l := &net.Links[link]; l.Was == "" {
 			l.ID, l.Was = t.name("link"), l.ID

@@ -42,6 +42,8 @@ type Checker struct {
 	// Blind, if set, says how much time has passed that nothing has shown a machine. Its process
 	// may then count a ttl, or show an expired reservation, by the time that it believes.
 	Blind func(*world.Machine) time.Duration
+	// FewEvents says that the edges keep so few events that a reader may fall behind them.
+	FewEvents bool
 
 	world     *world.World
 	violation *Violation

@@ -20,7 +20,7 @@ type eventRecord struct {
 // it, and that a reader who has caught up has heard of all that was acknowledged.
 func (c *Checker) eventsListed(o *op, a *call.Answer) {
 	v := &o.in.events
-	if a.Outcome == call.OutOfRange && !o.edge.excused {
+	if a.Outcome == call.OutOfRange && !o.edge.excused && !c.FewEvents {
 		c.Fail(BadEvents, "n%d has lost the events after %+v", o.edge.id, o.After)
 	}
 	if a.Outcome != call.OK || o.unsure || o.process.incarnation != o.in {
@@ -29,7 +29,7 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 	page, first := a.Page, a.Page.After.Next-uint64(len(a.Page.Events))
 	if v.shown == nil {
 		*v = eventRecord{stream: page.After.Stream, shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}}
-		v.whole = o.in.number == 0 && o.After == call.EventCursor{}
+		v.whole = o.in.number == 0 && o.After == call.EventCursor{} && !c.FewEvents
 	}
 	if page.After.Stream != v.stream || o.After != (call.EventCursor{}) && o.After != (call.EventCursor{Stream: v.stream, Next: first}) {
 		c.Fail(BadEvents, "n%d answers the cursor %+v with %d events up to %+v", o.edge.id, o.After, len(page.Events), page.After)

@@ -141,7 +141,11 @@ func (c *Checker) settle(o *op) {
 	if o.decided != 0 {
 		return
 	}
-	o.decided = c.world.Time()
+	p := o.process
+	o.decided, o.unsure = c.world.Time(), o.unsure || p.unsure()
+	if o.in != p.incarnation && o.about != nil && p.at(recovery.CheckingIn, recovery.Serving, recovery.InDoubt) {
+		o.in, o.about = p.incarnation, p.incarnation.reservation(o.ID)
+	}
 	if r := o.about; r != nil && r.answered > o.order {
 		const between = 1.0 / 1024
 		o.order = r.answered + between

@@ -65,6 +65,12 @@ func (c *Checker) follow(p *process) {
 		p.incarnation = e.incarnations[i]
 		p.incarnation.name = name
 	}
+	for _, o := range c.ops { // A request that is waiting for quota may be decided by the new incarnation.
+		if o != nil && o.process == p && o.decided == 0 && o.about != nil {
+			r := p.incarnation.reservation(o.ID)
+			r.open, r.renewed = append(r.open, o), r.renewed || o.Op == call.Modify
+		}
+	}
 }
 
 // namesakes lists the records that the edge's other incarnations have of the same id.

@@ -10,6 +10,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )

@@ -51,7 +51,7 @@ func (s *stage) crowdedLog(edge unit.NodeID, nearly func()) (ids []string) {
 }
 
 func TestCompactionCausesNoSyncsAndEndsWithTraffic(t *testing.T) {
-	script(t, func(s *stage) {
+	scriptWithFewEvents(t, func(s *stage) {
 		edge := s.bystander()
 		ids := s.crowdedLog(edge, func() {})
 		s.Run(10 * tick)
@@ -74,7 +74,7 @@ func TestCompactionCausesNoSyncsAndEndsWithTraffic(t *testing.T) {
 func TestABackupThatJoinsDuringACompactionGetsAWholeCopy(t *testing.T) {
 	for name, restarts := range map[string]bool{"in that run": false, "after a restart": true} {
 		t.Run(name, func(t *testing.T) {
-			script(t, func(s *stage) {
+			scriptWithFewEvents(t, func(s *stage) {
 				edge := s.bystander()
 				backups := s.Plan().Nodes[edge].Backups
 				wiped := s.Machines[backups[0]]
@@ -112,7 +112,7 @@ func (s *stage) expectLive(edge unit.NodeID, ids []string) {
 }
 
 func TestARestartFinishesACompaction(t *testing.T) {
-	script(t, func(s *stage) {
+	scriptWithFewEvents(t, func(s *stage) {
 		edge := s.bystander()
 		ids := s.crowdedLog(edge, func() {})
 		s.Machines[edge].Crash(powerLoss)
@@ -120,4 +120,10 @@ func TestARestartFinishesACompaction(t *testing.T) {
 		s.within(100*tick, "the log is compacted", func() bool { return !s.compacting(edge) })
 		s.expectLive(edge, ids)
 	})
+}
+
+// scriptWithFewEvents gives the nodes so little memory that they keep few events. A log is not
+// compacted while most of it is events that must be kept.
+func scriptWithFewEvents(t *testing.T, story func(s *stage)) {
+	scriptOn(t, network, 5, story, func(s *stage) { s.Memory = 2 << 20 })
 }

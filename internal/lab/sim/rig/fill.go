@@ -27,6 +27,9 @@ func (c *Cluster) FillEveryLink(limit time.Duration) {
 	reserve := func(edge unit.NodeID, link unit.LinkID, rate unit.Kbps) {
 		pieces++
 		r := call.Request{Op: call.Reserve, ID: fmt.Sprint("fill", pieces), Links: []string{p.Links[link].Name}, Rate: rate, TTL: p.MaxTTL}
+		if len(p.Classes) > 0 {
+			r.Class = p.Classes[0].Name
+		}
 		var keep func(*call.Answer)
 		keep = func(a *call.Answer) {
 			c.After(p.MaxTTL/2, func() {

@@ -41,8 +41,8 @@ func (c *Cluster) Disorder() string {
 			return fmt.Sprintf("s%d has plan %d, not %d", id, v.Plan, p.Version)
 		}
 		for _, l := range v.Links {
-			if l.Fenced > 0 || l.Quota > l.Capacity {
-				return fmt.Sprintf("%s is fenced or draining: %+v", p.Links[l.Link].Name, l)
+			if l.Fenced > 0 || l.Quota > l.Capacity || l.Down {
+				return fmt.Sprintf("%s is fenced, draining or down: %+v", p.Links[l.Link].Name, l)
 			}
 		}
 	}

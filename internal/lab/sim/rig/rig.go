@@ -25,6 +25,8 @@ type Cluster struct {
 	// Watch, if set, is called after each step has been checked.
 	Watch func(m *world.Machine)
 
+	// Memory is what each process that starts may use, in bytes. Zero means no limit.
+	Memory int64
 	// Originals are the machines whose nodes have been given to others.
 	Originals []*world.Machine
 
@@ -71,7 +73,9 @@ func NodeOn(m *world.Machine) *node.Node {
 }
 
 func (c *Cluster) open(b world.Boot) (world.Process, error) {
-	return node.Open(b.Config(c.folders[b.Self]), b.Env, b.Logs, b.Now)
+	config := b.Config(c.folders[b.Self])
+	config.Memory = c.Memory
+	return node.Open(config, b.Env, b.Logs, b.Now)
 }
 
 // Start runs a node, unless it is up.
@@ -187,6 +191,17 @@ func (c *Cluster) Leader(s unit.StewardID) (id unit.NodeID, v view.Steward, foun
 		}
 	}
 	return id, v, found
+}
+
+// SetLinkDown tells the leader of a link's steward, if there is one, that the link is cut or mended.
+func (c *Cluster) SetLinkDown(link unit.LinkID, down bool) {
+	if id, _, led := c.Leader(c.Plan().Links[link].Steward); led {
+		if down {
+			c.Check.LinkCut(link)
+		}
+		m := c.Machines[id]
+		m.Do(func() { _ = NodeOn(m).SetLinkDown(link, down) }) // A refusal changes nothing.
+	}
 }
 
 // Play runs a script, and returns the first violation. A panic is one too.

@@ -49,11 +49,14 @@ type stage struct {
 // script plays one story on several seeds, with refills of about 10 ms.
 func script(t *testing.T, story func(s *stage)) { scriptOn(t, network, 5, story) }
 
-func scriptOn(t *testing.T, net func() *topology.Topology, seeds uint64, story func(s *stage)) {
+func scriptOn(t *testing.T, net func() *topology.Topology, seeds uint64, story func(s *stage), setUp ...func(s *stage)) {
 	t.Parallel()
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := stageOn(t, net(), seed)
+			for _, f := range setUp {
+				f(s)
+			}
 			if v := s.Play(func() { s.begin(); story(s) }); v != nil {
 				t.Error(v)
 			}

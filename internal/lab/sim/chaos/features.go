@@ -1,0 +1,142 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// features is a set of the things that requests and topologies may use beyond a plain Reserve.
+// Like the faults, each is in only some of the runs.
+type features uint8
+
+const (
+	groups features = 1 << iota
+	classes
+	options
+	waits
+	protection
+	events
+	littleMemory
+)
+
+func (t *trial) drawFeatures() (f features) {
+	for one, share := groups, pick(t.rand, 0, 0.3, 0.3, 0.8); one <= littleMemory; one <<= 1 {
+		if t.chance(share) {
+			f |= one
+		}
+	}
+	return f
+}
+
+func (t *trial) uses(f features) bool { return t.features&f != 0 }
+
+func (t *trial) drawClasses() []plan.Class {
+	if !t.uses(classes) {
+		return nil
+	}
+	return []plan.Class{
+		{Name: "emergency", UpTo: plan.Whole},
+		{Name: "call", UpTo: pick[plan.Share](t.rand, 100, 98, 80) * plan.Percent},
+		{Name: "tv", UpTo: t.drawLastShare()},
+	}
+}
+
+func (t *trial) drawLastShare() plan.Share { return pick[plan.Share](t.rand, 80, 60, 30) * plan.Percent }
+
+// protect gives a path other links to move to.
+func (t *trial) protect(net *topology.Topology, p *topology.Path) {
+	if !t.uses(protection) || t.chance(0.3) {
+		return
+	}
+	for _, l := range t.rand.Perm(len(net.Links))[:1+t.rand.IntN(min(2, len(net.Links)))] {
+		p.Protect = append(p.Protect, unit.LinkID(l))
+	}
+	if !slices.ContainsFunc(p.Links, func(l unit.LinkID) bool { return !slices.Contains(p.Protect, l) }) {
+		p.Protect = nil // It would protect nothing.
+	}
+}
+
+// adorn adds the run's features to a Reserve or a Modify.
+func (t *trial) adorn(edge unit.NodeID, r *request) {
+	if t.uses(groups) && t.chance(0.6) {
+		r.Group = t.drawGroup()
+		if r.Op == call.Modify && t.chance(0.3) {
+			r.Group, r.LeaveGroup = "", true
+		}
+	}
+	if t.uses(classes) && r.Op == call.Reserve {
+		r.Class = pick(t.rand, "", "tv", "call", "emergency")
+	}
+	if t.uses(events) && r.Op == call.Reserve {
+		r.Owner = t.drawOwner()
+	}
+	if t.uses(waits) && t.chance(0.5) {
+		r.Wait = t.between(time.Millisecond, 2*time.Second)
+	}
+	if t.uses(options) && t.chance(0.5) {
+		for range 1 + t.rand.IntN(3) {
+			r.Options = append(r.Options, t.drawOption(edge))
+		}
+	}
+}
+
+func (t *trial) drawGroup() string { return pick(t.rand, "channel-1", "channel-2", "channel-3") }
+
+func (t *trial) drawOwner() string { return pick(t.rand, "", "home-1", "home-2") }
+
+func (t *trial) drawOption(edge unit.NodeID) call.Option {
+	var route request
+	if t.chance(0.4) {
+		t.drawRoute(edge, &route)
+	}
+	o := call.Option{Path: route.Path, Links: route.Links, Rate: t.drawRate()}
+	if t.uses(groups) && t.chance(0.3) {
+		o.Group = t.drawGroup()
+	}
+	return o
+}
+
+// readEvents has a reader follow an edge's events, and sometimes go over them again.
+func (t *trial) readEvents(m *world.Machine) {
+	n := t.states[m]
+	r := request{Op: call.ListEvents, After: n.cursor, Limit: pick(t.rand, 3, 100, call.MaxPageSize)}
+	if t.chance(0.1) {
+		r.After = call.EventCursor{}
+	}
+	if t.uses(waits) && t.chance(0.3) {
+		r.Wait = t.between(time.Millisecond, time.Second)
+	}
+	t.AskOn(m, r, func(a *call.Answer) {
+		if a.Outcome == call.OutOfRange {
+			n.cursor = call.EventCursor{}
+		} else if a.Outcome == call.OK && r.After == n.cursor {
+			n.cursor = a.Page.After
+		}
+	})
+}
+
+// cutFibre declares a link down for a while.
+func (t *trial) cutFibre() bool {
+	link := unit.LinkID(t.rand.IntN(len(t.Plan().Links)))
+	if !t.uses(protection) {
+		return false
+	}
+	t.Logf("%s is cut", t.Plan().Links[link].Name)
+	t.SetLinkDown(link, true)
+	t.later(2*t.spell(), func() { t.SetLinkDown(link, false) })
+	return true
+}
+
+// mendFibres declares every link up that a ledger has as down.
+func (t *trial) mendFibres() {
+	for id := range t.Plan().Links {
+		if link := unit.LinkID(id); t.Books(link).Down {
+			t.SetLinkDown(link, false)
+		}
+	}
+}
