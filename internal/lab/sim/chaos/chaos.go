@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -45,10 +46,10 @@ type trial struct {
 	share    unit.Kbps   // divides the size of requests
 	focus    focus       // zero if faults of every kind may strike
 	features features
-	physical float64     // the share of the machines that are known to be physical
-	brisk    bool        // faults are mostly short
-	calm     bool        // the faults are over
-	quiet    bool        // so is the load
+	physical float64 // the share of the machines that are known to be physical
+	brisk    bool    // faults are mostly short
+	calm     bool    // the faults are over
+	quiet    bool    // so is the load
 
 	calmAt     time.Duration
 	proposed   plan.Rank // the highest that an operator has sent

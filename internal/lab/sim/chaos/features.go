@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
 )
 
 // features is a set of the things that requests and topologies may use beyond a plain Reserve.
@@ -46,7 +47,9 @@ func (t *trial) drawClasses() []plan.Class {
 	}
 }
 
-func (t *trial) drawLastShare() plan.Share { return pick[plan.Share](t.rand, 80, 60, 30) * plan.Percent }
+func (t *trial) drawLastShare() plan.Share {
+	return pick[plan.Share](t.rand, 80, 60, 30) * plan.Percent
+}
 
 // protect gives a path other links to move to.
 func (t *trial) protect(net *topology.Topology, p *topology.Path) {

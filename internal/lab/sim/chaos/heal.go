@@ -57,6 +57,14 @@ func (t *trial) heal() {
 	if seen := t.Check.Counts; seen.Admits < leastAdmits || seen.Transfers == 0 {
 		t.Check.Fail(check.EmptyPass, "there were only %d admits and %d transfers", seen.Admits, seen.Transfers)
 	}
+	if t.uses(littleMemory) { // Filling the links takes more ids than would fit.
+		t.Memory = 0
+		for _, m := range t.Machines {
+			m.Kill()
+			t.StartOn(m)
+		}
+		t.awaitOrder()
+	}
 	t.FillEveryLink(patience)
 	t.await("every answer", func() string {
 		if id, r, owed := t.Check.Unanswered(); owed {

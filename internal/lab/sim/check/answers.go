@@ -17,7 +17,10 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		return
 	}
 	c.ops[t] = nil
-	c.settle(o)
+	c.settle(o, a.Waited)
+	if a.Outcome == call.OK || a.Outcome == call.NotFound || a.Outcome == call.Ended {
+		o.process.answered = max(o.process.answered, o.order)
+	}
 	r := o.about
 	switch {
 	case o.Op == call.List:
@@ -46,9 +49,6 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	// Unavailable is also what an edge says of a change that is waiting on a stalled disk.
 	if a.Outcome != call.Unavailable {
 		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
-	}
-	if a.Outcome == call.OK {
-		r.answered = max(r.answered, o.order)
 	}
 	c.recount(r)
 }

@@ -62,6 +62,7 @@ type edge struct {
 	processes    []*process // more than one while a clone runs beside its original
 	incarnations []*incarnation
 	routes       map[string][][]unit.LinkID // by path: every route that a plan has given it, protection included
+	streams      map[uint64]*eventRecord
 	crashes      int
 	excused      bool // something has happened to it that may rightly put it in doubt
 	forfeited    bool // an operator has had its quota taken
@@ -75,6 +76,7 @@ type process struct {
 	view        view.Edge
 	applied     map[unit.StewardID]position
 	listing     *listing
+	answered    turn // the latest that has had an answer which rests on the log
 }
 
 // New returns a checker for a cluster founded with p.
@@ -101,7 +103,7 @@ func (c *Checker) Fail(name Name, format string, args ...any) {
 
 func (c *Checker) edge(id unit.NodeID) *edge {
 	for int(id) >= len(c.edges) {
-		e := &edge{id: unit.NodeID(len(c.edges)), routes: map[string][][]unit.LinkID{}}
+		e := &edge{id: unit.NodeID(len(c.edges)), routes: map[string][][]unit.LinkID{}, streams: map[uint64]*eventRecord{}}
 		e.begin(0)
 		c.edges = append(c.edges, e)
 	}
@@ -171,7 +173,7 @@ func (c *Checker) Crashed(m *world.Machine) {
 	for t, o := range c.ops {
 		if o != nil && o.process == p {
 			c.ops[t] = nil
-			c.settle(o)
+			c.settle(o, true)
 		}
 	}
 }

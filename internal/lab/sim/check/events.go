@@ -6,32 +6,34 @@ import (
 	"headroom/internal/core/call"
 )
 
-// eventRecord is the events that one incarnation has shown.
+// eventRecord is what an edge has shown of one stream of events. A new stream begins whenever
+// reservations change without events, as they do in and after a doubt.
 type eventRecord struct {
-	stream uint64
-	shown  map[uint64]call.Event // by number
+	shown map[uint64]call.Event // by number
 	// The events up to next have been played in order, and live is what they leave.
 	next  uint64
-	whole bool // they began with the incarnation's first admit
+	whole bool // they began with the edge's first admit
 	live  map[string]call.Reservation
 }
 
 // eventsListed checks that events never change once shown, that each follows from those before
 // it, and that a reader who has caught up has heard of all that was acknowledged.
 func (c *Checker) eventsListed(o *op, a *call.Answer) {
-	v := &o.in.events
-	if a.Outcome == call.OutOfRange && !o.edge.excused && !c.FewEvents {
+	if a.Outcome == call.OutOfRange && !o.edge.excused && !o.edge.forfeited && !c.FewEvents {
 		c.Fail(BadEvents, "n%d has lost the events after %+v", o.edge.id, o.After)
 	}
 	if a.Outcome != call.OK || o.unsure || o.process.incarnation != o.in {
 		return
 	}
 	page, first := a.Page, a.Page.After.Next-uint64(len(a.Page.Events))
-	if v.shown == nil {
-		*v = eventRecord{stream: page.After.Stream, shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}}
-		v.whole = o.in.number == 0 && o.After == call.EventCursor{} && !c.FewEvents
+	stream := page.After.Stream
+	v := o.edge.streams[stream]
+	if v == nil {
+		v = &eventRecord{shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}}
+		v.whole = !o.edge.excused && !c.FewEvents && o.After == call.EventCursor{}
+		o.edge.streams[stream] = v
 	}
-	if page.After.Stream != v.stream || o.After != (call.EventCursor{}) && o.After != (call.EventCursor{Stream: v.stream, Next: first}) {
+	if len(o.edge.streams) > 1 && !o.edge.excused && !o.edge.forfeited || o.After != (call.EventCursor{}) && o.After != (call.EventCursor{Stream: stream, Next: first}) {
 		c.Fail(BadEvents, "n%d answers the cursor %+v with %d events up to %+v", o.edge.id, o.After, len(page.Events), page.After)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
@@ -72,12 +73,11 @@ type claim struct {
 
 // reservation is all that is known of one id in one incarnation.
 type reservation struct {
-	id       string
-	in       *incarnation
-	claim    *claim
-	terms    *op   // a Reserve that was answered OK
-	open     []*op // changes that may or may not have been made
-	answered turn  // the latest that has had an answer which rests on the log
+	id    string
+	in    *incarnation
+	claim *claim
+	terms *op   // a Reserve that was answered OK
+	open  []*op // changes that may or may not have been made
 
 	ended    *op // the first request whose answer showed that it had ended
 	released bool
@@ -136,19 +136,19 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 }
 
 // settle notes that a request is waiting no longer. Answers that rest on the log leave in the order
-// of their decisions, so it was decided after all of those that have been answered.
-func (c *Checker) settle(o *op) {
+// of their decisions, so if it did wait, it was decided after all of those that have been answered.
+func (c *Checker) settle(o *op, waited bool) {
 	if o.decided != 0 {
 		return
 	}
 	p := o.process
-	o.decided, o.unsure = c.world.Time(), o.unsure || p.unsure()
+	o.decided, o.unsure, o.choices = c.world.Time(), o.unsure || p.unsure(), c.choicesOf(o)
 	if o.in != p.incarnation && o.about != nil && p.at(recovery.CheckingIn, recovery.Serving, recovery.InDoubt) {
 		o.in, o.about = p.incarnation, p.incarnation.reservation(o.ID)
 	}
-	if r := o.about; r != nil && r.answered > o.order {
+	if waited && p.answered > o.order {
 		const between = 1.0 / 1024
-		o.order = r.answered + between
+		o.order = p.answered + between
 	}
 }
 

@@ -24,7 +24,6 @@ type incarnation struct {
 	ids    map[string]*reservation
 	order  []*reservation // the same, oldest first
 	kept   bool           // an operator has had its restored reservations made ordinary
-	events eventRecord
 }
 
 func (e *edge) begin(name unit.LifeID) *incarnation {

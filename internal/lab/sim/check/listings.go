@@ -25,9 +25,7 @@ func (c *Checker) listed(o *op, a *call.Answer) {
 		if !asked || o.Owner != "" && got.Owner != o.Owner {
 			c.Fail(Altered, "n%d lists %q, which nobody asked for", o.edge.id, got.ID)
 		}
-		r := o.in.reservation(got.ID)
-		c.present(o, r, got)
-		r.answered = max(r.answered, o.order)
+		c.present(o, o.in.reservation(got.ID), got)
 	}
 	if o.Cursor == 0 {
 		p.listing = &listing{first: o.order, owner: o.Owner, seen: map[string]bool{}}
