@@ -99,20 +99,6 @@ func (s *share) hopeless(now unit.Mono, rate unit.Kbps) bool {
 	return s.draining || s.gauge.NoRoom(now, rate)
 }
 
-// fitQuota checks every link's slack, and tells the gauges of a rejection.
-func (e *Edge) fitQuota(k book.Key, r *route, entry, old book.Entry) (refusal call.Answer, ok bool) {
-	needs := make([]need, 0, 8)
-	for _, s := range r.shares {
-		needs = append(needs, need{share: s, more: entry.Rate - e.held(old, s), spare: s.slack()})
-	}
-	worst, blame := e.weigh(k, needs)
-	if worst == policy.Fits {
-		return refusal, true
-	}
-	reason, blame, retry := e.refuse(k, needs, worst, blame)
-	return rejection(reason, r.names[blame], retry), false
-}
-
 func (s *share) full() bool { return s.draining || s.gauge.Full() }
 
 // use changes what a reservation takes of a link.
