@@ -541,9 +541,11 @@ type EdgeSummary struct {
 	// When a steward last heard from it, if it is silent and that is known.
 	LastHeard *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	// A refounded steward keeps its links fenced, because it does not know what this edge holds.
-	Awaited       bool `protobuf:"varint,14,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Awaited bool `protobuf:"varint,14,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// If it waits for one of its backups, these are they.
+	AwaitedBackups []string `protobuf:"bytes,15,rep,name=awaited_backups,json=awaitedBackups,proto3" json:"awaited_backups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EdgeSummary) Reset() {
@@ -672,6 +674,13 @@ func (x *EdgeSummary) GetAwaited() bool {
 		return x.Awaited
 	}
 	return false
+}
+
+func (x *EdgeSummary) GetAwaitedBackups() []string {
+	if x != nil {
+		return x.AwaitedBackups
+	}
+	return nil
 }
 
 // Rejects counts rejections by reason since an edge last started.
@@ -1672,7 +1681,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fplan_version\x18\x05 \x01(\rR\vplanVersion\x12\x12\n" +
 	"\x04dark\x18\x06 \x03(\tR\x04dark\x12\x18\n" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
-	"\x04lost\x18\b \x03(\tR\x04lost\"\xd2\x04\n" +
+	"\x04lost\x18\b \x03(\tR\x04lost\"\xfb\x04\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -1691,7 +1700,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\awaiting\x18\f \x01(\tR\awaiting\x129\n" +
 	"\n" +
 	"last_heard\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12\x18\n" +
-	"\aawaited\x18\x0e \x01(\bR\aawaited\x1a9\n" +
+	"\aawaited\x18\x0e \x01(\bR\aawaited\x12'\n" +
+	"\x0fawaited_backups\x18\x0f \x03(\tR\x0eawaitedBackups\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +

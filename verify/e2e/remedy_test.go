@@ -20,6 +20,8 @@ func startTrusting(t *testing.T, edges int, trust string) console {
 	return console{startCluster(t, network)}
 }
 
+func isOK(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_OK }
+
 func (c console) advises(command string) {
 	c.t.Helper()
 	eventually(c.t, func() error { return c.prints("'headroom "+command+"'", "status") })
@@ -80,7 +82,8 @@ func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
 	c.awaitStatus(func(s *v1.GetClusterResponse) bool {
 		return !slices.ContainsFunc(s.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
 	})
-	c.admits("after", "e1", "1Gbps")
+	ready := c.awaitStatus(func(s *v1.GetClusterResponse) bool { return slices.ContainsFunc(s.Edges, isOK) })
+	c.admits("after", ready.Edges[slices.IndexFunc(ready.Edges, isOK)].Id, "1Gbps")
 }
 
 func TestAFleetThatIsDeclaredPutBackSpendsNothingTwice(t *testing.T) {

@@ -71,7 +71,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 
 	var total view.Rejects
 	for _, id := range p.Unretired() {
-		out.Edges = append(out.Edges, edges[id].describe(&p.Nodes[id], out.GatheredAt.AsTime()))
+		out.Edges = append(out.Edges, edges[id].describe(p, id, out.GatheredAt.AsTime()))
 		for reason, n := range edges[id].Rejects {
 			total[reason] += n
 		}

@@ -18,6 +18,15 @@ func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
 			problems = append(problems, leaderless(s, c.SeenFrom))
 		}
 	}
+	for _, e := range c.Edges {
+		if len(e.AwaitedBackups) > 0 {
+			problems = append(problems, &v1.Problem{
+				Text:     e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
+				Remedy:   "Power up or reconnect one of its backups: " + placement.SomeOf(e.AwaitedBackups) + ".",
+				Critical: true,
+			})
+		}
+	}
 	for _, kind := range edgeProblems {
 		var names []string
 		var horizon time.Time
@@ -126,7 +135,10 @@ var edgeProblems = []struct {
 	has: is(v1.Health_HEALTH_CLOCK_SUSPECT), text: "Clock not confirmed by any peer", cost: "They admit nothing.", critical: true,
 	remedy: fixed("Mend their time synchronisation."),
 }, {
-	has: is(v1.Health_HEALTH_WAITING), text: "Running, but not ready", cost: "They reject on some or all paths.", critical: true,
+	has: func(e *v1.EdgeSummary) bool {
+		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0
+	},
+	text: "Running, but not ready", cost: "They reject on some or all paths.", critical: true,
 	remedy: func(names []string) string {
 		return fmt.Sprintf("'headroom status %s' says what it waits for.", target(names, "EDGE"))
 	},

@@ -10,6 +10,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -98,7 +99,8 @@ func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing
 	group.Wait()
 }
 
-func (s *standing) describe(n *plan.Node, now time.Time) *v1.EdgeSummary {
+func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.EdgeSummary {
+	n := &p.Nodes[id]
 	out := &v1.EdgeSummary{
 		Id: n.Name, Region: n.Region, Labels: describeLabels(n.Labels), Health: s.health(n), Version: s.Release,
 		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
@@ -108,6 +110,9 @@ func (s *standing) describe(n *plan.Node, now time.Time) *v1.EdgeSummary {
 	}
 	if s.own != nil {
 		out.Answers, out.Waiting = true, s.own.Waiting
+		if s.own.Stage == recovery.Restoring.String() || s.own.Stage == recovery.Unvouched.String() {
+			out.AwaitedBackups = nodeNames(p, n.Backups)
+		}
 	}
 	if s.silent && s.silentFor > 0 {
 		out.LastHeard = timestamppb.New(now.Add(-s.silentFor))

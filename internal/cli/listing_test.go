@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
+)
+
+func reservationNumber(i int) *v1.Reservation {
+	return &v1.Reservation{
+		Id: fmt.Sprint("viewer-", i), Path: fmt.Sprint("p", i%10), Links: []string{"up-001", "metro-3", fmt.Sprint("core-", i%10)},
+		Kbps: uint32(2000 + i%23000), ExpiresAt: timestamppb.New(time.Unix(2e9-int64(i), 7)),
+	}
+}
+
+func TestAListingInJSONIsOneListResponseSoonestFirst(t *testing.T) {
+	odd := reservationNumber(1)
+	odd.Id, odd.Path, odd.Class, odd.Group, odd.Owner, odd.Stranded, odd.Unconfirmed = "a\"\n", "", "tv", "g", "o", true, true
+	for _, all := range [][]*v1.Reservation{nil, {reservationNumber(2), odd, reservationNumber(0)}} {
+		var l listing
+		for i := range all {
+			l.add(all[(i+1)%len(all)])
+		}
+		l.sort()
+		var text bytes.Buffer
+		var got v1.ListResponse
+		if err := l.printJSON(&text, true); err != nil {
+			t.Fatal(err)
+		}
+		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true}) {
+			t.Errorf("%v in %s", err, &text)
+		}
+	}
+}
+
+// BenchmarkListing is what `headroom list` does with an edge's 1.5 million reservations.
+func BenchmarkListing(b *testing.B) {
+	for b.Loop() {
+		var l listing
+		for i := range 1_500_000 {
+			l.add(reservationNumber(i))
+		}
+		l.sort()
+		if err := l.print(io.Discard); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
