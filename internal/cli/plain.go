@@ -37,7 +37,9 @@ func plainError(err error) error {
 	case s.Code() == codes.Canceled:
 		return errors.New("interrupted; it is safe to run the command again")
 	case errors.Is(err, operator.ErrNotAdmin):
-		return fmt.Errorf("this needs the admin token, or another with that role that has not been revoked; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
+		return fmt.Errorf("this needs a valid admin token; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
+	case s.Code() == codes.PermissionDenied && strings.Contains(s.Message(), "admin"):
+		return fmt.Errorf("%s: this needs an admin token; give the cluster's %s, by --dir or --credential", s.Message(), nodedir.AdminFile)
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "no application protocol"):
 		return errors.New("that is not an edge's api address; it may be its peer address")
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "does not look like a TLS handshake"):
