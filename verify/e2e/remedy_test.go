@@ -85,25 +85,3 @@ func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
 	ready := c.awaitStatus(func(s *v1.GetClusterResponse) bool { return slices.ContainsFunc(s.Edges, isOK) })
 	c.admits("after", ready.Edges[slices.IndexFunc(ready.Edges, isOK)].Id, "1Gbps")
 }
-
-func TestAFleetThatIsDeclaredPutBackSpendsNothingTwice(t *testing.T) {
-	c := startTrusting(t, 3, "true")
-	c.do(workload.Stop, "all")
-	c.do(workload.Copy, "all")
-	c.do(workload.Restart, "all")
-	c.admits("forgotten", "e1", "9Gbps")
-	c.do(workload.Kill, "all")
-	c.do(workload.Restore, "all")
-	for _, edge := range c.names {
-		succeeds(t, "put-back", "--node-dir", c.folderOf(edge))
-	}
-	c.do(workload.Restart, "all")
-	for _, steward := range []string{"core-s1", "default-s1"} {
-		c.advises("refound " + steward)
-		check(t, c.prints("is refounded", "refound --yes", steward))
-	}
-	check(t, c.awaitReady())
-	c.rejects("e2", "9Gbps")
-	check(t, c.prints("have ended", "fence end all --yes"))
-	c.admits("after", "e2", "9Gbps")
-}

@@ -31,6 +31,7 @@ type Plan struct {
 	Limits     []Limit  `cbor:",omitempty" json:",omitempty"` // They are sorted by id. DeriveLimits sets them.
 	LimitsMade uint32   `cbor:",omitempty" json:",omitempty"` // It counts the limits that any version has had.
 	Tokens     []Token  `cbor:",omitempty" json:",omitempty"` // They are sorted by name. Read them with Keyring.
+	Keys       Keys     `cbor:",omitzero" json:",omitzero"`   // It says which certificates peers accept.
 	Author     string   `cbor:",omitempty" json:",omitempty"` // It names the token with which this version was made.
 }
 
