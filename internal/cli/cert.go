@@ -11,28 +11,31 @@ import (
 	"headroom/internal/host/pki"
 )
 
-// certFlags are shared by the subcommands of cert.
+func newCertCommand() *cobra.Command {
+	return commandGroup("cert", "Renew or revoke edges' certificates, and replace the CA",
+		newCertRenewCommand(), newCertIssueCommand(), newCertRevokeCommand(), newCertNewCACommand(), newCertDropOldCACommand(), newCertTrustCommand())
+}
+
+// certFlags are those of the commands that sign certificates without asking the cluster.
 type certFlags struct {
 	dir  string
 	days uint16
 }
 
-func newCertCommand() *cobra.Command {
+func (f *certFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
+	cmd.Flags().Uint16Var(&f.days, "days", uint16(pki.DefaultValidity.Hours()/24), "how many `days` the certificates last")
+	cmd.ValidArgsFunction = complete(&f.dir, edgeNames)
+}
+
+func newCertRenewCommand() *cobra.Command {
 	var f certFlags
 	cmd := &cobra.Command{
-		Use:   "cert",
-		Short: "Renew nodes' certificates, or make a node's folder again",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.PersistentFlags().StringVar(&f.dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
-	cmd.PersistentFlags().Uint16Var(&f.days, "days", uint16(pki.DefaultValidity.Hours()/24), "how many `days` the certificates last")
-	cmd.AddCommand(&cobra.Command{
 		Use:   "renew [EDGE...]",
 		Short: "Give edges new keys and certificates; by default all of them",
 		Long: `Write a new nodes/EDGE/node.pem in the cluster's folder, and print its path. Copy it over the
 one in the node's folder on its machine. A running node takes it up by itself, and drops no
-connection.`,
+connection. While the CA is being replaced, copy the ca.crt beside it too.`,
 		RunE: func(cmd *cobra.Command, edges []string) error {
 			cluster, ids, err := f.open(edges)
 			if err != nil {
@@ -47,12 +50,18 @@ connection.`,
 			}
 			return err
 		},
-	}, &cobra.Command{
+	}
+	f.register(cmd)
+	return cmd
+}
+
+func newCertIssueCommand() *cobra.Command {
+	var f certFlags
+	cmd := &cobra.Command{
 		Use:   "issue EDGE NEW_FOLDER",
 		Short: "Make a fresh folder for an edge whose machine was lost",
-		Long: `Make a node's folder with a new certificate and no data. The edge starts from it as one that
-has lost its disk: it restores what its backups have, and its old quota stays fenced until
-its horizon.`,
+		Long: `Make a node's folder with a new certificate and no data. The edge restores what its backups have.
+Unless it had stopped cleanly, its old quota stays fenced until its horizon or 'headroom fence end'.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cluster, ids, err := f.open(args[:1])
@@ -65,7 +74,8 @@ its horizon.`,
 			fmt.Fprintln(cmd.OutOrStdout(), args[1])
 			return nil
 		},
-	})
+	}
+	f.register(cmd)
 	return cmd
 }
 
@@ -81,11 +91,19 @@ func (f *certFlags) open(edges []string) (*nodedir.Cluster, []unit.NodeID, error
 	}
 	var ids []unit.NodeID
 	for _, name := range edges {
-		id, ok := cluster.NodeNamed(name)
-		if !ok {
-			return nil, nil, fmt.Errorf("the cluster in %s has no edge %.70q", f.dir, name)
+		id, err := edgeIn(cluster, name)
+		if err != nil {
+			return nil, nil, err
 		}
 		ids = append(ids, id)
 	}
 	return cluster, ids, nil
+}
+
+func edgeIn(cluster *nodedir.Cluster, name string) (unit.NodeID, error) {
+	id, ok := cluster.NodeNamed(name)
+	if !ok {
+		return 0, fmt.Errorf("the cluster in %s has no edge %.70q", cluster.Dir, name)
+	}
+	return id, nil
 }

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 
 	"headroom/internal/core/unit"
@@ -10,7 +12,7 @@ import (
 // its own folder and those in Authorities, unless they are in Retired. The zero Keys adds and revokes nothing.
 type Keys struct {
 	Authorities [][]byte     `cbor:",omitempty" json:",omitempty"` // These are certificates in DER. The one that signs comes last.
-	Retired     []string     `cbor:",omitempty" json:",omitempty"` // These are the SHA-256 digests of former authorities' certificates.
+	Retired     []string     `cbor:",omitempty" json:",omitempty"` // Each is the Fingerprint of a former authority.
 	Revocations []Revocation `cbor:",omitempty" json:",omitempty"`
 }
 
@@ -18,6 +20,12 @@ type Keys struct {
 type Revocation struct {
 	Node  unit.NodeID
 	Count int // The node's keys have been revoked so many times. A certificate states the count when it was issued.
+}
+
+// Fingerprint is the SHA-256 of a certificate in DER, in hexadecimal.
+func Fingerprint(der []byte) string {
+	sum := sha256.Sum256(der)
+	return hex.EncodeToString(sum[:])
 }
 
 // RevocationsOf returns the count that a node's certificate must at least state.

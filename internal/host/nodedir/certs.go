@@ -1,10 +1,8 @@
 package nodedir
 
 import (
-	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,13 +11,18 @@ import (
 	"headroom/internal/host/pki"
 )
 
-// Renew gives nodes new keys and certificates, and returns the files that hold them.
+// Renew gives nodes new keys and certificates, and returns the files that hold them. It also brings
+// their lists of authorities up to date.
 func (c *Cluster) Renew(ids []unit.NodeID, validity time.Duration) ([]string, error) {
+	trusted, err := c.TrustedPEM()
+	if err != nil {
+		return nil, err
+	}
 	var paths []string
 	for _, id := range ids {
 		cert, err := c.certificate(id, validity)
 		if err == nil {
-			err = save(c.NodeDir(id), cert)
+			err = save(c.NodeDir(id), file{caCertFile, public, trusted}, cert)
 		}
 		if err != nil {
 			return paths, err
@@ -30,7 +33,8 @@ func (c *Cluster) Renew(ids []unit.NodeID, validity time.Duration) ([]string, er
 }
 
 func (c *Cluster) certificate(id unit.NodeID, validity time.Duration) (file, error) {
-	if err := c.loadAuthority(); err != nil {
+	authority, err := c.Authority()
+	if err != nil {
 		return file{}, err
 	}
 	n := &c.Plan.Nodes[id]
@@ -40,23 +44,6 @@ func (c *Cluster) certificate(id unit.NodeID, validity time.Duration) (file, err
 	}
 	// The loopback names are for a client on the edge's own machine.
 	hosts := slices.Compact([]string{host, "127.0.0.1", "::1", "localhost"})
-	text, err := c.authority.Issue(pki.Subject{ID: id, Name: n.Name, Hosts: hosts}, validity)
+	text, err := authority.Issue(pki.Subject{Cluster: c.Plan.Cluster, ID: id, Name: n.Name, Hosts: hosts, Revocations: c.Plan.Keys.RevocationsOf(id)}, validity)
 	return file{certFile, private, text}, err
-}
-
-// loadAuthority is left until a certificate is signed, so the key may be kept elsewhere till then.
-func (c *Cluster) loadAuthority() error {
-	if c.authority != nil {
-		return nil
-	}
-	cert, certErr := os.ReadFile(filepath.Join(c.Dir, caCertFile))
-	key, keyErr := os.ReadFile(filepath.Join(c.Dir, caKeyFile))
-	err := errors.Join(certErr, keyErr)
-	if err == nil {
-		c.authority, err = pki.ParseAuthority(cert, key)
-	}
-	if err != nil {
-		return fmt.Errorf("cannot sign certificates with %s and %s in %s: %w", caCertFile, caKeyFile, c.Dir, err)
-	}
-	return nil
 }

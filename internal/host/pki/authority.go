@@ -1,8 +1,9 @@
 // Package pki makes and checks a cluster's proofs of identity: a certificate for each node,
-// signed by an authority that belongs to that cluster alone, and bearer tokens for callers.
+// signed by an authority that the cluster trusts, and bearer tokens for callers.
 package pki
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -11,8 +12,11 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -35,8 +39,24 @@ const (
 // nodeDomain is in a reserved top-level domain, so no real host's name is taken for a node's.
 const nodeDomain = ".node.headroom.invalid"
 
-// nodeName is the name in a certificate that says which node holds it.
-func nodeName(id unit.NodeID) string { return strconv.FormatUint(uint64(id), 10) + nodeDomain }
+// A certificate's subject has organizational units that start with these. Those of the first releases have neither.
+const (
+	clusterUnit     = "Headroom cluster " // The cluster's identity follows, since two clusters may share an authority.
+	revocationsUnit = "Revocations "      // Subject.Revocations follows.
+)
+
+// unitOf returns what follows a prefix in one of a certificate's organizational units, or "".
+func unitOf(c *x509.Certificate, prefix string) string {
+	for _, text := range c.Subject.OrganizationalUnit {
+		if rest, ok := strings.CutPrefix(text, prefix); ok {
+			return rest
+		}
+	}
+	return ""
+}
+
+// NodeName is the name in a certificate that says which node holds it.
+func NodeName(id unit.NodeID) string { return strconv.FormatUint(uint64(id), 10) + nodeDomain }
 
 // NodeOf returns the node that a verified certificate was issued to.
 func NodeOf(c *x509.Certificate) (unit.NodeID, error) {
@@ -49,16 +69,17 @@ func NodeOf(c *x509.Certificate) (unit.NodeID, error) {
 	return 0, fmt.Errorf("the certificate of %q names no node", c.Subject.CommonName)
 }
 
-// Authority signs one cluster's certificates. No node holds its key.
+// Authority signs a cluster's certificates. No node holds its key.
 type Authority struct {
-	cert *x509.Certificate
-	key  crypto.PrivateKey
+	chain []*x509.Certificate // Its own certificate comes first, and then those of any authorities above it.
+	key   crypto.PrivateKey
 }
 
-// NewAuthority makes the authority of a new cluster.
+// NewAuthority makes an authority for one cluster alone.
 func NewAuthority(cluster string) (*Authority, error) {
 	return sign(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Headroom cluster " + cluster},
+		// Some TLS libraries cannot tell apart two trusted authorities of one name.
+		Subject:               pkix.Name{CommonName: "Headroom cluster " + cluster, SerialNumber: rand.Text()[:8]},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
@@ -66,31 +87,66 @@ func NewAuthority(cluster string) (*Authority, error) {
 	}, authorityValidity, nil)
 }
 
-// ParseAuthority is the inverse of CertPEM and KeyPEM.
+// ParseAuthority reads an authority's key and certificate, which may be followed by those above it.
+// Certificates in keyPEM take the place of certPEM.
 func ParseAuthority(certPEM, keyPEM []byte) (*Authority, error) {
-	pair, err := tls.X509KeyPair(certPEM, keyPEM)
+	if bytes.Contains(keyPEM, []byte("ENCRYPTED")) {
+		return nil, errors.New("the key is encrypted; 'openssl pkey -in FILE' prints it without its passphrase")
+	}
+	if bytes.Contains(keyPEM, []byte("BEGIN CERTIFICATE")) {
+		certPEM = keyPEM
+	}
+	pair, err := tls.X509KeyPair(withoutBOM(certPEM), withoutBOM(keyPEM))
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{cert: pair.Leaf, key: pair.PrivateKey}, nil
+	chain, err := x509.ParseCertificates(bytes.Join(pair.Certificate, nil))
+	return &Authority{chain: chain, key: pair.PrivateKey}, err
 }
 
-// CertPEM returns the public certificate, which nodes and clients trust.
-func (a *Authority) CertPEM() []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: a.cert.Raw})
+// LoadAuthority reads an authority that the operator brings, and checks that it can sign for nodes.
+func LoadAuthority(certFile, keyFile string) (*Authority, error) {
+	cert, certErr := os.ReadFile(certFile)
+	key, keyErr := os.ReadFile(keyFile)
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return nil, err
+	}
+	a, err := ParseAuthority(cert, key)
+	if err == nil && !a.Certificate().IsCA {
+		err = errors.New("the certificate is not that of a CA")
+	}
+	if err == nil {
+		_, err = a.Issue(Subject{Name: "trial"}, day)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot use %s and %s as a CA: %w", certFile, keyFile, err)
+	}
+	return a, nil
 }
 
-// KeyPEM returns the private key.
+// Certificate is the authority's own, which nodes and clients trust.
+func (a *Authority) Certificate() *x509.Certificate { return a.chain[0] }
+
+// CertPEM returns Certificate as text.
+func (a *Authority) CertPEM() []byte { return EncodeCertificates(a.Certificate().Raw) }
+
+// KeyPEM returns the chain of certificates and then the private key, so that one file holds the whole authority.
 func (a *Authority) KeyPEM() ([]byte, error) {
+	var text []byte
+	for _, c := range a.chain {
+		text = append(text, EncodeCertificates(c.Raw)...)
+	}
 	der, err := x509.MarshalPKCS8PrivateKey(a.key)
-	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
+	return append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})...), err
 }
 
 // Subject is the node that a certificate is for.
 type Subject struct {
-	ID    unit.NodeID
-	Name  string
-	Hosts []string // names and IP addresses at which clients reach its API
+	Cluster     string
+	ID          unit.NodeID
+	Name        string
+	Hosts       []string // Clients reach the node's API at these names and IP addresses.
+	Revocations int      // The node's keys have been revoked so many times before this one.
 }
 
 // Issue makes a new key and certificate for a node. They come as one PEM text, so that
@@ -100,7 +156,13 @@ func (a *Authority) Issue(s Subject, validity time.Duration) ([]byte, error) {
 		Subject:     pkix.Name{CommonName: s.Name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-		DNSNames:    []string{nodeName(s.ID)},
+		DNSNames:    []string{NodeName(s.ID)},
+	}
+	if s.Cluster != "" {
+		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, clusterUnit+s.Cluster)
+	}
+	if s.Revocations > 0 {
+		template.Subject.OrganizationalUnit = append(template.Subject.OrganizationalUnit, revocationsUnit+strconv.Itoa(s.Revocations))
 	}
 	for _, host := range s.Hosts {
 		if ip := net.ParseIP(host); ip != nil {
@@ -110,28 +172,54 @@ func (a *Authority) Issue(s Subject, validity time.Duration) ([]byte, error) {
 		}
 	}
 	leaf, err := sign(template, validity, a)
+	if err == nil {
+		err = a.checkIssued(leaf.Certificate())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("certificate for %s: %w", s.Name, err)
 	}
-	key, err := leaf.KeyPEM()
-	return append(leaf.CertPEM(), key...), err
+	return leaf.KeyPEM()
 }
 
-// sign makes a key and its certificate, which signs itself if there is no parent.
+// checkIssued finds an authority that has run out, or whose constraints forbid what a node needs.
+func (a *Authority) checkIssued(leaf *x509.Certificate) error {
+	if expiry := a.Certificate().NotAfter; time.Now().After(expiry) {
+		return fmt.Errorf("the CA expired on %s", expiry.Format(time.DateOnly))
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(a.Certificate())
+	for _, usage := range leaf.ExtKeyUsage {
+		if _, err := leaf.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: leaf.NotBefore, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+			return fmt.Errorf("the CA must allow server and client certificates for names under %s, and for the edges' API hosts and loopback: %w", nodeDomain[1:], err)
+		}
+	}
+	return nil
+}
+
+// sign makes a key and its certificate, which signs itself if there is no parent. The result's chain
+// holds the authorities above it, but for a root, which clients have already.
 func sign(template *x509.Certificate, validity time.Duration, parent *Authority) (*Authority, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader) // browsers do not take Ed25519
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader) // Browsers do not take Ed25519.
 	if err != nil {
 		return nil, err
 	}
 	now := time.Now()
 	template.NotBefore, template.NotAfter = now.Add(-backdate), now.Add(validity)
 	if parent == nil {
-		parent = &Authority{cert: template, key: key}
+		parent = &Authority{chain: []*x509.Certificate{template}, key: key}
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, parent.cert, key.Public(), parent.key)
+	issuer := parent.Certificate()
+	if issuer.NotBefore.After(template.NotBefore) {
+		template.NotBefore = issuer.NotBefore
+	}
+	if issuer.NotAfter.Before(template.NotAfter) {
+		template.NotAfter = issuer.NotAfter
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), parent.key)
 	if err != nil {
 		return nil, err
 	}
 	cert, err := x509.ParseCertificate(der)
-	return &Authority{cert: cert, key: key}, err
+	isRoot := func(c *x509.Certificate) bool { return bytes.Equal(c.RawIssuer, c.RawSubject) }
+	return &Authority{chain: append([]*x509.Certificate{cert}, slices.DeleteFunc(slices.Clone(parent.chain), isRoot)...), key: key}, err
 }

@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -19,14 +18,17 @@ const credentialFormat = 1
 // "Authorization: Bearer TOKEN".
 type Credential struct {
 	Format int    `json:"format"`
-	CA     string `json:"ca"` // PEM
+	CA     string `json:"ca"` // It holds one or more certificates in PEM.
 	Token  string `json:"token"`
 }
 
 // NewCredential makes a credential with a fresh token.
-func (a *Authority) NewCredential() Credential {
-	return Credential{Format: credentialFormat, CA: string(a.CertPEM()), Token: rand.Text()}
+func NewCredential(authoritiesPEM []byte) Credential {
+	return Credential{Format: credentialFormat, CA: string(authoritiesPEM), Token: rand.Text()}
 }
+
+// NewCredential makes a credential with a fresh token, which trusts this authority.
+func (a *Authority) NewCredential() Credential { return NewCredential(a.CertPEM()) }
 
 // LoadCredential reads a client.json or an admin.json.
 func LoadCredential(path string) (Credential, error) {
@@ -35,7 +37,7 @@ func LoadCredential(path string) (Credential, error) {
 	if err != nil {
 		return c, err
 	}
-	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &c); err != nil || c.Token == "" {
+	if err := json.Unmarshal(withoutBOM(text), &c); err != nil || c.Token == "" {
 		return c, fmt.Errorf("%s is not a credential: use the client.json or admin.json that 'headroom init' made", path)
 	}
 	if c.Format != credentialFormat {

@@ -8,61 +8,83 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"reflect"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
-// Identity is a running node's certificate. It reads its file again for each handshake, so a
-// renewal needs neither a restart nor a signal.
+// Identity is a running node's certificate, and its judge of its peers'. It reads its file again for
+// each handshake, so a renewal needs neither a restart nor a signal.
 type Identity struct {
-	id    unit.NodeID
-	path  string
-	roots *x509.CertPool
-	log   *slog.Logger
+	id       unit.NodeID
+	path     string
+	inFolder []*x509.Certificate // These are the authorities that the node's folder names.
+	trust    atomic.Pointer[trust]
+	log      *slog.Logger
 
-	mu      sync.Mutex
-	text    []byte // the file as last read, good or bad
-	current *tls.Certificate
+	mu        sync.Mutex
+	text      []byte // This is the file as last read, good or bad.
+	refusedBy *trust // It is set if that file was refused, since it may be good under a later plan.
+	current   *tls.Certificate
 }
 
-// LoadIdentity reads what Authority.Issue made for a node.
+// LoadIdentity reads what Authority.Issue made for a node. Whether peers will accept it depends on
+// the plan, and Check tells.
 func LoadIdentity(id unit.NodeID, path string, authorityPEM []byte, log *slog.Logger) (*Identity, error) {
-	roots, err := parseRoots(authorityPEM)
+	authorities, err := ParseCertificates(authorityPEM)
 	if err != nil {
 		return nil, err
 	}
-	i := &Identity{id: id, path: path, roots: roots, log: log}
+	i := &Identity{id: id, path: path, inFolder: authorities, log: log}
+	i.trust.Store(newTrust(authorities, "", plan.Keys{}))
 	if i.text, err = os.ReadFile(path); err != nil {
 		return nil, err
 	}
 	if i.current, err = i.parse(i.text); err != nil {
-		return nil, fmt.Errorf("%s: %w; 'headroom cert renew' makes a new certificate", path, err)
+		return nil, i.explain(err)
 	}
 	return i, nil
 }
 
-func parseRoots(text []byte) (*x509.CertPool, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, errors.New("the cluster's CA certificate is missing or unreadable")
+func (i *Identity) explain(err error) error {
+	return fmt.Errorf("%s: %w; 'headroom cert renew' makes a new certificate", i.path, err)
+}
+
+// SetKeys follows a plan's word on whom to trust, and reports whether that has changed.
+func (i *Identity) SetKeys(cluster string, keys plan.Keys) bool {
+	if old := i.trust.Load(); old.cluster == cluster && reflect.DeepEqual(old.keys, keys) {
+		return false
 	}
-	return roots, nil
+	i.trust.Store(newTrust(i.inFolder, cluster, keys))
+	return true
+}
+
+// Check says why peers would refuse the certificate in use, if they would.
+func (i *Identity) Check() error {
+	if err := i.trust.Load().verifyOwn(i.certificate().Leaf); err != nil {
+		return i.explain(err)
+	}
+	return nil
+}
+
+// Accepts reports whether the peer of a finished handshake is still trusted. It checks no signature, so it is quick.
+func (i *Identity) Accepts(state tls.ConnectionState) bool {
+	t, leaf := i.trust.Load(), state.PeerCertificates[0]
+	return t.refusal(leaf) == nil && slices.ContainsFunc(t.authorities, func(ca *x509.Certificate) bool { return issuedBy(leaf, ca) })
 }
 
 func (i *Identity) parse(text []byte) (*tls.Certificate, error) {
-	pair, err := tls.X509KeyPair(text, text)
+	pair, err := tls.X509KeyPair(withoutBOM(text), withoutBOM(text))
 	if err != nil {
 		return nil, err
 	}
 	if id, err := NodeOf(pair.Leaf); err != nil || id != i.id {
 		return nil, fmt.Errorf("the certificate belongs to another edge, %q", pair.Leaf.Subject.CommonName)
-	}
-	// Dates are for peers to judge. A node whose own clock is wrong must still start and say so.
-	_, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: i.roots, CurrentTime: pair.Leaf.NotBefore})
-	if err != nil {
-		return nil, fmt.Errorf("the certificate is not from this cluster: %w", err)
 	}
 	return &pair, nil
 }
@@ -73,17 +95,21 @@ func (i *Identity) certificate() *tls.Certificate {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	text, readErr := os.ReadFile(i.path)
-	if bytes.Equal(text, i.text) {
+	t := i.trust.Load()
+	if bytes.Equal(text, i.text) && (i.refusedBy == nil || i.refusedBy == t) {
 		return i.current
 	}
-	i.text = text
+	i.text, i.refusedBy = text, t
 	next, err := i.parse(text)
+	if err == nil {
+		err = t.verifyOwn(next.Leaf)
+	}
 	if err != nil {
 		i.log.Warn("keeping the old certificate", "file", i.path, "error", errors.Join(readErr, err))
 		return i.current
 	}
 	i.log.Info("certificate renewed", "expires", next.Leaf.NotAfter)
-	i.current = next
+	i.current, i.refusedBy = next, nil
 	return next
 }
 
@@ -106,21 +132,27 @@ func (i *Identity) APIConfig() *tls.Config {
 	}
 }
 
-// AcceptConfig serves the other nodes of this cluster, and nobody else.
+// AcceptConfig serves the other nodes of this cluster, and nobody else. It follows later plans.
 func (i *Identity) AcceptConfig() *tls.Config {
 	c := i.APIConfig()
-	c.MinVersion = tls.VersionTLS13
-	c.ClientAuth, c.ClientCAs = tls.RequireAndVerifyClientCert, i.roots
-	c.SessionTicketsDisabled = true
+	c.MinVersion, c.SessionTicketsDisabled = tls.VersionTLS13, true
+	// The library's own check would go by a fixed set of authorities.
+	c.ClientAuth = tls.RequireAnyClientCert
+	c.VerifyConnection = func(state tls.ConnectionState) error {
+		return i.trust.Load().verify(state.PeerCertificates[0], time.Now())
+	}
 	return c
 }
 
 // DialConfig reaches one node of this cluster, and refuses any other found at its address.
+// It is for one connection.
 func (i *Identity) DialConfig(to unit.NodeID) *tls.Config {
+	t := i.trust.Load()
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		RootCAs:    i.roots,
-		ServerName: nodeName(to),
+		MinVersion:       tls.VersionTLS13,
+		RootCAs:          t.roots,
+		ServerName:       NodeName(to),
+		VerifyConnection: func(state tls.ConnectionState) error { return t.refusal(state.PeerCertificates[0]) },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return i.certificate(), nil
 		},

@@ -55,7 +55,7 @@ func TestWhoMayConnect(t *testing.T) {
 	ours, theirs := must(NewAuthority("ours")), must(NewAuthority("theirs"))
 	server := identity(t, ours, 1, time.Hour)
 	impostor := identity(t, theirs, 2, time.Hour).DialConfig(1)
-	impostor.RootCAs = server.roots
+	impostor.RootCAs = server.trust.Load().roots
 	caller := ours.NewCredential().TLS()
 	caller.ServerName = "127.0.0.1"
 	for _, c := range []struct {

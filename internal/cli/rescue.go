@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
+	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
+)
+
+func newRescueCommand() *cobra.Command {
+	return commandGroup("rescue", "Make a new cluster folder in place of one that is lost", newRescueBeginCommand(), newRescueFinishCommand())
+}
+
+func newRescueBeginCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "begin NODE_FOLDER",
+		Short: "Start the new folder from a copy of any edge's",
+		Long: `Start a new cluster folder from any edge's node.json, plan.cbor and ca.crt. It holds a file named
+` + nodedir.RescueFile + `. Copy that into every edge's folder, which proves that the machines are yours, and
+then run 'headroom rescue finish'. No edge needs a restart.`,
+		Example: "  headroom rescue begin copy-of-edge-001 --dir prod",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			node, err := nodedir.OpenNode(args[0])
+			if err == nil {
+				err = nodedir.BeginRescue(dir, node)
+			}
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s into each edge's folder, beside its node.pem. Then run:\n  headroom rescue finish --dir %s\n",
+				filepath.Join(dir, nodedir.RescueFile), dir)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", nodedir.DefaultDir, "the new `folder`, which must be missing or empty")
+	return cmd
+}
+
+func newRescueFinishCommand() *cobra.Command {
+	var (
+		to  target
+		own caFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "finish",
+		Short: "Give the new folder its tokens and a CA",
+		Long: `Replace the token named admin, add a token for the new folder's client.json, and begin replacing the
+CA as 'headroom cert new-ca' does. All other tokens keep working until you revoke them.
+With another admin token's --credential, the edges need no ` + nodedir.RescueFile + `.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			authority, err := own.load()
+			if err != nil {
+				return err
+			}
+			credential := filepath.Join(to.dir, nodedir.RescueCredential)
+			if _, err := os.Stat(credential); errors.Is(err, os.ErrNotExist) {
+				return fmt.Errorf("no rescue is under way in %s; 'headroom rescue begin' starts one", to.dir)
+			}
+			to.credential = cmp.Or(to.credential, credential)
+			return withAdmin(cmd, &to, func(a *admin) error { return explainRescue(a.finishRescue(authority)) })
+		},
+	}
+	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
+	own.register(cmd)
+	return cmd
+}
+
+func explainRescue(err error) error {
+	if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+		return fmt.Errorf("an edge does not take the rescue token; copy %s into every edge's folder, readable by the edge's user", nodedir.RescueFile)
+	}
+	return err
+}
+
+func (a *admin) finishRescue(own *pki.Authority) error {
+	folder, err := a.to.folder()
+	if err != nil {
+		return err
+	}
+	err = persist(a.cmd.Context(), a.patience, func() error {
+		running, _, err := a.getPlan(false)
+		if err != nil {
+			return err
+		}
+		return folder.CatchUp(running)
+	}, codes.Unavailable)
+	if err != nil {
+		return err
+	}
+	adminToken, clientToken, err := folder.NewTokens()
+	if err != nil {
+		return err
+	}
+	digest := pki.DigestOf(clientToken)
+	tokens := []plan.Token{
+		{Name: plan.FoundingAdminToken, Role: plan.RoleAdmin, Digest: string(pki.DigestOf(adminToken))},
+		{Name: fmt.Sprintf("client-%.6s", digest), Role: plan.RoleReserve, Digest: string(digest)},
+	}
+	// The tokens come last, since the credential in use may be the admin token that they replace.
+	if err := a.newCA(folder, own); err != nil {
+		return err
+	}
+	err = a.changeKeys(folder, func(old *plan.Plan) (*plan.Plan, error) {
+		if slices.Contains(old.Tokens, tokens[0]) {
+			return old, nil
+		}
+		return placement.ReplaceTokens(old, tokens), nil
+	})
+	if err != nil {
+		return err
+	}
+	a.say("%s is the cluster's folder now. If the lost one may have been stolen, also revoke the token named %s.\n", folder.Dir, plan.FoundingClientToken)
+	return folder.EndRescue()
+}

@@ -1,0 +1,114 @@
+package nodedir
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/host/pki"
+)
+
+// nextKeyFile holds a new authority from before the cluster is asked to trust it until it signs.
+const nextKeyFile = "ca.next.key"
+
+// Authority returns the authority that signs. It is read only when needed, so its key may be kept elsewhere till then.
+func (c *Cluster) Authority() (*pki.Authority, error) {
+	if c.authority != nil {
+		return c.authority, nil
+	}
+	cert, certErr := os.ReadFile(filepath.Join(c.Dir, caCertFile))
+	key, keyErr := os.ReadFile(filepath.Join(c.Dir, caKeyFile))
+	var a *pki.Authority
+	err := errors.Join(certErr, keyErr)
+	if err == nil {
+		a, err = pki.ParseAuthority(cert, key)
+	}
+	if err == nil && slices.Contains(c.Plan.Keys.Retired, plan.Fingerprint(a.Certificate().Raw)) {
+		err = errors.New("the cluster has dropped that CA")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot sign certificates with %s and %s in %s: %w; 'headroom cert new-ca' makes another CA", caCertFile, caKeyFile, c.Dir, err)
+	}
+	c.authority = a
+	return a, nil
+}
+
+// Trusted lists the authorities that the cluster trusts, as far as this folder knows.
+func (c *Cluster) Trusted() ([]*x509.Certificate, error) {
+	text, err := os.ReadFile(filepath.Join(c.Dir, caCertFile))
+	if err != nil {
+		return nil, err
+	}
+	inFolder, err := pki.ParseCertificates(text)
+	return pki.Trusted(inFolder, c.Plan.Keys), err
+}
+
+// TrustedPEM is Trusted as text.
+func (c *Cluster) TrustedPEM() (text []byte, err error) {
+	all, err := c.Trusted()
+	for _, ca := range all {
+		text = append(text, pki.EncodeCertificates(ca.Raw)...)
+	}
+	return text, err
+}
+
+// StageAuthority saves the authority that is to sign next, so that its key is safe before the cluster
+// trusts it. If own is nil, it takes the one that an unfinished attempt left, or else makes one.
+func (c *Cluster) StageAuthority(own *pki.Authority) (*pki.Authority, error) {
+	var err error
+	if own == nil {
+		if staged, err := os.ReadFile(filepath.Join(c.Dir, nextKeyFile)); !errors.Is(err, os.ErrNotExist) {
+			a, parseErr := pki.ParseAuthority(nil, staged)
+			return a, errors.Join(err, parseErr)
+		}
+		if own, err = pki.NewAuthority(c.identity.Cluster); err != nil {
+			return nil, err
+		}
+	}
+	text, err := own.KeyPEM()
+	if err != nil {
+		return nil, err
+	}
+	return own, save(c.Dir, file{nextKeyFile, private, text})
+}
+
+// SignWithStaged makes the staged authority the one that signs, in place of the old key.
+func (c *Cluster) SignWithStaged() error {
+	if err := c.SaveTrust(); err != nil {
+		return err
+	}
+	c.authority = nil
+	return errors.Join(os.Rename(filepath.Join(c.Dir, nextKeyFile), filepath.Join(c.Dir, caKeyFile)), syncDir(c.Dir))
+}
+
+// SaveTrust writes the trusted authorities to ca.crt and into the folder's credentials.
+func (c *Cluster) SaveTrust() error {
+	text, err := c.TrustedPEM()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{AdminFile, ClientFile, RescueCredential} {
+		if err := UpdateCredential(filepath.Join(c.Dir, name), text); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return save(c.Dir, file{caCertFile, public, text})
+}
+
+// UpdateCredential makes a credential file trust other authorities, and keeps its token.
+func UpdateCredential(path string, authoritiesPEM []byte) error {
+	credential, err := pki.LoadCredential(path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	credential.CA = string(authoritiesPEM)
+	return save(filepath.Dir(path), file{filepath.Base(path), info.Mode().Perm(), jsonOf(credential)})
+}

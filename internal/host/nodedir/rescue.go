@@ -1,0 +1,77 @@
+package nodedir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/host/pki"
+)
+
+// An operator who has lost the cluster's folder proves the right to a new one by writing to the edges' folders.
+const (
+	// RescueFile holds the digest of a token. An edge that has it in its folder takes that token as an admin's.
+	RescueFile = "rescue.sha256"
+	// RescueCredential holds that token in the new folder, until the rescue is finished.
+	RescueCredential = "rescue.json"
+)
+
+// IsRescueToken reports whether the node's folder has a RescueFile for this token.
+func (n *Node) IsRescueToken(token string) bool {
+	text, err := os.ReadFile(filepath.Join(n.Dir, RescueFile))
+	return err == nil && pki.Digest(strings.TrimSpace(string(text))).Matches(token)
+}
+
+// BeginRescue starts a new cluster folder in a missing or empty dir, from the public files of a node's folder.
+func BeginRescue(dir string, from *Node) error {
+	if err := requireEmpty(dir); err != nil {
+		return err
+	}
+	authorities, err := os.ReadFile(filepath.Join(from.Dir, caCertFile))
+	if err != nil {
+		return err
+	}
+	credential := pki.NewCredential(authorities)
+	return save(dir,
+		file{planFile, public, encodePlan(from.Plan)},
+		file{caCertFile, public, authorities},
+		file{RescueCredential, private, jsonOf(credential)},
+		file{RescueFile, public, []byte(pki.DigestOf(credential.Token) + "\n")},
+		file{clusterFile, public, jsonOf(clusterIdentity{current(), from.Plan.Cluster, from.AdminDigest, from.ClientDigest})},
+	)
+}
+
+// CatchUp records a running plan without making folders for the edges that it adds, since those are running already.
+func (c *Cluster) CatchUp(p *plan.Plan) error {
+	if p.Cluster != c.identity.Cluster {
+		return errors.New("the edge that answered belongs to another cluster")
+	}
+	c.Plan = p
+	return save(c.Dir, file{planFile, public, encodePlan(p)})
+}
+
+// NewTokens returns the tokens in the folder's admin and client credentials, and makes those that are missing.
+func (c *Cluster) NewTokens() (admin, client string, err error) {
+	admin, adminErr := c.newToken(AdminFile, "admin.token")
+	client, clientErr := c.newToken(ClientFile, "client.token")
+	return admin, client, errors.Join(adminErr, clientErr)
+}
+
+func (c *Cluster) newToken(credentialFile, tokenFile string) (string, error) {
+	if old, err := pki.LoadCredential(filepath.Join(c.Dir, credentialFile)); !errors.Is(err, os.ErrNotExist) {
+		return old.Token, err
+	}
+	authorities, err := c.TrustedPEM()
+	if err != nil {
+		return "", err
+	}
+	credential := pki.NewCredential(authorities)
+	return credential.Token, save(c.Dir, file{tokenFile, private, []byte(credential.Token + "\n")}, file{credentialFile, private, jsonOf(credential)})
+}
+
+// EndRescue destroys the rescue token, which makes the copies of RescueFile useless.
+func (c *Cluster) EndRescue() error {
+	return errors.Join(os.Remove(filepath.Join(c.Dir, RescueCredential)), os.RemoveAll(filepath.Join(c.Dir, RescueFile)), syncDir(c.Dir))
+}

@@ -1,0 +1,108 @@
+package pki
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"headroom/internal/core/plan"
+)
+
+// trust is whom a node accepts under one plan. It is never modified.
+type trust struct {
+	cluster     string // It is empty until the node has a plan.
+	keys        plan.Keys
+	authorities []*x509.Certificate
+	roots       *x509.CertPool
+}
+
+func newTrust(inFolder []*x509.Certificate, cluster string, keys plan.Keys) *trust {
+	t := &trust{cluster: cluster, keys: keys, authorities: Trusted(inFolder, keys), roots: x509.NewCertPool()}
+	for _, ca := range t.authorities {
+		t.roots.AddCert(ca)
+	}
+	return t
+}
+
+// Trusted lists the authorities that are trusted, given those that a folder names.
+func Trusted(inFolder []*x509.Certificate, keys plan.Keys) []*x509.Certificate {
+	all := slices.Clone(inFolder)
+	for _, der := range keys.Authorities {
+		if ca, err := x509.ParseCertificate(der); err == nil { // One that cannot be read is not trusted.
+			all = append(slices.DeleteFunc(all, ca.Equal), ca)
+		}
+	}
+	return slices.DeleteFunc(all, func(ca *x509.Certificate) bool { return slices.Contains(keys.Retired, plan.Fingerprint(ca.Raw)) })
+}
+
+// verify checks a node's certificate as of some time.
+func (t *trust) verify(leaf *x509.Certificate, at time.Time) error {
+	options := x509.VerifyOptions{Roots: t.roots, CurrentTime: at, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := leaf.Verify(options); err != nil {
+		return err
+	}
+	return t.refusal(leaf)
+}
+
+// verifyOwn leaves dates for peers to judge. A node whose own clock is wrong must still start and say so.
+func (t *trust) verifyOwn(leaf *x509.Certificate) error {
+	err := t.verify(leaf, leaf.NotBefore)
+	if _, unknown := errors.AsType[x509.UnknownAuthorityError](err); unknown {
+		return fmt.Errorf("the certificate is not from this cluster, or its CA has been dropped or is missing from ca.crt: %w", err)
+	}
+	return err
+}
+
+// refusal says why a certificate is refused although a trusted authority signed it.
+func (t *trust) refusal(leaf *x509.Certificate) error {
+	id, err := NodeOf(leaf)
+	if err != nil {
+		return err
+	}
+	if cluster := unitOf(leaf, clusterUnit); cluster != "" && t.cluster != "" && cluster != t.cluster {
+		return fmt.Errorf("the certificate of %q is not from this cluster", leaf.Subject.CommonName)
+	}
+	if stated, _ := strconv.Atoi(unitOf(leaf, revocationsUnit)); stated < t.keys.RevocationsOf(id) { // None counts as zero.
+		return fmt.Errorf("the certificate of %q has been revoked", leaf.Subject.CommonName)
+	}
+	return nil
+}
+
+// issuedBy reports whether a certificate names an authority as its issuer. It checks no signature.
+func issuedBy(leaf, ca *x509.Certificate) bool {
+	return bytes.Equal(leaf.RawIssuer, ca.RawSubject) && bytes.Equal(leaf.AuthorityKeyId, ca.SubjectKeyId)
+}
+
+// EncodeCertificates turns certificates in DER into one PEM text.
+func EncodeCertificates(ders ...[]byte) (text []byte) {
+	for _, der := range ders {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	return text
+}
+
+// ParseCertificates reads the certificates in a PEM text, of which there must be at least one.
+func ParseCertificates(text []byte) (all []*x509.Certificate, err error) {
+	for block, rest := pem.Decode(withoutBOM(text)); block != nil; block, rest = pem.Decode(rest) {
+		if c, err := x509.ParseCertificate(block.Bytes); err == nil {
+			all = append(all, c)
+		}
+	}
+	if len(all) == 0 {
+		return nil, errors.New("the cluster's CA certificate is missing or unreadable")
+	}
+	return all, nil
+}
+
+func parseRoots(text []byte) (*x509.CertPool, error) {
+	authorities, err := ParseCertificates(text)
+	return newTrust(authorities, "", plan.Keys{}).roots, err
+}
+
+// withoutBOM drops the mark that some editors put at the start of a file.
+func withoutBOM(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\ufeff")) }
