@@ -18,12 +18,13 @@ func newAttestCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "attest TARGET",
-		Short: "Let a steward's rebooted members go on without its dark ones",
+		Short: "Let rebooted edges go on without the dark ones that they wait for",
 		Long: `After a reboot a steward's member cannot tell whether its disk has lost anything, so it waits to hear from
-more of the others than a majority. If too few come back, the steward has no leader. Powering up a dark
-member is the safe way out. This is the other: you attest that the waiting members' disks are intact.
+more of the others than a majority. If too few come back, the steward has no leader. An edge likewise
+waits for one of its two backups. Powering up a dark machine is the safe way out. This is the other: you
+attest that the waiting edges' disks are intact.
 
-TARGET is a steward, an edge, region:NAME or all. Only members that are waiting are affected.`,
+TARGET is a steward, an edge, region:NAME or all. Only edges that are waiting are affected.`,
 		Example: "  headroom attest north-s1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -41,15 +42,15 @@ func (a *admin) attestIntact(target string, yes bool) error {
 	if err != nil {
 		return err
 	}
-	waiting, err := waitingMembers(cluster, target)
+	waiting, err := waitingEdges(cluster, target)
 	if err != nil {
 		return err
 	}
 	if len(waiting) == 0 {
-		a.say("No member in %s is waiting. 'headroom status' says what a steward without a leader needs.\n", target)
+		a.say("No edge in %s is waiting. 'headroom status' says what a steward without a leader needs.\n", target)
 		return nil
 	}
-	err = a.attest(yes, target, fmt.Sprintf(`These edges have rebooted, and their stewards wait for members that do not answer: %s.
+	err = a.attest(yes, target, fmt.Sprintf(`These edges have rebooted, and wait for others that do not answer: %s.
 You attest that each of their disks:
   - has lost nothing that it had synced, and was not put back to a snapshot;
   - is not a copy whose original may run elsewhere.
@@ -59,12 +60,12 @@ After a mere power loss, both are so. If either is untrue, links can be overbook
 	}
 	done, err := a.attestDisks(waiting, v1.Disk_DISK_INTACT, "its disk is intact")
 	if len(done) > 0 {
-		a.say("The replicas on %s go on. 'headroom status' shows when their stewards have leaders.\n", someOf(done))
+		a.say("%s go on. 'headroom status' shows when they are ready.\n", someOf(done))
 	}
 	return err
 }
 
-func waitingMembers(cluster *v1.GetClusterResponse, target string) (waiting []string, err error) {
+func waitingEdges(cluster *v1.GetClusterResponse, target string) (waiting []string, err error) {
 	if i := slices.IndexFunc(cluster.Stewards, func(s *v1.Steward) bool { return s.Id == target }); i >= 0 {
 		return cluster.Stewards[i].Waiting, nil
 	}
@@ -73,7 +74,7 @@ func waitingMembers(cluster *v1.GetClusterResponse, target string) (waiting []st
 		return nil, fmt.Errorf("%w, or a steward", err)
 	}
 	for _, e := range edges {
-		if slices.ContainsFunc(cluster.Stewards, func(s *v1.Steward) bool { return slices.Contains(s.Waiting, e.Id) }) {
+		if len(e.AwaitedBackups) > 0 || slices.ContainsFunc(cluster.Stewards, func(s *v1.Steward) bool { return slices.Contains(s.Waiting, e.Id) }) {
 			waiting = append(waiting, e.Id)
 		}
 	}

@@ -70,6 +70,7 @@ type fakeCore struct {
 // unscripted stands in for the methods of Core that no test here reaches.
 type unscripted interface {
 	VouchForReplicas() []unit.StewardID
+	VouchForEdge() bool
 	DeclarePutBack()
 	SetLinkDown(unit.LinkID, bool) error
 }

@@ -47,6 +47,7 @@ type Core interface {
 	EndDoubt(order recovery.FenceEnd) error
 	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error
 	VouchForReplicas() []unit.StewardID
+	VouchForEdge() bool
 	DeclarePutBack()
 	SetLinkDown(link unit.LinkID, down bool) error
 }

@@ -21,8 +21,9 @@ func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
 	for _, e := range c.Edges {
 		if len(e.AwaitedBackups) > 0 {
 			problems = append(problems, &v1.Problem{
-				Text:     e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
-				Remedy:   "Power up or reconnect one of its backups: " + placement.SomeOf(e.AwaitedBackups) + ".",
+				Text: e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
+				Remedy: fmt.Sprintf("Power up or reconnect one of its backups: %s. Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned.",
+					placement.SomeOf(e.AwaitedBackups), e.Id),
 				Critical: true,
 			})
 		}

@@ -149,7 +149,10 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 	case topicLinkState:
 		return s.setLinkState(ctx, q, author)
 	case topicIntact:
-		s.node.Do(func(c Core) { c.VouchForReplicas() })
+		s.node.Do(func(c Core) {
+			c.VouchForReplicas()
+			c.VouchForEdge()
+		})
 		s.logChange(author, "attest that this edge's disk has lost nothing")
 	case topicPutBack:
 		s.node.Do(func(c Core) { c.DeclarePutBack() })
