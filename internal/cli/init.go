@@ -15,6 +15,7 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var file, dir string
+	var own caFlags
 	cmd := &cobra.Command{
 		Use:   "init --topology FILE",
 		Short: "Found a cluster: its identity, its certificates and a folder for each node",
@@ -38,7 +39,11 @@ missing ones are free ports on this machine.`,
 			if err := placement.CheckSize(p); err != nil {
 				return err
 			}
-			cluster, err := nodedir.Found(dir, p, pki.DefaultValidity)
+			authority, err := own.load()
+			if err != nil {
+				return err
+			}
+			cluster, err := nodedir.FoundWith(authority, dir, p, pki.DefaultValidity)
 			if err != nil {
 				return err
 			}
@@ -49,6 +54,7 @@ missing ones are free ports on this machine.`,
 	}
 	cmd.Flags().StringVar(&file, "topology", "", "the network's `file`")
 	cmd.Flags().StringVar(&dir, "dir", nodedir.DefaultDir, "the cluster's `folder`")
+	own.register(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("topology"))
 	return cmd
 }

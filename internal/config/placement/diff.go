@@ -24,7 +24,7 @@ const (
 // Step is one difference between two plans.
 type Step struct {
 	Verb   Verb   `json:"verb"`
-	Kind   string `json:"kind"` // setting, link, edge, path, steward or token
+	Kind   string `json:"kind"` // setting, link, edge, path, steward, token, ca or fence
 	Name   string `json:"name"` // a path's is EDGE/PATH
 	Detail string `json:"detail,omitempty"`
 }
@@ -54,6 +54,7 @@ func Compare(old, next *plan.Plan) Diff {
 	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))
 	d.altered("setting", "feature version", "", fmt.Sprint(old.FeatureVersion()), fmt.Sprint(next.FeatureVersion()))
 	d.tokens(old.Tokens, next.Tokens)
+	d.keys(old, next)
 	for id, l := range next.Links {
 		d.link(at(old.Links, id), l)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -85,14 +86,16 @@ func jsonNode(token json.Token, line int) *yaml.Node {
 	return n
 }
 
+// bracketedStart matches the comments before a document in brackets, and then captures the start of its first line.
+var bracketedStart = regexp.MustCompile(`\A(?:[ \t]*(?:#.*)?\r?\n)*([ \t]*[\[{])`)
+
 func decodeYAML(data []byte) (*yaml.Node, Problem) {
 	// A document that begins with a bracket might be one long key, so the library would hold all of its
 	// tokens, at four times the tree's size. After a document marker it cannot be a key.
-	marker := ""
-	if text := bytes.TrimSpace(data); bytes.HasPrefix(text, []byte("{")) || bytes.HasPrefix(text, []byte("[")) {
-		marker = "--- "
+	start := bracketedStart.FindSubmatchIndex(data)
+	if start != nil {
+		data = slices.Concat(data[:start[2]], []byte("--- "), data[start[2]:])
 	}
-	data = append([]byte(marker), data...)
 	var root *yaml.Node
 	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
 		var doc yaml.Node
@@ -100,7 +103,7 @@ func decodeYAML(data []byte) (*yaml.Node, Problem) {
 		case errors.Is(err, io.EOF):
 			return root, Problem{Cause: "the file is empty; it needs max_ttl, links and edges"}
 		case err != nil:
-			return nil, syntaxProblem(data, marker != "", err)
+			return nil, syntaxProblem(data, start != nil, err)
 		case doc.Content[0].Tag == "!!null":
 		case root != nil:
 			return nil, Problem{Line: doc.Line, Cause: "a second document starts here; a topology is one"}

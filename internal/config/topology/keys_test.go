@@ -56,7 +56,7 @@ func TestEveryKeyIsReadAndWrittenBack(t *testing.T) {
 		}
 		texts = append(texts, text.String())
 	}
-	texts = append(texts, strings.Replace(texts[2], "\U0001F4E1", `\ud83d\udce1`, 1), strings.Replace(texts[2], `"4h"`, `"4h" # not JSON`+"\n", 1))
+	texts = append(texts, strings.Replace(texts[2], "\U0001F4E1", `\ud83d\udce1`, 1), "# Not JSON.\r\n\n  "+texts[2])
 	for _, text := range texts {
 		if got, err := Parse("t", []byte(text)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s\ngave %+v, %v", text, got, err)

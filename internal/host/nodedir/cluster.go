@@ -40,10 +40,15 @@ func NewClusterID() string { return rand.Text() }
 
 // Found fills a missing or empty folder for a new cluster. Every node of p needs its addresses.
 func Found(dir string, p *plan.Plan, validity time.Duration) (*Cluster, error) {
-	if err := requireEmpty(dir); err != nil {
-		return nil, err
+	return FoundWith(nil, dir, p, validity)
+}
+
+// FoundWith is Found with an operator's own certificate authority, or with nil a new one.
+func FoundWith(authority *pki.Authority, dir string, p *plan.Plan, validity time.Duration) (*Cluster, error) {
+	err := requireEmpty(dir)
+	if err == nil && authority == nil {
+		authority, err = pki.NewAuthority(p.Cluster)
 	}
-	authority, err := pki.NewAuthority(p.Cluster)
 	if err != nil {
 		return nil, err
 	}
