@@ -172,6 +172,7 @@ func (d *driver) saved(log disk.LogID, frames int) {
 	d.begin()
 	if log.Kind == disk.Edge {
 		d.yielder.unsaved -= frames
+		d.transport.Foreground().End()
 	}
 	d.node.Saved(log, frames)
 	d.end()
@@ -275,6 +276,7 @@ func (e effects) Write(log disk.LogID, f disk.Frame) {
 	}
 	if log.Kind == disk.Edge {
 		e.yielder.wrote(e.now.Mono)
+		e.transport.Foreground().Begin()
 	}
 	e.store.Write(log, f)
 }

@@ -147,7 +147,8 @@ func (l *link) adopt(c *conn) {
 	c.used.Store(true)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.t.ctx.Err() != nil || l.t.isRetired(l.peer) {
+	// A new plan may have come during the handshake.
+	if l.t.ctx.Err() != nil || l.t.isRetired(l.peer) || !l.t.identity.Accepts(c.tls.ConnectionState()) {
 		c.close()
 		return
 	}

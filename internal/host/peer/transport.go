@@ -27,9 +27,10 @@ const (
 	// relation speaks at least every 10 s, so this ends only what a search for a leader has left behind.
 	idlePeriod = 12 * time.Second
 
-	// trafficAtOnce reads or writes take about as long as one step of a handshake: 200 µs.
-	trafficAtOnce  = 8
-	arrivalsAtOnce = 2 // likewise, to accept a connection and read its first message
+	// So many reads or writes, or new connections, make one time slice. Each slice takes about
+	// as long as one step of a handshake, which is 200 µs on a small virtual machine.
+	trafficAtOnce  = 2
+	arrivalsAtOnce = 2
 )
 
 // Config is what a Transport needs.
@@ -69,6 +70,7 @@ type Transport struct {
 	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
 	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
 	writes, handshakes, arrivals *socket.Turns
+	foreground                   socket.Foreground
 	lobby                        lobby
 	reads                        *socket.Watcher
 
@@ -88,25 +90,29 @@ type Transport struct {
 func New(c Config) (*Transport, error) {
 	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
 	var err error
-	if t.writes, err = socket.NewTurns(trafficAtOnce); err != nil {
+	if t.writes, err = socket.NewTurnsBehind(&t.foreground, trafficAtOnce); err != nil {
 		return nil, err
 	}
-	if t.handshakes, err = socket.NewTurns(1); err != nil {
+	if t.handshakes, err = socket.NewTurnsBehind(&t.foreground, 1); err != nil {
 		return nil, errors.Join(err, t.writes.Close())
 	}
-	if t.arrivals, err = socket.NewTurns(arrivalsAtOnce); err != nil {
+	if t.arrivals, err = socket.NewTurnsBehind(&t.foreground, arrivalsAtOnce); err != nil {
 		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close())
 	}
-	if t.reads, err = socket.NewWatcher(trafficAtOnce); err != nil {
+	if t.reads, err = socket.NewWatcher(&t.foreground, trafficAtOnce); err != nil {
 		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close(), t.arrivals.Close())
 	}
 	t.lobby.handshakes = t.handshakes
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.plan.Store(c.Plan)
+	t.identity.SetKeys(c.Plan.Cluster, c.Plan.Keys)
 	t.addresses.Store(&addressBook{nodes: c.Plan.Nodes, replaced: make(chan struct{})})
 	t.Block(nil)
 	return t, nil
 }
+
+// Foreground is how the node says that a client is waiting, so that bursts of peer traffic stand aside.
+func (t *Transport) Foreground() *socket.Foreground { return &t.foreground }
 
 // Start accepts connections until Close, which also closes the listener.
 func (t *Transport) Start(l net.Listener, h Handler) {
@@ -147,16 +153,19 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 	count.sentBytes.Add(uint64(len(body)))
 }
 
-// SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires.
+// SetPlan follows a new plan's addresses, and hangs up on the nodes that it retires and the keys that it revokes.
 func (t *Transport) SetPlan(p *plan.Plan) {
 	if p == t.plan.Load() {
 		return
 	}
 	t.plan.Store(p)
 	t.changeAddresses(func(b *addressBook) { b.nodes = p.Nodes })
+	newKeys := t.identity.SetKeys(p.Cluster, p.Keys)
 	for _, l := range t.allLinks() {
 		if t.isRetired(l.peer) {
 			l.disconnect()
+		} else if newKeys {
+			l.dropIf(func(c *conn) bool { return !t.identity.Accepts(c.tls.ConnectionState()) })
 		}
 	}
 }

@@ -17,8 +17,9 @@ const burstGap = 2 * time.Millisecond
 // would let the crowd keep every other connection unheard. Waiting on a pipe that is already
 // readable ends at the very look that also finds their data.
 type Turns struct {
-	queue chan struct{} // a lock that is granted in order
-	each  int           // how many go on after one look
+	queue  chan struct{} // a lock that is granted in order
+	each   int           // how many go on after one look
+	behind *Foreground   // It may be nil.
 
 	in, out       *os.File
 	reader        syscall.RawConn
@@ -32,12 +33,15 @@ type Turns struct {
 }
 
 // NewTurns lets so many goroutines go on after each look at the network.
-func NewTurns(each int) (*Turns, error) {
+func NewTurns(each int) (*Turns, error) { return NewTurnsBehind(nil, each) }
+
+// NewTurnsBehind is NewTurns for a crowd whose bursts make way for foreground work.
+func NewTurnsBehind(f *Foreground, each int) (*Turns, error) {
 	in, out, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	t := &Turns{queue: make(chan struct{}, 1), each: each, in: in, out: out}
+	t := &Turns{queue: make(chan struct{}, 1), each: each, behind: f, in: in, out: out}
 	t.step, t.putting = t.takeToken, t.putToken
 	var errs [2]error
 	t.reader, errs[0] = in.SyscallConn()
@@ -65,11 +69,15 @@ func (t *Turns) yieldInBurst() {
 	if runtime.NumCPU() > 1 {
 		return
 	}
-	now := time.Now()
-	if now.Sub(t.lookedAt) < burstGap && now.After(t.restUntil) {
-		t.restUntil = now.Add(Yield())
+	if time.Since(t.lookedAt) < burstGap {
+		if t.behind != nil {
+			t.behind.makeWay()
+		}
+		if now := time.Now(); now.After(t.restUntil) {
+			t.restUntil = now.Add(Yield())
+		}
 	}
-	t.lookedAt = now
+	t.lookedAt = time.Now()
 }
 
 // takeToken reports false to wait for the poller. The write must come here, as Read forgets earlier events.

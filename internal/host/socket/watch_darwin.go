@@ -4,7 +4,7 @@ package socket
 type Watcher struct{}
 
 // NewWatcher returns a watcher.
-func NewWatcher(int) (*Watcher, error) { return &Watcher{}, nil }
+func NewWatcher(*Foreground, int) (*Watcher, error) { return &Watcher{}, nil }
 
 // Watch calls read, which must go on until it gets an error. Only it may read c from now on.
 func (*Watcher) Watch(_ *Conn, read func()) error {

@@ -26,7 +26,7 @@ type Watcher struct {
 }
 
 // NewWatcher starts a watcher, which reads so many connections after each look at the network.
-func NewWatcher(each int) (*Watcher, error) {
+func NewWatcher(behind *Foreground, each int) (*Watcher, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -37,7 +37,7 @@ func NewWatcher(each int) (*Watcher, error) {
 		w.poller, err = w.set.SyscallConn()
 	}
 	if err == nil {
-		w.turns, err = NewTurns(each)
+		w.turns, err = NewTurnsBehind(behind, each)
 	}
 	if err != nil {
 		return nil, errors.Join(err, w.set.Close())
