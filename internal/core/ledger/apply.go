@@ -35,9 +35,11 @@ func (l *Ledger) perform(op Op) bool {
 	case op.Lapse != nil:
 		return l.lapse(*op.Lapse)
 	case op.EndFences != nil:
-		return l.unfence(&Keeping{Caller: *op.EndFences})
+		return l.Current(*op.EndFences) != nil && l.endFences(func(f Fence) bool { return f.Node == op.EndFences.Node })
 	case op.Unfence != nil:
 		return l.unfence(op.Unfence)
+	case op.Lift != nil:
+		return l.lift(*op.Lift)
 	case op.Offer != nil:
 		return l.offer(op.Offer)
 	case op.Accept != nil:

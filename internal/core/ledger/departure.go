@@ -66,22 +66,92 @@ func (l *Ledger) FencesOf(node unit.NodeID) (until unit.Time, held []wire.Amount
 			held = append(held, wire.Amount{Link: t.Link, Kbps: t.Quota()})
 		}
 	}
+	for _, link := range l.Links {
+		if l.Unowned.Horizon != 0 && l.awaits(link.ID, node) {
+			until, held = max(until, l.Unowned.Horizon), append(held, wire.Amount{Link: link.ID, Kbps: link.Unowned})
+		}
+	}
 	return until, held
 }
 
-// unfence never credits more than the fences held, so it takes nothing from the pool.
+// Awaited lists the edges for which a refounded steward keeps links fenced, sorted.
+func (l *Ledger) Awaited() (nodes []unit.NodeID) {
+	for _, link := range l.Links {
+		nodes = append(nodes, link.Awaited...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// awaits reports whether a refounded steward keeps a link, or the link of a limit, fenced for an edge.
+func (l *Ledger) awaits(id unit.LinkID, node unit.NodeID) bool {
+	return slices.Contains(l.Link(l.linkOf(id)).Awaited, node)
+}
+
+// KeepsUnowned reports whether an order would keep part of a refounded steward's fence. What an edge
+// restored may have ended long ago and be another's by now, so only Lift can carry that out.
+func (l *Ledger) KeepsUnowned(k *Keeping) bool {
+	return slices.ContainsFunc(l.Links, func(link *Link) bool {
+		return slices.Contains(link.Awaited, k.Caller.Node) && wire.AmountOf(k.Keep, link.ID) > 0
+	})
+}
+
+// unfence never credits more than the edge's own fences held, so it takes nothing from the pool.
 func (l *Ledger) unfence(k *Keeping) bool {
 	a := l.Current(k.Caller)
-	_, held := l.FencesOf(k.Caller.Node)
-	if a == nil || !l.endFences(func(f Fence) bool { return f.Node == a.Node }) {
+	until, held := l.FencesOf(k.Caller.Node)
+	if a == nil || until == 0 || l.KeepsUnowned(k) {
 		return false
 	}
+	l.dropFences(a.Node)
 	for _, link := range l.Links {
 		if kept := min(l.needed(k.Keep, link.ID), wire.AmountOf(held, link.ID)); kept > 0 {
 			a.credit(link, kept)
 		}
 	}
 	return true
+}
+
+// lift ends every fence of the awaited edges, if all that they keep fits in what was fenced.
+func (l *Ledger) lift(orders []Keeping) bool {
+	current := func(k Keeping, node unit.NodeID) bool { return k.Caller.Node == node && l.Current(k.Caller) != nil }
+	if len(orders) == 0 || !slices.EqualFunc(orders, l.Awaited(), current) {
+		return false
+	}
+	after := l.Clone()
+	for _, k := range orders {
+		after.dropFences(k.Caller.Node)
+	}
+	for i, link := range after.Links {
+		for _, k := range orders {
+			if kept := l.needed(k.Keep, link.ID); kept > 0 {
+				after.Account(k.Caller.Node).credit(link, kept)
+			}
+		}
+		if was := l.Links[i]; link.Quota+link.Fenced > max(link.Capacity, was.Quota+was.Fenced) {
+			return false
+		}
+	}
+	// A leader holds pointers to the links and accounts, so they are changed in place.
+	for i, link := range after.Links {
+		*l.Links[i] = *link
+	}
+	for i, a := range after.Accounts {
+		*l.Accounts[i] = *a
+	}
+	l.Fences = after.Fences
+	return true
+}
+
+// dropFences frees all that is fenced for an edge.
+func (l *Ledger) dropFences(node unit.NodeID) {
+	l.endFences(func(f Fence) bool { return f.Node == node })
+	for _, link := range l.Links {
+		if link.Awaited = slices.DeleteFunc(link.Awaited, func(n unit.NodeID) bool { return n == node }); len(link.Awaited) == 0 {
+			link.Unowned = 0
+		}
+	}
+	l.copyUnowned()
 }
 
 func (l *Ledger) forfeit(f *Forfeit) bool {
@@ -92,13 +162,7 @@ func (l *Ledger) forfeit(f *Forfeit) bool {
 	if a != nil && a.Open {
 		l.endEpoch(a)
 	}
-	l.endFences(func(fence Fence) bool { return fence.Node == f.Node })
-	for _, link := range l.Links {
-		if link.Awaited = slices.DeleteFunc(link.Awaited, func(n unit.NodeID) bool { return n == f.Node }); len(link.Awaited) == 0 {
-			link.Unowned = 0
-		}
-	}
-	l.copyUnowned()
+	l.dropFences(f.Node)
 	if !slices.Contains(l.Forfeited, f.Node) {
 		l.Forfeited = append(l.Forfeited, f.Node)
 	}
@@ -108,9 +172,16 @@ func (l *Ledger) forfeit(f *Forfeit) bool {
 // needed returns what a list keeps of a link. A class's limit that the list does not name may be
 // newer than the edge's plan, so it counts as needed as much as its link.
 func (l *Ledger) needed(keep []wire.Amount, id unit.LinkID) unit.Kbps {
-	named := slices.ContainsFunc(keep, func(a wire.Amount) bool { return a.Link == id })
-	if i := slices.IndexFunc(l.Limits, func(m Limit) bool { return m.ID == id }); i >= 0 && !named {
-		id = l.Limits[i].Of
+	if !slices.ContainsFunc(keep, func(a wire.Amount) bool { return a.Link == id }) {
+		id = l.linkOf(id)
 	}
 	return wire.AmountOf(keep, id)
+}
+
+// linkOf returns the link that a limit is on, or the link itself.
+func (l *Ledger) linkOf(id unit.LinkID) unit.LinkID {
+	if i := slices.IndexFunc(l.Limits, func(m Limit) bool { return m.ID == id }); i >= 0 {
+		return l.Limits[i].Of
+	}
+	return id
 }

@@ -61,3 +61,24 @@ func TestEveryOperationSurvivesEncodingAndNoOtherIsSkipped(t *testing.T) {
 		t.Error("an operation of a later release was skipped")
 	}
 }
+
+func TestARefoundedFenceIsKeptFromOnlyOnEveryEdgesWord(t *testing.T) {
+	l := New()
+	expect(t, l, adopt(1, capacity, 1, 2, 3), true, "a refounding")
+	for node := unit.NodeID(1); node <= 3; node++ {
+		op := checkIn(l, node, 1, 1)
+		op.CheckIn.Request.InDoubt = true
+		expect(t, l, op, true, "a check-in in doubt")
+	}
+	lift := func(first, second unit.Kbps) Op {
+		return Op{Lift: &[]Keeping{*keeping(caller(l, 1), first), *keeping(caller(l, 2), second)}}
+	}
+	expect(t, l, Op{Unfence: keeping(caller(l, 1), 300)}, false, "keeping a part while others are awaited")
+	expect(t, l, lift(300, 200), false, "the word of two in three")
+	expect(t, l, Op{Unfence: keeping(caller(l, 3), 0)}, true, "an order that keeps nothing")
+	expectPool(t, l, 0)
+	expect(t, l, lift(600, 600), false, "more than the link")
+	expectPool(t, l, 0)
+	expect(t, l, lift(300, 200), true, "the word of both that are left")
+	expectPool(t, l, 500)
+}

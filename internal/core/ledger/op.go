@@ -20,13 +20,14 @@ type Op struct {
 	CheckIn   *CheckIn        `cbor:"5,keyasint,omitempty"`
 	Reclaim   *Reclaim        `cbor:"6,keyasint,omitempty"`
 	Lapse     *unit.Time      `cbor:"7,keyasint,omitempty"` // end the fences that are due at this time
-	EndFences *Caller         `cbor:"8,keyasint,omitempty"` // Logs of format 1 hold this, which is Unfence with nothing kept.
+	EndFences *Caller         `cbor:"8,keyasint,omitempty"` // Only the logs of earlier releases hold this. It keeps nothing.
 	Adopt     *Adopt          `cbor:"9,keyasint,omitempty"`
 	Order     *plan.Plan      `cbor:"10,keyasint,omitempty"` // make this the next plan
 	Unfence   *Keeping        `cbor:"11,keyasint,omitempty"` // End this edge's fences on an operator's word.
 	Offer     *Keeping        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
 	Accept    *Caller         `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
 	Forfeit   *Forfeit        `cbor:"14,keyasint,omitempty"`
+	Lift      *[]Keeping      `cbor:"15,keyasint,omitempty"` // End a refounded steward's fence on the word of every edge that it awaits.
 	SetState  *wire.LinkState `cbor:"20,keyasint,omitempty"`
 }
 

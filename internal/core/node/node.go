@@ -18,6 +18,7 @@ import (
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
+	"headroom/internal/core/relay"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
@@ -38,6 +39,7 @@ type Config struct {
 	NoBootMark  bool   // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
 	Physical    bool   // The machine is known to be physical, with a plain local disk that has no snapshots.
 	NotPhysical string // This says why it is not, for operators.
+	RelayWidth  int    // This replaces relay.DefaultWidth, if it is not zero.
 	Memory      int64  // The process may use this many bytes. Zero means no limit.
 }
 
@@ -52,6 +54,7 @@ type Node struct {
 	edge   *edge.Edge
 	host   *replica.Host
 	keeper *backup.Keeper
+	relay  *relay.Relay
 	plans  plans
 	duty   duty
 	alone  bool      // The whole cluster is stopping.
@@ -87,12 +90,14 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	}
 	n.clock = n.edge.Clock()
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
-	n.site = &steward.Site{Env: e, Clock: n.clock, Plan: p}
+	n.openRelay(c)
+	n.site = &steward.Site{Env: n.relay, Clock: n.clock, Plan: p}
 	n.duty.born = n.born()
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Born: n.duty.born, Copied: c.Copied,
-		Proven:     func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
-		NewMachine: func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
+		Proven:       func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
+		Contradicted: func(id unit.StewardID) bool { return trail.Found(replicaLog(id)) == recovery.Contradicts },
+		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
 	return n, err
 }
@@ -129,6 +134,8 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.forSteward(from, m.Group, m)
 	case *wire.Report:
 		n.forSteward(from, m.Group, m)
+	case *wire.Relayed:
+		n.receiveRelayed(from, m)
 	case *wire.Ping:
 		pong := n.clock.Answer(m)
 		pong.Plan = n.Plan().Rank()
@@ -143,6 +150,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.comparePlans(from, m.Plan)
 	case *wire.HungUp:
 		n.host.HungUp(from)
+		n.relay.HungUp(from)
 	case *wire.NewPlan:
 		n.savePlan(&m.Plan)
 	case *wire.Ship:
@@ -154,24 +162,10 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	default:
 		if m.Class() == wire.ClassRaft {
 			n.host.Receive(from, m)
+			n.relay.Heard(from)
 		} else {
 			n.edge.Receive(from, m)
 		}
-	}
-}
-
-// forSteward hands an edge's message to the steward if it leads here, or else says where it does.
-func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
-	leader, known := n.edge.Leader(name)
-	if g := n.host.Group(name.Steward); g != nil && g.Generation() == name.Generation {
-		if s := stewardOf(g); s.Leading() {
-			s.Receive(from, m)
-			return
-		}
-		leader, known = g.Leader()
-	}
-	if known && leader != n.self {
-		n.env.Send(from, &wire.Redirect{Group: name, Leader: leader})
 	}
 }
 
@@ -226,7 +220,7 @@ func (n *Node) Flush() unit.Mono {
 	if leading {
 		raftWake = n.host.Flush()
 	}
-	return min(wake, raftWake)
+	return min(wake, raftWake, n.relay.Flush())
 }
 
 // announce sends an empty ping to the nodes that cannot admit without a word from this one. If they

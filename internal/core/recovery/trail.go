@@ -12,7 +12,7 @@ import (
 
 const (
 	pointSize = 1 + 8
-	// maxPoints bounds a log's entry in the boot mark. A log that ends further on proves nothing.
+	// maxPoints bounds a log's entry in the boot mark. A log that ends further on proves nothing, and is not contradicted.
 	maxPoints = 64
 )
 
@@ -67,6 +67,9 @@ func (t *Trail) open(id disk.LogID, marks map[disk.LogID][]byte, c disk.Contents
 	}
 	if entry, marked := marks[id]; marked {
 		end.evidence = Contradicts
+		if len(entry) == maxPoints*pointSize && !c.Damaged {
+			end.evidence = Unmarked
+		}
 		for ; len(entry) >= pointSize && !c.Damaged; entry = entry[pointSize:] {
 			if binary.LittleEndian.Uint64(entry[1:]) == end.digest {
 				end.evidence = Evidence(entry[0])

@@ -32,6 +32,31 @@ func (l *leader) closed(s *session, c ledger.Caller, m *wire.Report) bool {
 	return l.ahead.OfferOf(s.node) != nil
 }
 
+// endFencesOf carries out an operator's order that an edge has passed on. A refounded steward has one
+// fence for all the edges that it awaits, so nothing can be kept from it until each of them has an order.
+func (l *leader) endFencesOf(s *session, order ledger.Keeping) {
+	s.order = order
+	orders, op := []ledger.Keeping{order}, ledger.Op{Unfence: &order}
+	if l.ahead.KeepsUnowned(&order) {
+		orders = nil
+		for _, node := range l.ahead.Awaited() {
+			orders = append(orders, l.session(node).order)
+		}
+		op = ledger.Op{Lift: &orders}
+	}
+	if !l.do(op) {
+		return
+	}
+	for _, o := range orders {
+		// The dealers learn of the new quota from a full exchange.
+		s := l.session(o.Caller.Node)
+		s.gate = l.ahead.Applied
+		l.reseat(s)
+		l.greet(s, s.caller)
+	}
+	l.redealAll()
+}
+
 // acceptOffers takes the slack of the closed runs that no other run has followed in time.
 func (l *leader) acceptOffers() {
 	for _, o := range l.ahead.Offers {

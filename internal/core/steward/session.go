@@ -23,6 +23,7 @@ type session struct {
 	hailAt    unit.Mono
 	hails     int
 	openedAt  unit.Mono
+	order     ledger.Keeping // Its run last asked for this end of its fences.
 	condition view.Condition
 
 	listed  bool // it is in leader.due
@@ -129,11 +130,8 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	if m.Condition != nil {
 		s.condition = *m.Condition
 	}
-	if m.EndFences != nil && l.change(s, ledger.Op{Unfence: &ledger.Keeping{Caller: c, Keep: m.EndFences.Amounts}}) {
-		// The dealers learn of the new quota from a full exchange.
-		l.reseat(s)
-		l.greet(s, c)
-		l.redealAll()
+	if m.EndFences != nil {
+		l.endFencesOf(s, ledger.Keeping{Caller: c, Keep: m.EndFences.Amounts})
 	}
 	term := l.horizon()
 	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 {

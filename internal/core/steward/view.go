@@ -1,8 +1,6 @@
 package steward
 
 import (
-	"slices"
-
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -19,13 +17,12 @@ func (s *Steward) View(holders bool) view.Steward {
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {
 		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool(), Down: l.State(k.ID).DownIn(s.site.Plan)}
-		links[k.ID], v.Awaited = &v.Links[i], append(v.Awaited, k.Awaited...)
+		links[k.ID] = &v.Links[i]
 		if holders && len(k.Awaited) > 0 {
 			v.Links[i].Holders = []view.Holder{{Quota: k.Unowned, Fence: true, Unowned: true, Horizon: l.Unowned.Horizon}}
 		}
 	}
-	slices.Sort(v.Awaited)
-	v.Awaited = slices.Compact(v.Awaited)
+	v.Awaited = l.Awaited()
 	for _, a := range l.Accounts {
 		v.Edges = append(v.Edges, s.viewAccount(a, links, holders))
 	}
@@ -61,7 +58,7 @@ func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Lin
 		}
 		if v.Silent {
 			k.Silent += h.Quota
-		} else if talk != nil && s.leader.tables[t.Link].seats[a.Node] != nil {
+		} else if talk != nil && s.leader.tables[t.Link] != nil && s.leader.tables[t.Link].seats[a.Node] != nil {
 			h.Reserved = min(s.leader.tables[t.Link].seats[a.Node].used, h.Quota)
 			k.Reserved += h.Reserved
 		}

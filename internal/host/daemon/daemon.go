@@ -133,6 +133,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 	if putBack {
 		d.forgetPutBack = folder.ForgetPutBack
 	}
+	memory := limitMemory() // It must be in force while the logs are read.
 	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir(), Saved: d.saved, Loaded: d.loaded, Synced: d.timings.Synced, Log: log, SkimBackups: true})
 	if err != nil {
 		return nil, err
@@ -149,6 +150,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 		Rand:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Founder:     data.Founder,
 		Copied:      data.Copied,
+		Memory:      memory,
 		PutBack:     putBack,
 		Boot:        boot,
 		NoBootMark:  mark == nil,
@@ -171,6 +173,10 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 
 // serve opens both ports and sets the node going.
 func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity) error {
+	identity.SetKeys(d.Plan().Cluster, d.Plan().Keys)
+	if err := identity.Check(); err != nil {
+		return err
+	}
 	self := &d.Plan().Nodes[d.self]
 	if self.State == plan.Retired {
 		return fmt.Errorf("%s %w", self.Name, ErrRetired)
