@@ -49,8 +49,7 @@ func serve(variant string) error {
 
 	switch variant {
 	case "shipped":
-		nobody := func(string) bool { return false }
-		return check(server.New(server.Config{Backend: generous{}, IsAdmin: nobody, CertExpires: time.Now, Log: slog.Default()})).Serve(l)
+		return check(server.New(server.Config{Backend: generous{}, AdminDigest: "nobody's", CertExpires: time.Now, Log: slog.Default()})).Serve(l)
 	case "connect":
 		const unary, stream = v1.AdmissionService_Reserve_FullMethodName, v1.AdmissionService_BatchStream_FullMethodName
 		mux := http.NewServeMux()

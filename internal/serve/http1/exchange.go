@@ -64,28 +64,45 @@ func (x *Exchange) Reply(status int, contentType string, body []byte) {
 }
 
 // Writer is for any other answer.
-func (x *Exchange) Writer() http.ResponseWriter {
+func (x *Exchange) Writer() http.ResponseWriter { return x.writer() }
+
+func (x *Exchange) writer() *writer {
 	return &writer{response: &x.call.Response, header: http.Header{}}
 }
 
 // serve does not use fasthttp's own adaptor, which reads a body of any size into memory before the handler runs.
-func (x *Exchange) serve(h http.Handler) {
+func (x *Exchange) serve() {
 	head := x.call.Request.Header.Header()
 	r, err := http.ReadRequest(bufio.NewReaderSize(bytes.NewReader(head), len(head)))
 	if err != nil {
 		x.abandon(http.StatusBadRequest)
 		return
 	}
+	c := x.conn
+	c.hurry()
+	if c.server.config.Streams(r.URL.Path) {
+		x.serveStream(r)
+		return
+	}
 	r.Body = io.NopCloser(io.MultiReader(&x.seen, &x.body))
-	defer func() { // as net/http does
+	w := x.writer()
+	if c.handle(w, r) {
+		w.WriteHeader(http.StatusOK)
+	} else {
+		x.abandon(http.StatusInternalServerError)
+	}
+	c.send(cap(w.body))
+}
+
+// handle reports false if the handler panicked. That must not take the edge down, which is net/http's rule too.
+func (c *conn) handle(w http.ResponseWriter, r *http.Request) (ok bool) {
+	defer func() {
 		if cause := recover(); cause != nil {
-			x.conn.server.config.Log.Error("an HTTP handler panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
-			x.abandon(http.StatusInternalServerError)
+			c.server.config.Log.Error("an HTTP handler panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	w := x.Writer()
-	h.ServeHTTP(w, r.WithContext(x.Context()))
-	w.WriteHeader(http.StatusOK)
+	c.server.config.Handler.ServeHTTP(w, r.WithContext(c.ctx))
+	return true
 }
 
 func (x *Exchange) abandon(status int) {
@@ -123,6 +140,7 @@ type writer struct {
 	response *fasthttp.Response
 	header   http.Header
 	begun    bool
+	body     []byte // If this were fasthttp's buffer, each idle connection would keep its largest response.
 }
 
 func (w *writer) Header() http.Header { return w.header }
@@ -142,6 +160,7 @@ func (w *writer) WriteHeader(status int) {
 
 func (w *writer) Write(b []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
-	w.response.AppendBody(b)
+	w.body = append(w.body, b...)
+	w.response.SetBodyRaw(w.body)
 	return len(b), nil
 }

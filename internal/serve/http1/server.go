@@ -13,17 +13,24 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"headroom/internal/serve/intake"
 )
 
 // Config is what a server needs.
 type Config struct {
 	Handler  http.Handler
 	Shortcut Shortcut
+	// Streams reports whether the Handler sends the response at a path piece by piece, with http.Flusher.
+	// Such a response is the last on its connection. All others are sent once they are whole.
+	Streams func(path string) bool
 	// Connect gives the context of a connection's requests, which derives from ctx, and its socket.
 	Connect func(ctx context.Context, conn net.Conn) (context.Context, Socket)
 
 	MaxHeaderBytes int
-	Timeout        time.Duration // from one request's headers to the next's, to within a second
+	IdleTimeout    time.Duration  // This long may pass between two requests, to within a second.
+	Patience       time.Duration  // The Handler's request has this long to arrive, and its response to be read.
+	Memory         *intake.Memory // It counts the Handler's responses until they have been sent.
 	Log            *slog.Logger
 }
 
@@ -85,7 +92,7 @@ func (s *Server) serve(call *fasthttp.RequestCtx) {
 	x := &c.exchange
 	x.begin(call)
 	if !s.config.Shortcut(x) {
-		x.serve(s.config.Handler)
+		x.serve()
 	}
 	if c.socket.Crowded() {
 		call.SetConnectionClose()

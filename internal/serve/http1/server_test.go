@@ -14,9 +14,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"headroom/internal/serve/intake"
 )
 
 const testTimeout = time.Minute
+
+var quiet = slog.New(slog.DiscardHandler)
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -44,7 +48,9 @@ func (s *fakeSocket) Crowded() bool { return s.crowded.Load() }
 
 func testServer(h http.HandlerFunc, socket *fakeSocket) *Server {
 	return NewServer(Config{
-		Handler: h, Shortcut: peek, MaxHeaderBytes: 1024, Timeout: testTimeout, Log: slog.New(slog.DiscardHandler),
+		Handler: h, Shortcut: peek, MaxHeaderBytes: 1024, IdleTimeout: testTimeout, Patience: testTimeout / 4, Log: quiet,
+		Memory:  &intake.Memory{Limit: 1 << 20, Refusals: intake.SparseLog{Log: quiet}},
+		Streams: func(path string) bool { return path == "/stream" },
 		Connect: func(ctx context.Context, _ net.Conn) (context.Context, Socket) { return ctx, socket },
 	})
 }
@@ -196,4 +202,48 @@ func TestRequestsPutOffTheTimeout(t *testing.T) {
 			t.Errorf("after %v: %v", idle, err)
 		}
 	})
+}
+
+// pipeTo serves one connection that has no buffers, so that a response goes only as it is read.
+func pipeTo(t *testing.T, s *Server) net.Conn {
+	near, far := net.Pipe()
+	t.Cleanup(func() { _ = near.Close() })
+	go func() { _ = s.inner.ServeConn(newConn(s, far)) }()
+	return near
+}
+
+func TestUnreadResponsesAreBoundedAndLetGo(t *testing.T) {
+	const size, clients = 300_000, 20
+	s := testServer(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) }, new(fakeSocket))
+	memory := s.config.Memory
+	var served []net.Conn
+	var in []*bufio.Reader
+	for range clients {
+		conn := pipeTo(t, s)
+		must(io.WriteString(conn, "GET / HTTP/1.1\r\nHost: h\r\n\r\n"))
+		reader := bufio.NewReader(conn)
+		if _, err := reader.Peek(1); err == nil {
+			served, in = append(served, conn), append(in, reader)
+		}
+	}
+	if held := memory.Held(); len(served) < 2 || held > 2*memory.Limit || int(held) < len(served)*(size-intake.Grain) {
+		t.Fatalf("%d responses are on their way, and %d bytes are counted", len(served), held)
+	}
+	for i, conn := range served {
+		if _, body := (talk{in: in[i]}).hear("GET"); len(body) != size {
+			t.Errorf("a response has %d bytes", len(body))
+		}
+		must(io.WriteString(conn, "G")) // This returns once the server has turned to the next request.
+	}
+	if held := memory.Held(); held != 0 {
+		t.Errorf("%d bytes are still counted", held)
+	}
+}
+
+func TestBareNewlinesAreMendedInTheHeadersOnly(t *testing.T) {
+	k := start(t, echo)
+	k.say("POST / HTTP/1.1\nHost: h\r\nContent-Length: 4\n\na\n\nb")
+	if _, body := k.hear("POST"); body != "a\n\nb" {
+		t.Errorf("the body became %q", body)
+	}
 }

@@ -4,13 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
+	"regexp"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -23,7 +28,7 @@ func must[T any](value T, err error) T {
 
 func listen(t *testing.T, limit int) (l *Listener, dial func() net.Conn) {
 	inner := must(net.Listen("tcp", "127.0.0.1:0"))
-	l = must(Listen(inner, limit))
+	l = must(Listen(inner, limit, slog.New(slog.DiscardHandler)))
 	t.Cleanup(func() { _ = l.Close() })
 	return l, func() net.Conn {
 		conn := must(net.Dial("tcp", inner.Addr().String()))
@@ -32,7 +37,7 @@ func listen(t *testing.T, limit int) (l *Listener, dial func() net.Conn) {
 	}
 }
 
-func TestReadingAheadLosesNothingAndIsBounded(t *testing.T) {
+func TestBufferingLosesNothingAndIsBounded(t *testing.T) {
 	l, dial := listen(t, 1)
 	sent := make([]byte, 8<<20)
 	must(rand.NewChaCha8([32]byte{}).Read(sent))
@@ -48,19 +53,17 @@ func TestReadingAheadLosesNothingAndIsBounded(t *testing.T) {
 	for b, err := make([]byte, 3*slice), error(nil); !errors.Is(err, io.EOF); {
 		var n int
 		n, err = c.Read(b[:1+random.IntN(len(b))])
-		if got = append(got, b[:n]...); err != nil && !errors.Is(err, io.EOF) || c.backlog.Load() > maxBacklog+6*slice {
-			t.Fatalf("a backlog of %d: %v", c.backlog.Load(), err)
+		if got = append(got, b[:n]...); err != nil && !errors.Is(err, io.EOF) {
+			t.Fatal(err)
+		} else if c.unread != nil && c.unread.Len() > slice {
+			t.Fatalf("%d bytes are buffered", c.unread.Len())
 		}
 	}
-	if !bytes.Equal(got, sent) || c.backlog.Load() != 0 {
-		t.Errorf("read %d of %d bytes, leaving a backlog of %d", len(got), len(sent), c.backlog.Load())
-	}
-	if _ = c.Close(); l.crowd.size.Load() != 0 {
-		t.Errorf("%d connections are still behind", l.crowd.size.Load())
+	if !bytes.Equal(got, sent) || c.unread != nil {
+		t.Errorf("read %d of %d bytes, leaving %v", len(got), len(sent), c.unread)
 	}
 }
 
-// net/http interrupts a read this way after every request.
 func TestReadingGoesOnAfterADeadline(t *testing.T) {
 	l, dial := listen(t, 1)
 	sender := dial()
@@ -78,17 +81,40 @@ func TestReadingGoesOnAfterADeadline(t *testing.T) {
 	}
 }
 
-func TestConnectionsPastTheLimitWait(t *testing.T) {
+func closed(c *Conn) bool { return errors.Is(c.SetDeadline(time.Time{}), net.ErrClosed) }
+
+func TestANewConnectionTakesThePlaceOfTheOneIdleLongest(t *testing.T) {
+	l, dial := listen(t, 3)
+	accept := func() *Conn {
+		dial()
+		c := must(l.Accept())
+		t.Cleanup(func() { _ = c.Close() })
+		return c
+	}
+	began := time.Now()
+	working, used, unused := accept(), accept(), accept()
+	working.BeginWork()
+	used.BeginWork()
+	used.EndWork()
+	if accept(); closed(working) || closed(used) || !closed(unused) || time.Since(began) < evictAfter {
+		t.Errorf("after %v, closed are: working %v, used %v, unused %v", time.Since(began), closed(working), closed(used), closed(unused))
+	}
+	if accept(); closed(working) || !closed(used) {
+		t.Errorf("then closed are: working %v, used %v", closed(working), closed(used))
+	}
+}
+
+func TestAConnectionWaitsWhileAllOthersAreWorking(t *testing.T) {
 	l, dial := listen(t, 1)
 	dial()
-	dial()
 	first := must(l.Accept())
-	_, _ = first.Close(), first.Close() // which frees one place, not two
-	defer must(l.Accept()).Close()
+	defer first.Close()
+	first.BeginWork()
+	first.idleSince.Add(-int64(time.Hour))
 	dial()
-	go l.Close() //nolint:errcheck // Accept shows it
-	if _, err := l.Accept(); !errors.Is(err, net.ErrClosed) {
-		t.Errorf("a connection past the limit got %v", err)
+	time.AfterFunc(20*lookForRoomEvery, func() { _ = l.Close() })
+	if _, err := l.Accept(); !errors.Is(err, net.ErrClosed) || closed(first) {
+		t.Errorf("the new connection got %v, and closed is %v for the first", err, closed(first))
 	}
 }
 
@@ -100,62 +126,6 @@ func TestTheLastPlacesAreACrowd(t *testing.T) {
 		defer c.Close()
 		if c.Crowded() != (open > 14) {
 			t.Errorf("with %d open, Crowded is %v", open, c.Crowded())
-		}
-	}
-}
-
-// scene plays backlogs to a crowd, one look a millisecond.
-type scene struct {
-	crowd crowd
-	conns [8]excess
-	now   time.Time
-}
-
-// hold marks with an x each connection that was ever judged excessive.
-func (s *scene) hold(d time.Duration, kind Kind, backlogs []int) string {
-	marks := bytes.Repeat([]byte("-"), len(backlogs))
-	for i := range s.conns {
-		if s.crowd.leave(&s.conns[i]); i < len(backlogs) && backlogs[i] > minBacklog {
-			s.crowd.join(&s.conns[i])
-		}
-	}
-	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
-		for i, backlog := range backlogs {
-			if s.crowd.judge(&s.conns[i], backlog, kind, s.now) {
-				marks[i] = 'x'
-			}
-		}
-	}
-	return string(marks)
-}
-
-func TestWhoIsExcessive(t *testing.T) {
-	const deep, short = maxBacklog + 1, shortBacklog
-	s := &scene{now: time.Unix(1e9, 0)}
-	for _, step := range []struct {
-		name     string
-		length   time.Duration
-		kind     Kind
-		backlogs []int
-		want     string
-	}{
-		{"a burst", patience, Single, []int{deep, deep}, "--"},
-		{"its end", time.Millisecond, Single, []int{0, 0}, "--"},
-		{"another", patience, Single, []int{deep, deep}, "--"},
-		{"a backlog that lasts, but is not deep", time.Second, Single, []int{maxBacklog, maxBacklog}, "--"},
-		{"a flood, beside a modest client", time.Millisecond, Single, []int{deep, deep, minBacklog}, "xx-"},
-		{"now a share is enforced", time.Second, Single, []int{short, short / 2}, "x-"},
-		{"but not on a newcomer's burst", patience, Single, []int{deep, 0, deep}, "x--"},
-		{"nor on batches", patience / 2, Batch, []int{deep, deep}, "--"},
-		{"calm", 3 * patience, Single, []int{0, 0}, "--"},
-		{"lenient again", time.Second, Single, []int{maxBacklog}, "-"},
-		{"too few to be a crowd", time.Second, Batch, []int{deep, deep, deep, deep, minBacklog}, "-----"},
-		{"shares shrink in a crowd", time.Second, Batch, []int{short, short, short, short, short, minBacklog}, "xxxxx-"},
-		{"the crowd has gone", patience, Batch, []int{deep}, "x"},
-		{"so the strictness ends", time.Second, Batch, []int{deep}, "-"},
-	} {
-		if got := s.hold(step.length, step.kind, step.backlogs); got != step.want {
-			t.Errorf("%s: got %s, want %s", step.name, got, step.want)
 		}
 	}
 }
@@ -179,7 +149,7 @@ func TestNewConnectionsDoNotQueueBehindCalls(t *testing.T) {
 			}
 		})
 	}
-	for l.calls.length.Load() < callers-1 {
+	for turns.Load() < callers {
 		runtime.Gosched()
 	}
 	before := turns.Load()
@@ -191,4 +161,19 @@ func TestNewConnectionsDoNotQueueBehindCalls(t *testing.T) {
 	if group.Wait(); passed > callers*newcomers/4 {
 		t.Errorf("%d calls had their turns before %d connections", passed, newcomers)
 	}
+}
+
+func TestRefusalsAreLoggedAtOnceAndThenCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lines strings.Builder
+		log := SparseLog{Log: slog.New(slog.NewTextHandler(&lines, nil))}
+		for range 1000 {
+			log.Warn("no")
+		}
+		time.Sleep(logEvery + 1)
+		log.Warn("no")
+		if got := regexp.MustCompile(`times=\d+`).FindAllString(lines.String(), -1); !slices.Equal(got, []string{"times=1", "times=1000"}) {
+			t.Errorf("got %s", &lines)
+		}
+	})
 }

@@ -11,52 +11,55 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 )
 
 const (
 	contentType = "application/grpc"
-	// maxStatusBytes keeps an error's message within one frame, even if every byte is escaped.
+	// maxStatusBytes keeps an error's message within clients' limits on headers.
 	maxStatusBytes = 4096
 )
 
-// Call is one call, from its first headers to its status. The connection's lock guards it.
+// Call is one request and its response. The connection's lock guards the fields that change.
 type Call struct {
-	conn   *conn
-	id     uint32
-	quick  Quick
-	bulk   bool
-	stream *Stream // unless it is quick, or refused
+	conn *conn
+	id   uint32
+	method
+	web    bool    // It is not gRPC, and goes to Config.Handler.
+	zipped bool    // Its messages may be compressed.
+	stream *Stream // It is nil if the call is quick, or refused.
 
-	requested bool   // the client has sent everything
-	partial   []byte // of a quick call's request
-	unpaid    int    // bytes that the call's window has not been given back
-	consumed  int    // those of them that may be
-	expected  int64  // bytes to come, if the request gave its length; otherwise negative
-	counted   int    // in the connection's held
+	requested bool   // The client has sent everything.
+	partial   []byte // This is what has come of a quick call's request.
+	unpaid    int    // The call's window has not been given these bytes back.
+	consumed  int    // This many of them may be given back.
+	expected  int64  // These bytes are to come, if the request gave its length. Otherwise it is negative.
+	headBytes int    // Its handler keeps this much of the request's headers.
+	counted   int    // This is its part of the connection's holding.
+	stalls    int    // It was waiting for its client at this many looks in a row.
 
-	httpStatus int
-	begun      bool          // the response's headers have gone
-	pending    *bytes.Buffer // messages that wait for a window
-	queued     int           // their size before any of them went
-	credit     int64         // the client's window for this call, less peerCallWindow
-	starving   *list.Element
-	finished   bool // outcome follows pending
-	outcome    error
-	gone       bool
+	begun    bool          // The response's headers have gone.
+	pending  *bytes.Buffer // This data waits for a window.
+	queued   int           // This was the size of pending before any of it went.
+	credit   int64         // This is the client's window for the call, less peerCallWindow.
+	starving *list.Element
+	finished bool     // The response ends after pending.
+	outcome  error    // This is a gRPC call's status.
+	trailers []string // These end a web call, as names and values in turn.
+	gone     bool
 }
 
 // Context is the connection's.
 func (c *Call) Context() context.Context { return c.conn.ctx }
 
-// Reply ends the call with a response: a protobuf message, or an encoding.BinaryAppender that
-// encodes one. It does not wait, and keeps no reference to it.
+// Reply ends the call with a protobuf message. It does not wait, and keeps no reference to it.
 func (c *Call) Reply(response any) {
 	message := newBuffer()
 	err := encode(message, response)
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	if err == nil {
+	if err == nil && !c.gone && !c.finished {
 		c.queue(message)
 	}
 	c.finish(err)
@@ -69,32 +72,33 @@ func (c *Call) Fail(err error) {
 	c.finish(err)
 }
 
-// queue takes over messages, while none are pending. It reports false if the call has ended.
-func (c *Call) queue(messages *bytes.Buffer) bool {
-	if c.gone || c.finished {
-		return false
-	}
+// queue takes over messages, while none are pending and the call has not ended.
+func (c *Call) queue(messages *bytes.Buffer) {
 	if !c.begun {
 		c.begun = true
 		c.conn.writeHeaders(c.id, false, ":status", "200", "content-type", contentType)
 	}
 	c.pending, c.queued = messages, messages.Len()
-	return true
 }
 
 func (c *Call) finish(outcome error) {
-	if !c.finished {
-		if c.finished, c.outcome = true, outcome; c.stream != nil {
-			c.stream.dropInbox()
-		}
-		c.push()
+	if c.finished || c.gone {
+		return
 	}
+	if c.web && outcome != nil {
+		c.failWeb(outcome)
+	}
+	if c.finished, c.outcome = true, outcome; c.stream != nil {
+		c.stream.dropInbox()
+		c.stream.arrived.Broadcast()
+	}
+	c.push()
 }
 
 // push sends as much of the response as the client's windows allow.
 func (c *Call) push() {
 	defer c.recount()
-	conn := c.conn
+	conn, ended := c.conn, false
 	for c.pending != nil {
 		own := conn.peerCallWindow + c.credit
 		n := min(int64(c.pending.Len()), frameBytes, own, conn.allowance())
@@ -105,7 +109,9 @@ func (c *Call) push() {
 			return
 		}
 		c.credit, conn.peerWindow = c.credit-n, conn.peerWindow-n
-		_ = conn.out.WriteData(c.id, false, c.pending.Next(int(n)))
+		data := c.pending.Next(int(n))
+		ended = c.web && c.finished && c.pending.Len() == 0 && c.trailers == nil
+		_ = conn.out.WriteData(c.id, ended, data)
 		if c.pending.Len() == 0 {
 			freeBuffer(c.pending)
 			if c.pending, c.queued = nil, 0; c.stream != nil {
@@ -114,7 +120,9 @@ func (c *Call) push() {
 		}
 	}
 	if c.finished && !c.gone {
-		c.writeStatus()
+		if !ended {
+			c.writeEnd()
+		}
 		if !c.requested {
 			_ = conn.out.WriteRSTStream(c.id, http2.ErrCodeNo)
 		}
@@ -122,17 +130,24 @@ func (c *Call) push() {
 	}
 }
 
+func (c *Call) writeEnd() {
+	switch {
+	case !c.web:
+		c.writeStatus()
+	case c.trailers != nil:
+		c.conn.writeHeaders(c.id, true, c.trailers...)
+	default:
+		_ = c.conn.out.WriteData(c.id, true, nil)
+	}
+}
+
 func (c *Call) writeStatus() {
 	fields := make([]string, 0, 8)
 	if !c.begun {
-		code := "200"
-		if c.httpStatus != 200 {
-			code = strconv.Itoa(c.httpStatus)
-		}
-		fields = append(fields, ":status", code, "content-type", contentType)
+		fields = append(fields, ":status", "200", "content-type", contentType)
 	}
-	if errors.Is(c.outcome, errCompressed) {
-		fields = append(fields, "grpc-accept-encoding", "identity")
+	if errors.Is(c.outcome, errEncoding) {
+		fields = append(fields, "grpc-accept-encoding", gzip.Name)
 	}
 	s, ok := status.FromError(c.outcome)
 	if !ok {

@@ -2,11 +2,13 @@ package rpc
 
 import (
 	"bytes"
-	"encoding"
 	"encoding/binary"
+	"io"
 	"slices"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -14,30 +16,21 @@ import (
 // prefixBytes come before each message: whether it is compressed, and its length.
 const prefixBytes = 5
 
-// Generated is a message with vtprotobuf's encoder.
-type Generated interface {
+// generated is a message with vtprotobuf's encoder.
+type generated interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-// Append encodes m onto the end of b.
-func Append(b []byte, m Generated) []byte {
-	size := m.SizeVT()
-	b = slices.Grow(b, size)[:len(b)+size]
-	_, _ = m.MarshalToSizedBufferVT(b) // it fills b from the end, and checks nothing that could fail
-	return b
-}
-
-// encode adds a message to out, with its prefix. It is a protobuf message, or else encodes itself as one.
+// encode adds a protobuf message to out, with its prefix.
 func encode(out *bytes.Buffer, message any) (err error) {
 	b := append(out.AvailableBuffer(), make([]byte, prefixBytes)...)
-	switch m := message.(type) {
-	case encoding.BinaryAppender:
-		b, err = m.AppendBinary(b)
-	case Generated:
-		b = Append(b, m)
-	default:
-		b, err = proto.MarshalOptions{}.MarshalAppend(b, m.(proto.Message))
+	if m, ok := message.(generated); ok {
+		size := m.SizeVT()
+		b = slices.Grow(b, size)[:prefixBytes+size]
+		_, err = m.MarshalToSizedBufferVT(b) // It fills b from the end.
+	} else {
+		b, err = proto.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
 	}
 	if err != nil {
 		return status.Errorf(codes.Internal, "the response cannot be encoded: %v", err)
@@ -50,32 +43,49 @@ func encode(out *bytes.Buffer, message any) (err error) {
 // Decode reads a request into a protobuf message, or returns a status error.
 func Decode(b []byte, message any) error {
 	if m, ok := message.(interface{ UnmarshalVT([]byte) error }); ok {
-		return Malformed(m.UnmarshalVT(b))
+		return malformed(m.UnmarshalVT(b))
 	}
-	return Malformed(proto.Unmarshal(b, message.(proto.Message)))
+	return malformed(proto.Unmarshal(b, message.(proto.Message)))
 }
 
-// Malformed turns a decoder's error, if there is one, into the status that gRPC gives it.
-func Malformed(err error) error {
+// malformed turns a decoder's error, if there is one, into the status that gRPC gives it.
+func malformed(err error) error {
 	if err == nil {
 		return nil
 	}
 	return status.Errorf(codes.Internal, "the message cannot be decoded: %v", err)
 }
 
-// firstMessage returns nil if b does not hold a whole message yet.
+// firstMessage returns a message with its prefix, or nil if b does not hold a whole one yet.
 func (s *Server) firstMessage(b []byte) ([]byte, error) {
 	if len(b) < prefixBytes {
 		return nil, nil
 	}
 	size, limit := int64(binary.BigEndian.Uint32(b[1:])), int64(s.config.MaxMessageBytes)
 	switch {
-	case b[0] != 0:
-		return nil, errFlagged
 	case size > limit:
 		return nil, status.Errorf(codes.ResourceExhausted, "the message has %d bytes; the limit is %d", size, limit)
 	case size > int64(len(b)-prefixBytes):
 		return nil, nil
 	}
-	return b[prefixBytes:][:size], nil
+	return b[:prefixBytes+size], nil
+}
+
+// unpack takes off a message's prefix, and decompresses it if need be. It does not need the lock.
+func (c *Call) unpack(prefixed []byte) ([]byte, error) {
+	compressed, message := prefixed[0] != 0, prefixed[prefixBytes:]
+	if !compressed {
+		return message, nil
+	} else if !c.zipped {
+		return nil, errFlagged
+	}
+	unzipped, err := encoding.GetCompressor(gzip.Name).Decompress(bytes.NewReader(message))
+	if err != nil {
+		return nil, malformed(err)
+	}
+	limit := c.conn.server.config.MaxMessageBytes
+	if message, err = io.ReadAll(io.LimitReader(unzipped, int64(limit)+1)); len(message) > limit {
+		return nil, status.Errorf(codes.ResourceExhausted, "once decompressed, the message is over the limit of %d bytes", limit)
+	}
+	return message, malformed(err)
 }

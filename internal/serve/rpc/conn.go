@@ -42,7 +42,7 @@ type conn struct {
 	// Only the reader uses these.
 	in       *http2.Framer
 	fields   *hpack.Decoder
-	head     head          // the one being read
+	head     head          // This is the one being read.
 	received int           // bytes that the connection's window has not been given back
 	newestID uint32        // of all that the client has begun
 	handlers chan struct{} // a slot for each goroutine, which may outlive a cancelled call
@@ -64,7 +64,7 @@ func newConn(ctx context.Context, s *Server, socket net.Conn) *conn {
 	c.in.SetMaxReadFrameSize(frameBytes)
 	c.initHeads()
 	c.initOutput(&c.mu)
-	c.held = held{total: &s.held, limit: s.config.MaxHeldBytes}
+	c.held.Memory = s.config.Memory
 	return c
 }
 
@@ -86,7 +86,7 @@ func (c *conn) serve() {
 	context.AfterFunc(c.ctx, c.close)
 	var writer sync.WaitGroup
 	writer.Go(c.write)
-	go c.keepAlive()
+	go c.watch()
 
 	if code, ok := errors.AsType[http2.ConnectionError](c.read()); ok {
 		c.locked(func() {
@@ -126,20 +126,23 @@ func (c *conn) goAway(code http2.ErrCode) {
 	_ = c.out.WriteGoAway(c.lastID, code, nil)
 }
 
-func (c *conn) keepAlive() {
-	for tick, pinged := time.Tick(quietTime), false; ; {
+// watch ends the calls that have stalled, and the connection if its client has gone silent.
+func (c *conn) watch() {
+	every := c.server.config.Patience / stallLooks
+	var silence time.Duration
+	for tick := time.Tick(every); ; {
 		select {
 		case <-tick:
 		case <-c.ctx.Done():
 			return
 		}
-		switch {
+		c.locked(c.endStalled)
+		switch silence += every; {
 		case c.heard.Swap(false):
-			pinged = false
-		case pinged:
+			silence = 0
+		case silence >= 2*quietTime:
 			c.cancel()
-		default:
-			pinged = true
+		case silence >= quietTime && silence-every < quietTime:
 			c.locked(func() { _ = c.out.WritePing(false, [8]byte{}) })
 		}
 	}

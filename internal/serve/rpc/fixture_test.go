@@ -6,8 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
+	"net/http"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -16,13 +19,18 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"headroom/internal/serve/intake"
 )
 
 const (
 	testMessageBytes = 100_000
 	testHeaderBytes  = 20_000
 	testCalls        = 8
+	testPatience     = 30 * time.Second
 )
+
+var quiet = slog.New(slog.DiscardHandler)
 
 type text = wrapperspb.StringValue
 
@@ -37,8 +45,9 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, held: make(chan *Call, 1000), streams: make(chan *Stream, 1000)}
 	f.server = NewServer(Config{
-		MaxMessageBytes: testMessageBytes, MaxHeaderBytes: testHeaderBytes, MaxCalls: testCalls, MaxHeldBytes: 64 << 20,
-		Guard: func(_, authorization string) error {
+		MaxMessageBytes: testMessageBytes, MaxHeaderBytes: testHeaderBytes, MaxCalls: testCalls, Patience: testPatience,
+		Memory: &intake.Memory{Limit: 64 << 20, Refusals: intake.SparseLog{Log: quiet}}, Log: quiet, Handler: http.HandlerFunc(web),
+		Guard: func(_ context.Context, _, authorization string) error {
 			if authorization == "wrong" {
 				return status.Error(codes.Unauthenticated, "no")
 			}

@@ -9,18 +9,21 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-// head is what matters of a request's headers. The framer can gather them all itself, but its
-// list would be most of a call's garbage.
+// head is a request's headers. The framer can gather them itself, but its list would be most of a
+// call's garbage.
 type head struct {
 	id   uint32
-	last bool // no messages follow
+	last bool // No messages follow.
 
-	verb, path, contentType, encoding, authorization string
+	verb, path, authority, contentType, encoding, authorization string
+
+	// fields are all but the pseudo-headers. The next request reuses the list.
+	fields []hpack.HeaderField
 
 	length int64 // of the request's data; negative if it is not given
 
-	pseudo             uint8 // which of those fields there were
-	regular, malformed bool
+	pseudo    uint8 // which of those fields there were
+	malformed bool
 
 	encoded int
 	size    uint32 // as HTTP/2 counts the decoded fields
@@ -43,7 +46,7 @@ func (c *conn) field(f hpack.HeaderField) {
 		h.pseudoField(f)
 		return
 	}
-	h.regular = true
+	h.fields = append(h.fields, f)
 	switch f.Name {
 	case "content-type":
 		h.contentType = f.Value
@@ -85,9 +88,9 @@ func (h *head) pseudoField(f hpack.HeaderField) {
 	case ":path":
 		which, h.path = hasPath, f.Value
 	case ":authority":
-		which = hasAuthority
+		which, h.authority = hasAuthority, f.Value
 	}
-	h.malformed = h.malformed || which == 0 || h.pseudo&which != 0 || h.regular
+	h.malformed = h.malformed || which == 0 || h.pseudo&which != 0 || len(h.fields) > 0
 	h.pseudo |= which
 }
 
@@ -98,7 +101,7 @@ func (h *head) isRequest() bool {
 func (h *head) isTrailers() bool { return !h.malformed && h.pseudo == 0 && h.last }
 
 func (c *conn) beginHead(f *http2.HeadersFrame) error {
-	c.head = head{id: f.StreamID, last: f.StreamEnded(), length: -1}
+	c.head = head{id: f.StreamID, last: f.StreamEnded(), length: -1, fields: c.head.fields[:0]}
 	c.fields.SetEmitEnabled(true)
 	return c.continueHead(f.HeaderBlockFragment(), f.HeadersEnded())
 }

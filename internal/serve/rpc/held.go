@@ -1,8 +1,7 @@
 package rpc
 
 import (
-	"sync/atomic"
-
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -11,32 +10,34 @@ import (
 // or a response that is not being read. So connections count what they hold, and past a limit their calls
 // are refused. Closing the connection's window instead would leave every request unfinished for ever.
 const (
-	connShare = 4 // one connection may hold this fraction of the server's limit
-	// grain is the step in which connections add to the server's count. One that holds less is never refused.
-	grain = 32 << 10
-
 	callBytes    = 256
-	handlerBytes = 8 << 10 // a goroutine
+	handlerBytes = 8 << 10 // This is about what a goroutine takes.
 )
 
-var errHoldsTooMuch = status.Error(codes.ResourceExhausted, "too much is waiting in unfinished requests and unread responses; send fewer calls at once")
+// stallLooks is how many times a connection looks for stalled calls within Config.Patience.
+const stallLooks = 3
 
-// held is the memory that one connection ties up.
-type held struct {
-	bytes int
-	total *atomic.Int64 // of the server
-	limit int           // of the server
-}
+var errStalled = status.Error(codes.DeadlineExceeded, "the request did not arrive in time")
 
-func (h *held) add(n int) {
-	before := h.bytes / grain
-	if h.bytes += n; h.bytes/grain != before {
-		h.total.Add(int64(h.bytes/grain-before) * grain)
+// hold changes what the connection ties up. Once it is closed, whatever is left is about to be freed.
+func (o *output) hold(n int) {
+	if !o.closed {
+		o.held.Add(n)
 	}
 }
 
-func (h *held) tooMuch() bool {
-	return h.bytes >= grain && (h.bytes > h.limit/connShare || h.total.Load() > int64(h.limit))
+// endStalled ends the calls that have waited for their client at each of the last few looks, so that
+// what they hold is not held for ever.
+func (c *conn) endStalled() {
+	for _, call := range c.calls {
+		if call.lasting || call.requested && call.pending == nil {
+			call.stalls = 0
+		} else if call.stalls++; call.stalls > stallLooks && call.pending != nil {
+			c.reset(call.id, http2.ErrCodeCancel)
+		} else if call.stalls > stallLooks {
+			call.finish(errStalled)
+		}
+	}
 }
 
 // recount must follow any change in what a call holds.
@@ -45,9 +46,9 @@ func (c *Call) recount() {
 	if !c.gone {
 		n = callBytes + len(c.partial) + c.queued
 		if c.stream != nil && !c.bulk {
-			n += handlerBytes + len(c.stream.unread())
+			n += handlerBytes + c.headBytes + len(c.stream.unread())
 		}
 	}
-	c.conn.held.add(n - c.counted)
+	c.conn.hold(n - c.counted)
 	c.counted = n
 }

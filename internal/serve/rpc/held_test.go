@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"headroom/internal/serve/intake"
 )
 
 const testHeld = 4 << 20
@@ -20,7 +22,7 @@ const testHeld = 4 << 20
 // roomy is a server with room for many calls, and for little memory.
 func roomy(t *testing.T) *fixture {
 	f := newFixture(t)
-	f.server.config.MaxCalls, f.server.config.MaxHeldBytes = 1000, testHeld
+	f.server.config.MaxCalls, f.server.config.Memory.Limit = 1000, testHeld
 	page := wrapperspb.String(strings.Repeat("x", testMessageBytes))
 	f.server.RegisterQuick("/t/Page", func(c *Call, _ []byte) { c.Reply(page) })
 	f.server.RegisterStream("/t/Pages", func(s *Stream) error { return s.SendMsg(page) })
@@ -76,7 +78,7 @@ func TestClientsCannotTieUpMoreThanTheLimit(t *testing.T) {
 						t.Fatal("no call was refused, but: ", how)
 					}
 					// Buffers may be twice as large as their contents.
-					if grown := liveHeap() - before; grown > 2*min((clients+1)*testHeld/connShare, testHeld)+1<<20 {
+					if grown := liveHeap() - before; grown > 2*min((clients+1)*testHeld/2, testHeld)+1<<20 {
 						t.Fatalf("%d clients tie up %d bytes", clients+1, grown)
 					}
 				}
@@ -87,6 +89,38 @@ func TestClientsCannotTieUpMoreThanTheLimit(t *testing.T) {
 					t.Error("another client got ", how)
 				}
 			})
+		})
+	}
+}
+
+func TestStalledCallsAreEndedButStreamsAreNot(t *testing.T) {
+	for name, test := range map[string]struct {
+		begin func(w wire)
+		want  string
+	}{
+		"an unfinished request":     {func(w wire) { w.open(1, "/t/Quick"); w.send(1, hello[:7]) }, "status 4"},
+		"an unfinished web request": {func(w wire) { w.open(1, "/echo", "content-type", "text/plain") }, "reset CANCEL"}, // Even its refusal is not read.,
+		"an unread response":        {func(w wire) { w.call(1, "/t/Page", hello) }, "reset CANCEL"},
+		"a slow answer":             {func(w wire) { w.call(1, "/t/Hold", hello) }, "pong"},
+		"an idle stream":            {func(w wire) { w.open(1, "/t/Echo") }, "pong"},
+		"an unread stream":          {func(w wire) { w.call(1, "/t/Pages", hello) }, "pong"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := roomy(t).hearing()
+			test.begin(w)
+			after := func(d time.Duration) string {
+				time.Sleep(d)
+				_ = w.WritePing(false, [8]byte{})
+				synctest.Wait()
+				how, _ := w.outcome()
+				return how
+			}
+			if how := after(testPatience - time.Second); how != "pong" {
+				t.Errorf("%s ended early, with %s", name, how)
+			}
+			if how := after(quietTime - time.Second); how != test.want {
+				t.Errorf("%s: got %s, want %s", name, how, test.want)
+			}
 		})
 	}
 }
@@ -114,18 +148,18 @@ func TestClientsThatOnlyPingAreNotReadForEver(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f, taken := roomy(t), 0
-		f.server.config.MaxHeldBytes = maxUnsent
+		f.server.config.Memory.Limit = maxUnsent
 		for range clients {
 			conn := f.pipe()
 			_ = conn.SetWriteDeadline(time.Now().Add(time.Second)) // it passes only if every goroutine waits
 			n, _ := conn.Write(pings.Bytes())
 			taken += n
 		}
-		if taken > 2*maxUnsent+clients*3*grain {
+		if taken > 2*maxUnsent+clients*3*intake.Grain {
 			t.Errorf("%d bytes of pings were answered into memory", taken)
 		}
-		if time.Sleep(3 * quietTime); f.server.held.Load() != 0 {
-			t.Errorf("%d bytes are still held", f.server.held.Load())
+		if time.Sleep(3 * quietTime); f.server.config.Memory.Held() != 0 {
+			t.Errorf("%d bytes are still held", f.server.config.Memory.Held())
 		}
 	})
 }

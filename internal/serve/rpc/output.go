@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"headroom/internal/serve/intake"
 )
 
 const (
@@ -38,7 +40,7 @@ type output struct {
 	headers *hpack.Encoder
 	block   bytes.Buffer // where headers writes
 
-	held   held
+	held   intake.Holding
 	unsent *bytes.Buffer
 	full   atomic.Bool
 	closed bool
@@ -62,8 +64,8 @@ func (o *output) Write(frame []byte) (int, error) {
 		o.unsent = newBuffer()
 		o.work.Signal()
 	}
-	o.held.add(len(frame))
-	if size := o.unsent.Len() + len(frame); size > maxUnsent || size > grain && o.held.total.Load() > 2*int64(o.held.limit) {
+	o.hold(len(frame))
+	if size := o.unsent.Len() + len(frame); size > maxUnsent || size > intake.Grain && o.held.FarTooMuch() {
 		o.full.Store(true)
 	}
 	return o.unsent.Write(frame)
@@ -87,19 +89,23 @@ func (o *output) feedStarved() {
 
 func (o *output) close() {
 	o.closed = true
-	o.held.add(-o.held.bytes)
-	o.held.total = new(atomic.Int64) // whatever comes later is about to be freed
+	o.held.Clear()
 	o.work.Signal()
 	o.room.Broadcast()
 }
 
-// writeHeaders takes names and values in turn, which must fit one frame.
+// writeHeaders takes names and values in turn.
 func (o *output) writeHeaders(id uint32, last bool, fields ...string) {
 	o.block.Reset()
 	for i := 0; i < len(fields); i += 2 {
 		_ = o.headers.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1]})
 	}
-	_ = o.out.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: o.block.Bytes(), EndHeaders: true, EndStream: last})
+	fragment := o.block.Next(frameBytes)
+	_ = o.out.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: fragment, EndHeaders: o.block.Len() == 0, EndStream: last})
+	for o.block.Len() > 0 {
+		fragment = o.block.Next(frameBytes)
+		_ = o.out.WriteContinuation(id, o.block.Len() == 0, fragment)
+	}
 }
 
 // awaitRoom reports false once the connection is closed.
@@ -119,7 +125,7 @@ func (c *conn) write() {
 	defer c.cancel()
 	for lingering, written := false, 0; ; {
 		c.mu.Lock()
-		c.held.add(-written)
+		c.hold(-written)
 		for c.unsent == nil && !c.closed {
 			if c.draining && len(c.calls) == 0 && !lingering {
 				lingering = true

@@ -265,7 +265,7 @@ func (k *talk) finish() {
 func (k *talk) hangUp() {
 	_ = k.socket.Close()
 	<-k.served
-	if held := k.server.held.Load(); held != 0 {
+	if held := k.server.config.Memory.Held(); held != 0 {
 		k.t.Errorf("the connection has gone, and %d bytes are still counted", held)
 	}
 }
@@ -288,7 +288,7 @@ func TestEveryCallGetsItsOwnAnswerWithinTheWindows(t *testing.T) {
 		if k.finish(); k.theirs.conn > connWindow || k.theirs.conn < connWindow/2 {
 			k.t.Errorf("with no call open, the server's window is %d", k.theirs.conn)
 		}
-		if held := k.server.held.Load(); held != 0 {
+		if held := k.server.config.Memory.Held(); held != 0 {
 			k.t.Errorf("with no call open, %d bytes are counted", held)
 		}
 	})
@@ -355,12 +355,14 @@ func TestOneStreamTooManyIsRefused(t *testing.T) {
 func TestOnlyAClientThatIgnoresPingsIsDropped(t *testing.T) {
 	forSeeds(t, 3, func(k *talk) {
 		k.play(100)
+		k.finish() // Calls that were left half sent for so long would be ended as stalled.
 		k.answering = true
 		for range 20 {
 			time.Sleep(quietTime / 2)
 			k.flush()
 			k.flush()
 		}
+		k.play(100)
 		k.finish()
 		k.play(100)
 		time.Sleep(3*quietTime + time.Second)

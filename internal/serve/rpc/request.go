@@ -7,65 +7,66 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/status"
 )
 
 var (
-	errNotGRPC     = status.Error(codes.InvalidArgument, "this connection began with gRPC, so its content type must be application/grpc")
 	errNotPost     = status.Error(codes.Internal, "a gRPC call must be a POST")
-	errCompressed  = status.Error(codes.Unimplemented, "compressed messages are not supported")
+	errEncoding    = status.Error(codes.Unimplemented, "the only compression that is supported is gzip")
 	errFlagged     = status.Error(codes.Internal, "a message is marked as compressed, but the call names no compression")
 	errNotOne      = status.Error(codes.Internal, "a unary call takes exactly one message")
 	errCutShort    = status.Error(codes.Internal, "the request ends within a message")
 	errLongHeaders = status.Error(codes.ResourceExhausted, "the request's headers are too long")
 )
 
-// Serves reports whether a content type is gRPC with protobuf messages.
-func Serves(mediaType string) bool {
+// isGRPC reports whether a content type is gRPC with protobuf messages.
+func isGRPC(mediaType string) bool {
 	mediaType, _, _ = strings.Cut(mediaType, ";")
 	return mediaType == contentType || mediaType == contentType+"+proto"
 }
 
-// route finds a request's method, or else its refusal and the HTTP status for that.
-func (s *Server) route(h *head) (method, int, error) {
+// route finds a request's method, or else its refusal.
+func (c *conn) route(h *head) (method, error) {
+	s := c.server
+	m, known := s.methods[h.path]
 	switch {
 	case h.size > s.config.MaxHeaderBytes:
-		return method{}, http.StatusOK, errLongHeaders
-	case !Serves(h.contentType):
-		return method{}, http.StatusUnsupportedMediaType, errNotGRPC
+		return method{}, errLongHeaders
+	case !isGRPC(h.contentType):
+		handler, err := s.webHandler(h)
+		return method{handler: handler, lasting: m.bulk, bulk: m.bulk}, err
 	case h.verb != http.MethodPost:
-		return method{}, http.StatusMethodNotAllowed, errNotPost
-	case h.encoding != "" && h.encoding != "identity":
+		return method{}, errNotPost
+	case h.encoding != "" && h.encoding != "identity" && h.encoding != gzip.Name:
 		// Clients send small messages uncompressed all the same, and would fail only at a large one.
-		return method{}, http.StatusOK, errCompressed
+		return method{}, errEncoding
 	}
-	err := s.config.Guard(h.path, h.authorization)
-	m, known := s.methods[h.path]
+	err := s.config.Guard(c.ctx, h.path, h.authorization)
 	if err == nil && !known {
 		err = status.Errorf(codes.Unimplemented, "unknown method %s", h.path)
+	} else if err == nil && m.quick != nil && h.last {
+		err = errNotOne
 	}
-	return m, http.StatusOK, err
+	return m, err
 }
 
 func (c *conn) open(h *head) error {
 	if h.size <= c.server.config.MaxHeaderBytes && !h.isRequest() {
 		return http2.StreamError{StreamID: h.id, Code: http2.ErrCodeProtocol}
 	}
-	m, httpStatus, refusal := c.server.route(h)
-	call := &Call{conn: c, id: h.id, quick: m.quick, bulk: m.bulk, httpStatus: httpStatus, requested: h.last, expected: h.length}
-	if refusal == nil && m.handler == nil && h.last {
-		refusal = errNotOne
-	}
+	m, refusal := c.route(h)
+	call := &Call{conn: c, id: h.id, method: m, web: !isGRPC(h.contentType), zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
 	if open, err := c.enrol(call, refusal); !open || m.handler == nil {
 		return err
 	}
-	select { // there was room for the call, so a full house means that a cancelled one is about to leave
+	select { // There was room for the call, so a full house means that a cancelled one is about to leave.
 	case c.handlers <- struct{}{}:
 	case <-c.ctx.Done():
 		return context.Cause(c.ctx)
 	}
 	c.locked(func() {
-		call.stream = newStream(call)
+		call.stream, call.headBytes = newStream(call, h.authorization), int(h.size)
 		call.recount()
 	})
 	go call.stream.run(m.handler)
@@ -79,8 +80,8 @@ func (c *conn) enrol(call *Call, refusal error) (open bool, _ error) {
 		return false, http2.StreamError{StreamID: call.id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.calls[call.id], c.lastID = call, call.id
-	if call.recount(); refusal == nil && c.held.tooMuch() {
-		refusal = errHoldsTooMuch
+	if call.recount(); refusal == nil {
+		refusal = c.held.Check()
 	}
 	if refusal != nil {
 		call.finish(refusal)
@@ -113,10 +114,15 @@ func (c *conn) deliver(id uint32, p part) error {
 	request, err := call.receive(p)
 	call.recount()
 	c.mu.Unlock()
-	if request != nil {
+	if request == nil {
+		return err
+	}
+	if request, err = call.unpack(request); err != nil {
+		call.Fail(err)
+	} else {
 		call.quick(call, request)
 	}
-	return err
+	return nil
 }
 
 // check holds a part to HTTP/2's rules, and notes that it has come.
@@ -136,14 +142,16 @@ func (c *Call) check(p part) http2.ErrCode {
 	return http2.ErrCodeNo
 }
 
-// receive returns a quick call's request once it is whole.
+// receive returns a quick call's request, with its prefix, once it is whole.
 func (c *Call) receive(p part) ([]byte, error) {
 	if code := c.check(p); code != http2.ErrCodeNo {
 		return nil, http2.StreamError{StreamID: c.id, Code: code}
 	}
 	c.consume(p.padding)
-	if !c.bulk && c.conn.held.tooMuch() {
-		c.finish(errHoldsTooMuch)
+	if !c.bulk && !c.finished {
+		if err := c.conn.held.Check(); err != nil {
+			c.finish(err)
+		}
 	}
 	b := p.data
 	switch {
@@ -161,7 +169,7 @@ func (c *Call) receive(p part) ([]byte, error) {
 	switch {
 	case err != nil:
 		c.finish(err)
-	case request == nil && c.requested, request != nil && len(b) > prefixBytes+len(request):
+	case request == nil && c.requested, request != nil && len(b) > len(request):
 		c.finish(errNotOne)
 	case c.requested:
 		c.partial = nil

@@ -1,31 +1,40 @@
-// Package rpc is a gRPC server for a busy core. Frames and header compression are
+// Package rpc is the edge's HTTP/2 server. It serves gRPC itself, and hands every other request to an
+// http.Handler, so one connection can carry both. Frames and header compression are
 // golang.org/x/net/http2's, and services are the ones that protoc generates for grpc-go.
 //
 // It exists for its Quick methods, which are served without a goroutine, context or header map for
-// each call. Those are most of what a small call costs in grpc-go, and of what refusing one costs.
+// each call. Those are most of what a small call costs in grpc-go and net/http.
 //
-// It leaves out what an edge does not use: compression, metadata other than the authorization
-// header, and deadlines, since a client cancels a call that has passed its own.
+// It leaves out the parts of gRPC that an edge does not use: compressed responses, metadata other than
+// the authorization header, and deadlines, since a client cancels a call that has passed its own.
 package rpc
 
 import (
 	"context"
+	"log/slog"
 	"net"
+	"net/http"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
+
+	"headroom/internal/serve/intake"
 )
 
 // Config is a server's guard and limits.
 type Config struct {
-	// Guard may refuse a call, with a status error, before its messages are read.
-	Guard func(method, authorization string) error
+	// Guard may refuse a gRPC call, with a status error, before its messages are read.
+	Guard func(ctx context.Context, method, authorization string) error
+	// Handler serves the requests that are not gRPC, each on a goroutine of its own.
+	Handler http.Handler
 
-	MaxMessageBytes int // of a request
+	MaxMessageBytes int // This bounds a gRPC request, both before and after it is decompressed.
 	MaxHeaderBytes  uint32
-	MaxCalls        int // open on one connection
-	MaxHeldBytes    int // in unfinished requests and unread responses, on all connections
+	MaxCalls        int           // This many may be open on one connection.
+	Patience        time.Duration // A request has about this long to arrive, and a response to be read.
+	Memory          *intake.Memory
+	Log             *slog.Logger
 }
 
 // Quick serves a unary method on the connection's own goroutine, so it must not wait. The request is
@@ -35,11 +44,12 @@ type Quick func(c *Call, request []byte)
 // Handler serves a call on a goroutine of its own, and returns its status.
 type Handler func(*Stream) error
 
-// method has one of the two.
+// method has either quick or handler.
 type method struct {
 	quick   Quick
 	handler Handler
-	bulk    bool // see RegisterStream
+	lasting bool // It is a stream, which may stay open for as long as it likes.
+	bulk    bool // It was registered with RegisterStream.
 }
 
 // Server serves connections. Methods are registered before the first.
@@ -50,9 +60,8 @@ type Server struct {
 
 	draining, closing context.Context
 	drain, close      context.CancelFunc
-	mu                sync.Mutex // orders the start of a connection and Shutdown
+	mu                sync.Mutex // It orders the start of a connection and Shutdown
 	conns             sync.WaitGroup
-	held              atomic.Int64
 }
 
 // NewServer returns a server with no methods.
@@ -69,7 +78,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	prefix := "/" + desc.ServiceName + "/"
 	for _, m := range desc.Methods {
 		s.methods[prefix+m.MethodName] = method{handler: func(stream *Stream) error {
-			response, err := m.Handler(service, stream.Context(), stream.receiveOnly, nil)
+			response, err := m.Handler(service, stream.Context(), stream.ReceiveOnly, nil)
 			if err != nil {
 				return err
 			}
@@ -77,7 +86,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 		}}
 	}
 	for _, m := range desc.Streams {
-		s.methods[prefix+m.StreamName] = method{handler: func(stream *Stream) error { return m.Handler(service, stream) }}
+		s.methods[prefix+m.StreamName] = method{lasting: true, handler: func(stream *Stream) error { return m.Handler(service, stream) }}
 	}
 }
 
@@ -85,9 +94,10 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 func (s *Server) RegisterQuick(name string, q Quick) { s.methods[name] = method{quick: q} }
 
 // RegisterStream does the same for a streaming method that carries bulk loads. Their requests are slowed
-// by flow control and do not count towards MaxHeldBytes, so h must limit how many calls it serves at once.
+// by flow control and do not count towards Config.Memory, so h must limit how many calls it serves at once.
+// The same goes for Config.Handler at that path.
 func (s *Server) RegisterStream(name string, h Handler) {
-	s.methods[name] = method{handler: h, bulk: true}
+	s.methods[name] = method{handler: h, lasting: true, bulk: true}
 }
 
 // GetServiceInfo names the services, for gRPC reflection.

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -88,6 +89,34 @@ func TestErrorsReachTheCaller(t *testing.T) {
 		got := status.Convert(c.Invoke(ctx, test.method, wrapperspb.String(test.request), new(text)))
 		if got.Code() != test.code || got.Message() != test.message {
 			t.Errorf("%s: got %v %.80q", test.method, got.Code(), got.Message())
+		}
+	}
+}
+
+func TestGzippedRequestsAreHeldToTheLimitOnceDecompressed(t *testing.T) {
+	c, zipped := newFixture(t).client(), grpc.UseCompressor(gzip.Name)
+	stream := must(c.NewStream(t.Context(), bidirectional, "/t/Echo", zipped))
+	overStream := func(request, response *text) error {
+		_ = stream.SendMsg(request) // RecvMsg reports a failure.
+		return stream.RecvMsg(response)
+	}
+	for name, call := range map[string]func(request, response *text) error{
+		"quick": func(request, response *text) error {
+			return c.Invoke(t.Context(), "/t/Quick", request, response, zipped)
+		},
+		"slow": func(request, response *text) error {
+			return c.Invoke(t.Context(), "/t/Slow", request, response, zipped)
+		},
+		"stream": overStream,
+	} {
+		var got text
+		for _, want := range texts(2, 20) {
+			if err := call(wrapperspb.String(want), &got); err != nil || got.Value != want {
+				t.Fatalf("%s: %d bytes came back as %d: %v", name, len(want), len(got.Value), err)
+			}
+		}
+		if err := call(wrapperspb.String(strings.Repeat("z", testMessageBytes)), &got); status.Code(err) != codes.ResourceExhausted {
+			t.Errorf("%s: past the limit, %v", name, err)
 		}
 	}
 }

@@ -24,13 +24,15 @@ type Stream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	authorization string
+
 	inbox   *bytes.Buffer
 	arrived sync.Cond
 	sent    sync.Cond
 }
 
-func newStream(call *Call) *Stream {
-	s := &Stream{call: call}
+func newStream(call *Call, authorization string) *Stream {
+	s := &Stream{call: call, authorization: authorization}
 	s.ctx, s.cancel = context.WithCancel(call.conn.ctx)
 	s.arrived.L, s.sent.L = &call.conn.mu, &call.conn.mu
 	return s
@@ -73,31 +75,48 @@ func (s *Stream) end() {
 // Context ends with the call.
 func (s *Stream) Context() context.Context { return s.ctx }
 
+// Authorization is the request's header of that name.
+func (s *Stream) Authorization() string { return s.authorization }
+
 // Receive waits for a message, and hands it to take, followed by any that have arrived within the first
 // gather bytes. They are valid only during take. It returns io.EOF after the last message, and
 // stops at take's first error.
 func (s *Stream) Receive(gather int, take func(message []byte) error) error {
 	messages := newBuffer()
 	defer freeBuffer(messages)
+	if s.call.zipped {
+		gather = 0 // A few bytes could stand for any number of full batches.
+	}
 	err := s.next(gather, messages)
 	for b := messages.Bytes(); len(b) > 0 && err == nil; {
-		message, _ := s.call.conn.server.firstMessage(b) // next has checked it
-		b, err = b[prefixBytes+len(message):], take(message)
+		message, _ := s.call.conn.server.firstMessage(b) // next has checked it.
+		b = b[len(message):]
+		if message, err = s.call.unpack(message); err == nil {
+			err = take(message)
+		}
 	}
 	return err
 }
 
 // next copies whole messages out, so that they can be decoded without the lock.
 func (s *Stream) next(gather int, into *bytes.Buffer) error {
+	return s.read(func(b []byte) (int, error) {
+		n, err := s.call.conn.server.wholeMessages(b, gather)
+		into.Write(b[:n])
+		return n, err
+	})
+}
+
+// read shows take what has arrived of the request, again and again until it takes some or fails.
+func (s *Stream) read(take func(unread []byte) (int, error)) error {
 	call := s.call
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
 	for ; !call.gone && !call.finished; s.arrived.Wait() {
 		b := s.unread()
-		n, err := call.conn.server.wholeMessages(b, gather)
-		switch {
+		switch n, err := take(b); {
 		case n > 0:
-			into.Write(s.inbox.Next(n))
+			s.inbox.Next(n)
 			if call.consume(n); n == len(b) {
 				s.dropInbox()
 			}
@@ -118,7 +137,7 @@ func (s *Stream) next(gather int, into *bytes.Buffer) error {
 func (s *Server) wholeMessages(b []byte, gather int) (n int, err error) {
 	for {
 		message, err := s.firstMessage(b[n:])
-		end := n + prefixBytes + len(message)
+		end := n + len(message)
 		if message == nil || n > 0 && end > gather {
 			return n, err
 		}
@@ -135,6 +154,14 @@ func (s *Stream) Send(count int, message func(int) any) error {
 			return err
 		}
 	}
+	return s.whenSent(func(call *Call) {
+		call.queue(messages)
+		call.push()
+	})
+}
+
+// whenSent waits until earlier data has gone, and then runs f under the lock, unless the call has ended.
+func (s *Stream) whenSent(f func(*Call)) error {
 	call := s.call
 	call.conn.awaitRoom()
 	call.conn.mu.Lock()
@@ -142,10 +169,10 @@ func (s *Stream) Send(count int, message func(int) any) error {
 	for call.pending != nil {
 		s.sent.Wait()
 	}
-	if !call.queue(messages) {
+	if call.gone || call.finished {
 		return errCancelled
 	}
-	call.push()
+	f(call)
 	return nil
 }
 
@@ -159,8 +186,8 @@ func (*Stream) SetHeader(metadata.MD) error  { return errNoMetadata }
 func (*Stream) SendHeader(metadata.MD) error { return errNoMetadata }
 func (*Stream) SetTrailer(metadata.MD)       {}
 
-// receiveOnly reads a unary call's request.
-func (s *Stream) receiveOnly(request any) error {
+// ReceiveOnly reads the request of a method that takes exactly one message.
+func (s *Stream) ReceiveOnly(request any) error {
 	if err := s.RecvMsg(request); errors.Is(err, io.EOF) {
 		return errNotOne
 	} else if err != nil {

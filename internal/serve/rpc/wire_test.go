@@ -57,23 +57,21 @@ func TestBadCallsFailAlone(t *testing.T) {
 		fields []string
 		want   string
 	}{
-		"no message":         {nil, nil, "status 13"},
-		"half a message":     {hello[:7], nil, "status 13"},
-		"two messages":       {slices.Concat(hello, hello), nil, "status 13"},
-		"not protobuf":       {append(prefixFor(1), 0xff), nil, "status 13"},
-		"compressed":         {append([]byte{1}, hello[1:]...), nil, "status 13"},
-		"gRPC in JSON":       {hello, []string{"content-type", "application/grpc+json"}, "status 3"},
-		"a wrong length":     {hello, []string{"content-length", "13"}, "reset PROTOCOL_ERROR"},
-		"too short a length": {hello, []string{"content-length", "11"}, "reset PROTOCOL_ERROR"},
-		"capitals":           {hello, []string{"Authorization", "x"}, "reset PROTOCOL_ERROR"},
-		"a second path":      {hello, []string{":path", "/t/Fail"}, "reset PROTOCOL_ERROR"},
-		"a header of HTTP/1": {hello, []string{"transfer-encoding", "chunked"}, "reset PROTOCOL_ERROR"},
-		"gzip on offer":      {hello, []string{"grpc-encoding", "gzip"}, "status 12"},
-		"huge":               {prefixFor(math.MaxUint32), nil, "status 8"},
-		"long headers":       {hello, []string{"a", strings.Repeat("\xff", testHeaderBytes)}, "status 8"},
-		"JSON":               {hello, []string{"content-type", "application/json"}, "status 3"},
-		"gRPC-Web":           {hello, []string{"content-type", "application/grpc-web"}, "status 3"},
-		"GET":                {hello, []string{":method", "GET"}, "status 13"},
+		"no message":          {nil, nil, "status 13"},
+		"half a message":      {hello[:7], nil, "status 13"},
+		"two messages":        {slices.Concat(hello, hello), nil, "status 13"},
+		"not protobuf":        {append(prefixFor(1), 0xff), nil, "status 13"},
+		"compressed":          {append([]byte{1}, hello[1:]...), nil, "status 13"},
+		"a wrong length":      {hello, []string{"content-length", "13"}, "reset PROTOCOL_ERROR"},
+		"too short a length":  {hello, []string{"content-length", "11"}, "reset PROTOCOL_ERROR"},
+		"capitals":            {hello, []string{"Authorization", "x"}, "reset PROTOCOL_ERROR"},
+		"a second path":       {hello, []string{":path", "/t/Fail"}, "reset PROTOCOL_ERROR"},
+		"a header of HTTP/1":  {hello, []string{"transfer-encoding", "chunked"}, "reset PROTOCOL_ERROR"},
+		"unknown compression": {hello, []string{"grpc-encoding", "snappy"}, "status 12"},
+		"not gzip after all":  {append([]byte{1}, hello[1:]...), []string{"grpc-encoding", "gzip"}, "status 13"},
+		"huge":                {prefixFor(math.MaxUint32), nil, "status 8"},
+		"long headers":        {hello, []string{"a", strings.Repeat("\xff", testHeaderBytes)}, "status 8"},
+		"GET":                 {hello, []string{":method", "GET"}, "status 13"},
 	} {
 		for _, path := range []string{"/t/Quick", "/t/Slow"} {
 			w := newFixture(t).wire()
@@ -225,6 +223,7 @@ func FuzzConn(f *testing.F) {
 	for i, path := range []string{"/t/Quick", "/t/Slow", "/t/Echo", "/t/Fail"} {
 		w.call(uint32(2*i+1), path, hello)
 	}
+	w.call(9, "/echo", hello, "content-type", "text/plain")
 	_ = w.WriteWindowUpdate(1, 100)
 	_ = w.WriteRSTStream(3, http2.ErrCodeCancel)
 	f.Add(seed.Bytes())
@@ -236,7 +235,7 @@ func FuzzConn(f *testing.F) {
 			if len(c.calls) > 0 || c.starved.Len() > 0 {
 				t.Errorf("%d calls are left, and %d wait for a window", len(c.calls), c.starved.Len())
 			}
-			if held := c.server.held.Load(); held != 0 {
+			if held := c.server.config.Memory.Held(); held != 0 {
 				t.Errorf("%d bytes are still counted", held)
 			}
 		})

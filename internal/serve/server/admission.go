@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -8,6 +9,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/serve/intake"
 	"headroom/internal/serve/metrics"
 	"headroom/internal/serve/rpc"
 )
@@ -17,35 +19,43 @@ var errStopping = status.Error(codes.Unavailable, "the edge is stopping")
 // admission is AdmissionService, behind both gRPC and JSON.
 type admission struct {
 	backend  Backend
+	guard    *guard
 	calls    *metrics.Calls
-	stopping <-chan struct{}
-	load     atomic.Int64 // see maxLoad
-	streams  atomic.Int32
+	stopping context.Context
+
+	load, waitingLoad atomic.Int64 // See maxLoad and maxWaitingLoad.
+	waitsDropped      intake.SparseLog
+	streams           atomic.Int32
 }
 
 func (a *admission) register(s *rpc.Server, r routes) {
-	v1.RegisterAdmissionServiceServer(s, v1.UnimplementedAdmissionServiceServer{}) // for reflection
+	v1.RegisterAdmissionServiceServer(s, v1.UnimplementedAdmissionServiceServer{}) // This is for reflection.
 
-	serveSingle(a, s, r, v1.AdmissionService_Reserve_FullMethodName, reserveRequest, reserveResponse)
-	serveSingle(a, s, r, v1.AdmissionService_Release_FullMethodName, releaseRequest, releaseResponse)
-	serveSingle(a, s, r, v1.AdmissionService_Extend_FullMethodName, extendRequest, extendResponse)
-	serveSingle(a, s, r, v1.AdmissionService_Modify_FullMethodName, modifyRequest, modifyResponse)
-	serveSingle(a, s, r, v1.AdmissionService_Get_FullMethodName, getRequest, getResponse)
-
-	s.RegisterQuick(v1.AdmissionService_List_FullMethodName, quick(a, listRequest, encodedPage))
-	forClients(r, v1.AdmissionService_List_FullMethodName, waiting(a, listRequest, listResponse))
+	serveOperation(a, s, r, v1.AdmissionService_Reserve_FullMethodName, reserveRequest, reserveResponse)
+	serveOperation(a, s, r, v1.AdmissionService_Release_FullMethodName, releaseRequest, releaseResponse)
+	serveOperation(a, s, r, v1.AdmissionService_Extend_FullMethodName, extendRequest, extendResponse)
+	serveOperation(a, s, r, v1.AdmissionService_Modify_FullMethodName, modifyRequest, modifyResponse)
+	serveOperation(a, s, r, v1.AdmissionService_Get_FullMethodName, getRequest, getResponse)
+	serveSingle(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
+	serveSingle(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
 
 	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, a.quickBatch)
-	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.waitingBatch)
+	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.blockingBatch)
 
-	s.RegisterStream(v1.AdmissionService_BatchStream_FullMethodName, func(s *rpc.Stream) error { return a.serveStream(grpcStream{s, a}) })
-	r.mux.Handle("POST "+v1.AdmissionService_BatchStream_FullMethodName, r.guard.client(streaming(a)))
+	s.RegisterStream(v1.AdmissionService_BatchStream_FullMethodName, func(s *rpc.Stream) error { return a.serveStream(grpcStream{s}) })
+	r.post(v1.AdmissionService_BatchStream_FullMethodName, connectBatchStream(a))
+
+	s.RegisterStream(v1.AdmissionService_WatchEvents_FullMethodName, a.grpcWatch)
+	r.post(v1.AdmissionService_WatchEvents_FullMethodName, connectWatch(a))
 }
 
 func serveSingle[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) {
 	s.RegisterQuick(name, quick(a, convert, respond))
-	method := waiting(a, convert, respond)
-	forClients(r, name, method)
-	empty, _ := convert(new(Q))
-	r.methods[name] = shortcut(name, method, func() { a.calls.Answered(empty.Op, call.Overloaded) })
+	forClients(r, name, blocking(a, convert, respond))
+}
+
+// serveOperation is serveSingle for a method whose messages are small enough for a shortcut.
+func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) {
+	serveSingle(a, s, r, name, convert, respond)
+	r.shortcuts[name] = shortcut(r.guard, name, blocking(a, convert, respond))
 }

@@ -4,12 +4,12 @@ import (
 	"strings"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
-	"headroom/internal/serve/rpc"
 )
 
 // maxCauseBytes keeps an error that quotes a long path within gRPC's limit on headers.
@@ -24,6 +24,7 @@ var errorCodes = [...]codes.Code{
 	call.MaybeLost:   codes.DataLoss,
 	call.Unavailable: codes.Unavailable,
 	call.Overloaded:  codes.ResourceExhausted,
+	call.OutOfRange:  codes.OutOfRange,
 }
 
 var reasons = [call.Reasons]v1.Reason{
@@ -32,6 +33,16 @@ var reasons = [call.Reasons]v1.Reason{
 	call.CutOff:        v1.Reason_REASON_CUT_OFF,
 	call.CatchingUp:    v1.Reason_REASON_CATCHING_UP,
 	call.ClockSuspect:  v1.Reason_REASON_CLOCK_SUSPECT,
+	call.LinkDown:      v1.Reason_REASON_LINK_DOWN,
+}
+
+var kinds = [...]v1.Kind{
+	call.Admitted: v1.Kind_KIND_ADMITTED,
+	call.Changed:  v1.Kind_KIND_CHANGED,
+	call.Moved:    v1.Kind_KIND_MOVED,
+	call.Stranded: v1.Kind_KIND_STRANDED,
+	call.Released: v1.Kind_KIND_RELEASED,
+	call.Expired:  v1.Kind_KIND_EXPIRED,
 }
 
 // released is shared by every release, as it is only read.
@@ -43,6 +54,14 @@ func cause(a *call.Answer) string {
 	return strings.ToValidUTF8(a.Cause[:min(len(a.Cause), maxCauseBytes)], "\uFFFD")
 }
 
+// answerError is nil for the outcomes OK and Rejected.
+func answerError(a *call.Answer) error {
+	if !failed(a) {
+		return nil
+	}
+	return status.Error(errorCodes[a.Outcome], cause(a))
+}
+
 func reservation(r *call.Reservation) *v1.Reservation {
 	return &v1.Reservation{
 		Id:          r.ID,
@@ -51,11 +70,15 @@ func reservation(r *call.Reservation) *v1.Reservation {
 		Kbps:        uint32(r.Rate),
 		ExpiresAt:   timestamppb.New(r.Expires.Std()),
 		Unconfirmed: r.Unconfirmed,
+		Class:       r.Class,
+		Group:       r.Group,
+		Owner:       r.Owner,
+		Stranded:    r.Stranded,
 	}
 }
 
 func rejection(a *call.Answer) *v1.Rejection {
-	return &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, RetryAfter: durationpb.New(a.RetryAfter)}
+	return &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class, RetryAfter: durationpb.New(a.RetryAfter)}
 }
 
 func reserveResponse(a *call.Answer) *v1.ReserveResponse {
@@ -85,40 +108,34 @@ func getResponse(a *call.Answer) *v1.GetResponse {
 	return &v1.GetResponse{Reservation: reservation(&a.Reservation)}
 }
 
-// pageEncoder encodes a ListResponse one reservation at a time, without making a message of each.
-type pageEncoder call.Page
-
-func (p *pageEncoder) AppendBinary(b []byte) ([]byte, error) {
-	for i := range p.Reservations {
-		b = appendReservation(b, &p.Reservations[i], listedTag)
-	}
-	return rpc.Append(b, &v1.ListResponse{NextPageToken: pageToken(p.Next), Incomplete: p.Incomplete}), nil
-}
-
-func encodedPage(a *call.Answer) *pageEncoder { return (*pageEncoder)(a.Page) }
-
 func listResponse(a *call.Answer) *v1.ListResponse {
 	found := make([]*v1.Reservation, len(a.Page.Reservations))
 	for i := range found {
 		found[i] = reservation(&a.Page.Reservations[i])
 	}
-	return &v1.ListResponse{Reservations: found, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete}
+	return &v1.ListResponse{Reservations: found, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete, EventCursor: a.Page.After.String()}
 }
 
-// appendResult encodes any answer but that of a successful release, as a BatchResponse of one.
-func appendResult(b []byte, op call.Op, a *call.Answer) []byte {
+func listEventsResponse(a *call.Answer) *v1.ListEventsResponse {
+	events := make([]*v1.Event, len(a.Page.Events))
+	for i := range events {
+		e := &a.Page.Events[i]
+		events[i] = &v1.Event{Kind: kinds[e.Kind], At: timestamppb.New(e.At.Std()), Reservation: reservation(&e.Reservation)}
+	}
+	return &v1.ListEventsResponse{Events: events, Next: a.Page.After.String()}
+}
+
+// result is the answer to one operation of a batch.
+func result(op call.Op, a *call.Answer) *v1.Result {
 	switch {
 	case failed(a):
-		failure := &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}
-		return appendAlone(b, &v1.Result{Result: &v1.Result_Error{Error: failure}})
+		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}}}
 	case a.Outcome == call.Rejected:
-		return appendAlone(b, &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(a)}})
+		return &v1.Result{Result: &v1.Result_Rejected{Rejected: rejection(a)}}
+	case op == call.Release:
+		return released
 	case op == call.Get:
-		return appendReservation(b, &a.Reservation, resultTag, foundTag)
+		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation)}}
 	}
-	return appendReservation(b, &a.Reservation, resultTag, admittedTag)
-}
-
-func appendAlone(b []byte, r *v1.Result) []byte {
-	return rpc.Append(appendHead(b, resultTag, r.SizeVT()), r)
+	return &v1.Result{Result: &v1.Result_Admitted{Admitted: reservation(&a.Reservation)}}
 }

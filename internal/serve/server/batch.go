@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
@@ -15,148 +14,126 @@ import (
 	"headroom/internal/serve/rpc"
 )
 
-func (a *admission) quickBatch(caller *rpc.Call, request []byte) {
-	b := a.board(excessive(caller.Context(), intake.Batch))
-	if err := b.decode(request); err != nil {
-		caller.Fail(err)
-		return
-	}
-	b.convoy.caller = caller
-	b.launch()
+// batch is a pending call that has any number of operations.
+type batch struct {
+	pendingCall
+	response   v1.BatchResponse
+	unanswered int
+	done       func(*batch) // It is called once the response is whole, and must not block.
+	place      streamPlace  // Only a stream uses it.
 }
 
-func (a *admission) waitingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	b := a.board(excessive(ctx, intake.Batch))
-	if err := b.copy(m); err != nil {
+func checkBatch(m *v1.BatchRequest) error {
+	if len(m.Operations) > api.MaxBatch {
+		return status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", len(m.Operations), api.MaxBatch)
+	}
+	return nil
+}
+
+func (a *admission) quickBatch(c *rpc.Call, request []byte) {
+	m := new(v1.BatchRequest)
+	err := rpc.Decode(request, m)
+	if err == nil {
+		err = a.submitBatch(c.Context(), m, func(b *batch) { c.Reply(&b.response) })
+	}
+	if err != nil {
+		c.Fail(err)
+	}
+}
+
+func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
+	var response *v1.BatchResponse
+	answered := make(chan struct{})
+	err := a.submitBatch(ctx, m, func(b *batch) {
+		response = &b.response
+		close(answered)
+	})
+	if err == nil {
+		err = wait(ctx, answered)
+	}
+	if err != nil {
 		return nil, err
 	}
-	c := b.convoy
-	b.launch()
-	if err := c.wait(ctx); err != nil {
-		return nil, err
+	return response, nil
+}
+
+func (a *admission) submitBatch(ctx context.Context, m *v1.BatchRequest, done func(*batch)) error {
+	if err := checkBatch(m); err != nil {
+		return err
 	}
-	defer c.recycle()
-	return c.batches[0].message()
+	g := a.newBatchGroup(ctx)
+	g.add(m, done)
+	g.submit()
+	return nil
 }
 
-// boarding puts batches onto a convoy.
-type boarding struct {
-	convoy   *convoy
-	requests []call.Request
-	skipped  int // bytes of reserves that were refused unread
-	direct   directReader
+// batchGroup is batches that go to the node together, and so share one turn of it. Each is answered by itself.
+type batchGroup struct {
+	service  *admission
+	conn     *intake.Conn
+	requests *[]call.Request
+	slots    []slot   // Each request has one.
+	refused  []*batch // These have nothing for the node.
 }
 
-var boardings = sync.Pool{New: func() any { return new(boarding) }}
+// slot is where a request's result goes.
+type slot struct {
+	batch *batch
+	index int32
+	op    call.Op
+}
 
-func (a *admission) board(excess bool) *boarding {
-	b := boardings.Get().(*boarding)
-	b.convoy, b.skipped = a.newConvoy(excess), 0
-	b.direct.texts = &b.convoy.texts
+// requestLists are reused, as a request is larger than all else that an operation allocates.
+var requestLists = sync.Pool{New: func() any { return new([]call.Request) }}
+
+func (a *admission) newBatchGroup(ctx context.Context) *batchGroup {
+	return &batchGroup{service: a, conn: intake.FromContext(ctx), requests: requestLists.Get().(*[]call.Request)}
+}
+
+// add takes a batch that checkBatch has passed. Its done is not called before submit.
+func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
+	a := g.service
+	b := &batch{pendingCall: pendingCall{service: a, conn: g.conn}, done: done}
+	b.response.Results, b.response.Tag = make([]*v1.Result, len(m.Operations)), m.Tag
+	first, load := len(g.slots), a.load.Load()
+	for i, operation := range m.Operations {
+		r, flaw := operationRequest(operation)
+		if refused := refusal(r.Op, flaw, load); refused != nil {
+			a.calls.Answered(r.Op, refused.Outcome)
+			b.response.Results[i] = result(r.Op, refused)
+		} else {
+			*g.requests, g.slots = append(*g.requests, r), append(g.slots, slot{b, int32(i), r.Op})
+		}
+	}
+	if b.unanswered = len(g.slots) - first; b.unanswered > 0 {
+		b.begin((*g.requests)[first:])
+	} else {
+		g.refused = append(g.refused, b)
+	}
 	return b
 }
 
-// launch sends the convoy on its way. The boarding must not be used again.
-func (b *boarding) launch() {
-	b.convoy.calls = len(b.convoy.batches)
-	b.convoy.launch(b.requests, b.convoy)
-	clear(b.requests)
-	b.convoy, b.requests = nil, b.requests[:0]
-	boardings.Put(b)
+// submit must be called once, after the last add.
+func (g *batchGroup) submit() {
+	for _, b := range g.refused {
+		b.done(b)
+	}
+	requests := g.requests
+	g.service.backend.Submit(*requests, g)
+	clear(*requests)
+	*requests = (*requests)[:0]
+	requestLists.Put(requests)
 }
 
-// batch boards whatever fill adds as one batch, or none of it if fill fails.
-func (b *boarding) batch(fill func() error) error {
-	c := b.convoy
-	ops, requests := len(c.ops), len(b.requests)
-	if err := fill(); err != nil {
-		c.ops, c.slots, b.requests = c.ops[:ops], c.slots[:requests], b.requests[:requests]
-		return err
+// Answer implements Answerer.
+func (g *batchGroup) Answer(i int, a *call.Answer) {
+	s := g.slots[i]
+	g.slots[i] = slot{} // A batch that waits must not keep the group's others in memory.
+	b := s.batch
+	b.note(s.op, a)
+	b.response.Results[s.index] = result(s.op, a)
+	if b.unanswered--; b.unanswered == 0 {
+		b.end()
+		b.done(b)
 	}
-	c.batches = append(c.batches, batchAnswer{c, ops, len(c.ops)})
-	return nil
-}
-
-func (b *boarding) add(r call.Request, flaw flaw) {
-	c := b.convoy
-	c.ops = append(c.ops, operation{op: r.Op})
-	if refusal := c.refusal(r.Op, flaw); refusal != nil {
-		c.note(&c.ops[len(c.ops)-1], refusal)
-	} else {
-		c.slots, b.requests = append(c.slots, int32(len(c.ops)-1)), append(b.requests, r)
-	}
-}
-
-func checkBatchSize(operations int) error {
-	if operations > api.MaxBatch {
-		return status.Errorf(codes.InvalidArgument, "the batch has %d operations; the limit is %d", operations, api.MaxBatch)
-	}
-	return nil
-}
-
-func (b *boarding) copy(m *v1.BatchRequest) error {
-	return b.batch(func() error {
-		if err := checkBatchSize(len(m.Operations)); err != nil {
-			return err
-		}
-		for _, op := range m.Operations {
-			b.add(operationRequest(op))
-		}
-		return nil
-	})
-}
-
-// decode boards an encoded BatchRequest.
-func (b *boarding) decode(message fields) error {
-	return b.batch(func() error {
-		operations := 0
-		for len(message) > 0 {
-			operation, err := nextOperation(&message)
-			if operation != nil {
-				if operations++; operations <= api.MaxBatch {
-					err = b.decodeOperation(operation)
-				}
-			}
-			if err != nil {
-				return rpc.Malformed(err)
-			}
-		}
-		return checkBatchSize(operations)
-	})
-}
-
-// nextOperation takes a field of a BatchRequest, and returns nil if it is not an operation.
-func nextOperation(message *fields) (fields, error) {
-	if operation := message.bytes(operationTag); operation != nil {
-		return operation, nil
-	}
-	number, kind, n := protowire.ConsumeField(*message)
-	if n < 0 {
-		return nil, protowire.ParseError(n)
-	}
-	field := (*message)[:n]
-	if *message = (*message)[n:]; protowire.EncodeTag(number, kind) != uint64(operationTag) {
-		return nil, nil
-	}
-	_, _, tag := protowire.ConsumeTag(field) // it was padded
-	operation, _ := protowire.ConsumeBytes(field[tag:])
-	return operation, nil
-}
-
-func (b *boarding) decodeOperation(encoded fields) error {
-	if rest := encoded; b.convoy.overloaded && rest.bytes(reserveTag) != nil && len(rest) == 0 {
-		b.add(call.Request{Op: call.Reserve}, "") // it is refused, so not worth decoding
-		b.skipped += len(encoded)
-		return nil
-	}
-	if r, flaw, ok := b.direct.read(encoded); ok {
-		b.add(r, flaw)
-		return nil
-	}
-	var operation v1.Operation
-	err := operation.UnmarshalVT(encoded)
-	if err == nil {
-		b.add(operationRequest(&operation))
-	}
-	return err
 }

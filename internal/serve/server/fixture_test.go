@@ -2,13 +2,17 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +26,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/host/pki"
 )
 
 var expiry = time.Date(2030, 5, 1, 12, 0, 0, 0, time.UTC)
@@ -29,19 +34,45 @@ var expiry = time.Date(2030, 5, 1, 12, 0, 0, 0, time.UTC)
 // stub is a node that admits everything, unless a test scripts it or stalls its disk.
 type stub struct {
 	Core
-	plan *plan.Plan
+	plan atomic.Pointer[plan.Plan]
 
-	mu      sync.Mutex
-	edge    view.Edge
-	script  func(call.Request) call.Answer
-	seen    []call.Request
-	stalled bool
-	held    []func()
-	arrived sync.Cond
+	mu         sync.Mutex
+	edge       view.Edge
+	script     func(call.Request) call.Answer
+	seen       []call.Request
+	stalled    bool
+	holdsWaits bool // Requests with a wait are answered only by resume.
+	held       []func()
+	arrived    sync.Cond
+	log        lockedText
+}
+
+type lockedText struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *lockedText) Write(b []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(b)
+}
+
+func (l *lockedText) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
+}
+
+func (s *stub) changePlan(change func(*plan.Plan)) {
+	next := *s.Plan()
+	next.Nodes = slices.Clone(next.Nodes)
+	change(&next)
+	s.plan.Store(&next)
 }
 
 func (s *stub) Self() unit.NodeID        { return 0 }
-func (s *stub) Plan() *plan.Plan         { return s.plan }
+func (s *stub) Plan() *plan.Plan         { return s.plan.Load() }
 func (s *stub) Edge() view.Edge          { return s.edge }
 func (s *stub) Hosted() []unit.StewardID { return nil }
 func (s *stub) Traffic() Traffic         { return Traffic{} }
@@ -63,19 +94,14 @@ func (s *stub) Submit(requests []call.Request, to Answerer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, r := range requests {
-		kept := r // its texts are valid only until it is answered
-		kept.ID, kept.Path, kept.Links = strings.Clone(r.ID), strings.Clone(r.Path), nil
-		for _, link := range r.Links {
-			kept.Links = append(kept.Links, strings.Clone(link))
-		}
-		s.seen = append(s.seen, kept)
+		s.seen = append(s.seen, r)
 		a := call.Answer{Outcome: call.OK, Page: &call.Page{}, Reservation: call.Reservation{
 			ID: r.ID, Path: r.Path, Links: []string{"core-1"}, Rate: r.Rate, Expires: unit.TimeOf(expiry),
 		}}
 		if s.script != nil {
 			a = s.script(r)
 		}
-		if s.stalled {
+		if s.stalled || r.Wait > 0 && s.holdsWaits {
 			s.held = append(s.held, func() { to.Answer(i, &a) })
 		} else {
 			to.Answer(i, &a)
@@ -96,7 +122,7 @@ func (s *stub) resume() {
 		for i := len(s.held) - 1; i >= 0; i-- {
 			s.held[i]()
 		}
-		s.stalled, s.held = false, nil
+		s.stalled, s.holdsWaits, s.held = false, false, nil
 	})
 }
 
@@ -116,15 +142,16 @@ type fixture struct {
 	server *Server
 	url    string
 	http   *http.Client
+	tls    *tls.Config // This is the clients' configuration, if the server has TLS.
 }
-
-func is(want string) func(string) bool { return func(token string) bool { return token == want } }
 
 func newServer(t *testing.T, c Config) (*Server, *stub) {
 	t.Helper()
-	node := &stub{plan: placement.Found(topology.Builtin(), "test"), edge: view.Edge{Ready: true, Clock: view.Clock{Trusted: true}}}
+	node := &stub{edge: view.Edge{Ready: true, Clock: view.Clock{Trusted: true}}}
+	node.plan.Store(placement.Found(topology.Builtin(), "test"))
 	node.arrived.L = &node.mu
-	c.Backend, c.IsAdmin, c.Log = node, is("admin"), slog.New(slog.DiscardHandler)
+	c.Backend, c.AdminDigest, c.ClientDigest = node, pki.DigestOf("admin"), pki.DigestOf("client")
+	c.Log = slog.New(slog.NewTextHandler(&node.log, nil))
 	c.CertExpires = func() time.Time { return expiry }
 	s, err := New(c)
 	if err != nil {
@@ -153,8 +180,41 @@ func start(t *testing.T, c Config) *fixture {
 	return f
 }
 
+// startTLS borrows httptest's certificate for 127.0.0.1. Its JSON client offers both versions of HTTP, as curl does.
+func startTLS(t *testing.T) *fixture {
+	t.Helper()
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	f := start(t, Config{TLS: lender.TLS})
+	f.url, f.tls = strings.Replace(f.url, "http", "https", 1), lender.Client().Transport.(*http.Transport).TLSClientConfig
+	f.http.Transport = &http.Transport{TLSClientConfig: f.tls.Clone(), ForceAttemptHTTP2: true}
+	return f
+}
+
+// speak makes the JSON client use one version of HTTP only.
+func (f *fixture) speak(version int) *fixture {
+	transport := &http.Transport{Protocols: new(http.Protocols), TLSClientConfig: f.tls.Clone(), MaxIdleConnsPerHost: 1000}
+	transport.Protocols.SetHTTP1(version == 1)
+	transport.Protocols.SetHTTP2(version == 2)
+	transport.Protocols.SetUnencryptedHTTP2(version == 2)
+	f.http.CloseIdleConnections()
+	f.http.Transport = transport
+	return f
+}
+
+func (f *fixture) address() string { return f.url[strings.LastIndex(f.url, "/")+1:] }
+
+// dial opens a connection that is closed with the test, and on which nothing waits for more than a minute.
+func (f *fixture) dial() net.Conn {
+	conn := must(net.Dial("tcp", f.address()))
+	f.t.Cleanup(func() { _ = conn.Close() })
+	_ = conn.SetDeadline(time.Now().Add(time.Minute))
+	return conn
+}
+
 func (f *fixture) client(o client.Options) *client.Client {
 	f.t.Helper()
+	o.TLS = f.tls
 	c, err := client.New(f.url, o)
 	if err != nil {
 		f.t.Fatal(err)
@@ -173,6 +233,9 @@ func (f *fixture) do(method, path, body string, headers ...string) (int, string)
 	r.Header.Set("Content-Type", "application/json")
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
+	}
+	if r.Header.Get("Authorization") == "" && f.tls != nil {
+		r.Header.Set("Authorization", "Bearer client")
 	}
 	r.Host = r.Header.Get("Host")
 	response, err := f.http.Do(r)

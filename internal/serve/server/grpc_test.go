@@ -18,6 +18,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -54,10 +55,23 @@ func TestHealthAndReflection(t *testing.T) {
 	}
 }
 
-func TestIDsMustBeText(t *testing.T) {
+func TestARetiredEdgeIsNotHealthyButADrainingOneIs(t *testing.T) {
+	f := start(t, Config{})
+	for state, want := range map[plan.NodeState]int{plan.Draining: http.StatusOK, plan.Retired: http.StatusServiceUnavailable} {
+		f.node.changePlan(func(p *plan.Plan) { p.Nodes[0].State = state })
+		if code, body := f.do(http.MethodGet, "/healthz", ""); code != want {
+			t.Errorf("in state %v: %d %s", state, code, body)
+		}
+	}
+}
+
+func TestWhatIsStoredMustBeText(t *testing.T) {
 	c := start(t, Config{}).client(client.Options{})
-	if _, err := c.Reserve(t.Context(), reserveOf("\xff")); status.Code(err) != codes.InvalidArgument {
-		t.Errorf("got %v", err)
+	for _, r := range []*v1.ReserveRequest{{Id: "\xff"}, {Group: "\xff"}, {Owner: "\xff"}, {Options: []*v1.Option{{Group: "\xff"}}}} {
+		r.Ttl = reserveOf("").Ttl
+		if _, err := c.Reserve(t.Context(), r); !strings.Contains(status.Convert(err).Message(), "not UTF-8") {
+			t.Errorf("got %v", err)
+		}
 	}
 }
 

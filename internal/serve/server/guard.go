@@ -1,27 +1,103 @@
 package server
 
 import (
+	"context"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
+	"headroom/internal/host/pki"
+	"headroom/internal/serve/intake"
 	"headroom/internal/serve/operator"
 )
 
 var (
-	errNoClientToken = status.Error(codes.Unauthenticated, `this edge needs the client token, as "Authorization: Bearer TOKEN"`)
-	errCrossOrigin   = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
-	errForeignHost   = status.Error(codes.PermissionDenied, "this edge asks for no credentials, so it answers only to localhost or a loopback address")
+	errNoToken     = status.Error(codes.Unauthenticated, `this edge needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
+	errWrongToken  = status.Error(codes.Unauthenticated, "the token is not one of this cluster's, or it has been revoked")
+	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
+	errForeignHost = status.Error(codes.PermissionDenied, "this edge asks for no credentials, so it answers only to localhost or a loopback address")
 )
+
+// roleFor returns the role that a call needs, by the path of its URL. A method that is added to
+// AdmissionService needs the role reserve unless it is listed here.
+func roleFor(path string) plan.Role {
+	switch path {
+	case healthCheck:
+		return plan.RoleNone
+	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
+		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName:
+		return plan.RoleRead
+	}
+	switch service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); service {
+	case v1.AdmissionService_ServiceDesc.ServiceName:
+		return plan.RoleReserve
+	case v1.AdminService_ServiceDesc.ServiceName:
+		return plan.RoleAdmin
+	}
+	return plan.RoleRead
+}
 
 // guard decides who may call. It acts on headers, before any body is read.
 type guard struct {
-	isClient, isAdmin func(token string) bool
+	plan                      func() *plan.Plan
+	adminDigest, clientDigest pki.Digest
+	log                       *slog.Logger
+
+	keyring atomic.Pointer[keyring]
+	// stranger stands for every caller without a valid token. Its role is reserve on loopback, and otherwise none.
+	stranger holder
 }
+
+// keyring is the tokens that are valid under one plan. Finding one by its digest takes a time that
+// tells nothing of the token.
+type keyring struct {
+	plan    *plan.Plan
+	holders map[pki.Digest]*holder
+}
+
+// holder is whoever has a token. Each has a log of its own, so that one's refusals cannot hide another's.
+type holder struct {
+	plan.Token
+	refusals intake.SparseLog
+}
+
+func newGuard(c *Config) *guard {
+	g := &guard{plan: c.Backend.Plan, adminDigest: c.AdminDigest, clientDigest: c.ClientDigest, log: c.Log}
+	if c.TLS == nil {
+		g.stranger.Role = plan.RoleReserve
+	}
+	g.stranger.refusals.Log = c.Log
+	g.keyring.Store(new(keyring))
+	return g
+}
+
+func (g *guard) identify(token string) *holder {
+	if token == "" {
+		return &g.stranger
+	}
+	k := g.keyring.Load()
+	if p := g.plan(); k.plan != p {
+		k = &keyring{p, map[pki.Digest]*holder{}}
+		for _, t := range p.Keyring(string(g.adminDigest), string(g.clientDigest)) {
+			k.holders[pki.Digest(t.Digest)] = &holder{Token: t, refusals: intake.SparseLog{Log: g.log}}
+		}
+		g.keyring.Store(k)
+	}
+	if h := k.holders[pki.DigestOf(token)]; h != nil {
+		return h
+	}
+	return &g.stranger
+}
+
+func (g *guard) isAdmin(token string) bool { return g.identify(token).Role >= plan.RoleAdmin }
 
 func bearerToken(authorization string) string {
 	scheme, token, _ := strings.Cut(authorization, " ")
@@ -31,52 +107,54 @@ func bearerToken(authorization string) string {
 	return strings.TrimSpace(token)
 }
 
-func (g guard) admitsClient(authorization string) bool {
-	if g.isClient == nil {
-		return true
-	}
-	token := bearerToken(authorization)
-	return token != "" && (g.isClient(token) || g.isAdmin(token))
+// allows is check without the error and the log.
+func (g *guard) allows(need plan.Role, authorization string) bool {
+	return g.identify(bearerToken(authorization)).Role >= need
 }
 
-// grpc guards every gRPC method but the health check, which probes call without credentials.
-// Browsers cannot speak gRPC.
-func (g guard) grpc(method, authorization string) error {
-	if g.admitsClient(authorization) || method == healthCheck {
+// check refuses a call that its token does not allow, and logs that.
+func (g *guard) check(ctx context.Context, path, authorization string) error {
+	token, need := bearerToken(authorization), roleFor(path)
+	h := g.identify(token)
+	if h.Role >= need {
 		return nil
 	}
-	return errNoClientToken
+	var err error
+	switch {
+	case h != &g.stranger:
+		err = status.Errorf(codes.PermissionDenied, "token %q has the role %s, and this call needs the role %s", h.Name, h.Role, need)
+	case token != "":
+		err = errWrongToken
+	case need == plan.RoleAdmin:
+		err = operator.ErrNotAdmin
+	default:
+		err = errNoToken
+	}
+	const mostLogged = 100
+	h.refusals.Warn("refused a call", "call", path[:min(len(path), mostLogged)],
+		"client", intake.FromContext(ctx).RemoteAddr().String(), "cause", status.Convert(err).Message())
+	return err
 }
 
-func (g guard) client(next http.Handler) http.Handler {
+// protect is check for the route at a path.
+func (g *guard) protect(path string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !g.admitsClient(r.Header.Get("Authorization")) {
-			refuse(w, r, errNoClientToken)
+		if err := g.check(r.Context(), path, r.Header.Get("Authorization")); err != nil {
+			refuse(w, r, err)
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
 }
 
-func (g guard) admin(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		token := bearerToken(r.Header.Get("Authorization"))
-		if token == "" || !g.isAdmin(token) {
-			refuse(w, r, operator.ErrNotAdmin)
-			return
-		}
-		next.ServeHTTP(w, r.WithContext(operator.WithToken(r.Context(), token)))
-	})
-}
-
 // admitsHost matters where no token is asked for: a page that points its own name at 127.0.0.1
 // counts as the same origin.
-func (g guard) admitsHost(host string) bool {
-	return g.isClient != nil || api.IsLoopback((&url.URL{Host: host}).Hostname())
+func (g *guard) admitsHost(host string) bool {
+	return g.stranger.Role == plan.RoleNone || api.IsLoopback((&url.URL{Host: host}).Hostname())
 }
 
-// againstBrowsers stops a web page from using the operator's browser to reach the API.
-func (g guard) againstBrowsers(next http.Handler) http.Handler {
+// againstBrowsers stops a web page from using the operator's browser to reach the API. Browsers cannot speak gRPC.
+func (g *guard) againstBrowsers(next http.Handler) http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {

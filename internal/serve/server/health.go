@@ -11,12 +11,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/view"
 )
 
 const healthCheck = healthpb.Health_Check_FullMethodName
 
-// health says whether the edge can admit. One that is cut off still can.
+// health says whether the edge can admit. One that is cut off still can. One that is draining counts as
+// healthy too, since callers must still reach it to release.
 type health struct {
 	healthpb.UnimplementedHealthServer
 	backend  Backend
@@ -28,13 +30,16 @@ func (h *health) problem() string {
 	if h.stopping.Err() != nil {
 		return "stopping"
 	}
+	if h.backend.Plan().Nodes[h.backend.Self()].State == plan.Retired {
+		return "retired: the edge has been removed from its cluster"
+	}
 	var edge view.Edge
 	h.backend.Do(func(c Core) { edge = c.Edge() })
 	switch {
-	case !edge.Ready:
-		return "not ready: it is waiting for " + edge.Waiting
 	case edge.DiskStalled:
 		return "the disk is not saving"
+	case !edge.Ready:
+		return "not ready: it is waiting for " + edge.Waiting
 	case !edge.Clock.Trusted:
 		return "the clock disagrees with the peers'"
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -22,8 +23,8 @@ func (jsonCodec) MarshalAppend(b []byte, m any) ([]byte, error) {
 	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, m.(proto.Message))
 }
 
-// badDuration finds a ttl written as 3600 or "1h", for which the library's message is no help.
-var badDuration = regexp.MustCompile(`"ttl"\s*:\s*(\d|"[\d.]*([^\d.s]|s[^"]))`)
+// badDuration finds a duration written as 3600 or "1h", for which the library's message is no help.
+var badDuration = regexp.MustCompile(`"(ttl|wait)"\s*:\s*(\d|"[\d.]*([^\d.s]|s[^"]))`)
 
 func (jsonCodec) Unmarshal(b []byte, m any) error {
 	b = bytes.TrimPrefix(b, []byte("\uFEFF"))
@@ -32,7 +33,7 @@ func (jsonCodec) Unmarshal(b []byte, m any) error {
 	}
 	err := protojson.Unmarshal(b, m.(proto.Message))
 	if err != nil && badDuration.Match(b) {
-		return fmt.Errorf(`%w; a ttl is seconds in a string, such as "3600s"`, err)
+		return fmt.Errorf(`%w; a ttl or a wait is seconds in a string, such as "3600s" or "0.2s"`, err)
 	}
 	return err
 }
@@ -40,11 +41,14 @@ func (jsonCodec) Unmarshal(b []byte, m any) error {
 // isRPC reports whether a content type is JSON, protobuf or gRPC. A web page can send none of
 // them to another origin without first asking leave, which this server never gives.
 func isRPC(contentType string) bool {
+	return hasType(contentType, "application/json", "application/proto", "application/grpc")
+}
+
+func isStreamingRPC(contentType string) bool {
+	return hasType(contentType, "application/connect+", "application/grpc")
+}
+
+func hasType(contentType string, prefixes ...string) bool {
 	contentType = strings.ToLower(contentType)
-	for _, prefix := range []string{"application/json", "application/proto", "application/grpc"} {
-		if strings.HasPrefix(contentType, prefix) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(contentType, prefix) })
 }

@@ -59,6 +59,16 @@ func TestRequestsReachTheEdgeAsGiven(t *testing.T) {
 		{"Extend", `{"id":"r1","ttl":"60s"}`, call.Request{Op: call.Extend, ID: "r1", TTL: time.Minute}},
 		{"Extend", `{"id":"r1","expiresAt":"2030-05-01T14:00:00+02:00"}`, call.Request{Op: call.Extend, ID: "r1", Until: unit.TimeOf(expiry)}},
 		{"Modify", `{"id":"r1","path":"call"}`, call.Request{Op: call.Modify, ID: "r1", Path: "call"}},
+		{"Reserve", `{"id":"\ud83d\udcfa","path":"iptv","ttl":"1s","class":"tv","group":"g","owner":"o","wait":"0.2s",
+			"options":[{"kbps":9},{"path":"alt","group":"h"},{"links":["a"]}]}`, call.Request{
+			Op: call.Reserve, ID: "📺", Path: "iptv", TTL: time.Second, Class: "tv", Group: "g", Owner: "o", Wait: time.Second / 5,
+			Options: []call.Option{{Rate: 9}, {Path: "alt", Group: "h"}, {Links: []string{"a"}}},
+		}},
+		{"Modify", `{"id":"r1","group":"g","options":[{"kbps":9}],"wait":"1s"}`, call.Request{Op: call.Modify, ID: "r1", Group: "g", Options: []call.Option{{Rate: 9}}, Wait: time.Second}},
+		{"Modify", `{"id":"r1","group":""}`, call.Request{Op: call.Modify, ID: "r1", LeaveGroup: true}},
+		{"List", `{"owner":"o"}`, call.Request{Op: call.List, Limit: defaultPageSize, Owner: "o"}},
+		{"ListEvents", `{}`, call.Request{Op: call.ListEvents, Limit: defaultPageSize}},
+		{"ListEvents", `{"after":"` + call.EventCursor{Stream: 3, Next: 4}.String() + `","pageSize":5}`, call.Request{Op: call.ListEvents, Limit: 5, After: call.EventCursor{Stream: 3, Next: 4}}},
 		{"Get", `{"id":"r1"}`, call.Request{Op: call.Get, ID: "r1"}},
 		{"List", `{}`, call.Request{Op: call.List, Limit: defaultPageSize}},
 		{"List", `{"page_size":5,"pageToken":"` + pageToken(1<<63) + `"}`, call.Request{Op: call.List, Limit: 5, Cursor: 1 << 63}},
@@ -94,6 +104,14 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		{"List", `{"pageSize":1001}`, "invalid_argument", "the limit is 1000"},
 		{"List", `{"pageToken":"?"}`, "invalid_argument", "pageToken"},
 		{"Batch", `{"operations":[` + strings.Repeat("{},", 1000) + `{}]}`, "invalid_argument", "the limit is 1000"},
+		{"Reserve", `{"id":"r1","ttl":"1s","wait":"200ms"}`, "invalid_argument", "0.2s"},
+		{"Reserve", `{"id":"r1","ttl":"1s","wait":"11s"}`, "invalid_argument", "10s"},
+		{"Modify", `{"id":"r1","wait":"-1s"}`, "invalid_argument", "from zero"},
+		{"Reserve", `{"id":"r1","ttl":"1s","options":[` + strings.Repeat("{},", 8) + `{}]}`, "invalid_argument", "the limit is 8"},
+		{"Modify", `{"id":"r1","options":[{"group":"` + strings.Repeat("x", 129) + `"}]}`, "invalid_argument", "group is 129 bytes"},
+		{"List", `{"owner":"` + strings.Repeat("x", 129) + `"}`, "invalid_argument", "owner is 129 bytes"},
+		{"ListEvents", `{"after":"yesterday"}`, "invalid_argument", "not a cursor"},
+		{"WatchEvents", `{}`, "invalid_argument", "call ListEvents"},
 		{"BatchStream", `{}`, "unimplemented", "call Batch"},
 	} {
 		_, body := f.post(c.method, c.body)
@@ -111,7 +129,7 @@ func TestOutcomesBecomeCodes(t *testing.T) {
 	for outcome, code := range map[call.Outcome]string{
 		call.Invalid: "invalid_argument", call.Exists: "already_exists", call.Ended: "failed_precondition",
 		call.Frozen: "failed_precondition", call.NotFound: "not_found", call.MaybeLost: "data_loss",
-		call.Unavailable: "unavailable", call.Overloaded: "resource_exhausted",
+		call.Unavailable: "unavailable", call.Overloaded: "resource_exhausted", call.OutOfRange: "out_of_range",
 	} {
 		f.node.answerWith(func(call.Request) call.Answer { return call.Answer{Outcome: outcome, Cause: "why"} })
 		_, body := f.post("Get", `{"id":"r1"}`)

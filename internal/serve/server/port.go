@@ -8,38 +8,43 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
 )
 
-// port splits one listener's connections by their first request, so that gRPC and HTTP/1 get
-// servers of their own, each several times as fast as net/http. That serves the rest.
+// port takes off any TLS, and gives each connection to the server for its version of HTTP. Either server
+// can serve any request that its version can carry.
 type port struct {
 	listener *intake.Listener
 	tls      *tls.Config
 	log      *slog.Logger
-	http1    *side
-	other    *side
-	grpc     *rpc.Server
+	http1    *handOff
+	http2    *rpc.Server
 }
 
-func newPort(l net.Listener, config *tls.Config, grpc *rpc.Server, log *slog.Logger) (*port, error) {
-	if config != nil {
-		// The server's order decides. Browsers offer both and must get HTTP/1.1: they connect
-		// ahead of need, and on HTTP/2 that would pass for gRPC.
-		config = config.Clone()
-		config.NextProtos = []string{"http/1.1", "h2"}
+func newPort(l net.Listener, c *Config, h2 *rpc.Server) (*port, error) {
+	p := &port{log: c.Log, http1: newHandOff(l.Addr()), http2: h2}
+	if c.TLS != nil {
+		p.tls = c.TLS.Clone()
+		p.tls.NextProtos = []string{http2.NextProtoTLS, "http/1.1"} // The server's order decides.
 	}
-	listener, err := intake.Listen(l, maxConnections)
-	return &port{listener: listener, tls: config, log: log, http1: newSide(l.Addr()), other: newSide(l.Addr()), grpc: grpc}, err
+	// Clients may have at most half of the descriptors, so that the log and the peers never go short.
+	var files syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	if err == nil {
+		p.listener, err = intake.Listen(l, int(min(maxConnections, files.Cur/2)), c.Log)
+	}
+	return p, err
 }
 
 // run accepts connections until ctx ends or the listener is closed.
 func (p *port) run(ctx context.Context) {
 	defer p.http1.Close()
-	defer p.other.Close()
 	defer p.listener.Close()
 	defer context.AfterFunc(ctx, func() { _ = p.listener.Close() })()
 	for {
@@ -58,71 +63,98 @@ func (p *port) run(ctx context.Context) {
 }
 
 func (p *port) route(ctx context.Context, raw *intake.Conn) {
-	conn := net.Conn(raw)
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	inTime := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	if p.tls != nil {
-		conn = tls.Server(conn, p.tls)
+	conn := &clientConn{Conn: raw, raw: raw}
+	isHTTP2, err := conn.greet(p.tls)
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = io.WriteString(raw, "HTTP/1.0 400 Bad Request\r\n\r\nThis edge serves TLS: use https.\n")
 	}
-	protocol, first, err := sniff(conn)
-	if err != nil {
-		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-			_, _ = io.WriteString(raw, "HTTP/1.0 400 Bad Request\r\n\r\nThis edge serves TLS: use https.\n")
+	switch {
+	case err != nil || !inTime(): // The connection is closed when ctx ends.
+	case isHTTP2:
+		// The handshake has left this goroutine with a large stack, which a new one need not keep.
+		go p.http2.ServeConn(callsOn(context.Background(), conn), conn)
+	default:
+		p.http1.give(conn)
+	}
+}
+
+// http2Method begins every HTTP/2 connection, and no HTTP/1 request.
+const http2Method = "PRI "
+
+// clientConn is a connection above any TLS.
+type clientConn struct {
+	net.Conn
+	raw    *intake.Conn
+	unread []byte // greet has read these bytes.
+}
+
+// greet finds out which version of HTTP the client speaks. TLS settles that in its handshake. A client
+// that knows beforehand that it may use HTTP/2 says so in its first bytes, as in RFC 9113, section 3.3.
+func (c *clientConn) greet(config *tls.Config) (isHTTP2 bool, _ error) {
+	if config != nil {
+		secure := tls.Server(c.Conn, config)
+		if err := secure.Handshake(); err != nil {
+			return false, err
 		}
-		return // cancel closes the connection
+		c.Conn = secure
+		if protocol := secure.ConnectionState().NegotiatedProtocol; protocol != "" {
+			return protocol == http2.NextProtoTLS, nil
+		}
 	}
-	if !inTime() {
-		return
+	c.unread = make([]byte, len(http2Method))
+	_, err := io.ReadFull(c.Conn, c.unread)
+	return string(c.unread) == http2Method, err
+}
+
+func (c *clientConn) Read(b []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(b)
 	}
-	conn = &replayed{Conn: conn, first: first, raw: raw}
-	switch protocol {
-	case speaksGRPC:
-		p.grpc.ServeConn(callsOn(context.Background(), conn), conn)
-	case speaksHTTP1:
-		p.http1.take(conn)
-	case speaksOther:
-		p.other.take(conn)
-	}
+	n := copy(b, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
 }
 
 // callsOn makes the context for the calls of a connection that the port has routed.
 func callsOn(ctx context.Context, conn net.Conn) context.Context {
-	return intake.NewContext(ctx, conn.(*replayed).raw)
+	return intake.NewContext(ctx, conn.(*clientConn).raw)
 }
 
-// side is the net.Listener that an HTTP server sees.
-type side struct {
+// handOff is the net.Listener that the HTTP/1 server sees.
+type handOff struct {
 	addr   net.Addr
 	conns  chan net.Conn
 	closed chan struct{}
 	once   sync.Once
 }
 
-func newSide(addr net.Addr) *side {
-	return &side{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{})}
+func newHandOff(addr net.Addr) *handOff {
+	return &handOff{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{})}
 }
 
-func (s *side) take(conn net.Conn) {
+func (h *handOff) give(conn net.Conn) {
 	select {
-	case s.conns <- conn:
-	case <-s.closed:
+	case h.conns <- conn:
+	case <-h.closed:
 		_ = conn.Close()
 	}
 }
 
-func (s *side) Addr() net.Addr { return s.addr }
+func (h *handOff) Addr() net.Addr { return h.addr }
 
-func (s *side) Accept() (net.Conn, error) {
+func (h *handOff) Accept() (net.Conn, error) {
 	select {
-	case conn := <-s.conns:
+	case conn := <-h.conns:
 		return conn, nil
-	case <-s.closed:
+	case <-h.closed:
 		return nil, net.ErrClosed
 	}
 }
 
-func (s *side) Close() error {
-	s.once.Do(func() { close(s.closed) })
+func (h *handOff) Close() error {
+	h.once.Do(func() { close(h.closed) })
 	return nil
 }

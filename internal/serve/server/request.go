@@ -1,10 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
 	"unicode/utf8"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
@@ -17,26 +20,57 @@ const defaultPageSize = 100
 // can express, such as an unknown path, is the edge's to judge.
 type flaw string
 
-// sized checks a request's text before the edge stores it or quotes it in an error.
+// sized checks a request's text and lists, before the edge stores them or quotes them in an error. The
+// generated decoder does not check that text is UTF-8, and one bad string would break List for other clients.
 func sized(r call.Request) (call.Request, flaw) {
-	switch {
-	case len(r.ID) > call.MaxIDBytes:
-		return r, flaw(fmt.Sprintf("id is %d bytes long; the limit is %d", len(r.ID), call.MaxIDBytes))
-	case !utf8.ValidString(r.ID):
-		return r, "id is not UTF-8"
-	case len(r.Links) > call.MaxLinks:
-		return r, flaw(fmt.Sprintf("%d links are given; the limit is %d", len(r.Links), call.MaxLinks))
+	found := cmp.Or(checkText("id", r.ID, call.MaxIDBytes), checkText("owner", r.Owner, call.MaxOwnerBytes), checkChoice(r.Links, r.Group))
+	for _, o := range r.Options {
+		found = cmp.Or(found, checkChoice(o.Links, o.Group))
 	}
-	return r, ""
+	return r, found
+}
+
+func checkChoice(links []string, group string) flaw {
+	if len(links) > call.MaxLinks {
+		return flaw(fmt.Sprintf("%d links are given; the limit is %d", len(links), call.MaxLinks))
+	}
+	return checkText("group", group, call.MaxGroupBytes)
+}
+
+func checkText(name, text string, limit int) flaw {
+	switch {
+	case len(text) > limit:
+		return flaw(fmt.Sprintf("%s is %d bytes long; the limit is %d", name, len(text), limit))
+	case !utf8.ValidString(text):
+		return flaw(name + " is not UTF-8")
+	}
+	return ""
+}
+
+// withChoices adds what Reserve and Modify have in common.
+func withChoices(r call.Request, options []*v1.Option, wait *durationpb.Duration) (call.Request, flaw) {
+	if len(options) > call.MaxOptions {
+		return r, flaw(fmt.Sprintf("%d options are given; the limit is %d", len(options), call.MaxOptions))
+	}
+	for _, o := range options {
+		r.Options = append(r.Options, call.Option{Path: o.GetPath(), Links: o.GetLinks(), Rate: unit.Kbps(o.GetKbps()), Group: o.GetGroup()})
+	}
+	if r.Wait = wait.AsDuration(); r.Wait < 0 || r.Wait > call.MaxWait {
+		return r, flaw(fmt.Sprintf("wait is %v; it must be from zero to %v", r.Wait, call.MaxWait))
+	}
+	return sized(r)
 }
 
 func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.Reserve, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps())}
+	r := call.Request{
+		Op: call.Reserve, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()),
+		Class: m.GetClass(), Group: m.GetGroup(), Owner: m.GetOwner(),
+	}
 	if m.GetTtl() == nil {
 		return r, `ttl is missing; give one such as "3600s"`
 	}
-	r.TTL = m.Ttl.AsDuration() // saturates, so the edge sees a huge ttl as huge
-	return sized(r)
+	r.TTL = m.Ttl.AsDuration() // This saturates, so the edge sees a huge ttl as huge.
+	return withChoices(r, m.Options, m.Wait)
 }
 
 func releaseRequest(m *v1.ReleaseRequest) (call.Request, flaw) {
@@ -67,28 +101,40 @@ func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
 }
 
 func modifyRequest(m *v1.ModifyRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.Modify, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps())}
+	r := call.Request{Op: call.Modify, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()), Group: m.GetGroup()}
 	if m != nil && m.Kbps != nil && r.Rate == 0 {
 		return r, "kbps must be above zero; leave it out to keep the rate"
 	}
+	r.LeaveGroup = m != nil && m.Group != nil && r.Group == ""
+	return withChoices(r, m.GetOptions(), m.GetWait())
+}
+
+func paged(r call.Request, pageSize uint32) (call.Request, flaw) {
+	if pageSize > call.MaxPageSize {
+		return r, flaw(fmt.Sprintf("pageSize is %d; the limit is %d", pageSize, call.MaxPageSize))
+	}
+	r.Limit = cmp.Or(int(pageSize), defaultPageSize)
 	return sized(r)
 }
 
 func listRequest(m *v1.ListRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.List, Limit: defaultPageSize}
-	if m.PageSize > call.MaxPageSize {
-		return r, flaw(fmt.Sprintf("pageSize is %d; the limit is %d", m.PageSize, call.MaxPageSize))
-	}
-	if m.PageSize > 0 {
-		r.Limit = int(m.PageSize)
-	}
+	r := call.Request{Op: call.List, Owner: m.Owner}
 	if m.PageToken != "" {
 		var err error
 		if r.Cursor, err = strconv.ParseUint(m.PageToken, 16, 64); err != nil {
 			return r, "pageToken is not one that List gave"
 		}
 	}
-	return r, ""
+	return paged(r, m.PageSize)
+}
+
+func listEventsRequest(m *v1.ListEventsRequest) (call.Request, flaw) {
+	after, err := call.ParseEventCursor(m.After)
+	r := call.Request{Op: call.ListEvents, After: after}
+	if err != nil {
+		return r, "after is not a cursor that ListEvents or List gave"
+	}
+	return paged(r, m.PageSize)
 }
 
 func pageToken(cursor uint64) string {

@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"math"
 	"net/http"
-	"time"
+	"os"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
@@ -14,38 +16,84 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/intake"
+	"headroom/internal/serve/operator"
 )
 
-// routes serves the gRPC services' own methods through net/http, in the Connect protocol.
+// routes serves the gRPC services' own methods as http.Handlers, in the Connect protocol.
 type routes struct {
-	mux *http.ServeMux
-	shortcuts
+	mux       *http.ServeMux
+	guard     *guard
+	memory    *intake.Memory
+	shortcuts shortcuts
+}
+
+// post adds a route, for callers who have the role that roleFor gives its path.
+func (r routes) post(path string, h http.Handler) {
+	r.mux.Handle("POST "+path, r.guard.protect(path, h))
 }
 
 func (r routes) health(h *health) {
 	r.mux.Handle("GET /healthz", h)
-	r.mux.Handle("POST "+healthCheck, unary(healthCheck, h.Check, maxProbeBytes))
+	r.post(healthCheck, unary(healthCheck, h.Check, maxProbeBytes))
 }
 
-func forClients[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {
+// forClients adds a method of AdmissionService or StatusService.
+func forClients[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error)) {
 	handler := unary(name, method, api.MaxMessageBytes)
-	r.mux.Handle("POST "+name, r.guard.client(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if awaitTurn(r.Context(), name) {
-			r = r.WithContext(context.WithValue(r.Context(), excessKey{}, true))
-		}
+	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		awaitTurn(r.Context(), name)
+		body := &countedBody{ReadCloser: r.Body, held: intake.Holding{Memory: routes.memory}}
+		defer body.held.Clear()
+		r.Body = body
 		handler.ServeHTTP(w, r)
-	})))
+	}))
 }
 
-func forAdmin[Q, A any](r routes, name string, method func(context.Context, *Q) (*A, error)) {
-	r.mux.Handle("POST "+name, r.guard.admin(unary(name, method, maxAdminBytes)))
+// forAdmin adds a method of AdminService. Its bodies are not counted, since a plan can be larger than any
+// client's share, and only an operator can send one.
+func forAdmin[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error)) {
+	handler := unary(name, method, maxAdminBytes)
+	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(w, r.WithContext(operator.WithToken(r.Context(), bearerToken(r.Header.Get("Authorization")))))
+	}))
+}
+
+// awaitTurn is for calls that have a goroutine each. Releases make room, so they go first.
+func awaitTurn(ctx context.Context, method string) {
+	if method != v1.AdmissionService_Release_FullMethodName {
+		intake.FromContext(ctx).AwaitTurn()
+	}
+}
+
+// countedBody counts what Connect has read of a request, which it keeps until the request is whole.
+type countedBody struct {
+	io.ReadCloser
+	held intake.Holding
+	err  error
+}
+
+var errLateBody = connect.NewError(connect.CodeDeadlineExceeded, errors.New("the request did not arrive in time"))
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.held.Add(n)
+	if refused := b.held.Check(); refused != nil {
+		err = connectError(refused)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = errLateBody
+	}
+	b.err = err
+	return n, err
 }
 
 var (
 	options = connect.WithHandlerOptions(
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
-		connect.WithCompressMinBytes(math.MaxInt), // gzip would take the one core from admissions
+		connect.WithCompressMinBytes(math.MaxInt), // Compressing responses would take the one core from admissions.
 	)
 	errorWriter = connect.NewErrorWriter(options)
 )
@@ -53,20 +101,18 @@ var (
 func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), maxBytes int) http.Handler {
 	handler := connect.NewUnaryHandlerSimple(name,
 		func(ctx context.Context, request *Q) (*A, error) {
+			conn := intake.FromContext(ctx)
+			conn.BeginWork()
+			defer conn.EndWork()
 			answer, err := method(ctx, request)
-			if err != nil {
-				return nil, connectError(err)
-			}
-			return answer, nil
+			return answer, connectError(err)
 		},
 		options, connect.WithReadMaxBytes(maxBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The library refuses other content types too, but with an empty body.
-		if contentType := r.Header.Get("Content-Type"); !isRPC(contentType) {
-			w.Header().Set("Content-Type", "application/json")
-			w.WriteHeader(http.StatusUnsupportedMediaType)
-			_, _ = w.Write([]byte(`{"code":"invalid_argument","message":"send the header Content-Type: application/json"}`))
+		if !isRPC(r.Header.Get("Content-Type")) {
+			refuseType(w, "send the header Content-Type: application/json")
 			return
 		}
 		handler.ServeHTTP(w, r)
@@ -76,58 +122,80 @@ func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), 
 type connectStream struct {
 	*connect.BidiStream[v1.BatchRequest, v1.BatchResponse]
 	ctx context.Context
-	to  *admission
 }
 
 func (s connectStream) Context() context.Context { return s.ctx }
 
-func (s connectStream) board() (*boarding, error) {
-	m, err := s.Receive()
-	if err != nil {
-		return nil, err
-	}
-	b := s.to.board(excessive(s.ctx, intake.Batch))
-	return b, b.copy(m)
-}
+func (s connectStream) Authorization() string { return s.RequestHeader().Get("Authorization") }
 
-func (s connectStream) respond(c *convoy) error {
-	m, err := c.batches[0].message()
+func (s connectStream) receive(take func(*v1.BatchRequest) error) error {
+	m, err := s.Receive()
 	if err != nil {
 		return err
 	}
-	return s.Send(m)
+	return take(m)
 }
 
-func streaming(a *admission) http.Handler {
+func (s connectStream) send(batches []*batch) error {
+	for _, b := range batches {
+		if err := s.Send(&b.response); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func connectBatchStream(a *admission) http.Handler {
 	handler := connect.NewBidiStreamHandler(v1.AdmissionService_BatchStream_FullMethodName,
 		func(ctx context.Context, s *connect.BidiStream[v1.BatchRequest, v1.BatchResponse]) error {
-			if err := a.serveStream(connectStream{s, ctx, a}); err != nil {
-				return connectError(err)
-			}
-			return nil
+			return connectError(a.serveStream(connectStream{s, ctx}))
 		},
 		options, connect.WithReadMaxBytes(api.MaxMessageBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// The server's time limits are for single calls.
-		control := http.NewResponseController(w)
-		if r.ProtoMajor < 2 || errors.Join(control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})) != nil {
+		if r.ProtoMajor < 2 {
 			refuse(w, r, status.Error(codes.Unimplemented, "BatchStream needs HTTP/2; over HTTP/1.1, call Batch"))
+			return
+		}
+		streaming(handler, "Batch").ServeHTTP(w, r)
+	})
+}
+
+func connectWatch(a *admission) http.Handler {
+	return streaming(connect.NewServerStreamHandler(v1.AdmissionService_WatchEvents_FullMethodName,
+		func(ctx context.Context, r *connect.Request[v1.ListEventsRequest], s *connect.ServerStream[v1.ListEventsResponse]) error {
+			return connectError(a.watchEvents(ctx, r.Header().Get("Authorization"), r.Msg, s.Send))
+		},
+		options, connect.WithReadMaxBytes(maxProbeBytes),
+	), "ListEvents")
+}
+
+// streaming points a caller who sends plain JSON to a stream at the unary method that does the same.
+func streaming(handler http.Handler, unaryMethod string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !isStreamingRPC(r.Header.Get("Content-Type")) {
+			refuseType(w, "this method is a stream, for gRPC and Connect clients; with plain JSON, call "+unaryMethod)
 			return
 		}
 		handler.ServeHTTP(w, r)
 	})
 }
 
-// connectError converts a gRPC status. The two protocols number their codes alike.
-func connectError(err error) *connect.Error {
-	if own, ok := errors.AsType[*connect.Error](err); ok {
-		return own
+// connectError converts a gRPC status, or nil. The two protocols number their codes alike.
+func connectError(err error) error {
+	if _, own := errors.AsType[*connect.Error](err); own || err == nil {
+		return err
 	}
 	s := status.Convert(err)
 	return connect.NewError(connect.Code(s.Code()), errors.New(s.Message()))
 }
 
 func refuse(w http.ResponseWriter, r *http.Request, err error) {
-	_ = errorWriter.Write(w, r, connectError(err)) // it fails only if the caller has gone
+	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
+}
+
+func refuseType(w http.ResponseWriter, advice string) {
+	w.Header().Set("Content-Type", jsonType)
+	w.WriteHeader(http.StatusUnsupportedMediaType)
+	fmt.Fprintf(w, `{"code":"invalid_argument","message":%q}`, advice)
 }

@@ -29,106 +29,96 @@ import (
 	"headroom/internal/serve/rpc"
 )
 
-// Limits on what clients can tie up.
+// These limits bound what clients can tie up.
 const (
 	maxConnections  = 4096
 	maxCallsPerConn = 4096
 	maxHeaderBytes  = 16 << 10
-	maxHeldBytes    = 64 << 20
+	maxHeldBytes    = 32 << 20 // This bounds unfinished requests and unread responses.
 	maxAdminBytes   = wire.MaxBytes
-	maxProbeBytes   = 1 << 10 // a health check needs no token
+	maxProbeBytes   = 1 << 10 // This bounds the requests that are not counted towards maxHeldBytes.
 	greetingTimeout = 10 * time.Second
+	patience        = 30 * time.Second // A request has this long to arrive, and a response to be read.
 	idleTimeout     = 2 * time.Minute
 )
 
 // Config is what a server needs.
 type Config struct {
-	Backend  Backend
-	TLS      *tls.Config             // nil means plain text, which is allowed only on loopback
-	IsClient func(token string) bool // nil asks clients for no token, which is allowed only on loopback
-	IsAdmin  func(token string) bool // the admin token also serves as a client's
-	// The digests of the cluster's founding tokens. They replace IsClient and IsAdmin.
+	Backend Backend
+	// With TLS, every caller but a health check needs a token. Without it the server speaks plain text and
+	// asks for a token only for admin calls, which is allowed only on loopback.
+	TLS *tls.Config
+	// These are the digests of the cluster's two founding tokens. The others' are in the plan.
 	AdminDigest, ClientDigest pki.Digest
-	CertExpires               func() time.Time // of the node's certificate, for the metrics
-	Timings                   *metrics.Timings // optional
-	Log                       *slog.Logger
+
+	CertExpires func() time.Time // This is when the node's certificate expires, for the metrics.
+	Timings     *metrics.Timings // This may be nil.
+	Log         *slog.Logger
 }
 
 // Server serves one node's API.
 type Server struct {
 	config   Config
 	operator *operator.Service
-	grpc     *rpc.Server
+	http2    *rpc.Server
 	http1    *http1.Server
-	other    *http.Server
 	stopping context.Context
 	stop     context.CancelFunc
 }
 
 // New prepares a server. Nothing runs until Serve.
 func New(c Config) (*Server, error) {
-	if c.AdminDigest != "" {
-		if c.IsAdmin = c.AdminDigest.Matches; c.TLS != nil {
-			c.IsClient = c.ClientDigest.Matches
-		}
-	}
-	if c.IsAdmin == nil || c.CertExpires == nil {
+	if c.AdminDigest == "" || c.CertExpires == nil {
 		return nil, errors.New("the API needs an admin credential and the node's certificate")
 	}
-	s := &Server{config: c, operator: operator.New(c.Backend, c.IsAdmin)}
+	guard := newGuard(&c)
+	s := &Server{config: c, operator: operator.New(c.Backend, guard.isAdmin)}
 	s.operator.Log = c.Log
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires)
 	if c.Timings != nil {
 		registry.Add(c.Timings)
 	}
-	admission := &admission{backend: c.Backend, calls: registry.Calls, stopping: s.stopping.Done()}
-	guard := guard{isClient: c.IsClient, isAdmin: c.IsAdmin}
+	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping}
+	admission.waitsDropped.Log = c.Log
 	health := &health{backend: c.Backend, stopping: s.stopping}
+	memory := &intake.Memory{Limit: maxHeldBytes, Refusals: intake.SparseLog{Log: c.Log}}
+	routes := routes{http.NewServeMux(), guard, memory, shortcuts{}}
+	web := guard.againstBrowsers(routes.mux)
 
-	s.grpc = rpc.NewServer(rpc.Config{
-		Guard:           guard.grpc,
+	s.http2 = rpc.NewServer(rpc.Config{
+		Guard:           guard.check,
+		Handler:         web,
 		MaxMessageBytes: api.MaxMessageBytes,
 		MaxHeaderBytes:  maxHeaderBytes,
 		MaxCalls:        maxCallsPerConn,
-		MaxHeldBytes:    maxHeldBytes,
+		Patience:        patience,
+		Memory:          memory,
+		Log:             c.Log,
 	})
-	v1.RegisterStatusServiceServer(s.grpc, s.operator)
-	healthpb.RegisterHealthServer(s.grpc, health)
-	reflection.Register(s.grpc)
-
-	mux := http.NewServeMux()
-	routes := routes{mux, shortcuts{guard, map[string]http1.Shortcut{}}}
-	admission.register(s.grpc, routes)
-	routes.operator(s.operator)
-	routes.health(health)
-	mux.Handle("GET /metrics", guard.client(registry.Handler()))
-	page.Register(mux)
-	web := guard.againstBrowsers(mux)
 	s.http1 = http1.NewServer(http1.Config{
 		Handler:  web,
-		Shortcut: routes.serve,
+		Shortcut: routes.shortcuts.serve,
+		Streams:  func(path string) bool { return path == v1.AdmissionService_WatchEvents_FullMethodName },
 		Connect: func(ctx context.Context, conn net.Conn) (context.Context, http1.Socket) {
 			ctx = callsOn(ctx, conn)
 			return ctx, intake.FromContext(ctx)
 		},
 		MaxHeaderBytes: maxHeaderBytes,
-		Timeout:        idleTimeout,
+		IdleTimeout:    idleTimeout,
+		Patience:       patience,
+		Memory:         memory,
 		Log:            c.Log,
 	})
-	s.other = &http.Server{
-		Handler:           web,
-		ReadHeaderTimeout: greetingTimeout,
-		ReadTimeout:       time.Minute,
-		WriteTimeout:      time.Minute,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
-		ConnContext:       callsOn,
-		Protocols:         new(http.Protocols),
-	}
-	s.other.Protocols.SetHTTP1(true)
-	s.other.Protocols.SetUnencryptedHTTP2(true) // the port has already taken off any TLS
+
+	v1.RegisterStatusServiceServer(s.http2, s.operator)
+	healthpb.RegisterHealthServer(s.http2, health)
+	reflection.Register(s.http2)
+	admission.register(s.http2, routes)
+	routes.operator(s.operator)
+	routes.health(health)
+	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
+	page.Register(routes.mux)
 	return s, nil
 }
 
@@ -136,16 +126,15 @@ func New(c Config) (*Server, error) {
 func (s *Server) Serve(l net.Listener) error {
 	defer l.Close()
 	host, _, _ := net.SplitHostPort(l.Addr().String())
-	if !api.IsLoopback(host) && (s.config.TLS == nil || s.config.IsClient == nil) {
+	if !api.IsLoopback(host) && s.config.TLS == nil {
 		return fmt.Errorf("refusing to serve the API on %s without TLS and client credentials", l.Addr())
 	}
-	p, err := newPort(l, s.config.TLS, s.grpc, s.config.Log)
+	p, err := newPort(l, &s.config, s.http2)
 	if err != nil {
 		return err
 	}
 	var web sync.WaitGroup
-	web.Go(func() { _ = s.http1.Serve(p.http1) }) // each returns only when its side is closed
-	web.Go(func() { _ = s.other.Serve(p.other) })
+	web.Go(func() { _ = s.http1.Serve(p.http1) }) // It returns only when the port closes its listener.
 	p.run(s.stopping)
 	web.Wait()
 	return nil
@@ -154,15 +143,10 @@ func (s *Server) Serve(l net.Listener) error {
 // Shutdown takes no more calls, and waits for those under way until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
-	var servers sync.WaitGroup
-	servers.Go(func() { s.grpc.Shutdown(ctx) })
-	var errs [3]error
-	servers.Go(func() { errs[0] = s.http1.Shutdown(ctx) })
-	if errs[1] = s.other.Shutdown(ctx); errs[1] != nil {
-		errs[2] = s.other.Close()
-	}
-	servers.Wait()
-	return errors.Join(errs[:]...)
+	var other sync.WaitGroup
+	defer other.Wait()
+	other.Go(func() { s.http2.Shutdown(ctx) })
+	return s.http1.Shutdown(ctx)
 }
 
 // ServePeer answers another node's Backend.Call.

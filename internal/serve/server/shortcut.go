@@ -12,16 +12,13 @@ const jsonType = "application/json"
 // shortcuts serve plain JSON calls of one operation over HTTP/1, at a fraction of Connect's cost. They
 // share its codec, its error writer and the methods. A request with anything unusual or wrong about
 // it is left to Connect, before it has had any effect.
-type shortcuts struct {
-	guard   guard
-	methods map[string]http1.Shortcut
-}
+type shortcuts map[string]http1.Shortcut
 
 // unusualHeaders are those that the handlers act on, and a shortcut does not.
 var unusualHeaders = []string{"Origin", "Sec-Fetch-Site", "Content-Encoding", "Connect-Timeout-Ms"}
 
 func (s shortcuts) serve(x *http1.Exchange) bool {
-	method := s.methods[string(x.PostTarget())]
+	method := s[string(x.PostTarget())]
 	if method == nil || !isPlainJSON(x.Header("Content-Type")) {
 		return false
 	}
@@ -33,7 +30,7 @@ func (s shortcuts) serve(x *http1.Exchange) bool {
 	if version := x.Header("Connect-Protocol-Version"); len(version) > 0 && string(version) != "1" {
 		return false
 	}
-	return s.guard.admitsHost(string(x.Header("Host"))) && s.guard.admitsClient(string(x.Header("Authorization"))) && method(x)
+	return method(x)
 }
 
 func isPlainJSON(contentType []byte) bool {
@@ -43,18 +40,17 @@ func isPlainJSON(contentType []byte) bool {
 // plainCall tells the error writer which protocol to answer in.
 var plainCall = &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {jsonType}}}
 
-// shortcut calls shed in place of the method, if it refuses a call unread.
-func shortcut[Q, A any](name string, method func(context.Context, *Q) (*A, error), shed func()) http1.Shortcut {
+func shortcut[Q, A any](g *guard, name string, method func(context.Context, *Q) (*A, error)) http1.Shortcut {
+	need := roleFor(name)
 	return func(x *http1.Exchange) bool {
+		if !g.admitsHost(string(x.Header("Host"))) || !g.allows(need, string(x.Header("Authorization"))) {
+			return false
+		}
 		body, ok := x.SmallBody()
 		if !ok {
 			return false
 		}
-		if awaitTurn(x.Context(), name) {
-			shed()
-			x.Reply(http.StatusTooManyRequests, jsonType, shedJSON)
-			return true
-		}
+		awaitTurn(x.Context(), name)
 		m := new(Q)
 		if jsonCodec("").Unmarshal(body, m) != nil {
 			return false

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -15,12 +17,6 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
 )
-
-func overHTTP2() *http.Client {
-	transport := &http.Transport{Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	return &http.Client{Transport: transport}
-}
 
 func zipped(text string) string {
 	var b bytes.Buffer
@@ -42,12 +38,10 @@ func TestShortcutsAnswerAsConnectDoes(t *testing.T) {
 		{"Connect-Timeout-Ms", "soon"}, {"Authorization", "Bearer wrong"}, {"Host", "rebound.test"},
 		{"Origin", "http://other.test"}, {"Sec-Fetch-Site", "cross-site"},
 	}
-	for _, config := range []Config{{}, {IsClient: is("client")}} {
-		short, long := start(t, config), start(t, config)
-		long.http = overHTTP2()
+	for _, pair := range [][2]*fixture{{start(t, Config{}), start(t, Config{})}, {startTLS(t), startTLS(t)}} {
+		short, long := pair[0].speak(1), pair[1].speak(2)
 		compare := func(verb, method, body string, headers ...string) {
 			t.Helper()
-			headers = append([]string{"Authorization", "Bearer client"}, headers...)
 			path := "/headroom.v1.AdmissionService/" + method
 			code, text := short.do(verb, path, body, headers...)
 			if wantCode, want := long.do(verb, path, body, headers...); code != wantCode || text != want {
@@ -63,7 +57,7 @@ func TestShortcutsAnswerAsConnectDoes(t *testing.T) {
 		}
 		compare(http.MethodPut, "Reserve", goodReserve)
 		compare(http.MethodPost, "Reserve?x", goodReserve)
-		for outcome := call.Rejected; outcome <= call.Overloaded; outcome++ {
+		for outcome := call.Rejected; outcome <= call.OutOfRange; outcome++ {
 			script := func(call.Request) call.Answer { return call.Answer{Outcome: outcome, Cause: "<why>"} }
 			short.node.answerWith(script)
 			long.node.answerWith(script)
@@ -77,23 +71,21 @@ func TestShortcutsAnswerAsConnectDoes(t *testing.T) {
 
 // With every place taken by a caller who has gone, not even a probe could connect.
 func TestCallersWhoGiveUpOnAStalledDiskAreLetGo(t *testing.T) {
-	serverTLS, clientTLS := testTLS()
-	for _, config := range []Config{{}, {TLS: serverTLS}} {
-		f := start(t, config)
+	for _, f := range []*fixture{start(t, Config{}), startTLS(t)} {
 		f.node.stall()
-		address := strings.TrimPrefix(f.url, "http://")
-		conn := must(net.Dial("tcp", address)).(halfCloser)
+		address := f.address()
+		conn := f.dial().(halfCloser)
 		socket := conn
-		if config.TLS != nil {
-			clientTLS.ServerName = "127.0.0.1"
-			conn = tls.Client(conn, clientTLS)
+		if f.tls != nil {
+			f.tls.ServerName = "127.0.0.1"
+			conn = tls.Client(conn, f.tls)
 		}
-		must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
+		must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer client\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s",
 			v1.AdmissionService_Reserve_FullMethodName, address, len(goodReserve), goodReserve))
 		f.node.await(1)
 		_, _ = conn.CloseWrite(), socket.CloseWrite()
-		if said, _ := io.ReadAll(conn); bytes.Contains(said, []byte("admitted")) { // it ends once the server has let go
-			t.Errorf("got %s", said)
+		if said, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) || bytes.Contains(said, []byte("admitted")) { // it ends once the server has let go
+			t.Errorf("got %s, %v", said, err)
 		}
 		_ = conn.Close()
 	}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"sync"
 
 	"google.golang.org/grpc/status"
 
@@ -11,100 +10,82 @@ import (
 	"headroom/internal/serve/rpc"
 )
 
-// single is the flight of a call that has one operation.
+// single is a pending call that has one operation.
 type single struct {
-	flight
+	pendingCall
 	request [1]call.Request
-	answer  call.Answer
-	respond func(*call.Answer) any // for the caller, if there is one
+	done    func(*call.Answer)
 }
 
-var singles sync.Pool
-
-func (a *admission) newSingle(ctx context.Context) *single {
-	s, ok := singles.Get().(*single)
-	if !ok {
-		s = new(single)
-		s.landed, s.reply = make(chan struct{}, 1), s.replyToCaller
+// submit calls done once with the request's answer, now or later. The rules of Answerer hold for done.
+func (a *admission) submit(ctx context.Context, r call.Request, flaw flaw, done func(*call.Answer)) {
+	if refused := refusal(r.Op, flaw, a.load.Load()); refused != nil {
+		a.calls.Answered(r.Op, refused.Outcome)
+		done(refused)
+		return
 	}
-	s.begin(a, excessive(ctx, intake.Single))
-	s.calls = 1
-	return s
-}
-
-func (s *single) start(r call.Request, flaw flaw) {
-	s.request[0] = r
-	requests := s.request[:]
-	if refusal := s.refusal(r.Op, flaw); refusal != nil {
-		s.note(refusal)
-		requests = nil
-	}
-	s.launch(requests, s)
+	s := &single{pendingCall{service: a, conn: intake.FromContext(ctx)}, [1]call.Request{r}, done}
+	s.begin(s.request[:])
+	a.backend.Submit(s.request[:], s)
 }
 
 // Answer implements Answerer.
 func (s *single) Answer(_ int, a *call.Answer) {
-	s.note(a)
-	s.arrive()
+	s.note(s.request[0].Op, a)
+	s.end()
+	s.done(a)
 }
 
-func (s *single) note(a *call.Answer) {
-	s.answer = *a
-	s.to.calls.Answered(s.request[0].Op, a.Outcome)
-}
-
-// err is nil for the outcomes OK and Rejected.
-func (s *single) err() error {
-	switch a := &s.answer; {
-	case isShed(a):
-		return errOverloaded
-	case failed(a):
-		return status.Error(errorCodes[a.Outcome], cause(a))
+// await is submit for a caller that has a goroutine of its own. Any outcome after Rejected is an error.
+func (a *admission) await(ctx context.Context, r call.Request, flaw flaw) (*call.Answer, error) {
+	answer, answered := new(call.Answer), make(chan struct{})
+	a.submit(ctx, r, flaw, func(given *call.Answer) {
+		*answer = *given
+		close(answered)
+	})
+	if err := wait(ctx, answered); err != nil {
+		return nil, err
 	}
-	return nil
+	return answer, answerError(answer)
 }
 
-func (s *single) replyToCaller() {
-	if err := s.err(); err != nil {
-		s.caller.Fail(err)
-	} else {
-		s.caller.Reply(s.respond(&s.answer))
+// wait returns a status error if ctx ends first.
+func wait(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
 	}
-	s.recycle()
-}
-
-func (s *single) recycle() {
-	s.request[0], s.answer, s.caller = call.Request{}, call.Answer{}, nil
-	singles.Put(s)
 }
 
 // quick serves a method over gRPC, and leaves the reply to whoever brings the answer.
 func quick[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) rpc.Quick {
-	response := func(answer *call.Answer) any { return respond(answer) }
 	return func(c *rpc.Call, request []byte) {
 		m := new(Q)
 		if err := rpc.Decode(request, m); err != nil {
 			c.Fail(err)
 			return
 		}
-		s := a.newSingle(c.Context())
-		s.caller, s.respond = c, response
-		s.start(convert(m))
+		r, flaw := convert(m)
+		a.submit(c.Context(), r, flaw, func(answer *call.Answer) {
+			if err := answerError(answer); err != nil {
+				c.Fail(err)
+			} else {
+				c.Reply(respond(answer))
+			}
+		})
 	}
 }
 
-// waiting serves a method from a goroutine of the call's own.
-func waiting[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) func(context.Context, *Q) (*A, error) {
+// blocking serves a method from a goroutine of the call's own.
+func blocking[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) func(context.Context, *Q) (*A, error) {
 	return func(ctx context.Context, m *Q) (*A, error) {
-		s := a.newSingle(ctx)
-		s.start(convert(m))
-		if err := s.wait(ctx); err != nil {
+		r, flaw := convert(m)
+		answer, err := a.await(ctx, r, flaw)
+		if err != nil {
 			return nil, err
 		}
-		defer s.recycle()
-		if err := s.err(); err != nil {
-			return nil, err
-		}
-		return respond(&s.answer), nil
+		return respond(answer), nil
 	}
 }

@@ -4,126 +4,242 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
 )
 
 const (
-	maxStreams = 256
-	// streamWindow is how far one stream is read ahead of its responses, counted as maxLoad
-	// is. Responses go in order, so refusing more would free nothing: the sender is made to wait.
+	maxStreams = 256 // This counts BatchStream and WatchEvents together.
+	// streamWindow is how far one stream is read ahead of its responses, counted as maxLoad is. Past it the
+	// sender is made to wait, which suits a bulk load better than a refusal.
 	streamWindow = 4096
-	// gatherBytes of batches that are already there travel as one convoy. A sender that never waits
-	// makes batches of one or two operations, and each convoy costs as much as several of those.
+	// Up to gatherBytes of batches that are already there go to the node as one group. A sender that never
+	// waits makes batches of one or two operations, and a turn of the node costs as much as several of those.
 	gatherBytes = 8 << 10
 )
 
-// pipeline is one stream's batches between being read and being answered.
-type pipeline struct {
-	window  *semaphore.Weighted
-	convoys chan *convoy
-	ended   error // why reading ended; set before convoys is closed
-}
+var errTooManyStreams = status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", maxStreams)
 
-func weight(c *convoy) int64 { return int64(min(len(c.ops)+callLoad, streamWindow)) }
+// openStream counts a stream, and keeps its connection's place, until the function that it returns is called.
+func (a *admission) openStream(ctx context.Context) (end func(), _ error) {
+	if a.streams.Add(1) > maxStreams {
+		a.streams.Add(-1)
+		return nil, errTooManyStreams
+	}
+	conn := intake.FromContext(ctx)
+	conn.BeginWork()
+	return func() {
+		conn.EndWork()
+		a.streams.Add(-1)
+	}, nil
+}
 
 // batchStream is what gRPC's and Connect's streams have in common.
 type batchStream interface {
 	Context() context.Context
-	// board waits for the next batches. With an error it may return those that came before it.
-	board() (*boarding, error)
-	respond(*convoy) error
+	Authorization() string
+	// receive waits for batches, and hands them to take. It stops at take's first error.
+	receive(take func(*v1.BatchRequest) error) error
+	send([]*batch) error
 }
 
-type grpcStream struct {
-	*rpc.Stream
-	to *admission
-}
+type grpcStream struct{ *rpc.Stream }
 
-func (s grpcStream) board() (b *boarding, err error) {
-	err = s.Receive(gatherBytes, func(message []byte) error {
-		if b == nil {
-			b = s.to.board(excessive(s.Context(), intake.Batch))
+func (s grpcStream) receive(take func(*v1.BatchRequest) error) error {
+	return s.Receive(gatherBytes, func(message []byte) error {
+		m := new(v1.BatchRequest)
+		if err := rpc.Decode(message, m); err != nil {
+			return err
 		}
-		return b.decode(message)
+		return take(m)
 	})
-	if b != nil && b.skipped > 0 {
-		intake.FromContext(s.Context()).Skipped(b.skipped)
-	}
-	return b, err
 }
 
-func (s grpcStream) respond(c *convoy) error {
-	return s.Send(len(c.batches), func(i int) any { return &c.batches[i] })
+func (s grpcStream) send(batches []*batch) error {
+	return s.Send(len(batches), func(i int) any { return &batches[i].response })
 }
+
+// pipeline holds one stream's batches between being read and being answered. One goroutine reads and
+// submits them, the node answers them, and another goroutine sends the responses.
+//
+// Batches are applied in the order read. Those without a tag are answered in that order too.
+type pipeline struct {
+	service *admission
+	stream  batchStream
+	done    func(*batch)  // This is answered, bound once.
+	work    chan struct{} // It tells the sender that there may be something to send, or an end.
+	room    chan struct{} // It tells the reader that the window may have room.
+
+	mu      sync.Mutex
+	ordered []*batch // These have no tag, and are unanswered or behind one that is.
+	ready   []*batch
+	open    int   // This many batches were read, and their responses not yet sent.
+	window  int64 // This is their weight, without those that are tagged and may be waiting.
+	ended   error // This is why reading ended.
+}
+
+// streamPlace is a batch's standing in its pipeline.
+type streamPlace struct{ answered, inWindow bool }
+
+func weight(operations int) int64 { return int64(operations + callLoad) }
 
 func (a *admission) serveStream(stream batchStream) error {
-	defer a.streams.Add(-1)
-	if a.streams.Add(1) > maxStreams {
-		return status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", maxStreams)
-	}
-	p := &pipeline{window: semaphore.NewWeighted(streamWindow), convoys: make(chan *convoy, streamWindow/callLoad+1)}
-	go func() {
-		defer close(p.convoys)
-		for p.ended == nil {
-			p.ended = a.read(stream, p)
-		}
-	}()
-	for {
-		c, err := p.next(a.stopping)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := c.wait(stream.Context()); err != nil {
-			return err
-		}
-		if err := stream.respond(c); err != nil {
-			return err
-		}
-		p.window.Release(weight(c))
-		c.recycle()
-	}
-}
-
-// read launches one convoy. It ends with the stream's context, at the latest, which ends when
-// serveStream returns.
-func (a *admission) read(stream batchStream, p *pipeline) error {
-	b, err := stream.board()
-	if b == nil || len(b.convoy.batches) == 0 {
+	end, err := a.openStream(stream.Context())
+	if err != nil {
 		return err
 	}
-	select {
-	case <-a.stopping:
-		return errStopping
-	default:
+	defer end()
+	p := &pipeline{service: a, stream: stream, work: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	p.done = p.answered
+	go p.read() // It ends with the stream's context at the latest, which ends when this returns.
+	if err := p.write(); !errors.Is(err, io.EOF) {
+		return err
 	}
-	if err := p.window.Acquire(stream.Context(), weight(b.convoy)); err != nil {
-		return status.FromContextError(err).Err()
-	}
-	p.convoys <- b.convoy // the window leaves room
-	b.launch()
-	return err
+	return nil
 }
 
-// next returns the oldest convoy. A stopping edge first answers those that it has taken.
-func (p *pipeline) next(stopping <-chan struct{}) (*convoy, error) {
+func signal(c chan struct{}) {
 	select {
-	case c, open := <-p.convoys:
-		if !open {
-			return nil, p.ended
-		}
-		return c, nil
-	case <-stopping:
-		if len(p.convoys) > 0 {
-			return <-p.convoys, nil
-		}
-		return nil, errStopping
+	case c <- struct{}{}:
+	default:
 	}
+}
+
+func (p *pipeline) read() {
+	var err error
+	var messages []*v1.BatchRequest
+	for err == nil {
+		var total int64
+		err = p.stream.receive(func(m *v1.BatchRequest) error {
+			err := checkBatch(m)
+			if err == nil {
+				messages, total = append(messages, m), total+weight(len(m.Operations))
+			}
+			return err
+		})
+		if len(messages) > 0 { // Those that came before an error are served.
+			if failed := p.submit(messages, total); failed != nil {
+				err = failed
+			}
+		}
+		clear(messages)
+		messages = messages[:0]
+	}
+	p.end(err)
+}
+
+// end stops the reading. The batches that were taken before it are still answered.
+func (p *pipeline) end(cause error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ended == nil {
+		p.ended = cause
+	}
+	signal(p.work)
+}
+
+// hasRoom keeps streams from using up the edge's limit between them. Once half of it is in use, each
+// stream has one group in flight at a time.
+func (p *pipeline) hasRoom(weight int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.window == 0 || p.window+weight <= streamWindow && p.service.load.Load() <= maxLoad/2
+}
+
+func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
+	ctx := p.stream.Context()
+	for !p.hasRoom(total) {
+		if err := wait(ctx, p.room); err != nil {
+			return err
+		}
+	}
+	// The token may have been revoked since the stream began.
+	if err := p.service.guard.check(ctx, v1.AdmissionService_BatchStream_FullMethodName, p.stream.Authorization()); err != nil {
+		return err
+	}
+	g := p.service.newBatchGroup(ctx)
+	defer g.submit() // The node's answers take the lock.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ended != nil {
+		return p.ended
+	}
+	for _, m := range messages {
+		b := g.add(m, p.done)
+		p.open++
+		if m.Tag == nil {
+			p.ordered = append(p.ordered, b)
+		}
+		if m.Tag == nil || !b.mayWait() {
+			p.enterWindow(b)
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) enterWindow(b *batch) {
+	if !b.place.inWindow {
+		b.place.inWindow = true
+		p.window += weight(len(b.response.Results))
+	}
+}
+
+func (p *pipeline) answered(b *batch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	b.place.answered = true
+	if b.response.Tag != nil {
+		p.enterWindow(b)
+		p.ready = append(p.ready, b)
+	}
+	for len(p.ordered) > 0 && p.ordered[0].place.answered {
+		p.ready = append(p.ready, p.ordered[0])
+		p.ordered[0], p.ordered = nil, p.ordered[1:]
+	}
+	if len(p.ready) > 0 {
+		signal(p.work)
+	}
+}
+
+// write sends responses until reading has ended and all are sent. It returns why the stream ends.
+func (p *pipeline) write() error {
+	defer context.AfterFunc(p.service.stopping, func() { p.end(errStopping) })()
+	var sending []*batch
+	for {
+		if err := wait(p.stream.Context(), p.work); err != nil {
+			return err
+		}
+		p.mu.Lock()
+		sending, p.ready = p.ready, sending[:0]
+		p.mu.Unlock()
+		if len(sending) > 0 {
+			if err := p.stream.send(sending); err != nil {
+				return err
+			}
+		}
+		if err := p.sent(sending); err != nil {
+			return err
+		}
+		clear(sending)
+	}
+}
+
+// sent frees the batches' room, and returns an error if they were the stream's last.
+func (p *pipeline) sent(batches []*batch) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, b := range batches {
+		p.window -= weight(len(b.response.Results))
+	}
+	signal(p.room)
+	if p.open -= len(batches); p.open == 0 {
+		return p.ended
+	}
+	return nil
 }

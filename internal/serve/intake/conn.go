@@ -1,0 +1,141 @@
+package intake
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"headroom/internal/host/socket"
+)
+
+// Conn is a client's connection. It buffers what it reads, but holds no buffer while it waits for data.
+// Only one goroutine at a time may read it.
+//
+// Go looks at the network only when no goroutine can run, so a connection that always has more to read
+// would keep all the others unheard. It therefore waits for a turn after each slice. Whatever the edge has
+// no time for stays in the socket, and TCP slows its sender.
+type Conn struct {
+	net.Conn
+	listener *Listener
+	raw      syscall.RawConn
+	attempt  func(fd uintptr) bool // This is readSocket, bound once.
+
+	unread *bytes.Buffer // It is nil when empty.
+	served int           // This many bytes were read since the last wait, for data or for a turn.
+	ended  error
+
+	working   atomic.Int32
+	idleSince atomic.Int64 // This is a reading of sinceStart.
+}
+
+func newConn(l *Listener, tcp *net.TCPConn) (*Conn, error) {
+	c := &Conn{listener: l}
+	c.attempt = c.readSocket
+	var errs [2]error
+	c.Conn, errs[0] = socket.Wrap(tcp)
+	c.raw, errs[1] = tcp.SyscallConn()
+	return c, errors.Join(errs[:]...)
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (c *Conn) Read(b []byte) (int, error) {
+	if c.unread == nil && c.ended == nil {
+		if c.served >= slice {
+			c.YieldTurn()
+			c.served = 0
+		}
+		if err := c.raw.Read(c.attempt); err != nil {
+			return 0, err
+		}
+	}
+	if c.unread == nil {
+		return 0, c.ended
+	}
+	n, _ := c.unread.Read(b)
+	c.served += n
+	c.dropIfEmpty()
+	return n, nil
+}
+
+// readSocket fills the buffer up to one slice. It reports false if the caller must wait for data.
+func (c *Conn) readSocket(fd uintptr) bool {
+	if c.unread == nil {
+		c.unread = buffers.Get().(*bytes.Buffer)
+	}
+	if want := slice - c.unread.Len(); want > 0 && c.ended == nil {
+		c.unread.Grow(want)
+		room := c.unread.AvailableBuffer()[:want]
+		switch n, err := socket.Read(fd, room); {
+		case n > 0:
+			c.unread.Write(room[:n])
+		case err == nil:
+			c.ended = io.EOF
+		case !errors.Is(err, syscall.EAGAIN):
+			c.ended = &net.OpError{Op: "read", Net: "tcp", Addr: c.RemoteAddr(), Err: os.NewSyscallError("read", err)}
+		}
+	}
+	if c.dropIfEmpty(); c.unread == nil && c.ended == nil {
+		c.served = 0
+		return false
+	}
+	return true
+}
+
+func (c *Conn) dropIfEmpty() {
+	if c.unread.Len() == 0 {
+		c.unread.Reset()
+		buffers.Put(c.unread)
+		c.unread = nil
+	}
+}
+
+// AwaitTurn is for calls that have a goroutine each. Hundreds of them can be ready at once, and would
+// otherwise all be served before anything else is heard.
+func (c *Conn) AwaitTurn() { c.listener.calls.Wait() }
+
+// YieldTurn follows a whole slice of work, and returns once every other connection has been heard.
+func (c *Conn) YieldTurn() { c.listener.turns.Wait() }
+
+// BeginWork keeps the connection from being closed to make room, until the matching EndWork.
+func (c *Conn) BeginWork() { c.working.Add(1) }
+
+// EndWork may be called from any goroutine.
+func (c *Conn) EndWork() {
+	c.idleSince.Store(int64(sinceStart()))
+	c.working.Add(-1)
+}
+
+// Crowded reports that few places are left, so that a connection which can be opened again should give up its own.
+func (c *Conn) Crowded() bool { return c.listener.crowded() }
+
+// HungUp reports, without waiting, whether the client has closed its side. It counts as a read.
+func (c *Conn) HungUp() bool {
+	err := c.raw.Control(func(fd uintptr) {
+		c.readSocket(fd)
+		c.readSocket(fd) // The first read may have found only TLS's farewell.
+	})
+	return err != nil || c.ended != nil
+}
+
+// Close frees the connection's place.
+func (c *Conn) Close() error {
+	defer c.listener.leave(c)
+	return c.Conn.Close()
+}
+
+type contextKey struct{}
+
+// NewContext returns a context for the calls that arrive on c.
+func NewContext(ctx context.Context, c *Conn) context.Context {
+	return context.WithValue(ctx, contextKey{}, c)
+}
+
+// FromContext returns the connection that a call arrived on.
+func FromContext(ctx context.Context) *Conn { return ctx.Value(contextKey{}).(*Conn) }

@@ -1,0 +1,145 @@
+// Package intake shares an edge's time, memory and places for connections among its clients, so that
+// none of them can shut the others out.
+package intake
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"headroom/internal/host/socket"
+)
+
+// Each of these is about a millisecond of work, or less, after which the others get a turn.
+const (
+	slice         = 8 << 10 // This many bytes are read from one connection.
+	callsInTurn   = 32
+	acceptsInTurn = 4
+)
+
+const (
+	// A connection must have been idle for evictAfter before it is closed to make room. A younger one may
+	// be in its handshake, or have a request on its way.
+	evictAfter = time.Second
+	// lookForRoomEvery is how often a connection that found no place looks again.
+	lookForRoomEvery = 5 * time.Millisecond
+)
+
+// Listener keeps a limited number of connections open. When there is no place for a new one, it closes
+// the one that has been idle longest. A connection is idle while the edge is doing no work for it, so
+// one that has sent only part of a request is idle too.
+type Listener struct {
+	inner net.Listener
+	limit int
+	close func() error
+
+	evictions SparseLog
+
+	turns *socket.Turns // These are for connections that have had their slice.
+	calls *socket.Turns
+	// If new connections queued with the calls, each would wait for all of them once for every connection
+	// before it. That took seconds, just when clients open more because answers are late.
+	accepts *socket.Turns
+
+	mu     sync.Mutex
+	open   map[*Conn]struct{}
+	closed bool
+}
+
+// Listen takes over a TCP listener.
+func Listen(inner net.Listener, maxConnections int, log *slog.Logger) (*Listener, error) {
+	l := &Listener{inner: inner, limit: maxConnections, open: map[*Conn]struct{}{}}
+	l.evictions.Log = log
+	parts := []io.Closer{inner}
+	l.close = sync.OnceValue(func() (err error) {
+		l.mu.Lock()
+		l.closed = true
+		l.mu.Unlock()
+		for _, part := range parts {
+			err = errors.Join(err, part.Close())
+		}
+		return err
+	})
+	var failed error
+	newTurns := func(each int) *socket.Turns {
+		turns, err := socket.NewTurns(each)
+		if failed = errors.Join(failed, err); err == nil {
+			parts = append(parts, turns)
+		}
+		return turns
+	}
+	l.turns, l.calls, l.accepts = newTurns(1), newTurns(callsInTurn), newTurns(acceptsInTurn)
+	if failed != nil {
+		return nil, errors.Join(failed, l.Close())
+	}
+	return l, nil
+}
+
+// Close stops accepting. Open connections go on working, but no longer take turns.
+func (l *Listener) Close() error { return l.close() }
+
+// Accept waits for a connection, and then for a place for it.
+func (l *Listener) Accept() (*Conn, error) {
+	l.accepts.Wait()
+	inner, err := l.inner.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c, err := newConn(l, inner.(*net.TCPConn))
+	for err == nil {
+		var placed bool
+		var idlest *Conn
+		switch placed, idlest, err = l.place(c); {
+		case placed:
+			return c, nil
+		case idlest != nil:
+			l.evictions.Warn("closed the connection that was idle longest, to make room for a new one", "client", idlest.RemoteAddr().String(), "limit", l.limit)
+			_ = idlest.Close() // Its place is free whatever the result.
+		case err == nil:
+			time.Sleep(lookForRoomEvery)
+		}
+	}
+	return nil, errors.Join(err, inner.Close())
+}
+
+// place gives c a place, or else names the connection that should make way, if there is one.
+func (l *Listener) place(c *Conn) (placed bool, idlest *Conn, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return false, nil, net.ErrClosed
+	}
+	now := sinceStart()
+	if len(l.open) < l.limit {
+		l.open[c] = struct{}{}
+		c.idleSince.Store(int64(now))
+		return true, nil, nil
+	}
+	earliest := int64(now - evictAfter)
+	for other := range l.open {
+		if since := other.idleSince.Load(); other.working.Load() == 0 && since <= earliest {
+			idlest, earliest = other, since
+		}
+	}
+	return false, idlest, nil
+}
+
+func (l *Listener) leave(c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.open, c)
+}
+
+func (l *Listener) crowded() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.open) > l.limit*7/8
+}
+
+var start = time.Now()
+
+// sinceStart is the monotonic clock, in a form that fits an atomic integer.
+func sinceStart() time.Duration { return time.Since(start) }

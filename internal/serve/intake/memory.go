@@ -1,0 +1,67 @@
+package intake
+
+import (
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// Grain is the step in which holdings add to the edge's count. A holding of less is never too much,
+	// so small requests are served however much others hold.
+	Grain = 16 << 10
+	// One holding may be this fraction of the limit.
+	holdingShare = 2
+)
+
+// ErrHoldsTooMuch refuses a request, before it has had any effect, because a Holding is too much.
+var ErrHoldsTooMuch = status.Error(codes.ResourceExhausted, "too much is waiting in unfinished requests and unread responses; try again shortly, with fewer or smaller calls at once")
+
+// Memory counts the bytes that clients tie up in unfinished requests and unread responses.
+type Memory struct {
+	Limit    int64
+	Refusals SparseLog
+
+	total atomic.Int64
+}
+
+// Held returns the count, which leaves out the last part of a grain of each holding.
+func (m *Memory) Held() int64 { return m.total.Load() }
+
+// Holding is what one connection or request ties up. It is safe for concurrent use.
+type Holding struct {
+	Memory *Memory
+	bytes  atomic.Int64
+}
+
+// Add changes the holding by n bytes, which may be negative.
+func (h *Holding) Add(n int) {
+	after := h.bytes.Add(int64(n))
+	h.count(after-int64(n), after)
+}
+
+// Clear gives back everything.
+func (h *Holding) Clear() { h.count(h.bytes.Swap(0), 0) }
+
+func (h *Holding) count(before, after int64) {
+	if grains := after/Grain - before/Grain; grains != 0 {
+		h.Memory.total.Add(grains * Grain)
+	}
+}
+
+// Check returns ErrHoldsTooMuch if the holder's requests must be refused.
+func (h *Holding) Check() error {
+	m := h.Memory
+	if bytes := h.bytes.Load(); bytes < Grain || bytes <= m.Limit/holdingShare && m.Held() <= m.Limit {
+		return nil
+	}
+	m.Refusals.Warn("refused a request, because too much is waiting in unfinished requests and unread responses", "limit", m.Limit)
+	return ErrHoldsTooMuch
+}
+
+// FarTooMuch reports that refusing requests has not kept the memory down, and that this holding is part
+// of the cause. That happens when clients do not read their responses.
+func (h *Holding) FarTooMuch() bool {
+	return h.bytes.Load() >= Grain && h.Memory.Held() > 2*h.Memory.Limit
+}

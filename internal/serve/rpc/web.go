@@ -1,0 +1,166 @@
+package rpc
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"runtime/debug"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// This file serves web calls, which are the requests that are not gRPC, through an http.Handler.
+
+var (
+	errBadTarget = status.Error(codes.InvalidArgument, "the request's path is not valid")
+	errPanicked  = status.Error(codes.Internal, "the edge failed to serve the request")
+)
+
+// webHandler takes what it needs of h, which the next request overwrites.
+func (s *Server) webHandler(h *head) (Handler, error) {
+	target, err := url.ParseRequestURI(h.path)
+	if err != nil {
+		return nil, errBadTarget
+	}
+	r := &http.Request{
+		Method: h.verb, URL: target, RequestURI: h.path, Host: h.authority, ContentLength: h.length,
+		Proto: "HTTP/2.0", ProtoMajor: 2, Header: make(http.Header, len(h.fields)),
+	}
+	for _, f := range h.fields {
+		r.Header.Add(f.Name, f.Value)
+	}
+	if r.Host == "" {
+		r.Host = r.Header.Get("Host")
+	}
+	return func(stream *Stream) (err error) {
+		defer func() { // One request must not take the edge down, which is net/http's rule too.
+			if cause := recover(); cause != nil {
+				s.config.Log.Error("an HTTP handler panicked", "path", target.Path, "cause", cause, "stack", string(debug.Stack()))
+				err = errPanicked
+			}
+		}()
+		r.Body = requestBody{stream}
+		w := &responseWriter{stream: stream, header: http.Header{}, bodiless: r.Method == http.MethodHead}
+		s.config.Handler.ServeHTTP(w, r.WithContext(stream.ctx))
+		return w.send(true)
+	}, nil
+}
+
+type requestBody struct{ stream *Stream }
+
+func (b requestBody) Read(p []byte) (n int, _ error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	err := b.stream.read(func(unread []byte) (int, error) {
+		n = copy(p, unread)
+		return n, nil
+	})
+	return n, err
+}
+
+func (requestBody) Close() error { return nil }
+
+// responseWriter gathers a response until the handler flushes it or returns.
+type responseWriter struct {
+	stream   *Stream
+	header   http.Header
+	bodiless bool
+
+	status int
+	head   []string      // These are the headers as they stood at WriteHeader, until they are sent.
+	data   *bytes.Buffer // It is nil when empty.
+	err    error
+}
+
+func (w *responseWriter) Header() http.Header { return w.header }
+
+func (w *responseWriter) WriteHeader(status int) {
+	if w.status == 0 {
+		w.status = status
+		w.head = w.appendFields(append(make([]string, 0, 8), ":status", strconv.Itoa(status)), false)
+	}
+}
+
+// appendFields appends either the headers or the trailers.
+func (w *responseWriter) appendFields(fields []string, trailers bool) []string {
+	for name, values := range w.header {
+		name, isTrailer := strings.CutPrefix(name, http.TrailerPrefix)
+		if isTrailer != trailers || name == "Connection" { // HTTP/2 forbids that header.
+			continue
+		}
+		for _, value := range values {
+			fields = append(fields, strings.ToLower(name), value)
+		}
+	}
+	return fields
+}
+
+func (w *responseWriter) Write(b []byte) (int, error) {
+	if w.status == 0 && w.header.Get("Content-Type") == "" {
+		w.header.Set("Content-Type", http.DetectContentType(b))
+	}
+	if w.WriteHeader(http.StatusOK); w.err != nil {
+		return 0, w.err
+	}
+	if len(b) > 0 && !w.bodiless {
+		if w.data == nil {
+			w.data = newBuffer()
+		}
+		w.data.Write(b)
+	}
+	return len(b), nil
+}
+
+// Flush waits only while the client is behind with earlier data. The next Write reports a failure.
+func (w *responseWriter) Flush() { w.err = w.send(false) }
+
+func (w *responseWriter) send(last bool) error {
+	w.WriteHeader(http.StatusOK)
+	return w.stream.whenSent(func(c *Call) {
+		if w.head != nil {
+			c.begun = true
+			c.conn.writeHeaders(c.id, false, w.head...)
+		}
+		if w.data != nil {
+			c.queue(w.data)
+		}
+		if w.head, w.data = nil, nil; last {
+			c.trailers = w.appendFields(nil, true)
+			c.finish(nil)
+		} else {
+			c.push()
+		}
+	})
+}
+
+// failWeb answers a web call that the server itself has given up on, with an error in Connect's JSON.
+func (c *Call) failWeb(err error) {
+	if c.begun {
+		c.conn.reset(c.id, http2.ErrCodeInternal)
+		return
+	}
+	s, httpStatus := status.Convert(err), http.StatusInternalServerError
+	switch {
+	case errors.Is(err, errLongHeaders):
+		httpStatus = http.StatusRequestHeaderFieldsTooLarge
+	case s.Code() == codes.ResourceExhausted:
+		httpStatus = http.StatusTooManyRequests
+	case s.Code() == codes.DeadlineExceeded:
+		httpStatus = http.StatusRequestTimeout
+	case s.Code() == codes.InvalidArgument:
+		httpStatus = http.StatusBadRequest
+	}
+	c.begun = true
+	c.conn.writeHeaders(c.id, false, ":status", strconv.Itoa(httpStatus), "content-type", "application/json")
+	body := newBuffer()
+	fmt.Fprintf(body, `{"code":"%s","message":%q}`, connect.Code(s.Code()), s.Message())
+	c.queue(body)
+}

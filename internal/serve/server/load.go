@@ -1,0 +1,88 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/serve/intake"
+)
+
+// If an edge's disk is the limit, work piles up in flight. That work is counted here, in operations, and
+// past a limit it is refused. Releases are taken for longer, since they are what makes room. If the core is
+// the limit, nothing piles up in the edge: package intake leaves the excess with whoever sends it.
+//
+// Work is counted until the node answers, and not until its caller leaves. Otherwise callers who give up on
+// a stalled disk would make room for more, without bound.
+const (
+	maxLoad        = 16384
+	maxReleaseLoad = 2 * maxLoad
+	callLoad       = 7  // A call's own state takes as much memory as this many operations.
+	pageShare      = 16 // This many items of a page take the memory of one operation.
+
+	// Calls that may wait are counted apart, so that they cannot get any other refused. Past this limit
+	// they lose their wait, and count as the others do.
+	maxWaitingLoad = 8192 * (1 + callLoad)
+)
+
+var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded; try again shortly"}
+
+// refusal is the answer to a request that has a flaw, or finds no room beside so much load. Otherwise it is nil.
+func refusal(op call.Op, flaw flaw, load int64) *call.Answer {
+	switch {
+	case flaw != "":
+		return &call.Answer{Outcome: call.Invalid, Cause: string(flaw)}
+	case load >= maxReleaseLoad || load >= maxLoad && op != call.Release:
+		return &overloaded
+	}
+	return nil
+}
+
+// pendingCall is a call or a batch that the node has yet to answer.
+type pendingCall struct {
+	service *admission
+	conn    *intake.Conn
+	load    int64
+	counter *atomic.Int64 // This is the service's count that includes load.
+	started time.Time
+	waited  bool // It was not decided at once, so its time says nothing of the edge's speed.
+}
+
+// begin counts requests that are about to be submitted. It may take their waits away.
+func (p *pendingCall) begin(requests []call.Request) {
+	a, mayWait := p.service, false
+	p.load = callLoad
+	for i := range requests {
+		p.load += int64(1 + requests[i].Limit/pageShare)
+		mayWait = mayWait || requests[i].Wait > 0
+	}
+	p.counter = &a.load
+	if mayWait && a.waitingLoad.Load()+p.load <= maxWaitingLoad {
+		p.counter = &a.waitingLoad
+	} else if mayWait {
+		a.waitsDropped.Warn("too many calls are waiting, so one was answered without its wait")
+		for i := range requests {
+			requests[i].Wait = 0
+		}
+	}
+	p.counter.Add(p.load)
+	p.conn.BeginWork()
+	p.started = time.Now()
+}
+
+func (p *pendingCall) mayWait() bool { return p.counter == &p.service.waitingLoad }
+
+// note counts one of the node's answers.
+func (p *pendingCall) note(op call.Op, a *call.Answer) {
+	p.service.calls.Answered(op, a.Outcome)
+	p.waited = p.waited || a.Waited || op == call.ListEvents && p.mayWait()
+}
+
+// end follows the last answer.
+func (p *pendingCall) end() {
+	p.counter.Add(-p.load)
+	p.conn.EndWork()
+	if !p.waited {
+		p.service.calls.Took(time.Since(p.started))
+	}
+}
