@@ -151,6 +151,7 @@ func newServer(t *testing.T, c Config) (*Server, *stub) {
 	node.plan.Store(placement.Found(topology.Builtin(), "test"))
 	node.arrived.L = &node.mu
 	c.Backend, c.AdminDigest, c.ClientDigest = node, pki.DigestOf("admin"), pki.DigestOf("client")
+	c.IsRescueToken = func(token string) bool { return token == "rescue" }
 	c.Log = slog.New(slog.NewTextHandler(&node.log, nil))
 	c.CertExpires = func() time.Time { return expiry }
 	s, err := New(c)

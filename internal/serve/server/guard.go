@@ -49,6 +49,7 @@ func roleFor(path string) plan.Role {
 type guard struct {
 	plan                      func() *plan.Plan
 	adminDigest, clientDigest pki.Digest
+	isRescue                  func(token string) bool
 	log                       *slog.Logger
 
 	keyring atomic.Pointer[keyring]
@@ -70,7 +71,7 @@ type holder struct {
 }
 
 func newGuard(c *Config) *guard {
-	g := &guard{plan: c.Backend.Plan, adminDigest: c.AdminDigest, clientDigest: c.ClientDigest, log: c.Log}
+	g := &guard{plan: c.Backend.Plan, adminDigest: c.AdminDigest, clientDigest: c.ClientDigest, isRescue: c.IsRescueToken, log: c.Log}
 	if c.TLS == nil {
 		g.stranger.Role = plan.RoleReserve
 	}
@@ -79,7 +80,10 @@ func newGuard(c *Config) *guard {
 	return g
 }
 
-func (g *guard) identify(token string) *holder {
+// rescuer holds the token of a rescue, which is in no plan.
+var rescuer = &holder{Token: plan.Token{Name: "rescue", Role: plan.RoleAdmin}}
+
+func (g *guard) identify(token string, need plan.Role) *holder {
 	if token == "" {
 		return &g.stranger
 	}
@@ -94,10 +98,15 @@ func (g *guard) identify(token string) *holder {
 	if h := k.holders[pki.DigestOf(token)]; h != nil {
 		return h
 	}
+	if need == plan.RoleAdmin && g.isRescue != nil && g.isRescue(token) {
+		return rescuer
+	}
 	return &g.stranger
 }
 
-func (g *guard) isAdmin(token string) bool { return g.identify(token).Role >= plan.RoleAdmin }
+func (g *guard) isAdmin(token string) bool {
+	return g.identify(token, plan.RoleAdmin).Role >= plan.RoleAdmin
+}
 
 func bearerToken(authorization string) string {
 	scheme, token, _ := strings.Cut(authorization, " ")
@@ -109,13 +118,13 @@ func bearerToken(authorization string) string {
 
 // allows is check without the error and the log.
 func (g *guard) allows(need plan.Role, authorization string) bool {
-	return g.identify(bearerToken(authorization)).Role >= need
+	return g.identify(bearerToken(authorization), need).Role >= need
 }
 
 // check refuses a call that its token does not allow, and logs that.
 func (g *guard) check(ctx context.Context, path, authorization string) error {
 	token, need := bearerToken(authorization), roleFor(path)
-	h := g.identify(token)
+	h := g.identify(token, need)
 	if h.Role >= need {
 		return nil
 	}

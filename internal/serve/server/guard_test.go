@@ -123,6 +123,15 @@ func TestEveryMethodHoldsEveryTokenToItsRole(t *testing.T) {
 	}
 }
 
+func TestARescueTokenServesOnlyForAdminCalls(t *testing.T) {
+	f := startTLS(t)
+	for method, need := range neededRoles() {
+		if got := f.verdicts(method, "rescue"); slices.Contains(got, codes.Unauthenticated) == (need == plan.RoleAdmin) {
+			t.Errorf("%s: got %v", method, got)
+		}
+	}
+}
+
 func TestRefusalsAreLoggedWithoutTheToken(t *testing.T) {
 	f := startTLS(t)
 	f.node.addTokens()

@@ -50,6 +50,8 @@ type Config struct {
 	TLS *tls.Config
 	// These are the digests of the cluster's two founding tokens. The others' are in the plan.
 	AdminDigest, ClientDigest pki.Digest
+	// IsRescueToken may be nil. It accepts, for admin calls only, a token that proves access to this node's folder.
+	IsRescueToken func(token string) bool
 
 	CertExpires func() time.Time // This is when the node's certificate expires, for the metrics.
 	Timings     *metrics.Timings // This may be nil.
