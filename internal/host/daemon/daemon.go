@@ -189,7 +189,7 @@ func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity) e
 	if err != nil {
 		return errors.Join(fmt.Errorf("the API port: %w", err), peers.Close())
 	}
-	config := server.Config{Backend: d, AdminDigest: folder.AdminDigest, ClientDigest: folder.ClientDigest, CertExpires: identity.Expires, Timings: d.timings, Log: d.log}
+	config := server.Config{Backend: d, AdminDigest: folder.AdminDigest, ClientDigest: folder.ClientDigest, IsRescueToken: folder.IsRescueToken, CertExpires: identity.Expires, Timings: d.timings, Log: d.log}
 	if !nodedir.IsLoopback(clients.Addr().String()) || !nodedir.IsLoopback(self.APIAddr) {
 		config.TLS = identity.APIConfig()
 	}
