@@ -24,12 +24,14 @@ func rejudge(t *testing.T, record string) (res judge.Result) {
 	return res
 }
 
-func TestBenchPassesThroughEveryFault(t *testing.T) {
+// benchPasses runs a small scenario, and judges its record again.
+func benchPasses(t *testing.T, name string, args ...string) judge.Result {
 	dir := t.TempDir()
 	t.Cleanup(func() { showLogs(t, filepath.Join(dir, "cluster/nodes/*/edge.log")) })
 	record, page := filepath.Join(dir, "record"), filepath.Join(dir, "report.html")
-	out, err := headroom("bench", "--scenario=faults", "--edges=6", "--rate=300", "--hold=10s", "--duration=20s",
-		"--dir", filepath.Join(dir, "cluster"), "--record", record, "--report", page)
+	out, err := headroom(append([]string{
+		"bench", "--scenario", name, "--edges=6", "--rate=300", "--hold=10s", "--dir", filepath.Join(dir, "cluster"), "--record", record, "--report", page,
+	}, args...)...)
 	res := rejudge(t, record)
 	// A backup's 100 ms is a time limit, which a busy machine may miss. The simulator's tests hold it.
 	if len(res.Violations) != 1 || !res.Has(judge.LateBackup) {
@@ -37,17 +39,36 @@ func TestBenchPassesThroughEveryFault(t *testing.T) {
 		check(t, unless(strings.Contains(out, "PASS: nothing overbooked, lost or revived"), "no verdict in:\n%s", out))
 	}
 	check(t, logHas(page, "<svg"))
-	check(t, unless(res.Answers.EdgeDown > 0 && res.Safety.LiveReads > 0 && res.Safety.EndedReads > 0, "the faults did not land: %+v", res.Answers))
+	return res
 }
 
-func TestBenchInParts(t *testing.T) {
-	w, err := scenario.New("steady", scenario.Options{Edges: 3, Rate: 300, Hold: 2 * time.Second, Duration: 2 * time.Second})
-	check(t, err)
-	dir := t.TempDir()
-	folder, record := filepath.Join(dir, "workload"), filepath.Join(dir, "record")
-	check(t, w.Write(t.Context(), folder))
-	c := startCluster(t, w.Topology)
+func TestBenchPassesThroughEveryFault(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"faults", "outages"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			res := benchPasses(t, name, "--duration=20s")
+			check(t, unless(res.Answers.EdgeDown > 0 && res.Safety.LiveReads > 0 && res.Safety.EndedReads > 0, "the faults did not land: %+v", res.Answers))
+		})
+	}
+}
 
+// Each transport carries every feature, and a caller that waits.
+func TestBenchRunsAnEveningWithEveryFeature(t *testing.T) {
+	t.Parallel()
+	for _, transport := range []string{"stream", "grpc", "json"} {
+		t.Run(transport, func(t *testing.T) {
+			t.Parallel()
+			res := benchPasses(t, "primetime", "--duration=8s", "--wait=200ms", "--transport", transport)
+			check(t, unless(len(res.Cuts) == 2 && res.Cuts[0].Moved > 0 && res.Cuts[0].Stranded > 0, "the cuts: %+v", res.Cuts))
+			check(t, unless(res.Renewals.Granted > 0 && res.Fallbacks.Taken.N > 0 && res.Safety.EventsOf > 0 && res.Retries.All.N > 0,
+				"a feature went unused: %+v, %+v, %+v, %+v", res.Renewals, res.Fallbacks, res.Safety, res.Retries))
+		})
+	}
+}
+
+// startJudge starts one that waits for three parts, and returns its URL too.
+func startJudge(t *testing.T, record string) (*background, string) {
 	gatherer := spawn(t, "judge", "--listen=127.0.0.1:0", "--parts=3", "--lead=2s", "--record", record)
 	var address []byte
 	eventually(t, func() error {
@@ -55,11 +76,24 @@ func TestBenchInParts(t *testing.T) {
 		address = regexp.MustCompile(`127\.0\.0\.1:\d+`).Find(log)
 		return unless(address != nil, "the judge is not listening")
 	})
+	return gatherer, "http://" + string(address)
+}
+
+func TestBenchInParts(t *testing.T) {
+	t.Parallel()
+	w, err := scenario.New("steady", scenario.Options{Edges: 3, Rate: 300, Hold: 2 * time.Second, Duration: 2 * time.Second})
+	check(t, err)
+	dir := t.TempDir()
+	folder, record := filepath.Join(dir, "workload"), filepath.Join(dir, "record")
+	check(t, w.Write(t.Context(), folder))
+	c := startCluster(t, w.Topology)
+
+	gatherer, address := startJudge(t, record)
 	var parts errgroup.Group
 	for i, transport := range []string{"stream", "grpc", "json"} {
 		parts.Go(func() error {
 			_, err := headroom("bench", "--workload", folder, "--cluster", filepath.Join(c.dir, local.EdgesFile),
-				"--only", c.names[i], "--transport", transport, "--upload", "http://"+string(address))
+				"--only", c.names[i], "--transport", transport, "--upload", address)
 			return err
 		})
 	}

@@ -1,50 +1,68 @@
 package e2e
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"headroom/internal/lab/judge"
+	"headroom/internal/lab/scenario"
+	"headroom/internal/lab/workload"
 )
 
-func TestPartsRunTheirOwnEdgesThroughEveryFault(t *testing.T) {
+// inParts runs a workload of six edges in three parts, and returns the verdict and the cluster's folder.
+// Nothing claims the ports of such a cluster, so its tests do not run beside others.
+func inParts(t *testing.T, w *workload.Workload) (judge.Result, string) {
 	dir := t.TempDir()
-	file, cluster, record := filepath.Join(dir, "topology.yaml"), filepath.Join(dir, "cluster"), filepath.Join(dir, "record")
+	folder, cluster, record := filepath.Join(dir, "workload"), filepath.Join(dir, "cluster"), filepath.Join(dir, "record")
 	t.Cleanup(func() { showLogs(t, filepath.Join(cluster, "nodes/*/edge.log")) })
-	size := []string{"--edges=6", "--rate=300", "--hold=10s", "--duration=20s"}
-	check(t, os.WriteFile(file, []byte(succeeds(t, append([]string{"scenario", "faults", "--topology"}, size...)...)), 0o600))
-	succeeds(t, "init", "--topology", file, "--dir", cluster)
+	check(t, w.Write(t.Context(), folder))
+	succeeds(t, "init", "--topology", filepath.Join(folder, "topology.yaml"), "--dir", cluster)
 
-	gatherer := spawn(t, "judge", "--listen=127.0.0.1:0", "--parts=3", "--lead=2s", "--record", record)
-	var address []byte
-	eventually(t, func() error {
-		log, _ := os.ReadFile(gatherer.log)
-		address = regexp.MustCompile(`127\.0\.0\.1:\d+`).Find(log)
-		return unless(address != nil, "the judge is not listening")
-	})
-	part := slices.Concat([]string{"bench", "--scenario=faults", "--nodes", cluster, "--upload", "http://" + string(address)}, size)
-	fails(t, "were not made for the workload's topology: they have link", append(slices.Clone(part), "--rate=400")...)
+	gatherer, address := startJudge(t, record)
+	part := []string{"bench", "--nodes", cluster, "--upload", address}
+	fails(t, "were not made for the workload's topology: they have", append(slices.Clone(part), "--scenario=steady", "--edges=6", "--rate=400")...)
 
 	// Each region is split between two parts.
 	var parts errgroup.Group
 	for _, only := range []string{"edge-001,edge-004", "edge-002,edge-005", "edge-003,edge-006"} {
 		parts.Go(func() error {
-			_, err := headroom(append(slices.Clone(part), "--only", only)...)
+			_, err := headroom(append(slices.Clone(part), "--workload", folder, "--only", only)...)
 			return err
 		})
 	}
 	check(t, parts.Wait())
 	_ = gatherer.Wait() // its verdict is looked at next
-
 	res := rejudge(t, record)
 	// A backup's 100 ms is a time limit, which a busy machine may miss.
 	check(t, unless(res.Pass || len(res.Violations) == 1 && res.Has(judge.LateBackup), "violations: %+v", res.Violations))
+	return res, cluster
+}
+
+func small(t *testing.T, name string, duration time.Duration) *workload.Workload {
+	w, err := scenario.New(name, scenario.Options{Edges: 6, Rate: 300, Hold: 10 * time.Second, Duration: duration})
+	check(t, err)
+	return w
+}
+
+func TestPartsCutFibresAndEndFences(t *testing.T) {
+	tr := &trial{cluster: &cluster{t: t}, load: small(t, "primetime", 8*time.Second)}
+	tr.at(0.5, "edge-005", workload.Stop, workload.Restart)
+	tr.at(1, "edge-006", workload.PowerOff, workload.Restart, workload.Unfence)
+	slices.SortStableFunc(tr.load.Events, func(a, b workload.Event) int { return cmp.Compare(a.At, b.At) })
+	res, _ := inParts(t, tr.load)
+	check(t, unless(len(res.Cuts) == 2 && res.Cuts[0].Moved > 0 && res.Cuts[1].Moved > 0, "the cuts: %+v", res.Cuts))
+	check(t, unless(slices.ContainsFunc(res.Events, func(e judge.Event) bool { return e.Action == workload.Unfence }), "the events: %+v", res.Events))
+}
+
+func TestPartsRunTheirOwnEdgesThroughEveryFault(t *testing.T) {
+	res, cluster := inParts(t, small(t, "faults", 20*time.Second))
 	check(t, unless(res.Answers.EdgeDown > 0 && res.Latency.Tail.CutOff.Count > 0 && res.Latency.Tail.LeaderCount > 0,
 		"the faults did not land: %+v, %+v", res.Answers, res.Latency.Tail))
 	for _, action := range strings.Fields("copy kill restart pause resume cut heal wipe restore") {

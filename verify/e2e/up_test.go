@@ -124,8 +124,22 @@ func TestFaultCommand(t *testing.T) {
 	for _, e := range edges {
 		check(t, unless(listening(e), "%s does not listen once restart has returned", e.ID))
 	}
-	_, err = connect(t, edges[0].API, client.Options{}).Reserve(t.Context(), request("r1", "iptv"))
+	first := connect(t, edges[0].API, client.Options{})
+	_, err = first.Reserve(t.Context(), request("r1", "iptv"))
 	check(t, err)
+
+	// Whether a power loss is free depends on this machine, but it is never taken for a crash.
+	for action, proofs := range map[string]string{"kill": "same-boot", "stop": "closed", "power-off": "trusted-disk none"} {
+		succeeds(t, "fault", action, "edge-001", "--dir", dir)
+		check(t, unless(!listening(edges[0]), "the edge still listens after %s", action))
+		succeeds(t, "fault", "restart", "edge-001", "--dir", dir)
+		var state *v1.GetEdgeResponse
+		eventually(t, func() (err error) {
+			state, err = first.Status.GetEdge(t.Context(), &v1.GetEdgeRequest{})
+			return errors.Join(err, unless(state.GetReady(), "it is not ready after %s", action))
+		})
+		check(t, unless(slices.Contains(strings.Fields(proofs), state.Proof), "after %s its proof is %s", action, state.Proof))
+	}
 }
 
 func TestUpFollowsApplyAndRetire(t *testing.T) {

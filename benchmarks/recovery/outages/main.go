@@ -10,7 +10,8 @@
 //	lapsed    reservations that expired for want of a renewal, on edges that ran at the end
 //	frozen    what fences and silent edges hold of the region's link beyond their live reservations,
 //	          as a share of one edge's uplink: 10 s after the repair, and at the end
-//	service   from the repair until the last false reject; "never" if that is in the last minute
+//	service   from the repair until the last false reject, and until any fence that is being ended is gone;
+//	          "never" if that is in the last minute
 package main
 
 import (
@@ -90,7 +91,7 @@ func measure(o outage, renewing bool, seed uint64, out string) (string, error) {
 		verdict, err = string(res.Violations[0].Kind), fmt.Errorf("%s: %v", s.Name, res.Violations)
 	}
 	return fmt.Sprintf("%s\t%s\t%s\t%.3f%%\t%s\t%s\t%s\t%s\t%s\t%s\n", o.name, ttl, report.Count(wrong.N), 100*wrong.Share(), report.Count(res.Answers.EdgeDown),
-		report.Count(lapsed(rec)), frozen(rec, s.from+10*time.Second), frozen(rec, o.length-time.Second), service(res, s.from), verdict), err
+		report.Count(lapsed(rec)), frozen(rec, s.from+10*time.Second), frozen(rec, o.length-time.Second), service(rec, res, s.from), verdict), err
 }
 
 // outOfUse lists the edges that are down, or cut off, at some time.
@@ -151,11 +152,16 @@ func frozen(rec *record.Record, at time.Duration) string {
 	return fmt.Sprintf("%.1f%%", 100*float64(idle)/float64(rec.Network.Links[victim].Capacity))
 }
 
-func service(res *judge.Result, from time.Duration) string {
+func service(rec *record.Record, res *judge.Result, from time.Duration) string {
 	var last judge.Seconds
 	for _, ev := range res.Events {
 		if ev.FalseRejects > 0 {
 			last = max(last, ev.At+ev.LastFalse)
+		}
+	}
+	for _, ev := range rec.Events {
+		if ev.Action == workload.Unfence {
+			last = max(last, judge.Seconds(ev.Done.Seconds()))
 		}
 	}
 	if last > res.Duration-60 {

@@ -42,7 +42,11 @@ var outages = []outage{
 		s.repaired(140)
 	}},
 	{"blackout", usual, func(s *script) { s.trustDisks(); blackout(s) }},
-	{"blackout-untrusted", usual, blackout},
+	{"blackout-untrusted", usual, func(s *script) { blackout(s) }},
+	{"blackout-fences-ended", usual, func(s *script) {
+		s.do(140, workload.Unfence, blackout(s)...)
+		s.repaired(140)
+	}},
 	{"crash-cut-off", usual, func(s *script) {
 		s.do(60, workload.Cut, victim)
 		s.back(70, victim)
@@ -94,7 +98,7 @@ func destroyed(s *script) {
 }
 
 // blackout leaves dark the two edges of the victim's region that are members of most of the stewards that it needs.
-func blackout(s *script) {
+func blackout(s *script) (returned []unit.NodeID) {
 	region := everyEdge()[:edgesPerRegion]
 	s.do(60, workload.PowerOff, region...)
 	seats := func(e unit.NodeID) (n int) {
@@ -106,7 +110,9 @@ func blackout(s *script) {
 		return n
 	}
 	slices.SortStableFunc(region, func(a, b unit.NodeID) int { return seats(b) - seats(a) })
-	s.back(80, slices.Sorted(slices.Values(region[2:]))...)
+	returned = slices.Sorted(slices.Values(region[2:]))
+	s.back(80, returned...)
+	return returned
 }
 
 func everyEdge() (all []unit.NodeID) {

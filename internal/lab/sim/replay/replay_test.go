@@ -65,11 +65,35 @@ func TestFaultsAreAppliedAndTheRunReplaysExactly(t *testing.T) {
 	for what, happened := range map[string]func(record.Request) bool{
 		"silence from a killed edge":      func(r record.Request) bool { return r.First == record.Silent },
 		"a late answer from a paused one": func(r record.Request) bool { return r.First != record.Silent && r.Answered-r.Sent > time.Second },
-		"a restarted one catching up":     func(r record.Request) bool { return r.Reason == call.CatchingUp },
+		"a wiped one catching up":         func(r record.Request) bool { return r.Reason == call.CatchingUp },
 	} {
 		if !slices.ContainsFunc(rec.Requests, happened) {
 			t.Errorf("no client saw %s", what)
 		}
+	}
+}
+
+func TestEveryOutageIsOverOnceItsFenceIsEnded(t *testing.T) {
+	t.Parallel()
+	rec := play(t, small(t, "outages", 30*time.Second), replay.Options{Refill: replay.DefaultRefill, ReadBack: true})
+	res := judge.Judge(rec)
+	if last := rec.LinkSamples[len(rec.LinkSamples)-1]; !res.Pass || last.Fenced > 0 || slices.ContainsFunc(rec.Reads, func(r record.Read) bool { return r.Unconfirmed }) {
+		t.Errorf("something is still in doubt, or the judge found %+v", res.Violations)
+	}
+	if !slices.ContainsFunc(rec.LinkSamples, func(s record.LinkSample) bool { return s.Fenced > 0 }) {
+		t.Error("nothing was ever fenced")
+	}
+}
+
+func TestAnEveningUsesEveryFeature(t *testing.T) {
+	t.Parallel()
+	options := replay.Options{Refill: replay.DefaultRefill, ReadBack: true, Retries: record.RetryKeep, Wait: 200 * time.Millisecond}
+	res := judge.Judge(play(t, small(t, "primetime", 30*time.Second), options))
+	if !res.Pass || res.Cuts[0].Moved == 0 || res.Cuts[0].Stranded == 0 || res.Renewals.Granted == 0 || res.Fallbacks.Taken.N == 0 || res.Safety.EventsOf == 0 {
+		t.Errorf("got %+v, %+v, %+v and %+v", res.Violations, res.Cuts, res.Renewals, res.Fallbacks)
+	}
+	if f := res.FalseRejects; f.AfterRetry.All.N >= f.Whole.All.N || res.Retries.Latency.Max < judge.Millis(replay.DefaultRefill/time.Millisecond) {
+		t.Errorf("waiting gained nothing: %+v, %+v", f, res.Retries)
 	}
 }
 
