@@ -91,7 +91,7 @@ func (t *trial) checkCuts() {
 			n := slices.IndexFunc(stays, func(s stay) bool {
 				return o.maybe.overlaps(window{s.from, s.until}) && slices.Contains(t.routes.all[s.route].links, o.link)
 			})
-			if n < 0 || r.Sent > o.sure.until {
+			if n < 0 || r.Admitted+2*t.skew[t.edgeOf(r)] > o.sure.until {
 				continue
 			}
 			told, edge := cut.add(t.fibre.movesOf(i), o, r.Protected), t.edgeOf(r)
