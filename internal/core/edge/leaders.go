@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 
+	"headroom/internal/core/relay"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -29,7 +30,14 @@ func (e *Edge) rememberLeaders() {
 	}
 }
 
+// recallLeaders sets whom a new run calls first. For a wide steward that is the edge's relay, lest all call on the leader.
 func (e *Edge) recallLeaders() {
+	wide := relay.Wide(e.plan, relay.DefaultWidth)
+	for _, a := range e.accounts {
+		if founders := e.plan.Stewards[a.group.Steward].Founders; wide[a.group.Steward] && !slices.Contains(founders, e.self) {
+			a.leader = relay.Assigned(e.self, founders, func(id unit.NodeID) bool { return id != founders[0] }, founders[0])
+		}
+	}
 	for _, l := range e.state.Leaders {
 		if a := e.account(l.Group); a != nil && int(l.Node) < len(e.plan.Nodes) {
 			a.leader = l.Node
