@@ -283,7 +283,7 @@ func (t *trial) watchDisk(m *world.Machine) {
 	if n.saved = e.Saved; n.saves[e.Saved] == 0 {
 		n.saves[e.Saved] = len(n.saves) + 1
 	}
-	if e.Ready || t.hasSavedDoubt(m) {
+	if e.Ready || t.hasBeenVouchedFor(m) {
 		n.refuter = nothingToRefute
 	}
 	if n.imageWanted {
@@ -291,9 +291,8 @@ func (t *trial) watchDisk(m *world.Machine) {
 	}
 }
 
-// hasSavedDoubt reports whether a new incarnation has been vouched for, and its disk says so.
-func (t *trial) hasSavedDoubt(m *world.Machine) bool {
-	e := t.Check.View(m)
-	return e.Proof == recovery.NoProof.String() && e.Stage != recovery.Restoring.String() && e.Stage != recovery.Closed.String() &&
-		m.Disk.Unsynced(edgeLog) == 0 && !m.Holding()
+// hasBeenVouchedFor reports whether a run has heard its backups, and its disk says what it made of them.
+func (t *trial) hasBeenVouchedFor(m *world.Machine) bool {
+	stage := t.Check.View(m).Stage
+	return (stage == recovery.Vouched.String() || stage == recovery.CheckingIn.String()) && m.Disk.Unsynced(edgeLog) == 0 && !m.Holding()
 }

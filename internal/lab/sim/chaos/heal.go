@@ -105,7 +105,7 @@ func (t *trial) rescue() {
 		if _, v, ok := t.Leader(s); ok && v.Generation == st.Generation || t.leaderless[watched] == 0 {
 			t.leaderless[watched] = t.Now()
 		}
-		if t.Now()-t.leaderless[watched] < operatorWait || !t.lostData || t.hasMajority(s) {
+		if t.Now()-t.leaderless[watched] < operatorWait || !t.lostData && t.UnsavedCloses == 0 || t.hasMajority(s) {
 			continue
 		}
 		t.Logf("s%d has lost its majority", s)

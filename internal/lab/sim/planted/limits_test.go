@@ -12,20 +12,22 @@ var limits = []struct {
 	file, name string
 	value      int
 }{
-	{"edge/sweep.go", "sweepSlice", 3},
-	{"edge/sweep.go", "slackBytes", 1000},
+	{"edge/compaction.go", "compactionSlice", 3},
+	{"edge/compaction.go", "slackBytes", 1000},
 	{"edge/expiry.go", "expirySlice", 2},
 	{"edge/request.go", "maxWaiting", 12},
+	{"edge/wait.go", "maxKept", 3},
+	{"edge/move.go", "moveSlice", 2},
 	{"edge/account.go", "maxOutbox", 2},
 	{"backup/shipper.go", "TailBytes", 4000},
 	{"backup/shipper.go", "shipBytes", 300},
 	{"backup/keeper.go", "chunkBytes", 300},
 	{"backup/keeper.go", "maxUnsaved", 20000},
 	{"steward/leader.go", "maxEntryOps", 4},
-	{"replica/ready.go", "compactAfter", 2000},
-	{"replica/ready.go", "keptEntries", 4},
+	{"replica/store.go", "compactAfter", 2000},
+	{"replica/store.go", "keptEntries", 4},
 	{"replica/group.go", "maxAppendBytes", 400},
-	{"replica/group.go", "maxHeld", 16},
+	{"replica/store.go", "maxHeld", 16},
 }
 
 // With these limits, logs are compacted, shipped and fetched in many pieces, and faults strike in between.

@@ -26,6 +26,7 @@ func (c *Cluster) Trusts(m *world.Machine) bool {
 func (c *Cluster) crashed(m *world.Machine) {
 	if c.Check.View(m).Stage == recovery.Closed.String() && !c.closed[m] {
 		c.Check.Excuse(m.ID)
+		c.UnsavedCloses++
 	}
 	c.Check.Crashed(m)
 }

@@ -27,6 +27,8 @@ type Cluster struct {
 
 	// Memory is what each process that starts may use, in bytes. Zero means no limit.
 	Memory int64
+	// UnsavedCloses counts the processes that ended during a clean stop, before their close was on disk.
+	UnsavedCloses int
 	// Originals are the machines whose nodes have been given to others.
 	Originals []*world.Machine
 
