@@ -45,7 +45,7 @@ var recoveryBugs = []bug{
 	{"no disk is trusted", check.NeedlessDoubt,
 		"recovery/verdict.go", "case f.Copied:", "case BUG || f.Copied:"},
 	{"a copy of a trusted disk is trusted", check.UnbackedQuota,
-		"edge/start.go", "Copied: c.Copied, Trusted", "Copied: !BUG && c.Copied, Trusted"},
+		"edge/start.go", "Copied: c.Copied,", "Copied: !BUG && c.Copied,"},
 	{"the mark is no evidence", check.Lost,
 		"recovery/verdict.go", "case f.EdgeLog == Contradicts &&", "case !BUG && f.EdgeLog == Contradicts &&"},
 	{"the second copy of the position is no evidence", check.Lost,

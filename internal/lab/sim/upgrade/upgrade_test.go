@@ -20,13 +20,20 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// The archive has the folders of three edges, less their certificates, as commit 7ac18fb left them
-// when it was killed. Their topology had been changed once, and e0 had compacted its log. Before and
-// after that, each took every kind of call, on ids that begin "early-" and "late-". e1 holds 6 of
-// the 10 Gbps of the link core. listed.json is what they listed last.
+// Each archive has the folders of three edges, less their certificates, as the release of that
+// commit left them. The last was stopped cleanly, and the others were killed. Their topology had been
+// changed once, and e0 had compacted its log. Before and after that, each took every kind of call, on
+// ids that begin "early-" and "late-". e1 holds 6 of the 10 Gbps of the link core. listed.json is what
+// they listed last.
 //
-// Never write it again: a later release gets a file of its own.
-const archive = "testdata/release1.zip"
+// Never write one again: a later release gets a file of its own.
+var releases = []string{"7ac18fb", "791aa89", "14e712e"}
+
+func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
 
 type listed struct {
 	ID, Path  string
@@ -51,9 +58,9 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func unpack(t *testing.T) *cluster {
+func unpack(t *testing.T, release string) *cluster {
 	t.Helper()
-	files, err := zip.OpenReader(archive)
+	files, err := zip.OpenReader(filepath.Join("testdata", release+".zip"))
 	check(t, err)
 	defer files.Close()
 	dir := t.TempDir()
@@ -107,10 +114,12 @@ func readLogs(t *testing.T, folder *nodedir.Node) map[disk.LogID]disk.Contents {
 	return logs
 }
 
-func (c *cluster) restart() {
+// restart ends every process in the given way, if there is one, and starts it again. The machines
+// are virtual, so no disk is trusted.
+func (c *cluster) restart(end func(*world.Machine)) {
 	c.t.Helper()
 	for _, m := range c.Machines {
-		m.Kill()
+		end(m)
 		check(c.t, m.Start())
 	}
 	c.Run(5 * time.Second)
@@ -173,10 +182,18 @@ func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
 	}
 }
 
-func TestReleasedFoldersOpenWhole(t *testing.T) {
-	c := unpack(t)
-	for range 2 { // the second start reads the old frames and new ones together
-		c.restart()
+func TestReleasedFoldersOpenWhole(t *testing.T) { forEachRelease(t, openWhole) }
+
+func openWhole(t *testing.T, release string) {
+	c := unpack(t, release)
+	stopAndReboot := func(m *world.Machine) {
+		m.Stop(nil)
+		c.Run(5 * time.Second)
+		m.PowerOff()
+	}
+	// The later starts read the old frames and new ones together.
+	for _, end := range []func(*world.Machine){(*world.Machine).PowerOff, (*world.Machine).Kill, stopAndReboot} {
+		c.restart(end)
 		for _, m := range c.Machines {
 			c.expectListed(m.ID, false)
 			for _, when := range []string{"early-", "late-"} {
@@ -217,10 +234,12 @@ func (c *cluster) expectBooks(id unit.NodeID) {
 }
 
 func TestReleasedBackupsRestoreAWipedEdge(t *testing.T) {
-	for id := range unit.NodeID(3) {
-		c := unpack(t)
-		c.Machines[id].Disk.Wipe()
-		c.restart()
-		c.expectListed(id, true)
-	}
+	forEachRelease(t, func(t *testing.T, release string) {
+		for id := range unit.NodeID(3) {
+			c := unpack(t, release)
+			c.Machines[id].Disk.Wipe()
+			c.restart((*world.Machine).PowerOff)
+			c.expectListed(id, true)
+		}
+	})
 }
