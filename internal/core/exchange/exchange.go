@@ -24,10 +24,10 @@ const (
 type Header struct {
 	_      struct{} `cbor:",toarray"`
 	Seq    uint64
-	Ack    uint64 // the highest Seq received
-	Full   bool   // this message says everything, not only what changed
-	Urgent bool   // answer now
-	Resend bool   // answer with a full message
+	Ack    uint64 // This is the highest Seq received.
+	Full   bool   // The message says everything, and not only what has changed.
+	Urgent bool   // The receiver must answer now.
+	Resend bool   // The receiver must answer with a full message.
 
 	// Deferred is for how long the sender chose to keep this message back. It does not count toward the
 	// round trip, which should show how quickly the sender can answer when it must.
@@ -37,14 +37,14 @@ type Header struct {
 // End is one side's state. The zero End has sent and heard nothing.
 type End struct {
 	sent, got uint64
-	whole     bool // nothing is missing up to got
-	owed      bool // an answer is due
-	full      bool // the next message must be full
-	resend    bool // the next message must ask for a full one
+	whole     bool // No message is missing up to got.
+	owed      bool // An answer is due.
+	full      bool // The next message must be full.
+	resend    bool // The next message must ask for a full one.
 
-	awaited  uint64    // the oldest urgent message not yet answered, or zero
-	latest   uint64    // the newest urgent message
-	since    unit.Mono // when awaited was sent
+	awaited  uint64    // This is the oldest urgent message not yet answered, or zero.
+	latest   uint64    // This is the newest urgent message.
+	since    unit.Mono // The awaited message was sent then. Zero means that the time is not known.
 	deadline unit.Mono
 	tries    int
 

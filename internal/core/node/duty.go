@@ -21,7 +21,7 @@ type duty struct {
 	born     unit.Time
 	fitness  replica.Fitness
 	stopping bool
-	heat     int // periods in a row above hotRate, up to hotPeriods
+	heat     int // The rate has been above hotRate for so many periods in a row, up to hotPeriods.
 	requests int
 	since    unit.Mono
 }

@@ -17,7 +17,7 @@ func Wide(p *plan.Plan, width int) []bool {
 		return wide
 	}
 	words := len(p.Nodes)/64 + 1
-	sharers := make([]uint64, words*len(p.Stewards)) // a set of nodes for each steward
+	sharers := make([]uint64, words*len(p.Stewards)) // Each steward has one set of nodes.
 	for i := range p.Links {
 		set := sharers[words*int(p.Links[i].Steward):]
 		for _, id := range p.Links[i].Sharers {

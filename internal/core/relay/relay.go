@@ -23,7 +23,7 @@ const (
 	// batchGap is the least time between two batches to one member. A message that finds the way
 	// quiet leaves at once.
 	batchGap = 8 * time.Millisecond
-	maxBatch = 256 // messages; a full batch does not wait
+	maxBatch = 256 // A batch of so many messages does not wait.
 
 	// A follower is used only if it has been heard this lately. An idle one answers every 250 ms or so.
 	liveWithin = 700 * time.Millisecond
@@ -49,7 +49,7 @@ type Relay struct {
 	env.Env
 	config  Config
 	plan    *plan.Plan // This is the plan that wide was worked out from.
-	wide    []bool     // by steward
+	wide    []bool     // It is indexed by steward.
 	loads   map[unit.StewardID]*load
 	heardAt map[unit.NodeID]unit.Mono
 	detours map[account]detour
@@ -66,7 +66,7 @@ type detour struct {
 	via   unit.NodeID
 	until unit.Mono
 	stay  time.Duration
-	tried bool // the leader has since answered by the assigned way
+	tried bool // The leader has since answered by the assigned way.
 }
 
 // batch is what waits to go to one member of one steward.

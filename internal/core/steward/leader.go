@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	maxInFlight   = 4       // entries; more operations wait, and so share one
-	maxBacklog    = 1 << 16 // operations or held messages, past which edges are ignored
+	maxInFlight   = 4       // Past so many entries, operations wait, and so share one.
+	maxBacklog    = 1 << 16 // Past so many operations or held messages, edges are ignored.
 	maxEntryOps   = 1 << 12
 	proposeRetry  = 20 * time.Millisecond
 	patrolPeriod  = 250 * time.Millisecond
@@ -37,21 +37,21 @@ type leader struct {
 	group Group
 	name  wire.Group
 	term  unit.Term
-	plan  *plan.Plan // the one it last adopted
+	plan  *plan.Plan // The leader last adopted this plan.
 
 	ahead      *ledger.Ledger
-	zero       time.Duration // the monotonic reading at which the stopwatch read zero
-	ops        []ledger.Op   // applied to ahead, but not proposed yet
-	opsDue     unit.Mono     // when they should be
-	pacedUntil unit.Mono     // when the entries so far would all have left, entryGap apart
+	zero       time.Duration // The stopwatch read zero at this monotonic reading.
+	ops        []ledger.Op   // These are applied to ahead, but not proposed yet.
+	opsDue     unit.Mono     // They should be proposed by then.
+	pacedUntil unit.Mono     // The entries so far would all have left by then, had they been paced.
 	inFlight   [][]ledger.Op
-	done       uint64 // the operations committed; compare with ahead.Applied
+	done       uint64 // So many operations are committed, counted as ahead.Applied is.
 	held       []heldMessage
 
 	sessions map[unit.NodeID]*session
-	roster   []*session // the same, in a fixed order
-	due      []*session // those with something to send
-	retryAt  unit.Mono  // the earliest that a session must repeat itself
+	roster   []*session // The roster has the sessions in a fixed order.
+	due      []*session // These sessions have something to send.
+	retryAt  unit.Mono  // No session must repeat itself before then.
 	patrolAt unit.Mono
 
 	tables  map[unit.LinkID]*table

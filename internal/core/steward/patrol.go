@@ -9,10 +9,10 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Hails tell edges that are out of touch where the leader is.
+// A leader announces itself to the edges that are out of touch, at these shortest and longest intervals.
 const (
-	firstHail = 250 * time.Millisecond
-	slowHail  = 2 * time.Second
+	firstAnnouncement = 250 * time.Millisecond
+	slowAnnouncement  = 2 * time.Second
 )
 
 // patrol looks for edges that have gone quiet, and for quota whose horizon has passed.
@@ -35,7 +35,7 @@ func (l *leader) patrol(now unit.Mono) {
 		}
 		if !s.inTouch && now >= s.hailAt && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
 			l.sendStanding(s)
-			s.hailAt = now.Add(min(firstHail<<min(s.hails, 3), slowHail))
+			s.hailAt = now.Add(min(firstAnnouncement<<min(s.hails, 3), slowAnnouncement))
 			s.hails++
 		}
 	}

@@ -26,14 +26,14 @@ import (
 )
 
 const (
-	// turnRequests bounds how long one caller's batch keeps the node from everything else.
-	turnRequests = 128
+	// stepRequests bounds how long one caller's batch keeps the node from everything else.
+	stepRequests = 128
 
-	// turnRounds bounds how often one turn feeds the node the messages it sent to itself.
-	turnRounds = 8
+	// stepRounds bounds how often one step feeds the node the messages it sent to itself.
+	stepRounds = 8
 )
 
-// driver runs a node. Whichever goroutine has an event for the node takes a turn, under the
+// driver runs a node. Whichever goroutine has an event for the node runs a step, under the
 // lock, so nothing is queued or copied on the way in.
 type driver struct {
 	self      unit.NodeID
@@ -45,19 +45,19 @@ type driver struct {
 	timings   *metrics.Timings
 
 	plan          atomic.Pointer[plan.Plan]
-	newPlan       chan struct{} // signalled when plan changes
+	newPlan       chan struct{} // The channel is signalled when plan changes.
 	newAddresses  chan struct{} // So is this, for the listeners.
-	unflushed     chan struct{} // signalled by endSoon
+	unflushed     chan struct{} // The channel is signalled by endSoon.
 	closing       chan struct{}
 	forgetPutBack func() error // It is nil unless an operator has declared the disk put back.
 	firstSync     sync.Once
 
 	mu      sync.Mutex
 	node    *node.Node
-	now     unit.Instant // when this turn began
-	began   time.Time    // the same, on a clock that is cheaper to read
+	now     unit.Instant // The present step began at this time.
+	began   time.Time    // This is the same time, on a clock that is cheaper to read.
 	timer   *time.Timer
-	due     unit.Mono // what the timer is set for
+	due     unit.Mono // The timer is set for this time.
 	tickets tickets
 	yielder yielder
 	toSelf  []wire.Message
@@ -73,22 +73,22 @@ type driver struct {
 func exitOnPanic() {
 	if cause := recover(); cause != nil {
 		fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
-		os.Exit(2) // the status that Go gives a panic
+		os.Exit(2) // Go gives a panic this status.
 	}
 }
 
-// begin starts a turn.
+// begin starts a step.
 func (d *driver) begin() {
 	d.mu.Lock()
 	d.now, d.began = now()
 	d.node.Advance(d.now)
 }
 
-// end lets out what the turn produced, and finishes it.
+// end lets out what the step produced, and finishes it.
 func (d *driver) end() {
 	due := d.node.Flush()
 	for round := 0; len(d.toSelf) > 0; round++ {
-		if round == turnRounds {
+		if round == stepRounds {
 			due = d.now.Mono
 			break
 		}
@@ -120,7 +120,7 @@ func (d *driver) unlock() {
 	d.mu.Unlock()
 }
 
-// endSoon leaves the flush until the goroutines that are ready to run have had their turns, so
+// endSoon leaves the flush until the goroutines that are ready to run have run, so
 // that requests and messages which arrived together share one sync and one message to each peer.
 func (d *driver) endSoon() {
 	d.yielder.offer(d.now.Mono)
@@ -220,7 +220,7 @@ func (d *driver) Submit(requests []call.Request, to server.Answerer) {
 	defer exitOnPanic()
 	for i := 0; i < len(requests); {
 		d.begin()
-		last := min(i+turnRequests, len(requests))
+		last := min(i+stepRequests, len(requests))
 		d.node.Expect(requests[i:last])
 		for ; i < last; i++ {
 			if d.closed {
@@ -255,7 +255,7 @@ func (d *driver) Traffic() server.Traffic {
 	return server.Traffic{Sent: t.Sent, SentBytes: t.SentBytes, Dropped: t.Dropped, Connections: t.Connections}
 }
 
-// effects is the node's env.Env. The node calls it only during a turn.
+// effects is the node's env.Env. The node calls it only during a step.
 type effects struct{ *driver }
 
 func (e effects) Send(to unit.NodeID, m wire.Message) {

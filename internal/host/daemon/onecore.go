@@ -15,7 +15,7 @@ const yieldEvery = 100 * time.Microsecond
 // A sync sleeps and wakes two or three times, and Linux leaves a woken thread waiting until the running
 // one has had its slice. That turns 0.3 ms into 4 to 8, just when the edge is busiest.
 type yielder struct {
-	unsaved int // frames of the edge's log
+	unsaved int // So many frames of the edge's log are not yet synced.
 	next    unit.Mono
 }
 

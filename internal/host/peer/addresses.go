@@ -26,7 +26,7 @@ type addressBook struct {
 	nodes       []plan.Node
 	suggested   map[unit.NodeID]string
 	suggestedAt time.Time
-	replaced    chan struct{} // closed when another book takes its place
+	replaced    chan struct{} // The channel is closed when another book takes this one's place.
 }
 
 // of lists the addresses at which a node may be listening.

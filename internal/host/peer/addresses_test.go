@@ -13,10 +13,10 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// callUntil repeats a call until it is answered, and fails the test if that takes longer than patience.
-func callUntil(t *testing.T, patience time.Duration, from *testNode, to unit.NodeID) {
+// callUntil repeats a call until it is answered, and fails the test if that takes longer than the limit.
+func callUntil(t *testing.T, limit time.Duration, from *testNode, to unit.NodeID) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	for {
 		_, err := from.Call(ctx, to, []byte("a"))
@@ -46,7 +46,7 @@ func TestOneSuggestionJoinsAClusterWhoseEveryAddressChanged(t *testing.T) {
 	}
 	c.nodes[0].SuggestAddresses(actual)
 	for from, n := range c.nodes {
-		callUntil(t, time.Minute, n, unit.NodeID(from+1)%size)
+		callUntil(t, patience, n, unit.NodeID(from+1)%size)
 	}
 }
 

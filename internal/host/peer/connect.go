@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"headroom/internal/host/pki"
@@ -63,7 +61,7 @@ func (t *Transport) accept(l net.Listener) {
 		go func() {
 			defer func() { <-slots }()
 			if err := t.welcome(raw, config); err != nil {
-				if !errors.Is(err, io.EOF) { // a port check, or a dial that lost its race
+				if !errors.Is(err, io.EOF) { // An EOF is a port check, or a dial that lost its race.
 					t.refuse(raw, err)
 				}
 				_ = raw.Close()
@@ -81,8 +79,8 @@ func (t *Transport) queueCaller(hello *tls.ClientHelloInfo) (*tls.Config, error)
 	if slices.Contains(hello.SupportedProtos, fromNeighbour) {
 		r = rankNeighbour
 	}
-	t.lobby.wait(r)
-	paced.turns = t.handshakes
+	t.queue.wait(r)
+	paced.slicer = t.handshakes
 	return nil, nil //nolint:nilnil // crypto/tls then keeps its configuration
 }
 
@@ -102,30 +100,30 @@ func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
 	return nil
 }
 
-// pacedConn waits for a turn before each step of a handshake.
+// pacedConn waits for a time slice before each step of a handshake.
 type pacedConn struct {
 	*socket.Conn
-	turns   *socket.Turns // nil before a caller is queued, and once the handshake is done
-	offered []string      // the protocols that a caller offered
+	slicer  *socket.Slicer // The slicer is nil before a caller is queued, and once the handshake is done.
+	offered []string       // A caller offered these protocols.
 }
 
 func (c *pacedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if n > 0 && c.turns != nil {
-		c.turns.Wait()
+	if n > 0 && c.slicer != nil {
+		c.slicer.Wait()
 	}
 	return n, err
 }
 
-// handshake takes a TCP connection. side is tls.Client or tls.Server. turns may be nil.
-func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, turns *socket.Turns) (*conn, error) {
+// handshake takes a TCP connection. side is tls.Client or tls.Server. slicer may be nil.
+func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, slicer *socket.Slicer) (*conn, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	quiet, err := socket.Wrap(raw.(*net.TCPConn)) //nolint:forcetypeassert // peers use nothing else
 	if err != nil {
 		return nil, err
 	}
-	paced := &pacedConn{Conn: quiet, turns: turns}
+	paced := &pacedConn{Conn: quiet, slicer: slicer}
 	secure := side(paced, config)
 	tune(quiet, deadInHandshake)
 	if err := secure.HandshakeContext(ctx); err != nil {
@@ -135,7 +133,7 @@ func (t *Transport) handshake(raw net.Conn, side func(net.Conn, *tls.Config) *tl
 		return nil, errors.New("it does not speak " + protocol)
 	}
 	tune(quiet, deadAfter)
-	paced.turns = nil
+	paced.slicer = nil
 	return &conn{tls: secure, socket: quiet, in: newInbox(secure)}, nil
 }
 
@@ -167,156 +165,5 @@ func (t *Transport) refuse(c net.Conn, why error) {
 func (t *Transport) complain(message string, args ...any) {
 	if now := time.Now().Unix(); t.lastComplaint.Swap(now) != now && t.ctx.Err() == nil {
 		t.log.Warn(message, args...)
-	}
-}
-
-// dial makes one attempt to connect. It gives way if the other node connects first, even while it waits
-// for its turn: the messages behind it must not wait for a dial that is no longer needed.
-func (l *link) dial() {
-	if time.Since(l.lastDial) > staleAfter {
-		l.dialPause = 0
-	}
-	select {
-	case <-l.connected:
-		return
-	case <-l.t.ctx.Done():
-		return
-	case <-time.After(l.dialPause - time.Since(l.lastDial)):
-	}
-	l.lastDial, l.dialPause = time.Now(), min(max(2*l.dialPause, firstRedial), redialEvery)
-
-	book := l.t.addresses.Load()
-	addresses := book.of(l.peer)
-	if len(addresses) == 0 {
-		l.t.calls.fail(l.peer, errors.New("its address is not known yet"))
-		return
-	}
-	done := make(chan error, len(addresses))
-	ctx, cancel := context.WithTimeout(l.t.ctx, connectTimeout)
-	defer cancel()
-	for _, address := range addresses {
-		go func() { done <- l.connect(ctx, address) }()
-	}
-	for failures := []error(nil); ; {
-		select {
-		case <-l.connected:
-			return
-		case <-book.replaced:
-			if book = l.t.addresses.Load(); !slices.Equal(book.of(l.peer), addresses) {
-				l.dialPause = 0
-				return
-			}
-		case err := <-done:
-			if err == nil || l.t.ctx.Err() != nil {
-				return
-			}
-			if failures = append(failures, err); len(failures) == len(addresses) {
-				l.dialFailed(errors.Join(failures...))
-				return
-			}
-		}
-	}
-}
-
-func (l *link) dialFailed(err error) {
-	l.t.calls.fail(l.peer, err)
-	if errors.Is(err, syscall.ECONNREFUSED) && l.raft.Load() {
-		l.reportHangUp()
-	}
-	level := slog.LevelInfo
-	if errors.Is(err, errOtherRelease) {
-		level = slog.LevelWarn
-	}
-	// A node that was down may come back on another release, which deserves a line of its own.
-	if l.down.Swap(true) && level == l.loggedAt {
-		return
-	}
-	l.loggedAt = level
-	l.t.log.Log(l.t.ctx, level, "cannot reach a peer", "peer", l.t.name(l.peer), "error", err)
-}
-
-// awaitTurn holds back a step of dialling.
-func (l *link) awaitTurn(r rank) {
-	switch {
-	case l.raft.Load():
-	case l.t.isNeighbour(l.peer):
-		l.t.lobby.wait(rankNeighbour)
-	case l.own.Load():
-		l.t.lobby.wait(rankOwn)
-	default:
-		l.t.lobby.wait(r)
-	}
-}
-
-// connect heeds ctx only until the handshake begins. The other end may start to use a connection before
-// this end has finished the handshake, so one that has begun is seen through.
-func (l *link) connect(ctx context.Context, address string) error {
-	if l.awaitTurn(rankDial); ctx.Err() != nil {
-		return ctx.Err()
-	}
-	raw, err := dialEagerly(ctx, address, func() { l.awaitTurn(rankDial) })
-	if err != nil {
-		return err
-	}
-	if l.awaitTurn(rankGreeting); ctx.Err() != nil {
-		return errors.Join(ctx.Err(), raw.Close())
-	}
-	config := l.t.identity.DialConfig(l.peer)
-	config.NextProtos = []string{protocol}
-	if l.raft.Load() || l.t.isNeighbour(l.peer) {
-		config.NextProtos = append(config.NextProtos, fromNeighbour)
-	}
-	turns := l.t.handshakes
-	if l.raft.Load() {
-		turns = nil
-	}
-	c, err := l.t.handshake(raw, tls.Client, config, turns)
-	if err != nil {
-		_ = raw.Close()
-		return err
-	}
-	c.dialled = true
-	l.adopt(c)
-	return nil
-}
-
-// dialEagerly runs one patient attempt, which gets through a slow network, and beside it a
-// series of short ones, which see a healed partition sooner than the kernel's back-off would.
-func dialEagerly(ctx context.Context, address string, awaitTurn func()) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		conn net.Conn
-		err  error
-	}
-	results := make(chan result)
-	attempt := func(patience time.Duration, last bool) {
-		c, err := (&net.Dialer{Timeout: patience, KeepAlive: -1}).DialContext(ctx, "tcp", address)
-		if err != nil && !last {
-			return
-		}
-		select {
-		case results <- result{c, err}:
-		case <-ctx.Done():
-			if c != nil {
-				_ = c.Close()
-			}
-		}
-	}
-	go attempt(0, true)
-	tick := time.NewTicker(redialEvery)
-	defer tick.Stop()
-	for {
-		select {
-		case r := <-results:
-			return r.conn, r.err
-		case <-ctx.Done():
-			return nil, fmt.Errorf("no answer from %s: %w", address, ctx.Err())
-		case <-tick.C:
-			go func() {
-				awaitTurn() // peers that died together are dialled together
-				attempt(redialEvery, false)
-			}()
-		}
 	}
 }

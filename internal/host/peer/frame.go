@@ -23,7 +23,7 @@ type shape byte
 
 const (
 	shapeWhole      shape = iota + 1
-	shapeFirstPiece       // also abandons a body that was left unfinished
+	shapeFirstPiece       // A first piece also abandons a body that was left unfinished.
 	shapePiece
 	shapeLastPiece
 )
@@ -32,16 +32,16 @@ const (
 type kind byte
 
 const (
-	kindMessage   kind = iota + 1 // then a wire.Message
-	kindCall                      // then a call's number and its request
-	kindReply                     // then that number and the reply
-	kindFailure                   // then that number and an error's text
-	kindAddresses                 // then a table of suggested addresses
+	kindMessage   kind = iota + 1 // A wire.Message follows.
+	kindCall                      // A call's number and its request follow.
+	kindReply                     // That number and the reply follow.
+	kindFailure                   // That number and an error's text follow.
+	kindAddresses                 // A table of suggested addresses follows.
 )
 
 const (
 	headerBytes = 3
-	pieceBytes  = 16<<10 - headerBytes // a frame fills one TLS record
+	pieceBytes  = 16<<10 - headerBytes // A frame fills one TLS record.
 	maxBody     = wire.MaxBytes + callHeaderBytes
 
 	// A lane takes nothing more once it holds this much, so it can always take one body.
@@ -60,18 +60,18 @@ const (
 type parcel struct {
 	class  class
 	body   []byte
-	shared bool // other parcels have the same body, so it must not be recycled
+	shared bool // Other parcels have the same body, so it must not be recycled.
 }
 
 // outbox is what waits to go to one node.
 type outbox struct {
-	express   []byte // whole frames
+	express   []byte // The express lane holds whole frames.
 	inExpress [classes]int
 
 	bulk      []parcel
 	inBulk    [classes]int
 	bulkBytes int
-	offset    int // how much of bulk[0] has been taken
+	offset    int // So much of bulk[0] has been taken.
 }
 
 func (o *outbox) empty() bool { return len(o.express) == 0 && len(o.bulk) == 0 }
@@ -137,7 +137,7 @@ func appendFrame(b []byte, s shape, data []byte) []byte {
 // inbox puts frames together again. It can go on after its source has given an error.
 type inbox struct {
 	source io.Reader
-	r      *bufio.Reader // nil while it holds nothing
+	r      *bufio.Reader // The reader is nil while it would hold nothing.
 	pieces []byte
 }
 

@@ -33,9 +33,9 @@ var errHungUp = errors.New("the connection was lost")
 type conn struct {
 	tls     *tls.Conn
 	socket  *socket.Conn
-	dialled bool        // by this end
-	used    atomic.Bool // since the idle reaper last looked
-	writing sync.Mutex  // held from when the pump picks it until the write is done
+	dialled bool        // This end dialled.
+	used    atomic.Bool // Something has passed since the idle reaper last looked.
+	writing sync.Mutex  // The pump holds this from picking the connection until its write is done.
 
 	// Only its reader uses these.
 	in    *inbox
@@ -58,14 +58,14 @@ func (c *conn) afterWrite(f func()) {
 type link struct {
 	t         *Transport
 	peer      unit.NodeID
-	connected chan struct{} // signalled when conns gains one
-	down      atomic.Bool   // a dial has failed since then
+	connected chan struct{} // The channel is signalled when conns gains one.
+	down      atomic.Bool   // A dial has failed since the last connection was made.
 
 	// raft is set once the two nodes have talked as replicas. Followers are silent to each other until
 	// an election, which is just when a dead leader's edges all call on them. So their connection is
-	// kept, and if it must be made, that waits for no turn.
+	// kept, and if it must be made, that waits in no queue.
 	raft atomic.Bool
-	own  atomic.Bool // this node's edge deals with a steward there
+	own  atomic.Bool // This node's edge deals with a steward on that node.
 
 	mu      sync.Mutex
 	conns   []*conn // The last is sent on. It is the one most recently made or heard from.
@@ -76,7 +76,7 @@ type link struct {
 	lastConn  *conn
 	lastDial  time.Time
 	dialPause time.Duration
-	loggedAt  slog.Level // the level at which a failed dial was last logged
+	loggedAt  slog.Level // A failed dial was last logged at this level.
 }
 
 func (l *link) send(p parcel) bool {
@@ -116,7 +116,7 @@ func (l *link) pump() {
 		}
 		c := l.conns[len(l.conns)-1]
 		if c != l.lastConn {
-			l.lastConn, l.out.offset = c, 0 // the pieces sent so far went another way
+			l.lastConn, l.out.offset = c, 0 // The pieces sent so far went another way.
 		}
 		data := writeBuffers.Get().(*[]byte)
 		*data = l.out.take((*data)[:0])
@@ -178,7 +178,7 @@ func (l *link) dropTwin() {
 	}
 	c := l.conns[own]
 	l.conns = slices.Delete(l.conns, own, own+1)
-	c.afterWrite(func() { _ = c.tls.CloseWrite() }) // if it fails, so does the reading
+	c.afterWrite(func() { _ = c.tls.CloseWrite() }) // If this fails, so does the reading.
 }
 
 // prefer makes answers go to the connection that has just been heard from. Two processes may hold one node's
@@ -263,7 +263,7 @@ func (l *link) read(c *conn) {
 	switch {
 	case errors.Is(err, socket.ErrDrained):
 		return
-	case errors.Is(err, io.EOF): // the other end may still be reading
+	case errors.Is(err, io.EOF): // The other end may still be reading.
 		l.forget(c)
 		c.socket.Unwatch()
 		c.afterWrite(c.close)

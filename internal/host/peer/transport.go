@@ -63,15 +63,15 @@ type Transport struct {
 	identity *pki.Identity
 	log      *slog.Logger
 	handler  Handler
-	started  chan struct{} // closed once handler is set
+	started  chan struct{} // The channel is closed once handler is set.
 	ctx      context.Context
 	cancel   context.CancelFunc
 
 	// A leader may have to talk to a thousand nodes at once, and its edge's clients must not wait for
 	// that. Handshakes have a queue of their own, so that they do not hold up heartbeats either.
-	writes, handshakes, arrivals *socket.Turns
+	writes, handshakes, arrivals *socket.Slicer
 	foreground                   socket.Foreground
-	lobby                        lobby
+	queue                        handshakeQueue
 	reads                        *socket.Watcher
 
 	plan      atomic.Pointer[plan.Plan]
@@ -80,7 +80,7 @@ type Transport struct {
 	counts    [classes]counters
 	calls     calls
 
-	lastComplaint atomic.Int64 // Unix seconds
+	lastComplaint atomic.Int64 // It is in Unix seconds.
 
 	mu    sync.Mutex
 	links map[unit.NodeID]*link
@@ -90,19 +90,19 @@ type Transport struct {
 func New(c Config) (*Transport, error) {
 	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
 	var err error
-	if t.writes, err = socket.NewTurnsBehind(&t.foreground, trafficAtOnce); err != nil {
+	if t.writes, err = socket.NewSlicerBehind(&t.foreground, trafficAtOnce); err != nil {
 		return nil, err
 	}
-	if t.handshakes, err = socket.NewTurnsBehind(&t.foreground, 1); err != nil {
+	if t.handshakes, err = socket.NewSlicerBehind(&t.foreground, 1); err != nil {
 		return nil, errors.Join(err, t.writes.Close())
 	}
-	if t.arrivals, err = socket.NewTurnsBehind(&t.foreground, arrivalsAtOnce); err != nil {
+	if t.arrivals, err = socket.NewSlicerBehind(&t.foreground, arrivalsAtOnce); err != nil {
 		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close())
 	}
 	if t.reads, err = socket.NewWatcher(&t.foreground, trafficAtOnce); err != nil {
 		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close(), t.arrivals.Close())
 	}
-	t.lobby.handshakes = t.handshakes
+	t.queue.handshakes = t.handshakes
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.plan.Store(c.Plan)
 	t.identity.SetKeys(c.Plan.Cluster, c.Plan.Keys)

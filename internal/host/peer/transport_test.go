@@ -29,6 +29,31 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// patience is far beyond what any step of these tests takes, even on a loaded machine.
+const patience = time.Minute
+
+// next returns a channel's next value, and fails the test if none comes.
+func next[T any](t *testing.T, c <-chan T) T {
+	t.Helper()
+	select {
+	case v := <-c:
+		return v
+	case <-time.After(patience):
+		t.Fatalf("no %T came", *new(T))
+		panic("unreachable")
+	}
+}
+
+// await fails the test unless a condition comes true.
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for giveUp := time.Now().Add(patience); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
 type arrival struct {
 	from    unit.NodeID
 	message wire.Message
@@ -101,15 +126,19 @@ func (c *testCluster) changed(change func(nodes []plan.Node) []plan.Node) *plan.
 }
 
 // reach repeats a message until it arrives, as the protocol does, and returns who it came from.
-func reach(from *testNode, id unit.NodeID, to *testNode) unit.NodeID {
-	for {
+func reach(t *testing.T, from *testNode, id unit.NodeID, to *testNode) (sender unit.NodeID) {
+	t.Helper()
+	await(t, "a message arrived", func() bool {
 		from.Send(id, &wire.Ping{})
 		select {
 		case a := <-to.arrivals:
-			return a.from
+			sender = a.from
+			return true
 		case <-time.After(20 * time.Millisecond):
+			return false
 		}
-	}
+	})
+	return sender
 }
 
 func TestEveryPairTalksAtOnce(t *testing.T) {
@@ -128,7 +157,7 @@ func TestEveryPairTalksAtOnce(t *testing.T) {
 	senders.Wait()
 	for _, n := range c.nodes {
 		for range each * (size - 1) {
-			if a := <-n.arrivals; a.message.(*wire.Ping).Nonce != uint64(a.from) {
+			if a := next(t, n.arrivals); a.message.(*wire.Ping).Nonce != uint64(a.from) {
 				t.Fatalf("%+v was put down to node %d", a.message, a.from)
 			}
 		}
@@ -142,7 +171,7 @@ func TestLargeMessageAndCalls(t *testing.T) {
 	c := newCluster(t, 2)
 	data := bytes.Repeat([]byte("0123456789"), 1<<20)
 	c.nodes[0].Send(1, &wire.Chunk{Frames: []disk.Frame{{Data: data}}})
-	if got := (<-c.nodes[1].arrivals).message.(*wire.Chunk); !bytes.Equal(got.Frames[0].Data, data) {
+	if got := next(t, c.nodes[1].arrivals).message.(*wire.Chunk); !bytes.Equal(got.Frames[0].Data, data) {
 		t.Error("a large message changed on the way")
 	}
 	if reply, err := c.nodes[1].Call(t.Context(), 0, []byte("abc")); string(reply) != "cba" {
@@ -155,18 +184,16 @@ func TestLargeMessageAndCalls(t *testing.T) {
 
 func TestFollowsANodeToANewAddress(t *testing.T) {
 	c := newCluster(t, 2)
-	reach(c.nodes[0], 1, c.nodes[1])
+	reach(t, c.nodes[0], 1, c.nodes[1])
 	c.nodes[1].Close()
-	for c.nodes[0].Traffic().Connections > 0 {
-		time.Sleep(time.Millisecond)
-	}
+	await(t, "the connection ended", func() bool { return c.nodes[0].Traffic().Connections == 0 })
 	if _, err := c.nodes[0].Call(t.Context(), 1, []byte("a")); err == nil {
 		t.Error("a call to a stopped node succeeded")
 	}
 	l := listen()
 	moved := c.changed(func(nodes []plan.Node) []plan.Node { nodes[1].PeerAddr = l.Addr().String(); return nodes })
 	c.nodes[0].SetPlan(moved)
-	if from := reach(c.nodes[0], 1, c.start(1, moved, l)); from != 0 {
+	if from := reach(t, c.nodes[0], 1, c.start(1, moved, l)); from != 0 {
 		t.Errorf("heard from node %d", from)
 	}
 }
@@ -174,7 +201,7 @@ func TestFollowsANodeToANewAddress(t *testing.T) {
 func TestNodeBeyondThePlanIsHeardAndAnswered(t *testing.T) {
 	c := newCluster(t, 1)
 	added := c.start(1, c.changed(func(nodes []plan.Node) []plan.Node { return append(nodes, plan.Node{}) }), listen())
-	if reach(added, 0, c.nodes[0]) != 1 || reach(c.nodes[0], 1, added) != 0 {
+	if reach(t, added, 0, c.nodes[0]) != 1 || reach(t, c.nodes[0], 1, added) != 0 {
 		t.Error("the senders were mistaken")
 	}
 }
@@ -207,7 +234,7 @@ func TestBlockWorksBothWays(t *testing.T) {
 	_, _ = io.Copy(io.Discard, raw)
 	a.Block(nil)
 	a.Send(1, &wire.Ping{Nonce: 2})
-	if first := (<-b.arrivals).message.(*wire.Ping); first.Nonce != 2 || len(a.arrivals) > 0 {
+	if first := next(t, b.arrivals).message.(*wire.Ping); first.Nonce != 2 || len(a.arrivals) > 0 {
 		t.Error("a message crossed the cut")
 	}
 }
@@ -218,6 +245,7 @@ func (c *testCluster) dial(protocols ...string) net.Conn {
 	config.NextProtos = protocols
 	raw := must(net.Dial("tcp", c.plan.Nodes[0].PeerAddr))
 	c.t.Cleanup(func() { _ = raw.Close() })
+	_ = raw.SetDeadline(time.Now().Add(patience))
 	return tls.Client(raw, config)
 }
 
@@ -234,7 +262,7 @@ func TestOtherProtocolsAreTurnedAway(t *testing.T) {
 
 	// A message of an unknown kind costs only itself.
 	_, _ = c.dial(protocol).Write(append(appendFrame(nil, shapeWhole, []byte{byte(kindMessage), 255}), ping...))
-	if a := <-c.nodes[0].arrivals; a.from != 1 {
+	if a := next(t, c.nodes[0].arrivals); a.from != 1 {
 		t.Errorf("got %+v", a)
 	}
 }
@@ -253,26 +281,24 @@ func TestNodesThatDialEachOtherKeepOneConnection(t *testing.T) {
 		}
 		for _, n := range c.nodes {
 			for range each {
-				<-n.arrivals
+				next(t, n.arrivals)
 			}
 		}
 		for _, n := range c.nodes {
-			for n.Traffic().Connections != 1 {
-				time.Sleep(time.Millisecond)
-			}
+			await(t, "one connection was left", func() bool { return n.Traffic().Connections == 1 })
 		}
 	}
 }
 
 func TestADeadNodeIsReported(t *testing.T) {
 	c := newCluster(t, 3)
-	reach(c.nodes[0], 1, c.nodes[1])
+	reach(t, c.nodes[0], 1, c.nodes[1])
 	c.nodes[1].Close()
-	if from := <-c.nodes[0].hangUps; from != 1 {
+	if from := next(t, c.nodes[0].hangUps); from != 1 {
 		t.Errorf("node %d was said to have hung up", from)
 	}
 	c.nodes[2].Send(1, &wire.RaftProbe{}) // it never had a connection
-	if from := <-c.nodes[2].hangUps; from != 1 {
+	if from := next(t, c.nodes[2].hangUps); from != 1 {
 		t.Errorf("node %d was said to have refused", from)
 	}
 	if len(c.nodes[1].hangUps) > 0 {
@@ -284,7 +310,7 @@ func TestReplicasKeepAnIdleConnection(t *testing.T) {
 	c := newCluster(t, 2)
 	for from, n := range c.nodes {
 		n.Send(unit.NodeID(1-from), &wire.RaftProbe{})
-		<-c.nodes[1-from].arrivals
+		next(t, c.nodes[1-from].arrivals)
 	}
 	for from, n := range c.nodes {
 		l := n.link(unit.NodeID(1 - from))
@@ -297,12 +323,12 @@ func TestReplicasKeepAnIdleConnection(t *testing.T) {
 
 func TestIdleConnectionsAreClosedAndRedialled(t *testing.T) {
 	c := newCluster(t, 2)
-	reach(c.nodes[0], 1, c.nodes[1])
-	for c.nodes[1].Traffic().Connections > 0 {
+	reach(t, c.nodes[0], 1, c.nodes[1])
+	await(t, "the idle connection was closed", func() bool {
 		c.nodes[0].link(1).closeIdle()
-		time.Sleep(time.Millisecond)
-	}
-	if from := reach(c.nodes[1], 0, c.nodes[0]); from != 1 {
+		return c.nodes[1].Traffic().Connections == 0
+	})
+	if from := reach(t, c.nodes[1], 0, c.nodes[0]); from != 1 {
 		t.Errorf("heard from node %d", from)
 	}
 }
@@ -311,6 +337,6 @@ func TestEachProcessOfAClonedNodeGetsItsAnswers(t *testing.T) {
 	c := newCluster(t, 2)
 	original, clone := c.nodes[1], c.start(1, c.plan, listen())
 	for _, caller := range []*testNode{original, clone, original, clone} {
-		callUntil(t, time.Minute, caller, 0)
+		callUntil(t, patience, caller, 0)
 	}
 }

@@ -1,5 +1,5 @@
 // Package socket is for a process that serves many connections on one core: reads and writes that
-// wake no other thread, and turns that keep a burst on some connections from silencing the rest.
+// wake no other thread, and time slices that keep a burst on some connections from silencing the rest.
 package socket
 
 import (
@@ -20,12 +20,12 @@ type Conn struct {
 
 	// Once a Watcher has it, a read never waits.
 	watched   bool
-	allowance int // bytes that may still be read in this visit
+	allowance int // So many bytes may still be read in this visit.
 	unwatched atomic.Bool
 	leave     atomic.Pointer[func()]
 }
 
-// visitBytes is how much a watched connection may read before the others get a turn.
+// visitBytes is how much a watched connection may read before the others are read.
 const visitBytes = 32 << 10
 
 // ErrDrained says that a watched connection has no more to read for now. It is a temporary
@@ -45,7 +45,7 @@ type transfer struct {
 	data    []byte
 	done    int
 	err     error
-	empty   bool // the last read found nothing
+	empty   bool // The last read found nothing.
 }
 
 // Wrap takes over a connection from package net.
@@ -65,7 +65,7 @@ func (c *Conn) Read(b []byte) (int, error) {
 	}
 	n, err := c.run(&c.in, "read", c.raw.Read, b)
 	if c.allowance -= n; n < len(b) {
-		c.allowance = 0 // the watcher will see if more has come
+		c.allowance = 0 // The watcher will see if more has come.
 	}
 	switch {
 	case n > 0 || err != nil || len(b) == 0:

@@ -65,13 +65,13 @@ func TestACrowdLetsAConnectionBeHeard(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const crowd, each = 1000, 4
 	near, far := pair(t)
-	turns := must(NewTurns(each))
-	defer turns.Close()
+	slicer := must(NewSlicer(each))
+	defer slicer.Close()
 	var served atomic.Int32
 	var all sync.WaitGroup
 	for range crowd {
 		all.Go(func() {
-			if turns.Wait(); served.Add(1) == crowd/10 {
+			if slicer.Wait(); served.Add(1) == crowd/10 {
 				_, _ = far.Write([]byte{1})
 			}
 			for spin := time.Now(); time.Since(spin) < 5*time.Microsecond; {

@@ -13,9 +13,9 @@ import (
 // Watcher reads many connections on one goroutine. A goroutine for each would cost 10 KiB of stack,
 // and half of a collection's time on a node with a thousand.
 type Watcher struct {
-	set    *os.File // an epoll instance, which Go's own poller watches
+	set    *os.File // The set is an epoll instance, which Go's own poller watches.
 	poller syscall.RawConn
-	turns  *Turns
+	slicer *Slicer
 
 	mu      sync.Mutex
 	watched map[int32]func()
@@ -37,7 +37,7 @@ func NewWatcher(behind *Foreground, each int) (*Watcher, error) {
 		w.poller, err = w.set.SyscallConn()
 	}
 	if err == nil {
-		w.turns, err = NewTurnsBehind(behind, each)
+		w.slicer, err = NewSlicerBehind(behind, each)
 	}
 	if err != nil {
 		return nil, errors.Join(err, w.set.Close())
@@ -66,7 +66,7 @@ func (w *Watcher) Watch(c *Conn, read func()) error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		delete(w.watched, key)
-		_ = w.control(unix.EPOLL_CTL_DEL, c, key) // it fails only if there is nothing to undo
+		_ = w.control(unix.EPOLL_CTL_DEL, c, key) // The call fails only if there is nothing to undo.
 	}))
 	if c.unwatched.Load() {
 		return nil
@@ -94,7 +94,7 @@ func (w *Watcher) run() {
 			if visit != nil {
 				visit()
 			}
-			w.turns.Wait()
+			w.slicer.Wait()
 		}
 	}
 }
@@ -109,4 +109,4 @@ func (w *Watcher) look(set uintptr) bool {
 }
 
 // Close stops the watching, and leaves the connections open.
-func (w *Watcher) Close() error { return errors.Join(w.set.Close(), w.turns.Close()) }
+func (w *Watcher) Close() error { return errors.Join(w.set.Close(), w.slicer.Close()) }

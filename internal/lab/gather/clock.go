@@ -15,9 +15,9 @@ import (
 // one is good, and continue slowly during the run, which also keeps an idle network path from going cold.
 const (
 	goodEnough = time.Millisecond
-	readingGap = 200 * time.Millisecond // the mean time between readings while a good one is awaited
-	watchGap   = 3 * time.Second        // the mean time between readings during the run
-	lastWait   = 5 * time.Second        // the longest wait for a good reading after the run
+	readingGap = 200 * time.Millisecond // Readings are this far apart, on average, while a good one is awaited.
+	watchGap   = 3 * time.Second        // They are this far apart during the run.
+	lastWait   = 5 * time.Second        // After the run, a good one is awaited for this long.
 
 	// driftParts says how a reading ages: two monotonic clocks part by at most one part in this many.
 	driftParts = 10_000
@@ -27,7 +27,7 @@ const (
 type reading struct {
 	local time.Time
 	judge unit.Time
-	error time.Duration // half the round trip: the judge read its clock somewhere within it
+	error time.Duration // The error is half the round trip, within which the judge read its clock.
 }
 
 // noReading is worse than any reading.

@@ -25,25 +25,25 @@ const MaxUploadBytes = 2 << 30
 // Config says what to wait for.
 type Config struct {
 	Parts     int
-	Lead      time.Duration // from the last part's being ready until the start
-	NotBefore time.Time     // the earliest start
-	Patience  time.Duration // how long all the parts that are still awaited may be silent, before they are given up
+	Lead      time.Duration // The run starts this long after the last part is ready.
+	NotBefore time.Time     // The run starts no earlier than this.
+	Patience  time.Duration // The parts that are still awaited are given up once all have been silent this long.
 	Progress  io.Writer
 }
 
 type collector struct {
 	Config
-	began   time.Time // with its monotonic reading, which a step of the wall clock leaves alone
+	began   time.Time // It has a monotonic reading, which a step of the wall clock leaves alone.
 	halfIn  chan struct{}
 	started chan struct{}
 	done    chan struct{}
 
-	decoding chan struct{} // holds a token for each record
+	decoding chan struct{} // The channel holds a token for each record that is being decoded.
 
 	mu       sync.Mutex
 	arrived  map[string]bool
 	ready    map[string]bool
-	start    unit.Time // zero until it is set
+	start    unit.Time // The start is zero until it is set.
 	uploaded map[string]bool
 	merger   record.Merger
 	closed   bool
@@ -232,7 +232,7 @@ func (c *collector) add(part string, rec *record.Record) error {
 	defer c.mu.Unlock()
 	switch {
 	case c.uploaded[part]:
-		return nil // the answer to its first upload was lost
+		return nil // The answer to its first upload was lost.
 	case c.closed:
 		return errors.New("it came too late")
 	}

@@ -30,8 +30,8 @@ type Part struct {
 	name  string
 	http  *http.Client
 
-	first    reading        // the reading that the run's instants are based on
-	endWatch func() reading // stops the readings during the run, and returns the best recent one
+	first    reading        // The run's instants are based on this reading.
+	endWatch func() reading // It stops the readings during the run, and returns the best recent one.
 }
 
 // NewPart prepares to talk to the judge at a URL. The name tells this part from the others.

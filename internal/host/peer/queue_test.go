@@ -7,7 +7,7 @@ import (
 
 // callsFor returns the order in which those who joined, with these ranks, are called.
 func callsFor(ranks []rank) (order []int) {
-	var q lobby
+	var q handshakeQueue
 	<-q.join(rankDial)
 	var called []<-chan struct{}
 	for _, r := range ranks {
@@ -26,7 +26,7 @@ func callsFor(ranks []rank) (order []int) {
 	return order
 }
 
-func TestLobbyCallsByRankAndThenInOrder(t *testing.T) {
+func TestHandshakesAreCalledByRankAndThenInOrder(t *testing.T) {
 	got := callsFor([]rank{rankDial, rankCaller, rankGreeting, rankCaller, rankNeighbour})
 	if want := []int{4, 1, 3, 2, 0}; !slices.Equal(got, want) {
 		t.Errorf("called %v; want %v", got, want)

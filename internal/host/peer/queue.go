@@ -11,10 +11,10 @@ import (
 type rank int
 
 const (
-	rankNeighbour rank = iota // any step with a node whose word this one, or that one, needs in order to admit at all
-	rankOwn                   // any step with a node that this one's edge waits for
-	rankCaller                // a handshake that another node has begun; dialling meanwhile might only make a twin
-	rankGreeting              // a handshake on a connection that this node has made
+	rankNeighbour rank = iota // One of the two nodes needs the other's word before it can admit at all.
+	rankOwn                   // This node's edge is waiting for the other node.
+	rankCaller                // The other node has begun a handshake, so dialling might only make a second connection.
+	rankGreeting              // This node has connected, and is about to shake hands.
 	rankDial
 	ranks
 )
@@ -22,9 +22,9 @@ const (
 // lastEvery is how often the last rank that waits goes first, so that no stream of callers can stop all dialling.
 const lastEvery = 16
 
-// lobby lets new work join the handshakes under way one at a time. So those finish first, and few hold memory at once.
-type lobby struct {
-	handshakes *socket.Turns
+// handshakeQueue lets new work join the handshakes under way one at a time. So those finish first, and few hold memory at once.
+type handshakeQueue struct {
+	handshakes *socket.Slicer
 
 	mu      sync.Mutex
 	taken   bool
@@ -32,15 +32,15 @@ type lobby struct {
 	waiting [ranks][]chan struct{}
 }
 
-// wait returns when it is the caller's turn.
-func (q *lobby) wait(r rank) {
+// wait returns when the caller may go on.
+func (q *handshakeQueue) wait(r rank) {
 	<-q.join(r)
 	q.handshakes.Wait()
 	q.callNext()
 }
 
 // join returns a channel that is closed when the caller is next. It must then callNext.
-func (q *lobby) join(r rank) <-chan struct{} {
+func (q *handshakeQueue) join(r rank) <-chan struct{} {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	called := make(chan struct{})
@@ -53,7 +53,7 @@ func (q *lobby) join(r rank) <-chan struct{} {
 	return called
 }
 
-func (q *lobby) callNext() {
+func (q *handshakeQueue) callNext() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	order := slices.All(q.waiting[:])
