@@ -126,14 +126,13 @@ func adminCall[A, Q any](a *admin, method string, request *Q) (*A, error) {
 
 // persist repeats attempt for a while, as long as it fails with one of the given codes.
 func persist(ctx context.Context, patience time.Duration, attempt func() error, passing ...codes.Code) error {
-	start := time.Now()
-	for {
+	for start, pause := time.Now(), adminPause/8; ; pause = min(2*pause, adminPause) {
 		err := attempt()
 		if !slices.Contains(passing, status.Code(err)) || time.Since(start) > patience {
 			return err
 		}
 		select {
-		case <-time.After(adminPause):
+		case <-time.After(pause):
 		case <-ctx.Done():
 			return err
 		}

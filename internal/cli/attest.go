@@ -47,7 +47,7 @@ func (a *admin) attestIntact(target string, yes bool) error {
 		return err
 	}
 	if len(waiting) == 0 {
-		a.say("No edge in %s is waiting. 'headroom status' says what a steward without a leader needs.\n", target)
+		a.say("No edge of the target %s is waiting. 'headroom status' says what a steward without a leader needs.\n", target)
 		return nil
 	}
 	err = a.attest(yes, target, fmt.Sprintf(`These edges have rebooted, and wait for others that do not answer: %s.

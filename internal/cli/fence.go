@@ -92,14 +92,22 @@ func (a *admin) endFences(target string, keep, yes bool) error {
 	if err := a.attest(yes, target, statement); err != nil {
 		return err
 	}
-	ended, err := forEach(found, func(f frozen) string { return f.name }, func(f frozen) error { return a.endFence(f, keep) })
+	// All edges get their orders first, because a refounded steward ends its fence only for all at once.
+	ordered, err := forEach(found, func(f frozen) string { return f.name }, func(f frozen) error { return a.endFence(f, keep) })
+	deadline := time.Now().Add(adminPatience)
+	ended, unfinished := forEach(ordered, func(name string) string { return name }, func(name string) error {
+		if f := found[slices.IndexFunc(found, func(f frozen) bool { return f.name == name })]; f.running == nil {
+			return nil
+		}
+		return a.awaitFenceEnd(name, deadline)
+	})
 	for _, name := range ended {
 		a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Remove, Kind: "fence", Name: name})
 	}
 	if a.result.Applied = len(ended) > 0; a.result.Applied {
 		a.say("The fences of %s have ended.\n", someOf(ended))
 	}
-	return errors.Join(skipped, err)
+	return errors.Join(skipped, err, unfinished)
 }
 
 // findFrozen looks at each edge of a target. The first error is about the edges that it had to skip.
@@ -197,12 +205,23 @@ func printFrozen(a *admin, found []frozen) error {
 
 func (a *admin) endFence(f frozen, keep bool) error {
 	if f.running != nil {
-		request := &v1.EndFencesRequest{Edge: f.name, KeepRestored: keep, Start: f.running.Start}
+		request := &v1.EndFencesRequest{Edge: f.name, KeepRestored: keep, Start: f.running.Start, NoWait: true}
 		_, err := adminCall[v1.EndFencesResponse](a, v1.AdminService_EndFences_FullMethodName, request)
 		return err
 	}
 	return persist(a.cmd.Context(), silencePatience, func() error {
 		_, err := adminCall[v1.ForfeitResponse](a, v1.AdminService_Forfeit_FullMethodName, &v1.ForfeitRequest{Edge: f.name, SilentSince: f.seenAt})
+		return err
+	}, codes.Unavailable)
+}
+
+func (a *admin) awaitFenceEnd(name string, deadline time.Time) error {
+	return persist(a.cmd.Context(), time.Until(deadline), func() error {
+		edge, err := a.getEdge(name)
+		if err == nil && (edge.Restored > 0 || slices.ContainsFunc(edge.Shares, (*v1.Share).GetFenced)) {
+			return status.Error(codes.Unavailable, "the order stands, but a steward has not carried it out yet. It needs a leader, and after "+
+				"a refounding an order for every edge that it awaits; 'headroom status' names them")
+		}
 		return err
 	}, codes.Unavailable)
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/workload"
@@ -67,6 +69,29 @@ func TestADrainedLinksNumberServesANewLink(t *testing.T) {
 	fails(t, "rejected at link fourth", c.args("reserve --path p --ttl 1h --rate 2Gbps --edge e2")...)
 }
 
+func TestNamedTokensChangeTheClusterUnderTheirNames(t *testing.T) {
+	c := startConsole(t, 3)
+	alice, viewer := filepath.Join(t.TempDir(), "alice.json"), filepath.Join(t.TempDir(), "viewer.json")
+	succeeds(t, c.args("token add alice --role admin --out", alice)...)
+	token, err := exec.CommandContext(t.Context(), binary, c.args("token add viewer --role read --out", viewer)...).Output()
+	check(t, err)
+	if len(strings.Fields(string(token))) != 1 {
+		t.Errorf("standard output has more than the token: %q", token)
+	}
+	fails(t, "already", c.args("token add alice --role read")...)
+	fails(t, "admin", c.args("token revoke alice --credential", viewer)...)
+	fails(t, `no token "bob"`, c.args("token revoke bob")...)
+
+	check(t, c.prints("remove token admin", "token revoke admin --credential", alice))
+	fails(t, "revoked", c.args("token list")...)
+	fails(t, "last admin token", c.args("token revoke alice --credential", alice)...)
+	check(t, c.prints("viewer  read", "token list --credential", alice))
+	for _, edge := range c.names {
+		check(t, logHas(c.logOf(edge), "version=4 by=alice"))
+	}
+	check(t, c.prints("feature version is 1", "finish-upgrade --credential", alice))
+}
+
 func TestApplyIsEnoughWhenEveryPeerAddressHasChanged(t *testing.T) {
 	t.Parallel()
 	spare := spareAddresses(t, 6)
@@ -92,4 +117,36 @@ func TestApplyIsEnoughWhenEveryPeerAddressHasChanged(t *testing.T) {
 		_, err := headroom("reserve", "--dir", dir, "--edge", "e2", "--path", "p", "--rate", "1Mbps", "--ttl", "1m")
 		return err
 	})
+}
+
+func TestAFibreCutFromTheCommandLine(t *testing.T) {
+	t.Parallel()
+	network, err := topology.Parse("test", []byte(`max_ttl: 1h
+classes: [{id: call}, {id: tv, up_to: 90%}]
+links: [{id: work, capacity: 10Gbps}, {id: spare, capacity: 4Gbps}]
+edges:
+  - {id: e1, paths: {p: {links: [work], protect: [spare]}}}
+  - {id: e2, paths: {p: [work]}}
+  - {id: e3}
+`))
+	check(t, err)
+	c := console{startCluster(t, network)}
+	eventually(t, func() error {
+		return c.prints("1Gbps", "reserve small --edge e1 --path p --option 20Gbps --option 1Gbps --class call --owner home-17 --ttl 1m --wait 1s")
+	})
+	c.admits("large", "e1", "5Gbps")
+	check(t, c.prints("channel-7", "modify small --edge e1 --group channel-7"))
+	check(t, c.prints("(in 30m", "extend small --edge e1 --ttl 30m30s"))
+	fails(t, "limit of class tv", c.args("reserve --path p --ttl 1h --rate 9.5Gbps --edge e2")...)
+
+	check(t, c.prints("work is down", "link-down work"))
+	eventually(t, func() error { return c.prints("spare", "list --edge e1 --owner home-17") })
+	eventually(t, func() error { return c.prints("stranded", "list --edge e1") })
+	eventually(t, func() error { return c.prints("headroom link-up work", "status") })
+	fails(t, "declared down", c.args("reserve --path p --ttl 1h --rate 1Mbps --edge e2")...)
+	if out := succeeds(t, c.args("events --edge e1 --owner home-17")...); !strings.Contains(out, "moved") || strings.Contains(out, "large") {
+		t.Errorf("the owner's events are:\n%s", out)
+	}
+	check(t, c.prints("work is up", "link-up work"))
+	c.admits("mended", "e2", "1Gbps")
 }

@@ -20,8 +20,6 @@ func startTrusting(t *testing.T, edges int, trust string) console {
 	return console{startCluster(t, network)}
 }
 
-func isOK(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_OK }
-
 func (c console) advises(command string) {
 	c.t.Helper()
 	eventually(c.t, func() error { return c.prints("'headroom "+command+"'", "status") })
@@ -82,6 +80,29 @@ func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
 	c.awaitStatus(func(s *v1.GetClusterResponse) bool {
 		return !slices.ContainsFunc(s.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
 	})
-	ready := c.awaitStatus(func(s *v1.GetClusterResponse) bool { return slices.ContainsFunc(s.Edges, isOK) })
-	c.admits("after", ready.Edges[slices.IndexFunc(ready.Edges, isOK)].Id, "1Gbps")
+	for _, edge := range c.names[:3] {
+		c.admits("after", edge, "1Gbps")
+	}
+}
+
+func TestAFleetThatIsDeclaredPutBackSpendsNothingTwice(t *testing.T) {
+	c := startTrusting(t, 3, "true")
+	c.do(workload.Stop, "all")
+	c.do(workload.Copy, "all")
+	c.do(workload.Restart, "all")
+	c.admits("forgotten", "e1", "9Gbps")
+	c.do(workload.Kill, "all")
+	c.do(workload.Restore, "all")
+	for _, edge := range c.names {
+		succeeds(t, "put-back", "--node-dir", c.folderOf(edge))
+	}
+	c.do(workload.Restart, "all")
+	for _, steward := range []string{"core-s1", "default-s1"} {
+		c.advises("refound " + steward)
+		check(t, c.prints("is refounded", "refound --yes", steward))
+	}
+	check(t, c.awaitReady())
+	c.rejects("e2", "9Gbps")
+	check(t, c.prints("have ended", "fence end all --yes"))
+	c.admits("after", "e2", "9Gbps")
 }

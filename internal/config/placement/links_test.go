@@ -130,9 +130,10 @@ func TestNoTruncatedFileDrainsOrUncountsAnything(t *testing.T) {
 	for i := range 3 {
 		text += fmt.Sprintf("  - id: e%d\n    paths:\n      a:\n        - up\n        - core\n      b:\n        - up\n        - core\n", i)
 	}
+	classless := text
 	text += "classes:\n  - id: call\n  - id: tv\n"
 	old := placement.Found(must(topology.Parse("test", []byte(text)))(t), "c")
-	withoutClasses := change(t, old, must(topology.Parse("test", []byte(text[:strings.Index(text, "classes")])))(t))
+	withoutClasses := change(t, old, must(topology.Parse("test", []byte(classless)))(t))
 	for _, old := range []*plan.Plan{old, withoutClasses} {
 		for end := range len(text) {
 			topo, err := topology.Parse("test", []byte(text[:end+1]))

@@ -22,7 +22,7 @@ func startName(e *view.Edge) string { return strconv.FormatUint(uint64(e.Saved.L
 
 // EndFences implements AdminService.
 func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.EndFencesResponse, error) {
-	return &v1.EndFencesResponse{}, s.order(ctx, r.Edge, question{Topic: topicEndFences, Start: r.Start, KeepRestored: r.KeepRestored})
+	return &v1.EndFencesResponse{}, s.order(ctx, r.Edge, question{Topic: topicEndFences, Start: r.Start, KeepRestored: r.KeepRestored, NoWait: r.NoWait})
 }
 
 // order has one edge act on an admin's word.
@@ -56,7 +56,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 	} else {
 		s.logChange(author, "end this edge's fence, and drop its restored reservations")
 	}
-	ended := await(ctx, func() bool {
+	ended := q.NoWait || await(ctx, func() bool {
 		e := s.edge()
 		return !e.EndingFences && !slices.ContainsFunc(e.Accounts, func(a view.Account) bool { return a.Fenced })
 	})

@@ -115,7 +115,7 @@ func newFleet(t *testing.T) (*fleet, *plan.Plan) {
 	for i := range p.Nodes {
 		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}}
 		n.plan.Store(p)
-		n.Service = New(n, func(token string) bool { return token == "admin" })
+		n.Service = NewService(n, func(token string) (string, bool) { return token, token == "admin" })
 		f.nodes = append(f.nodes, n)
 	}
 	return f, p

@@ -63,17 +63,32 @@ type Service struct {
 	// that asked for it. It may be replaced before the first call.
 	Log *slog.Logger
 
-	node    Node
-	isAdmin func(token string) bool
+	node   Node
+	admins Admins
 
 	leaders    sync.Map // unit.StewardID to the unit.NodeID that last answered as its leader
 	committing sync.Mutex
 	cluster    cache[*v1.GetClusterResponse]
 }
 
-// New makes the service for a node.
+// Admins returns a token's name, and whether it may change the cluster.
+type Admins = func(token string) (name string, admin bool)
+
+// NewService makes the service for a node.
+func NewService(node Node, admins Admins) *Service {
+	return &Service{Log: slog.New(slog.DiscardHandler), node: node, admins: admins}
+}
+
+// New is NewService for a caller that knows no names.
 func New(node Node, isAdmin func(token string) bool) *Service {
-	return &Service{Log: slog.New(slog.DiscardHandler), node: node, isAdmin: isAdmin}
+	return NewService(node, func(token string) (string, bool) {
+		for _, t := range node.Plan().Tokens {
+			if pki.Digest(t.Digest).Matches(token) {
+				return t.Name, isAdmin(token)
+			}
+		}
+		return plan.FoundingAdminToken, isAdmin(token)
+	})
 }
 
 type tokenKey struct{}
@@ -91,15 +106,11 @@ func tokenOf(ctx context.Context) string {
 
 // author returns the name of an admin token, which the change that it asks for is logged under.
 func (s *Service) author(token string) (string, error) {
-	if token == "" || !s.isAdmin(token) {
+	name, admin := s.admins(token)
+	if token == "" || !admin {
 		return "", ErrNotAdmin
 	}
-	for _, t := range s.node.Plan().Tokens {
-		if pki.Digest(t.Digest).Matches(token) {
-			return t.Name, nil
-		}
-	}
-	return plan.FoundingAdminToken, nil
+	return name, nil
 }
 
 func (s *Service) logChange(author, change string) {

@@ -84,6 +84,8 @@ func leaderless(s *v1.Steward, seenFrom string) *v1.Problem {
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
 	case len(s.Waiting) > 0:
 		p.Remedy = "If this lasts, check that its members reach each other's peer ports. Otherwise " + attest
+	case len(s.Dark) > 0:
+		p.Remedy = fmt.Sprintf("Power up %s. Enough others run for an election, so check their disks too, and that they reach each other's peer ports.", dark)
 	default:
 		p.Remedy = "Enough members run for an election. If this lasts, check their disks, and that they reach each other's peer ports."
 	}
@@ -111,7 +113,7 @@ var edgeProblems = []struct {
 	critical, freezes bool
 }{{
 	has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && !e.Answers },
-	text: "Silent", cost: "Their quota is frozen.", critical: true, freezes: true,
+	text: "These edges are silent", cost: "Their quota is frozen.", critical: true, freezes: true,
 	remedy: func(names []string) string {
 		return fmt.Sprintf("Power up or reconnect them. For one that stays dark, 'headroom fence end %s' attests that its machine is off and that "+
 			"none of its reservations carries traffic, and frees its quota.", target(names, "EDGE"))
@@ -120,7 +122,7 @@ var edgeProblems = []struct {
 	has: func(e *v1.EdgeSummary) bool {
 		return e.Fenced && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
 	},
-	text: "Started without proof that their disks are current", cost: "Their old quota is fenced.", critical: true,
+	text: "These edges started without proof that their disks are current", cost: "Their old quota is fenced.", critical: true,
 	remedy: func(names []string) string {
 		return fmt.Sprintf("'headroom fence end %s --keep-restored' frees it and stops no traffic. It attests that the machine that ran before has been "+
 			"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so.", target(names, "all"))
@@ -130,28 +132,28 @@ var edgeProblems = []struct {
 	text: "A refounded steward does not know what these edges hold", cost: "All that others do not hold of their links is frozen.", critical: true,
 	remedy: fixed("Start those that are down, and use 'headroom fence end' for those in doubt or dead. Otherwise it ends max_ttl plus lease after the refounding."),
 }, {
-	has: is(v1.Health_HEALTH_DISK_STALLED), text: "Disk not saving", cost: "They confirm nothing.", critical: true,
+	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These edges' disks are not saving", cost: "They confirm nothing.", critical: true,
 	remedy: fixed("Free space or mend the disk. To replace it, stop the edge cleanly first, and nothing is fenced."),
 }, {
-	has: is(v1.Health_HEALTH_CLOCK_SUSPECT), text: "Clock not confirmed by any peer", cost: "They admit nothing.", critical: true,
+	has: is(v1.Health_HEALTH_CLOCK_SUSPECT), text: "No peer confirms the clocks of these edges", cost: "They admit nothing.", critical: true,
 	remedy: fixed("Mend their time synchronisation."),
 }, {
 	has: func(e *v1.EdgeSummary) bool {
 		return e.Health == v1.Health_HEALTH_WAITING && len(e.AwaitedBackups) == 0
 	},
-	text: "Running, but not ready", cost: "They reject on some or all paths.", critical: true,
+	text: "These edges run, but are not ready", cost: "They reject on some or all paths.", critical: true,
 	remedy: func(names []string) string {
 		return fmt.Sprintf("'headroom status %s' says what it waits for.", target(names, "EDGE"))
 	},
 }, {
 	has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && e.Answers },
-	text: "Running, but out of touch with a steward", cost: "They admit only from the quota that they hold.", critical: true,
+	text: "These edges run, but are out of touch with a steward", cost: "They admit only from the quota that they hold.", critical: true,
 	remedy: fixed("Mend the network, or give the steward its leader back."),
 }, {
-	has: is(v1.Health_HEALTH_STOPPED), text: "Stopped", cost: "Their reservations stand, and their slack has been offered back.",
+	has: is(v1.Health_HEALTH_STOPPED), text: "These edges have been stopped", cost: "Their reservations stand, and their slack has been offered back.",
 	remedy: fixed("Start them, or remove them with 'headroom retire'."),
 }, {
-	has: is(v1.Health_HEALTH_DRAINING), text: "Draining", cost: "They admit nothing.",
+	has: is(v1.Health_HEALTH_DRAINING), text: "These edges are draining", cost: "They admit nothing.",
 	remedy: func(names []string) string {
 		return fmt.Sprintf("'headroom retire %s' finishes the removal.", target(names, "EDGE"))
 	},
@@ -169,13 +171,13 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	}
 	if len(down) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   "Links declared down: " + placement.SomeOf(down) + ". They admit and extend nothing.",
+			Text:   "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing.",
 			Remedy: fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
 		})
 	}
 	if len(over) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   "Links that hold more than their lowered capacity: " + placement.SomeOf(over) + ". They admit nothing until that has drained.",
+			Text:   "These links hold more than their lowered capacity: " + placement.SomeOf(over) + ". They admit nothing until that has drained.",
 			Remedy: "Wait for reservations to end, or release some. Do not reduce the real link before then.",
 		})
 	}

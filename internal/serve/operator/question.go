@@ -41,6 +41,7 @@ type question struct {
 
 	Start        string      `cbor:",omitempty"`
 	KeepRestored bool        `cbor:",omitempty"`
+	NoWait       bool        `cbor:",omitempty"`
 	Node         unit.NodeID `cbor:",omitempty"`
 	Epoch        unit.Epoch  `cbor:",omitempty"`
 	Down         bool        `cbor:",omitempty"`
