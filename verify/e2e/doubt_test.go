@@ -96,22 +96,30 @@ func (s *site) pressNorth() {
 	s.nothingDenied()
 }
 
+// logFiles reads the files of an edge's own log.
+func (s *site) logFiles(edge string) map[string][]byte {
+	paths, err := filepath.Glob(filepath.Join(logDir(s.folderOf(edge)), "edge-0", "*"))
+	check(s.t, errors.Join(err, unless(len(paths) > 0, "found no log of %s", edge)))
+	files := map[string][]byte{}
+	for _, path := range paths {
+		files[path], err = os.ReadFile(path)
+		check(s.t, err)
+	}
+	return files
+}
+
 func TestALogWhoseTailReadsBackAsZeros(t *testing.T) {
 	inEachBoot(t, 3, func(s *site, end workload.Action) {
 		s.admit(victim, 10)
 		s.awaitBackups(victim)
 		s.do(workload.Cut, victim)
+		before := s.logFiles(victim)
 		s.admit(victim, 3)
 		s.press(victim)
 		s.do(end, victim)
-		files, err := filepath.Glob(filepath.Join(logDir(s.folderOf(victim)), "edge-0", "*"))
-		check(s.t, errors.Join(err, unless(len(files) > 0, "found no log to damage")))
-		for _, path := range files {
-			data, err := os.ReadFile(path)
-			check(s.t, err)
-			// The start of the log is spared, so that it looks merely shorter.
-			used := len(bytes.TrimRight(data, "\x00"))
-			clear(data[max(used-4096, used/2):used])
+		// Only what no other node has heard of is lost, so the log looks merely shorter.
+		for path, data := range s.logFiles(victim) {
+			clear(data[len(bytes.TrimRight(before[path], "\x00")):])
 			check(s.t, os.WriteFile(path, data, 0o600))
 		}
 		s.do(workload.Heal, victim)

@@ -18,7 +18,7 @@ import (
 	"headroom/internal/lab/workload"
 )
 
-// An operator's command is repeated while it finds no edge or no leader, as a person would repeat it.
+// An operator's command is repeated while it finds no edge, no leader or an edge that is still starting, as a person would repeat it.
 const (
 	operatorPatience = 30 * time.Second
 	operatorTry      = 10 * time.Second
@@ -58,7 +58,7 @@ func command[A, Q any](ctx context.Context, c *Cluster, through []unit.NodeID, m
 		r := connect.NewRequest(request)
 		r.Header().Set("Authorization", "Bearer "+credential.Token)
 		_, err := connect.NewClient[Q, A](client, fmt.Sprintf("%s://%s%s", scheme, address, method)).CallUnary(ctx, r)
-		passing := connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded
+		passing := slices.Contains([]connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeFailedPrecondition}, connect.CodeOf(err))
 		if err == nil || !passing || ctx.Err() != nil || time.Since(began) > operatorPatience {
 			return err
 		}
