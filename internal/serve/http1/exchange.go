@@ -8,12 +8,16 @@ import (
 	"io"
 	"net/http"
 	"runtime/debug"
+	"time"
 
 	"github.com/valyala/fasthttp"
 )
 
-// smallBody is the most that a Shortcut is shown.
-const smallBody = 2 << 10
+const (
+	smallBody     = 2 << 10 // This is the most that a Shortcut is shown.
+	mostDrained   = 512 << 10
+	drainPatience = 500 * time.Millisecond
+)
 
 // Exchange is a request and its response. It and the bytes that it returns are valid only until the
 // request has been answered.
@@ -91,7 +95,23 @@ func (x *Exchange) serve() {
 	} else {
 		x.abandon(http.StatusInternalServerError)
 	}
+	x.drain()
 	c.send(cap(w.body))
+}
+
+// drain reads out a body that the handler refused, since closing over unread data could cost the client its
+// response. fasthttp would do that too, but would keep a stalled client's buffers for the whole idle time.
+func (x *Exchange) drain() {
+	if x.body.stream == nil || x.body.err != nil {
+		return
+	}
+	_ = x.conn.SetReadDeadline(time.Now().Add(drainPatience)) // It fails only once the connection is closed.
+	if x.body.left <= mostDrained {
+		_, _ = io.CopyN(io.Discard, &x.body, mostDrained) // The body keeps its error.
+	}
+	if !errors.Is(x.body.err, io.EOF) {
+		x.call.SetConnectionClose()
+	}
 }
 
 // handle reports false if the handler panicked. That must not take the edge down, which is net/http's rule too.

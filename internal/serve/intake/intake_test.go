@@ -96,7 +96,7 @@ func TestANewConnectionTakesThePlaceOfTheOneIdleLongest(t *testing.T) {
 	working.BeginWork()
 	used.BeginWork()
 	used.EndWork()
-	if accept(); closed(working) || closed(used) || !closed(unused) || time.Since(began) < evictAfter {
+	if accept(); closed(working) || closed(used) || !closed(unused) || time.Since(began) < l.evictAfter() {
 		t.Errorf("after %v, closed are: working %v, used %v, unused %v", time.Since(began), closed(working), closed(used), closed(unused))
 	}
 	if accept(); closed(working) || !closed(used) {

@@ -21,9 +21,10 @@ const (
 )
 
 const (
-	// A connection must have been idle for evictAfter before it is closed to make room. A younger one may
-	// be in its handshake, or have a request on its way.
-	evictAfter = time.Second
+	// A connection that is closed to make room must have been idle for a while, as it could otherwise be in its
+	// handshake or have a request on its way. That time is set so that places turn over at this many a second,
+	// which empties the kernel's queue of new connections in about a second.
+	evictionRate = 4096
 	// lookForRoomEvery is how often a connection that found no place looks again.
 	lookForRoomEvery = 5 * time.Millisecond
 )
@@ -118,13 +119,17 @@ func (l *Listener) place(c *Conn) (placed bool, idlest *Conn, _ error) {
 		c.idleSince.Store(int64(now))
 		return true, nil, nil
 	}
-	earliest := int64(now - evictAfter)
+	earliest := int64(now - l.evictAfter())
 	for other := range l.open {
 		if since := other.idleSince.Load(); other.working.Load() == 0 && since <= earliest {
 			idlest, earliest = other, since
 		}
 	}
 	return false, idlest, nil
+}
+
+func (l *Listener) evictAfter() time.Duration {
+	return time.Duration(l.limit) * time.Second / evictionRate
 }
 
 func (l *Listener) leave(c *Conn) {

@@ -26,6 +26,7 @@ type admission struct {
 	load, waitingLoad atomic.Int64 // See maxLoad and maxWaitingLoad.
 	waitsDropped      intake.SparseLog
 	streams           atomic.Int32
+	maxStreams        int
 }
 
 func (a *admission) register(s *rpc.Server, r routes) {

@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -238,4 +241,47 @@ func TestUnfinishedBodiesAreBoundedAndLeaveSmallCallsAlone(t *testing.T) {
 func statusOn(conn net.Conn) (status int) {
 	_, _ = fmt.Fscanf(bufio.NewReader(conn), "HTTP/1.1 %d", &status)
 	return status
+}
+
+func TestLimitsFallWithTheMachine(t *testing.T) {
+	const mebi = 1 << 20
+	for _, c := range []struct {
+		memory int64
+		files  uint64
+		want   limits
+	}{
+		{math.MaxInt64, math.MaxUint64, limits{4096, 256, 32 * mebi}},
+		{math.MaxInt64, 1024, limits{512, 256, 32 * mebi}},
+		{192 * mebi, mebi, limits{512, 32, 4 * mebi}},
+		{mebi, mebi, limits{256, 16, 2 * mebi}},
+	} {
+		if got := limitsFor(c.memory, c.files); got != c.want {
+			t.Errorf("with %d bytes and %d files: %+v", c.memory, c.files, got)
+		}
+	}
+}
+
+func TestIdleConnectionsDoNotLockOutAProbeOrEndAStream(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(leastMemory))
+	f := start(t, Config{})
+	stream := must(f.client(client.Options{}).Admission.BatchStream(t.Context()))
+	exchange := func() error {
+		_ = stream.Send(&v1.BatchRequest{}) // Recv reports a failure.
+		_, err := stream.Recv()
+		return err
+	}
+	if err := exchange(); err != nil {
+		t.Fatal(err)
+	}
+	for i := range 3 * f.server.limits.connections {
+		must(io.WriteString(f.dial(), []string{"GET / HTTP/1.1\r\nHost: lo", "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n", http2.ClientPreface}[i%3]))
+	}
+	probe := f.dial() // It gives up sooner than any of those is timed out.
+	must(io.WriteString(probe, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	if status, err := statusOn(probe), exchange(); status != http.StatusOK || err != nil {
+		t.Errorf("the probe got status %d, and the stream %v", status, err)
+	}
+	if log := f.node.log.String(); !strings.Contains(log, "idle longest") {
+		t.Errorf("the log is %q", log)
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -27,18 +26,14 @@ type port struct {
 	http2    *rpc.Server
 }
 
-func newPort(l net.Listener, c *Config, h2 *rpc.Server) (*port, error) {
+func newPort(l net.Listener, c *Config, connections int, h2 *rpc.Server) (*port, error) {
 	p := &port{log: c.Log, http1: newHandOff(l.Addr()), http2: h2}
 	if c.TLS != nil {
 		p.tls = c.TLS.Clone()
 		p.tls.NextProtos = []string{http2.NextProtoTLS, "http/1.1"} // The server's order decides.
 	}
-	// Clients may have at most half of the descriptors, so that the log and the peers never go short.
-	var files syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
-	if err == nil {
-		p.listener, err = intake.Listen(l, int(min(maxConnections, files.Cur/2)), c.Log)
-	}
+	var err error
+	p.listener, err = intake.Listen(l, connections, c.Log)
 	return p, err
 }
 

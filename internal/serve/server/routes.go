@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,9 @@ func forClients[Q, A any](routes routes, name string, method func(context.Contex
 		awaitTurn(r.Context(), name)
 		body := &countedBody{ReadCloser: r.Body, held: intake.Holding{Memory: routes.memory}}
 		defer body.held.Clear()
-		r.Body = body
+		if r.Body = body; r.ContentLength > 0 {
+			body.count(int(min(r.ContentLength, api.MaxMessageBytes)))
+		}
 		handler.ServeHTTP(w, r)
 	}))
 }
@@ -65,28 +68,35 @@ func awaitTurn(ctx context.Context, method string) {
 	}
 }
 
-// countedBody counts what Connect has read of a request, which it keeps until the request is whole.
+// countedBody counts a request's body, which Connect keeps until it is whole. A body that gives its length
+// is counted beforehand, so that refusing it costs nothing.
 type countedBody struct {
 	io.ReadCloser
-	held intake.Holding
-	err  error
+	held          intake.Holding
+	read, counted int
+	err           error
 }
 
 var errLateBody = connect.NewError(connect.CodeDeadlineExceeded, errors.New("the request did not arrive in time"))
+
+func (b *countedBody) count(total int) {
+	if total > b.counted {
+		b.held.Add(total - b.counted)
+		b.counted, b.err = total, connectError(b.held.Check())
+	}
+}
 
 func (b *countedBody) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
 	n, err := b.ReadCloser.Read(p)
-	b.held.Add(n)
-	if refused := b.held.Check(); refused != nil {
-		err = connectError(refused)
-	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = errLateBody
 	}
-	b.err = err
-	return n, err
+	b.read += n
+	b.count(b.read)
+	return n, cmp.Or(b.err, err)
 }
 
 var (

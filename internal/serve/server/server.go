@@ -19,7 +19,6 @@ import (
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 	"headroom/internal/host/pki"
 	"headroom/internal/serve/http1"
 	"headroom/internal/serve/intake"
@@ -27,19 +26,6 @@ import (
 	"headroom/internal/serve/operator"
 	"headroom/internal/serve/page"
 	"headroom/internal/serve/rpc"
-)
-
-// These limits bound what clients can tie up.
-const (
-	maxConnections  = 4096
-	maxCallsPerConn = 4096
-	maxHeaderBytes  = 16 << 10
-	maxHeldBytes    = 32 << 20 // This bounds unfinished requests and unread responses.
-	maxAdminBytes   = wire.MaxBytes
-	maxProbeBytes   = 1 << 10 // This bounds the requests that are not counted towards maxHeldBytes.
-	greetingTimeout = 10 * time.Second
-	patience        = 30 * time.Second // A request has this long to arrive, and a response to be read.
-	idleTimeout     = 2 * time.Minute
 )
 
 // Config is what a server needs.
@@ -61,6 +47,7 @@ type Config struct {
 // Server serves one node's API.
 type Server struct {
 	config   Config
+	limits   limits
 	operator *operator.Service
 	http2    *rpc.Server
 	http1    *http1.Server
@@ -73,18 +60,22 @@ func New(c Config) (*Server, error) {
 	if c.AdminDigest == "" || c.CertExpires == nil {
 		return nil, errors.New("the API needs an admin credential and the node's certificate")
 	}
+	limits, err := machineLimits()
+	if err != nil {
+		return nil, err
+	}
 	guard := newGuard(&c)
-	s := &Server{config: c, operator: operator.New(c.Backend, guard.isAdmin)}
+	s := &Server{config: c, limits: limits, operator: operator.New(c.Backend, guard.isAdmin)}
 	s.operator.Log = c.Log
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires)
 	if c.Timings != nil {
 		registry.Add(c.Timings)
 	}
-	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping}
+	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, maxStreams: limits.streams}
 	admission.waitsDropped.Log = c.Log
 	health := &health{backend: c.Backend, stopping: s.stopping}
-	memory := &intake.Memory{Limit: maxHeldBytes, Refusals: intake.SparseLog{Log: c.Log}}
+	memory := &intake.Memory{Limit: limits.heldBytes, Refusals: intake.SparseLog{Log: c.Log}}
 	routes := routes{http.NewServeMux(), guard, memory, shortcuts{}}
 	web := guard.againstBrowsers(routes.mux)
 
@@ -131,7 +122,7 @@ func (s *Server) Serve(l net.Listener) error {
 	if !api.IsLoopback(host) && s.config.TLS == nil {
 		return fmt.Errorf("refusing to serve the API on %s without TLS and client credentials", l.Addr())
 	}
-	p, err := newPort(l, &s.config, s.http2)
+	p, err := newPort(l, &s.config, s.limits.connections, s.http2)
 	if err != nil {
 		return err
 	}

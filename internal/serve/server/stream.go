@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	maxStreams = 256 // This counts BatchStream and WatchEvents together.
 	// streamWindow is how far one stream is read ahead of its responses, counted as maxLoad is. Past it the
 	// sender is made to wait, which suits a bulk load better than a refusal.
 	streamWindow = 4096
@@ -24,13 +23,11 @@ const (
 	gatherBytes = 8 << 10
 )
 
-var errTooManyStreams = status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", maxStreams)
-
 // openStream counts a stream, and keeps its connection's place, until the function that it returns is called.
 func (a *admission) openStream(ctx context.Context) (end func(), _ error) {
-	if a.streams.Add(1) > maxStreams {
+	if int(a.streams.Add(1)) > a.maxStreams {
 		a.streams.Add(-1)
-		return nil, errTooManyStreams
+		return nil, status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", a.maxStreams)
 	}
 	conn := intake.FromContext(ctx)
 	conn.BeginWork()

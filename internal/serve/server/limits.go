@@ -1,0 +1,52 @@
+package server
+
+import (
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"headroom/internal/core/wire"
+)
+
+// These limits bound what clients can tie up.
+const (
+	maxCallsPerConn = 4096
+	maxHeaderBytes  = 16 << 10
+	maxAdminBytes   = wire.MaxBytes
+	maxProbeBytes   = 1 << 10 // This bounds the requests that are not counted towards maxHeldBytes.
+	greetingTimeout = 10 * time.Second
+	patience        = 30 * time.Second // A request has this long to arrive, and a response to be read.
+	idleTimeout     = 2 * time.Minute
+)
+
+// These limits hold for an edge that has ample memory. With less, they fall in proportion.
+const (
+	maxConnections = 4096     // Each takes up to about 64 KiB.
+	maxStreams     = 256      // This counts BatchStream and WatchEvents together.
+	maxHeldBytes   = 32 << 20 // This bounds unfinished requests and unread responses.
+
+	ampleMemory = 1536 << 20 // This is the runtime's memory limit in an edge that has 2 GiB.
+	leastMemory = ampleMemory / 16
+)
+
+// limits are those that depend on the machine.
+type limits struct {
+	connections, streams int
+	heldBytes            int64
+}
+
+func limitsFor(memory int64, files uint64) limits {
+	memory = min(max(memory, leastMemory), ampleMemory)
+	return limits{
+		// Clients may have at most half of the descriptors, so that the log and the peers never go short.
+		connections: int(min(uint64(maxConnections*memory/ampleMemory), files/2)),
+		streams:     int(maxStreams * memory / ampleMemory),
+		heldBytes:   maxHeldBytes * memory / ampleMemory,
+	}
+}
+
+func machineLimits() (limits, error) {
+	var files syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	return limitsFor(debug.SetMemoryLimit(-1), files.Cur), err
+}
