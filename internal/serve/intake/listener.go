@@ -39,11 +39,11 @@ type Listener struct {
 
 	evictions SparseLog
 
-	turns *socket.Turns // These are for connections that have had their slice.
-	calls *socket.Turns
+	turns *socket.Slicer // These are for connections that have had their slice.
+	calls *socket.Slicer
 	// If new connections queued with the calls, each would wait for all of them once for every connection
 	// before it. That took seconds, just when clients open more because answers are late.
-	accepts *socket.Turns
+	accepts *socket.Slicer
 
 	mu     sync.Mutex
 	open   map[*Conn]struct{}
@@ -65,8 +65,8 @@ func Listen(inner net.Listener, maxConnections int, log *slog.Logger) (*Listener
 		return err
 	})
 	var failed error
-	newTurns := func(each int) *socket.Turns {
-		turns, err := socket.NewTurns(each)
+	newTurns := func(each int) *socket.Slicer {
+		turns, err := socket.NewSlicer(each)
 		if failed = errors.Join(failed, err); err == nil {
 			parts = append(parts, turns)
 		}

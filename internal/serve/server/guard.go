@@ -104,8 +104,9 @@ func (g *guard) identify(token string, need plan.Role) *holder {
 	return &g.stranger
 }
 
-func (g *guard) isAdmin(token string) bool {
-	return g.identify(token, plan.RoleAdmin).Role >= plan.RoleAdmin
+func (g *guard) adminName(token string) (name string, isAdmin bool) {
+	h := g.identify(token, plan.RoleAdmin)
+	return h.Name, h.Role >= plan.RoleAdmin
 }
 
 func bearerToken(authorization string) string {

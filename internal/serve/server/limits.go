@@ -21,7 +21,7 @@ const (
 
 // These limits hold for an edge that has ample memory. With less, they fall in proportion.
 const (
-	maxConnections = 4096     // Each takes up to about 64 KiB.
+	maxConnections = 4096     // Each takes up to about 80 KiB.
 	maxStreams     = 256      // This counts BatchStream and WatchEvents together.
 	maxHeldBytes   = 32 << 20 // This bounds unfinished requests and unread responses.
 

@@ -77,11 +77,15 @@ type countedBody struct {
 	err           error
 }
 
+// bodyWeight is the memory that a byte of a body can take. Connect's buffer doubles as it grows, and leaves the
+// smaller ones behind as garbage.
+const bodyWeight = 4
+
 var errLateBody = connect.NewError(connect.CodeDeadlineExceeded, errors.New("the request did not arrive in time"))
 
 func (b *countedBody) count(total int) {
 	if total > b.counted {
-		b.held.Add(total - b.counted)
+		b.held.Add(bodyWeight * (total - b.counted))
 		b.counted, b.err = total, connectError(b.held.Check())
 	}
 }
