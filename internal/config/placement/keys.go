@@ -11,8 +11,8 @@ import (
 // RevokeKeys returns the plan that refuses every certificate which a node has been given so far.
 func RevokeKeys(old *plan.Plan, node unit.NodeID) *plan.Plan {
 	return Amend(old, func(next *plan.Plan) {
-		others := slices.DeleteFunc(slices.Clone(old.Keys.Revocations), func(r plan.Revocation) bool { return r.Node == node })
-		next.Keys.Revocations = append(others, plan.Revocation{Node: node, Count: old.Keys.RevocationsOf(node) + 1})
+		next.Keys.Revocations = slices.DeleteFunc(slices.Clone(old.Keys.Revocations), func(r plan.Revocation) bool { return r.Node == node })
+		next.Keys.Revocations = append(next.Keys.Revocations, plan.Revocation{Node: node, Count: old.Keys.RevocationsOf(node) + 1})
 	})
 }
 

@@ -58,7 +58,8 @@ func (g *Group) setIncarnation(id wire.ReplicaID, to wire.Incarnation) {
 	if len(known) >= maxMembers && former >= 0 {
 		known = slices.Delete(known, former, former+1)
 	}
-	g.store.recovery.Incarnations = append(known, wire.ReplicaIncarnation{Replica: id, Incarnation: to})
+	known = append(known, wire.ReplicaIncarnation{Replica: id, Incarnation: to})
+	g.store.recovery.Incarnations = known
 	g.store.recoveryChanged()
 }
 

@@ -135,9 +135,6 @@ type RaftProbe struct {
 	Jump        unit.Term // The receiver must reach this term, and save it, before it answers.
 }
 
-// RaftSurvey is the former name of RaftProbe.
-type RaftSurvey = RaftProbe
-
 // RaftProbeReply answers a RaftProbe.
 type RaftProbeReply struct {
 	_           struct{} `cbor:",toarray"`

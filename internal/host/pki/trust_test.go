@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -73,9 +74,8 @@ func intermediate(t *testing.T, root *Authority, validity time.Duration, change 
 	change(template)
 	a := must(sign(template, validity, root))
 	cert, key = filepath.Join(t.TempDir(), "ca.crt"), filepath.Join(t.TempDir(), "ca.key")
-	text := string(must(a.KeyPEM()))
 	write(t, cert, []byte("\ufeff"+strings.ReplaceAll(string(a.CertPEM())+string(root.CertPEM()), "\n", "\r\n")))
-	write(t, key, []byte(text[strings.Index(text, "-----BEGIN PRIVATE"):]))
+	write(t, key, bytes.TrimPrefix(must(a.KeyPEM()), a.CertPEM()))
 	return cert, key
 }
 
