@@ -72,7 +72,7 @@ func (n *Node) ProposePlan(next *plan.Plan) error {
 		return nil
 	}
 	g := n.host.Group(plan.Arbiter)
-	if g == nil || !stewardOf(g).Leading() {
+	if g == nil || !stewardOf(g).Leading() || g.Generation() != current.Rank().Arbiter {
 		return ErrNotLeader
 	}
 	switch arbiter := stewardOf(g); {
