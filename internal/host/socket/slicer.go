@@ -97,9 +97,3 @@ func (s *Slicer) putToken(fd uintptr) bool {
 
 // Close frees the pipe.
 func (s *Slicer) Close() error { return errors.Join(s.in.Close(), s.out.Close()) }
-
-// Turns is the former name of Slicer.
-type Turns = Slicer
-
-// NewTurns is the former name of NewSlicer.
-var NewTurns = NewSlicer
