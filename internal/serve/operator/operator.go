@@ -17,7 +17,6 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/host/pki"
 )
 
 // Node is the running node. Its methods are safe for concurrent use.
@@ -77,18 +76,6 @@ type Admins = func(token string) (name string, admin bool)
 // NewService makes the service for a node.
 func NewService(node Node, admins Admins) *Service {
 	return &Service{Log: slog.New(slog.DiscardHandler), node: node, admins: admins}
-}
-
-// New is NewService for a caller that knows no names.
-func New(node Node, isAdmin func(token string) bool) *Service {
-	return NewService(node, func(token string) (string, bool) {
-		for _, t := range node.Plan().Tokens {
-			if pki.Digest(t.Digest).Matches(token) {
-				return t.Name, isAdmin(token)
-			}
-		}
-		return plan.FoundingAdminToken, isAdmin(token)
-	})
 }
 
 type tokenKey struct{}
