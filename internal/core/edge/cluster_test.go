@@ -108,6 +108,9 @@ func startCluster(t testing.TB, n network, memory int64, seed uint64) *cluster {
 }
 
 func (c *cluster) node(id unit.NodeID) *node.Node {
+	if timed, ok := c.Machines[id].Process.(*timedNode); ok {
+		return timed.Node
+	}
 	n, _ := c.Machines[id].Process.(*node.Node)
 	return n
 }
