@@ -180,16 +180,34 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 	} else { // The text is only the id, which is there already.
 		s.set(e)
 		b.schedule(n, e.Expires)
+		b.state(n)
 		return
 	}
 	s := b.slots.at(n)
 	s.key, s.text, s.textLen = k, b.texts.add(len(text)), uint16(len(text))
 	s.set(e)
 	b.schedule(n, e.Expires)
+	b.state(n)
 	b.textBytes += len(text)
 	kept := b.textOf(s)
 	if copy(kept, text); e.OwnerLen > 0 {
 		b.tagOwner(n, kept[len(kept)-int(e.OwnerLen):])
+	}
+}
+
+// Stated reports whether a live entry has been put or restated since the last Unstate. The edge logs
+// the end of such an entry by its key alone, since a reader of the log has the rest.
+func (b *Book) Stated(k Key) bool {
+	_, r := b.locate(k)
+	return b.blocks.at(r.number()/blockSize).stated&(1<<(r.number()%blockSize)) != 0
+}
+
+func (b *Book) state(slot uint32) { b.blocks.at(slot / blockSize).stated |= 1 << (slot % blockSize) }
+
+// Unstate makes Stated false for every entry.
+func (b *Book) Unstate() {
+	for n := range b.blocks.size {
+		b.blocks.at(n).stated = 0
 	}
 }
 
@@ -244,6 +262,19 @@ func (b *Book) Forget(now unit.Time, most int) (more bool) {
 //
 // The text is valid only during the visit, which may Put, End or Drop the visited key.
 func (b *Book) Scan(cursor uint64, most int, visit func(k Key, text []byte, e Entry)) (next uint64) {
+	return b.scan(cursor, most, func(slot uint32) { b.visit(b.slots.at(slot), visit) })
+}
+
+// Restate is Scan for a visit that logs each entry and leaves the book as it is.
+func (b *Book) Restate(cursor uint64, most int, visit func(text []byte, e Entry)) (next uint64) {
+	return b.scan(cursor, most, func(slot uint32) {
+		s := b.slots.at(slot)
+		visit(b.textOf(s), s.entry())
+		b.state(slot)
+	})
+}
+
+func (b *Book) scan(cursor uint64, most int, visit func(slot uint32)) (next uint64) {
 	left := scanStart(cursor, b.slots.size)
 	for most = max(most, 1); most > 0 && left > 0; most-- {
 		last := left - 1
@@ -253,7 +284,7 @@ func (b *Book) Scan(cursor uint64, most int, visit func(k Key, text []byte, e En
 			continue
 		}
 		left = last - uint32(bits.LeadingZeros64(ahead))
-		b.visit(b.slots.at(left), visit)
+		visit(left)
 	}
 	return uint64(left)
 }

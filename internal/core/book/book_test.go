@@ -561,4 +561,6 @@ func (r plainReader) Put(k Key, id []byte, e Entry) error {
 
 func (plainReader) Event(Key, []byte, Entry, Event) error { return nil }
 
+func (plainReader) EndEvent(Key, Event) {}
+
 func (plainReader) Note(byte, []byte) error { return nil }

@@ -21,6 +21,7 @@ const (
 // corrected when its time comes.
 type block struct {
 	filled uint64    // a bit for each slot
+	stated uint64    // a bit for each slot; see Book.Stated
 	bound  unit.Time // none of its entries expires before this
 }
 

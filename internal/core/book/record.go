@@ -16,8 +16,9 @@ const (
 	recordEnd                  // key, until
 	recordNote                 // tag, length as a varint, body
 	recordFullPut              // flags, lengths, entry, terms
-	recordEvent                // event kind, time, flags, lengths, entry, and then terms, or until if the event ends the entry
-	recordPastEvent            // event kind, time, flags, lengths, entry, the event's number
+	recordEvent                // event kind, flags, lengths, entry, and then terms, or until if the event ends the entry
+	recordPastEvent            // the same with the event's number in place of the terms, and then its time
+	recordEndEvent             // event kind, key, until
 )
 
 // The flags of an entry. Its lengths are the id's, and if it is labelled then the group's and the owner's.
@@ -32,18 +33,18 @@ const (
 const (
 	putBytes = 24
 	endBytes = 25
-	// EventBytes is that of an event.
+	// EventBytes is that of a restated event.
 	EventBytes = 32
 )
 
 // Event is what a record says of a change, beside the entry that it leaves.
 type Event struct {
 	Kind  call.EventKind
-	At    unit.Time
 	Until unit.Time // If the event ends the entry, its id stays dead until then.
 
-	// Number is set in an event that is only restated, and changes no entry. The first event is number 1.
+	// These are set in an event that is only restated, and changes no entry. The first event is number 1.
 	Number uint64
+	At     unit.Time
 }
 
 // Ends reports whether the event ends its entry.
@@ -73,8 +74,16 @@ func AppendEvent(buf, text []byte, e *Entry, v Event) []byte {
 	} else if v.Ends() {
 		last = uint64(v.Until)
 	}
-	buf = binary.LittleEndian.AppendUint64(append(buf, kind, byte(v.Kind)), uint64(v.At))
-	return e.appendFigures(append(e.appendHead(buf, len(text)), text...), last)
+	buf = e.appendFigures(append(e.appendHead(append(buf, kind, byte(v.Kind)), len(text)), text...), last)
+	if kind == recordPastEvent {
+		buf = binary.LittleEndian.AppendUint64(buf, uint64(v.At))
+	}
+	return buf
+}
+
+// AppendEndEvent appends the record of an event that ends an entry which is Stated.
+func AppendEndEvent(buf []byte, k Key, v Event) []byte {
+	return appendEnding(append(buf, recordEndEvent, byte(v.Kind)), k, v.Until)
 }
 
 func (e *Entry) flags() (flags byte) {
@@ -108,7 +117,11 @@ func (e *Entry) appendFigures(buf []byte, last uint64) []byte {
 
 // AppendEnd appends the record of an End.
 func AppendEnd(buf []byte, k Key, until unit.Time) []byte {
-	buf = binary.LittleEndian.AppendUint64(append(buf, recordEnd), k[0])
+	return appendEnding(append(buf, recordEnd), k, until)
+}
+
+func appendEnding(buf []byte, k Key, until unit.Time) []byte {
+	buf = binary.LittleEndian.AppendUint64(buf, k[0])
 	buf = binary.LittleEndian.AppendUint64(buf, k[1])
 	return binary.LittleEndian.AppendUint64(buf, uint64(until))
 }
@@ -123,6 +136,7 @@ func AppendNote(buf []byte, tag byte, body []byte) []byte {
 type Reader interface {
 	Put(k Key, text []byte, e Entry) error
 	Event(k Key, text []byte, e Entry, v Event) error
+	EndEvent(k Key, v Event)
 	End(k Key, until unit.Time)
 	Note(tag byte, body []byte) error
 }
@@ -144,7 +158,7 @@ func (b *Book) Replay(data []byte, r Reader) error {
 		n, ending := 0, false
 		for ; n < warmRound && len(d.rest) > 0 && d.record(&b.ahead[n]); n++ {
 			if next := &b.ahead[n]; next.kind != recordNote && next.kind != recordPastEvent {
-				keys, ending = append(keys, next.key), ending || next.kind == recordEnd || next.kind == recordEvent && next.event.Ends()
+				keys, ending = append(keys, next.key), ending || next.kind == recordEnd || next.kind == recordEndEvent
 			}
 		}
 		b.warm(keys, ending)
@@ -169,6 +183,9 @@ func (c *record) handTo(r Reader) error {
 	case recordEnd:
 		r.End(c.key, c.entry.Expires)
 		return nil
+	case recordEndEvent:
+		r.EndEvent(c.key, c.event)
+		return nil
 	case recordEvent, recordPastEvent:
 		return r.Event(c.key, text, c.entry, c.event)
 	}
@@ -192,6 +209,10 @@ func (d *decoder) record(c *record) bool {
 		d.entry(c, d.byte())
 	case recordEvent, recordPastEvent:
 		d.event(c)
+	case recordEndEvent:
+		c.event = Event{Kind: call.EventKind(d.byte())}
+		c.key, c.event.Until = Key{d.word(), d.word()}, unit.Time(d.word())
+		d.bad = d.bad || !c.event.Ends() || c.event.Kind > call.Expired
 	case recordEnd:
 		c.key, c.entry.Expires = Key{d.word(), d.word()}, unit.Time(d.word())
 	case recordNote:
@@ -218,10 +239,10 @@ func (d *decoder) entry(c *record, flags byte) {
 }
 
 func (d *decoder) event(c *record) {
-	v := Event{Kind: call.EventKind(d.byte()), At: unit.Time(d.word())}
+	v := Event{Kind: call.EventKind(d.byte())}
 	d.entry(c, d.byte())
 	if last := &c.entry.Terms; c.kind == recordPastEvent {
-		v.Number, *last = *last, 0
+		v.Number, v.At, *last = *last, unit.Time(d.word()), 0
 		d.bad = d.bad || v.Number == 0
 	} else if v.Ends() {
 		v.Until, *last = unit.Time(*last), 0

@@ -34,6 +34,8 @@ func (w *rewriter) checkKey(k Key, text []byte, e Entry) error {
 	return w.err
 }
 
+func (w *rewriter) EndEvent(k Key, v Event) { w.out = AppendEndEvent(w.out, k, v) }
+
 func (w *rewriter) End(k Key, until unit.Time) { w.out = AppendEnd(w.out, k, until) }
 
 func (w *rewriter) Note(tag byte, body []byte) error {
@@ -48,9 +50,10 @@ func samples() [][]byte {
 		AppendEnd(nil, Key{5, 6}, 7),
 		AppendNote(nil, 9, []byte("hi")),
 		AppendPut(nil, "r3goo", Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4, Stranded: true, GroupLen: 1, OwnerLen: 2}),
-		AppendEvent(nil, []byte("r4"), &Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4}, Event{Kind: call.Admitted, At: 5}),
-		AppendEvent(nil, []byte("r5o"), &Entry{Rate: 1, Route: 2, Expires: 3, OwnerLen: 1}, Event{Kind: call.Expired, At: 5, Until: 6}),
+		AppendEvent(nil, []byte("r4"), &Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4}, Event{Kind: call.Admitted}),
+		AppendEvent(nil, []byte("r5o"), &Entry{Rate: 1, Route: 2, Expires: 3, OwnerLen: 1}, Event{Kind: call.Expired, Until: 6}),
 		AppendEvent(nil, []byte("r6"), &Entry{Rate: 1, Route: 2, Expires: 3, Restored: true}, Event{Kind: call.Released, At: 5, Number: 7}),
+		AppendEndEvent(nil, Key{5, 6}, Event{Kind: call.Released, Until: 7}),
 	}
 }
 
@@ -60,9 +63,10 @@ func TestRecordFormatIsStable(t *testing.T) {
 		"03050000000000000006000000000000000700000000000000" +
 		"0409026869" +
 		"05060201027233676f6f010203000000000000000400000000000000" +
-		"0601050000000000000000027234010203000000000000000400000000000000" +
-		"060605000000000000000402000172356f010203000000000000000600000000000000" +
-		"0705050000000000000001027236010203000000000000000700000000000000"
+		"060100027234010203000000000000000400000000000000" +
+		"06060402000172356f010203000000000000000600000000000000" +
+		"0705010272360102030000000000000007000000000000000500000000000000" +
+		"0805050000000000000006000000000000000700000000000000"
 	data := bytes.Join(samples(), nil)
 	var w rewriter
 	if err := New().Replay(data, &w); err != nil || hex.EncodeToString(data) != want || !bytes.Equal(w.out, data) {

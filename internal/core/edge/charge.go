@@ -23,6 +23,11 @@ func (e *Edge) holdingOf(text []byte, entry *book.Entry) holding {
 	if entry.Restored {
 		return holding{}
 	}
+	return e.termsOf(text, entry)
+}
+
+// termsOf returns what a live entry would take if it were not restored.
+func (e *Edge) termsOf(text []byte, entry *book.Entry) holding {
 	h := holding{route: e.routes.byNumber[entry.Route], rate: entry.Rate}
 	if entry.GroupLen > 0 {
 		_, group, _ := book.Split(text, entry)
@@ -80,7 +85,7 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 		e.delist(was, &old)
 	}
 	e.book.PutBytes(k, c.text, c.entry)
-	e.recordEvent(book.Event{Kind: kind}, c.text, c.entry, c.route)
+	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route)
 }
 
 // end frees what a live entry takes, and leaves its id dead until the given time.
@@ -99,7 +104,7 @@ func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit
 		}
 	}
 	v := book.Event{Kind: kind, Until: until}
-	e.recordEvent(v, text, entry, r)
+	e.recordEvent(k, v, text, entry, r)
 	e.delist(&was, &entry)
 	e.bury(k, entry, v)
 }
@@ -114,7 +119,7 @@ func (e *Edge) setStranded(k book.Key, entry book.Entry, stranded bool) {
 		kind = call.Changed
 	}
 	e.book.PutBytes(k, c.text, c.entry)
-	e.recordEvent(book.Event{Kind: kind}, c.text, c.entry, c.route)
+	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route)
 }
 
 // enlist counts an entry on its route and in its group.
@@ -162,6 +167,7 @@ func (e *Edge) recount() {
 	for r := range e.routes.all {
 		e.routes.forgetUnused(r)
 	}
+	e.book.Unstate() // Entries may have been put that the log does not hold.
 	e.recharge()
 	e.planMoves()
 }

@@ -33,8 +33,7 @@ type choice struct {
 func (e *Edge) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &e.choices[0]
 	c.entry, c.text = entry, append(c.text[:0], e.book.Text(k)...)
-	c.holding = e.holdingOf(c.text, &entry)
-	c.route, c.rate = e.routes.byNumber[entry.Route], entry.Rate
+	c.holding = e.termsOf(c.text, &entry)
 	return c
 }
 

@@ -115,7 +115,7 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 		room, s.sliceAt = max(room, compactionSlice), now.Add(compactionRest)
 	}
 	if s.phase == restatingLive {
-		if s.cursor = e.book.Scan(s.cursor, room*e.book.Live()/(live+1)+1, e.restateEntry); s.cursor != 0 {
+		if s.cursor = e.book.Restate(s.cursor, room*e.book.Live()/(live+1)+1, e.restateEntry); s.cursor != 0 {
 			return false
 		}
 		s.phase = restatingDead
@@ -136,7 +136,7 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 	return true
 }
 
-func (e *Edge) restateEntry(_ book.Key, text []byte, entry book.Entry) {
+func (e *Edge) restateEntry(text []byte, entry book.Entry) {
 	entry.Route = e.logged(e.routes.byNumber[entry.Route])
 	e.log.Append(book.AppendPut(e.log.Spare(), text, entry))
 }
@@ -150,8 +150,8 @@ func (e *Edge) restateEvents(before uint64, room int) uint64 {
 	before = min(before, e.history.next)
 	for end := e.log.Pending() + room; before > e.history.first && e.log.Pending() <= end; {
 		before--
-		v, text, entry := e.history.at(before)
-		entry.Route = e.logged(v.route)
+		v, r, text, entry := e.history.at(before)
+		entry.Route = e.logged(r)
 		e.log.Append(book.AppendEvent(e.log.Spare(), text, &entry, book.Event{Kind: v.kind, At: v.at, Number: before}))
 	}
 	return before

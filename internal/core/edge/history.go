@@ -18,6 +18,7 @@ type history struct {
 	stream uint64 // It is random, and changes whenever reservations change without events.
 	first  uint64 // It is the number of the oldest event that is kept.
 	next   uint64
+	now    unit.Time // The log gives this as the time of the next event.
 
 	pages   []*eventPage // The first holds the event numbered first.
 	spare   *eventPage
@@ -28,12 +29,13 @@ type history struct {
 
 const (
 	eventsPerPage = 128
-	eventMemory   = 48 // An event takes this many bytes, apart from its text.
+	eventMemory   = 44 // An event takes this many bytes, apart from its text.
 )
 
 // eventPage holds the events whose numbers have one quotient by eventsPerPage.
 type eventPage struct {
 	texts   []byte
+	routes  []*route // They outlast their places in the table. The events hold no pointers for the collector to follow.
 	memory  int
 	records int
 	events  [eventsPerPage]event
@@ -43,9 +45,9 @@ type eventPage struct {
 type event struct {
 	at, expires        unit.Time
 	rate               unit.Kbps
-	route              *route // It outlasts the route's place in the table.
 	textAt, textLen    uint16
 	groupLen, ownerLen uint8
+	route              uint8
 	kind               call.EventKind
 	restored, stranded bool
 }
@@ -56,22 +58,22 @@ func (h *history) page(number uint64) *eventPage {
 	return h.pages[number/eventsPerPage-h.first/eventsPerPage]
 }
 
-// at returns an event that is kept, with its text and its entry. The entry's route is not set.
-func (h *history) at(number uint64) (*event, []byte, book.Entry) {
+// at returns an event that is kept, with its route, its text and its entry. The entry's own route is not set.
+func (h *history) at(number uint64) (*event, *route, []byte, book.Entry) {
 	p := h.page(number)
 	v := &p.events[number%eventsPerPage]
-	return v, p.texts[v.textAt:][:v.textLen], book.Entry{
+	return v, p.routes[v.route], p.texts[v.textAt:][:v.textLen], book.Entry{
 		Rate: v.rate, Expires: v.expires, Restored: v.restored, Stranded: v.stranded, GroupLen: v.groupLen, OwnerLen: v.ownerLen,
 	}
 }
 
 // add appends the next event.
-func (h *history) add(kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *route) {
+func (h *history) add(kind call.EventKind, text []byte, entry *book.Entry, r *route) {
 	if len(h.pages) == 0 || h.next%eventsPerPage == 0 {
 		h.trim()
 		h.pages = append(h.pages, h.newPage())
 	}
-	h.store(h.pages[len(h.pages)-1], h.next, kind, at, text, entry, r)
+	h.store(h.pages[len(h.pages)-1], h.next, kind, h.now, text, entry, r)
 	h.next++
 }
 
@@ -88,8 +90,11 @@ func (h *history) addPast(v book.Event, text []byte, entry *book.Entry, r *route
 }
 
 func (h *history) store(p *eventPage, number uint64, kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *route) {
+	if int(r.onPage) >= len(p.routes) || p.routes[r.onPage] != r {
+		r.onPage, p.routes = uint8(len(p.routes)), append(p.routes, r)
+	}
 	p.events[number%eventsPerPage] = event{
-		at: at, expires: entry.Expires, rate: entry.Rate, route: r, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
+		at: at, expires: entry.Expires, rate: entry.Rate, route: r.onPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
 		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, kind: kind, restored: entry.Restored, stranded: entry.Stranded,
 	}
 	p.texts = append(p.texts, text...)
@@ -106,7 +111,8 @@ func (h *history) newPage() *eventPage {
 	if h.spare = nil; p == nil {
 		return new(eventPage)
 	}
-	p.texts, p.memory, p.records = p.texts[:0], 0, 0
+	clear(p.routes)
+	p.texts, p.routes, p.memory, p.records = p.texts[:0], p.routes[:0], 0, 0
 	return p
 }
 
@@ -128,9 +134,14 @@ func (h *history) note() []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, h.stream), h.next)
 }
 
+// skipTo forgets every event, and gives the next one a number.
+func (h *history) skipTo(next uint64) {
+	*h = history{stream: h.stream, first: next, next: next, now: h.now, room: h.room}
+}
+
 func (h *history) replayNote(body []byte) {
 	if next := binary.LittleEndian.Uint64(body[8:]); next != h.next {
-		*h = history{first: next, next: next, room: h.room}
+		h.skipTo(next)
 	}
 	h.stream = binary.LittleEndian.Uint64(body)
 }

@@ -14,11 +14,12 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// These notes are admission's. Each base restates them.
+// These notes are admission's.
 const (
 	noteClassRoute byte = iota + 32 // A classRouteNote is a noteRoute for a route with a class.
 	noteHistory                     // The events that follow have this stream, and are numbered from here.
 	noteLinkState                   // It holds a wire.LinkState.
+	noteTime                        // The events that follow happened at this time.
 )
 
 // undated is the time of a tombstone that was made while the clock was not trusted.
@@ -102,8 +103,19 @@ func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 		e.Route = r.number
 		m.book.PutBytes(k, text, e)
 	}
-	m.history.add(v.Kind, v.At, text, &e, r)
+	m.history.add(v.Kind, text, &e, r)
 	return nil
+}
+
+// EndEvent implements book.Reader.
+func (m *image) EndEvent(k book.Key, v book.Event) {
+	e, state := m.book.Find(k)
+	if state == book.Live {
+		m.history.add(v.Kind, m.book.Text(k), &e, m.routes.byNumber[e.Route])
+	} else { // No log should lack the entry. If one does, readers of events are told, and the reservations still open.
+		m.history.skipTo(m.history.next + 1)
+	}
+	m.bury(k, e, v)
 }
 
 // bury replaces an entry that an event has ended with its tombstone.
@@ -135,6 +147,8 @@ func (m *image) Note(tag byte, body []byte) error {
 		return err
 	case tag == noteHistory && len(body) == 16:
 		m.history.replayNote(body)
+	case tag == noteTime && len(body) == 8:
+		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))
 	case tag == noteDoubt, tag == noteKeep:
 		m.setRestored(tag == noteDoubt)
 	case tag == noteClear && len(body) == 8:

@@ -20,9 +20,9 @@ import (
 // or a later class get only the slack beyond that claim.
 
 const (
-	// Each class asks for quota this much later than the one before it, so that the stewards
-	// serve the important classes of all edges first.
-	classStagger = 100 * time.Millisecond
+	// Each class asks for quota one refill later than the class before it, so that the stewards serve
+	// the important classes of all edges first. Very slow refills are not waited for in full.
+	longestStagger = 100 * time.Millisecond
 	// What has not moved this long after its class began is recorded as stranded.
 	movePatience = time.Second
 
@@ -127,13 +127,20 @@ func (e *Edge) planMoves() {
 		m := &move{from: r, startAt: now, least: 1, keys: make([]book.Key, 0, r.live)}
 		if m.to = e.detour(r); m.to != nil {
 			m.gains = slices.DeleteFunc(slices.Clone(m.to.shares), r.crosses)
-			m.startAt = cmp.Or(began[r], now.Add(time.Duration(r.rank)*classStagger))
+			m.startAt = cmp.Or(began[r], now.Add(time.Duration(r.rank)*m.stagger()))
 		}
 		w.moves = append(w.moves, m)
 	}
 	slices.SortStableFunc(w.moves, func(a, b *move) int { return cmp.Compare(a.from.rank, b.from.rank) })
 	w.scanning, w.cursor, w.workAt = len(w.moves) > 0, 0, 0
 	e.stakeClaims(now)
+}
+
+func (m *move) stagger() (d time.Duration) {
+	for _, s := range m.gains {
+		d = max(d, s.gauge.RetryAfter())
+	}
+	return min(d, longestStagger)
 }
 
 // detour returns the route that a route's reservations must move to, or nil.

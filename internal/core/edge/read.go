@@ -162,12 +162,12 @@ func (e *Edge) listEvents(r *call.Request) *call.Answer {
 	page := &call.Page{Events: make([]call.Event, min(uint64(cmp.Or(r.Limit, call.MaxPageSize)), h.next-from.Next))}
 	var texts pageTexts
 	for i := range page.Events {
-		v, text, entry := h.at(from.Next + uint64(i))
-		if !v.route.named { // It has left the table, or the plan is behind.
-			e.name(v.route)
+		v, route, text, entry := h.at(from.Next + uint64(i))
+		if !route.named { // It has left the table, or the plan is behind.
+			e.name(route)
 		}
 		to := &page.Events[i]
-		v.route.present(&to.Reservation, texts.add(text, len(page.Events)), &entry)
+		route.present(&to.Reservation, texts.add(text, len(page.Events)), &entry)
 		to.Kind, to.At, to.Reservation.Stranded, to.Reservation.Unconfirmed = v.kind, v.at, entry.Stranded, entry.Restored
 	}
 	page.After = e.eventCursor(from.Next + uint64(len(page.Events)))

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"encoding/binary"
+
 	"headroom/internal/core/book"
 	"headroom/internal/core/wire"
 )
@@ -12,7 +14,8 @@ func (e *Edge) note(tag byte, body []byte) { e.log.Append(book.AppendNote(e.log.
 // beginEra lets the records from here on be read without any before them, as at a base or a start.
 func (e *Edge) beginEra() {
 	e.routes.era++
-	e.routes.noted = 0
+	e.routes.noted, e.history.now = 0, 0
+	e.book.Unstate()
 	e.note(noteHistory, e.history.note())
 	for _, state := range e.links {
 		e.noteLinkState(state)
@@ -46,11 +49,22 @@ func (e *Edge) noteRoute(r *route) {
 	}
 }
 
-// recordEvent logs a change that is happening now, and adds it to the history.
-func (e *Edge) recordEvent(v book.Event, text []byte, entry book.Entry, r *route) {
-	v.At, entry.Route = e.clock.Now(), e.logged(r)
-	e.log.Append(book.AppendEvent(e.log.Spare(), text, &entry, v))
-	e.history.add(v.Kind, v.At, text, &entry, r)
+// recordEvent logs a change that is happening now, and adds it to the history. An entry that the
+// event ends must still be in the book.
+func (e *Edge) recordEvent(k book.Key, v book.Event, text []byte, entry book.Entry, r *route) {
+	if now := e.clock.Now(); now != e.history.now {
+		var body [8]byte
+		binary.LittleEndian.PutUint64(body[:], uint64(now))
+		e.note(noteTime, body[:])
+		e.history.now = now
+	}
+	if v.Ends() && e.book.Stated(k) {
+		e.log.Append(book.AppendEndEvent(e.log.Spare(), k, v))
+	} else {
+		entry.Route = e.logged(r)
+		e.log.Append(book.AppendEvent(e.log.Spare(), text, &entry, v))
+	}
+	e.history.add(v.Kind, text, &entry, r)
 }
 
 // backlogged reports whether so much waits to be written that work which can wait should.

@@ -24,6 +24,7 @@ type route struct {
 	// The log has numbers of its own for routes, which begin again at each base and each start.
 	notedIn uint32 // It is the routeTable.era in which the route was last noted.
 	notedAs book.Route
+	onPage  uint8 // It was last given this place among the routes of a page of events.
 
 	// These follow the plan.
 	names  []string

@@ -1,0 +1,121 @@
+package edge_test
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+func pick[T any](c *cluster, from ...T) T { return from[c.Rand.IntN(len(from))] }
+
+func (c *cluster) randomRequest() call.Request {
+	id := fmt.Sprint("r", max(0, c.ids-c.Rand.IntN(30)))
+	option := func() call.Option {
+		return call.Option{Path: pick(c, "tv", "tv", "bare", "alt"), Rate: pick[unit.Kbps](c, 2, 8, 25, 90) * mbps, Group: pick(c, "", "news", "sport")}
+	}
+	o, ttl := option(), time.Duration(1+c.Rand.IntN(20))*time.Second
+	switch c.Rand.IntN(10) {
+	case 0, 1:
+		return call.Request{Op: call.Release, ID: id}
+	case 2:
+		return call.Request{Op: call.Extend, ID: id, TTL: ttl}
+	case 3:
+		return call.Request{Op: call.Modify, ID: id, Rate: o.Rate, Group: o.Group, LeaveGroup: o.Group == "", Wait: 50 * tick}
+	case 4:
+		return call.Request{Op: call.Modify, ID: id, Options: []call.Option{o, option()}}
+	case 5:
+		return c.reserve("", 0, withOptions(o, option()), lasting(ttl), waiting)
+	}
+	return c.reserve(o.Path, o.Rate, inGroup(o.Group), inClass(pick(c, "", "tv", "call", "emergency")), ownedBy(pick(c, "", "home")), lasting(ttl))
+}
+
+// checkUse compares an edge's use of its links and limits with a plain sum over its listing.
+func (c *cluster) checkUse(live map[string]call.Reservation) {
+	c.t.Helper()
+	p := c.node(0).Plan()
+	want := func(link unit.LinkID, fromClass int) (sum unit.Kbps) {
+		streams := map[string]unit.Kbps{}
+		for _, r := range live {
+			if class, _ := p.ClassNamed(r.Class); !r.Unconfirmed && class >= fromClass && slices.Contains(r.Links, linkNames[link]) {
+				stream := r.Group
+				if stream == "" {
+					stream = r.ID
+				}
+				sum, streams[stream] = sum+max(0, r.Rate-streams[stream]), max(streams[stream], r.Rate)
+			}
+		}
+		return sum
+	}
+	c.uses(0, want(up, 0), want(mainLink, 0), want(spare, 0))
+	for _, l := range p.Limits {
+		if used := c.share(0, l.ID).Used; used != want(l.Link, l.Class) || used > l.Capacity {
+			c.t.Fatalf("the edge uses %d of %+v; its reservations take %d", used, l, want(l.Link, l.Class))
+		}
+	}
+}
+
+// TestUseAndEventsAlwaysAgreeWithTheListing follows an edge by its events alone, through random requests and faults.
+func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c := startCluster(t, network{spare: "300Mbps", classes: threeClasses}, 0, seed)
+			followed, cursor := map[string]call.Reservation{}, call.EventCursor{}
+			for range 60 {
+				for range 20 {
+					c.askAll(0, c.randomRequest(), c.randomRequest())
+				}
+				switch c.Rand.IntN(12) {
+				case 0:
+					c.reboot(0)
+				case 1:
+					c.wipe(0)
+					clear(followed)
+					page := c.ask(0, call.Request{Op: call.List}).Page
+					for _, r := range page.Reservations {
+						followed[r.ID] = r
+					}
+					cursor = page.After
+				case 2, 3, 4:
+					c.setDown(pick(c, mainLink, spare), pick(c, true, false))
+				}
+				c.Run(2 * time.Second)
+				live := c.settledListing()
+				c.checkUse(live)
+				var events []call.Event
+				events, cursor = c.events(0, cursor)
+				for _, v := range events {
+					if followed[v.Reservation.ID] = v.Reservation; v.Kind >= call.Released {
+						delete(followed, v.Reservation.ID)
+					}
+				}
+				if !maps.EqualFunc(live, followed, func(a, b call.Reservation) bool { return reflect.DeepEqual(a, b) }) {
+					t.Fatalf("the edge lists %+v, and its events add up to %+v", live, followed)
+				}
+			}
+		})
+	}
+}
+
+// settledListing lists the first edge at a time when nothing has just expired or is just about to.
+func (c *cluster) settledListing() map[string]call.Reservation {
+	const margin = 200 * tick
+	for {
+		before := len(c.list(0, ""))
+		c.Run(margin)
+		listed, live := c.list(0, ""), map[string]call.Reservation{}
+		for _, r := range listed {
+			if r.Expires > c.Time().Add(margin) {
+				live[r.ID] = r
+			}
+		}
+		if len(live) == before && c.node(0).Edge().Live == before {
+			return live
+		}
+	}
+}
