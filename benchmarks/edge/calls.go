@@ -7,16 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/lab/judge"
+	"headroom/internal/lab/bench"
 )
 
 const (
@@ -32,14 +28,14 @@ func calls(ctx context.Context, r *rig) error {
 	listing := max(r.window, time.Duration(r.live)*5*time.Microsecond)
 	phases := []phase{
 		{name: "alone", length: r.window},
-		{name: "Get", length: r.window, beside: c.paced(c.get)},
-		{name: "Extend", length: r.window, beside: c.paced(c.extend)},
-		{name: "Modify", length: r.window, beside: c.paced(c.modify)},
+		{name: "Get", length: r.window, beside: c.paced(bench.Unary, callRate, c.get)},
+		{name: "Extend", length: r.window, beside: c.paced(bench.Unary, callRate, c.extend)},
+		{name: "Modify", length: r.window, beside: c.paced(bench.Unary, callRate, c.modify)},
 		{name: "List", length: listing, beside: c.listings},
-		{name: "compact", length: churn, beside: c.churn},
+		{name: "compact", length: churn, beside: c.paced(bench.Stream, churnRate, c.extend)},
 		{name: "expiry", length: listing, beside: c.awaitExpiry},
 	}
-	phases = slices.DeleteFunc(phases, func(p phase) bool { return slices.Contains(strings.Split(r.skip, ","), p.name) && p.name != "expiry" })
+	phases = slices.DeleteFunc(phases, func(p phase) bool { return r.skips(p.name) && p.name != "expiry" })
 	for i := range phases {
 		phases[i].rate = stadiumRate
 	}
@@ -62,12 +58,12 @@ type caller struct {
 // pick strides through the table, so that few calls find their entry in the cache.
 func (c *caller) pick(n int) string { return standingID(n * 7919 % c.live) }
 
-func (c *caller) get(n int) func(context.Context) error {
+// check is an operation, and a test of its result.
+type check func(n int) (*v1.Operation, func(*v1.Result) bool)
+
+func (c *caller) get(n int) (*v1.Operation, func(*v1.Result) bool) {
 	request := &v1.GetRequest{Id: c.pick(n)}
-	return func(ctx context.Context) error {
-		answer, err := c.client.Admission.Get(ctx, request)
-		return expect(answer.GetReservation().GetId() == request.Id, answer, err)
-	}
+	return &v1.Operation{Call: &v1.Operation_Get{Get: request}}, func(r *v1.Result) bool { return r.GetReservation().GetId() == request.Id }
 }
 
 func (c *caller) extension(n int) *v1.ExtendRequest {
@@ -79,74 +75,27 @@ func extended(request *v1.ExtendRequest, r *v1.Reservation) bool {
 	return r.GetId() == request.Id && r.ExpiresAt.AsTime().Equal(request.GetExpiresAt().AsTime())
 }
 
-func (c *caller) extend(n int) func(context.Context) error {
+func (c *caller) extend(n int) (*v1.Operation, func(*v1.Result) bool) {
 	request := c.extension(n)
-	return func(ctx context.Context) error {
-		answer, err := c.client.Admission.Extend(ctx, request)
-		return expect(extended(request, answer.GetAdmitted()), answer, err)
-	}
+	return &v1.Operation{Call: &v1.Operation_Extend{Extend: request}}, func(r *v1.Result) bool { return extended(request, r.GetAdmitted()) }
 }
 
 // modify lowers the rate, which needs no quota and so cannot be rejected.
-func (c *caller) modify(n int) func(context.Context) error {
+func (c *caller) modify(n int) (*v1.Operation, func(*v1.Result) bool) {
 	request := &v1.ModifyRequest{Id: c.pick(n), Kbps: new(uint32(standingKbps - 1 - n/c.live))}
-	return func(ctx context.Context) error {
-		answer, err := c.client.Admission.Modify(ctx, request)
-		return expect(answer.GetAdmitted().GetKbps() == *request.Kbps, answer, err)
-	}
+	return &v1.Operation{Call: &v1.Operation_Modify{Modify: request}}, func(r *v1.Result) bool { return r.GetAdmitted().GetKbps() == *request.Kbps }
 }
 
-func expect(right bool, answer fmt.Stringer, err error) error {
-	if err == nil && !right {
-		return fmt.Errorf("wrong answer: %v", answer)
-	}
-	return err
-}
-
-// timings is a histogram for many goroutines.
-type timings struct {
-	mu sync.Mutex
-	h  judge.Histogram
-}
-
-func (t *timings) add(d time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.h.Add(d)
-}
-
-func (t *timings) String() string {
-	s := t.h.Summary()
-	return fmt.Sprintf("%d: p50 %.2f, p99 %.2f", s.Count, s.P50, s.P99)
-}
-
-// pace calls send at an even rate. It sleeps in the kernel, as Go's timers round up to a millisecond.
-func pace(ctx context.Context, rate int, until time.Time, send func(n int, due time.Time)) {
-	start := time.Now()
-	for n := 0; ctx.Err() == nil; n++ {
-		due := start.Add(time.Duration(n) * time.Second / time.Duration(rate))
-		if due.After(until) {
-			return
-		}
-		for wait := time.Until(due); wait > 0; wait = time.Until(due) {
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(wait))), nil) // an interrupted sleep is taken up again
-		}
-		send(n, due)
-	}
-}
-
-func (c *caller) paced(next func(n int) func(context.Context) error) func(context.Context, time.Time) (string, error) {
+func (c *caller) paced(t bench.Transport, rate int, next check) func(context.Context, time.Time) (string, error) {
 	return func(ctx context.Context, until time.Time) (string, error) {
 		var took timings
-		group, ctx := errgroup.WithContext(ctx)
-		pace(ctx, callRate, until, func(n int, due time.Time) {
-			call := next(n)
-			group.Go(func() error {
-				defer func() { took.add(time.Since(due)) }()
-				return call(ctx)
+		err := send(ctx, c.addresses()[measured], t, rate, until, func(s *sender, n int, due time.Time) {
+			op, right := next(n)
+			s.submit(op, func(r *v1.Result) bool {
+				took.add(time.Since(due))
+				return right(r)
 			})
 		})
-		err := group.Wait()
 		return "calls " + took.String(), err
 	}
 }
@@ -162,30 +111,6 @@ func (c *caller) listings(ctx context.Context, until time.Time) (string, error) 
 		whole = time.Since(started)
 	}
 	return fmt.Sprintf("pages %s; all in %.2f s", pages.String(), whole.Seconds()), nil
-}
-
-func (c *caller) churn(ctx context.Context, until time.Time) (string, error) {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	stream, err := c.client.Stream(ctx)
-	if err != nil {
-		return "", err
-	}
-	var took timings
-	pace(ctx, churnRate, until, func(n int, due time.Time) {
-		request := c.extension(n)
-		err := stream.Submit(&v1.Operation{Call: &v1.Operation_Extend{Extend: request}}, func(r *v1.Result, err error) {
-			took.add(time.Since(due))
-			if err := expect(extended(request, r.GetAdmitted()), r, err); err != nil {
-				fail(err)
-			}
-		})
-		if err != nil {
-			fail(err)
-		}
-	})
-	err = errors.Join(stream.Close(), context.Cause(ctx))
-	return "extends " + took.String(), err
 }
 
 // awaitExpiry goes by the edge's own count, since capacity is freed after clients see the expiry.

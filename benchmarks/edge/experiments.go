@@ -21,7 +21,7 @@ const (
 
 func top(ctx context.Context, r *rig) error {
 	var phases []phase
-	for rate := r.from; rate <= r.to; rate += r.step {
+	for _, rate := range r.rates {
 		phases = append(phases, phase{name: string(r.transport), rate: rate, length: r.window})
 	}
 	if err := r.play(ctx, schedule(phases), r.standLong(ctx)); err != nil {

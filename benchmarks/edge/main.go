@@ -18,6 +18,9 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"headroom/internal/lab/bench"
@@ -25,24 +28,28 @@ import (
 
 // options are the flags.
 type options struct {
-	skip           string
-	binary, dir    string
-	core           int
-	transport      bench.Transport
-	clients, live  int
-	from, step, to int
-	window         time.Duration
-	floods         floodOptions
+	skip          string
+	binary, dir   string
+	core          int
+	transport     bench.Transport
+	clients, live int
+	rates         []int
+	classes       bool
+	window        time.Duration
+	floods        floodOptions
 }
 
+func (o *options) skips(phase string) bool { return slices.Contains(strings.Split(o.skip, ","), phase) }
+
 var experiments = map[string]func(context.Context, *rig) error{
-	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint,
+	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint, "features": features,
 }
 
 const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
 
   top        the highest rate of reserves, each later released, with p99 within 5 ms
   calls      Get, Extend, Modify, List, compaction and a mass expiry, and the admits beside them
+  features   classes, groups, options, owners, wait and events, each through each transport
   restart    from kill -9 to the first admit, and the admits after it
   overload   a flood of reserves, and the releases beside it
   footprint  memory and CPU at an average edge's load, and when idle
@@ -65,13 +72,11 @@ func main() {
 	flag.StringVar(&o.binary, "binary", "", "the headroom program")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the data goes; it must be a real disk")
 	flag.IntVar(&o.core, "core", 0, "the measured edge's core")
-	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json")
+	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json; features takes a list, which may have json2 for HTTP/2")
 	flag.IntVar(&o.clients, "clients", 2, "generators that share the trace; one falls behind near 90,000 reserves/s")
 	flag.IntVar(&o.live, "live", 15_000, "standing reservations")
-	flag.IntVar(&o.from, "from", 20_000, "top: the first rate")
-	flag.IntVar(&o.step, "step", 20_000, "top: the rise from one rate to the next")
-	flag.IntVar(&o.to, "to", 240_000, "top: the last rate")
-	flag.StringVar(&o.skip, "skip", "", "calls: phases before the expiry to leave out, such as List,compact")
+	rates := flag.String("rates", "250,6000", "top, features: the rates of reserves a second")
+	flag.StringVar(&o.skip, "skip", "", "calls, features: phases to leave out, such as List,compact")
 	flag.DurationVar(&o.window, "window", 3*time.Second, "the measured time of a phase")
 	flag.StringVar((*string)(&o.floods.transport), "flood", string(bench.Stream), "overload: the flood's transport")
 	flag.IntVar(&o.floods.rate, "flood-rate", 800_000, "overload: reserves a second in all")
@@ -81,8 +86,13 @@ func main() {
 		flag.PrintDefaults()
 	}
 	flag.Parse()
+	for text := range strings.SplitSeq(*rates, ",") {
+		rate, _ := strconv.Atoi(text) // Zero is refused below.
+		o.rates = append(o.rates, rate)
+	}
+	o.classes = flag.Arg(0) == "features"
 	experiment := experiments[flag.Arg(0)]
-	if experiment == nil || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, o.from, o.step, o.floods.flooders) < 1 || o.to < o.from || o.floods.rate < o.floods.flooders {
+	if experiment == nil || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, slices.Min(o.rates), o.floods.flooders) < 1 || o.floods.rate < o.floods.flooders {
 		flag.Usage()
 		os.Exit(2)
 	}

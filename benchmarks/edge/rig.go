@@ -49,7 +49,7 @@ func newRig(ctx context.Context, o options) (*rig, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &rig{options: o, network: network(), folder: folder}
+	r := &rig{options: o, network: network(o.classes), folder: folder}
 	if r.cluster, err = local.Start(ctx, local.Config{Dir: folder, Topology: r.network}); err == nil {
 		r.client, err = r.dial()
 	}

@@ -88,7 +88,7 @@ func (r *rig) extendStanding(ctx context.Context, changes int) error {
 		for i, result := range response.Results {
 			// Just after a start, a steward may not have checked the edge in.
 			if result.GetRejected() == nil && !extended(batch.Operations[i].GetExtend(), result.GetAdmitted()) {
-				return expect(false, result, nil)
+				return fmt.Errorf("wrong answer: %v", result)
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
 )
@@ -26,8 +27,11 @@ const (
 func pathName(n int) string { return fmt.Sprintf("path-%02d", n) }
 
 // network has room for everything, so that every request takes the dearer path of an admit.
-func network() *topology.Topology {
+func network(classes bool) *topology.Topology {
 	t := &topology.Topology{MaxTTL: maxTTL, Lease: topology.DefaultLease}
+	if classes {
+		t.Classes = []plan.Class{{Name: urgentClass, UpTo: plan.Whole}, {Name: "tv", UpTo: 90 * plan.Percent}}
+	}
 	for l := range hops * tier {
 		t.Links = append(t.Links, topology.Link{ID: fmt.Sprintf("link-%02d", l), Capacity: 500 * unit.Tbps})
 	}
