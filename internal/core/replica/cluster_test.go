@@ -268,7 +268,7 @@ func (n *testNode) start() {
 // crashInBoot ends only the process, so the log is proven if the replica had recovered.
 func (n *testNode) crashInBoot() {
 	if n.host != nil {
-		proven := n.host.Surveyed(0)
+		proven := n.host.Recovered(0)
 		n.crash()
 		n.proven = proven
 	}

@@ -54,12 +54,12 @@ type Config struct {
 	Self unit.NodeID
 	Env  env.Env
 	Rand *rand.Rand // It must differ at every start, since replica ids come from it.
-	// Born is when this disk's history began; zero for a disk made by init. A disk founds only
+	// Born is when this disk's history began. A disk founds only
 	// the groups ordered after that, since an earlier disk may have founded the others.
 	Born   unit.Time
 	Copied bool // Every replica that is found on disk is stale.
 	// Proven reports that a steward's log is just as the last process of this boot left it, while that
-	// process had it as Surveyed. Nil proves nothing.
+	// process had it as Recovered. Nil proves nothing.
 	Proven func(unit.StewardID) bool
 	// Contradicted reports that a steward's log lacks something that a process of this boot had saved.
 	// Nil contradicts nothing.
@@ -188,9 +188,12 @@ func (h *Host) Saved(log disk.LogID, frames int) {
 	}
 }
 
-// Surveyed reports whether a steward's log holds all that its replica must remember. That is so once
+// Surveyed is the former name of Recovered.
+func (h *Host) Surveyed(id unit.StewardID) bool { return h.Recovered(id) }
+
+// Recovered reports whether a steward's log holds all that its replica must remember. That is so once
 // the replica has saved the outcome of its recovery probe, or if it needed none.
-func (h *Host) Surveyed(id unit.StewardID) bool {
+func (h *Host) Recovered(id unit.StewardID) bool {
 	g := h.Group(id)
 	return g != nil && g.state != Recovering && g.store.saved(g.store.floorFrame)
 }

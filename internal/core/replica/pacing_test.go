@@ -3,6 +3,11 @@ package replica
 import (
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // busy is a group that commits 200 entries a second, and has had time to choose its prompt followers.
@@ -22,6 +27,29 @@ func TestABusyLeaderTroublesOnlyAMajority(t *testing.T) {
 	}
 	if behind := c.nodes[0].group().store.log.last().Index - c.nodes[4].group().store.log.last().Index; behind > 22 {
 		t.Fatalf("the last follower is %d entries behind, more than a heartbeat's worth", behind)
+	}
+}
+
+func TestAppendsStandInForHeartbeats(t *testing.T) {
+	c, heartbeats := busy(t), 0
+	c.blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+		heartbeats += one(isType(m, pb.MsgHeartbeat))
+		return false
+	}
+	c.run(5 * time.Second)
+	if c.wantLeaders(1); heartbeats > 0 {
+		t.Fatalf("a busy leader sent %d heartbeats", heartbeats)
+	}
+}
+
+func TestEntriesAreNotKeptInsideOneRegion(t *testing.T) {
+	c := running(t, 1, "aaabb", func(c *cluster) { c.spread, c.proposeEvery = ms/4, 5*ms })
+	c.run(3 * time.Second)
+	for range 100 {
+		c.run(3 * ms)
+		if behind := c.nodes[0].group().applied - min(c.nodes[0].group().applied, c.nodes[3].group().store.log.last().Index); behind > 0 {
+			t.Fatalf("the other region lacks %d committed entries", behind)
+		}
 	}
 }
 

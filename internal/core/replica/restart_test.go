@@ -102,6 +102,30 @@ func TestACloneAndItsOriginalDoNotEachMakeAMajority(t *testing.T) {
 	}
 }
 
+// Node 0 is paused throughout the clone's recovery, so only node 1's vote can tell it of the clone.
+func TestALeaderThatMissedAClonesProbeLearnsOfItFromAVote(t *testing.T) {
+	c := quiet(t)
+	c.tolerant = false
+	original := c.nodes[2]
+	original.paused, c.nodes[0].paused = true, true
+	c.blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == 0 || isType(m, pb.MsgPreVote) }
+	clone := original.clone(original.frames)
+	c.await("the clone's recovery", time.Second, func() bool { return clone.group().state != Recovering })
+
+	c.reaches = func(from, to *testNode) bool { return (from == original || from.id < 2) == (to == original || to.id < 2) }
+	c.blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		_, isRaft := m.(*wire.Raft)
+		return !isRaft || from == 2 && to == 1 || isType(m, pb.MsgPreVote) && (from == 1 || from == 2)
+	}
+	original.resume()
+	c.nodes[0].resume()
+	c.proposeEvery = 20 * ms
+	c.run(10 * time.Second)
+	if leader := c.leader(); leader == nil || leader.id < 3 {
+		t.Fatalf("the clone's side should lead\n%s", c)
+	}
+}
+
 func TestARegionPutBackDoesNotStartItsStewardAgain(t *testing.T) {
 	for _, regions := range []string{"aaaaabbbbb", "aaaaabbbccc", "aaaaabbccddee"} {
 		for _, from := range []string{"init", "a snapshot"} {
