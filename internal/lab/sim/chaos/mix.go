@@ -65,7 +65,7 @@ var faults = []fault{
 	{"retirement", 3, members, (*trial).retire},
 	{"fence ended", 4, clones | disks | members, (*trial).endFence},
 	{"dead edge freed", 1, clones | disks, (*trial).forfeit},
-	{"replicas vouched for", 1, members, (*trial).vouchForReplicas},
+	{"disks vouched for", 2, disks | members, (*trial).vouchForDisks},
 	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
 	{"refounding", 1, disks | members, (*trial).destroyAndRefound},
 }

@@ -114,13 +114,16 @@ func (t *trial) forfeit() bool {
 	return true
 }
 
-// vouchForReplicas lets every replica that waits for the others go on, where an operator truthfully can.
-func (t *trial) vouchForReplicas() bool {
+// vouchForDisks lets every replica and edge that waits for the others go on, where an operator truthfully can.
+func (t *trial) vouchForDisks() bool {
 	for _, m := range t.Machines {
 		m.Do(func() {
 			if t.mayVouchFor(m) {
 				if stewards := rig.NodeOn(m).VouchForReplicas(); len(stewards) > 0 {
 					t.Logf("an operator vouches for the replicas of %v on %v", stewards, m)
+				}
+				if t.nodes[m.ID].losses == 0 && rig.NodeOn(m).VouchForEdge() {
+					t.Logf("an operator vouches for the edge on %v", m)
 				}
 			}
 		})

@@ -264,7 +264,7 @@ func (c *Checker) possible(o *op, r *reservation, shown *charge, got *call.Reser
 			group = group || ch.group == shown.group && (made || ch.group != "" || change.LeaveGroup)
 		}
 	}
-	if !route && got.Path != "" && slices.ContainsFunc(c.links, func(l *link) bool { return l.cut }) {
+	if !route && got.Path != "" && c.anyCut() {
 		if route = (choice{routes: r.in.edge.routes[got.Path]}).allows(shown.route); route {
 			c.Counts.Moves++
 		}

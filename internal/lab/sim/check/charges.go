@@ -65,14 +65,20 @@ func (ch *charge) within(routes [][]unit.LinkID) {
 func (c *Checker) mayHaveMoved(r *reservation) bool {
 	cut := func(l unit.LinkID) bool { return c.links[l].cut }
 	k := r.claim
-	return k.path != "" && slices.ContainsFunc(k.route, cut) || slices.ContainsFunc(r.open, func(o *op) bool {
-		return o.Op == call.Modify && slices.ContainsFunc(c.links, func(l *link) bool { return l.cut })
-	})
+	return k.path != "" && slices.ContainsFunc(k.route, cut) || r.mayBe(call.Modify, anyTurn) && c.anyCut()
 }
 
 // LinkCut notes that an operator is declaring a link down. From then on, what lies on it may move.
 func (c *Checker) LinkCut(id unit.LinkID) {
 	c.links[id].cut = true
+	c.recountAll()
+}
+
+func (c *Checker) anyCut() bool {
+	return slices.ContainsFunc(c.links, func(l *link) bool { return l.cut })
+}
+
+func (c *Checker) recountAll() {
 	for _, e := range c.edges {
 		for _, in := range e.incarnations {
 			for _, r := range in.order {

@@ -102,6 +102,9 @@ func (c *Checker) adopt(p *plan.Plan) {
 			}
 		}
 	}
+	if c.anyCut() { // A path may have new links to move to.
+		c.recountAll()
+	}
 	for len(c.stewards) < len(p.Stewards) {
 		c.stewards = append(c.stewards, &steward{digests: map[position]uint64{}})
 	}

@@ -28,24 +28,34 @@ type bug struct {
 }
 
 func TestEachPlantedBugIsCaughtByName(t *testing.T) {
+	bugs := slices.Concat(escrowBugs, recoveryBugs, trafficBugs)
 	altered := sources{} // one build holds them all, each behind its name in the environment
-	for _, b := range slices.Concat(escrowBugs, recoveryBugs, trafficBugs) {
+	for _, b := range bugs {
 		altered.replace(t, b.file, regexp.QuoteMeta(b.old), strings.ReplaceAll(b.with, "BUG", fmt.Sprintf("(planted == %q)", b.name)))
 		pkg := path.Dir(b.file)
 		altered[pkg+"/planted.go"] = fmt.Sprintf(`package %s; import "os"; var planted = os.Getenv("PLANTED")`, pkg)
 	}
-	hunt := altered.build(t)
-	for _, b := range slices.Concat(escrowBugs, recoveryBugs, trafficBugs) {
+	hunt, scripts := altered.build(t, "hunt", "build", "./testdata/hunt"), altered.build(t, "scripts", "test", "-c", "-vet=off", "../rig")
+	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
-			args := []string{"-want", string(b.want), "-seeds", fmt.Sprint(maxSeeds)}
-			if *census > 0 {
-				args = []string{"-seeds", fmt.Sprint(*census)}
+			var cmd *exec.Cmd
+			switch script, scripted := scriptFor[b.name]; {
+			case *census > 0:
+				cmd = exec.CommandContext(t.Context(), hunt, "-seeds", fmt.Sprint(*census))
+			case scripted:
+				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+script+"$")
+			default:
+				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(maxSeeds))
 			}
-			cmd := exec.CommandContext(t.Context(), hunt, args...)
 			cmd.Env = append(os.Environ(), "PLANTED="+b.name)
-			out, err := cmd.CombinedOutput()
-			if t.Logf("%s", out); err != nil && *census == 0 {
-				t.Errorf("it was not caught as %s: %v", b.want, err)
+			out, _ := cmd.CombinedOutput() // What it prints shows more than how it exits.
+			switch caught := regexp.MustCompile(` ` + string(b.want) + ` at \d.*`).Find(out); {
+			case *census > 0:
+				t.Logf("%s", out)
+			case caught == nil:
+				t.Errorf("it was not caught as %s:\n%s", b.want, out)
+			default:
+				t.Logf("%s", caught)
 			}
 		})
 	}

@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -35,8 +37,8 @@ func (s sources) replace(t *testing.T, file, pattern, with string) {
 	s[file] = re.ReplaceAllLiteralString(s[file], with)
 }
 
-// build compiles testdata/hunt against the altered files.
-func (s sources) build(t *testing.T) (program string) {
+// build runs a go command that makes a program, with the altered files in place of the real ones.
+func (s sources) build(t *testing.T, name, command string, args ...string) (program string) {
 	t.Helper()
 	must := func(err error) {
 		if t.Helper(); err != nil {
@@ -48,18 +50,19 @@ func (s sources) build(t *testing.T) (program string) {
 		dir = *keep
 	}
 	overlay := struct{ Replace map[string]string }{map[string]string{}}
-	for file, source := range s {
+	for _, file := range slices.Sorted(maps.Keys(s)) {
 		original, err := filepath.Abs(filepath.Join(core, file))
 		must(err)
 		overlay.Replace[original] = filepath.Join(dir, fmt.Sprint(len(overlay.Replace), ".go"))
-		must(os.WriteFile(overlay.Replace[original], []byte(source), 0o600))
+		must(os.WriteFile(overlay.Replace[original], []byte(s[file]), 0o600))
 	}
 	listing, err := json.Marshal(overlay)
 	must(err)
 	must(os.WriteFile(filepath.Join(dir, "overlay.json"), listing, 0o600))
 
-	program = filepath.Join(dir, "hunt")
-	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "./testdata/hunt")
+	program = filepath.Join(dir, name)
+	flags := []string{command, "-overlay", filepath.Join(dir, "overlay.json"), "-o", program}
+	build := exec.CommandContext(t.Context(), "go", append(flags, args...)...)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

@@ -36,7 +36,7 @@ func TestPromisesHoldWithTinyLimits(t *testing.T) {
 	for _, l := range limits {
 		altered.replace(t, l.file, `\b`+l.name+` += .*`, fmt.Sprint(l.name, " = ", l.value))
 	}
-	out, err := exec.CommandContext(t.Context(), altered.build(t), "-seeds", fmt.Sprint(cmp.Or(*census, 150))).CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), altered.build(t, "hunt", "build", "./testdata/hunt"), "-seeds", fmt.Sprint(cmp.Or(*census, 150))).CombinedOutput()
 	if t.Logf("%s", out); err != nil {
 		t.Error(err)
 	}

@@ -20,7 +20,7 @@ var escrowBugs = []bug{
 		"ledger/apply.go", "fence(a *Account) {", "fence(a *Account) {\nif BUG { l.endEpoch(a); return }"},
 	{"no fence on refounding", check.EarlyReclaim,
 		"ledger/adopt.go", "if len(link.Awaited) > 0 {", "if !BUG && len(link.Awaited) > 0 {"},
-	{"no epoch or run check at the edge", check.OverGranted,
+	{"no epoch or run check at the edge", check.UnbackedQuota,
 		"edge/account.go", "m.Run != e.recovery.Head().Run || m.Epoch < a.epoch", "!BUG && (m.Run != e.recovery.Head().Run || m.Epoch < a.epoch)"},
 	{"no epoch or run check in the ledger", check.EarlyReclaim,
 		"ledger/apply.go", "a.Epoch != c.Epoch || a.Mark.Run != c.Run", "!BUG && (a.Epoch != c.Epoch || a.Mark.Run != c.Run)"},
@@ -40,19 +40,19 @@ var escrowBugs = []bug{
 
 // These break the rules by which a start decides what to believe.
 var recoveryBugs = []bug{
-	{"every disk is trusted", check.Lost,
+	{"every disk is trusted", check.UnbackedQuota,
 		"recovery/verdict.go", "case f.Trusted:", "case BUG || f.Trusted:"},
 	{"no disk is trusted", check.NeedlessDoubt,
 		"recovery/verdict.go", "case f.Copied:", "case BUG || f.Copied:"},
 	{"a copy of a trusted disk is trusted", check.UnbackedQuota,
 		"edge/start.go", "Copied: c.Copied,", "Copied: !BUG && c.Copied,"},
-	{"the mark is no evidence", check.Lost,
+	{"the mark is no evidence", check.UnbackedQuota,
 		"recovery/verdict.go", "case f.EdgeLog == Contradicts &&", "case !BUG && f.EdgeLog == Contradicts &&"},
-	{"the second copy of the position is no evidence", check.Lost,
+	{"the second copy of the position is no evidence", check.UnbackedQuota,
 		"recovery/verdict.go", "case !r.Lineage.Includes(f.Tip) &&", "case !BUG && !r.Lineage.Includes(f.Tip) &&"},
-	{"the mark is not compared with the log", check.Lost,
+	{"the mark is not compared with the log", check.UnbackedQuota,
 		"recovery/trail.go", "binary.LittleEndian.Uint64(entry[1:]) == end.digest", "BUG || binary.LittleEndian.Uint64(entry[1:]) == end.digest"},
-	{"a sync is not marked", check.Lost,
+	{"a sync is not marked", check.UnbackedQuota,
 		"recovery/trail.go", "k.points = slices.Delete(k.points, 0, frames)", "if k.points = slices.Delete(k.points, 0, frames); BUG && id.Kind == disk.Edge { return }"},
 	{"a return is not marked", check.UnbackedQuota,
 		"edge/account.go", "s.sent, a.unmarked = r.Lines[i].Returned, true", "s.sent, a.unmarked = r.Lines[i].Returned, a.unmarked || !BUG"},
@@ -62,7 +62,7 @@ var recoveryBugs = []bug{
 		"edge/close.go", "e.trail.Insist(commitlog.ID)", "if !BUG { e.trail.Insist(commitlog.ID) }"},
 	{"a run leaves its log sealed", check.UnbackedQuota,
 		"recovery/machine.go", "r.Sealed, r.Vouched = false, m.Head().Run", "r.Sealed, r.Vouched = BUG && r.Sealed, m.Head().Run"},
-	{"a log with no close is inherited", check.Lost,
+	{"a log with no close is inherited", check.UnbackedQuota,
 		"recovery/machine.go", "theirs.Stage == Closed && m.Newest", "func() bool { if BUG { theirs.Stage = Closed }; return theirs.Stage == Closed }() && m.Newest"},
 	{"witnesses ignored", check.UnbackedQuota,
 		"lineage/lineage.go", "Judge(m unit.Mark) Verdict {", "Judge(m unit.Mark) Verdict {\nif BUG && m.Life == l.Head().Life { return Current }"},
@@ -81,7 +81,7 @@ var recoveryBugs = []bug{
 	{"what is kept is not set aside", check.UnbackedQuota,
 		"edge/fence.go", "setAside() unit.Kbps {", "setAside() unit.Kbps { if BUG { return 0 };"},
 	{"what is kept is freed with the fence", check.EarlyReclaim,
-		"ledger/departure.go", "; kept > 0 {", "; kept > 0 && !BUG {"},
+		"ledger/departure.go", "link.ID)); kept > 0 {", "link.ID)); kept > 0 && !BUG {"},
 	{"a forfeit ends no reservations", check.UnbackedQuota,
 		"edge/fence.go", "e.endOn(a)", "if !BUG { e.endOn(a) }"},
 	{"an idle edge seeds no backup", check.NoBackup,
@@ -90,8 +90,24 @@ var recoveryBugs = []bug{
 		"clock/clock.go", "followDrift(allowed time.Duration) {", "followDrift(allowed time.Duration) {\nif BUG { allowed *= followShare / 10 }"},
 	{"a replica votes before it has probed", check.LedgersDiffer,
 		"replica/slot.go", "g.reincarnate(g.incarnation())", "if g.reincarnate(g.incarnation()); BUG { g.probe.end(voteFloor{}) }"},
+	{"a contradicted replica is believed", check.LedgersDiffer,
+		"replica/slot.go", "case s.host.Contradicted != nil &&", "case !BUG && s.host.Contradicted != nil &&"},
 	{"a cloned replica does not silence its original", check.LedgersDiffer,
-		"replica/incarnation.go", "own < latest {", "own < latest && !BUG {"},
+		"replica/incarnation.go", "g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))", "if !BUG { g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep))) }"},
+}
+
+// scriptFor names the test of package rig that catches a bug, where chaos needs hundreds of seeds or more.
+var scriptFor = map[string]string{
+	"the mark is no evidence":                        "TestASnapshotThatNobodyHeardPastIsNotBelieved",
+	"the second copy of the position is no evidence": "TestATailThatReadsAsZerosIsNoticed",
+	"a close leaves the mark as it was":              "TestARunThatClosedFromMemoryDoesNotResumeWhenItsDiskComesBack",
+	"a check-in is no compare-and-swap":              "TestOfTwoCheckInsThatSawTheSameAccountOnlyOneWins",
+	"a release is taken before any check-in":         "TestAStartThatNoStewardKnowsOfAcknowledgesNoRelease",
+	"an offer keeps nothing":                         "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",
+	"what is kept is not set aside":                  "TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt",
+	"a forfeit ends no reservations":                 "TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing",
+	"a slewed wall clock is followed":                "TestASlewedClockEndsNothingEarly",
+	"a contradicted replica is believed":             "TestAFleetPutBackWithinOneBootAdmitsNothingTwice",
 }
 
 // These break the rules of groups, classes, fibre cuts and events.

@@ -77,6 +77,69 @@ func TestTwoStartsFromOneClosedDiskLeaveOneEdge(t *testing.T) {
 	})
 }
 
+func TestOfTwoCheckInsThatSawTheSameAccountOnlyOneWins(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.bystander()
+		s.stock(edge, 40)()
+		original := s.Machines[edge]
+		s.stop(edge)
+		clone := s.Replace(edge)
+		clone.Disk.RollBack(original.Disk.Image())
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { // No backup learns of either run.
+			ship, ok := m.(*wire.Ship)
+			return ok && from == edge && len(ship.Parts) > 0
+		}
+		original.SetTrap(&world.Trap{When: func(m wire.Message) bool { _, ok := m.(*wire.CheckIn); return ok }, Then: original.Pause})
+		s.StartOn(original)
+		s.within(time.Second, "the first has its check-in in hand", func() bool { return !original.Running() })
+		original.Unplugged = true
+		s.StartOn(clone)
+		s.within(time.Second, "the second checks in", s.ready(edge))
+		s.viewers(edge, 20)
+
+		clone.Unplugged, original.Unplugged = true, false
+		original.Resume()
+		s.within(2*time.Second, "the first is in doubt", func() bool { return s.Check.View(original).Stage == recovery.InDoubt.String() })
+	})
+}
+
+func TestAStartThatNoStewardKnowsOfAcknowledgesNoRelease(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.bystander()
+		ids, original := s.viewers(edge, 1), s.Machines[edge]
+		s.stop(edge)
+		closed := original.Disk.Image()
+		original.Unplugged = true
+		s.Start(edge)
+		s.ask(edge, call.Request{Op: call.Release, ID: ids[0]})
+		original.PowerOff()
+		s.Replace(edge).Disk.RollBack(closed)
+		s.Start(edge)
+		s.expectNoFence()
+		s.expectOrdinary(edge, ids)
+	})
+}
+
+func TestARunThatClosedFromMemoryDoesNotResumeWhenItsDiskComesBack(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.bystander()
+		s.stock(edge, 40)()
+		original := s.Machines[edge]
+		original.Disk.SetHealth(world.Full)
+		s.stop(edge)
+		s.Replace(edge)
+		s.Start(edge)
+		s.expectNoFence()
+
+		original.Disk.SetHealth(world.Healthy)
+		original.Unplugged = true
+		s.StartOn(original)
+		if s.Run(time.Second); s.Check.View(original).Ready {
+			s.fatalf("the old machine admits again")
+		}
+	})
+}
+
 func TestARegionThatGoesBackTogetherCannotOutvoteTheRest(t *testing.T) {
 	for _, to := range []string{"init's folders", "a snapshot"} {
 		t.Run(to, func(t *testing.T) {

@@ -27,6 +27,8 @@ type Cluster struct {
 
 	// Memory is what each process that starts may use, in bytes. Zero means no limit.
 	Memory int64
+	// RelayWidth, if it is not zero, lets the followers of even a small steward relay for their leader.
+	RelayWidth int
 	// UnsavedCloses counts the processes that ended during a clean stop, before their close was on disk.
 	UnsavedCloses int
 	// Originals are the machines whose nodes have been given to others.
@@ -76,7 +78,7 @@ func NodeOn(m *world.Machine) *node.Node {
 
 func (c *Cluster) open(b world.Boot) (world.Process, error) {
 	config := b.Config(c.folders[b.Self])
-	config.Memory = c.Memory
+	config.Memory, config.RelayWidth = c.Memory, c.RelayWidth
 	return node.Open(config, b.Env, b.Logs, b.Now)
 }
 
@@ -106,8 +108,11 @@ func (c *Cluster) stepped(m *world.Machine) {
 }
 
 func (c *Cluster) sending(m *world.Machine, message wire.Message) {
-	if s, ok := message.(*wire.Statement); ok && len(s.Lines) > 0 {
-		c.Check.Granting(m, NodeOn(m), s.Group.Steward)
+	switch sent := message.(type) {
+	case *wire.Statement:
+		c.Check.Granting(m, NodeOn(m), sent.Group.Steward)
+	case *wire.Relayed:
+		c.Check.Granting(m, NodeOn(m), sent.Group.Steward)
 	}
 }
 
