@@ -56,21 +56,21 @@ func TestReplacingADeadDiskUnderARunningProcessFencesAndLosesNothing(t *testing.
 func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing.T) {
 	evening(t, plan.TrustIfPhysical, func(s *stage) {
 		edge := s.bystander()
-		ids := s.viewers(edge, 300) // They take three quarters of both links.
+		ids := s.viewers(edge, 200) // They take half of both links, and the fence holds their edge's slack too.
 		s.Run(2 * time.Second)
 		s.Machines[edge].PowerOff()
 		s.Replace(edge)
 		s.Start(edge)
 		s.expectHeld(edge, ids)
 
-		for _, id := range ids[:50] {
+		for _, id := range ids[:20] {
 			s.obtain(time.Second, "a renewal where there is room", edge, call.Request{Op: call.Extend, ID: id, TTL: 3 * time.Hour})
 		}
-		s.expectOrdinary(edge, ids[:50])
+		s.expectOrdinary(edge, ids[:20])
 
 		busy := s.demand("out", edge)
 		s.Run(2 * time.Second)
-		began := s.Now()
+		began := s.Now() - time.Second // Its traffic must flow from before the command until after it.
 		s.EndFences(edge, true, func(err error) {
 			if err != nil {
 				s.t.Error(err)
@@ -82,7 +82,7 @@ func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing
 		}
 		busy.stopped = true
 		s.expectOrdinary(edge, ids)
-		s.obtain(3*time.Second, "the rest of the link", edge, s.request("out", capacity/5, time.Hour))
+		s.obtain(3*time.Second, "the rest of the link", edge, s.request("out", capacity*2/5, time.Hour))
 	})
 }
 
