@@ -185,7 +185,7 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 		n.planSaved(frames)
 	case disk.Replica:
 		n.host.Saved(log, frames)
-		n.trail.Believe(log, n.host.Surveyed(unit.StewardID(log.N)))
+		n.trail.Believe(log, n.host.Recovered(unit.StewardID(log.N)))
 	case disk.Backup:
 		n.keeper.Saved(log, frames)
 	}
@@ -210,7 +210,7 @@ func (n *Node) Flush() unit.Mono {
 	raftWake := n.host.Flush()
 	leading := false
 	for _, g := range n.host.Groups() {
-		n.trail.Believe(replicaLog(g.ID()), n.host.Surveyed(g.ID()))
+		n.trail.Believe(replicaLog(g.ID()), n.host.Recovered(g.ID()))
 		s := stewardOf(g)
 		wake, leading = min(wake, s.Flush()), leading || s.Leading()
 		if p := s.Ordered(); p != nil {
