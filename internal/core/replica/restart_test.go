@@ -112,7 +112,9 @@ func TestALeaderThatMissedAClonesProbeLearnsOfItFromAVote(t *testing.T) {
 	clone := original.clone(original.frames)
 	c.await("the clone's recovery", time.Second, func() bool { return clone.group().state != Recovering })
 
-	c.reaches = func(from, to *testNode) bool { return (from == original || from.id < 2) == (to == original || to.id < 2) }
+	c.reaches = func(from, to *testNode) bool {
+		return (from == original || from.id < 2) == (to == original || to.id < 2)
+	}
 	c.blocked = func(from, to unit.NodeID, m wire.Message) bool {
 		_, isRaft := m.(*wire.Raft)
 		return !isRaft || from == 2 && to == 1 || isType(m, pb.MsgPreVote) && (from == 1 || from == 2)
