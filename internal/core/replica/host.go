@@ -188,9 +188,6 @@ func (h *Host) Saved(log disk.LogID, frames int) {
 	}
 }
 
-// Surveyed is the former name of Recovered.
-func (h *Host) Surveyed(id unit.StewardID) bool { return h.Recovered(id) }
-
 // Recovered reports whether a steward's log holds all that its replica must remember. That is so once
 // the replica has saved the outcome of its recovery probe, or if it needed none.
 func (h *Host) Recovered(id unit.StewardID) bool {
