@@ -31,3 +31,24 @@ func Example() {
 		fmt.Println("held until", r.ExpiresAt.AsTime())
 	}
 }
+
+func ExampleClient_StartSession() {
+	edge, err := client.New("http://127.0.0.1:7101", client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer edge.Close()
+	ctx := context.Background()
+
+	session, err := edge.StartSession(ctx, &v1.ReserveRequest{Id: "tv1", Path: "iptv", Kbps: 8000, Ttl: durationpb.New(90 * time.Second)})
+	if err != nil {
+		fmt.Println("not admitted:", err)
+		return
+	}
+	select {
+	case <-session.Done():
+		fmt.Println("stop the stream:", session.Err())
+	case <-time.After(time.Hour):
+		fmt.Println("the programme is over:", session.Release(ctx))
+	}
+}

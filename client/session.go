@@ -97,10 +97,15 @@ func (s *Session) call(f func() (*v1.Reservation, error)) (*v1.Reservation, erro
 }
 
 // heldUntil is when a reservation that Reserve returned may expire. Only here does the edge's clock
-// matter: a repeated Reserve does not renew, so less than the ttl may be left. A tenth of the ttl is
-// always allowed for the first renewal, in case it is this machine's clock that is ahead.
+// matter: a repeated Reserve does not renew, so less than the ttl may be left. The edge has just called the
+// reservation live, so an expiry that has passed shows that this machine's clock is ahead. One attempt to
+// renew is then allowed, and it finds out.
 func (s *Session) heldUntil(sent time.Time, r *v1.Reservation) time.Time {
-	return sent.Add(min(s.ttl, max(r.ExpiresAt.AsTime().Sub(sent), s.ttl/10)))
+	left := r.ExpiresAt.AsTime().Sub(sent)
+	if left <= 0 {
+		left = attemptTimeout
+	}
+	return sent.Add(min(s.ttl, left))
 }
 
 // keep renews until the session ends. A timer of its own reports the expiry, whatever a call is doing.
