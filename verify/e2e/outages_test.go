@@ -95,13 +95,13 @@ func (s *site) firstAnswerAdmits(edge string) {
 	}
 }
 
-// awaitSlack returns once an edge could admit a few viewers with no help.
-func (s *site) awaitSlack(edge string) {
+// awaitSlack returns once the victim could admit a few viewers with no help.
+func (s *site) awaitSlack() {
 	s.t.Helper()
 	eventually(s.t, func() error {
-		state, err := s.state(edge)
+		state, err := s.state(victim)
 		enough := slices.ContainsFunc(state.GetShares(), func(h *v1.Share) bool { return h.QuotaKbps-h.ReservedKbps >= 3*viewerKbps })
-		return errors.Join(err, unless(enough, "%s has %v", edge, state.GetShares()))
+		return errors.Join(err, unless(enough, "%s has %v", victim, state.GetShares()))
 	})
 }
 
@@ -115,7 +115,7 @@ func TestACrashCostsNothingWhoeverIsOutOfReach(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startSite(t, 3, untrusted)
 			s.admit(victim, 10)
-			s.awaitSlack(victim)
+			s.awaitSlack()
 			before(s)
 			s.do(workload.Restart, victim)
 			s.firstAnswerAdmits(victim)
@@ -139,7 +139,7 @@ func TestALossOfPowerCostsATrustedDiskNothing(t *testing.T) {
 			s := startSite(t, 3, trusted)
 			s.admit(rival, 10)
 			s.admit(victim, 10)
-			if s.awaitSlack(victim); c.cut {
+			if s.awaitSlack(); c.cut {
 				s.do(workload.Cut, victim)
 			}
 			s.admit(victim, 2)
@@ -155,7 +155,7 @@ func TestALossOfPowerCostsATrustedDiskNothing(t *testing.T) {
 func TestAnEdgeThatStopsForGoodGivesItsSlackBack(t *testing.T) {
 	s := startSite(t, 3, untrusted)
 	s.admit(victim, 10)
-	s.awaitSlack(victim)
+	s.awaitSlack()
 	s.do(workload.Stop, victim)
 	eventually(t, func() error {
 		link, err := s.link(rival, "shared")
@@ -171,7 +171,7 @@ func TestAnEdgeThatStopsForGoodGivesItsSlackBack(t *testing.T) {
 func TestAnEdgeThatIsCutOffGoesOnAdmittingAndRenewing(t *testing.T) {
 	s := startSite(t, 3, untrusted)
 	s.admit(victim, 10)
-	s.awaitSlack(victim)
+	s.awaitSlack()
 	s.do(workload.Cut, victim)
 	eventually(t, func() error {
 		state, err := s.state(victim)

@@ -136,19 +136,19 @@ func newScript(w *workload.Workload) *script {
 
 func (s *script) trustDisks() { s.Topology.TrustDisk = plan.TrustAlways }
 
-func (s *script) do(second time.Duration, action workload.Action, edges ...unit.NodeID) {
+func (s *script) do(second int, action workload.Action, edges ...unit.NodeID) {
 	for _, e := range edges {
-		s.Events = append(s.Events, workload.Event{At: second * time.Second, Action: action, Target: edgeName(e), Edges: []unit.NodeID{e}})
+		s.Events = append(s.Events, workload.Event{At: time.Duration(second) * time.Second, Action: action, Target: edgeName(e), Edges: []unit.NodeID{e}})
 	}
 }
 
 // back starts edges again, killing any that run.
-func (s *script) back(second time.Duration, edges ...unit.NodeID) {
+func (s *script) back(second int, edges ...unit.NodeID) {
 	s.do(second, workload.Restart, edges...)
 	s.repaired(second)
 }
 
-func (s *script) repaired(second time.Duration) {
-	s.from = second * time.Second
+func (s *script) repaired(second int) {
+	s.from = time.Duration(second) * time.Second
 	s.Events = append(s.Events, workload.Event{At: s.from, Action: workload.Shift, Target: "repaired"})
 }

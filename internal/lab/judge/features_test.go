@@ -18,7 +18,7 @@ func (s *story) with(i int, terms workload.Terms) int {
 	return i
 }
 
-func group(name string) workload.Terms { return workload.Terms{Group: name} }
+var news = workload.Terms{Group: "news"}
 
 // addClasses limits television, which is the last class, to 800 kbps of the core.
 func (s *story) addClasses() {
@@ -58,16 +58,16 @@ func (s *story) follow() {
 func TestViolationsOfFeatures(t *testing.T) {
 	checkVerdicts(t, []verdictCase{
 		{"a group counts once", pass, func(s *story) {
-			s.with(s.admit(sec, fromA, 600), group("news"))
-			s.with(s.admit(2*sec, fromA, 900), group("news"))
+			s.with(s.admit(sec, fromA, 600), news)
+			s.with(s.admit(2*sec, fromA, 900), news)
 		}},
 		{"but once for each edge", Overbooked, func(s *story) {
-			s.with(s.admit(sec, fromA, 600), group("news"))
-			s.with(s.admit(2*sec, fromB, 600), group("news"))
+			s.with(s.admit(sec, fromA, 600), news)
+			s.with(s.admit(2*sec, fromB, 600), news)
 		}},
 		{"and until its last member ends", Overbooked, func(s *story) {
-			s.with(s.release(s.admit(sec, fromA, 600), 3*sec), group("news"))
-			s.with(s.admit(2*sec, fromA, 600), group("news"))
+			s.with(s.release(s.admit(sec, fromA, 600), 3*sec), news)
+			s.with(s.admit(2*sec, fromA, 600), news)
 			s.admit(4*sec, fromB, 600)
 		}},
 		{"a call above television's limit", pass, func(s *story) {
@@ -179,8 +179,8 @@ func TestFalseRejectsFollowTheTerms(t *testing.T) {
 			s.with(s.reject(2*sec, fromB, 5), workload.Terms{Class: "call"})
 		}},
 		"a member of a flowing group, on a full link": {1, func(s *story) {
-			s.with(s.admit(sec, fromA, 1000), group("news"))
-			s.with(s.reject(2*sec, fromA, 1000), group("news"))
+			s.with(s.admit(sec, fromA, 1000), news)
+			s.with(s.reject(2*sec, fromA, 1000), news)
 		}},
 		"only a lesser option had room": {1, func(s *story) { s.admit(sec, fromA, 800); s.with(s.reject(2*sec, fromB, 300), lower) }},
 		"none had":                      {0, func(s *story) { s.admit(sec, fromA, 901); s.with(s.reject(2*sec, fromB, 300), lower) }},
