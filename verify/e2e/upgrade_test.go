@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"headroom/client"
+	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/workload"
 )
 
@@ -21,6 +22,14 @@ func buildRelease(t *testing.T, commit string) string {
 	}
 	check(t, errors.Join(exec.Command("tar", "-xf", archive, "-C", dir).Run(), build(dir, program)))
 	return program
+}
+
+func unlocked(dir string) error {
+	lock, err := nodedir.Lock(dir)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
 }
 
 // A stopped cluster has no claim on its ports, so this test does not run beside others.
@@ -39,6 +48,9 @@ func TestTheFoldersOfEachReleaseOpenWhole(t *testing.T) {
 			released := before.viewers[len(before.viewers)-1]
 			check(t, before.clients[victim].Release(t.Context(), released.id))
 			_ = old.stop(signal) // a killed one has failed
+			for _, e := range edges {
+				eventually(t, func() error { return unlocked(nodedir.DataDir(filepath.Join(dir, "nodes", e.ID))) })
+			}
 			eventually(t, func() error { return unless(!slices.ContainsFunc(edges, listening), "the release's edges still run") })
 
 			s := siteOn(startClusterIn(t, dir, binary, nil))

@@ -72,7 +72,7 @@ func (c *unaryConn) next() (w waitingCall, more bool) {
 	return w, more
 }
 
-// decision is the response to a Reserve or an Extend.
+// decision is the response to a Reserve, an Extend or a Modify.
 type decision interface {
 	GetAdmitted() *v1.Reservation
 	GetRejected() *v1.Rejection
@@ -110,6 +110,8 @@ func (e *endpoint) callGRPC(ctx context.Context, op *v1.Operation) (proto.Messag
 		return e.client.Admission.Reserve(ctx, op.GetReserve())
 	case op.GetExtend() != nil:
 		return e.client.Admission.Extend(ctx, op.GetExtend())
+	case op.GetModify() != nil:
+		return e.client.Admission.Modify(ctx, op.GetModify())
 	case op.GetRelease() != nil:
 		return e.client.Admission.Release(ctx, op.GetRelease())
 	}
@@ -122,6 +124,8 @@ func (e *endpoint) callJSON(ctx context.Context, op *v1.Operation) (proto.Messag
 		return e.post(ctx, v1.AdmissionService_Reserve_FullMethodName, op.GetReserve(), new(v1.ReserveResponse))
 	case op.GetExtend() != nil:
 		return e.post(ctx, v1.AdmissionService_Extend_FullMethodName, op.GetExtend(), new(v1.ExtendResponse))
+	case op.GetModify() != nil:
+		return e.post(ctx, v1.AdmissionService_Modify_FullMethodName, op.GetModify(), new(v1.ModifyResponse))
 	case op.GetRelease() != nil:
 		return e.post(ctx, v1.AdmissionService_Release_FullMethodName, op.GetRelease(), new(v1.ReleaseResponse))
 	}
