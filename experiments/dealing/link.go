@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 )
@@ -12,7 +14,7 @@ type link struct {
 	ideal                unit.Kbps // used under the ideal broker
 	thin                 bool
 	steward              unit.StewardID
-	dealer               policy.Dealer
+	dealer               policy.Allocator
 	dealAt               unit.Mono
 	shares               map[unit.NodeID]*share
 	missed               int
@@ -22,10 +24,12 @@ type link struct {
 type share struct {
 	link                 *link
 	node                 unit.NodeID
-	gauge                policy.Gauge
+	gauge                policy.Estimator
 	quota, booked, used  unit.Kbps // booked is the quota as the steward has it
 	advice               policy.Advice
 	reviewAt, admittedAt unit.Mono
+	stairs               [dealings][]stair
+	batched              int       // its statements in a batch
 	gate                 unit.Mono // no statement arrives before this
 }
 
@@ -74,7 +78,7 @@ func (r *run) send(s *share, back unit.Kbps, urgent bool, kind string) {
 }
 
 func (r *run) deal(l *link, asker *share) {
-	orders, next := l.dealer.Deal(r.now, policy.Books{Capacity: l.capacity, Pool: l.pool}, len(l.shares), nil)
+	orders, next := l.dealer.Allocate(r.now, policy.Books{Capacity: l.capacity, Pool: l.pool}, len(l.shares), nil)
 	if next < l.dealAt {
 		l.dealAt = next
 		r.at(next, func() {
@@ -88,7 +92,6 @@ func (r *run) deal(l *link, asker *share) {
 		s, arrives, kind, took := l.shares[o.Node], r.now.Add(r.hop), "push", *refill
 		if o.Grant > 0 {
 			l.pool, s.booked, arrives = l.pool-o.Grant, s.booked+o.Grant, arrives.Add(2*r.hop+r.sync)
-			r.countGrant()
 		}
 		if s == asker {
 			kind = "answer"
@@ -96,11 +99,47 @@ func (r *run) deal(l *link, asker *share) {
 			kind = "recall"
 		}
 		r.countLine(s, false, kind)
-		s.gate = max(s.gate, arrives)
-		r.at(s.gate, func() {
-			s.quota, s.advice = s.quota+o.Grant, o.Advice
-			s.gauge.Advised(r.now, o.Advice, took)
-			r.answer(s, o.Send == policy.Urgent)
-		})
+		send := func(late time.Duration) {
+			s.gate = max(s.gate, arrives.Add(late))
+			r.at(s.gate, func() {
+				s.quota, s.advice = s.quota+o.Grant, o.Advice
+				s.gauge.Advised(r.now, o.Advice, took)
+				r.answer(s, o.Send == policy.Urgent)
+			})
+		}
+		if b := r.batches[l.steward]; o.Grant == 0 && s.batched == 0 {
+			send(0)
+		} else {
+			ordered := r.now
+			s.batched++
+			b.sends = append(b.sends, func() { s.batched--; send(r.now.Sub(ordered)) })
+			if o.Grant > 0 {
+				r.commit(b, r.now.Add(o.Wait))
+			}
+		}
 	}
+}
+
+// batch is the statements that wait for a steward's next Raft entry.
+type batch struct {
+	sends []func()
+	due   unit.Mono
+}
+
+// commit proposes a batch by the given time.
+func (r *run) commit(b *batch, due unit.Mono) {
+	if due >= b.due {
+		return
+	}
+	b.due = due
+	r.at(due, func() {
+		if b.due != due {
+			return
+		}
+		for _, send := range b.sends {
+			send()
+		}
+		b.sends, b.due = nil, unit.Never
+		r.countEntry()
+	})
 }

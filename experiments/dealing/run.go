@@ -15,15 +15,16 @@ import (
 
 // run is one workload being played.
 type run struct {
-	w      *workload.Workload
-	rows   []request
-	links  []*link
-	routes [][][]*share // by edge, then by path
-	now    unit.Mono
-	zero   unit.Mono // when the timed rows begin; zero until then
-	queue  queue
-	hop    time.Duration
-	sync   time.Duration
+	w       *workload.Workload
+	rows    []request
+	links   []*link
+	routes  [][][]*share // by edge, then by path
+	batches map[unit.StewardID]*batch
+	now     unit.Mono
+	zero    unit.Mono // when the timed rows begin; zero until then
+	queue   queue
+	hop     time.Duration
+	sync    time.Duration
 	tally
 }
 
@@ -74,7 +75,9 @@ func (r *run) until(t unit.Mono) {
 func newRun(w *workload.Workload) (*run, error) {
 	r := &run{w: w, now: unit.Mono(time.Hour), sync: min(*refill/5, 600*time.Microsecond), tally: newTally(len(w.Topology.Edges))}
 	r.hop = (*refill - r.sync) / 4
+	r.batches = map[unit.StewardID]*batch{}
 	for _, l := range placement.Found(w.Topology, "").Links {
+		r.batches[l.Steward] = &batch{due: unit.Never}
 		r.links = append(r.links, &link{
 			name: l.Name, capacity: l.Capacity, pool: l.Capacity, steward: l.Steward, shares: map[unit.NodeID]*share{},
 			thin: topology.IsThin(l.Capacity, len(l.Sharers), w.Largest), dealAt: unit.Never,
@@ -123,6 +126,9 @@ func (r *run) play() {
 	}
 	r.until(r.now.Add(time.Second))
 	r.zero = r.now
+	if *why {
+		r.prepareBounds()
+	}
 	for _, end := range r.ends() {
 		for ; next < len(r.rows) && r.rows[next].At <= end.at; next++ {
 			r.until(r.zero.Add(r.rows[next].At))
@@ -178,6 +184,9 @@ func (r *run) first(i int) {
 	q := &r.rows[i]
 	r.decideIdeally(q)
 	room := r.hasRoom(q)
+	if room && *why {
+		r.countBounds(q)
+	}
 	worst, blame, retry := r.reserve(i)
 	r.count(q, worst, blame, room)
 	switch {
@@ -221,8 +230,15 @@ func (r *run) repeat(i int, due, deadline unit.Mono) {
 func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Duration) {
 	q := &r.rows[i]
 	req, route := policy.Request{ID: uint64(i), Rate: q.Rate}, r.route(q)
+	past := 0
+	for _, s := range route {
+		if s.gauge.PastPromise(s.used) {
+			past++
+		}
+	}
 	verdicts := make([]policy.Verdict, 0, 16)
 	for _, s := range route {
+		req.Contested = past > 1 || past == 1 && !s.gauge.PastPromise(s.used)
 		v := s.gauge.Decide(r.now, req, s.slack())
 		if verdicts = append(verdicts, v); v > worst {
 			worst, blame = v, s

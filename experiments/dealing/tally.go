@@ -13,15 +13,16 @@ import (
 
 // tally is what a run counts.
 type tally struct {
-	placing                                    int
-	requests, rejects, idealRejects            int
-	missed, notThin, unsaved, messages, grants int
-	carried, idealCarried                      float64
-	asked, ahead                               []int // by edge: requests, and admits after a retry less the ideal's
-	cause                                      string
-	causes, lines                              table
-	lastAt                                     unit.Mono
-	sent                                       []envelope // at lastAt
+	placing                                     int
+	requests, rejects, idealRejects             int
+	missed, notThin, unsaved, messages, entries int
+	carried, idealCarried                       float64
+	asked, ahead                                []int // by edge: requests, and admits after a retry less the ideal's
+	forecast, seer                              int
+	cause                                       string
+	causes, lines                               table
+	lastAt                                      unit.Mono
+	sent                                        []envelope // at lastAt
 }
 
 // envelope is a message, which carries all the lines of one instant between an edge and a steward.
@@ -69,8 +70,10 @@ func (r *run) state(l *link) string {
 		return "1 to 2"
 	case each < 5:
 		return "2 to 5"
+	case each < 20:
+		return "5 to 20"
 	}
-	return "5 or more"
+	return "more"
 }
 
 func (r *run) causeOf(s *share, rate unit.Kbps, v policy.Verdict) string {
@@ -146,9 +149,9 @@ func (r *run) countLine(s *share, up bool, kind string) {
 	}
 }
 
-func (r *run) countGrant() {
+func (r *run) countEntry() {
 	if r.zero != 0 {
-		r.grants++
+		r.entries++
 	}
 }
 
@@ -180,10 +183,11 @@ func (r *run) report(name string) string {
 			gap = g
 		}
 	}
-	fmt.Fprintf(&b, "%-12.12s false %5.0f  not thin %5.1f  unsaved %5.1f  messages %.3f  grants %.3f  rejects %.2f%% (%.2f%%)  carried %.2f%%  odds %+.1f\n",
-		name[strings.LastIndex(name, "/")+1:], 1e6*per(r.missed), 1e6*per(r.notThin), 1e6*per(r.unsaved), per(r.messages), per(r.grants),
+	fmt.Fprintf(&b, "%-12.12s false %5.0f  not thin %5.1f  unsaved %5.1f  messages %.3f  entries %.3f  rejects %.2f%% (%.2f%%)  carried %.2f%%  odds %+.1f\n",
+		name[strings.LastIndex(name, "/")+1:], 1e6*per(r.missed), 1e6*per(r.notThin), 1e6*per(r.unsaved), per(r.messages), per(r.entries),
 		100*per(r.rejects), 100*per(r.idealRejects), 100*r.carried/r.idealCarried, 100*gap)
 	if *why {
+		fmt.Fprintf(&b, "  with no delay: by forecast %.0f, by the seer %.0f\n", 1e6*per(r.forecast), 1e6*per(r.seer))
 		b.WriteString("  false rejects a million, by the largest requests free for each sharer\n")
 		r.causes.print(&b, 1e6*per(1))
 		b.WriteString("  messages in a thousand requests\n")

@@ -16,13 +16,18 @@ import (
 
 // need is what a request would take of one link.
 type need struct {
-	share   *share
-	more    unit.Kbps // it takes nothing unless this is positive
-	spare   unit.Kbps // the slack that this request may use
-	verdict policy.Verdict
+	share     *share
+	more      unit.Kbps // it takes nothing unless this is positive
+	spare     unit.Kbps // the slack that this request may use
+	verdict   policy.Verdict
+	contested bool // as in policy.Request
 }
 
-func (n *need) request(k book.Key) policy.Request { return policy.Request{ID: k[0], Rate: n.more} }
+func (n *need) request(k book.Key) policy.Request {
+	return policy.Request{ID: k[0], Rate: n.more, Contested: n.contested}
+}
+
+func (n *need) pastPromise() bool { return n.more > 0 && n.share.gauge.PastPromise(n.share.taken()) }
 
 // decide says whether the link can take on the need.
 func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
@@ -41,9 +46,15 @@ func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
 
 // weigh decides every need, and returns the worst verdict and the index of the need that has it.
 func (e *Edge) weigh(k book.Key, needs []need) (worst policy.Verdict, blame int) {
-	now := e.clock.Mono()
+	now, past := e.clock.Mono(), 0
+	for i := range needs {
+		if needs[i].pastPromise() {
+			past++
+		}
+	}
 	for i := range needs {
 		n := &needs[i]
+		n.contested = past > 1 || past == 1 && !n.pastPromise()
 		if n.verdict = n.decide(now, k); n.verdict > worst {
 			worst, blame = n.verdict, i
 		}

@@ -16,20 +16,20 @@ const (
 
 // link is one link's edges and steward, joined by a network with a fixed delay.
 type link struct {
-	t        *testing.T
-	now      unit.Mono
-	rand     *rand.Rand
-	capacity unit.Kbps
-	pool     unit.Kbps
-	dealer   Dealer
-	dealAt   unit.Mono
-	edges    []*edge
-	later    map[unit.Mono][]func()
-	messages int
+	t         *testing.T
+	now       unit.Mono
+	rand      *rand.Rand
+	capacity  unit.Kbps
+	pool      unit.Kbps
+	allocator Allocator
+	dealAt    unit.Mono
+	edges     []*edge
+	later     map[unit.Mono][]func()
+	messages  int
 }
 
 type edge struct {
-	Gauge
+	Estimator
 	node        unit.NodeID
 	quota, used unit.Kbps
 	ledger      unit.Kbps // its quota as the steward has it
@@ -156,13 +156,13 @@ func (l *link) review(e *edge) {
 	used, signal := e.used, e.Signal(l.now, e.used)
 	l.send(e, func() {
 		e.ledger, l.pool, l.dealAt = e.ledger-m.Return, l.pool+m.Return, l.now
-		l.dealer.Hear(l.now, e.node, signal, used, e.ledger, m.Send == Urgent)
+		l.allocator.Hear(l.now, e.node, signal, used, e.ledger, m.Send == Urgent)
 	})
 }
 
 func (l *link) deal() {
 	var orders []Order
-	orders, l.dealAt = l.dealer.Deal(l.now, Books{Capacity: l.capacity, Pool: l.pool}, len(l.edges), nil)
+	orders, l.dealAt = l.allocator.Allocate(l.now, Books{Capacity: l.capacity, Pool: l.pool}, len(l.edges), nil)
 	for _, o := range orders {
 		e := l.edges[o.Node]
 		if e.ledger, l.pool = e.ledger+o.Grant, l.pool-o.Grant; l.pool < 0 || o.Grant < 0 {

@@ -6,67 +6,73 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// level is how far down the ladders a link's free capacity reaches.
-type level struct {
-	grade  grade   // rungs above this are filled
+// price is how far down the curves a link's free capacity reaches.
+type price struct {
+	grade  grade   // segments above this are filled
 	part   float64 // and this much of those at it
 	width  float64 // for each unit of sway
-	cover  float64 // for each request a second
-	spread float64 // what width and cover add up to
+	buffer float64 // for each request a second
+	spread float64 // what width and buffer add up to
 }
 
-// sliver is the share of a band that is dealt even if one request would cross it, and so it saves
+// dividedBy is the price as an edge sees it whose slack is worth so many times more.
+func (at price) dividedBy(times float64) price {
+	at.grade = grade(max(float64(at.grade)-math.Log(times)*gradesPerE, 1))
+	return at
+}
+
+// sliver is the share of a band that is given even if one request would cross it, and so it saves
 // no messages. It serves requests much smaller than any seen so far.
 const sliver = 1.0 / 32
 
-// half is half the width of a ladder's band.
-func (at level) half(l *ladder) float64 {
-	return max(at.width*l.sway-l.stride, 0) + sliver*at.width*l.sway
+// half is half the width of a curve's band.
+func (at price) half(u *curve) float64 {
+	return max(at.width*u.sway-u.stride, 0) + sliver*at.width*u.sway
 }
 
-// stakes are what slack beyond the rungs is good for.
+// stakes are what slack beyond the segments is good for.
 type stakes struct {
 	message float64 // the rejects that it is worth risking to save one
-	// With cover of c kbps for each request a second, the last kbps is taken to prevent surges/c
+	// With a surge buffer of c kbps for each request a second, the last kbps is taken to prevent surges/c
 	// false rejects a second: a surge that is twice as large is half as likely.
 	surges float64
-	share  float64 // of what width and cover are charged, how much is dealt; the rest stays in the pool
+	share  float64 // of what width and buffer are charged, how much is given; the rest stays in the pool
 }
 
-// market is the sum of a link's ladders.
+// market is the sum of a link's curves.
 type market struct {
 	wanted         [grades]unit.Kbps
 	opening        [grades]walk // by the index into widths at which a band outgrows its stride
 	sway, requests float64
 }
 
-func (m *market) add(l *ladder, sign unit.Kbps) {
-	for _, r := range l.rungs() {
+func (m *market) add(u *curve, sign unit.Kbps) {
+	for _, r := range u.segments() {
 		m.wanted[r.grade] += sign * r.size
 	}
-	if l.sway == 0 {
+	if u.sway == 0 {
 		return
 	}
 	sum := func(total *float64, x float64) { *total = max(*total+float64(sign)*x, 0) }
-	ratio := l.sway / l.stride
+	ratio := u.sway / u.stride
 	opening := &m.opening[gradeOf(ratio*ratio*ratio)]
-	sum(&opening.sway, l.sway)
-	sum(&opening.stride, l.stride)
-	sum(&m.sway, l.sway)
-	sum(&m.requests, l.requests)
+	sum(&opening.sway, u.sway)
+	sum(&opening.stride, u.stride)
+	sum(&m.sway, u.sway)
+	sum(&m.requests, u.requests)
 }
 
-// clear finds the level at which rungs, width and cover use up the budget.
-func (m *market) clear(budget unit.Kbps, s stakes) level {
+// clear finds the price at which segments, width and buffer use up the budget.
+func (m *market) clear(budget unit.Kbps, s stakes) price {
 	scale, left := math.Cbrt(3*s.message), float64(budget)
-	var last level // with all of the grade above filled
+	var last price // with all of the grade above filled
 	var open walk  // the sum of the bands that have outgrown their strides
 	for g, next := grades-1, grades-1; ; g-- {
-		width, cover := scale*widths[g-1], s.surges/worths[g-1]
+		width, buffer := scale*widths[g-1], s.surges/worths[g-1]
 		for ; next >= 0 && widths[next] <= width; next-- {
 			open = walk{open.sway + m.opening[next].sway, open.stride + m.opening[next].stride}
 		}
-		spread := sliver*width*m.sway + cover*m.requests
+		spread := sliver*width*m.sway + buffer*m.requests
 		if bands := width*open.sway - open.stride; bands > 0 {
 			spread += bands
 		}
@@ -74,9 +80,9 @@ func (m *market) clear(budget unit.Kbps, s stakes) level {
 		if (left-wanted)*s.share < spread || g == 1 {
 			part := between(left, last.spread/s.share, wanted+spread/s.share+1)
 			along := func(from, to float64) float64 { return from + part*(to-from) }
-			return level{grade(g), part, along(last.width, width), along(last.cover, cover), along(last.spread, spread)}
+			return price{grade(g), part, along(last.width, width), along(last.buffer, buffer), along(last.spread, spread)}
 		}
-		left, last.width, last.cover, last.spread = left-wanted, width, cover, spread
+		left, last.width, last.buffer, last.spread = left-wanted, width, buffer, spread
 	}
 }
 

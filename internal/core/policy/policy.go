@@ -1,16 +1,16 @@
 // Package policy decides who should hold how much of a link. The ledger decides who may, and
 // clamps every grant to the pool, so a mistake here can cost a false reject but never overbook.
 //
-// Each edge keeps a Gauge for each of its links, and a steward's leader keeps a Dealer for each
-// of its links. They talk in Signals and Advice, which ride beside the running totals. Both are
-// soft state: they may be thrown away at any time, and any values in a message are harmless.
+// Each edge keeps an Estimator for each of its links, and a steward's leader keeps an Allocator
+// for each of its links. They talk in Signals and Advice, which ride beside the running totals.
+// Both are soft state: they may be thrown away at any time, and any values in a message are harmless.
 //
-// The Gauge measures how often requests come, how large they are and how long a refill takes.
-// The Dealer turns that into a ladder: successive amounts of slack, each with the false rejects
-// it would prevent. Free capacity goes to the most valuable rungs of all ladders first. What is
-// left widens the band within which an edge stays silent, and gives it cover against a surge or
-// a steward without a leader. When demand exceeds a link, a toll makes every edge turn requests
-// away with the odds that one central counter would give.
+// The Estimator measures how often requests come, how they clump, how large they are and how long
+// a refill takes. The Allocator turns that into a utility curve: successive segments of slack, each
+// with the false rejects that it would prevent. One price clears all curves against the free
+// capacity. At the same price an edge buys a boost while a clump may go on, a band within which it
+// stays silent, and a buffer against a surge or a steward without a leader. When demand exceeds a
+// link, every edge sheds requests with the probability that one central counter would give.
 package policy
 
 import (
@@ -24,8 +24,11 @@ type Signal struct {
 	_         struct{}  `cbor:",toarray"`
 	Requests  uint32    // in a thousand seconds, rejected ones included
 	Freed     unit.Kbps // by releases and expiries, in a second
-	Refill    uint32    // microseconds
+	Refill    Micros
+	Idle      Micros // since the last request
+	Contested uint8  // the percentage of recent requests that were Contested
 	Sizes     Sizes
+	Gaps      Gaps
 	Need      unit.Kbps // slack that rejected requests will come back for
 	Least     unit.Kbps // the smallest of those requests
 	Want      unit.Kbps // slack that the edge wants until it says otherwise
@@ -43,28 +46,51 @@ type Sizes struct {
 	PeakEvery uint16 // one request in so many comes near Peak
 }
 
+// Gaps counts an edge's requests since its last Signal, by the time since the request before.
+type Gaps struct {
+	_        struct{} `cbor:",toarray"`
+	Requests uint8
+	ByClass  [gapClasses]uint8 // longer gaps are in no class
+	Thirds   uint8             // requests that were at least the third within one refill
+}
+
 // Advice is what a steward tells an edge about one link. The zero Advice says nothing.
 type Advice struct {
 	_ struct{} `cbor:",toarray"`
 
-	// The band for the edge's slack.
-	Low  unit.Kbps // ask below this
-	Keep unit.Kbps // what an ask or a return brings it to
-	High unit.Kbps // hand back above this
-	Trim bool      // hand back what is above Keep now
+	// These give the band for the edge's slack.
+	Low      unit.Kbps // ask below this
+	Keep     unit.Kbps // what an ask or a return brings it to
+	High     unit.Kbps // hand back above this
+	Boost    unit.Kbps // the whole band lies this much higher after a request
+	Linger   Micros    // for this long
+	AskFirst bool      // hand nothing back without fresh advice
+	Trim     bool      // hand back what is above Keep now
 
-	// The state of the link.
+	// These give the state of the link.
 	TooLarge unit.Kbps // a request of this size would not fit, whoever got it; never zero
+	Promised unit.Kbps // the link is past the promised fill once this much more is used; may be negative
 	Turnover unit.Kbps // what all edges free in a second
-	Trip     uint32    // what a refill takes for the slower of them, in microseconds
+	Trip     Micros    // what a refill takes for the slower of them
+	Refused  bool      // the retries that the edge told of do not fit
 	Full     bool      // the steward will say when this ends
-	Toll     unit.Kbps // if not zero, admit a request with the odds exp(-rate/Toll)
+	Shed     unit.Kbps // if not zero, admit a request with the probability exp(-rate/Shed)
 }
+
+// Micros is a short time in a message, in microseconds.
+type Micros uint32
+
+func micros(d time.Duration) Micros { return Micros(min(max(d, 0), time.Minute).Microseconds()) }
+
+func (m Micros) duration() time.Duration { return time.Duration(m) * time.Microsecond }
 
 // Request is a call for more of a link.
 type Request struct {
 	ID   uint64 // a hash of the caller's id
 	Rate unit.Kbps
+	// Contested says that another link of the path is past the promised fill. Admitting the request
+	// then mostly displaces another, and rejecting it breaks no promise.
+	Contested bool
 }
 
 // Verdict is one link's answer to a request. Later ones are worse.
@@ -75,7 +101,7 @@ const (
 	Fits   Verdict = iota
 	Short          // the link has room, and quota is being fetched
 	NoRoom         // the link has no room, as far as the edge knows
-	Tolled         // demand exceeds the link, and this request is among those turned away
+	Shed           // demand exceeds the link, and this request is among those turned away
 )
 
 // Full reports whether a caller is to be told that the link is full.
@@ -91,7 +117,7 @@ const (
 	Urgent                // send until it is answered
 )
 
-// Move is what a Gauge wants done.
+// Move is what an Estimator wants done.
 type Move struct {
 	Return unit.Kbps // slack to hand back now; never more than there is
 	Send   Urgency   // at least Quiet if Return is positive
@@ -106,10 +132,11 @@ type Books struct {
 	Pool     unit.Kbps // negative while the link is draining
 }
 
-// Order is a line that a Dealer wants sent to one edge, once its Grant is committed.
+// Order is a line that an Allocator wants sent to one edge, once its Grant is committed.
 type Order struct {
 	Node   unit.NodeID
-	Grant  unit.Kbps // more quota; may be zero
+	Grant  unit.Kbps     // more quota; may be zero
+	Wait   time.Duration // how long the grant may wait for others to share its commit
 	Advice Advice
 	Send   Urgency // Urgent is a recall: the edge answers it with the link's line
 }
@@ -132,15 +159,12 @@ const (
 	longestRefill  = 2 * time.Second
 )
 
-func micros(d time.Duration) uint32 { return uint32(d.Microseconds()) }
-
-func refillOf(micros uint32) time.Duration {
-	return likelyRefill(time.Duration(micros) * time.Microsecond)
-}
-
 func likelyRefill(d time.Duration) time.Duration { return min(max(d, shortestRefill), longestRefill) }
 
 // retryAfter allows for an ask, a recall from other edges and a grant, with as much again to spare.
 func retryAfter(own, others time.Duration) time.Duration {
 	return 2*own + 2*max(own, others) + 10*time.Millisecond
 }
+
+// Gauge is the former name of Estimator.
+type Gauge = Estimator

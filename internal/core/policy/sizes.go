@@ -19,8 +19,8 @@ type sizes struct {
 	sinceFirst, sinceLast, near uint32
 }
 
-// era is after how many smaller requests a peak is forgotten.
-const era = 2048
+// era is after how many smaller requests a peak is forgotten. It counts for less and less until then.
+const era = 60_000
 
 func (s *sizes) add(rate unit.Kbps) {
 	s.recent[s.seen%remembered] = float32(rate)
@@ -54,7 +54,7 @@ func (s *sizes) summary() Sizes {
 	s.shown++
 	return Sizes{
 		Samples:   uint16(min(s.seen, era)),
-		PeakEvery: uint16(s.sinceFirst / s.near),
+		PeakEvery: uint16(min(max(s.sinceFirst/s.near, s.sinceLast/2), era)),
 		Mean:      unit.Kbps(sum / float64(n)),
 		Sample:    unit.Kbps(s.recent[s.shown%uint64(n)]),
 		Large:     unit.Kbps(sorted[n-1-n/remembered]),
@@ -62,15 +62,15 @@ func (s *sizes) summary() Sizes {
 	}
 }
 
-// classes is how many classes of size there are, two to each doubling. The last takes all larger sizes.
-const classes = 64
+// classes is how many classes of size there are, four to each doubling. The last takes all larger sizes.
+const classes = 128
 
 func classOf(size unit.Kbps) int {
 	doublings := bits.Len64(uint64(size)) - 1
-	if doublings < 1 {
+	if doublings < 2 {
 		return 0
 	}
-	return min(2*doublings+int(size>>(doublings-1)&1), classes-1)
+	return min(4*doublings+int(size>>(doublings-2)&3), classes-1)
 }
 
 // tally counts samples by class.
@@ -97,10 +97,11 @@ func (t *tally) add(class int, memory uint16) {
 type census struct {
 	tally
 	largest [classes]unit.Kbps
+	used    []uint8 // the classes that have had a sample, in order
 }
 
 const (
-	censusWeight = remembered
+	censusWeight = 3 * remembered
 	censusMemory = 1024
 	edgeMemory   = 2 * remembered
 )
@@ -111,6 +112,9 @@ func (c *census) take(own *tally, size unit.Kbps) {
 		return
 	}
 	class := classOf(size)
+	if at, ok := slices.BinarySearch(c.used, uint8(class)); !ok {
+		c.used = slices.Insert(c.used, at, uint8(class))
+	}
 	if c.counts[class] == 0 || size > c.largest[class] {
 		c.largest[class] = size
 	}
@@ -131,18 +135,31 @@ func (c *census) steps(steps []step, own *tally, seen uint16, d *demand) []step 
 	perOwn := weight / (weight + censusWeight) / float64(max(own.total, 1))
 	perCensus := censusWeight / (weight + censusWeight) / float64(max(c.total, 1))
 	peak, below := classOf(kbps(d.peak)), 0.0
-	for class, size := range c.largest {
-		top, share := float64(size), perOwn*float64(own.counts[class])+perCensus*float64(c.counts[class])
-		if class == peak {
+	add := func(top, share float64) {
+		steps, below = appendConcave(steps, step{top - below, share}, mostSteps), top
+	}
+	for _, class := range c.used {
+		top, share := float64(c.largest[class]), perOwn*float64(own.counts[class])+perCensus*float64(c.counts[class])
+		if int(class) == peak {
 			top, share = max(top, d.peak), max(share, d.peakShare)
-		} else if share == 0 {
-			continue
+		} else if int(class) > peak && below < d.peak {
+			add(d.peak, d.peakShare)
 		}
-		s := step{top - below, share}
-		for n := len(steps); n > 0 && (n == mostSteps || s.share*steps[n-1].size >= steps[n-1].share*s.size); n-- {
-			s, steps = step{s.size + steps[n-1].size, s.share + steps[n-1].share}, steps[:n-1]
+		if share > 0 && top > below {
+			add(top, share)
 		}
-		steps, below = append(steps, s), top
+	}
+	if below < d.peak {
+		add(d.peak, d.peakShare)
 	}
 	return steps
+}
+
+// appendConcave appends a step, joined with those below it that let in no more for each kbps, or
+// that would make more than most.
+func appendConcave(steps []step, s step, most int) []step {
+	for n := len(steps); n > 0 && (n == most || s.share*steps[n-1].size >= steps[n-1].share*s.size); n-- {
+		s, steps = step{s.size + steps[n-1].size, s.share + steps[n-1].share}, steps[:n-1]
+	}
+	return append(steps, s)
 }

@@ -15,7 +15,7 @@ import (
 // table is the leader's soft state for one link.
 type table struct {
 	link     *ledger.Link
-	dealer   policy.Dealer
+	dealer   policy.Allocator
 	sharers  int
 	seats    map[unit.NodeID]*seat
 	draining bool
@@ -69,7 +69,7 @@ func (l *leader) seatHolders(t *table) {
 	for _, a := range l.ahead.Accounts {
 		if total := a.Total(t.link.ID); total.Granted > 0 {
 			t.seat(l.session(a.Node)).used = total.Quota()
-			t.dealer.Seat(a.Node, total.Quota())
+			t.dealer.Assume(a.Node, total.Quota())
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (t *table) seat(s *session) *seat {
 // reseat tells the dealers that all they know of an edge is what the ledger says.
 func (l *leader) reseat(s *session) {
 	for _, seat := range s.seats {
-		seat.table.dealer.Leave(s.node)
+		seat.table.dealer.Remove(s.node)
 		seat.used, seat.advice = 0, policy.Advice{}
 		l.redeal(seat.table)
 	}
@@ -93,7 +93,7 @@ func (l *leader) reseat(s *session) {
 		for _, total := range a.Totals {
 			t := l.tables[total.Link]
 			t.seat(s).used = total.Quota()
-			t.dealer.Seat(s.node, total.Quota())
+			t.dealer.Assume(s.node, total.Quota())
 		}
 	}
 	if l.ahead.Unowned.Horizon != 0 {
@@ -127,7 +127,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	taken := min(max(line.Used, 0), quota)
 	seat.used = taken - min(max(line.Standby, 0), taken)
 	if line.Leaving {
-		t.dealer.Seat(s.node, quota)
+		t.dealer.Assume(s.node, quota)
 	} else {
 		t.dealer.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)
 	}
@@ -170,12 +170,12 @@ func (l *leader) dealTable(now unit.Mono, t *table) {
 	}
 	fenced := link.Fenced + link.Unowned
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
-	l.dealing.orders, t.dealAt = t.dealer.Deal(now, books, t.sharers, l.dealing.orders[:0])
+	l.dealing.orders, t.dealAt = t.dealer.Allocate(now, books, t.sharers, l.dealing.orders[:0])
 	for _, o := range l.dealing.orders {
 		seat := t.seats[o.Node]
 		if s := seat.session; o.Grant > 0 {
 			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, link.Pool())
-			l.change(s, ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link.ID, Total: total}})
+			l.grant(s, link.ID, total, o.Wait)
 		}
 		seat.advice = o.Advice
 		l.mention(seat, o.Send == policy.Urgent)

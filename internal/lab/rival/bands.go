@@ -70,7 +70,7 @@ func (g *bandGauge) Review(now unit.Mono, _, slack unit.Kbps) policy.Move {
 func (g *bandGauge) Signal(now unit.Mono, _ unit.Kbps) policy.Signal {
 	return policy.Signal{
 		Requests: uint32(1000 * g.perSecond(now) / float64(g.largest+1)),
-		Refill:   uint32(g.refill.Microseconds()),
+		Refill:   policy.Micros(g.refill.Microseconds()),
 		Sizes:    policy.Sizes{Peak: g.largest},
 		Need:     g.need,
 	}
@@ -109,7 +109,7 @@ func (d *bandDealer) Hear(_ unit.Mono, node unit.NodeID, sig policy.Signal, used
 	s.quota, s.used, s.base, s.weight, s.need = quota, used, base, weight, sig.Need
 }
 
-func (d *bandDealer) Deal(_ unit.Mono, b policy.Books, sharers int, orders []policy.Order) ([]policy.Order, unit.Mono) {
+func (d *bandDealer) Allocate(_ unit.Mono, b policy.Books, sharers int, orders []policy.Order) ([]policy.Order, unit.Mono) {
 	free, pool := max(b.Capacity-d.used, 0), b.Pool
 	var wanted unit.Kbps
 	for _, s := range d.waiting {

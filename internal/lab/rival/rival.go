@@ -42,8 +42,8 @@ var rivals = []struct {
 	{"floor", prepareFloor},
 	{"seer", prepareSeer},
 	{"bands", stewarded(func() gauge { return new(bandGauge) }, func() dealer { return new(bandDealer) })},
-	{"model", stewarded(func() gauge { return new(policy.Gauge) }, func() dealer { return new(policy.Dealer) })},
-	{"unheld", stewarded(func() gauge { return new(unheld) }, func() dealer { return new(policy.Dealer) })},
+	{"model", stewarded(func() gauge { return new(policy.Estimator) }, func() dealer { return new(policy.Allocator) })},
+	{"unheld", stewarded(func() gauge { return new(unheld) }, func() dealer { return new(policy.Allocator) })},
 }
 
 func plainly(s sharing) func(Config) (sharing, error) {

@@ -91,7 +91,7 @@ func (s *steward) flush() unit.Mono {
 
 func (s *steward) deal(now unit.Mono, a *account) {
 	l := &s.node.plan.Links[a.link]
-	s.orders, a.next = a.Deal(now, policy.Books{Capacity: l.Capacity, Pool: a.pool}, len(l.Sharers), s.orders[:0])
+	s.orders, a.next = a.Allocate(now, policy.Books{Capacity: l.Capacity, Pool: a.pool}, len(l.Sharers), s.orders[:0])
 	for _, o := range s.orders {
 		o.Grant = min(o.Grant, a.pool)
 		a.pool -= o.Grant

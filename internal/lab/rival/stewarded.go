@@ -22,7 +22,7 @@ type gauge interface {
 
 type dealer interface {
 	Hear(now unit.Mono, node unit.NodeID, sig policy.Signal, used, quota unit.Kbps, urgent bool)
-	Deal(now unit.Mono, b policy.Books, sharers int, orders []policy.Order) ([]policy.Order, unit.Mono)
+	Allocate(now unit.Mono, b policy.Books, sharers int, orders []policy.Order) ([]policy.Order, unit.Mono)
 }
 
 // report and statement hold one line for each link with news, as the node's messages do.

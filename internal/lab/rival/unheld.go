@@ -9,8 +9,8 @@ import (
 
 // unheld is the shipped gauge, except that it holds nothing for a retry: each hold has ended
 // before it begins. First tries gain the slack that retries lose.
-type unheld struct{ policy.Gauge }
+type unheld struct{ policy.Estimator }
 
 func (u *unheld) Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, _ time.Duration) {
-	u.Gauge.Rejected(now, req, own, worst, -time.Minute)
+	u.Estimator.Rejected(now, req, own, worst, -time.Minute)
 }

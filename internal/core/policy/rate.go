@@ -17,16 +17,16 @@ const (
 	surprise = 4
 )
 
-// pace estimates how often something happens.
-type pace struct {
+// eventRate estimates how often something happens.
+type eventRate struct {
 	count, span float64 // events, and the seconds up to the last of them
 	last, mark  unit.Mono
 	sinceMark   int
 }
 
-func (p *pace) start(now unit.Mono) { p.last, p.mark = now, now }
+func (p *eventRate) start(now unit.Mono) { p.last, p.mark = now, now }
 
-func (p *pace) tick(now unit.Mono, refill time.Duration) {
+func (p *eventRate) tick(now unit.Mono, refill time.Duration) {
 	// An estimate rests on more events only while they all came within ten refills. This runs eight
 	// times for a reservation, so it tests before it divides.
 	lag := seconds(refill)
@@ -52,7 +52,7 @@ func seconds(d time.Duration) float64 { return float64(d) * 1e-9 }
 // perSecond is never zero: what has not happened yet is merely ever less likely. Nothing
 // quicker than a refill matters, so a clump of events counts as spread over one. But a slow refill
 // is too long to wait and see whether a clump was the start of a surge.
-func (p *pace) perSecond(now unit.Mono, refill time.Duration) float64 {
+func (p *eventRate) perSecond(now unit.Mono, refill time.Duration) float64 {
 	span := p.span + now.Sub(p.last).Seconds()
 	if p.count == 0 {
 		return 0.5 / (span + 1)

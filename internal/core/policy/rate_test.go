@@ -9,7 +9,7 @@ import (
 
 func TestASurgeIsSeenWithinOneRefillHoweverSlow(t *testing.T) {
 	for _, refill := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
-		var p pace
+		var p eventRate
 		var now unit.Mono
 		run := func(perSecond int, length time.Duration) float64 {
 			for end := now.Add(length); now < end; now = now.Add(time.Second / time.Duration(perSecond)) {
@@ -28,7 +28,7 @@ func TestASurgeIsSeenWithinOneRefillHoweverSlow(t *testing.T) {
 }
 
 func TestABurstIsForgottenAsSoonAsAnythingElse(t *testing.T) {
-	var p pace
+	var p eventRate
 	var now unit.Mono
 	run := func(events int, apart time.Duration) {
 		for range events {

@@ -1,0 +1,244 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// Allocator shares out one link's free capacity. The zero Allocator is ready to use; a new leader
+// starts with one.
+//
+// Tell it of every edge that holds quota, then call Allocate before the next message could leave.
+// Call Allocate too when the Books change, and at the time it last named. It counts its own grants
+// into each edge's quota; call Assume if quota changes in any way that it was not told of.
+//
+// Allocate looks only at the edges that are waiting, and at all of them only in a rebalance pass.
+type Allocator struct {
+	edges  []*edgeState // in order of arrival
+	byNode map[unit.NodeID]*edgeState
+	queue  []*edgeState // heard since the last Allocate, or waiting for the pool
+	traffic
+	sums
+
+	link    linkState
+	stirred bool // there is more to see to than routine reports
+	passes
+
+	orders  []Order
+	ordered []*edgeState
+}
+
+// Assume notes an edge that holds quota and has not been heard: one that a new leader finds in the
+// ledger, or one that has gone silent. All of its quota counts as used, and it gets no orders.
+func (a *Allocator) Assume(node unit.NodeID, quota unit.Kbps) {
+	s := a.edge(node)
+	a.count(s, -1)
+	*s = edgeState{node: node, quota: quota, used: quota, queued: s.queued}
+	a.count(s, 1)
+	a.stirred = true
+}
+
+// Hear takes an edge's line, also the first one after a check-in. quota is the ledger's figure,
+// after this line's return and with every grant ordered so far. If urgent, the next Allocate has an
+// Order for the edge.
+func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quota unit.Kbps, urgent bool) {
+	s := a.edge(node)
+	a.count(s, -1)
+	a.learn(s, &sig)
+	s.answer = s.answer || urgent || !s.live
+	a.stirred = a.stirred || s.answer || s.recalled
+	s.live, s.recalled, s.heardAt, s.fade, s.need, s.boosted = true, false, now, 1, 0, 0
+	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
+	s.curve, s.appraised = curve{}, false // that waits until the Books are known
+	a.count(s, 1)
+	if !s.queued {
+		s.queued, a.queue = true, append(a.queue, s)
+	}
+}
+
+// Remove forgets an edge whose quota has gone: reclaimed, fenced or retired.
+func (a *Allocator) Remove(node unit.NodeID) {
+	a.Assume(node, 0)
+	a.edges = slices.DeleteFunc(a.edges, func(s *edgeState) bool { return s.node == node })
+	delete(a.byNode, node)
+}
+
+// Allocate appends what to send to orders, at most one for each edge, and says when to call it
+// again if nothing happens. sharers is how many edges have a path over the link, heard or not.
+// The grants add up to no more than the pool.
+func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order) ([]Order, unit.Mono) {
+	l := &a.link
+	wasFull := l.full
+	a.stirred = a.stirred || max(b.Pool, 0) != l.pool || b.Capacity != l.capacity
+	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), max(b.Capacity-b.Fenced-a.taken, 0)
+	l.sharers = max(sharers, len(a.edges), 1)
+	l.setFloor(a.common)
+	for _, s := range a.queue {
+		if !s.live {
+			continue
+		}
+		if !s.appraised {
+			a.reappraise(s, s.fade)
+		}
+		a.weighNeed(now, s)
+	}
+	a.refreshIfDue(now)
+	a.settle()
+	eased := wasFull && !l.full
+	if !a.stirred && !eased {
+		return orders, unit.Never // so an idle link stays silent
+	}
+
+	a.orders = orders
+	next := a.rebalanceIfDue(now, a.serve(), eased)
+	a.stirred = next != unit.Never
+	for _, s := range a.ordered {
+		s.ordered = false
+	}
+	orders, a.orders, a.ordered = a.orders, nil, a.ordered[:0]
+	return orders, next
+}
+
+// weighNeed decides how much to fetch for an edge beyond its band. A request that would not fit
+// gets nothing, since it would only strip the other edges. One that would not fit beside the retries
+// already being served waits its turn, or each might hold a part for ever.
+func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
+	sig := &s.signal
+	if now.Sub(s.heardAt) > 2*retryAfter(a.trip, a.trip)+longestGrace {
+		sig.Need, sig.Least = 0, 0
+	}
+	free, least := max(a.link.free-(a.needs-s.need), s.slack()), sane(sig.Least)
+	need := min(sane(sig.Need), max(least, free/2, s.slack()))
+	if least > free {
+		need = 0
+	}
+	if s.refused = least > a.link.free; s.refused {
+		// Edges keep quiet about what they free within their bands, so there may be room after all.
+		a.audit = a.audit || s.answer && a.link.shed == 0 && now.Sub(a.auditedAt) > stale
+	}
+	if sig.WantLeast <= free {
+		need = min(need+sane(sig.Want), free)
+	}
+	var boosted unit.Kbps
+	if s.idle(now) < s.boost.linger {
+		boosted = s.boost.size
+	}
+	a.needs, a.boosts = a.needs+need-s.need, a.boosts+boosted-s.boosted
+	s.need, s.boosted = need, boosted
+}
+
+func (a *Allocator) reappraise(s *edgeState, fade float64) {
+	a.count(s, -1)
+	s.fade, s.boost = fade, boost{}
+	s.appraise(&a.traffic, &a.link)
+	a.count(s, 1)
+	if l := &a.link; !l.full && l.price.grade > 0 {
+		b := a.clumps.bestBoost(&s.curve, s.demand.refill, l.price, 2*l.cost)
+		if b.size > 0 && s.curve.stock(l.price, 0)+b.size > a.advise(s).Keep {
+			s.boost = b
+		}
+	}
+}
+
+// serve answers the queue from the pool: retries first, then whoever has most use for more.
+// It returns how much the pool lacked.
+func (a *Allocator) serve() (short unit.Kbps) {
+	l := &a.link
+	for _, s := range a.queue {
+		if s.lacks() > 0 && l.pool > 0 {
+			a.tell(s, min(s.lacks(), l.pool), Quiet)
+		}
+	}
+	if l.pool > 0 {
+		slices.SortStableFunc(a.queue, neediestFirst)
+	}
+	waiting := a.queue[:0]
+	for _, s := range a.queue {
+		if s.queued = false; !s.live {
+			continue
+		}
+		advice := a.advise(s)
+		lack := max(advice.Keep-s.spare(), 0)
+		switch {
+		case s.answer || s.ordered || a.starved(s, advice) && l.pool >= min(lack, kbps(s.demand.mean/2)):
+			a.tell(s, min(lack, l.pool), Quiet)
+		case s.misled(advice):
+			a.tell(s, 0, Quiet)
+		}
+		wanting := s.lacks() > 0 || a.starved(s, advice)
+		if wanting {
+			short += advice.Low - s.spare()
+		}
+		if wanting || max(s.signal.Least, s.signal.Want) > s.need { // room may yet turn up
+			s.queued, waiting = true, append(waiting, s)
+		}
+	}
+	clear(a.queue[len(waiting):])
+	a.queue = waiting
+	return short
+}
+
+func neediestFirst(x, y *edgeState) int {
+	return cmp.Compare(y.curve.gradeAt(y.spare()), x.curve.gradeAt(x.spare()))
+}
+
+// starved reports whether an edge's slack is so far below its band that it should get more unasked.
+func (a *Allocator) starved(s *edgeState, advice Advice) bool {
+	spare := s.spare()
+	if spare >= advice.Low {
+		return false
+	}
+	farAbove := int(s.curve.gradeAt(spare)) > int(a.link.price.grade)+2*gradesPerE
+	return farAbove && spare < advice.Low/2 || a.link.worthSending(s, spare, advice.Low)
+}
+
+// tell orders a line for an edge, or adds to the one that it has.
+func (a *Allocator) tell(s *edgeState, grant unit.Kbps, send Urgency) {
+	if !s.ordered {
+		s.ordered, s.order = true, len(a.orders)
+		a.orders, a.ordered = append(a.orders, Order{Node: s.node, Wait: a.patience(s)}), append(a.ordered, s)
+	}
+	s.quota += grant
+	a.link.pool -= grant
+	s.told, s.answer, s.recalled = a.advise(s), false, s.recalled || send == Urgent
+	o := &a.orders[s.order]
+	o.Grant, o.Send, o.Advice = o.Grant+grant, max(o.Send, send), s.told
+	o.Advice.Trim = s.recalled // this line may overtake the recall, or replace it
+}
+
+const (
+	// longestWait is the most that a grant waits for others to share its commit.
+	longestWait = 40 * time.Millisecond
+	// waitSaves is how many messages that is taken to save. It is low, since a curve understates rare clumps.
+	waitSaves = 0.3
+)
+
+// patience is how long a grant may wait before the false rejects that it risks outweigh the
+// messages of a commit of its own.
+func (a *Allocator) patience(s *edgeState) time.Duration {
+	d := &s.demand
+	slack := s.slack() - s.need - kbps(2*d.requests*d.mean*longestWait.Seconds()) // what the wait may leave
+	if s.lacks() > 0 || s.told.TooLarge == 0 || s.answer && !a.link.full && float64(slack) < 2*d.large {
+		return 0
+	}
+	risk := s.curve.risk(slack, s.limit)
+	if s.answer { // it has just had a request, whose clump may go on
+		risk *= 1 + max(a.clumps.followed(2)-a.clumps.followed(0), 0)/((gapEnds[2]-1)*d.refill*d.requests)
+	}
+	return time.Duration(min(waitSaves*a.link.cost/risk, longestWait.Seconds()) * float64(time.Second))
+}
+
+func (a *Allocator) edge(node unit.NodeID) *edgeState {
+	s := a.byNode[node]
+	if s == nil {
+		if a.byNode == nil {
+			a.byNode = map[unit.NodeID]*edgeState{}
+		}
+		s = &edgeState{node: node}
+		a.byNode[node], a.edges = s, append(a.edges, s)
+	}
+	return s
+}

@@ -1,0 +1,145 @@
+package policy
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// edgeState is what an Allocator knows of one edge that shares its link.
+type edgeState struct {
+	node        unit.NodeID
+	live        bool // it has been heard, and has not gone silent since
+	quota, used unit.Kbps
+	signal      Signal
+	heardAt     unit.Mono
+
+	sizes        tally
+	appraised    bool // the curve is for this signal
+	demand       demand
+	curve        curve
+	floor, limit unit.Kbps // with which the curve was made
+	fade         float64   // the share of its reported rate that is still believed
+	boost        boost
+
+	need    unit.Kbps // what is being fetched or held for its retries and its want
+	boosted unit.Kbps // its boost, while that lasts
+	refused bool      // its retries do not fit
+
+	told     Advice
+	recalled bool // it has been recalled, and has not answered yet
+	queued   bool
+	answer   bool // it is owed an Order
+	ordered  bool // it has an Order among those being made
+	order    int  // the index of that Order
+}
+
+func (s *edgeState) slack() unit.Kbps { return s.quota - s.used }
+
+// lacks is how much more slack its retries are waiting for. It is negative if they have enough.
+func (s *edgeState) lacks() unit.Kbps { return s.need - s.slack() }
+
+// spare is the slack that its band is about.
+func (s *edgeState) spare() unit.Kbps { return s.slack() - s.need - s.boosted }
+
+func (s *edgeState) idle(now unit.Mono) time.Duration {
+	return now.Sub(s.heardAt) + s.signal.Idle.duration()
+}
+
+// contestedWeight is what a contested request counts for. It is not nothing, since the other link
+// may ease, and the caller would still rather be admitted at once.
+const contestedWeight = 0.1
+
+// appraise rebuilds the curve. An edge that has seen few requests is taken to get the sizes
+// that others get on this link.
+func (s *edgeState) appraise(all *traffic, l *linkState) {
+	z, common := s.signal.Sizes, &all.common
+	if z.Samples < stretch && common.Samples > z.Samples {
+		z.Mean = common.Mean
+	}
+	if z.Samples < remembered {
+		z.Large = max(z.Large, common.Large)
+	}
+	every := float64(z.PeakEvery)
+	if common.Peak > z.Peak {
+		z.Peak, every = common.Peak, float64(common.PeakEvery)+float64(z.Samples)
+	}
+	size := func(k unit.Kbps) float64 { return float64(max(min(k, l.capacity), 1)) }
+	s.demand = demand{
+		requests:  float64(max(s.signal.Requests, 1)) / 1000 * s.fade,
+		freed:     float64(sane(s.signal.Freed)) * s.fade,
+		refill:    likelyRefill(s.signal.Refill.duration()).Seconds(),
+		mean:      size(z.Mean),
+		large:     size(z.Large),
+		peak:      max(size(z.Peak), size(z.Large)),
+		peakShare: 1 / max(every, 20),
+		followed:  all.clumps.followed(0),
+		goesOn:    all.clumps.goesOn(),
+		weight:    1 - (1-contestedWeight)*min(float64(s.signal.Contested)/100, 1),
+	}
+	s.appraised, s.floor, s.limit = true, l.floor, l.limit(&s.demand)
+	var store [mostSteps]step
+	s.curve = newCurve(&s.demand, all.census.steps(store[:0], &s.sizes, z.Samples, &s.demand), s.floor, s.limit)
+}
+
+// outdated reports whether it was appraised without sizes that it would now borrow, or to another floor or limit.
+func (s *edgeState) outdated(common Sizes, l *linkState) bool {
+	moved := func(now, was unit.Kbps) bool { return now > was*5/4 || now < was*4/5 }
+	return moved(l.limit(&s.demand), s.limit) || moved(l.floor, s.floor) || s.demand.peak < float64(common.Peak) ||
+		s.signal.Sizes.Samples < remembered && s.demand.large < float64(common.Large)
+}
+
+// misled reports whether what it was last told would make it give callers the wrong answer.
+func (s *edgeState) misled(now Advice) bool {
+	was := &s.told
+	return was.Full && !now.Full || was.Shed > 0 && now.Shed == 0 || s.signal.Least > 0 && was.Refused != now.Refused
+}
+
+// faded is how much of its reported rate to believe after its silence. An edge never reports
+// that it has gone quiet, but one that is as busy as it said soon leaves its band.
+func (s *edgeState) faded(now unit.Mono) float64 {
+	steps := float64(s.told.High-s.told.Low) / (s.demand.mean + s.demand.large)
+	patience := float64(min(s.signal.Sizes.Samples, remembered)) + 1 + steps*steps
+	expected := float64(s.signal.Requests) / 1000 * now.Sub(s.heardAt).Seconds()
+	return 1 / (1 + expected/patience)
+}
+
+// comfortRequests is how many large requests an edge should have in hand on a full link. More
+// would save messages and leave more of the link unused.
+const comfortRequests = 1.5
+
+// comfort is the slack with which it would seldom run short, or speak, on a full link.
+func (s *edgeState) comfort() unit.Kbps {
+	if s.signal.Sizes.Samples == 0 {
+		return 0
+	}
+	d := &s.demand
+	asked := d.requests * d.mean
+	return kbps(min(comfortRequests*d.large+2*asked*d.refill, asked))
+}
+
+// sums are totals over a link's edges.
+type sums struct {
+	market   market
+	taken    unit.Kbps // used by those who answer, and all the quota of those who do not
+	needs    unit.Kbps
+	boosts   unit.Kbps
+	comfort  unit.Kbps
+	asked    unit.Kbps // in a second
+	turnover unit.Kbps // freed in a second
+	live     int
+}
+
+// count adds an edge, or with a sign of -1 takes it out.
+func (t *sums) count(s *edgeState, sign unit.Kbps) {
+	t.taken += sign * s.used
+	if s.live {
+		t.live += int(sign)
+		t.needs += sign * s.need
+		t.boosts += sign * s.boosted
+		t.comfort += sign * s.comfort()
+		t.asked += sign * kbps(s.demand.requests*s.demand.mean)
+		t.turnover += sign * kbps(s.demand.freed)
+		t.market.add(&s.curve, sign)
+	}
+}

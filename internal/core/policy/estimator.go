@@ -1,0 +1,294 @@
+package policy
+
+import (
+	"math"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// Estimator watches one edge's demand on one link, and follows the steward's advice. The zero
+// Estimator is ready to use: it admits from slack, and hands nothing back until it is advised.
+//
+// Tell it of every event, then call Review before the next message could leave. Several events
+// may share one Review. Call Review too when quota changes, and at the time it last named.
+type Estimator struct {
+	started         bool
+	requests, frees eventRate
+	sizes           sizes
+	gaps            gapCounter
+	freedSize       float64 // the recent mean
+	contested       float64 // the recent share of requests
+	refill          time.Duration
+
+	advice          Advice
+	advisedAt       unit.Mono
+	refusedUntil    unit.Mono // how long a refusal stands; a caller that persists has the edge ask again sooner
+	mayReturn       unit.Kbps // before it must hear from the steward again
+	owed            float64   // rejections that shedding has called for and not yet had
+	holds           holds
+	want, wantLeast unit.Kbps
+
+	told       Signal
+	toldUsed   unit.Kbps
+	news       bool // the steward should hear from this edge at once
+	asking     bool
+	askedAt    unit.Mono
+	late       time.Duration // how long an ask had waited at lateAt
+	lateAt     unit.Mono
+	pleadAfter unit.Mono // on a full link, when a rejection may next be taken to the steward
+}
+
+const (
+	// mostCredit is how many rejections for lack of slack may be set against later shedding.
+	mostCredit = 6
+	// contestMemory is how many requests say whether the next is likely to be contested.
+	contestMemory = 3
+)
+
+// Decide says whether a request may be taken from slack. Call it once for each request and link.
+func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
+	share := 1 / float64(min(e.sizes.seen+1, contestMemory))
+	if e.contested *= 1 - share; r.Contested {
+		e.contested += share
+	}
+	slack -= e.guarded(now, r, slack)
+	// A steward that does not answer cannot end the shedding, so that lapses.
+	if e.advice.Shed > 0 && (!e.asking || now.Sub(e.askedAt) < e.RetryAfter()) {
+		// Carrying the remainder from request to request gives the probability without drawing lots.
+		e.owed += 1 - math.Exp(-float64(r.Rate)/float64(e.advice.Shed))
+		if e.owed <= 0.5 && r.Rate <= slack {
+			return Fits
+		}
+		// Only an edge that has rejected more than its share has cause to ask for more.
+		if e.owed = max(e.owed-1, -mostCredit); e.owed > -1 || now < e.pleadAfter {
+			return Shed
+		}
+	}
+	switch {
+	case r.Rate <= slack:
+		return Fits
+	case e.NoRoom(now, r.Rate):
+		return NoRoom
+	}
+	return Short
+}
+
+// guarded is the slack that a request must leave for retries. Refusing it is one more false
+// reject, so it may use what a refill could replace in time, and all of it once several are waiting.
+func (e *Estimator) guarded(now unit.Mono, r Request, slack unit.Kbps) unit.Kbps {
+	const mostGuarded = 3
+	h := &e.holds
+	switch {
+	case h.total == 0 || h.spurned || len(h.list) > mostGuarded || e.advice.Full || h.find(now, r) >= 0:
+		return 0
+	case h.total+r.Rate > e.advice.TooLarge:
+		return h.dueBy(unit.Never, slack)
+	}
+	return h.dueBy(now.Add(2*e.refillTime()), slack)
+}
+
+// NoRoom reports whether a request would not fit even if quota were fetched. The edge believes a
+// steward that has just refused it, or that will say when the link is no longer full. Other word
+// of the free capacity soon goes out of date on a link where much is freed.
+func (e *Estimator) NoRoom(now unit.Mono, rate unit.Kbps) bool {
+	a, age := &e.advice, now.Sub(e.advisedAt)
+	if a.TooLarge == 0 || rate < a.TooLarge {
+		return false
+	}
+	freed := float64(a.Turnover) * (age + 2*e.refillTime()).Seconds()
+	return a.Full || now < e.refusedUntil || age < stale && freed < float64(rate)/10
+}
+
+// PastPromise reports whether the link seems to be past the promised fill, now that this edge uses so much.
+func (e *Estimator) PastPromise(used unit.Kbps) bool {
+	return e.advice.TooLarge > 0 && used-e.toldUsed > e.advice.Promised
+}
+
+// Admitted notes that a request was taken from slack.
+func (e *Estimator) Admitted(now unit.Mono, r Request) { e.note(now, r) }
+
+// Rejected notes a rejected request. Call it for every link of the path, with this link's verdict,
+// the worst of them all, and when the caller was told to try again.
+func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Verdict, retryAfter time.Duration) {
+	if worst.Full() && !own.Full() {
+		return // quota here would only lie idle
+	}
+	e.note(now, r)
+	switch {
+	case own == Shed:
+		e.news = e.news || now.Sub(e.advisedAt) > stale && !e.asking
+		return
+	case own == NoRoom || own == Short && e.advice.Shed > 0:
+		if now < e.pleadAfter {
+			return
+		}
+		e.pleadAfter = now.Add(min(4*e.RetryAfter(), stale))
+	}
+	// An answer that is late while requests are being lost cannot wait to be measured. Each time
+	// the wait doubles, the edge asks for enough to last twice as long.
+	if waited := now.Sub(e.askedAt); own == Short && e.asking && waited > max(e.lag(now), 2*e.refillTime()) && waited < stale {
+		e.late, e.lateAt, e.news = waited, now, true
+	}
+	due := now.Add(retryAfter)
+	if e.holds.add(hold{r, due, due.Add(e.grace(r.Rate))}) && own != Fits {
+		const pipelined = 4 // beyond these, the next ask waits for an answer
+		e.news = e.news || !e.asking || len(e.holds.list) <= pipelined
+	}
+}
+
+// Missed notes a request that lacked slack and will not be repeated.
+func (e *Estimator) Missed(now unit.Mono, r Request) {
+	e.note(now, r)
+	e.news = e.news || !e.asking
+}
+
+// Want asks for slack of the given amount, ahead of any edge's band, until it is next called.
+// Less is of use if it is at least least.
+func (e *Estimator) Want(amount, least unit.Kbps) {
+	e.news = e.news || amount > e.told.Want || amount == 0 && e.told.Want > 0
+	e.want, e.wantLeast = amount, min(least, amount)
+}
+
+// grace is how late a retry may be: long where little else happens on the link, so that holding costs little.
+func (e *Estimator) grace(rate unit.Kbps) time.Duration {
+	seconds := min(4*float64(rate)/float64(e.advice.Turnover+1), longestGrace.Seconds())
+	return max(e.RetryAfter()/2, time.Duration(seconds*float64(time.Second)))
+}
+
+// Freed notes that rate went back into slack, by a release or an expiry.
+func (e *Estimator) Freed(now unit.Mono, rate unit.Kbps) {
+	e.start(now)
+	e.freedSize += (float64(rate) - e.freedSize) / min(e.frees.count+1, remembered)
+	e.frees.tick(now, e.refillTime())
+}
+
+// Advised takes the Advice of a line from the steward. Pass lines in order, dropping stale ones.
+// refill is the time from an urgent report to its answer, or zero if that is not known.
+func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
+	if a.TooLarge <= 0 {
+		return // a leader that has yet to hear from this run
+	}
+	a.Low, a.Boost, a.Turnover, a.Shed = sane(a.Low), sane(a.Boost), sane(a.Turnover), sane(a.Shed)
+	a.Keep = max(sane(a.Keep), a.Low)
+	a.High = max(sane(a.High), a.Keep)
+	a.Linger = min(a.Linger, micros(stale))
+	if e.advice.Shed == 0 {
+		e.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
+	}
+	e.advice, e.advisedAt, e.asking = a, now, false
+	// What an edge hands back while cut off is lost to it. So without a fresh answer it risks only
+	// its boost and two requests, and a few returns more if it frees so much that asking first would add many messages.
+	large := e.told.Sizes.Large
+	e.mayReturn = a.Boost + min(2*large, a.TooLarge/16) + min(4*(a.High-a.Keep+large), 10*e.told.Freed)
+	if a.AskFirst {
+		e.mayReturn = 0
+	}
+	if a.Refused {
+		e.refusedUntil = now.Add(5 * e.RetryAfter())
+	}
+	if refill > 0 {
+		e.refill = likelyRefill(refill)
+	}
+}
+
+// Review says what to do, given the link's figures. slack is quota less used.
+func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
+	m := Move{Next: e.holds.expire(now)}
+	a, spare, unreported := &e.advice, slack-e.holds.total-e.want, used-e.toldUsed
+	if until := e.gaps.last.Add(a.Linger.duration()); a.Boost > 0 && now < until {
+		spare, m.Next = spare-a.Boost, min(m.Next, until)
+	}
+	if a.TooLarge > 0 && spare > a.High || a.Trim && spare > a.Keep {
+		if back := spare - a.Keep; now.Sub(e.advisedAt) < e.refillTime() || back <= e.mayReturn {
+			m.Return, m.Send = back, Quiet
+			e.mayReturn = max(e.mayReturn-back, 0)
+		} else if !e.asking {
+			e.news = true
+		} else if -unreported > spare/4*3 {
+			m.Send = Quiet // much more has been freed since it asked, which may end the shedding
+		}
+	}
+	a.Trim = false
+
+	if e.told.Need > 0 && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
+		m.Send = Quiet // a retry has taken what the steward still thinks is free
+	}
+	// A steward that knows slack to be low sends more as soon as it can, so an edge asks again
+	// only when it has used more: any more after an answer, or half of what it had before one.
+	if e.news || spare < a.Low && unreported > 0 && (!e.asking || unreported >= spare) {
+		m.Send, e.news = Urgent, false
+		if !e.asking {
+			e.asking, e.askedAt = true, now
+		}
+	}
+	return m
+}
+
+// Signal is what to put in the link's line. Call it whenever a line is sent, for any reason,
+// with the use that the line carries.
+func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
+	e.start(now)
+	refill := e.refillTime()
+	e.advice.Promised -= used - e.toldUsed
+	e.toldUsed, e.told = used, Signal{
+		Requests:  perThousandSeconds(e.requests.perSecond(now, refill)),
+		Freed:     kbps(e.frees.perSecond(now, refill) * e.freedSize),
+		Refill:    micros(e.lag(now)),
+		Idle:      micros(now.Sub(e.gaps.last)),
+		Contested: uint8(100 * e.contested),
+		Sizes:     e.sizes.summary(),
+		Gaps:      e.gaps.take(),
+		Need:      e.holds.total,
+		Least:     e.holds.least(),
+		Want:      e.want,
+		WantLeast: e.wantLeast,
+	}
+	return e.told
+}
+
+// Asking reports whether the edge is waiting for the answer to an urgent line.
+func (e *Estimator) Asking() bool { return e.asking }
+
+// Full reports whether the link is full, as far as this edge knows.
+func (e *Estimator) Full() bool { return e.advice.Full }
+
+// RetryAfter is when a request that has just been refused here is worth repeating.
+// Answer with the longest over the links that refused.
+func (e *Estimator) RetryAfter() time.Duration {
+	return retryAfter(e.refillTime(), likelyRefill(e.advice.Trip.duration()))
+}
+
+func (e *Estimator) refillTime() time.Duration {
+	if e.refill == 0 {
+		return firstRefill
+	}
+	return e.refill
+}
+
+// lag is the time that slack must last.
+func (e *Estimator) lag(now unit.Mono) time.Duration {
+	if now.Sub(e.lateAt) < stale {
+		return max(2*e.late, e.refillTime())
+	}
+	return e.refillTime()
+}
+
+// note counts a request as demand, unless it is a retry.
+func (e *Estimator) note(now unit.Mono, r Request) {
+	if e.holds.total > 0 && e.holds.claim(now, r) {
+		return
+	}
+	e.start(now)
+	e.requests.tick(now, e.refillTime())
+	e.sizes.add(r.Rate)
+	e.gaps.add(now, e.refillTime())
+}
+
+func (e *Estimator) start(now unit.Mono) {
+	if !e.started {
+		e.started = true
+		e.requests.start(now)
+		e.frees.start(now)
+	}
+}
