@@ -58,7 +58,13 @@ func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
 	if tries == 1 {
 		return e.plan.Stewards[a.group.Steward].Usher(e.self, a.leader)
 	}
-	others := slices.Concat(a.voters, e.plan.Nodes[e.self].Peers)
+	// Asking a peer takes no handshake, and a new leader announces itself. So the other voters are
+	// left alone for the first seconds, in which all their edges would otherwise call on them.
+	const voterTries = 7
+	others := e.plan.Nodes[e.self].Peers
+	if tries >= voterTries || len(others) == 0 {
+		others = slices.Concat(a.voters, others)
+	}
 	a.turn = (a.turn + 1) % len(others)
 	return others[a.turn]
 }

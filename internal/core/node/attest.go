@@ -15,9 +15,6 @@ var ErrNotStewardLeader = errors.New("this node does not lead that steward")
 // EndDoubt ends this edge's doubt and its fences. That is done once the edge's view no longer shows EndingFences.
 func (n *Node) EndDoubt(order recovery.FenceEnd) error { return n.edge.EndFences(order) }
 
-// EndFences is EndDoubt for the present start, keeping nothing.
-func (n *Node) EndFences() error { return n.EndDoubt(recovery.FenceEnd{Start: n.Edge().Saved.Life}) }
-
 // Forfeit frees all that a steward holds for a dead edge, if the edge's epoch is still the one that was seen.
 func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error {
 	g := n.host.Group(steward)

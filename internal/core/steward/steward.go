@@ -29,6 +29,8 @@ type Site struct {
 	Env   env.Env
 	Clock *clock.Clock
 	Plan  *plan.Plan // the node's current plan
+
+	Relays func(unit.StewardID) bool // It reports whether a steward's followers relay.
 }
 
 // Steward is one replica's state machine.

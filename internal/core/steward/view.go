@@ -45,7 +45,7 @@ func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Lin
 		talk = s.leader.sessions[a.Node]
 	}
 	if talk != nil {
-		v.Silent, v.Condition, v.Rejects = !talk.inTouch, talk.condition, talk.condition.Rejects
+		v.Silent, v.Condition = !talk.inTouch, talk.condition
 		if talk.heardAt != 0 {
 			v.SilentFor = s.site.Clock.Mono().Sub(talk.heardAt)
 		}

@@ -143,5 +143,4 @@ type Standing struct {
 	Closed    bool          // The edge's last run stopped cleanly.
 	SilentFor time.Duration // leader: since it last heard the edge, or zero if it never has
 	Condition Condition     // leader: as of its last renewal
-	Rejects   Rejects       // leader: as of its last renewal
 }
