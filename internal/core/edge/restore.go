@@ -89,6 +89,7 @@ func (e *Edge) takeIn(f *backup.Fetcher) bool {
 	if theirs.replayed == nil {
 		return false
 	}
+	e.dateTombstones() // A merge forgets the tombstones whose time has passed, and an undated one would seem to be such.
 	in := &intake{from: f.Node, record: theirs.replayed, state: theirs.state, reaches: theirs.watermark}
 	if in.inherited = e.recovery.MayInherit(in.record, e.restorer.marked); in.inherited {
 		// Whatever the closed run saw expire must not be live here, since it may have returned that quota.
