@@ -20,7 +20,7 @@ func newEdgeCommand() *cobra.Command {
 		Short: "Run one node of a cluster on this machine",
 		Long: `Run one node from the folder that 'headroom init' made for it, until SIGINT or SIGTERM.
 It then hands over the stewards that it leads, closes its log, and exits. SIGHUP is ignored.
-It exits with 3 if it has been retired, or if a later start of the same edge has taken its place.
+It exits with 3 if it is started after it was retired, or if a later start of the same edge has taken its place.
 
 It listens at its addresses in the topology, or on every interface if they are host names or not this
 machine's.

@@ -132,7 +132,7 @@ func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, e
 		each[e] = new([]frozen)
 	}
 	_, skipped = forEach(edges, (*v1.EdgeSummary).GetId, func(e *v1.EdgeSummary) (err error) {
-		*each[e], err = a.lookAt(e, keep, cluster.GatheredAt)
+		*each[e], err = a.lookAt(cluster, e, keep)
 		return err
 	})
 	for _, e := range edges {
@@ -141,22 +141,26 @@ func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, e
 	return found, skipped, nil
 }
 
-func (a *admin) lookAt(e *v1.EdgeSummary, keep bool, now *timestamppb.Timestamp) ([]frozen, error) {
+func (a *admin) lookAt(cluster *v1.GetClusterResponse, e *v1.EdgeSummary, keep bool) ([]frozen, error) {
 	if keep && !e.Answers && (e.Health == v1.Health_HEALTH_SILENT || e.Health == v1.Health_HEALTH_STOPPED) && !e.Fenced {
 		return nil, nil
 	}
+	// What a steward without a leader holds for the edge is not in its summary.
+	unsure := slices.ContainsFunc(cluster.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
 	edge, err := a.getEdge(e.Id)
 	switch {
 	case status.Code(err) != codes.Unavailable:
 		return inDoubt(edge, err)
 	case keep && e.Fenced:
 		return nil, err
-	case keep || e.QuotaKbps == 0 && !e.Fenced && !e.Awaited && e.Health != v1.Health_HEALTH_UNSPECIFIED:
+	case keep:
 		return nil, nil
 	case a.answersDirectly(e.Id):
 		return nil, errors.New("it is cut off from its peers, but running, so its quota may be in use")
+	case e.QuotaKbps == 0 && !e.Fenced && !e.Awaited && !unsure:
+		return nil, nil
 	}
-	return []frozen{{name: e.Id, dead: e, seenAt: now}}, nil
+	return []frozen{{name: e.Id, dead: e, seenAt: cluster.GatheredAt}}, nil
 }
 
 func inDoubt(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {

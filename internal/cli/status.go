@@ -71,12 +71,12 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	healths, releases, costs := map[v1.Health]int{}, map[string]int{}, map[v1.PowerLoss]int{}
 	for _, e := range c.Edges {
 		healths[e.Health]++
-		releases[cmp.Or(e.Version, "unknown")]++
+		releases[e.Version]++
 		costs[e.PowerLoss]++
 	}
 	fmt.Fprintf(w, "Topology version %d, seen from %s.\n", c.PlanVersion, c.SeenFrom)
 	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", tally(healths, func(h v1.Health) string { return healthInWords[h] }), c.LinkCount)
-	fmt.Fprintf(w, "Releases: %s. Feature version %d.\n", tally(releases, func(r string) string { return "run " + printable(r) }), c.FeatureVersion)
+	fmt.Fprintf(w, "Releases: %s. Feature version %d.\n", tally(releases, releaseInWords), c.FeatureVersion)
 	if fencing := costs[v1.PowerLoss_POWER_LOSS_FENCES]; fencing > 0 {
 		fmt.Fprintf(w, "A power loss would fence the quota of %d of the edges for up to %s, or until 'headroom fence end'.\n",
 			fencing, topology.FormatDuration(c.LongestFreeze.AsDuration()))
@@ -116,6 +116,13 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 		fmt.Fprintf(w, "\nShowing %s; --all shows the rest.\n", strings.Join(hidden, ", "))
 	}
 	return err
+}
+
+func releaseInWords(release string) string {
+	if release == "" {
+		return "not reported yet"
+	}
+	return "on " + printable(release)
 }
 
 // tally writes counts as in "5 ok, 1 silent".

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -67,6 +68,35 @@ func TestADrainedLinksNumberServesANewLink(t *testing.T) {
 	check(t, c.awaitReady())
 	check(t, c.prints("fourth", "list --edge e1"))
 	fails(t, "rejected at link fourth", c.args("reserve --path p --ttl 1h --rate 2Gbps --edge e2")...)
+}
+
+func TestARetiredEdgeLearnsOfItAndIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	var keys []string
+	nodes := spareAddresses(t, 4)
+	for _, n := range nodes {
+		keys = append(keys, fmt.Sprintf("peer: %q, api: %q", n.PeerAddr, n.APIAddr))
+	}
+	dir := t.TempDir()
+	succeeds(t, "init", "--dir", dir, "--topology", writeFile(t, oneLink(keys...)))
+	folder := func(i int) string { return filepath.Join(dir, "nodes", fmt.Sprint("e", i)) }
+	var last *background
+	for i := range nodes {
+		last = spawn(t, "edge", "--dir", folder(i))
+		eventually(t, func() error { return logHas(last.log, "listening") })
+	}
+	succeeds(t, "retire", "e3", "--dir", dir)
+	eventually(t, func() error { return logHas(last.log, "version=3") })
+	eventually(t, func() error {
+		answer, err := http.Get("http://" + nodes[3].APIAddr + "/healthz")
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		return unless(answer.StatusCode == http.StatusServiceUnavailable, "/healthz says %s", answer.Status)
+	})
+	check(t, last.stop(syscall.SIGTERM))
+	fails(t, "has been retired", "edge", "--dir", folder(3))
 }
 
 func TestNamedTokensChangeTheClusterUnderTheirNames(t *testing.T) {

@@ -124,8 +124,19 @@ func (n *Node) savePlan(p *plan.Plan) {
 		n.env.Note("refused a plan", "version", p.Version, "error", err)
 		return
 	}
+	n.bidFarewell(newest, p)
 	n.plans.saving = append(n.plans.saving, p)
 	n.env.Write(planLog, disk.Frame{Base: true, Trim: true, Data: append([]byte{planFormat}, wire.Marshal(p)...)})
+}
+
+// bidFarewell sends a plan to the nodes that it retires, from each of their peers. That must happen
+// before the plan is adopted, because nobody talks to a retired node. One that misses it stays draining.
+func (n *Node) bidFarewell(old, next *plan.Plan) {
+	for id, was := range old.Nodes {
+		if was.State != plan.Retired && next.Nodes[id].State == plan.Retired && slices.Contains(was.Peers, n.self) {
+			n.env.Send(unit.NodeID(id), &wire.NewPlan{Plan: *next})
+		}
+	}
 }
 
 func (n *Node) planSaved(frames int) {

@@ -103,6 +103,8 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard) *v1.Steward {
 	var dark, waiting, lost []unit.NodeID
 	for _, member := range voters {
 		switch r, answered := replicas[member]; {
+		case !answered && int(member) < len(p.Nodes) && p.Nodes[member].State == plan.Retired:
+			lost = append(lost, member)
 		case !answered:
 			dark = append(dark, member)
 		case r == nil:

@@ -288,7 +288,7 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 	if r, err := s.ask(ctx, node, question{Topic: topicEdge}); err == nil {
 		for _, owner := range r.Edge.FormerCopies {
 			if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired {
-				return needed("%q keeps a copy of the log of %q, whose new backups are not complete; start or retire that edge", name, p.Nodes[owner].Name)
+				return needed("%q keeps a copy of the log of %q, until its new backups are complete or it is retired", name, p.Nodes[owner].Name)
 			}
 		}
 	}
