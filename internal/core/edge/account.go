@@ -74,7 +74,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.epoch, a.checkedIn, a.horizon, a.unmarked = epoch, false, 0, true
 	a.fenceKnown, a.fenceUntil = false, 0
 	for _, s := range a.shares {
-		s.granted, s.returned, s.sent, s.fence.held, s.draining, s.gauge = 0, 0, 0, 0, false, policy.Gauge{}
+		s.granted, s.returned, s.sent, s.fence.held, s.draining, s.gauge = 0, 0, 0, 0, false, policy.Estimator{}
 	}
 }
 
