@@ -171,7 +171,7 @@ type Reservation struct {
 	// It was read from a disk or backup that may be out of date, so it may have been changed or
 	// released since.
 	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// Empty if the cluster has no classes.
+	// The next three are as they were given.
 	Class string `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
 	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1227,7 +1227,7 @@ type ListResponse struct {
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The edge is catching up or has lost its disk, so some reservations may be missing.
 	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	// A cursor for ListEvents and WatchEvents. The events after the first page's cursor cover
+	// The first page has this cursor for ListEvents and WatchEvents. The events after it cover
 	// every change that the listing may have missed.
 	EventCursor   string `protobuf:"bytes,4,opt,name=event_cursor,json=eventCursor,proto3" json:"event_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -46,14 +46,15 @@ const (
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
 //	already_exists       The id is live with other terms.
-//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: the
-//	                     reservation was restored after a lost disk and cannot be changed.
+//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: one of
+//	                     the reservation's links has left the edge's paths.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	data_loss            The edge lost its disk and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
-//	resource_exhausted   The edge is overloaded (try again later), or the message is over 256 KiB.
+//	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
+//	                     message is over 256 KiB.
 //	out_of_range         ListEvents, WatchEvents: the cursor is too old, or from a lost disk.
-//	unauthenticated      The token is missing or wrong.
+//	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
@@ -84,7 +85,8 @@ type AdmissionServiceClient interface {
 	BatchStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error)
 	// ListEvents reads what has happened to this edge's reservations, in order, a page at a time.
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error)
-	// WatchEvents sends the same pages as ListEvents, and then new events as they happen.
+	// WatchEvents sends the same pages as ListEvents, and then new events as they happen. The
+	// first page comes at once, and an empty one follows 20 seconds of silence.
 	WatchEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListEventsResponse], error)
 }
 
@@ -223,14 +225,15 @@ type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsR
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
 //	already_exists       The id is live with other terms.
-//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: the
-//	                     reservation was restored after a lost disk and cannot be changed.
+//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: one of
+//	                     the reservation's links has left the edge's paths.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	data_loss            The edge lost its disk and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
-//	resource_exhausted   The edge is overloaded (try again later), or the message is over 256 KiB.
+//	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
+//	                     message is over 256 KiB.
 //	out_of_range         ListEvents, WatchEvents: the cursor is too old, or from a lost disk.
-//	unauthenticated      The token is missing or wrong.
+//	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
@@ -261,7 +264,8 @@ type AdmissionServiceServer interface {
 	BatchStream(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error
 	// ListEvents reads what has happened to this edge's reservations, in order, a page at a time.
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
-	// WatchEvents sends the same pages as ListEvents, and then new events as they happen.
+	// WatchEvents sends the same pages as ListEvents, and then new events as they happen. The
+	// first page comes at once, and an empty one follows 20 seconds of silence.
 	WatchEvents(*ListEventsRequest, grpc.ServerStreamingServer[ListEventsResponse]) error
 	mustEmbedUnimplementedAdmissionServiceServer()
 }
