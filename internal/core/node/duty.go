@@ -60,3 +60,7 @@ func (n *Node) updateDuty() {
 		n.host.SetBorn(born)
 	}
 }
+
+// SetStrained says whether the process is short of processor time. Its busiest stewards then send it fewer
+// packets, at the cost of slower refills.
+func (n *Node) SetStrained(strained bool) { n.relay.SetStrained(strained) }

@@ -60,6 +60,9 @@ func (n *Node) receiveRelayed(from unit.NodeID, batch *wire.Relayed) {
 	if g == nil || !slices.Contains(g.Voters(), from) {
 		return
 	}
+	if !stewardOf(g).Leading() {
+		n.relay.Follow(batch)
+	}
 	for i := range batch.Items {
 		edge := batch.Items[i].Edge
 		m, fromEdge := batch.Items[i].Unwrap()
@@ -67,7 +70,7 @@ func (n *Node) receiveRelayed(from unit.NodeID, batch *wire.Relayed) {
 			continue
 		}
 		if s := stewardOf(g); !fromEdge {
-			n.relay.Deliver(batch.Group.Steward, edge, m)
+			n.env.Send(edge, m)
 		} else if s.Leading() {
 			n.relay.Arrived(batch.Group.Steward, edge, from)
 			s.Receive(edge, m)

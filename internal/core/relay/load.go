@@ -6,15 +6,15 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Relaying makes a refill slower by two hops and the wait for a batch, so a steward that is not wide does
-// it only while it is busy. Which stewards those are cannot be told from the plan: the busiest have a
-// thin link that is nearly full.
+// Relaying makes a refill slower by two hops and the wait for a batch, which costs false rejects. So a steward
+// that is not wide relays only while it is busy. Which stewards those are cannot be told from the plan: it
+// depends on the leader's machine, and on which thin links are nearly full.
 const (
-	// A leader is busy once edges have sent it this many messages in each of busyPeriods seconds, and
-	// stays so while they send half as many. Answering them directly takes about half of a small machine's core.
-	busyRate    = 1200
+	// A steward is busy once, in each of busyPeriods seconds, edges have sent it this many messages and its
+	// leader has been short of processor time. It stays so while they send half as many.
+	busyRate    = 1000
 	busyPeriods = 2
-	busyFor     = 15 * time.Second // A steward relays for this long after it was last busy.
+	busyFor     = 15 * time.Second // It is busy for this long after that.
 
 	// Edges move to the followers a few at a time over this period, because each move costs a handshake.
 	moveTime  = 2 * time.Second
@@ -26,18 +26,18 @@ type load struct {
 	messages     int
 	countedSince unit.Mono
 	periods      int       // The rate has been high for this many seconds running.
-	from, until  unit.Mono // The steward relays between these times.
+	from, until  unit.Mono // The steward is busy between these times.
 }
 
 // count notes a message to the leader.
-func (l *load) count(now unit.Mono) {
+func (l *load) count(now unit.Mono, strained bool) {
 	l.messages++
 	elapsed := now.Sub(l.countedSince)
 	if elapsed < time.Second {
 		return
 	}
 	rate := float64(l.messages) / elapsed.Seconds()
-	if l.messages, l.countedSince, l.periods = 0, now, l.periods+1; rate < busyRate {
+	if l.messages, l.countedSince, l.periods = 0, now, l.periods+1; rate < busyRate || !strained {
 		l.periods = 0
 	}
 	switch {
@@ -48,7 +48,7 @@ func (l *load) count(now unit.Mono) {
 	}
 }
 
-// follow notes that the leader is relaying through this node, which so goes on relaying if it is elected.
+// follow notes that the leader is busy. If this node is elected, it then goes on as the leader did.
 func (l *load) follow(now unit.Mono) { l.from, l.until = now.Add(-moveTime), now.Add(busyFor) }
 
 // covers reports whether an edge's messages are to be relayed now.

@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// batchGap is the least time between two batches to one member. A message that finds the way
-	// quiet leaves at once.
-	batchGap = 8 * time.Millisecond
+	// Two batches to one member are at least this far apart. A message that finds the way quiet leaves
+	// at once. The wait adds to a refill, so it is long only while the leader needs it to be.
+	batchGap = 2 * time.Millisecond
+	busyGap  = 8 * time.Millisecond
+
 	maxBatch = 256 // A batch of so many messages does not wait.
 
 	// A follower is used only if it has been heard this lately. An idle one answers every 250 ms or so.
@@ -54,6 +56,8 @@ type Relay struct {
 	heardAt map[unit.NodeID]unit.Mono
 	detours map[account]detour
 	batches []*batch
+
+	strained bool
 }
 
 type account struct {
@@ -97,9 +101,13 @@ func (r *Relay) load(id unit.StewardID) *load {
 }
 
 // Active reports whether a steward's followers relay.
-func (r *Relay) Active(id unit.StewardID) bool {
-	return r.isWide(id) || r.config.Now() < r.load(id).until
-}
+func (r *Relay) Active(id unit.StewardID) bool { return r.isWide(id) || r.Busy(id) }
+
+// Busy reports whether a steward's messages are too many for its leader's machine.
+func (r *Relay) Busy(id unit.StewardID) bool { return r.config.Now() < r.load(id).until }
+
+// SetStrained says whether this node is short of processor time.
+func (r *Relay) SetStrained(strained bool) { r.strained = strained }
 
 // Heard notes that a fellow replica is up.
 func (r *Relay) Heard(from unit.NodeID) { r.heardAt[from] = r.config.Now() }
@@ -127,7 +135,7 @@ func (r *Relay) assigned(a account) unit.NodeID {
 // Arrived tells a leader by way of which member an edge's message came: this node, if it came directly.
 func (r *Relay) Arrived(steward unit.StewardID, edge, via unit.NodeID) {
 	a := account{steward, edge}
-	if r.load(steward).count(r.config.Now()); via == r.assigned(a) {
+	if r.load(steward).count(r.config.Now(), r.strained); via == r.assigned(a) {
 		delete(r.detours, a)
 		return
 	}
@@ -168,10 +176,11 @@ func (r *Relay) Forward(edge, leader unit.NodeID, m wire.Message) {
 	}
 }
 
-// Deliver has a follower pass its leader's message on to an edge.
-func (r *Relay) Deliver(steward unit.StewardID, edge unit.NodeID, m wire.Message) {
-	r.load(steward).follow(r.config.Now())
-	r.Env.Send(edge, m)
+// Follow has a follower take its leader's word that the steward is busy.
+func (r *Relay) Follow(batch *wire.Relayed) {
+	if batch.Busy {
+		r.load(batch.Group.Steward).follow(r.config.Now())
+	}
 }
 
 func (r *Relay) add(group wire.Group, to unit.NodeID, item wire.RelayedItem) {
@@ -186,8 +195,12 @@ func (r *Relay) add(group wire.Group, to unit.NodeID, item wire.RelayedItem) {
 }
 
 func (r *Relay) send(b *batch) {
-	r.Env.Send(b.to, &wire.Relayed{Group: b.group, Items: b.items})
-	b.items, b.dueAt = nil, r.config.Now().Add(batchGap)
+	busy, gap := r.Busy(b.group.Steward), batchGap
+	if busy {
+		gap = busyGap
+	}
+	r.Env.Send(b.to, &wire.Relayed{Group: b.group, Busy: busy, Items: b.items})
+	b.items, b.dueAt = nil, r.config.Now().Add(gap)
 }
 
 // Flush sends the batches that are due, and returns when another will be.

@@ -68,7 +68,7 @@ func (l *leader) pass(d time.Duration) {
 func (l *leader) answer(edge, via unit.NodeID) unit.NodeID {
 	l.relay.Arrived(0, edge, via)
 	l.relay.Send(edge, &wire.Statement{})
-	l.pass(batchGap)
+	l.pass(busyGap)
 	return l.ways[edge]
 }
 
@@ -78,7 +78,7 @@ func (l *leader) tellAll() map[unit.NodeID]int {
 	for edge := range unit.NodeID(edges) {
 		l.relay.Send(edge, &wire.Statement{})
 	}
-	l.pass(batchGap)
+	l.pass(busyGap)
 	counts := map[unit.NodeID]int{}
 	for _, via := range l.ways {
 		counts[via]++
@@ -135,14 +135,17 @@ func TestAnEdgeThatCannotReachItsFollowerIsAnsweredDirectly(t *testing.T) {
 }
 
 func TestAMessageWaitsOnlyBehindARecentBatch(t *testing.T) {
-	l := newLeader(t, 1)
-	for i, wait := range []time.Duration{0, batchGap} {
-		l.relay.Forward(77, 1, &wire.Report{})
-		if due := l.relay.Flush(); wait > 0 && due != l.now.Add(wait) {
-			t.Errorf("message %d is due after %v", i, due.Sub(l.now))
-		}
-		if l.pass(wait); l.packets != i+1 {
-			t.Errorf("message %d had not left after %v", i, wait)
+	for busy, gap := range map[bool]time.Duration{false: batchGap, true: busyGap} {
+		l := newLeader(t, 1)
+		l.relay.Follow(&wire.Relayed{Busy: busy})
+		for i, wait := range []time.Duration{0, gap} {
+			l.relay.Forward(77, 1, &wire.Report{})
+			if due := l.relay.Flush(); wait > 0 && due != l.now.Add(wait) {
+				t.Errorf("busy %v: message %d is due after %v", busy, i, due.Sub(l.now))
+			}
+			if l.pass(wait); l.packets != i+1 {
+				t.Errorf("busy %v: message %d had not left after %v", busy, i, wait)
+			}
 		}
 	}
 }
@@ -150,17 +153,19 @@ func TestAMessageWaitsOnlyBehindARecentBatch(t *testing.T) {
 func TestABusyStewardRelaysUntilItIsQuietAgain(t *testing.T) {
 	l := newLeader(t, edges)
 	for _, phase := range []struct {
-		rate    int
-		length  time.Duration
-		relayed bool
+		rate              int
+		length            time.Duration
+		strained, relayed bool
 	}{
-		{busyRate * 9 / 10, 10 * time.Second, false},
-		{busyRate * 3, time.Second / 2, false},
-		{busyRate / 10, 5 * time.Second, false},
-		{busyRate * 2, 6 * time.Second, true},
-		{busyRate * 2 / 3, 2 * busyFor, true},
-		{busyRate / 10, 2 * busyFor, false},
+		{busyRate * 5, 10 * time.Second, false, false},
+		{busyRate * 9 / 10, 10 * time.Second, true, false},
+		{busyRate * 3, time.Second / 2, true, false},
+		{busyRate / 10, 5 * time.Second, true, false},
+		{busyRate * 2, 6 * time.Second, true, true},
+		{busyRate * 2 / 3, 2 * busyFor, false, true},
+		{busyRate / 10, 2 * busyFor, true, false},
 	} {
+		l.relay.SetStrained(phase.strained)
 		for end := l.now.Add(phase.length); l.now < end; l.pass(time.Second / time.Duration(phase.rate)) {
 			l.relay.Arrived(0, 1, 0)
 		}

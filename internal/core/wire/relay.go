@@ -7,6 +7,7 @@ import "headroom/internal/core/unit"
 type Relayed struct {
 	_     struct{} `cbor:",toarray"`
 	Group Group
+	Busy  bool // The sender counts the steward as busy. Only the leader's word matters.
 	Items []RelayedItem
 }
 
