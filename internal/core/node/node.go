@@ -91,7 +91,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.clock = n.edge.Clock()
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
 	n.openRelay(c)
-	n.site = &steward.Site{Env: n.relay, Clock: n.clock, Plan: p, Relays: n.relay.Active}
+	n.site = &steward.Site{Env: n.relay, Clock: n.clock, Plan: p, Busy: n.relay.Busy}
 	n.duty.born = n.born()
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Born: n.duty.born, Copied: c.Copied,

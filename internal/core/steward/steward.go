@@ -30,7 +30,7 @@ type Site struct {
 	Clock *clock.Clock
 	Plan  *plan.Plan // the node's current plan
 
-	Relays func(unit.StewardID) bool // It reports whether a steward's followers relay.
+	Busy func(unit.StewardID) bool // It reports whether a steward's messages are too many for this machine.
 }
 
 // Steward is one replica's state machine.
