@@ -1,10 +1,13 @@
-# Performance of a fleet
+# A fleet's figures, as published with 14e712e
+
+This was the manual's page on fleets. It is kept as the record of those runs, and its present tense means that release.
+[fleet-runs.md](fleet-runs.md) has the runs that followed.
 
 **The latency aims are missed on separate machines.** They are a p99 of 2.5 ms for the fleet and 5 ms on the worst edge. On 100 one-core
 machines the fleet has 4.7 to 6.8 ms, and the worst edge 11 to 18. About half of that is waiting for the core behind the machines' own
 software. Only the first release has run on 400 machines, or with 1,000 edges.
 
-[Benchmarking](benchmarking.md) defines the figures, and shows how to run on many machines. Latency is in ms throughout, and the
+[Benchmarking](../docs/benchmarking.md) defines the figures, and shows how to run on many machines. Latency is in ms throughout, and the
 baseline is commit 666b45e.
 
 ## Separate machines
@@ -58,7 +61,7 @@ To tell their part from Headroom's, the same machines ran each part under `chrt 
 Those runs had 0 to 4 false rejects, and `faults` 1,568. In the outage the edge that was cut off had a p99 of 2.8, and the worst survivor of the kills 4.9.
 
 **Do not deploy at real-time priority.** A busy edge then starves the kernel threads that finish its syncs: at 60,000 reserves a second its p99 was 27, against 7.3.
-`nice -20` changed nothing. [scale.md](../journal/scale.md) has the search.
+`nice -20` changed nothing. [scale.md](scale.md) has the search.
 
 ### 400 and 1,000 edges: the first release
 
