@@ -26,16 +26,17 @@ type Call struct {
 	conn *conn
 	id   uint32
 	method
-	web    bool    // It is not gRPC, and goes to Config.Handler.
-	zipped bool    // Its messages may be compressed.
-	stream *Stream // It is nil if the call is quick, or refused.
+	web    bool       // It is not gRPC, and goes to Config.Handler.
+	plain  *plainHead // A call has it if it has a shortcut.
+	zipped bool       // Its messages may be compressed.
+	stream *Stream    // It is nil if the call is quick, or refused.
 
 	requested bool   // The client has sent everything.
 	partial   []byte // This is what has come of a quick call's request.
 	unpaid    int    // The call's window has not been given these bytes back.
 	consumed  int    // This many of them may be given back.
 	expected  int64  // These bytes are to come, if the request gave its length. Otherwise it is negative.
-	headBytes int    // Its handler keeps this much of the request's headers.
+	headBytes int    // It keeps this much of the request's headers.
 	counted   int    // This is its part of the connection's holding.
 	stalls    int    // It was waiting for its client at this many looks in a row.
 

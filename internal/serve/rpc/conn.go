@@ -42,10 +42,11 @@ type conn struct {
 	// Only the reader uses these.
 	in       *http2.Framer
 	fields   *hpack.Decoder
-	head     head          // This is the one being read.
-	received int           // bytes that the connection's window has not been given back
-	newestID uint32        // of all that the client has begun
-	handlers chan struct{} // a slot for each goroutine, which may outlive a cancelled call
+	head     head                     // This is the one being read.
+	header   func(name string) string // This is head.header, bound once.
+	received int                      // bytes that the connection's window has not been given back
+	newestID uint32                   // of all that the client has begun
+	handlers chan struct{}            // a slot for each goroutine, which may outlive a cancelled call
 
 	heard atomic.Bool
 

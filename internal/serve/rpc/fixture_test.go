@@ -46,7 +46,7 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, held: make(chan *Call, 1000), streams: make(chan *Stream, 1000)}
 	f.server = NewServer(Config{
 		MaxMessageBytes: testMessageBytes, MaxHeaderBytes: testHeaderBytes, MaxCalls: testCalls, Patience: testPatience,
-		Memory: &intake.Memory{Limit: 64 << 20, Refusals: intake.SparseLog{Log: quiet}}, Log: quiet, Handler: http.HandlerFunc(web),
+		Memory: &intake.Memory{Limit: 64 << 20, Refusals: intake.SparseLog{Log: quiet}}, Log: quiet, Handler: http.HandlerFunc(web), Shortcut: offerShortcut,
 		Guard: func(_ context.Context, _, authorization string) error {
 			if authorization == "wrong" {
 				return status.Error(codes.Unauthenticated, "no")

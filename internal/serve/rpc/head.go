@@ -30,6 +30,7 @@ type head struct {
 }
 
 func (c *conn) initHeads() {
+	c.header = c.head.header
 	c.fields = hpack.NewDecoder(tableBytes, c.field)
 	c.fields.SetMaxStringLength(c.maxEncodedHead())
 }
@@ -92,6 +93,19 @@ func (h *head) pseudoField(f hpack.HeaderField) {
 	}
 	h.malformed = h.malformed || which == 0 || h.pseudo&which != 0 || len(h.fields) > 0
 	h.pseudo |= which
+}
+
+// header returns the first value of a field. The authority counts as the Host.
+func (h *head) header(name string) string {
+	if name == "Host" && h.authority != "" {
+		return h.authority
+	}
+	for _, f := range h.fields {
+		if len(f.Name) == len(name) && strings.EqualFold(f.Name, name) {
+			return f.Value
+		}
+	}
+	return ""
 }
 
 func (h *head) isRequest() bool {

@@ -44,9 +44,9 @@ func (c *conn) endStalled() {
 func (c *Call) recount() {
 	n := 0
 	if !c.gone {
-		n = callBytes + len(c.partial) + c.queued
+		n = callBytes + c.headBytes + len(c.partial) + c.queued
 		if c.stream != nil && !c.bulk {
-			n += handlerBytes + c.headBytes + len(c.stream.unread())
+			n += handlerBytes + len(c.stream.unread())
 		}
 	}
 	c.conn.hold(n - c.counted)

@@ -34,6 +34,11 @@ func (c *conn) route(h *head) (method, error) {
 	case h.size > s.config.MaxHeaderBytes:
 		return method{}, errLongHeaders
 	case !isGRPC(h.contentType):
+		if h.verb == http.MethodPost && !h.last && h.length <= maxShortcutBytes {
+			if shortcut := s.config.Shortcut(h.path, c.header); shortcut != nil {
+				return method{shortcut: shortcut}, nil
+			}
+		}
 		handler, err := s.webHandler(h)
 		return method{handler: handler, lasting: m.bulk, bulk: m.bulk}, err
 	case h.verb != http.MethodPost:
@@ -57,19 +62,36 @@ func (c *conn) open(h *head) error {
 	}
 	m, refusal := c.route(h)
 	call := &Call{conn: c, id: h.id, method: m, web: !isGRPC(h.contentType), zipped: h.encoding == gzip.Name, requested: h.last, expected: h.length}
+	if m.shortcut != nil {
+		call.plain = &plainHead{h.path, h.header("Host"), h.contentType, h.authorization, h.length}
+	}
+	if m.quick == nil {
+		call.headBytes = int(h.size)
+	}
 	if open, err := c.enrol(call, refusal); !open || m.handler == nil {
 		return err
 	}
+	return c.start(call, m.handler, h.authorization, nil)
+}
+
+// start gives a call its goroutine, and whatever has already come of its request.
+func (c *conn) start(call *Call, handler Handler, authorization string, unread []byte) error {
 	select { // There was room for the call, so a full house means that a cancelled one is about to leave.
 	case c.handlers <- struct{}{}:
 	case <-c.ctx.Done():
 		return context.Cause(c.ctx)
 	}
-	c.locked(func() {
-		call.stream, call.headBytes = newStream(call, h.authorization), int(h.size)
-		call.recount()
-	})
-	go call.stream.run(m.handler)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call.gone || call.finished {
+		<-c.handlers
+		return nil
+	}
+	if call.stream = newStream(call, authorization); len(unread) > 0 {
+		call.stream.arrive(unread)
+	}
+	call.recount()
+	go call.stream.run(handler)
 	return nil
 }
 
@@ -116,6 +138,8 @@ func (c *conn) deliver(id uint32, p part) error {
 	c.mu.Unlock()
 	if request == nil {
 		return err
+	} else if call.shortcut != nil {
+		return c.tryShortcut(call, request, p.last)
 	}
 	if request, err = call.unpack(request); err != nil {
 		call.Fail(err)
@@ -142,7 +166,8 @@ func (c *Call) check(p part) http2.ErrCode {
 	return http2.ErrCodeNo
 }
 
-// receive returns a quick call's request, with its prefix, once it is whole.
+// receive returns a quick call's request, with its prefix, once it is whole. For a shortcut it returns
+// the body once that is whole, or too long.
 func (c *Call) receive(p part) ([]byte, error) {
 	if code := c.check(p); code != http2.ErrCodeNo {
 		return nil, http2.StreamError{StreamID: c.id, Code: code}
@@ -164,6 +189,15 @@ func (c *Call) receive(p part) ([]byte, error) {
 	case c.partial != nil || !c.requested:
 		c.partial = append(c.partial, b...)
 		b = c.partial
+	}
+	if c.shortcut != nil {
+		if !c.requested && len(b) <= maxShortcutBytes {
+			return nil, nil
+		}
+		if c.partial = nil; b == nil {
+			b = []byte{}
+		}
+		return b, nil
 	}
 	request, err := c.conn.server.firstMessage(b)
 	switch {

@@ -28,6 +28,9 @@ type Config struct {
 	Guard func(ctx context.Context, method, authorization string) error
 	// Handler serves the requests that are not gRPC, each on a goroutine of its own.
 	Handler http.Handler
+	// Shortcut may offer a quicker way to serve a POST that is not gRPC, or return nil. Header takes a name in
+	// any case. If the shortcut then declines, the Handler sees only Host, Content-Type and Authorization.
+	Shortcut func(path string, header func(name string) string) Shortcut
 
 	MaxMessageBytes int // This bounds a gRPC request, both before and after it is decompressed.
 	MaxHeaderBytes  uint32
@@ -41,15 +44,20 @@ type Config struct {
 // valid only until it returns. It calls Reply or Fail once, then or later, from any goroutine.
 type Quick func(c *Call, request []byte)
 
+// Shortcut is Quick for a request that is not gRPC, and has a small body. It calls Respond once, or else
+// reports false and leaves the request to Config.Handler.
+type Shortcut func(c *Call, body []byte) (taken bool)
+
 // Handler serves a call on a goroutine of its own, and returns its status.
 type Handler func(*Stream) error
 
-// method has either quick or handler.
+// method has one of its three functions.
 type method struct {
-	quick   Quick
-	handler Handler
-	lasting bool // It is a stream, which may stay open for as long as it likes.
-	bulk    bool // It was registered with RegisterStream.
+	shortcut Shortcut
+	quick    Quick
+	handler  Handler
+	lasting  bool // It is a stream, which may stay open for as long as it likes.
+	bulk     bool // It was registered with RegisterStream.
 }
 
 // Server serves connections. Methods are registered before the first.

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -30,14 +31,11 @@ func (s *Server) webHandler(h *head) (Handler, error) {
 		return nil, errBadTarget
 	}
 	r := &http.Request{
-		Method: h.verb, URL: target, RequestURI: h.path, Host: h.authority, ContentLength: h.length,
+		Method: h.verb, URL: target, RequestURI: h.path, Host: h.header("Host"), ContentLength: h.length,
 		Proto: "HTTP/2.0", ProtoMajor: 2, Header: make(http.Header, len(h.fields)),
 	}
 	for _, f := range h.fields {
 		r.Header.Add(f.Name, f.Value)
-	}
-	if r.Host == "" {
-		r.Host = r.Header.Get("Host")
 	}
 	return func(stream *Stream) (err error) {
 		defer func() { // One request must not take the edge down, which is net/http's rule too.
@@ -52,6 +50,44 @@ func (s *Server) webHandler(h *head) (Handler, error) {
 		return w.send(true)
 	}, nil
 }
+
+const maxShortcutBytes = 2 << 10
+
+// plainHead is what the Handler needs of a request's headers, in case its shortcut declines.
+type plainHead struct {
+	path, host, contentType, authorization string
+	length                                 int64
+}
+
+func (c *conn) tryShortcut(call *Call, body []byte, whole bool) error {
+	if whole && len(body) <= maxShortcutBytes && call.shortcut(call, body) {
+		return nil
+	}
+	p := call.plain
+	handler, err := c.server.webHandler(&head{verb: http.MethodPost, path: p.path, authority: p.host, length: p.length, fields: []hpack.HeaderField{
+		{Name: "content-type", Value: p.contentType}, {Name: "authorization", Value: p.authorization},
+	}})
+	if err != nil {
+		call.Fail(err)
+		return nil
+	}
+	return c.start(call, handler, p.authorization, body)
+}
+
+// Respond ends a call that a Shortcut has taken, with what write puts into a response. It does not wait.
+func (c *Call) Respond(write func(http.ResponseWriter)) {
+	w := &responseWriter{header: http.Header{}}
+	write(w)
+	w.WriteHeader(http.StatusOK)
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if !c.gone && !c.finished {
+		w.handOver(c, true)
+	}
+}
+
+// ContentType is that of a request that a Shortcut is serving.
+func (c *Call) ContentType() string { return c.plain.contentType }
 
 type requestBody struct{ stream *Stream }
 
@@ -124,21 +160,24 @@ func (w *responseWriter) Flush() { w.err = w.send(false) }
 
 func (w *responseWriter) send(last bool) error {
 	w.WriteHeader(http.StatusOK)
-	return w.stream.whenSent(func(c *Call) {
-		if w.head != nil {
-			c.begun = true
-			c.conn.writeHeaders(c.id, false, w.head...)
-		}
-		if w.data != nil {
-			c.queue(w.data)
-		}
-		if w.head, w.data = nil, nil; last {
-			c.trailers = w.appendFields(nil, true)
-			c.finish(nil)
-		} else {
-			c.push()
-		}
-	})
+	return w.stream.whenSent(func(c *Call) { w.handOver(c, last) })
+}
+
+// handOver needs the lock, and a call that has no data pending.
+func (w *responseWriter) handOver(c *Call, last bool) {
+	if w.head != nil {
+		c.begun = true
+		c.conn.writeHeaders(c.id, false, w.head...)
+	}
+	if w.data != nil {
+		c.queue(w.data)
+	}
+	if w.head, w.data = nil, nil; last {
+		c.trailers = w.appendFields(nil, true)
+		c.finish(nil)
+	} else {
+		c.push()
+	}
 }
 
 // failWeb answers a web call that the server itself has given up on, with an error in Connect's JSON.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/iotest"
 )
 
 // web is the fixture's handler for the requests that are not gRPC.
@@ -28,6 +29,39 @@ func web(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
 		w.Header().Set("Seen", fmt.Sprintf("%s %s %s %s %v", r.Method, r.Host, r.URL, r.Header["Extra"], err))
 		_, _ = w.Write(body)
+	}
+}
+
+// offerShortcut echoes the bodies of an even length at /short, and declines the rest.
+func offerShortcut(path string, header func(string) string) Shortcut {
+	if path != "/short" || header("Extra") != "" {
+		return nil
+	}
+	return func(c *Call, body []byte) bool {
+		if len(body)%2 == 0 {
+			c.Respond(func(w http.ResponseWriter) {
+				w.Header().Set("Seen", "shortcut")
+				_, _ = w.Write(body)
+			})
+		}
+		return len(body)%2 == 0
+	}
+}
+
+func TestTheHandlerGetsAllOfWhatAShortcutLeaves(t *testing.T) {
+	c := newFixture(t).webClient()
+	for _, size := range []int{0, 1, 2, maxShortcutBytes - 1, maxShortcutBytes, maxShortcutBytes + 2, 5 * testMessageBytes} {
+		want, wantSeen := strings.Repeat("0123456", size)[:size], "POST localhost /short [] <nil>"
+		if size%2 == 0 && size <= maxShortcutBytes {
+			wantSeen = "shortcut"
+		}
+		// The length is not given, and the first bytes come in frames of their own.
+		cut := min(size, 3)
+		response := must(c.Post("http://localhost/short", "text/plain", io.MultiReader(iotest.OneByteReader(strings.NewReader(want[:cut])), strings.NewReader(want[cut:])))) //nolint:bodyclose // The linter cannot see through must.
+		got := must(io.ReadAll(response.Body))
+		if _ = response.Body.Close(); string(got) != want || response.Header.Get("Seen") != wantSeen {
+			t.Errorf("%d bytes came back as %d, from %s", size, len(got), response.Header.Get("Seen"))
+		}
 	}
 }
 

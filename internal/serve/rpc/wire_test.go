@@ -224,6 +224,8 @@ func FuzzConn(f *testing.F) {
 		w.call(uint32(2*i+1), path, hello)
 	}
 	w.call(9, "/echo", hello, "content-type", "text/plain")
+	w.call(11, "/short", hello, "content-type", "text/plain")
+	w.call(13, "/short", hello[1:], "content-type", "text/plain")
 	_ = w.WriteWindowUpdate(1, 100)
 	_ = w.WriteRSTStream(3, http2.ErrCodeCancel)
 	f.Add(seed.Bytes())

@@ -58,5 +58,5 @@ func serveSingle[Q, A any](a *admission, s *rpc.Server, r routes, name string, c
 // serveOperation is serveSingle for a method whose messages are small enough for a shortcut.
 func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) {
 	serveSingle(a, s, r, name, convert, respond)
-	r.shortcuts[name] = shortcut(r.guard, name, blocking(a, convert, respond))
+	r.shortcuts.methods[name] = newShortcut(a, name, convert, respond)
 }

@@ -76,12 +76,13 @@ func New(c Config) (*Server, error) {
 	admission.waitsDropped.Log = c.Log
 	health := &health{backend: c.Backend, stopping: s.stopping}
 	memory := &intake.Memory{Limit: limits.heldBytes, Refusals: intake.SparseLog{Log: c.Log}}
-	routes := routes{http.NewServeMux(), guard, memory, shortcuts{}}
+	routes := routes{http.NewServeMux(), guard, memory, shortcuts{guard, map[string]shortcut{}}}
 	web := guard.againstBrowsers(routes.mux)
 
 	s.http2 = rpc.NewServer(rpc.Config{
 		Guard:           guard.check,
 		Handler:         web,
+		Shortcut:        routes.shortcuts.offerHTTP2,
 		MaxMessageBytes: api.MaxMessageBytes,
 		MaxHeaderBytes:  maxHeaderBytes,
 		MaxCalls:        maxCallsPerConn,
@@ -91,7 +92,7 @@ func New(c Config) (*Server, error) {
 	})
 	s.http1 = http1.NewServer(http1.Config{
 		Handler:  web,
-		Shortcut: routes.shortcuts.serve,
+		Shortcut: routes.shortcuts.serveHTTP1,
 		Streams:  func(path string) bool { return path == v1.AdmissionService_WatchEvents_FullMethodName },
 		Connect: func(ctx context.Context, conn net.Conn) (context.Context, http1.Socket) {
 			ctx = callsOn(ctx, conn)

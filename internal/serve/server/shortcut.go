@@ -4,48 +4,69 @@ import (
 	"context"
 	"net/http"
 
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/serve/http1"
+	"headroom/internal/serve/rpc"
 )
 
 const jsonType = "application/json"
 
-// shortcuts serve plain JSON calls of one operation over HTTP/1, at a fraction of Connect's cost. They
-// share its codec, its error writer and the methods. A request with anything unusual or wrong about
-// it is left to Connect, before it has had any effect.
-type shortcuts map[string]http1.Shortcut
+// shortcuts serve plain JSON calls of one operation, at a fraction of Connect's cost. They share its codec
+// and its error writer. A request with anything unusual or wrong about it is left to Connect, before it has
+// had any effect. journal/plumbing.md has what they gain.
+type shortcuts struct {
+	guard   *guard
+	methods map[string]shortcut
+}
+
+// shortcut is one method, for each version of HTTP.
+type shortcut struct {
+	need  plan.Role
+	http1 http1.Shortcut
+	http2 rpc.Shortcut
+}
 
 // unusualHeaders are those that the handlers act on, and a shortcut does not.
 var unusualHeaders = []string{"Origin", "Sec-Fetch-Site", "Content-Encoding", "Connect-Timeout-Ms"}
 
-func (s shortcuts) serve(x *http1.Exchange) bool {
-	method := s[string(x.PostTarget())]
-	if method == nil || !isPlainJSON(x.Header("Content-Type")) {
+// applies reports whether a POST is plain, and from a caller who may make it.
+func (s shortcuts) applies(method shortcut, header func(name string) string) bool {
+	if contentType := header("Content-Type"); contentType != jsonType && contentType != jsonType+"; charset=utf-8" {
 		return false
 	}
 	for _, name := range unusualHeaders {
-		if len(x.Header(name)) > 0 {
+		if header(name) != "" {
 			return false
 		}
 	}
-	if version := x.Header("Connect-Protocol-Version"); len(version) > 0 && string(version) != "1" {
+	if version := header("Connect-Protocol-Version"); version != "" && version != "1" {
 		return false
 	}
-	return method(x)
+	return s.guard.admitsHost(header("Host")) && s.guard.allows(method.need, header("Authorization"))
 }
 
-func isPlainJSON(contentType []byte) bool {
-	return string(contentType) == jsonType || string(contentType) == jsonType+"; charset=utf-8"
+func (s shortcuts) serveHTTP1(x *http1.Exchange) bool {
+	method, ok := s.methods[string(x.PostTarget())]
+	return ok && s.applies(method, func(name string) string { return string(x.Header(name)) }) && method.http1(x)
+}
+
+func (s shortcuts) offerHTTP2(path string, header func(name string) string) rpc.Shortcut {
+	if method, ok := s.methods[path]; ok && s.applies(method, header) {
+		return method.http2
+	}
+	return nil
 }
 
 // plainCall tells the error writer which protocol to answer in.
 var plainCall = &http.Request{Method: http.MethodPost, Header: http.Header{"Content-Type": {jsonType}}}
 
-func shortcut[Q, A any](g *guard, name string, method func(context.Context, *Q) (*A, error)) http1.Shortcut {
-	need := roleFor(name)
+func newShortcut[Q, A any](a *admission, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) shortcut {
+	return shortcut{roleFor(name), blockingShortcut(name, blocking(a, convert, respond)), quickShortcut(a, convert, respond)}
+}
+
+func blockingShortcut[Q, A any](name string, method func(context.Context, *Q) (*A, error)) http1.Shortcut {
 	return func(x *http1.Exchange) bool {
-		if !g.admitsHost(string(x.Header("Host"))) || !g.allows(need, string(x.Header("Authorization"))) {
-			return false
-		}
 		body, ok := x.SmallBody()
 		if !ok {
 			return false
@@ -64,6 +85,34 @@ func shortcut[Q, A any](g *guard, name string, method func(context.Context, *Q) 
 		} else {
 			x.Reply(http.StatusOK, string(x.Header("Content-Type")), body)
 		}
+		return true
+	}
+}
+
+// quickShortcut runs on the connection's own goroutine, and leaves the reply to whoever brings the answer.
+func quickShortcut[Q, A any](a *admission, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) rpc.Shortcut {
+	const usualBytes = 320 // An admit takes about this many.
+	return func(c *rpc.Call, body []byte) bool {
+		m := new(Q)
+		if jsonCodec("").Unmarshal(body, m) != nil {
+			return false
+		}
+		r, flaw := convert(m)
+		a.submit(c.Context(), r, flaw, func(answer *call.Answer) {
+			var text []byte
+			err := answerError(answer)
+			if err == nil {
+				text, err = jsonCodec("").MarshalAppend(make([]byte, 0, usualBytes), respond(answer))
+			}
+			c.Respond(func(w http.ResponseWriter) {
+				if err != nil {
+					refuse(w, plainCall, err)
+					return
+				}
+				w.Header().Set("Content-Type", c.ContentType())
+				_, _ = w.Write(text) // It is only gathered.
+			})
+		})
 		return true
 	}
 }

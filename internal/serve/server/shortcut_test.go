@@ -26,7 +26,7 @@ func zipped(text string) string {
 	return b.String()
 }
 
-// Over HTTP/2 there is no shortcut, so every call there is Connect's.
+// A call that has a time-out is always left to Connect.
 func TestShortcutsAnswerAsConnectDoes(t *testing.T) {
 	bodies := []string{
 		goodReserve, `{"id":"r1"}`, `{"id":"r1","ttl":"9s"}`, `{"id":"r1","kbps":1}`, `{"id":"<é\"\n>"}`, ``, `null`, `{"id":`,
@@ -38,13 +38,16 @@ func TestShortcutsAnswerAsConnectDoes(t *testing.T) {
 		{"Connect-Timeout-Ms", "soon"}, {"Authorization", "Bearer wrong"}, {"Host", "rebound.test"},
 		{"Origin", "http://other.test"}, {"Sec-Fetch-Site", "cross-site"},
 	}
-	for _, pair := range [][2]*fixture{{start(t, Config{}), start(t, Config{})}, {startTLS(t), startTLS(t)}} {
-		short, long := pair[0].speak(1), pair[1].speak(2)
+	for _, pair := range [][2]*fixture{
+		{start(t, Config{}).speak(1), start(t, Config{}).speak(1)}, {startTLS(t).speak(1), startTLS(t).speak(2)},
+		{start(t, Config{}).speak(2), start(t, Config{}).speak(1)}, {startTLS(t).speak(2), startTLS(t).speak(2)},
+	} {
+		short, long := pair[0], pair[1]
 		compare := func(verb, method, body string, headers ...string) {
 			t.Helper()
 			path := "/headroom.v1.AdmissionService/" + method
 			code, text := short.do(verb, path, body, headers...)
-			if wantCode, want := long.do(verb, path, body, headers...); code != wantCode || text != want {
+			if wantCode, want := long.do(verb, path, body, append([]string{"Connect-Timeout-Ms", "600000"}, headers...)...); code != wantCode || text != want {
 				t.Errorf("%s %.40q %q:\ngot  %d %s\nwant %d %s", method, body, headers, code, text, wantCode, want)
 			}
 		}
