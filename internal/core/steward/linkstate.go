@@ -7,11 +7,12 @@ import (
 )
 
 // SetLinkDown proposes that a link is cut, or mended, and reports whether it is one of this
-// steward's. Only a leader may be asked.
+// steward's. Only a leader may be asked, and only of a link in the plan.
 func (s *Steward) SetLinkDown(link unit.LinkID, down bool) bool {
 	l := s.leader
 	l.adopt()
-	return l.setState(wire.LinkState{Link: link, Down: down, At: max(l.site.Clock.Now(), l.ahead.State(link).At+1)})
+	at := max(l.site.Clock.Now(), l.ahead.State(link).At+1)
+	return l.setState(wire.LinkState{Link: link, Down: down, At: at, Reuses: l.site.Plan.Links[link].Reuses})
 }
 
 // setState records a link's state if it is news, and tells the link's edges at once. They need not
