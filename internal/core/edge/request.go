@@ -88,16 +88,14 @@ func (e *Edge) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 }
 
 func (e *Edge) countRejection(r *call.Request, a *call.Answer) *call.Answer {
-	if a.Reason != call.CatchingUp && a.Reason != call.ClockSuspect {
-		if link, ok := e.linkIDs[a.Link]; ok {
-			s := e.shares[link]
-			s.refused.Add(e.clock.Mono(), max(0, e.choices[0].rate-e.replaced.rateOn(s)))
-		}
-		if r.Op == call.Reserve && e.rules().Absent != recovery.NotFound {
-			e.reply = *a
-			e.reply.Reason = call.CatchingUp // Any other reason would say that the id holds nothing.
-			a = &e.reply
-		}
+	if link, ok := e.linkIDs[a.Link]; ok && a.Reason != call.CatchingUp && a.Reason != call.ClockSuspect {
+		s := e.shares[link]
+		s.refused.Add(e.clock.Mono(), max(0, e.choices[0].rate-e.replaced.rateOn(s)))
+	}
+	if r.Op == call.Reserve && e.rules().Absent != recovery.NotFound {
+		e.reply = *a
+		e.reply.Reason = call.CatchingUp // Any other reason would say that the id holds nothing.
+		a = &e.reply
 	}
 	e.rejects[a.Reason]++
 	return a

@@ -36,7 +36,7 @@ type share struct {
 	standbyWanted unit.Kbps
 	standbyShown  unit.Kbps // The policy has seen this standby.
 
-	gauge    policy.Gauge
+	gauge    policy.Estimator
 	reviewAt unit.Mono
 	pending  bool      // It is in its account's next report.
 	urgent   bool      // That report wants an answer.
