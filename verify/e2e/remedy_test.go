@@ -1,6 +1,10 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +27,25 @@ func startTrusting(t *testing.T, edges int, trust string) console {
 func (c console) advises(command string) {
 	c.t.Helper()
 	eventually(c.t, func() error { return c.prints("'headroom "+command+"'", "status") })
+}
+
+// awaitFullMembership returns once every edge votes in both stewards. A founder that starts late has to join first.
+func (c console) awaitFullMembership() {
+	c.t.Helper()
+	for _, e := range c.Edges() {
+		eventually(c.t, func() error {
+			answer, err := http.Get(e.API + "/metrics")
+			if err != nil {
+				return err
+			}
+			defer answer.Body.Close()
+			text, err := io.ReadAll(answer.Body)
+			return errors.Join(err, unless(bytes.Count(text, []byte("headroom_steward_leading{")) == 2, "%s lacks a replica", e.ID))
+		})
+	}
+	c.awaitStatus(func(s *v1.GetClusterResponse) bool {
+		return !slices.ContainsFunc(s.Stewards, func(s *v1.Steward) bool { return s.Leader == "" || len(s.Voters) < 5 || len(s.Learners) > 0 })
+	})
 }
 
 func TestOneCommandEndsAFleetsDoubtAndKeepsItsTraffic(t *testing.T) {
@@ -68,6 +91,13 @@ func TestADeadEdgesQuotaIsFreedButACutOffOnesIsNot(t *testing.T) {
 
 func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
 	c := startTrusting(t, 5, "true")
+	c.awaitFullMembership()
+	// Each steward commits something with the three that will return, so all three have saved a log.
+	c.do(workload.PowerOff, "e4")
+	c.do(workload.PowerOff, "e5")
+	for _, command := range []string{"token add commit --role read", "link-down shared", "link-up shared"} {
+		succeeds(t, c.args(command)...)
+	}
 	c.do(workload.PowerOff, "all")
 	for _, edge := range c.names[:3] {
 		c.do(workload.Restart, edge)
