@@ -25,7 +25,8 @@ func TestALeaderlessStewardsRemedyFollowsItsMembers(t *testing.T) {
 		"wtddd": "Power up at least 1 of",
 		"tlddd": "Power up at least 2 of",
 		"tlllw": "Too few replicas are left. 'headroom refound",
-		"tttdd": "Enough members run",
+		"tttdd": "Enough others run",
+		"ttttt": "Enough members run",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, p := newFleet(t)
