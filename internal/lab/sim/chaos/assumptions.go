@@ -58,11 +58,12 @@ func (t *trial) tipIsCurrent(m *world.Machine) bool {
 }
 
 // mayReplace allows a few machines to be replaced, each while its clock is right. A clone of a
-// trusted disk is always one that the node can tell from the original.
+// trusted disk is always one that the node can tell from the original. A cluster of one is left
+// alone, since its two machines would be two clusters.
 func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
 	n := t.nodes[m.ID]
-	return len(t.Originals) < most && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
+	return len(t.Originals) < most && !t.lonely && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
 }
 
 // mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.

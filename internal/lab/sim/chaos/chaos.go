@@ -148,6 +148,7 @@ func (t *trial) watch(m *world.Machine) {
 		t.watchRosters(m)
 	}
 	if t.readClocks(m); m.Replaced() {
+		t.watchOriginal(m)
 		return
 	}
 	t.watchDisk(m)

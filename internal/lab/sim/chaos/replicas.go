@@ -81,8 +81,25 @@ func (t *trial) replicaOn(m *world.Machine, s unit.StewardID) (view.Steward, boo
 	return v, hosted && v.Generation == t.Plan().Stewards[s].Generation
 }
 
-// watchReplicas sees when a node's replicas have got over a loss.
+// watchOriginal follows a machine that has been replaced. Whatever its replicas go on to commit,
+// the new machine lacks.
+func (t *trial) watchOriginal(m *world.Machine) {
+	for _, s := range rig.NodeOn(m).Hosted() {
+		r, v := replica{s, m.ID}, t.Check.Ledger(s)
+		h := t.harmed[r]
+		h.generation, h.index = v.Generation, v.Applied
+		t.harmed[r], t.emptied[r] = h, true
+	}
+	if rig.NodeOn(m).Superseded() != nil && t.chance(0.8) {
+		t.After(0, m.PowerOff)
+	}
+}
+
+// watchReplicas sees when a node's replicas have got over a loss. They cannot while an old machine may still run.
 func (t *trial) watchReplicas(m *world.Machine) {
+	if slices.ContainsFunc(t.Originals, func(old *world.Machine) bool { return old.ID == m.ID && old.Booted() }) {
+		return
+	}
 	maps.DeleteFunc(t.harmed, func(r replica, h harm) bool {
 		if r.node != m.ID || m.Disk.Unsynced(disk.LogID{Kind: disk.Replica, N: uint32(r.steward)}) > 0 {
 			return false

@@ -66,9 +66,10 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 	}
 }
 
+// doubted lets Frozen pass where a link may have left the edge's paths, if only while the request waited.
 func (c *Checker) doubted(o *op, a *call.Answer) {
 	r := o.about
-	if a.Outcome == call.Frozen && (r.onFormerLink(o.plan) || r.claim == nil && len(r.namesakes()) > 0) {
+	if a.Outcome == call.Frozen && (a.Waited || r.onFormerLink(o.plan) || r.claim == nil && len(r.namesakes()) > 0) {
 		return
 	}
 	c.Counts.Doubts++

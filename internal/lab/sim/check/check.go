@@ -154,13 +154,15 @@ func (c *Checker) Stepped(m *world.Machine, n Node) {
 	}
 }
 
-// Granting reads a steward's committed ledger as its leader tells an edge of it. By the end of the
-// step the replica may have been discarded, and the checker would never see that ledger.
-func (c *Checker) Granting(m *world.Machine, n Node, s unit.StewardID) {
+// MidStep reads a process's committed ledgers in the course of a step. By its end a replica may have
+// been discarded, and the checker would never see a grant that an edge has been told of.
+func (c *Checker) MidStep(m *world.Machine, n Node) {
 	if p := n.Plan(); p.Rank().After(c.plan.Rank()) {
 		c.adopt(p)
 	}
-	c.readLedger(c.process(m), n, s)
+	for _, s := range n.Hosted() {
+		c.readLedger(c.process(m), n, s)
+	}
 }
 
 // Crashed notes that a machine's process is gone, and with it the answers that it owed.

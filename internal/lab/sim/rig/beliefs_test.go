@@ -293,7 +293,7 @@ func TestAnIdleEdgeSeedsNewBackups(t *testing.T) {
 					s.wipe(keeper)
 					s.Start(keeper)
 					s.within(5*time.Second, "the backup is ready", s.ready(keeper))
-					s.AwaitBackups(5 * time.Second)
+					s.AwaitBackups(backupLimit)
 				}
 				s.expectRestored(edge, ids)
 			})

@@ -46,7 +46,7 @@ type route struct{ from, to unit.NodeID }
 func New(t *topology.Topology, config world.Config) *Cluster {
 	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
-	config.Sending, config.Crashed, config.Rebooted = c.sending, c.crashed, c.rebooted
+	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
 	c.World = world.New(config)
 	c.Net.Blocked = c.blocked
 	c.Check = check.New(c.World, placement.Found(t, "simulated"))
@@ -107,14 +107,7 @@ func (c *Cluster) stepped(m *world.Machine) {
 	}
 }
 
-func (c *Cluster) sending(m *world.Machine, message wire.Message) {
-	switch sent := message.(type) {
-	case *wire.Statement:
-		c.Check.Granting(m, NodeOn(m), sent.Group.Steward)
-	case *wire.Relayed:
-		c.Check.Granting(m, NodeOn(m), sent.Group.Steward)
-	}
-}
+func (c *Cluster) midStep(m *world.Machine) { c.Check.MidStep(m, NodeOn(m)) }
 
 // Ask sends a client's request. If then is not nil, it gets the answer, should one come.
 func (c *Cluster) Ask(id unit.NodeID, r call.Request, then func(*call.Answer)) {

@@ -22,6 +22,9 @@ const (
 	maxTTL   = 4 * time.Second
 	lease    = 8 * time.Second
 	tick     = time.Millisecond
+
+	// An idle edge asks its backups every 5 s whether they still have its log, and they sync once a second.
+	backupLimit = 7 * time.Second
 )
 
 var northEdges = []unit.NodeID{0, 1, 2, 3, 4, 5}
@@ -196,6 +199,6 @@ func (s *stage) held(edge unit.NodeID) (quota unit.Kbps, horizon unit.Time) {
 func (s *stage) conclude() {
 	s.t.Helper()
 	s.within(time.Minute, "the cluster is in order", func() bool { return s.Disorder() == "" && s.Weakness() == "" })
-	s.AwaitBackups(5 * time.Second)
+	s.AwaitBackups(backupLimit)
 	s.FillEveryLink(time.Minute)
 }

@@ -49,8 +49,8 @@ func (e effects) Send(to unit.NodeID, m wire.Message) {
 		e.held = append(e.held, func() { e.Send(to, m) })
 		return
 	}
-	if e.world.Sending != nil {
-		e.world.Sending(e.Machine, m)
+	if _, statement := m.(*wire.Statement); statement && e.world.MidStep != nil {
+		e.world.MidStep(e.Machine)
 	}
 	e.world.Net.send(e.Machine, to, m)
 }

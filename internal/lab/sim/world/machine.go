@@ -175,6 +175,9 @@ func (m *Machine) step() {
 
 	p.Advance(m.Clock.Read())
 	for i := range batch {
+		if i > 0 && w.MidStep != nil {
+			w.MidStep(m)
+		}
 		m.apply(&batch[i])
 	}
 	wake := p.Flush()

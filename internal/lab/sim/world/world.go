@@ -77,7 +77,7 @@ type Config struct {
 	Noted    func(m *Machine)
 	Received func(m *Machine, from unit.NodeID, message wire.Message)
 	Stepped  func(m *Machine) // after each batch of inputs and its Flush
-	Sending  func(m *Machine, message wire.Message)
+	MidStep  func(m *Machine) // between two inputs of a batch, and before a statement is sent
 	Crashed  func(m *Machine) // when a process ends, in any way
 	Rebooted func(m *Machine) // when a machine loses its boot mark
 	Trace    io.Writer        // gets a line for everything that happens
