@@ -65,6 +65,7 @@ type edge struct {
 	streams      map[uint64]*eventRecord
 	crashes      int
 	excused      bool // something has happened to it that may rightly put it in doubt
+	twinned      bool // two of its processes have run at once
 	forfeited    bool // an operator has had its quota taken
 }
 
@@ -125,6 +126,7 @@ func (c *Checker) process(m *world.Machine) *process {
 		e := c.edge(m.ID)
 		p = &process{edge: e, machine: m, incarnation: e.incarnations[len(e.incarnations)-1], applied: map[unit.StewardID]position{}}
 		e.processes = append(e.processes, p)
+		e.twinned = e.twinned || len(e.processes) > 1
 	}
 	return p
 }

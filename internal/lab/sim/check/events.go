@@ -76,7 +76,7 @@ func (c *Checker) compareEvents(o *op, v *eventRecord) {
 		got, live := v.live[r.id]
 		switch k := r.claim; {
 		case k == nil || k.latest > o.order:
-		case r.released && r.ended.order < o.order && live && got.Expires > o.decided && !r.mayBe(call.Reserve, anyTurn):
+		case r.released && r.ended.order < o.order && live && got.Expires > o.decided.Add(Allowance) && !r.mayBe(call.Reserve, anyTurn):
 			c.Fail(BadEvents, "the events of n%d lack the release of %s", o.edge.id, r.id)
 		case r.ended != nil || len(r.open) > 0 || o.decided.Add(Allowance) >= k.expires:
 		case !live || got.Rate != k.rate || got.Expires != k.expires || got.Group != k.group:

@@ -83,8 +83,12 @@ func (r *reservation) namesakes() (others []*reservation) {
 }
 
 // inherited returns a live admit of the id by an earlier incarnation, unless a later one may have
-// ended it or admitted it afresh.
+// ended it or admitted it afresh. A client that released the id at one of two machines and reserved
+// it at the other may be told either.
 func (r *reservation) inherited(o *op) *claim {
+	if r.in.edge.twinned && slices.ContainsFunc(r.namesakes(), func(other *reservation) bool { return other.released || other.mayBe(call.Release, anyTurn) }) {
+		return nil
+	}
 	for _, in := range slices.Backward(r.in.edge.incarnations[:r.in.number+1]) {
 		switch old := in.ids[r.id]; {
 		case old == nil:

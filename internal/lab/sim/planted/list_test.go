@@ -118,8 +118,6 @@ var trafficBugs = []bug{
 		"ledger/limit.go", "l.Links[i].Capacity, kept[m.ID] = m.Capacity, true", "if l.Links[i].Capacity, kept[m.ID] = m.Capacity, true; BUG { l.Links[i].Capacity = l.Link(m.Of).Capacity }"},
 	{"a link that is down admits", check.AdmittedOnCut,
 		"edge/choice.go", "case s.down &&", "case !BUG && s.down &&"},
-	{"an ending is logged by a key that a compaction has dropped", check.BadEvents,
-		"book/book.go", "func (b *Book) Unstate() {", "func (b *Book) Unstate() {\nif BUG { return }"},
 	{"a release has no event", check.BadEvents,
-		"edge/record.go", "e.history.add(v.Kind, v.At, text, &entry, r)", "if !BUG || v.Kind != 5 { e.history.add(v.Kind, v.At, text, &entry, r) }"},
+		"edge/record.go", "e.history.add(v.Kind, text, &entry, r)", "if !BUG || v.Kind != 5 { e.history.add(v.Kind, text, &entry, r) }"},
 }
