@@ -52,6 +52,7 @@ func (image snapshot) putBack(t *testing.T) {
 // disguise makes the copy look as one of blocks does, whose files keep their identities.
 func (image snapshot) disguise(t *testing.T) {
 	t.Helper()
+	defer noForks()()
 	node, err := nodedir.OpenNode(image.copy)
 	check(t, err)
 	data, err := node.OpenData()
@@ -64,6 +65,7 @@ func TestASnapshotPutBackInPlace(t *testing.T) {
 	t.Run("cut off", func(t *testing.T) {
 		inEachBoot(t, 3, func(s *site, end workload.Action) {
 			s.admit(victim, 10)
+			s.awaitSlack()
 			s.do(workload.Cut, victim)
 			s.goBackUnheard(end)
 			s.do(workload.Heal, victim)
@@ -74,6 +76,7 @@ func TestASnapshotPutBackInPlace(t *testing.T) {
 	t.Run("backups down", func(t *testing.T) {
 		inEachBoot(t, 3, func(s *site, end workload.Action) {
 			s.admit(victim, 10)
+			s.awaitSlack()
 			s.doAll(workload.Kill, s.backupsOf(victim)...)
 			s.goBackUnheard(end)
 			s.restart(append(s.backupsOf(victim), victim)...)
@@ -111,6 +114,7 @@ func (s *site) logFiles(edge string) map[string][]byte {
 func TestALogWhoseTailReadsBackAsZeros(t *testing.T) {
 	inEachBoot(t, 3, func(s *site, end workload.Action) {
 		s.admit(victim, 10)
+		s.awaitSlack()
 		s.awaitBackups(victim)
 		s.do(workload.Cut, victim)
 		before := s.logFiles(victim)
@@ -178,6 +182,7 @@ func TestACloneStartsWhileItsOriginalGoesOn(t *testing.T) {
 				s := startSite(t, 3, untrusted)
 				original := s.takeOver(victim)
 				s.admit(victim, 10)
+				s.awaitSlack()
 				s.awaitBackups(victim)
 				if how == workload.Cut {
 					original.cutOff()

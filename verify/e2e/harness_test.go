@@ -61,6 +61,13 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// noForks holds up other tests' new processes until its result is called. One that was forked while
+// this process held a file's lock would keep that lock until it had started its program.
+func noForks() (allow func()) {
+	syscall.ForkLock.RLock()
+	return syscall.ForkLock.RUnlock
+}
+
 // poll repeats f until it succeeds, and otherwise returns its last error.
 func poll(f func() error) error {
 	for deadline := time.Now().Add(hung); ; time.Sleep(20 * time.Millisecond) {

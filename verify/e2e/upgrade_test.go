@@ -25,6 +25,7 @@ func buildRelease(t *testing.T, commit string) string {
 }
 
 func unlocked(dir string) error {
+	defer noForks()()
 	lock, err := nodedir.Lock(dir)
 	if err != nil {
 		return err

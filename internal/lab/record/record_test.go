@@ -191,7 +191,7 @@ func TestAttachEvents(t *testing.T) {
 	for want, line := range map[string]string{
 		"neither":      "noon,kill,all",
 		"nowhere near": "5000,kill,all",
-		"none of":      "1893553465,explode,all",
+		"unknown action":      "1893553465,explode,all",
 		"edge-999":     "1893553465,kill,edge-999",
 		"missing":      "1893553465,kill,",
 		"commas":       "1893553465;kill;all",
