@@ -52,6 +52,10 @@ func (e *Edge) fetch(node unit.NodeID, has unit.Mark) bool {
 }
 
 func (e *Edge) hearChunk(from unit.NodeID, c *wire.Chunk) {
+	// The copy may have become a rival's since the backup last said where it ends.
+	if _, stands := e.hearWitness(c.Copy); !stands {
+		return
+	}
 	if f := e.restorer.fetcher(from); f != nil {
 		f.Hear(e.clock.Mono(), c)
 	}

@@ -64,7 +64,7 @@ func (e *Edge) View() view.Edge {
 		for i, s := range a.shares {
 			shown.Links[i] = view.Share{Link: s.link, Quota: s.granted - s.returned, Used: s.used + s.fence.setAside(), Fenced: s.fence.held, Full: s.full()}
 		}
-		if shown.Fenced {
+		if shown.Fenced && a.epoch > 1 { // In its first epoch, the fence is a refounded steward's.
 			shown.LastHeard = a.fenceUntil.Add(-e.plan.MaxTTL - e.plan.Lease)
 		}
 		v.Accounts = append(v.Accounts, shown)

@@ -33,9 +33,9 @@ func Dated(t unit.Time) unit.LifeID { return unit.LifeID(t) &^ undatedBit }
 // DatedAfter reports whether an incarnation is known to have held the edge after a time.
 func DatedAfter(life unit.LifeID, t unit.Time) bool { return dated(life) && unit.Time(life) > t }
 
-// precedes reports whether one incarnation is known to have begun before another. An undated one
+// Precedes reports whether one incarnation is known to have begun before another. An undated one
 // that follows a dated one learns that it is not the first, and takes a date before it acts.
-func precedes(a, b unit.LifeID) bool { return dated(b) && (!dated(a) || a < b) }
+func Precedes(a, b unit.LifeID) bool { return dated(b) && (!dated(a) || a < b) }
 
 // Successor is Dated, but comes after every incarnation in the ancestry, even one that a rival
 // process dated a moment ago. Otherwise each of the two would take the other for the earlier.
@@ -75,7 +75,9 @@ func (l Lineage) Judge(m unit.Mark) Verdict {
 	switch life := l.Head().Life; {
 	case m == unit.Mark{}, m.Life == life && l.Includes(m):
 		return Current
-	case precedes(m.Life, life), m.Life != life && slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Life == m.Life }):
+	case dated(life) && Precedes(life, m.Life):
+		return Behind
+	case Precedes(m.Life, life), m.Life != life && slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Life == m.Life }):
 		return Former
 	}
 	return Behind

@@ -60,3 +60,11 @@ func TestAcknowledgingALifeClaimsNoneOfItsRecords(t *testing.T) {
 		t.Fatalf("after Absorb: %v", l)
 	}
 }
+
+func TestALaterIncarnationIsNeverAFormerOne(t *testing.T) {
+	rival := unit.Mark{Life: Dated(200), Run: 3, Pos: 5}
+	mine := Lineage{{Life: Dated(100), Run: 1, Pos: 9}}.Absorb(Lineage{rival})
+	if got := mine.Judge(rival); got != Behind {
+		t.Errorf("a rival whose copy was restored is judged %d", got)
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -87,6 +88,10 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 		return
 	}
 	a := l.ahead.Account(s.node)
+	if a != nil && lineage.Precedes(m.Mark.Life, a.Mark.Life) {
+		l.sendStanding(s) // An incarnation never takes the account back from a later one.
+		return
+	}
 	if a == nil || !a.Open || a.Mark.Run != m.Mark.Run {
 		l.tick()
 		if !l.change(s, ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizon()}}) {
