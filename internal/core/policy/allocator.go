@@ -211,9 +211,10 @@ func (a *Allocator) tell(s *edgeState, grant unit.Kbps, send Urgency) {
 
 const (
 	// longestWait is the most that a grant waits for others to share its commit.
-	longestWait = 40 * time.Millisecond
-	// waitSaves is how many messages that is taken to save. It is low, since a curve understates rare clumps.
-	waitSaves = 0.3
+	longestWait = 20 * time.Millisecond
+	// An edge that has asked waits only with this many large requests in hand, and with more if all
+	// requests come in clumps. Its curve values only what comes within one refill.
+	waitInHand, waitInHandClumped = 2, 14
 )
 
 // patience is how long a grant may wait before the false rejects that it risks outweigh the
@@ -221,14 +222,11 @@ const (
 func (a *Allocator) patience(s *edgeState) time.Duration {
 	d := &s.demand
 	slack := s.slack() - s.need - kbps(2*d.requests*d.mean*longestWait.Seconds()) // what the wait may leave
-	if s.lacks() > 0 || s.told.TooLarge == 0 || s.answer && !a.link.full && float64(slack) < 2*d.large {
+	inHand := waitInHand + (waitInHandClumped-waitInHand)*a.clumps.followed(2)
+	if s.lacks() > 0 || s.told.TooLarge == 0 || s.answer && !a.link.full && float64(slack) < inHand*d.large {
 		return 0
 	}
-	risk := s.curve.risk(slack, s.limit)
-	if s.answer { // it has just had a request, whose clump may go on
-		risk *= 1 + max(a.clumps.followed(2)-a.clumps.followed(0), 0)/((gapEnds[2]-1)*d.refill*d.requests)
-	}
-	return time.Duration(min(waitSaves*a.link.cost/risk, longestWait.Seconds()) * float64(time.Second))
+	return time.Duration(min(a.link.cost/s.curve.risk(slack, s.limit), longestWait.Seconds()) * float64(time.Second))
 }
 
 func (a *Allocator) edge(node unit.NodeID) *edgeState {

@@ -71,9 +71,10 @@ type backlog struct {
 // newBacklog adds what comes by chance to what comes in the same clump. square is the mean square of a size.
 func newBacklog(d *demand, square float64) backlog {
 	spread := square - d.mean*d.mean
-	// The number of a clump's requests in one refill is taken to be geometric.
+	// The number of a clump's requests in one refill is taken to be geometric. Its tail is longer
+	// than a gamma distribution's, so it counts with half as much variance again.
 	clump := d.followed / (1 - d.goesOn)
-	clumpVariance := clump*(1+d.goesOn)/(1-d.goesOn) - clump*clump
+	clumpVariance := 1.5 * (clump*(1+d.goesOn)/(1-d.goesOn) - clump*clump)
 	// On a busy edge releases make up for most requests, and leave only growth and the swings.
 	during := d.requests * d.refill
 	swings := during * square * (1 + 2*clump)

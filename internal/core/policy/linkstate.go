@@ -136,7 +136,11 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	limit := l.limit(&s.demand)
 	var reach unit.Kbps
 	if !l.squeezed {
-		reach = s.spare() + max(l.pool-l.reserve, 0)
+		spared := l.pool - l.reserve
+		if !s.answer {
+			spared -= l.free / 32 // this much is soon taken by answers, which cost no further message
+		}
+		reach = s.spare() + max(spared, 0)
 	}
 	stock := min(s.curve.stock(l.price, reach), limit)
 	room := float64(min(max(l.capacity/8-s.floor, 0), limit-stock))
