@@ -14,7 +14,7 @@ const fetchRetry = 200 * time.Millisecond
 // Fetcher gets an edge's log back from one backup.
 type Fetcher struct {
 	Node   unit.NodeID
-	Copy   unit.Mark // where the copy ends
+	Copy   unit.Mark // The copy ends here.
 	Frames []disk.Frame
 	Done   bool
 

@@ -1,5 +1,13 @@
 // Package backup copies an edge's log to other nodes, off the answer path. A Shipper sends
 // the log, a Keeper stores other edges' logs without reading them, and a Fetcher gets one back.
+//
+// Recovery rests on three invariants:
+//
+//  1. A copy has no gap after its last base, because a Keeper takes frames only where its copy ends.
+//  2. A copy is never written over until its edge has said that it needs nothing from it, and never
+//     erased until its edge has whole copies elsewhere.
+//  3. A backup hears of a run only once that run is vouched for, or continues what the backup already
+//     holds. Otherwise it would later seem to be a witness for a disk that was old.
 package backup
 
 import (
@@ -10,6 +18,7 @@ import (
 
 	"headroom/internal/core/disk"
 	"headroom/internal/core/env"
+	"headroom/internal/core/invariant"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -17,12 +26,12 @@ import (
 
 const (
 	format     = 1
-	headerSize = 1 + 3*8 // the format, then the mark at which the frame ends
+	headerSize = 1 + 3*8 // A header is the format, and then the mark at which the frame ends.
 
-	maxUnsaved  = 64 << 20               // bytes of one copy waiting for a slow disk
+	maxUnsaved  = 64 << 20               // This many bytes of one copy may wait for a slow disk.
 	offerPeriod = 500 * time.Millisecond // A former backup offers its copy this often.
 	chunkBytes  = 256 << 10
-	loanTime    = 10 * time.Second // how long a copy stays in memory after its last Fetch
+	loanTime    = 10 * time.Second // A copy stays in memory this long after its last Fetch.
 )
 
 // Keeper holds this node's copies of other edges' logs.
@@ -31,7 +40,7 @@ type Keeper struct {
 	self    unit.NodeID
 	plan    *plan.Plan
 	copies  map[unit.NodeID]*stored
-	lent    []*stored // those that are in memory
+	lent    []*stored // These copies are in memory.
 	offerAt unit.Mono
 }
 
@@ -45,7 +54,7 @@ type stored struct {
 	owed         *wire.Attempt // This stream waits to hear that the whole copy is synced.
 
 	reading bool
-	loan    []disk.Frame // the copy in memory, while its edge fetches it
+	loan    []disk.Frame // This is the copy in memory, while its edge fetches it.
 	loanEnd unit.Mark
 	loanDue unit.Mono
 }
@@ -167,6 +176,7 @@ func EndOf(f disk.Frame) (unit.Mark, error) {
 // Saved notes that frames of a copy are synced.
 func (k *Keeper) Saved(log disk.LogID, frames int) {
 	s := k.copies[unit.NodeID(log.N)]
+	invariant.Check(frames <= len(s.unsaved), "only written frames are synced")
 	for _, f := range s.unsaved[:frames] {
 		s.synced, s.unsavedBytes = f.end, s.unsavedBytes-f.size
 	}

@@ -18,7 +18,7 @@ const (
 	mostGather  = 80 * time.Millisecond
 
 	confirmPeriod = 500 * time.Millisecond
-	idlePeriod    = 5 * time.Second // between checks that a quiet backup still has its copy
+	idlePeriod    = 5 * time.Second // A quiet backup is asked this often whether it still has its copy.
 	firstProbe    = 50 * time.Millisecond
 	absentAfter   = 2 * time.Second
 
@@ -32,16 +32,16 @@ const (
 type Shipper struct {
 	env     env.Env
 	run     unit.RunID
-	life    unit.LifeID // the only one whose frames a stream may begin with
-	vouched bool        // the disk is known to be current
+	life    unit.LifeID // A stream may begin only with a frame of this incarnation.
+	vouched bool        // The edge's disk is known to be current.
 	targets []*target
 
-	tail    []wire.Part // consecutive frames
-	offsets []int       // for each, the bytes ever appended before it
+	tail    []wire.Part // These are the log's last frames, with no gap.
+	offsets []int       // Each frame of the tail had this many bytes appended before it.
 	total   int
-	before  unit.Mark // where the log stood before tail[0]
+	before  unit.Mark // The log stood here before the tail's first frame.
 
-	unfinished bool // a backup has begun at a base, and no trim has followed it
+	unfinished bool // A backup has begun at a base that no trim has followed.
 	finished   bool // The log has its last frame.
 }
 
@@ -49,19 +49,19 @@ type Shipper struct {
 type target struct {
 	node    unit.NodeID
 	attempt uint32
-	heard   bool // it has answered this run
-	knew    bool // and then had a copy
-	cleared bool // the edge needs nothing more from its copy, so it may be written to
+	heard   bool // The backup has answered this run.
+	knew    bool // It had a copy when it first answered.
+	cleared bool // The edge needs nothing more from the copy, so it may be written to.
 	has     unit.Mark
 	synced  unit.Mark
 	wholeAt unit.Position // Its copy is complete from this frame on. It is zero until that is known.
 	trip    time.Duration // The last receipt took this long to come. It is zero until one has.
-	sent    unit.Mark     // where its copy ends if all has arrived
-	next    unit.Position // the frame to send next; zero while waiting for a base
-	start   unit.Position // the frame that this attempt began with
+	sent    unit.Mark     // The copy ends here if all has arrived.
+	next    unit.Position // This frame is sent next. It is zero while the stream waits for a base.
+	start   unit.Position // This attempt began with this frame.
 
 	shipAt, askAt unit.Mono
-	askedAt       unit.Mono // of the oldest request for a receipt still unanswered, or Never
+	askedAt       unit.Mono // The oldest unanswered request for a receipt left then. It is Never if there is none.
 	probe         time.Duration
 }
 
@@ -90,53 +90,6 @@ func (s *Shipper) target(node unit.NodeID) *target {
 		return s.targets[i]
 	}
 	return nil
-}
-
-// Append takes the log's next synced frame. If its data lies in the spare capacity of the frame
-// before, right behind it, the two are shipped as one.
-func (s *Shipper) Append(p wire.Part) {
-	if n := len(s.tail); n > 0 && p.End.Pos != s.tail[n-1].End.Pos+1 { // An inherited log goes on from a later position.
-		s.tail, s.offsets, s.before = nil, nil, unit.Mark{}
-	}
-	if p.Frame.Trim {
-		s.unfinished = false
-		for _, t := range s.targets {
-			if t.next != 0 && t.wholeAt == 0 {
-				t.wholeAt = p.End.Pos
-			}
-		}
-	}
-	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
-	s.total += len(p.Frame.Data)
-	for len(s.tail) > 1 && (s.total-s.offsets[1] > TailBytes || len(s.tail) > tailParts || s.everywhere(s.tail[0].End.Pos)) {
-		s.before, s.tail[0] = s.tail[0].End, wire.Part{}
-		s.tail, s.offsets = s.tail[1:], s.offsets[1:]
-	}
-}
-
-func (s *Shipper) everywhere(pos unit.Position) bool {
-	return s.run != 0 && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.confirmed() < pos })
-}
-
-// confirmed is the last frame that the backup does not need.
-func (t *target) confirmed() unit.Position {
-	switch {
-	case t.next == 0:
-		return 0
-	case t.has.Life == t.sent.Life:
-		return max(t.has.Pos, t.start-1)
-	}
-	return t.start - 1
-}
-
-// index returns a frame's place in the tail, which is negative if it has been dropped.
-func (s *Shipper) index(pos unit.Position) int { return int(pos) - int(s.tail[0].End.Pos) }
-
-func (s *Shipper) bytesFrom(pos unit.Position) int {
-	if i := max(0, s.index(pos)); i < len(s.tail) {
-		return s.total - s.offsets[i]
-	}
-	return 0
 }
 
 // Hear takes a backup's receipt. If it returns true, the stream is stopped until Clear.
@@ -287,35 +240,6 @@ func (s *Shipper) resume(t *target) {
 		}
 	}
 	t.start = t.next
-}
-
-// gather takes a backup's next frames, joined into as few parts as can be had without copying.
-func (s *Shipper) gather(t *target) (parts []wire.Part) {
-	size := 0
-	for _, p := range s.tail[s.index(t.next):] {
-		if len(parts) == 0 || !join(&parts[len(parts)-1], p) {
-			parts = append(parts, p)
-		}
-		t.next++
-		if size += len(p.Frame.Data); size >= shipBytes {
-			break
-		}
-	}
-	for i := range parts {
-		parts[i].Frame.Data = slices.Clip(parts[i].Frame.Data)
-	}
-	return parts
-}
-
-// join extends a part over the next one, if their flags allow it and their data is adjacent.
-func join(p *wire.Part, next wire.Part) bool {
-	data, more := p.Frame.Data, next.Frame.Data
-	behind := data[len(data):cap(data)]
-	if p.Frame.Trim || next.Frame.Base || len(more) == 0 || len(behind) < len(more) || &behind[0] != &more[0] {
-		return false
-	}
-	p.End, p.Frame.Trim, p.Frame.Data = next.End, next.Frame.Trim, data[:len(data)+len(more)]
-	return true
 }
 
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {

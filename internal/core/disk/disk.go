@@ -7,15 +7,15 @@ type Kind uint8
 
 // The kinds of log.
 const (
-	Edge    Kind = iota + 1 // this edge's reservations; N is zero
-	Plan                    // the newest plan; N is zero
-	Replica                 // one steward's Raft state; N is the steward
-	Backup                  // a copy of another edge's log; N is that node
-	Tip                     // a second copy of the edge log's position; N is zero
+	Edge    Kind = iota + 1 // It holds this edge's reservations. N is zero.
+	Plan                    // It holds the newest plan. N is zero.
+	Replica                 // It holds the Raft state of steward N.
+	Backup                  // It holds a copy of node N's log.
+	Tip                     // It holds a second copy of the edge log's position. N is zero.
 
 	// These name entries of the boot mark only.
-	Account // the edge's quota with one steward; N is the steward
-	Clock   // the node's agreed time; N is zero
+	Account // It holds the edge's quota with steward N.
+	Clock   // It holds the node's agreed time. N is zero.
 )
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.
@@ -44,8 +44,8 @@ type Frame struct {
 
 // Contents is a log as found at start.
 type Contents struct {
-	Frames  []Frame // from the last Base that a Trim completed, or else from the beginning
-	Damaged bool    // saved frames were unreadable; Frames is empty and the log starts afresh
+	Frames  []Frame // They start at the last Base that a Trim completed, or else at the beginning.
+	Damaged bool    // Saved frames were unreadable, so Frames is empty and the log starts afresh.
 }
 
 // Boot is what earlier processes have left in the boot mark, which is memory that outlives a

@@ -23,7 +23,7 @@ type account struct {
 	contact
 
 	checkedIn bool
-	stocked   bool // the steward has answered its first report
+	stocked   bool // The steward has answered the first report.
 	epoch     unit.Epoch
 	horizon   unit.Time
 	unmarked  bool // The boot mark is behind.
@@ -32,14 +32,14 @@ type account struct {
 	fenceKnown bool      // The steward has said whether it holds a fence for this edge.
 	fenceUntil unit.Time // The fence lasts until then. It is zero if there is none.
 
-	carriedUntil unit.Time // its horizon under the steward's previous generation, if known
+	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
 
 	end     exchange.End
-	news    bool // some share is pending
+	news    bool // Some share is pending.
 	renewAt unit.Mono
 	wake    unit.Mono
 
-	gate   unit.Position // the frame that must be synced before the next message leaves
+	gate   unit.Position // This frame must be synced before the next message leaves.
 	outbox []outgoing
 }
 
@@ -129,7 +129,7 @@ func (e *Edge) report(now unit.Mono, a *account) {
 	if a.offering {
 		r.Closing = a.keep(func(s *share) unit.Kbps { return s.used })
 	}
-	r.Pos = max(e.log.Synced(), a.gate) // synced by the time it leaves, and past the releases behind its returns
+	r.Pos = max(e.log.Synced(), a.gate) // It is synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
 	urgent := slices.ContainsFunc(a.shares, func(s *share) bool { return s.urgent })
 	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-e.plan.Renewal()/4), a.leader

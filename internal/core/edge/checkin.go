@@ -20,11 +20,11 @@ type contact struct {
 	term       unit.Term
 	voters     []unit.NodeID
 	turn       int
-	redirected bool // leader is on another node's word, and has not been tried yet
-	deaf       bool // one redirect is followed for each message sent, or two nodes could keep it going
+	redirected bool // Another node named the leader, which has not been tried yet.
+	deaf       bool // A redirect has been followed since the last message. Following more could loop between two nodes.
 
-	standing *wire.Standing // still to be answered with a check-in
-	heard    *wire.Standing // the last
+	standing *wire.Standing // This has yet to be answered with a check-in.
+	heard    *wire.Standing // This is the last standing that was heard.
 	heardAt  unit.Mono
 	hellos   int
 	helloAt  unit.Mono
@@ -84,7 +84,7 @@ func (e *Edge) hearRedirect(m *wire.Redirect) {
 		return
 	}
 	if a.hellos == 1 && m.Leader == a.leader {
-		return // a peer agrees with the guess that has just been tried
+		return // A peer agrees with the guess that has just been tried.
 	}
 	a.leader, a.redirected, a.deaf = m.Leader, true, true
 	a.helloAt, a.wake = 0, 0
@@ -129,7 +129,7 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 	switch {
 	case a.standing != nil && !e.rules().Show:
-		return unit.Never // vouch wakes it
+		return unit.Never // The account is woken when a backup has vouched.
 	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !e.caughtUpOnExpiry():
 		// A refounded steward takes what is claimed off the fence that it keeps for the others.
 		// What has expired may be theirs by now, so none of it may be in the claim.

@@ -39,7 +39,7 @@ func (l *Ledger) claim(a *Account, c *CheckIn) {
 		if held := c.Request.Claim(link.ID, c.Term.Now); held > 0 {
 			a.credit(link, held)
 			link.Unowned = max(0, link.Unowned-held)
-			a.Deadline = l.Unowned // what it uses was admitted under the old horizons
+			a.Deadline = l.Unowned // What the edge uses was admitted under the old horizons.
 		}
 		if !c.Request.InDoubt {
 			link.Awaited = slices.Delete(link.Awaited, i, i+1)

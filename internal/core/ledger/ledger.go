@@ -23,15 +23,15 @@ const format = 1
 // Ledger is the whole replicated state. Only Apply changes it.
 type Ledger struct {
 	Format    int
-	Applied   uint64 // operations so far
+	Applied   uint64 // This many operations have been applied.
 	Plan      plan.Rank
-	Links     []*Link    // sorted by id
-	Accounts  []*Account // sorted by node
+	Links     []*Link    // They are sorted by id.
+	Accounts  []*Account // They are sorted by node.
 	Fences    []Fence
 	Offers    []Offer          `cbor:",omitempty"`
 	Forfeited []unit.NodeID    `cbor:",omitempty"` // These edges have yet to hear that their quota was freed.
-	Limits    []Limit          `cbor:",omitempty"` // sorted by id; each is among the Links too
-	States    []wire.LinkState `cbor:",omitempty"` // of the links that have ever been declared down or up
+	Limits    []Limit          `cbor:",omitempty"` // They are sorted by id, and each is among the Links too.
+	States    []wire.LinkState `cbor:",omitempty"` // Each link that has ever been declared down or up has one.
 
 	// Stopwatch is time that leaders have seen pass on their monotonic clocks. It may run
 	// slow, as when every replica is down, but never fast.
@@ -49,10 +49,10 @@ type Link struct {
 	_        struct{} `cbor:",toarray"`
 	ID       unit.LinkID
 	Capacity unit.Kbps
-	Quota    unit.Kbps     // the sum over accounts
-	Fenced   unit.Kbps     // the sum over fences
-	Unowned  unit.Kbps     // kept for the Awaited
-	Awaited  []unit.NodeID // edges whose use a refounded steward does not know yet
+	Quota    unit.Kbps     // It is the sum over the accounts.
+	Fenced   unit.Kbps     // It is the sum over the fences.
+	Unowned  unit.Kbps     // This much is kept for the Awaited.
+	Awaited  []unit.NodeID // A refounded steward does not know yet what these edges use.
 }
 
 // Pool is what may be granted.
@@ -78,10 +78,10 @@ type Account struct {
 	_        struct{} `cbor:",toarray"`
 	Node     unit.NodeID
 	Epoch    unit.Epoch
-	Mark     unit.Mark // the run that checked in last, and how far its log had got
-	Open     bool      // false once reclaimed, until the next check-in
+	Mark     unit.Mark // This run checked in last, and its log had got this far.
+	Open     bool      // It is false from a reclaim until the next check-in.
 	Deadline Deadline
-	Totals   []Total // sorted by link
+	Totals   []Total // They are sorted by link.
 }
 
 // Total is the running totals of one account on one link.

@@ -15,14 +15,14 @@ import (
 type Op struct {
 	Grant     *Transfer       `cbor:"1,keyasint,omitempty"`
 	Return    *Transfer       `cbor:"2,keyasint,omitempty"`
-	Tick      *time.Duration  `cbor:"3,keyasint,omitempty"` // the stopwatch's new reading
+	Tick      *time.Duration  `cbor:"3,keyasint,omitempty"` // Set the stopwatch to this reading.
 	Renew     *Renew          `cbor:"4,keyasint,omitempty"`
 	CheckIn   *CheckIn        `cbor:"5,keyasint,omitempty"`
 	Reclaim   *Reclaim        `cbor:"6,keyasint,omitempty"`
-	Lapse     *unit.Time      `cbor:"7,keyasint,omitempty"` // end the fences that are due at this time
+	Lapse     *unit.Time      `cbor:"7,keyasint,omitempty"` // End the fences that are due at this time.
 	EndFences *Caller         `cbor:"8,keyasint,omitempty"` // Only the logs of earlier releases hold this. It keeps nothing.
 	Adopt     *Adopt          `cbor:"9,keyasint,omitempty"`
-	Order     *plan.Plan      `cbor:"10,keyasint,omitempty"` // make this the next plan
+	Order     *plan.Plan      `cbor:"10,keyasint,omitempty"` // Make this the next plan.
 	Unfence   *Keeping        `cbor:"11,keyasint,omitempty"` // End this edge's fences on an operator's word.
 	Offer     *Keeping        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
 	Accept    *Caller         `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
@@ -38,7 +38,7 @@ type Caller struct {
 	Node  unit.NodeID
 	Epoch unit.Epoch
 	Run   unit.RunID
-	Pos   unit.Position // how far its log is known to have got
+	Pos   unit.Position // Its log is known to have got this far.
 }
 
 // Transfer raises a running total.
@@ -93,8 +93,8 @@ type Forfeit struct {
 type Adopt struct {
 	Plan   plan.Rank
 	Links  []Setting
-	Limits []Limit `cbor:",omitempty"` // sorted by id
-	Term   Term    // on refounding: how long reservations under the old ledger can last
+	Limits []Limit `cbor:",omitempty"` // They are sorted by id.
+	Term   Term    // At a refounding, the old ledger's reservations can last this long.
 }
 
 // Setting is a link as a plan has it.
@@ -102,7 +102,7 @@ type Setting struct {
 	_        struct{} `cbor:",toarray"`
 	Link     unit.LinkID
 	Capacity unit.Kbps
-	Awaited  []unit.NodeID // on refounding: who may hold quota from the old ledger
+	Awaited  []unit.NodeID // At a refounding, these edges may hold quota from the old ledger.
 }
 
 // Encode packs operations into a Raft entry.

@@ -54,9 +54,9 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	Current Verdict = iota // the disk holds all that the witness heard
-	Former                 // the witness heard from an earlier life, which is known to be lost
-	Behind                 // the witness heard something that this disk knows nothing of
+	Current Verdict = iota // The disk holds all that the witness heard.
+	Former                 // The witness heard from an earlier incarnation.
+	Behind                 // The witness heard something that this disk knows nothing of.
 )
 
 // Head is the mark of the run now writing. The lineage must not be empty.

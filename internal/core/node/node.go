@@ -29,10 +29,10 @@ import (
 // Config is what a node is started with.
 type Config struct {
 	Self    unit.NodeID
-	Plan    *plan.Plan // from the node's folder; a newer one in its log wins
-	Rand    *rand.Rand // must differ at every start
-	Founder bool       // the data folder is as init made it, and has never been started
-	Copied  bool       // the data folder is a copy
+	Plan    *plan.Plan // It comes from the node's folder. A newer one in the log wins.
+	Rand    *rand.Rand // It must differ at every start.
+	Founder bool       // The data folder is as init made it, and has never been started.
+	Copied  bool       // The data folder is a copy.
 
 	PutBack     bool // An operator has declared that the disk was put back.
 	Boot        disk.Boot
@@ -59,7 +59,7 @@ type Node struct {
 	duty   duty
 	alone  bool      // The whole cluster is stopping.
 	stopAt unit.Mono // A stopping node closes its run by then, whether or not it still leads.
-	copied bool      // and its replicas are still on disk
+	copied bool      // The folder is a copy, and its replicas are still on disk.
 
 	announced bool
 }
@@ -140,7 +140,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		pong := n.clock.Answer(m)
 		pong.Plan = n.Plan().Rank()
 		n.env.Send(from, pong)
-		if m.Nonce == 0 { // see announce
+		if m.Started {
 			n.clock.Retry(from)
 			n.edge.Retry(from)
 		}
@@ -223,13 +223,13 @@ func (n *Node) Flush() unit.Mono {
 	return min(wake, raftWake, n.relay.Flush())
 }
 
-// announce sends an empty ping to the nodes that cannot admit without a word from this one. If they
+// announce sends a ping to the nodes that cannot admit without a word from this one. If they
 // started first, they have been asking ever less often.
 func (n *Node) announce() {
 	n.announced = true
 	for id, other := range n.Plan().Nodes {
 		if slices.Contains(other.Peers, n.self) || slices.Contains(other.Backups, n.self) {
-			n.ping(unit.NodeID(id), &wire.Ping{})
+			n.ping(unit.NodeID(id), &wire.Ping{Started: true})
 		}
 	}
 }

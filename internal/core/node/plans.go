@@ -22,7 +22,7 @@ var (
 
 const (
 	planFormat = 1
-	tellPeriod = time.Second // between two copies of a plan to one peer
+	tellPeriod = time.Second // One peer is sent the plan at most this often.
 )
 
 var planLog = disk.LogID{Kind: disk.Plan}
@@ -146,7 +146,7 @@ func (n *Node) planSaved(frames int) {
 	n.edge.SetPlan(p)
 	n.keeper.SetPlan(p)
 	n.host.SetPlan(p)
-	n.clock.SetPeers(p.Nodes[n.self].Peers) // which pings them all, and so spreads the plan
+	n.clock.SetPeers(p.Nodes[n.self].Peers) // This pings them all, and so spreads the plan.
 	clear(n.plans.toldAt)
 	n.plans.remindAt = 0
 	n.env.Note("adopted a plan", "version", p.Version, "by", p.Author)

@@ -17,11 +17,11 @@ const Arbiter unit.StewardID = 0
 // Plans are stored by field name. A field that is added must be omitted when empty, and its zero
 // value must mean what plans meant before it existed.
 type Plan struct {
-	Cluster  string // random identity, made by init
+	Cluster  string // It is a random identity that init made.
 	Version  Version
 	MaxTTL   time.Duration
 	Lease    time.Duration
-	Reach    time.Duration // the greatest MaxTTL+Lease of any earlier version
+	Reach    time.Duration // It is the greatest MaxTTL+Lease of any earlier version.
 	Nodes    []Node
 	Links    []Link
 	Stewards []Steward
@@ -44,8 +44,8 @@ type NodeState uint8
 // The states of a node, in the order it passes through them.
 const (
 	Active   NodeState = iota
-	Draining           // has no paths, admits nothing, returns quota and hands over its replicas
-	Retired            // is turned away by its peers
+	Draining           // The node has no paths, returns its quota and hands over its replicas.
+	Retired            // The node is turned away by its peers.
 )
 
 // Node is one edge process.
@@ -55,9 +55,9 @@ type Node struct {
 	PeerAddr string // host:port
 	APIAddr  string // host:port
 	State    NodeState
-	Paths    []Path        // sorted by name
-	Backups  []unit.NodeID // hold copies of its log and witness it
-	Peers    []unit.NodeID // compare clocks and plan versions with it; includes Backups
+	Paths    []Path        // They are sorted by name.
+	Backups  []unit.NodeID // They hold copies of its log, and witness it.
+	Peers    []unit.NodeID // They compare clocks and plan versions with it, and include the Backups.
 
 	TrustDisk Trust      `cbor:",omitempty" json:",omitempty"` // The edge's own setting, or else the topology's.
 	Steward   Preference `cbor:",omitempty" json:",omitempty"`
@@ -104,10 +104,10 @@ const MaxListed = 1 << 17
 // forgotten, and its number may go to a new link of the same steward.
 type Link struct {
 	Name     string    `cbor:",omitempty"`
-	Capacity unit.Kbps `cbor:",omitempty"` // zero once removed
+	Capacity unit.Kbps `cbor:",omitempty"` // It is zero once the link is removed.
 	Steward  unit.StewardID
-	Sharers  []unit.NodeID `cbor:",omitempty"` // edges with a path or a protection path over it, sorted
-	Former   []unit.NodeID `cbor:",omitempty"` // edges that once had one and are not retired, sorted
+	Sharers  []unit.NodeID `cbor:",omitempty"` // These edges have a path or a protection path over it. They are sorted.
+	Former   []unit.NodeID `cbor:",omitempty"` // These edges once had one, and are not retired. They are sorted.
 
 	FirstName string  `cbor:",omitempty" json:",omitempty"` // It is set once the link has been renamed.
 	Was       string  `cbor:",omitempty" json:",omitempty"` // It is the name before the latest rename.
@@ -122,10 +122,10 @@ func (l *Link) Forgotten() bool { return l.Name == "" }
 // Steward is one Raft group and the ledger that it keeps.
 type Steward struct {
 	Name       string
-	Region     string // empty for a core steward
+	Region     string // It is empty for a core steward.
 	Generation unit.Generation
-	Founders   []unit.NodeID // this generation's first members
-	FoundedAt  unit.Time     // when this generation was ordered; never zero
+	Founders   []unit.NodeID // They are this generation's first members.
+	FoundedAt  unit.Time     // This generation was ordered then. It is never zero.
 }
 
 // Usher is the founder that an edge turns to while it is out of touch with the leader. Each has its share

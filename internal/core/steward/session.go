@@ -14,8 +14,8 @@ import (
 // session is the leader's conversation with one edge.
 type session struct {
 	node   unit.NodeID
-	caller ledger.Caller // its run, once that has spoken to this leader
-	gate   uint64        // the operations that must be committed before it is told anything
+	caller ledger.Caller // This is the edge's run, once that has spoken to this leader.
+	gate   uint64        // This many operations must be committed before the edge is told anything.
 	end    exchange.End
 	seats  []*seat
 
@@ -27,9 +27,9 @@ type session struct {
 	order     ledger.Keeping // Its run last asked for this end of its fences.
 	condition view.Condition
 
-	listed  bool // it is in leader.due
-	news    bool // some seat is pending
-	routine bool // all that is owed is the answer to a renewal
+	listed  bool // The session is in leader.due.
+	news    bool // Some link has news for the edge.
+	routine bool // All that is owed is the answer to a renewal.
 }
 
 func (l *leader) session(node unit.NodeID) *session {

@@ -1,5 +1,11 @@
 // Package steward runs a ledger on a Raft group. Every replica applies the committed
 // operations; the leader also talks to the edges, deals quota and reclaims it.
+//
+// The ledger checks every operation itself, so this package has only three invariants to keep:
+//
+//  1. An edge hears of a grant, a horizon or a check-in only after it is committed (leader.send).
+//  2. The ledger's stopwatch never runs fast, across elections and restarts too (Steward.Lead).
+//  3. A deadline is acted on only when it has passed by that stopwatch and by a trusted clock (leader.passed).
 package steward
 
 import (
@@ -28,7 +34,7 @@ type Group interface {
 type Site struct {
 	Env   env.Env
 	Clock *clock.Clock
-	Plan  *plan.Plan // the node's current plan
+	Plan  *plan.Plan // It is the node's current plan.
 
 	Busy func(unit.StewardID) bool // It reports whether a steward's messages are too many for this machine.
 }
@@ -38,9 +44,9 @@ type Steward struct {
 	site      *Site
 	group     Group
 	committed *ledger.Ledger
-	tickedAt  unit.Mono              // when the committed stopwatch was last set, by this node's clock
-	grantedAt map[unit.NodeID]uint64 // the number of the last operation that granted each edge anything
-	leader    *leader                // nil on a follower
+	tickedAt  unit.Mono              // The committed stopwatch was last set then, by this node's clock.
+	grantedAt map[unit.NodeID]uint64 // Each edge was last granted anything by the operation with this number.
+	leader    *leader                // It is nil on a follower.
 }
 
 // New returns a steward with an empty ledger.

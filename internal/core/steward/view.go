@@ -33,7 +33,7 @@ func (s *Steward) View(holders bool) view.Steward {
 			}
 		}
 	}
-	n := len(l.Links) - len(l.Limits) // the ids of limits are the highest
+	n := len(l.Links) - len(l.Limits) // The ids of limits are the highest.
 	v.Links, v.Limits = v.Links[:n:n], v.Links[n:]
 	return v
 }

@@ -17,8 +17,8 @@ type Rejects [call.Reasons]uint64
 type Edge struct {
 	Node         unit.NodeID
 	Plan         plan.Version
-	Ready        bool          // checked in with every steward, so it can admit on every path
-	Waiting      string        // what it is waiting for, if it is not ready
+	Ready        bool          // The edge has checked in with every steward, so it can admit on every path.
+	Waiting      string        // This says what the edge is waiting for, if it is not ready.
 	Stage        string        // This is the name of a recovery.Stage.
 	Proof        string        // This is the name of a recovery.Proof.
 	Start        string        // This is the verdict on the start, in words.
@@ -29,16 +29,16 @@ type Edge struct {
 	EndingFences bool          // An operator's order to end the fences is under way.
 	FormerCopies []unit.NodeID // This node keeps copies of their logs until their new backups are complete.
 	Clock        Clock
-	Saved        unit.Mark // the end of its synced log
+	Saved        unit.Mark // Its synced log ends here.
 	DiskStalled  bool
-	Live         int // reservations, Restored among them
+	Live         int // It has this many reservations, the Restored among them.
 	Restored     int
-	Stranded     int       // reservations that lie on a link that is down
-	DoubtUntil   unit.Time // until when an unknown id may be one that was lost with a disk
+	Stranded     int       // This many lie on a link that is down.
+	DoubtUntil   unit.Time // Until then, an unknown id may be one that was lost with a disk.
 	Admits       uint64
 	Rejects      Rejects
-	Admitted     unit.Kbps // the sum of all rates admitted in this run
-	Moved        unit.Kbps // the sum of all quota received and returned in this run
+	Admitted     unit.Kbps // It is the sum of all rates that this process has admitted.
+	Moved        unit.Kbps // It is the sum of all quota that this process has received and returned.
 	Accounts     []Account
 	Backups      []Backup
 }
@@ -47,22 +47,22 @@ type Edge struct {
 type Clock struct {
 	Now     unit.Time
 	Trusted bool
-	Offset  time.Duration // the peers' median time less Now
+	Offset  time.Duration // It is the peers' median time less Now.
 }
 
 // Account is an edge's standing with one steward, as the edge sees it.
 type Account struct {
 	Steward    unit.StewardID
-	Leader     unit.NodeID // a guess, unless CheckedIn and not CutOff
+	Leader     unit.NodeID // It is a guess, unless the account is CheckedIn and not CutOff.
 	CheckedIn  bool
 	CutOff     bool
 	Epoch      unit.Epoch
 	Horizon    unit.Time
-	Fenced     bool // the steward still holds a fence for this edge
+	Fenced     bool // The steward still holds a fence for this edge.
 	FenceUntil unit.Time
 	LastHeard  unit.Time // The fenced incarnation last renewed its horizon at about this time.
 	Links      []Share
-	Limits     []Share // of class limits, by the limits' ids
+	Limits     []Share // These are the shares of class limits, by the limits' ids.
 }
 
 // Share is an edge's part of one link.
@@ -70,7 +70,7 @@ type Share struct {
 	Link        unit.LinkID
 	Quota, Used unit.Kbps
 	Fenced      unit.Kbps // The steward holds this much for the edge's earlier incarnations.
-	Full        bool      // as far as the edge knows
+	Full        bool      // The link is full, as far as the edge knows.
 	Down        bool
 }
 
@@ -78,27 +78,27 @@ type Share struct {
 type Backup struct {
 	Node     unit.NodeID
 	Has      unit.Mark
-	CaughtUp bool // it lags by no more than shipping takes
+	CaughtUp bool // The backup lags by no more than shipping takes.
 }
 
-// Steward is one replica's committed ledger. Fields marked "leader" are zero on the others.
+// Steward is one replica's committed ledger. What only a leader knows is zero on the others.
 type Steward struct {
 	Steward    unit.StewardID
 	Generation unit.Generation
 	Term       unit.Term
 	Leading    bool
-	Applied    uint64      // counts the operations that the ledger reflects; the same on every replica
-	Leader     unit.NodeID // valid if HasLeader
+	Applied    uint64      // The ledger reflects this many operations, which is the same on every replica.
+	Leader     unit.NodeID // It is valid if HasLeader is set.
 	HasLeader  bool
 	Voters     []unit.NodeID
 	Learners   []unit.NodeID
 	WaitsFor   []unit.NodeID // This replica takes no part until it has heard from enough of these members.
 	Plan       plan.Version
-	Stopwatch  time.Duration // its last reading; see ledger.Ledger
+	Stopwatch  time.Duration // This is the last reading of ledger.Ledger's stopwatch.
 	Links      []Link
-	Limits     []Link // the books of class limits, by the limits' ids
+	Limits     []Link // These are the books of class limits, by the limits' ids.
 	Edges      []Standing
-	Awaited    []unit.NodeID // edges for which a refounded steward keeps links fenced, sorted
+	Awaited    []unit.NodeID // A refounded steward keeps links fenced for these edges. They are sorted.
 }
 
 // HoldsFor reports whether any bandwidth is held for an edge, so that it may have live reservations.
@@ -114,21 +114,21 @@ type Link struct {
 	Quota    unit.Kbps
 	Fenced   unit.Kbps
 	Pool     unit.Kbps
-	Reserved unit.Kbps // leader: the part of Quota that edges which answer last reported as used
-	Silent   unit.Kbps // leader: the part of Quota held by edges that do not answer
+	Reserved unit.Kbps // A leader has heard that this much of Quota is used.
+	Silent   unit.Kbps // A leader finds this much of Quota held by edges that do not answer.
 	Down     bool
-	Holders  []Holder // only on request
+	Holders  []Holder // They are listed only on request.
 }
 
 // Holder is an edge's quota on a link, or a fence.
 type Holder struct {
 	Node     unit.NodeID
 	Quota    unit.Kbps
-	Reserved unit.Kbps // leader
+	Reserved unit.Kbps // Only a leader knows this.
 	Fence    bool
-	Unowned  bool      // a refounded steward's fence for the edges that have not reported; Node is unset
-	Silent   bool      // leader
-	Horizon  unit.Time // it returns to the pool soon after this, unless the edge reports
+	Unowned  bool      // This is a refounded steward's fence for the edges that have not reported, and Node is unset.
+	Silent   bool      // Only a leader knows this.
+	Horizon  unit.Time // The quota returns to the pool soon after this, unless the edge reports.
 }
 
 // Standing is an account as its steward sees it.
@@ -137,10 +137,10 @@ type Standing struct {
 	Epoch     unit.Epoch
 	Heard     unit.Mark
 	Horizon   unit.Time
-	Quota     unit.Kbps // over all of the steward's links
+	Quota     unit.Kbps // It is the sum over all of the steward's links.
 	Fenced    bool
-	Silent    bool          // leader
+	Silent    bool          // Only a leader knows this.
 	Closed    bool          // The edge's last run stopped cleanly.
-	SilentFor time.Duration // leader: since it last heard the edge, or zero if it never has
-	Condition Condition     // leader: as of its last renewal
+	SilentFor time.Duration // A leader last heard the edge this long ago. It is zero if it never has.
+	Condition Condition     // A leader heard this at the last renewal.
 }

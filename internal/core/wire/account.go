@@ -47,9 +47,9 @@ type CheckIn struct {
 	SeenEpoch  unit.Epoch
 	SeenMark   unit.Mark
 	Mark       unit.Mark
-	Claims     []Claim   // what the edge holds; only a refounded steward takes its word
-	OldHorizon unit.Time // until when the quota in Claims cannot have been reclaimed
-	InDoubt    bool      // it may have admitted more than it knows
+	Claims     []Claim   // The edge holds this. Only a refounded steward takes its word.
+	OldHorizon unit.Time // The quota in Claims cannot have been reclaimed before this.
+	InDoubt    bool      // The edge may have admitted more than it knows.
 	Forfeited  bool      `cbor:",omitempty"` // The edge has ended its reservations, as a Standing told it to.
 }
 
@@ -87,11 +87,11 @@ type Report struct {
 	Run       unit.RunID
 	Pos       unit.Position
 	Lines     []ReportLine
-	Condition *view.Condition // set once each renewal period
-	Routine   bool            // only the time for a renewal prompted this report
+	Condition *view.Condition // It is set once in each renewal period.
+	Routine   bool            // Only the time for a renewal prompted this report.
 	EndFences *Keep           // An operator has ended the fences, and this much of them becomes quota.
 	Closing   *Keep           // The run has closed, and offers all its quota but this.
-	States    []LinkState     // set in a full report
+	States    []LinkState     // They are set in a full report.
 }
 
 // Amount is some of one link.
@@ -122,9 +122,9 @@ type ReportLine struct {
 	Link     unit.LinkID
 	Returned unit.Kbps
 	Used     unit.Kbps
-	Standby  unit.Kbps // the part of Used that is only kept ready for important classes
-	Leaving  bool      // the edge has no path over the link any more
-	Urgent   bool      // answer with this link's line
+	Standby  unit.Kbps // This part of Used is only kept ready for important classes.
+	Leaving  bool      // The edge has no path over the link any more.
+	Urgent   bool      // The answer must have this link's line.
 	Signal   policy.Signal
 }
 
@@ -140,8 +140,8 @@ type Statement struct {
 	Lines      []StatementLine
 	FenceUntil unit.Time   // The last fence for this edge ends then. It is zero if there is none.
 	Fenced     []Amount    // A full statement says what the fences hold.
-	Routine    bool        // only a renewal prompted this statement
-	States     []LinkState // set in a full statement
+	Routine    bool        // Only a renewal prompted this statement.
+	States     []LinkState // They are set in a full statement.
 
 	// NewestLimit is the highest id among the steward's class limits. An edge whose plan is older must
 	// not take quota, since it would spend it outside a limit that it does not know.
@@ -154,8 +154,8 @@ type StatementLine struct {
 	Link     unit.LinkID
 	Granted  unit.Kbps
 	Returned unit.Kbps
-	Draining bool // the link is above a lowered capacity: admit nothing, and return all slack
-	Urgent   bool // a recall: answer with this link's line
+	Draining bool // The link is above a lowered capacity, so the edge must admit nothing and return all slack.
+	Urgent   bool // This is a recall, and the answer must have this link's line.
 	Advice   policy.Advice
 }
 

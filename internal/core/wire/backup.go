@@ -12,7 +12,7 @@ type Ship struct {
 	Attempt Attempt
 	Prev    unit.Mark
 	Parts   []Part
-	Confirm bool // send a Receipt even if all is well
+	Confirm bool // The backup sends a Receipt even if all is well.
 	Sync    bool // The backup syncs the parts at once, and sends a Receipt when it has.
 }
 
@@ -56,7 +56,7 @@ type Fetch struct {
 
 // Chunk answers a Fetch.
 type Chunk struct {
-	Copy   unit.Mark // where the whole copy ends; chunks of different copies do not combine
+	Copy   unit.Mark // The whole copy ends here. Chunks of different copies do not combine.
 	From   int
 	Frames []disk.Frame
 	Last   bool

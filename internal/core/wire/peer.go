@@ -7,10 +7,11 @@ import (
 
 // Ping asks a peer for its time. It and its Pong also compare plans.
 type Ping struct {
-	_     struct{} `cbor:",toarray"`
-	Nonce uint64
-	Sent  unit.Mono
-	Plan  plan.Rank
+	_       struct{} `cbor:",toarray"`
+	Nonce   uint64
+	Sent    unit.Mono
+	Plan    plan.Rank
+	Started bool // The sender has just started, and may have missed a question.
 }
 
 // Pong answers a Ping.
@@ -20,7 +21,7 @@ type Pong struct {
 	Sent    unit.Mono
 	Plan    plan.Rank
 	Time    unit.Time
-	Trusted bool // the sender's own peers have confirmed Time
+	Trusted bool // The sender's own peers have confirmed Time.
 }
 
 // NewPlan brings a peer up to date.

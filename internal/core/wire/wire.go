@@ -24,11 +24,11 @@ type Class uint8
 
 // The classes.
 const (
-	ClassRebalance Class = iota // asks, grants, returns and recalls
-	ClassUpkeep                 // check-ins, horizon renewals, clocks and plans
+	ClassRebalance Class = iota // These are asks, grants, returns and recalls.
+	ClassUpkeep                 // These are check-ins, renewals, clocks and plans.
 	ClassRaft
 	ClassBackup
-	Classes // one more than the last
+	Classes // This is the number of classes.
 )
 
 func (c Class) String() string { return [...]string{"rebalance", "upkeep", "raft", "backup"}[c] }
@@ -50,7 +50,7 @@ func register[T any, P interface {
 func Append(b []byte, m Message) []byte {
 	buf := bytes.NewBuffer(append(b, byte(m.kind())))
 	if err := cbor.MarshalToBuffer(m, buf); err != nil {
-		panic(err) // only a type that cannot be encoded gets here
+		panic(err) // Only a type that cannot be encoded gets here.
 	}
 	return buf.Bytes()
 }
@@ -72,7 +72,7 @@ func Decode(b []byte) (Message, error) {
 func Marshal(v any) []byte {
 	b, err := cbor.Marshal(v)
 	if err != nil {
-		panic(err) // only a type that cannot be encoded gets here
+		panic(err) // Only a type that cannot be encoded gets here.
 	}
 	return b
 }

@@ -15,7 +15,7 @@ type fileSystem interface {
 	SyncDir(dir string) error
 	Create(path string) (file, error)
 	Open(path string) (file, error)
-	ReadFile(path string, into []byte) ([]byte, error) // into is overwritten, if it has room
+	ReadFile(path string, into []byte) ([]byte, error) // It overwrites into, if that has room.
 	Rename(from, to string) error
 	RemoveAll(path string) error
 }
@@ -24,7 +24,7 @@ type file interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
-	WriteOut() // starts what Sync would write, and promises nothing
+	WriteOut() // It starts what Sync would write, and promises nothing.
 }
 
 // makeDir makes sure that dir exists, also after a power cut.

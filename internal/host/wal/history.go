@@ -11,7 +11,7 @@ import (
 // found is where a piece lies, and what links it to the others. It holds no data: most of what a
 // start reads is never needed, and memory that is touched for the first time is slow.
 type found struct {
-	segment *segment // nil if there is no such piece
+	segment *segment // It is nil if there is no such piece.
 	name    pieceName
 	prevRun uint32
 	attempt uint32
@@ -30,9 +30,9 @@ type shelf [64]found
 // longest chain that the newest run can show. It may break off after the last piece that anyone
 // calls synced, which is a torn end. A gap at or before that piece is damage.
 type history struct {
-	shelves map[pieceName]*shelf // by the name of the first piece
-	run     uint32               // the newest
-	synced  pieceName            // the furthest claim made in that run
+	shelves map[pieceName]*shelf // Each is under the name of its first piece.
+	run     uint32               // This is the newest run.
+	synced  pieceName            // That run called everything up to this piece synced.
 }
 
 func newHistory() *history { return &history{shelves: map[pieceName]*shelf{}} }

@@ -33,10 +33,10 @@ type pool struct {
 	dirMade    bool
 
 	mu      sync.Mutex
-	spares  []*segment // oldest first
-	used    int        // bytes of segments that the writer holds
-	peak    int        // used, before the last trim; zero until there is one
-	wanted  int        // bytes that the writer is waiting for
+	spares  []*segment // The oldest is first.
+	used    int        // The writer holds this many bytes of segments.
+	peak    int        // It held this many before the last trim. It is zero until there is one.
+	wanted  int        // The writer is waiting for this many bytes.
 	failure error
 }
 

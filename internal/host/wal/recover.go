@@ -101,7 +101,7 @@ func (p *pool) load(r *reader, names []string) (*history, error) {
 		s, content, err := openSegment(r, path)
 		switch {
 		case errors.Is(err, errDamaged):
-			damage = err // but look on: if another file is in a newer format, nothing may be touched
+			damage = err // The search goes on, since nothing may be touched if another file is in a newer format.
 		case err != nil:
 			return nil, err
 		default:

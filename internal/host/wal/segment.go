@@ -29,8 +29,8 @@ type segment struct {
 	marker marker
 	size   int
 
-	end  int    // where the next piece goes
-	last uint64 // none of the log's pieces in it has a higher number
+	end  int    // The next piece goes here.
+	last uint64 // None of the log's pieces in the segment has a higher number.
 }
 
 func segmentName(number uint64) string { return fmt.Sprintf("%06d%s", number, segmentSuffix) }
@@ -59,7 +59,7 @@ func createSegment(fs fileSystem, path string, size int, rest func()) (*segment,
 		return nil, err
 	}
 	s := &segment{path: path, file: f, size: size}
-	_, _ = rand.Read(s.marker[:]) // never fails
+	_, _ = rand.Read(s.marker[:]) // It never fails.
 	if err = s.fill(rest); err == nil {
 		err = fs.Rename(unfinished, path)
 	}

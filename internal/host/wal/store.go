@@ -26,11 +26,11 @@ import (
 // Config is what Open needs. The callbacks come from the store's goroutines, in order for each
 // log, and may call Write and Read.
 type Config struct {
-	Dir    string // made if missing; the caller sees to it that only one process uses it
+	Dir    string // It is made if it is missing. The caller sees to it that only one process uses it.
 	Saved  func(log disk.LogID, frames int)
 	Loaded func(log disk.LogID, c disk.Contents)
-	Synced func(disk.Kind, time.Duration) // optional; how long each sync took
-	Log    *slog.Logger                   // nil for the default
+	Synced func(disk.Kind, time.Duration) // If it is set, it is told how long each sync took.
+	Log    *slog.Logger                   // Nil means the default.
 
 	// SkimBackups has Open check all of a Backup log, but return only its last frame.
 	SkimBackups bool
@@ -65,7 +65,7 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 	s := &Store{config: c, fs: fs, workers: map[disk.LogID]*worker{}}
 	logs := map[disk.LogID]disk.Contents{}
 	writers := map[disk.LogID]*writer{}
-	var opening errgroup.Group // so that one log is read while another waits for the disk
+	var opening errgroup.Group // One log is read while another waits for the disk.
 	for id := range ids {
 		opening.Go(func() error {
 			w, contents, err := openLog(fs, s.dirOf(id), c.SkimBackups && id.Kind == disk.Backup, c.Log)

@@ -53,7 +53,7 @@ type worker struct {
 
 	mu       sync.Mutex
 	inbox    []disk.Frame
-	reads    []int // for each Read, how much of the inbox came before it
+	reads    []int // This much of the inbox came before each Read.
 	stopping bool
 	failure  error
 }
@@ -175,7 +175,7 @@ func (k *worker) sync() error {
 	}
 	k.config.Saved(k.id, saved)
 	if len(k.writer.unsaved) > 0 {
-		k.wake.raise() // a trim may have made room for them
+		k.wake.raise() // A trim may have made room for them.
 	}
 	return nil
 }

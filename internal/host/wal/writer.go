@@ -12,8 +12,8 @@ const writeStep = 256 << 10
 // progress is how far a log has got.
 type progress struct {
 	tip   pieceName
-	base  uint64 // the first piece of the latest Base
-	start uint64 // the first piece still needed
+	base  uint64 // This is the first piece of the latest Base.
+	start uint64 // This is the first piece that is still needed.
 }
 
 func (g *progress) advance(name pieceName, f flags) {
@@ -31,15 +31,15 @@ type writer struct {
 	pool    *pool
 	run     uint32
 	attempt uint32
-	lost    bool // the log was damaged, and nothing has been saved since
+	lost    bool // The log was damaged, and nothing has been saved since.
 
 	unsaved      []disk.Frame
-	written      int // how many of them are in segments
+	written      int // This many of the unsaved frames are in segments.
 	writtenBytes int
 	progress
-	live  []*segment // the last is being filled
+	live  []*segment // The last is being filled.
 	dirty []*segment
-	buf   []byte // pieces that go just before the last segment's end
+	buf   []byte // These pieces go just before the last segment's end.
 
 	// As of the last sync.
 	saved     progress
@@ -47,7 +47,7 @@ type writer struct {
 	savedEnd  int
 
 	sealed  bool
-	suspect bool // the last segment has failed, so prefer another
+	suspect bool // The last segment has failed, so another is preferred.
 }
 
 func newWriter(fs fileSystem, dir string) *writer {

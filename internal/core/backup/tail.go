@@ -1,0 +1,86 @@
+package backup
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file keeps the end of the log in memory, for as long as some backup may still need it.
+
+// Append takes the log's next synced frame. If its data lies in the spare capacity of the frame
+// before, right behind it, the two are shipped as one.
+func (s *Shipper) Append(p wire.Part) {
+	if n := len(s.tail); n > 0 && p.End.Pos != s.tail[n-1].End.Pos+1 { // An inherited log goes on from a later position.
+		s.tail, s.offsets, s.before = nil, nil, unit.Mark{}
+	}
+	if p.Frame.Trim {
+		s.unfinished = false
+		for _, t := range s.targets {
+			if t.next != 0 && t.wholeAt == 0 {
+				t.wholeAt = p.End.Pos
+			}
+		}
+	}
+	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
+	s.total += len(p.Frame.Data)
+	for len(s.tail) > 1 && (s.total-s.offsets[1] > TailBytes || len(s.tail) > tailParts || s.everywhere(s.tail[0].End.Pos)) {
+		s.before, s.tail[0] = s.tail[0].End, wire.Part{}
+		s.tail, s.offsets = s.tail[1:], s.offsets[1:]
+	}
+}
+
+func (s *Shipper) everywhere(pos unit.Position) bool {
+	return s.run != 0 && !slices.ContainsFunc(s.targets, func(t *target) bool { return t.confirmed() < pos })
+}
+
+// confirmed is the last frame that the backup does not need.
+func (t *target) confirmed() unit.Position {
+	switch {
+	case t.next == 0:
+		return 0
+	case t.has.Life == t.sent.Life:
+		return max(t.has.Pos, t.start-1)
+	}
+	return t.start - 1
+}
+
+// index returns a frame's place in the tail, which is negative if it has been dropped.
+func (s *Shipper) index(pos unit.Position) int { return int(pos) - int(s.tail[0].End.Pos) }
+
+func (s *Shipper) bytesFrom(pos unit.Position) int {
+	if i := max(0, s.index(pos)); i < len(s.tail) {
+		return s.total - s.offsets[i]
+	}
+	return 0
+}
+
+// gather takes a backup's next frames, joined into as few parts as can be had without copying.
+func (s *Shipper) gather(t *target) (parts []wire.Part) {
+	size := 0
+	for _, p := range s.tail[s.index(t.next):] {
+		if len(parts) == 0 || !join(&parts[len(parts)-1], p) {
+			parts = append(parts, p)
+		}
+		t.next++
+		if size += len(p.Frame.Data); size >= shipBytes {
+			break
+		}
+	}
+	for i := range parts {
+		parts[i].Frame.Data = slices.Clip(parts[i].Frame.Data)
+	}
+	return parts
+}
+
+// join extends a part over the next one, if their flags allow it and their data is adjacent.
+func join(p *wire.Part, next wire.Part) bool {
+	data, more := p.Frame.Data, next.Frame.Data
+	behind := data[len(data):cap(data)]
+	if p.Frame.Trim || next.Frame.Base || len(more) == 0 || len(behind) < len(more) || &behind[0] != &more[0] {
+		return false
+	}
+	p.End, p.Frame.Trim, p.Frame.Data = next.End, next.Frame.Trim, data[:len(data)+len(more)]
+	return true
+}
