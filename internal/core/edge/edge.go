@@ -16,6 +16,7 @@ import (
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/policy"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -45,6 +46,7 @@ type Edge struct {
 	restorer restorer
 	closing  closing
 
+	activity policy.Activity
 	accounts []*account // They are sorted by steward.
 }
 
