@@ -13,14 +13,14 @@ placed leaders, cannot help: the 20th busiest node had a third of that load, and
 ## The rig
 
 `benchmarks/busiest -listen` and `-join` put the one real edge and its load generator on a one-core virtual machine, and the other 999 nodes
-on a large one. I had first run it all on one machine, and saw 34% of a core. The virtual machine was **62% to 95%** busy for the same work,
+on a large one. I had first run it all on one machine, and saw 34% of a core. The virtual machine was **60% to 90%** busy for the same work,
 because its packets cross a tunnel that runs on the same core at `nice -10`. I estimate 55 µs a packet from that difference. Loopback had hidden half of the cost.
 
 Machines differ too much to compare across them: one had a bare sync's p99 go from 0.8 to 4.4 ms within twenty minutes, and is left out below.
 So variants were switched every 370 ms within one run, by a patch that is not kept, and each request was counted for the variant in force when it was due.
 That blurs differences a little, since a backlog outlasts a switch.
 
-The rig's fleet could not carry 50 accounts an edge, and stalled at the start in five of the first nine runs that got as far as a figure or a time-out. It now keeps only the links of the real edge's
+The rig's fleet could not carry 50 accounts an edge, and stalled at the start in five of twelve runs. It now keeps only the links of the real edge's
 steward. No other link then turns requests away, so the measured link is asked for more than it has. That makes the leader about as busy as the
 simulator's worst, and the rig's counts of rejects meaningless.
 
@@ -58,13 +58,31 @@ The followers already have connections to the leader and are trusted with the le
 A later and longer run, with the hosts slower, had 7.0 and 7.4 ms for the best row. It had 12.7 and 21 for the same without standing aside, and the follower 3.6 against 6.3. So
 the first design earns its place beside the second, and both ship.
 
-RESULTS_COST
+With the new policy, and the hosts slower again, three machines had 15, 36 and 41 ms direct. With two levels and entries 8 ms apart they had 10, 15 and 8, and with 10 ms for both
+gaps 6.9, 7.7 and 9.6. A follower that did nothing had 4.7 then. So the stall is gone, but the busiest leader is still about twice as slow as an idle edge. Its profile is flat: system
+calls 27%, the log's sync 15%, decoding 9%, finding accounts 8%, dealing 6%.
+
+## What two levels cost
+
+A refill gains two hops and the wait for a batch, on just the links that have nearly all the false rejects. Simulator, `evening`, 1,000 edges, 8 s, one run each:
+
+| Wide stewards | False rejects a million | Rebalancing messages a request | Most peers |
+| --- | --- | --- | --- |
+| Direct | 433 | 0.34 | 999 |
+| Batches 8 ms apart | 594 | 0.45 | 510 |
+| And entries 8 ms apart | 633 | 0.45 | 510 |
+| Direct, with a later policy | 444 | 0.31 | 999 |
+| The same, with batches 2 ms apart | 495 | 0.43 | 510 |
+
+I had meant to ship the third row, and it would have undone all that the new policy had gained. A machine with a second core, or a cheaper network, would have paid that for nothing.
 
 ## When a steward relays
 
-Always, above 512 edges: that bounds the leader's memory, and a new leader needs no handshakes with its edges. Otherwise only while its edges send
-over 1,200 messages a second. In `evening` the busiest steward of all had two links of 461 sharers, so a rule by width alone missed it. A rule by
-rate alone leaves 999 connections on some forty leaders. At 400 edges the leaders of the built-in scenarios mostly stay below the rate, and pay nothing.
+- **Above 512 edges, always**, with batches 2 ms apart. That bounds the leader's memory, and a new leader needs no handshakes with its edges. It costs a tenth more false rejects.
+- **While it is busy**, whatever its width, with batches and entries 8 ms apart. Busy means over 1,000 messages a second from its edges while the leader's process uses over 22% of its cores.
+  Width alone would miss the busiest steward of `evening`, whose links have 461 sharers.
+
+The simulator's nodes take no time to compute, so they are never busy. **Its false rejects are those of machines with time to spare**; on small ones the busiest links pay up to the third row above.
 
 To measure the direct design again, raise `relay.DefaultWidth` and `busyRate`.
 
@@ -81,7 +99,7 @@ An edge that finds its leader slow still asks other members, and that left 228 c
 
 ## Fewer messages
 
-A node of `evening` sent 226 background messages a second for 247 requests: 82 to rebalance, 75 for Raft, 54 to backups and 13 for upkeep.
+A node of `evening` sent 224 background messages a second for 247 requests: 82 to rebalance, 75 for Raft, 54 to backups and 13 for upkeep.
 Raft's share follows the number of entries. Simulator, 400 edges, 10 s, with the policy of 14e712e; false rejects, and Raft messages a request:
 
 | Entries | `evening` | `kickoff` | `bursts` |
