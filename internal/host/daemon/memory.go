@@ -24,10 +24,14 @@ func limitMemory() int64 {
 	return int64(limit)
 }
 
+// mappedUnused is how much the runtime maps for threads and its own tables without touching it.
+// Resource limits count that, although it takes no memory.
+const mappedUnused = 160 << 20
+
 func resourceLimit(resource int) memlimit.Provider {
 	return func() (uint64, error) {
 		var l unix.Rlimit
 		err := unix.Getrlimit(resource, &l)
-		return l.Cur, err
+		return l.Cur - min(mappedUnused, l.Cur/8*7), err
 	}
 }
