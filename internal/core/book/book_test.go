@@ -435,8 +435,8 @@ func TestMemoryIsNotUnderstated(t *testing.T) {
 			b.End(Key{i}, 1)
 		}
 	}
-	if real := heap() - before; b.Memory() < real || b.Memory() > real*5/4 {
-		t.Fatalf("the book counts %d bytes, and takes %d", b.Memory(), real)
+	if taken := heap() - before; b.Memory() < taken || b.Memory() > taken*5/4 {
+		t.Fatalf("the book counts %d bytes, and takes %d", b.Memory(), taken)
 	}
 }
 

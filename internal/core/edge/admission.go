@@ -76,9 +76,9 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 
 // describeAdmission adds what only admission knows to a view whose accounts list every share.
 func (e *Edge) describeAdmission(v *view.Edge) {
-	for _, m := range e.mover.moves {
-		if m.from.down {
-			v.Stranded += m.from.live
+	for r := range e.routes.all {
+		if r.down {
+			v.Stranded += r.live
 		}
 	}
 	for i := range v.Accounts {

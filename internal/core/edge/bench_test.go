@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -166,4 +167,34 @@ func BenchmarkCut(b *testing.B) {
 			b.ReportMetric((l.Now()-began).Seconds()/float64(b.N), "simulated-s")
 		})
 	}
+}
+
+// BenchmarkFleetCut cuts a link under a million reservations of three classes on 400 edges. Its
+// figure is simulated time, which has the network and the disks but not the processors.
+func BenchmarkFleetCut(b *testing.B) {
+	const edges, each = 400, 2500
+	c := newCluster(b, network{up: "20Tbps", main: "10Tbps", spare: "10Tbps", classes: threeClasses, edges: edges})
+	for _, m := range c.Machines {
+		batch := make([]call.Request, each)
+		for i := range batch {
+			batch[i] = c.reserve("tv", 8*mbps, waiting, inClass(pick(c, "emergency", "call", "tv", "tv", "tv", "tv")))
+		}
+		if slices.ContainsFunc(c.askAll(m.ID, batch...), func(a call.Answer) bool { return a.Outcome != call.OK }) {
+			b.Fatal("a standing reservation is refused")
+		}
+	}
+	from, to, longest := mainLink, spare, time.Duration(0)
+	for b.Loop() {
+		c.Run(20 * time.Second)
+		began := c.Now()
+		c.setDown(from, true)
+		c.within(time.Minute, "all have moved", func() bool {
+			return !slices.ContainsFunc(c.Machines, func(m *world.Machine) bool { return c.share(m.ID, to).Used != each*8*mbps })
+		})
+		longest = max(longest, c.Now()-began)
+		c.setDown(from, false)
+		from, to = to, from
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(longest.Seconds(), "simulated-s")
 }

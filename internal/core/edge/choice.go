@@ -93,7 +93,9 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (re
 	if group != "" {
 		c.group = e.groups.byName[group]
 	}
-	c.entry.Stranded = d.entry.Stranded && c.route == d.route
+	if c.route != d.route { // A caller is given a route that is down only if the mover would have none better.
+		c.entry.Stranded = c.route.down
+	}
 	c.text = book.AppendText(c.text[:0], &c.entry, id, group, d.owner)
 	return nil
 }

@@ -112,7 +112,7 @@ func (s *share) standbyFor(rank int) unit.Kbps {
 // restock brings the standbys of the links that have news up to date, and asks for the quota that
 // standbys and moves lack. It runs before the policy reviews those links.
 func (e *Edge) restock() {
-	for i := 0; i < len(e.touched); i++ { // The list grows meanwhile.
+	for i := 0; i < len(e.touched); i++ { //nolint:intrange // The list grows meanwhile.
 		s := e.touched[i]
 		if s.of.nest != nil {
 			s.of.keepStandby()

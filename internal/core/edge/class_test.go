@@ -31,7 +31,7 @@ func TestAnImportantCallIsAdmittedOnItsFirstTryOnALinkFullOfTelevision(t *testin
 	c.cutOff[quiet] = true
 	c.fill(quiet, "tv", 64) // Television takes all the slack that it may, and none is replaced.
 	c.Run(10 * time.Minute)
-	for id := range unit.NodeID(edges) {
+	for id := range unit.NodeID(usualEdges) {
 		c.atOnce(id, c.reserve("tv", 64, inClass("call")))
 		c.atOnce(id, c.reserve("tv", 64, inClass("emergency")))
 	}

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/node"
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	edges = 6
-	tick  = time.Millisecond
-	mbps  = unit.Mbps
-	hour  = time.Hour
+	usualEdges = 6
+	tick       = time.Millisecond
+	mbps       = unit.Mbps
+	hour       = time.Hour
 )
 
 // network is a topology in which every edge has the path tv over up and main, protected by up and
@@ -29,6 +29,7 @@ const (
 type network struct {
 	up, main, spare string // These are capacities, and default to 1Gbps.
 	classes         string
+	edges           int // It defaults to usualEdges.
 }
 
 func (n network) parse(t testing.TB) *topology.Topology {
@@ -44,7 +45,7 @@ func (n network) parse(t testing.TB) *topology.Topology {
 		text += fmt.Sprintf("  - {id: %s, capacity: %s}\n", linkNames[i], capacity)
 	}
 	text += "edges:\n"
-	for i := range edges {
+	for i := range cmp.Or(n.edges, usualEdges) {
 		text += fmt.Sprintf("  - {id: e%d, paths: {tv: {links: [up, main], protect: [up, spare]}, bare: [main], alt: [spare]}}\n", i)
 	}
 	parsed, err := topology.Parse("test", []byte(text))
@@ -94,7 +95,7 @@ func startCluster(t testing.TB, n network, memory int64, seed uint64) *cluster {
 	})
 	c.Net.Hop, c.Net.Ordered, c.Net.Encode = world.Span{Min: 2 * tick, Max: 3 * tick}, true, true
 	c.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return c.cutOff[from] || c.cutOff[to] }
-	for range edges {
+	for range first.Nodes {
 		c.Add()
 	}
 	for _, m := range c.Machines {
@@ -129,12 +130,12 @@ func (c *cluster) ready(id unit.NodeID) {
 	}
 }
 
-// reboot cuts an edge's power, and waits until it serves again.
-func (c *cluster) reboot(id unit.NodeID) {
+// reboot cuts the first edge's power, and waits until it serves again.
+func (c *cluster) reboot() {
 	c.t.Helper()
-	c.Machines[id].PowerOff()
-	c.start(id)
-	c.ready(id)
+	c.Machines[0].PowerOff()
+	c.start(0)
+	c.ready(0)
 }
 
 // wipe replaces an edge's disk once its backups have caught up, and waits until it serves again.
@@ -256,11 +257,11 @@ func (c *cluster) list(id unit.NodeID, owner string) (all []call.Reservation) {
 	}
 }
 
-// events reads all the events after a cursor, and returns the next cursor too.
-func (c *cluster) events(id unit.NodeID, after call.EventCursor) (all []call.Event, next call.EventCursor) {
+// events reads all the first edge's events after a cursor, and returns the next cursor too.
+func (c *cluster) events(after call.EventCursor) (all []call.Event, next call.EventCursor) {
 	c.t.Helper()
 	for {
-		a := c.ask(id, call.Request{Op: call.ListEvents, After: after})
+		a := c.ask(0, call.Request{Op: call.ListEvents, After: after})
 		if a.Outcome != call.OK {
 			c.t.Fatalf("ListEvents is answered %+v", a)
 		}
@@ -310,7 +311,7 @@ func (c *cluster) setDown(link unit.LinkID, down bool) {
 }
 
 // apply changes the topology, and waits until the edges that are in touch have it.
-func (c *cluster) apply(n network) *plan.Plan {
+func (c *cluster) apply(n network) {
 	c.t.Helper()
 	next, _, err := placement.Change(c.node(0).Plan(), n.parse(c.t), c.Time())
 	if err != nil {
@@ -322,7 +323,6 @@ func (c *cluster) apply(n network) *plan.Plan {
 			return !c.cutOff[m.ID] && c.node(m.ID).Plan().Version != next.Version
 		})
 	})
-	return next
 }
 
 // follower is an edge other than the first that leads no steward.

@@ -15,7 +15,7 @@ func TestAGroupIsChargedOnceAtItsHighestRateOnEachLink(t *testing.T) {
 	low := c.must(0, c.reserve("bare", 4*mbps, inGroup("news")))
 	c.must(0, c.reserve("alt", 2*mbps, inGroup("news")))
 	c.uses(0, 25*mbps, 25*mbps, 2*mbps)
-	c.reboot(0)
+	c.reboot()
 	c.uses(0, 25*mbps, 25*mbps, 2*mbps)
 
 	c.release(0, high)

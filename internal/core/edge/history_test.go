@@ -20,16 +20,16 @@ func TestEventsAreExactAndInOrderAcrossRestarts(t *testing.T) {
 	c.must(0, call.Request{Op: call.Modify, ID: kept.ID, Rate: 2 * mbps})
 	c.must(0, call.Request{Op: call.Extend, ID: kept.ID, TTL: time.Second})
 	c.Run(3 * time.Second)
-	first, cursor := c.events(0, call.EventCursor{})
+	first, cursor := c.events(call.EventCursor{})
 
 	c.Machines[0].PowerOff()
 	c.Run(20 * time.Second)
 	c.start(0)
 	c.ready(0)
 	c.release(0, kept, kept, call.Reservation{ID: "unknown"})
-	c.reboot(0)
-	rest, _ := c.events(0, cursor)
-	all, _ := c.events(0, call.EventCursor{})
+	c.reboot()
+	rest, _ := c.events(cursor)
+	all, _ := c.events(call.EventCursor{})
 	if !reflect.DeepEqual(all, append(first, rest...)) {
 		t.Fatalf("%+v and then %+v read back as %+v", first, rest, all)
 	}
@@ -68,9 +68,9 @@ func TestTheStatedEventsAreKeptThroughCompactions(t *testing.T) {
 	start := c.ask(0, call.Request{Op: call.List}).Page.After
 	for range 4 {
 		c.churn(call.KeptEvents * 3 / 4)
-		before, cursor := c.events(0, call.EventCursor{})
-		c.reboot(0)
-		after, again := c.events(0, call.EventCursor{})
+		before, cursor := c.events(call.EventCursor{})
+		c.reboot()
+		after, again := c.events(call.EventCursor{})
 		kept := min(2*c.ids, call.KeptEvents)
 		if len(before) < kept || len(after) < kept || len(after) > call.KeptEvents+1000 || again != cursor {
 			t.Fatalf("%d events were kept, and %d after a restart", len(before), len(after))
@@ -91,14 +91,14 @@ func TestACursorFromALostDiskOrAnotherEdgeIsOutOfRange(t *testing.T) {
 	c := newCluster(t, network{})
 	c.must(0, c.reserve("tv", mbps))
 	c.must(1, c.reserve("tv", mbps))
-	_, cursor := c.events(0, call.EventCursor{})
+	_, cursor := c.events(call.EventCursor{})
 	c.wipe(0)
 	fresh := c.ask(0, call.Request{Op: call.List}).Page.After
 	c.must(0, c.reserve("tv", mbps))
 	if c.ask(0, call.Request{Op: call.ListEvents, After: cursor}).Outcome != call.OutOfRange || c.ask(1, call.Request{Op: call.ListEvents, After: cursor}).Outcome != call.OutOfRange {
 		t.Fatal("a foreign cursor is taken")
 	}
-	if events, _ := c.events(0, fresh); len(events) != 1 || events[0].Reservation.ID != "r3" {
+	if events, _ := c.events(fresh); len(events) != 1 || events[0].Reservation.ID != "r3" {
 		t.Fatalf("the events after List's cursor are %+v", events)
 	}
 }
@@ -106,13 +106,13 @@ func TestACursorFromALostDiskOrAnotherEdgeIsOutOfRange(t *testing.T) {
 func TestCursorsOutlastAPlannedMoveToAnEmptyDisk(t *testing.T) {
 	c := newCluster(t, network{})
 	r := c.must(0, c.reserve("tv", mbps))
-	_, cursor := c.events(0, call.EventCursor{})
+	_, cursor := c.events(call.EventCursor{})
 	c.release(0, r)
 	c.Machines[0].Stop(func() {})
 	c.within(10*time.Second, "the edge stops", func() bool { return !c.Machines[0].Up() })
 	c.wipe(0)
-	c.reboot(0)
-	if events, _ := c.events(0, cursor); len(events) != 1 || events[0].Kind != call.Released {
+	c.reboot()
+	if events, _ := c.events(cursor); len(events) != 1 || events[0].Kind != call.Released {
 		t.Fatalf("the events are %+v", events)
 	}
 }

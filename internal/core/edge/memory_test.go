@@ -13,23 +13,21 @@ import (
 
 const smallMachine = 48 << 20
 
-// flood sends requests a thousand at a time until one is refused as too much, and returns how many were not.
-func (c *cluster) flood(next func() call.Request) (taken int) {
+// flood sends requests a thousand at a time until one is refused as too much.
+func (c *cluster) flood(next func() call.Request) {
 	c.t.Helper()
-	for taken < 1_000_000 {
+	for range 1000 {
 		batch := make([]call.Request, 1000)
 		for i := range batch {
 			batch[i] = next()
 		}
 		for _, a := range c.askAll(0, batch...) {
 			if a.Outcome == call.Overloaded && strings.Contains(a.Cause, "memory") {
-				return taken
+				return
 			}
-			taken++
 		}
 	}
 	c.t.Fatal("nothing was refused")
-	return taken
 }
 
 func (c *cluster) logBytes() (bytes int) {

@@ -103,7 +103,13 @@ func (e *Edge) moveReservations(now unit.Mono) unit.Mono {
 		}
 		wake = min(wake, due)
 	}
-	w.moves = slices.DeleteFunc(w.moves, func(m *move) bool { return m.from.live == 0 || !w.scanning && len(m.keys) == 0 })
+	w.moves = slices.DeleteFunc(w.moves, func(m *move) bool {
+		done := m.from.live == 0 || m.passedAt != 0 && !m.passing && (m.to == nil || len(m.keys) == 0)
+		if done {
+			m.from.move = nil
+		}
+		return done
+	})
 	e.stakeClaims(now)
 	if w.workAt = now.Add(moveReview); wake <= now || w.scanning {
 		w.workAt = now.Add(moveRest)
@@ -115,21 +121,20 @@ func (e *Edge) moveReservations(now unit.Mono) unit.Mono {
 // planMoves lists the moves afresh, after a change to the plan, a link's state or the whole book.
 func (e *Edge) planMoves() {
 	w, now := &e.mover, e.clock.Mono()
-	began := map[*route]unit.Mono{}
-	for _, m := range w.moves {
-		began[m.from] = m.startAt
-	}
 	w.moves = nil
-	for _, r := range slices.Clone(e.routes.byNumber) {
-		if r == nil || r.live == 0 || !r.down && r.stranded == 0 {
+	for r := range e.routes.all {
+		earlier := r.move
+		if r.move = nil; r.live == 0 || !r.down && r.stranded == 0 {
 			continue
 		}
 		m := &move{from: r, startAt: now, least: 1, keys: make([]book.Key, 0, r.live)}
 		if m.to = e.detour(r); m.to != nil {
 			m.gains = slices.DeleteFunc(slices.Clone(m.to.shares), r.crosses)
-			m.startAt = cmp.Or(began[r], now.Add(time.Duration(r.rank)*m.stagger()))
+			if m.startAt = now.Add(time.Duration(r.rank) * m.stagger()); earlier != nil && earlier.to == m.to {
+				m.startAt = earlier.startAt
+			}
 		}
-		w.moves = append(w.moves, m)
+		r.move, w.moves = m, append(w.moves, m)
 	}
 	slices.SortStableFunc(w.moves, func(a, b *move) int { return cmp.Compare(a.from.rank, b.from.rank) })
 	w.scanning, w.cursor, w.workAt = len(w.moves) > 0, 0, 0
@@ -159,14 +164,8 @@ func (e *Edge) collect() {
 	if !w.scanning {
 		return
 	}
-	byRoute := make(map[book.Route]*move, len(w.moves))
-	for _, m := range w.moves {
-		if m.from.live > 0 {
-			byRoute[m.from.number] = m
-		}
-	}
 	w.cursor = e.book.Scan(w.cursor, moveSlice*scanPerKey, func(k book.Key, _ []byte, entry book.Entry) {
-		if m := byRoute[entry.Route]; m != nil {
+		if m := e.routes.byNumber[entry.Route].move; m != nil {
 			m.keys = append(m.keys, k)
 		}
 	})
@@ -199,15 +198,13 @@ func (m *move) due(now unit.Mono) unit.Mono {
 		return m.startAt
 	case !m.overdue:
 		return m.startAt.Add(movePatience)
-	case m.to == nil:
-		return unit.Never
 	case m.room() >= m.least:
 		return rested
 	}
 	return rested.Add(passPeriod)
 }
 
-// pass goes on through a move's reservations, and returns how many it looked at.
+// pass goes on through a move's reservations, and returns how much of the slice it took.
 func (e *Edge) pass(now unit.Mono, m *move, most int) int {
 	if !m.passing {
 		m.passing, m.next, m.kept, m.lacking = true, 0, 0, noRate
@@ -223,7 +220,7 @@ func (e *Edge) pass(now unit.Mono, m *move, most int) int {
 	if m.next += len(keys); m.next == len(m.keys) {
 		m.keys, m.passing, m.passedAt, m.least = m.keys[:m.kept], false, max(now, 1), m.lacking
 	}
-	return len(keys)
+	return max(len(keys), 1)
 }
 
 // settleOne moves a reservation or records what has become of it, and reports whether it needs nothing more.

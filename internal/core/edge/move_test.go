@@ -51,7 +51,7 @@ func TestACutMovesReservationsToTheirProtectionAndLinkUpLeavesThemThere(t *testi
 	c.Run(200 * tick)
 	c.uses(0, 626*mbps, 627*mbps, 0)
 
-	events, _ := c.events(0, call.EventCursor{})
+	events, _ := c.events(call.EventCursor{})
 	for id, want := range map[string][]call.EventKind{
 		bare.ID:   {call.Admitted, call.Stranded, call.Changed},
 		before.ID: {call.Admitted, call.Moved, call.Changed},
@@ -76,7 +76,7 @@ func TestImportantClassesOfAllEdgesMoveFirstAndTheRestAsRoomIsMade(t *testing.T)
 	if stranded := c.node(0).Edge().Stranded; stranded < 20 || stranded > 22 || len(c.list(0, "")) != 30 {
 		t.Fatalf("%d of the 30 are stranded where 10 fit", stranded)
 	}
-	c.reboot(0)
+	c.reboot()
 
 	// Room goes to what is stranded, although a new request comes in the same step.
 	moved := slices.DeleteFunc(c.list(0, ""), func(r call.Reservation) bool { return r.Stranded })
@@ -87,7 +87,7 @@ func TestImportantClassesOfAllEdgesMoveFirstAndTheRestAsRoomIsMade(t *testing.T)
 	c.within(3*time.Second, "all have moved", func() bool { return c.node(0).Edge().Stranded == 0 })
 	c.uses(0, 290*mbps, 0, 290*mbps)
 
-	events, _ := c.events(0, call.EventCursor{})
+	events, _ := c.events(call.EventCursor{})
 	for _, r := range c.list(0, "") {
 		got := kinds(events, r.ID)
 		if !slices.Equal(got, []call.EventKind{call.Admitted, call.Moved}) && !slices.Equal(got, []call.EventKind{call.Admitted, call.Stranded, call.Moved}) {

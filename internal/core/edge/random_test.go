@@ -72,7 +72,7 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 				}
 				switch c.Rand.IntN(12) {
 				case 0:
-					c.reboot(0)
+					c.reboot()
 				case 1:
 					c.wipe(0)
 					clear(followed)
@@ -88,7 +88,7 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 				live := c.settledListing()
 				c.checkUse(live)
 				var events []call.Event
-				events, cursor = c.events(0, cursor)
+				events, cursor = c.events(cursor)
 				for _, v := range events {
 					if followed[v.Reservation.ID] = v.Reservation; v.Kind >= call.Released {
 						delete(followed, v.Reservation.ID)

@@ -102,7 +102,7 @@ func (p *pageTexts) add(text []byte, expected int) string {
 	if p.Len() == 0 {
 		p.Grow(len(text) * expected)
 	}
-	p.Builder.Write(text)
+	p.Write(text)
 	return p.String()[p.Len()-len(text):]
 }
 

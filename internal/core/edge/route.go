@@ -33,6 +33,7 @@ type route struct {
 	down   bool
 	named  bool // The plan knows all of its links. It may not, after the plan's log was lost.
 
+	move           *move     // It is set while the mover has work on the route.
 	live, stranded int       // They count its reservations, and those recorded as stranded.
 	plain, grouped unit.Kbps // Its reservations outside groups take this much, and its groups at most this much.
 }
