@@ -174,7 +174,7 @@ func (s *site) fenced(edge string) bool {
 	return slices.ContainsFunc(state.Shares, (*v1.Share).GetFenced)
 }
 
-func (s *site) backupsOf(edge string) (names []string) {
+func (s *site) backupsOf(edge string) (names []string) { //nolint:unparam // its callers read better for naming the edge
 	for _, b := range s.plan.Nodes[slices.Index(s.names, edge)].Backups {
 		names = append(names, s.names[b])
 	}

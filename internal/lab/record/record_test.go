@@ -189,12 +189,12 @@ func TestAttachEvents(t *testing.T) {
 		t.Errorf("got %+v", e)
 	}
 	for want, line := range map[string]string{
-		"neither":      "noon,kill,all",
-		"nowhere near": "5000,kill,all",
-		"unknown action":      "1893553465,explode,all",
-		"edge-999":     "1893553465,kill,edge-999",
-		"missing":      "1893553465,kill,",
-		"commas":       "1893553465;kill;all",
+		"neither":        "noon,kill,all",
+		"nowhere near":   "5000,kill,all",
+		"unknown action": "1893553465,explode,all",
+		"edge-999":       "1893553465,kill,edge-999",
+		"missing":        "1893553465,kill,",
+		"commas":         "1893553465;kill;all",
 	} {
 		if err := r.AttachEvents(strings.NewReader("\n"+line), 0); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "line 2") {
 			t.Errorf("got %v, want %q on line 2", err, want)
