@@ -83,19 +83,19 @@ func (s *slot) set(e Entry) {
 // Book is the table. It is not safe for concurrent use.
 type Book struct {
 	index     index
-	slots     chunked[slot] // an entry never moves, which is what makes scans resumable
+	slots     chunked[slot] // An entry never moves, which is what makes scans resumable.
 	blocks    chunked[block]
-	vacant    uint32 // the first vacant slot's number plus one
+	vacant    uint32 // It is the first vacant slot's number plus one.
 	texts     textStore
-	owners    chunked[ownerTag] // by slot; it reaches only as far as entries have had owners
+	owners    chunked[ownerTag] // It has a tag for each slot, as far as entries have had owners.
 	live      int
-	textBytes int     // the sum of the live entries' lengths
-	expiry    dueHeap // of blocks, by their bounds
+	textBytes int     // It is the sum of the lengths of the live entries' texts.
+	expiry    dueHeap // It orders the blocks by their bounds.
 	dead      tombstones
 
-	visited [maxTextBytes]byte // Scan's copy of a text, which outlasts the entry
-	ahead   [warmRound]record  // that Replay is about to hand over
-	warmed  uint32             // keeps the compiler from dropping Warm's loads
+	visited [maxTextBytes]byte // This is Scan's copy of a text, which outlasts the entry.
+	ahead   [warmRound]record  // Replay is about to hand these records over.
+	warmed  uint32             // It keeps the compiler from dropping Warm's loads.
 }
 
 // New returns an empty book.
@@ -115,7 +115,9 @@ const (
 )
 
 // Memory is how many bytes the book's contents take. What has been vacated is not counted, since it is used again first.
-func (b *Book) Memory() int { return b.live*entryMemory + b.texts.bytes() + b.Dead()*tombstoneMemory }
+func (b *Book) Memory() int {
+	return b.live*entryMemory + b.texts.bytes() + b.dead.cells*tombstoneMemory
+}
 
 // RecordBytes is about how many bytes of records it takes to restate the live entries, and the tombstones.
 func (b *Book) RecordBytes() (live, dead int) {
@@ -216,16 +218,18 @@ func (b *Book) dropText(s *slot) {
 	b.textBytes -= int(s.textLen)
 }
 
-// End makes k dead until the given time at least. If it is dead already, the later time holds.
+// End makes k dead until the given time at least. A later time than it has makes a new tombstone, so
+// that an id which is released again and again does not hold up the forgetting of those behind it.
 func (b *Book) End(k Key, until unit.Time) {
 	p, r := b.locate(k)
-	if r.dead() {
-		g := b.dead.at(r.number())
-		g.until = max(g.until, until)
-		return
-	}
-	if r != nowhere {
+	switch {
+	case r == nowhere:
+	case !r.dead():
 		b.vacate(r.number())
+	case until <= b.dead.at(r.number()).until:
+		return
+	default:
+		b.dead.cancel(r.number())
 	}
 	b.index.set(p, deadRef(b.dead.add(k, until)))
 }

@@ -59,8 +59,8 @@ func (w *twin) change(k Key) {
 	case n < 9:
 		until := w.now + unit.Time(w.ids/2+w.rand.IntN(20))
 		w.book.End(k, until)
-		w.dead[k] = max(w.dead[k], until)
-		if live {
+		renewed := until > w.dead[k]
+		if w.dead[k] = max(w.dead[k], until); live || renewed {
 			delete(w.live, k)
 			w.left(k)
 		}
@@ -364,6 +364,17 @@ func TestFarTombstoneHoldsUpOnlyItsRow(t *testing.T) {
 	}
 	if b.Forget(1, math.MaxInt) || b.Dead() != rowSize {
 		t.Fatalf("%d tombstones are left; want %d", b.Dead(), rowSize)
+	}
+}
+
+func TestARenewedTombstoneHoldsUpNoOther(t *testing.T) {
+	b := New()
+	for i := range uint64(rowSize) {
+		b.End(Key{i}, 1)
+	}
+	b.End(Key{0}, 2)
+	if b.Forget(1, math.MaxInt); b.Dead() != 1 {
+		t.Fatalf("%d tombstones are left; want 1", b.Dead())
 	}
 }
 

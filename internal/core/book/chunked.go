@@ -13,7 +13,7 @@ const (
 // each allocation, whatever its size.
 type slab[T any] struct {
 	rest  []T
-	given int // pieces
+	given int // It counts the pieces so far.
 }
 
 func (s *slab[T]) take(size int) []T {

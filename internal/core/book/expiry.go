@@ -20,9 +20,9 @@ const (
 // memory several times at each such change. Here those cost nothing: the bound is left as it is, and
 // corrected when its time comes.
 type block struct {
-	filled uint64    // a bit for each slot
-	stated uint64    // a bit for each slot; see Book.Stated
-	bound  unit.Time // none of its entries expires before this
+	filled uint64    // It has a bit for each slot that is live.
+	stated uint64    // It has a bit for each slot that is Book.Stated.
+	bound  unit.Time // None of its entries expires before this.
 }
 
 func (b *Book) addBlock() {

@@ -13,7 +13,7 @@ type dueItem struct {
 // dueHeap orders small numbers by a time. Unlike with container/heap, nothing is boxed.
 type dueHeap struct {
 	nodes chunked[dueItem]
-	place chunked[uint32] // by item: where it is in nodes
+	place chunked[uint32] // It says where each item is in nodes.
 	size  uint32
 }
 

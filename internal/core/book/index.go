@@ -34,8 +34,8 @@ type cell struct {
 type page struct {
 	cells []cell
 	used  uint32
-	depth uint8 // how many high bits its tags have in common
-	early uint8 // it grows that many 32nds before it is three quarters full
+	depth uint8 // Its tags have this many high bits in common.
+	early uint8 // It grows this many 32nds before it is three quarters full.
 }
 
 // stagger spreads the pages' limits out. Pages fill evenly, so with one limit they would all be at
@@ -45,11 +45,11 @@ const stagger = 9
 // index finds refs by key, with extendible hashing: it grows by splitting one small page. It holds
 // no keys, so a cell takes a third of the room that it would in a map[Key]ref.
 type index struct {
-	directory []uint32 // page numbers, by the high bits of a tag
+	directory []uint32 // It gives a page's number for the high bits of a tag.
 	pages     []page
 	depth     uint8
 	slab      slab[cell]
-	last      lookUp // a change nearly always follows a look at the same key; zero once it is out of date
+	last      lookUp // A change nearly always follows a look at the same key. It is zero once it is out of date.
 }
 
 // lookUp is where a key's probe stopped, and what it found.

@@ -145,8 +145,8 @@ type Reader interface {
 type record struct {
 	kind, tag byte
 	key       Key
-	text      []byte // an entry's text, or a note's body
-	entry     Entry  // of an End, only Expires is set
+	text      []byte // It is an entry's text, or a note's body.
+	entry     Entry  // An End sets only Expires.
 	event     Event
 }
 
@@ -176,7 +176,7 @@ func (b *Book) Replay(data []byte, r Reader) error {
 
 func (c *record) handTo(r Reader) error {
 	text := c.text
-	c.text = nil // or the book would keep the log in memory
+	c.text = nil // Otherwise the book would keep the log in memory.
 	switch c.kind {
 	case recordNote:
 		return r.Note(c.tag, text)

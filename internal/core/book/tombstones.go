@@ -15,7 +15,7 @@ const (
 	longRow = 8 * rowSize
 	crowd   = 64 * longRow
 
-	// cancelled marks a tombstone whose key is live again.
+	// cancelled marks a tombstone whose key is live again, or has a later one.
 	cancelled unit.Time = math.MinInt64
 )
 
@@ -26,9 +26,9 @@ type tombstone struct {
 
 // row is a queue of tombstones, in the order in which they were made.
 type row struct {
-	list       []tombstone // nil while the row is unused
+	list       []tombstone // It is nil while the row is unused.
 	head, tail uint32
-	place      uint64 // of its first tombstone, in a scan; higher in each row than in those before
+	place      uint64 // A scan's cursor has this value at the row's first tombstone. It rises from row to row.
 }
 
 func (r *row) full() bool { return int(r.tail) == len(r.list) }
@@ -39,12 +39,13 @@ func (r *row) full() bool { return int(r.tail) == len(r.list) }
 type tombstones struct {
 	rows   []row
 	unused []uint32
-	byAge  []uint32    // the rows in use, oldest first
-	places uint64      // given to rows so far
-	open   uint32      // the number, plus one, of the row being filled
-	order  dueHeap     // of rows in use; never later than the time of the row's head
-	spare  []tombstone // one is enough for steady turnover; a burst's memory goes back
+	byAge  []uint32    // These are the rows in use, oldest first.
+	places uint64      // This many places have been given to rows.
+	open   uint32      // It is the number, plus one, of the row being filled.
+	order  dueHeap     // It orders the rows in use, each by a time no later than its head's.
+	spare  []tombstone // One spare row is enough for steady turnover, and a burst's memory goes back.
 	count  int
+	cells  int // It counts the cancelled tombstones too, until their turn to be forgotten comes.
 }
 
 func (t *tombstones) at(n uint32) *tombstone { return &t.rows[n/longRow].list[n%longRow] }
@@ -57,6 +58,7 @@ func (t *tombstones) add(k Key, until unit.Time) uint32 {
 	r.list[r.tail] = tombstone{k, max(until, cancelled+1)}
 	r.tail++
 	t.count++
+	t.cells++
 	return (t.open-1)*longRow + r.tail - 1
 }
 
@@ -103,6 +105,7 @@ func (t *tombstones) take(now unit.Time) (k Key, n uint32, ok bool) {
 		t.count--
 	}
 	r.head++
+	t.cells--
 	if r.head == r.tail {
 		t.closeRow(number)
 	} else if next := r.list[r.head].until; next > now {

@@ -48,17 +48,17 @@ type Request struct {
 	Path   string
 	Links  []string
 	Rate   unit.Kbps
-	TTL    time.Duration // counted from now
+	TTL    time.Duration // It counts from the admit.
 	Until  unit.Time
 	Cursor uint64
 	Limit  int
 
-	Class      string // empty means the least important class
-	Group      string // the members of a group on one edge share a stream
+	Class      string // An empty class is the least important one.
+	Group      string // The members of a group on one edge share a stream.
 	LeaveGroup bool   // Modify takes the reservation out of its group
 	Owner      string
-	Options    []Option      // best first
-	Wait       time.Duration // how long the edge may repeat the request while quota is on its way
+	Options    []Option      // The best comes first.
+	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.
 	After      EventCursor
 }
 
@@ -94,11 +94,11 @@ type Outcome uint8
 // The outcomes. All after Rejected are errors, explained by Answer.Cause.
 const (
 	OK          Outcome = iota + 1
-	Rejected            // see Reason, Link, Class and RetryAfter
+	Rejected            // The answer has a Reason, a Link and a RetryAfter.
 	Invalid             // invalid_argument
 	Exists              // already_exists: the id is live with other terms
 	Ended               // failed_precondition: the id was released or has expired
-	Frozen              // failed_precondition: restored after a lost disk, so it cannot be changed
+	Frozen              // failed_precondition: one of its links has left the edge's paths
 	NotFound            // not_found
 	MaybeLost           // data_loss: the edge lost its disk and cannot know
 	Unavailable         // unavailable: catching up, or the disk is not saving
@@ -111,48 +111,48 @@ type Reason uint8
 
 // The reasons.
 const (
-	LinkFull      Reason = iota + 1 // as far as the edge knows
-	QuotaOnItsWay                   // asked for; try again after RetryAfter
-	CutOff                          // the link's steward does not answer, and quota or horizon has run out
-	CatchingUp                      // this run has not checked in yet
-	ClockSuspect                    // this node's clock disagrees with its peers'
-	LinkDown                        // an operator has declared the link cut
-	Reasons                         // one more than the last
+	LinkFull      Reason = iota + 1 // The link is full, as far as the edge knows.
+	QuotaOnItsWay                   // The edge has asked for quota, so a retry after RetryAfter may fit.
+	CutOff                          // The link's steward does not answer, and quota or horizon has run out.
+	CatchingUp                      // This run has not checked in yet, or an earlier attempt may be live.
+	ClockSuspect                    // This node's clock disagrees with its peers'.
+	LinkDown                        // An operator has declared the link cut.
+	Reasons                         // It is one more than the last reason.
 )
 
 // Reservation is a live reservation as it now stands.
 type Reservation struct {
 	ID          string
-	Path        string   // empty if it was made with links
-	Links       []string // shared; do not modify
+	Path        string   // It is empty if the caller gave links.
+	Links       []string // The list is shared, and must not be modified.
 	Rate        unit.Kbps
 	Expires     unit.Time
-	Class       string // as the request gave it
+	Class       string // It is as the request gave it.
 	Group       string
 	Owner       string
-	Unconfirmed bool // read from a disk or backup that may be out of date
-	Stranded    bool // one of its links is down
+	Unconfirmed bool // It was read from a disk or backup that may be out of date.
+	Stranded    bool // One of its links is down.
 }
 
 // Answer is the result of one request.
 type Answer struct {
 	Outcome     Outcome
 	Reason      Reason
-	Waited      bool // the first decision was that quota is on its way, and the edge repeated the request
+	Waited      bool // The first decision was that quota is on its way, and the edge repeated the request.
 	Link        string
-	Class       string // with Rejected: the class whose limit on Link refused it, if a limit did
+	Class       string // If a class's limit on Link refused the request, this names the class.
 	RetryAfter  time.Duration
 	Cause       string
-	Reservation Reservation // with OK, for Reserve, Extend, Modify and Get
-	Page        *Page       // with OK, for List and ListEvents
+	Reservation Reservation // It comes with OK for Reserve, Extend, Modify and Get.
+	Page        *Page       // It comes with OK for List and ListEvents.
 }
 
 // Page is part of a listing of reservations or of events. A reservation that is live throughout a
 // listing appears in it once.
 type Page struct {
 	Reservations []Reservation
-	Next         uint64 // the next Cursor, or zero after the last page
-	Incomplete   bool   // the edge is catching up or has lost its disk, so some may be missing
+	Next         uint64 // It is the next Cursor, or zero after the last page.
+	Incomplete   bool   // The edge is catching up or has lost its disk, so some may be missing.
 
 	Events []Event
 	// After is where ListEvents goes on from. List sets it on its first page only: the events after it

@@ -20,9 +20,9 @@ type EventKind uint8
 // The kinds of event.
 const (
 	Admitted EventKind = iota + 1
-	Changed            // by Extend or Modify, or because the link on which it was stranded is up again
-	Moved              // by the edge, off a link that is down
-	Stranded           // it lies on a link that is down, and could not be moved
+	Changed            // Extend or Modify changed it, or the link on which it was stranded is up again.
+	Moved              // The edge moved it off a link that is down.
+	Stranded           // It lies on a link that is down, and could not be moved.
 	Released
 	Expired
 )
@@ -30,14 +30,14 @@ const (
 // Event is one change to a reservation.
 type Event struct {
 	Kind        EventKind
-	At          unit.Time   // when the edge recorded it, which for an expiry is a little after the reservation's
-	Reservation Reservation // as the change left it, or as it stood when it ended
+	At          unit.Time   // The edge recorded it then, which for an expiry is a little after Reservation.Expires.
+	Reservation Reservation // It is as the change left it, or as it stood when it ended.
 }
 
 // EventCursor is a place in an edge's events. The zero cursor is before the oldest that is kept.
 type EventCursor struct {
-	Stream uint64 // names an unbroken sequence of events; a lost disk begins another
-	Next   uint64 // the number of the next event
+	Stream uint64 // It names an unbroken sequence of events. A lost disk begins another.
+	Next   uint64 // It is the number of the next event.
 }
 
 // ErrCursor means that a text is not one that EventCursor.String gives.

@@ -96,14 +96,11 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 		}
 		e.end(k, entry, kind, e.deadUntil())
 		return &done
-	case state == book.Dead && e.rules().Absent != recovery.CannotKnow:
-		return &done
-	case state == book.Unknown:
-		if refusal := e.countUnknown(); refusal != nil {
-			return refusal
-		}
 	}
-	e.endID(k)
+	if refusal := e.countUnknown(); refusal != nil {
+		return refusal
+	}
+	e.endID(k) // Even an id that is dead already stays so for a minute from this answer.
 	return &done
 }
 

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	compactionSlice = 32 << 10         // bytes restated in one frame, in a hurry
-	compactionRest  = time.Millisecond // between such slices
+	compactionSlice = 32 << 10         // A hurried compaction restates this many bytes in one frame.
+	compactionRest  = time.Millisecond // It rests this long between such frames.
 	frameOverhead   = 48
-	slackBytes      = 1 << 20 // a log is never compacted for less gain than this
+	slackBytes      = 1 << 20 // A log is never compacted for less gain than this.
 
 	// Tombstones and events get only this part of the room. They do not last, so the slower they are
 	// restated, the fewer are left to restate. So do live entries where they are few beside the tombstones, as at
@@ -26,16 +26,16 @@ const (
 // As a rule it causes no sync: a frame that is being written anyway takes as many bytes again as
 // it holds. It hurries, in frames of its own, only if something waits for it or the log is far too long.
 type compaction struct {
-	wanted  bool // begin at the next chance, even if one is under way
+	wanted  bool // A compaction must begin at the next chance, even if one is under way.
 	hurried bool
-	base    bool // the next frame is the first of a compaction
+	base    bool // The next frame is the first of a compaction.
 	phase   phase
 	cursor  uint64
 	events  uint64    // The events before this one are still to be restated.
-	sliceAt unit.Mono // when a hurried compaction takes its next slice
+	sliceAt unit.Mono // A hurried compaction takes its next slice then.
 
-	logBytes  int // in the log as a restart would read it
-	baseBytes int // since the latest base
+	logBytes  int // A restart would read this many bytes.
+	baseBytes int // This many of them follow the latest base.
 }
 
 type phase uint8

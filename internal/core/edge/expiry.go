@@ -13,10 +13,10 @@ const (
 	// A backlog is worked off at one entry for each expiryPace, which leaves most of the core to
 	// requests. A busy edge wakes more often, and so works in smaller slices.
 	expiryPace  = time.Microsecond
-	expirySlice = 1024                   // the most entries ended between two looks at the requests
-	lookCost    = 2                      // searching the book takes as long as ending this many
-	expiryRest  = 200 * time.Microsecond // the least time between slices
-	expiryGrain = 10 * time.Millisecond  // expiries this close together share a wake-up and a sync
+	expirySlice = 1024                   // At most this many entries end between two looks at the requests.
+	lookCost    = 2                      // Searching the book takes as long as ending this many.
+	expiryRest  = 200 * time.Microsecond // Slices are at least this far apart.
+	expiryGrain = 10 * time.Millisecond  // Expiries this close together share a wake-up and a sync.
 )
 
 // expire frees what has expired, and returns when to look again. Clients see a reservation end
@@ -26,7 +26,7 @@ func (e *Edge) expire(now unit.Mono) unit.Mono {
 		return e.expireAt
 	}
 	most := int(min(max(now.Sub(e.expiredAt)/expiryPace, 1), expirySlice))
-	most += (1 + lookCost) * int(e.admits-e.expireAdmits) // so that admits can never outrun it
+	most += (1 + lookCost) * int(e.admits-e.expireAdmits) // Admits can then never outrun expiry.
 	e.expiredAt, e.expireAdmits = now, e.admits
 	more := len(e.undated) == 0 && e.book.Forget(e.clock.Now(), 2*most)
 	if next := e.expireSlice(most); !more && next > now {

@@ -23,7 +23,7 @@ const (
 	programMemory = 16 << 20
 	largestBudget = 16 << 30
 
-	// Releases of unknown ids may take half the budget, and each minute a sixteenth beyond that.
+	// Releases of ids that are not live may take half the budget, and each minute a sixteenth beyond that.
 	unknownPart = 16
 	unknownCost = 256 // The tombstone of one counts as about this many bytes.
 )
@@ -32,7 +32,7 @@ const (
 type budget struct {
 	bytes   int
 	minute  time.Duration
-	unknown int // It counts the releases of unknown ids in that minute.
+	unknown int // It counts those releases in that minute.
 }
 
 func (e *Edge) setBudget() {
@@ -41,7 +41,9 @@ func (e *Edge) setBudget() {
 	e.history.room = min(limit/64, call.KeptEventBytes)
 }
 
-func (e *Edge) tableMemory() int { return e.book.Memory() + e.groups.memory + e.routes.memory }
+func (e *Edge) tableMemory() int {
+	return e.book.Memory() + e.groups.memory + e.routes.memory + 32*len(e.undated)
+}
 
 // tableWorth is how many bytes it takes to restate the tables.
 func (e *Edge) tableWorth() int {
@@ -67,7 +69,7 @@ func (e *Edge) outOfMemory() *call.Answer {
 		e.book.Live(), e.book.Dead())}
 }
 
-// countUnknown counts the release of an unknown id, or returns the answer that refuses it.
+// countUnknown counts the release of an id that is not live, or returns the answer that refuses it.
 func (e *Edge) countUnknown() *call.Answer {
 	b := &e.budget
 	if minute := time.Duration(e.clock.Mono()).Truncate(call.DeadTime); minute != b.minute {
@@ -75,7 +77,7 @@ func (e *Edge) countUnknown() *call.Answer {
 	}
 	if most := b.bytes / unknownPart / unknownCost; b.unknown >= most && e.footprint() >= b.bytes/2 {
 		return &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf(
-			"the edge is short of memory, and remembers at most %d releases of unknown ids a minute; try again shortly", most)}
+			"the edge is short of memory, and remembers at most %d releases a minute of ids that are not live; try again shortly", most)}
 	}
 	b.unknown++
 	return nil

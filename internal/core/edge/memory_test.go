@@ -108,3 +108,20 @@ func TestARejectedRequestLeavesNothingInTheLog(t *testing.T) {
 		t.Fatalf("the log grew from %d bytes to %d", before, c.logBytes())
 	}
 }
+
+func TestEveryReleaseKeepsItsIDDeadForAMinute(t *testing.T) {
+	c := newCluster(t, network{})
+	for _, r := range []call.Request{c.reserve("tv", mbps), c.reserve("tv", mbps, lasting(time.Second))} {
+		held := c.must(0, r)
+		for range 3 {
+			c.Run(call.DeadTime - 5*time.Second)
+			c.release(0, held)
+		}
+		c.reboot()
+		if c.Run(call.DeadTime - 5*time.Second); c.ask(0, r).Outcome != call.Ended {
+			t.Fatal("an id came back within a minute of its last release")
+		}
+		c.Run(10 * time.Second)
+		c.must(0, r)
+	}
+}
