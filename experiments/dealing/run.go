@@ -85,13 +85,14 @@ func newRun(w *workload.Workload) (*run, error) {
 	}
 	for e, edge := range w.Topology.Edges {
 		var routes [][]*share
+		activity := new(policy.Activity)
 		for _, p := range edge.Paths {
 			var route []*share
 			for _, id := range p.Links {
 				l, node := r.links[id], unit.NodeID(e)
 				if l.shares[node] == nil {
 					s := &share{link: l, node: node, reviewAt: unit.Never}
-					l.shares[node] = s
+					l.shares[node], s.gauge.Edge = s, activity
 					r.at(r.now, func() { r.send(s, 0, true, "first") })
 				}
 				route = append(route, l.shares[node])
@@ -234,6 +235,13 @@ func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Dur
 	for _, s := range route {
 		if s.gauge.PastPromise(s.used) {
 			past++
+		}
+	}
+	if route[0].gauge.Edge.Request(r.now) {
+		for _, path := range r.routes[q.Edge] {
+			for _, s := range path {
+				r.review(s)
+			}
 		}
 	}
 	verdicts := make([]policy.Verdict, 0, 16)

@@ -47,6 +47,13 @@ func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
 // weigh decides every need, and returns the worst verdict and the index of the need that has it.
 func (e *Edge) weigh(k book.Key, needs []need) (worst policy.Verdict, blame int) {
 	now, past := e.clock.Mono(), 0
+	if e.activity.Request(now) {
+		for _, a := range e.accounts {
+			for _, s := range a.shares {
+				e.touch(s)
+			}
+		}
+	}
 	for i := range needs {
 		if needs[i].pastPromise() {
 			past++
@@ -152,7 +159,7 @@ func (e *Edge) review(now unit.Mono) unit.Mono {
 		}
 	}
 	for _, s := range e.touched {
-		s.touched, s.reviewAt = false, unit.Never
+		s.touched, s.reviewAt, s.gauge.Edge = false, unit.Never, &e.activity
 		if s.checkedIn() {
 			e.reviewShare(now, s)
 		}

@@ -13,8 +13,12 @@ import (
 // Tell it of every event, then call Review before the next message could leave. Several events
 // may share one Review. Call Review too when quota changes, and at the time it last named.
 type Estimator struct {
+	// Edge, if set, is the activity of the edge, which must count each request before this link hears of it.
+	Edge *Activity
+
 	started         bool
 	requests, frees eventRate
+	portion         portion
 	sizes           sizes
 	gaps            gapCounter
 	freedSize       float64 // the recent mean
@@ -42,6 +46,8 @@ type Estimator struct {
 const (
 	// mostCredit is how many rejections for lack of slack may be set against later shedding.
 	mostCredit = 6
+	// negligible is a number of requests a second that is not worth telling from none.
+	negligible = 0.005
 	// contestMemory is how many requests say whether the next is likely to be contested.
 	contestMemory = 3
 )
@@ -194,6 +200,7 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 
 // Review says what to do, given the link's figures. slack is quota less used.
 func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
+	e.start(now)
 	m := Move{Next: e.holds.expire(now)}
 	a, spare, unreported := &e.advice, slack-e.holds.total-e.want, used-e.toldUsed
 	if until := e.gaps.last.Add(a.Linger.duration()); a.Boost > 0 && now < until {
@@ -214,6 +221,12 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	if e.told.Need > 0 && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
 		m.Send = Quiet // a retry has taken what the steward still thinks is free
 	}
+	// Where slack is scarce it goes by rate, so the steward should hear of a new one before the next request.
+	if m.Send == Silent && a.TooLarge > 0 && a.Low <= 2*e.told.Sizes.Large && e.Edge.known() {
+		if rate, told := e.perSecond(now)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, 3) {
+			m.Send, e.news = Quiet, e.news || rate > told
+		}
+	}
 	// A steward that knows slack to be low sends more as soon as it can, so an edge asks again
 	// only when it has used more: any more after an answer, or half of what it had before one.
 	if e.news || spare < a.Low && unreported > 0 && (!e.asking || unreported >= spare) {
@@ -232,7 +245,7 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 	refill := e.refillTime()
 	e.advice.Promised -= used - e.toldUsed
 	e.toldUsed, e.told = used, Signal{
-		Requests:  perThousandSeconds(e.requests.perSecond(now, refill)),
+		Requests:  perThousandSeconds(e.perSecond(now)),
 		Freed:     kbps(e.frees.perSecond(now, refill) * e.freedSize),
 		Refill:    micros(e.lag(now)),
 		Idle:      micros(now.Sub(e.gaps.last)),
@@ -259,6 +272,15 @@ func (e *Estimator) RetryAfter() time.Duration {
 	return retryAfter(e.refillTime(), likelyRefill(e.advice.Trip.duration()))
 }
 
+// perSecond goes by the link's own requests where they are frequent, and otherwise by its part of the edge's.
+func (e *Estimator) perSecond(now unit.Mono) float64 {
+	const recent = 0.5 // seconds
+	if !e.Edge.known() || e.requests.span+seconds(now.Sub(e.requests.last)) < recent {
+		return e.requests.perSecond(now, e.refillTime())
+	}
+	return e.portion.of(e.Edge) * e.Edge.perSecond(now)
+}
+
 func (e *Estimator) refillTime() time.Duration {
 	if e.refill == 0 {
 		return firstRefill
@@ -282,6 +304,7 @@ func (e *Estimator) note(now unit.Mono, r Request) {
 	e.start(now)
 	e.requests.tick(now, e.refillTime())
 	e.sizes.add(r.Rate)
+	e.portion.add(e.Edge)
 	e.gaps.add(now, e.refillTime())
 }
 
@@ -291,4 +314,5 @@ func (e *Estimator) start(now unit.Mono) {
 		e.requests.start(now)
 		e.frees.start(now)
 	}
+	e.portion.start(e.Edge)
 }

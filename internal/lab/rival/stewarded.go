@@ -53,12 +53,14 @@ type statementLine struct {
 // client is an edge that gets its quota from stewards. Each steward is a single node, where a
 // commit is a fixed delay.
 type client struct {
-	node    *Node
-	steward *steward
-	watches []watch
-	dirty   []*share
-	wake    unit.Mono
-	reports outbox[report]
+	node     *Node
+	steward  *steward
+	watches  []watch
+	dirty    []*share
+	wake     unit.Mono
+	activity policy.Activity
+	lastID   uint64 // of the request that activity counted last
+	reports  outbox[report]
 }
 
 type watch struct {
@@ -68,12 +70,12 @@ type watch struct {
 	next       unit.Mono
 }
 
-func stewarded(newGauge func() gauge, newDealer func() dealer) func(Config) (sharing, error) {
+func stewarded(newGauge func(*policy.Activity) gauge, newDealer func() dealer) func(Config) (sharing, error) {
 	return func(config Config) (sharing, error) {
 		return func(n *Node) mover {
 			c := &client{node: n, steward: newSteward(n, config.Commit, newDealer), wake: unit.Never}
 			for _, s := range n.shares {
-				c.watches = append(c.watches, watch{gauge: newGauge(), leader: leaderOf(n, s.link), owe: true})
+				c.watches = append(c.watches, watch{gauge: newGauge(&c.activity), leader: leaderOf(n, s.link), owe: true})
 				c.touch(s)
 			}
 			return c
@@ -94,6 +96,12 @@ func (c *client) touch(s *share) *watch {
 }
 
 func (c *client) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+	if req.ID != c.lastID && c.activity.Request(c.node.now.Mono) {
+		for _, s := range c.node.shares {
+			c.touch(s)
+		}
+	}
+	c.lastID = req.ID
 	w := &c.watches[s.index]
 	return w.Decide(c.node.now.Mono, req, s.slack()), w.RetryAfter()
 }

@@ -1,0 +1,36 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// A link gets one request in 200. Its own requests would take a minute to show either change.
+func TestAQuietLinkFollowsItsEdgesRate(t *testing.T) {
+	var edge Activity
+	e := Estimator{Edge: &edge}
+	now := unit.Mono(time.Second)
+	e.Signal(now, 0)
+	e.Advised(now, Advice{TooLarge: unit.Gbps}, hop)
+	for _, phase := range []struct {
+		name      string
+		perSecond float64
+		lasts     time.Duration
+	}{{"a bulk load", 4000, 2 * time.Second}, {"a lull", 50, 3 * time.Second}, {"waking", 500, time.Second}} {
+		for end := now.Add(phase.lasts); now < end; now = now.Add(time.Duration(float64(time.Second) / phase.perSecond)) {
+			changed, here := edge.Request(now), edge.count%200 == 0
+			if here {
+				e.Admitted(now, Request{Rate: unit.Mbps})
+			}
+			if (changed || here) && e.Review(now, 0, 0).Send != Silent {
+				e.Signal(now, 0)
+			}
+		}
+		want := phase.perSecond / 200
+		if got, told := e.perSecond(now), float64(e.told.Requests)/1000; differs(got, want, 1.5) || differs(told, want, 3) {
+			t.Errorf("after %s it has %.2f requests a second, believes %.2f and has told of %.2f", phase.name, want, got, told)
+		}
+	}
+}
