@@ -165,6 +165,3 @@ func likelyRefill(d time.Duration) time.Duration { return min(max(d, shortestRef
 func retryAfter(own, others time.Duration) time.Duration {
 	return 2*own + 2*max(own, others) + 10*time.Millisecond
 }
-
-// Gauge is the former name of Estimator.
-type Gauge = Estimator
