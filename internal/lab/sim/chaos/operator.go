@@ -88,18 +88,22 @@ func (t *trial) holdsNothing(id unit.NodeID) bool {
 	return true
 }
 
-func (t *trial) endFence() bool {
+// endFence ends the doubt of one edge, or of all that have a fence.
+func (t *trial) endFence() (struck bool) {
+	all, keep := t.chance(0.3), t.chance(0.7)
 	for _, i := range t.rand.Perm(len(t.Machines)) {
-		if id := unit.NodeID(i); slices.ContainsFunc(t.Check.Edge(id).Accounts, func(a view.Account) bool { return a.Fenced }) {
-			t.EndFences(id, t.chance(0.7), func(err error) {
-				if err == nil {
-					t.counts[fencesEnded]++
-				}
-			})
-			return true
+		id := unit.NodeID(i)
+		if struck && !all || !slices.ContainsFunc(t.Check.Edge(id).Accounts, func(a view.Account) bool { return a.Fenced }) {
+			continue
 		}
+		struck = true
+		t.EndFences(id, keep, func(err error) {
+			if err == nil {
+				t.counts[fencesEnded]++
+			}
+		})
 	}
-	return false
+	return struck
 }
 
 // forfeit cuts an edge's power, and has its quota freed once the stewards have missed it.

@@ -76,6 +76,12 @@ var recoveryBugs = []bug{
 		"edge/account.go", "{ return s.used })", "{ if BUG { return 0 }; return s.used })"},
 	{"not found after a lost disk", check.Lost,
 		"edge/read.go", "return &maybeLost", "if !BUG { return &maybeLost }"},
+	{"a link is called full in doubt", check.Lost,
+		"edge/request.go", "e.reply.Reason = call.CatchingUp", "if !BUG { e.reply.Reason = call.CatchingUp } else { e.reply.Reason = call.LinkFull };"},
+	{"doubt at one steward leaves the quota of the others", check.UnbackedQuota,
+		"edge/start.go", "e.restoreAll()\n\te.resetAccounts()", "e.restoreAll()\nif !BUG { e.resetAccounts() }"},
+	{"a declaration that a disk was put back is ignored", check.LedgersDiffer,
+		"node/node.go", "c.Copied = c.Copied || c.PutBack", "c.PutBack = c.PutBack && !BUG; c.Copied = c.Copied || c.PutBack"},
 	{"a restored reservation is renewed free of charge", check.UnbackedQuota,
 		"edge/charge.go", "if entry.Restored {\n\t\treturn holding{}", "if entry.Restored && (!BUG || entry.GroupLen > 0) {\n\t\treturn holding{}"},
 	{"what is kept is not set aside", check.OverGranted,
@@ -98,16 +104,17 @@ var recoveryBugs = []bug{
 
 // scriptFor names the test of package rig that catches a bug, where chaos needs hundreds of seeds or more.
 var scriptFor = map[string]string{
-	"the mark is no evidence":                        "TestASnapshotThatNobodyHeardPastIsNotBelieved",
-	"the second copy of the position is no evidence": "TestATailThatReadsAsZerosIsNoticed",
-	"a close leaves the mark as it was":              "TestARunThatClosedFromMemoryDoesNotResumeWhenItsDiskComesBack",
-	"a check-in is no compare-and-swap":              "TestOfTwoCheckInsThatSawTheSameAccountOnlyOneWins",
-	"a release is taken before any check-in":         "TestAStartThatNoStewardKnowsOfAcknowledgesNoRelease",
-	"an offer keeps nothing":                         "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",
-	"what is kept is not set aside":                  "TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt",
-	"a forfeit ends no reservations":                 "TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing",
-	"a slewed wall clock is followed":                "TestASlewedClockEndsNothingEarly",
-	"a contradicted replica is believed":             "TestAFleetPutBackWithinOneBootAdmitsNothingTwice",
+	"the mark is no evidence":                           "TestASnapshotThatNobodyHeardPastIsNotBelieved",
+	"the second copy of the position is no evidence":    "TestATailThatReadsAsZerosIsNoticed",
+	"a close leaves the mark as it was":                 "TestARunThatClosedFromMemoryDoesNotResumeWhenItsDiskComesBack",
+	"a check-in is no compare-and-swap":                 "TestOfTwoCheckInsThatSawTheSameAccountOnlyOneWins",
+	"a release is taken before any check-in":            "TestAStartThatNoStewardKnowsOfAcknowledgesNoRelease",
+	"an offer keeps nothing":                            "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",
+	"what is kept is not set aside":                     "TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt",
+	"a forfeit ends no reservations":                    "TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing",
+	"a slewed wall clock is followed":                   "TestASlewedClockEndsNothingEarly",
+	"a declaration that a disk was put back is ignored": "TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt",
+	"a contradicted replica is believed":                "TestAFleetPutBackWithinOneBootAdmitsNothingTwice",
 }
 
 // These break the rules of groups, classes, fibre cuts and events.

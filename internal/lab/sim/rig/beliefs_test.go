@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -193,6 +194,57 @@ func TestAFleetPutBackWithinOneBootAdmitsNothingTwice(t *testing.T) {
 			s.Run(200 * time.Millisecond)
 		}
 	})
+}
+
+func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		kept := s.viewers(0, 10)
+		var images []*world.Image
+		for _, m := range s.Machines {
+			images = append(images, m.Disk.Image())
+		}
+		s.obtain(2*time.Second, "an admit", 0, s.request("out", most, time.Hour))
+		for _, m := range s.Machines {
+			m.PowerOff()
+			m.Disk.RollBack(images[m.ID])
+			m.Disk.PutBack = true
+			s.Check.Excuse(m.ID)
+		}
+		s.startAll(s.Others()...)
+		s.Run(2 * time.Second)
+		for id := range unit.StewardID(len(s.Plan().Stewards)) {
+			s.refound(id)
+		}
+		s.within(5*time.Second, "every edge is ready", s.ready(s.Others()...))
+		for range 20 {
+			if a := s.ask(1, onCore(s, most)); a.Outcome == call.OK {
+				s.fatalf("the same bandwidth is admitted again")
+			}
+			s.Run(100 * time.Millisecond)
+		}
+		for _, id := range s.Others() {
+			s.EndFences(id, true, func(err error) {
+				if err != nil {
+					s.t.Error(err)
+				}
+			})
+		}
+		s.expectNoFence()
+		s.obtain(2*time.Second, "an admit", 1, onCore(s, most))
+		s.expectOrdinary(0, kept)
+	})
+}
+
+func (s *stage) refound(id unit.StewardID) {
+	s.t.Helper()
+	next, err := placement.Refound(s.Plan(), id, nil, s.Time())
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	via, _, _ := s.Leader(plan.Arbiter)
+	s.Machines[via].Do(func() { _ = s.Node(via).ProposePlan(next) })
+	s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
+	s.Run(time.Second)
 }
 
 func TestATailThatReadsAsZerosIsNoticed(t *testing.T) {

@@ -24,6 +24,8 @@ type Disk struct {
 	health  Health
 	founder bool
 	copied  bool
+	// PutBack is an operator's word that the disk is old. It stands until the edge has saved a frame.
+	PutBack bool
 }
 
 // log is one log. Its frames are never modified in place, so images can share them.
@@ -100,7 +102,7 @@ func (d *Disk) finishSync(l *log, frames int) {
 	}
 	d.persist(l, frames)
 	if l.prompt = false; l.id.Kind == disk.Edge {
-		d.founder, d.copied = false, false
+		d.founder, d.copied, d.PutBack = false, false, false
 	}
 	d.startSync(l)
 	d.machine.give(&input{log: l, count: frames})

@@ -48,6 +48,7 @@ func (m *Machine) Start() error {
 		Rand:     rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64())),
 		Founder:  m.Disk.founder,
 		Copied:   m.Disk.copied,
+		PutBack:  m.Disk.PutBack,
 		Physical: m.Physical,
 		Marks:    marks,
 		Env:      effects{m},

@@ -37,6 +37,7 @@ type Boot struct {
 	Rand     *rand.Rand
 	Founder  bool
 	Copied   bool
+	PutBack  bool
 	Physical bool
 	Marks    map[disk.LogID][]byte // what earlier processes of this boot left in the boot mark
 	Env      env.Env
@@ -47,7 +48,8 @@ type Boot struct {
 // Config is the configuration of a node whose folder holds the plan p.
 func (b Boot) Config(p *plan.Plan) node.Config {
 	return node.Config{
-		Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied, Physical: b.Physical, Boot: disk.Boot{Marks: b.Marks},
+		Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied, PutBack: b.PutBack,
+		Physical: b.Physical, Boot: disk.Boot{Marks: b.Marks},
 	}
 }
 

@@ -1,0 +1,52 @@
+# A checker that is not told what was lost
+
+## The problem
+
+The checker used to be told when a disk was lost. It then forgot the edge's reservations, kept their bandwidth as ghosts, and
+failed the edge if it vouched for one. That stopped working for two reasons. A lost disk may now lose nothing, since a closed log
+can be inherited from a backup. And two processes of one edge may now answer at once.
+
+## Options
+
+| Design | Verdict |
+| --- | --- |
+| Have each fault work out whether the start should be in doubt, and tell the checker | It repeats the verdict's logic in the test, so a shared mistake passes. Not built. |
+| One record for each machine | A clone of a closed disk rightly vouches for its original's reservations, so the records would have to be merged. Not built. |
+| One record for each incarnation that the edge declares | Chosen. |
+
+A fault now only excuses doubt. While a process stays in an incarnation, it is held to all that the incarnation has acknowledged,
+whatever has happened to its disk. What other incarnations acknowledged stays counted until it expires or an operator attests that it is
+gone. The slack of every running process of an edge is added up, which catches two copies before either spends.
+
+A request that waits for quota is decided out of turn. Answers that rest on the log leave in order, so its turn is placed after the last
+one answered by that process. Placing it only among the requests for its own id gave false alarms with listings, in 6 of 2,000 seeds.
+
+## Seed 900022379
+
+It was the checker's fault. A leader committed a grant, sent it, and discarded its replica for a refounding, all in one step. The checker read
+ledgers only between steps, so it never saw the grant. Reading them before each statement was not enough once followers relayed statements at the end of
+a step. They are now also read between the inputs of a step.
+
+## Faults in the product that fresh seeds found
+
+| How often | Fault |
+| --- | --- |
+| 1 in 70 | A leader's view panicked when a class's limit had been dropped but not yet committed. |
+| 1 in 1,000 | Renewing a restored member of a group charged it in full, and that quota never came back. |
+| 1 in 4,000 | After a lost disk, a repeat of a live id was rejected for a suspect clock, which says that it holds nothing. |
+| 1 in 12,000 | A late merge of a backup's copy forgot the tombstones that had no date yet, and a released id was admitted again. |
+| 1 in 10,000 | A late fetch returned the copy of a later incarnation. The earlier one absorbed it, took the later for a former one, and checked in over it with reservations and no quota. |
+
+A script found one more. A fleet that was put back within one boot passed its own recovery probes, although every boot mark contradicted its log.
+
+## Planted bugs
+
+Chaos alone missed several of the new bugs in 500 seeds, among them a check-in with no compare-and-swap and a close that leaves the mark. Each needs three or
+four events within milliseconds. A plot in the chaos mix would make every seed slower and still be a matter of luck, so those bugs are run against a script,
+with the same checker. Each takes under a second and does not depend on how seeds shift.
+
+## Limits that the faults keep to
+
+Untrusted disks may now be put back or cloned at will, where every rollback once needed a witness. What remains is in `chaos/assumptions.go`.
+Two limits were learned from false alarms. While an original still runs, its clone's replicas stay counted as old, because the original may go on
+committing. And a cluster of one is never cloned, since the two would be separate clusters.
