@@ -24,7 +24,8 @@ const (
 	keepStatement = `The restored reservations will stand, and the rest of each fence will be freed. You attest that:
   - the machine that ran each edge before has been powered off or rebooted since;
   - no traffic flows under any reservation but those that the edge lists.
-After a mere power loss, both are so. After a lost disk, admits between the two times shown may be missing.
+After a mere power loss, both are so. After a lost disk, any admit later than the restored log may be missing,
+and an edge that was cut off may have gone on admitting long after it was last heard.
 If either is untrue, links can be overbooked.`
 	dropStatement = `All of this quota will be freed, and the reservations that it was held for will end. You attest that:
   - the machine that ran each edge before has been powered off or rebooted since, and a dead edge's is off;
@@ -78,7 +79,7 @@ func (a *admin) endFences(target string, keep, yes bool) error {
 	}
 	if len(found) == 0 {
 		if skipped == nil {
-			a.say("%s has no fence.\n", target)
+			a.say("There is no fence for %s.\n", target)
 		}
 		return skipped
 	}

@@ -76,10 +76,10 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	}
 	fmt.Fprintf(w, "Topology version %d, seen from %s.\n", c.PlanVersion, c.SeenFrom)
 	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", tally(healths, func(h v1.Health) string { return healthInWords[h] }), c.LinkCount)
-	fmt.Fprintf(w, "Releases: %s. Feature version %d.\n", tally(releases, releaseInWords), c.FeatureVersion)
+	fmt.Fprintf(w, "Versions: %s. Feature version %d.\n", tally(releases, releaseInWords), c.FeatureVersion)
 	if fencing := costs[v1.PowerLoss_POWER_LOSS_FENCES]; fencing > 0 {
-		fmt.Fprintf(w, "A power loss would fence the quota of %d of the edges for up to %s, or until 'headroom fence end'.\n",
-			fencing, topology.FormatDuration(c.LongestFreeze.AsDuration()))
+		fmt.Fprintf(w, "A power loss would fence the quota of %d of the %d edges that have said, for up to %s or until 'headroom fence end'.\n",
+			fencing, fencing+costs[v1.PowerLoss_POWER_LOSS_FREE], topology.FormatDuration(c.LongestFreeze.AsDuration()))
 	}
 	fmt.Fprintf(w, "Rejects since edges started, as last reported: %s.\n\n", rejectsInWords(c.Rejects))
 

@@ -67,7 +67,7 @@ func Judge(f Facts) Verdict {
 	case !r.Lineage.Includes(f.Tip) && (f.Record == nil || f.Tip.Life == r.Lineage.Head().Life):
 		return Verdict{NoProof, "the end of the log is missing"}
 	case f.Record == nil && f.Founder:
-		return Verdict{SealedLog, "the folder has never been started"}
+		return Verdict{SealedLog, "it was the first from this folder"}
 	case f.Record == nil:
 		return Verdict{NoProof, "the disk is empty or its log is unreadable"}
 	case r.Stage == Restoring:

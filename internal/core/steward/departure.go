@@ -32,28 +32,32 @@ func (l *leader) closed(s *session, c ledger.Caller, m *wire.Report) bool {
 	return l.ahead.OfferOf(s.node) != nil
 }
 
-// endFencesOf carries out an operator's order that an edge has passed on. A refounded steward has one
-// fence for all the edges that it awaits, so nothing can be kept from it until each of them has an order.
+// endFencesOf carries out an operator's order that an edge has passed on.
 func (l *leader) endFencesOf(s *session, order ledger.Keeping) {
-	s.order = order
-	orders, op := []ledger.Keeping{order}, ledger.Op{Unfence: &order}
-	if l.ahead.KeepsUnowned(&order) {
-		orders = nil
-		for _, node := range l.ahead.Awaited() {
-			orders = append(orders, l.session(node).order)
+	if s.order = order; l.do(ledger.Op{Unfence: &order}) {
+		l.unfenced(s)
+	}
+	l.lift()
+}
+
+// lift ends a refounded steward's fence, which is one for all the edges that it awaits, if each of them has an order.
+func (l *leader) lift() {
+	var orders []ledger.Keeping
+	for _, node := range l.ahead.Awaited() {
+		orders = append(orders, l.session(node).order)
+	}
+	if l.do(ledger.Op{Lift: &orders}) {
+		for _, o := range orders {
+			l.unfenced(l.session(o.Caller.Node))
 		}
-		op = ledger.Op{Lift: &orders}
 	}
-	if !l.do(op) {
-		return
-	}
-	for _, o := range orders {
-		// The dealers learn of the new quota from a full exchange.
-		s := l.session(o.Caller.Node)
-		s.gate = l.ahead.Applied
-		l.reseat(s)
-		l.greet(s, s.caller)
-	}
+}
+
+// unfenced begins a full exchange with an edge whose fences have just ended, from which the allocators learn of its new quota.
+func (l *leader) unfenced(s *session) {
+	s.gate = l.ahead.Applied
+	l.reseat(s)
+	l.greet(s, s.caller)
 	l.redealAll()
 }
 
@@ -80,6 +84,7 @@ func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
 	}
 	l.site.Env.Note("freeing a dead edge's quota on an operator's word", "steward", l.name.Steward, "holder", node)
 	l.loseTouch(talk)
+	l.lift()
 	l.redealAll()
 	return nil
 }

@@ -26,6 +26,7 @@ type standing struct {
 	accounts, closed        int
 	fenced, silent, awaited bool
 	silentFor               time.Duration
+	leaderless              bool // One of its stewards has no leader, so the others cannot tell whether it admits.
 
 	asked bool
 	own   *view.Edge // It is set if the edge answered.
@@ -45,6 +46,13 @@ func standingsOf(p *plan.Plan, stewards []heard) []standing {
 		for _, id := range h.Books.Awaited {
 			if int(id) < len(edges) {
 				edges[id].awaited = true
+			}
+		}
+	}
+	for i := range p.Links {
+		if link := &p.Links[i]; int(link.Steward) < len(stewards) && stewards[link.Steward].Books == nil {
+			for _, id := range link.Sharers {
+				edges[id].leaderless = true
 			}
 		}
 	}
@@ -73,7 +81,7 @@ func (s *standing) add(e view.Standing) {
 	}
 }
 
-// askUnheard asks some of the edges that no steward hears from, to tell the dark from the stuck.
+// askUnheard asks some of the edges that some steward does not hear from, to tell the dark from the stuck.
 func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing) {
 	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
 	defer cancel()
@@ -83,7 +91,7 @@ func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing
 	for _, unknown := range []bool{true, false} {
 		for _, id := range p.Unretired() {
 			e := &edges[id]
-			if asked == maxParallel || unknown != (e.accounts == 0) || !unknown && !e.silent {
+			if asked == maxParallel || unknown != (e.accounts == 0) || !unknown && !e.silent && !e.leaderless {
 				continue
 			}
 			e.asked, asked = true, asked+1
@@ -137,6 +145,7 @@ func (s *standing) health(n *plan.Node) v1.Health {
 		return v1.Health_HEALTH_SILENT
 	case s.fenced:
 		return v1.Health_HEALTH_FENCED
+	case s.leaderless && s.own == nil:
 	case s.accounts > 0:
 		return v1.Health_HEALTH_OK
 	case s.own != nil && len(s.own.Accounts) == 0:
