@@ -38,10 +38,13 @@ func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
 	if !n.share.draining {
 		v = n.share.gauge.Decide(now, n.request(k), n.spare)
 	}
-	if n.more > n.spare {
-		return max(v, policy.Short)
+	switch {
+	case n.more <= n.spare:
+		return v
+	case n.share.used+n.more > n.share.capacity:
+		return max(v, policy.NoRoom) // The edge's own reservations leave no room, whatever the steward last said.
 	}
-	return v
+	return max(v, policy.Short)
 }
 
 // weigh decides every need, and returns the worst verdict and the index of the need that has it.

@@ -50,7 +50,8 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 	a.learn(s, &sig)
 	s.answer = s.answer || urgent || !s.live
 	a.stirred = a.stirred || s.answer || s.recalled
-	s.live, s.recalled, s.heardAt, s.fade, s.need, s.boosted = true, false, now, 1, 0, 0
+	s.live, s.recalled, s.heardAt, s.fade = true, false, now, 1
+	s.need, s.wanted, s.boosted = 0, 0, 0
 	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
 	s.curve, s.appraised = curve{}, false // that waits until the Books are known
 	a.count(s, 1)
@@ -77,6 +78,9 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	l.sharers = max(sharers, len(a.edges), 1)
 	l.setFloor(a.common)
 	for _, s := range a.queue {
+		a.weighWant(s)
+	}
+	for _, s := range a.queue {
 		if !s.live {
 			continue
 		}
@@ -102,25 +106,38 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	return orders, next
 }
 
-// weighNeed decides how much to fetch for an edge beyond its band. A request that would not fit
-// gets nothing, since it would only strip the other edges. One that would not fit beside the retries
+// weighWant decides how much of an edge's want to fetch. Wants come before all retries, and each
+// has what the others leave, if that is of use to it.
+func (a *Allocator) weighWant(s *edgeState) {
+	var wanted unit.Kbps
+	if room := a.roomFor(s); s.signal.WantLeast <= room {
+		wanted = min(sane(s.signal.Want), room)
+	}
+	more := wanted - s.wanted
+	a.wants, a.needs, s.need, s.wanted = a.wants+more, a.needs+more, s.need+more, wanted
+}
+
+// roomFor is the free capacity that other edges' wants leave to an edge.
+func (a *Allocator) roomFor(s *edgeState) unit.Kbps {
+	return max(a.link.free-(a.wants-s.wanted), s.slack())
+}
+
+// weighNeed decides how much to fetch for an edge's retries. A request that would not fit gets
+// nothing, since it would only strip the other edges. One that would not fit beside the retries
 // already being served waits its turn, or each might hold a part for ever.
 func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	sig := &s.signal
 	if now.Sub(s.heardAt) > 2*retryAfter(a.trip, a.trip)+longestGrace {
 		sig.Need, sig.Least = 0, 0
 	}
-	free, least := max(a.link.free-(a.needs-s.need), s.slack()), sane(sig.Least)
-	need := min(sane(sig.Need), max(least, free/2, s.slack()))
-	if least > free {
-		need = 0
+	free, least := max(a.link.free-(a.needs-s.need), s.slack())-s.wanted, sane(sig.Least)
+	need := s.wanted
+	if least <= free {
+		need += min(sane(sig.Need), max(least, free/2, s.slack()-s.wanted))
 	}
-	if s.refused = least > a.link.free; s.refused {
+	if s.refused = least > 0 && least > a.roomFor(s)-s.wanted; s.refused {
 		// Edges keep quiet about what they free within their bands, so there may be room after all.
 		a.audit = a.audit || s.answer && a.link.shed == 0 && now.Sub(a.auditedAt) > stale
-	}
-	if sig.WantLeast <= free {
-		need = min(need+sane(sig.Want), free)
 	}
 	var boosted unit.Kbps
 	if s.idle(now) < s.boost.linger {
@@ -172,7 +189,7 @@ func (a *Allocator) serve() (short unit.Kbps) {
 		if wanting {
 			short += advice.Low - s.spare()
 		}
-		if wanting || max(s.signal.Least, s.signal.Want) > s.need { // room may yet turn up
+		if wanting || s.signal.Least > s.need-s.wanted || s.signal.Want > 0 { // room may yet turn up
 			s.queued, waiting = true, append(waiting, s)
 		}
 	}

@@ -23,6 +23,7 @@ type edgeState struct {
 	boost        boost
 
 	need    unit.Kbps // what is being fetched or held for its retries and its want
+	wanted  unit.Kbps // the part of that which is for its want
 	boosted unit.Kbps // its boost, while that lasts
 	refused bool      // its retries do not fit
 
@@ -123,6 +124,7 @@ type sums struct {
 	market   market
 	taken    unit.Kbps // used by those who answer, and all the quota of those who do not
 	needs    unit.Kbps
+	wants    unit.Kbps
 	boosts   unit.Kbps
 	comfort  unit.Kbps
 	asked    unit.Kbps // in a second
@@ -136,6 +138,7 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 	if s.live {
 		t.live += int(sign)
 		t.needs += sign * s.need
+		t.wants += sign * s.wanted
 		t.boosts += sign * s.boosted
 		t.comfort += sign * s.comfort()
 		t.asked += sign * kbps(s.demand.requests*s.demand.mean)

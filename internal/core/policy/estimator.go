@@ -74,7 +74,7 @@ func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
 	switch {
 	case r.Rate <= slack:
 		return Fits
-	case e.NoRoom(now, r.Rate):
+	case e.NoRoom(now, r.Rate), e.wantLeast < e.advice.TooLarge && e.NoRoom(now, r.Rate+e.want):
 		return NoRoom
 	}
 	return Short

@@ -125,7 +125,7 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	l := &a.link
 	advice := Advice{
 		Boost: s.boost.size, Linger: micros(s.boost.linger),
-		TooLarge: l.free + 1, Promised: l.free - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
+		TooLarge: min(a.roomFor(s), l.free) + 1, Promised: l.free - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
 		Refused: s.refused, Full: l.full, Shed: l.shed,
 	}
 	if l.sharers == 1 {

@@ -68,7 +68,7 @@ type Advice struct {
 	Trim     bool      // hand back what is above Keep now
 
 	// These give the state of the link.
-	TooLarge unit.Kbps // a request of this size would not fit, whoever got it; never zero
+	TooLarge unit.Kbps // so much would not fit beside the other edges' wants; never zero
 	Promised unit.Kbps // the link is past the promised fill once this much more is used; may be negative
 	Turnover unit.Kbps // what all edges free in a second
 	Trip     Micros    // what a refill takes for the slower of them

@@ -138,3 +138,26 @@ func TestAWantIsMetAndKeptUntilItEnds(t *testing.T) {
 		t.Errorf("it still has %d kbps", e.slack())
 	}
 }
+
+func TestWantsComeBeforeOtherEdgesRequests(t *testing.T) {
+	const size = 25 * unit.Mbps
+	l := newLink(t, 10*unit.Gbps, 4)
+	holder, wanter, asker := l.edges[0], l.edges[1], l.edges[2]
+	l.fill(holder, l.capacity)
+	wanter.Want(5*unit.Gbps, size)
+	l.run(100 * tick)
+	promises := 0
+	for range 100 {
+		l.release(holder, size)
+		l.run(20 * tick)
+		switch l.reserve(asker, Request{ID: l.rand.Uint64(), Rate: size}) {
+		case Fits:
+			t.Fatalf("a request was admitted while the want had %d kbps", wanter.slack())
+		case Short:
+			promises++
+		}
+	}
+	if l.run(100 * tick); promises > 1 || wanter.slack() < 99*size {
+		t.Errorf("quota was promised %d times, and the want has %d kbps", promises, wanter.slack())
+	}
+}
