@@ -109,7 +109,9 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 		if old.Rate != 0 && e.changesNothing(k, c, old) {
 			c.verdict, c.refusal = policy.Fits, nil
 		} else if c.refusal = e.barred(c, was, old); c.refusal == nil {
-			c.verdict, c.blame = e.weigh(k, c.listNeeds(was))
+			if c.refusal = c.behindMoves(c.listNeeds(was)); c.refusal == nil {
+				c.verdict, c.blame = e.weigh(k, c.needs)
+			}
 		}
 		switch {
 		case c.refusal != nil:
@@ -158,7 +160,7 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 			return s.rejection(call.LinkDown, retryLater)
 		case c.entry.Expires > s.account.horizon:
 			return s.rejection(call.CutOff, retryLater)
-		case c.rate > s.capacity && c.more(s, was) > 0:
+		case s.used+c.rate > s.capacity && c.more(s, was) > max(0, s.capacity-s.used):
 			return s.rejection(call.LinkFull, retryLater)
 		case c.group != nil && s.used > s.quota() && (c.group != was.group || c.rate > was.rateOn(s)):
 			// The members that it would share with may have expired under an earlier epoch, and hold no quota.
@@ -204,6 +206,17 @@ func (c *choice) listNeeds(was *holding) []need {
 		c.needs = append(c.needs, need{share: s, more: more, spare: spare})
 	}
 	return c.needs
+}
+
+// behindMoves rejects a choice that lacks quota of a full link which stranded reservations wait for.
+// Whatever comes of that link will go to them.
+func (c *choice) behindMoves(needs []need) *call.Answer {
+	for i := range needs {
+		if n := &needs[i]; n.more > n.spare && n.more > 0 && n.share.claims.before(c.route.rank+1) > 0 && n.share.full() {
+			return n.share.rejection(call.LinkFull, retryLater)
+		}
+	}
+	return nil
 }
 
 // cutOff reports whether the choice lacks quota from a steward that does not answer.

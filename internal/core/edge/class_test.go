@@ -69,3 +69,10 @@ func TestALimitAddedUnderLoadDrainsAndCountsAnEdgeThatIsCutOff(t *testing.T) {
 		t.Fatalf("only %d more fit once the limit is gone", len(more))
 	}
 }
+
+func TestAnEdgeKnowsByItselfThatItsOwnUseLeavesNoRoom(t *testing.T) {
+	c := newCluster(t, network{classes: threeClasses})
+	c.must(0, c.reserve("bare", 800*mbps))
+	c.Run(time.Minute)
+	rejected(t, c.ask(0, c.reserve("bare", 150*mbps)), call.LinkFull, "main", "tv")
+}

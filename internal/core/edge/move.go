@@ -25,6 +25,8 @@ const (
 	longestStagger = 100 * time.Millisecond
 	// What has not moved this long after its class began is recorded as stranded.
 	movePatience = time.Second
+	// A move that has got nowhere for this long asks for more only of the links that it is short of.
+	moveLull = 300 * time.Millisecond
 
 	// The mover works in slices of about 150 µs, and leaves the core to requests in between.
 	moveSlice  = 256
@@ -54,7 +56,8 @@ type move struct {
 	from, to *route   // There may be no route to move to.
 	gains    []*share // These are the shares of to that from lacks.
 	startAt  unit.Mono
-	overdue  bool // Passes record what they cannot move as stranded.
+	movedAt  unit.Mono // It last moved a reservation then.
+	overdue  bool      // Passes record what they cannot move as stranded.
 
 	// A pass goes through keys from next on, and keeps those that must wait in keys[:kept].
 	keys       []book.Key
@@ -236,6 +239,7 @@ func (e *Edge) settleOne(m *move, k book.Key) bool {
 		lacks, possible := e.lacksToMove(c, &was, old)
 		if possible && lacks == 0 {
 			e.put(k, c, &was, old, call.Moved)
+			m.movedAt = e.clock.Mono()
 			return true
 		}
 		if possible {
@@ -276,13 +280,14 @@ func (e *Edge) stakeClaims(now unit.Mono) {
 		if load == 0 || m.overdue && m.least == noRate {
 			continue
 		}
+		stuck := m.overdue && slices.ContainsFunc(m.gains, func(s *share) bool { return m.heldUpBy(now, s) })
 		for _, s := range m.gains {
 			claim, want := load, load
-			switch short := s.roomToMove(m.from.rank) < m.least; {
+			switch {
 			case now < m.startAt:
 				want = 0
-			case !m.overdue:
-			case !short: // Another link holds the move up, so more of this one would lie idle.
+			case !stuck:
+			case !m.heldUpBy(now, s): // More of this link would only lie idle.
 				claim = min(load, max(room, m.least))
 				want = claim
 			case s.hopeless(now, m.least) && !s.full(): // Smaller requests must not be refused on a link with room.
@@ -291,6 +296,11 @@ func (e *Edge) stakeClaims(now unit.Mono) {
 			e.stake(s, m, claim, want)
 		}
 	}
+}
+
+// heldUpBy reports whether a share is unlikely to give the move all that it needs soon.
+func (m *move) heldUpBy(now unit.Mono, s *share) bool {
+	return s.full() || s.roomToMove(m.from.rank) < m.least && (now.Sub(m.movedAt) > moveLull || s.hopeless(now, m.least))
 }
 
 func (e *Edge) stake(s *share, m *move, claim, want unit.Kbps) {
