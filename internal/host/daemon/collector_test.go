@@ -2,25 +2,19 @@ package daemon
 
 import "testing"
 
-func TestGarbageAllowance(t *testing.T) {
-	const mib = 1 << 20
-	for name, c := range map[string]struct {
-		made       garbageMade
-		live, want uint64
+func TestTheHeapsPeakFollowsItsSizeAndItsLoad(t *testing.T) {
+	const mebi = 1 << 20
+	for _, c := range []struct {
+		name                    string
+		live, made, least, most uint64 // These are in MiB.
 	}{
-		"idle":                   {garbageMade{}, 4 * mib, leastGarbage},
-		"a leader":               {garbageMade{3 * mib, 3 * mib, 3 * mib}, 16 * mib, 12 * mib},
-		"a burst":                {garbageMade{80 * mib, 80 * mib, mib}, 10 * mib, usualGarbage},
-		"a tiny heap":            {garbageMade{}, 2 * mib, leastGarbage / 2}, // the runtime doubles it
-		"just busy":              {garbageMade{8 * mib, 8 * mib, 8 * mib}, 8 * mib, 16 * mib},
-		"half as busy again":     {garbageMade{12 * mib, 12 * mib, 12 * mib}, 6 * mib, 54 * mib},
-		"the top rate":           {garbageMade{30 * mib, 1 << 40, 30 * mib}, 320 * mib, mostGarbage},
-		"past any real rate":     {garbageMade{1 << 40, 1 << 40, 1 << 40}, 320 * mib, mostGarbage},
-		"a large, quiet table":   {garbageMade{mib, mib, mib}, 200 * mib, 24 * mib},
-		"the top rate has ended": {garbageMade{0, 30 * mib, 30 * mib}, 12 * mib, leastGarbage},
+		{"an edge that has just started", 1, 0, 1, 16},
+		{"a stadium's edge", 24, 8, 32, 36},
+		{"an edge at its top rate", 40, 500, 140, 200},
+		{"an edge with a million reservations", 200, 8, 210, 230},
 	} {
-		if got := uint64(c.made.percent(c.live)) * c.live / 100; got != c.want {
-			t.Errorf("%s: %d bytes of garbage; want %d", name, got, c.want)
+		if peak := c.live * uint64(100+gcPercent(c.live*mebi, c.made*mebi)) / 100; peak < c.least || peak > c.most {
+			t.Errorf("the heap of %s peaks at %d MiB", c.name, peak)
 		}
 	}
 }

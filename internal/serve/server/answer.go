@@ -62,20 +62,25 @@ func answerError(a *call.Answer) error {
 	return status.Error(errorCodes[a.Outcome], cause(a))
 }
 
-func reservation(r *call.Reservation) *v1.Reservation {
-	return &v1.Reservation{
-		Id:          r.ID,
-		Path:        r.Path,
-		Links:       r.Links,
-		Kbps:        uint32(r.Rate),
-		ExpiresAt:   timestamppb.New(r.Expires.Std()),
-		Unconfirmed: r.Unconfirmed,
-		Class:       r.Class,
-		Group:       r.Group,
-		Owner:       r.Owner,
-		Stranded:    r.Stranded,
-	}
+// shown holds the messages that show a reservation in a batch, so that they take one allocation.
+type shown struct {
+	result      v1.Result
+	admitted    v1.Result_Admitted
+	reservation v1.Reservation
+	expiry      timestamppb.Timestamp
 }
+
+func show(r *call.Reservation) *shown {
+	s, expiry := new(shown), r.Expires.Std()
+	s.expiry.Seconds, s.expiry.Nanos = expiry.Unix(), int32(expiry.Nanosecond())
+	m := &s.reservation
+	m.Id, m.Path, m.Links, m.Kbps, m.ExpiresAt = r.ID, r.Path, r.Links, uint32(r.Rate), &s.expiry
+	m.Class, m.Group, m.Owner, m.Unconfirmed, m.Stranded = r.Class, r.Group, r.Owner, r.Unconfirmed, r.Stranded
+	s.admitted.Admitted, s.result.Result = m, &s.admitted
+	return s
+}
+
+func reservation(r *call.Reservation) *v1.Reservation { return &show(r).reservation }
 
 func rejection(a *call.Answer) *v1.Rejection {
 	return &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class, RetryAfter: durationpb.New(a.RetryAfter)}
@@ -137,5 +142,5 @@ func result(op call.Op, a *call.Answer) *v1.Result {
 	case op == call.Get:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation)}}
 	}
-	return &v1.Result{Result: &v1.Result_Admitted{Admitted: reservation(&a.Reservation)}}
+	return &show(&a.Reservation).result
 }

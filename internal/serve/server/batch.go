@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -95,6 +96,7 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 	a := g.service
 	b := &batch{pendingCall: pendingCall{service: a, conn: g.conn}, done: done}
 	b.response.Results, b.response.Tag = make([]*v1.Result, len(m.Operations)), m.Tag
+	g.slots = slices.Grow(g.slots, len(m.Operations))
 	first, load := len(g.slots), a.load.Load()
 	for i, operation := range m.Operations {
 		r, flaw := operationRequest(operation)

@@ -182,7 +182,6 @@ func TestMetricsAreAllOursAndQuoteNoRequest(t *testing.T) {
 	}
 }
 
-// The two protocols encode a page in different ways.
 func TestAPageIsTheSameInGRPCAndJSON(t *testing.T) {
 	f := start(t, Config{})
 	f.node.answerWith(func(call.Request) call.Answer {

@@ -48,6 +48,27 @@ func TestJSONShapes(t *testing.T) {
 	}
 }
 
+func TestAnAnswerShowsEveryField(t *testing.T) {
+	f := start(t, Config{})
+	r := call.Reservation{ID: "a", Path: "p", Links: []string{"x"}, Rate: 5, Expires: unit.TimeOf(expiry) + 1, Class: "c", Group: "g", Owner: "o", Unconfirmed: true, Stranded: true}
+	const shown = `{"id":"a","path":"p","links":["x"],"kbps":5,"expiresAt":"2030-05-01T12:00:00.000000001Z","class":"c","group":"g","owner":"o","unconfirmed":true,"stranded":true}`
+	cursor := call.EventCursor{Stream: 1, Next: 2}
+	f.node.answerWith(func(q call.Request) call.Answer {
+		if q.Op == call.Reserve {
+			return call.Answer{Outcome: call.Rejected, Reason: call.LinkDown, Link: "x", Class: "c"}
+		}
+		return call.Answer{Outcome: call.OK, Reservation: r, Page: &call.Page{
+			Reservations: []call.Reservation{r}, Events: []call.Event{{Kind: call.Moved, At: unit.TimeOf(expiry), Reservation: r}}, After: cursor,
+		}}
+	})
+	_, body := f.post("Batch", `{"tag":7,"operations":[{"get":{"id":"a"}},{"modify":{"id":"a"}},{"reserve":`+goodReserve+`}]}`)
+	sameJSON(t, body, `{"tag":7,"results":[{"reservation":`+shown+`},{"admitted":`+shown+`},{"rejected":{"reason":"REASON_LINK_DOWN","link":"x","class":"c","retryAfter":"0s"}}]}`)
+	_, body = f.post("List", "")
+	sameJSON(t, body, `{"reservations":[`+shown+`],"nextPageToken":"","incomplete":false,"eventCursor":"`+cursor.String()+`"}`)
+	_, body = f.post("ListEvents", "")
+	sameJSON(t, body, `{"events":[{"kind":"KIND_MOVED","at":"2030-05-01T12:00:00Z","reservation":`+shown+`}],"next":"`+cursor.String()+`"}`)
+}
+
 func TestRequestsReachTheEdgeAsGiven(t *testing.T) {
 	f := start(t, Config{})
 	for i, c := range []struct {
