@@ -5,6 +5,7 @@
 //	go run ./experiments/dealing -why evening longtail:2 some/workload
 //
 // An argument is a workload folder, or a scenario with an optional seed.
+// The patches in variants each take one part of the policy away, or add one that lost; see journal/real-maps.md.
 package main
 
 import (
