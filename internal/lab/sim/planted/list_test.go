@@ -102,8 +102,18 @@ var recoveryBugs = []bug{
 		"replica/incarnation.go", "g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))", "if !BUG { g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep))) }"},
 }
 
-// scriptFor names the test of package rig that catches a bug, where chaos needs hundreds of seeds or more.
+// scriptFor names the test of package rig that catches a bug, where chaos would need many seeds.
 var scriptFor = map[string]string{
+	"return before sync": "TestAReleaseThatIsNotSyncedReturnsNoQuota",
+	"a sync is not marked": "TestASnapshotThatIsOneFrameOldDoesNotResume",
+	"a return is not marked": "TestAResumedProcessDoesNotSpendWhatItHadReturned",
+	"a new run spends the marked quota": "TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota",
+	"every disk is trusted": "TestACloneFencesItsOriginal",
+	"a run leaves its log sealed": "TestACloneFencesItsOriginal",
+	"the mark is not compared with the log": "TestASnapshotThatIsOneFrameOldDoesNotResume",
+	"a log with no close is inherited": "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
+	"what is kept is freed with the fence": "TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt",
+	"an idle edge seeds no backup": "TestAnIdleEdgeSeedsNewBackups",
 	"the mark is no evidence":                           "TestASnapshotThatNobodyHeardPastIsNotBelieved",
 	"the second copy of the position is no evidence":    "TestATailThatReadsAsZerosIsNoticed",
 	"a close leaves the mark as it was":                 "TestARunThatClosedFromMemoryDoesNotResumeWhenItsDiskComesBack",

@@ -67,8 +67,6 @@ func scriptOn(t *testing.T, net func() *topology.Topology, seeds uint64, story f
 	}
 }
 
-func newStage(t *testing.T, seed uint64) *stage { return stageOn(t, network(), seed) }
-
 func stageOn(t *testing.T, net *topology.Topology, seed uint64) *stage {
 	sync := world.Span{Min: 400 * time.Microsecond, Max: 800 * time.Microsecond}
 	s := &stage{t: t, Cluster: rig.New(net, world.Config{Seed: seed, Sync: sync, BackupSync: world.Span{Min: time.Second}})}
