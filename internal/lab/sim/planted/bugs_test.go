@@ -27,6 +27,16 @@ type bug struct {
 	file, old, with string
 }
 
+// caughtIn returns the line that names the bug's violation, or nil. Where unbacked quota is so much
+// that it exceeds the link too, the checker gives that graver name.
+func (b *bug) caughtIn(out []byte) []byte {
+	names := string(b.want)
+	if b.want == check.UnbackedQuota {
+		names += "|" + string(check.OverGranted) + "|" + string(check.Overbooked)
+	}
+	return regexp.MustCompile(` (` + names + `) at \d.*`).Find(out)
+}
+
 func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 	bugs := slices.Concat(escrowBugs, recoveryBugs, trafficBugs)
 	altered := sources{} // one build holds them all, each behind its name in the environment
@@ -49,7 +59,7 @@ func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 			}
 			cmd.Env = append(os.Environ(), "PLANTED="+b.name)
 			out, _ := cmd.CombinedOutput() // What it prints shows more than how it exits.
-			switch caught := regexp.MustCompile(` ` + string(b.want) + ` at \d.*`).Find(out); {
+			switch caught := b.caughtIn(out); {
 			case *census > 0:
 				t.Logf("%s", out)
 			case caught == nil:

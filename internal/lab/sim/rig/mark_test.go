@@ -1,5 +1,18 @@
 package rig_test
 
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
+)
+
 // These stories aim at the instants between a sync, the boot mark and a message.
 
 func TestASnapshotThatIsOneFrameOldDoesNotResume(t *testing.T) {
@@ -18,26 +31,34 @@ func TestASnapshotThatIsOneFrameOldDoesNotResume(t *testing.T) {
 	})
 }
 
-// letGo has an edge admit most of the core and ask for its release, while it hears from nobody.
-func (s *stage) letGo(edge unit.NodeID, before func()) (id string) {
-	r := s.request("out", most, time.Hour)
-	s.obtain(2*time.Second, "an admit", edge, r)
-	s.Run(10 * time.Second)
-	s.Cut(s.Others(edge), []unit.NodeID{edge})
-	before()
-	s.Ask(edge, call.Request{Op: call.Release, ID: r.ID}, nil)
-	return r.ID
+// covet has another edge ask for most of the core for a while, so that the steward wants it back.
+func (s *stage) covet(d time.Duration) {
+	for end := s.Now() + d; s.Now() < end; s.Run(50 * time.Millisecond) {
+		s.ask(s.region("west")[0], onCore(s, most))
+	}
 }
 
 func TestAResumedProcessDoesNotSpendWhatItHadReturned(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
-		edge := s.bystander()
-		s.letGo(edge, func() {})
-		s.within(10*time.Second, "the quota is returned", func() bool {
-			quota, _ := s.held(edge)
-			return quota < most
-		})
-		s.Machines[edge].Kill()
+		edge, r := s.bystander(), s.request("out", most, time.Hour)
+		s.obtain(2*time.Second, "an admit", edge, r)
+		s.Run(time.Second)
+
+		// The process dies as soon as it has sent a large return.
+		m, returned := s.Machines[edge], false
+		s.Net.Blocked = func(from, _ unit.NodeID, sent wire.Message) bool {
+			report, ok := sent.(*wire.Report)
+			if ok && from == edge && !returned && slices.ContainsFunc(report.Lines, func(l wire.ReportLine) bool { return l.Link == core && l.Returned > most/2 }) {
+				returned = true
+				s.After(0, m.Kill)
+			}
+			return false
+		}
+		s.ask(edge, call.Request{Op: call.Release, ID: r.ID})
+		if s.covet(3 * time.Second); !returned {
+			s.fatalf("it returned nothing")
+		}
+		m.Unplugged = true
 		s.Start(edge)
 		if a := s.ask(edge, onCore(s, most)); a.Outcome != call.Rejected {
 			s.fatalf("it answers %+v", a)
@@ -47,14 +68,17 @@ func TestAResumedProcessDoesNotSpendWhatItHadReturned(t *testing.T) {
 
 func TestAReleaseThatIsNotSyncedReturnsNoQuota(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
-		edge := s.bystander()
+		edge, r := s.bystander(), s.request("out", most, time.Hour)
+		s.obtain(2*time.Second, "an admit", edge, r)
+		s.Run(time.Second)
 		m := s.Machines[edge]
-		id := s.letGo(edge, func() { m.Disk.SetHealth(world.Full) })
-		s.Run(10 * time.Second)
+		m.Disk.SetHealth(world.Full)
+		s.Ask(edge, call.Request{Op: call.Release, ID: r.ID}, nil)
+		s.covet(3 * time.Second)
 		m.Kill()
 		m.Disk.SetHealth(world.Healthy)
 		s.Start(edge)
-		s.expectOrdinary(edge, []string{id})
+		s.expectOrdinary(edge, []string{r.ID})
 	})
 }
 
@@ -63,7 +87,10 @@ func TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota(t *testing.T) {
 		edge := s.bystander()
 		s.stock(edge, 40)()
 		s.stop(edge)
-		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == edge && m.Class() == wire.ClassRebalance }
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+			_, standing := m.(*wire.Standing)
+			return standing && to == edge
+		}
 		s.Run(10 * time.Second) // The stewards take its slack.
 		s.Start(edge)
 		s.within(time.Second, "it is vouched for", func() bool { return s.Check.Edge(edge).Stage == recovery.Vouched.String() })
