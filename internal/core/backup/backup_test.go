@@ -44,11 +44,11 @@ func newPair(t *testing.T) *pair {
 	}
 	p.shipper = NewShipper(p)
 	p.shipper.Begin(p.end(), []unit.NodeID{keeper})
-	p.shipper.Vouch(p.end().Life)
+	p.shipper.Vouch(p.end().Incarnation)
 	return p
 }
 
-func (p *pair) end() unit.Mark { return unit.Mark{Life: 1, Run: 1, Pos: p.pos} }
+func (p *pair) end() unit.Mark { return unit.Mark{Incarnation: 1, Run: 1, Pos: p.pos} }
 
 func (p *pair) append(f disk.Frame) {
 	p.pos++
@@ -135,7 +135,7 @@ func TestAFormerBackupKeepsItsCopyUntilItIsDiscarded(t *testing.T) {
 	p.append(disk.Frame{Base: true, Trim: true})
 	p.run(time.Second)
 	p.keeper.SetPlan(planWith())
-	p.keeper.Discard(owner, &wire.Discard{Has: unit.Mark{Life: 1, Run: 1, Pos: 9}})
+	p.keeper.Discard(owner, &wire.Discard{Has: unit.Mark{Incarnation: 1, Run: 1, Pos: 9}})
 	if p.run(2 * time.Second); p.copyEnd(t) != p.end() || p.offers < 2 {
 		t.Fatalf("the copy ends at %+v, and was offered %d times", p.copyEnd(t), p.offers)
 	}

@@ -156,7 +156,7 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 
 func (k *Keeper) write(s *stored, p wire.Part) {
 	data := append(make([]byte, 0, headerSize+len(p.Frame.Data)), format)
-	for _, v := range []uint64{uint64(p.End.Life), uint64(p.End.Run), uint64(p.End.Pos)} {
+	for _, v := range []uint64{uint64(p.End.Incarnation), uint64(p.End.Run), uint64(p.End.Pos)} {
 		data = binary.LittleEndian.AppendUint64(data, v)
 	}
 	p.Frame.Data = append(data, p.Frame.Data...)
@@ -170,7 +170,7 @@ func EndOf(f disk.Frame) (unit.Mark, error) {
 		return unit.Mark{}, fmt.Errorf("it is not of format %d", format)
 	}
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(f.Data[1+8*i:]) }
-	return unit.Mark{Life: unit.LifeID(word(0)), Run: unit.RunID(word(1)), Pos: unit.Position(word(2))}, nil
+	return unit.Mark{Incarnation: unit.IncarnationID(word(0)), Run: unit.RunID(word(1)), Pos: unit.Position(word(2))}, nil
 }
 
 // Saved notes that frames of a copy are synced.

@@ -30,11 +30,11 @@ const (
 
 // Shipper streams an edge's synced frames to its backups.
 type Shipper struct {
-	env     env.Env
-	run     unit.RunID
-	life    unit.LifeID // A stream may begin only with a frame of this incarnation.
-	vouched bool        // The edge's disk is known to be current.
-	targets []*target
+	env         env.Env
+	run         unit.RunID
+	incarnation unit.IncarnationID // A stream may begin only with a frame of this incarnation.
+	vouched     bool               // The edge's disk is known to be current.
+	targets     []*target
 
 	tail    []wire.Part // These are the log's last frames, with no gap.
 	offsets []int       // Each frame of the tail had this many bytes appended before it.
@@ -70,7 +70,7 @@ func NewShipper(e env.Env) *Shipper { return &Shipper{env: e} }
 
 // Begin starts over for a new run: every backup must be heard again.
 func (s *Shipper) Begin(head unit.Mark, backups []unit.NodeID) {
-	s.run, s.life, s.targets, s.vouched = head.Run, head.Life, nil, false
+	s.run, s.incarnation, s.targets, s.vouched = head.Run, head.Incarnation, nil, false
 	s.SetBackups(backups)
 }
 
@@ -124,14 +124,14 @@ func (s *Shipper) Clear(node unit.NodeID) {
 	}
 }
 
-// Vouch lets the streams begin to backups that had no copy of the life, which now has its final name.
-func (s *Shipper) Vouch(life unit.LifeID) { s.life, s.vouched = life, true }
+// Vouch lets the streams begin to backups that had no copy of the incarnation, which now has its final name.
+func (s *Shipper) Vouch(incarnation unit.IncarnationID) { s.incarnation, s.vouched = incarnation, true }
 
 // feeds reports whether a backup may be sent frames. One that had no copy must not get a disk
 // that may be old, or at the next start it would seem to be a witness for that disk. And none
-// may hear of a new life before it is dated.
+// may hear of a new incarnation before it is dated.
 func (s *Shipper) feeds(t *target) bool {
-	return t.cleared && (s.vouched || t.knew && t.has.Life == s.life)
+	return t.cleared && (s.vouched || t.knew && t.has.Incarnation == s.incarnation)
 }
 
 // Cleared counts the backups that have answered this run and been cleared, and those that have not.
@@ -166,7 +166,7 @@ func (s *Shipper) Finish() { s.finished = true }
 // each must have its last frame too.
 func (s *Shipper) Complete() bool {
 	return s.vouched && !slices.ContainsFunc(s.targets, func(t *target) bool {
-		whole := t.next != 0 && t.wholeAt != 0 && t.synced.Life == s.life && t.synced.Pos >= t.wholeAt
+		whole := t.next != 0 && t.wholeAt != 0 && t.synced.Incarnation == s.incarnation && t.synced.Pos >= t.wholeAt
 		return !whole || s.finished && t.synced != s.tail[len(s.tail)-1].End
 	})
 }
@@ -222,16 +222,16 @@ func (s *Shipper) nextShipment(now unit.Mono, t *target) unit.Mono {
 }
 
 // resume finds where in the tail a backup's stream can go on: right after its copy's end,
-// or else at a base of the present life.
+// or else at a base of the present incarnation.
 func (s *Shipper) resume(t *target) {
 	t.next = 0
 	i := s.index(t.sent.Pos)
-	if t.sent.Life == s.life && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
+	if t.sent.Incarnation == s.incarnation && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
 		t.next, t.wholeAt = t.sent.Pos+1, 0
 		if !s.unfinished {
 			t.wholeAt = t.sent.Pos
 		}
-	} else if i := slices.IndexFunc(s.tail, func(p wire.Part) bool { return p.Frame.Base && p.End.Life == s.life }); i >= 0 {
+	} else if i := slices.IndexFunc(s.tail, func(p wire.Part) bool { return p.Frame.Base && p.End.Incarnation == s.incarnation }); i >= 0 {
 		t.next, t.wholeAt = s.tail[i].End.Pos, 0
 		if trim := slices.IndexFunc(s.tail[i:], func(p wire.Part) bool { return p.Frame.Trim }); trim >= 0 {
 			t.wholeAt = s.tail[i+trim].End.Pos
@@ -264,7 +264,7 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 // View describes the backups.
 func (s *Shipper) View(now unit.Mono) (backups []view.Backup) {
 	for _, t := range s.targets {
-		caughtUp := t.next != 0 && !t.absent(now) && t.has.Life == t.sent.Life && s.bytesFrom(t.next) < shipBytes
+		caughtUp := t.next != 0 && !t.absent(now) && t.has.Incarnation == t.sent.Incarnation && s.bytesFrom(t.next) < shipBytes
 		backups = append(backups, view.Backup{Node: t.node, Has: t.has, CaughtUp: caughtUp})
 	}
 	return backups

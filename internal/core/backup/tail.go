@@ -40,7 +40,7 @@ func (t *target) confirmed() unit.Position {
 	switch {
 	case t.next == 0:
 		return 0
-	case t.has.Life == t.sent.Life:
+	case t.has.Incarnation == t.sent.Incarnation:
 		return max(t.has.Pos, t.start-1)
 	}
 	return t.start - 1

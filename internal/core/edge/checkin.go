@@ -38,7 +38,7 @@ func (c *contact) follow(leader unit.NodeID, term unit.Term) (elected bool) {
 }
 
 // repeats reports whether a standing only says again what was heard a moment ago. At a start, a leader
-// answers several greetings and sends a hail too, and has no time for a check-in after each.
+// answers several greetings and announces itself too, and has no time for a check-in after each.
 func (c *contact) repeats(now unit.Mono, m *wire.Standing) bool {
 	old := c.heard
 	return old != nil && now.Sub(c.heardAt) < firstHello && old.Term == m.Term && old.Epoch == m.Epoch && old.Mark == m.Mark && old.Open == m.Open && old.Forfeited == m.Forfeited
@@ -56,7 +56,7 @@ func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
 		return a.leader
 	}
 	if tries == 1 {
-		return e.plan.Stewards[a.group.Steward].Usher(e.self, a.leader)
+		return e.plan.Stewards[a.group.Steward].Fallback(e.self, a.leader)
 	}
 	// Asking a peer takes no handshake, and a new leader announces itself. So the other voters are
 	// left alone for the first seconds, in which all their edges would otherwise call on them.
@@ -96,7 +96,7 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if a == nil {
 		return
 	}
-	finding, stands := e.hearWitness(unit.Mark{Life: m.Mark.Life, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
+	finding, stands := e.hearWitness(unit.Mark{Incarnation: m.Mark.Incarnation, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
 	if !stands {
 		return
 	}

@@ -154,7 +154,7 @@ func (m *image) replayState(body []byte) error {
 		return err
 	}
 	// Format 1 has no noteDoubt. A change of incarnation stands for it.
-	if s.Format == 1 && m.replayed != nil && m.replayed.Lineage.Head().Life != s.Lineage.Head().Life {
+	if s.Format == 1 && m.replayed != nil && m.replayed.Lineage.Head().Incarnation != s.Lineage.Head().Incarnation {
 		m.setRestored(true)
 	}
 	m.replayed, m.state = &s.Record, s.state

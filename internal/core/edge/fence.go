@@ -44,7 +44,7 @@ func (e *Edge) EndFences(order recovery.FenceEnd) error {
 	switch waiting := e.waiting(); {
 	case waiting != "":
 		return errors.New("the edge is waiting for " + waiting)
-	case order.Start != e.recovery.Head().Life:
+	case order.Start != e.recovery.Head().Incarnation:
 		return errors.New("the edge has started in doubt again since it was shown; look at it again")
 	case e.restorer.busy(e.clock.Mono()):
 		return errors.New("the edge is still restoring a backup's copy")

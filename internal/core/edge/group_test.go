@@ -59,7 +59,7 @@ func TestARestoredGroupIsKeptAsOneStream(t *testing.T) {
 	c.uses(0, 0, 0, 0)
 	c.Run(time.Second)
 	c.Machines[0].Do(func() {
-		if err := c.node(0).EndDoubt(recovery.FenceEnd{Start: c.node(0).Edge().Saved.Life, KeepRestored: true}); err != nil {
+		if err := c.node(0).EndDoubt(recovery.FenceEnd{Start: c.node(0).Edge().Saved.Incarnation, KeepRestored: true}); err != nil {
 			t.Error(err)
 		}
 	})

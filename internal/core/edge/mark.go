@@ -111,7 +111,7 @@ func (e *Edge) resume(b disk.Boot) {
 	if !e.rules().Show {
 		return
 	}
-	e.shipper.Vouch(e.recovery.Head().Life)
+	e.shipper.Vouch(e.recovery.Head().Incarnation)
 	for _, a := range e.accounts {
 		a.end.Resume(e.clock.Mono())
 		m := recall[markedAccount](b, a.markKey())

@@ -150,7 +150,7 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 		e.compaction.wanted = true // The backups need a base under the incarnation's final name.
 	}
 	e.recovery.Vouch()
-	e.shipper.Vouch(e.recovery.Head().Life)
+	e.shipper.Vouch(e.recovery.Head().Incarnation)
 	for _, a := range e.accounts {
 		a.wake = 0
 	}

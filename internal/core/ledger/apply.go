@@ -139,7 +139,7 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 		a.Epoch = 1
 		l.claim(a, c)
 		l.claimLimits(a)
-	case a.Mark.Life != r.Mark.Life:
+	case a.Mark.Incarnation != r.Mark.Incarnation:
 		l.fence(a)
 	}
 	a.Mark, a.Open = r.Mark, true

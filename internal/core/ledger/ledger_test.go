@@ -26,8 +26,8 @@ func adopt(version plan.Version, c unit.Kbps, awaited ...unit.NodeID) Op {
 }
 
 // checkIn is what an edge would send on seeing the account as it stands.
-func checkIn(l *Ledger, node unit.NodeID, life unit.LifeID, run unit.RunID) Op {
-	c := &CheckIn{Node: node, Request: wire.CheckIn{Mark: unit.Mark{Life: life, Run: run}}, Term: Term{Now: start, Length: reach}}
+func checkIn(l *Ledger, node unit.NodeID, incarnation unit.IncarnationID, run unit.RunID) Op {
+	c := &CheckIn{Node: node, Request: wire.CheckIn{Mark: unit.Mark{Incarnation: incarnation, Run: run}}, Term: Term{Now: start, Length: reach}}
 	if a := l.Account(node); a != nil {
 		c.Request.SeenEpoch, c.Request.SeenMark = a.Epoch, a.Mark
 	}
@@ -100,7 +100,7 @@ func TestReclaimNeedsBothClocks(t *testing.T) {
 
 func TestLostDiskIsFencedUntilItsHorizon(t *testing.T) {
 	l := holding(t)
-	expect(t, l, checkIn(l, 1, 2, 2), true, "a new life's check-in")
+	expect(t, l, checkIn(l, 1, 2, 2), true, "a new incarnation's check-in")
 	if a := l.Account(1); a.Epoch != 2 || a.Total(0).Quota() != 0 || !l.HasFence(1) {
 		t.Fatalf("account = %+v, fenced = %v", a, l.HasFence(1))
 	}
@@ -192,7 +192,7 @@ func randomOp(rng *rand.Rand, l *Ledger, elapsed time.Duration) Op {
 	node, now := unit.NodeID(rng.IntN(3)), start.Add(elapsed)
 	a := l.Account(node)
 	if a == nil || rng.IntN(10) == 0 {
-		return checkIn(l, node, unit.LifeID(1+rng.IntN(2)), unit.RunID(rng.Uint64()|1))
+		return checkIn(l, node, unit.IncarnationID(1+rng.IntN(2)), unit.RunID(rng.Uint64()|1))
 	}
 	c, amount := caller(l, node), unit.Kbps(rng.IntN(500)-50)
 	return []Op{

@@ -13,40 +13,42 @@ import (
 const maxRuns = 1024
 
 // Lineage lists runs by the mark at which each ended. The last is the one now writing.
-// Runs of earlier lives are there if their records were restored, or a witness named them.
+// Runs of earlier incarnations are there if their records were restored, or a witness named them.
 type Lineage []unit.Mark
 
 // An incarnation's name is either a date or a random number, told apart by the lowest bit.
 // Logs and ledgers store these names, so the encoding is fixed.
 const undatedBit = 1
 
-func dated(life unit.LifeID) bool { return life&undatedBit == 0 }
+func dated(incarnation unit.IncarnationID) bool { return incarnation&undatedBit == 0 }
 
 // Undated names an incarnation that has no place in the order: that of a folder that init made,
 // or one that no witness has been told of yet.
-func Undated(random uint64) unit.LifeID { return unit.LifeID(random | undatedBit) }
+func Undated(random uint64) unit.IncarnationID { return unit.IncarnationID(random | undatedBit) }
 
 // Dated names an incarnation that follows another. The time must be one at which it truly held
 // the edge, so that such names are in the order of the incarnations.
-func Dated(t unit.Time) unit.LifeID { return unit.LifeID(t) &^ undatedBit }
+func Dated(t unit.Time) unit.IncarnationID { return unit.IncarnationID(t) &^ undatedBit }
 
 // DatedAfter reports whether an incarnation is known to have held the edge after a time.
-func DatedAfter(life unit.LifeID, t unit.Time) bool { return dated(life) && unit.Time(life) > t }
+func DatedAfter(incarnation unit.IncarnationID, t unit.Time) bool {
+	return dated(incarnation) && unit.Time(incarnation) > t
+}
 
 // Precedes reports whether one incarnation is known to have begun before another. An undated one
 // that follows a dated one learns that it is not the first, and takes a date before it acts.
-func Precedes(a, b unit.LifeID) bool { return dated(b) && (!dated(a) || a < b) }
+func Precedes(a, b unit.IncarnationID) bool { return dated(b) && (!dated(a) || a < b) }
 
 // Successor is Dated, but comes after every incarnation in the ancestry, even one that a rival
 // process dated a moment ago. Otherwise each of the two would take the other for the earlier.
-func (l Lineage) Successor(t unit.Time) unit.LifeID {
-	life := Dated(t)
+func (l Lineage) Successor(t unit.Time) unit.IncarnationID {
+	incarnation := Dated(t)
 	for _, run := range l {
-		if dated(run.Life) && run.Life >= life {
-			life = run.Life + undatedBit + 1
+		if dated(run.Incarnation) && run.Incarnation >= incarnation {
+			incarnation = run.Incarnation + undatedBit + 1
 		}
 	}
-	return life
+	return incarnation
 }
 
 // Verdict is what a witness's mark says about the disk.
@@ -72,12 +74,12 @@ func (l Lineage) Begin(m unit.Mark) Lineage {
 
 // Judge compares a witness's mark with the ancestry.
 func (l Lineage) Judge(m unit.Mark) Verdict {
-	switch life := l.Head().Life; {
-	case m == unit.Mark{}, m.Life == life && l.Includes(m):
+	switch incarnation := l.Head().Incarnation; {
+	case m == unit.Mark{}, m.Incarnation == incarnation && l.Includes(m):
 		return Current
-	case dated(life) && Precedes(life, m.Life):
+	case dated(incarnation) && Precedes(incarnation, m.Incarnation):
 		return Behind
-	case Precedes(m.Life, life), m.Life != life && slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Life == m.Life }):
+	case Precedes(m.Incarnation, incarnation), m.Incarnation != incarnation && slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Incarnation == m.Incarnation }):
 		return Former
 	}
 	return Behind
@@ -88,9 +90,9 @@ func (l Lineage) Includes(m unit.Mark) bool {
 	return m.Pos == 0 || slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Run == m.Run && r.Pos >= m.Pos })
 }
 
-// Acknowledge records that the mark's life existed, without claiming any of its records.
+// Acknowledge records that the mark's incarnation existed, without claiming any of its records.
 func (l Lineage) Acknowledge(m unit.Mark) Lineage {
-	return l.Absorb(Lineage{{Life: m.Life, Run: m.Run}})
+	return l.Absorb(Lineage{{Incarnation: m.Incarnation, Run: m.Run}})
 }
 
 // Absorb adds the runs of another ancestry, whose records have been restored.
@@ -98,7 +100,7 @@ func (l Lineage) Absorb(other Lineage) Lineage {
 	for _, m := range other {
 		if i := slices.IndexFunc(l, func(r unit.Mark) bool { return r.Run == m.Run }); i < 0 {
 			l = slices.Insert(l, len(l)-1, m)
-		} else if m.Life != l.Head().Life {
+		} else if m.Incarnation != l.Head().Incarnation {
 			l[i].Pos = max(l[i].Pos, m.Pos)
 		}
 	}

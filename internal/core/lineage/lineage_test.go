@@ -6,8 +6,8 @@ import (
 	"headroom/internal/core/unit"
 )
 
-func mark(life unit.LifeID, run unit.RunID, pos unit.Position) unit.Mark {
-	return unit.Mark{Life: life, Run: run, Pos: pos}
+func mark(incarnation unit.IncarnationID, run unit.RunID, pos unit.Position) unit.Mark {
+	return unit.Mark{Incarnation: incarnation, Run: run, Pos: pos}
 }
 
 func TestJudge(t *testing.T) {
@@ -22,8 +22,8 @@ func TestJudge(t *testing.T) {
 		{"an earlier run", mark(3, 20, 50), Current},
 		{"more of an earlier run, though this disk is longer", mark(3, 20, 51), Behind},
 		{"an unknown run", mark(3, 22, 1), Behind},
-		{"an earlier life", mark(1, 11, 999), Former},
-		{"an unknown life", mark(5, 30, 1), Behind},
+		{"an earlier incarnation", mark(1, 11, 999), Former},
+		{"an unknown incarnation", mark(5, 30, 1), Behind},
 	} {
 		if got := l.Judge(c.heard); got != c.want {
 			t.Errorf("a witness that heard %s: verdict %d, want %d", c.name, got, c.want)
@@ -35,7 +35,7 @@ func TestLivesThatTheDiskNeverHeardOfAreJudgedByTheirDates(t *testing.T) {
 	const noon unit.Time = 1.8e18
 	for _, c := range []struct {
 		name        string
-		own, others unit.LifeID
+		own, others unit.IncarnationID
 		want        Verdict
 	}{
 		{"an earlier date", Dated(noon), Dated(noon - 2), Former},
@@ -62,8 +62,8 @@ func TestAcknowledgingALifeClaimsNoneOfItsRecords(t *testing.T) {
 }
 
 func TestALaterIncarnationIsNeverAFormerOne(t *testing.T) {
-	rival := unit.Mark{Life: Dated(200), Run: 3, Pos: 5}
-	mine := Lineage{{Life: Dated(100), Run: 1, Pos: 9}}.Absorb(Lineage{rival})
+	rival := unit.Mark{Incarnation: Dated(200), Run: 3, Pos: 5}
+	mine := Lineage{{Incarnation: Dated(100), Run: 1, Pos: 9}}.Absorb(Lineage{rival})
 	if got := mine.Judge(rival); got != Behind {
 		t.Errorf("a rival whose copy was restored is judged %d", got)
 	}

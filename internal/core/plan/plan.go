@@ -128,9 +128,9 @@ type Steward struct {
 	FoundedAt  unit.Time     // This generation was ordered then. It is never zero.
 }
 
-// Usher is the founder that an edge turns to while it is out of touch with the leader. Each has its share
+// Fallback is the founder that an edge turns to while it is out of touch with the leader. Each has its share
 // of the edges, and so of their handshakes. It is the leader only if there is no other.
-func (s *Steward) Usher(edge, leader unit.NodeID) unit.NodeID {
+func (s *Steward) Fallback(edge, leader unit.NodeID) unit.NodeID {
 	n := len(s.Founders)
 	i := int(edge) % n
 	if s.Founders[i] == leader && n > 1 {

@@ -6,16 +6,16 @@ import (
 	"headroom/internal/core/unit"
 )
 
-func TestUshersShareTheEdgesEvenly(t *testing.T) {
+func TestFallbacksShareTheEdgesEvenly(t *testing.T) {
 	s := Steward{Founders: []unit.NodeID{7, 3, 9, 4, 1}}
 	for leader, each := range map[unit.NodeID]int{9: 25, 2: 20} {
 		served := map[unit.NodeID]int{}
 		for edge := range unit.NodeID(100) {
-			served[s.Usher(edge, leader)]++
+			served[s.Fallback(edge, leader)]++
 		}
-		for usher, n := range served {
-			if usher == leader || n != each {
-				t.Errorf("with node %d leading, node %d serves %d edges; want %d", leader, usher, n, each)
+		for fallback, n := range served {
+			if fallback == leader || n != each {
+				t.Errorf("with node %d leading, node %d serves %d edges; want %d", leader, fallback, n, each)
 			}
 		}
 	}

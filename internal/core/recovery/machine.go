@@ -58,7 +58,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 		if f.Copied {
 			r.Born = 0 // The original disk may have founded stewards since the copy was made.
 		}
-		m.beginRun(m.Head().Life)
+		m.beginRun(m.Head().Incarnation)
 	}
 	m.stage, m.save = m.record.Stage, save
 	return m
@@ -108,12 +108,12 @@ func (m *Machine) advance(next Stage) {
 	m.save()
 }
 
-func (m *Machine) beginRun(life unit.LifeID) {
+func (m *Machine) beginRun(incarnation unit.IncarnationID) {
 	var pos unit.Position
 	if len(m.record.Lineage) > 0 {
 		pos = m.Head().Pos
 	}
-	m.record.Lineage = m.record.Lineage.Begin(unit.Mark{Life: life, Run: unit.RunID(m.rand.Uint64() | 1), Pos: pos})
+	m.record.Lineage = m.record.Lineage.Begin(unit.Mark{Incarnation: incarnation, Run: unit.RunID(m.rand.Uint64() | 1), Pos: pos})
 }
 
 // beginIncarnation gives up the claim to the old quota. The incarnation has a provisional name,
@@ -152,7 +152,7 @@ func (m *Machine) Hear(mark unit.Mark) Finding {
 	case lineage.Former:
 		return Earlier
 	}
-	if m.stage.leadsTo(Superseded) && lineage.DatedAfter(mark.Life, r.VouchedAt) {
+	if m.stage.leadsTo(Superseded) && lineage.DatedAfter(mark.Incarnation, r.VouchedAt) {
 		m.enter(Superseded)
 		return Overtaken
 	}
@@ -223,7 +223,7 @@ func (m *Machine) Vouch() {
 	r.VouchedAt = m.clock.Now().Add(m.clock.Lag())
 	if m.stage == Restoring {
 		m.beginRun(r.Lineage.Successor(m.clock.Now().Add(-m.clock.Lead())))
-		r.VouchedAt = unit.Time(m.Head().Life)
+		r.VouchedAt = unit.Time(m.Head().Incarnation)
 	}
 	r.Sealed, r.Vouched = false, m.Head().Run
 	m.advance(Vouched)
@@ -272,8 +272,8 @@ func (m *Machine) DoubtUntil(t unit.Time) {
 
 // FenceEnd is an operator's order to end a doubt.
 type FenceEnd struct {
-	Start        unit.LifeID // The operator was shown this incarnation.
-	KeepRestored bool        // The restored reservations stand. Otherwise they end.
+	Start        unit.IncarnationID // The operator was shown this incarnation.
+	KeepRestored bool               // The restored reservations stand. Otherwise they end.
 }
 
 // EndDoubt takes an operator's word that nothing is in use but what the book holds.
@@ -320,7 +320,7 @@ func (m *Machine) Inherit(theirs *Record) {
 	born, pos := m.record.Born, m.Head().Pos
 	m.record = *theirs
 	m.record.Born = born
-	m.beginRun(theirs.Lineage.Head().Life)
+	m.beginRun(theirs.Lineage.Head().Incarnation)
 	m.Reach(pos)
 	m.verdict, m.vouchAt = Verdict{SealedLog, "a backup holds the log of a run that stopped cleanly"}, 0
 	m.advance(Unvouched)

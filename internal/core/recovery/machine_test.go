@@ -39,7 +39,7 @@ func TestAWitnessDisprovesAnOldDisk(t *testing.T) {
 	if got := m.Hear(at(10)); got != Consistent {
 		t.Fatalf("the log's own end is finding %d", got)
 	}
-	if got := m.Hear(at(11)); got != Disproved || m.Stage() != Restoring || m.Head().Life == 1 {
+	if got := m.Hear(at(11)); got != Disproved || m.Stage() != Restoring || m.Head().Incarnation == 1 {
 		t.Fatalf("a later position is finding %d, and leaves stage %v", got, m.Stage())
 	}
 	if got := m.Hear(at(12)); got != Earlier {
@@ -68,7 +68,7 @@ func TestAnOriginalStandsDownOnlyForALaterIncarnation(t *testing.T) {
 	for offset, want := range map[time.Duration]Finding{-time.Second: Disproved, time.Second: Overtaken} {
 		m, _ := start(Facts{Record: logged(Closed)}, 1)
 		m.Vouch()
-		if got := m.Hear(unit.Mark{Life: lineage.Dated(origin.Add(offset)), Run: 3, Pos: 1}); got != want {
+		if got := m.Hear(unit.Mark{Incarnation: lineage.Dated(origin.Add(offset)), Run: 3, Pos: 1}); got != want {
 			t.Errorf("an incarnation dated %v from the run's start is finding %d; want %d", offset, got, want)
 		}
 	}

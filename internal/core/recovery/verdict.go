@@ -64,7 +64,7 @@ func Judge(f Facts) Verdict {
 		return Verdict{NoProof, "another process of this edge is alive on this machine"}
 	case f.EdgeLog == Contradicts && !movedBack:
 		return Verdict{NoProof, "the log is not as this machine's last process left it"}
-	case !r.Lineage.Includes(f.Tip) && (f.Record == nil || f.Tip.Life == r.Lineage.Head().Life):
+	case !r.Lineage.Includes(f.Tip) && (f.Record == nil || f.Tip.Incarnation == r.Lineage.Head().Incarnation):
 		return Verdict{NoProof, "the end of the log is missing"}
 	case f.Record == nil && f.Founder:
 		return Verdict{SealedLog, "it was the first from this folder"}

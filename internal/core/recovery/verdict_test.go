@@ -7,7 +7,7 @@ import (
 	"headroom/internal/core/unit"
 )
 
-func at(pos unit.Position) unit.Mark { return unit.Mark{Life: 1, Run: 7, Pos: pos} }
+func at(pos unit.Position) unit.Mark { return unit.Mark{Incarnation: 1, Run: 7, Pos: pos} }
 
 func logged(stage Stage) *Record {
 	return &Record{Format: Format, Lineage: lineage.Lineage{at(10)}, Stage: stage, Sealed: stage == Closed, Born: ancient, Vouched: 7}
@@ -33,7 +33,7 @@ func TestEachStartHasOneVerdict(t *testing.T) {
 		"a clean restart never resumes":         {Facts{Record: logged(Closed), EdgeLog: Matches}, SealedLog},
 		"a planned move":                        {Facts{Record: logged(Closed), Copied: true}, SealedLog},
 		"a move away and back in one boot":      {Facts{Record: logged(Closed), EdgeLog: Contradicts, Marked: at(5)}, SealedLog},
-		"a closed disk put back in one boot":    {Facts{Record: logged(Closed), EdgeLog: Contradicts, Marked: unit.Mark{Life: 1, Run: 9, Pos: 12}}, NoProof},
+		"a closed disk put back in one boot":    {Facts{Record: logged(Closed), EdgeLog: Contradicts, Marked: unit.Mark{Incarnation: 1, Run: 9, Pos: 12}}, NoProof},
 		"a closed disk declared put back":       {Facts{Record: logged(Closed), PutBack: true}, NoProof},
 		"init's folder":                         {Facts{Founder: true}, SealedLog},
 		"init's folder put back in one boot":    {Facts{Founder: true, EdgeLog: Contradicts}, NoProof},

@@ -12,50 +12,50 @@ import (
 // This file joins the leader to the policy. Safety rests on none of it: every transfer goes
 // through the ledger's checks, and send holds it back until it is committed.
 
-// table is the leader's soft state for one link.
-type table struct {
-	link     *ledger.Link
-	dealer   policy.Allocator
-	sharers  int
-	seats    map[unit.NodeID]*seat
-	draining bool
-	listed   bool // it is in dealing.due
-	dealAt   unit.Mono
+// allocation is the leader's soft state for one link.
+type allocation struct {
+	link      *ledger.Link
+	allocator policy.Allocator
+	sharers   int
+	holders   map[unit.NodeID]*holder
+	draining  bool
+	listed    bool // it is in dealing.due
+	dealAt    unit.Mono
 }
 
-// seat is one edge at one table.
-type seat struct {
-	table   *table
-	session *session
-	used    unit.Kbps // as last reported
-	advice  policy.Advice
-	pending bool // it is in the session's next statement
-	urgent  bool
+// holder is one edge that shares one link.
+type holder struct {
+	allocation *allocation
+	session    *session
+	used       unit.Kbps // as last reported
+	advice     policy.Advice
+	pending    bool // it is in the session's next statement
+	urgent     bool
 }
 
 // dealing is the schedule of deals.
 type dealing struct {
-	due    []*table
-	at     unit.Mono // the earliest that any table named
+	due    []*allocation
+	at     unit.Mono // the earliest that any allocation named
 	orders []policy.Order
 }
 
-// setTables follows the ledger's links and the plan's sharers.
-func (l *leader) setTables() {
-	old := l.tables
-	l.tables = make(map[unit.LinkID]*table, len(l.ahead.Links))
+// setAllocations follows the ledger's links and the plan's sharers.
+func (l *leader) setAllocations() {
+	old := l.allocations
+	l.allocations = make(map[unit.LinkID]*allocation, len(l.ahead.Links))
 	for _, link := range l.ahead.Links {
 		t := old[link.ID]
 		if t == nil || t.link != link {
-			t = &table{link: link, seats: map[unit.NodeID]*seat{}}
-			l.seatHolders(t)
+			t = &allocation{link: link, holders: map[unit.NodeID]*holder{}}
+			l.addHolders(t)
 		}
-		l.tables[link.ID], t.sharers = t, len(l.plan.Sharers(link.ID))
+		l.allocations[link.ID], t.sharers = t, len(l.plan.Sharers(link.ID))
 	}
-	gone := func(t *table) bool { return l.tables[t.link.ID] != t }
+	gone := func(t *allocation) bool { return l.allocations[t.link.ID] != t }
 	l.dealing.due = slices.DeleteFunc(l.dealing.due, gone)
 	for _, s := range l.roster {
-		s.seats = slices.DeleteFunc(s.seats, func(seat *seat) bool { return gone(seat.table) })
+		s.holders = slices.DeleteFunc(s.holders, func(holder *holder) bool { return gone(holder.allocation) })
 		if s.inTouch {
 			s.end.Restart() // it may have reported on a link before this leader knew of it
 			l.list(s)
@@ -64,36 +64,36 @@ func (l *leader) setTables() {
 	l.redealAll()
 }
 
-// seatHolders tells a new table's dealer who holds quota of its link.
-func (l *leader) seatHolders(t *table) {
+// addHolders tells a new allocation's allocator who holds quota of its link.
+func (l *leader) addHolders(t *allocation) {
 	for _, a := range l.ahead.Accounts {
 		if total := a.Total(t.link.ID); total.Granted > 0 {
-			t.seat(l.session(a.Node)).used = total.Quota()
-			t.dealer.Assume(a.Node, total.Quota())
+			t.holder(l.session(a.Node)).used = total.Quota()
+			t.allocator.Assume(a.Node, total.Quota())
 		}
 	}
 }
 
-func (t *table) seat(s *session) *seat {
-	if t.seats[s.node] == nil {
-		t.seats[s.node] = &seat{table: t, session: s}
-		s.seats = append(s.seats, t.seats[s.node])
+func (t *allocation) holder(s *session) *holder {
+	if t.holders[s.node] == nil {
+		t.holders[s.node] = &holder{allocation: t, session: s}
+		s.holders = append(s.holders, t.holders[s.node])
 	}
-	return t.seats[s.node]
+	return t.holders[s.node]
 }
 
-// reseat tells the dealers that all they know of an edge is what the ledger says.
-func (l *leader) reseat(s *session) {
-	for _, seat := range s.seats {
-		seat.table.dealer.Remove(s.node)
-		seat.used, seat.advice = 0, policy.Advice{}
-		l.redeal(seat.table)
+// resetHolders tells the allocators that all they know of an edge is what the ledger says.
+func (l *leader) resetHolders(s *session) {
+	for _, holder := range s.holders {
+		holder.allocation.allocator.Remove(s.node)
+		holder.used, holder.advice = 0, policy.Advice{}
+		l.redeal(holder.allocation)
 	}
 	if a := l.ahead.Account(s.node); a != nil {
 		for _, total := range a.Totals {
-			t := l.tables[total.Link]
-			t.seat(s).used = total.Quota()
-			t.dealer.Assume(s.node, total.Quota())
+			t := l.allocations[total.Link]
+			t.holder(s).used = total.Quota()
+			t.allocator.Assume(s.node, total.Quota())
 		}
 	}
 	if l.ahead.Unowned.Horizon != 0 {
@@ -101,7 +101,7 @@ func (l *leader) reseat(s *session) {
 	}
 }
 
-func (l *leader) redeal(t *table) {
+func (l *leader) redeal(t *allocation) {
 	if !t.listed {
 		t.listed, l.dealing.due = true, append(l.dealing.due, t)
 	}
@@ -109,12 +109,12 @@ func (l *leader) redeal(t *table) {
 
 func (l *leader) redealAll() {
 	for _, link := range l.ahead.Links {
-		l.redeal(l.tables[link.ID])
+		l.redeal(l.allocations[link.ID])
 	}
 }
 
 func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wire.ReportLine, fresh bool) {
-	t := l.tables[line.Link]
+	t := l.allocations[line.Link]
 	if t == nil {
 		return
 	}
@@ -123,24 +123,24 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	} else if !fresh {
 		return
 	}
-	seat, quota := t.seat(s), a.Total(line.Link).Quota()
+	holder, quota := t.holder(s), a.Total(line.Link).Quota()
 	taken := min(max(line.Used, 0), quota)
-	seat.used = taken - min(max(line.Standby, 0), taken)
+	holder.used = taken - min(max(line.Standby, 0), taken)
 	if line.Leaving {
-		t.dealer.Assume(s.node, quota)
+		t.allocator.Assume(s.node, quota)
 	} else {
-		t.dealer.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)
+		t.allocator.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)
 	}
 	l.redeal(t)
 }
 
-// deal runs the dealers that have news, or whose time has come.
+// deal runs the allocators that have news, or whose time has come.
 func (l *leader) deal(now unit.Mono) unit.Mono {
 	d := &l.dealing
 	if now >= d.at && l.plan != nil {
 		d.at = unit.Never
 		for _, link := range l.ahead.Links {
-			if t := l.tables[link.ID]; now >= t.dealAt {
+			if t := l.allocations[link.ID]; now >= t.dealAt {
 				l.redeal(t)
 			} else {
 				d.at = min(d.at, t.dealAt)
@@ -149,7 +149,7 @@ func (l *leader) deal(now unit.Mono) unit.Mono {
 	}
 	for _, t := range d.due {
 		t.listed = false
-		l.dealTable(now, t)
+		l.dealLink(now, t)
 		d.at = min(d.at, t.dealAt)
 	}
 	if d.due = d.due[:0]; l.plan == nil {
@@ -158,42 +158,42 @@ func (l *leader) deal(now unit.Mono) unit.Mono {
 	return d.at
 }
 
-func (l *leader) dealTable(now unit.Mono, t *table) {
+func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	link := t.link
 	if t.draining != link.Draining() {
 		t.draining = !t.draining
 		for _, s := range l.roster {
-			if seat := t.seats[s.node]; seat != nil {
-				l.mention(seat, true)
+			if holder := t.holders[s.node]; holder != nil {
+				l.mention(holder, true)
 			}
 		}
 	}
 	fenced := link.Fenced + link.Unowned
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
-	l.dealing.orders, t.dealAt = t.dealer.Allocate(now, books, t.sharers, l.dealing.orders[:0])
+	l.dealing.orders, t.dealAt = t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
 	for _, o := range l.dealing.orders {
-		seat := t.seats[o.Node]
-		if s := seat.session; o.Grant > 0 {
+		holder := t.holders[o.Node]
+		if s := holder.session; o.Grant > 0 {
 			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, link.Pool())
 			l.grant(s, link.ID, total, o.Wait)
 		}
-		seat.advice = o.Advice
-		l.mention(seat, o.Send == policy.Urgent)
+		holder.advice = o.Advice
+		l.mention(holder, o.Send == policy.Urgent)
 	}
 }
 
-// mention puts the seat in its session's next statement.
-func (l *leader) mention(seat *seat, urgent bool) {
-	seat.pending, seat.urgent, seat.session.news = true, seat.urgent || urgent, true
-	l.list(seat.session)
+// mention puts the holder in its session's next statement.
+func (l *leader) mention(holder *holder, urgent bool) {
+	holder.pending, holder.urgent, holder.session.news = true, holder.urgent || urgent, true
+	l.list(holder.session)
 }
 
-// line is the seat's part of a statement.
-func (s *seat) line(a *ledger.Account) wire.StatementLine {
-	total := a.Total(s.table.link.ID)
+// line is the holder's part of a statement.
+func (s *holder) line(a *ledger.Account) wire.StatementLine {
+	total := a.Total(s.allocation.link.ID)
 	l := wire.StatementLine{
 		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
-		Draining: s.table.draining, Urgent: s.urgent, Advice: s.advice,
+		Draining: s.allocation.draining, Urgent: s.urgent, Advice: s.advice,
 	}
 	s.pending, s.urgent = false, false
 	return l

@@ -12,7 +12,7 @@ import (
 const (
 	// offerWait is how long a closed run's slack is kept for its successor, as in a restart or a move.
 	offerWait = 5 * time.Second
-	// forfeitWait is how long a new leader must have hailed an edge in vain before it calls it dead.
+	// forfeitWait is how long a new leader must have called an edge in vain before it calls it dead.
 	forfeitWait = 2 * time.Second
 )
 
@@ -56,7 +56,7 @@ func (l *leader) lift() {
 // unfenced begins a full exchange with an edge whose fences have just ended, from which the allocators learn of its new quota.
 func (l *leader) unfenced(s *session) {
 	s.gate = l.ahead.Applied
-	l.reseat(s)
+	l.resetHolders(s)
 	l.greet(s, s.caller)
 	l.redealAll()
 }
@@ -65,7 +65,7 @@ func (l *leader) unfenced(s *session) {
 func (l *leader) acceptOffers() {
 	for _, o := range l.ahead.Offers {
 		if s := l.session(o.Caller.Node); !o.Accepted && l.stopwatch()-o.At >= offerWait && l.change(s, ledger.Op{Accept: &o.Caller}) {
-			l.reseat(s)
+			l.resetHolders(s)
 		}
 	}
 }

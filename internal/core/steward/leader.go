@@ -57,8 +57,8 @@ type leader struct {
 	retryAt  unit.Mono  // No session must repeat itself before then.
 	patrolAt unit.Mono
 
-	tables  map[unit.LinkID]*table
-	dealing dealing
+	allocations map[unit.LinkID]*allocation
+	dealing     dealing
 }
 
 type heldMessage struct {
@@ -72,7 +72,7 @@ func newLeader(site *Site, g Group, term unit.Term, ahead *ledger.Ledger, zero t
 	return &leader{
 		site: site, group: g, name: wire.Group{Steward: g.ID(), Generation: g.Generation()}, term: term,
 		ahead: ahead, zero: zero, done: ahead.Applied,
-		sessions: map[unit.NodeID]*session{}, tables: map[unit.LinkID]*table{},
+		sessions: map[unit.NodeID]*session{}, allocations: map[unit.LinkID]*allocation{},
 	}
 }
 
@@ -207,7 +207,7 @@ func (l *leader) adopt() {
 	for _, a := range l.ahead.Accounts {
 		l.session(a.Node)
 	}
-	l.setTables()
+	l.setAllocations()
 	l.patrolAt = 0
 }
 

@@ -33,10 +33,10 @@ func (l *leader) patrol(now unit.Mono) {
 			waiting = waiting || !s.inTouch
 			l.reclaim(s, a)
 		}
-		if !s.inTouch && now >= s.hailAt && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
+		if !s.inTouch && now >= s.announceAt && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
 			l.sendStanding(s)
-			s.hailAt = now.Add(min(firstAnnouncement<<min(s.hails, 3), slowAnnouncement))
-			s.hails++
+			s.announceAt = now.Add(min(firstAnnouncement<<min(s.announcements, 3), slowAnnouncement))
+			s.announcements++
 		}
 	}
 	// Saving the stopwatch as it runs keeps restarts from putting a reclaim off for ever.
@@ -76,6 +76,6 @@ func (l *leader) endFences() {
 }
 
 func (l *leader) loseTouch(s *session) {
-	s.inTouch, s.hailAt = false, 0
-	l.reseat(s)
+	s.inTouch, s.announceAt = false, 0
+	l.resetHolders(s)
 }

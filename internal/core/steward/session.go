@@ -13,19 +13,19 @@ import (
 
 // session is the leader's conversation with one edge.
 type session struct {
-	node   unit.NodeID
-	caller ledger.Caller // This is the edge's run, once that has spoken to this leader.
-	gate   uint64        // This many operations must be committed before the edge is told anything.
-	end    exchange.End
-	seats  []*seat
+	node    unit.NodeID
+	caller  ledger.Caller // This is the edge's run, once that has spoken to this leader.
+	gate    uint64        // This many operations must be committed before the edge is told anything.
+	end     exchange.End
+	holders []*holder
 
-	inTouch   bool
-	heardAt   unit.Mono
-	hailAt    unit.Mono
-	hails     int
-	openedAt  unit.Mono
-	order     ledger.Keeping // Its run last asked for this end of its fences.
-	condition view.Condition
+	inTouch       bool
+	heardAt       unit.Mono
+	announceAt    unit.Mono
+	announcements int
+	openedAt      unit.Mono
+	order         ledger.Keeping // Its run last asked for this end of its fences.
+	condition     view.Condition
 
 	listed  bool // The session is in leader.due.
 	news    bool // Some link has news for the edge.
@@ -88,7 +88,7 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 		return
 	}
 	a := l.ahead.Account(s.node)
-	if a != nil && lineage.Precedes(m.Mark.Life, a.Mark.Life) {
+	if a != nil && lineage.Precedes(m.Mark.Incarnation, a.Mark.Incarnation) {
 		l.sendStanding(s) // An incarnation never takes the account back from a later one.
 		return
 	}
@@ -99,14 +99,14 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 			return
 		}
 		a = l.ahead.Account(s.node)
-		l.reseat(s)
+		l.resetHolders(s)
 	}
 	l.greet(s, ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: a.Mark.Run})
 }
 
 // greet begins a full exchange with the account's current run.
 func (l *leader) greet(s *session, c ledger.Caller) {
-	s.caller, s.inTouch, s.hails, s.heardAt = c, true, 0, l.site.Clock.Mono()
+	s.caller, s.inTouch, s.announcements, s.heardAt = c, true, 0, l.site.Clock.Mono()
 	s.end.Restart()
 	l.list(s)
 }
@@ -185,15 +185,15 @@ func (l *leader) sendStatement(now unit.Mono, s *session) {
 	var fenced []wire.Amount
 	m.FenceUntil, fenced = l.ahead.FencesOf(s.node)
 	urgent := false
-	for _, seat := range s.seats {
-		urgent = urgent || seat.urgent
+	for _, holder := range s.holders {
+		urgent = urgent || holder.urgent
 	}
 	if m.Header = s.end.Next(now, urgent); m.Header.Full {
 		m.States, m.Fenced = l.ahead.States, fenced
 	}
-	for _, seat := range s.seats {
-		if seat.pending || m.Header.Full {
-			m.Lines = append(m.Lines, seat.line(a))
+	for _, holder := range s.holders {
+		if holder.pending || m.Header.Full {
+			m.Lines = append(m.Lines, holder.line(a))
 		}
 	}
 	s.news, s.routine = false, false

@@ -95,7 +95,7 @@ func (s *Steward) Restore(snapshot []byte) error {
 func (s *Steward) Lead(term unit.Term) {
 	s.leader = newLeader(s.site, s.group, term, s.committed.Clone(), time.Duration(s.tickedAt)-s.committed.Stopwatch)
 
-	// It hails its edges in this order. Each costs a handshake, so those that are likeliest to need quota go first.
+	// It announces itself to its edges in this order. Each costs a handshake, so those that are likeliest to need quota go first.
 	accounts := slices.Clone(s.committed.Accounts)
 	slices.SortStableFunc(accounts, func(a, b *ledger.Account) int { return cmp.Compare(s.grantedAt[b.Node], s.grantedAt[a.Node]) })
 	for _, a := range accounts {

@@ -58,8 +58,8 @@ func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Lin
 		}
 		if v.Silent {
 			k.Silent += h.Quota
-		} else if talk != nil && s.leader.tables[t.Link] != nil && s.leader.tables[t.Link].seats[a.Node] != nil {
-			h.Reserved = min(s.leader.tables[t.Link].seats[a.Node].used, h.Quota)
+		} else if talk != nil && s.leader.allocations[t.Link] != nil && s.leader.allocations[t.Link].holders[a.Node] != nil {
+			h.Reserved = min(s.leader.allocations[t.Link].holders[a.Node].used, h.Quota)
 			k.Reserved += h.Reserved
 		}
 		if holders && h.Quota > 0 {

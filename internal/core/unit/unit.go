@@ -69,8 +69,8 @@ type Term uint64
 // Epoch numbers the periods of an account. Totals start from zero in each; the first is 1.
 type Epoch uint32
 
-// LifeID names an unbroken history of one edge's disk. It is never zero. Package lineage makes and orders them.
-type LifeID uint64
+// IncarnationID names an unbroken history of one edge's disk. It is never zero. Package lineage makes and orders them.
+type IncarnationID uint64
 
 // RunID names one start of one edge's process. It is random and never zero.
 type RunID uint64
@@ -81,8 +81,8 @@ type Position uint64
 // Mark is a point in an edge's history, as a witness remembers it. The zero Mark means
 // that the witness has heard nothing.
 type Mark struct {
-	_    struct{} `cbor:",toarray"`
-	Life LifeID
-	Run  RunID
-	Pos  Position
+	_           struct{} `cbor:",toarray"`
+	Incarnation IncarnationID
+	Run         RunID
+	Pos         Position
 }

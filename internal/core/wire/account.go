@@ -41,7 +41,7 @@ type Standing struct {
 }
 
 // CheckIn asks that a run become the account's current one, if its Standing is still as seen.
-// A Mark of another life than SeenMark's fences the account's quota.
+// A Mark of another incarnation than SeenMark's fences the account's quota.
 type CheckIn struct {
 	Group      Group
 	SeenEpoch  unit.Epoch

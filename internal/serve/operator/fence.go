@@ -18,7 +18,7 @@ import (
 )
 
 // startName is how operators see the incarnation whose fence they end.
-func startName(e *view.Edge) string { return strconv.FormatUint(uint64(e.Saved.Life), 16) }
+func startName(e *view.Edge) string { return strconv.FormatUint(uint64(e.Saved.Incarnation), 16) }
 
 // EndFences implements AdminService.
 func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.EndFencesResponse, error) {
@@ -46,7 +46,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 			err = errors.New("it has started in doubt again since it was shown; run the command again")
 			return
 		}
-		err = c.EndDoubt(recovery.FenceEnd{Start: e.Saved.Life, KeepRestored: q.KeepRestored})
+		err = c.EndDoubt(recovery.FenceEnd{Start: e.Saved.Incarnation, KeepRestored: q.KeepRestored})
 	})
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())

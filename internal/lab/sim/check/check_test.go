@@ -39,7 +39,7 @@ func newHistory() *history {
 	}}
 	h.Add()
 	h.Add()
-	h.checker, h.edge = check.New(h.World, h.plan), view.Edge{Stage: recovery.Serving.String(), Saved: unit.Mark{Life: 1}}
+	h.checker, h.edge = check.New(h.World, h.plan), view.Edge{Stage: recovery.Serving.String(), Saved: unit.Mark{Incarnation: 1}}
 	h.commit(60, 40)
 	return h
 }
@@ -103,7 +103,7 @@ func (h *history) get(a call.Answer) { h.call(0, call.Request{Op: call.Get, ID: 
 func (h *history) loseDisk() {
 	h.checker.Crashed(h.Machines[0])
 	h.checker.Excuse(0)
-	h.edge.Saved.Life++
+	h.edge.Saved.Incarnation++
 	h.checker.Stepped(h.Machines[0], h)
 }
 
@@ -111,7 +111,7 @@ func (h *history) loseDisk() {
 func (h *history) clone() {
 	h.Replace(h.Machines[0])
 	h.checker.Excuse(0)
-	h.edge.Saved.Life++
+	h.edge.Saved.Incarnation++
 	h.checker.Stepped(h.Machines[0], h)
 }
 

@@ -19,14 +19,14 @@ import (
 // incarnation is the record of one unbroken history of an edge.
 type incarnation struct {
 	edge   *edge
-	name   unit.LifeID // zero until a process has declared one
-	number int         // its place in edge.incarnations
+	name   unit.IncarnationID // zero until a process has declared one
+	number int                // its place in edge.incarnations
 	ids    map[string]*reservation
 	order  []*reservation // the same, oldest first
 	kept   bool           // an operator has had its restored reservations made ordinary
 }
 
-func (e *edge) begin(name unit.LifeID) *incarnation {
+func (e *edge) begin(name unit.IncarnationID) *incarnation {
 	in := &incarnation{edge: e, name: name, number: len(e.incarnations), ids: map[string]*reservation{}}
 	e.incarnations = append(e.incarnations, in)
 	return in
@@ -50,7 +50,7 @@ func (p *process) unsure() bool { return p.edge.excused && !p.at(recovery.Servin
 
 // follow moves a process to the record of the incarnation that it declares.
 func (c *Checker) follow(p *process) {
-	e, name := p.edge, p.view.Saved.Life
+	e, name := p.edge, p.view.Saved.Incarnation
 	if !e.excused && p.at(recovery.Restoring, recovery.InDoubt, recovery.Superseded) {
 		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d, but it is %s", e.id, p.view.Stage)
 	}

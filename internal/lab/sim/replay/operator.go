@@ -51,7 +51,7 @@ func (p *player) endFences(edges []unit.NodeID) bool {
 			continue
 		}
 		if done = false; !state.EndingFences {
-			m.Do(func() { _ = n.EndDoubt(recovery.FenceEnd{Start: state.Saved.Life, KeepRestored: true}) }) // it is tried again
+			m.Do(func() { _ = n.EndDoubt(recovery.FenceEnd{Start: state.Saved.Incarnation, KeepRestored: true}) }) // it is tried again
 		}
 	}
 	return done

@@ -57,7 +57,7 @@ func (c *Cluster) PowerOffOriginals(id unit.NodeID) {
 // that they admitted is torn down, except what the edge lists if that is to be kept.
 func (c *Cluster) EndFences(id unit.NodeID, keep bool, then func(error)) {
 	c.PowerOffOriginals(id)
-	m, order := c.Machines[id], recovery.FenceEnd{Start: c.Check.Edge(id).Saved.Life, KeepRestored: keep}
+	m, order := c.Machines[id], recovery.FenceEnd{Start: c.Check.Edge(id).Saved.Incarnation, KeepRestored: keep}
 	var kept []call.Reservation
 	end := func() {
 		if m.Replaced() {

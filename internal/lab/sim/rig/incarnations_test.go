@@ -31,17 +31,17 @@ func newHermit(s *stage) *hermit {
 	return h
 }
 
-func (h *hermit) life() unit.LifeID { return h.Check.Edge(h.id).Saved.Life }
+func (h *hermit) incarnation() unit.IncarnationID { return h.Check.Edge(h.id).Saved.Incarnation }
 
-// liveUnseen wipes the disk for a life that only the first backup hears of, and ends that life at once.
+// liveUnseen wipes the disk for an incarnation that only the first backup hears of, and ends that incarnation at once.
 func (h *hermit) liveUnseen() {
-	old := h.life()
+	old := h.incarnation()
 	h.deaf, h.unknown = h.backups[1:], true
 	h.wipe(h.id)
 	h.Start(h.id)
-	h.within(time.Second, "a backup has the new life", func() bool {
+	h.within(time.Second, "a backup has the new incarnation", func() bool {
 		backups := h.Check.Edge(h.id).Backups
-		return len(backups) > 0 && backups[0].Has.Life != old && backups[0].Has.Life == h.life() && h.life() != 0
+		return len(backups) > 0 && backups[0].Has.Incarnation != old && backups[0].Has.Incarnation == h.incarnation() && h.incarnation() != 0
 	})
 	h.Machines[h.id].Crash(powerLoss)
 	h.deaf, h.unknown = h.backups[:1], false
@@ -58,26 +58,26 @@ func TestLateWordOfAnEarlierLifeFencesNothing(t *testing.T) {
 		h := newHermit(s)
 		s.Machines[h.id].Clock.Skew = 150 * time.Millisecond
 		h.liveUnseen()
-		s.Machines[h.id].Clock.Skew = -150 * time.Millisecond // so its own clock has the two lives the wrong way round
+		s.Machines[h.id].Clock.Skew = -150 * time.Millisecond // so its own clock has the two incarnations the wrong way round
 		s.wipe(h.id)
 		s.Start(h.id)
 		kept := s.request("out", 5*unit.Mbps, maxTTL)
 		s.obtain(time.Second, "an admit", h.id, kept)
-		life := h.life()
+		incarnation := h.incarnation()
 
 		s.Machines[h.id].Crash(powerLoss)
 		h.deaf = nil
 		s.Start(h.id)
 		s.Run(time.Second)
-		if a := s.ask(h.id, call.Request{Op: call.Extend, ID: kept.ID, TTL: maxTTL}); a.Outcome != call.OK || h.life() != life {
-			s.fatalf("life %d became %d, and an Extend is answered %+v", life, h.life(), a)
+		if a := s.ask(h.id, call.Request{Op: call.Extend, ID: kept.ID, TTL: maxTTL}); a.Outcome != call.OK || h.incarnation() != incarnation {
+			s.fatalf("incarnation %d became %d, and an Extend is answered %+v", incarnation, h.incarnation(), a)
 		}
 		s.Machines[h.id].Clock.Skew = 0
 		s.conclude()
 	})
 }
 
-// The same lives in the other order. Only their dates tell this story from the last.
+// The same incarnations in the other order. Only their dates tell this story from the last.
 func TestWordOfALaterLifeShowsARollback(t *testing.T) {
 	script(t, func(s *stage) {
 		h := newHermit(s)
@@ -86,7 +86,7 @@ func TestWordOfALaterLifeShowsARollback(t *testing.T) {
 		s.wipe(h.id)
 		s.Start(h.id)
 		s.obtain(time.Second, "an admit", h.id, s.request("out", 5*unit.Mbps, maxTTL))
-		life, image := h.life(), m.Disk.Image()
+		incarnation, image := h.incarnation(), m.Disk.Image()
 
 		m.Clock.Skew = -150 * time.Millisecond
 		h.liveUnseen()
@@ -99,7 +99,7 @@ func TestWordOfALaterLifeShowsARollback(t *testing.T) {
 		h.deaf, m.Clock.Skew = nil, 0
 		s.Start(h.id)
 		s.within(time.Second, "it is ready", func() bool { return s.Check.Edge(h.id).Ready })
-		if h.life() == life {
+		if h.incarnation() == incarnation {
 			s.fatalf("it took an old disk for current")
 		}
 		s.conclude()
