@@ -203,6 +203,9 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	e.start(now)
 	m := Move{Next: e.holds.expire(now)}
 	a, spare, unreported := &e.advice, slack-e.holds.total-e.want, used-e.toldUsed
+	if a.Trim && slack < e.wantLeast {
+		spare += e.want // The steward recalls such parts so that one of the edges that want them has enough.
+	}
 	if until := e.gaps.last.Add(a.Linger.duration()); a.Boost > 0 && now < until {
 		spare, m.Next = spare-a.Boost, min(m.Next, until)
 	}
