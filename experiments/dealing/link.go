@@ -14,7 +14,7 @@ type link struct {
 	ideal                unit.Kbps // used under the ideal broker
 	thin                 bool
 	steward              unit.StewardID
-	dealer               policy.Allocator
+	allocator            policy.Allocator
 	dealAt               unit.Mono
 	shares               map[unit.NodeID]*share
 	missed               int
@@ -24,7 +24,7 @@ type link struct {
 type share struct {
 	link                 *link
 	node                 unit.NodeID
-	gauge                policy.Estimator
+	estimator            policy.Estimator
 	quota, booked, used  unit.Kbps // booked is the quota as the steward has it
 	advice               policy.Advice
 	reviewAt, admittedAt unit.Mono
@@ -39,7 +39,7 @@ func (r *run) review(s *share) { r.answer(s, false) }
 
 // answer reviews a share, which sends its line in any case if it has been recalled.
 func (r *run) answer(s *share, recalled bool) {
-	m := s.gauge.Review(r.now, s.used, s.slack())
+	m := s.estimator.Review(r.now, s.used, s.slack())
 	if m.Next < s.reviewAt {
 		s.reviewAt = m.Next
 		r.at(m.Next, func() {
@@ -64,11 +64,11 @@ func (r *run) answer(s *share, recalled bool) {
 func (r *run) send(s *share, back unit.Kbps, urgent bool, kind string) {
 	l, used := s.link, s.used
 	s.quota -= back
-	signal := s.gauge.Signal(r.now, used)
+	signal := s.estimator.Signal(r.now, used)
 	r.countLine(s, true, kind)
 	r.at(r.now.Add(r.hop), func() {
 		l.pool, s.booked = l.pool+back, s.booked-back
-		l.dealer.Hear(r.now, s.node, signal, used, s.booked, urgent)
+		l.allocator.Hear(r.now, s.node, signal, used, s.booked, urgent)
 		if urgent {
 			r.deal(l, s)
 		} else {
@@ -78,7 +78,7 @@ func (r *run) send(s *share, back unit.Kbps, urgent bool, kind string) {
 }
 
 func (r *run) deal(l *link, asker *share) {
-	orders, next := l.dealer.Allocate(r.now, policy.Books{Capacity: l.capacity, Pool: l.pool}, len(l.shares), nil)
+	orders, next := l.allocator.Allocate(r.now, policy.Books{Capacity: l.capacity, Pool: l.pool}, len(l.shares), nil)
 	if next < l.dealAt {
 		l.dealAt = next
 		r.at(next, func() {
@@ -103,7 +103,7 @@ func (r *run) deal(l *link, asker *share) {
 			s.gate = max(s.gate, arrives.Add(late))
 			r.at(s.gate, func() {
 				s.quota, s.advice = s.quota+o.Grant, o.Advice
-				s.gauge.Advised(r.now, o.Advice, took)
+				s.estimator.Advised(r.now, o.Advice, took)
 				r.answer(s, o.Send == policy.Urgent)
 			})
 		}

@@ -92,7 +92,7 @@ func newRun(w *workload.Workload) (*run, error) {
 				l, node := r.links[id], unit.NodeID(e)
 				if l.shares[node] == nil {
 					s := &share{link: l, node: node, reviewAt: unit.Never}
-					l.shares[node], s.gauge.Edge = s, activity
+					l.shares[node], s.estimator.Edge = s, activity
 					r.at(r.now, func() { r.send(s, 0, true, "first") })
 				}
 				route = append(route, l.shares[node])
@@ -233,11 +233,11 @@ func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Dur
 	req, route := policy.Request{ID: uint64(i), Rate: q.Rate}, r.route(q)
 	past := 0
 	for _, s := range route {
-		if s.gauge.PastPromise(s.used) {
+		if s.estimator.PastPromise(s.used) {
 			past++
 		}
 	}
-	if route[0].gauge.Edge.Request(r.now) {
+	if route[0].estimator.Edge.Request(r.now) {
 		for _, path := range r.routes[q.Edge] {
 			for _, s := range path {
 				r.review(s)
@@ -246,13 +246,13 @@ func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Dur
 	}
 	verdicts := make([]policy.Verdict, 0, 16)
 	for _, s := range route {
-		req.Contested = past > 1 || past == 1 && !s.gauge.PastPromise(s.used)
-		v := s.gauge.Decide(r.now, req, s.slack())
+		req.Contested = past > 1 || past == 1 && !s.estimator.PastPromise(s.used)
+		v := s.estimator.Decide(r.now, req, s.slack())
 		if verdicts = append(verdicts, v); v > worst {
 			worst, blame = v, s
 		}
 		if v != policy.Fits {
-			retry = max(retry, s.gauge.RetryAfter())
+			retry = max(retry, s.estimator.RetryAfter())
 		}
 	}
 	if blame != nil {
@@ -261,9 +261,9 @@ func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Dur
 	for n, s := range route {
 		if worst == policy.Fits {
 			s.used, s.link.used, s.admittedAt = s.used+q.Rate, s.link.used+q.Rate, r.now
-			s.gauge.Admitted(r.now, req)
+			s.estimator.Admitted(r.now, req)
 		} else {
-			s.gauge.Rejected(r.now, req, verdicts[n], worst, retry)
+			s.estimator.Rejected(r.now, req, verdicts[n], worst, retry)
 		}
 		r.review(s)
 	}
@@ -279,7 +279,7 @@ func (r *run) release(i int) {
 	q.live = false
 	for _, s := range r.route(q) {
 		s.used, s.link.used = s.used-q.Rate, s.link.used-q.Rate
-		s.gauge.Freed(r.now, q.Rate)
+		s.estimator.Freed(r.now, q.Rate)
 		r.review(s)
 	}
 }

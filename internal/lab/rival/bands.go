@@ -7,10 +7,10 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// bandGauge and bandDealer are the plain band policy. Each edge gets what covers one refill, then
+// bandEstimator and bandAllocator are the plain band policy. Each edge gets what covers one refill, then
 // a part of the rest by the root of its demand. It speaks when its slack leaves a band around
 // that, and the steward recalls every band when free capacity has halved.
-type bandGauge struct {
+type bandEstimator struct {
 	meter
 	advice    policy.Advice
 	refill    time.Duration
@@ -19,7 +19,7 @@ type bandGauge struct {
 	askAfter  unit.Mono
 }
 
-func (g *bandGauge) Decide(_ unit.Mono, req policy.Request, slack unit.Kbps) policy.Verdict {
+func (g *bandEstimator) Decide(_ unit.Mono, req policy.Request, slack unit.Kbps) policy.Verdict {
 	switch {
 	case req.Rate <= slack:
 		return policy.Fits
@@ -29,11 +29,12 @@ func (g *bandGauge) Decide(_ unit.Mono, req policy.Request, slack unit.Kbps) pol
 	return policy.Short
 }
 
-func (g *bandGauge) Admitted(now unit.Mono, req policy.Request) { g.note(now, req.Rate) }
-func (g *bandGauge) Freed(unit.Mono, unit.Kbps)                 {}
-func (g *bandGauge) RetryAfter() time.Duration                  { return 4 * g.refill }
+func (g *bandEstimator) Admitted(now unit.Mono, req policy.Request) { g.note(now, req.Rate) }
+func (g *bandEstimator) PastPromise(unit.Kbps) bool                 { return false }
+func (g *bandEstimator) Freed(unit.Mono, unit.Kbps)                 {}
+func (g *bandEstimator) RetryAfter() time.Duration                  { return 4 * g.refill }
 
-func (g *bandGauge) Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, _ time.Duration) {
+func (g *bandEstimator) Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, _ time.Duration) {
 	if worst.Full() && own == policy.Fits {
 		return
 	}
@@ -42,14 +43,14 @@ func (g *bandGauge) Rejected(now unit.Mono, req policy.Request, own, worst polic
 	}
 }
 
-func (g *bandGauge) Advised(now unit.Mono, a policy.Advice, refill time.Duration) {
+func (g *bandEstimator) Advised(now unit.Mono, a policy.Advice, refill time.Duration) {
 	g.advice = a
 	if refill > 0 {
 		g.refill, g.askAfter = refill, now.Add(refill)
 	}
 }
 
-func (g *bandGauge) Review(now unit.Mono, _, slack unit.Kbps) policy.Move {
+func (g *bandEstimator) Review(now unit.Mono, _, slack unit.Kbps) policy.Move {
 	m := policy.Move{Next: g.needUntil}
 	if now >= g.needUntil {
 		g.need, m.Next = 0, unit.Never
@@ -67,7 +68,7 @@ func (g *bandGauge) Review(now unit.Mono, _, slack unit.Kbps) policy.Move {
 }
 
 // Signal gives its demand as if every request were of the largest size.
-func (g *bandGauge) Signal(now unit.Mono, _ unit.Kbps) policy.Signal {
+func (g *bandEstimator) Signal(now unit.Mono, _ unit.Kbps) policy.Signal {
 	return policy.Signal{
 		Requests: uint32(1000 * g.perSecond(now) / float64(g.largest+1)),
 		Refill:   policy.Micros(g.refill.Microseconds()),
@@ -76,7 +77,7 @@ func (g *bandGauge) Signal(now unit.Mono, _ unit.Kbps) policy.Signal {
 	}
 }
 
-type bandDealer struct {
+type bandAllocator struct {
 	seats, waiting []*bandSeat
 	byNode         map[unit.NodeID]*bandSeat
 	used, base     unit.Kbps
@@ -91,7 +92,7 @@ type bandSeat struct {
 	waiting                       bool
 }
 
-func (d *bandDealer) Hear(_ unit.Mono, node unit.NodeID, sig policy.Signal, used, quota unit.Kbps, urgent bool) {
+func (d *bandAllocator) Hear(_ unit.Mono, node unit.NodeID, sig policy.Signal, used, quota unit.Kbps, urgent bool) {
 	s := d.byNode[node]
 	if s == nil {
 		if d.byNode == nil {
@@ -109,7 +110,7 @@ func (d *bandDealer) Hear(_ unit.Mono, node unit.NodeID, sig policy.Signal, used
 	s.quota, s.used, s.base, s.weight, s.need = quota, used, base, weight, sig.Need
 }
 
-func (d *bandDealer) Allocate(_ unit.Mono, b policy.Books, sharers int, orders []policy.Order) ([]policy.Order, unit.Mono) {
+func (d *bandAllocator) Allocate(_ unit.Mono, b policy.Books, sharers int, orders []policy.Order) ([]policy.Order, unit.Mono) {
 	free, pool := max(b.Capacity-d.used, 0), b.Pool
 	var wanted unit.Kbps
 	for _, s := range d.waiting {
@@ -140,7 +141,7 @@ func (d *bandDealer) Allocate(_ unit.Mono, b policy.Books, sharers int, orders [
 	return orders, unit.Never
 }
 
-func (d *bandDealer) band(s *bandSeat, free, capacity unit.Kbps, sharers int) policy.Advice {
+func (d *bandAllocator) band(s *bandSeat, free, capacity unit.Kbps, sharers int) policy.Advice {
 	budget := float64(free) / 2
 	unheard := float64(sharers-len(d.seats)) * weigh(0)
 	spare := max(budget-float64(d.base), 0) / 2 * s.weight / (d.weight + unheard)

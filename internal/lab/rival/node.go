@@ -17,6 +17,8 @@ import (
 
 // mover is what rivals differ in: how quota gets to an edge.
 type mover interface {
+	// begin is called once for a request, before decide is called for each link of its route.
+	begin(route []*share)
 	decide(s *share, req policy.Request) (v policy.Verdict, retryAfter time.Duration)
 	// rejected is called for every link of the path, with its verdict and the worst of them all.
 	rejected(s *share, req policy.Request, own, worst policy.Verdict, retryAfter time.Duration)
@@ -128,6 +130,7 @@ func (n *Node) reserve(key book.Key, r *call.Request) call.Answer {
 	route, req := n.byName[r.Path], policy.Request{ID: key[0], Rate: r.Rate}
 	a, worst := call.Answer{Outcome: call.Rejected, Reason: call.QuotaOnItsWay}, policy.Fits
 	n.verdicts = n.verdicts[:0]
+	n.mover.begin(n.routes[route])
 	for _, s := range n.routes[route] {
 		v, retryAfter := n.mover.decide(s, req)
 		if n.verdicts = append(n.verdicts, v); v > worst {

@@ -41,9 +41,9 @@ var rivals = []struct {
 	{"pairwise-eager", plainly(eager.newPairwise)},
 	{"floor", prepareFloor},
 	{"seer", prepareSeer},
-	{"bands", stewarded(func(*policy.Activity) gauge { return new(bandGauge) }, func() dealer { return new(bandDealer) })},
-	{"model", stewarded(func(a *policy.Activity) gauge { return &policy.Estimator{Edge: a} }, func() dealer { return new(policy.Allocator) })},
-	{"unheld", stewarded(func(a *policy.Activity) gauge { return &unheld{policy.Estimator{Edge: a}} }, func() dealer { return new(policy.Allocator) })},
+	{"bands", stewarded(func(*policy.Activity) estimator { return new(bandEstimator) }, func() allocator { return new(bandAllocator) })},
+	{"model", stewarded(func(a *policy.Activity) estimator { return &policy.Estimator{Edge: a} }, func() allocator { return new(policy.Allocator) })},
+	{"unheld", stewarded(func(a *policy.Activity) estimator { return &unheld{policy.Estimator{Edge: a}} }, func() allocator { return new(policy.Allocator) })},
 }
 
 func plainly(s sharing) func(Config) (sharing, error) {

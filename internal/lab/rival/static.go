@@ -28,3 +28,5 @@ func (static) admitted(*share, policy.Request)                                  
 func (static) freed(*share, unit.Kbps)                                                        {}
 func (static) receive(unit.NodeID, wire.Message)                                              {}
 func (static) flush() unit.Mono                                                               { return unit.Never }
+
+func (static) begin([]*share) {}

@@ -22,7 +22,7 @@ type steward struct {
 
 // account is one link's books.
 type account struct {
-	dealer
+	allocator
 	link  unit.LinkID
 	pool  unit.Kbps
 	quota map[unit.NodeID]unit.Kbps
@@ -35,14 +35,14 @@ type pending struct {
 	statement *statement
 }
 
-func newSteward(n *Node, commit time.Duration, newDealer func() dealer) *steward {
+func newSteward(n *Node, commit time.Duration, newAllocator func() allocator) *steward {
 	s := &steward{
 		node: n, commit: commit, wake: unit.Never,
 		byLink: map[unit.LinkID]*account{}, askedAt: map[unit.NodeID]unit.Mono{},
 	}
 	for id, l := range n.plan.Links {
 		if link := unit.LinkID(id); leaderOf(n, link) == n.self {
-			s.byLink[link] = &account{newDealer(), link, l.Capacity, map[unit.NodeID]unit.Kbps{}, unit.Never}
+			s.byLink[link] = &account{newAllocator(), link, l.Capacity, map[unit.NodeID]unit.Kbps{}, unit.Never}
 			s.accounts = append(s.accounts, s.byLink[link])
 		}
 	}

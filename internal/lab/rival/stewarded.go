@@ -8,8 +8,8 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// gauge and dealer are the two halves of a steward's policy, as package policy describes them.
-type gauge interface {
+// estimator and allocator are the two halves of a steward's policy, as package policy describes them.
+type estimator interface {
 	Decide(now unit.Mono, req policy.Request, slack unit.Kbps) policy.Verdict
 	Admitted(now unit.Mono, req policy.Request)
 	Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, retryAfter time.Duration)
@@ -18,9 +18,10 @@ type gauge interface {
 	Review(now unit.Mono, used, slack unit.Kbps) policy.Move
 	Signal(now unit.Mono, used unit.Kbps) policy.Signal
 	RetryAfter() time.Duration
+	PastPromise(used unit.Kbps) bool
 }
 
-type dealer interface {
+type allocator interface {
 	Hear(now unit.Mono, node unit.NodeID, sig policy.Signal, used, quota unit.Kbps, urgent bool)
 	Allocate(now unit.Mono, b policy.Books, sharers int, orders []policy.Order) ([]policy.Order, unit.Mono)
 }
@@ -59,23 +60,23 @@ type client struct {
 	dirty    []*share
 	wake     unit.Mono
 	activity policy.Activity
-	lastID   uint64 // of the request that activity counted last
+	past     int // links of the present request that are past the promised fill
 	reports  outbox[report]
 }
 
 type watch struct {
-	gauge
+	estimator
 	leader     unit.NodeID
 	dirty, owe bool // it needs a Review; it must send a line
 	next       unit.Mono
 }
 
-func stewarded(newGauge func(*policy.Activity) gauge, newDealer func() dealer) func(Config) (sharing, error) {
+func stewarded(newEstimator func(*policy.Activity) estimator, newAllocator func() allocator) func(Config) (sharing, error) {
 	return func(config Config) (sharing, error) {
 		return func(n *Node) mover {
-			c := &client{node: n, steward: newSteward(n, config.Commit, newDealer), wake: unit.Never}
+			c := &client{node: n, steward: newSteward(n, config.Commit, newAllocator), wake: unit.Never}
 			for _, s := range n.shares {
-				c.watches = append(c.watches, watch{gauge: newGauge(&c.activity), leader: leaderOf(n, s.link), owe: true})
+				c.watches = append(c.watches, watch{estimator: newEstimator(&c.activity), leader: leaderOf(n, s.link), owe: true})
 				c.touch(s)
 			}
 			return c
@@ -95,14 +96,23 @@ func (c *client) touch(s *share) *watch {
 	return w
 }
 
-func (c *client) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
-	if req.ID != c.lastID && c.activity.Request(c.node.now.Mono) {
+func (c *client) begin(route []*share) {
+	if c.activity.Request(c.node.now.Mono) {
 		for _, s := range c.node.shares {
 			c.touch(s)
 		}
 	}
-	c.lastID = req.ID
+	c.past = 0
+	for _, s := range route {
+		if c.watches[s.index].PastPromise(s.used) {
+			c.past++
+		}
+	}
+}
+
+func (c *client) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
 	w := &c.watches[s.index]
+	req.Contested = c.past > 1 || c.past == 1 && !w.PastPromise(s.used)
 	return w.Decide(c.node.now.Mono, req, s.slack()), w.RetryAfter()
 }
 

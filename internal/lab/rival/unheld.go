@@ -7,7 +7,7 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// unheld is the shipped gauge, except that it holds nothing for a retry: each hold has ended
+// unheld is the shipped estimator, except that it holds nothing for a retry: each hold has ended
 // before it begins. First tries gain the slack that retries lose.
 type unheld struct{ policy.Estimator }
 
