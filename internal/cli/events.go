@@ -104,6 +104,12 @@ func printEvents(w io.Writer, page *v1.ListEventsResponse, asJSON bool) error {
 		r, kind := e.Reservation, strings.ToLower(strings.TrimPrefix(e.Kind.String(), "KIND_"))
 		fmt.Fprintf(&lines, "%s  %-8s  %s  %s  %s", e.At.AsTime().Format(millisecondTime), kind, printable(r.GetId()),
 			topology.FormatCapacity(unit.Kbps(r.GetKbps())), cmp.Or(r.GetPath(), strings.Join(r.GetLinks(), ",")))
+		switch e.Kind {
+		case v1.Kind_KIND_MOVED:
+			fmt.Fprintf(&lines, "  links=%s", strings.Join(r.GetLinks(), ","))
+		case v1.Kind_KIND_CHANGED:
+			fmt.Fprintf(&lines, "  expires=%s", r.GetExpiresAt().AsTime().Format(millisecondTime))
+		}
 		for _, field := range [][2]string{{"class", r.GetClass()}, {"group", r.GetGroup()}, {"owner", r.GetOwner()}} {
 			if field[1] != "" {
 				fmt.Fprintf(&lines, "  %s=%s", field[0], printable(field[1]))

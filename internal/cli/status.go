@@ -78,8 +78,12 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", tally(healths, func(h v1.Health) string { return healthInWords[h] }), c.LinkCount)
 	fmt.Fprintf(w, "Versions: %s. Feature version %d.\n", tally(releases, releaseInWords), c.FeatureVersion)
 	if fencing := costs[v1.PowerLoss_POWER_LOSS_FENCES]; fencing > 0 {
-		fmt.Fprintf(w, "A power loss would fence the quota of %d of the %d edges that have said, for up to %s or until 'headroom fence end'.\n",
-			fencing, fencing+costs[v1.PowerLoss_POWER_LOSS_FREE], topology.FormatDuration(c.LongestFreeze.AsDuration()))
+		count := wholeNumber(float64(fencing))
+		if costs[v1.PowerLoss_POWER_LOSS_UNSPECIFIED] > 0 {
+			count = "at least " + count
+		}
+		fmt.Fprintf(w, "A power loss would fence the quota of %s of the edges for up to %s, or until 'headroom fence end'.\n",
+			count, topology.FormatDuration(c.LongestFreeze.AsDuration()))
 	}
 	fmt.Fprintf(w, "Rejects since edges started, as last reported: %s.\n\n", rejectsInWords(c.Rejects))
 

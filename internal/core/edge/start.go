@@ -83,7 +83,7 @@ func (e *Edge) beginRun() {
 
 // enterDoubt follows the machine into a new incarnation. Checking in under it fences the old quota.
 func (e *Edge) enterDoubt() {
-	e.env.Note("this start is in doubt, so its old quota is fenced and its reservations are restored", "because", e.recovery.Verdict().Why)
+	e.env.Note("this start has no proof; unless a backup holds a closed log, the old quota is fenced and the reservations are restored", "because", e.recovery.Verdict().Why)
 	e.state.Ending = nil
 	e.beginRun()
 	e.restoreAll()

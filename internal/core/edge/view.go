@@ -24,6 +24,8 @@ func (e *Edge) waiting() string {
 	switch a, stage := e.unchecked(), e.recovery.Stage(); {
 	case stage == recovery.Closed, stage == recovery.Superseded:
 		return "its process to end"
+	case e.Stalled():
+		return "its disk to save"
 	case e.clock.Disputed():
 		return "its clock to agree with its peers'"
 	case !e.clock.Trusted():

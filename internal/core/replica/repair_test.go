@@ -131,7 +131,7 @@ func TestAStewardComesHomeAfterItsRegionHeals(t *testing.T) {
 	c.isolate(0, 1)
 	c.awaitVoters(30*time.Second, func(v []unit.NodeID) bool { return len(v) == 5 && v[0] > 1 })
 	c.blocked = nil
-	c.awaitVoters(15*time.Second, func(v []unit.NodeID) bool { return len(v) == 5 && v[1] == 1 && c.leader().id < 2 })
+	c.awaitVoters(10*time.Second, func(v []unit.NodeID) bool { return len(v) == 5 && v[1] == 1 && c.leader().id < 2 })
 }
 
 func TestLostAndStaleDisksRejoinUnderNewIDs(t *testing.T) {

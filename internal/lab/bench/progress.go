@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -74,10 +75,14 @@ func (m *meter) note(ev workload.Event) {
 // showProgress prints a line for each second of the run. A part leaves out what it cannot know.
 func (b *Bench) showProgress(ctx context.Context) {
 	link, _ := b.rec.Network.FindLink(b.rec.Focus)
+	showFill := b.fillIsASum()
 	row := func(at, requests, rejected, errors, p99, hotRequests, hotAdmitted, fill string, events ...string) {
 		text := fmt.Sprintf("%5s %9s %9s %7s %7s", at, requests, rejected, errors, p99)
 		if b.whole() {
-			text += fmt.Sprintf(" %10s %9s  %s", hotRequests, hotAdmitted, fill)
+			text += fmt.Sprintf(" %10s %9s", hotRequests, hotAdmitted)
+		}
+		if b.whole() && showFill {
+			text += "  " + fill
 		}
 		b.say("%s", strings.Join(append([]string{text}, events...), "  "))
 	}
@@ -95,6 +100,13 @@ func (b *Bench) showProgress(ctx context.Context) {
 			n(s.hotAnswers), n(s.hotAdmits), bar(float64(live)/float64(b.rec.Network.Links[link].Capacity)), s.events...)
 	}
 	b.say("")
+}
+
+// fillIsASum reports whether a link's fill is the sum of the rates that were asked for on it. With groups,
+// options or fibre cuts it is not, and only the judge works it out.
+func (b *Bench) fillIsASum() bool {
+	return !slices.ContainsFunc(b.rec.Terms, func(t workload.Terms) bool { return t.Group != "" || len(t.Fallbacks) > 0 }) &&
+		!slices.ContainsFunc(b.cfg.Workload.Events, func(ev workload.Event) bool { return ev.Action == workload.LinkDown })
 }
 
 func bar(fill float64) string {

@@ -79,7 +79,8 @@ func leaderless(s *v1.Steward, seenFrom string) *v1.Problem {
 	case missing > len(s.Dark):
 		p.Remedy = "Too few replicas are left. " + refound
 	case missing > 0:
-		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If their disks are lost, %s", missing, dark, seenFrom, refound)
+		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If they run, see whether its log says that they are on another release. "+
+			"If their disks are lost, %s", missing, dark, seenFrom, refound)
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
 	case len(s.Waiting) > 0:

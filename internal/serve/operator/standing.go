@@ -118,7 +118,7 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 	}
 	if s.own != nil {
 		out.Answers, out.Waiting = true, s.own.Waiting
-		if s.own.Stage == recovery.Restoring.String() || s.own.Stage == recovery.Unvouched.String() {
+		if s.own.Clock.Trusted && (s.own.Stage == recovery.Restoring.String() || s.own.Stage == recovery.Unvouched.String()) {
 			out.AwaitedBackups = nodeNames(p, n.Backups)
 		}
 	}
