@@ -252,14 +252,14 @@ func (c *Checker) possible(o *op, r *reservation, shown *charge, got *call.Reser
 	var rate, route, group, rest bool
 	if k := r.claim; k != nil {
 		rate, route, group = k.rate == shown.rate, sameLinks(k.route, shown.route), k.group == shown.group
-		rest = k.class == shown.class && k.owner == got.Owner
+		rest = c.sameClass(k.class, shown.class) && k.owner == got.Owner
 	}
 	for _, change := range r.open {
 		made := change.Op == call.Reserve && r.claim == nil
 		if change.order > o.order || !made && change.Op != call.Modify {
 			continue
 		}
-		rest = rest || made && change.Class == shown.class && change.Owner == got.Owner
+		rest = rest || made && c.sameClass(change.Class, shown.class) && change.Owner == got.Owner
 		for _, ch := range change.choices {
 			rate, route = rate || ch.rate == shown.rate, route || ch.allows(shown.route)
 			group = group || ch.group == shown.group && (made || ch.group != "" || change.LeaveGroup)
@@ -290,6 +290,16 @@ func (c *Checker) checkCuts(o *op, r *reservation, shown *charge, got *call.Rese
 	if k := r.claim; k == nil || got.Expires > k.expires || got.Rate > k.rate {
 		c.Fail(AdmittedOnCut, "n%d knows that %s is down, but grants %s on it", o.edge.id, got.Links[i], r.id)
 	}
+}
+
+// sameClass allows for a reservation that was made without a class, which shows its plan's last one.
+// An edge may show that name a step before the checker has seen the plan.
+func (c *Checker) sameClass(a, b string) bool {
+	notEarlier := func(name string) bool {
+		place, known := c.plan.ClassNamed(name)
+		return !known || place >= len(c.plan.Classes)-1
+	}
+	return a == b || a == "" && notEarlier(b) || b == "" && notEarlier(a)
 }
 
 func sameLinks(a, b []unit.LinkID) bool {

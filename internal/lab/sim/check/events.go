@@ -41,7 +41,11 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 		number := first + uint64(i)
 		// A link may have been renamed since, and a reservation's flags depend on when it is shown.
 		event.Reservation.Links, event.Reservation.Unconfirmed, event.Reservation.Stranded = nil, false, false
-		if before, again := v.shown[number]; again && !reflect.DeepEqual(before, event) {
+		before, again := v.shown[number]
+		if c.sameClass(before.Reservation.Class, event.Reservation.Class) {
+			before.Reservation.Class = event.Reservation.Class
+		}
+		if again && !reflect.DeepEqual(before, event) {
 			c.Fail(BadEvents, "event %d of n%d was %+v, and is now %+v", number, o.edge.id, before, event)
 		}
 		if v.shown[number] = event; number == v.next {

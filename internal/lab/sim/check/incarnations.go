@@ -130,7 +130,7 @@ func (c *Checker) Attested(m *world.Machine, kept []call.Reservation) {
 }
 
 func (c *Checker) shows(k *claim, got *call.Reservation) bool {
-	return k.rate == got.Rate && k.group == got.Group && k.class == got.Class && k.expires == got.Expires && sameLinks(k.route, c.linksNamed(c.plan, got.Links))
+	return k.rate == got.Rate && k.group == got.Group && c.sameClass(k.class, got.Class) && k.expires == got.Expires && sameLinks(k.route, c.linksNamed(c.plan, got.Links))
 }
 
 // Forfeited notes that an operator has had the quota of a dark edge freed. None of its reservations
