@@ -152,7 +152,16 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 
 // mayPropose keeps the backups and peers that those rules count on.
 func (t *trial) mayPropose(next *plan.Plan) bool {
-	return !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
+	return !t.leavesCloneAlone(next) && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
+}
+
+// leavesCloneAlone reports whether a node that may be running twice could become a steward's only
+// member. Each of its machines would then be a majority.
+func (t *trial) leavesCloneAlone(next *plan.Plan) bool {
+	return slices.ContainsFunc(t.Originals, func(old *world.Machine) bool {
+		alone := func(s plan.Steward) bool { return slices.Equal(s.Founders, []unit.NodeID{old.ID}) }
+		return old.Booted() && (lonely(next) || slices.ContainsFunc(next.Stewards, alone))
+	})
 }
 
 // mayRefoundArbiter has the operator start from the newest plan. If a change was under way when

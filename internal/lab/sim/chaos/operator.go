@@ -198,7 +198,7 @@ func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
 	switch {
 	case err != nil:
 	case s == plan.Arbiter:
-		if m := t.anyMachine(); t.mayRefoundArbiter() && m.Running() && p.Nodes[m.ID].State != plan.Retired {
+		if m := t.anyMachine(); t.mayRefoundArbiter() && !t.leavesCloneAlone(next) && m.Running() && p.Nodes[m.ID].State != plan.Retired {
 			t.proposeTo(m, next)
 		}
 	default:

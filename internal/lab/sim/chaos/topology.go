@@ -151,6 +151,7 @@ func (t *trial) bringBack(net *topology.Topology) {
 	}
 	if len(t.Machines) < maxMachines && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
 		t.addEdge(net, n.Region)
-		net.Edges[len(net.Edges)-1].ID = n.Name
+		added := &net.Edges[len(net.Edges)-1]
+		added.ID, added.TrustDisk = n.Name, n.TrustDisk // The faults go by the newest plan's word on a disk.
 	}
 }
