@@ -23,7 +23,7 @@ var (
 type diskTrust struct {
 	virtual string
 	tip     unit.Position // The tip log has been given this position.
-	memo    clock.Memo
+	memo    clock.Memo    // The boot mark holds this.
 }
 
 // distrust says why a start after a power loss would not believe the disk, or nothing if it would.

@@ -46,7 +46,8 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		e.shipper.Append(wire.Part{End: e.replayed.Lineage.Head(), Frame: f})
 		e.compaction.recall(f)
 	}
-	e.clock = clock.Resume(now, e.watermark, recall[clock.Memo](c.Boot, clockKey), c.Rand)
+	e.disk.memo = recall[clock.Memo](c.Boot, clockKey)
+	e.clock = clock.Resume(now, e.watermark, e.disk.memo, c.Rand)
 	e.restorer.marked = recall[unit.Mark](c.Boot, tipLog)
 	e.recovery = recovery.Start(recovery.Facts{
 		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, PutBack: c.PutBack, Trusted: e.distrust() == "",
