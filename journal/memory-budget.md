@@ -31,7 +31,7 @@ Each edge was filled until it refused, had everything extended twice, and was th
 | `GOMEMLIMIT` 128 MiB | 39,000 with groups and owners | 74 MiB | 104 MiB | 122 MiB |
 
 At 300 MiB the edge first died. `RLIMIT_DATA` counts about 150 MiB that the runtime maps and never touches, so 160 are now taken off it.
-I could not set a cgroup limit on this machine, so that source rests on its library.
+I did not run under a cgroup limit, so that source rests on its library.
 
 A node lends a backup's whole log from memory, so an edge's backups should be no smaller than it is. Nothing checks that.
 

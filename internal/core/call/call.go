@@ -127,7 +127,7 @@ type Reservation struct {
 	Links       []string // The list is shared, and must not be modified.
 	Rate        unit.Kbps
 	Expires     unit.Time
-	Class       string // It is as the request gave it.
+	Class       string // It is the last class if the request gave none, and empty if the plan has none.
 	Group       string
 	Owner       string
 	Unconfirmed bool // It was read from a disk or backup that may be out of date.

@@ -160,7 +160,7 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 			return s.rejection(call.LinkDown, retryLater)
 		case c.entry.Expires > s.account.horizon:
 			return s.rejection(call.CutOff, retryLater)
-		case s.used+c.rate > s.capacity && c.more(s, was) > max(0, s.capacity-s.used):
+		case c.rate > s.capacity && c.more(s, was) > 0:
 			return s.rejection(call.LinkFull, retryLater)
 		case c.group != nil && s.used > s.quota() && (c.group != was.group || c.rate > was.rateOn(s)):
 			// The members that it would share with may have expired under an earlier epoch, and hold no quota.

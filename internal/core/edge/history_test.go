@@ -39,8 +39,8 @@ func TestEventsAreExactAndInOrderAcrossRestarts(t *testing.T) {
 		got = append(got, fmt.Sprintf("%d %s %s %d %s/%s/%s", v.Kind, r.ID, r.Links, r.Rate, r.Class, r.Group, r.Owner))
 	}
 	if want := []string{
-		"1 r1 [up main] 1000 call/g/home-1", "1 r2 [spare] 1000 //home-2", "1 r3 [spare] 1000 //", "2 r1 [up main] 2000 call/g/home-1",
-		"6 r2 [spare] 1000 //home-2", "6 r3 [spare] 1000 //", "5 r1 [up main] 2000 call/g/home-1",
+		"1 r1 [up main] 1000 call/g/home-1", "1 r2 [spare] 1000 tv//home-2", "1 r3 [spare] 1000 tv//", "2 r1 [up main] 2000 call/g/home-1",
+		"6 r2 [spare] 1000 tv//home-2", "6 r3 [spare] 1000 tv//", "5 r1 [up main] 2000 call/g/home-1",
 	}; !slices.Equal(got, want) {
 		t.Fatalf("the events are %q; want %q", got, want)
 	}

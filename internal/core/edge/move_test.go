@@ -123,3 +123,48 @@ func TestACutIsRememberedThroughRestartsAndLostDisks(t *testing.T) {
 		t.Fatalf("after a lost disk the answer is %+v", a)
 	}
 }
+
+func TestStrandedReservationsGetAFullLinksRoomBeforeAnyEdgesNewRequests(t *testing.T) {
+	for seed := range uint64(5) {
+		c := startCluster(t, network{up: "10Gbps", main: "10Gbps", spare: "5Gbps", classes: threeClasses}, 0, seed)
+		var own []call.Reservation
+		for range 100 {
+			own = append(own, c.must(0, c.reserve("alt", 25*mbps)))
+			c.must(1, c.reserve("tv", 25*mbps))
+			c.must(2, c.reserve("tv", 25*mbps))
+		}
+		c.setDown(mainLink, true)
+		c.Run(3 * time.Second)
+		for _, stranded := range []int{120, 80} {
+			for range 100 {
+				for _, id := range []unit.NodeID{1, 3} {
+					if a := c.ask(id, c.reserve("alt", 8*mbps, waiting)); a.Reason != call.LinkFull {
+						t.Fatalf("seed %d: with %d stranded, a new request at e%d is answered %+v", seed, c.node(1).Edge().Stranded+c.node(2).Edge().Stranded, id, a)
+					}
+				}
+				c.Run(10 * tick)
+			}
+			if got := c.node(1).Edge().Stranded + c.node(2).Edge().Stranded; got != stranded {
+				t.Fatalf("seed %d: %d are stranded; want %d", seed, got, stranded)
+			}
+			for _, r := range own[:40] {
+				c.send(0, call.Request{Op: call.Release, ID: r.ID})
+			}
+		}
+	}
+}
+
+func TestRoomThatIsFreedInPartsAtSeveralEdgesMovesAStrandedReservation(t *testing.T) {
+	c := newCluster(t, network{spare: "100Mbps"})
+	c.must(0, c.reserve("alt", 70*mbps))
+	var parts []call.Reservation
+	for id := range unit.NodeID(2) {
+		parts = append(parts, c.must(id, c.reserve("alt", 15*mbps)))
+		c.must(id, c.reserve("tv", 25*mbps))
+	}
+	c.setDown(mainLink, true)
+	c.Run(3 * time.Second)
+	c.release(0, parts[0])
+	c.release(1, parts[1])
+	c.within(3*time.Second, "one has moved", func() bool { return c.node(0).Edge().Stranded+c.node(1).Edge().Stranded == 1 })
+}

@@ -92,7 +92,7 @@ func (e *Edge) present(to *call.Reservation, text string, entry *book.Entry) {
 
 func (r *route) present(to *call.Reservation, text string, entry *book.Entry) {
 	to.ID, to.Group, to.Owner = book.Split(text, entry)
-	to.Path, to.Links, to.Class, to.Rate, to.Expires = r.path, r.names, r.class, entry.Rate, entry.Expires
+	to.Path, to.Links, to.Class, to.Rate, to.Expires = r.path, r.names, r.shownClass, entry.Rate, entry.Expires
 }
 
 // pageTexts lets the texts of a page share an allocation.

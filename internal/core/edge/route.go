@@ -27,11 +27,12 @@ type route struct {
 	onPage  uint8 // It was last given this place among the routes of a page of events.
 
 	// These follow the plan.
-	names  []string
-	shares []*share // The links' shares come first, and then those of the limits that bind the class.
-	rank   int      // It is the class's place in the plan.
-	down   bool
-	named  bool // The plan knows all of its links. It may not, after the plan's log was lost.
+	names      []string
+	shownClass string   // It is the last class if the caller gave none.
+	shares     []*share // The links' shares come first, and then those of the limits that bind the class.
+	rank       int      // It is the class's place in the plan.
+	down       bool
+	named      bool // The plan knows all of its links. It may not, after the plan's log was lost.
 
 	move           *move     // It is set while the mover has work on the route.
 	live, stranded int       // They count its reservations, and those recorded as stranded.
@@ -185,13 +186,16 @@ func (e *Edge) bind(r *route) {
 	}
 }
 
-// name looks up the names of a route's links. Answers share the list, so it is replaced.
+// name looks up the names of a route's links and class. Answers share the list, so it is replaced.
 func (e *Edge) name(r *route) {
 	r.names = make([]string, len(r.links))
 	for i, l := range r.links {
 		if int(l) < len(e.plan.Links) {
 			r.names[i] = e.plan.Links[l].Name
 		}
+	}
+	if r.shownClass = r.class; r.class == "" && len(e.plan.Classes) > 0 {
+		r.shownClass = e.plan.Classes[len(e.plan.Classes)-1].Name
 	}
 	r.named = !slices.Contains(r.names, "")
 }
