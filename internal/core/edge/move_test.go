@@ -166,5 +166,6 @@ func TestRoomThatIsFreedInPartsAtSeveralEdgesMovesAStrandedReservation(t *testin
 	c.Run(3 * time.Second)
 	c.release(0, parts[0])
 	c.release(1, parts[1])
-	c.within(3*time.Second, "one has moved", func() bool { return c.node(0).Edge().Stranded+c.node(1).Edge().Stranded == 1 })
+	// The steward hears of the parts only with the next renewals.
+	c.within(15*time.Second, "one has moved", func() bool { return c.node(0).Edge().Stranded+c.node(1).Edge().Stranded == 1 })
 }
