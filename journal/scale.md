@@ -3,7 +3,7 @@
 ## The problem
 
 The aims are stated for 400 and 1,000 edges on separate machines, and none could be had. One machine has the cores or the disk
-for about 48 edges at the full rate. The results are in [performance-fleet.md](../docs/performance-fleet.md); this is how they were chosen.
+for about 48 edges at the full rate. The results are in [performance-fleet.md](fleet-at-14e712e.md); this is how they were chosen.
 
 | Stand-in | Shows | Cannot show |
 | --- | --- | --- |
