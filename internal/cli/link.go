@@ -79,6 +79,9 @@ func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 	fmt.Fprintf(w, "\n%s%s\n", labelsInWords(l.Link.Labels), linkOutlook(l.Link))
 	for _, limit := range l.Limits {
 		fmt.Fprintf(w, "Class %s and those after it hold %s, and may hold %s.\n", limit.Class, partOf(l.Link, limit.ReservedKbps), partOf(l.Link, limit.LimitKbps))
+		if excess := limit.ReservedKbps - limit.LimitKbps; excess > 0 {
+			fmt.Fprintf(w, "They are rejected until %s has drained.\n", roundedRate(excess))
+		}
 	}
 	if l.Link.RefusedKbps > 0 {
 		fmt.Fprintf(w, "Requests for %s were refused in the last minute.\n", roundedRate(l.Link.RefusedKbps))

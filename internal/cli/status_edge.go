@@ -62,7 +62,7 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	fmt.Fprintf(w, "Its start: %s.\n", e.Verdict)
 	if e.DoubtUntil != nil {
-		fmt.Fprintf(w, "It is in doubt. Until %s an unknown id may be one that was lost.\n", moment(e.DoubtUntil))
+		fmt.Fprintf(w, "It is in doubt. Until %s an unknown id may be one that was lost, unless 'headroom fence end %s --keep-restored' ends that.\n", moment(e.DoubtUntil), e.Id)
 	}
 	if e.FencedUntil != nil {
 		fmt.Fprintf(w, "Its old quota is fenced until %s; 'headroom fence end %s --keep-restored' frees it sooner.\n", moment(e.FencedUntil), e.Id)

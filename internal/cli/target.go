@@ -199,6 +199,9 @@ func (t *target) probe(ctx context.Context, nodes []*plan.Node) (probed, error) 
 		go func() {
 			defer c.Close()
 			o.edge, o.err = c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
+			if status.Code(o.err) == codes.Unauthenticated { // The edge is up, and the command's own call may be one that the token is good for.
+				o.edge, o.err = &v1.GetEdgeResponse{}, nil
+			}
 			outcomes <- o
 		}()
 	}

@@ -62,9 +62,7 @@ func (e *Edge) EndFences(order recovery.FenceEnd) error {
 	e.recovery.EndDoubt()
 	e.setNeeds()
 	for _, a := range e.accounts {
-		if a.fenceUntil != 0 {
-			a.gate, a.renewAt, a.wake = e.log.Latest(), 0, 0
-		}
+		a.gate, a.renewAt, a.wake = e.log.Latest(), 0, 0
 	}
 	return nil
 }

@@ -80,6 +80,6 @@ func (e *Edge) View() view.Edge {
 func (e *Edge) condition(a *account) *view.Condition {
 	return &view.Condition{
 		Release: view.Release, Features: plan.SupportedFeatures, Rejects: e.rejects, Refused: e.refusals(a),
-		DiskStalled: e.Stalled(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: e.distrust() == "",
+		DiskStalled: e.Stalled(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: e.distrust() == "", InDoubt: e.recovery.Doubtful(),
 	}
 }

@@ -25,6 +25,7 @@ type Condition struct {
 	Refused      []Refusal     `cbor:"4,keyasint,omitempty"` // It lists only links of the steward that is told.
 	DiskStalled  bool          `cbor:"5,keyasint,omitempty"`
 	ClockSuspect bool          `cbor:"6,keyasint,omitempty"`
+	InDoubt      bool          `cbor:"8,keyasint,omitempty"` // An unknown id may be one that was lost.
 	DiskTrusted  bool          `cbor:"7,keyasint,omitempty"` // A start after a power loss would believe the disk.
 }
 

@@ -77,7 +77,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 		}
 	}
 	out.Rejects = describeRejects(total)
-	out.Problems = findProblems(out)
+	out.Problems = append(findProblems(out), doubtProblems(p, edges)...)
 	return out
 }
 

@@ -8,6 +8,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
 )
 
 // findProblems turns a cluster's state into what an operator should do, most urgent first. The
@@ -159,6 +160,24 @@ var edgeProblems = []struct {
 		return fmt.Sprintf("'headroom retire %s' finishes the removal.", target(names, "EDGE"))
 	},
 }}
+
+// doubtProblems names the edges that are in doubt although nothing is fenced for them, as after a forfeit.
+func doubtProblems(p *plan.Plan, edges []standing) []*v1.Problem {
+	var names []string
+	for _, id := range p.Unretired() {
+		if e := &edges[id]; e.InDoubt && !e.fenced && !e.awaited && !e.silent {
+			names = append(names, p.Nodes[id].Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return []*v1.Problem{{
+		Text: "These edges are in doubt, with nothing fenced: " + placement.SomeOf(names) + ". They answer data_loss for unknown ids, and every rejection reads CATCHING_UP.",
+		Remedy: fmt.Sprintf("'headroom fence end %s --keep-restored' attests that nothing is in use but what the edge lists, and ends the doubt.",
+			target(names, "EDGE")),
+	}}
+}
 
 func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	var down, over []string
