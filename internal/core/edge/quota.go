@@ -147,7 +147,7 @@ func (e *Edge) touch(s *share) {
 	}
 }
 
-// review asks the gauges that have news, or whose time has come, what to do.
+// review asks the estimators that have news, or whose time has come, what to do.
 func (e *Edge) review(now unit.Mono) unit.Mono {
 	if now >= e.reviewAt {
 		e.reviewAt = unit.Never
