@@ -230,7 +230,7 @@ The audit refounds nothing, so this run does not exercise the fix.
 
 A model that wrote none of the product listed the promises of the README and the manual afresh. The check left out refounding, ending a fence, every change of plan but a lower capacity, retirement,
 and the order within a batch. Five trials now cover those. The older trials' limits, timing, load and seeds are unchanged, and the new judge prints the same as the old on ten earlier records.
-What is still left out is listed in [the audit's README](../audit/README.md#the-checks).
+What is still left out is listed in [the audit's README](../verify/audit/README.md#the-checks).
 
 - **An ended fence is a Release that the operator sends.** The judge adds one to each old id, sent as the command starts and answered as it returns. The checks of revival and overbooking then apply unchanged.
 - **A reservation counts on the links that it shows**, not those of its path, so one link's old and new users add up through any changes.

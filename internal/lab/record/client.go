@@ -68,9 +68,17 @@ func (r *Record) NoteRead(i uint32, sent, answered time.Duration, a *call.Answer
 	read := Read{Sent: sent, Answered: answered, Request: i, Outcome: a.Outcome, Unconfirmed: found.Unconfirmed}
 	if terms := r.Terms.At(q.Terms); a.Outcome == call.OK {
 		_, rate := r.Held(q)
-		read.Altered = found.Rate != rate || found.Class != terms.Class || found.Group != terms.Group || found.Owner != r.ownerOf(i)
+		read.Altered = found.Rate != rate || r.Network.classOf(found.Class) != r.Network.classOf(terms.Class) || found.Group != terms.Group || found.Owner != r.ownerOf(i)
 	}
 	r.Reads = append(r.Reads, read)
+}
+
+// classOf returns the class that a name stands for. A request without one is in the last.
+func (n *Network) classOf(name string) string {
+	if name == "" && len(n.Classes) > 0 {
+		return n.Classes[len(n.Classes)-1]
+	}
+	return name
 }
 
 // Hear notes one of a request's events.
