@@ -14,7 +14,7 @@ import (
 const EnoughSeeds = 200
 
 // GCPercent suits a process that runs many seeds: each has a tiny heap and makes much garbage.
-const GCPercent = 400
+const GCPercent = 1600
 
 // Summary is what came of a range of seeds.
 type Summary struct {
