@@ -24,11 +24,17 @@ import (
 type fleet struct {
 	hosts []string
 	scale float64
+
+	maxTTL, lease time.Duration
+	trusted       string
 }
 
 func (f *fleet) register(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.hosts, "hosts", nil, "nine hosts, three for each region in turn")
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiplies the load and the capacities; at 0.5 the load fits on one core")
+	cmd.Flags().DurationVar(&f.maxTTL, "max-ttl", 0, "a longer max_ttl than 6s, so that fences outlast the run")
+	cmd.Flags().DurationVar(&f.lease, "lease", 0, "a longer lease than 4s")
+	cmd.Flags().StringVar(&f.trusted, "trust-disk", "", "the edges that have trust_disk: all, region:NAME, or ids joined by +")
 }
 
 func (f *fleet) network() (history.Network, error) {
@@ -39,6 +45,8 @@ func (f *fleet) network() (history.Network, error) {
 	for i, host := range f.hosts {
 		network.Edges[i].Peer, network.Edges[i].API = net.JoinHostPort(host, "7100"), net.JoinHostPort(host, "7101")
 	}
+	network.MaxTTL, network.Lease = max(network.MaxTTL, f.maxTTL), max(network.Lease, f.lease)
+	network.Trust(f.trusted)
 	return network, nil
 }
 
@@ -83,6 +91,7 @@ func newLoadCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		load.Keep()
 		ctx, cancel := context.WithTimeout(cmd.Context(), length)
 		defer cancel()
 		collectOnSignal(ctx)

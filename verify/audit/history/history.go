@@ -113,6 +113,8 @@ type EdgeStatus struct {
 	Done     time.Duration
 	Horizons map[string]time.Duration // by link
 	Backups  []string
+	Proof    string // what let it believe its disk when it started
+	Fenced   bool
 }
 
 // LinkStatus is what a link's steward said of it.
@@ -121,6 +123,7 @@ type LinkStatus struct {
 	Sent, Done   time.Duration
 	Holders      []string                 // edges with quota or a fence
 	Frozen       map[string]time.Duration // by silent or fenced edge: the horizon of its quota
+	FrozenKbps   Kbps
 }
 
 // Echo is one request to a process that does nothing but a synced write on the edges' disk.

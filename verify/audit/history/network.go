@@ -32,6 +32,8 @@ type Edge struct {
 	Peer   string              `json:"peer,omitempty"`
 	API    string              `json:"api,omitempty"`
 	Paths  map[string][]string `json:"paths"`
+	// TrustDisk is the topology's trust_disk. Without it, a virtual machine doubts its disk after a reboot.
+	TrustDisk bool `json:"trust_disk,omitempty"`
 }
 
 // Reach is the longest that a silent edge's quota may stay out of use.
@@ -56,6 +58,13 @@ func (n Network) Members(target string) []string {
 		}
 	}
 	return ids
+}
+
+// Trust sets trust_disk on the edges of a target.
+func (n Network) Trust(target string) {
+	for i, e := range n.Edges {
+		n.Edges[i].TrustDisk = slices.Contains(n.Members(target), e.ID)
+	}
 }
 
 // Uses gives the links on the paths of a target's edges.

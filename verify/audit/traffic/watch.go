@@ -38,8 +38,9 @@ func (l *Load) askEdge(c *conn) {
 	if err != nil {
 		return
 	}
-	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Horizons: map[string]time.Duration{}}
+	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Horizons: map[string]time.Duration{}, Proof: reply.GetProof()}
 	for _, share := range reply.GetShares() {
+		seen.Fenced = seen.Fenced || share.GetFenced()
 		if share.GetHorizon() != nil {
 			seen.Horizons[share.GetLink()] = l.offset(share.GetHorizon())
 		}
@@ -69,6 +70,7 @@ func (l *Load) askLink(c *conn, link string) {
 		return
 	}
 	seen := history.LinkStatus{Link: link, Leader: reply.GetLeader(), Sent: sent, Done: l.Now(), Frozen: map[string]time.Duration{}}
+	seen.FrozenKbps = history.Kbps(reply.GetLink().GetFrozenKbps())
 	for _, holder := range reply.GetHolders() {
 		if holder.GetQuotaKbps() == 0 {
 			continue
