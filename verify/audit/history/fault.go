@@ -15,8 +15,8 @@ type FaultKind string
 
 // The kinds of fault.
 const (
-	Crash    FaultKind = "crash"     // killed or without power, and started again on the same disk
-	DiskLoss FaultKind = "disk-loss" // the same, on an empty, old or corrupt disk
+	Crash    FaultKind = "crash"     // ended, and started again with proof that its log is current
+	DiskLoss FaultKind = "disk-loss" // the same without proof, so that it is in doubt
 	Pause    FaultKind = "pause"
 	Cut      FaultKind = "cut"     // both ways, from all other edges
 	Degrade  FaultKind = "degrade" // anything else: a lossy or one-way network, a bad disk or clock
@@ -26,7 +26,19 @@ const (
 	Lowered       FaultKind = "lowered"        // Link had only Capacity
 	Replanned     FaultKind = "replanned"      // the topology became Plan; any Edges were retired
 	FenceEnded    FaultKind = "fence-ended"    // the traffic of all that Edges admitted before losing a disk stopped at Start
+	FenceKept     FaultKind = "fence-kept"     // the same, but only for what Edges have not restored
+	Forked        FaultKind = "forked"         // the original of a cloned edge ran on, unheard
+	LinkDown      FaultKind = "link-down"      // Link was declared cut
 	Refounded     FaultKind = "refounded"      // Link's steward was founded again
+)
+
+// The labels that a verdict reads. Any other only names its fault.
+const (
+	Kill    = "kill"    // a Crash of the process alone, in the same boot
+	Stop    = "stop"    // a Crash that is a clean stop; so is any label that begins with this
+	Reboot  = "reboot"  // a DiskLoss in which the disk, though doubted, has lost nothing
+	Corrupt = "corrupt" // a DiskLoss that may have hit no record of the edge's own
+	Slow    = "slow"    // a Degrade that delays what its edges send
 )
 
 // Fault took hold between Start and Began, and its repair between Ending and Ended.
@@ -55,6 +67,12 @@ func (f Fault) Hits(edge string) bool { return slices.Contains(f.Edges, edge) }
 // Kills reports whether the fault ended its edges' processes.
 func (f Fault) Kills() bool { return f.Kind == Crash || f.Kind == DiskLoss }
 
+// Stops reports whether the fault's edges stopped cleanly.
+func (f Fault) Stops() bool { return f.Kind == Crash && strings.HasPrefix(f.Label, Stop) }
+
+// EndsFence reports whether an operator ended the fences of the fault's edges.
+func (f Fault) EndsFence() bool { return f.Kind == FenceEnded || f.Kind == FenceKept }
+
 // Silences reports whether nobody else could hear the fault's edges.
 func (f Fault) Silences() bool { return f.Kills() || f.Kind == Pause || f.Kind == Cut }
 
@@ -77,7 +95,7 @@ func (r *Record) ReadFaults(from io.Reader) error {
 		}
 		f.Edges = r.Network.Members(target)
 		switch {
-		case !f.Silences() && f.Kind != Degrade:
+		case !f.Silences() && f.Kind != Degrade && !f.EndsFence():
 			return fmt.Errorf("line %d: unknown kind %q", n, f.Kind)
 		case len(f.Edges) == 0:
 			return fmt.Errorf("line %d: unknown target %q", n, target)

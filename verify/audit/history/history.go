@@ -74,6 +74,7 @@ type Op struct {
 	Until    time.Duration // an Extend to a fixed time, in place of TTL
 	First    bool          // the first Reserve of an arrival in the open loop
 	Place    int           // from 1, among calls on this id that were sent at once and must apply in order
+	Original bool          // sent to the original of a cloned edge, and not to the clone
 
 	Due, Sent, Done time.Duration
 
@@ -113,7 +114,6 @@ type EdgeStatus struct {
 	Done     time.Duration
 	Horizons map[string]time.Duration // by link
 	Backups  []string
-	Proof    string // what let it believe its disk when it started
 	Fenced   bool
 }
 
@@ -124,6 +124,7 @@ type LinkStatus struct {
 	Holders      []string                 // edges with quota or a fence
 	Frozen       map[string]time.Duration // by silent or fenced edge: the horizon of its quota
 	FrozenKbps   Kbps
+	Slack        map[string]Kbps // by edge: its quota that no reservation uses
 }
 
 // Echo is one request to a process that does nothing but a synced write on the edges' disk.

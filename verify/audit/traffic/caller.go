@@ -25,7 +25,7 @@ type caller struct {
 }
 
 func (c caller) call(op history.Op) history.Op {
-	op.Edge, op.ID, op.Sent = c.conn.edge, c.id, c.Now()
+	op.Edge, op.ID, op.Original, op.Sent = c.conn.edge, c.id, c.conn.original, c.Now()
 	if c.conn.up() {
 		ctx, cancel := context.WithTimeout(c.ctx, c.timeout)
 		result, err := c.send(ctx, c.request(op))

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
@@ -49,6 +50,8 @@ type conn struct {
 	admission        pb.AdmissionServiceClient
 	status           pb.StatusServiceClient
 	queue            chan streamed
+	line             *line
+	original         bool // it reaches the original of an edge that has been cloned
 }
 
 func dial(edge string, access Access) (*conn, error) {
@@ -58,7 +61,8 @@ func dial(edge string, access Access) (*conn, error) {
 	}
 	// Reconnecting at once keeps the client's back-off out of the edge's time to recover.
 	const redial = 20 * time.Millisecond
-	options := []grpc.DialOption{grpc.WithNoProxy(), grpc.WithConnectParams(grpc.ConnectParams{
+	line := &line{address: address.Host}
+	options := []grpc.DialOption{grpc.WithContextDialer(line.dial), grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff: backoff.Config{BaseDelay: redial, Multiplier: 1, MaxDelay: redial}, MinConnectTimeout: time.Second,
 	})}
 	if access.TLS == nil {
@@ -72,8 +76,11 @@ func dial(edge string, access Access) (*conn, error) {
 	}
 	client.Connect()
 	return &conn{
-		edge: edge, url: access.URLs[edge], token: access.Token, grpc: client,
-		http:      &http.Client{Transport: &http.Transport{TLSClientConfig: access.TLS.Clone(), MaxIdleConnsPerHost: 64, MaxConnsPerHost: 256}},
+		edge: edge, url: access.URLs[edge], token: access.Token, grpc: client, line: line,
+		http: &http.Client{Transport: &http.Transport{
+			TLSClientConfig: access.TLS.Clone(), MaxIdleConnsPerHost: 64, MaxConnsPerHost: 256,
+			DialContext: func(ctx context.Context, _, host string) (net.Conn, error) { return line.dial(ctx, host) },
+		}},
 		admission: pb.NewAdmissionServiceClient(client), status: pb.NewStatusServiceClient(client),
 		queue: make(chan streamed, 1024),
 	}, nil

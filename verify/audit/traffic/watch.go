@@ -38,7 +38,7 @@ func (l *Load) askEdge(c *conn) {
 	if err != nil {
 		return
 	}
-	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Horizons: map[string]time.Duration{}, Proof: reply.GetProof()}
+	seen := history.EdgeStatus{Edge: c.edge, Done: l.Now(), Horizons: map[string]time.Duration{}}
 	for _, share := range reply.GetShares() {
 		seen.Fenced = seen.Fenced || share.GetFenced()
 		if share.GetHorizon() != nil {
@@ -70,12 +70,13 @@ func (l *Load) askLink(c *conn, link string) {
 		return
 	}
 	seen := history.LinkStatus{Link: link, Leader: reply.GetLeader(), Sent: sent, Done: l.Now(), Frozen: map[string]time.Duration{}}
-	seen.FrozenKbps = history.Kbps(reply.GetLink().GetFrozenKbps())
+	seen.FrozenKbps, seen.Slack = history.Kbps(reply.GetLink().GetFrozenKbps()), map[string]history.Kbps{}
 	for _, holder := range reply.GetHolders() {
 		if holder.GetQuotaKbps() == 0 {
 			continue
 		}
 		seen.Holders = append(seen.Holders, holder.GetEdge())
+		seen.Slack[holder.GetEdge()] += history.Kbps(holder.GetQuotaKbps() - holder.GetReservedKbps())
 		if holder.GetReturnsAt() != nil {
 			seen.Frozen[holder.GetEdge()] = l.offset(holder.GetReturnsAt())
 		}
@@ -134,4 +135,17 @@ func (l *Load) Voters(link string) ([]string, error) {
 		}
 	}
 	return nil, cmp.Or(err, errors.New("no leader answered"))
+}
+
+// Backups are those that an edge was last seen to have.
+func (l *Load) Backups(edge string) (backups []string) {
+	l.note(func(r *history.Record) {
+		for _, seen := range slices.Backward(r.Edges) {
+			if seen.Edge == edge {
+				backups = seen.Backups
+				return
+			}
+		}
+	})
+	return backups
 }

@@ -20,6 +20,8 @@ import (
 type cluster struct {
 	binary, dir, topology string
 	up                    *exec.Cmd
+	clones                []*exec.Cmd
+	marks                 []string // the clones' run folders
 	access                traffic.Access
 }
 
@@ -49,6 +51,13 @@ func startCluster(ctx context.Context, binary, dir string, network history.Netwo
 }
 
 func (c *cluster) stop() error {
+	for _, clone := range c.clones {
+		_ = clone.Process.Kill() // the trial is over, and one that has exited shows in the record
+		_ = clone.Wait()
+	}
+	for _, marks := range c.marks {
+		_ = os.RemoveAll(marks) // a few bytes, which a reboot removes too
+	}
 	return errors.Join(c.up.Process.Signal(syscall.SIGTERM), c.up.Wait())
 }
 
@@ -71,7 +80,7 @@ func (c *cluster) apply(network history.Network) error {
 	if err := c.describe(network); err != nil {
 		return err
 	}
-	return c.command("apply", c.topology)
+	return c.command("apply", c.topology, "--yes")
 }
 
 func (c *cluster) logs(edge string) string { return filepath.Join(c.dir, "nodes", edge, "data", "log") }

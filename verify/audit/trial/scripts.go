@@ -37,7 +37,7 @@ func Together(mixes uint64) []Trial {
 	for n := range mixes {
 		trials = append(trials, mixed(n+1))
 	}
-	return append(trials, operated...)
+	return slices.Concat(trials, operated, started)
 }
 
 // scripted are the trials of one fault at a time.
@@ -66,7 +66,7 @@ var scripted = []Trial{
 		s.pause("all", pastHorizon)
 		s.wait(settle + 2)
 	}},
-	{Name: "cuts", Needs: []string{verdict.CutOffAdmits, verdict.RegionTransfers, verdict.Reclaims, verdict.FrozenWindows}, script: func(s *stage) {
+	{Name: "cuts", Needs: []string{verdict.CutOffAdmits, verdict.Reclaims, verdict.FrozenWindows}, script: func(s *stage) {
 		s.cut(s.Leader("tight"), pastHorizon)
 		s.wait(settle)
 		s.cut("region:north", pastHorizon)

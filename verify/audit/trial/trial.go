@@ -19,10 +19,12 @@ import (
 type Trial struct {
 	Name string
 	// Needs are the kinds of evidence, beyond the usual, without which a pass would be empty.
-	Needs  []string
-	maxTTL time.Duration // zero for the network's own
-	spare  bool          // the network has a further link, on no path at first
-	script func(*stage)
+	Needs   []string
+	maxTTL  time.Duration // zero for the network's own
+	spare   bool          // the network has a further link, on no path at first
+	trusted bool          // every edge has trust_disk
+	keeps   bool          // the load has long-lived reservations too
+	script  func(*stage)
 }
 
 // A collection of the load's heap slows it for a tenth of a second or more, which would count as the
@@ -45,6 +47,9 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	if t.spare {
 		network.Links[spareLink] = history.Link{Capacity: spareCapacity}
 	}
+	if t.trusted {
+		network.Trust("all")
+	}
 	c, err := startCluster(ctx, binary, dir, network)
 	if err != nil {
 		return nil, err
@@ -54,6 +59,9 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 		return nil, errors.Join(err, c.stop())
 	}
 	s := &stage{ctx: ctx, cluster: c, Load: load, network: network, seed: seed}
+	if t.keeps {
+		load.Keep()
+	}
 	probing, endProbe := context.WithCancel(ctx)
 	var probe sync.WaitGroup
 	var syncs []time.Duration
@@ -130,7 +138,7 @@ func (s *stage) kill(target string, seconds float64) {
 }
 
 func (s *stage) killAround(target string, meanwhile func()) {
-	s.during(history.Crash, "kill", target, s.do("kill", target), meanwhile, s.do("restart", target))
+	s.during(history.Crash, history.Kill, target, s.do("kill", target), meanwhile, s.do("restart", target))
 }
 
 func (s *stage) killRegions(seconds float64, regions ...string) {
@@ -150,7 +158,7 @@ func (s *stage) cut(target string, seconds float64) {
 }
 
 func (s *stage) slow(target string, seconds float64) {
-	s.during(history.Degrade, "slow", target, s.do("slow", target, "300ms"), func() { s.wait(seconds) }, s.do("heal", target))
+	s.during(history.Degrade, history.Slow, target, s.do("slow", target, "300ms"), func() { s.wait(seconds) }, s.do("heal", target))
 }
 
 func (s *stage) spoil(label, edge string, how func()) {
@@ -160,7 +168,7 @@ func (s *stage) spoil(label, edge string, how func()) {
 func (s *stage) wipe(edge string) { s.spoil("wipe", edge, s.do("wipe", edge)) }
 
 func (s *stage) corrupt(edge string) {
-	s.spoil("corrupt", edge, func() { s.must(s.cluster.corrupt(edge)) })
+	s.spoil(history.Corrupt, edge, func() { s.must(s.cluster.corrupt(edge)) })
 }
 
 // restore goes back to a copy so recent that much of what it holds has been released but not expired.

@@ -11,10 +11,10 @@ import (
 // dropped is the Reason of the Release that stands for the end of a fence.
 const dropped = "by the end of a fence"
 
-// endOfFence finds the operator's end to the fence that a lost disk began.
-func (j *judge) endOfFence(lost history.Fault) (end history.Fault, ok bool) {
+// endOfFence finds the operator's end to the fence that a lost disk began on an edge.
+func (j *judge) endOfFence(lost history.Fault, edge string) (end history.Fault, ok bool) {
 	for _, f := range j.Faults {
-		if f.Kind == history.FenceEnded && f.Start > lost.Ended && slices.Equal(f.Edges, lost.Edges) {
+		if f.EndsFence() && f.Start > lost.Ended && f.Hits(edge) {
 			return f, f.Start < lost.Ended+j.Network.Reach()
 		}
 	}
@@ -28,21 +28,30 @@ func (j *judge) fenceEnds(f history.Fault) time.Duration {
 	if !makesFence(f) {
 		return f.Ended
 	}
-	if end, ok := j.endOfFence(f); ok {
-		return end.Ended
+	if f.Kind == history.Refounded {
+		return f.Ended + j.Network.Reach()
 	}
-	return f.Ended + j.Network.Reach()
+	last := f.Ended
+	for _, edge := range f.Edges {
+		end, ok := j.endOfFence(f, edge)
+		if !ok {
+			return f.Ended + j.Network.Reach()
+		}
+		last = max(last, end.Ended)
+	}
+	return last
 }
 
 // withDrops adds a Release for each ended fence that covers the id. The operator has stopped its
 // traffic by the command's start, and it is dropped once the command returns. An admit that the
-// disk may have taken with it need not stay dead, so its Release counts as unanswered.
+// disk may have taken with it need not stay dead, so its Release counts as unanswered. A fence that keeps
+// what is restored ends only such an admit, or one whose last change the disk may have taken.
 func (j *judge) withDrops(s story) story {
 	for _, l := range j.losses {
 		if l.edge != s[0].Edge {
 			continue
 		}
-		end, ok := j.endOfFence(l.Fault)
+		end, ok := j.endOfFence(l.Fault, l.edge)
 		if !ok {
 			continue
 		}
@@ -50,13 +59,26 @@ func (j *judge) withDrops(s story) story {
 		for _, op := range s {
 			switch old := op.Sent < l.Began; {
 			case op.Outcome != history.Live || op.Got.Expires < l.Began:
+			case end.Kind == history.FenceKept:
+				if old && op.Call != history.Get && op.Call != history.List && j.mayForget(op, drop) {
+					drop.Outcome = history.Uncertain
+				}
+			case !old && !op.Got.Unconfirmed && op.Done < end.Start: // it was renewed, and so is ordinary
+				drop.Outcome = history.Unsent
+			case drop.Outcome == history.Unsent:
 			case old && !j.mayForget(op, drop), !old && op.Got.Unconfirmed && op.Done < end.Start && s[0].Sent < l.Began:
 				drop.Outcome = history.Released
 			case old && drop.Outcome == "":
 				drop.Outcome = history.Uncertain
 			}
 		}
-		if drop.Outcome != "" {
+		renewing := slices.ContainsFunc(s, func(op *history.Op) bool {
+			return changes(op) && mayHaveApplied(op) && l.Began < op.Done && op.Sent < end.Ended && (op.Outcome == history.Uncertain || !op.Got.Unconfirmed)
+		})
+		if drop.Outcome == history.Released && renewing {
+			drop.Outcome = history.Uncertain
+		}
+		if drop.Outcome != "" && drop.Outcome != history.Unsent {
 			s = append(s, drop)
 		}
 	}
@@ -72,7 +94,8 @@ func (j *judge) checkUnfenced(f history.Fault) {
 		}
 	}
 	for _, seen := range j.Links {
-		if _, frozen := seen.Frozen[f.Edges[0]]; frozen && seen.Done < until {
+		frozen := slices.ContainsFunc(f.Edges, func(edge string) bool { _, ok := seen.Frozen[edge]; return ok })
+		if frozen && seen.Done < until {
 			last, fenced = max(last, seen.Sent), fenced || seen.Sent > f.Start-refillLimit
 		}
 	}

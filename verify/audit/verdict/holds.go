@@ -17,6 +17,7 @@ type span struct{ from, to time.Duration }
 
 // hold is bandwidth of one reservation on one link.
 type hold struct {
+	story story
 	edge  string
 	asked time.Duration // when the reservation was first asked for
 	kbps  history.Kbps
@@ -59,7 +60,7 @@ func (j *judge) addHolds(s story) {
 	}
 	add := func(link string, kbps history.Kbps, l, h span) {
 		if kbps > 0 {
-			j.holds[link] = append(j.holds[link], hold{first.Edge, held.from, kbps, l.within(live), h.within(held)})
+			j.holds[link] = append(j.holds[link], hold{s, first.Edge, held.from, kbps, l.within(live), h.within(held)})
 		}
 	}
 	current, since := rates(first, first.Got.Terms), time.Duration(0)

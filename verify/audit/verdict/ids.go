@@ -33,6 +33,8 @@ func mayHaveApplied(op *history.Op) bool {
 	return op.Outcome == history.Live || op.Outcome == history.Released || op.Outcome == history.Uncertain
 }
 
+func changes(op *history.Op) bool { return op.Call == history.Extend || op.Call == history.Modify }
+
 func (j *judge) checkIDs(edge string) {
 	stories := map[string]story{}
 	for _, op := range j.byEdge[edge] {
@@ -52,9 +54,7 @@ func (j *judge) checkStory(s story) {
 	for _, op := range s {
 		if name, why := j.checkAnswer(s, op); name != "" {
 			j.violate(name, "%s %s: the %s at %.3f %s%v", op.Edge, op.ID, op.Call, op.Sent.Seconds(), why, s)
-			if !name.Documented() {
-				break // what follows would rest on a wrong answer
-			}
+			break // what follows would rest on a wrong answer
 		}
 	}
 	j.addHolds(s)
@@ -92,7 +92,7 @@ func (j *judge) addListings(edge string, stories map[string]story) {
 		}
 		j.Evidence[listings]++
 		for _, op := range j.byEdge[edge] {
-			if op.Outcome == history.Live && op.Done < listing.Sent && listing.Done < op.Got.Expires && !listed[op.ID] {
+			if op.Outcome == history.Live && !op.Original && op.Done < listing.Sent && listing.Done < op.Got.Expires && !listed[op.ID] {
 				listed[op.ID] = true
 				add(history.NotFound, history.Reservation{ID: op.ID})
 			}
@@ -217,8 +217,6 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return name
 	}
 	reusable := op.Call == history.Reserve && op.Done > s[0].Sent+staysDead
-	// A call that was sent before the kill may have been answered before it too, however late that was read.
-	restored := k.kept != nil && j.between(k.kept, op, func(f history.Fault) bool { return fences(f) && (op.Got.Unconfirmed || op.Sent > f.Began) })
 	least, most := j.expiryAsked(s, op)
 	switch {
 	case op.Got.ID != op.ID || !k.asked && op.Call != history.Reserve:
@@ -250,10 +248,9 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return orStale(WrongTerms, k.kept), "shows terms that it cannot have"
 	case op.Call == history.Reserve && !k.asked && op.Got.Terms != op.Asked:
 		return WrongTerms, "was granted other terms than it asked"
-	case restored && !op.Got.Unconfirmed:
-		return WrongAnswer, "vouches for what it has only from a backup"
-	case restored && (op.Got.Expires > k.ceiling+rounding || !slices.Contains(k.terms, op.Got.Terms)):
-		return WrongAnswer, "changed a restored reservation"
+	}
+	if why := j.checkRestored(s, op, k); why != "" {
+		return WrongAnswer, why
 	}
 	if k.kept != nil {
 		j.Evidence[liveReads]++
@@ -288,24 +285,19 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	live := func(answer *history.Op) bool {
 		return answer != nil && !k.releasing && op.Done < answer.Got.Expires-j.Skew
 	}
-	changes := op.Call == history.Extend || op.Call == history.Modify
-	diskLost := j.between(s[0], op, losesDisk)
+	diskLost := j.between(s[0], op, losesDisk) || s[0].Original && !op.Original
 	switch {
 	case op.Outcome == history.Exists && op.Asked == k.admitted:
 		return WrongAnswer, "repeated the terms that were admitted"
-	case op.Outcome == history.Exists, !live(k.promised), changes && op.Outcome == history.Rejected:
+	case op.Outcome == history.Exists, !live(k.promised), changes(op) && op.Outcome == history.Rejected:
 		return "", ""
-	case changes && op.Outcome == history.Ended && diskLost: // restored reservations cannot be changed
-		return "", ""
-	case changes && op.Outcome == history.Ended && j.mayHaveDeparted(s, op):
+	case changes(op) && op.Outcome == history.Ended && j.mayHaveDeparted(s, op):
 		return "", ""
 	case diskLost && (op.Outcome == history.NotFound || op.Outcome == history.Ended):
 		return WrongNotFound, "denies a live id that the edge cannot know about"
-	case diskLost && !live(k.kept):
+	case diskLost && (!live(k.kept) || s[0].Original):
 		j.Evidence[forgotten]++
 		return "", ""
-	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s[0], op) && j.mayBeUnvouched(s, op):
-		return LimitRejectsLive, "rejects a live id that its old disk never saw"
 	case diskLost && op.Outcome == history.Rejected:
 		return StaleAnswer, "rejects a live id, as if nothing were reserved"
 	case diskLost:

@@ -25,8 +25,8 @@ func (j *judge) checkLinks() {
 			peaks = append(peaks, fmt.Sprintf("%s %.2f%%", id, 100*float64(top.kbps)/float64(link.Capacity)))
 		}
 		for _, f := range j.Faults {
-			// A cut-off group may take a steward with it, and then rightly moves quota.
-			if f.Silences() && (f.Kind != history.Cut || len(f.Edges) == 1) {
+			// No region holds a steward's majority. An edge that stops cleanly has reported.
+			if f.Silences() && !f.Stops() {
 				j.checkFrozen(id, f)
 			}
 		}
@@ -41,19 +41,26 @@ func (j *judge) checkFrozen(link string, f history.Fault) {
 	old := func(h hold) bool { return f.Hits(h.edge) }
 	if fences(f) { // the fence outlasts the restart
 		frozen.to = history.Never
-		if end, ok := j.endOfFence(f); ok {
-			frozen.to = end.Start
+		for _, edge := range f.Edges {
+			if end, ok := j.endOfFence(f, edge); ok {
+				frozen.to = min(frozen.to, end.Start)
+			}
 		}
-		old = func(h hold) bool { return f.Hits(h.edge) && h.asked < f.Ending }
+		old = func(h hold) bool { return f.Hits(h.edge) && (h.asked < f.Ending || h.story[0].Original) }
 	}
-	var quota history.Kbps
+	var theirs, rest []hold
 	holders := map[string]bool{}
 	for _, h := range j.holds[link] {
 		if old(h) && h.live.from < f.Start && f.Began+j.Skew < h.live.to && !j.between(&history.Op{Sent: h.asked}, &history.Op{Edge: h.edge, Done: f.Start}, losesDisk) {
-			quota += h.kbps
+			theirs = append(theirs, h)
 			holders[h.edge] = true
 		}
+		if old(h) { // it takes new quota from when it is renewed
+			h.live.from = max(h.live.from, h.story.renewed(f))
+		}
+		rest = append(rest, h)
 	}
+	quota := sum(theirs, whenLive).peak(span{f.Start, f.Start}).kbps
 	for edge := range holders {
 		frozen.to = min(frozen.to, j.lastStatus(edge, f.Began).Horizons[link])
 	}
@@ -61,7 +68,7 @@ func (j *judge) checkFrozen(link string, f history.Fault) {
 		return
 	}
 	j.Evidence[FrozenWindows]++
-	others := sum(slices.DeleteFunc(slices.Clone(j.holds[link]), old), whenLive).peak(frozen)
+	others := sum(rest, whenLive).peak(frozen)
 	if capacity := j.Network.Links[link].Capacity; others.kbps+quota > capacity {
 		j.violate(EarlyReclaim, "%v froze %d kbps of %s until %v, yet others had %d of %d at %v", f, quota, link, frozen.to, others.kbps, capacity, others.at)
 	}

@@ -29,7 +29,7 @@ func (j *judge) findLosses() {
 			}
 			l := loss{Fault: f, edge: edge, crash: f.Start, backups: j.lastStatus(edge, f.Began).Backups}
 			for _, op := range j.byEdge[edge] {
-				if op.Outcome == history.Live && op.Sent < f.Began {
+				if op.Outcome == history.Live && op.Sent < f.Began && !op.Original {
 					l.crash = max(l.crash, op.Sent)
 				}
 			}
@@ -57,13 +57,13 @@ func (j *judge) between(earlier, later *history.Op, matches func(history.Fault) 
 func losesDisk(f history.Fault) bool { return f.Kind == history.DiskLoss }
 
 // fences reports whether the edge is sure to notice the loss, and so to begin a new life.
-func fences(f history.Fault) bool { return f.Label == "wipe" || f.Label == "restore" }
+func fences(f history.Fault) bool { return losesDisk(f) && f.Label != history.Corrupt }
 
 // mayForget reports whether the guarantees let a lost disk take an answer before a later call:
 // it came in the last 100 ms, or the edge had no sound backup in reach.
 func (j *judge) mayForget(answer, later *history.Op) bool {
 	for _, l := range j.losses {
-		if l.edge != answer.Edge || answer.Sent > l.Began || later.Done < l.Ending {
+		if l.edge != answer.Edge || l.Label == history.Reboot || answer.Sent > l.Began || later.Done < l.Ending {
 			continue
 		}
 		troubled := func(edge string, until time.Duration, matches func(history.Fault) bool) bool {
@@ -71,7 +71,7 @@ func (j *judge) mayForget(answer, later *history.Op) bool {
 				return f.Start != l.Start && f.Hits(edge) && matches(f) && f.Overlaps(answer.Done-recovery, until)
 			})
 		}
-		unreachable := troubled(l.edge, answer.Done+backupLag, func(f history.Fault) bool { return f.Kind == history.Cut || f.Label == "slow" })
+		unreachable := troubled(l.edge, answer.Done+backupLag, func(f history.Fault) bool { return f.Kind == history.Cut || f.Label == history.Slow })
 		backedUp := slices.ContainsFunc(l.backups, func(backup string) bool {
 			return !troubled(backup, min(later.Done, l.Ended+recovery), func(history.Fault) bool { return true })
 		})
@@ -80,29 +80,4 @@ func (j *judge) mayForget(answer, later *history.Op) bool {
 		}
 	}
 	return false
-}
-
-// rolledBackPast reports whether, by the later call, the edge's disk had been rolled back in place
-// to a snapshot from before the earlier one was answered.
-func (j *judge) rolledBackPast(earlier, later *history.Op) bool {
-	var snapshot time.Duration
-	return j.between(earlier, later, func(f history.Fault) bool {
-		for _, o := range j.Faults {
-			if o.Label == "snapshot" && o.Hits(later.Edge) && o.Start < f.Start {
-				snapshot = o.Start
-			}
-		}
-		return f.Label == "rollback" && snapshot < earlier.Done
-	})
-}
-
-// mayBeUnvouched reports whether an edge may still be waiting to hear that its disk is old: a fault
-// has only just ended, and the edge has not shown the id since the disk was lost.
-func (j *judge) mayBeUnvouched(s story, op *history.Op) bool {
-	troubled := slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
-		return f.Kind != history.Shift && f.Overlaps(op.Sent-recovery, op.Done)
-	})
-	return troubled && !slices.ContainsFunc(s, func(o *history.Op) bool {
-		return o.Outcome == history.Live && o.Done < op.Sent && !j.between(o, op, losesDisk)
-	})
 }

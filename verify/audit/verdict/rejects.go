@@ -41,7 +41,7 @@ func (j *judge) checkRejects() {
 	causes := map[string]int{}
 	for i := range j.Ops {
 		op := &j.Ops[i]
-		if !op.First || op.Sent > j.Length || !j.settled(op) {
+		if !op.First || op.Sent > j.Length {
 			continue
 		}
 		route := j.planAt(op.Sent).Route(op.Edge, op.Asked.Path)
@@ -51,7 +51,14 @@ func (j *judge) checkRejects() {
 				return used*100 >= capacity*95 || used+op.Asked.Kbps > capacity
 			}))
 		}
-		if slices.ContainsFunc(route, func(id string) bool { return j.Network.Links[id].Thin }) {
+		isThin := slices.ContainsFunc(route, func(id string) bool { return j.Network.Links[id].Thin })
+		if !isThin && hadRoom(held) {
+			j.missed = append(j.missed, op)
+		}
+		if !j.settled(op) {
+			continue
+		}
+		if isThin {
 			if hadRoom(held) {
 				thin++
 			}

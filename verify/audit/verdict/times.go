@@ -108,13 +108,16 @@ func (j *judge) checkFault(f history.Fault) {
 	case f.Kind == history.Refounded:
 		j.checkRefounded(f)
 		return
-	case f.Kind == history.FenceEnded:
+	case f.Kind == history.Forked:
+		j.checkFork(f)
+		return
+	case f.EndsFence():
 		j.checkUnfenced(f)
 		return
 	case f.Kills() || f.Kind == history.Pause:
 		for _, edge := range f.Edges {
 			if slices.ContainsFunc(j.byEdge[edge], func(op *history.Op) bool {
-				return op.Outcome == history.Live && f.Began+backupLag < op.Sent && op.Done < f.Ending
+				return op.Outcome == history.Live && !op.Original && f.Began+backupLag < op.Sent && op.Done < f.Ending
 			}) {
 				j.violate(Empty, "%v did not land: %s answered meanwhile", f, edge)
 			}
@@ -122,21 +125,30 @@ func (j *judge) checkFault(f history.Fault) {
 	}
 	if outage, ok := j.regionOutageAround(f); ok {
 		j.Evidence[RestartsInOutage]++
-		j.checkResumes(f, "local", SlowRestart) // the limit covers only stewards with members in the dead region
-		j.checkResumes(f, "wide", LimitFourOfFive)
+		j.checkResumes(f, "local")
+		j.checkResumes(f, "wide")
 		f.Ending, f.Ended = outage.Ending, outage.Ended
-		j.checkResumes(f, "wide", SlowRestart)
+		j.checkResumes(f, "wide")
+		return
+	}
+	if j.crashedOutOfReach(f) {
+		j.Evidence[CrashesOutOfReach]++
+		j.checkResumes(f, "wide")
 		return
 	}
 	if f.Kind == history.Shift || !j.alone(f) {
 		return
 	}
-	j.checkResumes(f, "wide", SlowRestart)
+	j.checkResumes(f, "wide")
 	if !f.Silences() {
 		return
 	}
 	if len(f.Edges) < len(j.Network.Edges) {
-		j.checkReturn(f)
+		if f.Stops() {
+			j.checkSlack(f)
+		} else {
+			j.checkReturn(f)
+		}
 		j.checkRefills(f)
 	}
 	if f.Kind == history.Cut {
@@ -145,7 +157,7 @@ func (j *judge) checkFault(f history.Fault) {
 }
 
 // checkResumes times each edge's first admit on a path after the repair.
-func (j *judge) checkResumes(f history.Fault, path string, name Name) {
+func (j *judge) checkResumes(f history.Fault, path string) {
 	var slowest time.Duration
 	for _, edge := range f.Edges {
 		first, standing := history.Never, map[string]bool{}
@@ -166,7 +178,7 @@ func (j *judge) checkResumes(f history.Fault, path string, name Name) {
 	if f.Kind == history.Crash && len(f.Edges) == 1 {
 		limit = restartLimit
 	}
-	j.within(name, slowest, limit, fmt.Sprintf("%v: first admit on path %s after the repair", f, path))
+	j.within(SlowRestart, slowest, limit, fmt.Sprintf("%v: first admit on path %s after the repair", f, path))
 }
 
 // checkCutOff compares a cut-off edge, while its lease lasts, with itself before the cut.
@@ -214,7 +226,7 @@ func (j *judge) checkTransfers() {
 }
 
 // checkRefills finds the longest wait for a baton that a fault should not stop: one between two
-// other edges whose steward lost its leader, or one inside a region that is cut off.
+// other edges whose steward lost its leader.
 func (j *judge) checkRefills(f history.Fault) {
 	for _, id := range slices.Sorted(maps.Keys(j.Network.Links)) {
 		ends, leader := j.Network.Links[id].Baton, ""
@@ -226,21 +238,17 @@ func (j *judge) checkRefills(f history.Fault) {
 				leader = seen.Leader
 			}
 		}
-		watched, limit, evidence := span{f.Began, f.Began + 2*refillLimit}, refillLimit, LeaderLosses
-		switch {
-		case len(f.Edges) == 1 && f.Hits(leader) && !slices.Contains(ends, leader):
-		case f.Kind == history.Cut && f.Hits(ends[0]) && f.Hits(ends[1]):
-			watched.to, limit, evidence = f.Ending, recovery, RegionTransfers
-		default:
+		if len(f.Edges) != 1 || !f.Hits(leader) || slices.Contains(ends, leader) {
 			continue
 		}
+		watched := span{f.Began, f.Began + 2*refillLimit}
 		longest, last := time.Duration(0), watched.from
 		for _, at := range append(j.handovers(id), j.Length) {
 			if at > last && last < watched.to {
 				longest, last = max(longest, at-last), at
 			}
 		}
-		j.Evidence[evidence]++
-		j.within(SlowRefill, longest, limit, fmt.Sprintf("%v: longest gap between transfers on %s", f, id))
+		j.Evidence[LeaderLosses]++
+		j.within(SlowRefill, longest, refillLimit, fmt.Sprintf("%v: longest gap between transfers on %s", f, id))
 	}
 }

@@ -32,6 +32,7 @@ const (
 	WrongAnswer   Name = "wrong-answer"
 	EarlyReclaim  Name = "early-reclaim"
 	StaleVote     Name = "stale-vote"
+	NeedlessDoubt Name = "needless-doubt"
 	Empty         Name = "empty"
 )
 
@@ -49,9 +50,7 @@ const (
 
 // Misses that the guarantees own up to. Each is drawn as narrowly as they draw it.
 const (
-	LimitRejectsLive Name = "limit:rejects-live"
-	LimitLateQuota   Name = "limit:late-quota"
-	LimitFourOfFive  Name = "limit:four-of-five"
+	LimitLateQuota Name = "limit:late-quota"
 )
 
 // Documented reports whether the guarantees state the miss as a limit.
@@ -67,7 +66,11 @@ const (
 	ReadsAfterCrash    = "reads after a crash"
 	ReadsAfterDiskLoss = "reads after a lost disk"
 	CutOffAdmits       = "admits while cut off"
-	RegionTransfers    = "transfers inside a cut-off region"
+	CrashesOutOfReach  = "crashes out of reach timed"
+	Renewals           = "restored reservations renewed"
+	KeptReads          = "reads of what a fence's end kept"
+	CleanStops         = "clean stops whose slack was watched"
+	OriginalAdmits     = "admits by a cloned edge's original"
 	LeaderLosses       = "leader losses timed"
 	Reclaims           = "reclaims timed"
 	FrozenWindows      = "frozen quotas watched"
@@ -105,6 +108,7 @@ type judge struct {
 	holds   map[string][]hold        // by link
 	losses  []loss
 	plans   []plan
+	missed  []*history.Op     // the false rejects, in settled time or not
 	overdue map[string][]span // by link: when quota was frozen within LimitLateQuota
 }
 
@@ -129,12 +133,14 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	}
 	j.checkLinks()
 	j.checkThaw()
+	j.checkDoubt()
 	j.checkRejects()
 	j.checkLatency()
 	j.checkTransfers()
 	for _, f := range r.Faults {
 		j.checkFault(f)
 	}
+	j.showCosts()
 	usual := []string{"Reserve live", "Reserve rejected", "Release released", "Extend live", "Modify live",
 		liveReads, deadReads, listings, transfers, fullLinks, settledTries}
 	for _, need := range slices.Concat(usual, needs) {

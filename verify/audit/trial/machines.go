@@ -1,0 +1,91 @@
+package trial
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+func (c *cluster) folder(edge string) string { return filepath.Join(c.dir, "nodes", edge) }
+
+// zeroTail makes the last 4 KiB that a killed edge wrote to its own log read back as zeros.
+func (c *cluster) zeroTail(edge string) error {
+	files, err := filepath.Glob(filepath.Join(c.logs(edge), "edge-*", "*.seg"))
+	if err != nil {
+		return err
+	}
+	// The next file may have been made ready, and is then all zeros.
+	for _, file := range slices.Backward(files) {
+		content, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		if end := len(bytes.TrimRight(content, "\x00")); end > 0 {
+			clear(content[max(0, end-4096):end])
+			return os.WriteFile(file, content, 0o600)
+		}
+	}
+	return fmt.Errorf("no log of its own in %s", c.logs(edge))
+}
+
+// breakDisk makes every write of a running edge fail that lies past the first 4 KiB of a file.
+func (c *cluster) breakDisk(edge string) error {
+	commands, err := filepath.Glob("/proc/[0-9]*/cmdline")
+	if err != nil {
+		return err
+	}
+	for _, file := range commands {
+		command, _ := os.ReadFile(file) // other processes come and go
+		if slices.Contains(strings.Split(string(command), "\x00"), c.folder(edge)) {
+			return exec.Command("prlimit", "--pid", filepath.Base(filepath.Dir(file)), "--fsize=4096").Run()
+		}
+	}
+	return fmt.Errorf("no process runs %s", c.folder(edge))
+}
+
+// startClone runs a copy of a paused edge's folder as another machine would, with a boot mark of its own.
+func (c *cluster) startClone(edge, peer, api string) error {
+	folder := filepath.Join(c.dir, "clone-"+edge)
+	if out, err := exec.Command("cp", "-a", c.folder(edge), folder).CombinedOutput(); err != nil {
+		return fmt.Errorf("cp: %w: %s", err, out)
+	}
+	log, err := os.Create(filepath.Join(folder, "edge.log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	marks, err := os.MkdirTemp("/dev/shm", "audit-")
+	if err != nil {
+		return err
+	}
+	c.marks = append(c.marks, marks)
+	clone := exec.Command(c.binary, "edge", "--dir", folder, "--api-listen", api, "--peer-listen", peer)
+	clone.Env, clone.Stderr = append(os.Environ(), "HEADROOM_RUN_DIR="+marks), log
+	if err := clone.Start(); err != nil {
+		return err
+	}
+	c.clones = append(c.clones, clone)
+	for range 500 {
+		if conn, err := net.Dial("tcp", api); err == nil {
+			return conn.Close()
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return errors.New("the clone of " + edge + " does not listen")
+}
+
+// freeAddress is one on loopback that nothing listens at.
+func freeAddress() (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	return listener.Addr().String(), listener.Close()
+}
