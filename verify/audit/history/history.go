@@ -49,16 +49,22 @@ const (
 	Unsent    Outcome = "unsent"    // there was no connection, so it never left the client
 )
 
-// Terms are a reservation's path and rate.
+// Terms are a reservation's path, rate and group.
 type Terms struct {
-	Path string
-	Kbps Kbps
+	Path  string
+	Kbps  Kbps
+	Group string
 }
+
+// Tags are what a reservation keeps from its Reserve, whatever is changed later.
+type Tags struct{ Class, Owner string }
 
 // Reservation is one as an edge stated it.
 type Reservation struct {
 	ID string
 	Terms
+	Tags
+	Stranded    bool
 	Expires     time.Duration
 	Unconfirmed bool
 	Astray      bool   // its links are not those of its path in Record.Network
@@ -70,6 +76,9 @@ type Op struct {
 	Call     Call
 	Edge, ID string
 	Asked    Terms
+	Fallback Kbps // a second option, after Asked
+	Tags     Tags
+	Wait     time.Duration
 	TTL      time.Duration
 	Until    time.Duration // an Extend to a fixed time, in place of TTL
 	First    bool          // the first Reserve of an arrival in the open loop
@@ -83,10 +92,18 @@ type Op struct {
 	Reason, Link string // of a rejection; for an error, Reason is its message
 }
 
+// Choices are the terms that the call would accept, best first.
+func (o Op) Choices() []Terms {
+	if o.Fallback == 0 {
+		return []Terms{o.Asked}
+	}
+	return []Terms{o.Asked, {o.Asked.Path, o.Fallback, o.Asked.Group}}
+}
+
 func (o Op) String() string {
 	text := fmt.Sprintf("%.3f..%.3f %s", o.Sent.Seconds(), o.Done.Seconds(), o.Call)
 	if o.Asked != (Terms{}) {
-		text += fmt.Sprint(" ", o.Asked)
+		text += fmt.Sprint(" ", o.Choices())
 	}
 	if o.TTL != 0 {
 		text += fmt.Sprintf(" ttl %.3f", o.TTL.Seconds())
@@ -97,15 +114,53 @@ func (o Op) String() string {
 	if o.Outcome != Live {
 		return fmt.Sprintf("%s -> %s %s %s", text, o.Outcome, o.Reason, o.Link)
 	}
-	return fmt.Sprintf("%s -> %v expires %.3f unconfirmed=%t", text, o.Got.Terms, o.Got.Expires.Seconds(), o.Got.Unconfirmed)
+	return fmt.Sprint(text, " -> ", o.Got)
+}
+
+func (r Reservation) String() string {
+	text := fmt.Sprintf("%v expires %.3f %s", r.Terms, r.Expires.Seconds(), r.Links)
+	if r.Tags != (Tags{}) {
+		text += fmt.Sprintf(" %q", r.Tags)
+	}
+	if r.Unconfirmed {
+		text += " unconfirmed"
+	}
+	if r.Stranded {
+		text += " stranded"
+	}
+	return text
 }
 
 // Listing is every page of one List.
 type Listing struct {
 	Edge       string
 	Sent, Done time.Duration
+	Owner      string // if set, only this owner's were asked for
 	Items      []Reservation
 	Incomplete bool
+}
+
+// Event is one that an edge gave, without the prefix of its kind.
+type Event struct {
+	Kind string
+	At   time.Duration
+	Got  Reservation
+}
+
+// The kinds of event that a verdict tells apart.
+const (
+	Admitted    = "ADMITTED"
+	WasReleased = "RELEASED"
+	Expired     = "EXPIRED"
+)
+
+// Feed is what one reader got of an edge's events, from one cursor to the next without a gap.
+type Feed struct {
+	Edge   string
+	From   time.Duration // it has every event after this
+	To     time.Duration // and every one before this
+	Broken time.Duration // when its cursor gave out_of_range, or zero
+	Events []Event
 }
 
 // EdgeStatus is what an edge said of itself.
@@ -124,7 +179,7 @@ type LinkStatus struct {
 	Holders      []string                 // edges with quota or a fence
 	Frozen       map[string]time.Duration // by silent or fenced edge: the horizon of its quota
 	FrozenKbps   Kbps
-	Slack        map[string]Kbps // by edge: its quota that no reservation uses
+	Quota        map[string]Kbps // by edge
 }
 
 // Echo is one request to a process that does nothing but a synced write on the edges' disk.
@@ -141,6 +196,7 @@ type Record struct {
 	Skew     time.Duration // how far an edge's clock may be from the clients'
 	Ops      []Op
 	Listings []Listing
+	Feeds    []Feed
 	Edges    []EdgeStatus
 	Links    []LinkStatus
 	Faults   []Fault

@@ -3,7 +3,6 @@ package history
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +13,24 @@ type Network struct {
 	MaxTTL, Lease time.Duration
 	Links         map[string]Link
 	Edges         []Edge
+	// UpTo is the percentage of every link that the class Ordinary may hold. Zero means no classes.
+	UpTo Kbps
+	// Protect gives, by name, the links that protect each edge's path of that name.
+	Protect map[string][]string
+}
+
+// The classes of a network that has any.
+const (
+	Urgent   = "urgent"
+	Ordinary = "ordinary"
+)
+
+// Limit is what a class and all after it may hold of a link.
+func (n Network) Limit(link, class string) Kbps {
+	if n.UpTo == 0 || class == Urgent {
+		return n.Links[link].Capacity
+	}
+	return n.Links[link].Capacity * n.UpTo / 100
 }
 
 // Link is one link of the network.
@@ -72,7 +89,9 @@ func (n Network) Uses(target string) []string {
 	var links []string
 	for _, e := range n.Edges {
 		if slices.Contains(n.Members(target), e.ID) {
-			links = append(links, slices.Concat(slices.Collect(maps.Values(e.Paths))...)...)
+			for path, route := range e.Paths {
+				links = slices.Concat(links, route, n.Protect[path])
+			}
 		}
 	}
 	slices.Sort(links)
@@ -85,7 +104,24 @@ func (n Network) Topology() ([]byte, error) {
 	for _, id := range n.Uses("all") {
 		links = append(links, map[string]string{"id": id, "capacity": fmt.Sprint(n.Links[id].Capacity, "kbps")})
 	}
-	return json.MarshalIndent(map[string]any{
-		"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String(), "links": links, "edges": n.Edges,
-	}, "", " ")
+	type edge struct {
+		Edge
+		Paths map[string]any `json:"paths"`
+	}
+	var edges []edge
+	for _, e := range n.Edges {
+		paths := map[string]any{}
+		for name, route := range e.Paths {
+			paths[name] = route
+			if protect := n.Protect[name]; protect != nil {
+				paths[name] = map[string][]string{"links": route, "protect": protect}
+			}
+		}
+		edges = append(edges, edge{e, paths})
+	}
+	file := map[string]any{"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String(), "links": links, "edges": edges}
+	if n.UpTo != 0 {
+		file["classes"] = []map[string]string{{"id": Urgent}, {"id": Ordinary, "up_to": fmt.Sprint(n.UpTo, "%")}}
+	}
+	return json.MarshalIndent(file, "", " ")
 }

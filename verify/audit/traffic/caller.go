@@ -51,11 +51,26 @@ func (c caller) release() {
 
 func (c caller) request(op history.Op) *pb.Operation {
 	kbps := uint32(op.Asked.Kbps)
+	var options []*pb.Option
+	if op.Fallback != 0 {
+		options = []*pb.Option{{Kbps: kbps}, {Kbps: uint32(op.Fallback)}}
+	}
+	var wait *durationpb.Duration
+	if op.Wait != 0 {
+		wait = durationpb.New(op.Wait)
+	}
 	switch op.Call {
 	case history.Reserve:
-		return &pb.Operation{Call: &pb.Operation_Reserve{Reserve: &pb.ReserveRequest{Id: op.ID, Path: op.Asked.Path, Kbps: kbps, Ttl: durationpb.New(op.TTL)}}}
+		return &pb.Operation{Call: &pb.Operation_Reserve{Reserve: &pb.ReserveRequest{
+			Id: op.ID, Path: op.Asked.Path, Kbps: kbps, Ttl: durationpb.New(op.TTL),
+			Group: op.Asked.Group, Options: options, Wait: wait, Class: op.Tags.Class, Owner: op.Tags.Owner,
+		}}}
 	case history.Modify:
-		return &pb.Operation{Call: &pb.Operation_Modify{Modify: &pb.ModifyRequest{Id: op.ID, Path: op.Asked.Path, Kbps: &kbps}}}
+		modify := &pb.ModifyRequest{Id: op.ID, Path: op.Asked.Path, Kbps: &kbps, Options: options, Wait: wait}
+		if c.network.UpTo != 0 {
+			modify.Group = &op.Asked.Group
+		}
+		return &pb.Operation{Call: &pb.Operation_Modify{Modify: modify}}
 	case history.Extend:
 		extend := &pb.ExtendRequest{Id: op.ID, Until: &pb.ExtendRequest_Ttl{Ttl: durationpb.New(op.TTL)}}
 		if op.Until != 0 {
@@ -97,7 +112,8 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 
 func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
 	got := history.Reservation{
-		ID: r.GetId(), Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps())},
+		ID: r.GetId(), Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps()), Group: r.GetGroup()},
+		Tags: history.Tags{Class: r.GetClass(), Owner: r.GetOwner()}, Stranded: r.GetStranded(),
 		Expires: l.offset(r.GetExpiresAt()), Unconfirmed: r.GetUnconfirmed(),
 		Astray: !slices.Equal(r.GetLinks(), l.network.Route(edge, r.GetPath())),
 	}

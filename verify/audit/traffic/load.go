@@ -47,7 +47,11 @@ func Start(ctx context.Context, network history.Network, access Access, scale fl
 		c := l.conns[edge.ID]
 		l.workers.Go(func() { c.keepStream(l.ctx) })
 		l.workers.Go(func() { l.arrive(c, i%3, scale*BaseRate, rand.New(rand.NewPCG(seed, uint64(i)))) })
-		l.every(2*time.Second, func() { l.list(c) })
+		l.every(2*time.Second, func() { l.list(c, "") })
+		if network.UpTo != 0 {
+			l.every(time.Second, func() { l.list(c, owners[0]) })
+			l.workers.Go(func() { l.followEvents(c, i%2 == 0) })
+		}
 		l.every(200*time.Millisecond, func() { l.askEdge(c) })
 	}
 	for id, link := range network.Links {

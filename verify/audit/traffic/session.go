@@ -28,6 +28,9 @@ func (l *Load) newSession(c *conn, id string, seed uint64) *session {
 		s.timeout = 20 * time.Second // outlasts every pause, so that the edge wakes with callers waiting
 	}
 	s.reserve = history.Op{Call: history.Reserve, Asked: s.terms(), TTL: s.ttl()}
+	if l.network.UpTo != 0 {
+		s.enrich()
+	}
 	return s
 }
 
@@ -70,7 +73,7 @@ func (s *session) run(due time.Duration) {
 		return
 	}
 	first := s.reserve
-	first.First, first.Due = true, due
+	first.First, first.Due = first.Wait == 0, due
 	answer := s.call(first)
 	unsure := answer.Outcome == history.Uncertain
 	if (unsure || answer.Outcome == history.Rejected && s.chance(20)) && s.sleep(s.between(0, time.Second)) {
@@ -94,7 +97,7 @@ func (s *session) hold(expires time.Duration) {
 	if s.chance(60) {
 		releaseAt = s.Now() + s.between(0, s.reserve.TTL)
 	}
-	mayModify := true
+	mayModify := s.network.Protect[s.reserve.Asked.Path] == nil && s.reserve.Tags.Class != history.Urgent
 	for {
 		next := s.Now() + s.between(0, 2*time.Second)
 		if releaseAt < min(next, expires) {
@@ -128,7 +131,11 @@ func (s *session) nextCall(mayModify bool) history.Op {
 	case n < 10:
 		return history.Op{Call: history.Extend, Until: s.Now() + s.between(time.Second, longestTTL-time.Second)}
 	case n < 20 && mayModify:
-		return history.Op{Call: history.Modify, Asked: s.terms()}
+		modify := history.Op{Call: history.Modify, Asked: s.terms()}
+		if s.network.UpTo != 0 {
+			s.vary(&modify)
+		}
+		return modify
 	case n < 30:
 		return s.reserve
 	case n < 32:

@@ -11,11 +11,11 @@ import (
 	"headroom/verify/audit/history"
 )
 
-func (l *Load) list(c *conn) {
+func (l *Load) list(c *conn, owner string) {
 	ctx, cancel := context.WithTimeout(l.ctx, 2*time.Second)
 	defer cancel()
-	listing := history.Listing{Edge: c.edge, Sent: l.Now()}
-	request := &pb.ListRequest{PageSize: 200}
+	listing := history.Listing{Edge: c.edge, Owner: owner, Sent: l.Now()}
+	request := &pb.ListRequest{PageSize: 200, Owner: owner}
 	for more := true; more; more = request.GetPageToken() != "" {
 		page, err := c.admission.List(ctx, request)
 		if err != nil {
@@ -70,13 +70,13 @@ func (l *Load) askLink(c *conn, link string) {
 		return
 	}
 	seen := history.LinkStatus{Link: link, Leader: reply.GetLeader(), Sent: sent, Done: l.Now(), Frozen: map[string]time.Duration{}}
-	seen.FrozenKbps, seen.Slack = history.Kbps(reply.GetLink().GetFrozenKbps()), map[string]history.Kbps{}
+	seen.FrozenKbps, seen.Quota = history.Kbps(reply.GetLink().GetFrozenKbps()), map[string]history.Kbps{}
 	for _, holder := range reply.GetHolders() {
 		if holder.GetQuotaKbps() == 0 {
 			continue
 		}
 		seen.Holders = append(seen.Holders, holder.GetEdge())
-		seen.Slack[holder.GetEdge()] += history.Kbps(holder.GetQuotaKbps() - holder.GetReservedKbps())
+		seen.Quota[holder.GetEdge()] += history.Kbps(holder.GetQuotaKbps())
 		if holder.GetReturnsAt() != nil {
 			seen.Frozen[holder.GetEdge()] = l.offset(holder.GetReturnsAt())
 		}

@@ -37,7 +37,7 @@ func Together(mixes uint64) []Trial {
 	for n := range mixes {
 		trials = append(trials, mixed(n+1))
 	}
-	return slices.Concat(trials, operated, started)
+	return slices.Concat(trials, operated, started, featured)
 }
 
 // scripted are the trials of one fault at a time.

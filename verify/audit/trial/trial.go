@@ -24,6 +24,7 @@ type Trial struct {
 	spare   bool          // the network has a further link, on no path at first
 	trusted bool          // every edge has trust_disk
 	keeps   bool          // the load has long-lived reservations too
+	rich    bool          // the load uses groups, classes, options, wait, owners, events and a protected path
 	script  func(*stage)
 }
 
@@ -46,6 +47,9 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	network.MaxTTL = max(network.MaxTTL, t.maxTTL)
 	if t.spare {
 		network.Links[spareLink] = history.Link{Capacity: spareCapacity}
+	}
+	if t.rich {
+		network = traffic.Enriched(network)
 	}
 	if t.trusted {
 		network.Trust("all")

@@ -21,8 +21,9 @@ type hold struct {
 	edge  string
 	asked time.Duration // when the reservation was first asked for
 	kbps  history.Kbps
-	live  span // its caller may use it
-	held  span // its edge may count it
+	group string // its members on one edge are charged once
+	live  span   // its caller may use it
+	held  span   // its edge may count it
 }
 
 // addHolds turns the story of an id into holds. While a Modify is under way or unanswered, only
@@ -51,40 +52,51 @@ func (j *judge) addHolds(s story) {
 			held.to = min(held.to, op.Done)
 		}
 	}
-	rates := func(op *history.Op, terms history.Terms) map[string]history.Kbps {
-		byLink := map[string]history.Kbps{}
+	add := func(on share, kbps history.Kbps, l, h span) {
+		if kbps > 0 {
+			j.holds[on.link] = append(j.holds[on.link], hold{s, first.Edge, held.from, kbps, on.group, l.within(live), h.within(held)})
+		}
+	}
+	if j.Network.Protect[first.Got.Path] != nil {
+		j.addProtected(s, first, add)
+		return
+	}
+	rates := func(op *history.Op, terms history.Terms) map[share]history.Kbps {
+		byLink := map[share]history.Kbps{}
 		for _, link := range j.linksOf(op) {
-			byLink[link] = terms.Kbps
+			byLink[share{link, terms.Group}] = terms.Kbps
 		}
 		return byLink
-	}
-	add := func(link string, kbps history.Kbps, l, h span) {
-		if kbps > 0 {
-			j.holds[link] = append(j.holds[link], hold{s, first.Edge, held.from, kbps, l.within(live), h.within(held)})
-		}
 	}
 	current, since := rates(first, first.Got.Terms), time.Duration(0)
 	for _, op := range s {
 		if op.Call != history.Modify || !mayHaveApplied(op) {
 			continue
 		}
-		next, changing := rates(op, op.Asked), span{op.Sent, op.Done}
+		choices, changing := chosen(op), span{op.Sent, op.Done}
+		most, next := rates(op, choices[0]), rates(op, choices[len(choices)-1])
 		if op.Outcome == history.Uncertain {
 			changing.to = history.Never
 		}
-		for link, kbps := range current {
-			add(link, kbps, span{since, op.Sent}, span{since, changing.to})
-			add(link, min(kbps, next[link]), changing, span{})
+		for on, kbps := range current {
+			add(on, kbps, span{since, op.Sent}, span{since, changing.to})
+			add(on, min(kbps, next[on]), changing, span{})
 		}
-		for link, kbps := range next {
-			add(link, kbps-current[link], span{}, changing)
+		for on, kbps := range most {
+			if on.group == "" {
+				kbps -= current[on]
+			}
+			add(on, kbps, span{}, changing)
 		}
 		current, since = next, changing.to
 	}
-	for link, kbps := range current {
-		add(link, kbps, span{since, history.Never}, span{since, history.Never})
+	for on, kbps := range current {
+		add(on, kbps, span{since, history.Never}, span{since, history.Never})
 	}
 }
+
+// share is a link, with the group that a reservation shares it with, if any.
+type share struct{ link, group string }
 
 func (s span) within(bounds span) span { return span{max(s.from, bounds.from), min(s.to, bounds.to)} }
 
@@ -98,16 +110,45 @@ type step struct {
 
 func sum(holds []hold, when func(hold) span) level {
 	steps := level{{at: -history.Never}}
+	groups := map[[2]string][]hold{}
 	for _, h := range holds {
-		if s := when(h); s.from < s.to {
+		switch s := when(h); {
+		case s.from >= s.to:
+		case h.group != "":
+			groups[[2]string{h.edge, h.group}] = append(groups[[2]string{h.edge, h.group}], h)
+		default:
 			steps = append(steps, step{s.from, h.kbps}, step{s.to, -h.kbps})
 		}
+	}
+	for _, members := range groups {
+		steps = append(steps, highest(members, when)...)
 	}
 	slices.SortFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.kbps, b.kbps)) })
 	for i := 1; i < len(steps); i++ {
 		steps[i].kbps += steps[i-1].kbps
 	}
 	return steps
+}
+
+// highest gives the changes of the highest rate among a group's members.
+func highest(members []hold, when func(hold) span) (changes []step) {
+	var ends []step
+	for _, h := range members {
+		ends = append(ends, step{when(h).from, h.kbps}, step{when(h).to, -h.kbps})
+	}
+	slices.SortFunc(ends, func(a, b step) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(b.kbps, a.kbps)) })
+	flowing, top := []history.Kbps{0}, history.Kbps(0)
+	for _, end := range ends {
+		if end.kbps > 0 {
+			flowing = append(flowing, end.kbps)
+		} else {
+			i := slices.Index(flowing, -end.kbps)
+			flowing = slices.Delete(flowing, i, i+1)
+		}
+		now := slices.Max(flowing)
+		changes, top = append(changes, step{end.at, now - top}), now
+	}
+	return changes
 }
 
 func whenLive(h hold) span { return h.live }

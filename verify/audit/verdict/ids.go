@@ -47,7 +47,10 @@ func (j *judge) checkIDs(edge string) {
 		for _, part := range j.splitAtRetirement(s) {
 			j.checkStory(part)
 		}
+		stories[id] = s
 	}
+	j.checkFeeds(edge, stories)
+	j.checkStranding(edge, stories)
 }
 
 func (j *judge) checkStory(s story) {
@@ -84,6 +87,9 @@ func (j *judge) addListings(edge string, stories map[string]story) {
 			if listed[item.ID] {
 				j.violate(WrongAnswer, "%s listed %s twice at %v", edge, item.ID, listing.Sent)
 			}
+			if listing.Owner != "" && item.Owner != listing.Owner {
+				j.violate(WrongAnswer, "%s listed %s of %q for the owner %q", edge, item.ID, item.Owner, listing.Owner)
+			}
 			listed[item.ID] = true
 			add(history.Live, item)
 		}
@@ -92,7 +98,8 @@ func (j *judge) addListings(edge string, stories map[string]story) {
 		}
 		j.Evidence[listings]++
 		for _, op := range j.byEdge[edge] {
-			if op.Outcome == history.Live && !op.Original && op.Done < listing.Sent && listing.Done < op.Got.Expires && !listed[op.ID] {
+			asked := listing.Owner == "" || op.Got.Owner == listing.Owner
+			if op.Outcome == history.Live && asked && !op.Original && op.Done < listing.Sent && listing.Done < op.Got.Expires && !listed[op.ID] {
 				listed[op.ID] = true
 				add(history.NotFound, history.Reservation{ID: op.ID})
 			}
@@ -141,7 +148,7 @@ func (j *judge) know(s story, op *history.Op) known {
 			}
 			makes := o.Call == history.Reserve && k.admitted == history.Terms{}
 			if o.Call == history.Modify || makes {
-				k.terms = append(k.terms, o.Asked)
+				k.terms = append(k.terms, chosen(o)...)
 			}
 			if makes && sure && !o.Got.Unconfirmed {
 				k.admitted = o.Asked
@@ -151,7 +158,7 @@ func (j *judge) know(s story, op *history.Op) known {
 				k.ceiling = max(k.ceiling, o.Until, op.Done+o.TTL+j.Skew)
 			}
 			if o.Call == history.Modify || o.Call == history.Reserve && k.kept == nil {
-				k.terms = append(k.terms, o.Asked)
+				k.terms = append(k.terms, o.Choices()...)
 			}
 		case history.Released:
 			if sure && k.ended == nil {
@@ -168,6 +175,14 @@ func (j *judge) know(s story, op *history.Op) known {
 		k.admitted = candidates[0]
 	}
 	return k
+}
+
+// chosen is the choice that an answer shows, or else any that the call offered.
+func chosen(op *history.Op) []history.Terms {
+	if slices.Contains(op.Choices(), op.Got.Terms) {
+		return []history.Terms{op.Got.Terms}
+	}
+	return op.Choices()
 }
 
 func outlasting(a, b *history.Op) *history.Op {
@@ -190,6 +205,9 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 		if op.Link == "" || op.Call == history.Reserve && !slices.Contains(slices.Concat(j.routes(op.Edge, op.Asked.Path, op.Done)...), op.Link) {
 			return WrongAnswer, "names no link of its path"
 		}
+	}
+	if why := j.checkWait(op); why != "" {
+		return WrongAnswer, why
 	}
 	k := j.know(s, op)
 	if k.ended != nil || k.kept != nil && op.Sent > k.ceiling {
@@ -216,16 +234,18 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		}
 		return name
 	}
-	reusable := op.Call == history.Reserve && op.Done > s[0].Sent+staysDead
+	reusable := op.Call == history.Reserve && op.Done > s[0].Sent+staysDead && (k.ended == nil || op.Done > k.ended.Sent+staysDead)
 	least, most := j.expiryAsked(s, op)
 	switch {
 	case op.Got.ID != op.ID || !k.asked && op.Call != history.Reserve:
 		return Phantom, "shows a reservation that was never admitted"
 	case op.Got.Astray && !slices.ContainsFunc(j.routes(op.Edge, op.Got.Path, op.Done), sameAs(j.linksOf(op))):
 		return WrongTerms, "shows other links than its path has"
+	case !j.keepsTags(s, op):
+		return WrongTerms, "shows another class or owner than it was given"
 	case reusable:
 		return "", ""
-	case k.kept != nil && moved(s, k.kept, op):
+	case k.kept != nil && j.Network.Protect[op.Got.Path] == nil && moved(s, k.kept, op):
 		return WrongTerms, "shows other links than before"
 	case k.ended != nil:
 		return orStale(Revived, k.ended), "shows it live after it ended"
@@ -242,11 +262,11 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 		return Revived, "shows it granted anew"
 	case op.Call == history.Reserve && k.admitted != (history.Terms{}) && op.Asked != k.admitted:
 		return WrongAnswer, "had other terms than the live id"
-	case op.Call == history.Modify && op.Got.Terms != op.Asked:
+	case op.Call == history.Modify && !slices.Contains(op.Choices(), op.Got.Terms):
 		return WrongTerms, "shows other terms than it asked"
 	case op.Call != history.Modify && k.kept != nil && !slices.Contains(k.terms, op.Got.Terms):
 		return orStale(WrongTerms, k.kept), "shows terms that it cannot have"
-	case op.Call == history.Reserve && !k.asked && op.Got.Terms != op.Asked:
+	case op.Call == history.Reserve && !k.asked && !slices.Contains(op.Choices(), op.Got.Terms):
 		return WrongTerms, "was granted other terms than it asked"
 	}
 	if why := j.checkRestored(s, op, k); why != "" {

@@ -18,7 +18,11 @@ func (j *judge) checkLinks() {
 		if top.kbps > link.Capacity {
 			j.violate(Overbooked, "%s had %d kbps live of %d at %v", id, top.kbps, link.Capacity, top.at)
 		}
-		if top.kbps*100 >= link.Capacity*95 {
+		limit := j.Network.Limit(id, history.Ordinary)
+		if ordinary := sum(ordinaryOnes(j.holds[id]), whenLive).peak(span{0, history.Never}); top.kbps <= link.Capacity && ordinary.kbps > limit {
+			j.violate(Overbooked, "%s had %d kbps live in a class limited to %d at %v", id, ordinary.kbps, limit, ordinary.at)
+		}
+		if top.kbps*100 >= limit*95 {
 			j.Evidence[fullLinks]++
 		}
 		if link.Baton == nil {
@@ -80,6 +84,11 @@ func (j *judge) checkReturn(f history.Fault) {
 	until := f.Ending
 	if losesDisk(f) {
 		until = f.Ending + j.Network.Reach() + 2*recovery
+	}
+	for _, edge := range f.Edges {
+		if end, ok := j.endOfFence(f, edge); ok && losesDisk(f) {
+			until = min(until, end.Start)
+		}
 	}
 	for link := range j.Network.Links {
 		for _, edge := range f.Edges {

@@ -38,6 +38,9 @@ func (j *judge) routes(edge, path string, by time.Duration) (routes [][]string) 
 	for _, p := range j.plans {
 		if route := p.Route(edge, path); route != nil && p.from <= by {
 			routes = append(routes, route)
+			if protect := p.Protect[path]; protect != nil {
+				routes = append(routes, protect)
+			}
 		}
 	}
 	return routes

@@ -29,7 +29,7 @@ func (j *judge) settled(op *history.Op) bool {
 	return op.Sent > recovery && !j.removed(op.Edge, op.Sent)
 }
 
-// checkRejects counts first answers other than an admit while every link of the path had room
+// checkRejects counts first answers other than an admit of the best choice while every link of the path had room
 // and was under 95%: by what was held, which decides, and by what was live, which is shown too.
 func (j *judge) checkRejects() {
 	live, held := map[string]level{}, map[string]level{}
@@ -46,10 +46,14 @@ func (j *judge) checkRejects() {
 		}
 		route := j.planAt(op.Sent).Route(op.Edge, op.Asked.Path)
 		hadRoom := func(levels map[string]level) bool {
-			return op.Outcome != history.Live && (op.Outcome != history.Rejected || !slices.ContainsFunc(route, func(id string) bool {
-				used, capacity := levels[id].peak(span{op.Sent, op.Done}).kbps, j.Network.Links[id].Capacity
+			fellBack := op.Outcome == history.Live && op.Got.Kbps < op.Asked.Kbps
+			if op.Outcome != history.Rejected && !fellBack {
+				return op.Outcome != history.Live
+			}
+			return !slices.ContainsFunc(route, func(id string) bool {
+				used, capacity := levels[id].peak(span{op.Sent, op.Done}).kbps, j.Network.Limit(id, op.Tags.Class)
 				return used*100 >= capacity*95 || used+op.Asked.Kbps > capacity
-			}))
+			})
 		}
 		isThin := slices.ContainsFunc(route, func(id string) bool { return j.Network.Links[id].Thin })
 		if !isThin && hadRoom(held) {

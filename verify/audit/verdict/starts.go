@@ -106,15 +106,25 @@ func (j *judge) crashedOutOfReach(f history.Fault) bool {
 	return around > 0
 }
 
-// checkSlack wants a steward to hold no more for a cleanly stopped edge than its reservations use.
+// checkSlack wants a steward to hold no more of the link with room for a cleanly stopped edge than its reservations use.
 func (j *judge) checkSlack(f history.Fault) {
 	if f.Ending-f.Start <= slackLimit {
 		return
 	}
-	last := f.Start
-	for _, seen := range j.Links {
-		if f.Start < seen.Sent && seen.Done < f.Ending && slices.ContainsFunc(f.Edges, func(edge string) bool { return seen.Slack[edge] > 0 }) {
-			last = max(last, seen.Sent)
+	last, stopping := f.Start, span{f.Start - refillLimit, f.Began}
+	for _, edge := range f.Edges {
+		var unanswered history.Kbps
+		for _, op := range j.byEdge[edge] {
+			if op.Outcome == history.Uncertain && stopping.has(op.Sent) && slices.Contains(j.linksOf(op), "wide") {
+				unanswered += op.Asked.Kbps
+			}
+		}
+		theirs := slices.DeleteFunc(slices.Clone(j.holds["wide"]), func(h hold) bool { return h.edge != edge })
+		used := sum(theirs, whenHeld).peak(stopping).kbps + unanswered
+		for _, seen := range j.Links {
+			if seen.Link == "wide" && f.Start < seen.Sent && seen.Done < f.Ending && seen.Quota[edge] > used {
+				last = max(last, seen.Sent)
+			}
 		}
 	}
 	j.Evidence[CleanStops]++

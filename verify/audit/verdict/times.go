@@ -108,6 +108,8 @@ func (j *judge) checkFault(f history.Fault) {
 	case f.Kind == history.Refounded:
 		j.checkRefounded(f)
 		return
+	case f.Kind == history.LinkDown:
+		return
 	case f.Kind == history.Forked:
 		j.checkFork(f)
 		return

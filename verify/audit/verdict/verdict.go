@@ -33,6 +33,9 @@ const (
 	EarlyReclaim  Name = "early-reclaim"
 	StaleVote     Name = "stale-vote"
 	NeedlessDoubt Name = "needless-doubt"
+	WrongEvents   Name = "wrong-events"
+	WrongMove     Name = "wrong-move"
+	Refused       Name = "refused"
 	Empty         Name = "empty"
 )
 
@@ -45,6 +48,8 @@ const (
 	StopsCutOff  Name = "stops-cut-off"
 	SlowRefill   Name = "slow-refill"
 	SlowRestart  Name = "slow-restart"
+	SlowMove     Name = "slow-move"
+	SlowWait     Name = "slow-wait"
 	SlowPlan     Name = "slow-plan"
 )
 
@@ -58,7 +63,7 @@ func (n Name) Documented() bool { return strings.HasPrefix(string(n), "limit:") 
 
 // OfTime reports whether a busy machine alone could cause the violation.
 func (n Name) OfTime() bool {
-	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan}, n)
+	return slices.Contains([]Name{QuotaStuck, FalseRejects, SlowAnswers, SlowCutOff, StopsCutOff, SlowRefill, SlowRestart, SlowPlan, SlowMove, SlowWait}, n)
 }
 
 // Kinds of evidence that a check had something to judge.
@@ -74,6 +79,13 @@ const (
 	LeaderLosses       = "leader losses timed"
 	Reclaims           = "reclaims timed"
 	FrozenWindows      = "frozen quotas watched"
+	Joins              = "admits to a flowing group"
+	UrgentAdmits       = "urgent admits"
+	Waits              = "calls that could wait"
+	Fallbacks          = "second choices taken"
+	EventLives         = "lives matched with their events"
+	Moved              = "reads on a protection path"
+	Stranded           = "reads of stranded ids"
 	RestartsInOutage   = "restarts while a region is down"
 	BigRestarts        = "restarts with 15,000 live"
 	StaleMajorities    = "stale majorities watched"
@@ -104,12 +116,13 @@ type Verdict struct {
 type judge struct {
 	*history.Record
 	Verdict
-	byEdge  map[string][]*history.Op // in the order sent
-	holds   map[string][]hold        // by link
-	losses  []loss
-	plans   []plan
-	missed  []*history.Op     // the false rejects, in settled time or not
-	overdue map[string][]span // by link: when quota was frozen within LimitLateQuota
+	byEdge   map[string][]*history.Op // in the order sent
+	holds    map[string][]hold        // by link
+	losses   []loss
+	plans    []plan
+	stranded []*history.Op     // the answers that show a stranded reservation
+	missed   []*history.Op     // the false rejects, in settled time or not
+	overdue  map[string][]span // by link: when quota was frozen within LimitLateQuota
 }
 
 // Judge checks the record. It is empty if it lacks any of the needed kinds of evidence.
@@ -132,8 +145,10 @@ func Judge(r *history.Record, needs ...string) Verdict {
 		j.checkIDs(edge.ID)
 	}
 	j.checkLinks()
+	j.checkMoves()
 	j.checkThaw()
 	j.checkDoubt()
+	j.checkSureAdmits()
 	j.checkRejects()
 	j.checkLatency()
 	j.checkTransfers()

@@ -1,0 +1,123 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "headroom/api/headroomv1"
+	"headroom/verify/audit/history"
+)
+
+// Working is the link under every edge's protected path. Its protection has room for about two thirds of its load.
+const Working = "working"
+
+const (
+	guardedPath = "guarded"
+	channels    = 30
+	callKbps    = 64
+)
+
+var owners = []string{"home 1", "home 10", "Home 1", "häus/2", "home 1 ", ""}
+
+// Enriched adds two classes and a protected path to a network, and makes its full links smaller by what groups save.
+// A load on it uses every optional field, and follows each edge's events.
+func Enriched(n history.Network) history.Network {
+	n.UpTo, n.Protect = 97, map[string][]string{guardedPath: {"protection"}}
+	n.Links["tight"] = history.Link{Capacity: 13 * gbps}
+	n.Links[Working], n.Links["protection"] = history.Link{Capacity: 12 * gbps}, history.Link{Capacity: 3 * gbps, Thin: true}
+	for _, edge := range n.Edges {
+		edge.Paths[guardedPath] = []string{Working}
+	}
+	return n
+}
+
+// enrich gives a session's Reserve an owner, and some of the other optional fields.
+func (s *session) enrich() {
+	s.reserve.Tags.Owner = owners[s.random.IntN(len(owners))]
+	if s.chance(12) {
+		s.reserve.Asked.Path = guardedPath
+	}
+	if s.chance(2) && s.reserve.Asked.Path != "thin" {
+		s.reserve.Tags.Class, s.reserve.Asked.Kbps = history.Urgent, callKbps
+		return
+	}
+	if s.chance(5) { // on a stream it would hold up the answers behind it
+		s.send, s.reserve.Wait = s.conn.unary, 200*time.Millisecond
+	}
+	s.vary(&s.reserve)
+}
+
+// vary may put a request in a group, mostly at that channel's usual rate, or give it a second choice.
+func (s *session) vary(op *history.Op) {
+	switch {
+	case s.chance(30):
+		channel := s.random.IntN(channels)
+		op.Asked.Group = fmt.Sprint("channel-", channel)
+		if s.chance(90) {
+			op.Asked.Kbps = 2000 + history.Kbps(channel)*750
+		}
+	case s.chance(20):
+		op.Fallback = op.Asked.Kbps / 3
+	}
+}
+
+// followEvents reads an edge's events until the load ends, by watching or by polling. After
+// out_of_range it begins another feed, from a listing's cursor.
+func (l *Load) followEvents(c *conn, watches bool) {
+	for l.ctx.Err() == nil {
+		page, err := c.admission.List(l.ctx, &pb.ListRequest{PageSize: 1})
+		if err != nil || page.GetIncomplete() && page.GetEventCursor() == "" {
+			l.sleep(50 * time.Millisecond)
+			continue
+		}
+		feed := history.Feed{Edge: c.edge, From: l.Now()}
+		request := &pb.ListEventsRequest{After: page.GetEventCursor(), PageSize: 500}
+		for feed.Broken == 0 && l.sleep(50*time.Millisecond) {
+			if status.Code(l.readEvents(c, &feed, request, watches)) == codes.OutOfRange {
+				feed.Broken = l.Now()
+			}
+		}
+		l.note(func(r *history.Record) { r.Feeds = append(r.Feeds, feed) })
+	}
+}
+
+// readEvents watches for a second if it is to, and then polls until it has caught up.
+func (l *Load) readEvents(c *conn, feed *history.Feed, request *pb.ListEventsRequest, watches bool) error {
+	take := func(page *pb.ListEventsResponse) {
+		for _, e := range page.GetEvents() {
+			kind := strings.TrimPrefix(e.GetKind().String(), "KIND_")
+			feed.Events = append(feed.Events, history.Event{Kind: kind, At: l.offset(e.GetAt()), Got: l.reservation(c.edge, e.GetReservation())})
+		}
+		request.After = page.GetNext()
+	}
+	if watches {
+		ctx, cancel := context.WithTimeout(l.ctx, time.Second)
+		stream, err := c.admission.WatchEvents(ctx, request)
+		for err == nil {
+			var page *pb.ListEventsResponse
+			if page, err = stream.Recv(); err == nil {
+				take(page)
+			}
+		}
+		cancel()
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, 2*time.Second)
+	defer cancel()
+	for {
+		sent := l.Now()
+		page, err := c.admission.ListEvents(ctx, request)
+		if err != nil {
+			return err
+		}
+		take(page)
+		if len(page.GetEvents()) == 0 {
+			feed.To = sent
+			return nil
+		}
+	}
+}

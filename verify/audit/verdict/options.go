@@ -1,0 +1,92 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+func ordinaryOnes(holds []hold) []hold {
+	return slices.DeleteFunc(slices.Clone(holds), func(h hold) bool { return h.story.tags().Class == history.Urgent })
+}
+
+// tags are those of the id's Reserves, which all have the same.
+func (s story) tags() history.Tags {
+	for _, op := range s {
+		if op.Call == history.Reserve {
+			return op.Tags
+		}
+	}
+	return history.Tags{}
+}
+
+func (j *judge) keepsTags(s story, op *history.Op) bool {
+	want := s.tags()
+	if j.Network.UpTo != 0 {
+		want.Class = cmp.Or(want.Class, history.Ordinary)
+	}
+	return op.Got.Tags == want
+}
+
+// checkWait wants a call that may wait to be told that quota is on its way only once its time is up.
+func (j *judge) checkWait(op *history.Op) (why string) {
+	if op.Outcome == history.Live && op.Fallback != 0 && op.Got.Kbps == op.Fallback {
+		j.Evidence[Fallbacks]++
+	}
+	if op.Wait == 0 {
+		return ""
+	}
+	j.Evidence[Waits]++
+	if took := op.Done - op.Sent; j.settled(op) && took > op.Wait+refillLimit {
+		j.violate(SlowWait, "%s %s waited %v, and had allowed %v", op.Edge, op.ID, took, op.Wait)
+	} else if op.Reason == "REASON_QUOTA_ON_ITS_WAY" && took < op.Wait-j.Skew && j.settled(op) {
+		return "did not wait for quota that was on its way"
+	}
+	return ""
+}
+
+// checkSureAdmits finds rejections of what needs no new quota: a member of a group that flows at
+// its rate or more, and an urgent call. Both hold on a cut-off edge too, while its lease lasts.
+func (j *judge) checkSureAdmits() {
+	type stream struct{ link, edge, group string }
+	flows := map[stream][]hold{}
+	for link, holds := range j.holds {
+		for _, h := range holds {
+			if h.group != "" {
+				flows[stream{link, h.edge, h.group}] = append(flows[stream{link, h.edge, h.group}], h)
+			}
+		}
+	}
+	for _, op := range j.firsts(func(op *history.Op) bool { return op.Asked.Group != "" || op.Tags.Class == history.Urgent }) {
+		if op.Outcome != history.Live && op.Outcome != history.Rejected || !j.settled(op) && !j.freshlyCutOff(op) {
+			continue
+		}
+		evidence := UrgentAdmits
+		if op.Asked.Group != "" {
+			evidence = Joins
+			if slices.ContainsFunc(j.Network.Route(op.Edge, op.Asked.Path), func(link string) bool {
+				return !slices.ContainsFunc(flows[stream{link, op.Edge, op.Asked.Group}], func(h hold) bool {
+					return h.kbps >= op.Asked.Kbps && h.live.from < op.Sent && op.Done < h.live.to-j.Skew
+				})
+			}) {
+				continue
+			}
+		}
+		if op.Outcome == history.Rejected {
+			j.violate(Refused, "%s %s should be among the %s: %v", op.Edge, op.ID, evidence, op)
+		}
+		j.Evidence[evidence]++
+	}
+}
+
+// freshlyCutOff reports whether a call came in the first half of the lease of a cut that came alone.
+func (j *judge) freshlyCutOff(op *history.Op) bool {
+	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		during := span{f.Start, min(f.Ending, f.Start+j.Network.Lease/2)}
+		return f.Kind == history.Cut && during.has(op.Sent) && j.alone(f)
+	})
+}
+
+func (s span) has(at time.Duration) bool { return s.from < at && at < s.to }
