@@ -26,6 +26,7 @@ type fleet struct {
 	scale float64
 
 	maxTTL, lease time.Duration
+	rich          bool
 	trusted       string
 }
 
@@ -34,6 +35,7 @@ func (f *fleet) register(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiplies the load and the capacities; at 0.5 the load fits on one core")
 	cmd.Flags().DurationVar(&f.maxTTL, "max-ttl", 0, "a longer max_ttl than 6s, so that fences outlast the run")
 	cmd.Flags().DurationVar(&f.lease, "lease", 0, "a longer lease than 4s")
+	cmd.Flags().BoolVar(&f.rich, "rich", false, "use groups, classes, options, wait, owners, events and a protected path")
 	cmd.Flags().StringVar(&f.trusted, "trust-disk", "", "the edges that have trust_disk: all, region:NAME, or ids joined by +")
 }
 
@@ -46,6 +48,9 @@ func (f *fleet) network() (history.Network, error) {
 		network.Edges[i].Peer, network.Edges[i].API = net.JoinHostPort(host, "7100"), net.JoinHostPort(host, "7101")
 	}
 	network.MaxTTL, network.Lease = max(network.MaxTTL, f.maxTTL), max(network.Lease, f.lease)
+	if f.rich {
+		network = traffic.Enriched(network)
+	}
 	network.Trust(f.trusted)
 	return network, nil
 }

@@ -94,12 +94,15 @@ func (r *Record) ReadFaults(from io.Reader) error {
 			return fmt.Errorf("line %d: want KIND LABEL TARGET and four times: %w", n, err)
 		}
 		f.Edges = r.Network.Members(target)
-		switch {
+		switch _, isLink := r.Network.Links[target]; {
+		case f.Kind == LinkDown && isLink:
+			f.Link = target
 		case !f.Silences() && f.Kind != Degrade && !f.EndsFence():
 			return fmt.Errorf("line %d: unknown kind %q", n, f.Kind)
 		case len(f.Edges) == 0:
 			return fmt.Errorf("line %d: unknown target %q", n, target)
-		case !slices.IsSorted(unix[:]):
+		}
+		if !slices.IsSorted(unix[:]) {
 			return fmt.Errorf("line %d: the times are out of order", n)
 		}
 		for i, at := range []*time.Duration{&f.Start, &f.Began, &f.Ending, &f.Ended} {

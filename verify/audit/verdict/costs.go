@@ -36,9 +36,9 @@ func (j *judge) showCosts() {
 		percent := func(kbps history.Kbps) float64 {
 			return 100 * float64(kbps) / float64(max(1, j.Network.Links["tight"].Capacity))
 		}
-		j.figure("cost of %v, over %.1fs: %d false rejects and %d unanswered of %d, the last %v after the repair; frozen on tight at most %.1f%%, finally %.1f%%",
+		j.figure("cost of %v, over %.1fs: %d false rejects and %d unanswered of %d, the last %v after the repair and the first admit %v; frozen on tight at most %.1f%%, finally %.1f%%",
 			f, (window.to - window.from).Seconds(), rejects, unanswered,
 			len(j.firsts(func(op *history.Op) bool { return window.from <= op.Sent && op.Sent < window.to })),
-			last.Round(time.Millisecond), percent(most), percent(atEnd))
+			last.Round(time.Millisecond), j.resumed(f, "wide").Round(time.Millisecond), percent(most), percent(atEnd))
 	}
 }

@@ -158,15 +158,25 @@ func (j *judge) checkFault(f history.Fault) {
 	}
 }
 
-// checkResumes times each edge's first admit on a path after the repair.
-func (j *judge) checkResumes(f history.Fault, path string) {
-	var slowest time.Duration
+// resumed is how long after the repair the last of a fault's edges first admitted on a path.
+func (j *judge) resumed(f history.Fault, path string) (slowest time.Duration) {
 	for _, edge := range f.Edges {
-		first, standing := history.Never, map[string]bool{}
+		first := j.Length
 		for _, op := range j.byEdge[edge] {
 			if op.Outcome == history.Live && op.First && op.Asked.Path == path && op.Sent > f.Ending {
 				first = min(first, op.Done)
 			}
+		}
+		slowest = max(slowest, first-f.Ending)
+	}
+	return slowest
+}
+
+// checkResumes times each edge's first admit on a path after the repair.
+func (j *judge) checkResumes(f history.Fault, path string) {
+	for _, edge := range f.Edges {
+		standing := map[string]bool{}
+		for _, op := range j.byEdge[edge] {
 			if op.Outcome == history.Live && op.Done < f.Start && op.Got.Expires > f.Ended+recovery {
 				standing[op.ID] = true
 			}
@@ -174,13 +184,12 @@ func (j *judge) checkResumes(f history.Fault, path string) {
 		if f.Kind == history.Crash && len(standing) >= 15_000 {
 			j.Evidence[BigRestarts]++
 		}
-		slowest = max(slowest, min(first, j.Length)-f.Ending)
 	}
 	limit := recovery + f.Ended - f.Ending
 	if f.Kind == history.Crash && len(f.Edges) == 1 {
 		limit = restartLimit
 	}
-	j.within(SlowRestart, slowest, limit, fmt.Sprintf("%v: first admit on path %s after the repair", f, path))
+	j.within(SlowRestart, j.resumed(f, path), limit, fmt.Sprintf("%v: first admit on path %s after the repair", f, path))
 }
 
 // checkCutOff compares a cut-off edge, while its lease lasts, with itself before the cut.

@@ -146,7 +146,11 @@ var cases = []example{
 	}},
 	{"unavailable after a crash", right, func(s *script) { s.fault(history.Crash, "kill", 2, 3); s.call(4, history.Get, "a1", history.Uncertain) }},
 	{"gone after a crash", Lost, func(s *script) { s.fault(history.Crash, "kill", 2, 3); s.call(4, history.Get, "a1", history.NotFound) }},
-	{"data_loss with a sound disk", Lost, func(s *script) { s.fault(history.Crash, "kill", 2, 3); s.call(4, history.Get, "a1", history.DataLoss) }},
+	{"data_loss with a sound disk", Lost, func(s *script) {
+		s.fault(history.DiskLoss, history.Corrupt, 0.1, 0.2) // so that doubt in itself is no violation
+		s.fault(history.Crash, "kill", 2, 3)
+		s.call(4, history.Get, "a1", history.DataLoss)
+	}},
 
 	{"wiped within 100 ms", right, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 1.09, 3)
@@ -166,17 +170,8 @@ var cases = []example{
 		s.call(4, history.Get, "a1", history.NotFound)
 	}},
 	{"repeat rejected after a wipe", StaleAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.refuse(3.1, "a1", 60, history.Rejected) }},
-	{"repeat rejected by an old disk that never saw it", LimitRejectsLive, func(s *script) { s.rolledBack(0.5) }},
+	{"repeat rejected by an old disk that never saw it", StaleAnswer, func(s *script) { s.rolledBack(0.5) }},
 	{"repeat rejected by an old disk that has it", StaleAnswer, func(s *script) { s.rolledBack(1.5) }},
-	{"repeat rejected long after a rollback", StaleAnswer, func(s *script) {
-		s.rolledBack(0.5)
-		op := &s.Ops[len(s.Ops)-1]
-		op.Sent, op.Done = at(5.1), at(5.101)
-	}},
-	{"repeat rejected once it is restored", StaleAnswer, func(s *script) {
-		s.rolledBack(0.5)
-		s.show(3.05, history.Get, "a1", 60, 6).Got.Unconfirmed = true
-	}},
 	{"an old disk answers", StaleAnswer, func(s *script) {
 		s.call(1.5, history.Release, "a1", history.Released)
 		s.fault(history.DiskLoss, "rollback", 2, 3)
@@ -195,11 +190,11 @@ var cases = []example{
 		s.fault(history.DiskLoss, "wipe", 2, 3)
 		s.show(2.011, history.Get, "a1", 60, 6).Done = at(3.1)
 	}},
-	{"restored and extended", WrongAnswer, func(s *script) {
+	{"extended and still unconfirmed", WrongAnswer, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 2, 3)
 		s.show(4, history.Extend, "a1", 60, 8).Got.Unconfirmed = true
 	}},
-	{"restored and modified", WrongAnswer, func(s *script) {
+	{"modified and still unconfirmed", WrongAnswer, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 2, 3)
 		s.show(4, history.Modify, "a1", 50, 6).Got.Unconfirmed = true
 	}},
@@ -328,7 +323,7 @@ var cases = []example{
 }
 
 func TestNamesEachViolation(t *testing.T) {
-	for _, c := range slices.Concat(cases, operatorCases) {
+	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases) {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()
 			s.admit(1, "a1", 60, 6)

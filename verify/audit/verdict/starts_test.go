@@ -1,0 +1,108 @@
+package verdict
+
+import (
+	"time"
+
+	"headroom/verify/audit/history"
+)
+
+func (s *script) wiped() { s.fault(history.DiskLoss, "wipe", 2, 3) }
+
+// kept has a lose its disk at lost, and keeps what it restored at 4 s.
+func (s *script) kept(lost float64) {
+	s.fault(history.DiskLoss, "wipe", lost, 3)
+	s.event(history.Fault{Kind: history.FenceKept, Edges: []string{"a"}}, 4)
+}
+
+// crashedCutOff kills a inside a cut. It admits again so long after its restart.
+func (s *script) crashedCutOff(after float64) {
+	s.Edges[0].Horizons["wide"] = at(100)
+	s.fault(history.Cut, "cut", 1.5, 6)
+	s.fault(history.Crash, history.Kill, 2, 3)
+	s.Faults[1].Ending = at(3.5 - after)
+}
+
+func (s *script) stopped(quota history.Kbps) {
+	s.fault(history.Crash, history.Stop, 2, 20)
+	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Sent: at(12.1), Done: at(12.1), Quota: map[string]history.Kbps{"a": quota}})
+}
+
+// forked clones a. Its original goes on from 3 s, is heard at 7 s, and admits ao.
+func (s *script) forked(when float64, kbps history.Kbps) {
+	s.fault(history.DiskLoss, "clone", 2, 3)
+	s.Faults = append(s.Faults, history.Fault{Kind: history.Forked, Edges: []string{"a"}, Start: at(3.1), Began: at(3.1), Ending: at(7), Ended: at(7)})
+	s.admit(when, "ao", kbps, when+3).Original = true
+}
+
+func (s *script) fencedAt(when float64) {
+	s.Edges = append(s.Edges, history.EdgeStatus{Edge: "a", Done: at(when), Fenced: true, Horizons: map[string]time.Duration{}})
+}
+
+var startCases = []example{
+	{"reserved a minute after its last release", right, func(s *script) {
+		s.call(2, history.Release, "b1", history.Uncertain)
+		s.call(30, history.Release, "b1", history.Released)
+		s.admit(90.1, "b1", 10, 95)
+	}},
+	{"reserved a minute after its first release", Revived, func(s *script) {
+		s.call(2, history.Release, "b1", history.Uncertain)
+		s.call(30, history.Release, "b1", history.Released)
+		s.admit(74, "b1", 10, 79)
+	}},
+
+	{"renewed", right, func(s *script) {
+		s.wiped()
+		s.show(4, history.Modify, "a1", 39, 6)
+		s.show(5, history.Get, "a1", 39, 6)
+	}},
+	{"renewed without new quota", EarlyReclaim, func(s *script) { s.wiped(); s.show(4, history.Extend, "a1", 60, 8) }},
+	{"unconfirmed once renewed", WrongAnswer, func(s *script) {
+		s.wiped()
+		s.show(4, history.Modify, "a1", 39, 6)
+		s.show(5, history.Get, "a1", 39, 6).Got.Unconfirmed = true
+	}},
+	{"a restored id cannot be renewed", WrongNotFound, func(s *script) { s.wiped(); s.call(4, history.Extend, "a1", history.Ended) }},
+	{"vouched for after a rollback", WrongAnswer, func(s *script) { s.fault(history.DiskLoss, "rollback", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
+	{"a reboot takes the last 100 ms", NotRestored, func(s *script) {
+		s.fault(history.DiskLoss, history.Reboot, 1.05, 3)
+		s.call(4, history.Get, "a1", history.DataLoss)
+	}},
+
+	{"kept, and the rest freed", right, func(s *script) { s.kept(2); s.show(4.1, history.Get, "a1", 60, 6); s.admit(4.1, "b1", 40, 9) }},
+	{"kept, and freed too", Overbooked, func(s *script) { s.kept(2); s.admit(4.1, "b1", 41, 9) }},
+	{"kept, and still unconfirmed", WrongAnswer, func(s *script) { s.kept(2); s.show(4.1, history.Get, "a1", 60, 6).Got.Unconfirmed = true }},
+	{"dropped although kept", WrongNotFound, func(s *script) { s.kept(2); s.call(4.1, history.Get, "a1", history.NotFound) }},
+	{"lost with the disk, and freed by the operator's word", right, func(s *script) { s.kept(1.05); s.admit(4.1, "b1", 100, 9) }},
+	{"a kept fence stays", QuotaStuck, func(s *script) { s.kept(2); s.steward(6.1, 12) }},
+	{"a renewed id outlasts the fence's end", right, func(s *script) {
+		s.unfenced("a")
+		s.show(3.7, history.Modify, "a1", 39, 6)
+		s.show(4.1, history.Get, "a1", 39, 6)
+	}},
+	{"a renewed id is dropped with the fence", WrongNotFound, func(s *script) {
+		s.unfenced("a")
+		s.show(3.7, history.Modify, "a1", 39, 6)
+		s.call(4.1, history.Get, "a1", history.NotFound)
+	}},
+
+	{"fenced after a wipe", right, func(s *script) { s.wiped(); s.fencedAt(4) }},
+	{"fenced after a clean stop", NeedlessDoubt, func(s *script) { s.fault(history.Crash, history.Stop, 2, 3); s.fencedAt(4) }},
+	{"fenced long after the fence was kept", NeedlessDoubt, func(s *script) { s.kept(2); s.fencedAt(7) }},
+	{"in doubt after a crash", NeedlessDoubt, func(s *script) {
+		s.fault(history.Crash, history.Kill, 2, 3)
+		s.call(4, history.Get, "a2", history.DataLoss)
+	}},
+	{"goes on cut off", right, func(s *script) { s.crashedCutOff(0.9) }},
+	{"waits for the heal", SlowRestart, func(s *script) { s.crashedCutOff(1.1) }},
+	{"slack given back", right, func(s *script) { s.stopped(60) }},
+	{"slack kept", QuotaStuck, func(s *script) { s.stopped(61) }},
+
+	{"the original reuses its quota", right, func(s *script) {
+		s.forked(6.5, 60)
+		s.admit(6.5, "a2", 40, 9)
+		s.call(6.6, history.Get, "ao", history.DataLoss)
+	}},
+	{"both copies spend one quota", Overbooked, func(s *script) { s.Edges = nil; s.forked(6.5, 60); s.admit(6.5, "a2", 41, 9) }},
+	{"the clone denies the original's admit", WrongNotFound, func(s *script) { s.forked(6.5, 60); s.call(6.6, history.Get, "ao", history.NotFound) }},
+	{"the original goes on once heard", SlowPlan, func(s *script) { s.forked(9.1, 60) }},
+}
