@@ -90,7 +90,7 @@ var scripted = []Trial{
 		})
 		s.wait(settle)
 		// An old disk starts where no witness can reach it.
-		s.rollBackCutOff("south-2", 2)
+		s.rollBackCutOff("south-2", false)
 		s.wait(pastHorizon)
 	}},
 	{Name: "disks", Needs: []string{verdict.ReadsAfterDiskLoss, verdict.FrozenWindows}, script: func(s *stage) {

@@ -158,7 +158,7 @@ func (s *stage) pause(target string, seconds float64) {
 }
 
 func (s *stage) cut(target string, seconds float64) {
-	s.during(history.Cut, "cut", target, s.do("cut", target), func() { s.wait(seconds) }, s.do("heal", target))
+	s.cutAround(target, func() { s.wait(seconds) })
 }
 
 func (s *stage) slow(target string, seconds float64) {
@@ -187,12 +187,13 @@ func (s *stage) rollBack(edge string) {
 	s.spoil("rollback", edge, func() { s.must(s.cluster.rollBack(edge)) })
 }
 
-func (s *stage) rollBackCutOff(edge string, seconds float64) {
+// rollBackCutOff starts an old disk where none of those who have heard more can reach it.
+func (s *stage) rollBackCutOff(edge string, reboots bool) {
 	s.snapshot(edge)
-	s.during(history.Cut, "cut", edge, s.do("cut", edge), func() {
-		s.spoil("rollback", edge, func() { s.must(s.cluster.rollBack(edge)) })
-		s.wait(seconds)
-	}, s.do("heal", edge))
+	s.cutAround(edge, func() {
+		s.spoilAcross("rollback", edge, reboots, func() { s.must(s.cluster.rollBack(edge)) })
+		s.wait(2)
+	})
 }
 
 func (s *stage) snapshot(edge string) {

@@ -7,7 +7,7 @@ import (
 )
 
 // showCosts gives what each fault cost until the next began. It judges nothing. A first try that a
-// dead edge could not answer is counted apart from the false rejects, and thin links are left out.
+// dead edge could not answer is counted apart from the false rejects, and thin links and protected paths are left out.
 func (j *judge) showCosts() {
 	for i, f := range j.Faults {
 		window := span{f.Start, j.Length}

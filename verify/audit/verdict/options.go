@@ -24,7 +24,7 @@ func (s story) tags() history.Tags {
 
 func (j *judge) keepsTags(s story, op *history.Op) bool {
 	want := s.tags()
-	if j.Network.UpTo != 0 && op.Got.Class != "" { // TEMPORARY
+	if j.Network.UpTo != 0 {
 		want.Class = cmp.Or(want.Class, history.Ordinary)
 	}
 	return op.Got.Tags == want

@@ -56,7 +56,7 @@ func (j *judge) checkRejects() {
 			})
 		}
 		isThin := slices.ContainsFunc(route, func(id string) bool { return j.Network.Links[id].Thin })
-		if !isThin && hadRoom(held) {
+		if !isThin && j.Network.Protect[op.Asked.Path] == nil && hadRoom(held) {
 			j.missed = append(j.missed, op)
 		}
 		if !j.settled(op) {
