@@ -19,7 +19,7 @@ members() { # of a target, as in faults.txt
 }
 each() { for e in $(members "$2"); do "$1" "$e"; done; }
 # Not `ip netns exec`: its copy of the mounts would keep the other disks from being unmounted.
-start() { nsenter --net="/run/netns/$1" "$headroom" edge --dir "$1/node" 2>>"$1.log" & pid[$1]=$!; }
+start() { HEADROOM_RUN_DIR=$PWD/marks/$1 nsenter --net="/run/netns/$1" "$headroom" edge --dir "$1/node" 2>>"$1.log" & pid[$1]=$!; }
 reap() { wait "${pid[$1]}" 2>/dev/null || true; unset "pid[$1]"; }
 leader() { "$headroom" link tight --dir prod --json | sed -n 's/.*"leader": *"\([^"]*\)".*/\1/p'; }
 
@@ -28,10 +28,11 @@ drop_unsynced() { mountpoint -q "$1" && xfs_io -x -c shutdown "$1"; }
 stall() { mountpoint -q "$1" && fsfreeze --freeze "$1"; }
 unstall() { fsfreeze --unfreeze "$1"; }
 
+# A reboot also takes the boot mark, which is in memory.
 power_off() {
 	for e in $(members "$1"); do kill -KILL "${pid[$e]}"; done
 	for e in $(members "$1"); do drop_unsynced "$e"; done
-	for e in $(members "$1"); do reap "$e"; umount "$e"; mount "${disk[$e]}" "$e"; done
+	for e in $(members "$1"); do reap "$e"; umount "$e"; mount "${disk[$e]}" "$e"; rm -f "marks/$e"/*; done
 }
 fill() { for _ in 1 2 3; do cat /dev/zero >>"$1/filler" 2>/dev/null || sync "$1/filler"; done; }
 unfill() { rm "$1/filler"; }
@@ -72,6 +73,8 @@ trap finish EXIT
 
 mkdir -p /run/netns
 mount -t tmpfs none /run/netns
+mkdir marks
+mount -t tmpfs none marks
 ip link add switch type bridge
 ip address add 10.9.0.100/24 dev switch
 ip link set switch up
@@ -86,15 +89,15 @@ for i in "${!edges[@]}"; do
 	ip netns exec "$e" nft 'add table inet faults; add chain inet faults in { type filter hook input priority 0; }'
 	mkfs.ext4 -q "$e.img" 256M >/dev/null
 	disk[$e]=$(losetup --find --show "$e.img")
-	mkdir "$e"
+	mkdir "$e" "marks/$e"
 	mount "${disk[$e]}" "$e"
 done
 hosts=$(echo 10.9.0.{1..9} | tr ' ' ,)
-"$audit" topology --hosts "$hosts" >topology.json
+"$audit" topology --hosts "$hosts" --trust-disk all >topology.json
 "$headroom" init --topology topology.json --dir prod >/dev/null
 for e in "${edges[@]}"; do mv "prod/nodes/$e" "$e/node"; sync -f "$e"; start "$e"; done
 sleep 3
-"$audit" load prod/client.json record --hosts "$hosts" --for 6m --skew 5ms &
+"$audit" load prod/client.json record --hosts "$hosts" --trust-disk all --for 6m --skew 5ms &
 pid[load]=$!
 sleep 1
 

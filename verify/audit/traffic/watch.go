@@ -77,7 +77,8 @@ func (l *Load) askLink(c *conn, link string) {
 		}
 		seen.Holders = append(seen.Holders, holder.GetEdge())
 		seen.Quota[holder.GetEdge()] += history.Kbps(holder.GetQuotaKbps())
-		if holder.GetReturnsAt() != nil {
+		// A new leader may list a fenced edge as silent too, for a moment. The fence's horizon is the one to keep.
+		if _, listed := seen.Frozen[holder.GetEdge()]; holder.GetReturnsAt() != nil && (!listed || holder.GetHealth() == pb.Health_HEALTH_FENCED) {
 			seen.Frozen[holder.GetEdge()] = l.offset(holder.GetReturnsAt())
 		}
 	}

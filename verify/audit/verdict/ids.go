@@ -57,7 +57,9 @@ func (j *judge) checkStory(s story) {
 	for _, op := range s {
 		if name, why := j.checkAnswer(s, op); name != "" {
 			j.violate(name, "%s %s: the %s at %.3f %s%v", op.Edge, op.ID, op.Call, op.Sent.Seconds(), why, s)
-			break // what follows would rest on a wrong answer
+			if !name.Documented() {
+				break // what follows would rest on a wrong answer
+			}
 		}
 	}
 	j.addHolds(s)
@@ -138,6 +140,9 @@ func (j *judge) know(s story, op *history.Op) known {
 		case history.Live:
 			k.ceiling = max(k.ceiling, o.Got.Expires)
 			if past && !o.Got.Unconfirmed {
+				if k.promised != nil && (changes(o) || o.Call == history.Reserve) && j.mayForget(k.promised, o) {
+					k.promised = nil // the answer states the terms that hold from then on
+				}
 				k.promised = outlasting(k.promised, o)
 				if sure {
 					k.kept = outlasting(k.kept, o)
@@ -318,6 +323,8 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case diskLost && (!live(k.kept) || s[0].Original):
 		j.Evidence[forgotten]++
 		return "", ""
+	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s[0], op) && j.mayBeUnvouched(s, op):
+		return LimitRejectsLive, "rejects a live id that its old disk never saw"
 	case diskLost && op.Outcome == history.Rejected:
 		return StaleAnswer, "rejects a live id, as if nothing were reserved"
 	case diskLost:

@@ -85,9 +85,9 @@ func (j *judge) checkReturn(f history.Fault) {
 	if losesDisk(f) {
 		until = f.Ending + j.Network.Reach() + 2*recovery
 	}
-	for _, edge := range f.Edges {
-		if end, ok := j.endOfFence(f, edge); ok && losesDisk(f) {
-			until = min(until, end.Start)
+	for _, o := range j.Faults { // an operator may end the fence, and a second loss adds a later one
+		if losesDisk(f) && (o.EndsFence() || losesDisk(o)) && o.Start > f.Ended && slices.ContainsFunc(o.Edges, f.Hits) {
+			until = min(until, o.Start)
 		}
 	}
 	for link := range j.Network.Links {

@@ -81,3 +81,28 @@ func (j *judge) mayForget(answer, later *history.Op) bool {
 	}
 	return false
 }
+
+// rolledBackPast reports whether, by the later call, the edge had rebooted on a disk rolled back in place
+// to a snapshot from before the earlier one was answered.
+func (j *judge) rolledBackPast(earlier, later *history.Op) bool {
+	var snapshot time.Duration
+	return j.between(earlier, later, func(f history.Fault) bool {
+		for _, o := range j.Faults {
+			if o.Label == "snapshot" && o.Hits(later.Edge) && o.Start < f.Start {
+				snapshot = o.Start
+			}
+		}
+		return f.Label == "rollback and reboot" && snapshot < earlier.Done
+	})
+}
+
+// mayBeUnvouched reports whether an edge may still be waiting to hear that its disk is old: a fault
+// has only just ended, and the edge has not shown the id since the disk was lost.
+func (j *judge) mayBeUnvouched(s story, op *history.Op) bool {
+	troubled := slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		return f.Kind != history.Shift && f.Overlaps(op.Sent-recovery, op.Done)
+	})
+	return troubled && !slices.ContainsFunc(s, func(o *history.Op) bool {
+		return o.Outcome == history.Live && o.Done < op.Sent && !j.between(o, op, losesDisk)
+	})
+}

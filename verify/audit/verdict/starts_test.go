@@ -28,10 +28,10 @@ func (s *script) stopped(quota history.Kbps) {
 }
 
 // forked clones a. Its original goes on from 3 s, is heard at 7 s, and admits ao.
-func (s *script) forked(when float64, kbps history.Kbps) {
+func (s *script) forked(when float64) {
 	s.fault(history.DiskLoss, "clone", 2, 3)
 	s.Faults = append(s.Faults, history.Fault{Kind: history.Forked, Edges: []string{"a"}, Start: at(3.1), Began: at(3.1), Ending: at(7), Ended: at(7)})
-	s.admit(when, "ao", kbps, when+3).Original = true
+	s.admit(when, "ao", 60, when+3).Original = true
 }
 
 func (s *script) fencedAt(when float64) {
@@ -62,6 +62,22 @@ var startCases = []example{
 		s.show(5, history.Get, "a1", 39, 6).Got.Unconfirmed = true
 	}},
 	{"a restored id cannot be renewed", WrongNotFound, func(s *script) { s.wiped(); s.call(4, history.Extend, "a1", history.Ended) }},
+	{"a lost extension ends with the terms of a renewal", right, func(s *script) {
+		s.show(1.95, history.Extend, "a1", 60, 7.9)
+		s.wiped()
+		s.show(4, history.Modify, "a1", 39, 6)
+		s.call(7, history.Get, "a1", history.NotFound)
+	}},
+	{"a lost extension is denied", WrongNotFound, func(s *script) {
+		s.show(1.95, history.Extend, "a1", 60, 7.9)
+		s.wiped()
+		s.call(7, history.Get, "a1", history.NotFound)
+	}},
+	{"a renewal undoes an extension that a backup has", Shortened, func(s *script) {
+		s.show(1.5, history.Extend, "a1", 60, 7.5)
+		s.wiped()
+		s.show(4, history.Modify, "a1", 39, 6)
+	}},
 	{"vouched for after a rollback", WrongAnswer, func(s *script) { s.fault(history.DiskLoss, "rollback", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
 	{"a reboot takes the last 100 ms", NotRestored, func(s *script) {
 		s.fault(history.DiskLoss, history.Reboot, 1.05, 3)
@@ -98,11 +114,11 @@ var startCases = []example{
 	{"slack kept", QuotaStuck, func(s *script) { s.stopped(61) }},
 
 	{"the original reuses its quota", right, func(s *script) {
-		s.forked(6.5, 60)
+		s.forked(6.5)
 		s.admit(6.5, "a2", 40, 9)
 		s.call(6.6, history.Get, "ao", history.DataLoss)
 	}},
-	{"both copies spend one quota", Overbooked, func(s *script) { s.Edges = nil; s.forked(6.5, 60); s.admit(6.5, "a2", 41, 9) }},
-	{"the clone denies the original's admit", WrongNotFound, func(s *script) { s.forked(6.5, 60); s.call(6.6, history.Get, "ao", history.NotFound) }},
-	{"the original goes on once heard", SlowPlan, func(s *script) { s.forked(9.1, 60) }},
+	{"both copies spend one quota", Overbooked, func(s *script) { s.Edges = nil; s.forked(6.5); s.admit(6.5, "a2", 41, 9) }},
+	{"the clone denies the original's admit", WrongNotFound, func(s *script) { s.forked(6.5); s.call(6.6, history.Get, "ao", history.NotFound) }},
+	{"the original goes on once heard", SlowPlan, func(s *script) { s.forked(9.1) }},
 }

@@ -55,7 +55,8 @@ const (
 
 // Misses that the guarantees own up to. Each is drawn as narrowly as they draw it.
 const (
-	LimitLateQuota Name = "limit:late-quota"
+	LimitRejectsLive Name = "limit:rejects-live"
+	LimitLateQuota   Name = "limit:late-quota"
 )
 
 // Documented reports whether the guarantees state the miss as a limit.

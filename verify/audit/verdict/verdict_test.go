@@ -73,7 +73,7 @@ func (s *script) outage(from, to float64) {
 
 func (s *script) rolledBack(snapshot float64) {
 	s.Faults = append(s.Faults, history.Fault{Kind: history.Pause, Label: "snapshot", Edges: []string{"a"}, Start: at(snapshot), Began: at(snapshot), Ending: at(snapshot), Ended: at(snapshot)})
-	s.fault(history.DiskLoss, "rollback", 2, 3)
+	s.fault(history.DiskLoss, "rollback and reboot", 2, 3)
 	s.refuse(3.1, "a1", 60, history.Rejected).Reason = "REASON_CATCHING_UP"
 }
 
@@ -170,8 +170,18 @@ var cases = []example{
 		s.call(4, history.Get, "a1", history.NotFound)
 	}},
 	{"repeat rejected after a wipe", StaleAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.refuse(3.1, "a1", 60, history.Rejected) }},
-	{"repeat rejected by an old disk that never saw it", StaleAnswer, func(s *script) { s.rolledBack(0.5) }},
+	{"repeat rejected by an old disk that never saw it", LimitRejectsLive, func(s *script) { s.rolledBack(0.5) }},
 	{"repeat rejected by an old disk that has it", StaleAnswer, func(s *script) { s.rolledBack(1.5) }},
+	{"repeat rejected after a rollback within one boot", StaleAnswer, func(s *script) { s.rolledBack(0.5); s.Faults[1].Label = "rollback" }},
+	{"repeat rejected long after a rollback", StaleAnswer, func(s *script) {
+		s.rolledBack(0.5)
+		op := &s.Ops[len(s.Ops)-1]
+		op.Sent, op.Done = at(5.1), at(5.101)
+	}},
+	{"repeat rejected once it is restored", StaleAnswer, func(s *script) {
+		s.rolledBack(0.5)
+		s.show(3.05, history.Get, "a1", 60, 6).Got.Unconfirmed = true
+	}},
 	{"an old disk answers", StaleAnswer, func(s *script) {
 		s.call(1.5, history.Release, "a1", history.Released)
 		s.fault(history.DiskLoss, "rollback", 2, 3)
