@@ -27,8 +27,8 @@ var owners = []string{"home 1", "home 10", "Home 1", "häus/2", "home 1 ", ""}
 // Enriched adds two classes and a protected path to a network, and makes its full links smaller by what groups save.
 // A load on it uses every optional field, and follows each edge's events.
 func Enriched(n history.Network) history.Network {
-	n.UpTo, n.Protect = 97, map[string][]string{guardedPath: {"protection"}}
-	n.Links["tight"] = history.Link{Capacity: 13 * gbps}
+	n.UpTo, n.Protect = 90, map[string][]string{guardedPath: {"protection"}}
+	n.Links["tight"] = history.Link{Capacity: 14 * gbps}
 	n.Links[Working], n.Links["protection"] = history.Link{Capacity: 12 * gbps}, history.Link{Capacity: 3 * gbps, Thin: true}
 	for _, edge := range n.Edges {
 		edge.Paths[guardedPath] = []string{Working}

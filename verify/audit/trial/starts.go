@@ -52,6 +52,9 @@ var started = []Trial{
 		s.cutAround("north-3", func() { s.wait(2); s.zeroTail("north-3", true); s.wait(1) })
 		s.keepFence("north-3")
 		s.wait(settle)
+		s.cutAround("north-1", func() { s.putBack("north-1", false); s.wait(0.5) }) // only the boot mark shows this
+		s.keepFence("north-1")
+		s.wait(settle)
 		s.rollBackCutOff("west-2", true)
 		s.keepFence("west-2")
 		s.wait(settle)

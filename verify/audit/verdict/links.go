@@ -28,6 +28,7 @@ func (j *judge) checkLinks() {
 		if link.Baton == nil {
 			peaks = append(peaks, fmt.Sprintf("%s %.2f%%", id, 100*float64(top.kbps)/float64(link.Capacity)))
 		}
+		j.checkBacking(id)
 		for _, f := range j.Faults {
 			// No region holds a steward's majority. An edge that stops cleanly has reported.
 			if f.Silences() && !f.Stops() {

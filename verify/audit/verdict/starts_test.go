@@ -111,6 +111,7 @@ var startCases = []example{
 	{"goes on cut off", right, func(s *script) { s.crashedCutOff(0.9) }},
 	{"waits for the heal", SlowRestart, func(s *script) { s.crashedCutOff(1.1) }},
 	{"slack given back", right, func(s *script) { s.stopped(60) }},
+	{"more than the slack given back", Unbacked, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(5), at(5) }},
 	{"slack kept", QuotaStuck, func(s *script) { s.stopped(61) }},
 
 	{"the original reuses its quota", right, func(s *script) {

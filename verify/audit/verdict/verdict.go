@@ -36,6 +36,7 @@ const (
 	WrongEvents   Name = "wrong-events"
 	WrongMove     Name = "wrong-move"
 	Refused       Name = "refused"
+	Unbacked      Name = "unbacked"
 	Empty         Name = "empty"
 )
 

@@ -1,0 +1,72 @@
+# Auditing starts, clones and the new traffic from outside
+
+**Problem.** The outside check knew two kinds of restart, with the disk and without. A start now has three proofs or none, restored
+reservations can be renewed or kept, and requests have groups, classes, options and protection. Run unchanged on the new code, it gave
+406 violations in two trials, all of them renewals that the guarantees now allow, and it could not have seen a needless fence at all.
+
+## Choices
+
+- **A fault's kind says what the documents promise, not what was done.** A clean stop followed by an empty disk is a `crash`, since nothing may be lost
+  or fenced. A reboot of an untrusted disk is a `disk-loss` that may forget nothing. The old checks then apply unchanged.
+- **Fences that outlast the trial.** With a reach of 10 s, a needless fence or a `fence end` that does nothing hides among the faults.
+  The new trials have a `max_ttl` of two minutes, and long-lived reservations that are still there to restore.
+- **A clone needs no proxy.** A local cut is enforced at both ends by node id, so it would cut the clone off too. Instead the original's messages are
+  delayed by an hour, the clone gets new addresses by `apply`, and the callers' connections are moved to it. The original's admits count as the old quota.
+- **A renewal counts as new use in the check of promise 4.** Overbooking alone would miss a free renewal until the fence ended.
+- **A reservation on a protected path is live only where it is sure to be**, and held wherever it may be. A move is seen only at the next read.
+
+## What changed in strictness
+
+| Check | Now | Why |
+| --- | --- | --- |
+| A restored reservation cannot be changed | It can, and must then be ordinary. `failed_precondition` is a violation. | Documented change |
+| An extension that a lost disk took must hold until its expiry | It gives way to the terms that a later Reserve, Extend or Modify states. Its bandwidth is still counted. | Documented change |
+| A cut-off region rebalances within 2 s | Dropped. Its quota is now held to promise 4. | Stewards are spread over regions |
+| `limit:four-of-five` | A violation | The same boot needs no fourth member |
+| `limit:rejects-live` | Only across a reboot | The boot mark shows a rollback within one boot |
+| Only wiped and copied disks are fenced | Rollbacks, zeroed tails and untrusted reboots too | They are now noticed |
+| An id may return a minute after its first call | Also no sooner than a minute after the release that ended it | See below |
+
+## What it found
+
+- **A repeated Release did not restart the id's minute.** With a full disk, a Release was `unavailable` for 21 s and then acknowledged. The same Reserve
+  was admitted 43 s later, for five ids. The old judge excused any Reserve a minute after the id's first call, and noticed only because a listing
+  then showed the id. Every Release now keeps the id dead for a minute.
+- **A reservation made without a class showed none**, though the `.proto` file said it would show its class.
+
+Wrong guesses, each of which first read as a violation: a steward shows a frozen holder with nothing reserved, so its slack must be judged by the clients'
+record; a reservation reads as stranded for the 50 ms before it moves, with no event for that; a new leader can list a fenced edge as silent too.
+
+## Separate machines
+
+Nine 2-core virtual machines in three regions 10 ms apart, and the load on a tenth at least 2 ms away: 1,080 new ids a second, `max_ttl` 10 min, `lease` 1 min.
+Power loss dropped unsynced writes, and the boot mark was removed. Three runs made 5.76 million calls, with no wrong answer but the one above.
+False rejects are first tries on links that are not thin, from the event until service was whole. Frozen is the peak on the oversubscribed core link.
+Calls that a dead edge could not answer are not counted.
+
+| Event | False rejects | Frozen | Full service |
+| --- | --- | --- | --- |
+| Every process killed for 2 s | 1 | 12% | First admits 0.46 s after the start |
+| A process killed while cut off | 11 | 5% | It admits 0.42 s after its start, still cut off |
+| Power loss for 3 s, trusted disk, a leader | 88 | 11% | 0.35 s after the start |
+| The same for the whole fleet | 137 | none seen | 0.41 s |
+| The same while cut off for 6 s more | 1,298 | 10% | 0.5 s after the heal |
+| A region's blackout, with two of three dark for 18 s | 870 | 48% | The third admits in 0.16 s; whole 0.4 s after the others start |
+| The whole fleet, with two members of a steward dark | 6,341 until `attest`, 13 s on | 27% | It admits 0.84 s after `attest` |
+| Power loss, untrusted disk, `--keep-restored` 15 s later | 2,407 | 20% | When the command returns, in 0.1 s |
+| The whole fleet, three disks untrusted, the same | 4,449 | 34% | The same |
+| A machine destroyed, replaced in 48 s, kept 32 s later | 4,278 | 5% | The same, in 0.16 s |
+| A region cut off for 20 s | 137 | 29% | 0.27 s after the heal |
+| A full disk that failed writes for 24 s | 2,144 | 16% | 0.47 s after space was freed |
+| A full disk replaced under a running process | 519 before the stop, 64 after | 6% | 0.76 s, with no fence |
+| A move to a new machine with an empty folder, 48 s down | 2,563 | 11% | 0.76 s, with no fence |
+| A move with a copied folder, 77 s down | 3,984 | 18% | 0.28 s, with no fence |
+
+In settled time there was 1 false reject in 407,518. The p99 at the client was 6.6, 8.0 and 13.4 ms, with the network and a loop device in it, so these runs do not show promise 3.
+
+A stopped edge costs about 50 false rejects a second while it is down. Its steward keeps all that was reserved at the stop until the edge's
+horizon, although most of those reservations end within seconds. The slack comes back after 5 s.
+
+## Can it fail?
+
+MUTANTS
