@@ -62,7 +62,25 @@ func (j *judge) checkStory(s story) {
 			}
 		}
 	}
-	j.addHolds(s)
+	for _, life := range j.lives(s) {
+		j.addHolds(life)
+	}
+}
+
+// lives parts a story where an id that a lost disk forgot is admitted afresh, after its stated expiry.
+func (j *judge) lives(s story) (parts []story) {
+	var last *history.Op
+	from := 0
+	for i, op := range s {
+		if op.Outcome != history.Live {
+			continue
+		}
+		if last != nil && op.Call == history.Reserve && last.Got.Expires < op.Sent && j.mayForget(last, op) {
+			parts, from = append(parts, s[from:i]), i
+		}
+		last = outlasting(last, op)
+	}
+	return append(parts, s[from:])
 }
 
 // precedes reports whether one call is sure to be decided before another.

@@ -78,6 +78,11 @@ var startCases = []example{
 		s.wiped()
 		s.show(4, history.Modify, "a1", 39, 6)
 	}},
+	{"a forgotten id is not live between its lives", right, func(s *script) {
+		s.fault(history.DiskLoss, "wipe", 1.05, 3)
+		s.admit(13, "b1", 100, 15)
+		s.admit(20, "a1", 60, 25)
+	}},
 	{"vouched for after a rollback", WrongAnswer, func(s *script) { s.fault(history.DiskLoss, "rollback", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
 	{"a reboot takes the last 100 ms", NotRestored, func(s *script) {
 		s.fault(history.DiskLoss, history.Reboot, 1.05, 3)
