@@ -1,4 +1,6 @@
-# One edge on one core
+# One edge on one core, at the release 14e712e
+
+This was that release's page of figures. `plumbing.md` has what changed afterwards. The benchmark's `-from`, `-step` and `-to` have since become `-rates`.
 
 An edge held 140,000 reserves a second on the batch stream for 75 s, each later released, with p99 within 5 ms in two runs of three. That is 11 to 14
 times the rate of a Valkey broker beside it. The other run had 161 ms, and on a busier machine 120,000 a second missed in all three. Unary gRPC took 15,000 to 30,000 a second, and JSON 4,000 to 6,000.
@@ -59,7 +61,7 @@ compacts its log. Its best on any day is 17,500 pipelined, and 140,000 is 8 time
 
 - At these rates the core is over 90% busy, so a slow disk or host leaves a backlog that is slow to clear. At 180,000 and 200,000 a second the stream refused under 0.1%, and its p99 was at most 189 ms.
 - The first run on a fresh guest has always been far the worst. The likely cause is that its host supplies memory only when it is first touched, and an edge whose log
-  grows at this rate touches about 25 MB a second. See [busy-core.md](../journal/busy-core.md).
+  grows at this rate touches about 25 MB a second. See `busy-core.md`.
 - JSON saturates near 8,000 to 9,000 reserves a second. A call then costs about 50 µs, 40% of it in its reads and its write.
 
 ## Other work beside admits
@@ -102,7 +104,7 @@ A busy edge's log grows to four or five times its live data. These logs were wri
 ## Overload
 
 Each flood lasts 3 s, beside another client that sends 2,500 reserves a second, on a busy machine. Times are in ms, from when a call was due. A flood's first
-100 ms are queued by design. [The API](api.md#overload) gives the rules.
+100 ms are queued by design.
 
 | Flood | Admitted a second | Refusals: p50 / p99 | The other client: p99 of admits / releases | Its reserves refused | Peak MiB |
 | --- | --- | --- | --- | --- | --- |
