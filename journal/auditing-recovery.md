@@ -76,6 +76,6 @@ Thirteen of the simulator's planted bugs were built into the real binary, and ea
 | The boot mark is no evidence | The trial's disks were untrusted, and so in doubt anyway. | A trusted disk is put back within one boot while cut off. |
 | A class's limit is as large as its link | The limit was 97%, and links fill only to about that. | The limit is 90%. |
 | A stop's offer keeps nothing; what is kept is freed with the fence | The reservations ended before anybody took the bandwidth. | `unbacked` compares a steward's books with what clients know to be live. |
-| What is kept is not set aside | The window is the moment between the command and its commit. | None. It is still missed, and only the simulator catches it. |
+| What is kept is not set aside | Not found. The window is probably only the moment before the command commits. | None. Only the simulator catches it. |
 
 `unbacked` then showed an error of the judge's own: an id that a lost disk forgot, and that was admitted afresh 23 s after its expiry, was counted as live in between.
