@@ -25,7 +25,7 @@ At 14e712e, a million:
 | `rings` | 1,024 | 1,478 | 146 | 22 |
 | `longtail` | 1,633 | 229 | 15 | 15 |
 
-Nine in ten came while the link had less than one largest request free for each sharer. The pool held only 3% to 6% of the free capacity then.
+Three quarters or more came while the link had less than one largest request free for each sharer. The pool held only 3% to 6% of the free capacity then.
 So little was wasted, and the gain had to come from guessing better where the next request would be.
 
 **The seer is not a fair bound.** It knows how many requests each edge will have, the one being decided included, and a quiet edge has only two or three.
@@ -52,11 +52,27 @@ Each row takes one part out of the shipped policy; `experiments/dealing/variants
   their standing reservations are in exact proportion to the rates.
 - **The backlog.** The old cushions were fitted to Poisson arrivals. The curve now comes from the distribution of what a refill's worth of requests takes, clumps included.
 - **Contested requests.** A request that also crosses a link past 95% mostly displaces another there, and rejecting it breaks no promise. It counts for a tenth.
-  This moves rejects more than it removes them. With the line at 95.05% and not 95.3%, links sank under 95%, and `xd` rose by a sixth.
-- **Grants that wait** for company cost 2% and save 23% of the Raft entries. Letting every grant wait by its price alone saved 70% and cost about 13%, most of it in clumps.
+  This moves rejects more than it removes them. Counting it for a fiftieth, with the line at 95.05% and not 95.3%, made `xd` a sixth worse.
+- **Grants that wait** for company cost 2% and save 23% of the Raft entries. Letting every grant wait by its price alone, with dearer messages, saved 70% and cost 19%.
 
 Bulk loading looks like endless clumps. On a trace whose standing reservations came edge by edge, that made the new curve 22% worse than the old one.
 Gaps now count only as far as the link also frees what is asked of it.
+
+## On workloads not tuned on
+
+The whole simulator at 400 edges and a 10 ms refill, on the same traces. False rejects a million.
+
+| Workload | 14e712e | Shipped | Seer | Of those, not thin | Half, or 1.5 times the seer |
+| --- | --- | --- | --- | --- | --- |
+| `evening`, seed 7 | 294 | 145 | 0 | 0 | Met |
+| `kickoff` | 286 | 160 | 44 | 0.8 | Missed |
+| `backbone` | 539 | 362 | 132 | 2.7 | Missed |
+| `rings` | 2,058 | 614 | 479 | 3.9 | Met |
+| `longtail` | 1,708 | 1,234 | 987 | 0 | Met |
+| `calls` | 690 | 405 | 229 | 1.3 | Missed |
+| `xe` | 1,881 | 1,288 | 946 | 0 | Met |
+| `xf` | 3,610 | 2,835 | 678 | 97 | Missed |
+| uninett2010 | 3,176 | 3,101 | 1,637 | 0 | Missed |
 
 ## What did not
 
@@ -99,7 +115,7 @@ The pacing stays, since a leader's core is scarce. Today's policy has 1,191 ther
 
 - **The refill.** What remains beyond the forecast is mostly the second request of a clump. A refill of 5 ms gives 615 for 813. Only a grant that needs no commit would give that,
   from a purse that the ledger sets aside beforehand.
-- **Large clumps on links that are not thin.** `xf` has clumps of up to 30 requests in 30 ms, and 97 a million on such links. Those clumps take 100 to 200 Mbps within a refill.
+- **Large clumps on links that are not thin.** `xf` has clumps of 20 requests and more in 30 ms, and 97 a million on such links. Those clumps take 100 to 200 Mbps within a refill.
   The curves then bid for all that is free, so the pool is empty and a refill needs a recall. A reserve for such links is the next thing to try.
 - **Narrow thin links.** uninett2010 did not improve, and has 1.9 times the seer's. With 100 Mbps free among five edges, every admit needs a recall, and whole sizes leave remainders.
 - **Messages.** A request on a link with under two requests free for each sharer costs an ask, an answer and a return, and such links carry about a tenth of the requests.
