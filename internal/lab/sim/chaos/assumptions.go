@@ -59,11 +59,12 @@ func (t *trial) tipIsCurrent(m *world.Machine) bool {
 
 // mayReplace allows a few machines to be replaced, each while its clock is right. A clone of a
 // trusted disk is always one that the node can tell from the original. A cluster of one is left
-// alone, since its two machines would be two clusters.
+// alone, since its two machines would be two clusters. No plan may be on its way, or the old machine
+// might be the only one to get it.
 func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
 	n := t.nodes[m.ID]
-	return len(t.Originals) < most && !t.lonely && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
+	return len(t.Originals) < most && !t.lonely && !t.offered.After(t.Plan().Rank()) && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
 }
 
 // mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.
@@ -152,16 +153,22 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 
 // mayPropose keeps the backups and peers that those rules count on.
 func (t *trial) mayPropose(next *plan.Plan) bool {
-	return !t.leavesCloneAlone(next) && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
+	return !t.outvotedByClones(next) && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
 }
 
-// leavesCloneAlone reports whether a node that may be running twice could become a steward's only
-// member. Each of its machines would then be a majority.
-func (t *trial) leavesCloneAlone(next *plan.Plan) bool {
-	return slices.ContainsFunc(t.Originals, func(old *world.Machine) bool {
-		alone := func(s plan.Steward) bool { return slices.Equal(s.Founders, []unit.NodeID{old.ID}) }
-		return old.Booted() && (lonely(next) || slices.ContainsFunc(next.Stewards, alone))
-	})
+// outvotedByClones reports whether the nodes that may be running twice could become a majority of a
+// steward. Their old machines and their new ones could then each elect a leader.
+func (t *trial) outvotedByClones(next *plan.Plan) bool {
+	var twice []unit.NodeID
+	for _, old := range t.Originals {
+		if old.Booted() {
+			twice = append(twice, old.ID)
+		}
+	}
+	return len(twice) > 0 && (lonely(next) || slices.ContainsFunc(next.Stewards, func(s plan.Steward) bool {
+		once := slices.DeleteFunc(slices.Clone(s.Founders), func(id unit.NodeID) bool { return slices.Contains(twice, id) })
+		return 2*len(once) < len(s.Founders)
+	}))
 }
 
 // mayRefoundArbiter has the operator start from the newest plan. If a change was under way when

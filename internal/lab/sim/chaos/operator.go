@@ -108,12 +108,14 @@ func (t *trial) endFence() (struck bool) {
 
 // forfeit cuts an edge's power, and has its quota freed once the stewards have missed it.
 func (t *trial) forfeit() bool {
-	m, dark := t.target(), t.between(time.Second, 4*time.Second)
+	m, dark := t.target(), t.between(2*time.Second, 6*time.Second)
 	if !t.mayReboot(m) {
 		return false
 	}
 	t.end(m, true)
-	t.later(dark, func() { t.Forfeit(m.ID, func() { t.counts[forfeits]++ }) })
+	for at := time.Second; at < dark; at += time.Second {
+		t.later(at, func() { t.Forfeit(m.ID, func() { t.counts[forfeits]++ }) })
+	}
 	t.startAfter(m, dark+t.moment())
 	return true
 }
@@ -198,7 +200,7 @@ func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
 	switch {
 	case err != nil:
 	case s == plan.Arbiter:
-		if m := t.anyMachine(); t.mayRefoundArbiter() && !t.leavesCloneAlone(next) && m.Running() && p.Nodes[m.ID].State != plan.Retired {
+		if m := t.anyMachine(); t.mayRefoundArbiter() && !t.outvotedByClones(next) && m.Running() && p.Nodes[m.ID].State != plan.Retired {
 			t.proposeTo(m, next)
 		}
 	default:
