@@ -48,6 +48,9 @@ func (t *trial) heal() {
 		t.counts[regionBack]++
 		t.awaitOrder()
 	}
+	if t.chance(0.05) {
+		t.forfeitAlone()
+	}
 	if t.Check.Counts.Admits < leastAdmits { // the faults left no room for the load, so it gets some now
 		t.quiet = false
 		t.startClients()
@@ -105,7 +108,7 @@ func (t *trial) rescue() {
 		if _, v, ok := t.Leader(s); ok && v.Generation == st.Generation || t.leaderless[watched] == 0 {
 			t.leaderless[watched] = t.Now()
 		}
-		if t.Now()-t.leaderless[watched] < operatorWait || !t.lostData && t.UnsavedCloses == 0 || t.hasMajority(s) {
+		if t.Now()-t.leaderless[watched] < operatorWait || !t.mayHaveLost(s) || t.hasMajority(s) {
 			continue
 		}
 		t.Logf("s%d has lost its majority", s)
@@ -113,6 +116,14 @@ func (t *trial) rescue() {
 		t.leaderless[watched] = t.Now() + patience
 		t.refound(s, st.Generation)
 	}
+}
+
+// mayHaveLost reports whether any fault could have cost a steward a replica. A founder that starts in
+// doubt before it has founded the steward counts as lost, since it cannot know that it never did.
+func (t *trial) mayHaveLost(s unit.StewardID) bool {
+	st, books := t.Plan().Stewards[s], t.Check.Ledger(s)
+	neverLed := books.Applied == 0 || books.Generation < st.Generation
+	return t.lostData || t.UnsavedCloses > 0 || neverLed && slices.ContainsFunc(st.Founders, t.Check.Excused)
 }
 
 // hasMajority reports whether most of a steward's voters have their data. If the leader died with

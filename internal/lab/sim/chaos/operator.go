@@ -120,6 +120,22 @@ func (t *trial) forfeit() bool {
 	return true
 }
 
+// forfeitAlone is forfeit in a cluster that is in order. Among other faults, an edge seldom stays dark for long enough.
+func (t *trial) forfeitAlone() {
+	m := t.anyMachine()
+	for range 10 {
+		t.admitLittle(m.ID)
+		t.Run(20 * time.Millisecond)
+	}
+	m.PowerOff()
+	t.Run(2500 * time.Millisecond)
+	t.Forfeit(m.ID, func() { t.counts[forfeits]++ })
+	t.Run(t.moment())
+	t.StartOn(m)
+	t.awaitOrder()
+	t.audit(m)
+}
+
 // vouchForDisks lets every replica and edge that waits for the others go on, where an operator truthfully can.
 func (t *trial) vouchForDisks() bool {
 	for _, m := range t.Machines {

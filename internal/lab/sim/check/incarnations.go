@@ -105,6 +105,9 @@ func (r *reservation) inherited(o *op) *claim {
 // or a reboot that nothing can tell from those.
 func (c *Checker) Excuse(id unit.NodeID) { c.edge(id).excused = true }
 
+// Excused reports whether Excuse has been called for an edge.
+func (c *Checker) Excused(id unit.NodeID) bool { return c.edge(id).excused }
+
 // Attested notes that an operator has ended the fences of the process's edge, and has torn down
 // all that other incarnations admitted, except what the edge lists as kept.
 func (c *Checker) Attested(m *world.Machine, kept []call.Reservation) {
