@@ -38,3 +38,5 @@ first would have avoided that, but would misroute on a slow network; it was not 
 
 **Overload.** Work in flight is counted until the node answers, not until the caller leaves: otherwise callers that time out on a stalled disk would make
 room for more, without bound. A stream past its window is not read, rather than refused. Its responses go in order, so refusals would only queue behind the slow batch.
+
+The split between two HTTP/2 servers was later replaced: see [one-http2-server.md](one-http2-server.md).

@@ -81,7 +81,7 @@ func TestNothingFollowsACloseRecord(t *testing.T) {
 	l := New(&recorder{}, 0)
 	l.Seal()
 	defer func() {
-		if _, stopped := recover().(invariant.Violation); !stopped {
+		if _, stopped := recover().(invariant.BrokenError); !stopped {
 			t.Error("a record was taken")
 		}
 	}()

@@ -61,7 +61,7 @@ func FuzzReplay(f *testing.F) {
 
 func allowViolation() {
 	if r := recover(); r != nil {
-		if _, named := r.(invariant.Violation); !named {
+		if _, named := r.(invariant.BrokenError); !named {
 			panic(r)
 		}
 	}

@@ -160,7 +160,7 @@ func TestARegionPutBackDoesNotStartItsStewardAgain(t *testing.T) {
 func TestAnEntryThatCannotBeReadStopsTheProcess(t *testing.T) {
 	c := running(t, 1, "aabbc")
 	defer func() {
-		if v, ok := recover().(invariant.Violation); !ok || !strings.Contains(v.Rule, "from the future") {
+		if v, ok := recover().(invariant.BrokenError); !ok || !strings.Contains(v.Rule, "from the future") {
 			t.Fatalf("the process went on, or stopped with %q", v.Rule)
 		}
 	}()
