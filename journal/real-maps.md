@@ -100,8 +100,9 @@ clump-aware cushions to be the cure. Alone they gained 3% to 7%; they pay only t
   that no price undercuts, and a link that has gained room is looked at once more.
 - **Quota that never came.** The edge doubted the steward's figure on any link with turnover. The steward now says that it has refused the need, and the edge believes that.
   Two more forms appeared with moves and class limits: wants now come before retries, and an edge knows when its own use leaves no room.
-- **The only sharer.** It holds fifteen sixteenths of what is free. A lost disk then fences nearly the whole link, where it left 60% of the free capacity before.
-  Partitions are far more common than lost disks, and one command ends a fence.
+- **The only sharer.** It holds three quarters of what is free, and all of it if its requests could need that. I first gave it fifteen sixteenths, reasoning that
+  partitions are far more common than lost disks. But an edge that had lost its disk then used up the pool in seconds. `evening --faults --edges 60 --seed 7` had
+  806 false rejects a million at 14e712e, 1,506 with a sixteenth in the pool, and 57 with a quarter and an earlier ask. The full-size figures here are from before that change.
 
 A roomy link now deals 70% of its free capacity, not 40%. With a region of `rings` cut off for a minute at 100 edges, the policy as a whole went from 39,000 to 22,000 a million.
 

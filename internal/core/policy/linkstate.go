@@ -157,14 +157,14 @@ func (a *Allocator) advise(s *edgeState) Advice {
 }
 
 // soleBand is the band of a link's only sharer, whose slack no other edge could use. The pool keeps
-// a sixteenth of what is free, with which the edge starts again if a lost disk fences the rest. It
+// a quarter of what is free, with which the edge starts again if a lost disk fences the rest. It
 // gives that up too when the edge's requests are so large that they could need it.
 func (l *linkState) soleBand(s *edgeState) (low, keep, high unit.Kbps) {
 	free, peak := max(l.free-s.need, 0), kbps(s.demand.peak)
-	if keep = free - free/16; 2*peak > keep {
+	if keep = free - free/4; 2*peak > keep {
 		return 0, free, free + l.capacity/16
 	}
-	return max(free/3, peak), keep, free + max(free/2, l.capacity/16)
+	return max(free/2, peak), keep, free + max(free/2, l.capacity/16)
 }
 
 // worthSending reports whether raising an edge's slack between two figures prevents enough rejects,

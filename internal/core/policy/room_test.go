@@ -94,7 +94,7 @@ func TestOfTwoRequestsThatCannotBothFitOneIsAdmitted(t *testing.T) {
 	t.Errorf("they hold %d and %d kbps", l.edges[0].slack(), l.edges[1].slack())
 }
 
-func TestASoleSharerHoldsNearlyAllOfItsLink(t *testing.T) {
+func TestASoleSharerHoldsMostOfItsLink(t *testing.T) {
 	l := newLink(t, 100*unit.Gbps, 1)
 	e := l.edges[0]
 	if l.pool == 0 {
@@ -107,7 +107,7 @@ func TestASoleSharerHoldsNearlyAllOfItsLink(t *testing.T) {
 			l.drain(e, used, tick)
 		}
 		l.run(time.Second)
-		if free := l.capacity - e.used; e.slack() < free*4/5 || e.wrongly > 0 {
+		if free := l.capacity - e.used; e.slack() < free*3/5 || e.wrongly > 0 {
 			t.Errorf("it holds %d of %d free kbps, after %d false rejects", e.slack(), free, e.wrongly)
 		}
 	}
