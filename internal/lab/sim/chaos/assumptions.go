@@ -91,12 +91,22 @@ func (t *trial) mayPutBackTogether(all []*world.Machine, images map[*world.Machi
 		}
 		for _, s := range replicasIn(t.touchedBy(m, im)) {
 			founders := t.Plan().Stewards[s].Founders
-			if slices.Equal(founders, []unit.NodeID{m.ID}) || len(t.voters(s)) == 1 || im.fewestVoters == 1 || !t.outvoted(s, im.voters[s], all...) {
+			if slices.Equal(founders, []unit.NodeID{m.ID}) || len(t.voters(s)) == 1 || im.fewestVoters == 1 || t.aloneHolds(m, s) || !t.outvoted(s, im.voters[s], all...) {
 				return false
 			}
 		}
 	}
 	return t.mayLoseDisks(all...)
+}
+
+// aloneHolds reports whether a node may be the only one of two voters that has all that is committed.
+// That follows the removal of a third, if the other was behind.
+func (t *trial) aloneHolds(m *world.Machine, s unit.StewardID) bool {
+	voters := t.voters(s)
+	return len(voters) == 2 && slices.ContainsFunc(voters, func(id unit.NodeID) bool {
+		v, hosted := t.replica(id, s)
+		return id != m.ID && (!hosted || !slices.Equal(v.Voters, voters))
+	})
 }
 
 // mayVouchFor is what an operator attests of a node's replicas.
