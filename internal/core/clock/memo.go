@@ -22,14 +22,14 @@ type Memo struct {
 	AgreedOrigin unit.Time
 }
 
-// Memo changes when Trusted does or the time is set, and otherwise once in a memoPeriod.
+// Memo changes when Trusted does or either clock is set, and otherwise once in a memoPeriod.
 func (c *Clock) Memo() Memo { return c.memo }
 
 func (c *Clock) updateMemo() {
 	switch {
 	case !c.trusted:
 		c.memo = Memo{}
-	case c.memo.Origin == 0 || c.mono.Sub(c.memo.At) >= memoPeriod || c.origin.Sub(c.memo.Origin).Abs() > creep:
+	case c.memo.Origin == 0, c.mono.Sub(c.memo.At) >= memoPeriod, c.origin.Sub(c.memo.Origin).Abs() > creep, c.memo.Lowest.Sub(c.lowest) > creep:
 		c.memo = Memo{At: c.mono, Origin: c.origin, Wall: c.wall, Lowest: c.lowest, AgreedAt: c.agreed.at, AgreedOrigin: c.agreed.origin}
 	}
 }

@@ -149,8 +149,10 @@ func (m *image) Note(tag byte, body []byte) error {
 		m.history.replayNote(body)
 	case tag == noteTime && len(body) == 8:
 		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))
-	case tag == noteDoubt, tag == noteKeep:
-		m.setRestored(tag == noteDoubt)
+	case tag == noteDoubt:
+		m.doubtAll()
+	case tag == noteKeep:
+		m.setRestored(false)
 	case tag == noteClear && len(body) == 8:
 		m.clearRestored(unit.Time(binary.LittleEndian.Uint64(body)))
 	default:

@@ -15,9 +15,26 @@ import (
 // restoreAll hands every reservation over to the fence of the incarnation that admitted it.
 // The caller recounts.
 func (e *Edge) restoreAll() {
-	e.setRestored(true)
+	e.doubtAll()
 	e.note(noteDoubt, nil)
 	e.breakStream()
+}
+
+// doubtAll makes every reservation Restored, and marks every ended id as lapsed: an incarnation
+// that this disk knows nothing of may have admitted it again.
+func (m *image) doubtAll() {
+	m.setRestored(true)
+	type tombstone struct {
+		key   book.Key
+		until unit.Time
+	}
+	var lapsed []tombstone
+	m.eachEnded(func(k book.Key, until unit.Time) { lapsed = append(lapsed, tombstone{lapsedKey(k), until}) })
+	for _, t := range lapsed {
+		if _, state := m.book.Find(t.key); state == book.Unknown {
+			m.End(t.key, t.until)
+		}
+	}
 }
 
 // restoredUse returns how much more of each link would be used if the restored reservations were ordinary.
