@@ -53,14 +53,14 @@ while, or a flood of real callers would close each other's connections in mid-ha
 A profile showed why: Connect's buffer doubles, and each connection costs 50 to 60 KiB before any body. So a body counts four times, one
 with a length is refused before it is read, and a refused one is drained for half a second at most. The limits also fall with the edge's memory.
 
-| 4,300 clients that stall in | Peak MiB | With `GOMEMLIMIT=256MiB` | `/healthz` answered in |
-| --- | --- | --- | --- |
-| A body of 200,000 bytes (2,200 MiB at the release) | 229 | 77 | At most 0.7 s |
-| The same, chunked | 222 | 120 | 0.7 s |
-| A body of 16,000 bytes | 243 | 83 | 0.8 s |
-| JSON over HTTP/2 | 255 | 119 | 0.7 s |
-| gRPC | 338* | 67 | 0.7 s |
-| Their headers | 148* | 51 | 0.9 s |
-| Nothing, after one request | 113* | 49 | 0.4 s |
+| 4,300 clients that stall in | Peak MiB | With `GOMEMLIMIT=256MiB` |
+| --- | --- | --- |
+| A body of 200,000 bytes (2,200 MiB at the release) | 192 | 95 |
+| The same, chunked | 209 | 103 |
+| JSON over HTTP/2 | 230 | 105 |
+| gRPC | 338* | 115 |
+| A body of 16,000 bytes | 243* | 83* |
+| Their headers | 148* | 51* |
+| Nothing, after one request | 113* | 49* |
 
-These are single runs with `GOGC=50` on a busy machine. The capped column and the starred figures are from before bodies counted four times.
+These are single runs on a busy machine, and `/healthz` answered within 0.9 s in each. The starred ones had `GOGC=50`, on earlier commits.
