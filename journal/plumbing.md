@@ -39,6 +39,7 @@ Later, over 200,000 standing reservations, and with events in the core as well:
 
 So the cost is the garbage, about 1 KB for a reserve and its release by the sizes of the messages, and not the decoding. Collecting less often does not help,
 and I infer that each sweep is then longer. I left the codec out, since the loss begins at ten times the hottest real load.
+The next thing to try is to reuse the messages that a stream has sent, which are a third of that garbage. I could not time it on a quiet machine, so it is not in.
 
 ## The pacer stays, in a simpler form
 
@@ -71,3 +72,15 @@ Turns are what protects other clients, and the limit on work in flight is what b
 refusing by backlog went. They admitted less, and their reading ahead was up to 288 KiB for each stalled connection. What was lost is a flooder's own quick refusal:
 it now waits in its sender for as long as it is behind. With the generated codec, the other client's p99 beside the flood of streams is 14 to 24 ms, where the release gives 4.1 to 4.4.
 Eight streams could also fill the limit on work in flight between them, so past half of it each stream now has one group of batches in flight at a time.
+
+## Against Valkey
+
+These are reserves a second with p99 within 5 ms, over 200,000 standing reservations, in three runs with Valkey 9.1 on the same core just before each.
+
+| Way in | Headroom | Valkey |
+| --- | --- | --- |
+| Stream | 50,000; under 50,000; 70,000 | 10,000 three times, pipelined |
+| Stream, on another guest | 60,000 three times | 10,000; 10,000; 12,500 |
+| Unary gRPC | 25,000; 15,000; 20,000 | 7,500; under 5,000; 5,000, on 400 connections |
+| JSON over HTTP/1.1 | p99 at 3,000 was 3.5 to 3.9 | |
+| JSON over HTTP/2 | 4,000; under 3,000; 4,000 | |
