@@ -31,6 +31,9 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		return
 	case a.Waited:
 		c.Counts.Waits++
+		if slices.ContainsFunc(a.Reservation.Links, func(name string) bool { return linkNamed(o.plan, name) < 0 }) {
+			o.plan = o.process.plan // It was decided under a later plan, in which an old name may be another link's.
+		}
 	}
 	switch a.Outcome {
 	case call.OK:

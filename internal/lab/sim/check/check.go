@@ -74,6 +74,7 @@ type process struct {
 	edge        *edge
 	machine     *world.Machine
 	incarnation *incarnation // the last in which it could show reservations, or else its edge's latest
+	plan        *plan.Plan
 	view        view.Edge
 	applied     map[unit.StewardID]position
 	listing     *listing
@@ -137,7 +138,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 		c.adopt(p)
 	}
 	p := c.process(m)
-	p.view = n.Edge()
+	p.plan, p.view = n.Plan(), n.Edge()
 	c.follow(p)
 	return p
 }

@@ -203,11 +203,15 @@ func (c *Checker) routesOf(o *op, option call.Option) [][]unit.LinkID {
 	return nil
 }
 
+func linkNamed(p *plan.Plan, name string) int {
+	return slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Name == name })
+}
+
 // linksNamed goes by the given plan where it can, since a link may have been renamed.
 func (c *Checker) linksNamed(p *plan.Plan, names []string) []unit.LinkID {
 	var route []unit.LinkID
 	for _, name := range names {
-		if i := slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Name == name }); i >= 0 {
+		if i := linkNamed(p, name); i >= 0 {
 			route = append(route, unit.LinkID(i))
 		} else if id, known := c.linkIDs[name]; known {
 			route = append(route, id)
