@@ -29,6 +29,23 @@ makes the `stranded` event happen once across restarts.
 | `primetime`, 400 edges: 386,000 that all fit; 425,000 of which 61,000 do not | 0.13 s; 1.15 s to the last `stranded` |
 | One edge's own work, 1.5 million (`BenchmarkCut`) | 0.42 µs each, in steps under 1 ms |
 
+## Real processes disagreed about latency
+
+The simulator charges nothing for processor time, and the mover's steps are short, so I expected admits not to notice. They did. `primetime` on 16 real edges
+that share one quiet machine and one disk, 3,000 reserves a second for 15 s, with two cuts; the range of three to nine runs, over the whole run:
+
+| Reservations on the two cuts | Mover | p99 | Longest admit | All fit | Some do not |
+| --- | --- | --- | --- | --- | --- |
+| 56,000 | No cut | 1.9-2.2 ms | 4-6 ms | | |
+| 56,000 | Full speed | 1.9-2.3 ms | 13-27 ms | 0.13-0.15 s | 1.1 s |
+| 56,000 | Spread over 0.7 s | 1.9-2.3 ms | 5-6 ms | 0.97 s | 1.3-1.6 s |
+| 500,000 | No cut | 1.9-2.3 ms | 5-8 ms | | |
+| 500,000 | Full speed | 5.8-26 ms | 31-100 ms | 0.45-0.64 s | 1.1-1.2 s |
+| 500,000 | Spread over 0.7 s | 3.0-4.0 ms | 17-56 ms | 1.0 s | 1.6-2.9 s |
+
+The smaller load is already more for each edge than a million over 400. Each move is also a log record, two copies for backups and an event that the load
+generator reads. I did not find out which of those the admits wait behind. The mover runs at full speed; spreading it is the measured alternative.
+
 ## Who gets the room, and three mistakes
 
 Stranded reservations have a claim on the links that they wait for, and new requests of their class or a later one get only the slack beyond it.
@@ -43,7 +60,7 @@ Stranded reservations have a claim on the links that they wait for, and new requ
 
 A reservation that is too large for a link with room makes no claim. Otherwise it would cause false rejects for as long as it lived.
 
-After the first second, the steward does not rank the classes of different edges. Only class limits protect the important ones then.
+Parts are gathered only once the steward hears of them, which may take until the next renewal. After the first second, the steward does not rank the classes of different edges. Only class limits protect the important ones then.
 
 ## What `link-up` does
 
