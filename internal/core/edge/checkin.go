@@ -136,9 +136,10 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 		return now.Add(expiryGrain)
 	case a.standing != nil:
 		e.acceptForfeit(a, a.standing)
+		// Reservations that are being kept are not in the claims yet, so a refounded steward must go on fencing for them.
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-			Mark: e.recovery.Head(), InDoubt: e.recovery.Doubtful(), OldHorizon: a.carriedUntil, Forfeited: a.standing.Forfeited,
+			Mark: e.recovery.Head(), InDoubt: e.recovery.Doubtful() || e.state.Ending != nil, OldHorizon: a.carriedUntil, Forfeited: a.standing.Forfeited,
 		}
 		for _, s := range a.shares {
 			if max(s.used, s.carried) > 0 && c.SeenEpoch == 0 {
