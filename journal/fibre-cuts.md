@@ -25,7 +25,7 @@ makes the `stranded` event happen once across restarts.
 
 | Measure | Result |
 | --- | --- |
-| 1 million reservations of three classes, 400 edges, one link; simulated time with 5 ms round trips (`BenchmarkFleetCut`) | 0.18 s |
+| With the mover at full speed, as in this whole table: 1 million reservations of three classes, 400 edges, one link; simulated time with 5 ms round trips (`BenchmarkFleetCut`) | 0.18 s |
 | `primetime`, 400 edges: 386,000 that all fit; 425,000 of which 61,000 do not | 0.13 s; 1.15 s to the last `stranded` |
 | One edge's own work, 1.5 million (`BenchmarkCut`) | 0.42 µs each, in steps under 1 ms |
 
@@ -44,7 +44,7 @@ that share one quiet machine and one disk, 3,000 reserves a second for 15 s, wit
 | 500,000 | Spread over 0.7 s | 3.0-4.0 ms | 17-56 ms | 1.0 s | 1.6-2.9 s |
 
 The smaller load is already more for each edge than a million over 400. Each move is also a log record, two copies for backups and an event that the load
-generator reads. I did not find out which of those the admits wait behind. The mover runs at full speed; spreading it is the measured alternative.
+generator reads. I did not find out which of those the admits wait behind. The spread mover is the one that is kept, since the 5 ms are a promise and the 2 s a target.
 
 ## Who gets the room, and three mistakes
 

@@ -28,11 +28,14 @@ const (
 	// A move that has got nowhere for this long asks for more only of the links that it is short of.
 	moveLull = 300 * time.Millisecond
 
-	// The mover works in slices of about 150 µs, and leaves the core to requests in between.
-	moveSlice  = 256
-	scanPerKey = 16 // It looks at this many entries of the book in the time that it takes to move one.
-	moveRest   = 100 * time.Microsecond
-	moveReview = 2 * time.Millisecond // An idle mover looks for room at most this often.
+	// Moves at full speed flood the log, the backups and the readers of events, and admits wait behind
+	// those. So the mover spreads its work over about moveSlices slices, one each moveRest.
+	moveSlices   = 700
+	leastSlice   = 16
+	largestSlice = 1024
+	scanSlice    = 4096 // It looks at this many entries of the book in one slice.
+	moveRest     = time.Millisecond
+	moveReview   = 2 * time.Millisecond // An idle mover looks for room at most this often.
 
 	// Once reservations are stranded, each pass over them is followed by this much rest for each.
 	restPerStranded = 2 * time.Microsecond
@@ -47,6 +50,7 @@ type mover struct {
 	moves    []*move // They are sorted by rank.
 	scanning bool    // The moves' keys are still being collected.
 	cursor   uint64
+	slice    int // One slice looks at this many reservations.
 	claimed  []*share
 	workAt   unit.Mono
 }
@@ -93,7 +97,7 @@ func (e *Edge) moveReservations(now unit.Mono) unit.Mono {
 	if now < w.workAt {
 		return w.workAt
 	}
-	wake, budget := unit.Never, moveSlice
+	wake, budget := unit.Never, w.slice
 	if w.scanning || e.backlogged() {
 		e.collect()
 		budget = 0
@@ -125,6 +129,7 @@ func (e *Edge) moveReservations(now unit.Mono) unit.Mono {
 func (e *Edge) planMoves() {
 	w, now := &e.mover, e.clock.Mono()
 	w.moves = nil
+	total := 0
 	for r := range e.routes.all {
 		earlier := r.move
 		if r.move = nil; r.live == 0 || !r.down && r.stranded == 0 {
@@ -137,9 +142,10 @@ func (e *Edge) planMoves() {
 				m.startAt = earlier.startAt
 			}
 		}
-		r.move, w.moves = m, append(w.moves, m)
+		r.move, w.moves, total = m, append(w.moves, m), total+r.live
 	}
 	slices.SortStableFunc(w.moves, func(a, b *move) int { return cmp.Compare(a.from.rank, b.from.rank) })
+	w.slice = min(max(total/moveSlices, leastSlice), largestSlice)
 	w.scanning, w.cursor, w.workAt = len(w.moves) > 0, 0, 0
 	e.stakeClaims(now)
 }
@@ -167,7 +173,7 @@ func (e *Edge) collect() {
 	if !w.scanning {
 		return
 	}
-	w.cursor = e.book.Scan(w.cursor, moveSlice*scanPerKey, func(k book.Key, _ []byte, entry book.Entry) {
+	w.cursor = e.book.Scan(w.cursor, scanSlice, func(k book.Key, _ []byte, entry book.Entry) {
 		if m := e.routes.byNumber[entry.Route].move; m != nil {
 			m.keys = append(m.keys, k)
 		}
