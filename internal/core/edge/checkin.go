@@ -106,6 +106,9 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if m.Term < a.term || m.Epoch < a.epoch {
 		return
 	}
+	if m.Awaited && a.carriedUntil == 0 {
+		e.loseWitness()
+	}
 	now := e.clock.Mono()
 	if a.repeats(now, m) {
 		return

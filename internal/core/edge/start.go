@@ -173,8 +173,18 @@ func (e *Edge) unchecked() *account {
 func (e *Edge) Attest() bool { return e.recovery.Attest() }
 
 // Distrust puts the run in doubt on an operator's word that its disk was put back.
-func (e *Edge) Distrust() {
-	if e.recovery.Disprove(recovery.DeclaredPutBack) {
+func (e *Edge) Distrust() { e.disprove(recovery.DeclaredPutBack) }
+
+// loseWitness takes the news that a steward was refounded before it checked this run in. A sealed log
+// is a proof only because the stewards remember any later run, so nothing is left of that proof.
+func (e *Edge) loseWitness() {
+	if e.rules().Absent == recovery.CannotKnow && !e.recovery.Doubtful() && e.distrust() != "" {
+		e.disprove("a steward was refounded before it could confirm that no other run followed this log")
+	}
+}
+
+func (e *Edge) disprove(why string) {
+	if e.recovery.Disprove(why) {
 		e.enterDoubt()
 		e.recount()
 	}

@@ -79,6 +79,7 @@ func (l *leader) sendStanding(s *session) {
 			m.Heard = s.caller.Pos
 		}
 	}
+	m.Awaited = m.Epoch == 0 && slices.Contains(l.ahead.Awaited(), s.node)
 	m.Closed, m.Forfeited = l.ahead.OfferOf(s.node) != nil, slices.Contains(l.ahead.Forfeited, s.node)
 	l.send(s, m)
 }

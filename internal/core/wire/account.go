@@ -36,6 +36,7 @@ type Standing struct {
 	Heard     unit.Position // The leader has heard the run get this far, which the ledger may not show.
 	Open      bool
 	Closed    bool // The run has offered its slack.
+	Awaited   bool // The steward has been refounded, and has lost what it knew of this edge.
 	Forfeited bool // An operator has freed the quota, so the edge must end its reservations.
 	Horizon   unit.Time
 }
