@@ -10,6 +10,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
@@ -138,7 +139,11 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 		c.adopt(p)
 	}
 	p := c.process(m)
+	before := p.view
 	p.plan, p.view = n.Plan(), n.Edge()
+	if p.at(recovery.Restoring) && c.lostItsWitness(&before) {
+		c.Excuse(m.ID)
+	}
 	c.follow(p)
 	return p
 }

@@ -6,6 +6,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -47,6 +48,15 @@ func (p *process) at(stages ...recovery.Stage) bool {
 
 // unsure reports whether a witness may yet show the process that its disk is old.
 func (p *process) unsure() bool { return p.edge.excused && !p.at(recovery.Serving, recovery.InDoubt) }
+
+// lostItsWitness reports whether a new run on an untrusted disk had yet to check in
+// at a steward that has been refounded. That steward cannot say whether another run has followed the log.
+func (c *Checker) lostItsWitness(v *view.Edge) bool {
+	starting := v.Stage == recovery.Unvouched.String() || v.Stage == recovery.Vouched.String() || v.Stage == recovery.CheckingIn.String()
+	return starting && !v.DiskTrusted && slices.ContainsFunc(v.Accounts, func(a view.Account) bool {
+		return !a.CheckedIn && c.plan.Stewards[a.Steward].Generation > 0
+	})
+}
 
 // follow moves a process to the record of the incarnation that it declares.
 func (c *Checker) follow(p *process) {
