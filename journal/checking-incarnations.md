@@ -36,8 +36,16 @@ a step. They are now also read between the inputs of a step.
 | 1 in 4,000 | After a lost disk, a repeat of a live id was rejected for a suspect clock, which says that it holds nothing. |
 | 1 in 12,000 | A late merge of a backup's copy forgot the tombstones that had no date yet, and a released id was admitted again. |
 | 1 in 10,000 | A late fetch returned the copy of a later incarnation. The earlier one absorbed it, took the later for a former one, and checked in over it with reservations and no quota. |
+| 1 in 12,000 | A process that never trusted its clock left an old memo of the time in the boot mark, and the next one resumed from it. |
+| 1 in 39,000 | The memo lagged a wall clock that had been set back, so a resumed process missed a freeze. |
+| 1 in 39,000 | A tombstone on a start's own old disk denied an id that a later incarnation had admitted again. |
+| 1 in 68,000 | A steward was refounded while restored reservations were being kept. The edge no longer said that it was in doubt, and nothing covered them. |
+| 2 in 105,000 | A sealed log is a proof only because the steward remembers later runs, and a refounded steward remembers none. A disk that had gone back passed as current. |
 
-A script found one more. A fleet that was put back within one boot passed its own recovery probes, although every boot mark contradicted its log.
+The last two could overbook, and both need a refounding, which the Spin model leaves out. The rates are counts over the seeds of one build, so they are rough.
+
+Scripts found two more. A fleet that was put back within one boot passed its own recovery probes, although every boot mark contradicted its log.
+And a refounded steward's fence outlasted the operator's word for minutes, unless the edge that kept reservations was the last to report.
 
 ## Planted bugs
 
@@ -48,5 +56,14 @@ with the same checker. Each takes under a second and does not depend on how seed
 ## Limits that the faults keep to
 
 Untrusted disks may now be put back or cloned at will, where every rollback once needed a witness. What remains is in `chaos/assumptions.go`.
-Two limits were learned from false alarms. While an original still runs, its clone's replicas stay counted as old, because the original may go on
-committing. And a cluster of one is never cloned, since the two would be separate clusters.
+These limits were added after seeds failed without them. None is a fix: each is a case in which the product can still go wrong.
+
+- While an original still runs, its clone's replicas count as old, because the original may go on committing.
+- A majority of a steward's members never run twice, and so a cluster of one is never cloned. Old and new machines would each elect a leader.
+- Of two voters, one does not go back while it may be the only one with a commit.
+- No machine is replaced while a plan is on its way, since the old machine might be the only one to get it.
+
+## Running many seeds
+
+One process on 14 threads made 27 seeds a second on a crowded machine. Single-threaded processes that collect less often made about 130 on 14 cores
+and 160 on 24, though the machine was also quieter by then.
