@@ -23,10 +23,14 @@ The model added that entries become ordinary only when the quota really covers t
 The command ends every fence of the edge up to the start that it showed, not only the last one's. Two power cuts in a row leave two fences, and the restored
 reservations may belong to either.
 
+A refounded steward has one fence for all the edges that it awaits, and what one of them restored may be another's by now. So it credits nothing until every awaited edge has an order.
+The orders wait in the leader's memory, since each edge repeats its own. Keeping them in the ledger would have needed a rule for an edge that falls into doubt again meanwhile.
+
 ## A clean stop's slack
 
 The offer is in the ledger and not in the leader's memory, because a stop of a whole region causes elections, and a lost offer costs four hours. It states what to
 *keep*, so grants that were in flight come back too. It also records the close's position. Otherwise a trusted disk that lacks the last frames could believe in a reservation whose bandwidth had gone.
+What the run had reserved stays held until its horizon, even after those reservations have expired. The offer could carry their last expiry and lower the horizon, which was not built.
 An offer is made only once the run's own disk has synced the close.
 
 A trap: the ledger's operations are CBOR with `omitempty`, which drops a pointer to zero. `Accept` first named only a node, so for node 0 it

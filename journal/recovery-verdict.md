@@ -90,6 +90,25 @@ Each then takes the other for the earlier. A new date is now also later than eve
 A superseded process exits with status 3 and voids its mark. We considered making its disk refuse every later start. But an operator whose new machine has died would then have to wipe the only disk left,
 so a later start is simply in doubt, and takes over.
 
+## What the simulator found after the model had passed
+
+The model has no refounding, no clocks and one backup, and every fault that was left lay in one of those. Each took tens of thousands of seeds.
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| 101197 | A merge forgot tombstones that were made under an untrusted clock, so a released id came back. | They are dated first. |
+| 202047 | A late fetch brought a *later* rival's copy into the ancestry. The earlier incarnation then checked in over it, with reservations that had no quota. | A copy's end is judged like any witness's word, and a steward refuses an earlier incarnation. |
+| 403600, 3009261 | The clock's memo in the mark went stale in two ways, so a resumed process missed a freeze. | It is rewritten whenever either clock is set. |
+| 3009030 | An id that had ended on the start's own old disk read `not_found`, although a lost incarnation had admitted it again. | Its tombstones are doubted like a backup's. |
+| 4020982 | A steward was refounded while reservations were being kept, and nothing covered them. | The edge stays awaited until the order is done. |
+| 4069275 | A sealed log is a proof only because the stewards remember later runs. A refounded steward remembers none. | Such a start is in doubt, unless its disk is trusted. |
+
+For the last, claiming in doubt at that one steward would have stopped the overbooking with no fence elsewhere, but would have left `not_found` for the lost admits. So an honest edge that
+restarts cleanly while its steward is dead pays for a fence once that is refounded.
+
+Three kinds of failing seed were not fixed, and are stated in the guarantees. They are half or more of a steward's members running twice, one of only two members going back, and a new topology that only a superseded machine had.
+In each, no surviving node has anything to go by.
+
 ## A mistake
 
 The first landing answered nothing at all for seven minutes. `l.saved, l.flights = l.flights[n-1].pos, slices.Delete(l.flights, 0, n)` clears the slice before it indexes it, since Go does not order an index against a call.
