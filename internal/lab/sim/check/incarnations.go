@@ -50,11 +50,14 @@ func (p *process) at(stages ...recovery.Stage) bool {
 func (p *process) unsure() bool { return p.edge.excused && !p.at(recovery.Serving, recovery.InDoubt) }
 
 // lostItsWitness reports whether a new run on an untrusted disk had yet to check in
-// at a steward that has been refounded. That steward cannot say whether another run has followed the log.
+// at a steward that has not heard from its edge since it was refounded. That steward
+// cannot say whether another run has followed the log.
 func (c *Checker) lostItsWitness(v *view.Edge) bool {
 	starting := v.Stage == recovery.Unvouched.String() || v.Stage == recovery.Vouched.String() || v.Stage == recovery.CheckingIn.String()
 	return starting && !v.DiskTrusted && slices.ContainsFunc(v.Accounts, func(a view.Account) bool {
-		return !a.CheckedIn && c.plan.Stewards[a.Steward].Generation > 0
+		generation, books := c.plan.Stewards[a.Steward].Generation, c.Ledger(a.Steward)
+		known := books.Generation == generation && slices.ContainsFunc(books.Edges, func(s view.Standing) bool { return s.Node == v.Node })
+		return !a.CheckedIn && generation > 0 && !known
 	})
 }
 
