@@ -98,8 +98,10 @@ func (c *Clock) Advance(now unit.Instant) {
 	allowed := time.Duration(now.Mono/followShare - c.mono/followShare)
 	c.mono, c.wall = now.Mono, now.Wall-unit.Time(now.Mono)
 	c.followDrift(allowed)
-	c.lowest = min(c.lowest, c.wall)
-	if gained := c.wall.Sub(c.lowest) > jump; gained && c.trusted || c.wall.Sub(c.settled).Abs() > jump {
+	c.lowest, c.dip = min(c.lowest, c.wall), min(c.dip, c.wall)
+	// An untrusted clock must not come to be trusted on replies from before a freeze.
+	outdated := !c.trusted && c.wall.Sub(c.dip) > jump
+	if gained := c.wall.Sub(c.lowest) > jump; gained && c.trusted || outdated || c.wall.Sub(c.settled).Abs() > jump {
 		// A gain is a step, a slew, or a freeze that the monotonic clock missed. Only peers can tell which.
 		// That holds too for a wall clock that was slow, and has leapt to this clock's time or short of it.
 		// A leap that is taken back was none of them, as when the process stopped between its two readings.

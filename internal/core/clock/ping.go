@@ -24,6 +24,7 @@ type pings struct {
 	rand    *rand.Rand
 	nonce   uint64 // It changes whenever replies to earlier pings must no longer count.
 	settled origin // This is the wall clock's origin when the nonce last changed.
+	dip     origin // This is its earliest origin since then.
 	cursor  int    // This is the peer that a trusted clock pinged last.
 	period  time.Duration
 	pingAt  unit.Mono
@@ -78,6 +79,6 @@ func (c *Clock) askAfresh() {
 }
 
 func (c *Clock) pingAfresh() {
-	c.settled, c.nonce = c.wall, c.rand.Uint64()
+	c.settled, c.dip, c.nonce = c.wall, c.wall, c.rand.Uint64()
 	c.pingAt, c.pingAll, c.period = c.mono, true, firstPeriod
 }
