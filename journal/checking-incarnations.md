@@ -44,8 +44,9 @@ a step. They are now also read between the inputs of a step.
 
 The last two could overbook, and both need a refounding, which the Spin model leaves out. The rates are counts over the seeds of one build, so they are rough.
 
-One is not fixed. Seed 6002146 at fb56533 gives a ttl that is 60 ms shorter than the allowance permits. From its trace, a clock that was not yet trusted had its wall clock
-set back and was then frozen. `Clock.Advance` asks its peers afresh after such a gain only if the clock is trusted, so replies from before the freeze confirmed a slow wall clock.
+A sweep of 100,000 seeds at fb56533 then had one failure, a ttl that was 60 ms shorter than the allowance permits. A clock that was not yet trusted had its wall clock
+set back and was then frozen. It asked its peers afresh after such a gain only if it was trusted, so replies from before the freeze confirmed a slow wall clock.
+25eaecd fixed that, and the sweep was not repeated in full on it.
 
 Scripts found two more. A fleet that was put back within one boot passed its own recovery probes, although every boot mark contradicted its log.
 And a refounded steward's fence outlasted the operator's word for minutes, unless the edge that kept reservations was the last to report.
