@@ -48,8 +48,9 @@ A sweep of 100,000 seeds at fb56533 then had one failure, a ttl that was 60 ms s
 set back and was then frozen. It asked its peers afresh after such a gain only if it was trusted, so replies from before the freeze confirmed a slow wall clock.
 25eaecd fixed that, and only 13,211 seeds were run after it.
 
-One of those fails, and is not fixed. In seed 7010176 at 0a078c8, an edge is retired while it is frozen. The new plan gives it no peers, so its clock takes it for
+One of those failed. In seed 7010176 at 0a078c8, an edge is retired while it is frozen. The new plan gives it no peers, so its clock takes it for
 a cluster of one and trusts its old time again. It then lists a reservation that expired 3 s earlier. A retired edge holds no quota, so nothing is overbooked.
+A retired node now keeps its old peers, which turn it away, so it is as if cut off.
 
 Scripts found two more. A fleet that was put back within one boot passed its own recovery probes, although every boot mark contradicted its log.
 And a refounded steward's fence outlasted the operator's word for minutes, unless the edge that kept reservations was the last to report.

@@ -146,7 +146,10 @@ func (n *Node) planSaved(frames int) {
 	n.edge.SetPlan(p)
 	n.keeper.SetPlan(p)
 	n.host.SetPlan(p)
-	n.clock.SetPeers(p.Nodes[n.self].Peers) // This pings them all, and so spreads the plan.
+	// A retired node has no peers, but is no cluster of one, which may trust its wall clock alone.
+	if self := &p.Nodes[n.self]; self.State != plan.Retired {
+		n.clock.SetPeers(self.Peers) // This pings them all, and so spreads the plan.
+	}
 	clear(n.plans.toldAt)
 	n.plans.remindAt = 0
 	n.env.Note("adopted a plan", "version", p.Version, "by", p.Author)
