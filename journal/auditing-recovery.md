@@ -79,3 +79,12 @@ Thirteen of the simulator's planted bugs were built into the real binary, and ea
 | What is kept is not set aside | Not found. The window is probably only the moment before the command commits. | None. Only the simulator catches it. |
 
 `unbacked` then showed an error of the judge's own: an id that a lost disk forgot, and that was admitted afresh 23 s after its expiry, was counted as live in between.
+
+## The last run
+
+All 23 trials ran on commit 25eaecd, on a quiet 32-core machine, in 4 min 42 s. Twenty-two gave no violation in 6.35 million calls, with no false reject in
+331,389 settled first tries. Alone, `quiet` had a p99 of 3.1 ms, and 3.3 ms cut off. Six trials at once made the disk too slow to judge that in the others.
+
+`trusted` failed, because `fence end --keep-restored` refused. A 600 Mbps reservation had been released under 50 ms before its region was put back. No backup had the release,
+so it was restored, and it exceeded the fence. That is the documented refusal, and the script had not allowed for it. The script now repeats the command once
+that reservation has expired. Its second run passed, but did not meet the refusal again.

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"headroom/verify/audit/history"
@@ -158,7 +159,17 @@ func (s *stage) spoilAcross(label, target string, reboots bool, how func()) {
 func (s *stage) keepFence(target string) {
 	s.wait(1.5)
 	f := history.Fault{Kind: history.FenceKept, Label: "fence end --keep-restored", Edges: s.network.Members(target)}
-	s.operate(f, "fence", "end", target, "--keep-restored", "--yes")
+	keep := func() error { return s.cluster.command("fence", "end", target, "--keep-restored", "--yes") }
+	s.record(f, func() {
+		err := keep()
+		// A baton whose release was lost with the disk is restored, though its quota had been returned.
+		// The command rightly refuses until that has expired.
+		if err != nil && strings.Contains(err.Error(), "exceed the fence on baton") {
+			s.wait(2)
+			err = keep()
+		}
+		s.must(err)
+	}, func() {}, func() {})
 }
 
 // clone fails an edge over to a copy of its disk at new addresses. The original goes on unheard for
