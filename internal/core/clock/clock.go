@@ -98,7 +98,8 @@ func (c *Clock) Advance(now unit.Instant) {
 	allowed := time.Duration(now.Mono/followShare - c.mono/followShare)
 	c.mono, c.wall = now.Mono, now.Wall-unit.Time(now.Mono)
 	c.followDrift(allowed)
-	c.lowest, c.dip = min(c.lowest, c.wall), min(c.dip, c.wall)
+	c.lowest = min(c.lowest, c.wall)
+	c.dip = min(c.dip, c.wall)
 	// An untrusted clock must not come to be trusted on replies from before a freeze.
 	outdated := !c.trusted && c.wall.Sub(c.dip) > jump
 	if gained := c.wall.Sub(c.lowest) > jump; gained && c.trusted || outdated || c.wall.Sub(c.settled).Abs() > jump {
