@@ -54,7 +54,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 		r.Stage, r.Sealed, r.Born = Unvouched, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
 	default:
-		r.Stage = Unvouched
+		r.Stage, r.Moved = Unvouched, f.Copied || r.Moved && r.Stage != Serving && r.Stage != Closed
 		if f.Copied {
 			r.Born = 0 // The original disk may have founded stewards since the copy was made.
 		}
@@ -319,7 +319,7 @@ func (m *Machine) Inherit(theirs *Record) {
 	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
 	born, pos := m.record.Born, m.Head().Pos
 	m.record = *theirs
-	m.record.Born = born
+	m.record.Born, m.record.Moved = born, true
 	m.beginRun(theirs.Lineage.Head().Incarnation)
 	m.Reach(pos)
 	m.verdict, m.vouchAt = Verdict{SealedLog, "a backup holds the log of a run that stopped cleanly"}, 0

@@ -20,6 +20,9 @@ type Record struct {
 	// later position. The stewards' compare-and-swap then shows whether the log is complete.
 	Sealed bool `cbor:",omitempty"`
 
+	// Moved means that the run took its log from a copy or a backup, for which no trust in this disk speaks.
+	Moved bool `cbor:",omitempty"`
+
 	Born      unit.Time  // This disk's history began then. It is zero until the clock is trusted.
 	Vouched   unit.RunID // This is the last run that a backup vouched for. Later ones admitted nothing.
 	VouchedAt unit.Time  // An incarnation with a later date has superseded that run.
