@@ -55,6 +55,9 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		Marked: e.restorer.marked, Tip: readTip(logs[tipLog]),
 	}, e.clock, c.Rand, e.saveState)
 	e.log = commitlog.New(e.env, e.recovery.Head().Pos)
+	if e.recovery.Verdict().Proof == recovery.NoProof {
+		e.trail.Void(commitlog.ID) // Whatever spoke against this log may be gone by the next start.
+	}
 	e.trail.BelieveWrites(commitlog.ID)
 
 	if len(stored.Frames) == 0 {

@@ -132,7 +132,7 @@ func (t *Trail) Insist(id disk.LogID) {
 	t.publish(id, k)
 }
 
-// Void contradicts the log wherever it ends. Nothing may be written to it afterwards.
+// Void contradicts the log wherever it may end so far.
 func (t *Trail) Void(id disk.LogID) {
 	k := t.track(id)
 	for i := range k.points {
