@@ -102,8 +102,13 @@ The model has no refounding, no clocks and one backup, and every fault that was 
 | 3009030 | An id that had ended on the start's own old disk read `not_found`, although a lost incarnation had admitted it again. | Its tombstones are doubted like a backup's. |
 | 4020982 | A steward was refounded while reservations were being kept, and nothing covered them. | The edge stays awaited until the order is done. |
 | 4069275 | A sealed log is a proof only because the stewards remember later runs. A refounded steward remembers none. | Such a start is in doubt, unless its disk is trusted. |
+| 8053448 | The same, for a closed log that was inherited onto a trusted disk. Trust in the disk says nothing of a log from elsewhere. | A moved log is doubted there too. |
+| 8048856 | A start found its log's end missing and was killed. The disk was put back, and the next start of that boot trusted it. | A start with no proof leaves evidence in the mark. |
+| 8088151 | A refounded steward credited each class limit with the edge's whole quota of the link, so a class passed its limit. | An edge claims each limit that it knows by itself. |
 
-For the last, claiming in doubt at that one steward would have stopped the overbooking with no fence elsewhere, but would have left `not_found` for the lost admits. So an honest edge that
+The last three came from 100,000 seeds at 056f201. The only other failure there, 8098405, is a member of a two-member steward that lost synced data, which the guarantees state.
+
+For 4069275, claiming in doubt at that one steward would have stopped the overbooking with no fence elsewhere, but would have left `not_found` for the lost admits. So an honest edge that
 restarts cleanly while its steward is dead pays for a fence once that is refounded.
 
 Three kinds of failing seed were not fixed, and are stated in the guarantees. They are half or more of a steward's members running twice, one of only two members going back, and a new topology that only a superseded machine had.

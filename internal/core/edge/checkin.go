@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -145,7 +146,7 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 			Mark: e.recovery.Head(), InDoubt: e.recovery.Doubtful() || e.state.Ending != nil, OldHorizon: a.carriedUntil, Forfeited: a.standing.Forfeited,
 		}
 		for _, s := range a.shares {
-			if max(s.used, s.carried) > 0 && c.SeenEpoch == 0 {
+			if (max(s.used, s.carried) > 0 || plan.IsLimit(s.link)) && c.SeenEpoch == 0 {
 				c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used, Quota: s.carried})
 			}
 		}

@@ -138,7 +138,7 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 		l.Accounts = slices.Insert(l.Accounts, i, a)
 		a.Epoch = 1
 		l.claim(a, c)
-		l.claimLimits(a)
+		l.claimLimits(a, c)
 	case a.Mark.Incarnation != r.Mark.Incarnation:
 		l.fence(a)
 	}

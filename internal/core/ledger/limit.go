@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // A class's limit on a link has books of its own, just as a link does. One invariant ties the two
@@ -71,10 +72,16 @@ func (l *Ledger) dropLimits(gone func(unit.LinkID) bool) {
 	}
 }
 
-// claimLimits gives an edge that has just claimed its links from a refounded steward as much of their limits.
-func (l *Ledger) claimLimits(a *Account) {
+// claimLimits gives an edge that has just claimed its links from a refounded steward its part of their limits.
+// A limit that the edge names is claimed like a link, since a copy of the link's quota would let it spend
+// what it never held. One that it does not name is newer than its plan, and starts as any new limit does.
+func (l *Ledger) claimLimits(a *Account, c *CheckIn) {
 	for _, m := range l.Limits {
-		if quota := a.Total(m.Of).Quota(); quota > 0 {
+		quota := a.Total(m.Of).Quota()
+		if slices.ContainsFunc(c.Request.Claims, func(claim wire.Claim) bool { return claim.Link == m.ID }) {
+			quota = min(quota, c.Request.Claim(m.ID, c.Term.Now))
+		}
+		if quota > 0 {
 			a.credit(l.Link(m.ID), quota)
 		}
 	}
