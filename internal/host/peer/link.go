@@ -191,9 +191,10 @@ func (l *link) prefer(c *conn) {
 	}
 }
 
+// drop forgets a connection before it closes it, so that the pump never picks one that is already closed.
 func (l *link) drop(c *conn) {
-	c.close()
 	l.forget(c)
+	c.close()
 }
 
 func (l *link) forget(c *conn) {
