@@ -15,7 +15,7 @@ import (
 // Whatever is not ruled out here may happen, in any number and order: crashes, reboots, pauses,
 // partitions, and disks that stall, die, lose their tails, or are wiped, cloned or put back.
 
-// Sound clocks are a little wrong.
+// Sound clocks are a little wrong, and their errors may change at any time.
 const (
 	maxSkew  = 50 * time.Millisecond // of a wall clock, either way
 	maxDrift = 100                   // of a monotonic clock, in parts a million

@@ -129,7 +129,7 @@ func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
 		t.nodes = append(t.nodes, &machineState{diskState: diskState{saves: map[unit.Mark]int{}}})
 		t.nodes[m.ID].asMade = t.imageOf(m)
 		t.states[m], m.Physical = t.nodes[m.ID], t.chance(t.physical)
-		m.Clock.Skew = pick(t.rand, -maxSkew, maxSkew, world.Span{Min: -maxSkew, Max: maxSkew}.Draw(t.rand))
+		m.Clock.Skew = t.drawSkew()
 		m.Clock.Drift = t.rand.Int64N(2*maxDrift+1) - maxDrift
 		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })
 	}

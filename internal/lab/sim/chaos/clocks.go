@@ -90,6 +90,25 @@ func (t *trial) slewClock() bool {
 	return true
 }
 
+// wander has the time daemons of many nodes correct their wall clocks at once, by a slew or a step.
+// Each clock stays sound, so no assumption limits this.
+func (t *trial) wander() bool {
+	const pace = 5 * time.Millisecond
+	for _, id := range pick(t.rand, t.side(), t.Others()) {
+		clock, goal := &t.Machines[id].Clock, t.drawSkew()
+		stride := pick(t.rand, pace*chronySlew/1_000_000, pace*chronySlew/1_000_000, 2*maxSkew)
+		t.Logf("n%d has its wall clock moved from %v to %v by %v at a time", id, clock.Skew, goal, stride)
+		for i := range (goal-clock.Skew).Abs()/stride + 1 {
+			t.later(i*pace, func() { clock.Skew += min(max(goal-clock.Skew, -stride), stride) })
+		}
+	}
+	return true
+}
+
+func (t *trial) drawSkew() time.Duration {
+	return pick(t.rand, -maxSkew, maxSkew, world.Span{Min: -maxSkew, Max: maxSkew}.Draw(t.rand))
+}
+
 // suspend stops a machine's monotonic clock for a while. Its wall clock may stop too, as a
 // virtual machine's does, until something puts it right.
 func (t *trial) suspend() bool {

@@ -57,6 +57,7 @@ var faults = []fault{
 	{"rollback while cut off", 3, disks, (*trial).undoChanges},
 	{"clock step", 3, disks | clocks, (*trial).stepClock},
 	{"clock slew", 3, clocks, (*trial).slewClock},
+	{"sound clocks corrected", 2, clocks, (*trial).wander},
 	{"suspension", 2, clocks, (*trial).suspend},
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
 	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},

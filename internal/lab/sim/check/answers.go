@@ -32,7 +32,7 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	case a.Waited:
 		c.Counts.Waits++
 		if slices.ContainsFunc(a.Reservation.Links, func(name string) bool { return linkNamed(o.plan, name) < 0 }) {
-			o.plan = o.process.plan // It was decided under a later plan, in which an old name may be another link's.
+			o.plan = o.process.readPlan() // It was decided under a later plan, in which an old name may be another link's.
 		}
 	}
 	switch a.Outcome {
@@ -69,10 +69,10 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 	}
 }
 
-// doubted lets Frozen pass where a link may have left the edge's paths, if only while the request waited.
+// doubted checks an answer that is rightly given only in doubt, or for a link that has left the edge's paths.
 func (c *Checker) doubted(o *op, a *call.Answer) {
 	r := o.about
-	if a.Outcome == call.Frozen && (a.Waited || r.onFormerLink(o.plan) || r.claim == nil && len(r.namesakes()) > 0) {
+	if a.Outcome == call.Frozen && slices.ContainsFunc(o.decidedUnder(a), r.mayBeFrozen) {
 		return
 	}
 	c.Counts.Doubts++
@@ -82,6 +82,21 @@ func (c *Checker) doubted(o *op, a *call.Answer) {
 	if !o.edge.excused {
 		c.Fail(NeedlessDoubt, "n%d never lost its disk, but says of %s: %s", o.edge.id, r.id, a.Cause)
 	}
+}
+
+// decidedUnder lists the plans under which a request may have been decided.
+func (o *op) decidedUnder(a *call.Answer) []*plan.Plan {
+	o.process.readPlan()
+	plans := o.process.plans[slices.Index(o.process.plans, o.plan):]
+	if !a.Waited {
+		return plans[:1]
+	}
+	return plans
+}
+
+// mayBeFrozen is onFormerLink for a reservation that may have been restored from another incarnation.
+func (r *reservation) mayBeFrozen(p *plan.Plan) bool {
+	return r.onFormerLink(p) || r.claim == nil && slices.ContainsFunc(r.namesakes(), func(other *reservation) bool { return other.onFormerLink(p) })
 }
 
 // onFormerLink reports whether the id may be live on a link that is no longer on its edge's paths.

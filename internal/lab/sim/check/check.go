@@ -66,7 +66,6 @@ type edge struct {
 	streams      map[uint64]*eventRecord
 	crashes      int
 	excused      bool // something has happened to it that may rightly put it in doubt
-	twinned      bool // two of its processes have run at once
 	forfeited    bool // an operator has had its quota taken
 }
 
@@ -75,7 +74,8 @@ type process struct {
 	edge        *edge
 	machine     *world.Machine
 	incarnation *incarnation // the last in which it could show reservations, or else its edge's latest
-	plan        *plan.Plan
+	node        Node
+	plans       []*plan.Plan // all that it has been seen with, in order
 	view        view.Edge
 	applied     map[unit.StewardID]position
 	listing     *listing
@@ -128,7 +128,6 @@ func (c *Checker) process(m *world.Machine) *process {
 		e := c.edge(m.ID)
 		p = &process{edge: e, machine: m, incarnation: e.incarnations[len(e.incarnations)-1], applied: map[unit.StewardID]position{}}
 		e.processes = append(e.processes, p)
-		e.twinned = e.twinned || len(e.processes) > 1
 	}
 	return p
 }
@@ -140,12 +139,23 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	}
 	p := c.process(m)
 	before := p.view
-	p.plan, p.view = n.Plan(), n.Edge()
+	p.node, p.view = n, n.Edge()
+	p.readPlan()
 	if p.at(recovery.Restoring) && c.lostItsWitness(&before) {
 		c.Excuse(m.ID)
 	}
 	c.follow(p)
+	p.incarnation.seen(c.world.Time())
 	return p
+}
+
+// readPlan returns the process's present plan, which it may have adopted within this step.
+func (p *process) readPlan() *plan.Plan {
+	now := p.node.Plan()
+	if len(p.plans) == 0 || p.plans[len(p.plans)-1] != now {
+		p.plans = append(p.plans, now)
+	}
+	return now
 }
 
 // Stepped checks promises 1 and 4 after a step of one process.

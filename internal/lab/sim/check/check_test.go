@@ -35,7 +35,7 @@ func (h *history) Steward(unit.StewardID, bool) (view.Steward, bool) { return h.
 func newHistory() *history {
 	edge := plan.Node{Paths: []plan.Path{{Name: "p", Links: []unit.LinkID{0}}}}
 	h := &history{World: world.New(world.Config{}), plan: &plan.Plan{
-		Version: 1, Nodes: []plan.Node{edge, edge}, Links: []plan.Link{{Name: "l", Capacity: 100}}, Stewards: make([]plan.Steward, 1),
+		Version: 1, Nodes: []plan.Node{edge, edge}, Links: []plan.Link{{Name: "l", Capacity: 100, Sharers: []unit.NodeID{0, 1}}}, Stewards: make([]plan.Steward, 1),
 	}}
 	h.Add()
 	h.Add()
@@ -115,6 +115,21 @@ func (h *history) clone() {
 	h.checker.Stepped(h.Machines[0], h)
 }
 
+// readmitAtClone has the original release the id and a clone admit it, after which the original may take another step.
+func (h *history) readmitAtClone(originalGoesOn bool) {
+	original := h.Machines[0]
+	h.call(0, release, ok)
+	h.Run(time.Second)
+	h.clone()
+	h.admit(0, 50)
+	if h.Run(time.Second); originalGoesOn {
+		h.edge.Saved.Incarnation--
+		h.checker.Stepped(original, h)
+		h.edge.Saved.Incarnation++
+	}
+	h.checker.Crashed(original)
+}
+
 func (h *history) keep(kept ...call.Reservation) { h.checker.Attested(h.Machines[0], kept) }
 
 // join admits a member of a group on edge 0.
@@ -141,6 +156,9 @@ var (
 	ok        = call.Answer{Outcome: call.OK}
 	notFound  = call.Answer{Outcome: call.NotFound}
 	maybeLost = call.Answer{Outcome: call.MaybeLost}
+
+	patientModify = call.Request{Op: call.Modify, ID: "r", Rate: 55, Wait: time.Second}
+	frozen        = call.Answer{Outcome: call.Frozen, Waited: true}
 )
 
 // Each history begins with edge 0 admitting 50 kbps of its 60.
@@ -202,6 +220,13 @@ var histories = []struct {
 	{"an admit with no event", check.BadEvents, func(h *history) { h.events(0) }},
 	{"an event that changes", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50)); h.events(0, h.event(call.Admitted, 49)) }},
 	{"an event told twice", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50), h.event(call.Admitted, 50)) }},
+	{"frozen after a wait under one plan", check.EndedEarly, func(h *history) { h.checker.Answered(h.send(0, patientModify), &frozen) }},
+	{"frozen after a wait in which the link was taken away", "", func(h *history) {
+		ticket := h.send(0, patientModify)
+		h.lower(100)
+		h.plan.Links[0].Sharers = nil
+		h.checker.Answered(ticket, &frozen)
+	}},
 	{"two answers", check.BadAnswer, func(h *history) { h.checker.Answered(0, &ok) }},
 
 	{"in doubt after a lost disk", "", func(h *history) { h.loseDisk(); h.get(maybeLost) }},
@@ -229,6 +254,8 @@ var histories = []struct {
 	}},
 	{"an old disk that is believed", check.Lost, func(h *history) { h.checker.Crashed(h.Machines[0]); h.checker.Excuse(0); h.get(maybeLost) }},
 	{"a clone that spends what its original has", check.UnbackedQuota, func(h *history) { h.believe(0, 10); h.clone(); h.believe(0, 10) }},
+	{"not found after a release at a twin", "", func(h *history) { h.readmitAtClone(true); h.loseDisk(); h.get(notFound) }},
+	{"not found after a release before the clone began", check.Lost, func(h *history) { h.readmitAtClone(false); h.loseDisk(); h.get(notFound) }},
 	{"a start in doubt for no reason", check.NeedlessDoubt, func(h *history) { h.edge.Stage = recovery.Restoring.String(); h.believe(0, 0) }},
 	{"in doubt with a sound disk", check.NeedlessDoubt, func(h *history) { h.call(1, call.Request{Op: call.Get, ID: "x"}, maybeLost) }},
 }

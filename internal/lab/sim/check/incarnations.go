@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/call"
@@ -25,6 +26,15 @@ type incarnation struct {
 	ids    map[string]*reservation
 	order  []*reservation // the same, oldest first
 	kept   bool           // an operator has had its restored reservations made ordinary
+
+	first, last unit.Time // when a process was seen in it
+}
+
+func (in *incarnation) seen(now unit.Time) { in.first, in.last = cmp.Or(in.first, now), now }
+
+// overlaps reports whether each of two incarnations was still running after the other had begun.
+func (in *incarnation) overlaps(other *incarnation) bool {
+	return in != other && in.first < other.last && other.first < in.last
 }
 
 func (e *edge) begin(name unit.IncarnationID) *incarnation {
@@ -96,15 +106,13 @@ func (r *reservation) namesakes() (others []*reservation) {
 }
 
 // inherited returns a live admit of the id by an earlier incarnation, unless a later one may have
-// ended it or admitted it afresh. A client that released the id at one of two machines and reserved
-// it at the other may be told either.
+// ended it or admitted it afresh.
 func (r *reservation) inherited(o *op) *claim {
-	if r.in.edge.twinned && slices.ContainsFunc(r.namesakes(), func(other *reservation) bool { return other.released || other.mayBe(call.Release, anyTurn) }) {
-		return nil
-	}
 	for _, in := range slices.Backward(r.in.edge.incarnations[:r.in.number+1]) {
 		switch old := in.ids[r.id]; {
 		case old == nil:
+		case old.releasedAtTwin():
+			return nil
 		case old != r && old.claim != nil && old.claim.counted.route != nil && o.at.Add(Allowance) < old.claim.expires:
 			return old.claim
 		case old.touched, old.mayBe(call.Reserve, o.order):
@@ -112,6 +120,14 @@ func (r *reservation) inherited(o *op) *claim {
 		}
 	}
 	return nil
+}
+
+// releasedAtTwin reports whether an incarnation that ran beside this one may have released the id.
+// A client that released it at one of two machines and reserved it at the other may be told either.
+func (r *reservation) releasedAtTwin() bool {
+	return slices.ContainsFunc(r.namesakes(), func(other *reservation) bool {
+		return other.in.overlaps(r.in) && (other.released || other.mayBe(call.Release, anyTurn))
+	})
 }
 
 // Excuse notes an event after which an edge may rightly be in doubt: a lost, old or cloned disk,

@@ -31,7 +31,8 @@ func (c *Cluster) crashed(m *world.Machine) {
 	c.Check.Crashed(m)
 }
 
-func (c *Cluster) rebooted(m *world.Machine) {
+// LostMark excuses a machine that cannot resume its run, unless its log is closed or its disk is trusted.
+func (c *Cluster) LostMark(m *world.Machine) {
 	if !c.Trusts(m) && !c.closed[m] {
 		c.Check.Excuse(m.ID)
 	}

@@ -46,7 +46,7 @@ type route struct{ from, to unit.NodeID }
 func New(t *topology.Topology, config world.Config) *Cluster {
 	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
-	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
+	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.LostMark
 	c.World = world.New(config)
 	c.Net.Blocked = c.blocked
 	c.Check = check.New(c.World, placement.Found(t, "simulated"))

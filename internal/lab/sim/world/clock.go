@@ -6,7 +6,8 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Clock is a machine's two clocks. No time daemon slews the monotonic one, which restarts at each boot.
+// Clock is a machine's two clocks. The monotonic one restarts at each boot. It is Linux's raw clock, which no
+// time daemon slews. Timers run on CLOCK_MONOTONIC, so they are slewed together with the wall clock.
 type Clock struct {
 	// Skew is the wall clock's small standing error, and Step is a gross one on top of it.
 	Skew, Step time.Duration
@@ -42,11 +43,13 @@ func (c *Clock) Read() unit.Instant {
 	}
 }
 
-// when is the first true time at which the monotonic clock has reached m, or a little after.
+// when is the true time at which a timer rings that is set now for a monotonic reading.
+// Unless the clock is being slewed, that is when the reading has been reached, or a little after.
 func (c *Clock) when(m unit.Mono) time.Duration {
 	ran := int64(m)
 	if c.Drift != 0 {
 		ran += 2 - ran*c.Drift/(million+c.Drift)
 	}
-	return c.zero + time.Duration(ran)
+	at := c.zero + time.Duration(ran)
+	return at - (at-c.world.now)/time.Duration(million+c.slew)*time.Duration(c.slew)
 }
