@@ -10,17 +10,21 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
 // With -listen and -join the real edge has a machine of its own, so that its packets cost what a network
-// makes them cost. The fleet's machine sends it the node's folder and later the time left until the start.
+// makes them cost. The fleet's machine sends it the node's folder and later says when to start and restart.
 // The folder holds a key and goes in the clear, which suits only a cluster that is thrown away.
 
 // measured is the real edge, on this machine or on another.
 type measured interface {
 	awaitPlaced() error
-	measure(zero time.Time, length time.Duration) error
+	begin(zero time.Time) error
+	kill() error
+	restart() error
+	measure() error // It prints the figures at the end of the run.
 	stop()
 }
 
@@ -64,9 +68,14 @@ func (a *apart) await() error { return a.in.Decode(new(bool)) }
 
 func (a *apart) awaitPlaced() error { return a.await() }
 
-func (a *apart) measure(zero time.Time, _ time.Duration) error {
-	return errors.Join(a.out.Encode(time.Until(zero)), a.await())
-}
+func (a *apart) begin(zero time.Time) error { return a.out.Encode(time.Until(zero)) }
+
+// next has the other machine take its next step, and waits for that.
+func (a *apart) next() error { return errors.Join(a.out.Encode(true), a.await()) }
+
+func (a *apart) kill() error    { return a.next() }
+func (a *apart) restart() error { return a.next() }
+func (a *apart) measure() error { return a.next() }
 
 func (a *apart) stop() { _ = a.conn.Close() }
 
@@ -97,7 +106,15 @@ func join(ctx context.Context, o options) error {
 	if err := errors.Join(a.out.Encode(true), edge.awaitPlaced(), a.out.Encode(true), a.in.Decode(&wait)); err != nil {
 		return err
 	}
-	return errors.Join(edge.measure(time.Now().Add(wait), o.size.Duration), a.out.Encode(true))
+	if err := edge.begin(time.Now().Add(wait)); err != nil {
+		return err
+	}
+	for _, step := range append(slices.Repeat([]func() error{edge.kill, edge.restart}, o.restarts), edge.measure) {
+		if err := errors.Join(a.await(), step(), a.out.Encode(true)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *apart) receiveFolder(dir string) error {

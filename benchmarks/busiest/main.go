@@ -59,7 +59,7 @@ func main() {
 	flag.StringVar(&o.role, "role", "leader", "of the real edge in the widest link's steward: leader, heir, follower or none")
 	flag.StringVar(&o.link, "link", "", "take this link in place of the widest; a thin one that is full makes most work")
 	flag.BoolVar(&o.kill, "kill", false, "kill a tenth of the fleet for the middle third of the run; an heir's leader is among them")
-	flag.IntVar(&o.restarts, "restarts", 0, "time so many restarts of the whole fleet, 4 s apart, in place of the latency")
+	flag.IntVar(&o.restarts, "restarts", 0, "time so many restarts of the whole fleet, 6 s apart, within -duration")
 	flag.DurationVar(&o.hop, "hop", 1500*time.Microsecond, "the delay between two nodes, one way")
 	flag.IntVar(&o.core, "core", 0, "the real edge's core")
 	flag.IntVar(&o.clientCore, "client-core", -1, "its load generator's core (default: the same)")
@@ -85,9 +85,6 @@ func main() {
 func run(ctx context.Context, o options) error {
 	if o.join != "" {
 		return join(ctx, o)
-	}
-	if o.listen != "" && o.restarts > 0 {
-		return errors.New("-restarts needs the real edge on this machine")
 	}
 	// A collection here would hold up the whole fleet at once.
 	debug.SetGCPercent(-1)
@@ -120,12 +117,10 @@ func run(ctx context.Context, o options) error {
 		return err
 	}
 	var edge measured
-	var local *realEdge
 	if dir := cluster.NodeDir(roles.measured); other != nil {
 		edge, err = other, other.start(dir)
 	} else {
-		local, err = startReal(ctx, o, dir)
-		edge = local
+		edge, err = startReal(ctx, o, dir)
 	}
 	if err != nil {
 		return err
@@ -146,10 +141,13 @@ func run(ctx context.Context, o options) error {
 		c.killTenth(zero, w.Duration/3)
 	}
 	log.Printf("%s is the real edge; the run starts in 3 s", cluster.Plan.Nodes[roles.measured].Name)
-	if o.restarts > 0 {
-		return c.timeRestarts(local, zero)
+	if err := edge.begin(zero); err != nil {
+		return err
 	}
-	if err := edge.measure(zero, w.Duration); err != nil {
+	if o.restarts > 0 {
+		return c.timeRestarts(edge, zero)
+	}
+	if err := edge.measure(); err != nil {
 		return err
 	}
 	c.show()

@@ -37,6 +37,8 @@ type realEdge struct {
 	newEdge      func() *exec.Cmd
 	toClient     io.Writer
 	fromClient   *bufio.Reader
+	zero         time.Time
+	length       time.Duration
 }
 
 func startReal(ctx context.Context, o options, dir string) (*realEdge, error) {
@@ -56,7 +58,7 @@ func startReal(ctx context.Context, o options, dir string) (*realEdge, error) {
 	if o.binary != "" {
 		edgeArgs = []string{o.binary, "edge", "--dir", dir}
 	}
-	r := &realEdge{newEdge: func() *exec.Cmd { return pinned(o.core, edgeArgs) }, client: pinned(o.clientCore, child("client"))}
+	r := &realEdge{length: o.size.Duration, newEdge: func() *exec.Cmd { return pinned(o.core, edgeArgs) }, client: pinned(o.clientCore, child("client"))}
 	r.edge = r.newEdge()
 	if r.toClient, err = r.client.StdinPipe(); err != nil {
 		return nil, err
@@ -83,11 +85,28 @@ func (r *realEdge) awaitPlaced() error {
 	return err
 }
 
-func (r *realEdge) measure(zero time.Time, length time.Duration) error {
-	fmt.Fprintln(r.toClient, zero.UnixNano())
-	time.Sleep(time.Until(zero))
+func (r *realEdge) begin(zero time.Time) error {
+	r.zero = zero
+	_, err := fmt.Fprintln(r.toClient, zero.UnixNano())
+	return err
+}
+
+func (r *realEdge) kill() error {
+	_, _ = r.edge.Process.Kill(), r.edge.Wait() // Wait reports the kill as an error.
+	return nil
+}
+
+func (r *realEdge) restart() error {
+	_, err := fmt.Fprintln(r.toClient, int64(time.Since(r.zero)))
+	r.edge = r.newEdge()
+	return errors.Join(err, r.edge.Start())
+}
+
+func (r *realEdge) measure() error {
+	time.Sleep(time.Until(r.zero))
 	before, err1 := usageOf(r.edge.Process.Pid)
-	time.Sleep(time.Until(zero.Add(length)))
+	length := time.Until(r.zero.Add(r.length))
+	time.Sleep(length)
 	after, err2 := usageOf(r.edge.Process.Pid)
 	_, err3 := io.Copy(os.Stdout, r.fromClient)
 	rate := func(a, b uint64) float64 { return float64(a-b) / length.Seconds() }
@@ -127,8 +146,8 @@ func runEdge(ctx context.Context, o options) error {
 	return daemon.Run(ctx, daemon.Config{Dir: o.dir, Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))})
 }
 
-// runClient writes a line once the standing reservations are placed, reads the start time, and
-// writes its figures at the end.
+// runClient writes a line once the standing reservations are placed, reads the times of the start and of
+// each restart, and writes its figures at the end.
 func runClient(ctx context.Context, o options) error {
 	w, err1 := scenario.New(o.scenario, o.size)
 	folder, err2 := nodedir.OpenNode(o.dir)
@@ -153,18 +172,43 @@ func runClient(ctx context.Context, o options) error {
 	}
 	zero := time.Now().Add(time.Until(time.Unix(0, nanos)))
 	rec, err := b.Replay(ctx, zero, unit.TimeOf(zero))
-	if err == nil {
-		showLatency(rec)
-		showTraffic(rec.Samples)
+	if err != nil {
+		return err
 	}
-	return err
+	showLatency(rec)
+	showTraffic(rec.Samples)
+	for range o.restarts {
+		var at time.Duration
+		if _, err := fmt.Scan(&at); err != nil {
+			return err
+		}
+		showRestart(rec, at)
+	}
+	return nil
+}
+
+// showRestart says for how long calls failed after a restart, and how slow the answers then were.
+func showRestart(rec *record.Record, at time.Duration) {
+	var answers judge.Histogram
+	var failing time.Duration
+	for i := range rec.Requests {
+		switch r := &rec.Requests[i]; {
+		case r.Standing() || r.Due < at || r.Due > at+restartEvery/2:
+		case r.First == record.Silent:
+			failing = max(failing, r.Due-at)
+		default:
+			answers.Add(r.Answered - r.Due)
+		}
+	}
+	s := answers.Summary()
+	fmt.Printf("calls failed until %d ms after exec; then p50 %.2f, p99 %.1f, max %.1f\n", failing.Milliseconds(), s.P50, s.P99, s.Max)
 }
 
 func showLatency(rec *record.Record) {
 	var all, late judge.Histogram
 	seconds, rejected, sent := make([]judge.Histogram, rec.Duration/time.Second+1), 0, 0
 	for i := range rec.Requests {
-		if r := &rec.Requests[i]; !r.Standing() {
+		if r := &rec.Requests[i]; !r.Standing() && r.First != record.Silent {
 			all.Add(r.Answered - r.Due)
 			late.Add(r.Sent - r.Due)
 			seconds[r.Due/time.Second].Add(r.Answered - r.Due)

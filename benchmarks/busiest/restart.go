@@ -15,26 +15,27 @@ import (
 )
 
 const (
-	restartEvery = 4 * time.Second
+	restartEvery = 6 * time.Second
 
 	// The crowd's nodes replay their logs beforehand, and listen between these times after the real edge is started.
 	firstListen, lastListen = 20 * time.Millisecond, 80 * time.Millisecond
 )
 
 // timeRestarts kills and starts the whole fleet, again and again.
-func (c *crowd) timeRestarts(edge *realEdge, zero time.Time) error {
-	fmt.Fprintln(edge.toClient, zero.UnixNano())
+func (c *crowd) timeRestarts(edge measured, zero time.Time) error {
 	for i := range c.restarts {
 		time.Sleep(time.Until(zero.Add(time.Duration(i+1) * restartEvery)))
 		if err := c.timeRestart(edge); err != nil {
 			return err
 		}
 	}
-	return nil
+	return edge.measure()
 }
 
-func (c *crowd) timeRestart(edge *realEdge) error {
-	_, _ = edge.edge.Process.Kill(), edge.edge.Wait()
+func (c *crowd) timeRestart(edge measured) error {
+	if err := edge.kill(); err != nil {
+		return err
+	}
 	members := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == nil })
 	ready, dead := make(chan time.Time, len(members)), make(chan struct{})
 	sharers := 0
@@ -61,9 +62,8 @@ func (c *crowd) timeRestart(edge *realEdge) error {
 		return err
 	}
 
-	edge.edge = edge.newEdge()
 	started := time.Now()
-	group.Go(edge.edge.Start)
+	group.Go(edge.restart)
 	for i, m := range members {
 		group.Go(func() error {
 			time.Sleep(firstListen + rand.N(lastListen-firstListen))
