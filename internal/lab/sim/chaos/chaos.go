@@ -58,6 +58,7 @@ type trial struct {
 	lostData   bool      // some disk has lost something
 	noted      bool      // a node has made a note in the present step
 	rosters    map[founding]view.Steward
+	destroyed  map[founding]bool
 	harmed     map[replica]harm
 	emptied    map[replica]bool           // harmed, or since removed without getting data again
 	leaderless map[founding]time.Duration // since when, after the faults
@@ -78,8 +79,9 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	t := &trial{
 		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{},
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
-		leaderless: map[founding]time.Duration{},
+		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{},
 	}
+	t.focus = pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, members, members, refoundings, refoundings, refoundings, refoundings)
 	t.features = t.drawFeatures()
 	t.Cluster = rig.New(t.drawTopology(), world.Config{
 		Seed:       seed,
@@ -103,8 +105,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 func (t *trial) script() {
 	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: t.millis(1, 3, 3, 10, 30)}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
-	t.focus = pick(t.rand, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, members, members)
-	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6)
+	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6) || t.focus == refoundings
 	t.physical = pick(t.rand, 0, 0, 0.5, 1, 1)
 	t.lonely = lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())

@@ -17,7 +17,7 @@ const remembered = 20
 func (t *trial) startClients() {
 	r := t.rand
 	t.share = pick[unit.Kbps](r, 1, 1, 3, 3, 8)
-	t.every(2*time.Second, &t.quiet, func() { t.hot = t.anyMachine().ID })
+	t.every(2*time.Second, &t.quiet, t.moveLoad)
 	t.every(t.millis(8, 15, 25, 50), &t.quiet, func() {
 		m := t.target()
 		for range pick(r, 1, 1, 1, 1, 1, 4) {
@@ -32,6 +32,18 @@ func (t *trial) startClients() {
 			}
 		}
 	})
+}
+
+// moveLoad makes another edge the busiest. Refoundings need one edge to meet several faults in a row,
+// and the assumptions allow most of those only if it holds no replica.
+func (t *trial) moveLoad() {
+	if t.focus != refoundings || t.calm {
+		t.hot = t.anyMachine().ID
+		return
+	}
+	for tries := 0; tries < len(t.Machines) && t.isMember(t.hot); tries++ {
+		t.hot = t.anyMachine().ID
+	}
 }
 
 // send asks, and sometimes asks again: as a client that retries, or as a copy that was delayed.

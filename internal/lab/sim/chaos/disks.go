@@ -153,10 +153,14 @@ func (t *trial) withImage() (*world.Machine, *image) {
 
 func (t *trial) restoreCopy() bool {
 	m, im := t.withImage()
-	if im == nil || im.Founder() || !t.mayLoseDisks(m) {
+	return im != nil && t.copyBack(m, im, t.spell())
+}
+
+func (t *trial) copyBack(m *world.Machine, im *image, down time.Duration) bool {
+	if im.Founder() || !t.mayLoseDisks(m) {
 		return false
 	}
-	t.takeDown(m, t.spell())
+	t.takeDown(m, down)
 	t.Logf("n%d gets an old copy of its disk", m.ID)
 	t.lose(m, append(m.Disk.Logs(), edgeLog), nil)
 	m.Disk.Restore(im.Image)

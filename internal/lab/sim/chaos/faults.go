@@ -12,11 +12,16 @@ import (
 func (t *trial) anyMachine() *world.Machine { return pick(t.rand, t.Machines...) }
 
 // target is the edge that is busiest now, as often as not.
-func (t *trial) target() *world.Machine { return pick(t.rand, t.Machines[t.hot], t.anyMachine()) }
+func (t *trial) target() *world.Machine {
+	if t.focus == refoundings && t.chance(0.7) { // The other edges must mostly stay out of doubt.
+		return t.Machines[t.hot]
+	}
+	return pick(t.rand, t.Machines[t.hot], t.anyMachine())
+}
 
 // victim is a target, or else a machine that leads a steward.
 func (t *trial) victim() *world.Machine {
-	if t.chance(0.35) {
+	if t.chance(0.35) && t.focus != refoundings {
 		if id, _, ok := t.Leader(t.anySteward()); ok {
 			return t.Machines[id]
 		}

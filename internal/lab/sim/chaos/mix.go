@@ -12,10 +12,11 @@ import (
 type focus uint8
 
 const (
-	disks   focus = 1 << iota // lost disks, witnesses and fences
-	clones                    // moves, clones whose originals go on, and the ending of doubt
-	clocks                    // steps and suspensions
-	members                   // replicas, plans and refounding
+	disks       focus = 1 << iota // lost disks, witnesses and fences
+	clones                        // moves, clones whose originals go on, and the ending of doubt
+	clocks                        // steps and suspensions
+	members                       // replicas and plans
+	refoundings                   // all that may befall one edge while its steward forgets it
 )
 
 // fault is one kind of trouble. Its strike reports whether it found a way to happen.
@@ -26,33 +27,35 @@ type fault struct {
 	strike func(*trial) bool
 }
 
+var behindItsBack = fault{"refounding behind an edge's back", 1, refoundings, (*trial).refoundBehindItsBack}
+
 var faults = []fault{
-	{"bad network", 3, clones | disks | clocks | members, (*trial).badNetwork},
-	{"partition", 4, clones | disks | clocks | members, (*trial).partition},
-	{"one-way partition", 3, clones | disks | members, (*trial).oneWayPartition},
+	{"bad network", 3, clones | disks | clocks | members | refoundings, (*trial).badNetwork},
+	{"partition", 4, clones | disks | clocks | members | refoundings, (*trial).partition},
+	{"one-way partition", 3, clones | disks | members | refoundings, (*trial).oneWayPartition},
 	{"pause", 3, clocks, (*trial).pause},
 	{"pause in mid-step", 3, members, (*trial).pauseInStep},
-	{"crash", 4, clones | disks | clocks | members, (*trial).crash},
+	{"crash", 4, clones | disks | clocks | members | refoundings, (*trial).crash},
 	{"crash in mid-step", 4, clones | disks | members, (*trial).crashInStep},
 	{"crash of many", 1, disks | members, (*trial).crashMany},
-	{"clean stop", 2, clones | disks | members, (*trial).stop},
+	{"clean stop", 2, clones | disks | members | refoundings, (*trial).stop},
 	{"stalled disk", 2, members, func(t *trial) bool { return t.breakDisk(world.Stalled) }},
 	{"full disk", 2, 0, func(t *trial) bool { return t.breakDisk(world.Full) }},
 	{"corrupt log", 2, disks | members, (*trial).corrupt},
-	{"wiped disk", 2, clones | disks | clocks | members, (*trial).wipe},
-	{"old copy", 2, disks | members, (*trial).restoreCopy},
-	{"rollback in place", 4, disks | members, (*trial).rollBack},
+	{"wiped disk", 2, clones | disks | clocks | members | refoundings, (*trial).wipe},
+	{"old copy", 2, disks | members | refoundings, (*trial).restoreCopy},
+	{"rollback in place", 4, disks | members | refoundings, (*trial).rollBack},
 	{"zeroed tail", 3, clones | disks, (*trial).zeroTail},
-	{"snapshot put back while cut off", 3, clones | disks, (*trial).undoUnheard},
-	{"clone", 4, clones | members, (*trial).clone},
-	{"planned move", 2, clones, (*trial).move},
-	{"disk that dies", 2, clones | disks, (*trial).replaceDeadDisk},
-	{"two starts from one closed disk", 3, clones, (*trial).startTwice},
+	{"snapshot put back while cut off", 3, clones | disks | refoundings, (*trial).undoUnheard},
+	{"clone", 4, clones | members | refoundings, (*trial).clone},
+	{"planned move", 2, clones | refoundings, (*trial).move},
+	{"disk that dies", 2, clones | disks | refoundings, (*trial).replaceDeadDisk},
+	{"two starts from one closed disk", 3, clones | refoundings, (*trial).startTwice},
 	{"crash behind a stalled disk", 4, clones | disks | members, (*trial).crashUnsynced},
-	{"messages that outlive a run", 4, clones | disks, (*trial).outliveRun},
+	{"messages that outlive a run", 4, clones | disks | refoundings, (*trial).outliveRun},
 	{"return that outlives a run", 3, 0, (*trial).returnLate},
-	{"wipe while cut off", 2, disks, (*trial).wipeUnshipped},
-	{"incarnations that backups miss", 2, disks, (*trial).liveUnseen},
+	{"wipe while cut off", 2, disks | refoundings, (*trial).wipeUnshipped},
+	{"incarnations that backups miss", 2, disks | refoundings, (*trial).liveUnseen},
 	{"rollback that changes sides", 3, members, (*trial).forgetCommits},
 	{"rollback while cut off", 3, disks, (*trial).undoChanges},
 	{"clock step", 3, disks | clocks, (*trial).stepClock},
@@ -61,14 +64,17 @@ var faults = []fault{
 	{"suspension", 2, clocks, (*trial).suspend},
 	{"suspension of many", 1, clocks, (*trial).suspendMany},
 	{"freezes under a wrong clock", 3, clocks, (*trial).freezeOften},
-	{"fibre cut", 6, disks | clones | members, (*trial).cutFibre},
-	{"plan change", 4, disks | members, (*trial).changePlan},
-	{"retirement", 3, members, (*trial).retire},
-	{"fence ended", 4, clones | disks | members, (*trial).endFence},
-	{"dead edge freed", 1, clones | disks, (*trial).forfeit},
+	{"fibre cut", 6, disks | clones | members | refoundings, (*trial).cutFibre},
+	{"plan change", 4, disks | members | refoundings, (*trial).changePlan},
+	{"retirement", 3, members | refoundings, (*trial).retire},
+	{"fence ended", 4, clones | disks | members | refoundings, (*trial).endFence},
+	{"dead edge freed", 1, clones | disks | refoundings, (*trial).forfeit},
 	{"disks vouched for", 2, disks | members, (*trial).vouchForDisks},
 	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
-	{"refounding", 1, disks | members, (*trial).destroyAndRefound},
+	{"refounding", 1, disks | members | refoundings, (*trial).destroyAndRefound},
+	behindItsBack,
+	{"start from an old sealed log", 3, clones | disks | refoundings, (*trial).restartFromSealed},
+	{"backup that answers late", 2, disks | refoundings, (*trial).fetchLate},
 }
 
 // startFaults picks this run's kinds of fault, and lets them strike until the calm.
@@ -77,6 +83,12 @@ func (t *trial) startFaults() {
 	share, gap := pick(r, 0.15, 0.3, 0.3, 0.5, 1), t.millis(200, 500, 1000, 2000)
 	if t.focus != 0 {
 		share, gap = pick(r, 0.3, 0.5, 0.8), t.millis(60, 120, 250, 400)
+	}
+	if t.focus == refoundings {
+		share, gap = pick(r, 0.15, 0.3, 0.5), t.millis(200, 400, 800)
+		t.After(t.between(500*time.Millisecond, 2*time.Second), func() {
+			t.every(t.millis(1000, 2000), &t.calm, func() { t.inflict(behindItsBack) })
+		})
 	}
 	var mix []fault
 	for len(mix) == 0 {
@@ -87,10 +99,12 @@ func (t *trial) startFaults() {
 		}
 	}
 	t.every(min(2*gap, 700*time.Millisecond), &t.calm, t.orderImage)
-	t.every(gap, &t.calm, func() {
-		if f := pick(r, mix...); f.strike(t) {
-			t.Logf("FAULT %s", f.name)
-			t.counts[faultPrefix+f.name]++
-		}
-	})
+	t.every(gap, &t.calm, func() { t.inflict(pick(r, mix...)) })
+}
+
+func (t *trial) inflict(f fault) {
+	if f.strike(t) {
+		t.Logf("FAULT %s", f.name)
+		t.counts[faultPrefix+f.name]++
+	}
 }

@@ -21,7 +21,11 @@ func (t *trial) drawTopology() *topology.Topology {
 		t.addLink(net)
 	}
 	regions := pick(r, 1, 1, 2, 3, 3, 4)
-	for range pick(r, 1, 2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 6, 6, 7, 8, 9+r.IntN(4)) {
+	edges := pick(r, 1, 2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 6, 6, 7, 8, 9+r.IntN(4))
+	if t.focus == refoundings && t.chance(0.7) { // Some edges are then no steward's members, and a reservation outlasts the refounding.
+		edges, net.MaxTTL = 6+r.IntN(3), 5*time.Second
+	}
+	for range edges {
 		t.addEdge(net, fmt.Sprint("r", r.IntN(regions)))
 	}
 	if regions > 1 && t.chance(0.5) { // a link that one region has to itself, and so a steward of its own

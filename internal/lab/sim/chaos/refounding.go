@@ -1,0 +1,164 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
+)
+
+// This file destroys stewards and refounds them. A refounded steward fences its links whole until each
+// edge has reported, and one edge in doubt keeps that fence up, which hides any mistake. So most of these
+// faults take only the replicas' logs, and leave the edges on those machines their proof.
+
+// destroyAndRefound takes a steward's majority for good, and a while later an operator notices.
+func (t *trial) destroyAndRefound() bool { return t.refoundAfter(t.anySteward(), t.chance(0.5)) }
+
+// refoundBehindItsBack refounds a steward of the busiest edge, which is often away meanwhile.
+func (t *trial) refoundBehindItsBack() bool {
+	m, p := t.Machines[t.hot], t.Plan()
+	if len(p.Nodes[m.ID].Paths) == 0 {
+		return false
+	}
+	link := pick(t.rand, pick(t.rand, p.Nodes[m.ID].Paths...).Links...)
+	if !t.refoundAfter(p.Links[link].Steward, true) {
+		return false
+	}
+	switch away := t.between(200*time.Millisecond, 3*time.Second); t.rand.IntN(5) {
+	case 0:
+		t.takeDown(m, away)
+	case 1:
+		m.Unplugged = true
+		t.After(away, func() { m.Unplugged = false })
+	}
+	return true
+}
+
+func (t *trial) refoundAfter(s unit.StewardID, onlyReplicas bool) bool {
+	generation, books := t.Plan().Stewards[s].Generation, t.Check.Ledger(s)
+	if unled := books.Generation < generation || t.destroyed[founding{s, generation}]; unled && t.chance(0.9) || !t.destroy(s, onlyReplicas) {
+		return false
+	}
+	t.destroyed[founding{s, generation}] = true
+	t.After(t.spell(), func() { t.refound(s, generation) })
+	return true
+}
+
+// destroy leaves too few of a steward's voters with their data for it ever to commit again.
+func (t *trial) destroy(s unit.StewardID, onlyReplicas bool) bool {
+	log := disk.LogID{Kind: disk.Replica, N: uint32(s)}
+	var holders []*world.Machine
+	for _, i := range t.rand.Perm(len(t.voters(s))) {
+		holders = append(holders, t.Machines[t.voters(s)[i]])
+	}
+	if holders = holders[survivorsAllowed(len(holders)):]; !t.mayLoseDisks(holders...) {
+		return false
+	}
+	for _, m := range holders {
+		_, hosted := t.replica(m.ID, s)
+		if hosted && onlyReplicas {
+			t.end(m, false)
+			t.startAfter(m, t.moment())
+		} else {
+			t.takeDown(m, t.spell())
+		}
+		if hosted && (onlyReplicas || t.chance(0.5)) {
+			t.corruptLog(m, log)
+		} else {
+			t.wipeDisk(m)
+		}
+	}
+	for id, n := range t.nodes {
+		for i := range n.images {
+			im := &n.images[i]
+			im.attested = im.attested || slices.Contains(im.logs, log) || slices.Contains(t.Plan().Stewards[s].Founders, unit.NodeID(id))
+		}
+	}
+	return true
+}
+
+// refound keeps at it until a steward is past the given generation.
+func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
+	p := t.Plan()
+	if p.Stewards[s].Generation > generation {
+		return
+	}
+	t.After(t.millis(100, 500), func() { t.refound(s, generation) })
+	down := slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return t.Machines[id].Running() && !t.Machines[id].Unplugged })
+	next, err := placement.Refound(p, s, down, t.Time())
+	switch {
+	case err != nil:
+	case s == plan.Arbiter:
+		if m := t.anyMachine(); t.mayRefoundArbiter() && !t.outvotedByClones(next) && m.Running() && p.Nodes[m.ID].State != plan.Retired {
+			t.proposeTo(m, next)
+		}
+	default:
+		t.propose(next)
+	}
+}
+
+// restartFromSealed stops an edge cleanly, lets it run on for a while, and then starts it from the disk
+// that it had stopped with. Only its witnesses can tell that another run followed that log.
+func (t *trial) restartFromSealed() bool {
+	m := t.target()
+	return t.stopThen(m, func() {
+		t.nodes[m.ID].images = nil
+		t.takeImage(m)
+		if t.chance(0.5) {
+			t.later(t.between(300*time.Millisecond, 3*time.Second), t.Cut([]unit.NodeID{m.ID}, t.Plan().Nodes[m.ID].Backups))
+		}
+		t.later(t.between(300*time.Millisecond, 2*time.Second), func() {
+			images := t.nodes[m.ID].images
+			if len(images) == 0 || m.Replaced() {
+				return
+			}
+			if t.chance(0.5) {
+				t.refoundBehindItsBack()
+			}
+			switch im, down := new(images[0]), t.between(10*time.Millisecond, 2*time.Second); t.rand.IntN(3) {
+			case 0:
+				t.rollBackTo(m, im, down)
+			case 1:
+				t.copyBack(m, im, down)
+			case 2:
+				if t.replace(m, im) {
+					t.startAfter(t.Machines[m.ID], down)
+					t.goOn(m)
+				}
+			}
+		})
+	})
+}
+
+// fetchLate takes an edge's disk while one of its backups cannot answer, so that its copy comes late.
+func (t *trial) fetchLate() bool {
+	m := t.target()
+	backups := t.Plan().Nodes[m.ID].Backups
+	if len(backups) == 0 || !t.mayLoseDisks(m) {
+		return false
+	}
+	late, edge := []unit.NodeID{pick(t.rand, backups...)}, []unit.NodeID{m.ID}
+	missed := t.between(10*time.Millisecond, time.Second) // The other backups lack what is admitted meanwhile.
+	t.later(missed, t.Cut(edge, slices.DeleteFunc(slices.Clone(backups), func(id unit.NodeID) bool { return id == late[0] })))
+	t.later(missed, func() {
+		if t.mayLoseDisks(m) {
+			t.later(t.between(300*time.Millisecond, 4*time.Second), t.Cut(late, edge))
+			t.takeDown(m, t.moment())
+			t.wipeDisk(m)
+		}
+	})
+	return true
+}
+
+func (t *trial) isMember(id unit.NodeID) bool {
+	for s := range unit.StewardID(len(t.Plan().Stewards)) {
+		if slices.Contains(t.voters(s), id) {
+			return true
+		}
+	}
+	return false
+}
