@@ -14,6 +14,9 @@ func (s *Steward) View(holders bool) view.Steward {
 		Steward: s.group.ID(), Generation: s.group.Generation(), Leading: s.Leading(), Applied: l.Applied,
 		Plan: l.Plan.Version, Stopwatch: l.Stopwatch, Links: make([]view.Link, len(l.Links)),
 	}
+	if l.Ordered != nil {
+		v.Ordered = l.Ordered.Rank()
+	}
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {
 		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool(), Down: l.State(k.ID).DownIn(s.site.Plan)}

@@ -94,6 +94,7 @@ type Steward struct {
 	Learners   []unit.NodeID
 	WaitsFor   []unit.NodeID // This replica takes no part until it has heard from enough of these members.
 	Plan       plan.Version
+	Ordered    plan.Rank     // The Arbiter has committed this plan, which its node may still be saving.
 	Stopwatch  time.Duration // This is the last reading of ledger.Ledger's stopwatch.
 	Links      []Link
 	Limits     []Link // These are the books of class limits, by the limits' ids.

@@ -27,15 +27,15 @@ const (
 // GetPlan implements AdminService.
 func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
 	var all []heard
-	var from unit.NodeID
+	var source heard
 	var err error
 	if r.Survey {
 		all = s.survey(ctx, plan.Arbiter)
-		from = s.newest(all)
-	} else if from, err = s.arbiter(ctx); err != nil {
+		source.from = s.newest(all)
+	} else if source, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}
-	p, err := s.planOf(ctx, from)
+	p, err := s.planOf(ctx, source.from, source.Ordered)
 	if err != nil {
 		return nil, err
 	}
@@ -96,16 +96,16 @@ func (s *Service) SuggestAddresses(_ context.Context, r *v1.SuggestAddressesRequ
 
 // arbiter finds the leader that orders plans. Its steward may have no links, and so no sharers
 // to ask, once its founders are gone.
-func (s *Service) arbiter(ctx context.Context) (unit.NodeID, error) {
+func (s *Service) arbiter(ctx context.Context) (heard, error) {
 	h, err := s.askLeader(ctx, question{Topic: topicLeader, Steward: plan.Arbiter})
 	if err == nil {
-		return h.from, nil
+		return h, nil
 	}
 	if leader, ok := leaderAmong(s.survey(ctx, plan.Arbiter)); ok {
-		s.leaders.Store(plan.Arbiter, leader)
+		s.leaders.Store(plan.Arbiter, leader.from)
 		return leader, nil
 	}
-	return 0, status.Errorf(codes.Unavailable, "%s, and every change to the cluster needs it", status.Convert(err).Message())
+	return heard{}, status.Errorf(codes.Unavailable, "%s, and every change to the cluster needs it", status.Convert(err).Message())
 }
 
 // newest picks the first node that has the newest plan. Operators who race to refound the
@@ -120,10 +120,12 @@ func (s *Service) newest(all []heard) unit.NodeID {
 	return best
 }
 
-func (s *Service) planOf(ctx context.Context, node unit.NodeID) (*plan.Plan, error) {
+// planOf waits until a node's plan has at least a rank. A new leader has committed every change that
+// its predecessor acknowledged, but adopts the last one only when it has saved it.
+func (s *Service) planOf(ctx context.Context, node unit.NodeID, least plan.Rank) (*plan.Plan, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	r, err := s.ask(ctx, node, question{Topic: topicPlan})
+	r, err := s.ask(ctx, node, question{Topic: topicPlan, Rank: least})
 	return r.Plan, err
 }
 
@@ -141,16 +143,16 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
 	}
 
-	var to unit.NodeID
+	var to heard
 	var err error
 	if refounds(own, next, plan.Arbiter) {
-		to = s.newest(s.survey(ctx, plan.Arbiter))
+		to.from = s.newest(s.survey(ctx, plan.Arbiter))
 	} else if to, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
-	if _, err := s.ask(ctx, to, question{Topic: topicPropose, Plan: next, Token: tokenOf(ctx)}); err != nil {
+	if _, err := s.ask(ctx, to.from, question{Topic: topicPropose, Plan: next, Token: tokenOf(ctx)}); err != nil {
 		return nil, err
 	}
 	return &v1.ProposePlanResponse{}, nil
@@ -220,7 +222,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
 		if id := unit.StewardID(i); refounds(current, next, id) {
 			if leader, ok := leaderAmong(s.survey(ctx, id)); ok {
 				return status.Errorf(codes.FailedPrecondition, "steward %q has a leader, %q, so it needs no refounding",
-					current.Stewards[i].Name, nodeName(current, leader))
+					current.Stewards[i].Name, nodeName(current, leader.from))
 			}
 		}
 	}

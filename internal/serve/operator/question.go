@@ -22,7 +22,7 @@ const (
 	topicBooks                      // The same, with the ledger if you do.
 	topicLink                       // The same, with only Link and its holders.
 	topicEdge                       // How is your edge?
-	topicPlan                       // Send your plan.
+	topicPlan                       // Send your plan, once it has at least Rank.
 	topicPropose                    // Commit Plan.
 	topicEndFences                  // End your edge's fences.
 	topicForfeit                    // Free what Steward holds for Node.
@@ -39,6 +39,7 @@ type question struct {
 	Plan    *plan.Plan
 	Token   string
 
+	Rank         plan.Rank
 	Start        string      `cbor:",omitempty"`
 	KeepRestored bool        `cbor:",omitempty"`
 	NoWait       bool        `cbor:",omitempty"`
@@ -52,6 +53,7 @@ type reply struct {
 	Message string
 
 	Rank     plan.Rank
+	Ordered  plan.Rank     // The node's replica of the Arbiter has committed this plan.
 	Features plan.Features // It is the highest feature version that the node supports.
 	Release  string        `cbor:",omitempty"`
 	Leading  bool
@@ -130,6 +132,9 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		edge := s.edge()
 		return reply{Edge: &edge, Release: view.Release}, nil
 	case topicPlan:
+		if !await(ctx, func() bool { return !q.Rank.After(s.node.Plan().Rank()) }) {
+			return reply{}, status.Errorf(codes.Unavailable, "edge %q has not saved version %d of the plan yet", nodeName(s.node.Plan(), s.node.Self()), q.Rank.Version)
+		}
 		return reply{Plan: s.node.Plan()}, nil
 	}
 	author, err := s.author(q.Token)
@@ -179,7 +184,7 @@ func (s *Service) aboutSteward(q question) reply {
 		r.Rank, r.Features = c.Plan().Rank(), plan.SupportedFeatures
 		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
 	})
-	r.Leading = hosted && books.Leading
+	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
 	if hosted && !r.Leading {
 		r.Replica = &replica{books.Generation, books.Term, books.Applied, slices.Clone(books.Voters), len(books.WaitsFor) > 0}
 	}

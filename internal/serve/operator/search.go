@@ -148,13 +148,13 @@ func (s *Service) survey(ctx context.Context, steward unit.StewardID) []heard {
 	return all
 }
 
-func leaderAmong(all []heard) (unit.NodeID, bool) {
+func leaderAmong(all []heard) (heard, bool) {
 	for _, h := range all {
 		if h.err == nil && h.Leading {
-			return h.from, true
+			return h, true
 		}
 	}
-	return 0, false
+	return heard{}, false
 }
 
 // gather fetches the books of every steward in p. Books is nil where no leader answered.
