@@ -45,7 +45,8 @@ type admission struct {
 
 // openAdmission readies admission for an image that was replayed or inherited.
 func (e *Edge) openAdmission() {
-	e.replayedTo, e.listing, e.numbers, e.groups = e.watermark, e.rand.Uint64(), nil, groupTable{}
+	e.replayedTo, e.listing, e.groups = e.watermark, e.rand.Uint64(), groupTable{}
+	e.numbers, e.linkNames = nil, nil
 	e.setBudget()
 	e.beginEra()
 	if e.history.stream == 0 {

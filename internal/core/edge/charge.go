@@ -85,7 +85,7 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 		e.delist(was, &old)
 	}
 	e.book.PutBytes(k, c.text, c.entry)
-	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route)
+	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.names)
 }
 
 // end frees what a live entry takes, and leaves its id dead until the given time.
@@ -104,7 +104,7 @@ func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit
 		}
 	}
 	v := book.Event{Kind: kind, Until: until}
-	e.recordEvent(k, v, text, entry, r)
+	e.recordEvent(k, v, text, entry, r.names)
 	e.delist(&was, &entry)
 	e.bury(k, entry, v)
 }
@@ -119,7 +119,7 @@ func (e *Edge) setStranded(k book.Key, entry book.Entry, stranded bool) {
 		kind = call.Changed
 	}
 	e.book.PutBytes(k, c.text, c.entry)
-	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route)
+	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.names)
 }
 
 // enlist counts an entry on its route and in its group.

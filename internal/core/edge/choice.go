@@ -152,11 +152,11 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 	later := old.Restored || c.entry.Expires > old.Expires
 	for _, s := range c.route.shares {
 		switch {
-		case s.leaving && (later || c.rate > was.rateOn(s)):
+		case s.leaving && (later || c.raises(s, was)):
 			return &call.Answer{Outcome: call.Frozen, Cause: "link " + s.name + " is no longer on this edge's paths; the reservation stands until it expires"}
 		case !s.checkedIn():
 			return s.rejection(call.CatchingUp, retryCatchingUp)
-		case s.down && (later || c.rate > was.rateOn(s)):
+		case s.down && (later || c.raises(s, was)):
 			return s.rejection(call.LinkDown, retryLater)
 		case c.entry.Expires > s.account.horizon:
 			return s.rejection(call.CutOff, retryLater)
@@ -168,6 +168,11 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 		}
 	}
 	return nil
+}
+
+// raises reports whether the choice would have a higher rate on a share, or add to its use as one that leaves a group does.
+func (c *choice) raises(s *share, was *holding) bool {
+	return c.rate > was.rateOn(s) || c.more(s, was) > 0
 }
 
 // untimely returns the rejection of a choice while the clock is not trusted, or nil.
@@ -190,7 +195,6 @@ func (c *choice) takesMemory(old *book.Entry) bool {
 func (c *choice) listNeeds(was *holding) []need {
 	c.needs = c.needs[:0]
 	for _, s := range c.route.shares {
-
 		more := c.more(s, was)
 		if s.nest != nil {
 			s.keepStandby()

@@ -76,3 +76,15 @@ func TestAnEdgeKnowsByItselfThatItsOwnUseLeavesNoRoom(t *testing.T) {
 	c.Run(time.Minute)
 	rejected(t, c.ask(0, c.reserve("bare", 150*mbps)), call.LinkFull, "main", "tv")
 }
+
+func TestARejectionNamesTheNarrowestOfTheLimitsThatAreFull(t *testing.T) {
+	c := newCluster(t, network{})
+	c.fill(0, "bare", 25*mbps)
+	c.apply(network{classes: threeClasses})
+	c.Run(time.Second)
+	rejected(t, c.ask(0, c.reserve("alt", 901*mbps)), call.LinkFull, "spare", "tv")
+	c.apply(network{main: "1100Mbps", classes: "[{id: emergency}, {id: call, up_to: 80%}, {id: tv, up_to: 50%}]"})
+	c.Run(time.Second)
+	rejected(t, c.ask(0, c.reserve("bare", mbps, waiting)), call.LinkFull, "main", "tv")
+	rejected(t, c.ask(0, c.reserve("bare", mbps, waiting, inClass("call"))), call.LinkFull, "main", "call")
+}

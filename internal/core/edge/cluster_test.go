@@ -313,7 +313,13 @@ func (c *cluster) setDown(link unit.LinkID, down bool) {
 // apply changes the topology, and waits until the edges that are in touch have it.
 func (c *cluster) apply(n network) {
 	c.t.Helper()
-	next, _, err := placement.Change(c.node(0).Plan(), n.parse(c.t), c.Time())
+	c.applyTopology(n.parse(c.t))
+}
+
+// applyTopology is apply for any topology. The plan forgets the removed links that are given as drained.
+func (c *cluster) applyTopology(t *topology.Topology, drained ...unit.LinkID) {
+	c.t.Helper()
+	next, _, err := placement.Change(c.node(0).Plan(), t, c.Time(), drained...)
 	if err != nil {
 		c.t.Fatal(err)
 	}

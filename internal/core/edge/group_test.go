@@ -66,3 +66,15 @@ func TestARestoredGroupIsKeptAsOneStream(t *testing.T) {
 	c.within(5*time.Second, "the reservations are ordinary", func() bool { return c.node(0).Edge().Restored == 0 })
 	c.uses(0, 25*mbps, 25*mbps, 0)
 }
+
+func TestLeavingAGroupTakesNothingMoreOfALinkThatIsDown(t *testing.T) {
+	c := newCluster(t, network{})
+	c.must(0, c.reserve("bare", 25*mbps, inGroup("news")))
+	r := c.must(0, c.reserve("bare", 25*mbps, inGroup("news")))
+	c.setDown(mainLink, true)
+	c.Run(time.Second)
+	rejected(t, c.ask(0, call.Request{Op: call.Modify, ID: r.ID, Group: "sport"}), call.LinkDown, "main", "")
+	rejected(t, c.ask(0, call.Request{Op: call.Modify, ID: r.ID, LeaveGroup: true}), call.LinkDown, "main", "")
+	c.atOnce(0, call.Request{Op: call.Modify, ID: r.ID, Rate: 8 * mbps})
+	c.uses(0, 0, 25*mbps)
+}

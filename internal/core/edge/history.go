@@ -35,7 +35,7 @@ const (
 // eventPage holds the events whose numbers have one quotient by eventsPerPage.
 type eventPage struct {
 	texts   []byte
-	routes  []*route // They outlast their places in the table. The events hold no pointers for the collector to follow.
+	routes  []*routeNames // The events refer to these by place, and so hold no pointers for the collector to follow.
 	memory  int
 	records int
 	events  [eventsPerPage]event
@@ -59,7 +59,7 @@ func (h *history) page(number uint64) *eventPage {
 }
 
 // at returns an event that is kept, with its route, its text and its entry. The entry's own route is not set.
-func (h *history) at(number uint64) (*event, *route, []byte, book.Entry) {
+func (h *history) at(number uint64) (*event, *routeNames, []byte, book.Entry) {
 	p := h.page(number)
 	v := &p.events[number%eventsPerPage]
 	return v, p.routes[v.route], p.texts[v.textAt:][:v.textLen], book.Entry{
@@ -68,7 +68,7 @@ func (h *history) at(number uint64) (*event, *route, []byte, book.Entry) {
 }
 
 // add appends the next event.
-func (h *history) add(kind call.EventKind, text []byte, entry *book.Entry, r *route) {
+func (h *history) add(kind call.EventKind, text []byte, entry *book.Entry, r *routeNames) {
 	if len(h.pages) == 0 || h.next%eventsPerPage == 0 {
 		h.trim()
 		h.pages = append(h.pages, h.newPage())
@@ -78,7 +78,7 @@ func (h *history) add(kind call.EventKind, text []byte, entry *book.Entry, r *ro
 }
 
 // addPast takes a restated event, if it is the one just before those that are kept.
-func (h *history) addPast(v book.Event, text []byte, entry *book.Entry, r *route) {
+func (h *history) addPast(v book.Event, text []byte, entry *book.Entry, r *routeNames) {
 	if v.Number != h.first-1 || h.next-h.first >= call.KeptEvents+2*eventsPerPage {
 		return
 	}
@@ -89,7 +89,7 @@ func (h *history) addPast(v book.Event, text []byte, entry *book.Entry, r *route
 	h.store(h.pages[0], h.first, v.Kind, v.At, text, entry, r)
 }
 
-func (h *history) store(p *eventPage, number uint64, kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *route) {
+func (h *history) store(p *eventPage, number uint64, kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *routeNames) {
 	if int(r.onPage) >= len(p.routes) || p.routes[r.onPage] != r {
 		r.onPage, p.routes = uint8(len(p.routes)), append(p.routes, r)
 	}

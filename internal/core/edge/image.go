@@ -20,6 +20,7 @@ const (
 	noteHistory                     // The events that follow have this stream, and are numbered from here.
 	noteLinkState                   // It holds a wire.LinkState.
 	noteTime                        // The events that follow happened at this time.
+	noteLinkName                    // A linkNameNote names a link in the routes that are noted after it.
 )
 
 // undated is the time of a tombstone that was made while the clock was not trusted.
@@ -33,9 +34,28 @@ type routeNote struct {
 }
 
 type classRouteNote struct {
-	_     struct{} `cbor:",toarray"`
-	Route routeNote
-	Class string
+	_          struct{} `cbor:",toarray"`
+	Route      routeNote
+	Class      string
+	ShownClass string
+}
+
+type linkNameNote struct {
+	_    struct{} `cbor:",toarray"`
+	Link unit.LinkID
+	Name string
+}
+
+// notedRoute is a route as one of the log's numbers stands for it.
+type notedRoute struct {
+	route *route
+	names *routeNames
+}
+
+// enter puts a live entry on the route, which from then on has the names that the log gave it.
+func (n notedRoute) enter(e book.Entry) book.Entry {
+	e.Route, n.route.names = n.route.number, n.names
+	return e
 }
 
 // image is everything that a log rebuilds, be it this disk's or a backup's copy.
@@ -49,11 +69,16 @@ type image struct {
 	watermark unit.Time        // Reservations that expire by this time have ended.
 	undated   []book.Key       // These tombstones wait for a trusted clock.
 
-	numbers map[book.Route]*route // While a log is replayed, it holds the routes by the log's numbers.
+	// These are used only while a log is replayed.
+	numbers   map[book.Route]notedRoute
+	linkNames map[unit.LinkID]string
 }
 
 func newImage() *image {
-	return &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(), numbers: map[book.Route]*route{}}
+	return &image{
+		book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(),
+		numbers: map[book.Route]notedRoute{}, linkNames: map[unit.LinkID]string{},
+	}
 }
 
 // replay applies a frame. It forgets ended ids as the edge that wrote the log did, since a long
@@ -71,19 +96,18 @@ func (m *image) replay(f disk.Frame) error {
 	return nil
 }
 
-func (m *image) loggedRoute(number book.Route) (*route, error) {
-	if r := m.numbers[number]; r != nil {
+func (m *image) loggedRoute(number book.Route) (notedRoute, error) {
+	if r, ok := m.numbers[number]; ok {
 		return r, nil
 	}
-	return nil, fmt.Errorf("a reservation has unknown route %d", number)
+	return notedRoute{}, fmt.Errorf("a reservation has unknown route %d", number)
 }
 
 // Put implements book.Reader.
 func (m *image) Put(k book.Key, text []byte, e book.Entry) error {
 	r, err := m.loggedRoute(e.Route)
 	if err == nil {
-		e.Route = r.number
-		m.book.PutBytes(k, text, e)
+		m.book.PutBytes(k, text, r.enter(e))
 	}
 	return err
 }
@@ -95,15 +119,14 @@ func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 	case err != nil:
 		return err
 	case v.Number != 0:
-		m.history.addPast(v, text, &e, r)
+		m.history.addPast(v, text, &e, r.names)
 		return nil
 	case v.Ends():
 		m.bury(k, e, v)
 	default:
-		e.Route = r.number
-		m.book.PutBytes(k, text, e)
+		m.book.PutBytes(k, text, r.enter(e))
 	}
-	m.history.add(v.Kind, text, &e, r)
+	m.history.add(v.Kind, text, &e, r.names)
 	return nil
 }
 
@@ -111,7 +134,7 @@ func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 func (m *image) EndEvent(k book.Key, v book.Event) {
 	e, state := m.book.Find(k)
 	if state == book.Live {
-		m.history.add(v.Kind, m.book.Text(k), &e, m.routes.byNumber[e.Route])
+		m.history.add(v.Kind, m.book.Text(k), &e, m.routes.byNumber[e.Route].names)
 	} else { // No log should lack the entry. If one does, readers of events are told, and the reservations still open.
 		m.history.skipTo(m.history.next + 1)
 	}
@@ -140,6 +163,11 @@ func (m *image) Note(tag byte, body []byte) error {
 	switch {
 	case tag == noteRoute, tag == noteClassRoute:
 		return m.replayRoute(tag, body)
+	case tag == noteLinkName:
+		var n linkNameNote
+		err := wire.Unmarshal(body, &n)
+		m.linkNames[n.Link] = n.Name
+		return err
 	case tag == noteLinkState:
 		var state wire.LinkState
 		err := wire.Unmarshal(body, &state)
@@ -167,11 +195,16 @@ func (m *image) replayRoute(tag byte, body []byte) error {
 	if tag == noteRoute {
 		into = &n.Route
 	}
-	err := wire.Unmarshal(body, into)
-	if err == nil {
-		m.numbers[n.Route.Number] = m.routes.file(m.routes.find(n.Route.Path, n.Class, n.Route.Links))
+	if err := wire.Unmarshal(body, into); err != nil {
+		return err
 	}
-	return err
+	r := m.routes.file(m.routes.find(n.Route.Path, n.Class, n.Route.Links))
+	names := &routeNames{routeSpec: r.routeSpec, shownClass: n.ShownClass, linkNames: make([]string, len(r.links))}
+	for i, l := range r.links {
+		names.linkNames[i] = m.linkNames[l] // A log of format 1 has no names, and no events that would need them.
+	}
+	m.numbers[n.Route.Number] = notedRoute{r, names}
+	return nil
 }
 
 // each visits every live entry at once, so it is for starts and lost disks only.

@@ -85,14 +85,9 @@ func (e *Edge) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 // present shows a live entry.
 func (e *Edge) present(to *call.Reservation, text string, entry *book.Entry) {
 	r := e.routes.byNumber[entry.Route]
-	r.present(to, text, entry)
+	r.names.present(to, text, entry)
 	to.Stranded = r.down
 	to.Unconfirmed = entry.Restored || !e.clock.Trusted() || e.rules().Absent == recovery.CannotKnow && !r.checkedIn()
-}
-
-func (r *route) present(to *call.Reservation, text string, entry *book.Entry) {
-	to.ID, to.Group, to.Owner = book.Split(text, entry)
-	to.Path, to.Links, to.Class, to.Rate, to.Expires = r.path, r.names, r.shownClass, entry.Rate, entry.Expires
 }
 
 // pageTexts lets the texts of a page share an allocation.
@@ -162,12 +157,9 @@ func (e *Edge) listEvents(r *call.Request) *call.Answer {
 	page := &call.Page{Events: make([]call.Event, min(uint64(cmp.Or(r.Limit, call.MaxPageSize)), h.next-from.Next))}
 	var texts pageTexts
 	for i := range page.Events {
-		v, route, text, entry := h.at(from.Next + uint64(i))
-		if !route.named { // It has left the table, or the plan is behind.
-			e.name(route)
-		}
+		v, names, text, entry := h.at(from.Next + uint64(i))
 		to := &page.Events[i]
-		route.present(&to.Reservation, texts.add(text, len(page.Events)), &entry)
+		names.present(&to.Reservation, texts.add(text, len(page.Events)), &entry)
 		to.Kind, to.At, to.Reservation.Stranded, to.Reservation.Unconfirmed = v.kind, v.at, entry.Stranded, entry.Restored
 	}
 	page.After = e.eventCursor(from.Next + uint64(len(page.Events)))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -14,7 +15,7 @@ func (e *Edge) note(tag byte, body []byte) { e.log.Append(book.AppendNote(e.log.
 // beginEra lets the records from here on be read without any before them, as at a base or a start.
 func (e *Edge) beginEra() {
 	e.routes.era++
-	e.routes.noted, e.history.now = 0, 0
+	e.routes.noted, e.routes.notedNames, e.history.now = 0, map[unit.LinkID]string{}, 0
 	e.book.Unstate()
 	e.note(noteHistory, e.history.note())
 	for _, state := range e.links {
@@ -31,27 +32,34 @@ func (e *Edge) breakStream() {
 	e.note(noteHistory, e.history.note())
 }
 
-// logged returns the number that the log knows a route by. A route is noted when a record first needs it.
-func (e *Edge) logged(r *route) book.Route {
+// logged returns the number that the log knows a route by, under these names. A route is noted when
+// a record first needs it.
+func (e *Edge) logged(r *routeNames) book.Route {
 	if r.notedIn != e.routes.era {
 		e.noteRoute(r)
 	}
 	return r.notedAs
 }
 
-func (e *Edge) noteRoute(r *route) {
+func (e *Edge) noteRoute(r *routeNames) {
+	for i, l := range r.links {
+		if name, noted := e.routes.notedNames[l]; !noted || name != r.linkNames[i] {
+			e.routes.notedNames[l] = r.linkNames[i]
+			e.note(noteLinkName, wire.Marshal(linkNameNote{Link: l, Name: r.linkNames[i]}))
+		}
+	}
 	r.notedIn, r.notedAs = e.routes.era, e.routes.noted
 	e.routes.noted++
-	if n := (routeNote{Number: r.notedAs, Path: r.path, Links: r.links}); r.class == "" {
+	if n := (routeNote{Number: r.notedAs, Path: r.path, Links: r.links}); r.shownClass == "" {
 		e.note(noteRoute, wire.Marshal(n))
 	} else {
-		e.note(noteClassRoute, wire.Marshal(classRouteNote{Route: n, Class: r.class}))
+		e.note(noteClassRoute, wire.Marshal(classRouteNote{Route: n, Class: r.class, ShownClass: r.shownClass}))
 	}
 }
 
 // recordEvent logs a change that is happening now, and adds it to the history. An entry that the
 // event ends must still be in the book.
-func (e *Edge) recordEvent(k book.Key, v book.Event, text []byte, entry book.Entry, r *route) {
+func (e *Edge) recordEvent(k book.Key, v book.Event, text []byte, entry book.Entry, r *routeNames) {
 	if now := e.clock.Now(); now != e.history.now {
 		var body [8]byte
 		binary.LittleEndian.PutUint64(body[:], uint64(now))

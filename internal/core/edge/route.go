@@ -10,29 +10,31 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// route is a list of links and a class, shared by all the reservations that have them.
-type route struct {
-	key   string
+// routeSpec is what tells one route from another.
+type routeSpec struct {
 	path  string // It is empty if the caller gave the links.
 	class string // It is as the caller gave it.
 	links []unit.LinkID
+}
+
+// memory is about how many bytes a route takes, with its names.
+func (r *routeSpec) memory() int { return 448 + 48*len(r.links) }
+
+// route is a list of links and a class, shared by all the reservations that have them.
+type route struct {
+	routeSpec
+	key string
 
 	// A route is in the table while it has reservations, or while it is a path's.
 	filed, pinned bool
 	number        book.Route
 
-	// The log has numbers of its own for routes, which begin again at each base and each start.
-	notedIn uint32 // It is the routeTable.era in which the route was last noted.
-	notedAs book.Route
-	onPage  uint8 // It was last given this place among the routes of a page of events.
-
 	// These follow the plan.
-	names      []string
-	shownClass string   // It is the last class if the caller gave none.
-	shares     []*share // The links' shares come first, and then those of the limits that bind the class.
-	rank       int      // It is the class's place in the plan.
-	down       bool
-	named      bool // The plan knows all of its links. It may not, after the plan's log was lost.
+	names  *routeNames
+	shares []*share // The links' shares come first, and then those of the limits that bind the class, the narrowest first.
+	rank   int      // It is the class's place in the plan.
+	down   bool
+	named  bool // The plan knows all of its links. It may not, after the plan's log was lost.
 
 	move           *move     // It is set while the mover has work on the route.
 	live, stranded int       // They count its reservations, and those recorded as stranded.
@@ -40,9 +42,6 @@ type route struct {
 }
 
 func (r *route) crosses(s *share) bool { return slices.Contains(r.shares, s) }
-
-// memory is about how many bytes a route takes.
-func (r *route) memory() int { return 320 + 48*len(r.links) }
 
 // routeTable numbers the routes for the book.
 type routeTable struct {
@@ -52,8 +51,9 @@ type routeTable struct {
 	memory   int
 	scratch  []byte
 
-	era   uint32
-	noted book.Route // It counts the routes that were noted in this era.
+	era        uint32
+	noted      book.Route             // It counts the routes that were noted in this era.
+	notedNames map[unit.LinkID]string // The log last gave the links these names in this era.
 }
 
 // find returns the route in the table, or else a new one that is not filed yet.
@@ -66,9 +66,9 @@ func (t *routeTable) find(path, class string, links []unit.LinkID) *route {
 	if r := t.byKey[string(t.scratch)]; r != nil {
 		return r
 	}
-	r := &route{key: string(t.scratch), links: slices.Clone(links)}
+	r := &route{key: string(t.scratch)}
 	names := r.key[len(r.key)-len(path)-len(class):] // The caller's strings may be overwritten.
-	r.path, r.class = names[:len(path)], names[len(path):]
+	r.routeSpec = routeSpec{path: names[:len(path)], class: names[len(path):], links: slices.Clone(links)}
 	return r
 }
 
@@ -118,6 +118,7 @@ type path struct {
 func (e *Edge) route(path, class string, links []unit.LinkID) *route {
 	r := e.routes.find(path, class, links)
 	if !r.filed {
+		e.name(r)
 		e.bind(r)
 	}
 	return r
@@ -153,12 +154,17 @@ func (e *Edge) bindRoutes() {
 			e.linkIDs[e.plan.Links[l].Name] = l
 		}
 	}
+	renamed := false
 	for r := range e.routes.all {
+		renamed = e.name(r) || renamed
 		e.bind(r)
 		if r.pinned {
 			r.pinned = false
 			e.routes.forgetUnused(r)
 		}
+	}
+	if renamed {
+		e.book.Unstate() // The log has the entries under their old names, so it must state them again when they end.
 	}
 	if e.limitsChanged {
 		e.recharge()
@@ -172,32 +178,17 @@ func (e *Edge) bind(r *route) {
 	if r.rank, known = e.plan.ClassNamed(r.class); !known {
 		r.rank, _ = e.plan.ClassNamed("")
 	}
-	e.name(r)
 	r.shares, r.down = make([]*share, len(r.links)), e.anyDown(r.links)
 	for i, l := range r.links {
 		r.shares[i] = e.share(l)
 	}
 	for _, link := range r.shares[:len(r.links)] {
-		for _, s := range link.nest {
+		for _, s := range slices.Backward(link.nest) { // Of several full limits, a rejection names the first.
 			if s != link && s.rank <= r.rank {
 				r.shares = append(r.shares, s)
 			}
 		}
 	}
-}
-
-// name looks up the names of a route's links and class. Answers share the list, so it is replaced.
-func (e *Edge) name(r *route) {
-	r.names = make([]string, len(r.links))
-	for i, l := range r.links {
-		if int(l) < len(e.plan.Links) {
-			r.names[i] = e.plan.Links[l].Name
-		}
-	}
-	if r.shownClass = r.class; r.class == "" && len(e.plan.Classes) > 0 {
-		r.shownClass = e.plan.Classes[len(e.plan.Classes)-1].Name
-	}
-	r.named = !slices.Contains(r.names, "")
 }
 
 // resolve finds the route that a caller names, or else the error to answer with.
