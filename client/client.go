@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
@@ -24,6 +25,9 @@ import (
 
 // DefaultPatience is Options.Patience when that is zero.
 const DefaultPatience = 2 * time.Second
+
+// silence is how long a connection that is in use may stay silent, though pinged, before it is replaced.
+const silence = 20 * time.Second
 
 // Options are a client's settings. The zero value suits an edge on loopback.
 type Options struct {
@@ -98,6 +102,8 @@ func New(address string, o Options) (*Client, error) {
 		// Fixed windows turn off gRPC's bandwidth probes, which double the cost of sparse calls.
 		grpc.WithStaticStreamWindowSize(1 << 20),
 		grpc.WithStaticConnWindowSize(4 << 20),
+		// A machine that loses power closes no connection, so a stream or a call would wait on it for hours.
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: silence / 2, Timeout: silence / 2}),
 		// An edge is back within a second of a restart; gRPC's default waits up to two minutes.
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
@@ -138,8 +144,8 @@ func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]strin
 
 func (bearer) RequireTransportSecurity() bool { return false } // New has checked
 
-// Reserve returns the reservation, a *RejectedError, or a gRPC status error. After the last
-// kind the reservation may exist: repeat the call, or release the id.
+// Reserve returns the reservation, a *RejectedError, or a gRPC status error. After the last kind, or a
+// rejection for REASON_CATCHING_UP, the reservation may exist: repeat the call, or release the id.
 func (c *Client) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.Reservation, error) {
 	return decide(ctx, c, c.Admission.Reserve, r)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -17,7 +18,8 @@ const pageSize = 1000
 // ErrIncomplete ends a listing from an edge that may not know all of its reservations.
 var ErrIncomplete = errors.New("the edge is catching up or has lost its disk, so some reservations may be missing")
 
-// List yields every live reservation. An error, if any, comes last.
+// List yields every live reservation. An error, if any, comes last, and has codes.InvalidArgument if the
+// edge restarted meanwhile.
 func (c *Client) List(ctx context.Context) iter.Seq2[*v1.Reservation, error] {
 	return c.ListOwner(ctx, "")
 }
@@ -65,12 +67,29 @@ func (c *Client) ListEvents(ctx context.Context, after string) (*v1.ListEventsRe
 func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.ListEventsResponse, error] {
 	return func(yield func(*v1.ListEventsResponse, error) bool) {
 		request := &v1.ListEventsRequest{After: after, PageSize: pageSize}
-		stopped, err := retry(ctx, forever, func() (bool, error) { return c.watch(ctx, request, yield) })
-		if !stopped {
-			yield(nil, err)
+		for pause := firstPause; ; pause = min(2*pause, lastPause) {
+			after := request.After
+			stopped, err := c.watch(ctx, request, yield)
+			if request.After != after {
+				pause = firstPause
+			}
+			switch {
+			case stopped:
+			case !slices.Contains(passing, status.Code(err)) && ctx.Err() == nil:
+				yield(nil, err)
+			case !sleep(ctx, jitter(pause)):
+				yield(nil, status.FromContextError(ctx.Err()).Err())
+			default:
+				continue
+			}
+			return
 		}
 	}
 }
+
+// passing are the codes after which a watch goes on. A proxy that loses its edge or tires of a stream
+// resets it, which gRPC reports as codes.Internal, or ends it with codes.DeadlineExceeded.
+var passing = []codes.Code{codes.Unavailable, codes.ResourceExhausted, codes.Internal, codes.DeadlineExceeded}
 
 // watch reads one stream, and moves the request's cursor along. It reports whether yield stopped it.
 func (c *Client) watch(ctx context.Context, request *v1.ListEventsRequest, yield func(*v1.ListEventsResponse, error) bool) (stopped bool, _ error) {

@@ -14,7 +14,8 @@ import (
 	v1 "headroom/api/headroomv1"
 )
 
-// RejectedError is an edge's refusal to admit. Nothing was taken.
+// RejectedError is an edge's refusal to admit. Nothing was taken, except that REASON_CATCHING_UP says
+// nothing of earlier attempts, and a call may have made several.
 type RejectedError struct {
 	Reason     v1.Reason
 	Link       string
@@ -48,8 +49,11 @@ func decide[Q any, A decision](ctx context.Context, c *Client, call func(context
 	})
 }
 
-// forever is the patience of a call that only its context ends.
-const forever = 100 * 365 * 24 * time.Hour
+// The pause between two attempts doubles from the first of these to the last.
+const (
+	firstPause = 5 * time.Millisecond
+	lastPause  = 250 * time.Millisecond
+)
 
 // retry repeats attempt while waiting can help and the wait fits within both patience and the
 // context. It returns the last attempt's result, which says more than a time-out would.
@@ -58,7 +62,7 @@ func retry[T any](ctx context.Context, patience time.Duration, attempt func() (T
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(giveUp) {
 		giveUp = deadline
 	}
-	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
 		result, err := attempt()
 		wait, again := retryWait(err, pause)
 		if !again || time.Until(giveUp) < wait {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,9 +41,10 @@ type Session struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 
-	// calling lets one call be under way at a time, so that latest never goes back to older terms.
-	calling sync.Mutex
-	latest  atomic.Pointer[v1.Reservation]
+	// changing is full while a call that sets the terms is under way, so that latest never goes back to
+	// older ones. A renewal does not wait for it, since a Modify may take longer than the time that is left.
+	changing chan struct{}
+	latest   atomic.Pointer[v1.Reservation]
 }
 
 // StartSession reserves as Reserve does, and then keeps the reservation renewed. The context bounds
@@ -55,7 +55,7 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{client: c, ttl: request.GetTtl().AsDuration()}
+	s := &Session{client: c, ttl: request.GetTtl().AsDuration(), changing: make(chan struct{}, 1)}
 	s.ctx, s.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	s.latest.Store(r)
 	go s.keep(s.heldUntil(sent, r))
@@ -76,7 +76,7 @@ func (s *Session) Err() error { return context.Cause(s.ctx) }
 func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Reservation, error) {
 	request = proto.CloneOf(request)
 	request.Id = s.Reservation().Id
-	return s.call(func() (*v1.Reservation, error) { return s.client.Modify(ctx, request) })
+	return s.change(ctx, func() (*v1.Reservation, error) { return s.client.Modify(ctx, request) })
 }
 
 // Release ends the session and its reservation. It may be repeated, and called after a loss. If it
@@ -86,9 +86,13 @@ func (s *Session) Release(ctx context.Context) error {
 	return s.client.Release(ctx, s.Reservation().Id)
 }
 
-func (s *Session) call(f func() (*v1.Reservation, error)) (*v1.Reservation, error) {
-	s.calling.Lock()
-	defer s.calling.Unlock()
+func (s *Session) change(ctx context.Context, f func() (*v1.Reservation, error)) (*v1.Reservation, error) {
+	select {
+	case s.changing <- struct{}{}:
+		defer func() { <-s.changing }()
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
 	r, err := f()
 	if err == nil {
 		s.latest.Store(r)
@@ -148,12 +152,12 @@ func sleep(ctx context.Context, d time.Duration) (awake bool) {
 func (s *Session) renew(until time.Time) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
 	defer cancel()
-	id := s.Reservation().Id
 	for ttl := s.ttl; ; {
-		sent := time.Now()
-		_, err := s.call(func() (*v1.Reservation, error) {
-			return s.client.Extend(ctx, &v1.ExtendRequest{Id: id, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}})
-		})
+		sent, was := time.Now(), s.Reservation()
+		r, err := s.client.Extend(ctx, &v1.ExtendRequest{Id: was.Id, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}})
+		if err == nil {
+			s.latest.CompareAndSwap(was, r) // If a Modify was answered meanwhile, its terms may be the newer.
+		}
 		if status.Code(err) == codes.DataLoss {
 			return s.reserveAgain(ctx)
 		}
@@ -170,7 +174,7 @@ func (s *Session) renew(until time.Time) (time.Time, error) {
 // reserveAgain asks for the terms that the reservation last had, and not for those that it began with.
 func (s *Session) reserveAgain(ctx context.Context) (time.Time, error) {
 	sent := time.Now()
-	r, err := s.call(func() (*v1.Reservation, error) {
+	r, err := s.change(ctx, func() (*v1.Reservation, error) {
 		was := s.Reservation()
 		request := &v1.ReserveRequest{Id: was.Id, Path: was.Path, Kbps: was.Kbps, Ttl: durationpb.New(s.ttl), Class: was.Class, Group: was.Group, Owner: was.Owner}
 		if was.Path == "" {

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
@@ -89,6 +90,7 @@ func (k *keeper) Extend(ctx context.Context, r *v1.ExtendRequest) (*v1.ExtendRes
 }
 
 func (k *keeper) Modify(_ context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	time.Sleep(r.GetWait().AsDuration())
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if r.Id != k.held.Id {
@@ -103,10 +105,13 @@ func (k *keeper) Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseRespon
 	return new(v1.ReleaseResponse), nil
 }
 
+// takesPings makes a server take any number of pings, as an edge does.
+var takesPings = grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true})
+
 // connectInBubble uses no socket, so that a test's clock can jump whenever everything waits.
 func connectInBubble(t *testing.T, e v1.AdmissionServiceServer) *client.Client {
 	t.Helper()
-	l, s := bufconn.Listen(1<<16), grpc.NewServer()
+	l, s := bufconn.Listen(1<<16), grpc.NewServer(takesPings)
 	v1.RegisterAdmissionServiceServer(s, e)
 	go func() { _ = s.Serve(l) }()
 	t.Cleanup(s.Stop)
@@ -250,6 +255,16 @@ func TestWatchEventsGoesOnFromItsCursor(t *testing.T) {
 		}
 		if !slices.Equal(ids, []string{"1", "2", "3", "4"}) || status.Code(last) != codes.OutOfRange {
 			t.Errorf("got %v, then %v", ids, last)
+		}
+	})
+}
+
+func TestAModifyThatWaitsDoesNotHoldUpRenewals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSession(t, new(keeper))
+		_, err := s.Modify(t.Context(), &v1.ModifyRequest{Kbps: new(uint32(25000)), Wait: durationpb.New(2 * sessionTTL)})
+		if err != nil || s.Err() != nil || s.Reservation().Kbps != 25000 {
+			t.Errorf("Modify gave %v, and the session has %v and %v", err, s.Reservation(), s.Err())
 		}
 	})
 }
