@@ -37,7 +37,7 @@ type Listener struct {
 	limit int
 	close func() error
 
-	evictions SparseLog
+	evictions, waits SparseLog
 
 	turns *socket.Slicer // These are for connections that have had their slice.
 	calls *socket.Slicer
@@ -53,7 +53,7 @@ type Listener struct {
 // Listen takes over a TCP listener.
 func Listen(inner net.Listener, maxConnections int, log *slog.Logger) (*Listener, error) {
 	l := &Listener{inner: inner, limit: maxConnections, open: map[*Conn]struct{}{}}
-	l.evictions.Log = log
+	l.evictions.Log, l.waits.Log = log, log
 	parts := []io.Closer{inner}
 	l.close = sync.OnceValue(func() (err error) {
 		l.mu.Lock()
@@ -90,7 +90,7 @@ func (l *Listener) Accept() (*Conn, error) {
 		return nil, err
 	}
 	c, err := newConn(l, inner.(*net.TCPConn))
-	for err == nil {
+	for waited := false; err == nil; {
 		var placed bool
 		var idlest *Conn
 		switch placed, idlest, err = l.place(c); {
@@ -100,6 +100,10 @@ func (l *Listener) Accept() (*Conn, error) {
 			l.evictions.Warn("closed the connection that was idle longest, to make room for a new one", "client", idlest.RemoteAddr().String(), "limit", l.limit)
 			_ = idlest.Close() // Its place is free whatever the result.
 		case err == nil:
+			if !waited {
+				l.waits.Warn("a new connection has to wait, because all the others are in use or as new", "limit", l.limit)
+			}
+			waited = true
 			time.Sleep(lookForRoomEvery)
 		}
 	}

@@ -18,6 +18,9 @@ const (
 // ErrHoldsTooMuch refuses a request, before it has had any effect, because a Holding is too much.
 var ErrHoldsTooMuch = status.Error(codes.ResourceExhausted, "too much is waiting in unfinished requests and unread responses; try again shortly, with fewer or smaller calls at once")
 
+// errDropped takes the place of a response. Its code tells the caller that the call may have had its effect.
+var errDropped = status.Error(codes.Unavailable, "too many responses are not being read, so this one was dropped; repeat the call shortly")
+
 // Memory counts the bytes that clients tie up in unfinished requests and unread responses.
 type Memory struct {
 	Limit    int64
@@ -28,6 +31,19 @@ type Memory struct {
 
 // Held returns the count, which leaves out the last part of a grain of each holding.
 func (m *Memory) Held() int64 { return m.total.Load() }
+
+// overrun reports that refusing requests has not kept the memory down. That happens when clients do
+// not read their responses.
+func (m *Memory) overrun() bool { return m.Held() > 2*m.Limit }
+
+// CheckResponse returns the error to send instead, if there is no room for a response of that size.
+func (m *Memory) CheckResponse(bytes int) error {
+	if bytes < Grain || !m.overrun() {
+		return nil
+	}
+	m.Refusals.Warn("dropped a response, because too many are not being read", "limit", m.Limit)
+	return errDropped
+}
 
 // Holding is what one connection or request ties up. It is safe for concurrent use.
 type Holding struct {
@@ -60,8 +76,5 @@ func (h *Holding) Check() error {
 	return ErrHoldsTooMuch
 }
 
-// FarTooMuch reports that refusing requests has not kept the memory down, and that this holding is part
-// of the cause. That happens when clients do not read their responses.
-func (h *Holding) FarTooMuch() bool {
-	return h.bytes.Load() >= Grain && h.Memory.Held() > 2*h.Memory.Limit
-}
+// FarTooMuch reports that the memory is overrun, and that this holding is part of the cause.
+func (h *Holding) FarTooMuch() bool { return h.bytes.Load() >= Grain && h.Memory.overrun() }

@@ -31,6 +31,8 @@ type Call struct {
 	zipped bool       // Its messages may be compressed.
 	stream *Stream    // It is nil if the call is quick, or refused.
 
+	running bool // Its goroutine has not returned, even if the call has been cancelled.
+
 	requested bool   // The client has sent everything.
 	partial   []byte // This is what has come of a quick call's request.
 	unpaid    int    // The call's window has not been given these bytes back.
@@ -60,6 +62,9 @@ func (c *Call) Reply(response any) {
 	err := encode(message, response)
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
+	if err == nil {
+		err = c.checkResponse(message)
+	}
 	if err == nil && !c.gone && !c.finished {
 		c.queue(message)
 	}

@@ -78,7 +78,7 @@ func newFixture(t testing.TB) *fixture {
 			m := new(text)
 			return m, decode(m)
 		}}},
-		Streams: []grpc.StreamDesc{{StreamName: "Echo", Handler: echo}},
+		Streams: []grpc.StreamDesc{{StreamName: "Echo", Handler: echo, ClientStreams: true, ServerStreams: true}},
 	}, nil)
 	t.Cleanup(func() {
 		ctx, cancel := context.WithCancel(context.Background())

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"bytes"
+
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,6 +21,15 @@ const stallLooks = 3
 
 var errStalled = status.Error(codes.DeadlineExceeded, "the request did not arrive in time")
 
+// checkResponse may have a large response dropped. A small request can ask for one, so that refusing
+// requests does not stop many connections from each leaving one unread. Streams are few, and are left alone.
+func (c *Call) checkResponse(response *bytes.Buffer) error {
+	if c.responses || response == nil {
+		return nil
+	}
+	return c.conn.held.Memory.CheckResponse(response.Len())
+}
+
 // hold changes what the connection ties up. Once it is closed, whatever is left is about to be freed.
 func (o *output) hold(n int) {
 	if !o.closed {
@@ -30,7 +41,8 @@ func (o *output) hold(n int) {
 // what they hold is not held for ever.
 func (c *conn) endStalled() {
 	for _, call := range c.calls {
-		if call.lasting || call.requested && call.pending == nil {
+		awaitsRequest, awaitsReader := !call.requested && !call.requests, call.pending != nil && !call.responses
+		if !awaitsRequest && !awaitsReader {
 			call.stalls = 0
 		} else if call.stalls++; call.stalls > stallLooks && call.pending != nil {
 			c.reset(call.id, http2.ErrCodeCancel)
@@ -46,8 +58,11 @@ func (c *Call) recount() {
 	if !c.gone {
 		n = callBytes + c.headBytes + len(c.partial) + c.queued
 		if c.stream != nil && !c.bulk {
-			n += handlerBytes + len(c.stream.unread())
+			n += len(c.stream.unread())
 		}
+	}
+	if c.running && !c.bulk {
+		n += handlerBytes
 	}
 	c.conn.hold(n - c.counted)
 	c.counted = n

@@ -26,6 +26,12 @@ func roomy(t *testing.T) *fixture {
 	page := wrapperspb.String(strings.Repeat("x", testMessageBytes))
 	f.server.RegisterQuick("/t/Page", func(c *Call, _ []byte) { c.Reply(page) })
 	f.server.RegisterStream("/t/Pages", func(s *Stream) error { return s.SendMsg(page) })
+	f.server.RegisterFeed("/t/Feed", func(s *Stream) error {
+		if err := s.ReceiveOnly(new(text)); err != nil {
+			return err
+		}
+		return s.SendMsg(page)
+	})
 	return f
 }
 
@@ -62,6 +68,7 @@ func TestClientsCannotTieUpMoreThanTheLimit(t *testing.T) {
 	for name, begin := range map[string]func(w wire, id uint32){
 		"unfinished quick calls": func(w wire, id uint32) { w.open(id, "/t/Quick"); w.send(id, most) },
 		"unfinished slow calls":  func(w wire, id uint32) { w.open(id, "/t/Slow"); w.send(id, most) },
+		"unfinished feeds":       func(w wire, id uint32) { w.open(id, "/t/Feed"); w.send(id, most) },
 		"unread responses":       func(w wire, id uint32) { w.call(id, "/t/Page", hello) },
 		"unread streams":         func(w wire, id uint32) { w.open(id, "/t/Pages"); synctest.Wait(); w.send(id, most) },
 	} {
@@ -101,6 +108,8 @@ func TestStalledCallsAreEndedButStreamsAreNot(t *testing.T) {
 		"an unfinished request":     {func(w wire) { w.open(1, "/t/Quick"); w.send(1, hello[:7]) }, "status 4"},
 		"an unfinished web request": {func(w wire) { w.open(1, "/echo", "content-type", "text/plain") }, "reset CANCEL"}, // Even its refusal is not read.,
 		"an unread response":        {func(w wire) { w.call(1, "/t/Page", hello) }, "reset CANCEL"},
+		"an unfinished feed":        {func(w wire) { w.open(1, "/t/Feed") }, "status 4"},
+		"an unread feed":            {func(w wire) { w.call(1, "/t/Feed", hello) }, "pong"},
 		"a slow answer":             {func(w wire) { w.call(1, "/t/Hold", hello) }, "pong"},
 		"an idle stream":            {func(w wire) { w.open(1, "/t/Echo") }, "pong"},
 		"an unread stream":          {func(w wire) { w.call(1, "/t/Pages", hello) }, "pong"},
@@ -160,6 +169,46 @@ func TestClientsThatOnlyPingAreNotReadForEver(t *testing.T) {
 		}
 		if time.Sleep(3 * quietTime); f.server.config.Memory.Held() != 0 {
 			t.Errorf("%d bytes are still held", f.server.config.Memory.Held())
+		}
+	})
+}
+
+// No one of these clients asks for enough to be refused.
+func TestManyClientsCannotEachLeaveOneLargeResponseUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := roomy(t)
+		var last wire
+		for range 4 * testHeld / testMessageBytes {
+			last = f.hearing()
+			last.call(1, "/t/Page", hello)
+			synctest.Wait()
+		}
+		if held := f.server.config.Memory.Held(); held > 2*testHeld+testMessageBytes {
+			t.Fatalf("the clients tie up %d bytes", held)
+		}
+		if how, _ := last.outcome(); how != "status 14" {
+			t.Error("the last client got ", how)
+		}
+	})
+}
+
+func TestCancelledCallsCountUntilTheirGoroutinesReturn(t *testing.T) {
+	const calls = 100
+	synctest.Test(t, func(t *testing.T) {
+		f, done := roomy(t), make(chan struct{})
+		f.server.RegisterFeed("/t/Deaf", func(*Stream) error { <-done; return nil })
+		w := f.hearing()
+		for i := range uint32(calls) {
+			w.call(2*i+1, "/t/Deaf", hello)
+			synctest.Wait()
+			_ = w.WriteRSTStream(2*i+1, http2.ErrCodeCancel)
+		}
+		synctest.Wait()
+		before := f.server.config.Memory.Held()
+		close(done)
+		synctest.Wait()
+		if after := f.server.config.Memory.Held(); before < calls*handlerBytes-intake.Grain || after != 0 {
+			t.Errorf("%d bytes were counted, and then %d", before, after)
 		}
 	})
 }

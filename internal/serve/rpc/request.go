@@ -40,7 +40,7 @@ func (c *conn) route(h *head) (method, error) {
 			}
 		}
 		handler, err := s.webHandler(h)
-		return method{handler: handler, lasting: m.bulk, bulk: m.bulk}, err
+		return method{handler: handler, streams: m.streams}, err
 	case h.verb != http.MethodPost:
 		return method{}, errNotPost
 	case h.encoding != "" && h.encoding != "identity" && h.encoding != gzip.Name:
@@ -87,7 +87,7 @@ func (c *conn) start(call *Call, handler Handler, authorization string, unread [
 		<-c.handlers
 		return nil
 	}
-	if call.stream = newStream(call, authorization); len(unread) > 0 {
+	if call.stream, call.running = newStream(call, authorization), true; len(unread) > 0 {
 		call.stream.arrive(unread)
 	}
 	call.recount()

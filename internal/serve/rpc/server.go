@@ -56,8 +56,13 @@ type method struct {
 	shortcut Shortcut
 	quick    Quick
 	handler  Handler
-	lasting  bool // It is a stream, which may stay open for as long as it likes.
-	bulk     bool // It was registered with RegisterStream.
+	streams
+}
+
+// streams says which sides of a call may take as long as they like.
+type streams struct {
+	requests, responses bool
+	bulk                bool // The method was registered with RegisterStream.
 }
 
 // Server serves connections. Methods are registered before the first.
@@ -94,7 +99,8 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 		}}
 	}
 	for _, m := range desc.Streams {
-		s.methods[prefix+m.StreamName] = method{lasting: true, handler: func(stream *Stream) error { return m.Handler(service, stream) }}
+		handler := func(stream *Stream) error { return m.Handler(service, stream) }
+		s.methods[prefix+m.StreamName] = method{handler: handler, streams: streams{requests: m.ClientStreams, responses: m.ServerStreams}}
 	}
 }
 
@@ -102,10 +108,16 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 func (s *Server) RegisterQuick(name string, q Quick) { s.methods[name] = method{quick: q} }
 
 // RegisterStream does the same for a streaming method that carries bulk loads. Their requests are slowed
-// by flow control and do not count towards Config.Memory, so h must limit how many calls it serves at once.
-// The same goes for Config.Handler at that path.
+// by flow control and do not count towards Config.Memory, so h must limit how many calls it serves at once,
+// before it reads. The same goes for Config.Handler at that path.
 func (s *Server) RegisterStream(name string, h Handler) {
-	s.methods[name] = method{handler: h, lasting: true, bulk: true}
+	s.methods[name] = method{handler: h, streams: streams{requests: true, responses: true, bulk: true}}
+}
+
+// RegisterFeed does the same for a method that answers one request with a stream. That request is held
+// to the same limits as any other.
+func (s *Server) RegisterFeed(name string, h Handler) {
+	s.methods[name] = method{handler: h, streams: streams{responses: true}}
 }
 
 // GetServiceInfo names the services, for gRPC reflection.

@@ -39,10 +39,17 @@ func newStream(call *Call, authorization string) *Stream {
 }
 
 func (s *Stream) run(handler Handler) {
-	defer func() { <-s.call.conn.handlers }()
-	if s.ctx.Err() == nil {
-		s.call.Fail(handler(s))
+	call := s.call
+	err := s.ctx.Err()
+	if err == nil {
+		err = handler(s)
 	}
+	call.conn.locked(func() {
+		call.running = false
+		call.finish(err)
+		call.recount()
+	})
+	<-call.conn.handlers
 }
 
 func (s *Stream) unread() []byte {
@@ -153,6 +160,9 @@ func (s *Stream) Send(count int, message func(int) any) error {
 		if err := encode(messages, message(i)); err != nil {
 			return err
 		}
+	}
+	if err := s.call.checkResponse(messages); err != nil {
+		return err
 	}
 	return s.whenSent(func(call *Call) {
 		call.queue(messages)

@@ -165,6 +165,10 @@ func (w *responseWriter) send(last bool) error {
 
 // handOver needs the lock, and a call that has no data pending.
 func (w *responseWriter) handOver(c *Call, last bool) {
+	if err := c.checkResponse(w.data); err != nil {
+		c.finish(err)
+		return
+	}
 	if w.head != nil {
 		c.begun = true
 		c.conn.writeHeaders(c.id, false, w.head...)
@@ -194,6 +198,8 @@ func (c *Call) failWeb(err error) {
 		httpStatus = http.StatusTooManyRequests
 	case s.Code() == codes.DeadlineExceeded:
 		httpStatus = http.StatusRequestTimeout
+	case s.Code() == codes.Unavailable:
+		httpStatus = http.StatusServiceUnavailable
 	case s.Code() == codes.InvalidArgument:
 		httpStatus = http.StatusBadRequest
 	}

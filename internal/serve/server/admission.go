@@ -46,7 +46,7 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	s.RegisterStream(v1.AdmissionService_BatchStream_FullMethodName, func(s *rpc.Stream) error { return a.serveStream(grpcStream{s}) })
 	r.post(v1.AdmissionService_BatchStream_FullMethodName, connectBatchStream(a))
 
-	s.RegisterStream(v1.AdmissionService_WatchEvents_FullMethodName, a.grpcWatch)
+	s.RegisterFeed(v1.AdmissionService_WatchEvents_FullMethodName, a.grpcWatch)
 	r.post(v1.AdmissionService_WatchEvents_FullMethodName, connectWatch(a))
 }
 

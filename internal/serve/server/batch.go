@@ -49,6 +49,7 @@ func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.
 		response = &b.response
 		close(answered)
 	})
+	m.Reset() // Connect keeps it until the answer, and it can be many times the size of its text.
 	if err == nil {
 		err = wait(ctx, answered)
 	}

@@ -158,9 +158,9 @@ func (g *guard) protect(path string, next http.Handler) http.Handler {
 }
 
 // admitsHost matters where no token is asked for: a page that points its own name at 127.0.0.1
-// counts as the same origin.
+// counts as the same origin. A request without a host is from no browser.
 func (g *guard) admitsHost(host string) bool {
-	return g.stranger.Role == plan.RoleNone || api.IsLoopback((&url.URL{Host: host}).Hostname())
+	return g.stranger.Role == plan.RoleNone || host == "" || api.IsLoopback((&url.URL{Host: host}).Hostname())
 }
 
 // againstBrowsers stops a web page from using the operator's browser to reach the API. Browsers cannot speak gRPC.
@@ -168,7 +168,7 @@ func (g *guard) againstBrowsers(next http.Handler) http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case !g.admitsHost(r.Host):
+		case !g.admitsHost(r.Host) && r.URL.Path != healthPage: // That page is open to all, and a proxy's probe names any host.
 			refuse(w, r, errForeignHost)
 		case origins.Check(r) != nil:
 			refuse(w, r, errCrossOrigin)

@@ -15,7 +15,10 @@ import (
 	"headroom/internal/core/view"
 )
 
-const healthCheck = healthpb.Health_Check_FullMethodName
+const (
+	healthCheck = healthpb.Health_Check_FullMethodName
+	healthPage  = "/healthz"
+)
 
 // health says whether the edge can admit. One that is cut off still can. One that is draining counts as
 // healthy too, since callers must still reach it to release.

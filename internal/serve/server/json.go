@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -36,19 +34,4 @@ func (jsonCodec) Unmarshal(b []byte, m any) error {
 		return fmt.Errorf(`%w; a ttl or a wait is seconds in a string, such as "3600s" or "0.2s"`, err)
 	}
 	return err
-}
-
-// isRPC reports whether a content type is JSON, protobuf or gRPC. A web page can send none of
-// them to another origin without first asking leave, which this server never gives.
-func isRPC(contentType string) bool {
-	return hasType(contentType, "application/json", "application/proto", "application/grpc")
-}
-
-func isStreamingRPC(contentType string) bool {
-	return hasType(contentType, "application/connect+", "application/grpc")
-}
-
-func hasType(contentType string, prefixes ...string) bool {
-	contentType = strings.ToLower(contentType)
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(contentType, prefix) })
 }

@@ -37,10 +37,11 @@ type limits struct {
 
 func limitsFor(memory int64, files uint64) limits {
 	memory = min(max(memory, leastMemory), ampleMemory)
+	// Clients may have at most half of the descriptors, so that the log and the peers never go short.
+	connections := int(min(uint64(maxConnections*memory/ampleMemory), files/2))
 	return limits{
-		// Clients may have at most half of the descriptors, so that the log and the peers never go short.
-		connections: int(min(uint64(maxConnections*memory/ampleMemory), files/2)),
-		streams:     int(maxStreams * memory / ampleMemory),
+		connections: connections,
+		streams:     min(int(maxStreams*memory/ampleMemory), connections/2), // A stream's connection never makes way.
 		heldBytes:   maxHeldBytes * memory / ampleMemory,
 	}
 }

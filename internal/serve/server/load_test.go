@@ -252,6 +252,7 @@ func TestLimitsFallWithTheMachine(t *testing.T) {
 	}{
 		{math.MaxInt64, math.MaxUint64, limits{4096, 256, 32 * mebi}},
 		{math.MaxInt64, 1024, limits{512, 256, 32 * mebi}},
+		{math.MaxInt64, 256, limits{128, 64, 32 * mebi}},
 		{192 * mebi, mebi, limits{512, 32, 4 * mebi}},
 		{mebi, mebi, limits{256, 16, 2 * mebi}},
 	} {

@@ -90,10 +90,13 @@ func TestTLSPrefersHTTP2AndGreetsAtOnce(t *testing.T) {
 func TestRequestsTypedByHandAreAnswered(t *testing.T) {
 	f := start(t, Config{})
 	for request, want := range map[string]int{
-		"GET /healthz HTTP/1.1\nHost: localhost\n\n":       http.StatusOK,
-		"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\n":   http.StatusOK,
-		"GET /healthz HTTP/1.0\r\nHost: localhost\r\n\r\n": http.StatusOK,
-		"hello, is anyone there?\r\n":                      http.StatusBadRequest,
+		"GET /healthz HTTP/1.1\nHost: localhost\n\n":          http.StatusOK,
+		"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\n":      http.StatusOK,
+		"GET /healthz HTTP/1.0\r\nHost: localhost\r\n\r\n":    http.StatusOK,
+		"GET /healthz HTTP/1.0\r\n\r\n":                       http.StatusOK,
+		"GET /healthz HTTP/1.1\r\nHost: edge.example\r\n\r\n": http.StatusOK,
+		"GET /metrics HTTP/1.0\r\n\r\n":                       http.StatusOK,
+		"hello, is anyone there?\r\n":                         http.StatusBadRequest,
 	} {
 		conn := f.dial()
 		must(io.WriteString(conn, request))

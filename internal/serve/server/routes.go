@@ -1,14 +1,10 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"math"
 	"net/http"
-	"os"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/codes"
@@ -34,7 +30,7 @@ func (r routes) post(path string, h http.Handler) {
 }
 
 func (r routes) health(h *health) {
-	r.mux.Handle("GET /healthz", h)
+	r.mux.Handle("GET "+healthPage, h)
 	r.post(healthCheck, unary(healthCheck, h.Check, maxProbeBytes))
 }
 
@@ -45,8 +41,8 @@ func forClients[Q, A any](routes routes, name string, method func(context.Contex
 		awaitTurn(r.Context(), name)
 		body := &countedBody{ReadCloser: r.Body, held: intake.Holding{Memory: routes.memory}}
 		defer body.held.Clear()
-		if r.Body = body; r.ContentLength > 0 {
-			body.count(int(min(r.ContentLength, api.MaxMessageBytes)))
+		if r.Body = body; r.ContentLength <= api.MaxMessageBytes {
+			body.count(int(r.ContentLength))
 		}
 		handler.ServeHTTP(w, r)
 	}))
@@ -66,41 +62,6 @@ func awaitTurn(ctx context.Context, method string) {
 	if method != v1.AdmissionService_Release_FullMethodName {
 		intake.FromContext(ctx).AwaitTurn()
 	}
-}
-
-// countedBody counts a request's body, which Connect keeps until it is whole. A body that gives its length
-// is counted beforehand, so that refusing it costs nothing.
-type countedBody struct {
-	io.ReadCloser
-	held          intake.Holding
-	read, counted int
-	err           error
-}
-
-// bodyWeight is the memory that a byte of a body can take. Connect's buffer doubles as it grows, and leaves the
-// smaller ones behind as garbage.
-const bodyWeight = 4
-
-var errLateBody = connect.NewError(connect.CodeDeadlineExceeded, errors.New("the request did not arrive in time"))
-
-func (b *countedBody) count(total int) {
-	if total > b.counted {
-		b.held.Add(bodyWeight * (total - b.counted))
-		b.counted, b.err = total, connectError(b.held.Check())
-	}
-}
-
-func (b *countedBody) Read(p []byte) (int, error) {
-	if b.err != nil {
-		return 0, b.err
-	}
-	n, err := b.ReadCloser.Read(p)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		err = errLateBody
-	}
-	b.read += n
-	b.count(b.read)
-	return n, cmp.Or(b.err, err)
 }
 
 var (
@@ -124,12 +85,9 @@ func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), 
 		options, connect.WithReadMaxBytes(maxBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// The library refuses other content types too, but with an empty body.
-		if !isRPC(r.Header.Get("Content-Type")) {
-			refuseType(w, "send the header Content-Type: application/json")
-			return
+		if acceptType(w, r, unaryTypes, "send the header Content-Type: application/json") && limitBody(w, r, maxBytes) {
+			handler.ServeHTTP(w, r)
 		}
-		handler.ServeHTTP(w, r)
 	})
 }
 
@@ -187,11 +145,9 @@ func connectWatch(a *admission) http.Handler {
 // streaming points a caller who sends plain JSON to a stream at the unary method that does the same.
 func streaming(handler http.Handler, unaryMethod string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !isStreamingRPC(r.Header.Get("Content-Type")) {
-			refuseType(w, "this method is a stream, for gRPC and Connect clients; with plain JSON, call "+unaryMethod)
-			return
+		if acceptType(w, r, streamTypes, "this method is a stream, for gRPC and Connect clients; with plain JSON, call "+unaryMethod) {
+			handler.ServeHTTP(w, r)
 		}
-		handler.ServeHTTP(w, r)
 	})
 }
 
@@ -206,10 +162,4 @@ func connectError(err error) error {
 
 func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	_ = errorWriter.Write(w, r, connectError(err)) // It fails only if the caller has gone.
-}
-
-func refuseType(w http.ResponseWriter, advice string) {
-	w.Header().Set("Content-Type", jsonType)
-	w.WriteHeader(http.StatusUnsupportedMediaType)
-	fmt.Fprintf(w, `{"code":"invalid_argument","message":%q}`, advice)
 }

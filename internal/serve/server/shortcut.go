@@ -10,7 +10,10 @@ import (
 	"headroom/internal/serve/rpc"
 )
 
-const jsonType = "application/json"
+const (
+	jsonType     = "application/json"
+	jsonTypeUTF8 = jsonType + "; charset=utf-8"
+)
 
 // shortcuts serve plain JSON calls of one operation, at a fraction of Connect's cost. They share its codec
 // and its error writer. A request with anything unusual or wrong about it is left to Connect, before it has
@@ -32,7 +35,7 @@ var unusualHeaders = []string{"Origin", "Sec-Fetch-Site", "Content-Encoding", "C
 
 // applies reports whether a POST is plain, and from a caller who may make it.
 func (s shortcuts) applies(method shortcut, header func(name string) string) bool {
-	if contentType := header("Content-Type"); contentType != jsonType && contentType != jsonType+"; charset=utf-8" {
+	if contentType := header("Content-Type"); contentType != jsonType && contentType != jsonTypeUTF8 {
 		return false
 	}
 	for _, name := range unusualHeaders {

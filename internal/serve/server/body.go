@@ -1,0 +1,106 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"headroom/internal/serve/intake"
+)
+
+// This file holds a request's body to a known type and a limited size, before Connect reads it.
+
+// A web page can send none of these content types to another origin without first asking leave, which
+// this server never gives.
+var (
+	grpcTypes    = []string{"application/grpc", "application/grpc+proto", "application/grpc+json"}
+	grpcWebTypes = []string{"application/grpc-web", "application/grpc-web+proto", "application/grpc-web+json"}
+	unaryTypes   = slices.Concat([]string{jsonType, "application/proto"}, grpcTypes, grpcWebTypes)
+	streamTypes  = slices.Concat([]string{"application/connect+json", "application/connect+proto"}, grpcTypes, grpcWebTypes)
+)
+
+// Only HTTP/2 gets gRPC's status to the caller, who would otherwise see a call fail that had taken effect.
+var errNeedsHTTP2 = status.Error(codes.Unimplemented, "gRPC needs HTTP/2, and this call came over HTTP/1; have the proxy in between speak HTTP/2 to the edge")
+
+// acceptType refuses a request whose content type is not among those given. Connect would too, but with
+// an empty body. It drops the parameters that Connect does not know, as JSON is UTF-8 whatever they say.
+func acceptType(w http.ResponseWriter, r *http.Request, types []string, advice string) bool {
+	mediaType, parameters, _ := mime.ParseMediaType(r.Header.Get("Content-Type")) // A bad type is empty.
+	if mediaType == jsonType && strings.EqualFold(parameters["charset"], "utf-8") {
+		r.Header.Set("Content-Type", jsonTypeUTF8)
+	} else {
+		r.Header.Set("Content-Type", mediaType)
+	}
+	switch {
+	case !slices.Contains(types, mediaType):
+		w.Header().Set("Content-Type", jsonType)
+		w.WriteHeader(http.StatusUnsupportedMediaType)
+		fmt.Fprintf(w, `{"code":"invalid_argument","message":%q}`, advice)
+	case r.ProtoMajor < 2 && slices.Contains(grpcTypes, mediaType):
+		// The status goes among the headers, as in any gRPC response that has no message.
+		w.Header().Set("Content-Type", mediaType)
+		w.Header().Set("Grpc-Status", fmt.Sprint(int(status.Code(errNeedsHTTP2))))
+		w.Header().Set("Grpc-Message", status.Convert(errNeedsHTTP2).Message())
+	default:
+		return true
+	}
+	return false
+}
+
+// limitBody refuses a body that is said to be too large, and cuts off one that turns out so. Connect
+// would read either to its end, to tell the caller its size.
+func limitBody(w http.ResponseWriter, r *http.Request, maxBytes int) bool {
+	const prefixBytes = 5 // These come before a message in gRPC.
+	limit := int64(maxBytes + prefixBytes)
+	if r.ContentLength > limit {
+		refuse(w, r, status.Errorf(codes.ResourceExhausted, "the message has %d bytes; the limit is %d", r.ContentLength, maxBytes))
+		return false
+	}
+	r.Body = http.MaxBytesReader(w, r.Body, limit)
+	return true
+}
+
+// countedBody counts a request's body, which Connect keeps until it is whole. A body that gives its length
+// is counted beforehand, so that refusing it costs nothing.
+type countedBody struct {
+	io.ReadCloser
+	held          intake.Holding
+	read, counted int
+	err           error
+}
+
+// bodyWeight is the memory that a byte of a body can take. Connect's buffer doubles as it grows, and leaves the
+// smaller ones behind as garbage.
+const bodyWeight = 4
+
+var errLateBody = connect.NewError(connect.CodeDeadlineExceeded, errors.New("the request did not arrive in time"))
+
+func (b *countedBody) count(total int) {
+	if total > b.counted {
+		b.held.Add(bodyWeight * (total - b.counted))
+		b.counted, b.err = total, connectError(b.held.Check())
+	}
+}
+
+func (b *countedBody) Read(p []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = errLateBody
+	}
+	b.read += n
+	b.count(b.read)
+	return n, cmp.Or(b.err, err)
+}
