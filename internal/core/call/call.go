@@ -55,11 +55,15 @@ type Request struct {
 
 	Class      string // An empty class is the least important one.
 	Group      string // The members of a group on one edge share a stream.
-	LeaveGroup bool   // Modify takes the reservation out of its group
+	LeaveGroup bool   // Modify takes the reservation out of its group.
 	Owner      string
 	Options    []Option      // The best comes first.
 	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.
 	After      EventCursor
+
+	// Follows says that an earlier request of the same batch has this id and a Wait. If that one is
+	// still waiting, this one is decided after it.
+	Follows bool
 }
 
 // Clone returns a copy that shares nothing with the request.
