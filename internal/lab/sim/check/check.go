@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
@@ -64,7 +65,9 @@ type edge struct {
 	incarnations []*incarnation
 	routes       map[string][][]unit.LinkID // by path: every route that a plan has given it, protection included
 	streams      map[uint64]*eventRecord
+	closed       map[unit.RunID]*incarnation // the runs that have begun a clean stop
 	crashes      int
+	confirmed    bool // its disk has recorded that every steward checked in one of its runs
 	excused      bool // something has happened to it that may rightly put it in doubt
 	forfeited    bool // an operator has had its quota taken
 }
@@ -106,7 +109,7 @@ func (c *Checker) Fail(name Name, format string, args ...any) {
 
 func (c *Checker) edge(id unit.NodeID) *edge {
 	for int(id) >= len(c.edges) {
-		e := &edge{id: unit.NodeID(len(c.edges)), routes: map[string][][]unit.LinkID{}, streams: map[uint64]*eventRecord{}}
+		e := &edge{id: unit.NodeID(len(c.edges)), routes: map[string][][]unit.LinkID{}, streams: map[uint64]*eventRecord{}, closed: map[unit.RunID]*incarnation{}}
 		e.begin(0)
 		c.edges = append(c.edges, e)
 	}
@@ -141,7 +144,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	before := p.view
 	p.node, p.view = n, n.Edge()
 	p.readPlan()
-	if p.at(recovery.Restoring) && c.lostItsWitness(&before) {
+	if p.at(recovery.Restoring) && c.lostItsWitness(p.edge, &before) {
 		c.Excuse(m.ID)
 	}
 	c.follow(p)
@@ -161,6 +164,12 @@ func (p *process) readPlan() *plan.Plan {
 // Stepped checks promises 1 and 4 after a step of one process.
 func (c *Checker) Stepped(m *world.Machine, n Node) {
 	p := c.observe(m, n)
+	if p.at(recovery.Closed) {
+		p.edge.closed[p.view.Saved.Run] = p.incarnation
+	}
+	if p.at(recovery.Serving, recovery.InDoubt) && m.Disk.Unsynced(disk.LogID{Kind: disk.Edge}) == 0 && !m.Holding() {
+		p.edge.confirmed = true
+	}
 	c.readSlack(p)
 	for _, s := range n.Hosted() {
 		c.readLedger(p, n, s)

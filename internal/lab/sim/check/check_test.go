@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +68,19 @@ func (h *history) commit(quotas ...unit.Kbps) {
 func (h *history) believe(id unit.NodeID, slack unit.Kbps) {
 	h.edge.Accounts = []view.Account{{CheckedIn: true, Horizon: world.Origin.Add(time.Minute), Links: []view.Share{{Quota: slack}}}}
 	h.checker.Stepped(h.Machines[id], h)
+}
+
+// lowerHorizon shows a later ledger, in which only the horizon of edge 0 has changed.
+func (h *history) lowerHorizon(to unit.Time) {
+	h.ledger.Applied, h.ledger.Edges = h.ledger.Applied+1, slices.Clone(h.ledger.Edges)
+	h.ledger.Edges[0].Horizon = to
+	h.checker.Stepped(h.Machines[0], h)
+}
+
+// close has edge 0 stop cleanly.
+func (h *history) close() {
+	h.edge.Stage = recovery.Closed.String()
+	h.checker.Stepped(h.Machines[0], h)
 }
 
 func (h *history) lower(capacity unit.Kbps) {
@@ -181,6 +195,9 @@ var histories = []struct {
 	}},
 	{"quota taken from under a reservation", check.EarlyReclaim, func(h *history) { h.commit(49, 40) }},
 	{"a silent edge reclaimed before its horizon", check.EarlyReclaim, func(h *history) { h.Run(59 * time.Second); h.commit(60, 0) }},
+	{"a horizon that is lowered", check.EarlyReclaim, func(h *history) { h.lowerHorizon(h.expires) }},
+	{"a closed run's horizon lowered to its last expiry", "", func(h *history) { h.close(); h.lowerHorizon(h.expires) }},
+	{"a closed run's horizon lowered past that", check.EarlyReclaim, func(h *history) { h.close(); h.lowerHorizon(h.expires - 1) }},
 	{"a silent edge reclaimed after it", "", func(h *history) { h.Run(61 * time.Second); h.commit(0, 0) }},
 
 	{"not found after a restart", check.Lost, func(h *history) { h.checker.Crashed(h.Machines[0]); h.get(notFound) }},

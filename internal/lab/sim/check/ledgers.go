@@ -124,9 +124,13 @@ func (c *Checker) compare(old, v *view.Steward) {
 		if i < 0 {
 			continue
 		}
-		switch was := old.Edges[i]; {
+		was := old.Edges[i]
+		if closed := c.edge(now.Node).closed[was.Heard.Run]; closed != nil {
+			was.Horizon = min(was.Horizon, c.lastExpiry(closed, v.Steward))
+		}
+		switch {
 		case now.Epoch == was.Epoch && now.Horizon < was.Horizon:
-			c.Fail(EarlyReclaim, "s%d lowered the horizon of n%d by %v", v.Steward, now.Node, was.Horizon.Sub(now.Horizon))
+			c.Fail(EarlyReclaim, "s%d lowered the horizon of n%d to %v before it may", v.Steward, now.Node, was.Horizon.Sub(now.Horizon))
 		case now.Epoch == was.Epoch || was.Quota == 0:
 		case now.Fenced:
 			c.Counts.Fences++
@@ -136,4 +140,17 @@ func (c *Checker) compare(old, v *view.Steward) {
 			c.Fail(EarlyReclaim, "s%d took the quota of the silent n%d %v before its horizon", v.Steward, now.Node, was.Horizon.Sub(c.world.Time()))
 		}
 	}
+}
+
+// lastExpiry is how long an incarnation needs its quota at a steward if it admits nothing more.
+func (c *Checker) lastExpiry(closed *incarnation, id unit.StewardID) (last unit.Time) {
+	stewarded := func(l unit.LinkID) bool { return c.plan.Links[l].Steward == id }
+	for _, in := range closed.edge.incarnations {
+		for _, r := range in.order {
+			if k := r.claim; k != nil && (in == closed || r.kept) && slices.ContainsFunc(k.counted.route, stewarded) {
+				last = max(last, k.expires)
+			}
+		}
+	}
+	return last
 }
