@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,9 @@ const (
 )
 
 // Session keeps one reservation live until Release. It renews the reservation for its ttl whenever
-// about a third of that has passed, and reserves it again if the edge has lost its disk.
+// about a third of that has passed. If the edge has lost the reservation or a change to it with its
+// disk, the session asks again for the terms that its owner was last given. So change them only
+// through the session.
 //
 // The reservation is held for as long as Done is open. The session counts each ttl from before the
 // request was sent, on this machine's own clock, so Done closes no later than the expiry.
@@ -76,7 +79,15 @@ func (s *Session) Err() error { return context.Cause(s.ctx) }
 func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Reservation, error) {
 	request = proto.CloneOf(request)
 	request.Id = s.Reservation().Id
-	return s.change(ctx, func() (*v1.Reservation, error) { return s.client.Modify(ctx, request) })
+	modify := func() (*v1.Reservation, error) { return s.client.Modify(ctx, request) }
+	r, err := s.change(ctx, modify)
+	if status.Code(err) != codes.DataLoss || s.Err() != nil {
+		return r, err
+	}
+	if _, err := s.reserveAgain(ctx); err != nil {
+		return nil, err
+	}
+	return s.change(ctx, modify)
 }
 
 // Release ends the session and its reservation. It may be repeated, and called after a loss. If it
@@ -156,7 +167,7 @@ func (s *Session) renew(until time.Time) (time.Time, error) {
 		sent, was := time.Now(), s.Reservation()
 		r, err := s.client.Extend(ctx, &v1.ExtendRequest{Id: was.Id, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}})
 		if err == nil {
-			s.latest.CompareAndSwap(was, r) // If a Modify was answered meanwhile, its terms may be the newer.
+			return sent.Add(ttl), s.keepTerms(ctx, was, r)
 		}
 		if status.Code(err) == codes.DataLoss {
 			return s.reserveAgain(ctx)
@@ -165,10 +176,32 @@ func (s *Session) renew(until time.Time) (time.Time, error) {
 		rejected, _ := errors.AsType[*RejectedError](err)
 		gain := ttl - time.Until(until)
 		if rejected == nil || rejected.Reason != v1.Reason_REASON_CUT_OFF || gain < s.ttl/16 {
-			return sent.Add(ttl), err
+			return time.Time{}, err
 		}
 		ttl -= gain / 2
 	}
+}
+
+// keepTerms takes the answer to a renewal. If that shows other terms than the owner was given, as it
+// does when a Modify was lost with the edge's disk, the renewal counts only once they are put back.
+func (s *Session) keepTerms(ctx context.Context, was, now *v1.Reservation) error {
+	back := &v1.ModifyRequest{Id: was.Id, Kbps: &was.Kbps, Group: &was.Group}
+	switch {
+	case was.Path == "" && (now.Path != "" || !slices.Equal(was.Links, now.Links)):
+		back.Links = was.Links
+	case was.Path != now.Path: // The links of one path differ once the edge has moved the reservation.
+		back.Path = was.Path
+	case was.Kbps == now.Kbps && was.Group == now.Group:
+		s.latest.CompareAndSwap(was, now) // If a Modify was answered meanwhile, its terms may be the newer.
+		return nil
+	}
+	_, err := s.change(ctx, func() (*v1.Reservation, error) {
+		if latest := s.Reservation(); latest != was {
+			return latest, nil // The difference is the work of a Modify that was under way.
+		}
+		return s.client.Modify(ctx, back)
+	})
+	return err
 }
 
 // reserveAgain asks for the terms that the reservation last had, and not for those that it began with.

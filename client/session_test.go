@@ -93,8 +93,13 @@ func (k *keeper) Modify(_ context.Context, r *v1.ModifyRequest) (*v1.ModifyRespo
 	time.Sleep(r.GetWait().AsDuration())
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if r.Id != k.held.Id {
+	switch {
+	case k.lostDisk:
+		return nil, status.Error(codes.DataLoss, "lost")
+	case r.Id != k.held.Id:
 		return nil, status.Error(codes.NotFound, "gone")
+	case k.rejection != 0:
+		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: rejection(k.rejection, time.Second)}}, nil
 	}
 	k.held.Kbps, k.held.Group = r.GetKbps(), r.GetGroup()
 	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: proto.CloneOf(k.held)}}, nil
@@ -188,6 +193,37 @@ func TestASessionOutlastsTroubleThatEndsBeforeTheExpiry(t *testing.T) {
 		k.with(func() { k.silent = false })
 		if time.Sleep(3 * sessionTTL); s.Err() != nil {
 			t.Error(s.Err())
+		}
+	})
+}
+
+func TestASessionPutsBackAChangeThatWasLostOrElseReportsTheLoss(t *testing.T) {
+	for _, rejection := range []v1.Reason{0, v1.Reason_REASON_LINK_FULL} {
+		synctest.Test(t, func(t *testing.T) {
+			k := new(keeper)
+			s := startSession(t, k)
+			if _, err := s.Modify(t.Context(), &v1.ModifyRequest{Kbps: new(uint32(25000)), Group: new("channel-7")}); err != nil {
+				t.Fatal(err)
+			}
+			k.with(func() { k.held.Kbps, k.held.Group, k.rejection = 8000, "", rejection })
+			time.Sleep(sessionTTL + time.Second)
+			var held *v1.Reservation
+			k.with(func() { held = proto.CloneOf(k.held) })
+			restored := held.Kbps == 25000 && held.Group == "channel-7"
+			if restored != (rejection == 0) || errors.Is(s.Err(), client.ErrLost) == restored || s.Reservation().Kbps != 25000 {
+				t.Errorf("with rejection %v the edge holds %v, and the session has %v and %v", rejection, held, s.Reservation(), s.Err())
+			}
+		})
+	}
+}
+
+func TestASessionIsModifiedAfterDataLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		s := startSession(t, k)
+		k.with(func() { k.lostDisk = true })
+		if r, err := s.Modify(t.Context(), &v1.ModifyRequest{Kbps: new(uint32(25000))}); r.GetKbps() != 25000 || r.GetOwner() != "home-17" {
+			t.Errorf("got %v and %v", r, err)
 		}
 	})
 }
