@@ -9,5 +9,12 @@ plugins:
     opt: module=headroom/api
   - local: [go, tool, -modfile=../tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [module=headroom/api, features=marshal+unmarshal+size]
+    opt:
+      - module=headroom/api
+      - features=marshal+unmarshal+size+pool
+      - pool=headroom/api/headroomv1.BatchRequest
+      - pool=headroom/api/headroomv1.Operation
+      - pool=headroom/api/headroomv1.ReserveRequest
+      - pool=headroom/api/headroomv1.ReleaseRequest
+      - pool=headroom/api/headroomv1.ExtendRequest
     types: [headroom.v1.AdmissionService]

@@ -13,6 +13,7 @@ import (
 	durationpb1 "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb1 "google.golang.org/protobuf/types/known/timestamppb"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -1639,6 +1640,131 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_ReserveRequest = sync.Pool{
+	New: func() interface{} {
+		return &ReserveRequest{}
+	},
+}
+
+func (m *ReserveRequest) ResetVT() {
+	if m != nil {
+		f0 := m.Links[:0]
+		for _, mm := range m.Options {
+			mm.Reset()
+		}
+		f1 := m.Options[:0]
+		m.Reset()
+		m.Links = f0
+		m.Options = f1
+	}
+}
+func (m *ReserveRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ReserveRequest.Put(m)
+	}
+}
+func ReserveRequestFromVTPool() *ReserveRequest {
+	return vtprotoPool_ReserveRequest.Get().(*ReserveRequest)
+}
+
+var vtprotoPool_ReleaseRequest = sync.Pool{
+	New: func() interface{} {
+		return &ReleaseRequest{}
+	},
+}
+
+func (m *ReleaseRequest) ResetVT() {
+	if m != nil {
+		m.Reset()
+	}
+}
+func (m *ReleaseRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ReleaseRequest.Put(m)
+	}
+}
+func ReleaseRequestFromVTPool() *ReleaseRequest {
+	return vtprotoPool_ReleaseRequest.Get().(*ReleaseRequest)
+}
+
+var vtprotoPool_ExtendRequest = sync.Pool{
+	New: func() interface{} {
+		return &ExtendRequest{}
+	},
+}
+
+func (m *ExtendRequest) ResetVT() {
+	if m != nil {
+		m.Reset()
+	}
+}
+func (m *ExtendRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ExtendRequest.Put(m)
+	}
+}
+func ExtendRequestFromVTPool() *ExtendRequest {
+	return vtprotoPool_ExtendRequest.Get().(*ExtendRequest)
+}
+
+var vtprotoPool_BatchRequest = sync.Pool{
+	New: func() interface{} {
+		return &BatchRequest{}
+	},
+}
+
+func (m *BatchRequest) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Operations {
+			mm.ResetVT()
+		}
+		f0 := m.Operations[:0]
+		m.Reset()
+		m.Operations = f0
+	}
+}
+func (m *BatchRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_BatchRequest.Put(m)
+	}
+}
+func BatchRequestFromVTPool() *BatchRequest {
+	return vtprotoPool_BatchRequest.Get().(*BatchRequest)
+}
+
+var vtprotoPool_Operation = sync.Pool{
+	New: func() interface{} {
+		return &Operation{}
+	},
+}
+
+func (m *Operation) ResetVT() {
+	if m != nil {
+		if oneof, ok := m.Call.(*Operation_Reserve); ok {
+			oneof.Reserve.ReturnToVTPool()
+		}
+		if oneof, ok := m.Call.(*Operation_Release); ok {
+			oneof.Release.ReturnToVTPool()
+		}
+		if oneof, ok := m.Call.(*Operation_Extend); ok {
+			oneof.Extend.ReturnToVTPool()
+		}
+		m.Reset()
+	}
+}
+func (m *Operation) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Operation.Put(m)
+	}
+}
+func OperationFromVTPool() *Operation {
+	return vtprotoPool_Operation.Get().(*Operation)
+}
 func (m *Reservation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3292,7 +3418,14 @@ func (m *ReserveRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Options = append(m.Options, &Option{})
+			if len(m.Options) == cap(m.Options) {
+				m.Options = append(m.Options, &Option{})
+			} else {
+				m.Options = m.Options[:len(m.Options)+1]
+				if m.Options[len(m.Options)-1] == nil {
+					m.Options[len(m.Options)-1] = &Option{}
+				}
+			}
 			if err := m.Options[len(m.Options)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5247,7 +5380,14 @@ func (m *BatchRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Operations = append(m.Operations, &Operation{})
+			if len(m.Operations) == cap(m.Operations) {
+				m.Operations = append(m.Operations, &Operation{})
+			} else {
+				m.Operations = m.Operations[:len(m.Operations)+1]
+				if m.Operations[len(m.Operations)-1] == nil {
+					m.Operations[len(m.Operations)-1] = &Operation{}
+				}
+			}
 			if err := m.Operations[len(m.Operations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5462,7 +5602,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &ReserveRequest{}
+				v := ReserveRequestFromVTPool()
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -5503,7 +5643,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &ReleaseRequest{}
+				v := ReleaseRequestFromVTPool()
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -5544,7 +5684,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &ExtendRequest{}
+				v := ExtendRequestFromVTPool()
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}

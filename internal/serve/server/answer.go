@@ -62,16 +62,18 @@ func answerError(a *call.Answer) error {
 	return status.Error(errorCodes[a.Outcome], cause(a))
 }
 
-// shown holds the messages that show a reservation in a batch, so that they take one allocation.
+// shown holds the messages that show a reservation, so that they take one allocation.
 type shown struct {
 	result      v1.Result
 	admitted    v1.Result_Admitted
 	reservation v1.Reservation
 	expiry      timestamppb.Timestamp
+	next        *shown // A batch links those that it has taken from the pool.
 }
 
-func show(r *call.Reservation) *shown {
-	s, expiry := new(shown), r.Expires.Std()
+// show sets every field, so s may have shown another reservation before.
+func (s *shown) show(r *call.Reservation) *shown {
+	expiry := r.Expires.Std()
 	s.expiry.Seconds, s.expiry.Nanos = expiry.Unix(), int32(expiry.Nanosecond())
 	m := &s.reservation
 	m.Id, m.Path, m.Links, m.Kbps, m.ExpiresAt = r.ID, r.Path, r.Links, uint32(r.Rate), &s.expiry
@@ -80,7 +82,7 @@ func show(r *call.Reservation) *shown {
 	return s
 }
 
-func reservation(r *call.Reservation) *v1.Reservation { return &show(r).reservation }
+func reservation(r *call.Reservation) *v1.Reservation { return &new(shown).show(r).reservation }
 
 func rejection(a *call.Answer) *v1.Rejection {
 	return &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class, RetryAfter: durationpb.New(a.RetryAfter)}
@@ -131,7 +133,7 @@ func listEventsResponse(a *call.Answer) *v1.ListEventsResponse {
 }
 
 // result is the answer to one operation of a batch.
-func result(op call.Op, a *call.Answer) *v1.Result {
+func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 	switch {
 	case failed(a):
 		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(errorCodes[a.Outcome]), Message: cause(a)}}}
@@ -142,5 +144,5 @@ func result(op call.Op, a *call.Answer) *v1.Result {
 	case op == call.Get:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation)}}
 	}
-	return &show(&a.Reservation).result
+	return &b.takeShown().show(&a.Reservation).result
 }

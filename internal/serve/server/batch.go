@@ -1,9 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,6 +19,7 @@ import (
 type batch struct {
 	pendingCall
 	response   v1.BatchResponse
+	shown      *shown // These hold the reservations that the response shows.
 	unanswered int
 	done       func(*batch) // It is called once the response is whole, and must not block.
 	place      streamPlace  // Only a stream uses it.
@@ -32,41 +33,31 @@ func checkBatch(m *v1.BatchRequest) error {
 }
 
 func (a *admission) quickBatch(c *rpc.Call, request []byte) {
-	m := new(v1.BatchRequest)
-	err := rpc.Decode(request, m)
-	if err == nil {
-		err = a.submitBatch(c.Context(), m, func(b *batch) { c.Reply(&b.response) })
-	}
-	if err != nil {
+	m, err := decodeBatch(request)
+	if err = cmp.Or(err, checkBatch(m)); err != nil {
 		c.Fail(err)
+		return
 	}
+	g := a.newBatchGroup(c.Context())
+	g.addOwned(m, func(b *batch) {
+		c.Reply(&b.response)
+		b.recycle()
+	})
+	g.submit()
 }
 
 func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.BatchResponse, error) {
-	var response *v1.BatchResponse
-	answered := make(chan struct{})
-	err := a.submitBatch(ctx, m, func(b *batch) {
-		response = &b.response
-		close(answered)
-	})
-	m.Reset() // Connect keeps it until the answer, and it can be many times the size of its text.
-	if err == nil {
-		err = wait(ctx, answered)
-	}
-	if err != nil {
+	if err := checkBatch(m); err != nil {
 		return nil, err
 	}
-	return response, nil
-}
-
-func (a *admission) submitBatch(ctx context.Context, m *v1.BatchRequest, done func(*batch)) error {
-	if err := checkBatch(m); err != nil {
-		return err
-	}
-	g := a.newBatchGroup(ctx)
-	g.add(m, done)
+	g, answered := a.newBatchGroup(ctx), make(chan struct{})
+	b := g.add(m, func(*batch) { close(answered) })
 	g.submit()
-	return nil
+	m.Reset() // Connect keeps it until the answer, and it can be many times the size of its text.
+	if err := wait(ctx, answered); err != nil {
+		return nil, err
+	}
+	return &b.response, nil
 }
 
 // batchGroup is batches that go to the node together, and so share one turn of it. Each is answered by itself.
@@ -74,8 +65,9 @@ type batchGroup struct {
 	service  *admission
 	conn     *intake.Conn
 	requests *[]call.Request
-	slots    []slot   // Each request has one.
-	refused  []*batch // These have nothing for the node.
+	owned    []*v1.BatchRequest // These go to the pool after Submit.
+	slots    []slot             // Each request has one.
+	refused  []*batch           // These have nothing for the node.
 }
 
 // slot is where a request's result goes.
@@ -85,25 +77,30 @@ type slot struct {
 	op    call.Op
 }
 
-// requestLists are reused, as a request is larger than all else that an operation allocates.
-var requestLists = sync.Pool{New: func() any { return new([]call.Request) }}
-
 func (a *admission) newBatchGroup(ctx context.Context) *batchGroup {
 	return &batchGroup{service: a, conn: intake.FromContext(ctx), requests: requestLists.Get().(*[]call.Request)}
 }
 
 // add takes a batch that checkBatch has passed. Its done is not called before submit.
 func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
-	a := g.service
-	b := &batch{pendingCall: pendingCall{service: a, conn: g.conn}, done: done}
-	b.response.Results, b.response.Tag = make([]*v1.Result, len(m.Operations)), m.Tag
-	g.slots = slices.Grow(g.slots, len(m.Operations))
+	n := len(m.Operations)
+	a, b := g.service, batches.Get().(*batch)
+	b.pendingCall, b.done = pendingCall{service: a, conn: g.conn}, done
+	b.response.Results, b.response.Tag = slices.Grow(b.response.Results, n)[:n], m.Tag
+	g.slots = slices.Grow(g.slots, n)
 	first, load := len(g.slots), a.load.Load()
+	var waiting map[string]bool // An earlier operation on each of these ids may wait.
 	for i, operation := range m.Operations {
 		r, flaw := operationRequest(operation)
+		if r.Follows = waiting[r.ID]; r.Wait > 0 && i+1 < n {
+			if waiting == nil {
+				waiting = map[string]bool{}
+			}
+			waiting[r.ID] = true
+		}
 		if refused := refusal(r.Op, flaw, load); refused != nil {
 			a.calls.Answered(r.Op, refused.Outcome)
-			b.response.Results[i] = result(r.Op, refused)
+			b.response.Results[i] = b.result(r.Op, refused)
 		} else {
 			*g.requests, g.slots = append(*g.requests, r), append(g.slots, slot{b, int32(i), r.Op})
 		}
@@ -121,11 +118,9 @@ func (g *batchGroup) submit() {
 	for _, b := range g.refused {
 		b.done(b)
 	}
-	requests := g.requests
-	g.service.backend.Submit(*requests, g)
-	clear(*requests)
-	*requests = (*requests)[:0]
-	requestLists.Put(requests)
+	g.refused = nil
+	g.service.backend.Submit(*g.requests, g)
+	g.recycleRequests()
 }
 
 // Answer implements Answerer.
@@ -134,7 +129,7 @@ func (g *batchGroup) Answer(i int, a *call.Answer) {
 	g.slots[i] = slot{} // A batch that waits must not keep the group's others in memory.
 	b := s.batch
 	b.note(s.op, a)
-	b.response.Results[s.index] = result(s.op, a)
+	b.response.Results[s.index] = b.result(s.op, a)
 	if b.unanswered--; b.unanswered == 0 {
 		b.end()
 		b.done(b)

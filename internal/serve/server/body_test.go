@@ -33,7 +33,10 @@ func TestGRPCOverHTTP1IsRefusedBeforeItHasAnEffect(t *testing.T) {
 	f := start(t, Config{}).speak(1)
 	message := must(reserveOf("r1").MarshalVT())
 	for _, method := range []string{v1.AdmissionService_Reserve_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName} {
-		response := must(f.http.Post(f.url+method, "application/grpc", strings.NewReader(fmt.Sprintf("\x00\x00\x00\x00%c%s", len(message), message))))
+		response, err := f.http.Post(f.url+method, "application/grpc", strings.NewReader(fmt.Sprintf("\x00\x00\x00\x00%c%s", len(message), message)))
+		if err != nil {
+			t.Fatal(err)
+		}
 		_ = response.Body.Close()
 		if h := response.Header; h.Get("Grpc-Status") != "12" || !strings.Contains(h.Get("Grpc-Message"), "HTTP/2") || len(f.node.await(0)) > 0 {
 			t.Errorf("%s got %v, and the edge saw %v", method, h, f.node.await(0))

@@ -94,6 +94,7 @@ func (s *stub) Submit(requests []call.Request, to Answerer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, r := range requests {
+		r = r.Clone() // Its lists are used again once this returns.
 		s.seen = append(s.seen, r)
 		a := call.Answer{Outcome: call.OK, Page: &call.Page{}, Reservation: call.Reservation{
 			ID: r.ID, Path: r.Path, Links: []string{"core-1"}, Rate: r.Rate, Expires: unit.TimeOf(expiry),

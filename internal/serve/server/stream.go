@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
@@ -21,6 +23,9 @@ const (
 	// Up to gatherBytes of batches that are already there go to the node as one group. A sender that never
 	// waits makes batches of one or two operations, and a turn of the node costs as much as several of those.
 	gatherBytes = 8 << 10
+	// streamSlice is how much of a stream is submitted before every other connection gets a turn. Much may
+	// have arrived while the stream had no room, and the connection's own turns do not slow that down.
+	streamSlice = 256
 )
 
 // openStream counts a stream, and keeps its connection's place, until the function that it returns is called.
@@ -50,8 +55,8 @@ type grpcStream struct{ *rpc.Stream }
 
 func (s grpcStream) receive(take func(*v1.BatchRequest) error) error {
 	return s.Receive(gatherBytes, func(message []byte) error {
-		m := new(v1.BatchRequest)
-		if err := rpc.Decode(message, m); err != nil {
+		m, err := decodeBatch(message)
+		if err != nil {
 			return err
 		}
 		return take(m)
@@ -108,22 +113,28 @@ func signal(c chan struct{}) {
 	}
 }
 
+// read waits for room before it decodes, since a decoded message can be fifty times the size of its bytes.
 func (p *pipeline) read() {
 	var err error
 	var messages []*v1.BatchRequest
+	var sinceTurn int64
+	take := func(m *v1.BatchRequest) error {
+		err := checkBatch(m)
+		if err == nil {
+			messages, sinceTurn = append(messages, m), sinceTurn+weight(len(m.Operations))
+		}
+		return err
+	}
 	for err == nil {
-		var total int64
-		err = p.stream.receive(func(m *v1.BatchRequest) error {
-			err := checkBatch(m)
-			if err == nil {
-				messages, total = append(messages, m), total+weight(len(m.Operations))
-			}
-			return err
-		})
+		if sinceTurn >= streamSlice {
+			sinceTurn = 0
+			intake.FromContext(p.stream.Context()).YieldTurn()
+		}
+		if err = p.awaitRoom(); err == nil {
+			err = p.stream.receive(take)
+		}
 		if len(messages) > 0 { // Those that came before an error are served.
-			if failed := p.submit(messages, total); failed != nil {
-				err = failed
-			}
+			err = cmp.Or(p.submit(messages), err)
 		}
 		clear(messages)
 		messages = messages[:0]
@@ -143,19 +154,21 @@ func (p *pipeline) end(cause error) {
 
 // hasRoom keeps streams from using up the edge's limit between them. Once half of it is in use, each
 // stream has one group in flight at a time.
-func (p *pipeline) hasRoom(weight int64) bool {
+func (p *pipeline) hasRoom() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.window == 0 || p.window+weight <= streamWindow && p.service.load.Load() <= maxLoad/2
+	return p.window == 0 || p.window+weight(api.MaxBatch) <= streamWindow && p.service.load.Load() <= maxLoad/2
 }
 
-func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
-	ctx := p.stream.Context()
-	for !p.hasRoom(total) {
-		if err := wait(ctx, p.room); err != nil {
-			return err
-		}
+func (p *pipeline) awaitRoom() (err error) {
+	for err == nil && !p.hasRoom() {
+		err = wait(p.stream.Context(), p.room)
 	}
+	return err
+}
+
+func (p *pipeline) submit(messages []*v1.BatchRequest) error {
+	ctx := p.stream.Context()
 	// The token may have been revoked since the stream began.
 	if err := p.service.guard.check(ctx, v1.AdmissionService_BatchStream_FullMethodName, p.stream.Authorization()); err != nil {
 		return err
@@ -168,7 +181,7 @@ func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
 		return p.ended
 	}
 	for _, m := range messages {
-		b := g.add(m, p.done)
+		b := g.addOwned(m, p.done)
 		p.open++
 		if m.Tag == nil {
 			p.ordered = append(p.ordered, b)
@@ -233,6 +246,7 @@ func (p *pipeline) sent(batches []*batch) error {
 	defer p.mu.Unlock()
 	for _, b := range batches {
 		p.window -= weight(len(b.response.Results))
+		b.recycle()
 	}
 	signal(p.room)
 	if p.open -= len(batches); p.open == 0 {
