@@ -69,7 +69,7 @@ On each link that one of them shares, all that others do not hold is frozen unti
 it reports, or for max_ttl plus the lease.
 You attest that:
   - most of the steward's members are gone for good, and not merely cut off from here;
-  - no edge that answers has an earlier machine that still runs;
+  - every machine that another has replaced has been powered off or rebooted since;
   - nobody is refounding it from the other side of a partition;
   - no edge that does not answer has a newer topology than version %d.
 If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), seen.Version))

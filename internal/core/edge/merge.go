@@ -20,16 +20,21 @@ func (e *Edge) restoreAll() {
 	e.breakStream()
 }
 
-// doubtAll makes every reservation Restored, and marks every ended id as lapsed: an incarnation
-// that this disk knows nothing of may have admitted it again.
+// doubtAll makes every reservation Restored, and casts doubt on every ended id.
 func (m *image) doubtAll() {
 	m.setRestored(true)
+	m.doubtEnded(m, func(until unit.Time) unit.Time { return until })
+}
+
+// doubtEnded marks the ids that have ended in an image as lapsed too. They stay dead, but cannot be
+// called so for certain: an incarnation that lacked that image may have admitted one of them again.
+func (m *image) doubtEnded(in *image, keep func(until unit.Time) unit.Time) {
 	type tombstone struct {
 		key   book.Key
 		until unit.Time
 	}
 	var lapsed []tombstone
-	m.eachEnded(func(k book.Key, until unit.Time) { lapsed = append(lapsed, tombstone{lapsedKey(k), until}) })
+	in.eachEnded(func(k book.Key, until unit.Time) { lapsed = append(lapsed, tombstone{lapsedKey(k), keep(until)}) })
 	for _, t := range lapsed {
 		if _, state := m.book.Find(t.key); state == book.Unknown {
 			m.End(t.key, t.until)
@@ -108,7 +113,7 @@ func (e *Edge) merge(theirs *image, newest bool) {
 			e.book.PutBytes(k, text, entry)
 		}
 	})
-	e.doubtEnded(theirs)
+	e.doubtEnded(theirs, func(unit.Time) unit.Time { return e.deadUntil() })
 	e.breakStream()
 	e.recount()
 }
@@ -117,16 +122,6 @@ func (e *Edge) mergeEnded(theirs *image) {
 	theirs.eachEnded(func(k book.Key, _ unit.Time) {
 		if mine, state := e.book.Find(k); state != book.Live || mine.Restored {
 			e.book.End(k, e.deadUntil())
-		}
-	})
-}
-
-// doubtEnded marks a copy's ended ids as lapsed too. They stay dead, but cannot be called so for
-// certain: a later incarnation that lacked this copy may have admitted one of them.
-func (e *Edge) doubtEnded(theirs *image) {
-	theirs.eachEnded(func(k book.Key, _ unit.Time) {
-		if _, state := e.book.Find(lapsedKey(k)); state == book.Unknown {
-			e.book.End(lapsedKey(k), e.deadUntil())
 		}
 	})
 }

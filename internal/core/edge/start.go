@@ -181,7 +181,7 @@ func (e *Edge) Distrust() { e.disprove(recovery.DeclaredPutBack) }
 // loseWitness takes the news that a steward was refounded before it checked this run in. A sealed log
 // is a proof only because the stewards remember any later run, so nothing is left of that proof.
 func (e *Edge) loseWitness() {
-	if e.rules().Absent == recovery.CannotKnow && !e.recovery.Doubtful() && (e.distrust() != "" || e.recovery.Record().Moved) {
+	if e.recovery.Record().Unconfirmed {
 		e.disprove("a steward was refounded before it could confirm that no other run followed this log")
 	}
 }

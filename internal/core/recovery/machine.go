@@ -51,10 +51,11 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 	case m.verdict.Proof == NoProof:
 		m.beginIncarnation()
 	case f.Record == nil:
-		r.Stage, r.Sealed, r.Born = Unvouched, true, ancient
+		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
 	default:
-		r.Stage, r.Moved = Unvouched, f.Copied || r.Moved && r.Stage != Serving && r.Stage != Closed
+		// Trust in a disk speaks only for a log that was last written there.
+		r.Stage, r.Unconfirmed = Unvouched, r.Unconfirmed || f.Copied || !f.Trusted
 		if f.Copied {
 			r.Born = 0 // The original disk may have founded stewards since the copy was made.
 		}
@@ -126,7 +127,7 @@ func (m *Machine) beginIncarnation() {
 	if r.Stage != Restoring {
 		r.RestoredTo = m.reached
 	}
-	r.Stage, r.Sealed, r.Born, r.Vouched = Restoring, false, 0, 0
+	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
 	r.Lost, r.LostAt = true, 0
 	m.beginRun(lineage.Undated(m.rand.Uint64()))
 	m.startedAt, m.vouchAt, m.attested = m.clock.Mono(), 0, false
@@ -233,6 +234,7 @@ func (m *Machine) Vouch() {
 func (m *Machine) CheckedIn(all bool) {
 	switch {
 	case all && m.stage.leadsTo(Serving):
+		m.record.Unconfirmed = false
 		m.advance(Serving)
 	case m.stage == Vouched:
 		m.advance(CheckingIn)
@@ -319,7 +321,7 @@ func (m *Machine) Inherit(theirs *Record) {
 	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
 	born, pos := m.record.Born, m.Head().Pos
 	m.record = *theirs
-	m.record.Born, m.record.Moved = born, true
+	m.record.Born, m.record.Unconfirmed = born, true
 	m.beginRun(theirs.Lineage.Head().Incarnation)
 	m.Reach(pos)
 	m.verdict, m.vouchAt = Verdict{SealedLog, "a backup holds the log of a run that stopped cleanly"}, 0

@@ -34,6 +34,32 @@ func TestASealedLogStaysSealedUntilItsRunIsVouchedFor(t *testing.T) {
 	}
 }
 
+func TestALogFromElsewhereStaysUnconfirmedUntilEveryStewardHasCheckedItIn(t *testing.T) {
+	restart := func(m *Machine) *Machine {
+		m.Close()
+		m.Seal()
+		next, _ := start(Facts{Record: new(m.Record()), Trusted: true}, 2)
+		next.Vouch()
+		return next
+	}
+	for name, f := range map[string]Facts{
+		"a copy":            {Record: logged(Closed), Copied: true, Trusted: true},
+		"init's folder":     {Founder: true, Trusted: true},
+		"an untrusted disk": {Record: logged(Closed)},
+	} {
+		m, _ := start(f, 1)
+		m.Vouch()
+		m.CheckedIn(false)
+		if m = restart(m); !m.Record().Unconfirmed {
+			t.Errorf("%s: a clean restart has stood in for the stewards", name)
+		}
+		m.CheckedIn(true)
+		if m = restart(m); m.Record().Unconfirmed {
+			t.Errorf("%s: a trusted disk's own log still needs the stewards", name)
+		}
+	}
+}
+
 func TestAWitnessDisprovesAnOldDisk(t *testing.T) {
 	m, _ := start(Facts{Record: logged(Closed)}, 1)
 	if got := m.Hear(at(10)); got != Consistent {

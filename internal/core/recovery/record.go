@@ -20,8 +20,9 @@ type Record struct {
 	// later position. The stewards' compare-and-swap then shows whether the log is complete.
 	Sealed bool `cbor:",omitempty"`
 
-	// Moved means that the run took its log from a copy or a backup, for which no trust in this disk speaks.
-	Moved bool `cbor:",omitempty"`
+	// Unconfirmed means that the log was believed for its seal alone, and that some steward has yet to
+	// confirm that no other run followed it. It outlasts any restarts until they all have.
+	Unconfirmed bool `cbor:",omitempty"`
 
 	Born      unit.Time  // This disk's history began then. It is zero until the clock is trusted.
 	Vouched   unit.RunID // This is the last run that a backup vouched for. Later ones admitted nothing.
