@@ -30,7 +30,9 @@ The orders wait in the leader's memory, since each edge repeats its own. Keeping
 
 The offer is in the ledger and not in the leader's memory, because a stop of a whole region causes elections, and a lost offer costs four hours. It states what to
 *keep*, so grants that were in flight come back too. It also records the close's position. Otherwise a trusted disk that lacks the last frames could believe in a reservation whose bandwidth had gone.
-What the run had reserved stays held until its horizon, even after those reservations have expired. The offer could carry their last expiry and lower the horizon, which was not built.
+At first what the run had reserved stayed held until its horizon. With 90 s renewals and a `max_ttl` of 4 h, that froze all of an edge's use for four hours after the last of it had expired.
+So the offer also carries the last expiry in the book, and taking it lowers the horizon to that, by both clocks. One time for the whole edge was chosen over one for each link,
+which would need a deadline on every total and gains only where some links carry no long reservation at all.
 An offer is made only once the run's own disk has synced the close.
 
 A trap: the ledger's operations are CBOR with `omitempty`, which drops a pointer to zero. `Accept` first named only a node, so for node 0 it

@@ -114,6 +114,20 @@ restarts cleanly while its steward is dead pays for a fence once that is refound
 Three kinds of failing seed were not fixed, and are stated in the guarantees. They are half or more of a steward's members running twice, one of only two members going back, and a new topology that only a superseded machine had.
 In each, no surviving node has anything to go by.
 
+## An unconfirmed log
+
+The fixes for 4069275 and 8053448 were two special cases: "the disk is untrusted" and "the log was moved". Reading them side by side showed three more holes of the same kind, which no seed had drawn.
+
+- A moved log that stopped cleanly before every steward had confirmed it counted as the disk's own at the next start.
+- `init`'s folder counted as a trusted disk's own. An operator who re-images the machines of a lost steward from those folders, and then refounds it, would have had the fence lifted over all that they had admitted.
+- A sealed log that was already in doubt was exempt, only because the rule would otherwise have fired again for the incarnation that it began. That log's doubt could end before a later run's admits did.
+
+The record now holds the fact itself: the log is believed for its seal alone, and some steward has yet to confirm it. It is set by such a start, kept across restarts, and cleared by the last check-in or by a new incarnation.
+The rule is then one condition where it was four. The price is that an edge whose very first start meets a refounded steward is in doubt on a trusted disk too, which is about one chaos seed in 300.
+
+One case is left to the operator. A refounded steward cannot know that the first machine to report for an edge was superseded before the old ledger was lost. Asking the backups again would only narrow that,
+since the losses that end a steward often take backups too. `refound` used to have the operator attest this only of the edges that answer, and now of all.
+
 ## A mistake
 
 The first landing answered nothing at all for seven minutes. `l.saved, l.flights = l.flights[n-1].pos, slices.Delete(l.flights, 0, n)` clears the slice before it indexes it, since Go does not order an index against a call.

@@ -127,7 +127,7 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 func (e *Edge) report(now unit.Mono, a *account) {
 	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.recovery.Head().Run, EndFences: e.fenceOrder(a)}
 	if a.offering {
-		r.Closing = a.keep(func(s *share) unit.Kbps { return s.used })
+		r.Closing = e.offer(a)
 	}
 	r.Pos = max(e.log.Synced(), a.gate) // It is synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.

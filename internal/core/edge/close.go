@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/recovery"
@@ -29,6 +30,8 @@ var superseded = call.Answer{Outcome: call.Unavailable, Cause: "another machine 
 type closing struct {
 	begun    bool      // The run is on its way to a close record.
 	sealedAt unit.Mono // The record was written then.
+	from     unit.Time // The true time was no earlier then.
+	until    unit.Time // The last reservation expires then.
 }
 
 // Close stops the answering of requests, and begins to end the run.
@@ -52,13 +55,23 @@ func (e *Edge) seal(now unit.Mono) {
 	e.writeFrame(now, false)
 	e.log.Seal()
 	e.shipper.Finish()
-	e.closing.sealedAt = now
+	e.closing.sealedAt, e.closing.from, e.closing.until = now, e.clock.Earliest(), e.clock.Now()
+	e.each(func(_ book.Key, _ []byte, entry book.Entry) { e.closing.until = max(e.closing.until, entry.Expires) })
 	for _, a := range e.accounts {
 		if a.offering = a.checkedIn && e.state.Ending == nil; a.offering {
 			a.gate, a.wake = e.log.Latest(), 0
 			a.end.Restart()
 		}
 	}
+}
+
+// offer says what a steward must keep for the closed run. A clock that is not trusted cannot say for how long.
+func (e *Edge) offer(a *account) *wire.Closing {
+	c := &wire.Closing{Keep: *a.keep(func(s *share) unit.Kbps { return s.used })}
+	if e.clock.Trusted() {
+		c.From, c.Lasts = e.closing.from, e.closing.until.Sub(e.closing.from)
+	}
+	return c
 }
 
 func (e *Edge) hearClosed(from unit.NodeID, m wire.Message) {

@@ -11,9 +11,9 @@ import (
 // This file holds the three ways in which quota comes back before its horizon without a return:
 // a closed run's offer, an operator's end of a fence, and an operator's forfeit of a dead edge.
 
-// Offer is a closed run's word that it needs only some of its quota. It stands until another run checks in.
+// Offer is a closed run's word that it needs only some of its quota, and for how long. It stands until another run checks in.
 type Offer struct {
-	Keeping
+	Closing
 	At       time.Duration // The stopwatch read this when it was made.
 	Accepted bool
 }
@@ -27,13 +27,13 @@ func (l *Ledger) OfferOf(node unit.NodeID) *Offer {
 }
 
 // offer also records the position of the close, so that no shorter log can take the account over.
-func (l *Ledger) offer(k *Keeping) bool {
+func (l *Ledger) offer(k *Closing) bool {
 	a := l.Current(k.Caller)
 	if a == nil || l.OfferOf(a.Node) != nil {
 		return false
 	}
 	a.Mark.Pos = max(a.Mark.Pos, k.Caller.Pos)
-	l.Offers = append(l.Offers, Offer{Keeping: *k, At: l.Stopwatch})
+	l.Offers = append(l.Offers, Offer{Closing: *k, At: l.Stopwatch})
 	return true
 }
 
@@ -47,10 +47,16 @@ func (l *Ledger) accept(node unit.NodeID) bool {
 		return false
 	}
 	o.Accepted = true
-	totals := l.Account(node).Totals
-	for i := range totals {
-		t := &totals[i]
+	a := l.Account(node)
+	for i := range a.Totals {
+		t := &a.Totals[i]
 		l.debit(t, max(0, t.Quota()-l.needed(o.Keep, t.Link)))
+	}
+	// This is the one place where a horizon is lowered. No process acts on the old one any more,
+	// and the next run gets a new one with its check-in.
+	if o.Term.Now != 0 {
+		a.Deadline.Horizon = min(a.Deadline.Horizon, o.Term.Now.Add(o.Term.Length))
+		a.Deadline.Stopwatch = min(a.Deadline.Stopwatch, o.At+o.Term.Length)
 	}
 	return true
 }

@@ -15,7 +15,7 @@ func TestAnOfferIsTakenUnlessARunFollows(t *testing.T) {
 	l := holding(t)
 	c := caller(l, 1)
 	c.Pos = 50
-	expect(t, l, Op{Offer: keeping(c, 200)}, true, "an offer")
+	expect(t, l, Op{Offer: &Closing{Keeping: *keeping(c, 200)}}, true, "an offer")
 	expect(t, l, Op{Grant: &Transfer{Caller: c, Total: 700}}, false, "a grant to a closed run")
 	if got := l.Account(1).Mark.Pos; got != 50 {
 		t.Errorf("the account is at position %d, so a log without the close could take it over", got)
@@ -53,7 +53,7 @@ func TestAForfeitedEdgeMustKnowItBeforeItChecksIn(t *testing.T) {
 }
 
 func TestEveryOperationSurvivesEncodingAndNoOtherIsSkipped(t *testing.T) {
-	zeros := []Op{{Unfence: &Keeping{}}, {Offer: &Keeping{}}, {Accept: &Caller{}}, {Forfeit: &Forfeit{}}, {Reclaim: &Reclaim{}}}
+	zeros := []Op{{Unfence: &Keeping{}}, {Offer: &Closing{}}, {Accept: &Caller{}}, {Forfeit: &Forfeit{}}, {Reclaim: &Reclaim{}}}
 	if ops, err := Decode(Encode(zeros)); err != nil || len(ops) != len(zeros) {
 		t.Errorf("operations on node 0 decode as %v, %v", ops, err)
 	}

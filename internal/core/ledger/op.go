@@ -24,7 +24,7 @@ type Op struct {
 	Adopt     *Adopt          `cbor:"9,keyasint,omitempty"`
 	Order     *plan.Plan      `cbor:"10,keyasint,omitempty"` // Make this the next plan.
 	Unfence   *Keeping        `cbor:"11,keyasint,omitempty"` // End this edge's fences on an operator's word.
-	Offer     *Keeping        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
+	Offer     *Closing        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
 	Accept    *Caller         `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
 	Forfeit   *Forfeit        `cbor:"14,keyasint,omitempty"`
 	Lift      *[]Keeping      `cbor:"15,keyasint,omitempty"` // End a refounded steward's fence on the word of every edge that it awaits.
@@ -81,6 +81,12 @@ type Reclaim struct {
 type Keeping struct {
 	Caller Caller
 	Keep   []wire.Amount
+}
+
+// Closing is a closed run's Keeping. All that it keeps has expired by the end of the Term, unless that is zero.
+type Closing struct {
+	Keeping
+	Term Term
 }
 
 // Forfeit frees all that is held for a dead edge, on an operator's word, if its epoch is still this one.

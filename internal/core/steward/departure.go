@@ -26,7 +26,8 @@ var (
 func (l *leader) closed(s *session, c ledger.Caller, m *wire.Report) bool {
 	if m.Closing != nil && l.ahead.OfferOf(s.node) == nil {
 		l.tick()
-		l.change(s, ledger.Op{Offer: &ledger.Keeping{Caller: c, Keep: m.Closing.Amounts}})
+		kept, term := ledger.Keeping{Caller: c, Keep: m.Closing.Amounts}, ledger.Term{Now: m.Closing.From, Length: m.Closing.Lasts}
+		l.change(s, ledger.Op{Offer: &ledger.Closing{Keeping: kept, Term: term}})
 		l.loseTouch(s)
 	}
 	return l.ahead.OfferOf(s.node) != nil

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
@@ -91,7 +93,7 @@ type Report struct {
 	Condition *view.Condition // It is set once in each renewal period.
 	Routine   bool            // Only the time for a renewal prompted this report.
 	EndFences *Keep           // An operator has ended the fences, and this much of them becomes quota.
-	Closing   *Keep           // The run has closed, and offers all its quota but this.
+	Closing   *Closing        // The run has closed, and offers its slack.
 	States    []LinkState     // They are set in a full report.
 }
 
@@ -115,6 +117,13 @@ func AmountOf(amounts []Amount, link unit.LinkID) (sum unit.Kbps) {
 // Keep is what an edge's reservations need of a steward's links.
 type Keep struct {
 	Amounts []Amount
+}
+
+// Closing is what a closed run's reservations need, and for how long.
+type Closing struct {
+	Keep
+	From  unit.Time     // The true time was no earlier than this when the run closed.
+	Lasts time.Duration // The last reservation expires this long after From.
 }
 
 // ReportLine is an edge's news of one link.

@@ -203,6 +203,26 @@ func TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds(t *testing.T) {
 	})
 }
 
+func TestACleanStopForGoodGivesBackTheRestWhenItsLastReservationExpires(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.bystander()
+		s.obtain(2*time.Second, "an admit", edge, s.request("out", unit.Gbps, 10*time.Second))
+		s.obtain(2*time.Second, "an admit", edge, s.request("out", unit.Gbps, 30*time.Second))
+		s.stop(edge)
+		s.Run(28 * time.Second)
+		if quota, _ := s.held(edge); quota != 2*unit.Gbps {
+			s.fatalf("it holds %d kbps before its last reservation has expired", quota)
+		}
+		s.within(6*time.Second, "it holds nothing", func() bool {
+			quota, _ := s.held(edge)
+			return quota == 0
+		})
+		s.Start(edge)
+		s.expectNoFence()
+		s.obtain(2*time.Second, "an admit", edge, s.request("out", unit.Gbps, time.Hour))
+	})
+}
+
 func TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing(t *testing.T) {
 	evening(t, plan.TrustIfPhysical, func(s *stage) {
 		edge, r := s.bystander(), s.request("out", most, time.Hour)
