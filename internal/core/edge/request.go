@@ -38,6 +38,9 @@ func (e *Edge) Expect(requests []call.Request) {
 
 // Submit decides a request. The answer follows once all that it rests on is synced.
 func (e *Edge) Submit(t call.Ticket, r *call.Request) {
+	if r.Follows && e.keepBehind(t, r) {
+		return
+	}
 	if r.Op == call.Modify {
 		e.concludeChanges(r.ID)
 	}

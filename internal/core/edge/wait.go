@@ -29,6 +29,9 @@ type keptRequest struct {
 	retryAt  unit.Mono
 	lacking  []lack
 	hopeless bool // It has been repeated once on the news that a link has no room.
+
+	behind   *keptRequest // It is not decided before this one, which its batch has earlier.
+	answered bool
 }
 
 // lack is a share that had too little for a request.
@@ -47,7 +50,26 @@ func worthWaiting(r *call.Request, a *call.Answer) bool {
 }
 
 // keep makes a request wait.
-func (e *Edge) keep(t call.Ticket, r *call.Request, a *call.Answer) {
+func (e *Edge) keep(t call.Ticket, r *call.Request, a *call.Answer) { e.noteLack(e.addKept(t, r), a) }
+
+// keepBehind makes a request wait for the last one with its id, if there is any. Past maxKept, those
+// get their last decisions instead.
+func (e *Edge) keepBehind(t call.Ticket, r *call.Request) bool {
+	sameID := func(w *keptRequest) bool { return w.request.ID == r.ID }
+	if len(e.waits.kept) >= maxKept {
+		e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool { return sameID(w) && e.repeat(w, false) })
+	}
+	for _, earlier := range slices.Backward(e.waits.kept) {
+		if sameID(earlier) {
+			w := e.addKept(t, r)
+			w.behind, w.retryAt = earlier, unit.Never
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Edge) addKept(t call.Ticket, r *call.Request) *keptRequest {
 	w := &keptRequest{ticket: t, request: r.Clone(), deadline: e.clock.Mono().Add(r.Wait)}
 	if r.Op == call.Modify {
 		if e.waits.changes == nil {
@@ -55,8 +77,8 @@ func (e *Edge) keep(t call.Ticket, r *call.Request, a *call.Answer) {
 		}
 		e.waits.changes[w.request.ID]++
 	}
-	e.noteLack(w, a)
 	e.waits.kept = append(e.waits.kept, w)
+	return w
 }
 
 func (e *Edge) noteLack(w *keptRequest, a *call.Answer) {
@@ -74,6 +96,8 @@ func (e *Edge) noteLack(w *keptRequest, a *call.Answer) {
 
 func (e *Edge) due(now unit.Mono, w *keptRequest) bool {
 	switch {
+	case w.behind != nil:
+		return w.behind.answered
 	case now >= w.retryAt:
 		return true
 	case w.request.Op == call.ListEvents:
@@ -111,6 +135,7 @@ func (e *Edge) repeatKept(now unit.Mono) unit.Mono {
 func (e *Edge) repeat(w *keptRequest, patient bool) bool {
 	r := &w.request
 	a := *e.decide(r, patient)
+	w.behind = nil
 	if patient && worthWaiting(r, &a) {
 		e.noteLack(w, &a)
 		return false
@@ -120,16 +145,17 @@ func (e *Edge) repeat(w *keptRequest, patient bool) bool {
 			delete(e.waits.changes, r.ID)
 		}
 	}
-	a.Waited = r.Op != call.ListEvents
+	w.answered, a.Waited = true, r.Op != call.ListEvents
 	e.conclude(w.ticket, r, &a)
 	return true
 }
 
 // concludeChanges gives the waiting Modify of an id its last decision, so that it cannot undo a later one.
+// Whatever else waits with that id gets its last decision too, which keeps a batch in order.
 func (e *Edge) concludeChanges(id string) {
 	if e.waits.changes[id] > 0 {
 		e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
-			return w.request.Op == call.Modify && w.request.ID == id && e.repeat(w, false)
+			return w.request.ID == id && e.repeat(w, false)
 		})
 	}
 }
