@@ -293,6 +293,8 @@ func (e *Edge) stakeClaims(now unit.Mono) {
 			case now < m.startAt:
 				want = 0
 			case !stuck:
+			case m.limitedWithin(now, s):
+				continue
 			case !m.heldUpBy(now, s): // More of this link would only lie idle.
 				claim = min(load, max(room, m.least))
 				want = claim
@@ -307,6 +309,14 @@ func (e *Edge) stakeClaims(now unit.Mono) {
 // heldUpBy reports whether a share is unlikely to give the move all that it needs soon.
 func (m *move) heldUpBy(now unit.Mono, s *share) bool {
 	return s.full() || s.roomToMove(m.from.rank) < m.least && (now.Sub(m.movedAt) > moveLull || s.hopeless(now, m.least))
+}
+
+// limitedWithin reports whether a narrower limit on a share's link has no room for the move. What is
+// left of the share is then a band of the more important classes, and the move must not hold any of it.
+func (m *move) limitedWithin(now unit.Mono, s *share) bool {
+	return slices.ContainsFunc(m.gains, func(limit *share) bool {
+		return limit.of == s.of && limit.capacity < s.capacity && limit.roomToMove(m.from.rank) < m.least && m.heldUpBy(now, limit)
+	})
 }
 
 func (e *Edge) stake(s *share, m *move, claim, want unit.Kbps) {

@@ -106,6 +106,29 @@ func TestAStrandedReservationThatCannotFitBlocksNoSmallerOne(t *testing.T) {
 	}
 }
 
+func TestStrandedTelevisionLeavesTheBandOfCallsAlone(t *testing.T) {
+	c := newCluster(t, network{up: "10Gbps", classes: "[{id: call}, {id: tv, up_to: 80%}]"})
+	c.fill(0, "alt", 25*mbps)
+	var stranded []call.Reservation
+	for id := range unit.NodeID(usualEdges) {
+		stranded = append(stranded, c.must(id, c.reserve("tv", 25*mbps)))
+	}
+	c.setDown(mainLink, true)
+	c.Run(5 * time.Second)
+	calls, _ := c.fill(0, "alt", 2*mbps, inClass("call"))
+	if held := c.share(0, spare).Used; held < 950*mbps {
+		t.Fatalf("%d calls took the link only to %d", len(calls), held)
+	}
+
+	c.release(0, c.list(0, "")...)
+	c.Run(3 * time.Second)
+	for id, r := range stranded[1:] {
+		if c.get(unit.NodeID(id+1), r.ID).Stranded {
+			t.Fatalf("%s has not moved although there is room", r.ID)
+		}
+	}
+}
+
 func TestACutIsRememberedThroughRestartsAndLostDisks(t *testing.T) {
 	c := newCluster(t, network{})
 	away := c.follower()
