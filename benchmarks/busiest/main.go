@@ -43,6 +43,7 @@ type options struct {
 	link     string
 	kill     bool
 	restarts int
+	late     time.Duration
 	hop      time.Duration
 
 	core, clientCore, shards, port int
@@ -60,6 +61,7 @@ func main() {
 	flag.StringVar(&o.link, "link", "", "take this link in place of the widest; a thin one that is full makes most work")
 	flag.BoolVar(&o.kill, "kill", false, "kill a tenth of the fleet for the middle third of the run; an heir's leader is among them")
 	flag.IntVar(&o.restarts, "restarts", 0, "time so many restarts of the whole fleet, 6 s apart, within -duration")
+	flag.DurationVar(&o.late, "late", 0, "in those restarts, start the real edge so much later, as a slower machine would")
 	flag.DurationVar(&o.hop, "hop", 1500*time.Microsecond, "the delay between two nodes, one way")
 	flag.IntVar(&o.core, "core", 0, "the real edge's core")
 	flag.IntVar(&o.clientCore, "client-core", -1, "its load generator's core (default: the same)")

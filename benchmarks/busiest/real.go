@@ -230,10 +230,14 @@ func showTraffic(samples []record.Sample) {
 	if len(samples) < 2 {
 		return
 	}
-	first, last := samples[0], samples[len(samples)-1]
-	fmt.Printf("%d connections; messages sent a second:", last.Peers)
+	most := slices.MaxFunc(samples, func(a, b record.Sample) int { return a.Peers - b.Peers })
+	fmt.Printf("at most %d connections; messages sent a second:", most.Peers)
 	for class := range wire.Classes {
-		fmt.Printf(" %v %.0f", class, float64(last.Messages[class]-first.Messages[class])/(last.At-first.At).Seconds())
+		var sent uint64
+		for i, s := range samples[1:] {
+			sent += s.Messages[class] - min(samples[i].Messages[class], s.Messages[class]) // A restart resets the count.
+		}
+		fmt.Printf(" %v %.0f", class, float64(sent)/(samples[len(samples)-1].At-samples[0].At).Seconds())
 	}
 	fmt.Println()
 }

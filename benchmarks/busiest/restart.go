@@ -17,7 +17,7 @@ import (
 const (
 	restartEvery = 6 * time.Second
 
-	// The crowd's nodes replay their logs beforehand, and listen between these times after the real edge is started.
+	// The crowd's nodes replay their logs beforehand, and listen between these times after the order to start.
 	firstListen, lastListen = 20 * time.Millisecond, 80 * time.Millisecond
 )
 
@@ -63,7 +63,10 @@ func (c *crowd) timeRestart(edge measured) error {
 	}
 
 	started := time.Now()
-	group.Go(edge.restart)
+	group.Go(func() error {
+		time.Sleep(c.late)
+		return edge.restart()
+	})
 	for i, m := range members {
 		group.Go(func() error {
 			time.Sleep(firstListen + rand.N(lastListen-firstListen))
@@ -83,7 +86,7 @@ func (c *crowd) timeRestart(edge measured) error {
 			return errors.New("the fleet did not recover")
 		}
 	}
-	fmt.Printf("ms from exec until the steward's %d edges can admit: first %d, mean %d, last %d\n",
+	fmt.Printf("ms until the steward's %d edges can admit: first %d, mean %d, last %d\n",
 		sharers, slices.Min(waits).Milliseconds(), sum.Milliseconds()/int64(sharers), slices.Max(waits).Milliseconds())
 	return nil
 }
