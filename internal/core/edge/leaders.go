@@ -32,9 +32,8 @@ func (e *Edge) rememberLeaders() {
 
 // recallLeaders sets whom a new run calls first. For a wide steward that is the edge's relay, lest all call on the leader.
 func (e *Edge) recallLeaders() {
-	wide := relay.Wide(e.plan, relay.DefaultWidth)
 	for _, a := range e.accounts {
-		if founders := e.plan.Stewards[a.group.Steward].Founders; wide[a.group.Steward] && !slices.Contains(founders, e.self) {
+		if founders := e.plan.Stewards[a.group.Steward].Founders; e.widths.Wide(e.plan, a.group.Steward) && !slices.Contains(founders, e.self) {
 			a.leader = relay.Assigned(e.self, founders, func(id unit.NodeID) bool { return id != founders[0] }, founders[0])
 		}
 	}

@@ -151,6 +151,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.HungUp:
 		n.host.HungUp(from)
 		n.relay.HungUp(from)
+		n.edge.HungUp(from)
 	case *wire.NewPlan:
 		n.savePlan(&m.Plan)
 	case *wire.Ship:

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 
 	"headroom/internal/core/relay"
@@ -14,7 +13,7 @@ import (
 
 func (n *Node) openRelay(c Config) {
 	n.relay = relay.New(relay.Config{
-		Self: n.self, Env: n.env, Width: cmp.Or(c.RelayWidth, relay.DefaultWidth), Now: n.clock.Mono, Plan: n.Plan,
+		Self: n.self, Env: n.env, Width: c.RelayWidth, Now: n.clock.Mono, Plan: n.Plan,
 		Voters: func(id unit.StewardID) []unit.NodeID {
 			if g := n.host.Group(id); g != nil {
 				return g.Voters()

@@ -128,17 +128,6 @@ type Steward struct {
 	FoundedAt  unit.Time     // This generation was ordered then. It is never zero.
 }
 
-// Fallback is the founder that an edge turns to while it is out of touch with the leader. Each has its share
-// of the edges, and so of their handshakes. It is the leader only if there is no other.
-func (s *Steward) Fallback(edge, leader unit.NodeID) unit.NodeID {
-	n := len(s.Founders)
-	i := int(edge) % n
-	if s.Founders[i] == leader && n > 1 {
-		i = (i + 1 + int(edge)/n%(n-1)) % n
-	}
-	return s.Founders[i]
-}
-
 // FirstFounding is the FoundedAt of a cluster's first stewards. Only the disks that init made are
 // older. Were it read from init's clock, and that clock fast, a wiped disk could found them again.
 const FirstFounding unit.Time = 2

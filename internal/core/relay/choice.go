@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math/bits"
 
 	"headroom/internal/core/plan"
@@ -10,8 +11,23 @@ import (
 // DefaultWidth is the number of edges above which a steward is wide.
 const DefaultWidth = 512
 
-// Wide tells, for each steward, whether more than so many edges share its links.
-func Wide(p *plan.Plan, width int) []bool {
+// Widths tells which stewards are wide. It remembers the answers for one plan.
+type Widths struct {
+	Limit int // This replaces DefaultWidth, if it is not zero.
+
+	plan *plan.Plan
+	wide []bool // It is indexed by steward.
+}
+
+// Wide reports whether more edges than the limit share a steward's links.
+func (w *Widths) Wide(p *plan.Plan, id unit.StewardID) bool {
+	if p != w.plan {
+		w.plan, w.wide = p, wideStewards(p, cmp.Or(w.Limit, DefaultWidth))
+	}
+	return int(id) < len(w.wide) && w.wide[id]
+}
+
+func wideStewards(p *plan.Plan, width int) []bool {
 	wide := make([]bool, len(p.Stewards))
 	if len(p.Nodes) <= width {
 		return wide

@@ -40,7 +40,7 @@ const (
 type Config struct {
 	Self   unit.NodeID
 	Env    env.Env
-	Width  int // A steward with more edges than this always relays.
+	Width  int // This is as Widths.Limit.
 	Now    func() unit.Mono
 	Plan   func() *plan.Plan
 	Voters func(unit.StewardID) []unit.NodeID // These are the voters that this node's replica knows.
@@ -50,8 +50,7 @@ type Config struct {
 type Relay struct {
 	env.Env
 	config  Config
-	plan    *plan.Plan // This is the plan that wide was worked out from.
-	wide    []bool     // It is indexed by steward.
+	widths  Widths
 	loads   map[unit.StewardID]*load
 	heardAt map[unit.NodeID]unit.Mono
 	detours map[account]detour
@@ -83,15 +82,10 @@ type batch struct {
 
 // New returns a node's relay.
 func New(c Config) *Relay {
-	return &Relay{Env: c.Env, config: c, loads: map[unit.StewardID]*load{}, heardAt: map[unit.NodeID]unit.Mono{}, detours: map[account]detour{}}
+	return &Relay{Env: c.Env, config: c, widths: Widths{Limit: c.Width}, loads: map[unit.StewardID]*load{}, heardAt: map[unit.NodeID]unit.Mono{}, detours: map[account]detour{}}
 }
 
-func (r *Relay) isWide(id unit.StewardID) bool {
-	if p := r.config.Plan(); p != r.plan {
-		r.plan, r.wide = p, Wide(p, r.config.Width)
-	}
-	return int(id) < len(r.wide) && r.wide[id]
-}
+func (r *Relay) isWide(id unit.StewardID) bool { return r.widths.Wide(r.config.Plan(), id) }
 
 func (r *Relay) load(id unit.StewardID) *load {
 	if r.loads[id] == nil {
