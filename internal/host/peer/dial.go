@@ -112,7 +112,17 @@ func (l *link) connect(ctx context.Context, address string) error {
 	if l.raft.Load() {
 		slicer = nil
 	}
+	// The certificate is asked for when only the handshake's last write is left.
+	present, finishing := config.GetClientCertificate, false
+	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		l.adopting.RLock()
+		finishing = true
+		return present(request)
+	}
 	c, err := l.t.handshake(raw, tls.Client, config, slicer)
+	if finishing {
+		defer l.adopting.RUnlock()
+	}
 	if err != nil {
 		_ = raw.Close()
 		return err

@@ -67,6 +67,10 @@ type link struct {
 	raft atomic.Bool
 	own  atomic.Bool // This node's edge deals with a steward on that node.
 
+	// A dial holds adopting from its handshake's last write until its connection is in conns. The other node
+	// may give up the twin as soon as it has that write, and this must not look like the loss of the last connection.
+	adopting sync.RWMutex
+
 	mu      sync.Mutex
 	conns   []*conn // The last is sent on. It is the one most recently made or heard from.
 	out     outbox
@@ -265,7 +269,9 @@ func (l *link) read(c *conn) {
 	case errors.Is(err, socket.ErrDrained):
 		return
 	case errors.Is(err, io.EOF): // The other end may still be reading.
+		l.adopting.Lock()
 		l.forget(c)
+		l.adopting.Unlock()
 		c.socket.Unwatch()
 		c.afterWrite(c.close)
 	case errors.Is(err, errBadFrame):
