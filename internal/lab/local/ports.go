@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"headroom/internal/core/plan"
 )
@@ -105,7 +106,11 @@ func (c claims) fill(p *plan.Plan) error {
 	return nil
 }
 
+// isFree holds up forks meanwhile. A child would keep the port until it had started its program,
+// and the edge that is given the port could find it taken.
 func isFree(addr string) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	l, err := net.Listen("tcp", addr)
 	return err == nil && l.Close() == nil
 }
