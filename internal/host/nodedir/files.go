@@ -24,6 +24,7 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
+	"headroom/internal/host/pki"
 )
 
 // Names that operators and other commands use.
@@ -37,7 +38,7 @@ const (
 	clusterFile = "headroom.json"
 	nodeFile    = "node.json"
 	planFile    = "plan.cbor"
-	caCertFile  = "ca.crt"
+	caCertFile  = pki.AuthoritiesFile
 	caKeyFile   = "ca.key"
 	certFile    = "node.pem"
 	nodesDir    = "nodes"

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"sync"
@@ -18,14 +19,20 @@ import (
 	"headroom/internal/core/unit"
 )
 
+// AuthoritiesFile lies beside a node's certificate, and names the authorities that its folder trusts.
+const AuthoritiesFile = "ca.crt"
+
 // Identity is a running node's certificate, and its judge of its peers'. It reads its file again for
 // each handshake, so a renewal needs neither a restart nor a signal.
 type Identity struct {
-	id       unit.NodeID
-	path     string
-	inFolder []*x509.Certificate // These are the authorities that the node's folder names.
-	trust    atomic.Pointer[trust]
-	log      *slog.Logger
+	id    unit.NodeID
+	path  string
+	trust atomic.Pointer[trust]
+	log   *slog.Logger
+
+	// trusting orders the changes of trust. No file is read under it, because a plan must not wait for the disk.
+	trusting sync.Mutex
+	inFolder []*x509.Certificate // These are the authorities that the node's folder has named.
 
 	mu        sync.Mutex
 	text      []byte // This is the file as last read, good or bad.
@@ -57,6 +64,8 @@ func (i *Identity) explain(err error) error {
 
 // SetKeys follows a plan's word on whom to trust, and reports whether that has changed.
 func (i *Identity) SetKeys(cluster string, keys plan.Keys) bool {
+	i.trusting.Lock()
+	defer i.trusting.Unlock()
 	if old := i.trust.Load(); old.cluster == cluster && reflect.DeepEqual(old.keys, keys) {
 		return false
 	}
@@ -64,9 +73,24 @@ func (i *Identity) SetKeys(cluster string, keys plan.Keys) bool {
 	return true
 }
 
+// readAuthorities trusts the authorities that have been added to the folder. A node that was down or cut
+// off while the CA was replaced can learn of the new one in no other way, since no peer would talk to it.
+func (i *Identity) readAuthorities() {
+	text, _ := os.ReadFile(filepath.Join(filepath.Dir(i.path), AuthoritiesFile))
+	named, _ := ParseCertificates(text) // A file that is missing or half copied adds nothing.
+	i.trusting.Lock()
+	defer i.trusting.Unlock()
+	if added := slices.DeleteFunc(named, func(ca *x509.Certificate) bool { return slices.ContainsFunc(i.inFolder, ca.Equal) }); len(added) > 0 {
+		old := i.trust.Load()
+		i.inFolder = slices.Concat(i.inFolder, added)
+		i.trust.Store(newTrust(i.inFolder, old.cluster, old.keys))
+	}
+}
+
 // Check says why peers would refuse the certificate in use, if they would.
 func (i *Identity) Check() error {
-	if err := i.trust.Load().verifyOwn(i.certificate().Leaf); err != nil {
+	own := i.certificate()
+	if err := i.trust.Load().verifyOwn(own.Leaf); err != nil {
 		return i.explain(err)
 	}
 	return nil
@@ -95,6 +119,9 @@ func (i *Identity) certificate() *tls.Certificate {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	text, readErr := os.ReadFile(i.path)
+	if i.refusedBy != nil || !bytes.Equal(text, i.text) {
+		i.readAuthorities()
+	}
 	t := i.trust.Load()
 	if bytes.Equal(text, i.text) && (i.refusedBy == nil || i.refusedBy == t) {
 		return i.current
@@ -147,6 +174,7 @@ func (i *Identity) AcceptConfig() *tls.Config {
 // DialConfig reaches one node of this cluster, and refuses any other found at its address.
 // It is for one connection.
 func (i *Identity) DialConfig(to unit.NodeID) *tls.Config {
+	own := i.certificate() // A new certificate may bring its authority with it, so it is read first.
 	t := i.trust.Load()
 	return &tls.Config{
 		MinVersion:       tls.VersionTLS13,
@@ -154,7 +182,7 @@ func (i *Identity) DialConfig(to unit.NodeID) *tls.Config {
 		ServerName:       NodeName(to),
 		VerifyConnection: func(state tls.ConnectionState) error { return t.refusal(state.PeerCertificates[0]) },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return i.certificate(), nil
+			return own, nil
 		},
 	}
 }

@@ -67,6 +67,23 @@ func TestACertificateThatCameBeforeItsCAIsTakenUpLater(t *testing.T) {
 	}
 }
 
+func TestARunningNodeThatMissedANewCATakesItFromItsFolder(t *testing.T) {
+	old, next := must(NewAuthority("ours")), must(NewAuthority("ours"))
+	files := map[string][]byte{"node.pem": must(next.Issue(Subject{ID: 1}, time.Hour)), AuthoritiesFile: next.CertPEM()}
+	for _, order := range [][]string{{"node.pem", AuthoritiesFile}, {AuthoritiesFile, "node.pem"}} {
+		missed, peer := holder(t, old, old, Subject{ID: 1}, plan.Keys{}), holder(t, next, next, Subject{ID: 2}, plan.Keys{})
+		for _, name := range order {
+			if shake(t, missed.DialConfig(2), peer.AcceptConfig()) {
+				t.Fatalf("%v: the two connect before %s is copied", order, name)
+			}
+			write(t, filepath.Join(filepath.Dir(missed.path), name), files[name])
+		}
+		if !shake(t, missed.DialConfig(2), peer.AcceptConfig()) || !shake(t, peer.DialConfig(1), missed.AcceptConfig()) {
+			t.Errorf("%v: the two do not connect", order)
+		}
+	}
+}
+
 // intermediate makes an authority under a company's root, and returns it as the operator's files.
 func intermediate(t *testing.T, root *Authority, validity time.Duration, change func(*x509.Certificate)) (cert, key string) {
 	t.Helper()
