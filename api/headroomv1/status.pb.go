@@ -787,10 +787,12 @@ type Link struct {
 	// The sum of the rates that were refused on it in about the last minute. Each retry counts.
 	RefusedKbps float64 `protobuf:"fixed64,9,opt,name=refused_kbps,json=refusedKbps,proto3" json:"refused_kbps,omitempty"`
 	// An operator has declared it cut.
-	Down          bool              `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Down   bool              `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
+	Labels map[string]string `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The classes for which edges hold more than a lowered limit. Each is rejected until that has drained.
+	DrainingClasses []string `protobuf:"bytes,12,rep,name=draining_classes,json=drainingClasses,proto3" json:"draining_classes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
@@ -896,6 +898,13 @@ func (x *Link) GetDown() bool {
 func (x *Link) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *Link) GetDrainingClasses() []string {
+	if x != nil {
+		return x.DrainingClasses
 	}
 	return nil
 }
@@ -1480,7 +1489,9 @@ type Share struct {
 	// The edge knows that the link is down.
 	Down bool `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
 	// What the steward holds of this link in the edge's fence.
-	FencedKbps    float64 `protobuf:"fixed64,11,opt,name=fenced_kbps,json=fencedKbps,proto3" json:"fenced_kbps,omitempty"`
+	FencedKbps float64 `protobuf:"fixed64,11,opt,name=fenced_kbps,json=fencedKbps,proto3" json:"fenced_kbps,omitempty"`
+	// Its parts of the link's class limits, most important first.
+	Limits        []*ClassShare `protobuf:"bytes,12,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1592,6 +1603,83 @@ func (x *Share) GetFencedKbps() float64 {
 	return 0
 }
 
+func (x *Share) GetLimits() []*ClassShare {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// ClassShare is an edge's part of what a class and all later ones may hold of a link.
+type ClassShare struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Class        string                 `protobuf:"bytes,1,opt,name=class,proto3" json:"class,omitempty"`
+	QuotaKbps    float64                `protobuf:"fixed64,2,opt,name=quota_kbps,json=quotaKbps,proto3" json:"quota_kbps,omitempty"`
+	ReservedKbps float64                `protobuf:"fixed64,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	// The edge has been told that the limit is reached.
+	Full          bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassShare) Reset() {
+	*x = ClassShare{}
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassShare) ProtoMessage() {}
+
+func (x *ClassShare) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
+func (*ClassShare) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ClassShare) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *ClassShare) GetQuotaKbps() float64 {
+	if x != nil {
+		return x.QuotaKbps
+	}
+	return 0
+}
+
+func (x *ClassShare) GetReservedKbps() float64 {
+	if x != nil {
+		return x.ReservedKbps
+	}
+	return 0
+}
+
+func (x *ClassShare) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
 // Backup is another edge that keeps a copy of this one's log.
 type Backup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1603,7 +1691,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1703,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1716,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Backup) GetEdge() string {
@@ -1712,7 +1800,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\vcatching_up\x18\x04 \x01(\x01R\n" +
 	"catchingUp\x12#\n" +
 	"\rclock_suspect\x18\x05 \x01(\x01R\fclockSuspect\x12\x1b\n" +
-	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\"\xa1\x03\n" +
+	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\"\xcc\x03\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12#\n" +
@@ -1728,7 +1816,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\frefused_kbps\x18\t \x01(\x01R\vrefusedKbps\x12\x12\n" +
 	"\x04down\x18\n" +
 	" \x01(\bR\x04down\x125\n" +
-	"\x06labels\x18\v \x03(\v2\x1d.headroom.v1.Link.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\v \x03(\v2\x1d.headroom.v1.Link.LabelsEntryR\x06labels\x12)\n" +
+	"\x10draining_classes\x18\f \x03(\tR\x0fdrainingClasses\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\" \n" +
@@ -1790,7 +1879,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc8\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -1806,7 +1895,15 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x04down\x18\n" +
 	" \x01(\bR\x04down\x12\x1f\n" +
 	"\vfenced_kbps\x18\v \x01(\x01R\n" +
-	"fencedKbps\"9\n" +
+	"fencedKbps\x12/\n" +
+	"\x06limits\x18\f \x03(\v2\x17.headroom.v1.ClassShareR\x06limits\"z\n" +
+	"\n" +
+	"ClassShare\x12\x14\n" +
+	"\x05class\x18\x01 \x01(\tR\x05class\x12\x1d\n" +
+	"\n" +
+	"quota_kbps\x18\x02 \x01(\x01R\tquotaKbps\x12#\n" +
+	"\rreserved_kbps\x18\x03 \x01(\x01R\freservedKbps\x12\x12\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\"9\n" +
 	"\x06Backup\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1b\n" +
 	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp*\xc5\x01\n" +
@@ -1843,7 +1940,7 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
@@ -1861,56 +1958,58 @@ var file_headroom_v1_status_proto_goTypes = []any{
 	(*GetEdgeRequest)(nil),        // 13: headroom.v1.GetEdgeRequest
 	(*GetEdgeResponse)(nil),       // 14: headroom.v1.GetEdgeResponse
 	(*Share)(nil),                 // 15: headroom.v1.Share
-	(*Backup)(nil),                // 16: headroom.v1.Backup
-	nil,                           // 17: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 18: headroom.v1.Link.LabelsEntry
-	nil,                           // 19: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(*ClassShare)(nil),            // 16: headroom.v1.ClassShare
+	(*Backup)(nil),                // 17: headroom.v1.Backup
+	nil,                           // 18: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 19: headroom.v1.Link.LabelsEntry
+	nil,                           // 20: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	20, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	21, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
 	5,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
 	6,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
 	8,  // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
 	7,  // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
 	8,  // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
 	4,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	21, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	22, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
 	0,  // 8: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	20, // 9: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	21, // 9: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
 	7,  // 10: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
 	1,  // 11: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	17, // 12: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	20, // 13: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	18, // 14: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	18, // 12: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	21, // 13: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	19, // 14: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
 	8,  // 15: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
 	12, // 16: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
 	11, // 17: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
 	0,  // 18: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	20, // 19: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	21, // 20: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	20, // 21: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	21, // 19: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	22, // 20: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	21, // 21: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
 	7,  // 22: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
 	15, // 23: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	16, // 24: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	19, // 25: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	17, // 24: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	20, // 25: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
 	1,  // 26: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	20, // 27: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	20, // 28: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	20, // 29: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	20, // 30: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	2,  // 31: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	9,  // 32: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	13, // 33: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	3,  // 34: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	10, // 35: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	14, // 36: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	34, // [34:37] is the sub-list for method output_type
-	31, // [31:34] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	21, // 27: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	21, // 28: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	21, // 29: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	21, // 30: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	16, // 31: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	2,  // 32: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	9,  // 33: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	13, // 34: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	3,  // 35: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	10, // 36: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	14, // 37: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	35, // [35:38] is the sub-list for method output_type
+	32, // [32:35] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -1924,7 +2023,7 @@ func file_headroom_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -87,21 +87,28 @@ func withAdmin(cmd *cobra.Command, to *target, run func(*admin) error) error {
 	return printJSON(cmd.OutOrStdout(), a.result)
 }
 
-// runningPlan fetches the plan in force. If the steward that orders changes has no leader, that is
-// the newest plan of any edge in reach.
+// runningPlan fetches the newest plan for a command that only shows it.
 func runningPlan(cmd *cobra.Command, to *target) (*plan.Plan, error) {
 	a, err := connectAdmin(cmd, to)
 	if err != nil {
 		return nil, err
 	}
 	defer a.close()
-	p, _, err := a.getPlan(false)
-	if status.Code(err) == codes.Unavailable {
-		if p, _, err = a.getPlan(true); err == nil {
-			cmd.PrintErrln("Note: the steward that orders changes has no leader, so this is the newest that the edges in reach have.")
-		}
+	p, certain, err := a.newestPlan()
+	if err == nil && !certain {
+		cmd.PrintErrln("Note: the steward that orders changes has no leader, so this is the newest that the edges in reach have.")
 	}
 	return p, plainError(err)
+}
+
+// newestPlan fetches the plan in force. If the steward that orders changes has no leader, it is not
+// certain, and is the newest plan of any edge in reach.
+func (a *admin) newestPlan() (p *plan.Plan, certain bool, err error) {
+	if p, _, err = a.getPlan(false); status.Code(err) != codes.Unavailable {
+		return p, true, err
+	}
+	p, _, err = a.getPlan(true)
+	return p, false, err
 }
 
 // say talks to the operator.

@@ -173,7 +173,7 @@ func (a *admin) finish(old, now *plan.Plan, err error) error {
 func (a *admin) reportSpread(version plan.Version) {
 	var cluster *v1.GetClusterResponse
 	behind := func(s *v1.Steward) bool { return plan.Version(s.PlanVersion) < version }
-	draining := func(l *v1.Link) bool { return l.ExcessKbps > 0 }
+	draining := func(l *v1.Link) bool { return l.ExcessKbps > 0 || len(l.DrainingClasses) > 0 }
 	err := persist(a.cmd.Context(), spreadPatience, func() error {
 		ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
 		defer cancel()
@@ -197,9 +197,14 @@ func (a *admin) reportSpread(version plan.Version) {
 		}
 	}
 	for _, l := range cluster.Links {
-		if draining(l) {
-			a.result.Draining = append(a.result.Draining, l.Id)
-			a.say("%s is still draining: edges hold %s more than its new capacity. 'headroom link %[1]s' follows it.\n", l.Id, roundedRate(l.ExcessKbps))
+		if !draining(l) {
+			continue
 		}
+		excess := roundedRate(l.ExcessKbps) + " more than its new capacity"
+		if l.ExcessKbps == 0 {
+			excess = "more than its new limit for " + someOf(l.DrainingClasses)
+		}
+		a.result.Draining = append(a.result.Draining, l.Id)
+		a.say("%s is still draining: edges hold %s. 'headroom link %[1]s' follows it.\n", l.Id, excess)
 	}
 }

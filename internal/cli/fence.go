@@ -14,6 +14,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
 )
 
@@ -128,12 +129,18 @@ func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, e
 	if err != nil {
 		return nil, nil, err
 	}
+	var p *plan.Plan
+	if !keep { // The plan says where to look for an edge that seems dead. The folder may be old, or not at hand.
+		if p, _, err = a.newestPlan(); err != nil {
+			return nil, nil, err
+		}
+	}
 	each := make(map[*v1.EdgeSummary]*[]frozen, len(edges))
 	for _, e := range edges {
 		each[e] = new([]frozen)
 	}
 	_, skipped = forEach(edges, (*v1.EdgeSummary).GetId, func(e *v1.EdgeSummary) (err error) {
-		*each[e], err = a.lookAt(cluster, e, keep)
+		*each[e], err = a.lookAt(p, cluster, e, keep)
 		return err
 	})
 	for _, e := range edges {
@@ -142,7 +149,7 @@ func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, e
 	return found, skipped, nil
 }
 
-func (a *admin) lookAt(cluster *v1.GetClusterResponse, e *v1.EdgeSummary, keep bool) ([]frozen, error) {
+func (a *admin) lookAt(p *plan.Plan, cluster *v1.GetClusterResponse, e *v1.EdgeSummary, keep bool) ([]frozen, error) {
 	if keep && !e.Answers && (e.Health == v1.Health_HEALTH_SILENT || e.Health == v1.Health_HEALTH_STOPPED) && !e.Fenced {
 		return nil, nil
 	}
@@ -156,7 +163,7 @@ func (a *admin) lookAt(cluster *v1.GetClusterResponse, e *v1.EdgeSummary, keep b
 		return nil, err
 	case keep:
 		return nil, nil
-	case a.answersDirectly(e.Id):
+	case a.answersDirectly(p, e.Id):
 		return nil, errors.New("it is cut off from its peers, but running, so its quota may be in use")
 	case e.QuotaKbps == 0 && !e.Fenced && !e.Awaited && !unsure:
 		return nil, nil
@@ -177,13 +184,12 @@ func inDoubt(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
 }
 
 // answersDirectly reports whether an edge that its peers cannot reach still serves callers.
-func (a *admin) answersDirectly(name string) bool {
-	if !a.hasFolder() {
+func (a *admin) answersDirectly(p *plan.Plan, name string) bool {
+	id, ok := placement.NodeNamed(p, name)
+	if !ok {
 		return false
 	}
-	direct := *a.to
-	direct.api, direct.edge = "", name
-	edge, err := direct.oneEdge()
+	edge, err := a.to.dial(name, p.Nodes[id].APIAddr)
 	if err != nil {
 		return false
 	}

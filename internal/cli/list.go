@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/host/nodedir"
 )
@@ -21,7 +23,8 @@ func newListCommand() *cobra.Command {
 		Long: `List an edge's live reservations, soonest to expire first.
 
 One marked "unconfirmed" was read from a disk or backup that may be out of date.
-One marked "stranded" lies on a link that is down, and no protection path has room for it.`,
+One marked "stranded" lies on a link that is down, and has not been moved to a protection path.
+With --json, eventCursor is where 'headroom events --after' goes on from this listing.`,
 		Example: "  headroom list --edge edge-001 --owner home-17",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -36,6 +39,10 @@ One marked "stranded" lies on a link that is down, and no protection path has ro
 			stalled := time.AfterFunc(callTimeout, func() { cancel(errors.New("the edge did not answer in time")) })
 			defer stalled.Stop()
 
+			cursor, err := eventCursor(ctx, edge)
+			if err != nil {
+				return cmp.Or(context.Cause(ctx), plainError(err))
+			}
 			var all listing
 			incomplete := false
 			for r, err := range edge.ListOwner(ctx, owner) {
@@ -52,7 +59,7 @@ One marked "stranded" lies on a link that is down, and no protection path has ro
 			}
 			all.sort()
 			if to.json {
-				return all.printJSON(cmd.OutOrStdout(), incomplete)
+				return all.printJSON(cmd.OutOrStdout(), incomplete, cursor)
 			}
 			return all.print(cmd.OutOrStdout())
 		},
@@ -60,4 +67,14 @@ One marked "stranded" lies on a link that is down, and no protection path has ro
 	to.register(cmd, nodedir.ClientFile, "the `ID` of the edge")
 	cmd.Flags().StringVar(&owner, "owner", "", "list only this owner's reservations")
 	return cmd
+}
+
+// eventCursor returns a cursor whose later events cover all that a listing begun now may miss.
+func eventCursor(ctx context.Context, edge *connection) (cursor string, _ error) {
+	err := persist(ctx, probeTimeout, func() error {
+		page, err := edge.Admission.List(ctx, &v1.ListRequest{PageSize: 1})
+		cursor = page.GetEventCursor()
+		return err
+	}, codes.Unavailable, codes.ResourceExhausted)
+	return cursor, err
 }

@@ -61,7 +61,7 @@ func (l *listing) sort() {
 }
 
 // printJSON writes what printMessage would for one ListResponse that held them all.
-func (l *listing) printJSON(out io.Writer, incomplete bool) error {
+func (l *listing) printJSON(out io.Writer, incomplete bool, eventCursor string) error {
 	w := bufio.NewWriter(out)
 	fmt.Fprint(w, "{\n  \"reservations\": [")
 	separator := "\n    "
@@ -81,7 +81,7 @@ func (l *listing) printJSON(out io.Writer, incomplete bool) error {
 	if len(l.rows) > 0 {
 		fmt.Fprint(w, "\n  ")
 	}
-	fmt.Fprintf(w, "],\n  \"nextPageToken\": \"\",\n  \"incomplete\": %t\n}\n", incomplete)
+	fmt.Fprintf(w, "],\n  \"nextPageToken\": \"\",\n  \"incomplete\": %t,\n  \"eventCursor\": %q\n}\n", incomplete, eventCursor)
 	return w.Flush()
 }
 

@@ -32,10 +32,10 @@ func TestAListingInJSONIsOneListResponseSoonestFirst(t *testing.T) {
 		l.sort()
 		var text bytes.Buffer
 		var got v1.ListResponse
-		if err := l.printJSON(&text, true); err != nil {
+		if err := l.printJSON(&text, true, "c1"); err != nil {
 			t.Fatal(err)
 		}
-		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true}) {
+		if err := protojson.Unmarshal(text.Bytes(), &got); err != nil || !proto.Equal(&got, &v1.ListResponse{Reservations: all, Incomplete: true, EventCursor: "c1"}) {
 			t.Errorf("%v in %s", err, &text)
 		}
 	}

@@ -39,13 +39,18 @@ func plainError(err error) error {
 	case errors.Is(err, operator.ErrNotAdmin):
 		return fmt.Errorf("this needs a valid admin token; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
 	case s.Code() == codes.PermissionDenied && strings.Contains(s.Message(), "admin"):
-		return fmt.Errorf("%s: this needs an admin token; give the cluster's %s, by --dir or --credential", s.Message(), nodedir.AdminFile)
+		return fmt.Errorf("%s; give the cluster's %s or another admin token, by --dir or --credential", s.Message(), nodedir.AdminFile)
+	case s.Code() == codes.Unauthenticated:
+		return fmt.Errorf("%s; give a valid one with --credential FILE, as 'headroom token add --out FILE' makes it", s.Message())
+	case s.Code() == codes.OutOfRange:
+		return fmt.Errorf("%s, which 'headroom list --json' shows as eventCursor", s.Message())
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "no application protocol"):
 		return errors.New("that is not an edge's api address; it may be its peer address")
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "does not look like a TLS handshake"):
 		return errors.New("that address does not serve TLS; an edge on loopback takes http")
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "unknown authority"):
-		return errors.New("the edge is not of the cluster that the credential is for; check --dir or --credential")
+		return errors.New("the edge is not of the cluster that the credential is for, or one of the two is from before a change of CA; " +
+			"check --dir or --credential, and see 'headroom cert trust' and 'headroom cert renew'")
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "server preface: http2"):
 		return errors.New("that address does not serve plain gRPC; if it is an edge's, use https")
 	case s.Code() == codes.Unavailable && strings.HasPrefix(s.Message(), "connection error"):

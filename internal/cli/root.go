@@ -32,7 +32,7 @@ func addCommands(root *cobra.Command) {
 		}
 	}
 	group("Run a cluster:", newUpCommand(), newCheckCommand(), newInitCommand(), newEdgeCommand(), newCertCommand())
-	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newListCommand(), newEventsCommand())
+	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newGetCommand(), newListCommand(), newEventsCommand())
 	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newTopologyCommand(), newApplyCommand(), newRetireCommand(),
 		newTokenCommand(), newFinishUpgradeCommand())
 	group("Answer a fault:", newLinkDownCommand(), newLinkUpCommand(), newFenceCommand(), newAttestCommand(), newRefoundCommand(), newPutBackCommand(),
@@ -71,7 +71,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 		SilenceUsage:  true,
 	}
 	addCommands(root)
-	root.SetArgs(append([]string{}, args...)) // cobra takes nil to mean os.Args
+	root.SetArgs(append([]string{}, args...)) // Cobra would take nil to mean os.Args.
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -53,8 +53,18 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	fmt.Fprintf(w, "Backups: %s.\n\n", cmp.Or(strings.Join(backups, ", "), "none"))
 
 	t := newTable(w, "LINK", "STEWARD", "QUOTA", "RESERVED", "SLACK", "STATE")
+	row := func(name, steward string, quota, reserved float64, state string) {
+		t.row(name, steward, roundedRate(quota), roundedRate(reserved), roundedRate(max(quota-reserved, 0)), state)
+	}
 	for _, s := range e.Shares {
-		t.row(s.Link, s.Steward, roundedRate(s.QuotaKbps), roundedRate(s.ReservedKbps), roundedRate(max(s.QuotaKbps-s.ReservedKbps, 0)), shareState(s))
+		row(s.Link, s.Steward, s.QuotaKbps, s.ReservedKbps, shareState(s))
+		for _, limit := range s.Limits {
+			state := ""
+			if limit.Full {
+				state = "limit reached: admits this class and later ones only from slack"
+			}
+			row("  class "+limit.Class, "", limit.QuotaKbps, limit.ReservedKbps, state)
+		}
 	}
 	return t.end()
 }

@@ -33,8 +33,8 @@ const (
 type target struct {
 	dir, edge, api, credential string
 
-	credentialName string             // its file in the cluster's folder
-	avoid          string             // an edge that anyEdge must not pick
+	credentialName string             // It names the credential's file in the cluster's folder.
+	avoid          string             // The method anyEdge does not pick this edge.
 	moving         *topology.Topology // The edges may be at its addresses already. It is set only by apply.
 	json           bool
 }

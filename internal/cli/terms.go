@@ -46,7 +46,7 @@ func (t *terms) request() (*v1.ReserveRequest, error) {
 		at := strings.LastIndex(text, "@")
 		kbps, err := rateFlag("--option", text[at+1:])
 		if err != nil {
-			return nil, err
+			return nil, usagef("%w; a choice is RATE, PATH@RATE, or PATH@ for a path alone", err)
 		}
 		r.Options = append(r.Options, &v1.Option{Path: text[:max(at, 0)], Kbps: kbps})
 	}

@@ -37,7 +37,7 @@ are written to cluster.json in the folder. Each edge logs to nodes/EDGE/edge.log
 			cluster, err := local.Start(ctx, config)
 			if err != nil {
 				if ctx.Err() != nil {
-					return nil //nolint:nilerr // it was told to stop, and has
+					return nil //nolint:nilerr // It was told to stop, and it has.
 				}
 				return err
 			}

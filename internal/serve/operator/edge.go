@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -61,6 +63,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		if a.Fenced {
 			lastHeard, fencedUntil = max(lastHeard, a.LastHeard), max(fencedUntil, a.FenceUntil)
 		}
+		limits := describeClassShares(p, a.Limits)
 		for _, share := range a.Links {
 			if int(share.Link) >= len(p.Links) {
 				continue
@@ -73,7 +76,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 				Link: link.Name, Steward: p.Stewards[link.Steward].Name,
 				QuotaKbps: float64(share.Quota), ReservedKbps: float64(share.Used), Full: share.Full,
 				CheckedIn: a.CheckedIn, CutOff: a.CutOff, Fenced: a.Fenced, Horizon: timestamp(a.Horizon),
-				Down: share.Down, FencedKbps: float64(share.Fenced),
+				Down: share.Down, FencedKbps: float64(share.Fenced), Limits: limits[share.Link],
 			})
 		}
 	}
@@ -82,4 +85,18 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		out.Backups = append(out.Backups, &v1.Backup{Edge: nodeName(p, b.Node), CaughtUp: b.CaughtUp})
 	}
 	return out
+}
+
+// describeClassShares sorts an edge's shares of class limits by their links.
+func describeClassShares(p *plan.Plan, shares []view.Share) map[unit.LinkID][]*v1.ClassShare {
+	shares = slices.DeleteFunc(slices.Clone(shares), func(s view.Share) bool { return p.Limit(s.Link) == nil })
+	slices.SortFunc(shares, func(a, b view.Share) int { return cmp.Compare(p.Limit(a.Link).Class, p.Limit(b.Link).Class) })
+	byLink := map[unit.LinkID][]*v1.ClassShare{}
+	for _, s := range shares {
+		l := p.Limit(s.Link)
+		byLink[l.Link] = append(byLink[l.Link], &v1.ClassShare{
+			Class: p.Classes[l.Class].Name, QuotaKbps: float64(s.Quota), ReservedKbps: float64(s.Used), Full: s.Full,
+		})
+	}
+	return byLink
 }

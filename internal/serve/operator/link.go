@@ -27,9 +27,15 @@ func DescribeLinks(p *plan.Plan, books *view.Steward) (links []*v1.Link) {
 			refused[r.Link] += r.Rate
 		}
 	}
+	draining := map[unit.LinkID][]string{}
+	for _, b := range books.Limits {
+		if l := p.Limit(b.Link); l != nil && b.Quota+b.Fenced > l.Capacity {
+			draining[l.Link] = append(draining[l.Link], p.Classes[l.Class].Name)
+		}
+	}
 	for _, l := range books.Links {
 		if link := describeLink(p, l); link != nil {
-			link.RefusedKbps = float64(refused[l.Link])
+			link.RefusedKbps, link.DrainingClasses = float64(refused[l.Link]), draining[l.Link]
 			links = append(links, link)
 		}
 	}
@@ -44,7 +50,7 @@ func describeLink(p *plan.Plan, l view.Link) *v1.Link {
 	if planned.Capacity == 0 && held == 0 {
 		return nil
 	}
-	reserved := min(l.Reserved, l.Quota-l.Silent) // a report can be older than a return
+	reserved := min(l.Reserved, l.Quota-l.Silent) // A report can be older than a return.
 	return &v1.Link{
 		Id:           planned.Name,
 		Steward:      p.Stewards[planned.Steward].Name,

@@ -65,7 +65,7 @@ type Service struct {
 	node   Node
 	admins Admins
 
-	leaders    sync.Map // unit.StewardID to the unit.NodeID that last answered as its leader
+	leaders    sync.Map // It maps a unit.StewardID to the unit.NodeID that last answered as its leader.
 	committing sync.Mutex
 	cluster    cache[*v1.GetClusterResponse]
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	v1 "headroom/api/headroomv1"
@@ -180,18 +181,20 @@ func doubtProblems(p *plan.Plan, edges []standing) []*v1.Problem {
 }
 
 func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
-	var down, over []string
+	var down, over, limited []string
 	for _, l := range links {
 		if l.Down {
 			down = append(down, l.Id)
 		}
 		if l.ExcessKbps > 0 {
 			over = append(over, l.Id)
+		} else if len(l.DrainingClasses) > 0 {
+			limited = append(limited, fmt.Sprintf("%s (%s)", l.Id, strings.Join(l.DrainingClasses, ", ")))
 		}
 	}
 	if len(down) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing.",
+			Text:   "These links have been declared down: " + placement.SomeOf(down) + ". They admit and extend nothing, and what is still reserved on them is stranded.",
 			Remedy: fmt.Sprintf("Once the fibre is mended, run 'headroom link-up %s'.", target(down, "LINK")),
 		})
 	}
@@ -199,6 +202,12 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 		problems = append(problems, &v1.Problem{
 			Text:   "These links hold more than their lowered capacity: " + placement.SomeOf(over) + ". They admit nothing until that has drained.",
 			Remedy: "Wait for reservations to end, or release some. Do not reduce the real link before then.",
+		})
+	}
+	if len(limited) > 0 {
+		problems = append(problems, &v1.Problem{
+			Text:   "These links hold more of a class than its lowered limit: " + placement.SomeOf(limited) + ". That class and later ones are rejected until it has drained.",
+			Remedy: "Wait for reservations to end, or release some.",
 		})
 	}
 	return problems
