@@ -65,6 +65,7 @@ func TestACrowdLetsAConnectionBeHeard(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const crowd, each = 1000, 4
 	near, far := pair(t)
+	writer := must(Wrap(far)) // Its writes keep the processor, so the crowd cannot pass one that the system holds up.
 	slicer := must(NewSlicer(each))
 	defer slicer.Close()
 	var served atomic.Int32
@@ -72,7 +73,7 @@ func TestACrowdLetsAConnectionBeHeard(t *testing.T) {
 	for range crowd {
 		all.Go(func() {
 			if slicer.Wait(); served.Add(1) == crowd/10 {
-				_, _ = far.Write([]byte{1})
+				_, _ = writer.Write([]byte{1})
 			}
 			for spin := time.Now(); time.Since(spin) < 5*time.Microsecond; {
 				continue

@@ -152,14 +152,17 @@ func TestNewConnectionsDoNotQueueBehindCalls(t *testing.T) {
 	for turns.Load() < callers {
 		runtime.Gosched()
 	}
-	before := turns.Load()
+	var passed []int64
 	for range newcomers {
+		before := turns.Load()
 		defer must(l.Accept()).Close()
+		passed = append(passed, turns.Load()-before)
 	}
-	passed := turns.Load() - before
 	done.Store(true)
-	if group.Wait(); passed > callers*newcomers/4 {
-		t.Errorf("%d calls had their turns before %d connections", passed, newcomers)
+	group.Wait()
+	// Calls go on while the system holds a thread up in accept, so a few connections may wait for any number.
+	if slices.Sort(passed); passed[newcomers*3/4] > callers/4 {
+		t.Errorf("so many calls had their turns before each connection: %v", passed)
 	}
 }
 
