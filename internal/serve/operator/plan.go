@@ -280,7 +280,7 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 			return needed("steward %q has not taken up the newest topology", steward)
 		case slices.Contains(h.Books.Voters, node) || slices.Contains(h.Books.Learners, node):
 			return needed("%q is still a member of steward %q", name, steward)
-		case h.Books.HoldsFor(node): // once it is retired, a refounding would not wait for it
+		case h.Books.HoldsFor(node): // Once it is retired, a refounding would not wait for it.
 			return needed("%q still holds quota from steward %q, until its reservations end", name, steward)
 		}
 	}

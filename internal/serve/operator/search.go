@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	askTimeout  = 1500 * time.Millisecond // allows for a first connection across a wide network
-	waveDelay   = 150 * time.Millisecond  // how long a silent node holds up asking others
+	askTimeout  = 1500 * time.Millisecond // It allows for a first connection across a wide network.
+	waveDelay   = 150 * time.Millisecond  // A silent node holds up the asking of others for this long.
 	waveSize    = 8
 	maxParallel = 64
 )
@@ -144,7 +144,7 @@ func (s *Service) survey(ctx context.Context, steward unit.StewardID) []heard {
 			return nil
 		})
 	}
-	_ = group.Wait() // failures are in all
+	_ = group.Wait() // The failures are in all.
 	return all
 }
 

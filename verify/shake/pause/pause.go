@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	drawnOf256 = 8
+	drawnOf256 = 16
 	longest    = 20 * time.Millisecond
 
 	// A statement is held up on so many first visits, and then ever more rarely, so that loops still end.
