@@ -116,13 +116,13 @@ func (a *admin) endFences(target string, keep, yes bool) error {
 func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, err error) {
 	// One running edge needs no look at the whole cluster, which dead machines can make slow.
 	if isOneEdge(target) {
-		edge, err := a.getEdge(target)
+		edge, err := a.getReadyEdge(target)
 		if status.Code(err) != codes.Unavailable {
 			f, err := inDoubt(edge, err)
 			return f, nil, err
 		}
 		if keep {
-			return nil, nil, fmt.Errorf("%w; --keep-restored needs it running", plainError(err))
+			return nil, nil, needsItRunning(err)
 		}
 	}
 	cluster, edges, err := a.edgesOf(target)
@@ -155,12 +155,12 @@ func (a *admin) lookAt(p *plan.Plan, cluster *v1.GetClusterResponse, e *v1.EdgeS
 	}
 	// What a steward without a leader holds for the edge is not in its summary.
 	unsure := slices.ContainsFunc(cluster.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
-	edge, err := a.getEdge(e.Id)
+	edge, err := a.getReadyEdge(e.Id)
 	switch {
 	case status.Code(err) != codes.Unavailable:
 		return inDoubt(edge, err)
 	case keep && e.Fenced:
-		return nil, err
+		return nil, needsItRunning(err)
 	case keep:
 		return nil, nil
 	case a.answersDirectly(p, e.Id):
@@ -169,6 +169,21 @@ func (a *admin) lookAt(p *plan.Plan, cluster *v1.GetClusterResponse, e *v1.EdgeS
 		return nil, nil
 	}
 	return []frozen{{name: e.Id, dead: e, seenAt: cluster.GatheredAt}}, nil
+}
+
+func needsItRunning(err error) error {
+	return fmt.Errorf("%w; --keep-restored needs it running", plainError(err))
+}
+
+// getReadyEdge gives an edge that has just started a while to check in, since only then is its fence known.
+func (a *admin) getReadyEdge(name string) (edge *v1.GetEdgeResponse, err error) {
+	_ = persist(a.cmd.Context(), adminPatience, func() error { // The caller explains an edge that is still not ready.
+		if edge, err = a.getEdge(name); err == nil && !edge.Ready {
+			return status.Error(codes.Aborted, edge.Waiting)
+		}
+		return nil
+	}, codes.Aborted)
+	return edge, err
 }
 
 func inDoubt(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {

@@ -53,6 +53,8 @@ func plainError(err error) error {
 			"check --dir or --credential, and see 'headroom cert trust' and 'headroom cert renew'")
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "server preface: http2"):
 		return errors.New("that address does not serve plain gRPC; if it is an edge's, use https")
+	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "server preface") && strings.Contains(s.Message(), "use of closed"):
+		return errors.New("the edge takes the connection, but does not answer; it may be paused or overloaded")
 	case s.Code() == codes.Unavailable && strings.HasPrefix(s.Message(), "connection error"):
 		_, cause, _ := strings.Cut(s.Message(), "transport: ")
 		return fmt.Errorf("cannot reach the edge: %s", strings.NewReplacer(`\"`, "", `"`, "").Replace(cmp.Or(cause, s.Message())))

@@ -30,7 +30,9 @@ func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
 			})
 		}
 	}
-	for _, kind := range edgeProblems {
+	// A steward without a leader may hold quota for any edge.
+	unsure := slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
+	for _, kind := range slices.Concat(silentProblems(unsure), edgeProblems) {
 		var names []string
 		var horizon time.Time
 		for _, e := range c.Edges {
@@ -109,19 +111,33 @@ func is(health v1.Health) func(*v1.EdgeSummary) bool {
 	return func(e *v1.EdgeSummary) bool { return e.Health == health }
 }
 
-var edgeProblems = []struct {
+// edgeProblem is something that can be wrong with several edges at once.
+type edgeProblem struct {
 	has               func(*v1.EdgeSummary) bool
 	text, cost        string
 	remedy            func(names []string) string
 	critical, freezes bool
-}{{
-	has:  func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && !e.Answers },
-	text: "These edges are silent", cost: "Their quota is frozen.", critical: true, freezes: true,
-	remedy: func(names []string) string {
-		return fmt.Sprintf("Power up or reconnect them. For one that stays dark, 'headroom fence end %s' attests that its machine is off and that "+
-			"none of its reservations carries traffic, and frees its quota.", target(names, "EDGE"))
-	},
-}, {
+}
+
+// silentProblems tells the dark edges that freeze quota from those whose quota has returned or been freed.
+func silentProblems(unsure bool) []edgeProblem {
+	dark := func(e *v1.EdgeSummary) bool { return e.Health == v1.Health_HEALTH_SILENT && !e.Answers }
+	holds := func(e *v1.EdgeSummary) bool { return unsure || e.QuotaKbps > 0 || e.Fenced || e.Awaited }
+	return []edgeProblem{{
+		has:  func(e *v1.EdgeSummary) bool { return dark(e) && holds(e) },
+		text: "These edges are silent", cost: "Their quota is frozen.", critical: true, freezes: true,
+		remedy: func(names []string) string {
+			return fmt.Sprintf("Power up or reconnect them. For one that stays dark, 'headroom fence end %s' attests that its machine is off and that "+
+				"none of its reservations carries traffic, and frees its quota.", target(names, "EDGE"))
+		},
+	}, {
+		has:  func(e *v1.EdgeSummary) bool { return dark(e) && !holds(e) },
+		text: "These edges are silent", cost: "No quota is held for them, and their callers cannot reserve.", critical: true,
+		remedy: fixed("Power up or reconnect them, or remove them with 'headroom retire'."),
+	}}
+}
+
+var edgeProblems = []edgeProblem{{
 	has: func(e *v1.EdgeSummary) bool {
 		return e.Fenced && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
 	},

@@ -53,6 +53,21 @@ func TestALeaderlessStewardsRemedyFollowsItsMembers(t *testing.T) {
 	}
 }
 
+func TestOnlyASilentEdgeThatMayHoldQuotaIsSaidToFreezeIt(t *testing.T) {
+	for _, c := range []struct {
+		quota  float64
+		leader string
+		frozen bool
+	}{{1, "e1", true}, {0, "", true}, {0, "e1", false}} {
+		problems := findProblems(&v1.GetClusterResponse{
+			Stewards: []*v1.Steward{{Id: "s", Leader: c.leader}}, Edges: []*v1.EdgeSummary{{Id: "e0", Health: v1.Health_HEALTH_SILENT, QuotaKbps: c.quota}},
+		})
+		if last := problems[len(problems)-1]; !strings.Contains(last.Text, "silent: e0") || strings.Contains(last.Remedy, "fence end") != c.frozen {
+			t.Errorf("%+v: got %v", c, problems)
+		}
+	}
+}
+
 func TestAnEdgesHealthIsItsLatestWord(t *testing.T) {
 	well := view.Standing{SilentFor: time.Second, Condition: view.Condition{Release: "v2"}}
 	stalled := view.Standing{SilentFor: 5 * time.Second, Condition: view.Condition{Release: "v2", DiskStalled: true}}

@@ -40,3 +40,18 @@ func TestACutOffEdgeIsFoundRunningWithoutTheClustersFolder(t *testing.T) {
 	c.do(workload.Cut, "e1")
 	fails(t, "but running", "fence", "end", "e1", "--yes", "--api", c.Edges()[1].API, "--credential", filepath.Join(c.dir, "admin.json"))
 }
+
+func TestFenceEndWaitsForAnEdgeThatHasJustStarted(t *testing.T) {
+	c := startTrusting(t, 4, "false")
+	c.admits("held", "e1", "9Gbps")
+	c.do(workload.PowerOff, "e1")
+	c.do(workload.Cut, "e1")
+	c.do(workload.Restart, "e1")
+	eventually(t, func() error { return c.prints("not ready", "status e1") })
+	ended := make(chan error, 1)
+	go func() { ended <- c.prints("have ended", "fence end e1 --keep-restored --yes --edge e1") }()
+	check(t, c.prints("not ready", "status e1"))
+	c.do(workload.Heal, "all")
+	check(t, <-ended)
+	check(t, c.prints(`"unconfirmed": false`, "get held --json --edge e1"))
+}
