@@ -14,7 +14,10 @@ import (
 // a freeze is excused while the wall clock does not show it, until a peer answers.
 
 // shows is the gain of the wall clock on the monotonic one beyond which a freeze has shown.
-const shows = 100 * time.Millisecond
+// A node may put a further gain of twice maxDrift down to its oscillator.
+func shows(within time.Duration) time.Duration {
+	return 100*time.Millisecond + within*2*maxDrift/1_000_000
+}
 
 // blindness is the freezes that one boot of a machine has been through.
 type blindness struct {
@@ -28,23 +31,24 @@ type blindness struct {
 // reading is a machine's clocks at one step of a process.
 type reading struct {
 	boot   int
+	mono   unit.Mono
 	gap    unit.Time // the wall clock less the monotonic one
 	missed time.Duration
 }
 
 type freeze struct {
 	length time.Duration
-	gap    unit.Time // as the process had last read it
+	before reading // the process's last
 }
 
 // readClocks notes any freeze since a machine's last step. It must be called in every step.
 func (t *trial) readClocks(m *world.Machine) *machineState {
 	n, clocks := t.states[m], m.Clock.Read()
-	now := reading{boot: m.Boots, gap: clocks.Wall - unit.Time(clocks.Mono), missed: m.Clock.Missed}
+	now := reading{boot: m.Boots, mono: clocks.Mono, gap: clocks.Wall - unit.Time(clocks.Mono), missed: m.Clock.Missed}
 	if length := now.missed - n.last.missed; now.boot != n.last.boot { // a new boot takes nothing for granted
 		n.blindness = blindness{}
 	} else if length > 0 {
-		n.freezes = append(n.freezes, freeze{length, n.last.gap})
+		n.freezes = append(n.freezes, freeze{length, n.last})
 		n.untold, n.hinted = n.untold+length, map[unit.NodeID]time.Duration{}
 	}
 	n.last = now
@@ -55,7 +59,7 @@ func (t *trial) readClocks(m *world.Machine) *machineState {
 func (t *trial) blind(m *world.Machine) (hidden time.Duration) {
 	n := t.readClocks(m)
 	for _, f := range n.freezes {
-		if n.last.gap.Sub(f.gap) <= shows {
+		if n.last.gap.Sub(f.before.gap) <= shows(n.last.mono.Sub(f.before.mono)) {
 			hidden += f.length
 		}
 	}

@@ -74,6 +74,7 @@ var faults = []fault{
 	{"refounding", 1, disks | members | refoundings, (*trial).destroyAndRefound},
 	behindItsBack,
 	{"start from an old sealed log", 3, clones | disks | refoundings, (*trial).restartFromSealed},
+	{"replaced machine booted again", 3, clones | refoundings, (*trial).reviveAny},
 	{"backup that answers late", 2, disks | refoundings, (*trial).fetchLate},
 }
 

@@ -81,13 +81,23 @@ func (t *trial) destroy(s unit.StewardID, onlyReplicas bool) bool {
 	return true
 }
 
-// refound keeps at it until a steward is past the given generation.
+// refound first powers off every machine that another has replaced, as the operator must attest.
 func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
+	for _, old := range t.Originals {
+		if old.PowerOff(); t.focus == refoundings && t.chance(0.5) {
+			t.later(t.moment(), func() { t.revive(old) })
+		}
+	}
+	t.keepRefounding(s, generation)
+}
+
+// keepRefounding goes on until a steward is past the given generation.
+func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	p := t.Plan()
 	if p.Stewards[s].Generation > generation {
 		return
 	}
-	t.After(t.millis(100, 500), func() { t.refound(s, generation) })
+	t.After(t.millis(100, 500), func() { t.keepRefounding(s, generation) })
 	down := slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return t.Machines[id].Running() && !t.Machines[id].Unplugged })
 	next, err := placement.Refound(p, s, down, t.Time())
 	switch {
@@ -99,6 +109,21 @@ func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
 	default:
 		t.propose(next)
 	}
+}
+
+// revive boots a machine that was replaced and powered off, as if nobody had removed its service.
+// One that holds or would found a replica is left off, since that replica would have gone back.
+func (t *trial) revive(old *world.Machine) bool {
+	founds := slices.ContainsFunc(t.Plan().Stewards, func(s plan.Steward) bool { return slices.Contains(s.Founders, old.ID) })
+	if old.Booted() || founds || t.isMember(old.ID) || len(replicasIn(old.Disk.Logs())) > 0 {
+		return false
+	}
+	t.StartOn(old)
+	return true
+}
+
+func (t *trial) reviveAny() bool {
+	return len(t.Originals) > 0 && t.revive(pick(t.rand, t.Originals...))
 }
 
 // restartFromSealed stops an edge cleanly, lets it run on for a while, and then starts it from the disk

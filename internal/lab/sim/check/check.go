@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
@@ -67,7 +66,6 @@ type edge struct {
 	streams      map[uint64]*eventRecord
 	closed       map[unit.RunID]*incarnation // the runs that have begun a clean stop
 	crashes      int
-	confirmed    bool // its disk has recorded that every steward checked in one of its runs
 	excused      bool // something has happened to it that may rightly put it in doubt
 	forfeited    bool // an operator has had its quota taken
 }
@@ -144,7 +142,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	before := p.view
 	p.node, p.view = n, n.Edge()
 	p.readPlan()
-	if p.at(recovery.Restoring) && c.lostItsWitness(p.edge, &before) {
+	if p.at(recovery.Restoring) && c.lostItsWitness(&before) {
 		c.Excuse(m.ID)
 	}
 	c.follow(p)
@@ -166,9 +164,6 @@ func (c *Checker) Stepped(m *world.Machine, n Node) {
 	p := c.observe(m, n)
 	if p.at(recovery.Closed) {
 		p.edge.closed[p.view.Saved.Run] = p.incarnation
-	}
-	if p.at(recovery.Serving, recovery.InDoubt) && m.Disk.Unsynced(disk.LogID{Kind: disk.Edge}) == 0 && !m.Holding() {
-		p.edge.confirmed = true
 	}
 	c.readSlack(p)
 	for _, s := range n.Hosted() {

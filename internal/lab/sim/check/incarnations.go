@@ -61,11 +61,9 @@ func (p *process) unsure() bool { return p.edge.excused && !p.at(recovery.Servin
 
 // lostItsWitness reports whether a new run had yet to check in at a steward that has not heard from
 // its edge since it was refounded. That steward cannot say whether another run has followed the log.
-// A trusted disk needs no such word, unless its log goes back to init's folder with no full check-in since.
-// A log that came from a copy or a backup needs no excuse here, because the fault that moved it gave one.
-func (c *Checker) lostItsWitness(e *edge, v *view.Edge) bool {
+func (c *Checker) lostItsWitness(v *view.Edge) bool {
 	starting := v.Stage == recovery.Unvouched.String() || v.Stage == recovery.Vouched.String() || v.Stage == recovery.CheckingIn.String()
-	return starting && (!v.DiskTrusted || !e.confirmed) && slices.ContainsFunc(v.Accounts, func(a view.Account) bool {
+	return starting && slices.ContainsFunc(v.Accounts, func(a view.Account) bool {
 		generation, books := c.plan.Stewards[a.Steward].Generation, c.Ledger(a.Steward)
 		known := books.Generation == generation && slices.ContainsFunc(books.Edges, func(s view.Standing) bool { return s.Node == v.Node })
 		return !a.CheckedIn && generation > 0 && !known

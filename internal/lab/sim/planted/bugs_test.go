@@ -20,40 +20,51 @@ var census = flag.Int("census", 0, "run this many seeds on each altered core, an
 const maxSeeds = 5000
 
 // bug is one rule broken, by replacing some text in a file of the core. In the new text, BUG
-// stands for a condition that is true when this is the bug that was planted.
+// stands for a condition that is true when this is the bug that was planted. A rule that the core
+// keeps in several places takes an entry for each, under one name.
 type bug struct {
 	name            string
 	want            check.Name
+	script          string // the test of package rig that catches it, where chaos would need many seeds
 	file, old, with string
 }
 
+const byChaos = ""
+
 // caughtIn returns the line that names the bug's violation, or nil. Where unbacked quota is so much
-// that it exceeds the link too, the checker gives that graver name.
+// that it exceeds the link too, the checker gives that graver name. Two leaders may first show as a
+// grant that one of their ledgers lacks.
 func (b *bug) caughtIn(out []byte) []byte {
 	names := string(b.want)
-	if b.want == check.UnbackedQuota {
+	switch {
+	case b.want == check.UnbackedQuota:
 		names += "|" + string(check.OverGranted) + "|" + string(check.Overbooked)
+	case b.want == check.LedgersDiffer && b.script != byChaos:
+		names += "|" + string(check.UnbackedQuota)
 	}
 	return regexp.MustCompile(` (` + names + `) at \d.*`).Find(out)
 }
 
 func TestEachPlantedBugIsCaughtByName(t *testing.T) {
-	bugs := slices.Concat(escrowBugs, recoveryBugs, trafficBugs)
+	bugs := slices.Concat(escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, clockBugs, trafficBugs)
 	altered := sources{} // one build holds them all, each behind its name in the environment
 	for _, b := range bugs {
 		altered.replace(t, b.file, regexp.QuoteMeta(b.old), strings.ReplaceAll(b.with, "BUG", fmt.Sprintf("(planted == %q)", b.name)))
 		pkg := path.Dir(b.file)
-		altered[pkg+"/planted.go"] = fmt.Sprintf(`package %s; import "os"; var planted = os.Getenv("PLANTED")`, pkg)
+		altered[pkg+"/planted.go"] = fmt.Sprintf(`package %s; import "os"; var planted = os.Getenv("PLANTED")`, path.Base(pkg))
 	}
 	hunt, scripts := altered.build(t, "hunt", "build", "./testdata/hunt"), altered.build(t, "scripts", "test", "-c", "-vet=off", "../rig")
-	for _, b := range bugs {
+	for _, b := range slices.CompactFunc(bugs, func(a, b bug) bool { return a.name == b.name }) {
 		t.Run(b.name, func(t *testing.T) {
+			if b.script != byChaos && *census == 0 {
+				t.Parallel() // A hunt takes every core, but a script takes one.
+			}
 			var cmd *exec.Cmd
-			switch script, scripted := scriptFor[b.name]; {
+			switch {
 			case *census > 0:
 				cmd = exec.CommandContext(t.Context(), hunt, "-seeds", fmt.Sprint(*census))
-			case scripted:
-				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+script+"$")
+			case b.script != byChaos:
+				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+b.script+"$", "-test.failfast")
 			default:
 				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(maxSeeds))
 			}

@@ -32,7 +32,7 @@ func (s sources) replace(t *testing.T, file, pattern, with string) {
 	}
 	re := regexp.MustCompile(pattern)
 	if n := len(re.FindAllString(s[file], -1)); n != 1 {
-		t.Fatalf("%s matches %q %d times, not once; bring this test up to date with it", file, pattern, n)
+		t.Errorf("%s matches %q %d times, not once; bring this test up to date with it", file, pattern, n)
 	}
 	s[file] = re.ReplaceAllLiteralString(s[file], with)
 }
@@ -44,6 +44,9 @@ func (s sources) build(t *testing.T, name, command string, args ...string) (prog
 		if t.Helper(); err != nil {
 			t.Fatal(err)
 		}
+	}
+	if t.Failed() { // The list is out of date.
+		t.FailNow()
 	}
 	dir := t.TempDir()
 	if *keep != "" {

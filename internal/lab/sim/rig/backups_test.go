@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 )
 
 // These stories are about what the backups give back after a lost disk.
@@ -80,7 +81,7 @@ func (s *stage) expectRestored(edge unit.NodeID, ids []string) {
 	s.Run(3 * time.Second)
 	for _, id := range ids {
 		if a := s.ask(edge, call.Request{Op: call.Get, ID: id}); a.Outcome != call.OK {
-			s.fatalf("an old admit reads as %+v", a)
+			s.failf(check.Lost, "an old admit reads as %+v", a)
 		}
 	}
 }
@@ -103,7 +104,7 @@ func TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead(t *testing.T) {
 				s.fatalf("a repeat of a live admit is answered %+v", a)
 			}
 			if a := s.ask(edge, released); a.Outcome == call.OK {
-				s.fatalf("a released id is admitted again")
+				s.failf(check.Revived, "a released id is admitted again")
 			}
 			s.Run(100 * time.Millisecond)
 		}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -86,10 +85,7 @@ func TestOfTwoCheckInsThatSawTheSameAccountOnlyOneWins(t *testing.T) {
 		s.stop(edge)
 		clone := s.Replace(edge)
 		clone.Disk.RollBack(original.Disk.Image())
-		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { // No backup learns of either run.
-			ship, ok := m.(*wire.Ship)
-			return ok && from == edge && len(ship.Parts) > 0
-		}
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == edge && ships(m) } // No backup learns of either run.
 		original.SetTrap(&world.Trap{When: func(m wire.Message) bool { _, ok := m.(*wire.CheckIn); return ok }, Then: original.Pause})
 		s.StartOn(original)
 		s.within(time.Second, "the first has its check-in in hand", func() bool { return !original.Running() })
@@ -212,9 +208,7 @@ func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testi
 		}
 		s.startAll(s.Others()...)
 		s.Run(2 * time.Second)
-		for id := range unit.StewardID(len(s.Plan().Stewards)) {
-			s.refound(id)
-		}
+		s.refoundAll()
 		s.within(5*time.Second, "every edge is ready", s.ready(s.Others()...))
 		for range 20 {
 			if a := s.ask(1, onCore(s, most)); a.Outcome == call.OK {
@@ -223,28 +217,12 @@ func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testi
 			s.Run(100 * time.Millisecond)
 		}
 		for _, id := range s.Others() {
-			s.EndFences(id, true, func(err error) {
-				if err != nil {
-					s.t.Error(err)
-				}
-			})
+			s.keepRestored(id)
 		}
 		s.expectNoFence()
 		s.obtain(2*time.Second, "an admit", 1, onCore(s, most))
 		s.expectOrdinary(0, kept)
 	})
-}
-
-func (s *stage) refound(id unit.StewardID) {
-	s.t.Helper()
-	next, err := placement.Refound(s.Plan(), id, nil, s.Time())
-	if err != nil {
-		s.fatalf("%v", err)
-	}
-	via, _, _ := s.Leader(plan.Arbiter)
-	s.Machines[via].Do(func() { _ = s.Node(via).ProposePlan(next) })
-	s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
-	s.Run(time.Second)
 }
 
 func TestATailThatReadsAsZerosIsNoticed(t *testing.T) {
@@ -335,14 +313,14 @@ func TestARenamedLinkKeepsItsBooks(t *testing.T) {
 		edge, r := s.bystander(), s.request("out", most, time.Hour)
 		s.obtain(2*time.Second, "an admit", edge, r)
 		s.change(func(net *topology.Topology) { net.Links[core].ID, net.Links[core].Was = "CKT-42", "core" })
-		if a := s.ask(edge, r); !slices.Contains(a.Reservation.Links, "CKT-42") {
-			s.fatalf("the reservation reads as %+v", a)
-		}
 		for range 20 {
 			if a := s.ask(s.region("west")[0], s.request("out", most, time.Hour)); a.Outcome != call.Rejected {
 				s.fatalf("another edge is answered %+v", a)
 			}
 			s.Run(50 * time.Millisecond)
+		}
+		if a := s.ask(edge, r); !slices.Contains(a.Reservation.Links, "CKT-42") {
+			s.fatalf("the reservation reads as %+v", a)
 		}
 	})
 }

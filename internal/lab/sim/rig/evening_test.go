@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
 )
 
 // An evening is a script with an operator's real terms, in which no wrong fence or lost admit can
@@ -131,7 +132,7 @@ func (s *stage) expectOrdinary(edge unit.NodeID, ids []string) {
 func (s *stage) expectNoFence() {
 	s.t.Helper()
 	if !s.Await(5*time.Second, tick, func() bool { return s.Disorder() == "" }) {
-		s.fatalf("%s", s.Disorder())
+		s.failf(check.Stuck, "%s", s.Disorder())
 	}
 }
 
@@ -167,7 +168,6 @@ func (s *stage) change(edit func(*topology.Topology)) {
 	if err != nil {
 		s.fatalf("%v", err)
 	}
-	arbiter, _, _ := s.Leader(plan.Arbiter)
-	s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
+	s.propose(next)
 	s.within(5*time.Second, "every edge has the plan", func() bool { return s.Plan().Version == next.Version && s.Disorder() == "" })
 }

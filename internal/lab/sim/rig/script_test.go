@@ -8,7 +8,10 @@ import (
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
@@ -90,12 +93,19 @@ func (s *stage) fatalf(format string, args ...any) {
 	s.t.Fatalf(format, args...)
 }
 
+// failf is fatalf for a breach that has one of the checker's names.
+func (s *stage) failf(name check.Name, format string, args ...any) {
+	s.t.Helper()
+	s.Check.Fail(name, format, args...)
+	s.t.Fatal(s.Check.Violation())
+}
+
 // within runs until something has happened, which must take no longer than limit in simulated time.
 func (s *stage) within(limit time.Duration, what string, done func() bool) {
 	s.t.Helper()
 	began := s.Now()
 	if !s.Await(limit, tick, done) {
-		s.fatalf("not within %v: %s", limit, what)
+		s.failf(check.Stuck, "not within %v: %s", limit, what)
 	}
 	s.t.Logf("after %v: %s", s.Now()-began, what)
 }
@@ -175,6 +185,21 @@ func (s *stage) leaderOf(link unit.LinkID) unit.NodeID {
 		s.fatalf("link %d has no leader", link)
 	}
 	return id
+}
+
+func (s *stage) inStage(edge unit.NodeID, stage recovery.Stage) func() bool {
+	return func() bool { return s.Check.Edge(edge).Stage == stage.String() }
+}
+
+// propose offers the next plan to the steward that orders them.
+func (s *stage) propose(next *plan.Plan) {
+	s.t.Helper()
+	var arbiter unit.NodeID
+	s.within(5*time.Second, "a node can take the plan", func() (led bool) {
+		arbiter, _, led = s.Leader(plan.Arbiter)
+		return led || next.Rank().Arbiter > s.Plan().Rank().Arbiter
+	})
+	s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
 }
 
 // bystander is a northern edge that leads no steward, other than the given ones.

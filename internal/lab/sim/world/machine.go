@@ -39,6 +39,7 @@ type Machine struct {
 
 	marks   map[disk.LogID][]byte    // the boot mark; nil while the power is off
 	callers map[unit.NodeID]*Machine // which of a node's machines it last heard from
+	beside  *Machine                 // see ShareBoot
 	stopped func()                   // set during a clean stop
 
 	refusesAfter int // the start after which it last hung up

@@ -39,21 +39,18 @@ func (m *Machine) Start() error {
 		m.Clock.zero = w.now - Span{0, time.Minute}.Draw(w.Rand)
 	}
 	m.wakeAt, m.alarmAt = never, never
-	marks := maps.Clone(m.marks)
-	for key, value := range marks {
-		marks[key] = append([]byte{}, value...)
-	}
 	p, err := w.Open(Boot{
-		Self:     m.ID,
-		Rand:     rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64())),
-		Founder:  m.Disk.founder,
-		Copied:   m.Disk.copied,
-		PutBack:  m.Disk.PutBack,
-		Physical: m.Physical,
-		Marks:    marks,
-		Env:      effects{m},
-		Logs:     m.Disk.contents(),
-		Now:      m.Clock.Read(),
+		Self:      m.ID,
+		Rand:      rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64())),
+		Founder:   m.Disk.founder,
+		Copied:    m.Disk.copied,
+		PutBack:   m.Disk.PutBack,
+		Physical:  m.Physical,
+		Marks:     cloneMarks(m.marks),
+		Contested: m.beside != nil && m.beside.Up(),
+		Env:       effects{m},
+		Logs:      m.Disk.contents(),
+		Now:       m.Clock.Read(),
 	})
 	if err != nil {
 		return err
@@ -61,6 +58,19 @@ func (m *Machine) Start() error {
 	m.Process = p
 	m.wakeBy(w.now)
 	return nil
+}
+
+func cloneMarks(marks map[disk.LogID][]byte) map[disk.LogID][]byte {
+	marks = maps.Clone(marks)
+	for key, value := range marks {
+		marks[key] = append([]byte{}, value...)
+	}
+	return marks
+}
+
+// ShareBoot makes the machine stand for a second folder on another one, whose boot mark and uptime its next process finds.
+func (m *Machine) ShareBoot(with *Machine) {
+	m.beside, m.marks, m.Clock.zero = with, cloneMarks(with.marks), with.Clock.zero
 }
 
 // Booted reports whether the machine has a boot mark from an earlier start.

@@ -33,23 +33,24 @@ type Process interface {
 
 // Boot is what a process finds when its machine starts it.
 type Boot struct {
-	Self     unit.NodeID
-	Rand     *rand.Rand
-	Founder  bool
-	Copied   bool
-	PutBack  bool
-	Physical bool
-	Marks    map[disk.LogID][]byte // what earlier processes of this boot left in the boot mark
-	Env      env.Env
-	Logs     map[disk.LogID]disk.Contents
-	Now      unit.Instant
+	Self      unit.NodeID
+	Rand      *rand.Rand
+	Founder   bool
+	Copied    bool
+	PutBack   bool
+	Physical  bool
+	Contested bool                  // another process of the node holds the boot mark
+	Marks     map[disk.LogID][]byte // what earlier processes of this boot left in the boot mark
+	Env       env.Env
+	Logs      map[disk.LogID]disk.Contents
+	Now       unit.Instant
 }
 
 // Config is the configuration of a node whose folder holds the plan p.
 func (b Boot) Config(p *plan.Plan) node.Config {
 	return node.Config{
 		Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied, PutBack: b.PutBack,
-		Physical: b.Physical, Boot: disk.Boot{Marks: b.Marks},
+		Physical: b.Physical, Boot: disk.Boot{Marks: b.Marks, Contested: b.Contested},
 	}
 }
 

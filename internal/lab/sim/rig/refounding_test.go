@@ -1,0 +1,186 @@
+package rig_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
+)
+
+// A refounded steward knows only what the edges tell it. In these stories one of them would tell it too little.
+
+// refound gives a steward a new generation, whose founders are none of the edges that are away.
+func (s *stage) refound(id unit.StewardID, away ...unit.NodeID) {
+	s.t.Helper()
+	next, err := placement.Refound(s.Plan(), id, away, s.Time())
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	s.propose(next)
+	s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
+	s.Run(time.Second)
+}
+
+func (s *stage) refoundAll(away ...unit.NodeID) {
+	s.t.Helper()
+	for id := range unit.StewardID(len(s.Plan().Stewards)) {
+		s.refound(id, away...)
+	}
+}
+
+// is reports whether a message has a type.
+func is[M wire.Message](m wire.Message) bool {
+	_, ok := m.(M)
+	return ok
+}
+
+// ships reports whether a message gives a backup any of a log.
+func ships(m wire.Message) bool {
+	ship, ok := m.(*wire.Ship)
+	return ok && len(ship.Parts) > 0
+}
+
+// outsider is an edge that is no steward's member.
+func (s *stage) outsider() unit.NodeID {
+	s.t.Helper()
+	for _, id := range slices.Backward(s.Others()) {
+		if len(s.Node(id).Hosted()) == 0 {
+			return id
+		}
+	}
+	s.fatalf("every edge holds a replica")
+	return 0
+}
+
+// dropCopies has an edge's backups lose its log.
+func (s *stage) dropCopies(edge unit.NodeID) {
+	for _, keeper := range s.Plan().Nodes[edge].Backups {
+		s.Machines[keeper].Kill()
+		s.Machines[keeper].Disk.Corrupt(disk.LogID{Kind: disk.Backup, N: uint32(edge)})
+		s.Start(keeper)
+	}
+}
+
+// Only the stewards heard of the run that followed the sealed log, and they are all refounded.
+func TestAnOldSealedLogDoesNotLiftARefoundedStewardsFence(t *testing.T) {
+	type story struct {
+		trust  plan.Trust
+		goBack func(s *stage, m *world.Machine, sealed *world.Image)
+	}
+	for name, c := range map[string]story{
+		"put back":  {plan.TrustNever, func(_ *stage, m *world.Machine, sealed *world.Image) { m.Disk.RollBack(sealed) }},
+		"copied":    {plan.TrustAlways, func(_ *stage, m *world.Machine, sealed *world.Image) { m.Disk.Restore(sealed) }},
+		"inherited": {plan.TrustAlways, func(_ *stage, m *world.Machine, _ *world.Image) { m.Disk.Wipe() }},
+		"as init made it": {plan.TrustAlways, func(s *stage, m *world.Machine, _ *world.Image) {
+			m.Disk.RollBack(world.New(world.Config{}).Add().Disk.Image())
+			s.dropCopies(m.ID)
+		}},
+		"stopped once more": {plan.TrustAlways, func(s *stage, m *world.Machine, sealed *world.Image) {
+			m.Disk.Restore(sealed)
+			s.Net.Blocked = func(_, to unit.NodeID, m2 wire.Message) bool { return to == m.ID && is[*wire.Standing](m2) }
+			s.Start(m.ID)
+			s.within(time.Second, "it is vouched for", s.inStage(m.ID, recovery.Vouched))
+			s.stop(m.ID)
+			s.Net.Blocked = nil
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			evening(t, c.trust, func(s *stage) {
+				edge := s.outsider()
+				m := s.Machines[edge]
+				s.stop(edge)
+				sealed := m.Disk.Image()
+				s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == edge && ships(m) }
+				s.Start(edge)
+				ids := s.viewers(edge, 20)
+				m.PowerOff()
+				s.Net.Blocked = nil
+				s.Check.Excuse(edge)
+				c.goBack(s, m, sealed)
+				s.refoundAll(edge)
+				s.Start(edge)
+				s.expectHeld(edge, ids)
+			})
+		})
+	}
+}
+
+func TestAnEdgeInDoubtDoesNotLiftARefoundedStewardsFence(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		ids := s.viewers(edge, 20)
+		s.Machines[edge].PowerOff()
+		s.refoundAll(edge)
+		s.Start(edge)
+		s.expectHeld(edge, ids)
+	})
+}
+
+func TestReservationsThatAreBeingKeptOutliveARefounding(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		ids := s.viewers(edge, 20)
+		s.Machines[edge].PowerOff()
+		s.Start(edge)
+		s.expectHeld(edge, ids)
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			report, ok := m.(*wire.Report)
+			return ok && from == edge && report.Group.Generation == 0
+		}
+		s.keepRestored(edge)
+		s.Run(100 * time.Millisecond)
+		s.refoundAll()
+		s.expectNoFence()
+		s.expectOrdinary(edge, ids)
+	})
+}
+
+func (s *stage) keepRestored(edge unit.NodeID) {
+	s.t.Helper()
+	s.EndFences(edge, true, func(err error) {
+		if err != nil {
+			s.t.Error(err)
+		}
+	})
+}
+
+// One edge is dead with most of a class's limit in use. Another has much of the link, but none of that limit.
+func TestAnEdgeClaimsOnlyWhatItHeldOfAClassLimit(t *testing.T) {
+	withClasses := func() *topology.Topology {
+		net := eveningNetwork(plan.TrustAlways)()
+		net.Classes = []plan.Class{{Name: "emergency", UpTo: plan.Whole}, {Name: "tv", UpTo: 50 * plan.Percent}}
+		return net
+	}
+	scriptOn(t, withClasses, 2, func(s *stage) {
+		request := func(class string) call.Request {
+			r := s.request("out", 4*unit.Gbps, time.Hour)
+			r.Class = class
+			return r
+		}
+		dead := s.outsider()
+		other, urgent := s.region("south")[0], request("emergency")
+		s.obtain(2*time.Second, "an admit", dead, request("tv"))
+		s.obtain(2*time.Second, "an admit", other, urgent)
+		s.Machines[dead].PowerOff()
+		heal := s.Isolate([]unit.NodeID{other})
+		s.refound(s.Plan().Links[core].Steward, dead, other)
+		s.ask(other, call.Request{Op: call.Release, ID: urgent.ID})
+		heal()
+		for range 2000 {
+			if a := s.ask(other, request("tv")); a.Outcome != call.Rejected {
+				s.fatalf("it is answered %+v", a)
+			}
+			s.Run(tick)
+		}
+		s.obtain(time.Second, "an admit of the other class", other, s.request("home", unit.Mbps, time.Hour))
+	})
+}
