@@ -42,12 +42,13 @@ type options struct {
 func (o *options) skips(phase string) bool { return slices.Contains(strings.Split(o.skip, ","), phase) }
 
 var experiments = map[string]func(context.Context, *rig) error{
-	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint, "features": features,
+	"top": top, "calls": calls, "restart": restart, "overload": overload, "footprint": footprint, "features": features, "cost": cost,
 }
 
 const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
 
   top        the highest rate of reserves, each later released, with p99 within 5 ms
+  cost       the processor time of a plain reserve and its release, in batches
   calls      Get, Extend, Modify, List, compaction and a mass expiry, and the admits beside them
   features   classes, groups, options, owners, wait and events, each through each transport
   restart    from kill -9 to the first admit, and the admits after it
