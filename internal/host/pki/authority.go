@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -106,8 +105,8 @@ func ParseAuthority(certPEM, keyPEM []byte) (*Authority, error) {
 
 // LoadAuthority reads an authority that the operator brings, and checks that it can sign for nodes.
 func LoadAuthority(certFile, keyFile string) (*Authority, error) {
-	cert, certErr := os.ReadFile(certFile)
-	key, keyErr := os.ReadFile(keyFile)
+	cert, certErr := readSmall(certFile)
+	key, keyErr := readSmall(keyFile)
 	if err := errors.Join(certErr, keyErr); err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"os"
 )
 
 // credentialFormat is the version of a credential file's layout.
@@ -33,7 +32,7 @@ func (a *Authority) NewCredential() Credential { return NewCredential(a.CertPEM(
 // LoadCredential reads a client.json or an admin.json.
 func LoadCredential(path string) (Credential, error) {
 	var c Credential
-	text, err := os.ReadFile(path)
+	text, err := readSmall(path)
 	if err != nil {
 		return c, err
 	}
