@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"go.yaml.in/yaml/v4"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 	"headroom/internal/lab/bench"
@@ -126,10 +126,13 @@ func (c *benchCluster) makeDir() error {
 }
 
 func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]local.Edge, error) {
-	// A topology has these same keys among its others, and JSON is YAML.
-	var list struct{ Edges []local.Edge }
-	if err := readInput(c.file, func(file *os.File) error { return yaml.NewDecoder(file).Decode(&list) }); err != nil {
+	listed, err := topology.LoadAddresses(c.file)
+	if err != nil {
 		return nil, fmt.Errorf("--cluster wants a cluster.json or a topology: %w", err)
+	}
+	var edges []local.Edge
+	for _, e := range listed {
+		edges = append(edges, local.Edge{ID: e.ID, API: e.API, Region: e.Region})
 	}
 	if c.credential != "" {
 		if err := useCredential(c.credential, cfg); err != nil {
@@ -140,12 +143,12 @@ func (c *benchCluster) find(_ *cobra.Command, cfg *bench.Config) ([]local.Edge, 
 	dir := filepath.Dir(c.file)
 	cfg.Fault = func(ctx context.Context, ev workload.Event) error { return local.SendFault(ctx, dir, ev) }
 	if c.skipFaults || !slices.ContainsFunc(cfg.Workload.Events, func(ev workload.Event) bool { return ev.Action != workload.Shift }) {
-		return list.Edges, nil
+		return edges, nil
 	}
 	if err := cfg.Fault(context.Background(), workload.Event{Action: workload.Shift}); err != nil {
 		return nil, fmt.Errorf("the workload has faults, which only a cluster of 'headroom up' accepts; give --nodes in place of --cluster, or --skip-faults (%w)", err)
 	}
-	return list.Edges, nil
+	return edges, nil
 }
 
 func (c *benchCluster) stop() error {

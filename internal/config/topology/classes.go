@@ -5,13 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"go.yaml.in/yaml/v4"
-
 	"headroom/internal/core/plan"
 )
 
 // classes reads the list of classes. A class without a limit has that of the class before it.
-func (p *parser) classes(n *yaml.Node) {
+func (p *parser) classes(n *node) {
 	lines := map[string]int{}
 	before := plan.Class{UpTo: plan.Whole}
 	for _, item := range p.list(n, "classes", plan.MaxClasses) {
@@ -31,10 +29,10 @@ func (p *parser) classes(n *yaml.Node) {
 }
 
 // linkLimits reads a link's own limits, and returns them in the order of the classes.
-func (p *parser) linkLimits(n *yaml.Node, link string) []plan.Class {
+func (p *parser) linkLimits(n *node, link string) []plan.Class {
 	what := fmt.Sprintf("up_to of link %.70q", link)
 	entries, _ := p.entries(n, what, "a mapping from classes to shares, such as {tv: 80%}")
-	given, lines := map[string]*yaml.Node{}, map[string]int{}
+	given, lines := map[string]*node{}, map[string]int{}
 	for _, e := range entries {
 		name, ok := p.text(e.key, "a class id")
 		if ok && !slices.ContainsFunc(p.out.Classes, func(c plan.Class) bool { return c.Name == name }) {
@@ -60,14 +58,14 @@ func (p *parser) linkLimits(n *yaml.Node, link string) []plan.Class {
 }
 
 // nested refuses a limit that could never bind, which is a sign that the classes are in the wrong order.
-func (p *parser) nested(n *yaml.Node, before, class plan.Class) {
+func (p *parser) nested(n *node, before, class plan.Class) {
 	if class.UpTo > before.UpTo {
 		p.fail(n, "class %.70q may hold up to %s, but it counts towards the %s of %.70q, which is listed before it; list the most important class first",
 			class.Name, FormatShare(class.UpTo), FormatShare(before.UpTo), before.Name)
 	}
 }
 
-func (p *parser) share(n *yaml.Node, what string) (plan.Share, bool) {
+func (p *parser) share(n *node, what string) (plan.Share, bool) {
 	s, ok := p.text(n, what)
 	if !ok {
 		return 0, false

@@ -8,7 +8,6 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strconv"
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
@@ -16,80 +15,88 @@ import (
 	"golang.org/x/text/transform"
 )
 
+// pieceBytes is about how much of a large YAML file the library reads at a time.
+const pieceBytes = 64 << 10
+
 // decode returns the root of the file's one document, or else why there is none.
-func decode(data []byte) (*yaml.Node, Problem) {
+func decode(data []byte) (*node, Problem) {
 	if len(data) > MaxFileBytes {
 		return nil, Problem{Cause: fmt.Sprintf("the file is larger than the limit of %d MiB", MaxFileBytes>>20)}
 	}
-	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	switch {
-	case err != nil:
-		return nil, Problem{Cause: err.Error()}
-	case separators(data) > MaxValues:
-		return nil, Problem{Cause: fmt.Sprintf("the file has more than the limit of %d keys and values", MaxValues)}
+	if !utf8.Valid(data) { // It may be UTF-16.
+		var err error
+		if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
+			return nil, Problem{Cause: err.Error()}
+		}
+	}
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	b := builder{anchors: map[string]node{}}
+	var root *node
+	switch count := marks(data); {
+	case count > MaxValues:
+		return nil, Problem{Cause: tooManyValues}
 	case json.Valid(data) && utf8.Valid(data):
-		return decodeJSON(data)
-	}
-	return decodeYAML(data)
-}
-
-// separators counts the marks that can begin a key or a value. A tree takes about 180 bytes for each, so
-// they are counted before it is built.
-func separators(data []byte) (n int) {
-	for _, mark := range []string{",", ":", "[", "{", "? ", "?\n", "?\r", "?\t", "- ", "-\n", "-\r", "-\t"} {
-		n += bytes.Count(data, []byte(mark))
-	}
-	return n
-}
-
-// decodeJSON builds the tree that YAML would give. YAML's reader refuses some valid JSON, such as
-// an escaped character from beyond the Basic Multilingual Plane.
-func decodeJSON(data []byte) (*yaml.Node, Problem) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	document := &yaml.Node{}
-	open, line, read := []*yaml.Node{document}, 1, int64(0)
-	for len(open) > 1 || len(document.Content) == 0 {
-		token, err := decoder.Token()
-		if err != nil {
-			return nil, Problem{Line: line, Cause: "not valid JSON: " + err.Error()}
-		}
-		line, read = line+bytes.Count(data[read:decoder.InputOffset()], []byte("\n")), decoder.InputOffset()
-		if token == json.Delim(']') || token == json.Delim('}') {
-			open = open[:len(open)-1]
-			continue
-		}
-		n, parent := jsonNode(token, line), open[len(open)-1]
-		if parent.Content = append(parent.Content, n); n.Kind != yaml.ScalarNode {
-			open = append(open, n)
-		}
-	}
-	return document.Content[0], Problem{}
-}
-
-func jsonNode(token json.Token, line int) *yaml.Node {
-	n := &yaml.Node{Kind: yaml.ScalarNode, Line: line}
-	switch v := token.(type) {
-	case json.Delim:
-		if n.Kind = yaml.SequenceNode; v == '{' {
-			n.Kind = yaml.MappingNode
-		}
-	case string:
-		n.Value = v
-	case json.Number:
-		n.Value = v.String()
-	case bool:
-		n.Value = strconv.FormatBool(v)
+		root = b.fromJSON(data)
+	case tagDirective.Match(data):
+		return nil, Problem{Cause: "a topology has no use for a %TAG directive"}
+	case count > MaxEntryValues:
+		root = b.fromPieces(data, pieceBytes)
 	default:
-		n.Tag, n.Value = "!!null", "null"
+		root = b.fromPieces(data, len(data)+1)
+	}
+	return root, b.problem
+}
+
+// tagDirective would have the library copy a prefix of any length into every value.
+var tagDirective = regexp.MustCompile(`%TAG[ \t]+!`)
+
+// marks counts the characters that can begin a key, a value or a comment, so that a file with too many
+// can be refused before memory is spent on them.
+func marks(data []byte) (n int) {
+	for i, c := range data {
+		switch c {
+		case ',', ':', '[', '{':
+			n++
+		case '-', '?':
+			if i+1 == len(data) || !isWordByte(data[i+1]) {
+				n++
+			}
+		case '#':
+			if i == 0 || data[i-1] != '#' {
+				n++
+			}
+		}
 	}
 	return n
+}
+
+// fromPieces reads YAML, in pieces of about the given size.
+func (b *builder) fromPieces(data []byte, size int) (root *node) {
+	for p := range pieces(data, size) {
+		if marks(p.text) > MaxEntryValues {
+			b.fail(p.linesBefore+1, "more than %d keys, values and comments follow without a new link or edge, which is the limit in YAML but not in valid JSON", MaxEntryValues)
+			return nil
+		}
+		y, problem := decodeYAML(p.text, p.linesBefore)
+		if y == nil {
+			b.problem = problem
+		} else if n := b.fromYAML(y, p.linesBefore); p.continues {
+			b.join(*root, n)
+		} else {
+			root = &n
+		}
+		if !b.ok() {
+			return nil
+		}
+	}
+	return root
 }
 
 // bracketedStart matches the comments before a document in brackets, and then captures the start of its first line.
 var bracketedStart = regexp.MustCompile(`\A(?:[ \t]*(?:#.*)?\r?\n)*([ \t]*[\[{])`)
 
-func decodeYAML(data []byte) (*yaml.Node, Problem) {
+// decodeYAML gives the lines of a problem as the file has them.
+func decodeYAML(data []byte, linesBefore int) (*yaml.Node, Problem) {
 	// A document that begins with a bracket might be one long key, so the library would hold all of its
 	// tokens, at four times the tree's size. After a document marker it cannot be a key.
 	start := bracketedStart.FindSubmatchIndex(data)
@@ -97,23 +104,29 @@ func decodeYAML(data []byte) (*yaml.Node, Problem) {
 		data = slices.Concat(data[:start[2]], []byte("--- "), data[start[2]:])
 	}
 	var root *yaml.Node
-	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
+	loader, err := yaml.NewLoader(bytes.NewReader(data), yaml.WithV3Defaults(), yaml.WithPlugin(anyAlias{}))
+	if err != nil {
+		return nil, Problem{Cause: err.Error()}
+	}
+	for {
 		var doc yaml.Node
-		switch err := decoder.Decode(&doc); {
+		switch err := loader.Load(&doc); {
 		case errors.Is(err, io.EOF):
 			return root, Problem{Cause: "the file is empty; it needs max_ttl, links and edges"}
 		case err != nil:
-			return nil, syntaxProblem(data, start != nil, err)
+			problem := syntaxProblem(data, start != nil, linesBefore, err)
+			problem.Line += linesBefore
+			return nil, problem
 		case doc.Content[0].Tag == "!!null":
 		case root != nil:
-			return nil, Problem{Line: doc.Line, Cause: "a second document starts here; a topology is one"}
+			return nil, Problem{Line: doc.Line + linesBefore, Cause: "a second document starts here; a topology is one"}
 		default:
 			root = doc.Content[0]
 		}
 	}
 }
 
-func syntaxProblem(data []byte, bracketed bool, err error) Problem {
+func syntaxProblem(data []byte, bracketed bool, linesBefore int, err error) Problem {
 	e, ok := errors.AsType[*yaml.LoadError](err)
 	switch {
 	case !ok:
@@ -133,7 +146,7 @@ func syntaxProblem(data []byte, bracketed bool, err error) Problem {
 		line := 1 + bytes.Count(before, []byte("\n"))
 		return Problem{Line: line, Cause: "not valid YAML or JSON: a colon is followed by a no-break space; type a plain one"}
 	case e.ContextMark.Line > 0 && e.ContextMark.Line != e.Mark.Line:
-		return Problem{Line: e.Mark.Line, Cause: fmt.Sprintf("not valid YAML or JSON: %s, %s from line %d", e.Message, e.ContextMsg, e.ContextMark.Line)}
+		return Problem{Line: e.Mark.Line, Cause: fmt.Sprintf("not valid YAML or JSON: %s, %s from line %d", e.Message, e.ContextMsg, e.ContextMark.Line+linesBefore)}
 	}
 	return Problem{Line: e.Mark.Line, Cause: "not valid YAML or JSON: " + e.Message}
 }
@@ -145,8 +158,10 @@ var gluedKey = []byte(":\u00a0")
 
 // lineOf counts from one, and is empty outside the text.
 func lineOf(data []byte, line int) []byte {
-	if lines := bytes.SplitN(data, []byte("\n"), line+1); line > 0 && line <= len(lines) {
-		return lines[line-1]
+	for text := range bytes.Lines(data) {
+		if line--; line == 0 {
+			return text
+		}
 	}
 	return nil
 }

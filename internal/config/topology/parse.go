@@ -9,24 +9,57 @@ import (
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v4"
-
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
 // Load reads and checks a topology file. If its content is at fault, the error is a *FileError.
 func Load(path string) (*Topology, error) {
+	data, err := readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, data)
+}
+
+// readFile stops just past the limit on a file's size.
+func readFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, MaxFileBytes+1))
+	return io.ReadAll(io.LimitReader(f, MaxFileBytes+1))
+}
+
+// LoadAddresses reads only the id, region and api of each edge, from a topology or any other file that
+// lists edges as a topology does.
+func LoadAddresses(path string) ([]Edge, error) {
+	data, err := readFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return Parse(path, data)
+	root, problem := decode(data)
+	if root == nil {
+		return nil, &FileError{File: path, Problems: []Problem{problem}}
+	}
+	var w walker
+	find := func(n *node, what, key string) *node {
+		entries, _ := w.entries(n, what, "a mapping")
+		if i := slices.IndexFunc(entries, func(e entry) bool { return strings.EqualFold(e.key.text, key) && e.value.kind != null }); i >= 0 {
+			return entries[i].value
+		}
+		return nil
+	}
+	var edges []Edge
+	for _, n := range w.list(find(root, "the file", "edges"), "edges", MaxEdges) {
+		var e Edge
+		for key, field := range map[string]*string{"id": &e.ID, "region": &e.Region, "api": &e.API} {
+			*field, _ = w.text(find(n, "an edge", key), key)
+		}
+		edges = append(edges, e)
+	}
+	return edges, w.fileError(path)
 }
 
 // Parse checks the text of a topology, in YAML or JSON. The name stands for it in the error,
@@ -38,9 +71,8 @@ func Parse(name string, data []byte) (*Topology, error) {
 	}
 	p := parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, addressLines: map[string]int{}, wasLines: map[string]int{}}
 	p.file(root)
-	if len(p.problems) > 0 {
-		slices.SortStableFunc(p.problems, func(a, b Problem) int { return a.Line - b.Line })
-		return nil, &FileError{File: name, Problems: slices.Compact(p.problems)}
+	if err := p.fileError(name); err != nil {
+		return nil, err
 	}
 	return &p.out, nil
 }
@@ -54,10 +86,10 @@ type parser struct {
 	addressLines map[string]int
 	wasLines     map[string]int
 	hops         int
-	regionless   []*yaml.Node // edges
+	regionless   []*node // edges
 }
 
-func (p *parser) file(root *yaml.Node) {
+func (p *parser) file(root *node) {
 	f := p.fields(root, "the topology", []string{"max_ttl", "links", "edges"}, "lease", "trust_disk", "classes")
 	p.out.MaxTTL = p.duration(f["max_ttl"], "max_ttl")
 	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
@@ -77,7 +109,7 @@ func (p *parser) file(root *yaml.Node) {
 	}
 }
 
-func (p *parser) duration(n *yaml.Node, key string) time.Duration {
+func (p *parser) duration(n *node, key string) time.Duration {
 	s, ok := p.text(n, key)
 	if !ok {
 		return 0
@@ -91,7 +123,7 @@ func (p *parser) duration(n *yaml.Node, key string) time.Duration {
 	return d
 }
 
-func (p *parser) link(n *yaml.Node) {
+func (p *parser) link(n *node) {
 	f := p.fields(n, "a link", []string{"id", "capacity"}, "was", "up_to", "labels")
 	var link Link
 	link.ID, _ = p.checked(f["id"], "link id", CheckName)
@@ -116,11 +148,11 @@ func (p *parser) link(n *yaml.Node) {
 	}
 	// A faulty link is kept too, or every path over it would be reported as well.
 	p.links[link.ID] = unit.LinkID(len(p.out.Links))
-	p.linkLines = append(p.linkLines, f["id"].Line)
+	p.linkLines = append(p.linkLines, f["id"].Line())
 	p.out.Links = append(p.out.Links, link)
 }
 
-func (p *parser) edge(n *yaml.Node) {
+func (p *parser) edge(n *node) {
 	f := p.fields(n, "an edge", []string{"id"}, "region", "paths", "peer", "api", "trust_disk", "steward", "labels")
 	id, ok := p.checked(f["id"], "edge id", checkEdgeID)
 	if ok {
@@ -151,12 +183,12 @@ var (
 	preferenceWords = map[string]plan.Preference{"prefer": plan.Prefer, "avoid": plan.Avoid}
 )
 
-func (p *parser) trust(n *yaml.Node) plan.Trust {
+func (p *parser) trust(n *node) plan.Trust {
 	return choice(p, n, "trust_disk", "true or false", trustWords)
 }
 
 // choice reads one of a few words, in any letter case. An absent key gives the zero value.
-func choice[T any](p *parser, n *yaml.Node, key, allowed string, words map[string]T) T {
+func choice[T any](p *parser, n *node, key, allowed string, words map[string]T) T {
 	s, given := p.text(n, key)
 	v, known := words[strings.ToLower(s)]
 	if given && !known {
@@ -165,7 +197,7 @@ func choice[T any](p *parser, n *yaml.Node, key, allowed string, words map[strin
 	return v
 }
 
-func (p *parser) labels(n *yaml.Node) []plan.Label {
+func (p *parser) labels(n *node) []plan.Label {
 	entries, _ := p.entries(n, "labels", "a mapping from names to text, such as {site: north}")
 	if len(entries) > MaxLabels {
 		p.fail(n, "there are %d labels; the limit is %d", len(entries), MaxLabels)
@@ -185,15 +217,15 @@ func (p *parser) labels(n *yaml.Node) []plan.Label {
 	return labels
 }
 
-func (p *parser) unique(lines map[string]int, key string, n *yaml.Node, what, typed string) {
+func (p *parser) unique(lines map[string]int, key string, n *node, what, typed string) {
 	if line, twice := lines[key]; twice {
 		p.fail(n, "%s %q is repeated; it is first on line %d", what, typed, line)
 	} else {
-		lines[key] = n.Line
+		lines[key] = n.Line()
 	}
 }
 
-func (p *parser) address(n *yaml.Node, what string) string {
+func (p *parser) address(n *node, what string) string {
 	addr, ok := p.checked(n, what, checkAddress)
 	// Peers dial a peer address, so it names one node. Every machine may serve its API on 0.0.0.0:7101.
 	if ok && what == "peer address" {
@@ -202,7 +234,7 @@ func (p *parser) address(n *yaml.Node, what string) string {
 	return addr
 }
 
-func (p *parser) paths(n *yaml.Node) []Path {
+func (p *parser) paths(n *node) []Path {
 	entries, _ := p.entries(n, "paths", "a mapping from names to lists of links, such as iptv: [up-1, core-1]")
 	if len(entries) > MaxPaths {
 		p.fail(n, "the edge has %d paths; the limit is %d", len(entries), MaxPaths)
@@ -222,9 +254,9 @@ func (p *parser) paths(n *yaml.Node) []Path {
 }
 
 // path reads a list of links, or a mapping that gives a protection path too.
-func (p *parser) path(n *yaml.Node, name string) Path {
+func (p *parser) path(n *node, name string) Path {
 	what := fmt.Sprintf("path %.70q", name)
-	if cmp.Or(n.Alias, n).Kind != yaml.MappingNode {
+	if n.kind != mapping {
 		return Path{Name: name, Links: p.route(n, what)}
 	}
 	f := p.fields(n, what, []string{"links"}, "protect")
@@ -236,11 +268,12 @@ func (p *parser) path(n *yaml.Node, name string) Path {
 	return path
 }
 
-func (p *parser) route(n *yaml.Node, what string) []unit.LinkID {
+func (p *parser) route(n *node, what string) []unit.LinkID {
 	var links []unit.LinkID
 	for _, hop := range p.list(n, what, MaxPathLinks) {
 		if p.hops++; p.hops == MaxHops+1 {
 			p.fail(hop, "the paths have more than %d links in all", MaxHops)
+			p.stopped = true
 		}
 		name, ok := p.text(hop, "a link in a path")
 		if !ok || len(p.links) == 0 { // the lack of links is reported once, not on every path

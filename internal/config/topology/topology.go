@@ -16,6 +16,7 @@ import (
 const (
 	MaxFileBytes   = 32 << 20
 	MaxValues      = 4_500_000 // keys and values in a file, counted by the marks that separate them
+	MaxEntryValues = 200_000   // the same, of one link or edge in YAML
 	MaxEdges       = 10_000
 	MaxLinks       = 100_000
 	MaxPaths       = 10_000 // of one edge

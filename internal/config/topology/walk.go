@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"go.yaml.in/yaml/v4"
 )
 
 // maxProblems bounds the memory that a hopeless file can take.
@@ -19,82 +17,113 @@ const maxVisits = 4 * MaxHops
 type walker struct {
 	problems []Problem
 	visits   int
+	stopped  bool // The file is too large to walk, so what seems to be missing may not be.
+	merging  int  // So many mappings are in the middle of their merges.
 }
 
-type entry struct{ key, value *yaml.Node }
+type entry struct{ key, value *node }
 
-func (w *walker) fail(n *yaml.Node, format string, args ...any) {
-	if len(w.problems) < maxProblems {
-		w.problems = append(w.problems, Problem{Line: n.Line, Cause: fmt.Sprintf(format, args...)})
+func (w *walker) fail(n *node, format string, args ...any) {
+	if len(w.problems) < maxProblems && !w.stopped {
+		w.problems = append(w.problems, Problem{Line: n.Line(), Cause: fmt.Sprintf(format, args...)})
 	}
 }
 
-// expect follows an alias, and returns nil unless it leads to a node of the given kind.
-func (w *walker) expect(n *yaml.Node, kind yaml.Kind, what, shape string) *yaml.Node {
-	if n == nil || w.visits > maxVisits {
+// fileError is nil if nothing was wrong.
+func (w *walker) fileError(name string) error {
+	if len(w.problems) == 0 {
 		return nil
 	}
-	at := n
-	if n.Kind == yaml.AliasNode {
-		n = n.Alias
-	}
-	if w.visits += 1 + len(n.Content); w.visits > maxVisits {
-		w.fail(at, "the file expands to more than %d values", maxVisits)
-		return nil
-	}
-	if n.Kind != kind {
-		w.fail(at, "%s must be %s", what, shape)
-		return nil
-	}
-	return n
+	slices.SortStableFunc(w.problems, func(a, b Problem) int { return a.Line - b.Line })
+	return &FileError{File: name, Problems: slices.Compact(w.problems)}
 }
 
-func (w *walker) list(n *yaml.Node, what string, limit int) []*yaml.Node {
-	if n = w.expect(n, yaml.SequenceNode, what, "a list"); n == nil {
+// expect returns nil unless a node is of the given kind.
+func (w *walker) expect(n *node, want kind, what, shape string) *node {
+	if n == nil || !w.visit(n, 1+len(n.items())) {
 		return nil
 	}
 	switch {
-	case len(n.Content) == 0:
-		w.fail(n, "%s is empty", what)
-	case len(n.Content) > limit:
-		w.fail(n, "%s has %d entries; the limit is %d", what, len(n.Content), limit)
+	case n.kind == want, want == scalar && (n.kind == null || n.kind == mergeKey):
+		return n
+	case want == scalar && n.kind == longText:
+		w.fail(n, "%s is longer than %d bytes", what, maxTextBytes)
+	default:
+		w.fail(n, "%s must be %s", what, shape)
+	}
+	return nil
+}
+
+// visit counts values, and reports whether the walk may go on.
+func (w *walker) visit(n *node, values int) bool {
+	if w.visits += values; w.visits > maxVisits {
+		w.fail(n, "the file expands to more than %d values", maxVisits)
+		w.stopped = true
+	}
+	return !w.stopped
+}
+
+func (w *walker) list(n *node, what string, limit int) []*node {
+	if n = w.expect(n, sequence, what, "a list"); n == nil {
 		return nil
 	}
-	return n.Content
+	items := n.items()
+	switch {
+	case len(items) == 0:
+		w.fail(n, "%s is empty", what)
+	case len(items) > limit:
+		w.fail(n, "%s has %d entries; the limit is %d", what, len(items), limit)
+		return nil
+	}
+	return appendEach(make([]*node, 0, len(items)), items)
+}
+
+func appendEach(list []*node, items []node) []*node {
+	for i := range items {
+		list = append(list, &items[i])
+	}
+	return list
 }
 
 // entries returns a mapping's keys and values, with those of YAML's merge key (<<) last.
-func (w *walker) entries(n *yaml.Node, what, shape string) (all []entry, ok bool) {
-	if n = w.expect(n, yaml.MappingNode, what, shape); n == nil {
+func (w *walker) entries(n *node, what, shape string) (all []entry, ok bool) {
+	if n = w.expect(n, mapping, what, shape); n == nil {
 		return nil, false
 	}
-	var merged []*yaml.Node
-	for pair := range slices.Chunk(n.Content, 2) {
-		switch key, value := pair[0], pair[1]; {
-		case key.Tag != "!!merge":
+	var merged []*node
+	for pair := range slices.Chunk(n.items(), 2) {
+		switch key, value := &pair[0], &pair[1]; {
+		case key.kind != mergeKey:
 			all = append(all, entry{key, value})
-		case value.Kind == yaml.SequenceNode:
-			merged = append(merged, value.Content...)
-		default:
+		case value.kind != sequence:
 			merged = append(merged, value)
+		case w.visit(value, len(value.items())):
+			merged = appendEach(merged, value.items())
 		}
 	}
 	if len(merged) == 0 {
 		return all, true
 	}
+	if w.merging == MaxEdges {
+		w.fail(n, "more than %d mappings merge one another here", MaxEdges)
+		return all, true
+	}
 	// Emptied while its merges are read, a mapping that merges itself adds nothing and ends.
-	content := n.Content
-	n.Content = nil
-	defer func() { n.Content = content }()
+	children := n.items()
+	*n.children, w.merging = nil, w.merging+1
+	defer func() { *n.children, w.merging = children, w.merging-1 }()
 	seen := map[string]bool{}
 	for _, e := range all {
-		seen[e.key.Value] = true
+		seen[e.key.text] = true
 	}
 	for _, m := range merged {
 		more, _ := w.entries(m, what, shape)
+		if !w.visit(m, len(more)) {
+			break
+		}
 		for _, e := range more {
-			if !seen[e.key.Value] {
-				seen[e.key.Value] = true
+			if !seen[e.key.text] {
+				seen[e.key.text] = true
 				all = append(all, e)
 			}
 		}
@@ -103,27 +132,27 @@ func (w *walker) entries(n *yaml.Node, what, shape string) (all []entry, ok bool
 }
 
 // fields returns the values of a mapping with fixed keys, which may be in any letter case.
-func (w *walker) fields(n *yaml.Node, what string, required []string, optional ...string) map[string]*yaml.Node {
+func (w *walker) fields(n *node, what string, required []string, optional ...string) map[string]*node {
 	known := slices.Concat(required, optional)
 	keys := strings.Join(known, ", ")
 	entries, ok := w.entries(n, what, "a mapping with the keys "+keys)
 	if !ok {
 		return nil
 	}
-	values := make(map[string]*yaml.Node, len(entries))
+	values := make(map[string]*node, len(entries))
 	lines := make(map[string]int, len(entries))
 	for _, e := range entries {
-		key := strings.ToLower(e.key.Value)
+		key := strings.ToLower(e.key.text)
 		if !slices.Contains(known, key) {
-			w.fail(e.key, "unknown key %.40q in %s; the keys are %s", e.key.Value, what, keys)
+			w.fail(e.key, "unknown key %.40q in %s; the keys are %s", e.key.text, what, keys)
 			continue
 		}
 		if line, twice := lines[key]; twice {
 			w.fail(e.key, "key %q is repeated; it is first on line %d", key, line)
 			continue
 		}
-		lines[key] = e.key.Line
-		if e.value.Tag != "!!null" {
+		lines[key] = e.key.Line()
+		if e.value.kind != null {
 			values[key] = e.value
 		}
 	}
@@ -136,15 +165,15 @@ func (w *walker) fields(n *yaml.Node, what string, required []string, optional .
 }
 
 // text returns a single value as it was typed, so that an id of 007 or "no" stays what it is.
-func (w *walker) text(n *yaml.Node, what string) (string, bool) {
-	if n = w.expect(n, yaml.ScalarNode, what, "a single value"); n == nil {
+func (w *walker) text(n *node, what string) (string, bool) {
+	if n = w.expect(n, scalar, what, "a single value"); n == nil {
 		return "", false
 	}
-	return strings.TrimSpace(n.Value), true
+	return strings.TrimSpace(n.text), true
 }
 
 // checked returns a single value, which is only sound if ok.
-func (w *walker) checked(n *yaml.Node, what string, check func(string) error) (s string, ok bool) {
+func (w *walker) checked(n *node, what string, check func(string) error) (s string, ok bool) {
 	if s, ok = w.text(n, what); !ok {
 		return "", false
 	}

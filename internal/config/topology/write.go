@@ -15,7 +15,7 @@ import (
 func (t *Topology) Write(w io.Writer) error {
 	encoder := yaml.NewEncoder(w)
 	encoder.SetIndent(2)
-	if err := encoder.Encode(t.node()); err != nil {
+	if err := encoder.Encode(t.tree()); err != nil {
 		return err
 	}
 	return encoder.Close()
@@ -26,7 +26,7 @@ func (t *Topology) WriteJSON(w io.Writer) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(plainValue(t.node()))
+	return encoder.Encode(plainValue(t.tree()))
 }
 
 func plainValue(n *yaml.Node) any {
@@ -49,7 +49,7 @@ func plainValue(n *yaml.Node) any {
 	return n.Value
 }
 
-func (t *Topology) node() *yaml.Node {
+func (t *Topology) tree() *yaml.Node {
 	links := &yaml.Node{Kind: yaml.SequenceNode}
 	for _, l := range t.Links {
 		link := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle}
