@@ -122,8 +122,11 @@ The fixes for 4069275 and 8053448 were two special cases: "the disk is untrusted
 - `init`'s folder counted as a trusted disk's own. An operator who re-images the machines of a lost steward from those folders, and then refounds it, would have had the fence lifted over all that they had admitted.
 - A sealed log that was already in doubt was exempt, only because the rule would otherwise have fired again for the incarnation that it began. That log's doubt could end before a later run's admits did.
 
-The record now holds the fact itself: the log is believed for its seal alone, and some steward has yet to confirm it. It is set by such a start, kept across restarts, and cleared by the last check-in or by a new incarnation.
-The rule is then one condition where it was four. The price is that an edge whose very first start meets a refounded steward is in doubt on a trusted disk too, which is about one chaos seed in 300.
+The first cure stored the fact that the log was believed for its seal alone, and still let a trusted disk's own log through. Once the model had refounding, it broke that in seconds. A trusted machine dies, and the edge
+runs on another for a while. The steward is lost and refounded. The first machine is powered on again, and its wiped backups vouch for it. No disk was cloned, and the fence is lifted over the second machine's admits.
+
+So no proof but the same boot stands without the stewards' memory. Every new run is unconfirmed until the last steward has checked it in, and the rule is one condition where it was four.
+The price is that a trusted edge which reboots while its steward is lost is in doubt once that is refounded. An operator is then at work anyway, and `fence end --keep-restored` drops nothing.
 
 One case is left to the operator. A refounded steward cannot know that the first machine to report for an edge was superseded before the old ledger was lost. Asking the backups again would only narrow that,
 since the losses that end a steward often take backups too. `refound` used to have the operator attest this only of the edges that answer, and now of all.

@@ -178,8 +178,8 @@ func (e *Edge) Attest() bool { return e.recovery.Attest() }
 // Distrust puts the run in doubt on an operator's word that its disk was put back.
 func (e *Edge) Distrust() { e.disprove(recovery.DeclaredPutBack) }
 
-// loseWitness takes the news that a steward was refounded before it checked this run in. A sealed log
-// is a proof only because the stewards remember any later run, so nothing is left of that proof.
+// loseWitness takes the news that a steward was refounded before it checked this run in. A seal or a trusted
+// disk is a proof only because the stewards remember any later run, so nothing is left of that proof.
 func (e *Edge) loseWitness() {
 	if e.recovery.Record().Unconfirmed {
 		e.disprove("a steward was refounded before it could confirm that no other run followed this log")

@@ -54,8 +54,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
 	default:
-		// Trust in a disk speaks only for a log that was last written there.
-		r.Stage, r.Unconfirmed = Unvouched, r.Unconfirmed || f.Copied || !f.Trusted
+		r.Stage, r.Unconfirmed = Unvouched, true
 		if f.Copied {
 			r.Born = 0 // The original disk may have founded stewards since the copy was made.
 		}

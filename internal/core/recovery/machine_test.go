@@ -34,28 +34,20 @@ func TestASealedLogStaysSealedUntilItsRunIsVouchedFor(t *testing.T) {
 	}
 }
 
-func TestALogFromElsewhereStaysUnconfirmedUntilEveryStewardHasCheckedItIn(t *testing.T) {
-	restart := func(m *Machine) *Machine {
-		m.Close()
-		m.Seal()
-		next, _ := start(Facts{Record: new(m.Record()), Trusted: true}, 2)
-		next.Vouch()
-		return next
-	}
+func TestEveryProofIsUnconfirmedUntilEveryStewardHasCheckedTheRunIn(t *testing.T) {
 	for name, f := range map[string]Facts{
-		"a copy":            {Record: logged(Closed), Copied: true, Trusted: true},
-		"init's folder":     {Founder: true, Trusted: true},
-		"an untrusted disk": {Record: logged(Closed)},
+		"a closed log":   {Record: logged(Closed)},
+		"init's folder":  {Founder: true, Trusted: true},
+		"a trusted disk": {Record: logged(Serving), Trusted: true},
 	} {
 		m, _ := start(f, 1)
 		m.Vouch()
 		m.CheckedIn(false)
-		if m = restart(m); !m.Record().Unconfirmed {
-			t.Errorf("%s: a clean restart has stood in for the stewards", name)
+		if m, _ = start(Facts{Record: new(m.Record()), EdgeLog: Matches}, 2); !m.Record().Unconfirmed {
+			t.Errorf("%s: a crash of the process has stood in for the stewards", name)
 		}
-		m.CheckedIn(true)
-		if m = restart(m); m.Record().Unconfirmed {
-			t.Errorf("%s: a trusted disk's own log still needs the stewards", name)
+		if m.CheckedIn(true); m.Record().Unconfirmed {
+			t.Errorf("%s: the run is serving, but a refounding would put it in doubt", name)
 		}
 	}
 }

@@ -20,8 +20,8 @@ type Record struct {
 	// later position. The stewards' compare-and-swap then shows whether the log is complete.
 	Sealed bool `cbor:",omitempty"`
 
-	// Unconfirmed means that the log was believed for its seal alone, and that some steward has yet to
-	// confirm that no other run followed it. It outlasts any restarts until they all have.
+	// Unconfirmed means that the run began with a proof, and that some steward has yet to confirm that
+	// no other run followed its log.
 	Unconfirmed bool `cbor:",omitempty"`
 
 	Born      unit.Time  // This disk's history began then. It is zero until the clock is trusted.
