@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 )
 
 // The limits in these tests are in simulated time, so they do not depend on the machine.
@@ -214,7 +215,7 @@ func TestARefoundedStewardIsNotToldOfExpiredUse(t *testing.T) {
 		}
 		s.obtain(time.Second, "an admit", dead, onCore(s, most))
 		s.Machines[dead].Crash(powerLoss)
-		s.Machines[restarted].Crash(powerLoss)
+		s.Machines[restarted].Kill() // After a reboot it would be in doubt, and claim nothing.
 		for _, member := range members {
 			s.Machines[member].Crash(powerLoss)
 			s.Machines[member].Disk.Corrupt(disk.LogID{Kind: disk.Replica, N: uint32(id)})
@@ -230,7 +231,7 @@ func TestARefoundedStewardIsNotToldOfExpiredUse(t *testing.T) {
 		s.Start(restarted)
 		s.within(time.Second, "the edge checks in", func() bool { return s.Check.Edge(restarted).Ready })
 		if s.Run(500 * time.Millisecond); s.Books(core).Fenced < most {
-			s.fatalf("the dead edge's reservation is not fenced: %+v", s.Books(core))
+			s.failf(check.EarlyReclaim, "the dead edge's reservation is not fenced: %+v", s.Books(core))
 		}
 		if books := s.Check.Ledger(id); !books.HoldsFor(dead) {
 			s.fatalf("the dead edge could be retired, and a further refounding would forget it: %+v", books)

@@ -78,18 +78,20 @@ func TestAnOldSealedLogDoesNotLiftARefoundedStewardsFence(t *testing.T) {
 	}
 	for name, c := range map[string]story{
 		"put back":  {plan.TrustNever, func(_ *stage, m *world.Machine, sealed *world.Image) { m.Disk.RollBack(sealed) }},
+		"trusted":   {plan.TrustAlways, func(_ *stage, m *world.Machine, sealed *world.Image) { m.Disk.RollBack(sealed) }},
 		"copied":    {plan.TrustAlways, func(_ *stage, m *world.Machine, sealed *world.Image) { m.Disk.Restore(sealed) }},
 		"inherited": {plan.TrustAlways, func(_ *stage, m *world.Machine, _ *world.Image) { m.Disk.Wipe() }},
 		"as init made it": {plan.TrustAlways, func(s *stage, m *world.Machine, _ *world.Image) {
 			m.Disk.RollBack(world.New(world.Config{}).Add().Disk.Image())
 			s.dropCopies(m.ID)
 		}},
-		"stopped once more": {plan.TrustAlways, func(s *stage, m *world.Machine, sealed *world.Image) {
+		"restarted": {plan.TrustAlways, func(s *stage, m *world.Machine, sealed *world.Image) {
 			m.Disk.Restore(sealed)
 			s.Net.Blocked = func(_, to unit.NodeID, m2 wire.Message) bool { return to == m.ID && is[*wire.Standing](m2) }
 			s.Start(m.ID)
 			s.within(time.Second, "it is vouched for", s.inStage(m.ID, recovery.Vouched))
-			s.stop(m.ID)
+			s.Run(100 * time.Millisecond)
+			m.Kill()
 			s.Net.Blocked = nil
 		}},
 	} {
