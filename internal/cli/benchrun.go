@@ -41,7 +41,7 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 		rec.Parts[0].ClockError, rec.Parts[0].ClockAssumed = f.clockError, true
 	}
 	if err = errors.Join(err, f.cluster.stop()); f.only != nil {
-		return errors.Join(err, f.out.save(rec)) // only the whole run can be judged
+		return errors.Join(err, f.out.save(rec)) // Only the whole run can be judged.
 	}
 	return errors.Join(f.out.emit(cmd, rec), err)
 }
@@ -57,7 +57,11 @@ func (f *benchFlags) ownStart() (time.Time, unit.Time, error) {
 // runGathered is a run whose start time comes from a judge, and whose record goes there.
 func (f *benchFlags) runGathered(cmd *cobra.Command, cfg bench.Config) error {
 	ctx := cmd.Context()
-	judge, err := gather.NewPart(f.upload, cfg.Workload.Topology.Edges[append(cfg.Only, 0)[0]].ID)
+	namesake := cfg.Workload.Topology.Edges[0] // A part is named for its first edge.
+	if len(cfg.Only) > 0 {
+		namesake = cfg.Workload.Topology.Edges[cfg.Only[0]]
+	}
+	judge, err := gather.NewPart(f.upload, namesake.ID)
 	if err != nil {
 		return usagef("%w", err)
 	}

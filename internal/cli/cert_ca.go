@@ -119,7 +119,7 @@ func (a *admin) newCA(folder *nodedir.Cluster, own *pki.Authority) error {
 	if err != nil {
 		return err
 	}
-	a.reportStragglers("must be given the new ca.crt and restarted, unless they hear of it before their peers are renewed")
+	a.reportStragglers("need the new ca.crt beside their renewed node.pem")
 	a.say("The cluster trusts the new CA. Next:\n  1. Give callers the new ca.crt or client.json in %s.\n"+
 		"  2. Run 'headroom cert renew', and copy each edge's node.pem and ca.crt to its machine.\n  3. Run 'headroom cert drop-old-ca'.\n", folder.Dir)
 	return nil

@@ -23,7 +23,7 @@ func newCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Validate a topology or a workload folder, and list its thin links",
-		Long: `Validates a topology file, or a whole workload folder, and exits non-zero if it is bad.
+		Long: `Validate a topology file, or a whole workload folder. It exits with 1 if that is bad.
 
 Headroom promises to reject a request only if a link on its path is at least 95% reserved.
 On a thin link the last 5% is too small for every sharing edge to keep two of the largest
@@ -73,7 +73,7 @@ type checkSummary struct {
 	Paths    int            `json:"paths"`
 	Workload *checkWorkload `json:"workload,omitempty"`
 	Largest  unit.Kbps      `json:"largest_request_kbps"`
-	Thin     []checkThin    `json:"thin_links"` // thinnest first
+	Thin     []checkThin    `json:"thin_links"` // The thinnest comes first.
 }
 
 type checkWorkload struct {
@@ -106,7 +106,7 @@ func checkInput(path string, largest unit.Kbps) (checkResult, error) {
 	s.Largest = cmp.Or(largest, topology.DefaultLargestRequest)
 	for _, thin := range t.ThinLinks(s.Largest) {
 		l := t.Links[thin.Link]
-		// Rounded down, so that the figure shown is itself a promise.
+		// The fill is rounded down, so that the figure shown is itself a promise.
 		s.Thin = append(s.Thin, checkThin{l.ID, l.Capacity, thin.Sharers, math.Floor(thin.Fill*1000+1e-9) / 1000})
 	}
 	slices.SortStableFunc(s.Thin, func(a, b checkThin) int { return cmp.Compare(a.Fill, b.Fill) })

@@ -72,7 +72,7 @@ func (f *judgeFlags) run(cmd *cobra.Command, files []string) error {
 	if err != nil {
 		return err
 	}
-	// Saved first, so that a mistake in what follows does not cost the run.
+	// The record is saved first, so that a mistake in what follows does not cost the run.
 	if err := f.out.save(rec); err != nil {
 		return err
 	}

@@ -85,7 +85,7 @@ func printChaos(w io.Writer, s *chaos.Summary) {
 			fmt.Fprintf(table, "%s\t %s\n", report.Count(int64(n)), name)
 		}
 	}
-	_ = table.Flush() // w keeps the error
+	_ = table.Flush() // The writer keeps the error.
 	for _, o := range s.Failures {
 		fmt.Fprintf(w, "FAIL seed %d: %v\n", o.Seed, o.Violation)
 	}

@@ -10,7 +10,7 @@ var builtin []byte
 func Builtin() *Topology {
 	t, err := Parse("builtin.yaml", builtin)
 	if err != nil {
-		panic(err) // a test parses the embedded file
+		panic(err) // A test parses the embedded file.
 	}
 	return t
 }

@@ -40,7 +40,7 @@ func ParseCapacity(s string) (unit.Kbps, error) {
 	if u == nil {
 		return 0, fmt.Errorf("%q has an unknown unit; use kbps, Mbps, Gbps or Tbps", s)
 	}
-	kbps, _ := new(big.Rat).SetString(m[1]) // the pattern admits only decimals
+	kbps, _ := new(big.Rat).SetString(m[1]) // The pattern admits only decimals.
 	kbps.Mul(kbps, big.NewRat(bitsInPrefix[strings.ToLower(u[1])], 1000))
 	switch {
 	case kbps.Sign() == 0:
@@ -115,7 +115,7 @@ var (
 func ParseDuration(s string) (time.Duration, error) {
 	text := durationWords.Replace(spacedUnitPattern.ReplaceAllString(strings.ToLower(s), "$1"))
 	if m := daysPattern.FindStringSubmatch(text); m != nil {
-		days, _ := strconv.Atoi(m[1]) // the pattern admits only digits
+		days, _ := strconv.Atoi(m[1]) // The pattern admits only digits.
 		text = strconv.Itoa(24*days) + "h" + text[len(m[0]):]
 	}
 	d, err := time.ParseDuration(text)

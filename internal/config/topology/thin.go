@@ -17,7 +17,7 @@ const requestsInHand = 2
 type ThinLink struct {
 	Link    unit.LinkID
 	Sharers int
-	Fill    float64 // up to which the promise holds; at least 0 and under PromisedFill
+	Fill    float64 // The promise holds up to this fill, which is at least 0 and under PromisedFill.
 }
 
 // IsThin reports whether a link is thin for requests of up to the given size.
