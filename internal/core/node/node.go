@@ -41,6 +41,9 @@ type Config struct {
 	NotPhysical string // This says why it is not, for operators.
 	RelayWidth  int    // This replaces relay.DefaultWidth, if it is not zero.
 	Memory      int64  // The process may use this many bytes. Zero means no limit.
+
+	// Planned, if it is set, is given the newest plan before the logs are replayed. Its error ends the start.
+	Planned func(*plan.Plan) error
 }
 
 // Node is the state machine.
@@ -72,6 +75,11 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	}
 	if int(c.Self) >= len(p.Nodes) {
 		return nil, fmt.Errorf("the plan has no node %d", c.Self)
+	}
+	if c.Planned != nil {
+		if err := c.Planned(p); err != nil {
+			return nil, err
+		}
 	}
 	c.Copied = c.Copied || c.PutBack // Either way, no replica on the disk can be believed.
 	trail := recovery.NewTrail(e, c.Boot.Marks, logs)

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,6 @@ import (
 
 	"headroom/internal/core/edge"
 	"headroom/internal/core/node"
-	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/peer"
 	"headroom/internal/host/pki"
@@ -73,14 +73,16 @@ func Run(ctx context.Context, c Config) error {
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	d, err := open(folder, data, identity, order, stop, log)
+	ports := &ports{config: c, self: folder.ID, identity: identity, log: log}
+	defer ports.close()
+	d, err := open(folder, data, ports, order, stop, log)
 	if err != nil {
 		return err
 	}
 	if d.mark != nil {
 		defer d.mark.Close()
 	}
-	if err := d.serve(c, folder, identity); err != nil {
+	if err := d.serve(folder, ports); err != nil {
 		return errors.Join(err, d.shutDown())
 	}
 	go paceCollector(running)
@@ -108,8 +110,8 @@ func Run(ctx context.Context, c Config) error {
 	return err
 }
 
-func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, order tether.Order, stop func(error), log *slog.Logger) (*driver, error) {
-	transport, err := peer.New(peer.Config{Identity: identity, Plan: folder.Plan, Log: log})
+func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.Order, stop func(error), log *slog.Logger) (*driver, error) {
+	transport, err := peer.New(peer.Config{Identity: ports.identity, Plan: folder.Plan, Log: log})
 	if err != nil {
 		return nil, err
 	}
@@ -156,11 +158,12 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 		NoBootMark:  mark == nil,
 		Physical:    data.Disk.Distrust == "",
 		NotPhysical: data.Disk.Distrust,
+		Planned:     ports.open,
 	}, effects{d}, logs, d.now)
 	if err != nil {
 		// The lock is kept, so that a write that the node had begun reports to nobody.
 		d.transport.Close()
-		return nil, fmt.Errorf("%s: %w", data.LogDir(), err)
+		return nil, cmp.Or(ports.err, fmt.Errorf("%s: %w", data.LogDir(), err))
 	}
 	d.timer = time.AfterFunc(time.Hour, d.wake)
 	d.plan.Store(d.node.Plan())
@@ -171,30 +174,15 @@ func open(folder *nodedir.Node, data *nodedir.Data, identity *pki.Identity, orde
 	return d, nil
 }
 
-// serve opens both ports and sets the node going.
-func (d *driver) serve(c Config, folder *nodedir.Node, identity *pki.Identity) error {
-	identity.SetKeys(d.Plan().Cluster, d.Plan().Keys)
-	if err := identity.Check(); err != nil {
-		return err
-	}
-	self := &d.Plan().Nodes[d.self]
-	if self.State == plan.Retired {
-		return fmt.Errorf("%s %w", self.Name, ErrRetired)
-	}
-	peers, err := listen(c.PeerListen, self.PeerAddr, d.log)
-	if err != nil {
-		return fmt.Errorf("the peer port: %w", err)
-	}
-	clients, err := listen(c.APIListen, self.APIAddr, d.log)
-	if err != nil {
-		return errors.Join(fmt.Errorf("the API port: %w", err), peers.Close())
-	}
+// serve begins to accept at both ports, and sets the node going.
+func (d *driver) serve(folder *nodedir.Node, ports *ports) (err error) {
+	identity, peers, clients, self := ports.identity, ports.peers, ports.clients, &d.Plan().Nodes[d.self]
 	config := server.Config{Backend: d, AdminDigest: folder.AdminDigest, ClientDigest: folder.ClientDigest, IsRescueToken: folder.IsRescueToken, CertExpires: identity.Expires, Timings: d.timings, Log: d.log}
 	if !nodedir.IsLoopback(clients.Addr().String()) || !nodedir.IsLoopback(self.APIAddr) {
 		config.TLS = identity.APIConfig()
 	}
 	if d.api, err = server.New(config); err != nil {
-		return errors.Join(err, peers.Close(), clients.Close())
+		return err
 	}
 	d.transport.Start(peers, d)
 	d.wake()
