@@ -49,6 +49,9 @@ func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
 	return others[a.turn]
 }
 
+// SetRelayWidth replaces relay.DefaultWidth, if the width is not zero.
+func (e *Edge) SetRelayWidth(width int) { e.widths = relay.Widths{Limit: width} }
+
 // informants are the peers that are worth asking. Of a wide steward a peer knows only its own relay.
 func (e *Edge) informants(a *account) []unit.NodeID {
 	if e.widths.Wide(e.plan, a.group.Steward) {

@@ -12,6 +12,7 @@ import (
 // This file brings an edge's messages to its steward's leader.
 
 func (n *Node) openRelay(c Config) {
+	n.edge.SetRelayWidth(c.RelayWidth)
 	n.relay = relay.New(relay.Config{
 		Self: n.self, Env: n.env, Width: c.RelayWidth, Now: n.clock.Mono, Plan: n.Plan,
 		Voters: func(id unit.StewardID) []unit.NodeID {

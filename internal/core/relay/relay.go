@@ -30,6 +30,10 @@ const (
 	// A follower is used only if it has been heard this lately. An idle one answers every 250 ms or so.
 	liveWithin = 700 * time.Millisecond
 
+	// When a whole fleet starts, a leader is elected before its last follower is up. It keeps that follower's
+	// edges for it this long, since they would otherwise shake hands with another and then move back.
+	startGrace = time.Second
+
 	// An edge is answered by its assigned way, and then calls by that way. One that goes on calling by another
 	// may have no choice, so it is answered by that other for a time. The time doubles at each failure.
 	firstStay   = time.Second
@@ -56,7 +60,8 @@ type Relay struct {
 	detours map[account]detour
 	batches []*batch
 
-	strained bool
+	strained  bool
+	startedAt unit.Mono
 }
 
 type account struct {
@@ -82,7 +87,10 @@ type batch struct {
 
 // New returns a node's relay.
 func New(c Config) *Relay {
-	return &Relay{Env: c.Env, config: c, widths: Widths{Limit: c.Width}, loads: map[unit.StewardID]*load{}, heardAt: map[unit.NodeID]unit.Mono{}, detours: map[account]detour{}}
+	return &Relay{
+		Env: c.Env, config: c, widths: Widths{Limit: c.Width}, startedAt: c.Now(),
+		loads: map[unit.StewardID]*load{}, heardAt: map[unit.NodeID]unit.Mono{}, detours: map[account]detour{},
+	}
 }
 
 func (r *Relay) isWide(id unit.StewardID) bool { return r.widths.Wide(r.config.Plan(), id) }
@@ -111,7 +119,8 @@ func (r *Relay) HungUp(from unit.NodeID) { delete(r.heardAt, from) }
 
 func (r *Relay) usable(member unit.NodeID) bool {
 	at, heard := r.heardAt[member]
-	return heard && r.config.Now().Sub(at) < liveWithin
+	now := r.config.Now()
+	return heard && now.Sub(at) < liveWithin || member != r.config.Self && now.Sub(r.startedAt) < startGrace
 }
 
 // assigned returns the member that an edge should talk to, which may be this node.

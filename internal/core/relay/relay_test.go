@@ -38,7 +38,7 @@ func newLeader(t *testing.T, width int) *leader {
 		Env: l, Width: width, Now: func() unit.Mono { return l.now },
 		Plan: func() *plan.Plan { return p }, Voters: func(unit.StewardID) []unit.NodeID { return voters },
 	})
-	l.pass(0)
+	l.pass(startGrace)
 	return l
 }
 
@@ -111,6 +111,17 @@ func TestOnlyASilentFollowersEdgesMove(t *testing.T) {
 		if via == l.silent || before[edge] != l.silent && via != before[edge] {
 			t.Fatalf("edge %d went from member %d to %d", edge, before[edge], via)
 		}
+	}
+}
+
+func TestAFollowerThatStartsLateKeepsItsEdges(t *testing.T) {
+	l := newLeader(t, 1)
+	l.relay, l.silent = New(l.relay.config), 2
+	if l.pass(startGrace / 2); l.tellAll()[l.silent] == 0 {
+		t.Error("its edges were moved at once")
+	}
+	if l.pass(startGrace / 2); l.tellAll()[l.silent] != 0 {
+		t.Error("its edges were never moved")
 	}
 }
 
