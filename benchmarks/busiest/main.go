@@ -56,8 +56,9 @@ func main() {
 	flag.StringVar(&o.scenario, "scenario", "steady", "the built-in scenario; its events are left out")
 	flag.IntVar(&o.size.Edges, "edges", 400, "edges in the fleet")
 	flag.DurationVar(&o.size.Duration, "duration", 30*time.Second, "length of the run")
+	flag.Float64Var(&o.size.Rate, "rate", 0, "reserves a second over all edges (default: the scenario's)")
 	flag.DurationVar(&o.size.Hold, "hold", 0, "the mean time until a release (default: the scenario's); less is quicker to set up, and makes links thinner")
-	flag.StringVar(&o.role, "role", "leader", "of the real edge in the widest link's steward: leader, heir, follower or none")
+	flag.StringVar(&o.role, "role", "leader", "of the real edge in the widest link's steward: leader, heir, follower or none; or hottest, for the edge with most requests")
 	flag.StringVar(&o.link, "link", "", "take this link in place of the widest; a thin one that is full makes most work")
 	flag.BoolVar(&o.kill, "kill", false, "kill a tenth of the fleet for the middle third of the run; an heir's leader is among them")
 	flag.IntVar(&o.restarts, "restarts", 0, "time so many restarts of the whole fleet, 6 s apart, within -duration")
@@ -159,7 +160,7 @@ func run(ctx context.Context, o options) error {
 // found makes the cluster's folders. other is nil if the real edge is on this machine.
 func found(o options, w *workload.Workload, other *apart) (*nodedir.Cluster, casting, error) {
 	p := placement.Found(w.Topology, nodedir.NewClusterID())
-	roles, err := cast(p, o.role, o.link)
+	roles, err := cast(p, o.role, o.link, w.Focus.Edge)
 	if err != nil {
 		return nil, roles, err
 	}
@@ -188,7 +189,7 @@ type casting struct {
 	nearLinks []bool         // by link: the fleet uses it
 }
 
-func cast(p *plan.Plan, role, link string) (casting, error) {
+func cast(p *plan.Plan, role, link string, hottest unit.NodeID) (casting, error) {
 	widest := slices.MaxFunc(p.Links, func(a, b plan.Link) int { return len(a.Sharers) - len(b.Sharers) })
 	if i := slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Name == link }); i >= 0 {
 		widest = p.Links[i]
@@ -198,6 +199,9 @@ func cast(p *plan.Plan, role, link string) (casting, error) {
 	founders := p.Stewards[widest.Steward].Founders
 	if i := slices.Index([]string{"leader", "heir", "follower"}, role); i >= 0 {
 		return casting{steward: widest.Steward, leader: founders[0], measured: founders[i]}, nil
+	}
+	if role == "hottest" {
+		return casting{steward: widest.Steward, leader: founders[0], measured: hottest}, nil
 	}
 	for id := unit.NodeID(len(p.Nodes) / 2); role == "none" && int(id) < len(p.Nodes); id++ {
 		if !slices.ContainsFunc(p.Stewards, func(s plan.Steward) bool { return slices.Contains(s.Founders, id) }) {
