@@ -8,6 +8,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"go/ast"
@@ -57,8 +58,8 @@ func writeOverlay(dir string, files []string) error {
 // shake returns a file with a pause before each statement. Every line keeps its number.
 func shake(file string) ([]byte, error) {
 	text, err := os.ReadFile(file)
-	if err != nil {
-		return nil, err
+	if err != nil || bytes.Contains(text, []byte("go:linkname")) { // Such a file may run where Go allows no calls.
+		return text, err
 	}
 	positions := token.NewFileSet()
 	tree, err := parser.ParseFile(positions, file, text, parser.SkipObjectResolution)
