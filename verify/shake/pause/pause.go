@@ -1,16 +1,15 @@
 // Package pause holds up goroutines at a few statements, for the copies that command shake writes.
 //
-// Each process draws its own statements. SHAKE_SEED repeats a draw, and SHAKE_ONLY takes the statements
-// whose FILE:LINE:COLUMN begins with its value instead. With SHAKE_LOG set, a process prints those it reaches.
+// Each process draws one statement in 16, or one in SHAKE_ONE_IN. With SHAKE_LOG set, it prints those that it
+// reaches. SHAKE_ONLY takes the statements whose FILE:LINE:COLUMN begins with its value, in place of a draw.
 package pause
 
 import (
 	"cmp"
-	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"os"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -19,14 +18,11 @@ import (
 )
 
 const (
-	drawnOf256 = 16
-	longest    = 20 * time.Millisecond
+	longest = 20 * time.Millisecond
 
 	// A statement is held up on so many first visits, and then ever more rarely, so that loops still end.
 	firstVisits = 8
 )
-
-var seed = cmp.Or(os.Getenv("SHAKE_SEED"), rand.Text())
 
 // Site is a statement that has been drawn. The others are nil.
 type Site struct {
@@ -36,7 +32,8 @@ type Site struct {
 
 // NewSite draws a statement, or returns nil.
 func NewSite(place string) *Site {
-	drawn := sha256.Sum256([]byte(seed + place))[0] < drawnOf256
+	oneIn, _ := strconv.Atoi(os.Getenv("SHAKE_ONE_IN")) // It is zero if it is not set.
+	drawn := rand.IntN(cmp.Or(oneIn, 16)) == 0
 	if only := os.Getenv("SHAKE_ONLY"); only != "" {
 		drawn = strings.HasPrefix(place, only)
 	}
@@ -55,8 +52,8 @@ func (s *Site) Pause() {
 	if visits == 1 && os.Getenv("SHAKE_LOG") != "" {
 		fmt.Fprintln(os.Stderr, "shaken:", s.place)
 	}
-	if mathrand.Int64N(visits) < firstVisits {
-		for length := unix.NsecToTimeval(int64(mathrand.N(longest))); ; {
+	if rand.Int64N(visits) < firstVisits {
+		for length := unix.NsecToTimeval(int64(rand.N(longest))); ; {
 			if _, err := unix.Select(0, nil, nil, nil, &length); err == nil {
 				return
 			}
