@@ -22,12 +22,12 @@ type flaw string
 
 // sized checks a request's text and lists, before the edge stores them or quotes them in an error. The
 // generated decoder does not check that text is UTF-8, and one bad string would break List for other clients.
-func sized(r call.Request) (call.Request, flaw) {
+func sized(r *call.Request) flaw {
 	found := cmp.Or(checkText("id", r.ID, call.MaxIDBytes), checkText("owner", r.Owner, call.MaxOwnerBytes), checkChoice(r.Links, r.Group))
 	for _, o := range r.Options {
 		found = cmp.Or(found, checkChoice(o.Links, o.Group))
 	}
-	return r, found
+	return found
 }
 
 func checkChoice(links []string, group string) flaw {
@@ -48,15 +48,15 @@ func checkText(name, text string, limit int) flaw {
 }
 
 // withChoices adds what Reserve and Modify have in common.
-func withChoices(r call.Request, options []*v1.Option, wait *durationpb.Duration) (call.Request, flaw) {
+func withChoices(r *call.Request, options []*v1.Option, wait *durationpb.Duration) flaw {
 	if len(options) > call.MaxOptions {
-		return r, flaw(fmt.Sprintf("%d options are given; the limit is %d", len(options), call.MaxOptions))
+		return flaw(fmt.Sprintf("%d options are given; the limit is %d", len(options), call.MaxOptions))
 	}
 	for _, o := range options {
 		r.Options = append(r.Options, call.Option{Path: o.GetPath(), Links: o.GetLinks(), Rate: unit.Kbps(o.GetKbps()), Group: o.GetGroup()})
 	}
 	if r.Wait = wait.AsDuration(); r.Wait < 0 || r.Wait > call.MaxWait {
-		return r, flaw(fmt.Sprintf("wait is %v; it must be from zero to %v", r.Wait, call.MaxWait))
+		return flaw(fmt.Sprintf("wait is %v; it must be from zero to %v", r.Wait, call.MaxWait))
 	}
 	return sized(r)
 }
@@ -70,15 +70,20 @@ func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
 		return r, `ttl is missing; give one such as "3600s"`
 	}
 	r.TTL = m.Ttl.AsDuration() // This saturates, so the edge sees a huge ttl as huge.
-	return withChoices(r, m.Options, m.Wait)
+	found := withChoices(&r, m.Options, m.Wait)
+	return r, found
 }
 
 func releaseRequest(m *v1.ReleaseRequest) (call.Request, flaw) {
-	return sized(call.Request{Op: call.Release, ID: m.GetId()})
+	r := call.Request{Op: call.Release, ID: m.GetId()}
+	found := sized(&r)
+	return r, found
 }
 
 func getRequest(m *v1.GetRequest) (call.Request, flaw) {
-	return sized(call.Request{Op: call.Get, ID: m.GetId()})
+	r := call.Request{Op: call.Get, ID: m.GetId()}
+	found := sized(&r)
+	return r, found
 }
 
 func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
@@ -97,7 +102,8 @@ func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
 	default:
 		return r, "give either ttl or expiresAt"
 	}
-	return sized(r)
+	found := sized(&r)
+	return r, found
 }
 
 func modifyRequest(m *v1.ModifyRequest) (call.Request, flaw) {
@@ -106,12 +112,13 @@ func modifyRequest(m *v1.ModifyRequest) (call.Request, flaw) {
 		return r, "kbps must be above zero; leave it out to keep the rate"
 	}
 	r.LeaveGroup = m != nil && m.Group != nil && r.Group == ""
-	return withChoices(r, m.GetOptions(), m.GetWait())
+	found := withChoices(&r, m.GetOptions(), m.GetWait())
+	return r, found
 }
 
-func paged(r call.Request, pageSize uint32) (call.Request, flaw) {
+func paged(r *call.Request, pageSize uint32) flaw {
 	if pageSize > call.MaxPageSize {
-		return r, flaw(fmt.Sprintf("pageSize is %d; the limit is %d", pageSize, call.MaxPageSize))
+		return flaw(fmt.Sprintf("pageSize is %d; the limit is %d", pageSize, call.MaxPageSize))
 	}
 	r.Limit = cmp.Or(int(pageSize), defaultPageSize)
 	return sized(r)
@@ -125,7 +132,8 @@ func listRequest(m *v1.ListRequest) (call.Request, flaw) {
 			return r, "pageToken is not one that List gave"
 		}
 	}
-	return paged(r, m.PageSize)
+	found := paged(&r, m.PageSize)
+	return r, found
 }
 
 func listEventsRequest(m *v1.ListEventsRequest) (call.Request, flaw) {
@@ -134,7 +142,8 @@ func listEventsRequest(m *v1.ListEventsRequest) (call.Request, flaw) {
 	if err != nil {
 		return r, "after is not a cursor that ListEvents or List gave"
 	}
-	return paged(r, m.PageSize)
+	found := paged(&r, m.PageSize)
+	return r, found
 }
 
 func pageToken(cursor uint64) string {

@@ -23,9 +23,10 @@ const (
 	// Up to gatherBytes of batches that are already there go to the node as one group. A sender that never
 	// waits makes batches of one or two operations, and a turn of the node costs as much as several of those.
 	gatherBytes = 8 << 10
-	// streamSlice is how much of a stream is submitted before every other connection gets a turn. Much may
-	// have arrived while the stream had no room, and the connection's own turns do not slow that down.
-	streamSlice = 256
+	// After a group of this weight every other connection gets a turn. Much may have arrived while the stream
+	// had no room, and the connection's own turns do not slow that down. A sender that the edge keeps up with
+	// makes lighter groups, and so never queues behind a flood.
+	heavyGroup = 128
 )
 
 // openStream counts a stream, and keeps its connection's place, until the function that it returns is called.
@@ -117,27 +118,25 @@ func signal(c chan struct{}) {
 func (p *pipeline) read() {
 	var err error
 	var messages []*v1.BatchRequest
-	var sinceTurn int64
+	var total int64
 	take := func(m *v1.BatchRequest) error {
 		err := checkBatch(m)
 		if err == nil {
-			messages, sinceTurn = append(messages, m), sinceTurn+weight(len(m.Operations))
+			messages, total = append(messages, m), total+weight(len(m.Operations))
 		}
 		return err
 	}
 	for err == nil {
-		if sinceTurn >= streamSlice {
-			sinceTurn = 0
-			intake.FromContext(p.stream.Context()).YieldTurn()
-		}
 		if err = p.awaitRoom(); err == nil {
 			err = p.stream.receive(take)
 		}
 		if len(messages) > 0 { // Those that came before an error are served.
 			err = cmp.Or(p.submit(messages), err)
 		}
-		clear(messages)
-		messages = messages[:0]
+		if clear(messages); total >= heavyGroup {
+			intake.FromContext(p.stream.Context()).YieldTurn()
+		}
+		messages, total = messages[:0], 0
 	}
 	p.end(err)
 }
