@@ -31,6 +31,12 @@
 #ifndef SNAPSHOTS
 #define SNAPSHOTS 0 /* whether a snapshot is kept and the backup advances; a disk can always be cloned as it is */
 #endif
+#ifndef REFOUND
+#define REFOUND 0 /* whether the first steward may lose its ledger, once, and be refounded */
+#endif
+#ifndef LATE
+#define LATE 0 /* whether the backup's copy may arrive after a start in doubt has gone on without it */
+#endif
 #ifndef CROSSES
 #define CROSSES STEWARDS /* the reservation crosses the links of this many stewards */
 #endif
@@ -51,6 +57,7 @@ typedef Log {
 	byte home; /* the machine on which the last run wrote it */
 	bool vouched, closed;
 	bool sealed; /* its author can admit nothing more without checking in at a later version */
+	bool unconfirmed; /* the run began with a proof, and some steward has yet to check it in */
 	bool ending; /* an operator has asked to end this incarnation's fences */
 	mtype reservation;
 	byte expiry
@@ -76,7 +83,9 @@ typedef Ledger {
 	bool open;
 	byte granted, returned, horizon;
 	byte fenced, fenceHorizon;
-	bool offered, offerKeeps, forfeited
+	bool offered, offerKeeps, forfeited;
+	byte firstEpoch; /* of this generation, if the steward has been refounded */
+	bool unheard /* no run has checked in since then, and all that the edge may hold is fenced */
 }
 
 #define SNAPSHOT 2
@@ -130,13 +139,13 @@ inline setAccount(it, isIn, itsEpoch, itsGranted, itsReturned, itsHorizon) {
 
 inline copy(to, from) {
 	to.has = from.has; to.head = from.head; to.runID = from.runID; to.incarnation = from.incarnation; to.home = from.home;
-	to.vouched = from.vouched; to.closed = from.closed; to.sealed = from.sealed;
+	to.vouched = from.vouched; to.closed = from.closed; to.sealed = from.sealed; to.unconfirmed = from.unconfirmed;
 	to.ending = from.ending; to.reservation = from.reservation; to.expiry = from.expiry
 }
 
 inline erase(log) {
 	log.has = 0; log.head = 0; log.runID = 0; log.incarnation = 0; log.home = 0;
-	log.vouched = false; log.closed = false; log.sealed = false;
+	log.vouched = false; log.closed = false; log.sealed = false; log.unconfirmed = false;
 	log.ending = false; log.reservation = NONE; log.expiry = 0
 }
 
@@ -205,7 +214,7 @@ inline fallIntoDoubt() {
 	fi;
 	beginRun();
 	lastIncarnation++;
-	disk.incarnation = lastIncarnation; disk.sealed = false; disk.vouched = true;
+	disk.incarnation = lastIncarnation; disk.sealed = false; disk.unconfirmed = false; disk.vouched = true;
 #ifndef NO_OWN_FENCE
 	disk.ending = false;
 #endif
@@ -217,7 +226,16 @@ inline fallIntoDoubt() {
 	noteSync()
 }
 
+#if defined(NO_UNCONFIRMED)
+#define needsStewards false
+#elif defined(NO_UNCONFIRMED_TRUSTED)
+#define needsStewards (!TRUSTED || disk.home != m)
+#else
+#define needsStewards REFOUND /* Otherwise nothing reads it. */
+#endif
+
 inline takeOver() {
+	disk.unconfirmed = needsStewards;
 	beginRun();
 #ifndef NO_VOID_QUOTA
 	voidAccounts();
@@ -359,7 +377,13 @@ inline admitRun() {
 #define proofHolds includes(disk, ledger.heard)
 #endif
 
+#ifdef NO_RIVAL_CHECK
+#define notARival true
+#define mayFence (disk.incarnation > ledger.incarnation || disk.incarnation != ledger.incarnation && includes(disk, ledger.runID))
+#else
+#define notARival (backup.incarnation < disk.incarnation)
 #define mayFence (disk.incarnation > ledger.incarnation)
+#endif
 #define mayTakeOver (disk.incarnation == ledger.incarnation && proofHolds)
 
 inline fence() {
@@ -379,6 +403,38 @@ inline hearStatement() {
 	fi;
 	mine.granted = ledger.granted; mine.horizon = ledger.horizon;
 	raise(mine.returned, ledger.returned)
+}
+
+inline confirm() {
+	everywhere = true;
+	for (i : 0 .. STEWARDS - 1) { everywhere = everywhere && machine.account[i].checkedIn }
+	disk.unconfirmed = disk.unconfirmed && !everywhere
+}
+
+#ifdef NO_DOUBTFUL_CLAIM
+#define claimsAll true
+#elif defined(NO_KEEPING_CLAIM)
+#define claimsAll (disk.incarnation == 1 || disk.ending)
+#else
+#define claimsAll (disk.incarnation == 1 || disk.ending && disk.reservation != KEPT)
+#endif
+
+/* A process knows its quota under the lost ledger unless it has restarted since it learned of the new one. */
+#define carries (mine.checkedIn && mine.epoch < ledger.firstEpoch)
+
+/* The first check-in at a refounded steward. The fence ends unless the edge says that it is in doubt. */
+inline claim() {
+	spent = (onRoute && disk.reservation == ORDINARY);
+	if
+	:: carries && mine.horizon > now -> raise(spent, believed)
+	:: skip
+	fi;
+	ledger.granted = (spent < ledger.fenced -> spent : ledger.fenced);
+	ledger.fenced = (claimsAll -> 0 : ledger.fenced - ledger.granted);
+	raise(ledger.horizon, ledger.fenceHorizon);
+	ledger.fenceHorizon = (ledger.fenced > 0 -> ledger.fenceHorizon : 0);
+	ledger.unheard = false;
+	admitRun()
 }
 
 inline endFences() {
@@ -554,6 +610,22 @@ inline forfeit() {
 	ledger.forfeited = true
 }
 
+/* A machine has been replaced if the lost ledger had checked in a run that its own log lacks. */
+inline refound() {
+#ifndef NO_REPLACED_OFF
+	for (m : 0 .. 1) {
+		if
+		:: !includes(disk, ledger.runID) -> powerOff(m)
+		:: else
+		fi
+	}
+#endif
+	ledger.fenced = held; ledger.fenceHorizon = 1 + TIME;
+	endEpoch();
+	ledger.runID = 0; ledger.heard = 0; ledger.incarnation = 0; ledger.horizon = 0; ledger.forfeited = false;
+	ledger.firstEpoch = ledger.epoch; ledger.unheard = true
+}
+
 /* Faults. The machine has no process. */
 
 inline reboot() {
@@ -640,10 +712,12 @@ inline stepAccount() {
 		fi;
 		exchange()
 	:: current && mine.epoch == ledger.epoch && believed > used -> ledger.heard = disk.head; giveBack()
-	:: !current && mayFence -> fence(); admitRun(); hearStatement()
-	:: !current && mayTakeOver -> admitRun(); hearStatement()
+	:: ledger.unheard && disk.unconfirmed && !carries -> fallIntoDoubt()
+	:: ledger.unheard && (!disk.unconfirmed || carries) -> claim(); hearStatement(); confirm()
+	:: !current && !ledger.unheard && mayFence -> fence(); admitRun(); hearStatement()
+	:: !current && !ledger.unheard && mayTakeOver -> admitRun(); hearStatement(); confirm()
 	/* A run that has been superseded may stop instead, which is the same as never moving again. */
-	:: !current && !mayFence && !mayTakeOver && doubts < DOUBTS ->
+	:: !current && !ledger.unheard && !mayFence && !mayTakeOver && doubts < DOUBTS ->
 		doubts++;
 #ifdef NO_DOUBT_EVERYWHERE
 		fence(); admitRun(); hearStatement()
@@ -653,6 +727,23 @@ inline stepAccount() {
 	:: else
 	fi
 }
+
+/* A late copy gives the book what it lacks, as restored, and joins the ancestry. */
+inline mergeLate() {
+	write();
+	disk.has = disk.has | backup.has;
+	if
+#ifdef NO_RESTORED_MERGE
+	:: disk.reservation == NONE && backup.reservation != NONE -> disk.reservation = ORDINARY; disk.expiry = backup.expiry
+#else
+	:: disk.reservation == NONE && backup.reservation != NONE -> disk.reservation = RESTORED; disk.expiry = backup.expiry
+#endif
+	:: else
+	fi;
+	noteSync()
+}
+
+#define mayMerge (disk.incarnation > 1 && !disk.ending)
 
 inline stepProcess() {
 	if
@@ -665,7 +756,8 @@ inline stepProcess() {
 	:: disk.reservation != NONE && disk.expiry <= now -> write(); disk.reservation = NONE; disk.expiry = 0; noteSync()
 	:: disk.reservation == KEPT -> makeOrdinary()
 	:: OPERATOR && disk.incarnation > 1 && !disk.ending -> keepRestored()
-	:: SNAPSHOTS && mayStart && disk.vouched && !shipped && disk.head != backup.head && backupTakes(disk) -> shipped = true; copy(backup, disk)
+	:: (SNAPSHOTS && mayStart || LATE) && disk.vouched && !shipped && disk.head != backup.head && backupTakes(disk) -> shipped = true; copy(backup, disk)
+	:: LATE && mayMerge && !includes(disk, backup.head) && notARival -> mergeLate()
 	:: mayStart && disk.vouched && STOPS -> stop()
 	:: mayStart && disk.vouched && STOPS -> stopFromMemory()
 	fi
@@ -714,6 +806,7 @@ inline stepSteward() {
 	:: ledger.fenced > 0 && ledger.fenceHorizon <= now -> ledger.fenced = 0; ledger.fenceHorizon = 0
 	:: ledger.offered -> raise(ledger.returned, ledger.granted - ledger.offerKeeps); ledger.offered = false; ledger.offerKeeps = false
 	:: OPERATOR && ledger.open && starts == 0 -> forfeit()
+	:: REFOUND && s == 0 && ledger.firstEpoch == 0 -> refound()
 	:: else
 	fi
 }
@@ -722,7 +815,7 @@ inline stepSteward() {
 inline tidy() {
 	if
 	:: !mayStart ->
-		erase(logs[SNAPSHOT]); snapshotTaken = true; shipped = true;
+		erase(logs[SNAPSHOT]); snapshotTaken = true; shipped = shipped || !LATE;
 		for (m : 0 .. 1) {
 			machine.tip = 0; machine.truth = 0; setMark(0, 0);
 			if
