@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,7 +50,10 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 	switch r := &m.record; {
 	case m.verdict.Proof == SameBoot:
 	case m.verdict.Proof == NoProof:
-		m.beginIncarnation()
+		born := r.Born
+		if m.beginIncarnation(); f.onlyUntrusted() {
+			r.Born = born
+		}
 	case f.Record == nil:
 		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
@@ -250,9 +254,9 @@ func (m *Machine) Date(reach time.Duration) {
 	if r.Born == 0 || r.Lost && r.LostAt == 0 {
 		// This is the latest that a sound clock may now read. A disk that seemed older than a
 		// steward which the last disk founded would found it again.
-		r.Born = m.clock.Now().Add(m.clock.Lag() + clock.Accuracy)
-		if r.Lost && r.LostAt == 0 {
-			r.LostAt = r.Born
+		latest := m.clock.Now().Add(m.clock.Lag() + clock.Accuracy)
+		if r.Born = cmp.Or(r.Born, latest); r.Lost && r.LostAt == 0 {
+			r.LostAt = latest
 		}
 		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
 		m.save()

@@ -52,6 +52,27 @@ func TestEveryProofIsUnconfirmedUntilEveryStewardHasCheckedTheRunIn(t *testing.T
 	}
 }
 
+func TestOnlyEvidenceBeginsANewHistoryOfTheDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		facts Facts
+		kept  bool
+	}{
+		"a power loss":                 {Facts{Record: logged(Serving)}, true},
+		"a power loss while restoring": {Facts{Record: logged(Restoring)}, true},
+		"the same on a trusted disk":   {Facts{Record: logged(Restoring), Trusted: true}, false},
+		"a copy":                       {Facts{Record: logged(Serving), Copied: true}, false},
+		"a disk put back in one boot":  {Facts{Record: logged(Serving), EdgeLog: Contradicts}, false},
+		"a disk declared put back":     {Facts{Record: logged(Serving), PutBack: true}, false},
+		"an empty disk":                {Facts{}, false},
+	} {
+		m, _ := start(c.facts, 1)
+		m.Date(time.Hour)
+		if r := m.Record(); (r.Born == ancient) != c.kept || r.Born == 0 || r.LostAt < origin {
+			t.Errorf("%s: the disk was born at %d, and the doubt began at %d", name, r.Born, r.LostAt)
+		}
+	}
+}
+
 func TestAWitnessDisprovesAnOldDisk(t *testing.T) {
 	m, _ := start(Facts{Record: logged(Closed)}, 1)
 	if got := m.Hear(at(10)); got != Consistent {

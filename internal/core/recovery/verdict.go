@@ -50,22 +50,41 @@ type Verdict struct {
 // DeclaredPutBack is the reason for a doubt that an operator has ordered.
 const DeclaredPutBack = "an operator declared that the disk was put back"
 
-// Judge gives the one verdict of a start. Evidence against the disk outranks every proof.
-func Judge(f Facts) Verdict {
-	var r Record
-	if f.Record != nil {
-		r = f.Record.migrated(f.Copied)
+func (f *Facts) record() Record {
+	if f.Record == nil {
+		return Record{}
 	}
+	return f.Record.migrated(f.Copied)
+}
+
+// objection names the evidence against the disk, or is empty if there is none.
+func (f *Facts) objection() string {
+	r := f.record()
 	movedBack := r.Sealed && r.Lineage.Includes(f.Marked) // The edge may have run elsewhere since, and closed there.
 	switch {
 	case f.PutBack:
-		return Verdict{NoProof, DeclaredPutBack}
+		return DeclaredPutBack
 	case f.Contested:
-		return Verdict{NoProof, "another process of this edge is alive on this machine"}
+		return "another process of this edge is alive on this machine"
 	case f.EdgeLog == Contradicts && !movedBack:
-		return Verdict{NoProof, "the log is not as this machine's last process left it"}
+		return "the log is not as this machine's last process left it"
 	case !r.Lineage.Includes(f.Tip) && (f.Record == nil || f.Tip.Incarnation == r.Lineage.Head().Incarnation):
-		return Verdict{NoProof, "the end of the log is missing"}
+		return "the end of the log is missing"
+	}
+	return ""
+}
+
+// onlyUntrusted reports whether a start with no proof lacks nothing but trust, as after a virtual
+// machine's power loss. The history of such a disk goes on, so it still founds the stewards that it was to found.
+func (f *Facts) onlyUntrusted() bool {
+	return !f.Trusted && !f.Copied && f.PlanLog != Contradicts && f.objection() == ""
+}
+
+// Judge gives the one verdict of a start. Evidence against the disk outranks every proof.
+func Judge(f Facts) Verdict {
+	switch r, objection := f.record(), f.objection(); {
+	case objection != "":
+		return Verdict{NoProof, objection}
 	case f.Record == nil && f.Founder:
 		return Verdict{SealedLog, "it was the first from this folder"}
 	case f.Record == nil:
