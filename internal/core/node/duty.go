@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"headroom/internal/core/clock"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/unit"
 )
@@ -18,7 +20,8 @@ const (
 
 // duty is what decides whether this node should lead stewards.
 type duty struct {
-	born     unit.Time
+	openedAt unit.Mono
+	started  unit.Time // The process began no later. It is zero until the clock is trusted.
 	fitness  replica.Fitness
 	stopping bool
 	heat     int // The rate has been above hotRate for so many periods in a row, up to hotPeriods.
@@ -55,10 +58,16 @@ func (n *Node) updateDuty() {
 		d.fitness = fitness
 		n.host.SetFitness(fitness)
 	}
-	if born := n.born(); born != d.born {
-		d.born = born
-		n.host.SetBorn(born)
+	n.host.SetPast(n.past())
+}
+
+// past is what the replicas may conclude about this disk and process.
+func (n *Node) past() replica.Past {
+	d, c := &n.duty, n.clock
+	if d.started == 0 && c.Trusted() {
+		d.started = c.Now().Add(c.Lag() + clock.Accuracy - c.Mono().Sub(d.openedAt))
 	}
+	return replica.Past{Born: cmp.Or(n.edge.Born(), replica.Unborn), Started: d.started, Trusted: n.edge.Trusted(), Vouched: n.edge.Vouched()}
 }
 
 // SetStrained says whether the process is short of processor time. Its busiest stewards then send it fewer

@@ -100,22 +100,14 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
 	n.openRelay(c)
 	n.site = &steward.Site{Env: n.relay, Clock: n.clock, Plan: p, Busy: n.relay.Busy}
-	n.duty.born = n.born()
+	n.duty.openedAt = now.Mono
 	n.host, err = replica.Open(replica.Config{
-		Self: c.Self, Env: e, Rand: c.Rand, Born: n.duty.born, Copied: c.Copied,
+		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied,
 		Proven:       func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
 		Contradicted: func(id unit.StewardID) bool { return trail.Found(replicaLog(id)) == recovery.Contradicts },
 		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
 	return n, err
-}
-
-// born is when the disk's history began. Until that is known, the node founds no steward.
-func (n *Node) born() unit.Time {
-	if t := n.edge.Born(); t != 0 {
-		return t
-	}
-	return replica.Unborn
 }
 
 // Advance tells the node the time.

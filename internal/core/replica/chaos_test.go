@@ -33,7 +33,7 @@ func TestASeedReplays(t *testing.T) {
 // chaos runs rounds of random faults, each with at most one spoilt disk, and demands
 // a whole group after each.
 func chaos(t *testing.T, seed uint64) *cluster {
-	regions := []string{"abc", "abcc", "aabbc", "aabbcc", "aaabbbcc", "aabbbbbb", "aaaaabbc"}[seed%7]
+	regions := []string{"abc", "abcc", "aabbc", "aabbcc", "aaabbbcc", "aabbbbbb", "aaaaabbc", "ab"}[seed%8]
 	c := running(t, seed, regions, func(c *cluster) {
 		c.padding, c.proposeEvery = c.rand.IntN(2)*3000, 30*ms
 		if c.rand.IntN(2) == 0 {
@@ -60,6 +60,9 @@ func chaos(t *testing.T, seed uint64) *cluster {
 		}
 		c.heal()
 		c.run(3 * time.Second) // the longest that a stall or a delayed message lasts
+		if len(c.nodes) == 2 && c.nodes[victim.id].group() == nil {
+			return c // A pair cannot replace a member that has given up its replica.
+		}
 		c.awaitCommit(5 * time.Second)
 		c.run(time.Second)
 		c.awaitVoters(15*time.Second, func(v []unit.NodeID) bool { return len(v) == min(plan.Members, len(c.nodes)) })

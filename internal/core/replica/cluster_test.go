@@ -253,7 +253,7 @@ func (n *testNode) start() {
 	c, proven, contradicted := n.c, n.proven, n.contradicted
 	n.proven, n.contradicted = false, false
 	h, err := Open(Config{
-		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Born: n.born, Copied: n.copied,
+		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Past: Past{Born: n.born}, Copied: n.copied,
 		Proven:       func(unit.StewardID) bool { return proven },
 		Contradicted: func(unit.StewardID) bool { return contradicted },
 		NewMachine:   func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },

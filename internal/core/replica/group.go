@@ -167,7 +167,11 @@ func (g *Group) fromLeader(m *wire.Raft) {
 	heartbeat, current := pb.MessageType(m.Type) == pb.MsgHeartbeat, m.Term >= g.Term()
 	if heartbeat && current && g.store.log.lacks(m.Entry) {
 		// The leader would never send the entry again, and the library would panic, or commit whatever is in its place.
-		g.slot.discard("it has lost entries that it acknowledged", g.settled())
+		if m.Pair {
+			g.reachTerm(m.Term + 1) // The next leader counts on no earlier ack, and the vote floor covers them.
+		} else {
+			g.slot.discard("it has lost entries that it acknowledged", g.settled())
+		}
 		return
 	}
 	if heartbeat || !g.store.backlogged() {
@@ -210,6 +214,9 @@ func (g *Group) flush() unit.Mono {
 	if g.host.now >= g.due() {
 		g.runTimers()
 		g.absorb()
+	}
+	if g.state == Following || g.state == Leading {
+		g.noteTrust()
 	}
 	if g.store.dirty && g.state != Discarded {
 		g.store.write(g.applied, g.snapshot)

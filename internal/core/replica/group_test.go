@@ -303,10 +303,10 @@ func TestRefoundingDropsTheOldGroup(t *testing.T) {
 func TestOnlyADiskOlderThanTheOrderFounds(t *testing.T) {
 	c := newCluster(t, 1, "a", func(c *cluster) { c.nodes[0].born, c.plan.Stewards[0].FoundedAt = Unborn, 100 })
 	n := c.nodes[0]
-	if n.handle(func() { n.host.SetBorn(100) }); n.group() != nil {
+	if n.handle(func() { n.host.SetPast(Past{Born: 100}) }); n.group() != nil {
 		t.Fatal("a later disk founded the group")
 	}
-	n.handle(func() { n.host.SetBorn(99) })
+	n.handle(func() { n.host.SetPast(Past{Born: 99}) })
 	c.awaitCommit(time.Second)
 }
 

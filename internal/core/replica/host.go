@@ -7,6 +7,7 @@
 //   - state.go names a replica's states, and group.go routes inputs by them.
 //   - ready.go drives the Raft library, and store.go saves its state before anything rests on it.
 //   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
+//   - canvass.go finds a group that has left an old roster behind, and trust.go lets a trusted disk go on.
 //   - incarnation.go silences the original of a clone.
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - leader.go and pacing.go send entries, and repair.go replaces and moves members.
@@ -49,14 +50,22 @@ type Machine interface {
 // Unborn is the Born of a disk whose age is not known yet. It founds nothing.
 const Unborn = unit.Time(math.MaxInt64)
 
-// Config is what a Host needs from its node.
-type Config struct {
-	Self unit.NodeID
-	Env  env.Env
-	Rand *rand.Rand // It must differ at every start, since replica ids come from it.
+// Past is what a node knows of its disk and its process.
+type Past struct {
 	// Born is when this disk's history began. A disk founds only
 	// the groups ordered after that, since an earlier disk may have founded the others.
-	Born   unit.Time
+	Born    unit.Time
+	Started unit.Time // This process began no later. It is zero until the clock is trusted.
+	Trusted bool      // The disk is known never to be cloned or put back.
+	Vouched bool      // A backup has vouched for the edge's run.
+}
+
+// Config is what a Host needs from its node.
+type Config struct {
+	Self   unit.NodeID
+	Env    env.Env
+	Rand   *rand.Rand // It must differ at every start, since replica ids come from it.
+	Past   Past
 	Copied bool // Every replica that is found on disk is stale.
 	// Proven reports that a steward's log is just as the last process of this boot left it, while that
 	// process had it as Recovered. Nil proves nothing.
@@ -128,11 +137,17 @@ func (h *Host) SetPlan(p *plan.Plan) {
 	}
 }
 
-// SetBorn sets Config.Born.
-func (h *Host) SetBorn(t unit.Time) {
-	if t != h.Born {
-		h.Born = t
-		h.SetPlan(h.plan)
+// SetPast sets Config.Past.
+func (h *Host) SetPast(past Past) {
+	if past == h.Past {
+		return
+	}
+	h.Past = past
+	h.SetPlan(h.plan)
+	for _, g := range h.groups {
+		if g.state == Recovering {
+			g.probe.hurry()
+		}
 	}
 }
 

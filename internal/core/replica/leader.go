@@ -133,12 +133,14 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 	if f == nil || m.Entry.Index > l.g.store.log.last().Index {
 		return false
 	}
-	f.heardAt, f.answered, f.fitness = now, true, min(Fitness(m.Fitness), Unfit)
+	f.heardAt, f.answered, f.gone, f.fitness = now, true, false, min(Fitness(m.Fitness), Unfit)
 	switch {
 	case pb.MessageType(m.Type) != pb.MsgAppResp:
 	case !m.Reject:
 		f.acked = max(f.acked, m.Entry.Index)
-		f.acknowledged(f.acked, now)
+		if f.acknowledged(f.acked, now); l.repairer.premature(f) {
+			return false // The follower repeats it after the next heartbeat.
+		}
 	case m.Entry.Index <= f.acked:
 		// The refusal is late, or the follower has been rolled back and will learn so from a heartbeat.
 		// The library would send the same entries again at once, for every refusal.
@@ -269,6 +271,7 @@ func (l *leadership) completeHeartbeat(f *follower, m *wire.Raft) bool {
 	}
 	// An append that is on its way will be answered instead.
 	whole := f.match == g.store.log.last().Index || len(f.pending) > 0 && f.waited(g.host.now) < heartbeatEvery/2
+	m.Pair = len(g.roster.Voters) == 2 && slices.Contains(g.roster.Voters, f.id)
 	m.Quiet = f.streaming && whole && g.since(f.heardAt) < answerEvery
 	return true
 }

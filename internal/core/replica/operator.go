@@ -13,13 +13,7 @@ func (h *Host) Vouch() (ended []unit.StewardID) {
 	for _, g := range h.groups {
 		if g.state == Recovering {
 			ended = append(ended, g.ID())
-			h.Env.Note("an operator has vouched for this replica's disk", "steward", g.ID(), "silent", g.Awaited())
-			// The floor of an earlier probe still holds, since the disk has lost nothing.
-			floor, earlier := g.probe.floor(), g.store.recovery.Floor
-			if floor.Term = max(floor.Term, earlier.Term); compareLogs(earlier.Log, floor.Log) > 0 {
-				floor.Log = earlier.Log
-			}
-			g.probe.end(floor)
+			g.probe.endOnWord("an operator has vouched for this replica's disk")
 		}
 	}
 	return ended

@@ -53,6 +53,7 @@ type probe struct {
 	live, gone []wire.ReplicaID // These have answered, with their data or without.
 	down       []unit.NodeID    // These have hung up, and not spoken since.
 	outside    outsideWitnesses
+	canvass    canvass
 
 	term    unit.Term
 	log     wire.EntryID
@@ -64,7 +65,7 @@ type probe struct {
 
 func newProbe(g *Group, jump unit.Term) *probe {
 	now := g.host.now
-	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.settled()}
+	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.settled(), canvass: canvass{}}
 	if g.state == Recovering && jump == 0 {
 		p.outside = newOutsideWitnesses(g.host, g.roster.Voters)
 	}
@@ -75,6 +76,9 @@ func (p *probe) postpone(d time.Duration) {
 	p.began = p.began.Add(d)
 	p.heardAt, p.askAt = p.began, p.began
 }
+
+// hurry has the probe judged again at the next flush, unless it has been postponed.
+func (p *probe) hurry() { p.askAt = max(p.began, min(p.askAt, p.g.host.now)) }
 
 // answerProbe answers once the prober's incarnation, and any jump of the term, are saved.
 func (g *Group) answerProbe(m *wire.RaftProbe) {
@@ -153,6 +157,7 @@ func (p *probe) repliedGone(m *wire.RaftNotice) {
 	}
 	if m.Nonce == p.nonce {
 		p.outside.replied(from.Node())
+		p.canvass.replied(p.g.host, m)
 	}
 	p.learn(m.Settled)
 }
@@ -209,7 +214,7 @@ func (p *probe) electorates() []wire.Roster {
 	return all
 }
 
-// unanswered lists the voters and outside witnesses that have yet to answer.
+// unanswered lists the voters and other nodes that have yet to answer.
 func (p *probe) unanswered() (ids []wire.ReplicaID) {
 	for _, r := range p.electorates() {
 		for _, id := range r.Voters {
@@ -218,7 +223,7 @@ func (p *probe) unanswered() (ids []wire.ReplicaID) {
 			}
 		}
 	}
-	for _, node := range p.outside.awaited() {
+	for _, node := range slices.Concat(p.outside.awaited(), p.uncanvassed()) {
 		ids = append(ids, anyReplicaOn(node))
 	}
 	return ids
@@ -267,45 +272,50 @@ func (p *probe) lastCall() unit.Mono {
 	}
 }
 
-// tally says whether, in every electorate, all the other voters have answered with their data,
-// whether all have answered at all, and whether enough have for a second round.
-func (p *probe) tally() (allLive, allAnswered, enough bool) {
-	allLive, allAnswered, enough = true, true, true
+// answers sums up what the other voters have said. Each field holds only if it does in every electorate.
+type answers struct {
+	allLive     bool // All have answered with their data.
+	allAnswered bool // All have answered, with their data or without.
+	blocking    bool // Those with data are more than a minority, and so share a member with every majority.
+	electing    bool // With this replica, those with data are a majority.
+}
+
+func (p *probe) tally() answers {
+	a := answers{true, true, true, true}
 	for _, r := range p.electorates() {
 		others, live, answered := without(r.Voters, p.g.id), 0, 0
 		for _, id := range others {
-			if slices.Contains(p.live, id) {
-				live++
-			}
-			if p.answered(id) {
-				answered++
-			}
+			live += one(slices.Contains(p.live, id))
+			answered += one(p.answered(id))
 		}
-		allLive = allLive && live == len(others)
-		allAnswered = allAnswered && answered == len(others)
-		// More than a minority shares a member with every majority. And once all have answered,
-		// there is nothing more to learn, even if some had lost their data.
-		enough = enough && (live > len(r.Voters)-majority(len(r.Voters)) || answered == len(others))
+		a.allLive = a.allLive && live == len(others)
+		a.allAnswered = a.allAnswered && answered == len(others)
+		a.blocking = a.blocking && live > len(r.Voters)-majority(len(r.Voters))
+		a.electing = a.electing && live+1 >= majority(len(r.Voters))
 	}
-	return allLive, allAnswered, enough
+	return a
 }
 
 // judge ends the round if it has heard enough.
 func (p *probe) judge() {
-	g, following := p.g, p.g.state != Recovering
-	switch allLive, allAnswered, enough := p.tally(); {
+	g, following, count := p.g, p.g.state != Recovering, p.tally()
+	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
+	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0
+	switch {
 	case !p.outside.satisfied():
-	case allLive, enough && p.jump != 0:
+	case conclusive && (count.allLive || p.jump != 0):
 		p.end(p.floor())
-	case !allAnswered && g.host.now < p.lastCall():
+	case !count.allAnswered && g.host.now < p.lastCall():
 	case following && (p.led || !p.awaitsLostLog()):
 		p.end(g.store.recovery.Floor) // A new floor is not worth an election.
-	case enough:
+	case conclusive:
 		// A candidate is at most one term ahead of a majority, so two is past it.
 		g.probe = newProbe(g, p.term+2)
-		g.probe.settled = p.settled
+		g.probe.settled, g.probe.canvass = p.settled, p.canvass
 	case following && g.since(p.began) > reprobeEvery:
 		p.end(g.store.recovery.Floor) // The next probe starts from fresh answers.
+	case !following && p.mayTrustDisk(count):
+		p.endOnWord("this replica goes on without the silent members, since its disk is trusted")
 	}
 }
 

@@ -43,6 +43,7 @@ type recoveryState struct {
 	_            struct{} `cbor:",toarray"`
 	Floor        voteFloor
 	Incarnations wire.Incarnations
+	WholeIn      unit.Time // The replica had recovered in the history of a trusted disk that began then. Otherwise it is zero.
 }
 
 // frame is one frame of a replica's log.

@@ -27,6 +27,8 @@ const (
 //  2. A voter that still has its data is removed only once the group is too large with it, and
 //     only while a majority of the rest is answering.
 //  3. A sound voter is exchanged only for a strictly better plan.Rating, so moves come to an end.
+//  4. A removal is committed only once a majority of the voters who stay have saved it.
+//  5. A group shrinks to one voter only in a cluster of one, since nobody would witness its commits.
 type repairer struct {
 	g        *Group
 	l        *leadership
@@ -56,7 +58,7 @@ func (r *repairer) repair() {
 	for _, f := range l.followers {
 		learner := slices.Contains(g.roster.Learners, f.id)
 		switch {
-		case f.gone, learner && (r.failing(f.id) || g.since(f.heardAt) > learnerPatience):
+		case f.gone && (learner || len(g.roster.Voters) > 2 || r.wantedSize() == 1), learner && (r.failing(f.id) || g.since(f.heardAt) > learnerPatience):
 			r.propose(pb.ConfChangeRemoveNode, f.id)
 			return
 		case learner && l.caughtUp(f):
@@ -140,6 +142,30 @@ func (r *repairer) holdsWithout(id wire.ReplicaID) bool {
 		}
 	}
 	return live >= majority(len(voters)-1)
+}
+
+// premature tells whether a follower's ack must not count yet, because it could commit a removal with
+// the help of the member that leaves. That member then discards its log, so most of those who stay must have it first.
+// One that is gone is not waited for.
+func (r *repairer) premature(acker *follower) bool {
+	g := r.g
+	if r.l.announced && !r.changing {
+		return false
+	}
+	for _, next := range g.pendingRosters() {
+		stays := func(id wire.ReplicaID) bool { return slices.Contains(next.Voters, id) }
+		if acker.acked < next.Index || stays(acker.id) && stays(g.id) {
+			continue
+		}
+		holders := one(stays(g.id))
+		for _, f := range r.l.followers {
+			holders += one(stays(f.id) && (f.acked >= next.Index || f.gone))
+		}
+		if slices.Contains(g.roster.Voters, acker.id) && holders < majority(len(next.Voters)) {
+			return true
+		}
+	}
+	return false
 }
 
 // additions lists the nodes that could join the sound voters.

@@ -31,6 +31,7 @@ type slot struct {
 	lastVote wire.ReplicaID // The replica had voted for this one when it was started. As a rule, that is the last leader.
 
 	used       bool // The log holds a replica or a tombstone of this generation.
+	founded    bool // This process has founded the replica of this generation.
 	unburied   bool // The log is damaged, and has no tombstone yet.
 	generation unit.Generation
 	tombstone  wire.Settled // This is what a discarded replica last knew.
@@ -84,7 +85,7 @@ func (s *slot) obey(st *plan.Steward) {
 		if s.dormant != nil || s.holdsData() {
 			s.discard("the steward was refounded", wire.Settled{})
 		}
-		s.group, s.used, s.generation, s.tombstone = nil, false, st.Generation, wire.Settled{}
+		s.group, s.used, s.founded, s.generation, s.tombstone = nil, false, false, st.Generation, wire.Settled{}
 	}
 	switch {
 	case s.generation > st.Generation:
@@ -92,7 +93,7 @@ func (s *slot) obey(st *plan.Steward) {
 		d := s.dormant
 		s.dormant = nil
 		s.start(d, s.host.Proven != nil && s.host.Proven(s.steward))
-	case s.unfounded(st) && s.host.Born < st.FoundedAt:
+	case s.unfounded(st) && s.host.Past.Born < st.FoundedAt:
 		s.found(st)
 	}
 }
@@ -110,6 +111,7 @@ func (s *slot) found(st *plan.Steward) {
 	d := &durable{generation: st.Generation, id: id, hard: hardState{Term: 1, Commit: foundingIndex}, snapshot: first}
 	d.log.reset(first.Last)
 	s.write(&frame{Record: record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first}})
+	s.founded = true
 	s.start(d, false) // The disk may have been put back to how init made it.
 }
 
@@ -140,7 +142,7 @@ func (s *slot) discard(why string, last wire.Settled) {
 		s.group.follow()
 		s.group.enter(Discarded)
 	}
-	s.group, s.dormant, s.tombstone = nil, nil, last
+	s.group, s.dormant, s.founded, s.tombstone = nil, nil, false, last
 	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}}})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)
@@ -180,12 +182,12 @@ func (s *slot) receive(m wire.RaftMessage) {
 		s.group.receive(m)
 	}
 	_, isNotice := m.(*wire.RaftNotice)
-	mayYetFound := s.unfounded(st) && s.host.Born == Unborn && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
+	mayYetFound := s.unfounded(st) && s.host.Past.Born == Unborn && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
 	if isNotice || mayYetFound || s.group != nil && s.group.id == r.To {
 		return
 	}
 	r.From, r.To = r.To, r.From
-	notice := &wire.RaftNotice{Route: r, Gone: true, Settled: s.tombstone}
+	notice := &wire.RaftNotice{Route: r, Gone: true, Settled: s.tombstone, Plan: s.host.plan.Rank()}
 	if probe, ok := m.(*wire.RaftProbe); ok {
 		notice.Nonce = probe.Nonce
 	}

@@ -1,6 +1,9 @@
 package wire
 
-import "headroom/internal/core/unit"
+import (
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
 
 const (
 	kindRaft kind = 32 + iota
@@ -122,6 +125,7 @@ type Raft struct {
 	VoteNonce   uint64       // A vote repeats its request's nonce, which tells the candidate's processes apart.
 	Calm        bool         // The leader sends heartbeats at the slower pace.
 	Quiet       bool         // The heartbeat needs no answer.
+	Pair        bool         // The heartbeat's sender has only one other voter, and so cannot replace it.
 }
 
 // RaftProbe asks a replica how far it has come. One whose Route.To has the number zero asks a node
@@ -158,6 +162,7 @@ type RaftNotice struct {
 	Settled Settled     // This is the most that the sending node knows.
 	Nonce   uint64      // This is the nonce of the RaftProbe that the notice answers, if any.
 	Latest  Incarnation // This is the highest that the sender knows of the replica Route.To.
+	Plan    plan.Rank   // With Gone, this is the sending node's.
 }
 
 // RaftInvite asks the node of Route.To for a new replica.

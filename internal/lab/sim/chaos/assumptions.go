@@ -59,21 +59,25 @@ func (t *trial) tipIsCurrent(m *world.Machine) bool {
 
 // mayReplace allows a few machines to be replaced, each while its clock is right. A clone of a
 // trusted disk is always one that the node can tell from the original. A cluster of one is left
-// alone, since its two machines would be two clusters. No plan may be on its way, or the old machine
-// might be the only one to get it.
+// alone, since its two machines would be two clusters.
 func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
 	n := t.nodes[m.ID]
-	return len(t.Originals) < most && !t.lonely && !t.offered.After(t.Plan().Rank()) && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
+	return len(t.Originals) < most && !t.lonely && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
 }
 
 // mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.
 //
-//   - Of a steward's replicas, only one at a time has gone back, and it is not the only one,
-//     now, in the image or at the founding. If others have lost their data too, they and it are a minority,
-//     of the present voters and of those that the image knows.
+//   - Of a steward's replicas, only one at a time has gone back. If others have lost their data
+//     too, they and it are a minority.
+//   - It is not the steward's only voter, and is not from a cluster of one.
 //   - It brings back no replica that an operator has attested is gone.
+//   - On a trusted disk, it goes back only together with the edge's log, which refuterOf covers.
 func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
+	sameFrame := func(a, b disk.Frame) bool { return slices.Equal(a.Data, b.Data) }
+	if t.Trusts(m) && len(replicasIn(im.logs)) > 0 && slices.EqualFunc(im.edge, m.Disk.Synced(edgeLog), sameFrame) {
+		return false
+	}
 	for r, h := range t.harmed {
 		if h.rolledBack && r.node != m.ID && slices.Contains(replicasIn(t.touchedBy(m, im)), r.steward) {
 			return false
@@ -90,23 +94,12 @@ func (t *trial) mayPutBackTogether(all []*world.Machine, images map[*world.Machi
 			return false
 		}
 		for _, s := range replicasIn(t.touchedBy(m, im)) {
-			founders := t.Plan().Stewards[s].Founders
-			if slices.Equal(founders, []unit.NodeID{m.ID}) || len(t.voters(s)) == 1 || im.fewestVoters == 1 || t.aloneHolds(m, s) || !t.outvoted(s, im.voters[s], all...) {
+			if len(t.voters(s)) == 1 || im.lonely || !t.outvoted(s, all...) {
 				return false
 			}
 		}
 	}
 	return t.mayLoseDisks(all...)
-}
-
-// aloneHolds reports whether a node may be the only one of two voters that has all that is committed.
-// That follows the removal of a third, if the other was behind.
-func (t *trial) aloneHolds(m *world.Machine, s unit.StewardID) bool {
-	voters := t.voters(s)
-	return len(voters) == 2 && slices.ContainsFunc(voters, func(id unit.NodeID) bool {
-		v, hosted := t.replica(id, s)
-		return id != m.ID && (!hosted || !slices.Equal(v.Voters, voters))
-	})
 }
 
 // mayVouchFor is what an operator attests of a node's replicas.
@@ -119,11 +112,9 @@ func (t *trial) mayVouchFor(m *world.Machine) bool {
 	return !m.Replaced() && !t.nodes[m.ID].cloned
 }
 
-func (t *trial) outvoted(s unit.StewardID, known []unit.NodeID, more ...*world.Machine) bool {
-	minority := func(voters []unit.NodeID) bool {
-		return t.spoilt(s, voters, more) <= max(1, survivorsAllowed(len(voters)))
-	}
-	return minority(t.voters(s)) && minority(known)
+func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
+	voters := t.voters(s)
+	return t.spoilt(s, voters, more) <= max(1, survivorsAllowed(len(voters)))
 }
 
 func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
@@ -139,18 +130,19 @@ func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 }
 
 // mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.
-// It also leaves the newest plan on some node, since a cluster that has forgotten a plan
-// cannot know how much was admitted under it, nor for how long.
+// If the Arbiter may have to be refounded, it leaves the newest plan on some node, as the operator attests.
 func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 	if slices.ContainsFunc(lost, (*world.Machine).Replaced) {
 		return false
 	}
 	for r, h := range t.harmed {
-		if h.rolledBack && !t.outvoted(r.steward, h.known, lost...) {
+		if h.rolledBack && !t.outvoted(r.steward, lost...) {
 			return false
 		}
 	}
-	p, planKept := t.Plan(), t.Plan().Version == 1
+	p, arbiters := t.Plan(), t.voters(plan.Arbiter)
+	planKept := p.Version == 1 ||
+		t.Check.Ledger(plan.Arbiter).Ordered == p.Rank() && t.spoilt(plan.Arbiter, arbiters, lost) <= survivorsAllowed(len(arbiters))
 	for id, n := range t.nodes {
 		isLost := func(id unit.NodeID) bool { return slices.Contains(lost, t.Machines[id]) }
 		if n.refuter == backups && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {

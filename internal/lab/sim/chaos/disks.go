@@ -44,14 +44,13 @@ const (
 // image is a disk as it once was.
 type image struct {
 	*world.Image
-	logs         []disk.LogID
-	edge         []disk.Frame
-	backups      []unit.NodeID                    // by its plan, if that was the newest
-	losses       int                              // how often its edge log had been lost
-	saves        int                              // how many marks its edge log had reached
-	fewestVoters int                              // among the stewards, at the time
-	voters       map[unit.StewardID][]unit.NodeID // as its replicas knew them
-	attested     bool                             // an operator has since sworn that its replicas are gone
+	logs     []disk.LogID
+	edge     []disk.Frame
+	backups  []unit.NodeID // by its plan, if that was the newest
+	losses   int           // how often its edge log had been lost
+	saves    int           // how many marks its edge log had reached
+	lonely   bool          // the cluster had been down to one edge
+	attested bool          // an operator has since sworn that its replicas are gone
 }
 
 // current reports whether the machine's edge log is still as in the image.
@@ -82,14 +81,7 @@ func (t *trial) imageOf(m *world.Machine) *image {
 	n := t.nodes[m.ID]
 	im := &image{
 		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
-		losses: n.losses, saves: len(n.saves), fewestVoters: maxMachines, voters: map[unit.StewardID][]unit.NodeID{},
-	}
-	for id := range t.Plan().Stewards {
-		s := unit.StewardID(id)
-		im.fewestVoters, im.voters[s] = min(im.fewestVoters, len(t.voters(s))), t.voters(s)
-		if v, hosted := t.replica(m.ID, s); hosted {
-			im.voters[s] = v.Voters
-		}
+		losses: n.losses, saves: len(n.saves), lonely: t.lonely,
 	}
 	if n.plan == t.Plan().Rank() || t.Plan().Version == 1 {
 		im.backups = t.Plan().Nodes[m.ID].Backups
@@ -268,10 +260,7 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	}
 	for _, s := range replicasIn(logs) {
 		v := t.Check.Ledger(s)
-		h := harm{generation: v.Generation, index: v.Applied}
-		if inPlace != nil {
-			h.rolledBack, h.known = true, inPlace.voters[s]
-		}
+		h := harm{generation: v.Generation, index: v.Applied, rolledBack: inPlace != nil}
 		t.harmed[replica{s, m.ID}], t.emptied[replica{s, m.ID}] = h, true
 	}
 }

@@ -108,7 +108,7 @@ func (t *trial) rescue() {
 		if _, v, ok := t.Leader(s); ok && v.Generation == st.Generation || t.leaderless[watched] == 0 {
 			t.leaderless[watched] = t.Now()
 		}
-		if t.Now()-t.leaderless[watched] < operatorWait || !t.mayHaveLost(s) || t.hasMajority(s) {
+		if t.Now()-t.leaderless[watched] < operatorWait || !t.mayHaveLost() || t.hasMajority(s) {
 			continue
 		}
 		t.Logf("s%d has lost its majority", s)
@@ -118,13 +118,8 @@ func (t *trial) rescue() {
 	}
 }
 
-// mayHaveLost reports whether any fault could have cost a steward a replica. A founder that starts in
-// doubt before it has founded the steward counts as lost, since it cannot know that it never did.
-func (t *trial) mayHaveLost(s unit.StewardID) bool {
-	st, books := t.Plan().Stewards[s], t.Check.Ledger(s)
-	neverLed := books.Applied == 0 || books.Generation < st.Generation
-	return t.lostData || t.UnsavedCloses > 0 || neverLed && slices.ContainsFunc(st.Founders, t.Check.Excused)
-}
+// mayHaveLost reports whether any fault could have cost a steward a replica.
+func (t *trial) mayHaveLost() bool { return t.lostData || t.UnsavedCloses > 0 }
 
 // hasMajority reports whether most of a steward's voters have their data. If the leader died with
 // the news of a change of members, the survivors can only go by the members that they know.

@@ -28,7 +28,6 @@ type harm struct {
 	generation unit.Generation
 	index      uint64 // that the steward had committed
 	rolledBack bool
-	known      []unit.NodeID // the voters, by the image that it was rolled back to
 }
 
 func replicasIn(logs []disk.LogID) []unit.StewardID {

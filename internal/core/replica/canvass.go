@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// A change of members is saved by a majority of the old ones. So a probe learns of a later roster
+// from any answer that has data, provided that those answers come from more than a minority. They do
+// not if the replica is the only voter that it knows of, or if the others have lost their disks since.
+// The group may then be running on any nodes at all, and the probe canvasses the whole cluster.
+//
+// The invariant is that no replica believes an old roster for lack of anyone to contradict it.
+
+// canvass holds the nodes that have told a probe what they know of its group.
+type canvass map[unit.NodeID]bool
+
+// replied notes an answer. A node with a later plan may know of nodes that this one would fail to ask,
+// so it counts only once that plan has arrived here.
+func (c canvass) replied(h *Host, m *wire.RaftNotice) {
+	if !m.Plan.After(h.plan.Rank()) {
+		c[m.Route.From.Node()] = true
+	}
+}
+
+// uncanvassed lists the nodes that a probe must yet hear from, once its voters have said all that they can.
+func (p *probe) uncanvassed() (nodes []unit.NodeID) {
+	h := p.g.host
+	if count := p.tally(); !count.allAnswered || count.blocking || p.g.slot.foundedFirst() {
+		return nil
+	}
+	answered := nodesOf(p.live)
+	for i := range h.plan.Nodes {
+		if node := unit.NodeID(i); node != h.Self && h.plan.Nodes[i].State == plan.Active && !p.canvass[node] && !slices.Contains(answered, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// foundedFirst reports whether this process founded the replica, and was running before that was
+// ordered. No other state of this disk can then have been part of the group.
+func (s *slot) foundedFirst() bool {
+	started := s.host.Past.Started
+	return s.founded && started != 0 && started < s.host.plan.Stewards[s.steward].FoundedAt
+}

@@ -1,0 +1,21 @@
+package planted
+
+import "headroom/internal/lab/sim/check"
+
+// These break the rules that let a small steward survive one member being cloned or put back.
+var memberBugs = []bug{
+	{"a pair shrinks to one voter", check.LedgersDiffer, "TestAPairDoesNotShrinkToAMemberThatCanBeCloned",
+		"replica/repair.go", "case f.gone && (learner ||", "case f.gone && (BUG || learner ||"},
+	{"one of a pair gives up a replica that was put back", check.Stuck, "TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand",
+		"replica/group.go", "if m.Pair {", "if !BUG && m.Pair {"},
+	{"a removal does not wait for those who stay", check.LedgersDiffer, "TestARemovalLeavesNoCommitOnOneDiskAlone",
+		"replica/repair.go", "if r.l.announced && !r.changing {", "if BUG || r.l.announced && !r.changing {"},
+	{"an old roster is believed without a canvass", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
+		"replica/canvass.go", "!count.allAnswered || count.blocking ||", "BUG || !count.allAnswered || count.blocking ||"},
+	{"a trusted replica does not wait for a backup", check.LedgersDiffer, "TestATrustedDiskThatABackupHasDisprovedDoesNotExcuseItsReplica",
+		"replica/trust.go", "past.Vouched &&", "(BUG || past.Vouched) &&"},
+	{"a trusted replica forgets that its disk was disproved", check.LedgersDiffer, "TestATrustedDiskThatABackupHasDisprovedDoesNotExcuseItsReplica",
+		"replica/trust.go", "&& whole &&", "&& (BUG || whole) &&"},
+	{"a power loss makes a founder's disk new", check.Stuck, "TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward",
+		"recovery/machine.go", "f.onlyUntrusted() {", "!BUG && f.onlyUntrusted() {"},
+}

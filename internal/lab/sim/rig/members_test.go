@@ -1,0 +1,307 @@
+package rig_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
+)
+
+// These stories clone, put back and power off the members of stewards, mostly in clusters too small to outvote them.
+
+// regional is the steward of a cluster with one region. Its Arbiter has no links.
+const regional unit.StewardID = 1
+
+// oneRegion is the first few edges of the evening's network, with the core as their only link.
+func oneRegion(edges int, trust plan.Trust) func() *topology.Topology {
+	return func() *topology.Topology {
+		net := eveningNetwork(trust)()
+		net.Links, net.Edges = net.Links[:1], net.Edges[:edges]
+		for i := range net.Edges {
+			net.Edges[i].Paths = []topology.Path{{Name: "out", Links: []unit.LinkID{core}}}
+		}
+		return net
+	}
+}
+
+// members lists the voters of a steward, with its leader first.
+func (s *stage) members(id unit.StewardID) []unit.NodeID {
+	s.t.Helper()
+	leader, v, led := s.Leader(id)
+	if !led {
+		s.fatalf("s%d has no leader", id)
+	}
+	return append([]unit.NodeID{leader}, slices.DeleteFunc(v.Voters, func(id unit.NodeID) bool { return id == leader })...)
+}
+
+// withholdEntries keeps the Raft entries from some members, which still hear heartbeats.
+func (s *stage) withholdEntries(from ...unit.NodeID) {
+	s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+		raft, ok := m.(*wire.Raft)
+		return ok && raft.Route.Steward == regional && len(raft.Entries) > 0 && slices.Contains(from, to)
+	}
+}
+
+// putBack reverts a machine's disk across a reboot.
+func (s *stage) putBack(id unit.NodeID, image *world.Image) {
+	s.Machines[id].PowerOff()
+	s.Machines[id].Disk.RollBack(image)
+	s.Check.Excuse(id)
+	s.Start(id)
+}
+
+// cloneBehindACut starts a copy of a machine's disk on another, while the original goes on alone.
+func (s *stage) cloneBehindACut(id unit.NodeID) (original *world.Machine) {
+	original = s.Machines[id]
+	original.Unplugged = true
+	s.Replace(id).Disk.RollBack(original.Disk.Image())
+	s.Start(id)
+	return original
+}
+
+// expectWhole demands that every steward soon has a leader and all its voters, with no operator's help.
+func (s *stage) expectWhole() {
+	if !s.Await(5*time.Second, tick, func() bool { return s.Weakness() == "" }) {
+		s.Check.Fail(check.Stuck, "%s", s.Weakness())
+		s.fatalf("a steward is not whole")
+	}
+}
+
+// The follower's replica is reported gone, and then comes back to acknowledge its own removal.
+func TestAPairDoesNotShrinkToAMemberThatCanBeCloned(t *testing.T) {
+	scriptOn(t, oneRegion(2, plan.TrustNever), 3, func(s *stage) {
+		leader, follower := s.members(regional)[0], s.members(regional)[1]
+		m := s.Machines[follower]
+		m.PowerOff()
+		image := m.Disk.Image()
+		m.Disk.Corrupt(disk.LogID{Kind: disk.Replica, N: uint32(regional)})
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+			_, invite := m.(*wire.RaftInvite)
+			return invite
+		}
+		s.Start(follower)
+		s.Run(400 * time.Millisecond)
+		s.putBack(follower, image)
+		s.Run(time.Second)
+
+		original := s.cloneBehindACut(leader)
+		s.viewers(follower, 20)
+		s.Run(15 * time.Second) // The original tries to renew its horizon meanwhile.
+		original.PowerOff()
+		s.Net.Blocked = nil
+		s.expectWhole()
+	})
+}
+
+func TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone(t *testing.T) {
+	scriptOn(t, oneRegion(1, plan.TrustNever), 3, func(s *stage) {
+		s.change(func(net *topology.Topology) { net.Edges = oneRegion(2, plan.TrustNever)().Edges })
+		s.Grow()
+		image := s.Machines[0].Disk.Image()
+		s.Start(1)
+		s.expectWhole()
+		s.Run(time.Second)
+		s.viewers(1, 100)
+
+		s.putBack(0, image)
+		s.Run(time.Second)
+		s.expectWhole()
+		s.viewers(0, 20)
+	})
+}
+
+// The member that leaves may be wiped as soon as it has given up its replica.
+func TestARemovalLeavesNoCommitOnOneDiskAlone(t *testing.T) {
+	scriptOn(t, oneRegion(3, plan.TrustNever), 3, func(s *stage) {
+		members := s.members(regional)
+		leader, leaving, slow := members[0], members[1], members[2]
+		image := s.Machines[leader].Disk.Image()
+		s.withholdEntries(slow)
+		s.viewers(slow, 100)
+		next, err := placement.Drain(s.Plan(), leaving, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(next)
+		left := func() bool { return len(s.Node(leaving).Hosted()) == 0 }
+		if !s.Await(2*time.Second, tick, left) {
+			s.Net.Blocked = nil
+			s.within(2*time.Second, "it leaves once the slow member has caught up", left)
+		}
+
+		s.wipe(leaving)
+		s.Start(leaving)
+		s.putBack(leader, image)
+		s.Net.Blocked = nil
+		s.Run(2 * time.Second)
+		s.expectWhole()
+		s.viewers(leader, 20)
+	})
+}
+
+func TestAPlanSurvivesACloneOfTheLeaderThatIsApplyingIt(t *testing.T) {
+	for _, size := range []int{2, 3, 8} {
+		t.Run(fmt.Sprint(size, " edges"), func(t *testing.T) {
+			scriptOn(t, oneRegion(size, plan.TrustNever), 3, func(s *stage) {
+				leader, net := s.members(plan.Arbiter)[0], placement.Topology(s.Plan())
+				image := s.Machines[leader].Disk.Image()
+				net.MaxTTL *= 2
+				next, _, err := placement.Change(s.Plan(), net, s.Time())
+				if err != nil {
+					s.fatalf("%v", err)
+				}
+				original := s.Machines[leader]
+				s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, spreads := m.(*wire.NewPlan); return spreads }
+				s.propose(next)
+				s.within(time.Second, "apply reports success", func() bool { return s.Node(leader).Plan().Rank() == next.Rank() })
+				original.Unplugged, s.Net.Blocked = true, nil
+				s.Replace(leader).Disk.RollBack(image)
+				s.Start(leader)
+				s.within(5*time.Second, "every node has the plan", func() bool {
+					return !slices.ContainsFunc(s.Others(), func(id unit.NodeID) bool { return s.Node(id).Plan().Rank() != next.Rank() })
+				})
+			})
+		})
+	}
+}
+
+func TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward(t *testing.T) {
+	t.Run("at the first start", func(t *testing.T) {
+		for at := time.Duration(0); at < 30*time.Millisecond; at += 500 * time.Microsecond {
+			s := stageOn(t, oneRegion(5, plan.TrustNever)(), 0)
+			if v := s.Play(func() {
+				s.startAll(s.Others()...)
+				s.Run(at)
+				for _, m := range s.Machines {
+					m.Crash(powerLoss)
+				}
+				s.startAll(s.Others()...)
+				s.expectWhole()
+			}); v != nil {
+				t.Errorf("with the power lost after %v: %v", at, v)
+			}
+		}
+	})
+	t.Run("when it is ordered later", func(t *testing.T) {
+		evening(t, plan.TrustNever, func(s *stage) {
+			id, arbiters := s.Plan().Links[north].Steward, s.members(plan.Arbiter)
+			next, err := placement.Refound(s.Plan(), id, arbiters, s.Time())
+			if err != nil {
+				s.fatalf("%v", err)
+			}
+			founders := next.Stewards[id].Founders
+			for _, founder := range founders {
+				s.Machines[founder].Crash(powerLoss)
+			}
+			s.propose(next)
+			s.Run(time.Second)
+			s.startAll(founders...)
+			if !s.Await(5*time.Second, tick, func() bool { return s.Check.Ledger(id).Generation > 0 }) {
+				s.Check.Fail(check.Stuck, "the steward has no leader, although no founder has lost anything")
+			}
+		})
+	})
+}
+
+// An edge whose backups are both dark waits for one of them, so no such pair is tried.
+func TestSixOfEightEdgesInTheOnlyRegionAdmitWithinASecondOfABlackout(t *testing.T) {
+	scriptOn(t, oneRegion(8, plan.TrustIfPhysical), 2, func(s *stage) {
+		members, tried := s.members(regional), 0
+		for i, first := range members {
+			for _, second := range members[:i] {
+				back := s.Others(first, second)
+				unbacked := func(id unit.NodeID) bool {
+					backups := s.Plan().Nodes[id].Backups
+					return slices.Contains(backups, first) && slices.Contains(backups, second)
+				}
+				if slices.ContainsFunc(back, unbacked) {
+					continue
+				}
+				for _, m := range s.Machines {
+					s.viewers(m.ID, 2)
+				}
+				for _, m := range s.Machines {
+					m.Crash(powerLoss)
+				}
+				s.Run(time.Minute)
+				began := s.Now()
+				s.startAll(back...)
+				for _, id := range back {
+					s.obtain(began+time.Second-s.Now(), "an admit", id, s.request("out", 25*unit.Mbps, time.Hour))
+				}
+				s.t.Logf("with n%d and n%d dark, all six admit after %v", first, second, s.Now()-began)
+				s.startAll(first, second)
+				s.expectNoFence()
+				tried++
+			}
+		}
+		if tried < len(members) {
+			s.fatalf("only %d pairs were tried", tried)
+		}
+	})
+}
+
+// Only the two dark members and the one that is put back had the commits. A backup's word comes late,
+// and the disk loses power again after it, so that the last start has no evidence of its own.
+func TestATrustedDiskThatABackupHasDisprovedDoesNotExcuseItsReplica(t *testing.T) {
+	scriptOn(t, oneRegion(8, plan.TrustIfPhysical), 3, func(s *stage) {
+		members := s.members(regional)
+		liar := members[1]
+		backups := s.Plan().Nodes[liar].Backups
+		rest := slices.Clone(members[2:])
+		slices.SortStableFunc(rest, func(a, b unit.NodeID) int { return slices.Index(backups, a) - slices.Index(backups, b) })
+		dark, slow := []unit.NodeID{members[0], rest[0]}, rest[1:]
+		image := s.Machines[liar].Disk.Image()
+		s.withholdEntries(slow...)
+		s.viewers(liar, 100)
+		s.Run(2 * time.Second)
+		for _, id := range dark {
+			s.Machines[id].PowerOff()
+		}
+
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == liar && m.Class() == wire.ClassBackup }
+		s.putBack(liar, image)
+		s.Run(2 * time.Second)
+		s.Net.Blocked = nil
+		s.Run(3 * time.Second)
+		s.Machines[liar].Crash(powerLoss)
+		s.Start(liar)
+		s.Run(3 * time.Second)
+		if _, _, led := s.Leader(regional); led {
+			s.fatalf("the steward has a leader that lacks its commits")
+		}
+		s.startAll(dark...)
+		s.expectWhole()
+	})
+}
+
+func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
+	for name, fault := range map[string]func(*stage, unit.NodeID, *world.Image){
+		"put back": (*stage).putBack,
+		"cloned":   func(s *stage, id unit.NodeID, _ *world.Image) { s.cloneBehindACut(id) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneRegion(2, plan.TrustNever), 2, func(s *stage) {
+				for place := range 2 {
+					id := s.members(regional)[place]
+					image := s.Machines[id].Disk.Image()
+					s.viewers(1-id, 30)
+					fault(s, id, image)
+					s.Run(2 * time.Second)
+					s.expectWhole()
+					s.viewers(1-id, 30)
+					s.PowerOffOriginals(id)
+				}
+			})
+		})
+	}
+}
