@@ -31,6 +31,9 @@ func (t *trial) drawFeatures() (f features) {
 			f |= one
 		}
 	}
+	if t.focus == refoundings && t.chance(0.3) {
+		f |= classes
+	}
 	return f
 }
 

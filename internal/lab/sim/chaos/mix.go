@@ -27,9 +27,14 @@ type fault struct {
 	strike func(*trial) bool
 }
 
-var behindItsBack = fault{"refounding behind an edge's back", 1, refoundings, (*trial).refoundBehindItsBack}
+// refoundingPlots also strike on a clock of their own, in every seed that has their focus.
+var refoundingPlots = []fault{
+	{"refounding behind an edge's back", 1, refoundings, (*trial).refoundBehindItsBack},
+	{"refounding while a doubt is ended", 1, refoundings, (*trial).keepAcrossRefounding},
+	{"start from an old sealed log", 3, clones | disks | refoundings, (*trial).restartFromSealed},
+}
 
-var faults = []fault{
+var faults = append([]fault{
 	{"bad network", 3, clones | disks | clocks | members | refoundings, (*trial).badNetwork},
 	{"partition", 4, clones | disks | clocks | members | refoundings, (*trial).partition},
 	{"one-way partition", 3, clones | disks | members | refoundings, (*trial).oneWayPartition},
@@ -72,11 +77,9 @@ var faults = []fault{
 	{"disks vouched for", 2, disks | members, (*trial).vouchForDisks},
 	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
 	{"refounding", 1, disks | members | refoundings, (*trial).destroyAndRefound},
-	behindItsBack,
-	{"start from an old sealed log", 3, clones | disks | refoundings, (*trial).restartFromSealed},
 	{"replaced machine booted again", 3, clones | refoundings, (*trial).reviveAny},
 	{"backup that answers late", 2, disks | refoundings, (*trial).fetchLate},
-}
+}, refoundingPlots...)
 
 // startFaults picks this run's kinds of fault, and lets them strike until the calm.
 func (t *trial) startFaults() {
@@ -86,9 +89,9 @@ func (t *trial) startFaults() {
 		share, gap = pick(r, 0.3, 0.5, 0.8), t.millis(60, 120, 250, 400)
 	}
 	if t.focus == refoundings {
-		share, gap = pick(r, 0.15, 0.3, 0.5), t.millis(200, 400, 800)
+		share, gap = pick(r, 0.15, 0.3, 0.5), t.millis(200, 500, 1500, 4000)
 		t.After(t.between(500*time.Millisecond, 2*time.Second), func() {
-			t.every(t.millis(1000, 2000), &t.calm, func() { t.inflict(behindItsBack) })
+			t.every(t.millis(1000, 2000), &t.calm, func() { t.inflict(pick(r, refoundingPlots...)) })
 		})
 	}
 	var mix []fault

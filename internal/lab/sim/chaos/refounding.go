@@ -18,14 +18,10 @@ import (
 // destroyAndRefound takes a steward's majority for good, and a while later an operator notices.
 func (t *trial) destroyAndRefound() bool { return t.refoundAfter(t.anySteward(), t.chance(0.5)) }
 
-// refoundBehindItsBack refounds a steward of the busiest edge, which is often away meanwhile.
+// refoundBehindItsBack refounds the stewards of the busiest edge, which is often away meanwhile.
 func (t *trial) refoundBehindItsBack() bool {
-	m, p := t.Machines[t.hot], t.Plan()
-	if len(p.Nodes[m.ID].Paths) == 0 {
-		return false
-	}
-	link := pick(t.rand, pick(t.rand, p.Nodes[m.ID].Paths...).Links...)
-	if !t.refoundAfter(p.Links[link].Steward, true) {
+	m := t.Machines[t.hot]
+	if !t.refoundStewardsOf(m.ID) {
 		return false
 	}
 	switch away := t.between(200*time.Millisecond, 3*time.Second); t.rand.IntN(5) {
@@ -35,6 +31,41 @@ func (t *trial) refoundBehindItsBack() bool {
 		m.Unplugged = true
 		t.After(away, func() { m.Unplugged = false })
 	}
+	return true
+}
+
+// refoundStewardsOf usually spares none of an edge's stewards, since each is a witness to its runs.
+func (t *trial) refoundStewardsOf(id unit.NodeID) (struck bool) {
+	p, all := t.Plan(), t.chance(0.7)
+	for _, s := range t.rand.Perm(len(p.Stewards)) {
+		serves := func(l plan.Link) bool { return int(l.Steward) == s && slices.Contains(l.Sharers, id) }
+		if (all || !struck) && slices.ContainsFunc(p.Links, serves) {
+			struck = t.refoundAfter(unit.StewardID(s), true) || struck
+		}
+	}
+	return struck
+}
+
+// keepAcrossRefounding has an edge's stewards refounded while it is told to keep its restored reservations.
+func (t *trial) keepAcrossRefounding() bool {
+	m := t.Machines[t.hot]
+	if !t.mayReboot(m) {
+		return false
+	}
+	t.end(m, true)
+	if t.startAfter(m, t.moment()); t.Trusts(m) && t.mayLoseDisks(m) {
+		t.wipeDisk(m)
+	}
+	t.later(t.between(400*time.Millisecond, time.Second), func() {
+		if t.chance(0.5) {
+			t.refoundStewardsOf(m.ID)
+			t.EndFences(m.ID, true, func(error) {})
+		} else {
+			t.EndFences(m.ID, true, func(error) {
+				t.later(t.between(time.Millisecond, 50*time.Millisecond), func() { t.refoundStewardsOf(m.ID) })
+			})
+		}
+	})
 	return true
 }
 
@@ -133,16 +164,16 @@ func (t *trial) restartFromSealed() bool {
 	return t.stopThen(m, func() {
 		t.nodes[m.ID].images = nil
 		t.takeImage(m)
-		if t.chance(0.5) {
-			t.later(t.between(300*time.Millisecond, 3*time.Second), t.Cut([]unit.NodeID{m.ID}, t.Plan().Nodes[m.ID].Backups))
-		}
-		t.later(t.between(300*time.Millisecond, 2*time.Second), func() {
+		t.later(t.between(300*time.Millisecond, 1500*time.Millisecond), func() {
 			images := t.nodes[m.ID].images
 			if len(images) == 0 || m.Replaced() {
 				return
 			}
-			if t.chance(0.5) {
-				t.refoundBehindItsBack()
+			if t.chance(0.7) {
+				t.dropCopies(m.ID)
+			}
+			if t.focus == refoundings {
+				t.refoundStewardsOf(m.ID)
 			}
 			switch im, down := new(images[0]), t.between(10*time.Millisecond, 2*time.Second); t.rand.IntN(3) {
 			case 0:
@@ -157,6 +188,18 @@ func (t *trial) restartFromSealed() bool {
 			}
 		})
 	})
+}
+
+// dropCopies has an edge's backups lose its log, and nothing else.
+func (t *trial) dropCopies(id unit.NodeID) {
+	log := disk.LogID{Kind: disk.Backup, N: uint32(id)}
+	for _, keeper := range t.Plan().Nodes[id].Backups {
+		if m := t.Machines[keeper]; slices.Contains(m.Disk.Logs(), log) && t.mayLoseDisks(m) {
+			t.end(m, false)
+			t.corruptLog(m, log)
+			t.startAfter(m, t.moment())
+		}
+	}
 }
 
 // fetchLate takes an edge's disk while one of its backups cannot answer, so that its copy comes late.

@@ -6,6 +6,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 )
 
 // link is the record of one link.
@@ -40,16 +41,16 @@ type stake struct {
 // hand is what one process could still admit, by its own count.
 type hand struct {
 	process *process
-	slack   unit.Kbps
+	slack   load
 	horizon unit.Time // whatever the slack can buy has expired by then
 }
 
 // need is all that the edge has promised or could promise without asking anyone.
-func (s *stake) need(now unit.Time) unit.Kbps {
-	need := s.live[0]
+func (s *stake) need(now unit.Time) load {
+	need := s.live
 	for _, h := range s.hands {
 		if now < h.horizon {
-			need += h.slack
+			need.add(h.slack, 1)
 		}
 	}
 	return need
@@ -127,9 +128,24 @@ func (c *Checker) readSlack(p *process) {
 		for _, share := range account.Links {
 			l := c.links[share.Link]
 			s := l.stake(p.edge.id)
-			s.hands, l.changed = append(s.hands, hand{p, max(share.Quota-share.Used, 0), account.Horizon}), true
+			s.hands, l.changed = append(s.hands, hand{p, p.slackByClass(account, share), account.Horizon}), true
 		}
 	}
+}
+
+// slackByClass is what a process could admit on a link, given its shares of the link's class limits.
+func (p *process) slackByClass(account *view.Account, share view.Share) (slack load) {
+	for class := range slack {
+		slack[class] = max(share.Quota-share.Used, 0)
+	}
+	for _, part := range account.Limits {
+		if limit := p.readPlan().Limit(part.Link); limit != nil && limit.Link == share.Link {
+			for class := limit.Class; class < len(slack); class++ {
+				slack[class] = min(slack[class], max(part.Quota-part.Used, 0))
+			}
+		}
+	}
+	return slack
 }
 
 // linksDown lists the links that a process knows to be down.
@@ -146,13 +162,13 @@ func (p *process) linksDown() (down []unit.LinkID) {
 
 func (c *Checker) checkLink(l *link) {
 	now, ceiling, name := c.world.Time(), l.ceiling(), c.plan.Links[l.id].Name
-	var live load
-	var need, spoken unit.Kbps
+	var live, need load
+	var spoken unit.Kbps
 	for i := range l.stakes {
 		s := &l.stakes[i]
 		live.add(s.live, 1)
-		need += s.need(now)
-		spoken += max(s.need(now), s.held)
+		need.add(s.need(now), 1)
+		spoken += max(s.need(now)[0], s.held)
 	}
 	if live[0] > ceiling {
 		c.Fail(Overbooked, "%s has %d kbps live, over its %d", name, live[0], ceiling)
@@ -162,8 +178,13 @@ func (c *Checker) checkLink(l *link) {
 			c.Fail(OverLimit, "%s has %d kbps live of %s and later classes, over their %d", name, live[class], named.Name, l.classes[class])
 		}
 	}
-	if need > ceiling {
-		c.Fail(OverGranted, "%s has %d kbps live or in edges' hands, over its %d", name, need, ceiling)
+	if need[0] > ceiling {
+		c.Fail(OverGranted, "%s has %d kbps live or in edges' hands, over its %d", name, need[0], ceiling)
+	}
+	for class, named := range c.founding.Classes {
+		if need[class] > l.classes[class] {
+			c.Fail(OverLimit, "%s has %d kbps live or in edges' hands for %s and later classes, over their %d", name, need[class], named.Name, l.classes[class])
+		}
 	}
 	l.changed = false
 	if l.awaited && l.pool > 0 && spoken+l.pool > ceiling {
@@ -174,9 +195,9 @@ func (c *Checker) checkLink(l *link) {
 		if s.held < s.wasHeld {
 			failure = EarlyReclaim
 		}
-		if s.wasHeld = s.held; !l.awaited && s.need(now) > s.held {
+		if s.wasHeld = s.held; !l.awaited && s.need(now)[0] > s.held {
 			c.Fail(failure, "n%d has %d kbps live and %d in hand on %s, but the ledger holds %d for it",
-				id, s.live[0], s.need(now)-s.live[0], name, s.held)
+				id, s.live[0], s.need(now)[0]-s.live[0], name, s.held)
 		}
 	}
 }

@@ -13,7 +13,7 @@ const (
 	Overbooked    Name = "overbooked"     // live reservations exceed a link's capacity
 	OverGranted   Name = "over-granted"   // so would they, if the edges spent the quota they have
 	UnbackedQuota Name = "unbacked-quota" // an edge has more than the committed ledger gives it
-	OverLimit     Name = "over-limit"     // live reservations exceed a class's limit on a link
+	OverLimit     Name = "over-limit"     // either holds of a class's limit on a link
 	Unbalanced    Name = "unbalanced"     // a ledger handed out more than the capacity, or grew while draining
 	LedgersDiffer Name = "ledgers-differ" // two replicas disagree at one index
 )
