@@ -148,12 +148,13 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.Pong:
 		n.clock.Hear(from, m)
 		n.comparePlans(from, m.Plan)
+		n.forgetOffer()
 	case *wire.HungUp:
 		n.host.HungUp(from)
 		n.relay.HungUp(from)
 		n.edge.HungUp(from)
 	case *wire.NewPlan:
-		n.savePlan(&m.Plan)
+		n.hearPlan(m)
 	case *wire.Ship:
 		n.keeper.Store(from, m)
 	case *wire.Discard:

@@ -33,6 +33,7 @@ type plans struct {
 	toldAt   map[unit.NodeID]unit.Mono
 	refused  plan.Rank // The node has said why it refuses this plan, and need not say so each second.
 	remindAt unit.Mono
+	offered  offered
 }
 
 func newestPlan(first *plan.Plan, stored disk.Contents) (*plan.Plan, error) {
@@ -90,7 +91,7 @@ func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
 	now := n.clock.Mono()
 	if at, told := n.plans.toldAt[peer]; n.Plan().Rank().After(theirs) && (!told || now.Sub(at) >= tellPeriod) {
 		n.plans.toldAt[peer] = now
-		n.env.Send(peer, &wire.NewPlan{Plan: *n.Plan()})
+		n.env.Send(peer, n.offer(n.Plan()))
 	}
 }
 
@@ -126,7 +127,7 @@ func (n *Node) savePlan(p *plan.Plan) {
 	}
 	n.bidFarewell(newest, p)
 	n.plans.saving = append(n.plans.saving, p)
-	n.env.Write(planLog, disk.Frame{Base: true, Trim: true, Data: append([]byte{planFormat}, wire.Marshal(p)...)})
+	n.env.Write(planLog, disk.Frame{Base: true, Trim: true, Data: append([]byte{planFormat}, n.offer(p).Encoded()...)})
 }
 
 // bidFarewell sends a plan to the nodes that it retires, from each of their peers. That must happen
@@ -134,7 +135,7 @@ func (n *Node) savePlan(p *plan.Plan) {
 func (n *Node) bidFarewell(old, next *plan.Plan) {
 	for id, was := range old.Nodes {
 		if was.State != plan.Retired && next.Nodes[id].State == plan.Retired && slices.Contains(was.Peers, n.self) {
-			n.env.Send(unit.NodeID(id), &wire.NewPlan{Plan: *next})
+			n.env.Send(unit.NodeID(id), n.offer(next))
 		}
 	}
 }
