@@ -32,3 +32,15 @@ so the same options were run at 1,000 edges, and only the ratios between the col
 
 I had expected the busiest leader to come first, as before. It grew by only 60%, because this network adds gateways as it grows, and the ordinary node's load did not grow at all.
 A network that kept one link common to all would still put that link's leader first.
+
+## The plan's encoding, kept
+
+A node now saves and passes on a plan in the bytes that it received. `benchmarks/planchange` times an ordinary node's turns, three changes each, on an eight-core virtual machine:
+
+| Ms under the node's lock | 1,000 edges: before | After | 10,000: before | After |
+| --- | --- | --- | --- | --- |
+| Saving | 16-35 | 3-11 | 147-405 | 26-33 |
+| Telling one peer | 16-27 | 0.5-2.5 | 117-541 | 5-44 |
+
+What is left is checking the plan and copying its bytes. Decoding still takes 40 ms, or 0.2 to 0.5 s, outside the lock. It holds up other peers' messages meanwhile, and on one core it competes with requests.
+The five members of steward 0 still encode the plan under their locks, and so does a node that meets a straggler over 10 s later. Sending only changes remains the cure.
