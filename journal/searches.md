@@ -6,7 +6,7 @@ On 1,000 machines the median node had 64 connections without faults and 152 with
 counted as up, and the fleet's p99 took nine seconds to come down ([fleet-runs.md](fleet-runs.md)).
 
 The record names ten edges with failed calls. They have two things in common. Each had 416 to 682 connections, and nine led nothing, so they were relays, which should have had about 310.
-And each lost about a quarter of its core to the host in those seconds, although the two whose whole run is listed lost only 3% and 5% over it. Their cores were full.
+And each lost about a fifth of its core to the host in its slowest seconds, although the two whose whole run is listed lost only 3% and 5% over it. Their cores were full.
 
 ## The rigs
 
