@@ -60,10 +60,11 @@ func (a *account) reset(p *plan.Plan, id unit.StewardID) {
 }
 
 // refound moves the account to its steward's new generation, to which it will claim its old quota.
+// What is set aside is left out, because the new steward's fence stands for that.
 func (a *account) refound(p *plan.Plan) {
 	horizon := a.horizon
 	for _, s := range a.shares {
-		s.carried = s.granted - s.returned
+		s.carried = max(0, s.granted-s.returned-s.fence.setAside())
 	}
 	a.reset(p, a.group.Steward)
 	a.carriedUntil = horizon

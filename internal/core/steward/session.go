@@ -101,6 +101,7 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 		}
 		a = l.ahead.Account(s.node)
 		l.resetHolders(s)
+		l.lift() // The edges that are still awaited may all have orders.
 	}
 	l.greet(s, ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: a.Mark.Run})
 }

@@ -70,6 +70,8 @@ var refoundingBugs = []bug{
 		"ledger/adopt.go", "if !c.Request.InDoubt {", "if BUG || !c.Request.InDoubt {"},
 	{"what is being kept is not claimed", check.UnbackedQuota, "TestReservationsThatAreBeingKeptOutliveARefounding",
 		"edge/checkin.go", "|| e.state.Ending != nil", "|| !BUG && e.state.Ending != nil"},
+	{"quota that is set aside is claimed", check.UnbackedQuota, "TestQuotaThatIsSetAsideIsNotSpentAfterARefounding",
+		"edge/account.go", "s.carried = max(0, s.granted-s.returned-s.fence.setAside())", "if s.carried = max(0, s.granted-s.returned-s.fence.setAside()); BUG { s.carried = s.granted - s.returned }"},
 	{"a class's limit is claimed with its link", check.OverLimit, "TestAnEdgeClaimsOnlyWhatItHeldOfAClassLimit",
 		"ledger/limit.go", "if slices.ContainsFunc(c.Request.Claims,", "if !BUG && slices.ContainsFunc(c.Request.Claims,"},
 }

@@ -146,6 +146,36 @@ func TestReservationsThatAreBeingKeptOutliveARefounding(t *testing.T) {
 	})
 }
 
+// One steward has turned its fence into quota when it is refounded, and the other has yet to.
+func TestQuotaThatIsSetAsideIsNotSpentAfterARefounding(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge, dead := s.outsider(), s.bystander()
+		kept, id := s.request("out", most, time.Hour), s.Plan().Links[core].Steward
+		s.obtain(2*time.Second, "an admit", edge, kept)
+		s.obtain(2*time.Second, "an admit", dead, s.request("out", capacity/10, time.Hour))
+		s.Machines[edge].PowerOff()
+		s.Start(edge)
+		s.within(time.Second, "it is ready", s.ready(edge))
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			report, ok := m.(*wire.Report)
+			return ok && from == edge && report.Group.Steward != id
+		}
+		s.keepRestored(edge)
+		s.within(time.Second, "the core's fence ends", func() bool { return s.Books(core).Fenced == 0 })
+		s.Run(time.Second)
+		s.Machines[dead].Kill()
+		s.refound(id, dead)
+		if a := s.ask(edge, onCore(s, most)); a.Outcome != call.Rejected {
+			s.fatalf("it answers %+v", a)
+		}
+		s.Net.Blocked = nil
+		s.Start(dead)
+		s.expectNoFence()
+		s.within(time.Second, "the order is carried out", func() bool { return !s.Check.Edge(edge).EndingFences })
+		s.expectOrdinary(edge, []string{kept.ID})
+	})
+}
+
 func (s *stage) keepRestored(edge unit.NodeID) {
 	s.t.Helper()
 	s.EndFences(edge, true, func(err error) {
