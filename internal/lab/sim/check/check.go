@@ -66,7 +66,10 @@ type edge struct {
 	streams      map[uint64]*eventRecord
 	closed       map[unit.RunID]*incarnation // the runs that have begun a clean stop
 	crashes      int
-	excused      bool // something has happened to it that may rightly put it in doubt
+	excused      bool      // something has happened to it that may rightly put it in doubt
+	excusedAt    unit.Time // the last time that it did, or that the edge was seen on another machine
+	settled      bool      // an incarnation that began after that has checked in everywhere
+	lastSeen     *world.Machine
 	forfeited    bool // an operator has had its quota taken
 }
 

@@ -274,6 +274,15 @@ var histories = []struct {
 	{"not found after a release at a twin", "", func(h *history) { h.readmitAtClone(true); h.loseDisk(); h.get(notFound) }},
 	{"not found after a release before the clone began", check.Lost, func(h *history) { h.readmitAtClone(false); h.loseDisk(); h.get(notFound) }},
 	{"a start in doubt for no reason", check.NeedlessDoubt, func(h *history) { h.edge.Stage = recovery.Restoring.String(); h.believe(0, 0) }},
+	{"a second doubt on one excuse", check.NeedlessDoubt, func(h *history) {
+		h.checker.Excuse(0)
+		h.Run(time.Second)
+		h.edge.Saved.Incarnation++
+		h.believe(0, 0)
+		h.believe(0, 0)
+		h.edge.Stage = recovery.Restoring.String()
+		h.believe(0, 0)
+	}},
 	{"in doubt with a sound disk", check.NeedlessDoubt, func(h *history) { h.call(1, call.Request{Op: call.Get, ID: "x"}, maybeLost) }},
 }
 

@@ -70,12 +70,28 @@ func (c *Checker) lostItsWitness(v *view.Edge) bool {
 	})
 }
 
+// checkDoubt allows an excuse to cost one incarnation. Once that has checked in everywhere, with no other
+// machine of the edge seen since it began, a further doubt needs a further excuse.
+func (c *Checker) checkDoubt(p *process) {
+	e := p.edge
+	if e.lastSeen != nil && e.lastSeen != p.machine {
+		e.excusedAt, e.settled = c.world.Time(), false
+	}
+	e.lastSeen = p.machine
+	switch {
+	case !e.excused && p.at(recovery.Restoring, recovery.InDoubt, recovery.Superseded):
+		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d, but it is %s", e.id, p.view.Stage)
+	case e.settled && p.at(recovery.Restoring, recovery.Superseded):
+		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d since its last doubt, but it is %s: %s", e.id, p.view.Stage, p.view.Start)
+	case p.at(recovery.Serving, recovery.InDoubt) && p.incarnation.number > 0 && p.incarnation.first > e.excusedAt:
+		e.settled = true
+	}
+}
+
 // follow moves a process to the record of the incarnation that it declares.
 func (c *Checker) follow(p *process) {
 	e, name := p.edge, p.view.Saved.Incarnation
-	if !e.excused && p.at(recovery.Restoring, recovery.InDoubt, recovery.Superseded) {
-		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d, but it is %s", e.id, p.view.Stage)
-	}
+	c.checkDoubt(p)
 	if name == p.incarnation.name || p.at(recovery.Restoring, recovery.Unvouched, recovery.Closed, recovery.Superseded) {
 		return
 	}
@@ -131,7 +147,10 @@ func (r *reservation) releasedAtTwin() bool {
 
 // Excuse notes an event after which an edge may rightly be in doubt: a lost, old or cloned disk,
 // or a reboot that nothing can tell from those.
-func (c *Checker) Excuse(id unit.NodeID) { c.edge(id).excused = true }
+func (c *Checker) Excuse(id unit.NodeID) {
+	e := c.edge(id)
+	e.excused, e.excusedAt, e.settled = true, c.world.Time(), false
+}
 
 // Excused reports whether Excuse has been called for an edge.
 func (c *Checker) Excused(id unit.NodeID) bool { return c.edge(id).excused }
