@@ -43,12 +43,17 @@ func (t *trial) refoundStewardsOf(id unit.NodeID) (struck bool) {
 			struck = t.refoundAfter(unit.StewardID(s), true) || struck
 		}
 	}
+	for _, sequel := range []func() bool{t.changePlan, t.endFence, t.endFence, t.cutFibre} { // They meet the new steward's fence.
+		if struck && t.chance(0.3) {
+			t.later(t.between(100*time.Millisecond, 2*time.Second), func() { sequel() })
+		}
+	}
 	return struck
 }
 
 // keepAcrossRefounding has an edge's stewards refounded while it is told to keep its restored reservations.
 func (t *trial) keepAcrossRefounding() bool {
-	m := t.Machines[t.hot]
+	m := t.target()
 	if !t.mayReboot(m) {
 		return false
 	}
@@ -57,6 +62,9 @@ func (t *trial) keepAcrossRefounding() bool {
 		t.wipeDisk(m)
 	}
 	t.later(t.between(400*time.Millisecond, time.Second), func() {
+		if leader, _, led := t.Leader(t.anySteward()); led && t.chance(0.5) { // Its stewards carry the order out at different times.
+			t.later(t.between(100*time.Millisecond, time.Second), t.Cut([]unit.NodeID{m.ID}, []unit.NodeID{leader}))
+		}
 		if t.chance(0.5) {
 			t.refoundStewardsOf(m.ID)
 			t.EndFences(m.ID, true, func(error) {})

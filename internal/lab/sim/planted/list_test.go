@@ -88,6 +88,8 @@ var recoveryBugs = []bug{
 		"edge/fence.go", "setAside() unit.Kbps {", "setAside() unit.Kbps { if BUG { return 0 };"},
 	{"what is kept is freed with the fence", check.EarlyReclaim, "TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt",
 		"ledger/departure.go", "link.ID)); kept > 0 {", "link.ID)); kept > 0 && !BUG {"},
+	{"more than the fence is kept", check.UnbackedQuota, "TestRestoredReservationsThatExceedTheFenceAreNotKept",
+		"edge/fence.go", "; excess > 0 {", "; excess > 0 && !BUG {"},
 	{"a forfeit ends no reservations", check.UnbackedQuota, "TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing",
 		"edge/fence.go", "e.endOn(a)", "if !BUG { e.endOn(a) }"},
 	{"an idle edge seeds no backup", check.NoBackup, "TestAnIdleEdgeSeedsNewBackups",

@@ -2,13 +2,16 @@ package rig_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
@@ -120,6 +123,27 @@ func TestAClonedMemberCannotJoinTwoMajorities(t *testing.T) {
 		s.Run(5 * time.Second)
 		if now, _, _ := s.Leader(v.Steward); slices.Contains(near, now) {
 			s.fatalf("the clone's side has no leader")
+		}
+	})
+}
+
+// The release was lost with the disk, and its bandwidth has gone to another edge.
+func TestRestoredReservationsThatExceedTheFenceAreNotKept(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge, r := s.outsider(), s.request("out", most, time.Hour)
+		s.obtain(2*time.Second, "an admit", edge, r)
+		s.AwaitBackups(backupLimit)
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == edge && ships(m) }
+		s.ask(edge, call.Request{Op: call.Release, ID: r.ID})
+		s.obtain(5*time.Second, "another edge's admit", s.bystander(), s.request("out", most, time.Hour))
+		s.wipe(edge)
+		s.Net.Blocked = nil
+		s.Start(edge)
+		s.within(time.Second, "it is ready", s.ready(edge))
+		var refusal error
+		s.EndFences(edge, true, func(err error) { refusal = err })
+		if s.Run(time.Second); refusal == nil || !strings.Contains(refusal.Error(), "exceed the fence") {
+			s.failf(check.UnbackedQuota, "an order to keep more than the fence holds is answered: %v", refusal)
 		}
 	})
 }
