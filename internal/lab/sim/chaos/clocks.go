@@ -98,8 +98,8 @@ func (t *trial) wander() bool {
 		clock, goal := &t.Machines[id].Clock, t.drawSkew()
 		stride := pick(t.rand, pace*chronySlew/1_000_000, pace*chronySlew/1_000_000, 2*maxSkew)
 		t.Logf("n%d has its wall clock moved from %v to %v by %v at a time", id, clock.Skew, goal, stride)
-		for i := range (goal-clock.Skew).Abs()/stride + 1 {
-			t.later(i*pace, func() { clock.Skew += min(max(goal-clock.Skew, -stride), stride) })
+		for i := range int((goal-clock.Skew).Abs()/stride) + 1 {
+			t.later(time.Duration(i)*pace, func() { clock.Skew += min(max(goal-clock.Skew, -stride), stride) })
 		}
 	}
 	return true

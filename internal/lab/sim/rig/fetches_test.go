@@ -15,9 +15,9 @@ import (
 // In these stories an edge in doubt meets an old log, or gets a backup's copy long after it has gone on without it.
 
 // startWithoutCopy wipes an edge, and has it serve while the backup with the longest copy has yet to send it.
-func (s *stage) startWithoutCopy(edge unit.NodeID) (late unit.NodeID) {
+func (s *stage) startWithoutCopy(edge unit.NodeID) {
 	s.t.Helper()
-	late = s.Plan().Nodes[edge].Backups[0]
+	late := s.Plan().Nodes[edge].Backups[0]
 	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return from == edge && to != late && ships(m) }
 	s.viewers(edge, 1)
 	s.Run(2 * time.Second)
@@ -25,7 +25,6 @@ func (s *stage) startWithoutCopy(edge unit.NodeID) (late unit.NodeID) {
 	s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == late && is[*wire.Chunk](m) }
 	s.Start(edge)
 	s.within(10*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
-	return late
 }
 
 func TestALateCopyDoesNotReviveAnIDThatWasReleasedWithoutTheTime(t *testing.T) {
