@@ -51,11 +51,7 @@ func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
 func (e *Edge) weigh(k book.Key, needs []need) (worst policy.Verdict, blame int) {
 	now, past := e.clock.Mono(), 0
 	if e.activity.Request(now) {
-		for _, a := range e.accounts {
-			for _, s := range a.shares {
-				e.touch(s)
-			}
-		}
+		e.touchAll()
 	}
 	for i := range needs {
 		if needs[i].pastPromise() {
@@ -147,8 +143,20 @@ func (e *Edge) touch(s *share) {
 	}
 }
 
+func (e *Edge) touchAll() {
+	for _, a := range e.accounts {
+		for _, s := range a.shares {
+			e.touch(s)
+		}
+	}
+}
+
 // review asks the estimators that have news, or whose time has come, what to do.
 func (e *Edge) review(now unit.Mono) unit.Mono {
+	changed, lullAt := e.activity.Review(now)
+	if changed {
+		e.touchAll()
+	}
 	if now >= e.reviewAt {
 		e.reviewAt = unit.Never
 		for _, a := range e.accounts {
@@ -168,7 +176,7 @@ func (e *Edge) review(now unit.Mono) unit.Mono {
 		}
 	}
 	e.touched = e.touched[:0]
-	return e.reviewAt
+	return min(e.reviewAt, lullAt)
 }
 
 func (e *Edge) reviewShare(now unit.Mono, s *share) {

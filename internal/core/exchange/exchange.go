@@ -93,16 +93,19 @@ func (e *End) answered(now unit.Mono, ack uint64) {
 
 // measure follows slow trips faster than quick ones: an answer that needed no commit is
 // quicker than a refill. One very slow trip may be a hiccup, but two running are believed.
+// So are two that are far quicker, since an edge may ask too seldom to forget a slow spell by degrees.
 func (e *End) measure(trip time.Duration) {
 	switch {
 	case e.trip == 0:
 		e.trip = trip
 	case min(trip, e.lastTrip) > 2*e.trip:
 		e.trip = min(trip, e.lastTrip)
+	case max(trip, e.lastTrip) < e.trip/3:
+		e.trip = max(trip, e.lastTrip) * 3 / 2
 	case trip > e.trip:
 		e.trip += (min(trip, 4*e.trip) - e.trip) / 4
 	default:
-		e.trip += (trip - e.trip) / 16
+		e.trip += (trip - e.trip) / 8
 	}
 	e.lastTrip = trip
 }

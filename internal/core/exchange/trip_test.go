@@ -34,3 +34,18 @@ func TestAWaitThatTheOtherSideChoseIsNoPartOfTheTrip(t *testing.T) {
 		t.Errorf("the trip is %v, want 7ms", edge.Trip())
 	}
 }
+
+// A quiet edge asks once in a few seconds, and its callers are told to wait for four trips.
+func TestASlowSpellIsSoonForgotten(t *testing.T) {
+	const trip = 10 * time.Millisecond
+	var edge, leader End
+	now := unit.Mono(0)
+	for _, took := range []time.Duration{40 * trip, 40 * trip, trip, trip} {
+		leader.Receive(now, edge.Next(now, true))
+		now = now.Add(took)
+		edge.Receive(now, leader.Next(now, false))
+	}
+	if edge.Trip() < trip || edge.Trip() > 2*trip {
+		t.Errorf("the trip is %v after two of %v", edge.Trip(), trip)
+	}
+}

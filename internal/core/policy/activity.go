@@ -12,10 +12,14 @@ import (
 // part of the edge's requests changes slowly, and the edge's own rate is known within moments.
 type Activity struct {
 	count          uint64
-	window         float64   // requests since windowAt
-	windowAt       unit.Mono // zero before the first request
-	requests, span float64   // of the windows remembered; span is in seconds
-	noted          float64   // requests a second, when Request last reported a change
+	last           unit.Mono // The last request came then.
+	window         float64   // So many requests have come since windowAt.
+	windowAt       unit.Mono // It is zero before the first request.
+	requests, span float64   // These sum up the windows that are remembered. The span is in seconds.
+	noted          float64   // This was the rate when a change was last reported.
+	lulls          int       // Review has reported the present silence so many times.
+	woken          bool      // The open window began after a lull, so the earlier ones say nothing.
+	credit         int       // So many more requests on links are typical without another release.
 }
 
 const (
@@ -25,36 +29,88 @@ const (
 	windowsKept    = 8
 	// A window whose rate is so many times off starts the estimate afresh.
 	jump = 2.5
+
+	// A lull is a silence that would have held so many requests, and that lasts at least so long.
+	lullRequests = 24
+	shortestLull = 250 * time.Millisecond
+	// A lull is reported once more, when it has lasted so many times as long.
+	longLull = 8
+
+	// Each release vouches for so many requests, up to mostTypical in all.
+	typicalPerRelease = 16
+	mostTypical       = 256
 )
 
 // Request counts a request. It reports whether the edge's rate has changed so much that every
 // link should have a Review.
 func (a *Activity) Request(now unit.Mono) (changed bool) {
-	if a.count++; a.count == 1 {
-		a.windowAt = now
+	if a.count++; a.count == 1 || a.lulls > 0 {
+		a.window, a.windowAt, a.woken = 0, now, a.lulls > 0
 	}
+	a.last, a.lulls = now, 0
 	took := now.Sub(a.windowAt)
 	if a.window++; a.window < windowRequests || took < windowLength {
 		return false
 	}
 	keep := 1 - 1.0/windowsKept
-	if differs(a.window*a.span, a.requests*seconds(took), jump) {
+	if a.woken || differs(a.window*a.span, a.requests*seconds(took), jump) {
 		keep = 0
 	}
 	a.requests, a.span = keep*a.requests+a.window, keep*a.span+seconds(took)
-	a.window, a.windowAt = 0, now
+	a.window, a.windowAt, a.woken = 0, now, false
 	if changed = differs(a.requests/a.span, a.noted, 1.5); changed {
 		a.noted = a.requests / a.span
 	}
 	return changed
 }
 
-// perSecond believes the open window once that is long overdue.
+// Review reports whether the edge has fallen so quiet that every link should have a Review, and says
+// when to call it again. The stewards would otherwise go on dealing by the rates of the last busy spell.
+func (a *Activity) Review(now unit.Mono) (changed bool, next unit.Mono) {
+	if !a.known() || a.woken {
+		return false, unit.Never
+	}
+	lull := max(shortestLull, duration(lullRequests*a.span/a.requests))
+	for _, length := range []time.Duration{lull, longLull * lull}[a.lulls:] {
+		if next = a.last.Add(length); now < next {
+			return changed, next
+		}
+		changed, a.noted, a.lulls = true, 0, a.lulls+1
+	}
+	return changed, unit.Never
+}
+
+// perSecond believes the open window after a lull, or once that window is long overdue.
 func (a *Activity) perSecond(now unit.Mono) float64 {
-	return min(a.requests/a.span, jump*max(a.window, windowRequests/4)/seconds(now.Sub(a.windowAt)))
+	open := now.Sub(a.windowAt)
+	switch {
+	case a.woken:
+		return a.window / seconds(open+windowLength)
+	case a.lulls > 0:
+		return lullRequests / seconds(now.Sub(a.last))
+	}
+	return min(a.requests/a.span, jump*max(a.window, windowRequests/4)/seconds(open))
 }
 
 func (a *Activity) known() bool { return a != nil && a.span > 0 }
+
+// release counts a release on one link.
+func (a *Activity) release() {
+	if a != nil {
+		a.credit = min(a.credit+typicalPerRelease, mostTypical)
+	}
+}
+
+// typical counts a request on one link, and reports whether its timing says anything of the traffic
+// to come. It does not while far more is asked for than ends. Callers are then loading the edge in
+// bulk, as after their own restart, and that looks like endless clumps.
+func (a *Activity) typical() bool {
+	if a == nil {
+		return true
+	}
+	a.credit = max(a.credit-1, 0)
+	return a.credit > 0
+}
 
 // differs reports whether either figure is more than so many times the other.
 func differs(x, y, times float64) bool { return x > times*y || y > times*x }

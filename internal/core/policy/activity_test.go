@@ -34,3 +34,37 @@ func TestAQuietLinkFollowsItsEdgesRate(t *testing.T) {
 		}
 	}
 }
+
+// A steward that went on believing a bulk load's rates would take slack from the edges that wake first.
+func TestALullIsReportedAndForgottenOnWaking(t *testing.T) {
+	var edge Activity
+	now := unit.Mono(time.Second)
+	offer := func(requests int, gap time.Duration) {
+		for range requests {
+			now = now.Add(gap)
+			edge.Request(now)
+		}
+	}
+	offer(4000, 250*time.Microsecond)
+	reports := 0
+	for _, next := edge.Review(now); next != unit.Never; {
+		var changed bool
+		if changed, next = edge.Review(next); changed {
+			reports++
+		}
+	}
+	if now = now.Add(15 * time.Second); reports == 0 || edge.perSecond(now) > 10 {
+		t.Errorf("the lull was reported %d times, and leaves %.1f requests a second", reports, edge.perSecond(now))
+	}
+	if offer(20, 10*time.Millisecond); differs(edge.perSecond(now), 100, 2) {
+		t.Errorf("0.2 s after waking to 100 requests a second, it believes %.1f", edge.perSecond(now))
+	}
+	offer(4000, 250*time.Microsecond)
+	for range 200 { // Every gap would be a lull at the old rate.
+		edge.Review(now.Add(400 * time.Millisecond))
+		offer(1, 500*time.Millisecond)
+	}
+	if differs(edge.perSecond(now), 2, 1.2) {
+		t.Errorf("at 2 requests a second, it believes %.1f", edge.perSecond(now))
+	}
+}

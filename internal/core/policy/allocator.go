@@ -149,11 +149,13 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 
 func (a *Allocator) reappraise(s *edgeState, fade float64) {
 	a.count(s, -1)
-	s.fade, s.boost = fade, boost{}
+	s.fade, s.boost, s.retain = fade, boost{}, 0
 	s.appraise(&a.traffic, &a.link)
 	a.count(s, 1)
 	if l := &a.link; !l.full && l.price.grade > 0 {
-		b := a.clumps.bestBoost(&s.curve, s.demand.refill, l.price, 2*l.cost)
+		// A boost costs an ask and a return. Keeping what is freed saves a return, an ask and its answer.
+		s.retain = a.clumps.bestRetention(&s.curve, &s.demand, l.price, 3*l.cost)
+		b := a.clumps.bestBoost(&s.curve, s.demand.refill, s.signal.Timing.Burst, l.price, 2*l.cost)
 		if b.size > 0 && s.curve.stock(l.price, 0)+b.size > a.advise(s).Keep {
 			s.boost = b
 		}
@@ -229,6 +231,9 @@ func (a *Allocator) tell(s *edgeState, grant unit.Kbps, send Urgency) {
 const (
 	// longestWait is the most that a grant waits for others to share its commit.
 	longestWait = 20 * time.Millisecond
+	// No reject is false on a link past the promised fill, so a grant waits longer there. It still
+	// leaves before the edge would repeat its ask.
+	longestWaitPastPromise = 50 * time.Millisecond
 	// An edge that has asked waits only with this many large requests in hand, and with more if all
 	// requests come in clumps. Its curve values only what comes within one refill.
 	waitInHand, waitInHandClumped = 2, 14
@@ -238,9 +243,15 @@ const (
 // messages of a commit of its own.
 func (a *Allocator) patience(s *edgeState) time.Duration {
 	d := &s.demand
+	if s.lacks() > 0 || s.told.TooLarge == 0 {
+		return 0
+	}
+	if a.link.freeShare() < settled {
+		return min(duration(0.5/d.requests), longestWaitPastPromise) // The next request is unlikely to come first.
+	}
 	slack := s.slack() - s.need - kbps(2*d.requests*d.mean*longestWait.Seconds()) // what the wait may leave
-	inHand := waitInHand + (waitInHandClumped-waitInHand)*a.clumps.followed(2)
-	if s.lacks() > 0 || s.told.TooLarge == 0 || s.answer && !a.link.full && float64(slack) < inHand*d.large {
+	inHand := waitInHand + (waitInHandClumped-waitInHand)*a.clumps.afterRequest.shares[2]
+	if s.answer && !a.link.full && float64(slack) < inHand*d.large {
 		return 0
 	}
 	return time.Duration(min(a.link.cost/s.curve.risk(slack, s.limit), longestWait.Seconds()) * float64(time.Second))

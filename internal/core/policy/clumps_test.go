@@ -21,10 +21,11 @@ func TestClumpsAreToldFromChance(t *testing.T) {
 				gap = 0.03 // of the class that ends at six refills
 			}
 			now = now.Add(time.Duration(gap * float64(time.Second)))
-			counter.add(now, firstRefill)
-			learnt.learn(counter.take(), c.perSecond, firstRefill, 1)
+			counter.request(now, firstRefill, true)
+			timing := counter.take()
+			learnt.learn(&timing, c.perSecond, firstRefill)
 		}
-		if before, by := learnt.followed(1), learnt.followed(2); before > 0.06 || math.Abs(by-c.followed) > 0.08 {
+		if before, by := learnt.afterRequest.shares[1], learnt.afterRequest.shares[2]; before > 0.06 || math.Abs(by-c.followed) > 0.08 {
 			t.Errorf("%+v: %.2f are followed within 25 ms, and %.2f within 60", c, before, by)
 		}
 	}
@@ -74,6 +75,86 @@ func TestScarceSlackFollowsAClump(t *testing.T) {
 	}
 	if first > clumps/2/2 || second < clumps/2*9/10 {
 		t.Errorf("of %d clumps, %d first and %d second requests were admitted", clumps/2, first, second)
+	}
+}
+
+// One request in twenty begins a burst that lasts four refills, so a lone request says little and a second says much.
+func TestABurstThatHasBegunGetsMoreThanALoneRequest(t *testing.T) {
+	const size = 6 * unit.Mbps
+	l := scarce(t, size)
+	boostAfter := func(requests int) unit.Kbps {
+		e := l.edges[l.rand.IntN(len(l.edges))]
+		for range requests {
+			l.ask(e, Request{Rate: size})
+			l.run(6 * tick)
+		}
+		l.run(30 * tick)
+		return e.advice.Boost
+	}
+	var lone, burst unit.Kbps
+	for range 60 {
+		for range 19 {
+			lone = boostAfter(1)
+		}
+		burst = boostAfter(7)
+	}
+	if lone > 0 || burst < 2*size {
+		t.Errorf("the boost is %d kbps after a lone request, and %d in a burst", lone, burst)
+	}
+}
+
+func TestAViewerWhoChangesChannelFindsWhatWasReleased(t *testing.T) {
+	const size, changes = 8 * unit.Mbps, 800
+	l := scarce(t, size)
+	watching := l.edges[1:61]
+	for _, e := range watching {
+		l.release(l.edges[0], size)
+		if l.reserveTwice(e, size) != Fits {
+			t.Fatal("a viewer was not admitted")
+		}
+	}
+	missed := 0
+	for i := range changes {
+		e := watching[l.rand.IntN(len(watching))]
+		l.release(e, size)
+		l.run(3 * tick)
+		r := Request{ID: l.rand.Uint64(), Rate: size}
+		if l.reserve(e, r) != Fits && i >= changes/2 {
+			missed++
+		}
+		for l.run(50 * tick); e.used == 0; l.run(e.RetryAfter()) {
+			l.reserve(e, r)
+		}
+	}
+	if missed > changes/2/20 {
+		t.Errorf("%d of %d changes were rejected", missed, changes/2)
+	}
+}
+
+// The link is asked for far more than it frees, and the edge is too quiet to hold any of it.
+func TestARetryIsNotShedForHavingBeenRejected(t *testing.T) {
+	const size, requests = 8 * unit.Mbps, 100
+	var e Estimator
+	now, admitted := unit.Mono(time.Second), 0
+	for id := range uint64(requests) {
+		now = now.Add(time.Second)
+		e.Review(now, 0, 0)
+		e.Advised(now, Advice{TooLarge: unit.Gbps, Full: true, Shed: 2 * size}, hop)
+		r := Request{ID: id, Rate: size}
+		first := e.Decide(now, r, 0)
+		if e.Rejected(now, r, first, first, e.RetryAfter()); first != Short {
+			continue
+		}
+		if again := e.Decide(now, r, 0); again != Short {
+			t.Fatalf("a request that was repeated at once got the verdict %d", again)
+		}
+		if e.Decide(now.Add(hop), r, size) == Fits {
+			e.Admitted(now.Add(hop), r)
+			admitted++
+		}
+	}
+	if want := requests * math.Exp(-0.5); math.Abs(float64(admitted)-want) > 5 {
+		t.Errorf("%d requests were admitted in the end, want %.0f", admitted, want)
 	}
 }
 

@@ -21,6 +21,7 @@ type edgeState struct {
 	floor, limit unit.Kbps // with which the curve was made
 	fade         float64   // the share of its reported rate that is still believed
 	boost        boost
+	retain       time.Duration // for which it keeps what a release has freed
 
 	need    unit.Kbps // what is being fetched or held for its retries and its want
 	wanted  unit.Kbps // the part of that which is for its want
@@ -74,7 +75,7 @@ func (s *edgeState) appraise(all *traffic, l *linkState) {
 		large:     size(z.Large),
 		peak:      max(size(z.Peak), size(z.Large)),
 		peakShare: 1 / max(every, 20),
-		followed:  all.clumps.followed(0),
+		followed:  all.clumps.followed(),
 		goesOn:    all.clumps.goesOn(),
 		weight:    1 - (1-contestedWeight)*min(float64(s.signal.Contested)/100, 1),
 	}

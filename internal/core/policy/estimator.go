@@ -21,6 +21,7 @@ type Estimator struct {
 	portion         portion
 	sizes           sizes
 	gaps            gapCounter
+	lastFreed       unit.Kbps
 	freedSize       float64 // the recent mean
 	contested       float64 // the recent share of requests
 	refill          time.Duration
@@ -46,6 +47,9 @@ type Estimator struct {
 const (
 	// mostCredit is how many rejections for lack of slack may be set against later shedding.
 	mostCredit = 6
+	// longHold stands in for how long reservations are held. It is longer than most are, so the rate
+	// that it gives counts only on an edge that has fallen quiet.
+	longHold = 1000 * time.Second
 	// negligible is a number of requests a second that is not worth telling from none.
 	negligible = 0.005
 	// contestMemory is how many requests say whether the next is likely to be contested.
@@ -59,8 +63,8 @@ func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
 		e.contested += share
 	}
 	slack -= e.guarded(now, r, slack)
-	// A steward that does not answer cannot end the shedding, so that lapses.
-	if e.advice.Shed > 0 && (!e.asking || now.Sub(e.askedAt) < e.RetryAfter()) {
+	// A retry has had its draw already.
+	if e.shedding(now) && e.holds.find(now, r) < 0 {
 		// Carrying the remainder from request to request gives the probability without drawing lots.
 		e.owed += 1 - math.Exp(-float64(r.Rate)/float64(e.advice.Shed))
 		if e.owed <= 0.5 && r.Rate <= slack {
@@ -78,6 +82,11 @@ func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
 		return NoRoom
 	}
 	return Short
+}
+
+// shedding reports whether the link sheds requests. A steward that does not answer cannot end that, so it lapses.
+func (e *Estimator) shedding(now unit.Mono) bool {
+	return e.advice.Shed > 0 && (!e.asking || now.Sub(e.askedAt) < e.RetryAfter())
 }
 
 // guarded is the slack that a request must leave for retries. Refusing it is one more false
@@ -112,7 +121,11 @@ func (e *Estimator) PastPromise(used unit.Kbps) bool {
 }
 
 // Admitted notes that a request was taken from slack.
-func (e *Estimator) Admitted(now unit.Mono, r Request) { e.note(now, r) }
+func (e *Estimator) Admitted(now unit.Mono, r Request) {
+	if retry := e.note(now, r); retry && e.advice.Shed > 0 {
+		e.owed++ // Its first rejection no longer stands in for one by shedding.
+	}
+}
 
 // Rejected notes a rejected request. Call it for every link of the path, with this link's verdict,
 // the worst of them all, and when the caller was told to try again.
@@ -120,12 +133,12 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Verdict, retry
 	if worst.Full() && !own.Full() {
 		return // quota here would only lie idle
 	}
-	e.note(now, r)
+	retry := e.note(now, r)
 	switch {
 	case own == Shed:
 		e.news = e.news || now.Sub(e.advisedAt) > stale && !e.asking
 		return
-	case own == NoRoom || own == Short && e.advice.Shed > 0:
+	case own == NoRoom || own == Short && e.advice.Shed > 0 && !retry:
 		if now < e.pleadAfter {
 			return
 		}
@@ -167,6 +180,9 @@ func (e *Estimator) Freed(now unit.Mono, rate unit.Kbps) {
 	e.start(now)
 	e.freedSize += (float64(rate) - e.freedSize) / min(e.frees.count+1, remembered)
 	e.frees.tick(now, e.refillTime())
+	e.lastFreed = rate
+	e.gaps.release(now)
+	e.Edge.release()
 }
 
 // Advised takes the Advice of a line from the steward. Pass lines in order, dropping stale ones.
@@ -178,7 +194,7 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 	a.Low, a.Boost, a.Turnover, a.Shed = sane(a.Low), sane(a.Boost), sane(a.Turnover), sane(a.Shed)
 	a.Keep = max(sane(a.Keep), a.Low)
 	a.High = max(sane(a.High), a.Keep)
-	a.Linger = min(a.Linger, micros(stale))
+	a.Linger, a.Retain = min(a.Linger, micros(stale)), min(a.Retain, micros(stale))
 	if e.advice.Shed == 0 {
 		e.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
 	}
@@ -209,6 +225,9 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	if until := e.gaps.last.Add(a.Linger.duration()); a.Boost > 0 && now < until {
 		spare, m.Next = spare-a.Boost, min(m.Next, until)
 	}
+	if until := e.gaps.freedAt.Add(a.Retain.duration()); spare > a.Keep && now < until && !a.Trim {
+		spare, m.Next = max(spare-e.lastFreed, a.Keep), min(m.Next, until)
+	}
 	if a.TooLarge > 0 && spare > a.High || a.Trim && spare > a.Keep {
 		if back := spare - a.Keep; now.Sub(e.advisedAt) < e.refillTime() || back <= e.mayReturn {
 			m.Return, m.Send = back, Quiet
@@ -225,8 +244,8 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 		m.Send = Quiet // a retry has taken what the steward still thinks is free
 	}
 	// Where slack is scarce it goes by rate, so the steward should hear of a new one before the next request.
-	if m.Send == Silent && a.TooLarge > 0 && a.Low <= 2*e.told.Sizes.Large && e.Edge.known() {
-		if rate, told := e.perSecond(now)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, 3) {
+	if m.Send == Silent && a.TooLarge > 0 && (a.Scarce || a.Low <= 2*e.told.Sizes.Large) && e.Edge.known() {
+		if rate, told := e.perSecond(now)+e.latent(used)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, 3) {
 			m.Send, e.news = Quiet, e.news || rate > told
 		}
 	}
@@ -245,16 +264,17 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 // with the use that the line carries.
 func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 	e.start(now)
-	refill := e.refillTime()
+	refill, latent := e.refillTime(), e.latent(used)
 	e.advice.Promised -= used - e.toldUsed
 	e.toldUsed, e.told = used, Signal{
-		Requests:  perThousandSeconds(e.perSecond(now)),
+		Requests:  perThousandSeconds(e.perSecond(now) + latent),
+		Usual:     perThousandSeconds(e.usualPerSecond(now) + latent),
 		Freed:     kbps(e.frees.perSecond(now, refill) * e.freedSize),
 		Refill:    micros(e.lag(now)),
 		Idle:      micros(now.Sub(e.gaps.last)),
 		Contested: uint8(100 * e.contested),
 		Sizes:     e.sizes.summary(),
-		Gaps:      e.gaps.take(),
+		Timing:    e.gaps.take(),
 		Need:      e.holds.total,
 		Least:     e.holds.least(),
 		Want:      e.want,
@@ -278,10 +298,27 @@ func (e *Estimator) RetryAfter() time.Duration {
 // perSecond goes by the link's own requests where they are frequent, and otherwise by its part of the edge's.
 func (e *Estimator) perSecond(now unit.Mono) float64 {
 	const recent = 0.5 // seconds
-	if !e.Edge.known() || e.requests.span+seconds(now.Sub(e.requests.last)) < recent {
+	if e.requests.span+seconds(now.Sub(e.requests.last)) < recent {
+		return e.requests.perSecond(now, e.refillTime())
+	}
+	return e.usualPerSecond(now)
+}
+
+// usualPerSecond is the link's part of the edge's rate, which one clump hardly raises.
+func (e *Estimator) usualPerSecond(now unit.Mono) float64 {
+	if !e.Edge.known() {
 		return e.requests.perSecond(now, e.refillTime())
 	}
 	return e.portion.of(e.Edge) * e.Edge.perSecond(now)
+}
+
+// latent is the requests a second that the standing reservations bear witness to. Through a lull it
+// keeps the edges in the order in which they are likely to wake.
+func (e *Estimator) latent(used unit.Kbps) float64 {
+	if e.told.Sizes.Mean == 0 {
+		return 0
+	}
+	return float64(used) / float64(e.told.Sizes.Mean) / longHold.Seconds()
 }
 
 func (e *Estimator) refillTime() time.Duration {
@@ -300,15 +337,16 @@ func (e *Estimator) lag(now unit.Mono) time.Duration {
 }
 
 // note counts a request as demand, unless it is a retry.
-func (e *Estimator) note(now unit.Mono, r Request) {
+func (e *Estimator) note(now unit.Mono, r Request) (retry bool) {
 	if e.holds.total > 0 && e.holds.claim(now, r) {
-		return
+		return true
 	}
 	e.start(now)
 	e.requests.tick(now, e.refillTime())
 	e.sizes.add(r.Rate)
 	e.portion.add(e.Edge)
-	e.gaps.add(now, e.refillTime())
+	e.gaps.request(now, e.refillTime(), e.Edge.typical())
+	return false
 }
 
 func (e *Estimator) start(now unit.Mono) {

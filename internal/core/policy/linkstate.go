@@ -10,6 +10,7 @@ import (
 const (
 	promised = 0.05  // with more than this free, a reject is a false one
 	passed   = 0.047 // with less, the link is not about to fall back under the promised fill
+	settled  = 0.045 // with less, it will not do so while a grant waits
 	fullEnds = 0.04  // the steward's figures lag, so it keeps a margin
 	fullFrom = 0.025
 	roomy    = 0.3
@@ -25,6 +26,9 @@ const (
 // roomySurges is stakes.surges on a roomy link. It falls to nothing at the promised fill, since
 // a surge that passes that fill is not rejected falsely.
 const roomySurges = 5e-4
+
+// Slack is scarce while the free capacity would not leave so many large requests with each sharer.
+const scarceRequests = 8
 
 // linkState is what a link's figures mean for every edge.
 type linkState struct {
@@ -124,8 +128,9 @@ func (l *linkState) limit(d *demand) unit.Kbps {
 func (a *Allocator) advise(s *edgeState) Advice {
 	l := &a.link
 	advice := Advice{
-		Boost: s.boost.size, Linger: micros(s.boost.linger),
+		Boost: s.boost.size, Linger: micros(s.boost.linger), Retain: micros(s.retain),
 		TooLarge: min(a.roomFor(s), l.free) + 1, Promised: l.free - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
+		Scarce:  !l.full && l.sharers > 1 && float64(l.free) < scarceRequests*s.demand.large*float64(l.sharers),
 		Refused: s.refused, Full: l.full, Shed: l.shed,
 	}
 	if l.sharers == 1 {

@@ -8,9 +8,10 @@
 // The Estimator measures how often requests come, how they clump, how large they are and how long
 // a refill takes. The Allocator turns that into a utility curve: successive segments of slack, each
 // with the false rejects that it would prevent. One price clears all curves against the free
-// capacity. At the same price an edge buys a boost while a clump may go on, a band within which it
-// stays silent, and a buffer against a surge or a steward without a leader. When demand exceeds a
-// link, every edge sheds requests with the probability that one central counter would give.
+// capacity. At the same price an edge buys a boost while a clump may go on, time to keep what a
+// release has freed, a band within which it stays silent, and a buffer against a surge or a steward
+// without a leader. When demand exceeds a link, every edge sheds requests with the probability that
+// one central counter would give.
 package policy
 
 import (
@@ -23,12 +24,13 @@ import (
 type Signal struct {
 	_         struct{}  `cbor:",toarray"`
 	Requests  uint32    // in a thousand seconds, rejected ones included
+	Usual     uint32    // the same, but slower to follow a clump or a surge
 	Freed     unit.Kbps // by releases and expiries, in a second
 	Refill    Micros
 	Idle      Micros // since the last request
 	Contested uint8  // the percentage of recent requests that were Contested
 	Sizes     Sizes
-	Gaps      Gaps
+	Timing    Timing
 	Need      unit.Kbps // slack that rejected requests will come back for
 	Least     unit.Kbps // the smallest of those requests
 	Want      unit.Kbps // slack that the edge wants until it says otherwise
@@ -46,12 +48,21 @@ type Sizes struct {
 	PeakEvery uint16 // one request in so many comes near Peak
 }
 
-// Gaps counts an edge's requests since its last Signal, by the time since the request before.
+// Timing says when an edge's requests have come since its last Signal.
+type Timing struct {
+	_            struct{} `cbor:",toarray"`
+	AfterRequest Gaps
+	AfterRelease Gaps
+	Burst        uint8 // requests of the latest burst so far
+	Thirds       uint8 // requests that were at least the third within one refill
+	Lasting      uint8 // requests whose burst had already lasted longer than one
+}
+
+// Gaps counts events by the time from each to the next request.
 type Gaps struct {
-	_        struct{} `cbor:",toarray"`
-	Requests uint8
-	ByClass  [gapClasses]uint8 // longer gaps are in no class
-	Thirds   uint8             // requests that were at least the third within one refill
+	_       struct{} `cbor:",toarray"`
+	Count   uint8
+	ByClass [gapClasses]uint8 // longer gaps are in no class
 }
 
 // Advice is what a steward tells an edge about one link. The zero Advice says nothing.
@@ -64,6 +75,7 @@ type Advice struct {
 	High     unit.Kbps // hand back above this
 	Boost    unit.Kbps // the whole band lies this much higher after a request
 	Linger   Micros    // for this long
+	Retain   Micros    // keep what a release has freed for this long
 	AskFirst bool      // hand nothing back without fresh advice
 	Trim     bool      // hand back what is above Keep now
 
@@ -72,6 +84,7 @@ type Advice struct {
 	Promised unit.Kbps // the link is past the promised fill once this much more is used; may be negative
 	Turnover unit.Kbps // what all edges free in a second
 	Trip     Micros    // what a refill takes for the slower of them
+	Scarce   bool      // slack goes by rate, so the edge should say when that changes
 	Refused  bool      // the retries that the edge told of do not fit
 	Full     bool      // the steward will say when this ends
 	Shed     unit.Kbps // if not zero, admit a request with the probability exp(-rate/Shed)

@@ -245,12 +245,14 @@ func FuzzNonsenseDoesNoLastingHarm(f *testing.F) {
 			sizes := Sizes{Samples: uint16(k()), Mean: k(), Sample: k(), Large: k(), Peak: k(), PeakEvery: uint16(k())}
 			signal := Signal{Requests: uint32(k()), Freed: k(), Refill: Micros(k()), Sizes: sizes, Need: k(), Least: k()}
 			signal.Idle, signal.Contested, signal.Want, signal.WantLeast = Micros(k()), uint8(k()), k(), k()
-			signal.Gaps = Gaps{Requests: uint8(k()), ByClass: [gapClasses]uint8{uint8(k()), 2: uint8(k())}, Thirds: uint8(k())}
+			gaps := func() Gaps { return Gaps{Count: uint8(k()), ByClass: [gapClasses]uint8{uint8(k()), 2: uint8(k())}} }
+			signal.Usual = uint32(k())
+			signal.Timing = Timing{AfterRequest: gaps(), AfterRelease: gaps(), Burst: uint8(k()), Thirds: uint8(k()), Lasting: uint8(k())}
 			l.allocator.Hear(l.now, e.node, signal, k(), e.ledger, r.IntN(2) == 0)
 			l.deal()
 			e.Advised(l.now, Advice{
 				Low: k(), Keep: k(), High: k(), Trim: r.IntN(2) == 0, Boost: k(), Linger: Micros(k()), Promised: k(), Refused: r.IntN(2) == 0,
-				TooLarge: k(), Turnover: k(), Trip: Micros(k()), Full: r.IntN(2) == 0, Shed: k(),
+				Retain: Micros(k()), Scarce: r.IntN(2) == 0, TooLarge: k(), Turnover: k(), Trip: Micros(k()), Full: r.IntN(2) == 0, Shed: k(),
 			}, time.Duration(k()))
 			l.offer(10*tick, time.Second, each(50))
 		}

@@ -49,6 +49,8 @@ func (p *eventRate) tick(now unit.Mono, refill time.Duration) {
 
 func seconds(d time.Duration) float64 { return float64(d) * 1e-9 }
 
+func duration(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }
+
 // perSecond is never zero: what has not happened yet is merely ever less likely. Nothing
 // quicker than a refill matters, so a clump of events counts as spread over one. But a slow refill
 // is too long to wait and see whether a clump was the start of a surge.

@@ -23,10 +23,7 @@ func (a *Allocator) learn(s *edgeState, sig *Signal) {
 	a.learnPeak(z)
 	a.learnTrip(refill)
 	a.census.take(&s.sizes, sane(z.Sample))
-	// While far more is asked for than ends, callers are loading the link in bulk, as after their
-	// own restart. That looks like endless clumps, and says little of the traffic to come.
-	steady := min(max(3*float64(a.turnover)/float64(a.asked+1), 0.002), 1)
-	a.clumps.learn(sig.Gaps, float64(sig.Requests)/1000, refill, steady)
+	a.clumps.learn(&sig.Timing, float64(sig.Usual)/1000, refill)
 }
 
 // learnTrip leans toward the slower edges, but one that has stalled must not delay every retry.

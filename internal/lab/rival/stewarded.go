@@ -96,11 +96,15 @@ func (c *client) touch(s *share) *watch {
 	return w
 }
 
+func (c *client) touchAll() {
+	for _, s := range c.node.shares {
+		c.touch(s)
+	}
+}
+
 func (c *client) begin(route []*share) {
 	if c.activity.Request(c.node.now.Mono) {
-		for _, s := range c.node.shares {
-			c.touch(s)
-		}
+		c.touchAll()
 	}
 	c.past = 0
 	for _, s := range route {
@@ -144,6 +148,10 @@ func (c *client) receive(from unit.NodeID, m wire.Message) {
 
 func (c *client) flush() unit.Mono {
 	now := c.node.now.Mono
+	changed, lullAt := c.activity.Review(now)
+	if changed {
+		c.touchAll()
+	}
 	if now >= c.wake {
 		c.wake = unit.Never
 		for _, s := range c.node.shares {
@@ -168,7 +176,7 @@ func (c *client) flush() unit.Mono {
 	}
 	c.dirty = c.dirty[:0]
 	c.reports.drain(func(to unit.NodeID, r *report) { c.node.env.Send(to, r) })
-	return min(c.wake, c.steward.flush())
+	return min(c.wake, lullAt, c.steward.flush())
 }
 
 // outbox gathers one message for each peer.
