@@ -33,7 +33,7 @@ member, and a discard for that, on a majority, would lose the ledger.
 The package's random test did not catch the missing rule in 100 seeds, although it clones members. The scripted tests do. With
 clones, proven restarts and power losses mixed in, 6,000 seeds pass.
 
-Not covered: two members cloned or put back at once, while a third is silent.
+Not covered: two members cloned or put back at once, while a third is silent. [small-stewards.md](small-stewards.md) says why, and covers smaller stewards.
 
 ## The late pre-vote
 
