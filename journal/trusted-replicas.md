@@ -28,7 +28,7 @@ Both of the last two have a planted bug, and each forks the ledger.
 ## The price
 
 One trusted disk whose replica log goes back while its edge log does not can now lose commits, if the two members that have them are silent. That takes a disk which loses
-synced data, or a snapshot of an idle edge. Before, the steward would have waited, and then lost the same commits on the operator's word. Chaos drew that fault on trusted disks, and now draws it
+synced data, or a snapshot of an idle edge. Before, the steward would have waited, and lost the same commits only if the operator attested before those two returned. Chaos drew that fault on trusted disks, and now draws it
 only on the others.
 
 ## Result
