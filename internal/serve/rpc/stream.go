@@ -179,7 +179,7 @@ func (s *Stream) whenSent(f func(*Call)) error {
 	for call.pending != nil {
 		s.sent.Wait()
 	}
-	if call.gone || call.finished {
+	if call.gone || call.finished || s.ctx.Err() != nil {
 		return errCancelled
 	}
 	f(call)
