@@ -16,6 +16,10 @@ const (
 	mostGarbage  = 128 << 20
 )
 
+// An edge that makes more garbage than this in a period takes so long to catch up after a collection that
+// one a second would set its p99. It may gather twice its live heap: see journal/stream-garbage.md.
+const busyGarbage = 16 << 20
+
 // paceCollector lets about a second's garbage gather between collections. Go ties that amount to the live
 // heap, which suits an edge at neither end. A small one would collect many times a second when busy, each time
 // delaying the requests on its one core. A large one would double a table that costs next to nothing to scan.
@@ -47,5 +51,8 @@ func paceCollector(ctx context.Context) {
 // gcPercent takes the live heap, and the bytes that are allocated in each period.
 func gcPercent(live, made uint64) int {
 	const leastLive = 4 << 20 // The runtime scales its smallest heap, of this size, by the percentage too.
+	if made > busyGarbage {
+		made = max(made, 2*live)
+	}
 	return int(100 * max(leastGarbage, min(made, mostGarbage), live/8) / max(live, leastLive))
 }

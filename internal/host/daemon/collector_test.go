@@ -10,6 +10,7 @@ func TestTheHeapsPeakFollowsItsSizeAndItsLoad(t *testing.T) {
 	}{
 		{"an edge that has just started", 1, 0, 1, 16},
 		{"a stadium's edge", 24, 8, 32, 36},
+		{"an edge with a busy stream", 50, 20, 140, 160},
 		{"an edge at its top rate", 40, 500, 140, 200},
 		{"an edge with a million reservations", 200, 8, 210, 230},
 	} {
