@@ -17,7 +17,10 @@ type listener struct {
 	first    net.Addr
 	arrivals chan arrival
 	closing  chan struct{}
-	close    func()
+
+	mu      sync.Mutex
+	sockets []net.Listener
+	closed  bool
 
 	addresses map[string]bool
 }
@@ -30,7 +33,6 @@ type arrival struct {
 // listen opens the address that a flag names, or else the one in the plan.
 func listen(flag, advertised string, log *slog.Logger) (*listener, error) {
 	l := &listener{arrivals: make(chan arrival), closing: make(chan struct{})}
-	l.close = sync.OnceFunc(func() { close(l.closing) })
 	var socket net.Listener
 	var err error
 	if flag != "" {
@@ -95,10 +97,13 @@ func (l *listener) covers(port uint16) bool {
 }
 
 func (l *listener) run(socket net.Listener) {
-	go func() {
-		<-l.closing
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
 		_ = socket.Close() // Nothing is lost with a listening socket.
-	}()
+		return
+	}
+	l.sockets = append(l.sockets, socket)
 	go func() {
 		for {
 			conn, err := socket.Accept()
@@ -128,4 +133,18 @@ func (l *listener) Addr() net.Addr { return l.first }
 func (l *listener) Close() error {
 	l.close()
 	return nil
+}
+
+// close returns once the ports are free, so that whoever takes the folder's lock next can have them too.
+func (l *listener) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return
+	}
+	l.closed = true
+	close(l.closing)
+	for _, socket := range l.sockets {
+		_ = socket.Close() // Nothing is lost with a listening socket.
+	}
 }
