@@ -123,6 +123,10 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 	if err != nil {
 		return err
 	}
+	// The edge that is asked may itself take a moment to learn of the token.
+	a.options.Token = adminToken
+	_ = persist(a.cmd.Context(), spreadPatience, func() error { _, _, err := a.getPlan(false); return err }, codes.Unauthenticated) // The report names any failure.
+	a.reportStragglers("do not know the new tokens yet")
 	a.say("%s is the cluster's folder now. If the lost one may have been stolen, also revoke the token named %s.\n", folder.Dir, plan.FoundingClientToken)
 	return folder.EndRescue()
 }
