@@ -139,7 +139,7 @@ func (p *portion) add(a *Activity) {
 	p.count, p.among, p.last = p.count+1, p.among+float64(a.count-p.last), a.count
 }
 
-// of is never zero. Before the edge has had many requests, it leans toward a small part.
+// of is never zero. Until the link has had a few requests, it leans toward a small part.
 func (p *portion) of(a *Activity) float64 {
-	return (p.count + 0.5) / (p.among + float64(a.count-p.last) + remembered)
+	return (p.count + 0.5) / (p.among + float64(a.count-p.last) + remembered/(1+p.count))
 }

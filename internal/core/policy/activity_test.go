@@ -68,3 +68,18 @@ func TestALullIsReportedAndForgottenOnWaking(t *testing.T) {
 		t.Errorf("at 2 requests a second, it believes %.1f", edge.perSecond(now))
 	}
 }
+
+// A rate that is reported too low makes the steward see clumps in random arrivals.
+func TestALinkThatGetsAllOfItsEdgesRequestsReportsTheEdgesRate(t *testing.T) {
+	var edge Activity
+	e := Estimator{Edge: &edge}
+	now := unit.Mono(time.Second)
+	for range 500 {
+		now = now.Add(250 * time.Millisecond)
+		edge.Request(now)
+		e.Admitted(now, Request{Rate: unit.Mbps})
+	}
+	if told := float64(e.Signal(now, 0).Requests) / 1000; differs(told, 4, 1.05) {
+		t.Errorf("it reports %.2f requests a second, and has 4", told)
+	}
+}
