@@ -45,6 +45,7 @@ the owner's terms again, and counts the renewal only once it has them. The price
 
 - Without the cluster's folder, `fence end` could not look for an edge that was cut off, and freed its quota while it ran. It now takes the address from the plan.
 - `fence end` failed if it came before the edge had checked in, which is when a script runs it. It now waits up to 10 s.
+- The README reserves 8 Mbps and then runs `link`, which showed nothing reserved, because a steward hears of small changes only every 10 s. `link` now asks up to 64 holders. `status` does not, since the live page would do so each second.
 - `status` told the operator to free quota that had just been freed, and no view but `link` showed a class over its lowered limit.
 - An edge that had missed a change of CA needed a restart after it got its new files, although the manual said otherwise.
 

@@ -25,6 +25,7 @@ func newLinkCommand() *cobra.Command {
 		Use:   "link ID",
 		Short: "Show who holds a link's capacity, and when frozen quota comes back",
 		Long: `Show a link's books as its steward's leader has them: frozen holders first, then the largest.
+What is reserved is exact for a link with up to 64 holders that all answer, and otherwise up to 10 s old.
 
 A silent edge keeps its quota until it reports, or until all that it could have admitted has
 expired. A fence is the quota of an edge that started in doubt. Both return to the pool at the
@@ -32,7 +33,7 @@ time shown, later only if the steward was down.`,
 		Example: "  headroom link core-1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return query(cmd, &to, v1.StatusServiceClient.GetLink, &v1.GetLinkRequest{Id: args[0]},
+			return query(cmd, &to, getLinkNow, &v1.GetLinkRequest{Id: args[0]},
 				func(w io.Writer, link *v1.GetLinkResponse) error { return printLink(w, link, all) })
 		},
 	}

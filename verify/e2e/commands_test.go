@@ -22,6 +22,13 @@ func TestEveryViewSaysThatAClassIsOverItsLoweredLimit(t *testing.T) {
 	fails(t, "no live reservation", c.args("get big --edge e2")...)
 }
 
+func TestALinkShowsAReservationAtOnce(t *testing.T) {
+	c := startConsole(t, 3)
+	c.admits("r1", "e1", "8Mbps")
+	c.admits("r2", "e2", "3Mbps")
+	check(t, c.prints("11Mbps (0.1%)", "link shared"))
+}
+
 func TestAListingGivesTheCursorForTheEventsAfterIt(t *testing.T) {
 	c := startConsole(t, 3)
 	c.admits("before", "e1", "8Mbps")
