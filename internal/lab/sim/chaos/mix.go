@@ -88,7 +88,9 @@ func (t *trial) startFaults() {
 	if t.focus != 0 {
 		share, gap = pick(r, 0.3, 0.5, 0.8), t.millis(60, 120, 250, 400)
 	}
+	kinds := t.focus
 	if t.focus == refoundings {
+		kinds = pick(r, refoundings, refoundings, refoundings, clocks, members, 0) // The plots meet the other kinds of fault too.
 		share, gap = pick(r, 0.15, 0.3, 0.5), t.millis(200, 500, 1500, 4000)
 		t.After(t.between(500*time.Millisecond, 2*time.Second), func() {
 			t.every(t.millis(1000, 2000), &t.calm, func() { t.inflict(pick(r, refoundingPlots...)) })
@@ -97,7 +99,7 @@ func (t *trial) startFaults() {
 	var mix []fault
 	for len(mix) == 0 {
 		for _, f := range faults {
-			if f.focus&t.focus == t.focus && t.chance(share) {
+			if f.focus&kinds == kinds && t.chance(share) {
 				mix = append(mix, slices.Repeat([]fault{f}, f.weight)...)
 			}
 		}
