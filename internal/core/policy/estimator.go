@@ -47,9 +47,6 @@ type Estimator struct {
 const (
 	// mostCredit is how many rejections for lack of slack may be set against later shedding.
 	mostCredit = 6
-	// longHold stands in for how long reservations are held. It is longer than most are, so the rate
-	// that it gives counts only on an edge that has fallen quiet.
-	longHold = 1000 * time.Second
 	// negligible is a number of requests a second that is not worth telling from none.
 	negligible = 0.005
 	// contestMemory is how many requests say whether the next is likely to be contested.
@@ -245,7 +242,7 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	}
 	// Where slack is scarce it goes by rate, so the steward should hear of a new one before the next request.
 	if m.Send == Silent && a.TooLarge > 0 && (a.Scarce || a.Low <= 2*e.told.Sizes.Large) && e.Edge.known() {
-		if rate, told := e.perSecond(now)+e.latent(used)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, 3) {
+		if rate, told := e.perSecond(now)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, 3) {
 			m.Send, e.news = Quiet, e.news || rate > told
 		}
 	}
@@ -264,11 +261,11 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 // with the use that the line carries.
 func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 	e.start(now)
-	refill, latent := e.refillTime(), e.latent(used)
+	refill := e.refillTime()
 	e.advice.Promised -= used - e.toldUsed
 	e.toldUsed, e.told = used, Signal{
-		Requests:  perThousandSeconds(e.perSecond(now) + latent),
-		Usual:     perThousandSeconds(e.usualPerSecond(now) + latent),
+		Requests:  perThousandSeconds(e.perSecond(now)),
+		Usual:     perThousandSeconds(e.usualPerSecond(now)),
 		Freed:     kbps(e.frees.perSecond(now, refill) * e.freedSize),
 		Refill:    micros(e.lag(now)),
 		Idle:      micros(now.Sub(e.gaps.last)),
@@ -310,15 +307,6 @@ func (e *Estimator) usualPerSecond(now unit.Mono) float64 {
 		return e.requests.perSecond(now, e.refillTime())
 	}
 	return e.portion.of(e.Edge) * e.Edge.perSecond(now)
-}
-
-// latent is the requests a second that the standing reservations bear witness to. Through a lull it
-// keeps the edges in the order in which they are likely to wake.
-func (e *Estimator) latent(used unit.Kbps) float64 {
-	if e.told.Sizes.Mean == 0 {
-		return 0
-	}
-	return float64(used) / float64(e.told.Sizes.Mean) / longHold.Seconds()
 }
 
 func (e *Estimator) refillTime() time.Duration {
