@@ -17,6 +17,8 @@ const (
 	rescued     = "refoundings after chance losses"
 	tornFrames  = "unsynced frames lost"
 	superseded  = "runs superseded"
+	revivals    = "replaced machines booted again"
+	retirements = "edges retired"
 	fencesEnded = "fences ended"
 	forfeits    = "quotas forfeited"
 	regionBack  = faultPrefix + "region put back"
@@ -52,7 +54,7 @@ func (t *trial) tally() {
 		"events read":                 seen.Events,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, fencesEnded, forfeits, regionBack} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack} {
 		t.counts[name] += 0
 	}
 	for proof := range recovery.TrustedDisk + 1 {

@@ -77,7 +77,7 @@ var faults = append([]fault{
 	{"disks vouched for", 2, disks | members, (*trial).vouchForDisks},
 	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
 	{"refounding", 1, disks | members | refoundings, (*trial).destroyAndRefound},
-	{"replaced machine booted again", 3, clones | refoundings, (*trial).reviveAny},
+	{"failover and back", 4, clones | refoundings, (*trial).failOverAndBack},
 	{"backup that answers late", 2, disks | refoundings, (*trial).fetchLate},
 }, refoundingPlots...)
 

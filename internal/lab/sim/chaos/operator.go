@@ -60,20 +60,29 @@ func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 	})
 }
 
-// retire takes out an edge that has drained, or else starts one draining.
+// retire starts an edge draining, and keeps trying to take it out.
 func (t *trial) retire() bool {
+	p := t.Plan()
+	next, err := placement.Drain(p, t.victim().ID, t.Time())
+	if err != nil || next == p || t.chance(0.5) {
+		return false
+	}
+	t.propose(next)
+	t.every(300*time.Millisecond, &t.quiet, t.retireDrained)
+	return true
+}
+
+func (t *trial) retireDrained() {
 	p := t.Plan()
 	for id, n := range p.Nodes {
 		if n.State == plan.Draining && t.holdsNothing(unit.NodeID(id)) {
-			next, err := placement.Retire(p, unit.NodeID(id))
-			t.propose(next)
-			return err == nil
+			if next, err := placement.Retire(p, unit.NodeID(id)); err == nil {
+				t.counts[retirements]++
+				t.propose(next)
+			}
+			return
 		}
 	}
-	if next, err := placement.Drain(p, t.victim().ID, t.Time()); err == nil && next != p && t.chance(0.3) {
-		t.propose(next)
-	}
-	return false
 }
 
 // holdsNothing is the check that 'headroom retire' makes: every steward's leader must say so.

@@ -152,17 +152,24 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 
 // revive boots a machine that was replaced and powered off, as if nobody had removed its service.
 // One that holds or would found a replica is left off, since that replica would have gone back.
-func (t *trial) revive(old *world.Machine) bool {
+func (t *trial) revive(old *world.Machine) {
 	founds := slices.ContainsFunc(t.Plan().Stewards, func(s plan.Steward) bool { return slices.Contains(s.Founders, old.ID) })
-	if old.Booted() || founds || t.isMember(old.ID) || len(replicasIn(old.Disk.Logs())) > 0 {
-		return false
+	if !old.Booted() && !founds && !t.isMember(old.ID) && len(replicasIn(old.Disk.Logs())) == 0 {
+		t.counts[revivals]++
+		t.StartOn(old)
 	}
-	t.StartOn(old)
-	return true
 }
 
-func (t *trial) reviveAny() bool {
-	return len(t.Originals) > 0 && t.revive(pick(t.rand, t.Originals...))
+// failOverAndBack gives a dark machine's edge to a new one, and boots the old one a while later.
+func (t *trial) failOverAndBack() bool {
+	old := t.target()
+	if t.isMember(old.ID) || !t.mayReboot(old) || !t.replace(old, nil) {
+		return false
+	}
+	old.PowerOff()
+	t.startAfter(t.Machines[old.ID], t.moment())
+	t.later(t.between(200*time.Millisecond, 3*time.Second), func() { t.revive(old) })
+	return true
 }
 
 // restartFromSealed stops an edge cleanly, lets it run on for a while, and then starts it from the disk

@@ -84,7 +84,8 @@ func (c *Checker) checkDoubt(p *process) {
 	case e.settled && p.at(recovery.Restoring, recovery.Superseded):
 		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d since its last doubt, but it is %s: %s", e.id, p.view.Stage, p.view.Start)
 	case p.at(recovery.Serving, recovery.InDoubt) && p.incarnation.number > 0 && p.incarnation.first > e.excusedAt:
-		e.settled = true
+		// Only a check-in shows that the incarnation is on disk, and an edge with no paths serves without one.
+		e.settled = e.settled || slices.ContainsFunc(p.view.Accounts, func(a view.Account) bool { return a.CheckedIn })
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -99,5 +100,27 @@ func TestAnEdgeThatIsRetiredWhileFrozenDoesNotTrustItsOldTime(t *testing.T) {
 		s.Machines[edge].Resume()
 		s.within(time.Second, "it learns that it is retired", func() bool { return s.Node(edge).Plan().Version == retired.Version })
 		s.ask(edge, call.Request{Op: call.List}) // The checker fails it if it vouches for the reservation.
+	})
+}
+
+// Its reservation has long expired, and the bandwidth is a dead edge's. Claiming it would take that off the fence.
+func TestAnEdgeThatHasLostTheTimeClaimsNothingFromARefoundedSteward(t *testing.T) {
+	script(t, func(s *stage) {
+		frozen := s.bystander()
+		dead := s.bystander(frozen)
+		s.obtain(time.Second, "an admit", frozen, onCore(s, most))
+		s.Machines[frozen].Suspend()
+		s.Run(maxTTL + lease + 2*time.Second)
+		s.obtain(time.Second, "an admit", dead, onCore(s, most))
+		s.Machines[dead].PowerOff()
+		s.refound(s.Plan().Links[core].Steward, frozen, dead)
+
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == frozen && is[*wire.Pong](m) }
+		s.Machines[frozen].Resume()
+		if s.Run(time.Second); s.Books(core).Fenced < most {
+			s.failf(check.EarlyReclaim, "the dead edge's reservation is not fenced: %+v", s.Books(core))
+		}
+		s.Net.Blocked = nil
+		s.within(2*time.Second, "it checks in", s.ready(frozen))
 	})
 }
