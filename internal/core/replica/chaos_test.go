@@ -13,27 +13,37 @@ import (
 	"headroom/internal/core/wire"
 )
 
-var seeds = flag.Uint64("seeds", 100, "how many seeds TestChaos runs; TestFailover runs a quarter of them")
+var seeds = flag.Uint64("seeds", 100, "how many seeds TestChaos runs; TestFailover and TestChaosInAPair run a quarter of them")
+
+var layouts = []string{"abc", "abcc", "aabbc", "aabbcc", "aaabbbcc", "aabbbbbb", "aaaaabbc"}
 
 func TestChaos(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			chaos(t, seed)
+			chaos(t, seed, layouts[seed%7])
+		})
+	}
+}
+
+func TestChaosInAPair(t *testing.T) {
+	for seed := range *seeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			chaos(t, seed, "ab")
 		})
 	}
 }
 
 func TestASeedReplays(t *testing.T) {
-	if a, b := chaos(t, 3), chaos(t, 3); a.trace != b.trace {
+	if a, b := chaos(t, 3, layouts[3]), chaos(t, 3, layouts[3]); a.trace != b.trace {
 		t.Fatal("two runs of one seed sent different messages")
 	}
 }
 
 // chaos runs rounds of random faults, each with at most one spoilt disk, and demands
 // a whole group after each.
-func chaos(t *testing.T, seed uint64) *cluster {
-	regions := []string{"abc", "abcc", "aabbc", "aabbcc", "aaabbbcc", "aabbbbbb", "aaaaabbc", "ab"}[seed%8]
+func chaos(t *testing.T, seed uint64, regions string) *cluster {
 	c := running(t, seed, regions, func(c *cluster) {
 		c.padding, c.proposeEvery = c.rand.IntN(2)*3000, 30*ms
 		if c.rand.IntN(2) == 0 {
@@ -49,9 +59,10 @@ func chaos(t *testing.T, seed uint64) *cluster {
 		c.twinsShare = c.rand.IntN(2) == 0
 		victim := c.nodes[c.rand.IntN(len(c.nodes))]
 		old, spoilAt := victim.frames, c.rand.IntN(20)
+		var lost bool
 		for step := range 20 {
 			if step == spoilAt {
-				c.spoil(victim, old)
+				lost = c.spoil(victim, old)
 			} else if c.rand.IntN(4) == 0 {
 				old = victim.frames
 			}
@@ -60,8 +71,8 @@ func chaos(t *testing.T, seed uint64) *cluster {
 		}
 		c.heal()
 		c.run(3 * time.Second) // the longest that a stall or a delayed message lasts
-		if len(c.nodes) == 2 && c.nodes[victim.id].group() == nil {
-			return c // A pair cannot replace a member that has given up its replica.
+		if len(c.nodes) == 2 && lost {
+			return c // A pair cannot replace a member whose replica is lost.
 		}
 		c.awaitCommit(5 * time.Second)
 		c.run(time.Second)
@@ -75,10 +86,11 @@ func (c *cluster) upTo(d time.Duration) time.Duration {
 	return 1 + time.Duration(c.rand.Int64N(int64(d)))
 }
 
-func (c *cluster) spoil(n *testNode, old []disk.Frame) {
+// spoil reports whether the replica is lost, rather than only old.
+func (c *cluster) spoil(n *testNode, old []disk.Frame) (lost bool) {
 	if c.rand.IntN(3) == 0 {
 		n.clone(old)
-		return
+		return false
 	}
 	n.crash()
 	switch c.rand.IntN(8) {
@@ -96,7 +108,10 @@ func (c *cluster) spoil(n *testNode, old []disk.Frame) {
 		n.frames = old
 	}
 	n.frames = slices.Clone(n.frames)
+	d, err := replay(n.frames)
+	lost = n.copied || err != nil || d.log.last().Index == foundingIndex
 	n.start()
+	return lost
 }
 
 func (c *cluster) randomFault() {

@@ -47,7 +47,9 @@ func (t *trial) refuterOf(m *world.Machine, im *image, reboot bool) (by refuter,
 }
 
 // mayReboot keeps the boot mark while it alone shows that a trusted disk is old.
-func (t *trial) mayReboot(m *world.Machine) bool { return t.states[m].refuter != bootMark }
+func (t *trial) mayReboot(m *world.Machine) bool {
+	return t.states[m].refuter != bootMark && !t.states[m].oldReplicas
+}
 
 // tipIsCurrent is false for up to a second after each sync. A trusted disk must not lose both its
 // power and its tail within that time.
@@ -59,11 +61,11 @@ func (t *trial) tipIsCurrent(m *world.Machine) bool {
 
 // mayReplace allows a few machines to be replaced, each while its clock is right. A clone of a
 // trusted disk is always one that the node can tell from the original. A cluster of one is left
-// alone, since its two machines would be two clusters.
+// alone, since its two machines would be two clusters. So is a steward of one that is being founded.
 func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
 	n := t.nodes[m.ID]
-	return len(t.Originals) < most && !t.lonely && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
+	return len(t.Originals) < most && !t.lonely && !t.aboutToFoundAlone(m) && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
 }
 
 // mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.
@@ -72,10 +74,9 @@ func (t *trial) mayReplace(m *world.Machine) bool {
 //     too, they and it are a minority.
 //   - It is not the steward's only voter, and is not from a cluster of one.
 //   - It brings back no replica that an operator has attested is gone.
-//   - On a trusted disk, it goes back only together with the edge's log, which refuterOf covers.
+//   - On a trusted disk whose edge log shows nothing, it goes back only within a boot.
 func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
-	sameFrame := func(a, b disk.Frame) bool { return slices.Equal(a.Data, b.Data) }
-	if t.Trusts(m) && len(replicasIn(im.logs)) > 0 && slices.EqualFunc(im.edge, m.Disk.Synced(edgeLog), sameFrame) {
+	if t.hidesOldReplicas(m, im) && !m.Booted() || t.aboutToFoundAlone(m) {
 		return false
 	}
 	for r, h := range t.harmed {
@@ -84,6 +85,11 @@ func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
 		}
 	}
 	return t.mayPutBackTogether([]*world.Machine{m}, map[*world.Machine]*image{m: im})
+}
+
+// hidesOldReplicas reports whether a trusted disk would have old replicas, with nothing amiss in its edge log.
+func (t *trial) hidesOldReplicas(m *world.Machine, im *image) bool {
+	return t.Trusts(m) && len(replicasIn(im.logs)) > 0 && im.hasEdgeLogOf(m)
 }
 
 // mayPutBackTogether allows any minority of a steward to go back, provided that the rest answer.

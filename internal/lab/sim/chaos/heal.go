@@ -102,6 +102,7 @@ func (t *trial) await(what string, lacking func() string) {
 // rescue refounds the stewards that lost a majority of their voters' data by chance.
 // One that did not must find a leader by itself.
 func (t *trial) rescue() {
+	t.repeatRefounding()
 	for id, st := range t.Plan().Stewards {
 		s := unit.StewardID(id)
 		watched := founding{s, st.Generation}
@@ -115,6 +116,17 @@ func (t *trial) rescue() {
 		t.counts[rescued]++
 		t.leaderless[watched] = t.Now() + patience
 		t.refound(s, st.Generation)
+	}
+}
+
+// repeatRefounding refounds the Arbiter again, if that had reached only a machine that has been replaced.
+func (t *trial) repeatRefounding() {
+	p := t.Plan()
+	if slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.plan.Arbiter == p.Rank().Arbiter }) {
+		return
+	}
+	for _, id := range t.Active() {
+		t.proposeTo(t.Machines[id], p)
 	}
 }
 

@@ -55,6 +55,7 @@ func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 			if next.Rank().After(t.offered) {
 				t.offered = next.Rank()
 			}
+			t.noteSoleFounders(next)
 			t.Logf("n%d is offered plan %+v", m.ID, *next)
 		}
 	})

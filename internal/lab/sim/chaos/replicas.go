@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/rig"
@@ -50,6 +51,20 @@ func (t *trial) roster(s unit.StewardID) view.Steward {
 }
 
 func (t *trial) voters(s unit.StewardID) []unit.NodeID { return t.roster(s).Voters }
+
+// noteSoleFounders follows a plan that a node has taken as a proposal.
+func (t *trial) noteSoleFounders(next *plan.Plan) {
+	old := t.Plan().Stewards
+	for s, st := range next.Stewards {
+		if len(st.Founders) == 1 && (s >= len(old) || st.Generation > old[s].Generation) {
+			t.nodes[st.Founders[0]].aloneIn = next.Rank()
+		}
+	}
+}
+
+func (t *trial) aboutToFoundAlone(m *world.Machine) bool {
+	return t.nodes[m.ID].aloneIn.After(t.Plan().Rank())
+}
 
 // watchRosters is called after a step in which a node made a note, as a leader does of every change of members.
 func (t *trial) watchRosters(m *world.Machine) {
@@ -107,6 +122,9 @@ func (t *trial) watchReplicas(m *world.Machine) {
 		gone := index == 0 && t.Node(m.ID).Plan().Rank() == t.Plan().Rank() && !slices.Contains(t.voters(r.steward), m.ID)
 		return gone || generation > h.generation || generation == h.generation && index > h.index
 	})
+	if n := t.nodes[m.ID]; n.oldReplicas {
+		n.oldReplicas = slices.ContainsFunc(slices.Collect(maps.Keys(t.harmed)), func(r replica) bool { return r.node == m.ID && t.harmed[r].rolledBack })
+	}
 	maps.DeleteFunc(t.emptied, func(r replica, _ bool) bool {
 		if _, harmed := t.harmed[r]; r.node != m.ID || harmed {
 			return false

@@ -305,3 +305,29 @@ func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
 		})
 	}
 }
+
+// The edge's own log shows nothing, so the disk stays trusted. The probe must still come first.
+func TestATrustedReplicaThatLosesItsTailLearnsOfItFromTheMembersThatAnswer(t *testing.T) {
+	scriptOn(t, oneRegion(8, plan.TrustIfPhysical), 3, func(s *stage) {
+		members := s.members(regional)
+		leader, liar, holder := members[0], members[1], members[2]
+		s.withholdEntries(members[3:]...)
+		s.viewers(leader, 100)
+		for _, id := range members {
+			s.Machines[id].PowerOff()
+		}
+		if s.Machines[liar].Disk.ZeroTail(disk.LogID{Kind: disk.Replica, N: uint32(regional)}, 4) == 0 {
+			s.fatalf("nothing was zeroed")
+		}
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { // The holder answers probes, but cannot lead.
+			_, raft := m.(*wire.Raft)
+			return raft && from == holder
+		}
+		s.startAll(members[1:]...)
+		s.Run(time.Second)
+		s.Net.Blocked = nil
+		s.Start(leader)
+		s.expectNoFence()
+		s.viewers(liar, 20)
+	})
+}
