@@ -155,7 +155,9 @@ func (PowerLoss) EnumDescriptor() ([]byte, []int) {
 type GetClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many links to return, fullest first. Zero means all.
-	Links         uint32 `protobuf:"varint,1,opt,name=links,proto3" json:"links,omitempty"`
+	Links uint32 `protobuf:"varint,1,opt,name=links,proto3" json:"links,omitempty"`
+	// Gather the state anew. Otherwise it may be up to a second old, as callers share it.
+	Fresh         bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *GetClusterRequest) GetLinks() uint32 {
 		return x.Links
 	}
 	return 0
+}
+
+func (x *GetClusterRequest) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
 }
 
 type GetClusterResponse struct {
@@ -1737,9 +1746,10 @@ var File_headroom_v1_status_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\")\n" +
+	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"?\n" +
 	"\x11GetClusterRequest\x12\x14\n" +
-	"\x05links\x18\x01 \x01(\rR\x05links\"\xd8\x04\n" +
+	"\x05links\x18\x01 \x01(\rR\x05links\x12\x14\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xd8\x04\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1b\n" +
 	"\tseen_from\x18\x02 \x01(\tR\bseenFrom\x12;\n" +

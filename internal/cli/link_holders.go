@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 
 	v1 "headroom/api/headroomv1"
 )
@@ -18,7 +19,11 @@ const holdersTimeout = time.Second
 // so it would not show a reservation that was just made. They stand if the link has many holders, or
 // if one does not answer.
 func getLinkNow(c v1.StatusServiceClient, ctx context.Context, r *v1.GetLinkRequest, _ ...grpc.CallOption) (*v1.GetLinkResponse, error) { //nolint:revive // It has the form of a method expression.
-	l, err := c.GetLink(ctx, r)
+	var l *v1.GetLinkResponse
+	err := persist(ctx, probeTimeout, func() (err error) { // The steward may be in an election.
+		l, err = c.GetLink(ctx, r)
+		return err
+	}, codes.Unavailable)
 	if err != nil || len(l.Holders) > atOnce {
 		return l, err
 	}
