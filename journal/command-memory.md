@@ -17,7 +17,7 @@ Peak resident memory, one run each on a busy machine.
 `{` might be one long mapping key, so the scanner holds every token until the bracket closes. Valid JSON now goes through `encoding/json`, which also reads the
 escaped emoji that YAML refuses. Other bracketed files get a `--- ` put in front, after which no key can start. The library has no public event stream, so the tree
 itself stays, at about 50 times the file. Counting separators first bounds it. Left alone: a bracketed list as a block list's item is still held whole, and
-a file made for that purpose, with 4.4 million values in one such list, took 5 GiB to be refused. No topology has that shape.
+a file made for that purpose, with 4.4 million values in one such list, took 5 GiB to be refused. No topology has that shape. [Both were fixed later](large-topologies.md).
 
 **`init`** wrote the plan into every node's folder, which is quadratic. Compressing it would only divide that, and a plan cut down for each node would be a new format.
 The folders share one file by hard links, and a copy to another machine takes the contents along.

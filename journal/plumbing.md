@@ -39,7 +39,7 @@ Later, over 200,000 standing reservations, and with events in the core as well:
 
 So the cost is the garbage, about 1 KB for a reserve and its release by the sizes of the messages, and not the decoding. Collecting less often does not help,
 and I infer that each sweep is then longer. I left the codec out, since the loss begins at ten times the hottest real load.
-The next thing to try is to reuse the messages that a stream has sent, which are a third of that garbage. I could not time it on a quiet machine, so it is not in.
+The next thing to try is to reuse the messages that a stream has sent, which are a third of that garbage. [That was done later](stream-garbage.md).
 
 ## The pacer stays, in a simpler form
 
