@@ -25,10 +25,11 @@ func isOneEdge(target string) bool {
 	return target != everyEdge && !strings.HasPrefix(target, regionPrefix)
 }
 
+// getCluster takes no shared view, since a command acts on it, and it could be from before the command began.
 func (a *admin) getCluster() (*v1.GetClusterResponse, error) {
 	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
 	defer cancel()
-	return a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1})
+	return a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1, Fresh: true})
 }
 
 func (a *admin) getEdge(name string) (*v1.GetEdgeResponse, error) {

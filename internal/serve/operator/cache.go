@@ -16,7 +16,7 @@ type cache[T any] struct {
 func (c *cache[T]) get(maxAge time.Duration, produce func() T) T {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.made.IsZero() || time.Since(c.made) > maxAge {
+	if c.made.IsZero() || time.Since(c.made) >= maxAge {
 		c.value = produce()
 		c.made = time.Now()
 	}

@@ -24,7 +24,11 @@ const (
 
 // GetCluster implements StatusService.
 func (s *Service) GetCluster(ctx context.Context, r *v1.GetClusterRequest) (*v1.GetClusterResponse, error) {
-	all := s.cluster.get(clusterMaxAge, func() *v1.GetClusterResponse {
+	maxAge := clusterMaxAge
+	if r.Fresh {
+		maxAge = 0
+	}
+	all := s.cluster.get(maxAge, func() *v1.GetClusterResponse {
 		// Others share the result, so this caller's leaving must not spoil it.
 		ctx, p := context.WithoutCancel(ctx), s.node.Plan()
 		stewards := s.gather(ctx, p)

@@ -95,6 +95,10 @@ func TestClusterShowsWhatAnswersAndIsCached(t *testing.T) {
 		if again := must(asker.GetCluster(t.Context(), &v1.GetClusterRequest{})); len(again.Links) != 2 || f.calls.Load() != 0 {
 			t.Errorf("asking again gave %d links for %d questions", len(again.Links), f.calls.Load())
 		}
+		f.nodes[1].dead = false
+		if now := must(asker.GetCluster(t.Context(), &v1.GetClusterRequest{Fresh: true})); !now.Edges[1].Answers {
+			t.Error("a fresh view lacks an edge that has just started")
+		}
 	})
 }
 
