@@ -1,0 +1,59 @@
+# Tests that failed by chance
+
+One test failed once in CI, and that was enough to hold back a release. So every test that uses real time,
+goroutines, sockets or processes was read and then stressed. Most of the failures were the product's fault.
+
+## How they were looked for
+
+The machine had 32 cores and a load average of 60 to 350, from other work.
+
+| Method | What it is | What it found |
+| --- | --- | --- |
+| Whole packages, squeezed | Four to eight test binaries share two or three cores, with `-cpu` 1, 2 or 32, with and without `-race`. | The twin connection. |
+| Each test alone | Each is repeated for six seconds, up to 2,100 times. | The send after a cancel. |
+| `verify/e2e`, plain | The tests of commands run again and again. | The stale plan, and the port. |
+| `verify/e2e`, with slow edges | A copy of the daemon sleeps at random: up to 400 ms at its start, 200 ms in a sync, 100 ms before a write to a peer, and 150 ms with the node's lock held. | The rescue, and the shared view. |
+| `verify/e2e`, with `-race` in the edges | The harness builds them with the detector. | No data race. |
+| `verify/shake` | Goroutines are held up for up to 20 ms at statements drawn at random. | The two tests of turns. |
+
+Slow edges found the most for their cost. Those faults need one edge to lag the others by some 50 ms, at a moment
+that a test reaches once. Many short runs of the few tests that use commands did better than runs of everything.
+
+## The causes
+
+| Test | Rate | Cause | Cure |
+| --- | --- | --- | --- |
+| `TestBlockWorksBothWays` | Once, in CI. | A connection was closed before it was forgotten, so a message could be sent on it. | It is forgotten first. |
+| `TestARetiredEdgeLearnsOfItAndIsNotHealthy` | 2 of 7. | The retiring edge led the Arbiter and handed it over. The new leader had committed the drain, but adopts a plan only once it is saved, and meanwhile gave out the one before. | `GetPlan` waits for the plan that the leader has committed. |
+| `TestEveryPairTalksAtOnce`, `TestNodesThatDialEachOtherKeepOneConnection` | 4 of 158. | Two nodes dialled each other. One gave up its twin as soon as it had the other's last handshake message, and the other read that end before it had adopted its own connection. It then reported a hang-up, failed its calls and dialled again. | The end of a connection waits for a dial that has only its last write left. |
+| `TestHandlersEndWithTheirConnection` | 1 of 2,100. | A connection's context was cancelled before its calls were dropped, so a handler could still send. | A send looks at the context too. |
+| `TestALostFolderIsRescued` | 1 of about 15, with slow edges. | `rescue finish` returned before every edge had its tokens, and the next command was refused. | It waits, as the other commands for tokens do. |
+| `TestUpFollowsApplyAndRetire` | 2 of about 25. | An edge closed its ports in the background, and so could free its folder's lock before them. The next process found the port taken. This comes from reading the code: 64 runs of the test alone did not repeat it. | The ports are closed first. |
+| `TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem` | 4 of about 85, with slow edges. | Each edge shares its view of the cluster for 900 ms, and each command picks an edge at random. So `attest all` acted on an older view than `status` had just shown. | Commands that act on a view ask for a fresh one. |
+| `TestNewConnectionsDoNotQueueBehindCalls` | 1 of 329, squeezed. | The test summed the calls that passed 40 accepts. Go gives the processor away while a thread is held up in a system call, and a millisecond of that passed the limit. | Three quarters of the connections must each meet the same limit. With accepts queued behind calls, all 40 miss it by four times. |
+
+The stale plan was a wrong answer, and not only a failed command. In the same moment, `apply` of the previous
+topology would have said that the cluster already had it.
+
+Three more were found by reading, and never seen to fail:
+- `TestACrowdLetsAConnectionBeHeard` wrote with a call that gives the processor away, as above.
+- The trial of a port listens on it. A child that is forked just then keeps the port until it starts its program.
+- The clusters of the three old releases ran side by side, and one could be founded on the ports of another that was stopped.
+
+## What CI does about the rest
+
+`verify/e2e` holds edges to a few limits in real time. A backup must have a record within 100 ms, and an edge
+that restarts must admit within 3 s. Those are the product's promises, so they stay. The package now runs after the
+others, whose simulations take every core for a minute. It also resumes stopped clusters, whose ports nothing claims.
+
+`.ci/run` asks no registry for what the machine already has, and gives the linter a cache of its own.
+
+## Wrong guesses, and what is left
+
+- The limits in real time were expected to fail most. On a machine with five times more work than cores, none did.
+  One did when a sixteenth of all the daemon's statements were held up, which made the run four times as long.
+  For `verify/e2e`, `SHAKE_ONE_IN=100` is enough.
+- A pause inside a raw system call crashes Go, so `verify/shake` leaves out the files that link to the runtime.
+- The two tests of turns fail when they are shaken, since a pause gives the processor away. That is not a fault.
+- Two runs of `verify/e2e` on one machine can meet. `init` claims no ports, so a cluster that `bench --nodes` runs can
+  share its block with a new one. This was seen once.
