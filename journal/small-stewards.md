@@ -21,6 +21,9 @@ was running before the founding was ordered, since no other state of its disk ca
 A member of a pair that had been put back used to discard its replica when a heartbeat showed it. Two voters cannot replace one, so that cost a refounding.
 Its vote floor already covers what it forgot, so it now only starts a new term. The leader says that the group is a pair, because the member's own roster may be as old as its disk.
 
+A disk that is put back within one boot is contradicted by the boot mark, and its replica was discarded at the start. The independent fault check found that this stopped
+a cluster of two, although the same fault across a reboot did not. Such a replica is now kept there, and recovers only from a partner that needs no recovery. If both were put back, both discard.
+
 The first version of the second rule waited for ever if one of those who stay was gone, in 2 of 6,000 seeds. It no longer waits for such a member.
 
 ## Letting one of a pair restore the other, which lost
@@ -70,6 +73,9 @@ covers most of a link that it has to itself, and the rest is all that it can adm
 No change was needed. A node adopts a plan only once the Arbiter has committed it, and `apply` reports success only then, so the plan is on a majority of its members.
 `TestAPlanSurvivesACloneOfTheLeaderThatIsApplyingIt` gives the plan to the leader alone, cuts it off and starts an older copy. Chaos now replaces machines while a plan is
 on its way, and may lose every saved copy of the plan while the Arbiter keeps its majority. A plan is lost only with that majority, and `refound` asks about that.
+
+A plan that refounds the Arbiter has nobody to order it, and begins on one node. In about 1 seed in 10,000 that node was replaced before it could pass the plan on. Nothing had
+come of the plan, since a steward needs most of its founders, but the simulated operator never tried again. It does now.
 
 We nearly named each refounding of the Arbiter for its date, so that a retry after a lost attempt would outrank it. But a later attempt that was stranded on a dead
 node would then outrank every change made since, which is worse than two plans that differ only in their founders.

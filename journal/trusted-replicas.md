@@ -28,8 +28,8 @@ Both of the last two have a planted bug, and each forks the ledger.
 ## The price
 
 One trusted disk whose replica log goes back while its edge log does not can now lose commits, if the two members that have them are silent. That takes a disk which loses
-synced data, or a snapshot of an idle edge. Before, the steward would have waited, and lost the same commits only if the operator attested before those two returned. Chaos drew that fault on trusted disks, and now draws it
-only on the others.
+synced data, or a snapshot of an idle edge. Before, the steward would have waited, and lost the same commits only if the operator attested before those two returned. Chaos drew that fault freely.
+On a trusted disk it now draws it only within a boot, and a script covers the reboot in which the other members answer.
 
 ## Result
 

@@ -128,11 +128,11 @@ func (g *Group) receive(m wire.RaftMessage) {
 			g.receiveRaft(m)
 		}
 	case *wire.RaftProbe:
-		if g.state != Blank && !g.turnAway(from, m.Roster) && g.admit(from, m.Incarnation, nil) {
+		if g.state != Blank && !g.turnAway(from, m.Roster) && g.admit(from, m.Incarnation, nil) && !g.failsTrial(m.Recovering) {
 			g.answerProbe(m)
 		}
 	case *wire.RaftProbeReply:
-		if g.probe != nil && m.Nonce == g.probe.nonce && !g.removedBy(m.Settled) && g.admit(from, m.Incarnation, m.Known) {
+		if g.probe != nil && m.Nonce == g.probe.nonce && !g.removedBy(m.Settled) && g.admit(from, m.Incarnation, m.Known) && !g.failsTrial(!m.Recovered) {
 			g.probe.replied(m)
 		}
 	case *wire.RaftNotice:

@@ -8,6 +8,7 @@
 //   - ready.go drives the Raft library, and store.go saves its state before anything rests on it.
 //   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
 //   - canvass.go finds a group that has left an old roster behind, and trust.go lets a trusted disk go on.
+//   - contradicted.go keeps a log that is known to be old, where no other could take its place.
 //   - incarnation.go silences the original of a clone.
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - leader.go and pacing.go send entries, and repair.go replaces and moves members.

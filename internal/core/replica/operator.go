@@ -11,7 +11,7 @@ import (
 // that this disk has lost nothing and has not been cloned. It returns the stewards that were waiting.
 func (h *Host) Vouch() (ended []unit.StewardID) {
 	for _, g := range h.groups {
-		if g.state == Recovering {
+		if g.state == Recovering && !g.store.recovery.Contradicted { // Evidence outranks the operator's word.
 			ended = append(ended, g.ID())
 			g.probe.endOnWord("an operator has vouched for this replica's disk")
 		}

@@ -248,7 +248,9 @@ func (p *probe) pursue() {
 			p.gone = append(p.gone, id) // It was an earlier replica in this same slot.
 			continue
 		}
-		g.host.Env.Send(id.Node(), &wire.RaftProbe{Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump})
+		g.host.Env.Send(id.Node(), &wire.RaftProbe{
+			Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Recovering: g.state == Recovering,
+		})
 	}
 }
 
@@ -302,7 +304,7 @@ func (p *probe) judge() {
 	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
 	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0
 	switch {
-	case !p.outside.satisfied():
+	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
 	case conclusive && (count.allLive || p.jump != 0):
 		p.end(p.floor())
 	case !count.allAnswered && g.host.now < p.lastCall():
@@ -336,7 +338,7 @@ func (p *probe) end(floor voteFloor) {
 		}
 		return
 	}
-	g.store.recovery.Floor = floor
+	g.store.recovery.Floor, g.store.recovery.Contradicted = floor, false
 	g.store.recoveryChanged()
 	g.store.floorFrame = g.store.recoveryFrame
 	g.enter(Following)

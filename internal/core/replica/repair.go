@@ -58,7 +58,7 @@ func (r *repairer) repair() {
 	for _, f := range l.followers {
 		learner := slices.Contains(g.roster.Learners, f.id)
 		switch {
-		case f.gone && (learner || len(g.roster.Voters) > 2 || r.wantedSize() == 1), learner && (r.failing(f.id) || g.since(f.heardAt) > learnerPatience):
+		case f.gone && (learner || len(g.roster.Voters) > 2 || g.host.wantedSize() == 1), learner && (r.failing(f.id) || g.since(f.heardAt) > learnerPatience):
 			r.propose(pb.ConfChangeRemoveNode, f.id)
 			return
 		case learner && l.caughtUp(f):
@@ -66,7 +66,7 @@ func (r *repairer) repair() {
 			return
 		}
 	}
-	size, sound := r.wantedSize(), g.roster.Voters
+	size, sound := g.host.wantedSize(), g.roster.Voters
 	if slices.ContainsFunc(sound, r.failing) {
 		sound = slices.DeleteFunc(slices.Clone(sound), r.failing)
 	}
@@ -87,8 +87,9 @@ func (r *repairer) repair() {
 	}
 }
 
-func (r *repairer) wantedSize() int {
-	nodes, active := r.g.host.plan.Nodes, 0
+// wantedSize is how many voters a steward should have.
+func (h *Host) wantedSize() int {
+	nodes, active := h.plan.Nodes, 0
 	for i := 0; i < len(nodes) && active < plan.Members; i++ {
 		if nodes[i].State == plan.Active {
 			active++

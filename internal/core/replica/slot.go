@@ -60,8 +60,11 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 	case s.host.Copied:
 		s.discard("its data folder is a copy", settledIn(&d.snapshot))
 	case s.host.Contradicted != nil && s.host.Contradicted(s.steward):
-		// A recovery probe will not do, since a majority that was put back together would pass each other's.
-		s.discard("its log is older than what this boot had saved", settledIn(&d.snapshot))
+		if s.host.wantedSize() != 2 {
+			s.discard(contradiction, settledIn(&d.snapshot))
+			break
+		}
+		s.dormant, d.recovery.Contradicted, d.recovery.WholeIn = d, true, 0
 	default:
 		s.dormant = d
 	}
@@ -92,7 +95,7 @@ func (s *slot) obey(st *plan.Steward) {
 	case s.dormant != nil:
 		d := s.dormant
 		s.dormant = nil
-		s.start(d, s.host.Proven != nil && s.host.Proven(s.steward))
+		s.start(d, !d.recovery.Contradicted && s.host.Proven != nil && s.host.Proven(s.steward))
 	case s.unfounded(st) && s.host.Past.Born < st.FoundedAt:
 		s.found(st)
 	}

@@ -137,6 +137,7 @@ type RaftProbe struct {
 	Nonce       uint64
 	Roster      uint64    // This is the Index of the sender's roster.
 	Jump        unit.Term // The receiver must reach this term, and save it, before it answers.
+	Recovering  bool      // The sender's own log is not proven.
 }
 
 // RaftProbeReply answers a RaftProbe.

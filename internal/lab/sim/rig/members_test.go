@@ -287,7 +287,13 @@ func TestATrustedDiskThatABackupHasDisprovedDoesNotExcuseItsReplica(t *testing.T
 func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
 	for name, fault := range map[string]func(*stage, unit.NodeID, *world.Image){
 		"put back": (*stage).putBack,
-		"cloned":   func(s *stage, id unit.NodeID, _ *world.Image) { s.cloneBehindACut(id) },
+		"put back within one boot": func(s *stage, id unit.NodeID, image *world.Image) {
+			s.Machines[id].Kill()
+			s.Machines[id].Disk.RollBack(image)
+			s.Check.Excuse(id)
+			s.Start(id)
+		},
+		"cloned": func(s *stage, id unit.NodeID, _ *world.Image) { s.cloneBehindACut(id) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			scriptOn(t, oneRegion(2, plan.TrustNever), 2, func(s *stage) {
@@ -329,5 +335,27 @@ func TestATrustedReplicaThatLosesItsTailLearnsOfItFromTheMembersThatAnswer(t *te
 		s.Start(leader)
 		s.expectNoFence()
 		s.viewers(liar, 20)
+	})
+}
+
+// Each process ends once more before they meet, so only their logs still know of the boot mark's evidence.
+func TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther(t *testing.T) {
+	scriptOn(t, oneRegion(2, plan.TrustNever), 3, func(s *stage) {
+		images := []*world.Image{s.Machines[0].Disk.Image(), s.Machines[1].Disk.Image()}
+		s.viewers(0, 100)
+		for _, m := range s.Machines {
+			m.Kill()
+		}
+		for _, m := range s.Machines {
+			m.Disk.RollBack(images[m.ID])
+			s.Check.Excuse(m.ID)
+			s.Start(m.ID)
+			s.Run(time.Second)
+			m.Kill()
+		}
+		s.startAll(0, 1)
+		if s.Run(3 * time.Second); slices.Contains(slices.Concat(s.Node(0).Hosted(), s.Node(1).Hosted()), regional) {
+			s.fatalf("a replica is left")
+		}
 	})
 }
