@@ -59,6 +59,9 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		c.forgetSupport()
 	}
 	c.samples[i], c.leapt = s, false
+	if !s.disputes(c.wall) { // The other replies may be from before a freeze, so they cannot overrule this one.
+		c.weighWall()
+	}
 	switch c.decide(); {
 	case !s.confirms(c.origin):
 		c.trusted = c.trusted && was // any support is older than this reply, and a freeze may lie between
@@ -117,7 +120,15 @@ func (c *Clock) votes(o origin) (with, against int) {
 	return with, against
 }
 
-// decide adopts the wall clock if peers prefer it, and then judges whether the time is trusted.
+// weighWall adopts the wall clock if peers prefer it.
+func (c *Clock) weighWall() {
+	with, _ := c.votes(c.origin)
+	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with || w == with && c.wallWinsTie()) {
+		c.origin, c.adopted = c.wall, true
+	}
+}
+
+// decide judges whether the time is trusted.
 func (c *Clock) decide() {
 	if c.alone { // a cluster of one has only its wall clock to go by, at start and for drift
 		if !c.adopted && c.plausible(c.wall) || c.adopted && c.wall.Sub(c.origin).Abs() <= Tolerance {
@@ -126,11 +137,7 @@ func (c *Clock) decide() {
 		c.trusted, c.lowest = c.adopted, c.wall
 		return
 	}
-	with, against := c.votes(c.origin)
-	if w, a := c.votes(c.wall); w > 0 && w >= a && (!c.adopted || w > with || w == with && c.wallWinsTie()) {
-		c.origin, c.adopted, with, against = c.wall, true, w, a
-	}
-	switch {
+	switch with, against := c.votes(c.origin); {
 	case with > 0 && with >= against:
 		c.trusted = c.adopted && c.plausible(c.origin)
 		c.noteAgreement()

@@ -124,3 +124,23 @@ func TestAnEdgeThatHasLostTheTimeClaimsNothingFromARefoundedSteward(t *testing.T
 		s.within(2*time.Second, "it checks in", s.ready(frozen))
 	})
 }
+
+// The first reply after the freeze is too close to the edge's time to dispute it, and the older ones favour its wall clock.
+func TestAWallClockThatTheLatestReplyDisputesIsNotAdopted(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		edge := s.outsider()
+		m := s.Machines[edge]
+		m.PowerOff()
+		m.Clock.Step = 100 * time.Millisecond
+		s.Start(edge)
+		s.viewers(edge, 1)
+		m.Suspend()
+		s.Run(300 * time.Millisecond)
+		m.Clock.Step = -285 * time.Millisecond
+		m.Resume()
+		for range 300 {
+			s.ask(edge, s.request("out", 1, time.Hour)) // The checker fails a ttl that is too short.
+			s.Run(10 * time.Millisecond)
+		}
+	})
+}
