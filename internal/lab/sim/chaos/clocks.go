@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/clock"
@@ -171,9 +172,11 @@ func (t *trial) suspendFor(m *world.Machine, d time.Duration) bool {
 }
 
 // watchClock ends a clock fault once the wall clock is right and the node's own time is too.
+// A new machine takes over the fault of the one that it replaces, for as long as that has power.
 func (t *trial) watchClock(m *world.Machine) {
 	n, own := t.readClocks(m), t.Check.Edge(m.ID).Clock
-	if n.clockWrong() && m.Clock.Off() == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= maxSkew+maxDrifted {
+	stillWrong := func(old *world.Machine) bool { return old.ID == m.ID && old.Booted() && t.states[old].clockWrong() }
+	if n.clockWrong() && !slices.ContainsFunc(t.Originals, stillWrong) && m.Clock.Off() == 0 && own.Trusted && own.Now.Sub(t.Time()).Abs() <= maxSkew+maxDrifted {
 		n.clockState = clockState{blindness: blindness{last: n.last}}
 	}
 }

@@ -52,7 +52,7 @@ var faults = append([]fault{
 	{"rollback in place", 4, disks | members | refoundings, (*trial).rollBack},
 	{"zeroed tail", 3, clones | disks, (*trial).zeroTail},
 	{"snapshot put back while cut off", 3, clones | disks | refoundings, (*trial).undoUnheard},
-	{"clone", 4, clones | members | refoundings, (*trial).clone},
+	{"clone", 4, clocks | clones | members | refoundings, (*trial).clone},
 	{"planned move", 2, clones | refoundings, (*trial).move},
 	{"disk that dies", 2, clones | disks | refoundings, (*trial).replaceDeadDisk},
 	{"two starts from one closed disk", 3, clones | refoundings, (*trial).startTwice},
