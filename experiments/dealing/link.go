@@ -3,6 +3,7 @@ package main
 import (
 	"time"
 
+	"headroom/internal/core/exchange"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 )
@@ -28,7 +29,10 @@ type share struct {
 	quota, booked, used  unit.Kbps // booked is the quota as the steward has it
 	advice               policy.Advice
 	reviewAt, admittedAt unit.Mono
-	stairs               [dealings][]stair
+	end                  *exchange.End // It times the refills of all of the edge's shares with one steward.
+	changes              []change
+	sightings            []sighting
+	sentUntil            unit.Mono // Its reports arrive in order, so none arrives before this.
 	batched              int       // its statements in a batch
 	gate                 unit.Mono // no statement arrives before this
 }
@@ -65,37 +69,39 @@ func (r *run) send(s *share, back unit.Kbps, urgent bool, kind string) {
 	l, used := s.link, s.used
 	s.quota -= back
 	signal := s.estimator.Signal(r.now, used)
+	header := s.end.Next(r.now, urgent)
 	r.countLine(s, true, kind)
-	r.at(r.now.Add(r.hop), func() {
+	s.sentUntil = max(s.sentUntil, r.now.Add(r.hop()))
+	r.at(s.sentUntil, func() {
 		l.pool, s.booked = l.pool+back, s.booked-back
 		l.allocator.Hear(r.now, s.node, signal, used, s.booked, urgent)
 		if urgent {
-			r.deal(l, s)
+			r.deal(l, s, header.Seq)
 		} else {
-			r.deal(l, nil)
+			r.deal(l, nil, 0)
 		}
 	})
 }
 
-func (r *run) deal(l *link, asker *share) {
+func (r *run) deal(l *link, asker *share, asked uint64) {
 	orders, next := l.allocator.Allocate(r.now, policy.Books{Capacity: l.capacity, Pool: l.pool}, len(l.shares), nil)
 	if next < l.dealAt {
 		l.dealAt = next
 		r.at(next, func() {
 			if l.dealAt == next {
 				l.dealAt = unit.Never
-				r.deal(l, nil)
+				r.deal(l, nil, 0)
 			}
 		})
 	}
 	for _, o := range orders {
-		s, arrives, kind, took := l.shares[o.Node], r.now.Add(r.hop), "push", *refill
+		s, arrives, kind := l.shares[o.Node], r.now.Add(r.hop()), "push"
 		if o.Grant > 0 {
-			l.pool, s.booked, arrives = l.pool-o.Grant, s.booked+o.Grant, arrives.Add(2*r.hop+r.sync)
+			l.pool, s.booked, arrives = l.pool-o.Grant, s.booked+o.Grant, arrives.Add(r.hop()+r.hop()+r.sync)
 		}
 		if s == asker {
 			kind = "answer"
-		} else if took = 0; o.Send == policy.Urgent {
+		} else if o.Send == policy.Urgent {
 			kind = "recall"
 		}
 		r.countLine(s, false, kind)
@@ -103,6 +109,12 @@ func (r *run) deal(l *link, asker *share) {
 			s.gate = max(s.gate, arrives.Add(late))
 			r.at(s.gate, func() {
 				s.quota, s.advice = s.quota+o.Grant, o.Advice
+				var took time.Duration
+				if s == asker {
+					r.statements++
+					s.end.Receive(r.now, exchange.Header{Seq: r.statements, Ack: asked, Full: true, Deferred: late})
+					took = s.end.Trip()
+				}
 				s.estimator.Advised(r.now, o.Advice, took)
 				r.answer(s, o.Send == policy.Urgent)
 			})

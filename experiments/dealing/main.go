@@ -5,7 +5,8 @@
 //	go run ./experiments/dealing -why evening longtail:2 some/workload
 //
 // An argument is a workload folder, or a scenario with an optional seed.
-// The patches in variants each take one part of the policy away, or add one that lost; see journal/real-maps.md.
+// The patches in variants each take one part of the policy away, or add one that lost; see journal/real-maps.md
+// and journal/what-is-left-to-deal.md.
 package main
 
 import (
@@ -25,6 +26,9 @@ var (
 	edges  = flag.Int("edges", 400, "edges in a scenario")
 	refill = flag.Duration("refill", 10*time.Millisecond, "time from an ask to its grant")
 	wait   = flag.Duration("wait", 0, "how long the edge repeats a request; without it, callers retry once and release at once")
+	jitter = flag.Float64("jitter", 0, "log-normal sigma of each message's time")
+	bulk   = flag.Bool("bulk", false, "place the standing rows as a run on machines does: all at once, with slow refills, and then pause")
+	tight  = flag.Bool("tight", false, "leave out the links that always have ample room, and their messages")
 	why    = flag.Bool("why", false, "list the causes of false rejects and messages")
 )
 

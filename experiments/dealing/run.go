@@ -3,11 +3,14 @@ package main
 import (
 	"cmp"
 	"container/heap"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/exchange"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
@@ -15,16 +18,20 @@ import (
 
 // run is one workload being played.
 type run struct {
-	w       *workload.Workload
-	rows    []request
-	links   []*link
-	routes  [][][]*share // by edge, then by path
-	batches map[unit.StewardID]*batch
-	now     unit.Mono
-	zero    unit.Mono // when the timed rows begin; zero until then
-	queue   queue
-	hop     time.Duration
-	sync    time.Duration
+	w        *workload.Workload
+	rows     []request
+	links    []*link
+	routes   [][][]*share // by edge, then by path
+	batches  map[unit.StewardID]*batch
+	now      unit.Mono
+	zero     unit.Mono // when the timed rows begin; zero until then
+	queue    queue
+	rand     *rand.Rand
+	activity []policy.Activity
+	ends     []end
+	sync     time.Duration
+	accounts map[envelope]*exchange.End
+	watching []bool
 	tally
 }
 
@@ -74,7 +81,15 @@ func (r *run) until(t unit.Mono) {
 
 func newRun(w *workload.Workload) (*run, error) {
 	r := &run{w: w, now: unit.Mono(time.Hour), sync: min(*refill/5, 600*time.Microsecond), tally: newTally(len(w.Topology.Edges))}
-	r.hop = (*refill - r.sync) / 4
+	r.rand, r.activity = rand.New(rand.NewPCG(1, 1)), make([]policy.Activity, len(w.Topology.Edges))
+	if err := r.read(); err != nil {
+		return nil, err
+	}
+	if *tight {
+		prune(w, r.rows, r.ends)
+	}
+	r.watching = make([]bool, len(w.Topology.Edges))
+	r.accounts = map[envelope]*exchange.End{}
 	r.batches = map[unit.StewardID]*batch{}
 	for _, l := range placement.Found(w.Topology, "").Links {
 		r.batches[l.Steward] = &batch{due: unit.Never}
@@ -85,14 +100,16 @@ func newRun(w *workload.Workload) (*run, error) {
 	}
 	for e, edge := range w.Topology.Edges {
 		var routes [][]*share
-		activity := new(policy.Activity)
 		for _, p := range edge.Paths {
 			var route []*share
 			for _, id := range p.Links {
 				l, node := r.links[id], unit.NodeID(e)
 				if l.shares[node] == nil {
 					s := &share{link: l, node: node, reviewAt: unit.Never}
-					l.shares[node], s.estimator.Edge = s, activity
+					key := envelope{node: node, steward: l.steward}
+					r.accounts[key] = cmp.Or(r.accounts[key], new(exchange.End))
+					s.end = r.accounts[key]
+					l.shares[node], s.estimator.Edge = s, &r.activity[e]
 					r.at(r.now, func() { r.send(s, 0, true, "first") })
 				}
 				route = append(route, l.shares[node])
@@ -101,36 +118,44 @@ func newRun(w *workload.Workload) (*run, error) {
 		}
 		r.routes = append(r.routes, routes)
 	}
-	rows, err := w.Open()
+	return r, nil
+}
+
+// hop draws the time of one message. With jitter it is log-normal.
+func (r *run) hop() time.Duration {
+	mean := (*refill - r.sync) / 4
+	if *bulk && r.placing > 0 {
+		mean *= bulkSlowdown
+	}
+	if *jitter == 0 {
+		return mean
+	}
+	return time.Duration(float64(mean) * math.Exp(*jitter*(r.rand.NormFloat64()-*jitter/2)))
+}
+
+func (r *run) read() error {
+	rows, err := r.w.Open()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for row, ok := rows.Next(); ok; row, ok = rows.Next() {
 		r.rows = append(r.rows, request{Row: row})
 	}
-	return r, cmp.Or(rows.Err(), rows.Close())
+	r.ends = r.sortEnds()
+	return cmp.Or(rows.Err(), rows.Close())
 }
 
-// play places the standing rows as the simulator does, and then sends the rest.
+// play places the standing rows, and then sends the rest.
 func (r *run) play() {
-	const tick = 5 * time.Millisecond
 	r.until(r.now.Add(time.Second / 4))
-	next, perTick := 0, max(500, int(r.w.Size.Standing/1000))
-	for next < len(r.rows) && r.rows[next].Standing() || r.placing > 0 {
-		for n := 0; n < perTick && next < len(r.rows) && r.rows[next].Standing(); n++ {
-			r.placing++
-			r.decideIdeally(&r.rows[next])
-			r.place(next, r.now.Add(2*time.Second))
-			next++
-		}
-		r.until(r.now.Add(tick))
+	next := int(r.w.Size.Standing)
+	if *bulk {
+		r.placeInBulk(next)
+	} else {
+		r.placeEvenly(next)
 	}
-	r.until(r.now.Add(time.Second))
 	r.zero = r.now
-	if *why {
-		r.prepareBounds()
-	}
-	for _, end := range r.ends() {
+	for _, end := range r.ends {
 		for ; next < len(r.rows) && r.rows[next].At <= end.at; next++ {
 			r.until(r.zero.Add(r.rows[next].At))
 			r.first(next)
@@ -148,7 +173,7 @@ type end struct {
 	row int // negative for the end of the run
 }
 
-func (r *run) ends() []end {
+func (r *run) sortEnds() []end {
 	ends := []end{{r.w.Duration + time.Second/2, -1}}
 	for i := range r.rows {
 		if at := r.endOf(&r.rows[i]); at < r.w.Duration {
@@ -169,24 +194,13 @@ func (r *run) endOf(q *request) time.Duration {
 
 func (r *run) route(q *request) []*share { return r.routes[q.Edge][q.Path] }
 
-func (r *run) place(i int, deadline unit.Mono) {
-	switch worst, _, retry := r.reserve(i); {
-	case worst == policy.Fits || r.now > deadline:
-		r.placing--
-	case worst.Full():
-		r.at(r.now.Add(200*time.Millisecond), func() { r.place(i, deadline) })
-	default:
-		r.at(r.now.Add(retry), func() { r.place(i, deadline) })
-	}
-}
-
 // first sends a timed row for the first time.
 func (r *run) first(i int) {
 	q := &r.rows[i]
 	r.decideIdeally(q)
 	room := r.hasRoom(q)
-	if room && *why {
-		r.countBounds(q)
+	if *why {
+		r.sight(i, room)
 	}
 	worst, blame, retry := r.reserve(i)
 	r.count(q, worst, blame, room)
@@ -228,6 +242,35 @@ func (r *run) repeat(i int, due, deadline unit.Mono) {
 	})
 }
 
+// stir counts a request in its edge's activity.
+func (r *run) stir(edge unit.NodeID) {
+	if r.activity[edge].Request(r.now) {
+		r.reviewAll(edge)
+	}
+	if !r.watching[edge] {
+		r.watch(edge)
+	}
+}
+
+// watch reviews an edge's activity for as long as that asks for it.
+func (r *run) watch(edge unit.NodeID) {
+	changed, next := r.activity[edge].Review(r.now)
+	if changed {
+		r.reviewAll(edge)
+	}
+	if r.watching[edge] = next != unit.Never; r.watching[edge] {
+		r.at(next, func() { r.watch(edge) })
+	}
+}
+
+func (r *run) reviewAll(edge unit.NodeID) {
+	for _, path := range r.routes[edge] {
+		for _, s := range path {
+			r.review(s)
+		}
+	}
+}
+
 func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Duration) {
 	q := &r.rows[i]
 	req, route := policy.Request{ID: uint64(i), Rate: q.Rate}, r.route(q)
@@ -237,13 +280,7 @@ func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Dur
 			past++
 		}
 	}
-	if route[0].estimator.Edge.Request(r.now) {
-		for _, path := range r.routes[q.Edge] {
-			for _, s := range path {
-				r.review(s)
-			}
-		}
-	}
+	r.stir(q.Edge)
 	verdicts := make([]policy.Verdict, 0, 16)
 	for _, s := range route {
 		req.Contested = past > 1 || past == 1 && !s.estimator.PastPromise(s.used)
@@ -260,7 +297,8 @@ func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Dur
 	}
 	for n, s := range route {
 		if worst == policy.Fits {
-			s.used, s.link.used, s.admittedAt = s.used+q.Rate, s.link.used+q.Rate, r.now
+			r.use(s, q.Rate)
+			s.admittedAt = r.now
 			s.estimator.Admitted(r.now, req)
 		} else {
 			s.estimator.Rejected(r.now, req, verdicts[n], worst, retry)
@@ -278,7 +316,7 @@ func (r *run) release(i int) {
 	}
 	q.live = false
 	for _, s := range r.route(q) {
-		s.used, s.link.used = s.used-q.Rate, s.link.used-q.Rate
+		r.use(s, -q.Rate)
 		s.estimator.Freed(r.now, q.Rate)
 		r.review(s)
 	}

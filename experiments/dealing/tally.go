@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
@@ -13,14 +14,15 @@ import (
 
 // tally is what a run counts.
 type tally struct {
+	statements                                  uint64
+	timeline                                    []int
 	placing                                     int
 	requests, rejects, idealRejects             int
 	missed, notThin, unsaved, messages, entries int
 	carried, idealCarried                       float64
 	asked, ahead                                []int // by edge: requests, and admits after a retry less the ideal's
-	forecast, seer                              int
 	cause                                       string
-	causes, lines                               table
+	causes, lines, sat, sizes                   table
 	lastAt                                      unit.Mono
 	sent                                        []envelope // at lastAt
 }
@@ -53,7 +55,7 @@ func (t table) print(b *strings.Builder, scale float64) {
 }
 
 func newTally(edges int) tally {
-	return tally{asked: make([]int, edges), ahead: make([]int, edges), causes: table{}, lines: table{}}
+	return tally{asked: make([]int, edges), ahead: make([]int, edges), causes: table{}, lines: table{}, sat: table{}, sizes: table{}}
 }
 
 // state says how many of the largest requests the link's free capacity could leave with each sharer.
@@ -118,12 +120,46 @@ func (r *run) count(q *request, worst policy.Verdict, blame *share, room bool) {
 	}
 	r.rejects++
 	if q.missed = room; room {
+		second := int(r.now.Sub(r.zero) / time.Second)
+		r.timeline = append(r.timeline, make([]int, max(second+1-len(r.timeline), 0))...)
+		r.timeline[second]++
 		r.missed++
 		blame.link.missed++
 		r.causes.add(r.state(blame.link), r.cause)
+		if *why {
+			r.sizes.add(fmt.Sprintf("to %d/4", (4*q.Rate-1)/r.w.Largest+1), r.cause)
+			r.locate(blame.link)
+			for _, s := range r.route(q) {
+				r.noteChange(s, q.Rate)
+			}
+		}
 		if !blame.link.thin {
 			r.notThin++
 		}
+	}
+}
+
+// locate adds up where a link's free capacity is, in thousandths.
+func (r *run) locate(l *link) {
+	free := l.capacity - l.used
+	places := map[string]unit.Kbps{"pool": l.pool, "on-its-way": free - l.pool}
+	for _, s := range l.shares {
+		kept := min(s.slack(), s.advice.Keep)
+		boost := unit.Kbps(0)
+		if r.now.Sub(s.admittedAt) < time.Duration(s.advice.Linger)*time.Microsecond {
+			boost = min(s.slack()-kept, s.advice.Boost)
+		}
+		places["on-its-way"] -= s.slack()
+		places["stock"] += min(kept, s.advice.Low)
+		places["band"] += kept - min(kept, s.advice.Low)
+		places["boost"] += boost
+		places["above-keep"] += s.slack() - kept - boost
+	}
+	if r.sat["all"] == nil {
+		r.sat["all"] = map[string]int{}
+	}
+	for place, amount := range places {
+		r.sat["all"][place] += int(math.Round(1000 * float64(amount) / float64(free)))
 	}
 }
 
@@ -187,9 +223,14 @@ func (r *run) report(name string) string {
 		name[strings.LastIndex(name, "/")+1:], 1e6*per(r.missed), 1e6*per(r.notThin), 1e6*per(r.unsaved), per(r.messages), per(r.entries),
 		100*per(r.rejects), 100*per(r.idealRejects), 100*r.carried/r.idealCarried, 100*gap)
 	if *why {
-		fmt.Fprintf(&b, "  with no delay: by forecast %.0f, by the seer %.0f\n", 1e6*per(r.forecast), 1e6*per(r.seer))
+		fmt.Fprintf(&b, "  a local dealing with hindsight would have %.0f, and %.0f with no delay\n", 1e6*per(r.hindsight(true)), 1e6*per(r.hindsight(false)))
+		fmt.Fprintln(&b, "  by second", r.timeline[:min(len(r.timeline), 30)])
 		b.WriteString("  false rejects a million, by the largest requests free for each sharer\n")
 		r.causes.print(&b, 1e6*per(1))
+		b.WriteString("  the same, by size against the largest\n")
+		r.sizes.print(&b, 1e6*per(1))
+		b.WriteString("  where the free capacity sat then, in percent\n")
+		r.sat.print(&b, 0.1/float64(max(r.missed, 1)))
 		b.WriteString("  messages in a thousand requests\n")
 		r.lines.print(&b, 1e3*per(1))
 		slices.SortFunc(r.links, func(x, y *link) int { return y.missed - x.missed })
