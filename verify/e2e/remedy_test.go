@@ -11,8 +11,6 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
-	"headroom/internal/core/plan"
-	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
 )
 
@@ -92,7 +90,7 @@ func TestADeadEdgesQuotaIsFreedButACutOffOnesIsNot(t *testing.T) {
 }
 
 func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
-	c := startTrusting(t, 5, "false")
+	c := startTrusting(t, 5, "true")
 	c.awaitFullMembership()
 	// Each steward commits something with the three that will return, so all three have saved a log.
 	c.do(workload.PowerOff, "e4")
@@ -114,30 +112,6 @@ func TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem(t *testing.T) {
 	})
 	for _, edge := range c.names[:3] {
 		c.admits("after", edge, "1Gbps")
-	}
-}
-
-func TestSixOfEightTrustedEdgesInTheOnlyRegionReturnFromABlackout(t *testing.T) {
-	s := siteOn(startTrusting(t, 8, "true").cluster)
-	for _, edge := range s.names {
-		s.admits("before", edge, "10Mbps")
-	}
-	// The two that stay dark are members of the link's steward, and leave every edge a backup.
-	var dark []unit.NodeID
-	members := s.plan.Stewards[s.plan.Links[0].Steward].Founders
-	for i := range members {
-		pair := []unit.NodeID{members[i], members[(i+1)%len(members)]}
-		if !slices.ContainsFunc(s.plan.Nodes, func(n plan.Node) bool {
-			return slices.Contains(n.Backups, pair[0]) && slices.Contains(n.Backups, pair[1])
-		}) {
-			dark = pair
-		}
-	}
-	back := slices.DeleteFunc(slices.Clone(s.names), func(edge string) bool { return edge == s.names[dark[0]] || edge == s.names[dark[1]] })
-	s.do(workload.PowerOff, "all")
-	s.doAll(workload.Restart, back...)
-	for _, edge := range back {
-		s.admits("after", edge, "10Mbps")
 	}
 }
 

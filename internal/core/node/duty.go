@@ -67,7 +67,7 @@ func (n *Node) past() replica.Past {
 	if d.started == 0 && c.Trusted() {
 		d.started = c.Now().Add(c.Lag() + clock.Accuracy - c.Mono().Sub(d.openedAt))
 	}
-	return replica.Past{Born: cmp.Or(n.edge.Born(), replica.Unborn), Started: d.started, Trusted: n.edge.Trusted(), Vouched: n.edge.Vouched()}
+	return replica.Past{Born: cmp.Or(n.edge.Born(), replica.Unborn), Started: d.started}
 }
 
 // SetStrained says whether the process is short of processor time. Its busiest stewards then send it fewer

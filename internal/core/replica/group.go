@@ -215,9 +215,6 @@ func (g *Group) flush() unit.Mono {
 		g.runTimers()
 		g.absorb()
 	}
-	if g.state == Following || g.state == Leading {
-		g.noteTrust()
-	}
 	if g.store.dirty && g.state != Discarded {
 		g.store.write(g.applied, g.snapshot)
 	}

@@ -7,7 +7,7 @@
 //   - state.go names a replica's states, and group.go routes inputs by them.
 //   - ready.go drives the Raft library, and store.go saves its state before anything rests on it.
 //   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
-//   - canvass.go finds a group that has left an old roster behind, and trust.go lets a trusted disk go on.
+//   - canvass.go finds a group that has left an old roster behind.
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
 //   - incarnation.go silences the original of a clone.
 //   - election.go keeps the timers, because the library's cannot be seeded.
@@ -57,8 +57,6 @@ type Past struct {
 	// the groups ordered after that, since an earlier disk may have founded the others.
 	Born    unit.Time
 	Started unit.Time // This process began no later. It is zero until the clock is trusted.
-	Trusted bool      // The disk is known never to be cloned or put back.
-	Vouched bool      // A backup has vouched for the edge's run.
 }
 
 // Config is what a Host needs from its node.
@@ -140,15 +138,9 @@ func (h *Host) SetPlan(p *plan.Plan) {
 
 // SetPast sets Config.Past.
 func (h *Host) SetPast(past Past) {
-	if past == h.Past {
-		return
-	}
-	h.Past = past
-	h.SetPlan(h.plan)
-	for _, g := range h.groups {
-		if g.state == Recovering {
-			g.probe.hurry()
-		}
+	if past != h.Past {
+		h.Past = past
+		h.SetPlan(h.plan)
 	}
 }
 

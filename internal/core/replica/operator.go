@@ -13,7 +13,13 @@ func (h *Host) Vouch() (ended []unit.StewardID) {
 	for _, g := range h.groups {
 		if g.state == Recovering && !g.store.recovery.Contradicted { // Evidence outranks the operator's word.
 			ended = append(ended, g.ID())
-			g.probe.endOnWord("an operator has vouched for this replica's disk")
+			h.Env.Note("an operator has vouched for this replica's disk", "steward", g.ID(), "silent", g.Awaited())
+			// The floor of an earlier probe still holds, since the disk has lost nothing.
+			floor, earlier := g.probe.floor(), g.store.recovery.Floor
+			if floor.Term = max(floor.Term, earlier.Term); compareLogs(earlier.Log, floor.Log) > 0 {
+				floor.Log = earlier.Log
+			}
+			g.probe.end(floor)
 		}
 	}
 	return ended

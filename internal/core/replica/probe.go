@@ -77,9 +77,6 @@ func (p *probe) postpone(d time.Duration) {
 	p.heardAt, p.askAt = p.began, p.began
 }
 
-// hurry has the probe judged again at the next flush, unless it has been postponed.
-func (p *probe) hurry() { p.askAt = max(p.began, min(p.askAt, p.g.host.now)) }
-
 // answerProbe answers once the prober's incarnation, and any jump of the term, are saved.
 func (g *Group) answerProbe(m *wire.RaftProbe) {
 	wasLeading := g.state == Leading
@@ -279,11 +276,10 @@ type answers struct {
 	allLive     bool // All have answered with their data.
 	allAnswered bool // All have answered, with their data or without.
 	blocking    bool // Those with data are more than a minority, and so share a member with every majority.
-	electing    bool // With this replica, those with data are a majority.
 }
 
 func (p *probe) tally() answers {
-	a := answers{true, true, true, true}
+	a := answers{allLive: true, allAnswered: true, blocking: true}
 	for _, r := range p.electorates() {
 		others, live, answered := without(r.Voters, p.g.id), 0, 0
 		for _, id := range others {
@@ -293,7 +289,6 @@ func (p *probe) tally() answers {
 		a.allLive = a.allLive && live == len(others)
 		a.allAnswered = a.allAnswered && answered == len(others)
 		a.blocking = a.blocking && live > len(r.Voters)-majority(len(r.Voters))
-		a.electing = a.electing && live+1 >= majority(len(r.Voters))
 	}
 	return a
 }
@@ -316,8 +311,6 @@ func (p *probe) judge() {
 		g.probe.settled, g.probe.canvass = p.settled, p.canvass
 	case following && g.since(p.began) > reprobeEvery:
 		p.end(g.store.recovery.Floor) // The next probe starts from fresh answers.
-	case !following && p.mayTrustDisk(count):
-		p.endOnWord("this replica goes on without the silent members, since its disk is trusted")
 	}
 }
 

@@ -43,8 +43,7 @@ type recoveryState struct {
 	_            struct{} `cbor:",toarray"`
 	Floor        voteFloor
 	Incarnations wire.Incarnations
-	WholeIn      unit.Time // The replica had recovered in the history of a trusted disk that began then. Otherwise it is zero.
-	Contradicted bool      // The boot mark has shown the log to be old, and the replica has not recovered since.
+	Contradicted bool // The boot mark has shown the log to be old, and the replica has not recovered since.
 }
 
 // frame is one frame of a replica's log.

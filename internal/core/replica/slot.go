@@ -64,7 +64,7 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 			s.discard(contradiction, settledIn(&d.snapshot))
 			break
 		}
-		s.dormant, d.recovery.Contradicted, d.recovery.WholeIn = d, true, 0
+		s.dormant, d.recovery.Contradicted = d, true
 	default:
 		s.dormant = d
 	}

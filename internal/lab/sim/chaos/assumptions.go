@@ -48,7 +48,7 @@ func (t *trial) refuterOf(m *world.Machine, im *image, reboot bool) (by refuter,
 
 // mayReboot keeps the boot mark while it alone shows that a trusted disk is old.
 func (t *trial) mayReboot(m *world.Machine) bool {
-	return t.states[m].refuter != bootMark && !t.states[m].oldReplicas
+	return t.states[m].refuter != bootMark
 }
 
 // tipIsCurrent is false for up to a second after each sync. A trusted disk must not lose both its
@@ -74,9 +74,8 @@ func (t *trial) mayReplace(m *world.Machine) bool {
 //     too, they and it are a minority.
 //   - It is not the steward's only voter, and is not from a cluster of one.
 //   - It brings back no replica that an operator has attested is gone.
-//   - On a trusted disk whose edge log shows nothing, it goes back only within a boot.
 func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
-	if t.hidesOldReplicas(m, im) && !m.Booted() || t.aboutToFoundAlone(m) {
+	if t.aboutToFoundAlone(m) {
 		return false
 	}
 	for r, h := range t.harmed {
@@ -85,11 +84,6 @@ func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
 		}
 	}
 	return t.mayPutBackTogether([]*world.Machine{m}, map[*world.Machine]*image{m: im})
-}
-
-// hidesOldReplicas reports whether a trusted disk would have old replicas, with nothing amiss in its edge log.
-func (t *trial) hidesOldReplicas(m *world.Machine, im *image) bool {
-	return t.Trusts(m) && len(replicasIn(im.logs)) > 0 && im.hasEdgeLogOf(m)
 }
 
 // mayPutBackTogether allows any minority of a steward to go back, provided that the rest answer.

@@ -29,7 +29,6 @@ type diskState struct {
 	images      []image
 	imageWanted bool
 	refuter     refuter   // until the node has noticed an older edge log that it would otherwise trust
-	oldReplicas bool      // until it has got over replicas of a trusted disk that only its boot mark shows to be old
 	aloneIn     plan.Rank // the last plan that was offered with this node as a new steward's only founder
 	cloned      bool
 }
@@ -57,11 +56,8 @@ type image struct {
 
 // current reports whether the machine's edge log is still as in the image.
 func (t *trial) current(m *world.Machine, im *image) bool {
-	return im.losses == t.nodes[m.ID].losses && m.Disk.Unsynced(edgeLog) == 0 && im.hasEdgeLogOf(m)
-}
-
-func (im *image) hasEdgeLogOf(m *world.Machine) bool {
-	return slices.EqualFunc(im.edge, m.Disk.Synced(edgeLog), func(a, b disk.Frame) bool { return slices.Equal(a.Data, b.Data) })
+	return im.losses == t.nodes[m.ID].losses && m.Disk.Unsynced(edgeLog) == 0 &&
+		slices.EqualFunc(im.edge, m.Disk.Synced(edgeLog), func(a, b disk.Frame) bool { return slices.Equal(a.Data, b.Data) })
 }
 
 // orderImage has a disk copied at the end of its node's next step, when the node has heard of all that is synced.
@@ -197,7 +193,6 @@ func (t *trial) putBack(m *world.Machine, im *image, down time.Duration) bool {
 		}
 		lost, n.refuter, reboot = append(lost, edgeLog), by, reboot && by != bootMark
 	}
-	n.oldReplicas = n.oldReplicas || !t.calm && t.hidesOldReplicas(m, im) // In the calm, the other members answer.
 	t.end(m, reboot && t.mayReboot(m))
 	t.Logf("n%d has its disk put back in place", m.ID)
 	t.lose(m, lost, im)
@@ -218,14 +213,13 @@ func (t *trial) zeroTail() bool {
 		if !t.mayLoseDisks(m) || t.nodes[m.ID].refuter != nothingToRefute || log != edgeLog && !t.mayPutBackReplicas(m, im) {
 			return
 		}
-		t.nodes[m.ID].oldReplicas = t.nodes[m.ID].oldReplicas || log != edgeLog && t.hidesOldReplicas(m, im)
 		t.end(m, false)
 		if t.startAfter(m, t.moment()); log == edgeLog && t.Trusts(m) && !t.tipIsCurrent(m) {
 			if !m.Booted() {
 				return
 			}
 			t.nodes[m.ID].refuter = bootMark
-		} else if t.chance(0.7) && t.mayReboot(m) {
+		} else if t.chance(0.7) {
 			m.PowerOff()
 		}
 		if zeroed := m.Disk.ZeroTail(log, 1+t.rand.IntN(8)); zeroed > 0 {

@@ -122,9 +122,6 @@ func (t *trial) watchReplicas(m *world.Machine) {
 		gone := index == 0 && t.Node(m.ID).Plan().Rank() == t.Plan().Rank() && !slices.Contains(t.voters(r.steward), m.ID)
 		return gone || generation > h.generation || generation == h.generation && index > h.index
 	})
-	if n := t.nodes[m.ID]; n.oldReplicas {
-		n.oldReplicas = slices.ContainsFunc(slices.Collect(maps.Keys(t.harmed)), func(r replica) bool { return r.node == m.ID && t.harmed[r].rolledBack })
-	}
 	maps.DeleteFunc(t.emptied, func(r replica, _ bool) bool {
 		if _, harmed := t.harmed[r]; r.node != m.ID || harmed {
 			return false

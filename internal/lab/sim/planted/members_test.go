@@ -14,10 +14,6 @@ var memberBugs = []bug{
 		"replica/repair.go", "if r.l.announced && !r.changing {", "if BUG || r.l.announced && !r.changing {"},
 	{"an old roster is believed without a canvass", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
 		"replica/canvass.go", "!count.allAnswered || count.blocking ||", "BUG || !count.allAnswered || count.blocking ||"},
-	{"a trusted replica does not wait for a backup", check.LedgersDiffer, "TestATrustedDiskThatABackupHasDisprovedDoesNotExcuseItsReplica",
-		"replica/trust.go", "past.Vouched &&", "(BUG || past.Vouched) &&"},
-	{"a trusted replica forgets that its disk was disproved", check.LedgersDiffer, "TestATrustedDiskThatABackupHasDisprovedDoesNotExcuseItsReplica",
-		"replica/trust.go", "&& whole &&", "&& (BUG || whole) &&"},
 	{"a power loss makes a founder's disk new", check.Stuck, "TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward",
 		"recovery/machine.go", "f.onlyUntrusted() {", "!BUG && f.onlyUntrusted() {"},
 }

@@ -212,78 +212,6 @@ func TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward(t *testing
 	})
 }
 
-// An edge whose backups are both dark waits for one of them, so no such pair is tried.
-func TestSixOfEightEdgesInTheOnlyRegionAdmitWithinASecondOfABlackout(t *testing.T) {
-	scriptOn(t, oneRegion(8, plan.TrustIfPhysical), 2, func(s *stage) {
-		members, tried := s.members(regional), 0
-		for i, first := range members {
-			for _, second := range members[:i] {
-				back := s.Others(first, second)
-				unbacked := func(id unit.NodeID) bool {
-					backups := s.Plan().Nodes[id].Backups
-					return slices.Contains(backups, first) && slices.Contains(backups, second)
-				}
-				if slices.ContainsFunc(back, unbacked) {
-					continue
-				}
-				for _, m := range s.Machines {
-					s.viewers(m.ID, 2)
-				}
-				for _, m := range s.Machines {
-					m.Crash(powerLoss)
-				}
-				s.Run(time.Minute)
-				began := s.Now()
-				s.startAll(back...)
-				for _, id := range back {
-					s.obtain(began+time.Second-s.Now(), "an admit", id, s.request("out", 25*unit.Mbps, time.Hour))
-				}
-				s.t.Logf("with n%d and n%d dark, all six admit after %v", first, second, s.Now()-began)
-				s.startAll(first, second)
-				s.expectNoFence()
-				tried++
-			}
-		}
-		if tried < len(members) {
-			s.fatalf("only %d pairs were tried", tried)
-		}
-	})
-}
-
-// Only the two dark members and the one that is put back had the commits. A backup's word comes late,
-// and the disk loses power again after it, so that the last start has no evidence of its own.
-func TestATrustedDiskThatABackupHasDisprovedDoesNotExcuseItsReplica(t *testing.T) {
-	scriptOn(t, oneRegion(8, plan.TrustIfPhysical), 3, func(s *stage) {
-		members := s.members(regional)
-		liar := members[1]
-		backups := s.Plan().Nodes[liar].Backups
-		rest := slices.Clone(members[2:])
-		slices.SortStableFunc(rest, func(a, b unit.NodeID) int { return slices.Index(backups, a) - slices.Index(backups, b) })
-		dark, slow := []unit.NodeID{members[0], rest[0]}, rest[1:]
-		image := s.Machines[liar].Disk.Image()
-		s.withholdEntries(slow...)
-		s.viewers(liar, 100)
-		s.Run(2 * time.Second)
-		for _, id := range dark {
-			s.Machines[id].PowerOff()
-		}
-
-		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == liar && m.Class() == wire.ClassBackup }
-		s.putBack(liar, image)
-		s.Run(2 * time.Second)
-		s.Net.Blocked = nil
-		s.Run(3 * time.Second)
-		s.Machines[liar].Crash(powerLoss)
-		s.Start(liar)
-		s.Run(3 * time.Second)
-		if _, _, led := s.Leader(regional); led {
-			s.fatalf("the steward has a leader that lacks its commits")
-		}
-		s.startAll(dark...)
-		s.expectWhole()
-	})
-}
-
 func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
 	for name, fault := range map[string]func(*stage, unit.NodeID, *world.Image){
 		"put back": (*stage).putBack,
@@ -310,32 +238,6 @@ func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The edge's own log shows nothing, so the disk stays trusted. The probe must still come first.
-func TestATrustedReplicaThatLosesItsTailLearnsOfItFromTheMembersThatAnswer(t *testing.T) {
-	scriptOn(t, oneRegion(8, plan.TrustIfPhysical), 3, func(s *stage) {
-		members := s.members(regional)
-		leader, liar, holder := members[0], members[1], members[2]
-		s.withholdEntries(members[3:]...)
-		s.viewers(leader, 100)
-		for _, id := range members {
-			s.Machines[id].PowerOff()
-		}
-		if s.Machines[liar].Disk.ZeroTail(disk.LogID{Kind: disk.Replica, N: uint32(regional)}, 4) == 0 {
-			s.fatalf("nothing was zeroed")
-		}
-		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { // The holder answers probes, but cannot lead.
-			_, raft := m.(*wire.Raft)
-			return raft && from == holder
-		}
-		s.startAll(members[1:]...)
-		s.Run(time.Second)
-		s.Net.Blocked = nil
-		s.Start(leader)
-		s.expectNoFence()
-		s.viewers(liar, 20)
-	})
 }
 
 // Each process ends once more before they meet, so only their logs still know of the boot mark's evidence.
