@@ -59,13 +59,13 @@ func (t *trial) tipIsCurrent(m *world.Machine) bool {
 	return len(frames) > 0 && wire.Unmarshal(frames[len(frames)-1].Data, &tip) == nil && tip == t.nodes[m.ID].saved
 }
 
-// mayReplace allows a few machines to be replaced, each while its clock is right. A clone of a
+// mayReplace allows a few machines to be replaced. A clone of a
 // trusted disk is always one that the node can tell from the original. A cluster of one is left
 // alone, since its two machines would be two clusters. So is a steward of one that is being founded.
 func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
 	n := t.nodes[m.ID]
-	return len(t.Originals) < most && !t.lonely && !t.aboutToFoundAlone(m) && t.mayLoseDisks(m) && !n.clockWrong() && n.refuter == nothingToRefute
+	return len(t.Originals) < most && !t.lonely && !t.aboutToFoundAlone(m) && t.mayLoseDisks(m) && n.refuter == nothingToRefute
 }
 
 // mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.
