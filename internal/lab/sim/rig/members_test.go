@@ -22,9 +22,9 @@ import (
 const regional unit.StewardID = 1
 
 // oneRegion is the first few edges of the evening's network, with the core as their only link.
-func oneRegion(edges int, trust plan.Trust) func() *topology.Topology {
+func oneRegion(edges int) func() *topology.Topology {
 	return func() *topology.Topology {
-		net := eveningNetwork(trust)()
+		net := eveningNetwork(plan.TrustNever)()
 		net.Links, net.Edges = net.Links[:1], net.Edges[:edges]
 		for i := range net.Edges {
 			net.Edges[i].Paths = []topology.Path{{Name: "out", Links: []unit.LinkID{core}}}
@@ -78,7 +78,7 @@ func (s *stage) expectWhole() {
 
 // The follower's replica is reported gone, and then comes back to acknowledge its own removal.
 func TestAPairDoesNotShrinkToAMemberThatCanBeCloned(t *testing.T) {
-	scriptOn(t, oneRegion(2, plan.TrustNever), 3, func(s *stage) {
+	scriptOn(t, oneRegion(2), 3, func(s *stage) {
 		leader, follower := s.members(regional)[0], s.members(regional)[1]
 		m := s.Machines[follower]
 		m.PowerOff()
@@ -103,8 +103,8 @@ func TestAPairDoesNotShrinkToAMemberThatCanBeCloned(t *testing.T) {
 }
 
 func TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone(t *testing.T) {
-	scriptOn(t, oneRegion(1, plan.TrustNever), 3, func(s *stage) {
-		s.change(func(net *topology.Topology) { net.Edges = oneRegion(2, plan.TrustNever)().Edges })
+	scriptOn(t, oneRegion(1), 3, func(s *stage) {
+		s.change(func(net *topology.Topology) { net.Edges = oneRegion(2)().Edges })
 		s.Grow()
 		image := s.Machines[0].Disk.Image()
 		s.Start(1)
@@ -121,7 +121,7 @@ func TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone(t *testing.T) 
 
 // The member that leaves may be wiped as soon as it has given up its replica.
 func TestARemovalLeavesNoCommitOnOneDiskAlone(t *testing.T) {
-	scriptOn(t, oneRegion(3, plan.TrustNever), 3, func(s *stage) {
+	scriptOn(t, oneRegion(3), 3, func(s *stage) {
 		members := s.members(regional)
 		leader, leaving, slow := members[0], members[1], members[2]
 		image := s.Machines[leader].Disk.Image()
@@ -151,7 +151,7 @@ func TestARemovalLeavesNoCommitOnOneDiskAlone(t *testing.T) {
 func TestAPlanSurvivesACloneOfTheLeaderThatIsApplyingIt(t *testing.T) {
 	for _, size := range []int{2, 3, 8} {
 		t.Run(fmt.Sprint(size, " edges"), func(t *testing.T) {
-			scriptOn(t, oneRegion(size, plan.TrustNever), 3, func(s *stage) {
+			scriptOn(t, oneRegion(size), 3, func(s *stage) {
 				leader, net := s.members(plan.Arbiter)[0], placement.Topology(s.Plan())
 				image := s.Machines[leader].Disk.Image()
 				net.MaxTTL *= 2
@@ -177,7 +177,7 @@ func TestAPlanSurvivesACloneOfTheLeaderThatIsApplyingIt(t *testing.T) {
 func TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward(t *testing.T) {
 	t.Run("at the first start", func(t *testing.T) {
 		for at := time.Duration(0); at < 30*time.Millisecond; at += 500 * time.Microsecond {
-			s := stageOn(t, oneRegion(5, plan.TrustNever)(), 0)
+			s := stageOn(t, oneRegion(5)(), 0)
 			if v := s.Play(func() {
 				s.startAll(s.Others()...)
 				s.Run(at)
@@ -224,7 +224,7 @@ func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
 		"cloned": func(s *stage, id unit.NodeID, _ *world.Image) { s.cloneBehindACut(id) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			scriptOn(t, oneRegion(2, plan.TrustNever), 2, func(s *stage) {
+			scriptOn(t, oneRegion(2), 2, func(s *stage) {
 				for place := range 2 {
 					id := s.members(regional)[place]
 					image := s.Machines[id].Disk.Image()
@@ -242,7 +242,7 @@ func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
 
 // Each process ends once more before they meet, so only their logs still know of the boot mark's evidence.
 func TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther(t *testing.T) {
-	scriptOn(t, oneRegion(2, plan.TrustNever), 3, func(s *stage) {
+	scriptOn(t, oneRegion(2), 3, func(s *stage) {
 		images := []*world.Image{s.Machines[0].Disk.Image(), s.Machines[1].Disk.Image()}
 		s.viewers(0, 100)
 		for _, m := range s.Machines {
