@@ -277,7 +277,7 @@ var histories = []struct {
 	{"a second doubt on one excuse", check.NeedlessDoubt, func(h *history) {
 		h.checker.Excuse(0)
 		h.Run(time.Second)
-		h.edge.Saved.Incarnation++
+		h.edge.Saved.Incarnation, h.edge.Proof = 2, recovery.NoProof.String()
 		h.believe(0, 0)
 		h.believe(0, 0)
 		h.edge.Stage = recovery.Restoring.String()

@@ -70,7 +70,7 @@ func (c *Checker) lostItsWitness(v *view.Edge) bool {
 	})
 }
 
-// checkDoubt allows an excuse to cost one incarnation. Once that has checked in everywhere, with no other
+// checkDoubt allows an excuse to cost one start with no proof. Once that has checked in everywhere, with no other
 // machine of the edge seen since it began, a further doubt needs a further excuse.
 func (c *Checker) checkDoubt(p *process) {
 	e := p.edge
@@ -83,7 +83,7 @@ func (c *Checker) checkDoubt(p *process) {
 		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d, but it is %s", e.id, p.view.Stage)
 	case e.settled && p.at(recovery.Restoring, recovery.Superseded):
 		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d since its last doubt, but it is %s: %s", e.id, p.view.Stage, p.view.Start)
-	case p.at(recovery.Serving, recovery.InDoubt) && p.incarnation.number > 0 && p.incarnation.first > e.excusedAt:
+	case p.at(recovery.Serving, recovery.InDoubt) && p.view.Proof == recovery.NoProof.String() && p.incarnation.first > e.excusedAt:
 		// Only a check-in shows that the incarnation is on disk, and an edge with no paths serves without one.
 		e.settled = e.settled || slices.ContainsFunc(p.view.Accounts, func(a view.Account) bool { return a.CheckedIn })
 	}
