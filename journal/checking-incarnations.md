@@ -55,6 +55,8 @@ A retired node now keeps its old peers, which turn it away, so it is as if cut o
 Scripts found two more. A fleet that was put back within one boot passed its own recovery probes, although every boot mark contradicted its log.
 And a refounded steward's fence outlasted the operator's word for minutes, unless the edge that kept reservations was the last to report.
 
+[A later entry](finding-refounding-faults.md) tells how such faults came to be found hundreds of times sooner.
+
 ## Planted bugs
 
 Chaos alone missed several of the new bugs in 500 seeds, among them a check-in with no compare-and-swap and a close that leaves the mark. Each needs three or

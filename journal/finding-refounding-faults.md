@@ -52,7 +52,8 @@ A switch that let a copy be merged after the doubt had ended broke nothing in th
 | Any doubt after a lost plan log | Only where a reboot would excuse it |
 | Any number of doubts, after one excuse | One new incarnation for each excuse |
 
-None of the four had been hiding a fault of the product.
+None of the four had been hiding a fault of the product. The last gave two false alarms at first. An edge with no paths serves before its incarnation is on disk,
+and a disk put back to `init`'s folder begins an incarnation without any doubt.
 
 Two excuses were widened. Doubt after a refounding is excused on a trusted disk too, as the product's rule now says. And a freeze counts as shown only if the wall clock gained
 100 ms plus what a node may put down to drift. Once sound clocks could be stepped by exactly 100 ms, a gain of 100.02 ms failed the seed, although the node rightly cannot tell it from drift.
@@ -61,6 +62,17 @@ Two excuses were widened. Doubt after a refounding is excused on a trusted disk 
 
 The product reads the wall clock and `CLOCK_MONOTONIC_RAW`, which nothing slews. But it sleeps on Go's timers, which run on `CLOCK_MONOTONIC`, and so ring up to 8% early or late.
 The simulator now does the same. It also moves any number of sound clocks within their 50 ms at once, by a step or at chrony's rate, where their errors had been fixed for a whole seed. Neither found a fault.
+
+Sweeping the mix of clocks alone did, once in 3,500 seeds. After a freeze that its wall clock hid, a node heard a reply that was just too close to its own time to dispute it.
+The replies from before the freeze then tied in favour of its slow wall clock, which it adopted, and a ttl came out 35 ms shorter than is allowed. A reply now never leads to a wall clock that it disputes.
+The first fix looked for the newest sample by its time, and failed where two replies came in one step. The next 9,000 seeds of that mix passed.
+
+## Luck in the tests
+
+Two planted bugs had been caught by luck. A clone that does not silence its original went unseen in 5,000 seeds once the mix had shifted, and a claim of expired use rested on a race of milliseconds.
+Both now have scripts. Likewise two kinds of fault struck only twice in 200 seeds, so one such run in ten would have been refused as empty. The rarest now strikes about ten times.
+
+A replaced machine is booted again only if it holds and founds no replica. One that did would be a member that has gone back, which the other faults draw.
 
 ## Rules with no planted bug
 

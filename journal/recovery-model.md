@@ -46,4 +46,4 @@ it backtracked, and every search failed at its second state. They are now ordina
 ## What the model missed
 
 The simulator later found an overbooking that the model cannot show, since the model restores from a backup in one step. See
-[the checker's journal](checking-incarnations.md).
+[the checker's journal](checking-incarnations.md). Late copies and refounding [were added later](finding-refounding-faults.md).
