@@ -45,7 +45,7 @@ I got it wrong twice. Fitted to each link's own requests, it promised 113 on `ca
 ## Why machines did worse
 
 14e712e had the same figure on machines as in the simulator, and the new policy had twice as many. So the machines' refill could not be the whole cause. The runs' timelines showed the rest:
-the first two seconds had 160 of 783, 133 of 301 and 293 of about 2,500. A run on machines loads every edge at once, which slows the leaders, and then pauses until the last part is ready.
+the first two seconds had 160 of 783, 133 of about 300 and 293 of about 2,500. A run on machines loads every edge at once, which slows the leaders, and then pauses until the last part is ready.
 `-bulk` does the same, and showed two faults that any restart of the callers would also meet.
 
 - **An edge never said that it had gone quiet.** The steward kept the bulk load's rates for silent edges. The first to wake reported a rate averaged over the pause, and lost their slack to the sleepers.
@@ -80,7 +80,31 @@ The boosts cost messages where clumps are large: 0.41 a request for 0.29 on that
 
 On a link that sheds, a rejected edge may ask again only after a pause, and until then a request without slack is shed. A repeat that came at once fell into that pause and was told that the link was full.
 A retry is now never shed, and if it is admitted the edge owes the rejection again. On uninett2010 the worst edge was 18 and 26 points below the ideal broker in two runs, and is now 2 to 5 below.
-The furthest above is 6 or 7, on edges with under 100 requests, where one request is worth over a point.
+The furthest above is 6 or 7, on edges with under 100 requests, where one request is worth over a point. With a single retry and no `wait` it is 13, and was 19.
+
+With `wait`, one edge of `longtail` is 6.6 points below, and was 5.7. Most of its requests cross one overloaded link, which sheds from 97.5% while the ideal broker is still filling the rest.
+
+## On workloads not tuned on
+
+These are single runs of the whole simulator at 502fdb3, with a refill of 10 ms. The scenarios have 400 edges and seed 7. The last four workloads were generated after the tuning, by programs that are not in
+the repository. `other` and `crowds` are new traces of the second generator, the latter with rare clumps of about 20 requests in 30 ms. `homes` has sessions of channel changes, and `atlas` has paths between all pairs of 90 towns.
+Another seed of `atlas` is the sparse map above, and changed nothing in the policy.
+
+| Workload | 14e712e | Before | Now | Seer | Now, not thin | Messages a request |
+| --- | --- | --- | --- | --- | --- | --- |
+| `evening` | 294 | 145 | 142 | 0 | 0 | 0.84 |
+| `kickoff` | 286 | 160 | 152 | 44 | 0.8 | 1.02 |
+| `backbone` | 539 | 362 | 351 | 132 | 2.0 | 0.99 |
+| `rings` | 2,058 | 614 | 519 | 479 | 1.6 | 1.36 |
+| `longtail` | 1,708 | 1,234 | 1,257 | 987 | 0 | 0.91 |
+| `calls` | 690 | 405 | 383 | 229 | 0.7 | 0.88 |
+| uninett2010 | 3,176 | 3,101 | 3,225 | 1,637 | 0 | 3.51 |
+| `other` | 2,395 | 1,740 | 1,720 | 1,233 | 2.5 | 1.13 |
+| `crowds` | 8,489 | 8,410 | 6,927 | 1,687 | 1,070 | 1.88 |
+| `homes` | 550 | 539 | 515 | 358 | 0 | 0.61 |
+| `atlas` | 8,518 | 8,606 | 8,397 | 5,700 | 0 | 2.31 |
+
+uninett2010's figures are 125 and 130 rejects, which is the same within the noise. On `crowds`, those that are not thin were 1,406 at 14e712e and 1,699 before, and the messages were 1.53.
 
 ## What did not work
 
@@ -101,7 +125,7 @@ But it would refuse some paths for good, to spare others one retry.
 
 ## What is left
 
-- **The refill.** At 5 ms the six scenarios have 381 for about 505. Only a grant that needs no commit gives that, and it would save most of Raft's messages too. It needs a purse in the ledger that
+- **The refill.** At 5 ms the six scenarios have 381 for 507. Only a grant that needs no commit gives that, and it would save most of Raft's messages too. It needs a purse in the ledger that
   stays frozen after a leader's death until every sharer has reported, so it changes the argument for safety, the model and the checker.
 - **Messages.** A request on a link with under two requests free for each sharer costs an ask, an answer and a return. Backups and upkeep alone are 0.3 a request at 400 edges, so 0.5 in all
   would leave 0.2 for what now takes 0.5 to 1.0.
