@@ -23,6 +23,7 @@ const (
 	Shift    FaultKind = "shift"   // no fault: demand moved
 
 	StaleMajority FaultKind = "stale-majority" // the only voters of Link's steward in reach of each other lack commits
+	BareMajority  FaultKind = "bare-majority"  // no fault: just enough members of Link's steward ran
 	Lowered       FaultKind = "lowered"        // Link had only Capacity
 	Replanned     FaultKind = "replanned"      // the topology became Plan; any Edges were retired
 	FenceEnded    FaultKind = "fence-ended"    // the traffic of all that Edges admitted before losing a disk stopped at Start

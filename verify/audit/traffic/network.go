@@ -56,3 +56,20 @@ func NewNetwork(scale float64) history.Network {
 	}
 	return n
 }
+
+// SmallNetwork has one edge in each of two or three regions, so that every steward has as few members.
+func SmallNetwork(edges int) history.Network {
+	n := NewNetwork(1)
+	share := []history.Kbps{2: 5, 3: 6}[edges] * gbps // The load is uneven, and the third edge has a sixth of it.
+	n.Edges, n.Links = nil, map[string]history.Link{
+		"tight": {Capacity: share}, "wide": {Capacity: 2 * share}, "metro": {Capacity: 3 * share},
+		"thin":  {Capacity: gbps / 4, Thin: true},
+		"baton": {Capacity: gbps, Thin: true, Baton: []string{"north-1", "south-1"}},
+	}
+	for _, region := range Regions[:edges] {
+		n.Edges = append(n.Edges, history.Edge{ID: region + "-1", Region: region, Paths: map[string][]string{
+			"tight": {"metro", "tight"}, "local": {"metro"}, "wide": {"wide"}, "thin": {"wide", "thin"}, "baton": {"baton"},
+		}})
+	}
+	return n
+}

@@ -166,15 +166,15 @@ func (s *session) afterwards() {
 	}
 }
 
-// Stand places count small reservations of the network's longest ttl on an edge, and leaves them.
-func (l *Load) Stand(edge string, count int) {
+// Stand places count reservations on an edge, and leaves them.
+func (l *Load) Stand(edge string, count int, terms history.Terms, ttl time.Duration) {
 	const callers = 50
 	var placing sync.WaitGroup
 	for first := range callers {
 		placing.Go(func() {
 			for n := first; n < count; n += callers {
 				c := caller{l, l.conns[edge], l.conns[edge].overStream, fmt.Sprint("s", n), 2 * time.Second}
-				reserve := history.Op{Call: history.Reserve, Asked: history.Terms{Path: "wide", Kbps: 10}, TTL: l.network.MaxTTL}
+				reserve := history.Op{Call: history.Reserve, Asked: terms, TTL: ttl}
 				for tries := 0; tries < 10 && c.call(reserve).Outcome != history.Live; tries++ {
 					l.sleep(20 * time.Millisecond)
 				}

@@ -148,9 +148,9 @@ var operated = []Trial{
 
 func (s *stage) voters(link string) []string {
 	voters, err := s.Voters(link)
-	if len(voters) != 5 {
-		s.must(fmt.Errorf("the steward of %s has the voters %v, not five: %w", link, voters, err))
-		return s.network.Members("all")[:5]
+	if want := min(5, len(s.network.Edges)); len(voters) != want {
+		s.must(fmt.Errorf("the steward of %s has the voters %v, not %d: %w", link, voters, want, err))
+		return s.network.Members("all")[:want]
 	}
 	return voters
 }

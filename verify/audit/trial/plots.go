@@ -7,11 +7,13 @@ import (
 	"headroom/verify/audit/history"
 )
 
-// staleMajority cuts off two of a steward's five voters while the others commit. One of those
-// then loses its disk, by the label's means, and joins the two. The three must elect nobody.
+// staleMajority cuts off a minority of a steward's voters while the others commit. One of those then
+// loses its disk, by the label's means, and joins the minority. Together they must elect nobody.
+// A trusted disk is put back across a reboot, so that only its backups can show it.
 func (s *stage) staleMajority(link, label string) {
 	voters := s.voters(link)
-	ahead, spoilt, behind := voters[:2], voters[2], voters[3:]
+	half := len(voters) / 2
+	ahead, spoilt, behind := voters[:half], voters[half], voters[half+1:]
 	how := s.do("wipe", spoilt)
 	if label == "rollback" {
 		s.snapshot(spoilt)
@@ -20,10 +22,10 @@ func (s *stage) staleMajority(link, label string) {
 	healBehind := s.cutEach(behind)
 	s.wait(2.5)
 	healAhead := s.cutEach(ahead)
-	s.spoil(label, spoilt, how)
+	s.spoilAcross(label, spoilt, s.network.Edges[0].TrustDisk, how)
 	healBehind()
 
-	f := history.Fault{Kind: history.StaleMajority, Label: "stale majority", Edges: voters[2:], Link: link}
+	f := history.Fault{Kind: history.StaleMajority, Label: "stale majority", Edges: voters[half:], Link: link}
 	s.record(f, func() {}, func() { s.wait(4) }, func() {})
 	healAhead()
 }

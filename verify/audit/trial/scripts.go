@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"headroom/verify/audit/history"
 	"headroom/verify/audit/traffic"
 	"headroom/verify/audit/verdict"
 )
@@ -25,7 +26,7 @@ var Quiet = Trial{
 		s.wait(settle)
 		s.Shift()
 		s.wait(16)
-		s.Stand("west-1", 15_000)
+		s.Stand("west-1", 15_000, history.Terms{Path: "wide", Kbps: 10}, s.network.MaxTTL)
 		s.kill("west-1", 0.2)
 		s.wait(settle)
 	},
@@ -37,7 +38,7 @@ func Together(mixes uint64) []Trial {
 	for n := range mixes {
 		trials = append(trials, mixed(n+1))
 	}
-	return slices.Concat(trials, operated, started, featured)
+	return slices.Concat(trials, operated, started, featured, bare, handed)
 }
 
 // scripted are the trials of one fault at a time.

@@ -122,8 +122,10 @@ func (s *stage) stop(label, target string, meanwhile func()) {
 }
 
 // powerOff reboots edges whose disks are trusted.
-func (s *stage) powerOff(target string) {
-	s.during(history.Crash, "power-off", target, s.do("power-off", target), func() { s.wait(0.2) }, s.do("restart", target))
+func (s *stage) powerOff(target string) { s.powerOffAround(target, func() { s.wait(0.2) }) }
+
+func (s *stage) powerOffAround(target string, meanwhile func()) {
+	s.during(history.Crash, "power-off", target, s.do("power-off", target), meanwhile, s.do("restart", target))
 }
 
 // reboot reboots edges whose disks are not trusted.
@@ -155,8 +157,8 @@ func (s *stage) spoilAcross(label, target string, reboots bool, how func()) {
 	s.spoil(label+" and reboot", target, func() { s.do("power-off", target)(); how() })
 }
 
-// keepFence leaves the edges a second and a half to restore and be fenced.
-func (s *stage) keepFence(target string) {
+// keepFence leaves the edges a second and a half to restore and be fenced. It reports whether the command was refused at first.
+func (s *stage) keepFence(target string) (refused bool) {
 	s.wait(1.5)
 	f := history.Fault{Kind: history.FenceKept, Label: "fence end --keep-restored", Edges: s.network.Members(target)}
 	keep := func() error { return s.cluster.command("fence", "end", target, "--keep-restored", "--yes") }
@@ -164,12 +166,13 @@ func (s *stage) keepFence(target string) {
 		err := keep()
 		// A baton whose release was lost with the disk is restored, though its quota had been returned.
 		// The command rightly refuses until that has expired.
-		if err != nil && strings.Contains(err.Error(), "exceed the fence on baton") {
+		if refused = err != nil && strings.Contains(err.Error(), "exceed the fence on baton"); refused {
 			s.wait(2)
 			err = keep()
 		}
 		s.must(err)
 	}, func() {}, func() {})
+	return refused
 }
 
 // clone fails an edge over to a copy of its disk at new addresses. The original goes on unheard for

@@ -21,6 +21,8 @@ type Trial struct {
 	// Needs are the kinds of evidence, beyond the usual, without which a pass would be empty.
 	Needs   []string
 	maxTTL  time.Duration // zero for the network's own
+	edges   int           // zero for nine, or else two or three
+	byHand  bool          // the network has the link traffic.ByHand
 	spare   bool          // the network has a further link, on no path at first
 	trusted bool          // every edge has trust_disk
 	keeps   bool          // the load has long-lived reservations too
@@ -44,6 +46,12 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(heapLimit)
 	network := traffic.NewNetwork(1)
+	if t.edges != 0 {
+		network = traffic.SmallNetwork(t.edges)
+	}
+	if t.byHand {
+		network = traffic.WithByHand(network)
+	}
 	network.MaxTTL = max(network.MaxTTL, t.maxTTL)
 	if t.spare {
 		network.Links[spareLink] = history.Link{Capacity: spareCapacity}

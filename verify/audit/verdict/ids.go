@@ -241,6 +241,9 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 	}
 	if op.Place > 1 {
 		j.Evidence[OrderedCalls]++
+		if op.Call == history.Get && k.kept != nil && k.kept.Wait > 0 {
+			j.Evidence[CallsBehindWaits]++
+		}
 	}
 	if op.Outcome == history.Live {
 		return j.checkLive(s, op, k)
@@ -332,6 +335,8 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	switch {
 	case op.Outcome == history.Exists && op.Asked == k.admitted:
 		return WrongAnswer, "repeated the terms that were admitted"
+	case op.Outcome == history.Ended && op.Call == history.Reserve && !k.asked && !k.releasing:
+		return WrongAnswer, "says that an id has ended which nothing before it had used"
 	case op.Outcome == history.Exists, !live(k.promised), changes(op) && op.Outcome == history.Rejected:
 		return "", ""
 	case changes(op) && op.Outcome == history.Ended && j.mayHaveDeparted(s, op):

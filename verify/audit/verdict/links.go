@@ -165,6 +165,18 @@ func (j *judge) checkVotes(f history.Fault) {
 	}
 }
 
+// checkElection wants a steward to have a leader soon after just enough of its members have started.
+func (j *judge) checkElection(f history.Fault) {
+	first := f.Ending
+	for _, seen := range j.Links {
+		if seen.Link == f.Link && seen.Leader != "" && f.Began < seen.Sent {
+			first = min(first, seen.Done)
+		}
+	}
+	j.Evidence[BareMajorities]++
+	j.within(SlowRefill, first-f.Began, recovery, fmt.Sprintf("%v: a leader was first seen after", f))
+}
+
 // checkThaw finds quota that stays frozen in settled time, whatever faults came before.
 func (j *judge) checkThaw() {
 	worst := map[Name]string{}

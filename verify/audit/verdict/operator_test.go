@@ -111,6 +111,11 @@ var operatorCases = []example{
 		s.show(2, history.Get, "a1", 60, 6)
 		s.inOrder(2)
 	}},
+	{"a release overtakes a reserve that waits", WrongAnswer, func(s *script) {
+		s.refuse(2, "a2", 1, history.Ended)
+		s.call(2, history.Release, "a2", history.Released)
+		s.inOrder(2)
+	}},
 	{"a release overtakes a read", EndedEarly, func(s *script) {
 		s.call(2, history.Get, "a1", history.NotFound)
 		s.call(2, history.Release, "a1", history.Released)

@@ -131,6 +131,35 @@ func (j *judge) checkSlack(f history.Fault) {
 	j.within(QuotaStuck, last-f.Start, slackLimit, fmt.Sprintf("%v: its slack was last seen held after", f))
 }
 
+// checkRest wants no steward to hold anything for a cleanly stopped edge once its last reservation has expired.
+func (j *judge) checkRest(f history.Fault) {
+	due := f.Start + slackLimit - recovery
+	for _, edge := range f.Edges {
+		for _, op := range j.byEdge[edge] {
+			switch {
+			case op.Sent > f.Began:
+			case op.Outcome == history.Live:
+				due = max(due, op.Got.Expires)
+			case op.Outcome == history.Uncertain:
+				due = max(due, op.Until, min(op.Done, f.Began)+op.TTL)
+			}
+		}
+	}
+	last, watched := due, false
+	for _, seen := range j.Links {
+		if due < seen.Sent && seen.Done < f.Ending {
+			watched = watched || seen.Sent > due+recovery
+			if slices.ContainsFunc(f.Edges, func(edge string) bool { return seen.Quota[edge] > 0 }) {
+				last = max(last, seen.Sent)
+			}
+		}
+	}
+	if watched {
+		j.Evidence[LastExpiries]++
+		j.within(QuotaStuck, last-due, recovery, fmt.Sprintf("%v: quota last seen held past its last expiry", f))
+	}
+}
+
 // checkFork wants the original of a cloned edge to have admitted while unheard, and to stop once it is heard.
 func (j *judge) checkFork(f history.Fault) {
 	last := f.Ended

@@ -22,9 +22,25 @@ func (s *script) crashedCutOff(after float64) {
 	s.Faults[1].Ending = at(3.5 - after)
 }
 
+// stopped stops a, whose reservation lasts until 14 s.
 func (s *script) stopped(quota history.Kbps) {
+	s.show(1.5, history.Extend, "a1", 60, 14)
 	s.fault(history.Crash, history.Stop, 2, 20)
 	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Sent: at(12.1), Done: at(12.1), Quota: map[string]history.Kbps{"a": quota}})
+}
+
+// stoppedHolding has a steward still hold the bandwidth of that reservation.
+func (s *script) stoppedHolding(when float64) {
+	s.stopped(60)
+	s.Links = append(s.Links,
+		history.LinkStatus{Link: "wide", Sent: at(when), Done: at(when), Quota: map[string]history.Kbps{"a": 60}},
+		history.LinkStatus{Link: "wide", Sent: at(17), Done: at(17)})
+}
+
+// elected shows a leader of a steward that has had just enough members since 2 s.
+func (s *script) elected(when float64) {
+	s.Faults = append(s.Faults, history.Fault{Kind: history.BareMajority, Link: "wide", Start: at(2), Began: at(2), Ending: at(5), Ended: at(5)})
+	s.Links = append(s.Links, history.LinkStatus{Link: "wide", Leader: "a", Sent: at(when), Done: at(when)})
 }
 
 // forked clones a. Its original goes on from 3 s, is heard at 7 s, and admits ao.
@@ -117,6 +133,10 @@ var startCases = []example{
 	{"waits for the heal", SlowRestart, func(s *script) { s.crashedCutOff(1.1) }},
 	{"slack given back", right, func(s *script) { s.stopped(60) }},
 	{"more than the slack given back", Unbacked, func(s *script) { s.stopped(59); s.Links[0].Sent, s.Links[0].Done = at(5), at(5) }},
+	{"the rest given back", right, func(s *script) { s.stoppedHolding(15.9) }},
+	{"the rest kept", QuotaStuck, func(s *script) { s.stoppedHolding(16.1) }},
+	{"a bare majority elects", right, func(s *script) { s.elected(3.9) }},
+	{"a bare majority waits", SlowRefill, func(s *script) { s.elected(4.1) }},
 	{"slack kept", QuotaStuck, func(s *script) { s.stopped(61) }},
 
 	{"the original reuses its quota", right, func(s *script) {

@@ -99,6 +99,9 @@ func (j *judge) checkFault(f history.Fault) {
 	case f.Kind == history.StaleMajority:
 		j.checkVotes(f)
 		return
+	case f.Kind == history.BareMajority:
+		j.checkElection(f)
+		return
 	case f.Kind == history.Lowered:
 		j.checkDrain(f)
 		return
@@ -124,6 +127,9 @@ func (j *judge) checkFault(f history.Fault) {
 				j.violate(Empty, "%v did not land: %s answered meanwhile", f, edge)
 			}
 		}
+	}
+	if f.Stops() {
+		j.checkRest(f)
 	}
 	if outage, ok := j.regionOutageAround(f); ok {
 		j.Evidence[RestartsInOutage]++

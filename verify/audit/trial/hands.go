@@ -1,0 +1,53 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"headroom/verify/audit/history"
+	"headroom/verify/audit/verdict"
+)
+
+// handed are the trials whose scripts place reservations of their own.
+var handed = []Trial{
+	{Name: "stops", maxTTL: longTTL, byHand: true, Needs: []string{verdict.LastExpiries, verdict.CallsBehindWaits}, script: func(s *stage) {
+		s.ChainWaiting()
+		// Each edge's last reservations outlast the return of its slack, on a link where others want every kbps.
+		stop := func(edge string, meanwhile func()) {
+			s.Stand(edge, 50, history.Terms{Path: "tight", Kbps: 20_000}, 13*time.Second)
+			s.stop("stop", edge, meanwhile)
+			s.wait(settle)
+		}
+		first := s.Leader("tight")
+		stop(first, func() { s.wait(17) })
+		// The steward that keeps the rest loses its leader meanwhile.
+		others := slices.DeleteFunc([]string{"south-1", "west-1", "north-1"}, func(edge string) bool { return edge == first || edge == s.Leader("tight") })
+		stop(others[0], func() { s.wait(7); s.kill(s.Leader("tight"), 0.2); s.wait(10) })
+	}},
+	{Name: "refusals", maxTTL: longTTL, byHand: true, trusted: true, keeps: true, Needs: []string{verdict.FrozenWindows}, script: func(s *stage) {
+		// A release is lost with the disk after another edge has had its bandwidth. To keep what is restored would overbook.
+		const edge = "west-2"
+		take := func(edge string, ttl time.Duration) (time.Duration, func()) {
+			answer, release := s.Take(edge, "by-hand", ttl)
+			if answer.Outcome != history.Live {
+				s.must(fmt.Errorf("%s could not take the link: %v", edge, answer))
+			}
+			return answer.Got.Expires, release
+		}
+		expires, release := take(edge, 12*time.Second)
+		s.snapshot(edge)
+		taker := slices.DeleteFunc(s.network.Members("all"), func(id string) bool { return id == edge || slices.Contains(s.Backups(edge), id) })[0]
+		s.withoutBackups(edge, func() {
+			release()
+			take(taker, time.Minute)
+			s.spoilAcross("rollback", edge, true, func() { s.must(s.cluster.rollBack(edge)) })
+		})
+		s.wait((expires - s.Now()).Seconds() - 3)
+		if !s.keepFence(edge) {
+			s.must(errors.New("fence end --keep-restored did not refuse a reservation that exceeds the fence"))
+		}
+		s.wait(settle)
+	}},
+}
