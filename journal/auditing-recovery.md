@@ -80,7 +80,7 @@ Thirteen of the simulator's planted bugs were built into the real binary, and ea
 
 `unbacked` then showed an error of the judge's own: an id that a lost disk forgot, and that was admitted afresh 23 s after its expiry, was counted as live in between.
 
-## The last run
+## The run on 25eaecd
 
 All 23 trials ran on commit 25eaecd, on a quiet 32-core machine, in 4 min 42 s. Twenty-two gave no violation in 6.35 million calls, with no false reject in
 331,389 settled first tries. Alone, `quiet` had a p99 of 3.1 ms, and 3.3 ms cut off. Six trials at once made the disk too slow to judge that in the others.
@@ -88,3 +88,25 @@ All 23 trials ran on commit 25eaecd, on a quiet 32-core machine, in 4 min 42 s. 
 `trusted` failed, because `fence end --keep-restored` refused. A 600 Mbps reservation had been released under 50 ms before its region was put back. No backup had the release,
 so it was restored, and it exceeded the fence. That is the documented refusal, and the script had not allowed for it. The script now repeats the command once
 that reservation has expired. Its second run passed, but did not meet the refusal again.
+
+## Small stewards, late starts and batches that wait
+
+The product gained rules that no trial met, so six trials were added. Three of them were also run on 2021176, which lacks those rules.
+
+| Trial | What it adds | Can it fail? |
+| --- | --- | --- |
+| `stops` | A stopped edge's quota is back 2 s after its last expiry, and never before. Batches keep their order behind a `wait`. | On 2021176 both fail. |
+| `refusals` | A release is lost with a disk after another edge has taken its bandwidth, so `fence end --keep-restored` must refuse, and then succeed. | The script fails if the command does not refuse. |
+| `pair`, `trio` | One member of two or three is put back or cloned. | `pair` found the fault below. |
+| `blackouts` | Three rebooted members elect a leader once attested. A trusted member that was put back must not make a majority. | With no attestation, 2021176 elects nobody. |
+| `latecomers` | A trusted disk and an old closed log start after their steward has been refounded, and must be in doubt. | Not tried. |
+
+- **A pair stopped for good when one member was put back within one boot.** The boot mark made it discard its replica, which two voters cannot replace.
+  The same rollback across a reboot recovered. That cost time and no right answer, and is mended.
+- **The judge missed a Release that overtook its own waiting Reserve.** Every answer in such a batch is a denial, and each denial was judged only against
+  earlier admits. On 2021176 the trial only lacked evidence. A Reserve that is told its id has ended now needs an earlier call that could have ended it, which gave 77 violations there.
+- **A changed restraint on chaos showed a trade that the guarantees did not state.** Trusted disks had been allowed to stand in for `attest`, and chaos
+  no longer drew the fault that this made unsafe. The rule was taken back: see [trusted-replicas.md](trusted-replicas.md).
+
+The second refounding in `refounds` takes 11 s, because the command waits for four dead or paused edges. The sleeper's horizon has passed by then,
+so only `ruins` and `latecomers` test a refounded steward's fence for an absent holder.

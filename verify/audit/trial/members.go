@@ -17,7 +17,7 @@ var bare = []Trial{
 		}
 	}},
 	{Name: "trio", edges: 3, Needs: []string{verdict.StaleMajorities, verdict.OriginalAdmits}, script: func(s *stage) {
-		s.staleMajority("tight", "rollback")
+		s.staleMajority("rollback")
 		s.wait(pastHorizon + 2)
 		s.clone(s.Leader("tight"), 6)
 		s.wait(pastHorizon)
@@ -34,7 +34,7 @@ var bare = []Trial{
 		restart()
 		s.wait(settle + 2)
 		// Without that word, a trusted disk that was put back must not make a majority.
-		s.staleMajority("tight", "rollback")
+		s.staleMajority("rollback")
 		s.wait(pastHorizon + 2)
 	}},
 	{Name: "latecomers", trusted: true, keeps: true, maxTTL: longTTL, Needs: []string{verdict.Refoundings, verdict.Renewals, verdict.KeptReads}, script: func(s *stage) {

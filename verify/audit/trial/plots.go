@@ -10,7 +10,8 @@ import (
 // staleMajority cuts off a minority of a steward's voters while the others commit. One of those then
 // loses its disk, by the label's means, and joins the minority. Together they must elect nobody.
 // A trusted disk is put back across a reboot, so that only its backups can show it.
-func (s *stage) staleMajority(link, label string) {
+func (s *stage) staleMajority(label string) {
+	const link = "tight"
 	voters := s.voters(link)
 	half := len(voters) / 2
 	ahead, spoilt, behind := voters[:half], voters[half], voters[half+1:]

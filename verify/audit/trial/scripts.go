@@ -105,9 +105,9 @@ var scripted = []Trial{
 		s.wait(pastHorizon + 1)
 	}},
 	{Name: "votes", Needs: []string{verdict.StaleMajorities}, script: func(s *stage) {
-		s.staleMajority("tight", "rollback")
+		s.staleMajority("rollback")
 		s.wait(pastHorizon + 2)
-		s.staleMajority("tight", "wipe")
+		s.staleMajority("wipe")
 		s.wait(pastHorizon + 2)
 	}},
 	{Name: "strains", Needs: []string{verdict.Drains, verdict.ReadsAfterCrash}, script: func(s *stage) {
