@@ -24,7 +24,7 @@ var bare = []Trial{
 	}},
 	{Name: "blackouts", trusted: true, keeps: true, Needs: []string{verdict.BareMajorities, verdict.StaleMajorities}, script: func(s *stage) {
 		// Three members come back on trusted disks, and go on without the other two on an operator's word.
-		dark := s.voters("tight")[:2]
+		dark := s.voters()[:2]
 		lit := slices.DeleteFunc(s.network.Members("all"), func(edge string) bool { return slices.Contains(dark, edge) })
 		restart := s.untilCalled(dark, s.powerOffAround)
 		s.untilCalled(lit, s.powerOffAround)()
@@ -39,7 +39,7 @@ var bare = []Trial{
 	}},
 	{Name: "latecomers", trusted: true, keeps: true, maxTTL: longTTL, Needs: []string{verdict.Refoundings, verdict.Renewals, verdict.KeptReads}, script: func(s *stage) {
 		// Two edges miss a refounding. One has a trusted disk, and the other the closed log of an earlier run.
-		voters := s.voters("tight")
+		voters := s.voters()
 		late := slices.DeleteFunc(s.network.Members("all"), func(edge string) bool { return slices.Contains(voters, edge) })[:2]
 		s.stop("stop, keep a copy", late[1], s.do("copy", late[1]))
 		s.wait(3)

@@ -22,7 +22,7 @@ const (
 var operated = []Trial{
 	{Name: "refounds", Needs: []string{verdict.Refoundings, verdict.StaleMajorities, verdict.FrozenWindows}, script: func(s *stage) {
 		// The leader is lost with two others, and all three are back, empty, for the refounding.
-		voters := s.voters("tight")
+		voters := s.voters()
 		s.refuseToRefound()
 		lost := s.lostWith(voters[:3])
 		s.wipeEach(voters[:3])()
@@ -32,7 +32,7 @@ var operated = []Trial{
 		s.wait(pastHorizon + 2)
 
 		// The leader survives, the three stay down, and a holder that is no voter sleeps through it.
-		voters = s.voters("tight")
+		voters = s.voters()
 		lost = s.lostWith(voters[2:])
 		sleeper := slices.DeleteFunc(s.network.Members("all"), func(edge string) bool { return slices.Contains(voters, edge) })[0]
 		restart := s.wipeEach(voters[2:])
@@ -59,7 +59,7 @@ var operated = []Trial{
 		}, s.do("heal", "south-3"))
 		s.wait(1)
 		// The new steward is lost as well, before its fence has ended.
-		gone = s.voters("tight")[:3]
+		gone = s.voters()[:3]
 		lost = s.lostWith(gone)
 		s.wipeEach(gone)()
 		s.wait(2)
@@ -146,7 +146,9 @@ var operated = []Trial{
 	}},
 }
 
-func (s *stage) voters(link string) []string {
+// voters are those of the steward of the link "tight".
+func (s *stage) voters() []string {
+	const link = "tight"
 	voters, err := s.Voters(link)
 	if want := min(5, len(s.network.Edges)); len(voters) != want {
 		s.must(fmt.Errorf("the steward of %s has the voters %v, not %d: %w", link, voters, want, err))

@@ -11,8 +11,7 @@ import (
 // loses its disk, by the label's means, and joins the minority. Together they must elect nobody.
 // A trusted disk is put back across a reboot, so that only its backups can show it.
 func (s *stage) staleMajority(label string) {
-	const link = "tight"
-	voters := s.voters(link)
+	voters := s.voters()
 	half := len(voters) / 2
 	ahead, spoilt, behind := voters[:half], voters[half], voters[half+1:]
 	how := s.do("wipe", spoilt)
@@ -26,7 +25,7 @@ func (s *stage) staleMajority(label string) {
 	s.spoilAcross(label, spoilt, s.network.Edges[0].TrustDisk, how)
 	healBehind()
 
-	f := history.Fault{Kind: history.StaleMajority, Label: "stale majority", Edges: voters[half:], Link: link}
+	f := history.Fault{Kind: history.StaleMajority, Label: "stale majority", Edges: voters[half:], Link: "tight"}
 	s.record(f, func() {}, func() { s.wait(4) }, func() {})
 	healAhead()
 }
