@@ -147,3 +147,24 @@ func TestRestoredReservationsThatExceedTheFenceAreNotKept(t *testing.T) {
 		}
 	})
 }
+
+// The return arrives once the next run has been told that the quota is its own, and has spent it.
+func TestAReturnThatOutlivesItsRunTakesNothingBack(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		edge, r := s.outsider(), s.request("out", most, time.Hour)
+		m := s.Machines[edge]
+		s.obtain(2*time.Second, "an admit", edge, r)
+		s.Run(time.Second)
+		m.Lag = 20 * time.Second
+		s.ask(edge, call.Request{Op: call.Release, ID: r.ID})
+		if s.covet(3 * time.Second); s.Share(edge, core).Quota >= most {
+			s.fatalf("it returned nothing")
+		}
+		m.PowerOff()
+		m.Lag = 0
+		s.Run(10 * time.Second)
+		s.Start(edge)
+		s.obtain(2*time.Second, "an admit", edge, s.request("out", most, time.Hour))
+		s.Run(15 * time.Second)
+	})
+}

@@ -144,3 +144,17 @@ func TestAWallClockThatTheLatestReplyDisputesIsNotAdopted(t *testing.T) {
 		}
 	})
 }
+
+func TestAWallClockThatWasSetBackHidesNoFreeze(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		m := s.Machines[edge]
+		s.stock(edge, 10)
+		m.Clock.Step = -2 * time.Second
+		s.viewers(edge, 1)
+		m.Suspend()
+		s.Run(2 * time.Second)
+		m.Resume()
+		s.expectNoTime(edge)
+	})
+}
