@@ -55,7 +55,7 @@ A switch that let a copy be merged after the doubt had ended broke nothing in th
 None of the four had been hiding a fault of the product. The last gave two false alarms at first. An edge with no paths serves before its incarnation is on disk,
 and a disk put back to `init`'s folder begins an incarnation without any doubt.
 
-Two excuses were widened. Doubt after a refounding is excused on a trusted disk too, as the product's rule now says. And a freeze counts as shown only if the wall clock gained
+Three excuses were widened. One plan may loosen a class and lower its link at once, and the new share then applies to the old capacity until the link has drained, as it would after two plans. Doubt after a refounding is excused on a trusted disk too, as the product's rule now says. And a freeze counts as shown only if the wall clock gained
 100 ms plus what a node may put down to drift. Once sound clocks could be stepped by exactly 100 ms, a gain of 100.02 ms failed the seed, although the node rightly cannot tell it from drift.
 
 ## Slewing
@@ -70,7 +70,7 @@ The first fix looked for the newest sample by its time, and failed where two rep
 ## Luck in the tests
 
 Two planted bugs had been caught by luck. A clone that does not silence its original went unseen in 5,000 seeds once the mix had shifted, and a claim of expired use rested on a race of milliseconds.
-Both now have scripts. Likewise two kinds of fault struck only twice in 200 seeds, so one such run in ten would have been refused as empty. The rarest now strikes about ten times.
+Both now have scripts, as have two that took over half a minute to find. Likewise two kinds of fault struck only twice in 200 seeds, so one such run in ten would have been refused as empty. The rarest now strikes about ten times.
 
 A replaced machine is booted again only if it holds and founds no replica. One that did would be a member that has gone back, which the other faults draw.
 

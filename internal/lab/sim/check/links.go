@@ -73,6 +73,19 @@ func (l *link) ceiling() unit.Kbps {
 	return most
 }
 
+// allowClasses applies a plan's shares to each capacity that may be in force. One plan that loosens a class
+// and lowers the capacity thus allows what two plans would, in that order.
+func (l *link) allowClasses(p *plan.Plan) {
+	with := *p
+	with.Links = slices.Clone(p.Links)
+	for _, lim := range l.limits {
+		with.Links[l.id].Capacity = lim.capacity
+		for class, most := range with.ClassLimits(l.id) {
+			l.classes[class] = max(l.classes[class], most)
+		}
+	}
+}
+
 func (c *Checker) adopt(p *plan.Plan) {
 	// Refounding the Arbiter may use a version's number again, and a ledger shows only the number.
 	version := p.Version
@@ -88,9 +101,7 @@ func (c *Checker) adopt(p *plan.Plan) {
 		if n := len(l.limits); n == 0 || l.limits[n-1].capacity != pl.Capacity {
 			l.limits = append(l.limits, limit{version, pl.Capacity})
 		}
-		for class, most := range p.ClassLimits(l.id) {
-			l.classes[class] = max(l.classes[class], most)
-		}
+		l.allowClasses(p)
 		c.linkIDs[pl.Name] = l.id
 	}
 	for id, n := range p.Nodes {
