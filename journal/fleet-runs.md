@@ -74,3 +74,5 @@ One of the 1,000 edges shared the judge's larger machine. `evening`, seed 1: 5,0
 - **The restart of every edge** settled in 5.3 s and cost a third of that run's false rejects, against 0.4 s for `faults` at 400 edges, whose edges have a fifth as many stewards.
 - **900 calls failed on edges that counted as up.** The judge counts those as never answered, so it gives two edges a p99 of 60 s. I read the logs of those two. They listened 1.2 and 1.6 s after the order
   to restart, and their calls failed for up to about a second more. Nothing hung. I did not find whether that second was the client's reconnection or the edge's queue of handshakes.
+
+[searches.md](searches.md) has the causes of those calls and of the connections, and a later run.

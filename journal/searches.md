@@ -71,3 +71,43 @@ All on one-core virtual machines, whose speed changed by half within minutes.
 
 Connections are not what passes 64 MiB. An edge with 3,600 reserves a second and eight connections has 71 MiB: 24 of program, 20 of reservations and ended ids, 8 of events, 10 of garbage and 4 for the collector.
 Half the garbage would mean twice the collections, each about 10 ms of a relay's core. I left it.
+
+## On 1,000 machines
+
+The same trace and method as in [fleet-runs.md](fleet-runs.md), on another set of machines, **one run each** and in this order. The first two columns are b86efd1, which also has a newer policy. The third has
+85cab2d's edges, from before these changes, and 25 of its machines were traced for 5 s. All three passed the judge, with clocks within 6.1 ms. Latency is in ms.
+
+| | `--faults`, 60 s | No faults, 30 s | Before, `--faults` | The aim, with faults |
+| --- | --- | --- | --- | --- |
+| False rejects a million; of those, not thin | 1,908; 120 | 869; 5.9 | 2,093; 142 | |
+| After one retry | 534 | 6.5 | 551 | |
+| The restart of every edge: false rejects; seconds to settle | 9,563; 2.9 | | 10,138; 5.3 | |
+| Calls that failed on edges that counted as up; those edges | 18; 1 | 0 | 230; 5 | |
+| Fleet p99 | 20 | 18 | 26 | Twice the floor: 9 |
+| The median edge's p99; all leaders'; the worst edge's | 6.8; 24; 350 | 5.6; 27; 242 | 7.7; 30; 356 | The worst within 10 |
+| Messages a request: rebalancing, Raft, backups, upkeep | 0.36, 0.14, 0.11, 0.05 | 0.41, 0.17, 0.12, 0.04 | 0.38, 0.15, 0.11, 0.05 | |
+| All of them | 0.66 | 0.73 | 0.69 | 0.5 |
+| Connections: median, most | 96, 587 | 67, 947 | 149, 985 | A median of 80 |
+| MiB: median, most; nodes over 64 | 54, 83; 50 | 51, 76; 18 | 56, 85; 138 | At most 64 |
+
+The floor's p99 was 4.5 ms before the runs and 4.8 after, and 2.4 on the median machine. A tenth of the machines were over 5 ms with nothing else to do. So these hosts were more crowded than the last.
+
+**Every aim is still missed.**
+
+- **Connections** fell by a third, where the simulator said nearly half. Its leaders are never slow, busy or hot, so they change less and never begin to relay. I take that to be the difference, but did not count.
+  Without faults one node had 947. It led nothing during the run, and I did not find out why. A wide leader does talk to all its edges directly if it hears no follower for 0.7 s.
+- **Failed calls.** The median edge served 0.12 s after the order to restart. The slowest took 0.95 s. It led a steward, had 490 connections and lost 9% of its core, and all 18 failures were its own. Every edge has a p99 now.
+- **The tail** follows stolen time more than anything else. It also still follows connections, from a median p99 of 5.4 below 100 to 29 above 350, but 87 nodes are now in that last group where 266 were.
+  The two are hard to part, since a busier guest has more stolen from it.
+
+  | With faults; the share of the core that was stolen | Edges | Their median p99; their worst | Their answers over 5 ms | Their share of all such answers |
+  | --- | --- | --- | --- | --- |
+  | Under 1% | 306 | 4.2; 21 | 1.2% | 5% |
+  | 1% to 5% | 488 | 7.3; 64 | 4.5% | 31% |
+  | Over 5% | 206 | 19; 350 | 19% | 64% |
+
+- **Messages** hardly moved, and nothing here was aimed at them. Backups cannot send much less and keep their 100 ms. A longer wait for a relay's batch would save some, but each millisecond costs about 4% more false rejects on its links.
+
+A width of 256 was built for a fourth run, which the machines' time did not allow.
+
+One cost showed elsewhere. In `benchmarks/recovery/outages -only '^blackout$' -seed 2`, the new search took the time until full service from 0.25 s to 0.46 s, against an aim of 1 s.
