@@ -30,6 +30,9 @@ The first fix dropped the wider wants only while the narrow limit was known to h
 knowledge lapses on a limit that is under 95%. The rule is now that the narrow limit is short and holds the move up. In `primetime` at 60 edges the numbers moved
 and stranded changed by under 0.2%, and the first cut's false rejects went from 200 to 222, in one run each, with other changes between the two builds.
 
+One case was left over, found by reasoning. An edge that is down records its expiries only when it returns, and by then a removed link's number may have gone to another link, whose name those events would get.
+Putting the count of reuses into every route and into the log would have told the two apart. It was simpler to remove the cause: `apply` keeps the number while a former sharer is silent and not retired.
+
 ## A batch was not in order
 
 `[Reserve x with wait, Extend x, Get x]` answered admitted, `not_found`, `not_found`. Giving the waiting request its last decision at once would have restored the order,

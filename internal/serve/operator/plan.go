@@ -58,27 +58,6 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	return out, nil
 }
 
-// drained lists the removed links of which nothing is held. Their stewards follow p, in which they
-// have no capacity, so nothing of them can be held until a later plan says otherwise.
-func (s *Service) drained(ctx context.Context, p *plan.Plan) (links []uint32) {
-	removed := func(l plan.Link) bool { return l.Capacity == 0 && !l.Forgotten() }
-	if !slices.ContainsFunc(p.Links, removed) {
-		return nil
-	}
-	for id, h := range s.gather(ctx, p) {
-		// A refounded steward does not know what the edges that it awaits may hold.
-		if h.err != nil || h.Books.Plan != p.Version || h.Books.Generation != p.Stewards[id].Generation || len(h.Books.Awaited) > 0 {
-			continue
-		}
-		for _, l := range h.Books.Links {
-			if int(l.Link) < len(p.Links) && removed(p.Links[l.Link]) && l.Quota+l.Fenced == 0 {
-				links = append(links, uint32(l.Link))
-			}
-		}
-	}
-	return links
-}
-
 // SuggestAddresses implements AdminService.
 func (s *Service) SuggestAddresses(_ context.Context, r *v1.SuggestAddressesRequest) (*v1.SuggestAddressesResponse, error) {
 	p, peers, out := s.node.Plan(), map[unit.NodeID]string{}, &v1.SuggestAddressesResponse{}

@@ -1,0 +1,49 @@
+package operator
+
+import (
+	"context"
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+func removed(l plan.Link) bool { return l.Capacity == 0 && !l.Forgotten() }
+
+// drained lists the removed links whose numbers may go to other links.
+func (s *Service) drained(ctx context.Context, p *plan.Plan) (links []uint32) {
+	if !slices.ContainsFunc(p.Links, removed) {
+		return nil
+	}
+	for id, h := range s.gather(ctx, p) {
+		if h.err == nil && h.Books.Generation == p.Stewards[id].Generation {
+			links = append(links, drainedIn(p, h.Books)...)
+		}
+	}
+	return links
+}
+
+// drainedIn lists the removed links of which a leader's books hold nothing. The leader follows p, in
+// which they have no capacity, so nothing of them can be held until a later plan says otherwise.
+func drainedIn(p *plan.Plan, books *view.Steward) (links []uint32) {
+	// A refounded steward does not know what the edges that it awaits may hold.
+	if books.Plan != p.Version || len(books.Awaited) > 0 {
+		return nil
+	}
+	// An edge that is down has yet to record what expired on the link, and would give those events the next link's name.
+	silent := map[unit.NodeID]bool{}
+	for _, e := range books.Edges {
+		silent[e.Node] = e.Silent
+	}
+	away := func(id unit.NodeID) bool { return silent[id] && p.Nodes[id].State != plan.Retired }
+	for _, l := range books.Links {
+		if int(l.Link) >= len(p.Links) {
+			continue
+		}
+		if link := &p.Links[l.Link]; removed(*link) && l.Quota+l.Fenced == 0 && !slices.ContainsFunc(link.Holders(), away) {
+			links = append(links, uint32(l.Link))
+		}
+	}
+	return links
+}
