@@ -142,7 +142,7 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 	}
 	p, arbiters := t.Plan(), t.voters(plan.Arbiter)
 	planKept := p.Version == 1 ||
-		t.Check.Ledger(plan.Arbiter).Ordered == p.Rank() && t.spoilt(plan.Arbiter, arbiters, lost) <= survivorsAllowed(len(arbiters))
+		t.Check.Ledger(plan.Arbiter).Ordered == p.Rank() && t.spoilt(plan.Arbiter, arbiters, slices.Concat(lost, t.unhosted(plan.Arbiter))) <= survivorsAllowed(len(arbiters))
 	for id, n := range t.nodes {
 		isLost := func(id unit.NodeID) bool { return slices.Contains(lost, t.Machines[id]) }
 		if n.refuter == backups && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {
@@ -188,6 +188,8 @@ func lonely(p *plan.Plan) bool {
 //   - Before ending a fence, they have powered off the edge's old machines, and torn down all that those
 //     admitted but what is kept.
 //   - They retire only an edge that holds no quota, fenced or not, and no replica.
+//   - Before refounding, they have powered off every machine that was replaced. Such a machine boots
+//     again only if it holds and founds no replica (refounding.go).
 //   - They refound only a steward of whose voters, as its furthest survivor knows them, no more than
 //     this many still have their data.
 func survivorsAllowed(voters int) int { return (voters - 1) / 2 }

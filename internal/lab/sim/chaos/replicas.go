@@ -131,6 +131,17 @@ func (t *trial) watchReplicas(m *world.Machine) {
 	})
 }
 
+// unhosted lists the running voters that have no replica of a steward. A founder that loses power
+// before its first sync is one, although no fault has emptied it.
+func (t *trial) unhosted(s unit.StewardID) (machines []*world.Machine) {
+	for _, id := range t.voters(s) {
+		if _, hosted := t.replica(id, s); !hosted && t.Machines[id].Up() {
+			machines = append(machines, t.Machines[id])
+		}
+	}
+	return machines
+}
+
 // spoilt counts those among some voters of a steward that have lost data, or would have if more nodes lost their disks.
 func (t *trial) spoilt(s unit.StewardID, voters []unit.NodeID, more []*world.Machine) (count int) {
 	for _, id := range voters {
