@@ -71,6 +71,8 @@ type link struct {
 	// may give up the twin as soon as it has that write, and this must not look like the loss of the last connection.
 	adopting sync.RWMutex
 
+	farewellEnds atomic.Pointer[time.Time] // It is set once the node has been sent the plan that retires it.
+
 	mu      sync.Mutex
 	conns   []*conn // The last is sent on. It is the one most recently made or heard from.
 	out     outbox
@@ -105,7 +107,7 @@ func (l *link) pump() {
 	l.t.writes.Wait()
 	for {
 		l.mu.Lock()
-		if l.t.ctx.Err() != nil || !l.t.canReach(l.peer) || len(l.conns) == 0 && time.Since(waitingSince) > staleAfter {
+		if l.t.ctx.Err() != nil || l.t.isBlocked(l.peer) || l.dismissed() || len(l.conns) == 0 && time.Since(waitingSince) > staleAfter {
 			l.discard()
 		}
 		if l.out.empty() {
@@ -152,7 +154,7 @@ func (l *link) adopt(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// A new plan may have come during the handshake.
-	if l.t.ctx.Err() != nil || l.t.isRetired(l.peer) || !l.t.identity.Accepts(c.tls.ConnectionState()) {
+	if l.t.ctx.Err() != nil || l.dismissed() || !l.t.identity.Accepts(c.tls.ConnectionState()) {
 		c.close()
 		return
 	}

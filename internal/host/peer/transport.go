@@ -141,7 +141,9 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 		return
 	}
 	body, l := encode(m), t.link(to)
-	switch m.(type) {
+	switch m := m.(type) {
+	case *wire.NewPlan:
+		l.noteFarewell(m)
 	case *wire.Hello, *wire.CheckIn, *wire.Report:
 		l.own.Store(true)
 	}
@@ -163,7 +165,7 @@ func (t *Transport) SetPlan(p *plan.Plan) {
 	newKeys := t.identity.SetKeys(p.Cluster, p.Keys)
 	for _, l := range t.allLinks() {
 		if t.isRetired(l.peer) {
-			l.disconnect()
+			l.dismiss()
 		} else if newKeys {
 			l.dropIf(func(c *conn) bool { return !t.identity.Accepts(c.tls.ConnectionState()) })
 		}
@@ -216,8 +218,10 @@ func (t *Transport) isNeighbour(id unit.NodeID) bool {
 
 // canReach is false for a node that nothing may be sent to or taken from.
 func (t *Transport) canReach(id unit.NodeID) bool {
-	return !(*t.blocked.Load())[id] && !t.isRetired(id)
+	return !t.isBlocked(id) && !t.isRetired(id)
 }
+
+func (t *Transport) isBlocked(id unit.NodeID) bool { return (*t.blocked.Load())[id] }
 
 func (t *Transport) link(id unit.NodeID) *link {
 	t.mu.Lock()
