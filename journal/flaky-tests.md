@@ -30,6 +30,7 @@ that a test reaches once. Many short runs of the few tests that use commands did
 | `TestALostFolderIsRescued` | 1 of about 15, with slow edges. | `rescue finish` returned before every edge had its tokens, and the next command was refused. | It waits, as the other commands for tokens do. |
 | `TestUpFollowsApplyAndRetire` | 2 of about 25. | An edge closed its ports in the background, and so could free its folder's lock before them. The next process found the port taken. This comes from reading the code: 64 runs of the test alone did not repeat it. | The ports are closed first. |
 | `TestStatusNamesTheDarkMembersAndAttestingGoesOnWithoutThem` | 4 of about 85, with slow edges. | Each edge shares its view of the cluster for 900 ms, and each command picks an edge at random. So `attest all` acted on an older view than `status` had just shown. | Commands that act on a view ask for a fresh one. |
+| `TestARetiredEdgeLearnsOfItAndIsNotHealthy`, again | Once in `.ci/run`, and 2 of 62 with the folders in memory. | Its peers queue the plan that retires it, and one sync later their transports discarded the queue and hung up. A quick disk makes that likelier, so slow edges hid it. | The link stays open for 2 s, for what is queued only. Then 0 of 79 failed. |
 | `TestNewConnectionsDoNotQueueBehindCalls` | 1 of 329, squeezed. | The test summed the calls that passed 40 accepts. Go gives the processor away while a thread is held up in a system call, and a millisecond of that passed the limit. | Three quarters of the connections must each meet the same limit. With accepts queued behind calls, all 40 miss it by four times. |
 
 The stale plan was a wrong answer, and not only a failed command. In the same moment, `apply` of the previous
@@ -51,8 +52,15 @@ others, whose simulations take every core for a minute. It also resumes stopped 
 ## Wrong guesses, and what is left
 
 - The limits in real time were expected to fail most. On a machine with five times more work than cores, none did.
-  One did when a sixteenth of all the daemon's statements were held up, which made the run four times as long.
+  `TestRegionCut` did when a sixteenth of all the daemon's statements were held up, which made the run four times as long.
   For `verify/e2e`, `SHAKE_ONE_IN=100` is enough.
+- Three tests failed in one minute of slow edges, a load average of 400, and syncs of 160 ms on average. In `TestFaultsScenario`
+  a wiped edge could read nothing for 12 s after its restore, and in `TestUpFollowsApplyAndRetire` a new edge said that it
+  was cut off. The disk is the likely cause, but that was not shown. The third is next.
+- An edge that holds nothing of a full link can starve if messages are slow. When a quarter of the edges take up to 80 ms for
+  each write to a peer, or 150 ms for each sync, the woken edge of the hand-off tests got at most 10 admits of 1,250 in 25 s,
+  in 8 trials of 84. The link was 98% reserved or more, so no promise was broken. The others seem to use freed slack again
+  before a recall reaches them. It is not fixed, and was never seen without added delays.
 - A pause inside a raw system call crashes Go, so `verify/shake` leaves out the files that link to the runtime.
 - The two tests of turns fail when they are shaken, since a pause gives the processor away. That is not a fault.
 - Two runs of `verify/e2e` on one machine can meet. `init` claims no ports, so a cluster that `bench --nodes` runs can
