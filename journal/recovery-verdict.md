@@ -129,6 +129,9 @@ runs on another for a while. The steward is lost and refounded. The first machin
 So no proof but the same boot stands without the stewards' memory. Every new run is unconfirmed until the last steward has checked it in, and the rule is one condition where it was four.
 The price is that a trusted edge which reboots while its steward is lost is in doubt once that is refounded. An operator is then at work anyway, and `fence end --keep-restored` drops nothing.
 
+At first the edge went into doubt on any standing that said it was awaited. Two seeds in 100,000 (50059097, 50064555) delivered an old one to a later run, long after the steward had an account for the edge, and that cost a needless fence.
+A nonce in the greeting would have left a deposed leader's answer, and noting check-ins in the log would have left a crash before that sync. So the steward now decides. It refuses the check-in of an unconfirmed run by name, and only after a commit.
+
 One case is left to the operator. A refounded steward cannot know that the first machine to report for an edge was superseded before the old ledger was lost. Asking the backups again would only narrow that,
 since the losses that end a steward often take backups too. `refound` used to have the operator attest this only of the edges that answer, and now of all.
 

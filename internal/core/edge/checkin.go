@@ -57,7 +57,7 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if m.Term < a.term || m.Epoch < a.epoch {
 		return
 	}
-	if m.Awaited && a.carriedUntil == 0 {
+	if m.Unconfirmable == e.recovery.Head().Run {
 		e.loseWitness()
 	}
 	now := e.clock.Mono()
@@ -94,6 +94,7 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
 			Mark: e.recovery.Head(), InDoubt: e.recovery.Doubtful() || e.state.Ending != nil, OldHorizon: a.carriedUntil, Forfeited: a.standing.Forfeited,
+			Unconfirmed: e.recovery.Record().Unconfirmed && a.carriedUntil == 0, // The last generation confirmed a run to which it gave a horizon.
 		}
 		for _, s := range a.shares {
 			if (max(s.used, s.carried) > 0 || plan.IsLimit(s.link)) && c.SeenEpoch == 0 {

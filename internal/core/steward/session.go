@@ -71,7 +71,9 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 	}
 }
 
-func (l *leader) sendStanding(s *session) {
+func (l *leader) sendStanding(s *session) { l.send(s, l.standing(s)) }
+
+func (l *leader) standing(s *session) *wire.Standing {
 	m := &wire.Standing{Group: l.name, Term: l.term, Voters: append([]unit.NodeID(nil), l.group.Voters()...)}
 	if a := l.ahead.Account(s.node); a != nil {
 		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon
@@ -79,8 +81,17 @@ func (l *leader) sendStanding(s *session) {
 			m.Heard = s.caller.Pos
 		}
 	}
-	m.Awaited = m.Epoch == 0 && slices.Contains(l.ahead.Awaited(), s.node)
 	m.Closed, m.Forfeited = l.ahead.OfferOf(s.node) != nil, slices.Contains(l.ahead.Forfeited, s.node)
+	return m
+}
+
+// refuseToConfirm tells a new run that a refounded steward has no memory to confirm its proof by. That
+// costs the edge a fence, so the answer waits for a commit, which a leader that has been deposed cannot make.
+func (l *leader) refuseToConfirm(s *session, run unit.RunID) {
+	l.tick()
+	s.gate = l.ahead.Applied
+	m := l.standing(s)
+	m.Unconfirmable = run
 	l.send(s, m)
 }
 
@@ -91,6 +102,10 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 	a := l.ahead.Account(s.node)
 	if a != nil && lineage.Precedes(m.Mark.Incarnation, a.Mark.Incarnation) {
 		l.sendStanding(s) // An incarnation never takes the account back from a later one.
+		return
+	}
+	if a == nil && m.Unconfirmed && slices.Contains(l.ahead.Awaited(), s.node) {
+		l.refuseToConfirm(s, m.Mark.Run)
 		return
 	}
 	if a == nil || !a.Open || a.Mark.Run != m.Mark.Run {

@@ -38,9 +38,12 @@ type Standing struct {
 	Heard     unit.Position // The leader has heard the run get this far, which the ledger may not show.
 	Open      bool
 	Closed    bool // The run has offered its slack.
-	Awaited   bool // The steward has been refounded, and has lost what it knew of this edge.
 	Forfeited bool // An operator has freed the quota, so the edge must end its reservations.
 	Horizon   unit.Time
+
+	// Unconfirmable is a run whose proof the steward cannot confirm, because it has been refounded and
+	// has lost what it knew of this edge. It is set only in the answer to that run's CheckIn.
+	Unconfirmable unit.RunID
 }
 
 // CheckIn asks that a run become the account's current one, if its Standing is still as seen.
@@ -54,6 +57,9 @@ type CheckIn struct {
 	OldHorizon unit.Time // The quota in Claims cannot have been reclaimed before this.
 	InDoubt    bool      // The edge may have admitted more than it knows.
 	Forfeited  bool      `cbor:",omitempty"` // The edge has ended its reservations, as a Standing told it to.
+
+	// Unconfirmed means that the run's proof holds only if this steward remembers no later run.
+	Unconfirmed bool `cbor:",omitempty"`
 }
 
 // Claim is what an edge used and held of a link under a steward's previous generation.

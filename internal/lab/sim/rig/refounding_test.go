@@ -116,6 +116,31 @@ func TestAnOldSealedLogDoesNotLiftARefoundedStewardsFence(t *testing.T) {
 	}
 }
 
+func TestLateWordFromANewlyRefoundedStewardPutsNoLaterRunInDoubt(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		ids := s.viewers(edge, 10)
+		var replay []func()
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			if standing, ok := m.(*wire.Standing); ok && to == edge && standing.Epoch == 0 {
+				replay = append(replay, func() { s.Node(edge).Receive(from, standing) })
+			}
+			return false
+		}
+		s.refoundAll()
+		if s.Net.Blocked = nil; len(replay) == 0 {
+			s.fatalf("no steward greeted the edge")
+		}
+		s.stop(edge)
+		s.Start(edge)
+		for _, deliver := range replay {
+			s.Machines[edge].Do(deliver)
+		}
+		s.expectNoFence()
+		s.expectOrdinary(edge, ids)
+	})
+}
+
 func TestAnEdgeInDoubtDoesNotLiftARefoundedStewardsFence(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
 		edge := s.outsider()
