@@ -32,11 +32,11 @@ func drainedIn(p *plan.Plan, books *view.Steward) (links []uint32) {
 		return nil
 	}
 	// An edge that is down has yet to record what expired on the link, and would give those events the next link's name.
-	silent := map[unit.NodeID]bool{}
+	inTouch := map[unit.NodeID]bool{}
 	for _, e := range books.Edges {
-		silent[e.Node] = e.Silent
+		inTouch[e.Node] = !e.Silent
 	}
-	away := func(id unit.NodeID) bool { return silent[id] && p.Nodes[id].State != plan.Retired }
+	away := func(id unit.NodeID) bool { return !inTouch[id] && p.Nodes[id].State != plan.Retired }
 	for _, l := range books.Links {
 		if int(l.Link) >= len(p.Links) {
 			continue
