@@ -71,7 +71,7 @@ You attest that:
   - most of the steward's members are gone for good, and not merely cut off from here;
   - every machine that another has replaced has been powered off or rebooted since;
   - nobody is refounding it from the other side of a partition;
-  - no edge that does not answer, or has lost its disk, had a newer topology than version %d.
+  - no edge that does not answer, and no lost or replaced disk, had a newer topology than version %d.
 If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), seen.Version))
 	if err != nil {
 		return err

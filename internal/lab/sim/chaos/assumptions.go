@@ -62,10 +62,17 @@ func (t *trial) tipIsCurrent(m *world.Machine) bool {
 // mayReplace allows a few machines to be replaced. A clone of a
 // trusted disk is always one that the node can tell from the original. A cluster of one is left
 // alone, since its two machines would be two clusters. So is a steward of one that is being founded.
+// A plan that is on its way might reach only the old machines, so the Arbiter must then survive with the new ones.
 func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
 	n := t.nodes[m.ID]
-	return len(t.Originals) < most && !t.lonely && !t.aboutToFoundAlone(m) && t.mayLoseDisks(m) && n.refuter == nothingToRefute
+	planSafe := !t.offered.After(t.Plan().Rank()) || t.arbiterSurvives(m)
+	return len(t.Originals) < most && !t.lonely && !t.aboutToFoundAlone(m) && planSafe && t.mayLoseDisks(m) && n.refuter == nothingToRefute
+}
+
+func (t *trial) arbiterSurvives(lost ...*world.Machine) bool {
+	voters := t.voters(plan.Arbiter)
+	return t.spoilt(plan.Arbiter, voters, slices.Concat(lost, t.unhosted(plan.Arbiter))) <= survivorsAllowed(len(voters))
 }
 
 // mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.
@@ -140,9 +147,8 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 			return false
 		}
 	}
-	p, arbiters := t.Plan(), t.voters(plan.Arbiter)
-	planKept := p.Version == 1 ||
-		t.Check.Ledger(plan.Arbiter).Ordered == p.Rank() && t.spoilt(plan.Arbiter, arbiters, slices.Concat(lost, t.unhosted(plan.Arbiter))) <= survivorsAllowed(len(arbiters))
+	p := t.Plan()
+	planKept := p.Version == 1 || t.Check.Ledger(plan.Arbiter).Ordered == p.Rank() && t.arbiterSurvives(lost...)
 	for id, n := range t.nodes {
 		isLost := func(id unit.NodeID) bool { return slices.Contains(lost, t.Machines[id]) }
 		if n.refuter == backups && slices.ContainsFunc(p.Nodes[id].Backups, isLost) {
