@@ -55,7 +55,7 @@ var witnessBugs = []bug{
 // These break the rules by which a refounded steward learns what is in use.
 var refoundingBugs = []bug{
 	{"a sealed log needs no steward's word", check.UnbackedQuota, "TestAnOldSealedLogDoesNotLiftARefoundedStewardsFence/put_back",
-		"edge/start.go", "loseWitness() {", "loseWitness() {\nif BUG { return }"},
+		"steward/session.go", "a == nil && m.Unconfirmed", "!BUG && a == nil && m.Unconfirmed"},
 	{"a trusted disk speaks for an inherited log", check.UnbackedQuota, "TestAnOldSealedLogDoesNotLiftARefoundedStewardsFence/inherited",
 		"recovery/machine.go", "m.record.Unconfirmed = born, true", "m.record.Unconfirmed = born, !BUG"},
 	{"a trusted disk speaks for init's folder", check.UnbackedQuota, "TestAnOldSealedLogDoesNotLiftARefoundedStewardsFence/as_init_made_it",
