@@ -1,0 +1,9 @@
+#!/usr/bin/env bash
+# Runs every Go test.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# The tests on real processes run last and alone. They hold edges to limits in real time, such as a backup's
+# 100 ms, and they resume stopped clusters, whose ports another package's test could take.
+go list ./... | grep -v /verify/e2e | xargs go test -timeout 30m
+go test -timeout 30m ./verify/e2e
