@@ -157,7 +157,7 @@ func (l *Ledger) dropFences(node unit.NodeID) {
 			link.Unowned = 0
 		}
 	}
-	l.copyUnowned()
+	l.settleUnowned()
 }
 
 func (l *Ledger) forfeit(f *Forfeit) bool {

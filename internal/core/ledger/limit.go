@@ -37,12 +37,18 @@ func (l *Ledger) adoptLimits(limits []Limit) {
 		i, ok := l.findLink(m.ID)
 		if !ok {
 			l.Links = slices.Insert(l.Links, i, &Link{ID: m.ID})
-			l.seed(l.Links[i], m.Of)
 		}
-		l.Links[i].Capacity, kept[m.ID] = m.Capacity, true
+		limit := l.Links[i]
+		known := limit.Capacity // No room beyond this is known to be free while edges are awaited.
+		if !ok {
+			l.seed(limit, m.Of)
+			known = limit.Quota + limit.Fenced
+		}
+		limit.Unowned += max(0, m.Capacity-known)
+		limit.Capacity, kept[m.ID] = m.Capacity, true
 	}
 	l.dropLimits(func(id unit.LinkID) bool { return plan.IsLimit(id) && !kept[id] })
-	l.copyUnowned()
+	l.settleUnowned()
 }
 
 func (l *Ledger) seed(limit *Link, of unit.LinkID) {
@@ -81,16 +87,23 @@ func (l *Ledger) claimLimits(a *Account, c *CheckIn) {
 		if slices.ContainsFunc(c.Request.Claims, func(claim wire.Claim) bool { return claim.Link == m.ID }) {
 			quota = min(quota, c.Request.Claim(m.ID, c.Term.Now))
 		}
-		if quota > 0 {
-			a.credit(l.Link(m.ID), quota)
+		if limit := l.Link(m.ID); quota > 0 {
+			a.credit(limit, quota)
+			limit.Unowned = max(0, limit.Unowned-quota)
 		}
 	}
-	l.copyUnowned()
+	l.settleUnowned()
 }
 
-// copyUnowned keeps as much of each limit as of its link for the edges that a refounded steward awaits.
-func (l *Ledger) copyUnowned() {
+// settleUnowned follows any change in what a refounded steward keeps for the edges that it awaits.
+//
+// It keeps all of a limit that nobody has claimed, as it does of a link, since those edges may hold more
+// than a capacity that has been lowered. It also keeps at least as much as of the link, since they may not know of the limit.
+func (l *Ledger) settleUnowned() {
 	for _, m := range l.Limits {
-		l.Link(m.ID).Unowned = l.Link(m.Of).Unowned
+		limit, link := l.Link(m.ID), l.Link(m.Of)
+		if limit.Unowned = max(limit.Unowned, link.Unowned); len(link.Awaited) == 0 {
+			limit.Unowned = 0
+		}
 	}
 }

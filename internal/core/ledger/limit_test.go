@@ -50,6 +50,25 @@ func TestARefoundedStewardHoldsALimitUntilEveryEdgeHasClaimed(t *testing.T) {
 	}
 }
 
+// The capacity may have been lowered with the refounding, so a silent edge may hold more than is left of the link.
+func TestARefoundedStewardGrantsNoneOfALimitThatNobodyHasClaimed(t *testing.T) {
+	l := New()
+	expect(t, l, limited(1, 300, 1, 2), true, "the first plan")
+	op := checkIn(l, 1, 1, 1)
+	op.CheckIn.Request.Claims = []wire.Claim{{Used: 900}, {Link: plan.FirstLimit, Used: 50}}
+	expect(t, l, op, true, "a claim of most of the link, and little of the limit")
+	transfer := func(total unit.Kbps) *Transfer {
+		return &Transfer{Caller: caller(l, 1), Link: plan.FirstLimit, Total: total}
+	}
+	expect(t, l, Op{Grant: transfer(51)}, false, "a grant of what was not claimed")
+	expect(t, l, limited(2, 500), true, "a higher limit")
+	expect(t, l, Op{Grant: transfer(51)}, false, "a grant of the raise")
+	expect(t, l, Op{Return: transfer(20)}, true, "a return")
+	expect(t, l, Op{Grant: transfer(70)}, true, "a grant of what was returned")
+	expect(t, l, checkIn(l, 2, 1, 1), true, "the last edge's check-in")
+	expect(t, l, Op{Grant: transfer(520)}, true, "a grant of the rest")
+}
+
 func TestTheLaterWordOnALinkWins(t *testing.T) {
 	l := holding(t)
 	expect(t, l, Op{SetState: &wire.LinkState{Down: true, At: 2}}, true, "a cut")
