@@ -95,15 +95,12 @@ func (l *Ledger) claimLimits(a *Account, c *CheckIn) {
 	l.settleUnowned()
 }
 
-// settleUnowned follows any change in what a refounded steward keeps for the edges that it awaits.
-//
-// It keeps all of a limit that nobody has claimed, as it does of a link, since those edges may hold more
-// than a capacity that has been lowered. It also keeps at least as much as of the link, since they may not know of the limit.
+// settleUnowned frees the limits of the links for which no edge is awaited. Until then a refounded steward
+// keeps all of a limit that nobody has claimed, as it does of a link, and grants only what has been returned.
 func (l *Ledger) settleUnowned() {
 	for _, m := range l.Limits {
-		limit, link := l.Link(m.ID), l.Link(m.Of)
-		if limit.Unowned = max(limit.Unowned, link.Unowned); len(link.Awaited) == 0 {
-			limit.Unowned = 0
+		if len(l.Link(m.Of).Awaited) == 0 {
+			l.Link(m.ID).Unowned = 0
 		}
 	}
 }
