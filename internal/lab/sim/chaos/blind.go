@@ -77,7 +77,7 @@ func (t *trial) heard(m *world.Machine, from unit.NodeID, message wire.Message) 
 	if n.untold == 0 || !slices.Contains(rig.NodeOn(m).Plan().Nodes[m.ID].Peers, from) {
 		return
 	}
-	age := max(0, t.Time().Sub(pong.Time)+max(0, t.Machines[from].Clock.Skew)) // a fast clock makes it no younger
+	age := max(0, t.Time().Sub(pong.Time)+t.leadSince(from, pong.Time.Add(-maxSkew))) // a fast clock makes it no younger
 	if pong.Trusted {
 		n.untold = min(n.untold, age)
 	}

@@ -69,6 +69,7 @@ type machineState struct {
 	recent []request // Reserves that clients may follow up
 	cursor call.EventCursor
 	pauses int
+	skews  []pastSkew // what its wall clock was off by before each correction
 	diskState
 	clockState
 }

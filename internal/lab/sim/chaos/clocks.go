@@ -96,14 +96,33 @@ func (t *trial) slewClock() bool {
 func (t *trial) wander() bool {
 	const pace = 5 * time.Millisecond
 	for _, id := range pick(t.rand, t.side(), t.Others()) {
-		clock, goal := &t.Machines[id].Clock, t.drawSkew()
+		n, clock, goal := t.nodes[id], &t.Machines[id].Clock, t.drawSkew()
 		stride := pick(t.rand, pace*chronySlew/1_000_000, pace*chronySlew/1_000_000, 2*maxSkew)
 		t.Logf("n%d has its wall clock moved from %v to %v by %v at a time", id, clock.Skew, goal, stride)
 		for i := range int((goal-clock.Skew).Abs()/stride) + 1 {
-			t.later(time.Duration(i)*pace, func() { clock.Skew += min(max(goal-clock.Skew, -stride), stride) })
+			t.later(time.Duration(i)*pace, func() {
+				n.skews = append(n.skews, pastSkew{t.Time(), clock.Skew})
+				clock.Skew += min(max(goal-clock.Skew, -stride), stride)
+			})
 		}
 	}
 	return true
+}
+
+type pastSkew struct {
+	until unit.Time
+	skew  time.Duration
+}
+
+// leadSince is the most that a node's sound wall clock has been ahead since a time.
+func (t *trial) leadSince(id unit.NodeID, since unit.Time) time.Duration {
+	lead := max(0, t.Machines[id].Clock.Skew)
+	for _, past := range t.nodes[id].skews {
+		if past.until >= since {
+			lead = max(lead, past.skew)
+		}
+	}
+	return lead
 }
 
 func (t *trial) drawSkew() time.Duration {
