@@ -188,7 +188,7 @@ func (l *Ledger) lapse(now unit.Time) bool {
 		for _, link := range l.Links {
 			link.Unowned, link.Awaited = 0, nil
 		}
-		l.Unowned, changed = Deadline{}, true
+		l.Unowned, l.Unclaimed, changed = Deadline{}, nil, true
 	}
 	return changed
 }

@@ -44,7 +44,9 @@ func (l *Ledger) adoptLimits(limits []Limit) {
 			l.seed(limit, m.Of)
 			known = limit.Quota + limit.Fenced
 		}
-		limit.Unowned += max(0, m.Capacity-known)
+		if len(l.Link(m.Of).Awaited) > 0 {
+			l.addUnclaimed(m.ID, max(0, m.Capacity-known))
+		}
 		limit.Capacity, kept[m.ID] = m.Capacity, true
 	}
 	l.dropLimits(func(id unit.LinkID) bool { return plan.IsLimit(id) && !kept[id] })
@@ -87,20 +89,29 @@ func (l *Ledger) claimLimits(a *Account, c *CheckIn) {
 		if slices.ContainsFunc(c.Request.Claims, func(claim wire.Claim) bool { return claim.Link == m.ID }) {
 			quota = min(quota, c.Request.Claim(m.ID, c.Term.Now))
 		}
-		if limit := l.Link(m.ID); quota > 0 {
-			a.credit(limit, quota)
-			limit.Unowned = max(0, limit.Unowned-quota)
+		if quota > 0 {
+			a.credit(l.Link(m.ID), quota)
+			l.addUnclaimed(m.ID, -quota)
 		}
 	}
 	l.settleUnowned()
 }
 
-// settleUnowned frees the limits of the links for which no edge is awaited. Until then a refounded steward
-// keeps all of a limit that nobody has claimed, as it does of a link, and grants only what has been returned.
+func (l *Ledger) addUnclaimed(limit unit.LinkID, amount unit.Kbps) {
+	if l.Unclaimed == nil {
+		l.Unclaimed = map[unit.LinkID]unit.Kbps{}
+	}
+	l.Unclaimed[limit] = max(0, l.Unclaimed[limit]+amount)
+}
+
+// settleUnowned works out how much of each limit a refounded steward keeps for the edges that it awaits.
+// It keeps all that nobody has claimed, since they may hold more than a capacity that has been lowered.
+// It also keeps at least as much as of the link, since they may not know of the limit.
 func (l *Ledger) settleUnowned() {
 	for _, m := range l.Limits {
 		if len(l.Link(m.Of).Awaited) == 0 {
-			l.Link(m.ID).Unowned = 0
+			delete(l.Unclaimed, m.ID)
 		}
+		l.Link(m.ID).Unowned = max(l.Unclaimed[m.ID], l.Link(m.Of).Unowned)
 	}
 }

@@ -78,3 +78,16 @@ func TestTheLaterWordOnALinkWins(t *testing.T) {
 		t.Fatalf("a snapshot reads back as %+v, %v", restored, err)
 	}
 }
+
+func TestALimitAddedWhileAnEdgeIsAwaitedCountsWhatThatEdgeMayHold(t *testing.T) {
+	l := New()
+	first := limited(1, 500, 1, 2)
+	first.Adopt.Limits = nil
+	expect(t, l, first, true, "the first plan")
+	op := checkIn(l, 1, 1, 1)
+	op.CheckIn.Request.Claims = []wire.Claim{{Used: 500}}
+	expect(t, l, op, true, "a claim of half the link")
+	expect(t, l, limited(2, 500), true, "a new limit, all of which the silent edge may be using")
+	expect(t, l, Op{Return: &Transfer{Caller: caller(l, 1), Link: plan.FirstLimit, Total: 500}}, true, "a return")
+	expect(t, l, Op{Grant: &Transfer{Caller: caller(l, 1), Link: plan.FirstLimit, Total: 1000}}, false, "a grant of it")
+}
