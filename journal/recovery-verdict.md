@@ -106,9 +106,10 @@ The model has no refounding, no clocks and one backup, and every fault that was 
 | 8048856 | A start found its log's end missing and was killed. The disk was put back, and the next start of that boot trusted it. | A start with no proof leaves evidence in the mark. |
 | 8088151 | A refounded steward credited each class limit with the edge's whole quota of the link, so a class passed its limit. | An edge claims each limit that it knows by itself. |
 | 20300474 | A steward was refounded after it had turned its fence into quota for kept reservations. The edge claimed that quota, took the new fence to cover them, and spent it again. | Quota that is set aside is not claimed. |
-| 60012237 | A refounded steward fenced only as much of a class's limit as of its link. The link had just been lowered, so that was less than a silent edge held, and the class passed its limit. | All of a limit that nobody has claimed is fenced. |
+| 60012237 | A refounded steward fenced only as much of a class's limit as of its link. The link had just been lowered, so that was less than a silent edge held, and the class passed its limit. | All of a limit that nobody has claimed is fenced too. My first fix dropped the old rule, which a second reader showed is needed for a limit that a silent edge does not know. |
+| 60082094 | A damaged log of plans was left as it was until a newer plan came, so each crash until then cost another fence. | A start writes it afresh. |
 
-The last two came from a mix of faults that is dense in refoundings, at 1 in 2,500 and about 1 in 50,000. The three before them came from 100,000 seeds at 056f201. The only other failure there, 8098405, is a member of a two-member steward that lost synced data, which the guarantees state.
+Seeds 20300474 and 60012237 came from a mix of faults that is dense in refoundings, at 1 in 2,500 and about 1 in 50,000. The three before them came from 100,000 seeds at 056f201. The only other failure there, 8098405, is a member of a two-member steward that lost synced data, which the guarantees state.
 
 For 4069275, claiming in doubt at that one steward would have stopped the overbooking with no fence elsewhere, but would have left `not_found` for the lost admits. So an honest edge that
 restarts cleanly while its steward is dead pays for a fence once that is refounded.
