@@ -61,6 +61,8 @@ others, whose simulations take every core for a minute. It also resumes stopped 
   each write to a peer, or 150 ms for each sync, the woken edge of the hand-off tests got at most 10 admits of 1,250 in 25 s,
   in 8 trials of 84. The link was 98% reserved or more, so no promise was broken. The others seem to use freed slack again
   before a recall reaches them. It is not fixed, and was never seen without added delays.
+- `TestEdgesDieWithUp` failed once with an EOF where it expected a refused connection. Another program had probably been given the killed cluster's control port.
+  `fault` now reports that no cluster is running if the port hangs up, or gives an answer that a cluster would not.
 - A pause inside a raw system call crashes Go, so `verify/shake` leaves out the files that link to the runtime.
 - The two tests of turns fail when they are shaken, since a pause gives the processor away. That is not a fault.
 - Two runs of `verify/e2e` on one machine can meet. `init` claims no ports, so a cluster that `bench --nodes` runs can

@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -10,14 +11,16 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"syscall"
 	"time"
 
 	"headroom/internal/host/pki"
 	"headroom/internal/lab/workload"
 )
 
-const maxControlBytes = 4 << 10
+const (
+	maxControlBytes = 4 << 10
+	faultRefused    = http.StatusUnprocessableEntity
+)
 
 // controlPoint is where a running cluster takes faults, from whoever can read its folder.
 type controlPoint struct {
@@ -46,7 +49,7 @@ func (c *Cluster) serveControl() (io.Closer, error) {
 			err = c.awaitListening(r.Context(), event.Target)
 		}
 		if err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
+			http.Error(w, err.Error(), faultRefused)
 		}
 	})}
 	go func() { _ = server.Serve(listener) }()
@@ -69,17 +72,18 @@ func SendFault(ctx context.Context, dir string, event workload.Event) error {
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+point.Token)
+	// A cluster that was killed leaves its address behind, and any other program may have the port by now.
 	response, err := http.DefaultClient.Do(request)
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		return notRunning(dir)
-	}
 	if err != nil {
-		return err
+		return cmp.Or(ctx.Err(), notRunning(dir))
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxControlBytes))
-	if err != nil || response.StatusCode == http.StatusOK {
+	switch {
+	case err != nil, response.StatusCode == http.StatusOK:
 		return err
+	case response.StatusCode != faultRefused:
+		return notRunning(dir)
 	}
 	return errors.New(strings.TrimSpace(string(text)))
 }
