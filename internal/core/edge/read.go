@@ -147,7 +147,7 @@ func (e *Edge) eventCursor(next uint64) call.EventCursor {
 func (e *Edge) listEvents(r *call.Request) *call.Answer {
 	h, from := &e.history, cmp.Or(r.After, e.eventCursor(e.history.first))
 	switch foreign := from.Stream != h.stream || from.Next > h.next; {
-	case !e.rules().Show, foreign && e.rules().Absent == recovery.CannotKnow:
+	case !e.rules().Release, foreign && e.rules().Absent == recovery.CannotKnow:
 		return e.catchingUp()
 	case foreign:
 		return &elsewhere

@@ -107,9 +107,6 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		Contradicted: func(id unit.StewardID) bool { return trail.Found(replicaLog(id)) == recovery.Contradicts },
 		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
-	if err == nil && logs[planLog].Damaged {
-		n.writePlan(p) // Left as it is, the log would put every later start of this boot in doubt too.
-	}
 	return n, err
 }
 

@@ -126,10 +126,6 @@ func (n *Node) savePlan(p *plan.Plan) {
 		return
 	}
 	n.bidFarewell(newest, p)
-	n.writePlan(p)
-}
-
-func (n *Node) writePlan(p *plan.Plan) {
 	n.plans.saving = append(n.plans.saving, p)
 	n.env.Write(planLog, disk.Frame{Base: true, Trim: true, Data: append([]byte{planFormat}, n.offer(p).Encoded()...)})
 }

@@ -65,8 +65,8 @@ type Rules struct {
 	// Show lets Get, List, Extend, Modify and a repeated Reserve act on live reservations, and lets
 	// them expire. Before that, a backup may know of a release or an extension.
 	Show bool
-	// Release lets a release be acknowledged. Until a steward has checked the run in, another
-	// start from the same log could still take the edge over, and would not know of the release.
+	// Release lets a release be acknowledged, and events be listed. Until a steward has checked the run in,
+	// another start from the same log could still take the edge over, and would not know of either.
 	Release bool
 	Absent  Absence
 }

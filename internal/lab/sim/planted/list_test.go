@@ -70,6 +70,8 @@ var recoveryBugs = []bug{
 		"ledger/apply.go", "a.Mark != r.SeenMark", "!BUG && a.Mark != r.SeenMark"},
 	{"a release is taken before any check-in", check.Revived, "TestAStartThatNoStewardKnowsOfAcknowledgesNoRelease",
 		"edge/change.go", "case !e.rules().Release:", "case !e.rules().Release && (!BUG || !e.rules().Reserve):"},
+	{"events are shown before any check-in", check.BadEvents, "TestAStartThatNoStewardKnowsOfShowsNoEvent",
+		"edge/read.go", "case !e.rules().Release, foreign", "case !e.rules().Release && (!BUG || !e.rules().Show), foreign"},
 	{"an offer outlives a check-in", check.EarlyReclaim, byChaos,
 		"ledger/apply.go", "l.withdrawOffer(c.Node)", "if !BUG { l.withdrawOffer(c.Node) }"},
 	{"an offer keeps nothing", check.EarlyReclaim, "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",

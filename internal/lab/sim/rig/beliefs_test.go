@@ -117,6 +117,33 @@ func TestAStartThatNoStewardKnowsOfAcknowledgesNoRelease(t *testing.T) {
 	})
 }
 
+func TestAStartThatNoStewardKnowsOfShowsNoEvent(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.bystander()
+		original := s.Machines[edge]
+		s.obtain(2*time.Second, "an admit", edge, s.request("out", unit.Mbps, time.Second))
+		s.stop(edge)
+		closed := original.Disk.Image()
+		s.Run(2 * time.Second)
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			return from == edge && (is[*wire.CheckIn](m) || ships(m))
+		}
+		s.Start(edge)
+		s.within(time.Second, "it is vouched for", s.inStage(edge, recovery.Vouched))
+		s.Run(100 * time.Millisecond)
+		s.ask(edge, call.Request{Op: call.ListEvents}) // The expiry would have another time at the next start.
+		original.PowerOff()
+		s.Net.Blocked = nil
+		s.Replace(edge).Disk.RollBack(closed)
+		s.Start(edge)
+		s.expectNoFence()
+		s.Run(100 * time.Millisecond)
+		if a := s.ask(edge, call.Request{Op: call.ListEvents}); a.Outcome != call.OK || len(a.Page.Events) != 2 {
+			s.fatalf("it answers %+v", a)
+		}
+	})
+}
+
 func TestARunThatClosedFromMemoryDoesNotResumeWhenItsDiskComesBack(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
 		edge := s.bystander()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
-	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
@@ -37,25 +36,6 @@ func (s *stage) covet(d time.Duration) {
 	for end := s.Now() + d; s.Now() < end; s.Run(50 * time.Millisecond) {
 		s.ask(s.region("west")[0], onCore(s, most))
 	}
-}
-
-func TestADamagedLogOfPlansCostsOneDoubt(t *testing.T) {
-	evening(t, plan.TrustNever, func(s *stage) {
-		s.refound(s.Plan().Links[core].Steward) // Any change gives the log a plan.
-		edge := s.outsider()
-		m := s.Machines[edge]
-		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.NewPlan](m) }
-		m.Kill()
-		m.Disk.Corrupt(disk.LogID{Kind: disk.Plan})
-		s.Check.Excuse(edge)
-		s.Start(edge)
-		s.Run(2 * time.Second)
-		m.Kill()
-		s.Start(edge)
-		if s.Run(tick); s.Check.Edge(edge).Proof != recovery.SameBoot.String() {
-			s.fatalf("its second start has no proof: %s", s.Check.Edge(edge).Start)
-		}
-	})
 }
 
 func TestAResumedProcessDoesNotSpendWhatItHadReturned(t *testing.T) {
