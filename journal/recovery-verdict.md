@@ -107,7 +107,7 @@ The model has no refounding, no clocks and one backup, and every fault that was 
 | 8088151 | A refounded steward credited each class limit with the edge's whole quota of the link, so a class passed its limit. | An edge claims each limit that it knows by itself. |
 | 20300474 | A steward was refounded after it had turned its fence into quota for kept reservations. The edge claimed that quota, took the new fence to cover them, and spent it again. | Quota that is set aside is not claimed. |
 | 60012237 | A refounded steward fenced only as much of a class's limit as of its link. The link had just been lowered, so that was less than a silent edge held, and the class passed its limit. | All of a limit that nobody has claimed is fenced too. My first fix dropped the old rule, which a second reader showed is needed for a limit that a silent edge does not know. |
-| 60082094 | A damaged log of plans was left as it was until a newer plan came, so each crash until then cost another fence. | A start writes it afresh. |
+| 70036968 | A new run showed an expiry's event before any steward knew of the run. Another start from the same closed log took over with no doubt, and gave that event another time. | Events wait for the first check-in, as releases do. |
 
 Seeds 20300474 and 60012237 came from a mix of faults that is dense in refoundings, at 1 in 2,500 and about 1 in 50,000. The three before them came from 100,000 seeds at 056f201. The only other failure there, 8098405, is a member of a two-member steward that lost synced data, which the guarantees state.
 
@@ -116,6 +116,9 @@ restarts cleanly while its steward is dead pays for a fence once that is refound
 
 Three kinds of failing seed were not fixed, and are stated in the guarantees. They are half or more of a steward's members running twice, one of only two members going back, and a new topology that only a superseded machine had.
 In each, no surviving node has anything to go by.
+
+A damaged log of plans stays damaged until a newer plan comes, and each crash until then costs another fence (seed 60082094). I had a start write it afresh, and took that back within the hour. A second reader showed that
+the damage is evidence: it stops a founder whose replica is damaged too from founding a refounded steward twice. The checker now excuses each start that finds it so, and also one whose trust was only in the lost plan (70043747).
 
 ## An unconfirmed log
 

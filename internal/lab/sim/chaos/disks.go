@@ -253,7 +253,7 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.lostData = true
 	if slices.Contains(logs, disk.LogID{Kind: disk.Plan}) {
 		t.nodes[m.ID].plan = plan.Rank{}
-		t.LostMark(m) // The boot mark proves nothing without the plan, but the other two proofs stand.
+		t.LostPlan(m) // The boot mark proves nothing without the plan, but the other two proofs stand.
 	}
 	if slices.Contains(logs, edgeLog) {
 		t.Check.Excuse(m.ID)

@@ -17,8 +17,10 @@ import (
 var EdgeLog = disk.LogID{Kind: disk.Edge}
 
 // Trusts reports whether a start after a reboot takes the machine's disk at its word.
-func (c *Cluster) Trusts(m *world.Machine) bool {
-	trust := c.Plan().Nodes[m.ID].TrustDisk
+func (c *Cluster) Trusts(m *world.Machine) bool { return trusts(c.Plan(), m) }
+
+func trusts(p *plan.Plan, m *world.Machine) bool {
+	trust := p.Nodes[m.ID].TrustDisk
 	return trust == plan.TrustAlways || trust == plan.TrustIfPhysical && m.Physical
 }
 
@@ -29,6 +31,13 @@ func (c *Cluster) crashed(m *world.Machine) {
 		c.UnsavedCloses++
 	}
 	c.Check.Crashed(m)
+}
+
+// LostPlan is LostMark for a machine that starts from its folder's plan, which may not trust the disk although a later one does.
+func (c *Cluster) LostPlan(m *world.Machine) {
+	if c.LostMark(m); !trusts(c.folders[m.ID], m) && !c.closed[m] {
+		c.Check.Excuse(m.ID)
+	}
 }
 
 // LostMark excuses a machine that cannot resume its run, unless its log is closed or its disk is trusted.

@@ -241,3 +241,33 @@ func TestAnEdgeClaimsOnlyWhatItHeldOfAClassLimit(t *testing.T) {
 		s.obtain(time.Second, "an admit of the other class", other, s.request("home", unit.Mbps, time.Hour))
 	})
 }
+
+func TestAFounderWhoseLogsWereDamagedDoesNotFoundAgain(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		id := s.Plan().Links[core].Steward
+		s.refound(id)
+		s.Run(3 * time.Second)
+		edge := s.Plan().Stewards[id].Founders[1]
+		m := s.Machines[edge]
+		s.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return from == edge || to == edge }
+		m.PowerOff()
+		m.Disk.Corrupt(disk.LogID{Kind: disk.Plan})
+		m.Disk.Corrupt(disk.LogID{Kind: disk.Replica, N: uint32(id)})
+		s.Check.Excuse(edge)
+		for range 2 {
+			s.Start(edge)
+			s.Run(time.Second)
+			m.Kill()
+		}
+		s.Start(edge)
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return (from == edge || to == edge) && !is[*wire.NewPlan](m) && !is[*wire.Ping](m) && !is[*wire.Pong](m)
+		}
+		if s.Run(5 * time.Second); s.Node(edge).Plan().Rank() != s.Plan().Rank() {
+			s.fatalf("it did not get the plan")
+		}
+		if slices.Contains(s.Node(edge).Hosted(), id) {
+			s.fatalf("it founded the steward a second time, with an empty log")
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -89,6 +90,9 @@ func (c *Cluster) Start(id unit.NodeID) { c.StartOn(c.Machines[id]) }
 func (c *Cluster) StartOn(m *world.Machine) {
 	if m.Up() {
 		return
+	}
+	if m.Disk.Damaged(disk.LogID{Kind: disk.Plan}) { // It stays so until a newer plan comes.
+		c.LostPlan(m)
 	}
 	delete(c.closed, m)
 	if err := m.Start(); err != nil {

@@ -254,3 +254,9 @@ func (d *Disk) Install(logs map[disk.LogID]disk.Contents) {
 		l.saved, l.damaged = contents.Frames, contents.Damaged
 	}
 }
+
+// Damaged reports whether a log is corrupt, and has not been written afresh since.
+func (d *Disk) Damaged(id disk.LogID) bool {
+	i, found := d.find(id)
+	return found && d.logs[i].damaged
+}
