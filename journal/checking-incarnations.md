@@ -70,8 +70,9 @@ These limits were added after seeds failed without them. None is a fix: each is 
 
 - While an original still runs, its clone's replicas count as old, because the original may go on committing.
 - A majority of a steward's members never run twice, and so a cluster of one is never cloned. Old and new machines would each elect a leader.
-- Of two voters, one does not go back while it may be the only one with a commit.
-- No machine is replaced while a plan is on its way, since the old machine might be the only one to get it.
+- The newest plan is never lost together with the majority of the steward that orders plans.
+
+Two more were lifted by fixes: one of two voters may now go back, and a machine may be replaced while a plan is on its way ([small-stewards.md](small-stewards.md)).
 
 ## Running many seeds
 

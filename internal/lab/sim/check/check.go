@@ -81,6 +81,7 @@ type process struct {
 	node        Node
 	plans       []*plan.Plan // all that it has been seen with, in order
 	view        view.Edge
+	began       unit.Time
 	applied     map[unit.StewardID]position
 	listing     *listing
 	answered    turn // the latest that has had an answer which rests on the log
@@ -130,7 +131,7 @@ func (c *Checker) process(m *world.Machine) *process {
 	p := c.find(m)
 	if p == nil {
 		e := c.edge(m.ID)
-		p = &process{edge: e, machine: m, incarnation: e.incarnations[len(e.incarnations)-1], applied: map[unit.StewardID]position{}}
+		p = &process{edge: e, machine: m, began: c.world.Time(), incarnation: e.incarnations[len(e.incarnations)-1], applied: map[unit.StewardID]position{}}
 		e.processes = append(e.processes, p)
 	}
 	return p
@@ -145,7 +146,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	before := p.view
 	p.node, p.view = n, n.Edge()
 	p.readPlan()
-	if p.at(recovery.Restoring) && c.lostItsWitness(&before) {
+	if p.at(recovery.Restoring) && c.lostItsWitness(p, &before) {
 		c.Excuse(m.ID)
 	}
 	c.follow(p)

@@ -61,11 +61,14 @@ func (p *process) unsure() bool { return p.edge.excused && !p.at(recovery.Servin
 
 // lostItsWitness reports whether a new run had yet to check in at a steward that has not heard from
 // its edge since it was refounded. That steward cannot say whether another run has followed the log.
-func (c *Checker) lostItsWitness(v *view.Edge) bool {
+// An earlier run's check-in that arrives after this process began may come after the steward has refused this one.
+func (c *Checker) lostItsWitness(p *process, v *view.Edge) bool {
 	starting := v.Stage == recovery.Unvouched.String() || v.Stage == recovery.Vouched.String() || v.Stage == recovery.CheckingIn.String()
 	return starting && slices.ContainsFunc(v.Accounts, func(a view.Account) bool {
 		generation, books := c.plan.Stewards[a.Steward].Generation, c.Ledger(a.Steward)
-		known := books.Generation == generation && slices.ContainsFunc(books.Edges, func(s view.Standing) bool { return s.Node == v.Node })
+		known := books.Generation == generation && slices.ContainsFunc(books.Edges, func(s view.Standing) bool {
+			return s.Node == v.Node && (c.stewards[a.Steward].opened[v.Node] <= p.began || s.Heard.Run == v.Saved.Run)
+		})
 		return !a.CheckedIn && generation > 0 && !known
 	})
 }

@@ -25,6 +25,7 @@ type steward struct {
 	at      position
 	view    view.Steward
 	digests map[position]uint64
+	opened  map[unit.NodeID]unit.Time // when this generation first had each edge's account
 }
 
 // readLedger compares a replica's ledger with the others', if it has moved.
@@ -48,6 +49,13 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 	if at.after(s.at) {
 		if at.generation == s.at.generation {
 			c.compare(&s.view, &v)
+		} else {
+			clear(s.opened)
+		}
+		for _, e := range v.Edges {
+			if _, known := s.opened[e.Node]; !known {
+				s.opened[e.Node] = c.world.Time()
+			}
 		}
 		s.at, s.view = at, v
 		for i := range v.Links {

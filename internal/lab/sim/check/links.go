@@ -118,7 +118,7 @@ func (c *Checker) adopt(p *plan.Plan) {
 		c.recountAll()
 	}
 	for len(c.stewards) < len(p.Stewards) {
-		c.stewards = append(c.stewards, &steward{digests: map[position]uint64{}})
+		c.stewards = append(c.stewards, &steward{digests: map[position]uint64{}, opened: map[unit.NodeID]unit.Time{}})
 	}
 }
 
