@@ -110,3 +110,23 @@ The product gained rules that no trial met, so six trials were added. Three of t
 
 The second refounding in `refounds` takes 11 s, because the command waits for four dead or paused edges. The sleeper's horizon has passed by then,
 so only `ruins` and `latecomers` test a refounded steward's fence for an absent holder.
+
+## The run on 1270119
+
+All 29 trials ran once, on a quiet 32-core machine, in 5 min 36 s, and the exit code was 4. There was no wrong answer and no missed target of time in 7,729,709 calls.
+None of 398,530 settled first tries was falsely rejected. Counting only what was live, 482 were, and 422 of those were in `trusted`; we did not look into why. The thin link had 17,214.
+Alone, `quiet` had a p99 of 2.1 ms, and 2.2 ms cut off. Six trials at once made the disk too slow to judge that in the others, whose p99 was 5.8 to 27 ms.
+
+Both documented limits were met. In `outages` a dead edge's quota came back 12 s past its horizon, which cost 249 false rejects that are not in the count above.
+In `trusted`, 33 repeats of live ids were rejected with `CATCHING_UP`. A stopped edge's last quota was back 1.1 s after its last expiry.
+
+## Reading the changes to tests
+
+Every change to a test, to the checker and to the restraints on chaos was read by someone who had not written it. Reading the product's fixes beside them found two faults that chaos had not.
+
+| The fix | What it broke | Why chaos missed it |
+| --- | --- | --- |
+| A class's limit was fenced by what nobody had claimed of it. | A limit that was added while an edge was awaited no longer counted what that edge might hold. | The checker allows the highest limit that a class has ever had, so it cannot see that a new or lowered one fails to bind. |
+| A damaged log of plans was written afresh. | The damage was what stopped a founder from founding a refounded steward twice. | It takes two damaged logs and two starts, and one such founder breaks no promise. |
+
+Both now have a test. The first was mended, and the second was taken back.
