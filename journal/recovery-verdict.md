@@ -108,6 +108,7 @@ The model has no refounding, no clocks and one backup, and every fault that was 
 | 20300474 | A steward was refounded after it had turned its fence into quota for kept reservations. The edge claimed that quota, took the new fence to cover them, and spent it again. | Quota that is set aside is not claimed. |
 | 60012237 | A refounded steward fenced only as much of a class's limit as of its link. The link had just been lowered, so that was less than a silent edge held, and the class passed its limit. | All of a limit that nobody has claimed is fenced too. My first fix dropped the old rule, which a second reader showed is needed for a limit that a silent edge does not know. |
 | 70036968 | A new run showed an expiry's event before any steward knew of the run. Another start from the same closed log took over with no doubt, and gave that event another time. | Events wait for the first check-in, as releases do. |
+| 80089855 | The fix for 8048856 left evidence in the mark even for a start that lacked only trust. After a kill, the disk then counted as new, and did not found a steward that needed it. | Only real evidence is left in the mark. |
 
 Seeds 20300474 and 60012237 came from a mix of faults that is dense in refoundings, at 1 in 2,500 and about 1 in 50,000. The three before them came from 100,000 seeds at 056f201. The only other failure there, 8098405, is a member of a two-member steward that lost synced data, which the guarantees state.
 

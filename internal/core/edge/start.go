@@ -49,13 +49,14 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	e.disk.memo = recall[clock.Memo](c.Boot, clockKey)
 	e.clock = clock.Resume(now, e.watermark, e.disk.memo, c.Rand)
 	e.restorer.marked = recall[unit.Mark](c.Boot, tipLog)
-	e.recovery = recovery.Start(recovery.Facts{
+	facts := recovery.Facts{
 		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, PutBack: c.PutBack, Trusted: e.distrust() == "",
 		Contested: c.Boot.Contested, EdgeLog: c.Trail.Found(commitlog.ID), PlanLog: c.Trail.Found(disk.LogID{Kind: disk.Plan}),
 		Marked: e.restorer.marked, Tip: readTip(logs[tipLog]),
-	}, e.clock, c.Rand, e.saveState)
+	}
+	e.recovery = recovery.Start(facts, e.clock, c.Rand, e.saveState)
 	e.log = commitlog.New(e.env, e.recovery.Head().Pos)
-	if e.recovery.Verdict().Proof == recovery.NoProof {
+	if e.recovery.Verdict().Proof == recovery.NoProof && !facts.OnlyUntrusted() {
 		e.trail.Void(commitlog.ID) // Whatever spoke against this log may be gone by the next start.
 	}
 	e.trail.BelieveWrites(commitlog.ID)

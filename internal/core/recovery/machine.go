@@ -51,7 +51,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 	case m.verdict.Proof == SameBoot:
 	case m.verdict.Proof == NoProof:
 		born := r.Born
-		if m.beginIncarnation(); f.onlyUntrusted() {
+		if m.beginIncarnation(); f.OnlyUntrusted() {
 			r.Born = born
 		}
 	case f.Record == nil:

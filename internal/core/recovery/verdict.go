@@ -74,9 +74,9 @@ func (f *Facts) objection() string {
 	return ""
 }
 
-// onlyUntrusted reports whether a start with no proof lacks nothing but trust, as after a virtual
+// OnlyUntrusted reports whether a start with no proof lacks nothing but trust, as after a virtual
 // machine's power loss. The history of such a disk goes on, so it still founds the stewards that it was to found.
-func (f *Facts) onlyUntrusted() bool {
+func (f *Facts) OnlyUntrusted() bool {
 	return !f.Trusted && !f.Copied && f.PlanLog != Contradicts && f.objection() == ""
 }
 

@@ -15,5 +15,5 @@ var memberBugs = []bug{
 	{"an old roster is believed without a canvass", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
 		"replica/canvass.go", "!count.allAnswered || count.blocking ||", "BUG || !count.allAnswered || count.blocking ||"},
 	{"a power loss makes a founder's disk new", check.Stuck, "TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward",
-		"recovery/machine.go", "f.onlyUntrusted() {", "!BUG && f.onlyUntrusted() {"},
+		"recovery/machine.go", "f.OnlyUntrusted() {", "!BUG && f.OnlyUntrusted() {"},
 }

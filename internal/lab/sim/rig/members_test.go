@@ -191,25 +191,36 @@ func TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward(t *testing
 			}
 		}
 	})
-	t.Run("when it is ordered later", func(t *testing.T) {
-		evening(t, plan.TrustNever, func(s *stage) {
-			id, arbiters := s.Plan().Links[north].Steward, s.members(plan.Arbiter)
-			next, err := placement.Refound(s.Plan(), id, arbiters, s.Time())
-			if err != nil {
-				s.fatalf("%v", err)
-			}
-			founders := next.Stewards[id].Founders
-			for _, founder := range founders {
-				s.Machines[founder].Crash(powerLoss)
-			}
-			s.propose(next)
-			s.Run(time.Second)
-			s.startAll(founders...)
-			if !s.Await(5*time.Second, tick, func() bool { return s.Check.Ledger(id).Generation > 0 }) {
-				s.Check.Fail(check.Stuck, "the steward has no leader, although no founder has lost anything")
-			}
-		})
-	})
+	later := func(killed bool) func(*testing.T) {
+		return func(t *testing.T) {
+			evening(t, plan.TrustNever, func(s *stage) {
+				id, arbiters := s.Plan().Links[north].Steward, s.members(plan.Arbiter)
+				next, err := placement.Refound(s.Plan(), id, arbiters, s.Time())
+				if err != nil {
+					s.fatalf("%v", err)
+				}
+				founders := next.Stewards[id].Founders
+				for _, founder := range founders {
+					m := s.Machines[founder]
+					if m.Crash(powerLoss); killed {
+						m.Disk.SetHealth(world.Full)
+						s.Start(founder)
+						s.Run(tick)
+						m.Kill()
+						m.Disk.SetHealth(world.Healthy)
+					}
+				}
+				s.propose(next)
+				s.Run(time.Second)
+				s.startAll(founders...)
+				if !s.Await(5*time.Second, tick, func() bool { return s.Check.Ledger(id).Generation > 0 }) {
+					s.Check.Fail(check.Stuck, "the steward has no leader, although no founder has lost anything")
+				}
+			})
+		}
+	}
+	t.Run("when it is ordered later", later(false))
+	t.Run("and are killed before they have saved their doubt", later(true))
 }
 
 func TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand(t *testing.T) {
