@@ -6,7 +6,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -41,7 +40,7 @@ type Ledger struct {
 	// Unowned is when a refounded steward stops waiting for edges to claim what they use.
 	Unowned Deadline
 	// Unclaimed is how much of each limit those edges have yet to claim.
-	Unclaimed map[unit.LinkID]unit.Kbps `cbor:",omitempty"`
+	Unclaimed []wire.Amount `cbor:",omitempty"`
 
 	// Ordered is the newest plan, on the Arbiter only.
 	Ordered *plan.Plan
@@ -129,7 +128,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.Fences, c.Offers, c.Forfeited = slices.Clone(l.Fences), slices.Clone(l.Offers), slices.Clone(l.Forfeited)
-	c.Links, c.Accounts, c.Unclaimed = nil, nil, maps.Clone(l.Unclaimed)
+	c.Links, c.Accounts, c.Unclaimed = nil, nil, slices.Clone(l.Unclaimed)
 	for _, link := range l.Links {
 		twin := *link
 		twin.Awaited = slices.Clone(link.Awaited)

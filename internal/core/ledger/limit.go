@@ -98,10 +98,13 @@ func (l *Ledger) claimLimits(a *Account, c *CheckIn) {
 }
 
 func (l *Ledger) addUnclaimed(limit unit.LinkID, amount unit.Kbps) {
-	if l.Unclaimed == nil {
-		l.Unclaimed = map[unit.LinkID]unit.Kbps{}
-	}
-	l.Unclaimed[limit] = max(0, l.Unclaimed[limit]+amount)
+	sum := max(0, wire.AmountOf(l.Unclaimed, limit)+amount)
+	l.dropUnclaimed(limit)
+	l.Unclaimed = append(l.Unclaimed, wire.Amount{Link: limit, Kbps: sum})
+}
+
+func (l *Ledger) dropUnclaimed(limit unit.LinkID) {
+	l.Unclaimed = slices.DeleteFunc(l.Unclaimed, func(a wire.Amount) bool { return a.Link == limit })
 }
 
 // settleUnowned works out how much of each limit a refounded steward keeps for the edges that it awaits.
@@ -110,8 +113,8 @@ func (l *Ledger) addUnclaimed(limit unit.LinkID, amount unit.Kbps) {
 func (l *Ledger) settleUnowned() {
 	for _, m := range l.Limits {
 		if len(l.Link(m.Of).Awaited) == 0 {
-			delete(l.Unclaimed, m.ID)
+			l.dropUnclaimed(m.ID)
 		}
-		l.Link(m.ID).Unowned = max(l.Unclaimed[m.ID], l.Link(m.Of).Unowned)
+		l.Link(m.ID).Unowned = max(wire.AmountOf(l.Unclaimed, m.ID), l.Link(m.Of).Unowned)
 	}
 }
