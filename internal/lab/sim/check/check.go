@@ -70,7 +70,8 @@ type edge struct {
 	excusedAt    unit.Time // the last time that it did, or that the edge was seen on another machine
 	settled      bool      // an incarnation that began after that has checked in everywhere
 	lastSeen     *world.Machine
-	forfeited    bool // an operator has had its quota taken
+	switchedAt   unit.Time // lastSeen last changed then
+	forfeited    bool      // an operator has had its quota taken
 }
 
 // process is what the checker knows of one running process.

@@ -78,12 +78,13 @@ func (c *Checker) lostItsWitness(p *process, v *view.Edge) bool {
 func (c *Checker) checkDoubt(p *process) {
 	e := p.edge
 	if e.lastSeen != nil && e.lastSeen != p.machine {
-		e.excusedAt, e.settled = c.world.Time(), false
+		e.excusedAt, e.switchedAt, e.settled = c.world.Time(), c.world.Time(), false
 	}
 	e.lastSeen = p.machine
 	switch {
 	case !e.excused && p.at(recovery.Restoring, recovery.InDoubt, recovery.Superseded):
 		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d, but it is %s", e.id, p.view.Stage)
+	case p.at(recovery.Superseded) && e.switchedAt > p.began: // Another machine has run beside it, and may have the later date.
 	case e.settled && p.at(recovery.Restoring, recovery.Superseded):
 		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d since its last doubt, but it is %s: %s", e.id, p.view.Stage, p.view.Start)
 	case p.at(recovery.Serving, recovery.InDoubt) && p.view.Proof == recovery.NoProof.String() && p.incarnation.first > e.excusedAt:
