@@ -120,6 +120,13 @@ Alone, `quiet` had a p99 of 2.1 ms, and 2.2 ms cut off. Six trials at once made 
 Both documented limits were met. In `outages` a dead edge's quota came back 12 s past its horizon, which cost 249 false rejects that are not in the count above.
 In `trusted`, 33 repeats of live ids were rejected with `CATCHING_UP`. A stopped edge's last quota was back 1.1 s after its last expiry.
 
+## The run on 647672a
+
+All 29 trials ran once more, in 5 min 41 s, and the exit code was 1, because `fibre-cuts` failed. Its `link-down` chose an edge that had just been cut off and did not yet know it,
+and gave up after 10 s without trying another, although the steward had a leader. So the link never went down: judged afterwards, that record has no wrong answer, and 772 `slow-move`s. We did not run it again.
+
+The other 28 met only the two documented limits in 7,472,040 calls, and none of their 386,767 settled first tries was falsely rejected. Alone, `quiet` had a p99 of 3.1 ms, and 2.8 ms cut off.
+
 ## Reading the changes to tests
 
 Every change to a test, to the checker and to the restraints on chaos was read by someone who had not written it. Reading the product's fixes beside them found two faults that chaos had not.
