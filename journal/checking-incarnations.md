@@ -74,6 +74,23 @@ These limits were added after seeds failed without them. None is a fix: each is 
 
 Two more were lifted by fixes: one of two voters may now go back, and a machine may be replaced while a plan is on its way ([small-stewards.md](small-stewards.md)).
 
+## Sweeps of 100,000 fresh seeds
+
+Each sweep ran on the fixes of the one before, with a quarter of its seeds dense in refoundings. [recovery-verdict.md](recovery-verdict.md) has the product's faults.
+
+| Commit | First seed | The product | The harness |
+| --- | --- | --- | --- |
+| d8f341d | 50,000,000 | Two needless doubts from an old standing | Twice, the newest plan was lost with the first steward, which is a stated limit. |
+| 416c495 | 60,000,000 | A class passed its limit. A damaged log of plans cost a second fence, which was left so. | A reply's age went by the peer's corrected clock. |
+| ef290d5 | 70,000,000 | An event was shown before any check-in. | Trust that only a lost plan stated was still counted. |
+| 96ebb95 | 80,000,000 | A founder took its disk for new, and a steward had no leader. | A refusal was judged by what the steward learnt afterwards. |
+| 556fe0b | 90,000,000 | None | A run was not allowed to be superseded by a machine beside it. |
+
+No link was overbooked in these 500,000. Three of the harness's six false alarms came from the new rule that an excuse pays for one doubt.
+That rule also found the product's needless doubts, so it stays.
+
+Two of my fixes were wrong at first, and a second reader caught both by reading, where the seeds had passed. A third put a map into the ledger, whose encoding has no fixed order, and only the test of exact replay showed that.
+
 ## Running many seeds
 
 One process on 14 threads made 27 seeds a second on a crowded machine. Single-threaded processes that collect less often made about 130 on 14 cores
