@@ -74,6 +74,16 @@ func (a *admin) close() {
 	_ = a.Close() // Nothing that the command did depends on it.
 }
 
+// tryAnotherEdge sends later calls through another edge, unless the operator has named this one or no other answers.
+// An edge that has just been cut off does not know it yet, so anyEdge may have picked it.
+func (a *admin) tryAnotherEdge() {
+	a.to.avoid = a.name
+	if other, err := connectAdmin(a.cmd, a.to); err == nil {
+		a.close()
+		a.connection, a.http = other.connection, other.http
+	}
+}
+
 // withAdmin connects, runs a change, and prints its result if JSON is wanted.
 func withAdmin(cmd *cobra.Command, to *target, run func(*admin) error) error {
 	a, err := connectAdmin(cmd, to)

@@ -57,6 +57,7 @@ const anyEdgeUsage = "ask through the edge with this `ID` (default any that answ
 // connection is an open line to one edge.
 type connection struct {
 	*client.Client
+	name       string
 	url        string
 	options    client.Options
 	credential pki.Credential
@@ -68,7 +69,7 @@ func (t *target) dial(name, address string) (*connection, error) {
 	if err != nil {
 		return nil, usageError{err}
 	}
-	c := &connection{url: u.String()}
+	c := &connection{name: name, url: u.String()}
 	path := t.credential
 	if path == "" && (u.Scheme == "https" || t.credentialName == nodedir.AdminFile) {
 		path = filepath.Join(t.dir, t.credentialName)
