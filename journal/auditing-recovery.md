@@ -137,3 +137,6 @@ Every change to a test, to the checker and to the restraints on chaos was read b
 | A damaged log of plans was written afresh. | The damage was what stopped a founder from founding a refounded steward twice. | It takes two damaged logs and two starts, and one such founder breaks no promise. |
 
 Both now have a test. The first was mended, and the second was taken back.
+
+`link-down` and `link-up` now give one edge 3 s and then try another. `fibre-cuts` alone then ran once on 046369a, on a loaded machine, with every answer right and its latency not judged.
+The other commands that change the cluster still keep to the first edge that they pick.

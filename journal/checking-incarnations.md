@@ -86,7 +86,10 @@ Each sweep ran on the fixes of the one before, with a quarter of its seeds dense
 | 96ebb95 | 80,000,000 | A founder took its disk for new, and a steward had no leader. | A refusal was judged by what the steward learnt afterwards. |
 | 556fe0b | 90,000,000 | None | A run was not allowed to be superseded by a machine beside it. |
 
-No link was overbooked in these 500,000. Three of the harness's six false alarms came from the new rule that an excuse pays for one doubt.
+A sixth sweep, at 647672a from seed 100,000,000, had one failure, which is not fixed. In seed 100047420 a steward is refounded on a single edge, and a replaced machine of that edge boots 20 ms later and founds it too.
+Their ledgers then differ. That is the stated limit of a steward with one member, and the seed still fails.
+
+No link was overbooked in the first five sweeps. Three of the harness's six false alarms came from the new rule that an excuse pays for one doubt.
 That rule also found the product's needless doubts, so it stays.
 
 Two of my fixes were wrong at first, and a second reader caught both by reading, where the seeds had passed. A third put a map into the ledger, whose encoding has no fixed order, and only the test of exact replay showed that.
