@@ -24,7 +24,7 @@ const (
 // Step is one difference between two plans.
 type Step struct {
 	Verb   Verb   `json:"verb"`
-	Kind   string `json:"kind"` // setting, link, edge, path, steward, token, ca or fence
+	Kind   string `json:"kind"` // setting, link, edge, steward machine, path, steward, token, ca or fence
 	Name   string `json:"name"` // a path's is EDGE/PATH
 	Detail string `json:"detail,omitempty"`
 }
@@ -51,6 +51,7 @@ func Compare(old, next *plan.Plan) Diff {
 	var d Diff
 	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
 	d.altered("setting", "lease", "", topology.FormatDuration(old.Lease), topology.FormatDuration(next.Lease))
+	d.altered("setting", "wait", "", topology.FormatDuration(old.Wait), topology.FormatDuration(next.Wait))
 	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))
 	d.altered("setting", "feature version", "", fmt.Sprint(old.FeatureVersion()), fmt.Sprint(next.FeatureVersion()))
 	d.tokens(old.Tokens, next.Tokens)
@@ -127,27 +128,31 @@ func labelsText(labels []plan.Label) string {
 }
 
 func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
+	kind, leaving := is.Kind(), "admits nothing more, and drains until it is retired"
+	if is.StewardMachine {
+		leaving = "hands over its stewards, and can then be retired"
+	}
 	switch {
 	case was.Name == "":
-		d.add(Add, "edge", is.Name, "in region "+is.Region)
+		d.add(Add, kind, is.Name, "in region "+is.Region)
 		was.Region, was.PeerAddr, was.APIAddr = is.Region, is.PeerAddr, is.APIAddr
 		was.TrustDisk, was.Steward, was.Labels = is.TrustDisk, is.Steward, is.Labels
 	case was.State == is.State:
 	case is.State == plan.Active:
-		d.add(Add, "edge", is.Name, "stops draining")
+		d.add(Add, kind, is.Name, "stops draining")
 	case is.State == plan.Draining:
-		d.add(Remove, "edge", is.Name, "admits nothing more, and drains until it is retired")
+		d.add(Remove, kind, is.Name, leaving)
 		return
 	default:
-		d.add(Remove, "edge", is.Name, "retired")
+		d.add(Remove, kind, is.Name, "retired")
 		return
 	}
-	d.altered("edge", is.Name, "region", was.Region, is.Region)
-	d.altered("edge", is.Name, "peer address", was.PeerAddr, is.PeerAddr)
-	d.altered("edge", is.Name, "api address", was.APIAddr, is.APIAddr)
-	d.altered("edge", is.Name, "trust_disk", topology.FormatTrust(was.TrustDisk), topology.FormatTrust(is.TrustDisk))
-	d.altered("edge", is.Name, "steward", topology.FormatPreference(was.Steward), topology.FormatPreference(is.Steward))
-	d.altered("edge", is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
+	d.altered(kind, is.Name, "region", was.Region, is.Region)
+	d.altered(kind, is.Name, "peer address", was.PeerAddr, is.PeerAddr)
+	d.altered(kind, is.Name, "api address", was.APIAddr, is.APIAddr)
+	d.altered(kind, is.Name, "trust_disk", topology.FormatTrust(was.TrustDisk), topology.FormatTrust(is.TrustDisk))
+	d.altered(kind, is.Name, "steward", topology.FormatPreference(was.Steward), topology.FormatPreference(is.Steward))
+	d.altered(kind, is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
 
 	route := func(p *plan.Plan, path plan.Path) string {
 		name := func(id unit.LinkID) string { return p.Links[id].Name }

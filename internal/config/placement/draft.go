@@ -30,13 +30,15 @@ func newDraft(old *plan.Plan) *draft {
 
 // follow copies what the operator decides.
 func (d *draft) follow(t *topology.Topology) error {
-	d.next.MaxTTL, d.next.Lease = t.MaxTTL, t.Lease
+	d.next.MaxTTL, d.next.Lease, d.next.Wait = t.MaxTTL, t.Lease, t.Wait
 	d.next.Classes = t.Classes
 	linkIDs, err := d.followLinks(t)
 	if err != nil {
 		return err
 	}
-	d.followEdges(t, linkIDs)
+	if err := d.followNodes(t, linkIDs); err != nil {
+		return err
+	}
 	d.findSharers()
 	return nil
 }
@@ -50,7 +52,7 @@ func (d *draft) place(now unit.Time) {
 	d.assignNeighbours()
 }
 
-func (d *draft) followEdges(t *topology.Topology, linkIDs []unit.LinkID) {
+func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 	known := map[string]int{}
 	for id := range d.next.Nodes {
 		if n := &d.next.Nodes[id]; n.State != plan.Retired {
@@ -58,13 +60,17 @@ func (d *draft) followEdges(t *topology.Topology, linkIDs []unit.LinkID) {
 			n.State, n.Paths = plan.Draining, nil
 		}
 	}
-	for _, e := range t.Edges {
+	for i, e := range t.Nodes() {
+		machine := i >= len(t.Edges)
 		id, ok := known[e.ID]
 		if !ok {
 			id = len(d.next.Nodes)
-			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID})
+			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID, StewardMachine: machine})
 		}
 		n := &d.next.Nodes[id]
+		if n.StewardMachine != machine {
+			return fmt.Errorf("%s %s cannot move between edges and stewards; give the new one another id, or retire the old one first", n.Kind(), n.Name)
+		}
 		n.State, n.Region = plan.Active, e.Region
 		n.PeerAddr, n.APIAddr = cmp.Or(e.Peer, n.PeerAddr), cmp.Or(e.API, n.APIAddr)
 		n.TrustDisk, n.Steward, n.Labels = cmp.Or(e.TrustDisk, t.TrustDisk), e.Steward, e.Labels
@@ -72,6 +78,7 @@ func (d *draft) followEdges(t *topology.Topology, linkIDs []unit.LinkID) {
 			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs), Protect: renumber(p.Protect, linkIDs)})
 		}
 	}
+	return nil
 }
 
 func (d *draft) findSharers() {
@@ -104,10 +111,10 @@ func (d *draft) checkAddresses() error {
 			continue
 		}
 		if other, taken := names[strings.ToLower(n.Name)]; taken {
-			return fmt.Errorf("edge %s differs only in letter case from %s, which is not retired", n.Name, other)
+			return fmt.Errorf("%s %s differs only in letter case from %s, which is not retired", n.Kind(), n.Name, other)
 		}
 		if other, taken := addresses[n.PeerAddr]; taken && n.PeerAddr != "" {
-			return fmt.Errorf("edge %s has the peer address %s of %s, which is not retired", n.Name, n.PeerAddr, other)
+			return fmt.Errorf("%s %s has the peer address %s of %s, which is not retired", n.Kind(), n.Name, n.PeerAddr, other)
 		}
 		names[strings.ToLower(n.Name)], addresses[n.PeerAddr] = n.Name, n.Name
 	}

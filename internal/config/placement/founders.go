@@ -12,9 +12,12 @@ import (
 // they have the least choice.
 func (d *draft) foundStewards(now unit.Time) {
 	// A node that joins a running cluster starts with an empty disk, which can found nothing.
-	candidates := activeNodes(d.next)
+	candidates := d.next.Hosts()
 	if len(d.old.Nodes) > 0 {
 		candidates = keep(candidates, func(id unit.NodeID) bool { return int(id) < len(d.old.Nodes) })
+	}
+	if len(candidates) == 0 { // Every host is new. The old ones found it, and hand it over with the others.
+		candidates = d.old.Hosts()
 	}
 	h := newHosts(d.next, candidates)
 	for _, regional := range []bool{true, false} {

@@ -178,7 +178,7 @@ func (d *draft) reuseNumbers() {
 		ids[len(d.old.Links)+i] = id
 	}
 	for _, n := range d.next.Nodes {
-		for i, p := range n.Paths { // The paths are the draft's own, since followEdges made them.
+		for i, p := range n.Paths { // The paths are the draft's own, since followNodes made them.
 			n.Paths[i].Links, n.Paths[i].Protect = renumber(p.Links, ids), renumber(p.Protect, ids)
 		}
 	}

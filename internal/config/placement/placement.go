@@ -71,7 +71,8 @@ func Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Plan, error) 
 		return old, nil
 	}
 	t := Topology(old)
-	t.Edges = slices.DeleteFunc(t.Edges, func(e topology.Edge) bool { return e.ID == n.Name })
+	named := func(e topology.Edge) bool { return e.ID == n.Name }
+	t.Edges, t.Stewards = slices.DeleteFunc(t.Edges, named), slices.DeleteFunc(t.Stewards, named)
 	if len(t.Edges) == 0 {
 		return nil, fmt.Errorf("%s is the cluster's last edge", n.Name)
 	}
@@ -102,9 +103,9 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 	next := newDraft(old).next
 	s := &next.Stewards[steward]
 	s.Founders = nil // so that they do not count as load
-	alive := keep(activeNodes(next), func(id unit.NodeID) bool { return !slices.Contains(dead, id) })
+	alive := keep(next.Hosts(), func(id unit.NodeID) bool { return !slices.Contains(dead, id) })
 	if len(alive) == 0 {
-		return nil, errors.New("no edge is left to found the steward on")
+		return nil, errors.New("no node that may host the steward is left to found it on; add one with headroom apply")
 	}
 	s.Founders = newHosts(next, alive).founders(s.Region)
 	s.Generation++
@@ -114,7 +115,7 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 
 // Topology returns the network that a plan describes, without what has been removed from it.
 func Topology(p *plan.Plan) *topology.Topology {
-	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Classes: p.Classes}
+	t := &topology.Topology{MaxTTL: p.MaxTTL, Lease: p.Lease, Wait: p.Wait, Classes: p.Classes}
 	indexes := make([]unit.LinkID, len(p.Links))
 	for id, l := range p.Links {
 		if l.Capacity > 0 {
@@ -131,13 +132,17 @@ func Topology(p *plan.Plan) *topology.Topology {
 		for _, path := range n.Paths {
 			e.Paths = append(e.Paths, topology.Path{Name: path.Name, Links: renumber(path.Links, indexes), Protect: renumber(path.Protect, indexes)})
 		}
-		t.Edges = append(t.Edges, e)
+		if n.StewardMachine {
+			t.Stewards = append(t.Stewards, e)
+		} else {
+			t.Edges = append(t.Edges, e)
+		}
 	}
-	// A setting that every edge has is written once, so that edges added to the file get it too.
-	if trust := t.Edges[0].TrustDisk; !slices.ContainsFunc(t.Edges, func(e topology.Edge) bool { return e.TrustDisk != trust }) {
+	// A setting that every node has is written once, so that edges added to the file get it too.
+	if trust := t.Edges[0].TrustDisk; !slices.ContainsFunc(t.Nodes(), func(e topology.Edge) bool { return e.TrustDisk != trust }) {
 		t.TrustDisk = trust
-		for i := range t.Edges {
-			t.Edges[i].TrustDisk = plan.TrustIfPhysical
+		for i := range len(t.Edges) + len(t.Stewards) {
+			t.Node(unit.NodeID(i)).TrustDisk = plan.TrustIfPhysical
 		}
 	}
 	return t

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -32,8 +33,8 @@ func readFile(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(f, MaxFileBytes+1))
 }
 
-// LoadAddresses reads only the id, region and api of each edge, from a topology or any other file that
-// lists edges as a topology does.
+// LoadAddresses reads only the id, region and api of each edge and then each steward machine, from a
+// topology or any other file that lists them as a topology does.
 func LoadAddresses(path string) ([]Edge, error) {
 	data, err := readFile(path)
 	if err != nil {
@@ -52,7 +53,8 @@ func LoadAddresses(path string) ([]Edge, error) {
 		return nil
 	}
 	var edges []Edge
-	for _, n := range w.list(find(root, "the file", "edges"), "edges", MaxEdges) {
+	listed := w.list(find(root, "the file", "edges"), "edges", MaxEdges)
+	for _, n := range slices.Concat(listed, w.list(find(root, "the file", "stewards"), "stewards", MaxStewards)) {
 		var e Edge
 		for key, field := range map[string]*string{"id": &e.ID, "region": &e.Region, "api": &e.API} {
 			*field, _ = w.text(find(n, "an edge", key), key)
@@ -86,14 +88,21 @@ type parser struct {
 	addressLines map[string]int
 	wasLines     map[string]int
 	hops         int
-	regionless   []*node // edges
+	regionless   []nodeEntry
+}
+
+// nodeEntry is where a file describes an edge or a steward machine.
+type nodeEntry struct {
+	entry *node
+	kind  string
 }
 
 func (p *parser) file(root *node) {
-	f := p.fields(root, "the topology", []string{"max_ttl", "links", "edges"}, "lease", "trust_disk", "classes")
+	f := p.fields(root, "the topology", []string{"max_ttl", "links", "edges"}, "lease", "wait", "trust_disk", "classes", "stewards")
 	p.out.MaxTTL = p.duration(f["max_ttl"], "max_ttl")
 	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
 	p.out.TrustDisk = p.trust(f["trust_disk"])
+	p.out.Wait = p.wait(f["wait"])
 	p.classes(f["classes"])
 	for _, n := range p.list(f["links"], "links", MaxLinks) {
 		p.link(n)
@@ -101,12 +110,29 @@ func (p *parser) file(root *node) {
 	for _, n := range p.list(f["edges"], "edges", MaxEdges) {
 		p.edge(n)
 	}
+	for _, n := range p.list(f["stewards"], "stewards", MaxStewards) {
+		p.stewardMachine(n)
+	}
 	// A forgotten region would quietly become one of its own, with stewards and backups to match.
-	if len(p.regionless) < len(p.out.Edges) {
-		for _, n := range p.regionless {
-			p.fail(n, "this edge has no region, but others have one")
+	if len(p.regionless) < len(p.out.Edges)+len(p.out.Stewards) {
+		for _, r := range p.regionless {
+			p.fail(r.entry, "this %s has no region, but others have one", r.kind)
 		}
 	}
+}
+
+func (p *parser) wait(n *node) time.Duration {
+	s, ok := p.text(n, "wait")
+	if !ok {
+		return 0
+	}
+	d, err := ParseDuration(s)
+	if err != nil {
+		p.fail(n, "wait: %v", err)
+	} else if d < 0 || d > call.MaxWait {
+		p.fail(n, "wait: %.40q is not between 0s and %v", s, call.MaxWait)
+	}
+	return d
 }
 
 func (p *parser) duration(n *node, key string) time.Duration {
@@ -152,27 +178,37 @@ func (p *parser) link(n *node) {
 	p.out.Links = append(p.out.Links, link)
 }
 
+func (p *parser) stewardMachine(n *node) {
+	f := p.fields(n, "a steward machine", []string{"id"}, "region", "peer", "api", "trust_disk", "labels")
+	p.out.Stewards = append(p.out.Stewards, p.node(n, "steward machine", f))
+}
+
 func (p *parser) edge(n *node) {
 	f := p.fields(n, "an edge", []string{"id"}, "region", "paths", "peer", "api", "trust_disk", "steward", "labels")
-	id, ok := p.checked(f["id"], "edge id", checkEdgeID)
+	e := p.node(n, "edge", f)
+	e.Paths, e.Steward = p.paths(f["paths"]), choice(p, f["steward"], "steward", "prefer or avoid", preferenceWords)
+	p.out.Edges = append(p.out.Edges, e)
+}
+
+// node reads the keys that edges and steward machines share.
+func (p *parser) node(n *node, kind string, f map[string]*node) Edge {
+	id, ok := p.checked(f["id"], kind+" id", checkEdgeID)
 	if ok {
-		p.unique(p.edgeLines, strings.ToLower(id), f["id"], "edge id", id)
+		p.unique(p.edgeLines, strings.ToLower(id), f["id"], kind+" id", id)
 	}
 	if f != nil && f["region"] == nil {
-		p.regionless = append(p.regionless, n)
+		p.regionless = append(p.regionless, nodeEntry{n, kind})
 	}
 	region, _ := p.checked(f["region"], "region", CheckName)
-	p.out.Edges = append(p.out.Edges, Edge{
+	return Edge{
 		ID:     id,
 		Region: cmp.Or(region, DefaultRegion),
 		Peer:   p.address(f["peer"], "peer address"),
 		API:    p.address(f["api"], "api address"),
-		Paths:  p.paths(f["paths"]),
 
 		TrustDisk: p.trust(f["trust_disk"]),
-		Steward:   choice(p, f["steward"], "steward", "prefer or avoid", preferenceWords),
 		Labels:    p.labels(f["labels"]),
-	})
+	}
 }
 
 var (

@@ -18,6 +18,7 @@ const (
 	MaxValues      = 4_500_000 // keys and values in a file, counted by the marks that separate them
 	MaxEntryValues = 200_000   // the same, of one link or edge in YAML
 	MaxEdges       = 10_000
+	MaxStewards    = 1_000 // machines
 	MaxLinks       = 100_000
 	MaxPaths       = 10_000 // of one edge
 	MaxPathLinks   = call.MaxLinks
@@ -38,7 +39,8 @@ const (
 )
 
 // Topology is a network, with links and edges in file order. The plan of a new cluster numbers
-// them the same way, so an index here is that plan's unit.LinkID or unit.NodeID.
+// them the same way, so an index here is that plan's unit.LinkID or unit.NodeID. The steward
+// machines are numbered after the edges.
 type Topology struct {
 	MaxTTL    time.Duration
 	Lease     time.Duration
@@ -46,6 +48,20 @@ type Topology struct {
 	Classes   []plan.Class // The most important comes first.
 	Links     []Link
 	Edges     []Edge
+
+	Wait     time.Duration // For a Reserve or Modify that gives none.
+	Stewards []Edge        // The steward machines, which have no Paths and no Steward.
+}
+
+// Nodes returns the edges and then the steward machines.
+func (t *Topology) Nodes() []Edge { return slices.Concat(t.Edges, t.Stewards) }
+
+// Node returns the edge or steward machine with this index in Nodes.
+func (t *Topology) Node(id unit.NodeID) *Edge {
+	if int(id) < len(t.Edges) {
+		return &t.Edges[id]
+	}
+	return &t.Stewards[int(id)-len(t.Edges)]
 }
 
 // Link is one shared resource.
@@ -57,7 +73,7 @@ type Link struct {
 	Labels   []plan.Label // They are sorted by key.
 }
 
-// Edge is one access node.
+// Edge is one access node, or in Topology.Stewards one steward machine.
 type Edge struct {
 	ID     string
 	Region string // never empty

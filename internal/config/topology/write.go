@@ -64,21 +64,32 @@ func (t *Topology) tree() *yaml.Node {
 		setUnlessEmpty(link, "labels", labelsNode(l.Labels))
 		links.Content = append(links.Content, link)
 	}
-	edges := &yaml.Node{Kind: yaml.SequenceNode}
+	edges, stewards := &yaml.Node{Kind: yaml.SequenceNode}, &yaml.Node{Kind: yaml.SequenceNode}
 	for _, e := range t.Edges {
-		edges.Content = append(edges.Content, t.edgeNode(e))
+		edge := entryOf(e)
+		set(edge, "paths", t.pathsNode(e))
+		edges.Content = append(edges.Content, edge)
+	}
+	for _, s := range t.Stewards {
+		machine := entryOf(s)
+		machine.Style = yaml.FlowStyle
+		stewards.Content = append(stewards.Content, machine)
 	}
 	root := &yaml.Node{Kind: yaml.MappingNode}
 	setText(root, "max_ttl", FormatDuration(t.MaxTTL))
 	setText(root, "lease", FormatDuration(t.Lease))
+	if t.Wait > 0 {
+		setText(root, "wait", FormatDuration(t.Wait))
+	}
 	setTrust(root, t.TrustDisk)
 	setUnlessEmpty(root, "classes", classesNode(t.Classes))
+	setUnlessEmpty(root, "stewards", stewards)
 	set(root, "links", links)
 	set(root, "edges", edges)
 	return root
 }
 
-func (t *Topology) edgeNode(e Edge) *yaml.Node {
+func (t *Topology) pathsNode(e Edge) *yaml.Node {
 	paths := &yaml.Node{Kind: yaml.MappingNode}
 	for _, p := range e.Paths {
 		route := t.routeNode(p.Links)
@@ -90,6 +101,11 @@ func (t *Topology) edgeNode(e Edge) *yaml.Node {
 		}
 		set(paths, p.Name, route)
 	}
+	return paths
+}
+
+// entryOf writes all but the paths.
+func entryOf(e Edge) *yaml.Node {
 	edge := &yaml.Node{Kind: yaml.MappingNode}
 	setText(edge, "id", e.ID)
 	setText(edge, "region", e.Region)
@@ -98,7 +114,6 @@ func (t *Topology) edgeNode(e Edge) *yaml.Node {
 	setTrust(edge, e.TrustDisk)
 	setText(edge, "steward", FormatPreference(e.Steward))
 	setUnlessEmpty(edge, "labels", labelsNode(e.Labels))
-	set(edge, "paths", paths)
 	return edge
 }
 

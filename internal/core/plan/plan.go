@@ -33,6 +33,8 @@ type Plan struct {
 	Tokens     []Token  `cbor:",omitempty" json:",omitempty"` // They are sorted by name. Read them with Keyring.
 	Keys       Keys     `cbor:",omitzero" json:",omitzero"`   // It says which certificates peers accept.
 	Author     string   `cbor:",omitempty" json:",omitempty"` // It names the token with which this version was made.
+
+	Wait time.Duration `cbor:",omitempty" json:",omitempty"` // For a Reserve or Modify that gives none.
 }
 
 // Version orders plans. Each change adds one; the first is 1.
@@ -48,7 +50,7 @@ const (
 	Retired            // The node is turned away by its peers.
 )
 
-// Node is one edge process.
+// Node is one process: an edge, or a steward machine.
 type Node struct {
 	Name     string
 	Region   string
@@ -62,6 +64,17 @@ type Node struct {
 	TrustDisk Trust      `cbor:",omitempty" json:",omitempty"` // The edge's own setting, or else the topology's.
 	Steward   Preference `cbor:",omitempty" json:",omitempty"`
 	Labels    []Label    `cbor:",omitempty" json:",omitempty"` // They are sorted by key.
+
+	// A steward machine keeps ledgers, has no paths and takes no requests. A node never changes its kind.
+	StewardMachine bool `cbor:",omitempty" json:",omitempty"`
+}
+
+// Kind is what messages call the node.
+func (n *Node) Kind() string {
+	if n.StewardMachine {
+		return "steward machine"
+	}
+	return "edge"
 }
 
 // Trust is what the operator says of an edge's disk: whether a start after a reboot may believe it.
@@ -126,6 +139,10 @@ type Steward struct {
 	Generation unit.Generation
 	Founders   []unit.NodeID // They are this generation's first members.
 	FoundedAt  unit.Time     // This generation was ordered then. It is never zero.
+
+	// Seats are the steward machines that should be its members, in the order in which they should lead.
+	// There are none in a cluster without such machines.
+	Seats []unit.NodeID `cbor:",omitempty" json:",omitempty"`
 }
 
 // FirstFounding is the FoundedAt of a cluster's first stewards. Only the disks that init made are

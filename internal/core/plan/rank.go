@@ -89,7 +89,7 @@ func (p *Plan) closed() bool {
 		return false
 	}
 	return !slices.ContainsFunc(p.Stewards, func(s Steward) bool {
-		return len(s.Founders) == 0 || !below(s.Founders, len(p.Nodes))
+		return len(s.Founders) == 0 || !below(s.Founders, len(p.Nodes)) || !below(s.Seats, len(p.Nodes))
 	})
 }
 
