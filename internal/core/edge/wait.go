@@ -17,9 +17,9 @@ const maxKept = 4096
 
 // waits is the requests that wait.
 type waits struct {
-	kept    []*keptRequest // They are in the order of arrival.
-	changes map[string]int // It counts the Modify requests among them, by id.
-	lacking []need         // These are the needs of the latest rejection.
+	kept    []*keptRequest // in the order of arrival
+	byID    map[string]int // how many of them name each id
+	lacking []need         // of the latest rejection
 }
 
 type keptRequest struct {
@@ -55,12 +55,11 @@ func (e *Edge) keep(t call.Ticket, r *call.Request, a *call.Answer) { e.noteLack
 // keepBehind makes a request wait for the last one with its id, if there is any. Past maxKept, those
 // get their last decisions instead.
 func (e *Edge) keepBehind(t call.Ticket, r *call.Request) bool {
-	sameID := func(w *keptRequest) bool { return w.request.ID == r.ID }
 	if len(e.waits.kept) >= maxKept {
-		e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool { return sameID(w) && e.repeat(w, false) })
+		e.endWaits(r.ID)
 	}
 	for _, earlier := range slices.Backward(e.waits.kept) {
-		if sameID(earlier) {
+		if earlier.request.ID == r.ID {
 			w := e.addKept(t, r)
 			w.behind, w.retryAt = earlier, unit.Never
 			return true
@@ -71,18 +70,17 @@ func (e *Edge) keepBehind(t call.Ticket, r *call.Request) bool {
 
 func (e *Edge) addKept(t call.Ticket, r *call.Request) *keptRequest {
 	w := &keptRequest{ticket: t, request: r.Clone(), deadline: e.clock.Mono().Add(r.Wait)}
-	if r.Op == call.Modify {
-		if e.waits.changes == nil {
-			e.waits.changes = map[string]int{}
-		}
-		e.waits.changes[w.request.ID]++
+	if e.waits.byID == nil {
+		e.waits.byID = map[string]int{}
 	}
+	e.waits.byID[w.request.ID]++
 	e.waits.kept = append(e.waits.kept, w)
 	return w
 }
 
 func (e *Edge) noteLack(w *keptRequest, a *call.Answer) {
-	if w.retryAt, w.lacking = w.deadline, w.lacking[:0]; w.request.Op == call.ListEvents {
+	w.retryAt, w.lacking = w.deadline, w.lacking[:0]
+	if w.request.Op == call.ListEvents {
 		w.request.After = a.Page.After
 		return
 	}
@@ -105,11 +103,13 @@ func (e *Edge) due(now unit.Mono, w *keptRequest) bool {
 	}
 	covered := true
 	for _, l := range w.lacking {
-		if l.share.slack() < l.slack {
-			if covered = false; !w.hopeless && l.share.hopeless(now, l.more) {
-				w.hopeless = true
-				return true
-			}
+		if l.share.slack() >= l.slack {
+			continue
+		}
+		covered = false
+		if !w.hopeless && l.share.hopeless(now, l.more) {
+			w.hopeless = true
+			return true
 		}
 	}
 	return covered
@@ -140,24 +140,24 @@ func (e *Edge) repeat(w *keptRequest, patient bool) bool {
 		e.noteLack(w, &a)
 		return false
 	}
-	if r.Op == call.Modify {
-		if e.waits.changes[r.ID]--; e.waits.changes[r.ID] == 0 {
-			delete(e.waits.changes, r.ID)
-		}
+	e.waits.byID[r.ID]--
+	if e.waits.byID[r.ID] == 0 {
+		delete(e.waits.byID, r.ID)
 	}
 	w.answered, a.Waited = true, r.Op != call.ListEvents
 	e.conclude(w.ticket, r, &a)
 	return true
 }
 
-// concludeChanges gives the waiting Modify of an id its last decision, so that it cannot undo a later one.
-// Whatever else waits with that id gets its last decision too, which keeps a batch in order.
-func (e *Edge) concludeChanges(id string) {
-	if e.waits.changes[id] > 0 {
-		e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
-			return w.request.ID == id && e.repeat(w, false)
-		})
+// endWaits gives all that waits with an id its last decision, in order. An answer to a later change
+// speaks for the earlier attempts too, so none of them may take effect after it.
+func (e *Edge) endWaits(id string) {
+	if id == "" || e.waits.byID[id] == 0 {
+		return // Readers of events name no id.
 	}
+	e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
+		return w.request.ID == id && e.repeat(w, false)
+	})
 }
 
 // dismissWaiting gives every waiting request its last decision.
