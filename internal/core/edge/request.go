@@ -41,14 +41,17 @@ func (e *Edge) Submit(t call.Ticket, r *call.Request) {
 	if r.Follows && e.keepBehind(t, r) {
 		return
 	}
-	if r.Op == call.Modify {
-		e.concludeChanges(r.ID)
+	if r.Op == call.Reserve || r.Op == call.Modify {
+		e.endWaits(r.ID)
 	}
 	patient := r.Wait > 0 && len(e.waits.kept) < maxKept
 	if a := e.decide(r, patient); patient && worthWaiting(r, a) {
 		e.keep(t, r, a)
 	} else {
 		e.conclude(t, r, a)
+	}
+	if r.Op == call.Release {
+		e.endWaits(r.ID) // Coming second, they find the id ended and take nothing.
 	}
 }
 
