@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
 )
 
 // Key stands for an id. At 128 bits, two ids are taken never to share one.
@@ -92,6 +93,7 @@ type Book struct {
 	textBytes int     // It is the sum of the lengths of the live entries' texts.
 	expiry    dueHeap // It orders the blocks by their bounds.
 	dead      tombstones
+	pacer     *work.Pacer
 
 	visited [maxTextBytes]byte // This is Scan's copy of a text, which outlasts the entry.
 	ahead   [warmRound]record  // Replay is about to hand these records over.
@@ -99,7 +101,10 @@ type Book struct {
 }
 
 // New returns an empty book.
-func New() *Book { return &Book{index: newIndex()} }
+func New() *Book { return &Book{index: newIndex(), pacer: new(work.Pacer)} }
+
+// CountIn has the book spend the cost of its work with a pacer, so that no caller can forget to.
+func (b *Book) CountIn(p *work.Pacer) { b.pacer = p }
 
 // Live returns the number of live entries.
 func (b *Book) Live() int { return b.live }
@@ -129,6 +134,7 @@ func (b *Book) locate(k Key) (probe, ref) {
 	if last := &b.index.last; last.probe.page != nil && last.key == k {
 		return last.probe, last.ref
 	}
+	b.pacer.Spend(work.Lookup)
 	for p := b.index.probe(k); ; p.skip() {
 		r := p.match()
 		switch {
@@ -169,6 +175,7 @@ func (b *Book) Put(k Key, text string, e Entry) { put(b, k, text, e) }
 func (b *Book) PutBytes(k Key, text []byte, e Entry) { put(b, k, text, e) }
 
 func put[T string | []byte](b *Book, k Key, text T, e Entry) {
+	b.pacer.Spend(work.Lookup)
 	p, r := b.locate(k)
 	n := r.number()
 	if r == nowhere || r.dead() {
@@ -221,6 +228,7 @@ func (b *Book) dropText(s *slot) {
 // End makes k dead until the given time at least. A later time than it has makes a new tombstone, so
 // that an id which is released again and again does not hold up the forgetting of those behind it.
 func (b *Book) End(k Key, until unit.Time) {
+	b.pacer.Spend(work.Lookup)
 	p, r := b.locate(k)
 	switch {
 	case r == nowhere:
@@ -246,6 +254,7 @@ func (b *Book) Drop(k Key) {
 // further call may find more. One that was made after a later one may have to wait for it.
 func (b *Book) Forget(now unit.Time, most int) (more bool) {
 	for warm := 0; most > 0 && b.dead.due(now); most, warm = most-1, warm-1 {
+		b.pacer.Spend(work.Lookup)
 		if warm == 0 {
 			warm = b.warmTombstones(b.dead.nextDue(now, min(most, warmRound)))
 		}
@@ -281,6 +290,7 @@ func (b *Book) Restate(cursor uint64, most int, visit func(text []byte, e Entry)
 func (b *Book) scan(cursor uint64, most int, visit func(slot uint32)) (next uint64) {
 	left := scanStart(cursor, b.slots.size)
 	for most = max(most, 1); most > 0 && left > 0; most-- {
+		b.pacer.Spend(work.Glance)
 		last := left - 1
 		ahead := b.blocks.at(last/blockSize).filled << (blockSize - 1 - last%blockSize)
 		if ahead == 0 {
@@ -309,6 +319,7 @@ func (b *Book) visit(s *slot, visit func(Key, []byte, Entry)) {
 // ScanDead is Scan for tombstones. It goes from the newest to the oldest, so a slow scan never meets
 // those that are forgotten meanwhile, nor any made after it began.
 func (b *Book) ScanDead(cursor uint64, most int, visit func(k Key, until unit.Time)) (next uint64) {
+	b.pacer.Spend(work.Cost(min(most, b.dead.cells)) * work.Glance)
 	return b.dead.scan(cursor, most, visit)
 }
 

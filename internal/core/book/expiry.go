@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
 )
 
 const (
@@ -57,6 +58,7 @@ func (b *Book) members(n uint32) func(yield func(*slot) bool) {
 
 // tighten makes a block's bound exact, and returns its earliest entry, if it has any.
 func (b *Book) tighten(n uint32) (earliest *slot) {
+	b.pacer.Spend(blockSize / 2 * work.Glance)
 	bound := noExpiry
 	for s := range b.members(n) {
 		if earliest == nil || s.expires < earliest.expires {

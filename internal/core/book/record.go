@@ -48,7 +48,7 @@ type Event struct {
 }
 
 // Ends reports whether the event ends its entry.
-func (v Event) Ends() bool { return v.Kind >= call.Released }
+func (v Event) Ends() bool { return v.Kind.Ends() }
 
 // ErrMalformed means that data is not a sequence of whole records.
 var ErrMalformed = errors.New("malformed reservation record")
@@ -212,7 +212,7 @@ func (d *decoder) record(c *record) bool {
 	case recordEndEvent:
 		c.event = Event{Kind: call.EventKind(d.byte())}
 		c.key, c.event.Until = Key{d.word(), d.word()}, unit.Time(d.word())
-		d.bad = d.bad || !c.event.Ends() || c.event.Kind > call.Expired
+		d.bad = d.bad || !c.event.Ends() || c.event.Kind > call.Dropped
 	case recordEnd:
 		c.key, c.entry.Expires = Key{d.word(), d.word()}, unit.Time(d.word())
 	case recordNote:
@@ -247,7 +247,7 @@ func (d *decoder) event(c *record) {
 	} else if v.Ends() {
 		v.Until, *last = unit.Time(*last), 0
 	}
-	c.event, d.bad = v, d.bad || v.Kind < call.Admitted || v.Kind > call.Expired
+	c.event, d.bad = v, d.bad || v.Kind < call.Admitted || v.Kind > call.Dropped
 }
 
 func (d *decoder) bytes(n uint64) []byte {

@@ -20,12 +20,16 @@ type EventKind uint8
 // The kinds of event.
 const (
 	Admitted EventKind = iota + 1
-	Changed            // Extend or Modify changed it, or the link on which it was stranded is up again.
-	Moved              // The edge moved it off a link that is down.
-	Stranded           // It lies on a link that is down, and could not be moved.
+	Changed            // Extend or Modify changed it, a link or its class was renamed, or it is no longer stranded or unconfirmed.
+	Moved              // The edge moved it to its path's current links.
+	Stranded           // A link under it went down or its path changed, and it could not be moved.
 	Released
 	Expired
+	Dropped // An operator's `fence end` ended it.
 )
+
+// Ends reports whether an event of this kind is its reservation's last.
+func (k EventKind) Ends() bool { return k >= Released }
 
 // Event is one change to a reservation.
 type Event struct {

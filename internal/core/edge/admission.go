@@ -5,6 +5,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/work"
 )
 
 // admission is the state of deciding requests. None of it is logged: it follows from the image, the
@@ -12,6 +13,7 @@ import (
 type admission struct {
 	memory int64 // The process may use this many bytes. Zero means no limit.
 	budget budget
+	pacer  work.Pacer
 
 	paths    map[string]*path
 	linkIDs  map[string]unit.LinkID // These are the links of its paths.
@@ -43,10 +45,14 @@ type admission struct {
 	moved    unit.Kbps
 }
 
+// Pacer returns the pacer that the whole node shares.
+func (e *Edge) Pacer() *work.Pacer { return &e.pacer }
+
 // openAdmission readies admission for an image that was replayed or inherited.
 func (e *Edge) openAdmission() {
 	e.replayedTo, e.listing, e.groups = e.watermark, e.rand.Uint64(), groupTable{}
 	e.numbers, e.linkNames = nil, nil
+	e.book.CountIn(&e.pacer)
 	e.setBudget()
 	e.beginEra()
 	if e.history.stream == 0 {

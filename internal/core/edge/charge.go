@@ -79,6 +79,11 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 			}
 		}
 	}
+	e.store(k, c, was, old, kind)
+}
+
+// store puts a choice into the book in place of old, once the shares have been charged for it.
+func (e *Edge) store(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
 	c.entry.Route, c.entry.Rate, c.entry.Restored = e.routes.file(c.route).number, c.rate, false
 	e.enlist(c.text, &c.entry)
 	if old.Rate != 0 {
@@ -107,6 +112,16 @@ func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit
 	e.recordEvent(k, v, text, entry, r.names)
 	e.delist(&was, &entry)
 	e.bury(k, entry, v)
+}
+
+// confirm makes a restored entry ordinary, with an event. The caller has seen to it that the quota is there.
+func (e *Edge) confirm(k book.Key, entry book.Entry) {
+	c := e.choiceFrom(k, entry)
+	for _, s := range c.route.shares {
+		s.used += c.more(s, &holding{}) // The policy must not take this for a surge of requests.
+		e.touch(s)
+	}
+	e.store(k, c, &holding{}, entry, call.Changed)
 }
 
 // setStranded records that an entry is stranded, or that it no longer is.

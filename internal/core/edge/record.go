@@ -6,6 +6,7 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // This file writes the records that image.go replays.
@@ -42,6 +43,7 @@ func (e *Edge) logged(r *routeNames) book.Route {
 }
 
 func (e *Edge) noteRoute(r *routeNames) {
+	e.pacer.Spend(2 * work.Change)
 	for i, l := range r.links {
 		if name, noted := e.routes.notedNames[l]; !noted || name != r.linkNames[i] {
 			e.routes.notedNames[l] = r.linkNames[i]
@@ -60,6 +62,7 @@ func (e *Edge) noteRoute(r *routeNames) {
 // recordEvent logs a change that is happening now, and adds it to the history. An entry that the
 // event ends must still be in the book.
 func (e *Edge) recordEvent(k book.Key, v book.Event, text []byte, entry book.Entry, r *routeNames) {
+	e.pacer.Spend(work.Change / 2)
 	if now := e.clock.Now(); now != e.history.now {
 		var body [8]byte
 		binary.LittleEndian.PutUint64(body[:], uint64(now))

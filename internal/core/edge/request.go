@@ -38,6 +38,7 @@ func (e *Edge) Expect(requests []call.Request) {
 
 // Submit decides a request. The answer follows once all that it rests on is synced.
 func (e *Edge) Submit(t call.Ticket, r *call.Request) {
+	defer e.pacer.Served(e.pacer.Spent())
 	if r.Follows && e.keepBehind(t, r) {
 		return
 	}

@@ -1,0 +1,167 @@
+// Package work keeps a node's steps short. A node decides requests on one thread, so a request waits for
+// whatever the step before it does. Work that grows with reservations, groups, paths, links, readers or
+// the fleet is therefore done in slices, and one Pacer says when.
+//
+// The core has no clock to time itself by, so it counts what it does. That also lets the simulator
+// fail a step that does too much, with the same result on every machine. See journal/slices.md.
+package work
+
+import (
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// Cost is an amount of work. One is about 20 ns of a current processor.
+type Cost int
+
+// What the usual pieces of work cost. A factor of two does not matter.
+const (
+	Glance Cost = 1  // Reading the next item of a list, or copying 100 bytes.
+	Lookup Cost = 5  // Finding or putting an item in a large table.
+	Change Cost = 25 // Making a small object, or deciding and recording something about one.
+
+	costTime = 20 * time.Nanosecond
+)
+
+// StepBudget is the most that one step may cost, apart from the requests that it decides: about 5 ms.
+const StepBudget Cost = 250_000
+
+const (
+	slice = 15_000 // All sliced work together may cost this in one step.
+	// Slices begin at least this many times their length apart, which leaves most of the core to requests.
+	spacing = 3
+	// A step with requests waiting has no slice, unless there has been none for this long.
+	patience = 2 * time.Millisecond
+
+	// Each turn may cost this much even without a slice. Routine work then needs no step of its own, and
+	// no kind of work can starve another.
+	leastTurn = 500
+	// Each request lengthens the turns of its step, so that what requests leave behind cannot pile up.
+	perRequest = 4 * Change
+)
+
+// Pacer counts a node's work and shares out its slices. The zero value is ready for use.
+type Pacer struct {
+	now      unit.Mono
+	spent    Cost // Since the node started.
+	stepFrom Cost // The step began at this count.
+	serving  Cost // This much of the step went on requests.
+	requests int  // They have been decided since the last Close.
+
+	sliceEnd Cost // The slice lasts until spent reaches this.
+	sliced   Cost // Turns have used this much of it.
+	restEnd  unit.Mono
+	behind   bool // A turn has ended with work left.
+}
+
+// Begin starts a step.
+func (p *Pacer) Begin(now unit.Mono) { p.now, p.stepFrom, p.serving = now, p.spent, 0 }
+
+// Spend counts work. Every loop that grows with anything calls it, whether or not it is sliced.
+func (p *Pacer) Spend(c Cost) { p.spent += c }
+
+// Spent is the work since the node started.
+func (p *Pacer) Spent() Cost { return p.spent }
+
+// Served notes a request, whose answer goes before any slice. It began when Spent was from. Whatever it
+// cost beyond a generous allowance counts against the step.
+func (p *Pacer) Served(from Cost) {
+	const allowance = 40 * Change
+	p.requests++
+	p.serving += min(p.spent-from, allowance)
+}
+
+// Step is what the present step has cost, for comparing with StepBudget.
+func (p *Pacer) Step() Cost { return p.spent - p.stepFrom - p.serving }
+
+// Open begins the part of a step that follows its inputs, and decides whether that has a slice.
+func (p *Pacer) Open() {
+	due := p.restEnd
+	if p.requests > 0 {
+		due = due.Add(patience)
+	}
+	p.sliceEnd, p.sliced, p.behind = p.spent, 0, false
+	if p.now >= due {
+		p.sliceEnd += slice
+	}
+}
+
+// Close ends what Open began, and returns when the work that is left wants the next step.
+func (p *Pacer) Close() unit.Mono {
+	if p.sliced > 0 {
+		p.restEnd = p.now.Add(spacing * time.Duration(p.sliced) * costTime)
+	}
+	p.requests, p.sliceEnd = 0, 0
+	if !p.behind {
+		return unit.Never
+	}
+	return max(p.restEnd, p.now)
+}
+
+// Turn is one kind of work's part of a step. Those that come first in a step get the slice first.
+//
+//	for turn := pacer.Turn(); len(left) > 0 && turn.Lasts(); left = left[1:] {
+//		pacer.Spend(work.Change)
+//		...
+//	}
+type Turn struct {
+	pacer     *Pacer
+	from, end Cost
+	before    Cost // Earlier turns used this much of the slice.
+}
+
+// Turn begins a turn. It is for a Flush: an input only notes what is to be done.
+func (p *Pacer) Turn() Turn {
+	return Turn{pacer: p, from: p.spent, end: p.spent + leastTurn + Cost(p.requests)*perRequest, before: p.sliced}
+}
+
+// Lasts reports whether the turn may do another small piece. Ask only while there is one: after a
+// refusal the node is woken for the next slice, so the caller needs no timer.
+func (t Turn) Lasts() bool {
+	p := t.pacer
+	if p.spent < t.end {
+		return true
+	}
+	if t.from < p.sliceEnd {
+		p.sliced = max(p.sliced, t.before+p.spent-t.from)
+	}
+	if p.spent < p.sliceEnd {
+		return true
+	}
+	p.behind = true
+	return false
+}
+
+// Job does one small piece of a long task, spends what that cost, and reports whether the task is done.
+type Job func() (done bool)
+
+// Run gives a job a turn, and reports whether it is done.
+func (p *Pacer) Run(job Job) (done bool) {
+	for turn := p.Turn(); !done && turn.Lasts(); {
+		p.Spend(Glance)
+		done = job()
+	}
+	return done
+}
+
+// Each is the job of visiting the items of a list.
+func Each[T any](items []T, visit func(T)) Job {
+	return func() bool {
+		if len(items) > 0 {
+			visit(items[0])
+			items = items[1:]
+		}
+		return len(items) == 0
+	}
+}
+
+// InOrder is the job of doing several, one after another.
+func InOrder(jobs ...Job) Job {
+	return func() bool {
+		if len(jobs) > 0 && jobs[0]() {
+			jobs = jobs[1:]
+		}
+		return len(jobs) == 0
+	}
+}

@@ -1,0 +1,64 @@
+package work_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
+
+// step runs one step with some requests, and returns how many pieces each endless job did.
+func step(p *work.Pacer, now unit.Mono, requests, jobs int) (pieces []int, wake unit.Mono) {
+	p.Begin(now)
+	for range requests {
+		p.Served(p.Spent())
+	}
+	p.Open()
+	pieces = make([]int, jobs)
+	for i := range pieces {
+		p.Run(func() bool {
+			p.Spend(work.Change)
+			pieces[i]++
+			return false
+		})
+	}
+	return pieces, p.Close()
+}
+
+func TestEndlessWorkTakesAThirdOfTheTimeInShortSteps(t *testing.T) {
+	var p work.Pacer
+	for now := unit.Mono(0); now < unit.Mono(time.Second); {
+		pieces, wake := step(&p, now, 0, 3)
+		if slices.Min(pieces) == 0 || p.Step() > work.StepBudget/10 {
+			t.Fatalf("a step did %v pieces, which cost %d", pieces, p.Step())
+		}
+		now = wake
+	}
+	if busy := time.Duration(p.Spent()) * 20; busy < 250*time.Millisecond || busy > 400*time.Millisecond {
+		t.Fatalf("the work took %v of a second", busy)
+	}
+}
+
+func TestASliceWaitsForRequestsButNotForEver(t *testing.T) {
+	var p work.Pacer
+	full, rested := step(&p, 0, 0, 1)
+	if short, wake := step(&p, rested, 1, 1); short[0]*10 > full[0] || wake != rested {
+		t.Fatalf("beside a request %d pieces are done, against %d, and the next step is at %v", short[0], full[0], wake)
+	}
+	if late, _ := step(&p, rested.Add(3*time.Millisecond), 1, 1); late[0] < full[0] {
+		t.Fatalf("after a long wait %d pieces are done, against %d", late[0], full[0])
+	}
+}
+
+func TestJobsRunInOrderAndThenWantNoStep(t *testing.T) {
+	var p work.Pacer
+	var seen []int
+	visit := func(n int) { seen = append(seen, n) }
+	p.Open()
+	done := p.Run(work.InOrder(work.Each([]int{1, 2}, visit), work.Each(nil, visit), work.Each([]int{3}, visit)))
+	if wake := p.Close(); !done || wake != unit.Never || !slices.Equal(seen, []int{1, 2, 3}) {
+		t.Fatalf("done is %v, the next step is at %v, and the jobs saw %v", done, wake, seen)
+	}
+}
