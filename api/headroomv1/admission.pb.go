@@ -98,14 +98,16 @@ type Kind int32
 const (
 	Kind_KIND_UNSPECIFIED Kind = 0
 	Kind_KIND_ADMITTED    Kind = 1
-	// Extend or Modify changed it, or it is no longer stranded because its link came up.
+	// Extend or Modify changed it, a link or its class was renamed, or it is no longer stranded or unconfirmed.
 	Kind_KIND_CHANGED Kind = 2
-	// The edge moved it to another route, because a link went down.
+	// The edge moved it to its path's current links.
 	Kind_KIND_MOVED Kind = 3
-	// A link under it went down, and it could not be moved.
+	// A link under it went down or its path changed, and it could not be moved.
 	Kind_KIND_STRANDED Kind = 4
 	Kind_KIND_RELEASED Kind = 5
 	Kind_KIND_EXPIRED  Kind = 6
+	// An operator ended it, with `fence end`. Its caller did not release it.
+	Kind_KIND_DROPPED Kind = 7
 )
 
 // Enum value maps for Kind.
@@ -118,6 +120,7 @@ var (
 		4: "KIND_STRANDED",
 		5: "KIND_RELEASED",
 		6: "KIND_EXPIRED",
+		7: "KIND_DROPPED",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -127,6 +130,7 @@ var (
 		"KIND_STRANDED":    4,
 		"KIND_RELEASED":    5,
 		"KIND_EXPIRED":     6,
+		"KIND_DROPPED":     7,
 	}
 )
 
@@ -175,7 +179,7 @@ type Reservation struct {
 	Class string `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
 	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
-	// It lies on a link that is down, and has not been moved to a protection path.
+	// It lies on a link that is down, or has not been moved to its path's current links.
 	Stranded      bool `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -288,7 +292,8 @@ type Rejection struct {
 	Reason Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=headroom.v1.Reason" json:"reason,omitempty"`
 	// A link of the route that stood in the way. Always set.
 	Link string `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
-	// How long to wait before asking again.
+	// How long to wait before asking again. Not set if the rate is above the whole capacity or limit, so
+	// that the request can never fit.
 	RetryAfter *durationpb.Duration `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	// With REASON_LINK_FULL, the class whose limit stood in the way. Empty if the whole link is full.
 	Class         string `protobuf:"bytes,4,opt,name=class,proto3" json:"class,omitempty"`
@@ -2024,7 +2029,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x0eREASON_CUT_OFF\x10\x03\x12\x16\n" +
 	"\x12REASON_CATCHING_UP\x10\x04\x12\x18\n" +
 	"\x14REASON_CLOCK_SUSPECT\x10\x05\x12\x14\n" +
-	"\x10REASON_LINK_DOWN\x10\x06*\x89\x01\n" +
+	"\x10REASON_LINK_DOWN\x10\x06*\x9b\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_ADMITTED\x10\x01\x12\x10\n" +
@@ -2033,7 +2038,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"KIND_MOVED\x10\x03\x12\x11\n" +
 	"\rKIND_STRANDED\x10\x04\x12\x11\n" +
 	"\rKIND_RELEASED\x10\x05\x12\x10\n" +
-	"\fKIND_EXPIRED\x10\x062\xc6\x05\n" +
+	"\fKIND_EXPIRED\x10\x06\x12\x10\n" +
+	"\fKIND_DROPPED\x10\a2\xc6\x05\n" +
 	"\x10AdmissionService\x12D\n" +
 	"\aReserve\x12\x1b.headroom.v1.ReserveRequest\x1a\x1c.headroom.v1.ReserveResponse\x12D\n" +
 	"\aRelease\x12\x1b.headroom.v1.ReleaseRequest\x1a\x1c.headroom.v1.ReleaseResponse\x12A\n" +

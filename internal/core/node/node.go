@@ -24,6 +24,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // Config is what a node is started with.
@@ -53,6 +54,7 @@ type Node struct {
 	trail  *recovery.Trail
 	marked bool // The boot mark is being kept.
 	clock  *clock.Clock
+	pacer  *work.Pacer
 	site   *steward.Site
 	edge   *edge.Edge
 	host   *replica.Host
@@ -96,10 +98,10 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	if n.keeper, err = backup.NewKeeper(c.Self, p, e, logs); err != nil {
 		return nil, err
 	}
-	n.clock = n.edge.Clock()
+	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
 	n.openRelay(c)
-	n.site = &steward.Site{Env: n.relay, Clock: n.clock, Plan: p, Busy: n.relay.Busy}
+	n.site = &steward.Site{Env: n.relay, Clock: n.clock, Pacer: n.pacer, Plan: p, Busy: n.relay.Busy}
 	n.duty.openedAt = now.Mono
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied,
@@ -113,6 +115,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 // Advance tells the node the time.
 func (n *Node) Advance(now unit.Instant) {
 	n.clock.Advance(now)
+	n.pacer.Begin(now.Mono)
 	n.host.Advance(now.Mono)
 }
 
@@ -198,6 +201,7 @@ func (n *Node) Loaded(log disk.LogID, c disk.Contents) { n.keeper.Loaded(n.clock
 
 // Flush emits writes and messages, and returns when to wake the node if nothing happens.
 func (n *Node) Flush() unit.Mono {
+	n.pacer.Open()
 	wake := n.stop()
 	// Once the edge has saved a frame, the folder stops counting as a copy. The copy's replicas
 	// must be discarded on disk by then, or a crash would bring them back as current.
@@ -222,8 +226,11 @@ func (n *Node) Flush() unit.Mono {
 	if leading {
 		raftWake = n.host.Flush()
 	}
-	return min(wake, raftWake, n.relay.Flush())
+	return min(wake, raftWake, n.relay.Flush(), n.pacer.Close())
 }
+
+// StepCost is the work done since Advance, apart from deciding requests.
+func (n *Node) StepCost() work.Cost { return n.pacer.Step() }
 
 // announce sends a ping to the nodes that cannot admit without a word from this one. If they
 // started first, they have been asking ever less often.

@@ -19,6 +19,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // Group is the Raft group that a steward runs on.
@@ -34,6 +35,7 @@ type Group interface {
 type Site struct {
 	Env   env.Env
 	Clock *clock.Clock
+	Pacer *work.Pacer
 	Plan  *plan.Plan // It is the node's current plan.
 
 	Busy func(unit.StewardID) bool // It reports whether a steward's messages are too many for this machine.

@@ -94,7 +94,7 @@ func (r *Record) Hear(i uint32, now time.Duration, ev *call.Event) {
 	switch ev.Kind {
 	case call.Admitted:
 		q.Notes |= HeardAdmitted
-	case call.Released, call.Expired:
+	case call.Released, call.Expired, call.Dropped:
 		q.Notes |= HeardEnded
 	case call.Moved, call.Stranded:
 		r.Moves = append(r.Moves, Move{Stated: ev.At.Sub(r.Start), Heard: now, Request: i, Protected: place.Protected, Stranded: ev.Kind == call.Stranded})

@@ -43,6 +43,7 @@ var kinds = [...]v1.Kind{
 	call.Stranded: v1.Kind_KIND_STRANDED,
 	call.Released: v1.Kind_KIND_RELEASED,
 	call.Expired:  v1.Kind_KIND_EXPIRED,
+	call.Dropped:  v1.Kind_KIND_DROPPED,
 }
 
 // released is shared by every release, as it is only read.

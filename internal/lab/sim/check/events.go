@@ -66,7 +66,7 @@ func (c *Checker) play(o *op, v *eventRecord, event *call.Event) {
 		c.Fail(BadEvents, "event %d of n%d is dated before the one that it follows", v.next, o.edge.id)
 	case event.Kind == call.Admitted && live, event.Kind != call.Admitted && !live && v.whole:
 		c.Fail(BadEvents, "event %d of n%d, %+v, does not follow from those before it", v.next, o.edge.id, *event)
-	case event.Kind == call.Released, event.Kind == call.Expired:
+	case event.Kind.Ends():
 		delete(v.live, id)
 	default:
 		v.live[id] = event.Reservation
