@@ -24,12 +24,17 @@ and run 'headroom edge' there. Keep the rest safe: ca.key signs certificates, ad
 the cluster, and client.json makes reservations.
 
 Each edge needs a peer and an api address in the topology. If none has one off loopback, the
-missing ones are free ports on this machine.`,
+missing ones are free ports on this machine.
+
+If the topology does not set trust_disk, this asks about it on a terminal. Otherwise no disk is trusted.`,
 		Example: "  headroom init --topology network.yaml --dir prod",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			t, err := topology.Load(file)
 			if err != nil {
+				return err
+			}
+			if err := settleTrust(cmd, t, file, atTerminal(cmd)); err != nil {
 				return err
 			}
 			p := placement.Found(t, nodedir.NewClusterID())

@@ -44,7 +44,6 @@ func siteNetwork(northern int, settings string) string {
 	return text
 }
 
-// Whether a disk is trusted is always said, since the default depends on the machine that runs the test.
 const (
 	trusted   = "trust_disk: true"
 	untrusted = "trust_disk: false"

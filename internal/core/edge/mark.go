@@ -21,9 +21,8 @@ var (
 
 // diskTrust is the state of proving the disk to later starts.
 type diskTrust struct {
-	virtual string
-	tip     unit.Position // The tip log has been given this position.
-	memo    clock.Memo    // The boot mark holds this.
+	tip  unit.Position // The tip log has been given this position.
+	memo clock.Memo    // The boot mark holds this.
 }
 
 // distrust says why a start after a power loss would not believe the disk, or nothing if it would.
@@ -34,7 +33,7 @@ func (e *Edge) distrust() string {
 	case plan.TrustNever:
 		return "trust_disk is false"
 	}
-	return e.disk.virtual
+	return "the topology does not say trust_disk: true"
 }
 
 // saveTip copies the synced position to a second file, where it shows if the log's end is ever

@@ -147,18 +147,16 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 	d.obey(order)
 	d.now, _ = now()
 	d.node, err = node.Open(node.Config{
-		Self:        folder.ID,
-		Plan:        folder.Plan,
-		Rand:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Founder:     data.Founder,
-		Copied:      data.Copied,
-		Memory:      memory,
-		PutBack:     putBack,
-		Boot:        boot,
-		NoBootMark:  mark == nil,
-		Physical:    data.Disk.Distrust == "",
-		NotPhysical: data.Disk.Distrust,
-		Planned:     ports.open,
+		Self:       folder.ID,
+		Plan:       folder.Plan,
+		Rand:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Founder:    data.Founder,
+		Copied:     data.Copied,
+		Memory:     memory,
+		PutBack:    putBack,
+		Boot:       boot,
+		NoBootMark: mark == nil,
+		Planned:    ports.open,
 	}, effects{d}, logs, d.now)
 	if err != nil {
 		// The lock is kept, so that a write that the node had begun reports to nobody.

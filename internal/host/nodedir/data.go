@@ -11,7 +11,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"headroom/internal/core/unit"
-	"headroom/internal/host/machine"
 )
 
 // stamp says whose a data folder is, and records the identity of the very file that holds it,
@@ -39,8 +38,6 @@ type Data struct {
 	Copied  bool // it is not the folder that this node last wrote to
 	Stamped bool // it has a stamp from an earlier run, and is no copy
 
-	Disk machine.Disk
-
 	dir  string
 	mine stamp
 	lock *os.File
@@ -64,10 +61,9 @@ func (n *Node) OpenData() (*Data, error) {
 
 func (d *Data) inspect() error {
 	var err error
-	if d.Disk, err = machine.DiskOf(d.dir); err != nil {
+	if d.mine.Device, err = serialOf(d.dir); err != nil {
 		return err
 	}
-	d.mine.Device = d.Disk.Serial
 	path := filepath.Join(d.dir, stampFile)
 	var found stamp
 	var unread *fs.PathError

@@ -1,0 +1,3 @@
+package nodedir
+
+func serialOf(string) (string, error) { return "", nil }
