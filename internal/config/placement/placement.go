@@ -142,7 +142,7 @@ func Topology(p *plan.Plan) *topology.Topology {
 	if trust := t.Edges[0].TrustDisk; !slices.ContainsFunc(t.Nodes(), func(e topology.Edge) bool { return e.TrustDisk != trust }) {
 		t.TrustDisk = trust
 		for i := range len(t.Edges) + len(t.Stewards) {
-			t.Node(unit.NodeID(i)).TrustDisk = plan.TrustIfPhysical
+			t.Node(unit.NodeID(i)).TrustDisk = plan.TrustUnset
 		}
 	}
 	return t

@@ -157,7 +157,7 @@ func FormatPreference(p plan.Preference) string {
 }
 
 func setTrust(mapping *yaml.Node, t plan.Trust) {
-	if t != plan.TrustIfPhysical {
+	if t != plan.TrustUnset {
 		set(mapping, "trust_disk", &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!bool", Value: FormatTrust(t)})
 	}
 }

@@ -24,18 +24,17 @@ type Config struct {
 	Trail   *recovery.Trail // It is the edge's Env.
 	Boot    disk.Boot
 	Rand    *rand.Rand
-	Founder bool   // The disk is as init made it.
-	Copied  bool   // The disk is a copy, and so of unknown age.
-	PutBack bool   // An operator has declared that the disk was put back.
-	Virtual string // This says why the disk might be cloned or put back. It is empty for a plain physical disk.
-	Memory  int64  // The process may use this many bytes. Zero means no limit.
+	Founder bool  // The disk is as init made it.
+	Copied  bool  // The disk is a copy, and so of unknown age.
+	PutBack bool  // An operator has declared that the disk was put back.
+	Memory  int64 // The process may use this many bytes. Zero means no limit.
 }
 
 // Open starts or continues a run on what the disk holds.
 func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge, error) {
 	e := &Edge{
 		image: newImage(), self: c.Self, plan: c.Plan, env: c.Trail, trail: c.Trail, rand: c.Rand,
-		shipper: backup.NewShipper(c.Trail), disk: diskTrust{virtual: c.Virtual},
+		shipper:   backup.NewShipper(c.Trail),
 		admission: admission{memory: c.Memory, shares: map[unit.LinkID]*share{}},
 	}
 	stored := logs[commitlog.ID]

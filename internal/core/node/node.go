@@ -5,7 +5,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -35,13 +34,11 @@ type Config struct {
 	Founder bool       // The data folder is as init made it, and has never been started.
 	Copied  bool       // The data folder is a copy.
 
-	PutBack     bool // An operator has declared that the disk was put back.
-	Boot        disk.Boot
-	NoBootMark  bool   // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
-	Physical    bool   // The machine is known to be physical, with a plain local disk that has no snapshots.
-	NotPhysical string // This says why it is not, for operators.
-	RelayWidth  int    // This replaces relay.DefaultWidth, if it is not zero.
-	Memory      int64  // The process may use this many bytes. Zero means no limit.
+	PutBack    bool // An operator has declared that the disk was put back.
+	Boot       disk.Boot
+	NoBootMark bool  // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
+	RelayWidth int   // This replaces relay.DefaultWidth, if it is not zero.
+	Memory     int64 // The process may use this many bytes. Zero means no limit.
 
 	// Planned, if it is set, is given the newest plan before the logs are replayed. Its error ends the start.
 	Planned func(*plan.Plan) error
@@ -89,9 +86,6 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	e = trail
 	n := &Node{self: c.Self, env: e, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
 	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, PutBack: c.PutBack, Memory: c.Memory}
-	if !c.Physical {
-		config.Virtual = cmp.Or(c.NotPhysical, "the machine is not known to be physical")
-	}
 	if n.edge, err = edge.Open(config, logs, now); err != nil {
 		return nil, err
 	}

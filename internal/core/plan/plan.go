@@ -82,7 +82,7 @@ type Trust uint8
 
 // The settings of trust_disk.
 const (
-	TrustIfPhysical Trust = iota // The key is not set, so the machine decides.
+	TrustUnset Trust = iota // The disk is not trusted, unless the whole topology says so.
 	TrustAlways
 	TrustNever
 )

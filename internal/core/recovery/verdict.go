@@ -36,7 +36,7 @@ const (
 	NoProof     Proof = iota // The start is in doubt, and the old quota is fenced.
 	SameBoot                 // The process continues the run, and spends its quota at once.
 	SealedLog                // A new run takes everything over once it has checked in.
-	TrustedDisk              // The same holds, on the word of the machine or the topology.
+	TrustedDisk              // The same holds, on the word of the topology.
 )
 
 func (p Proof) String() string { return [...]string{"none", "same-boot", "closed", "trusted-disk"}[p] }

@@ -46,7 +46,7 @@ type trial struct {
 	share    unit.Kbps   // divides the size of requests
 	focus    focus       // zero if faults of every kind may strike
 	features features
-	physical float64 // the share of the machines that are known to be physical
+	trusting float64 // the share of the edges whose disks are trusted as a rule
 	brisk    bool    // faults are mostly short
 	calm     bool    // the faults are over
 	quiet    bool    // so is the load
@@ -84,6 +84,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	}
 	t.focus = pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, members, members, refoundings, refoundings, refoundings, refoundings)
 	t.features = t.drawFeatures()
+	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
 	t.Cluster = rig.New(t.drawTopology(), world.Config{
 		Seed:       seed,
 		Sync:       world.Span{Min: 200 * time.Microsecond, Max: t.millis(1, 1, 5, 40)},
@@ -107,7 +108,6 @@ func (t *trial) script() {
 	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: t.millis(1, 3, 3, 10, 30)}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
 	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6) || t.focus == refoundings
-	t.physical = pick(t.rand, 0, 0, 0.5, 1, 1)
 	t.lonely = lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
@@ -125,12 +125,12 @@ func (t *trial) script() {
 	t.heal()
 }
 
-// enrol gives new machines their kind and their clocks' small errors, and starts them within a while.
+// enrol gives new machines their clocks' small errors, and starts them within a while.
 func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
 	for _, m := range machines {
 		t.nodes = append(t.nodes, &machineState{diskState: diskState{saves: map[unit.Mark]int{}}})
 		t.nodes[m.ID].asMade = t.imageOf(m)
-		t.states[m], m.Physical = t.nodes[m.ID], t.chance(t.physical)
+		t.states[m] = t.nodes[m.ID]
 		m.Clock.Skew = t.drawSkew()
 		m.Clock.Drift = t.rand.Int64N(2*maxDrift+1) - maxDrift
 		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })

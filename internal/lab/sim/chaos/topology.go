@@ -58,7 +58,11 @@ func (t *trial) addLink(net *topology.Topology) unit.LinkID {
 }
 
 func (t *trial) addEdge(net *topology.Topology, region string) {
-	trust := pick(t.rand, plan.TrustIfPhysical, plan.TrustIfPhysical, plan.TrustIfPhysical, plan.TrustAlways, plan.TrustNever)
+	usual := plan.TrustUnset
+	if t.chance(t.trusting) {
+		usual = plan.TrustAlways
+	}
+	trust := pick(t.rand, usual, usual, usual, plan.TrustAlways, plan.TrustNever)
 	e := topology.Edge{ID: t.name("edge"), Region: region, TrustDisk: trust}
 	for range 1 + t.rand.IntN(2) {
 		t.setPath(net, &e)

@@ -7,7 +7,7 @@ var witnessBugs = []bug{
 	{"a held lock is no evidence", check.UnbackedQuota, "TestASecondProcessOnOneMachineDoesNotResumeTheRun",
 		"recovery/verdict.go", "case f.Contested:", "case !BUG && f.Contested:"},
 	{"trust_disk: false is ignored", check.UnbackedQuota, "TestACloneFencesItsOriginal",
-		"edge/mark.go", "case plan.TrustNever:", "case plan.TrustNever:\nif BUG { return e.disk.virtual }"},
+		"edge/mark.go", "case plan.TrustNever:", "case plan.TrustNever:\nif BUG { return \"\" }"},
 	{"a start forgets the evidence against its log", check.UnbackedQuota, "TestTheBootMarkRemembersThatALogWasFoundShort",
 		"edge/start.go", "e.trail.Void(commitlog.ID)", "if !BUG { e.trail.Void(commitlog.ID) }"},
 	{"no backup need vouch", check.UnbackedQuota, "TestEitherKindOfWitnessRefutesATrustedDisk",

@@ -24,7 +24,7 @@ func TestAnIdleEdgeSeedsNewBackups(t *testing.T) {
 		"after a rejected request by links": func(s *stage, edge unit.NodeID) { s.ask(edge, onCore(s, 2*capacity)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			evening(t, plan.TrustIfPhysical, func(s *stage) {
+			evening(t, plan.TrustAlways, func(s *stage) {
 				edge, ids := s.idleEdge()
 				event(s, edge)
 				for _, keeper := range s.Plan().Nodes[edge].Backups {
@@ -40,7 +40,7 @@ func TestAnIdleEdgeSeedsNewBackups(t *testing.T) {
 }
 
 func TestAFormerBackupKeepsItsCopyUntilTheNewOnesHaveIt(t *testing.T) {
-	evening(t, plan.TrustIfPhysical, func(s *stage) {
+	evening(t, plan.TrustAlways, func(s *stage) {
 		edge, ids := s.idleEdge()
 		former := s.Plan().Nodes[edge].Backups
 		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
@@ -87,7 +87,7 @@ func (s *stage) expectRestored(edge unit.NodeID, ids []string) {
 }
 
 func TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead(t *testing.T) {
-	evening(t, plan.TrustIfPhysical, func(s *stage) {
+	evening(t, plan.TrustAlways, func(s *stage) {
 		edge := s.bystander()
 		released, unshipped := s.request("out", unit.Mbps, time.Hour), s.request("out", most, time.Hour)
 		s.obtain(time.Second, "an admit", edge, released)

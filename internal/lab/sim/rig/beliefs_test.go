@@ -301,7 +301,7 @@ func TestASlewedClockEndsNothingEarly(t *testing.T) {
 	for name, ppm := range map[string]int64{"ahead": chrony, "behind": -chrony} {
 		for where, cut := range map[string]bool{"in touch": false, "cut off": true} {
 			t.Run(name+", "+where, func(t *testing.T) {
-				evening(t, plan.TrustIfPhysical, func(s *stage) {
+				evening(t, plan.TrustAlways, func(s *stage) {
 					edge, r := s.bystander(), onCore(s, most)
 					r.TTL = 65 * time.Second
 					s.obtain(2*time.Second, "an admit", edge, r)
@@ -336,7 +336,7 @@ func TestASlewedClockEndsNothingEarly(t *testing.T) {
 }
 
 func TestARenamedLinkKeepsItsBooks(t *testing.T) {
-	evening(t, plan.TrustIfPhysical, func(s *stage) {
+	evening(t, plan.TrustAlways, func(s *stage) {
 		edge, r := s.bystander(), s.request("out", most, time.Hour)
 		s.obtain(2*time.Second, "an admit", edge, r)
 		s.change(func(net *topology.Topology) { net.Links[core].ID, net.Links[core].Was = "CKT-42", "core" })

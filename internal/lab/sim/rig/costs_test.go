@@ -54,7 +54,7 @@ func TestReplacingADeadDiskUnderARunningProcessFencesAndLosesNothing(t *testing.
 }
 
 func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing.T) {
-	evening(t, plan.TrustIfPhysical, func(s *stage) {
+	evening(t, plan.TrustAlways, func(s *stage) {
 		edge := s.bystander()
 		ids := s.viewers(edge, 200) // They take half of both links, and the fence holds their edge's slack too.
 		s.Run(2 * time.Second)
@@ -87,7 +87,7 @@ func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing
 }
 
 func TestSixOfEightEdgesAdmitWithinASecondOfABlackout(t *testing.T) {
-	evening(t, plan.TrustIfPhysical, func(s *stage) {
+	evening(t, plan.TrustAlways, func(s *stage) {
 		region, members := s.region("north"), s.Plan().Stewards[s.Plan().Links[north].Steward].Founders
 		for _, id := range region {
 			s.viewers(id, 5)
@@ -150,7 +150,7 @@ func TestRestartingEveryProcessRejectsNothing(t *testing.T) {
 
 func TestAPowerLossOfATrustedDiskIsFree(t *testing.T) {
 	t.Run("after a cut", func(t *testing.T) {
-		evening(t, plan.TrustIfPhysical, func(s *stage) {
+		evening(t, plan.TrustAlways, func(s *stage) {
 			edge := s.bystander()
 			heal := s.stock(edge, 40)
 			ids := s.viewers(edge, 40)
@@ -170,7 +170,6 @@ func TestAPowerLossOfATrustedDiskIsFree(t *testing.T) {
 			}
 			for _, m := range s.Machines {
 				m.Crash(powerLoss)
-				m.Physical = false
 			}
 			s.startAll(s.Others()...)
 			s.expectNoFence()
@@ -224,7 +223,7 @@ func TestACleanStopForGoodGivesBackTheRestWhenItsLastReservationExpires(t *testi
 }
 
 func TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing(t *testing.T) {
-	evening(t, plan.TrustIfPhysical, func(s *stage) {
+	evening(t, plan.TrustAlways, func(s *stage) {
 		edge, r := s.bystander(), s.request("out", most, time.Hour)
 		s.obtain(2*time.Second, "an admit", edge, r)
 		s.Machines[edge].Crash(powerLoss)

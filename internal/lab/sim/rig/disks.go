@@ -20,8 +20,7 @@ var EdgeLog = disk.LogID{Kind: disk.Edge}
 func (c *Cluster) Trusts(m *world.Machine) bool { return trusts(c.Plan(), m) }
 
 func trusts(p *plan.Plan, m *world.Machine) bool {
-	trust := p.Nodes[m.ID].TrustDisk
-	return trust == plan.TrustAlways || trust == plan.TrustIfPhysical && m.Physical
+	return p.Nodes[m.ID].TrustDisk == plan.TrustAlways
 }
 
 // crashed excuses a process that ended after it had given up its run, but before its close was on disk.

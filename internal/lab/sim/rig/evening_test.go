@@ -51,8 +51,8 @@ type setting struct {
 var (
 	virtualSameBoot = setting{"untrusted disk, same boot", plan.TrustNever, false}
 	virtualReboot   = setting{"untrusted disk, reboot", plan.TrustNever, true}
-	trustedSameBoot = setting{"trusted disk, same boot", plan.TrustIfPhysical, false}
-	trustedReboot   = setting{"trusted disk, reboot", plan.TrustIfPhysical, true}
+	trustedSameBoot = setting{"trusted disk, same boot", plan.TrustAlways, false}
+	trustedReboot   = setting{"trusted disk, reboot", plan.TrustAlways, true}
 	everySetting    = []setting{virtualSameBoot, virtualReboot, trustedSameBoot, trustedReboot}
 )
 

@@ -59,7 +59,7 @@ func New(t *topology.Topology, config world.Config) *Cluster {
 func (c *Cluster) Grow() []*world.Machine {
 	had := len(c.Machines)
 	for p := c.Plan(); len(c.Machines) < len(p.Nodes); {
-		c.Add().Physical = true
+		c.Add()
 		c.folders = append(c.folders, p)
 	}
 	return c.Machines[had:]

@@ -72,6 +72,9 @@ func scriptOn(t *testing.T, net func() *topology.Topology, seeds uint64, story f
 
 func stageOn(t *testing.T, net *topology.Topology, seed uint64) *stage {
 	sync := world.Span{Min: 400 * time.Microsecond, Max: 800 * time.Microsecond}
+	if net.TrustDisk == plan.TrustUnset {
+		net.TrustDisk = plan.TrustAlways // A story that is about an untrusted disk says so.
+	}
 	s := &stage{t: t, Cluster: rig.New(net, world.Config{Seed: seed, Sync: sync, BackupSync: world.Span{Min: time.Second}})}
 	s.Net.Hop, s.Net.Ordered = world.Span{Min: 2 * time.Millisecond, Max: 2700 * time.Microsecond}, true
 	return s

@@ -17,8 +17,6 @@ type Machine struct {
 	Process Process // nil while the machine is down
 	Starts  int
 	Boots   int
-	// Physical says that the machine and its disk are known not to be virtual.
-	Physical bool
 	// Unplugged stops all messages to and from this machine, but not another that has the same node.
 	Unplugged bool
 	// Shuns lists nodes with which this machine alone exchanges no messages.

@@ -45,7 +45,6 @@ func (m *Machine) Start() error {
 		Founder:   m.Disk.founder,
 		Copied:    m.Disk.copied,
 		PutBack:   m.Disk.PutBack,
-		Physical:  m.Physical,
 		Marks:     cloneMarks(m.marks),
 		Contested: m.beside != nil && m.beside.Up(),
 		Env:       effects{m},

@@ -38,7 +38,6 @@ type Boot struct {
 	Founder   bool
 	Copied    bool
 	PutBack   bool
-	Physical  bool
 	Contested bool                  // another process of the node holds the boot mark
 	Marks     map[disk.LogID][]byte // what earlier processes of this boot left in the boot mark
 	Env       env.Env
@@ -50,7 +49,7 @@ type Boot struct {
 func (b Boot) Config(p *plan.Plan) node.Config {
 	return node.Config{
 		Self: b.Self, Plan: p, Rand: b.Rand, Founder: b.Founder, Copied: b.Copied, PutBack: b.PutBack,
-		Physical: b.Physical, Boot: disk.Boot{Marks: b.Marks, Contested: b.Contested},
+		Boot: disk.Boot{Marks: b.Marks, Contested: b.Contested},
 	}
 }
 
@@ -125,7 +124,7 @@ func (w *World) newMachine(id unit.NodeID) *Machine {
 // machine goes on as it was, and a node that hears from it answers it in place of the new one.
 func (w *World) Replace(old *Machine) *Machine {
 	m := w.newMachine(old.ID)
-	m.Physical, m.Clock.Skew, m.Clock.Drift = old.Physical, old.Clock.Skew, old.Clock.Drift
+	m.Clock.Skew, m.Clock.Drift = old.Clock.Skew, old.Clock.Drift
 	w.Logf("n%d moves to a new machine", m.ID)
 	w.Machines[m.ID], w.Net.replaced = m, true
 	for _, other := range w.Machines {
