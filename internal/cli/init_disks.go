@@ -16,7 +16,7 @@ import (
 // settleTrust deals with a topology that leaves trust_disk open. Nothing on a machine can show that
 // its disk is never cloned or put back, so only a person can say yes.
 func settleTrust(cmd *cobra.Command, t *topology.Topology, file string, ask bool) error {
-	if t.TrustDisk != plan.TrustUnset || !slices.ContainsFunc(t.Edges, func(e topology.Edge) bool { return e.TrustDisk == plan.TrustUnset }) {
+	if t.TrustDisk != plan.TrustUnset || !slices.ContainsFunc(t.Nodes(), func(e topology.Edge) bool { return e.TrustDisk == plan.TrustUnset }) {
 		return nil
 	}
 	cmd.PrintErrf(`%s does not set trust_disk for every edge. After a power loss, an edge that does not trust its disk
