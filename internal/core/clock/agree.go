@@ -13,7 +13,7 @@ import (
 
 const (
 	sampleLife  = 10 * time.Second
-	sampleDrift = 2 * time.Millisecond // Two sound clocks part by no more in a sample's life.
+	sampleDrift = sampleLife * time.Duration(maxDrift) / 1e6
 )
 
 // sample is what one peer said.
@@ -67,6 +67,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		c.trusted = c.trusted && was // any support is older than this reply, and a freeze may lie between
 	case p.Nonce == c.nonce:
 		c.forgiveGain(p.Sent)
+		c.meter.take(comparison{c.mono, c.wall, c.now.Add(c.offset()) - unit.Time(c.mono)})
 	}
 	c.tick()
 }

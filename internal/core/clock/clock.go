@@ -2,13 +2,13 @@
 // slews, and it is set by the wall clock only when peers agree with the wall clock.
 //
 // The package assumes that every wall clock but one is within Accuracy of the true time, and that a
-// monotonic clock drifts no more than Drift says. It then keeps these invariants:
+// monotonic clock drifts no more than Drift says, or than it has been measured to. It then keeps these invariants:
 //
 //  1. Now never goes back.
 //  2. Once peers have agreed, Earliest is never after the true time. So capacity that is freed by
 //     Earliest is never freed early, whether the clock is Trusted or not.
-//  3. Without its peers, a wall clock moves Now by at most one part in followShare of the time that
-//     passes, however it is stepped or slewed.
+//  3. Without its peers, a wall clock moves Now no faster than the oscillator might drift,
+//     however it is stepped or slewed.
 //  4. Now may be far behind, after a start or a freeze. The clock is not Trusted while any reading
 //     or reply gives reason to think so.
 package clock
@@ -31,17 +31,11 @@ const Accuracy = 50 * time.Millisecond
 // MaxLead is the most by which a time that peers have just agreed with can be wrong.
 const MaxLead = Tolerance + Accuracy
 
-// Drift is the most that a monotonic clock gains or loses over a period, which is 100 ppm of it.
-func Drift(period time.Duration) time.Duration { return period / 10_000 }
-
 const (
 	// A wall clock that gains more than jump on the monotonic one may have shown a freeze.
 	jump = Tolerance / 2
 	// A wall clock that is behind by no more than creep has drifted, rather than been set.
 	creep = 10 * time.Millisecond
-	// Now follows a drifting wall clock by at most one part in followShare of the time that passes.
-	// That is twice what drift needs, and less than the slowest slew of ntpd or chrony.
-	followShare = 5000
 )
 
 // origin is the calendar time at which the monotonic clock read zero. Each opinion of the
@@ -71,6 +65,7 @@ type Clock struct {
 	alone   bool // The node is a cluster of one.
 	samples []sample
 	memo    Memo
+	meter   rateMeter
 	pings
 }
 
@@ -95,9 +90,9 @@ func (c *Clock) SetPeers(peers []unit.NodeID) {
 
 // Advance takes a new reading of the machine's clocks.
 func (c *Clock) Advance(now unit.Instant) {
-	allowed := time.Duration(now.Mono/followShare - c.mono/followShare)
+	elapsed := time.Duration(now.Mono).Truncate(time.Millisecond) - time.Duration(c.mono).Truncate(time.Millisecond)
 	c.mono, c.wall = now.Mono, now.Wall-unit.Time(now.Mono)
-	c.followDrift(allowed)
+	c.followDrift(c.meter.rate.followed(1).of(elapsed), c.meter.rate.followed(-1).of(elapsed))
 	c.lowest = min(c.lowest, c.wall)
 	c.dip = min(c.dip, c.wall)
 	// An untrusted clock must not come to be trusted on replies from before a freeze.
@@ -117,12 +112,12 @@ func (c *Clock) Advance(now unit.Instant) {
 
 // followDrift moves the time toward a wall clock that is close to it. A time daemon corrects the
 // oscillator's drift in the wall clock alone, and a node that is cut off must keep up with that.
-func (c *Clock) followDrift(allowed time.Duration) {
+func (c *Clock) followDrift(back, forward time.Duration) {
 	switch gap := c.wall.Sub(c.origin); {
-	case gap < 0 && -gap <= creep+allowed:
-		c.origin = c.origin.Add(-min(-gap, allowed))
-	case gap > 0 && gap <= jump+allowed && c.trusted:
-		c.origin, c.lowest = c.origin.Add(min(gap, allowed)), c.lowest.Add(min(gap, allowed))
+	case gap < 0 && -gap <= creep+back:
+		c.origin = c.origin.Add(-min(-gap, back))
+	case gap > 0 && gap <= jump+forward && c.trusted:
+		c.origin, c.lowest = c.origin.Add(min(gap, forward)), c.lowest.Add(min(gap, forward))
 	}
 }
 
@@ -130,6 +125,9 @@ func (c *Clock) followDrift(allowed time.Duration) {
 func (c *Clock) tick() {
 	c.now = max(c.now, c.origin+unit.Time(c.mono))
 	invariant.Check(c.adopted || !c.trusted, "a clock is trusted only after peers have confirmed its origin")
+	if !c.trusted {
+		c.meter.interrupt()
+	}
 	c.updateMemo()
 }
 
@@ -169,7 +167,7 @@ func (c *Clock) bound(sign unit.Time) time.Duration {
 	own := c.now - unit.Time(c.mono)
 	most := MaxLead
 	if c.adopted && !c.alone {
-		most += max(0, time.Duration(sign*(own-c.agreed.origin))+Drift(c.mono.Sub(c.agreed.at)))
+		most += max(0, time.Duration(sign*(own-c.agreed.origin))+c.meter.rate.worst(PPM(sign)).of(c.mono.Sub(c.agreed.at)))
 	}
 	var off, first, second time.Duration // The last two are the greatest among trusted peers.
 	heard := false
@@ -192,7 +190,7 @@ func (c *Clock) bound(sign unit.Time) time.Duration {
 
 // View describes the clock.
 func (c *Clock) View() view.Clock {
-	return view.Clock{Now: c.now, Trusted: c.trusted, Offset: c.offset()}
+	return view.Clock{Now: c.now, Trusted: c.trusted, Offset: c.offset(), Measured: c.meter.rate.Span > 0, GainPPM: int64(c.meter.rate.Gain)}
 }
 
 // Disputed reports whether the clock is untrusted although peers have answered.

@@ -20,6 +20,7 @@ type Memo struct {
 	Lowest       unit.Time
 	AgreedAt     unit.Mono
 	AgreedOrigin unit.Time
+	Rate         Rate
 }
 
 // Memo changes when Trusted does or either clock is set, and otherwise once in a memoPeriod.
@@ -30,7 +31,7 @@ func (c *Clock) updateMemo() {
 	case !c.trusted:
 		c.memo = Memo{}
 	case c.memo.Origin == 0, c.mono.Sub(c.memo.At) >= memoPeriod, c.origin.Sub(c.memo.Origin).Abs() > creep, c.memo.Lowest.Sub(c.lowest) > creep:
-		c.memo = Memo{At: c.mono, Origin: c.origin, Wall: c.wall, Lowest: c.lowest, AgreedAt: c.agreed.at, AgreedOrigin: c.agreed.origin}
+		c.memo = Memo{At: c.mono, Origin: c.origin, Wall: c.wall, Lowest: c.lowest, AgreedAt: c.agreed.at, AgreedOrigin: c.agreed.origin, Rate: c.meter.rate}
 	}
 }
 
@@ -43,6 +44,7 @@ func Resume(now unit.Instant, floor unit.Time, m Memo, rng *rand.Rand) *Clock {
 	}
 	c.agreed, c.adopted, c.trusted = agreement{m.AgreedAt, m.AgreedOrigin}, true, c.plausible(m.Origin)
 	c.mono, c.origin, c.settled, c.lowest = m.At, m.Origin, m.Wall, m.Lowest
+	c.meter.rate = m.Rate
 	c.Advance(now)
 	return c
 }

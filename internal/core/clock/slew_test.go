@@ -24,7 +24,7 @@ func (b *bench) slew(t *testing.T, d time.Duration, wallPPM, monoPPM int, connec
 
 func TestNoSlewFreesCapacityEarly(t *testing.T) {
 	for _, wall := range []int{0, 50, 100, 290, 500, 5000, 83_333, -100, -500, -83_333} {
-		for _, mono := range []int{-100, 0, 100} {
+		for _, mono := range []int{-500, 0, 500} {
 			for _, connected := range []bool{true, false} {
 				b := newBench(Accuracy)
 				b.run(time.Second, true)

@@ -9,6 +9,7 @@ package bootmark
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -34,6 +36,15 @@ const (
 	growth = 128 << 10
 )
 
+// ErrStale says that a mark is out of date and cannot be removed either.
+var ErrStale = errors.New("the boot mark is out of date")
+
+var errContested = errors.New("another process of this node holds the boot mark")
+
+// clockKey is the one entry that holds readings of the monotonic clock. A time namespace shifts that clock
+// without changing the boot's id, so the entry is stored behind the namespace's offsets, and counts only under the same ones.
+var clockKey = disk.LogID{Kind: disk.Clock}
+
 var le = binary.LittleEndian
 
 // Mark is one node's mark, locked by this process. It is not safe for concurrent use.
@@ -41,7 +52,7 @@ type Mark struct {
 	path   string
 	header []byte
 	lock   *os.File
-	file   *os.File
+	file   *os.File // It is nil while the mark is lost.
 
 	values      map[disk.LogID][]byte
 	size, limit int
@@ -50,23 +61,23 @@ type Mark struct {
 
 // dir returns the folder for marks, which it makes if need be.
 func dir() (string, error) {
-	path := defaultDir()
-	for _, name := range []string{"RUNTIME_DIRECTORY", DirVariable} { // The first is systemd's.
-		if set := os.Getenv(name); set != "" {
-			path = set
-		}
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return "", err
+	systemds, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":") // A unit may list several.
+	path := cmp.Or(os.Getenv(DirVariable), systemds, defaultDir())
+	return path, prepare(path)
+}
+
+func prepare(folder string) error {
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
 	}
 	var s unix.Stat_t
-	if err := unix.Stat(path, &s); err != nil {
-		return "", &os.PathError{Op: "stat", Path: path, Err: err}
+	if err := unix.Stat(folder, &s); err != nil {
+		return &os.PathError{Op: "stat", Path: folder, Err: err}
 	}
 	if owner := int(s.Uid); owner != os.Geteuid() && owner != 0 {
-		return "", fmt.Errorf("%s belongs to another user", path)
+		return fmt.Errorf("%s belongs to another user", folder)
 	}
-	return path, checkVolatile(path)
+	return checkVolatile(folder)
 }
 
 func pathOf(cluster string, node unit.NodeID) (string, error) {
@@ -86,24 +97,56 @@ func Open(cluster string, node unit.NodeID) (*Mark, disk.Boot, error) {
 		return nil, disk.Boot{}, err
 	}
 	m := &Mark{path: path, header: []byte(magic + id + "\n"), values: map[disk.LogID][]byte{}}
-	if m.lock, err = os.OpenFile(path+".lock", os.O_CREATE|os.O_RDONLY, 0o600); err != nil {
+	switch err := m.takeLock(); {
+	case errors.Is(err, errContested):
+		return nil, disk.Boot{Contested: true}, nil
+	case err != nil:
 		return nil, disk.Boot{}, err
 	}
-	err = unix.Flock(int(m.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, disk.Boot{Contested: true}, m.lock.Close()
-	}
-	boot := disk.Boot{}
-	if err == nil {
-		boot.Marks, err = m.read()
-	}
+	marks, err := m.read()
 	if err == nil {
 		err = m.rewrite()
 	}
 	if err != nil {
-		return nil, disk.Boot{}, errors.Join(err, m.Abandon(), m.Close())
+		return nil, disk.Boot{}, errors.Join(err, m.abandon(), m.Close())
 	}
-	return m, boot, nil
+	return m, disk.Boot{Marks: marks}, nil
+}
+
+// takeLock locks the file that is now at the lock's path, in place of any that was removed from there.
+func (m *Mark) takeLock() error {
+	if isAt(m.lock, m.path+".lock") {
+		return nil
+	}
+	lock, err := os.OpenFile(m.path+".lock", os.O_CREATE|os.O_RDONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = errContested
+	}
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	discard(m.lock)
+	m.lock = lock
+	return nil
+}
+
+func isAt(f *os.File, path string) bool {
+	if f == nil {
+		return false
+	}
+	open, openErr := f.Stat()
+	named, namedErr := os.Stat(path)
+	return openErr == nil && namedErr == nil && os.SameFile(open, named)
+}
+
+// discard closes a file, if there is one. It is in memory, so nothing can be lost.
+func discard(f *os.File) {
+	if f != nil {
+		_ = f.Close()
+	}
 }
 
 func (m *Mark) read() (map[disk.LogID][]byte, error) {
@@ -123,7 +166,13 @@ func (m *Mark) read() (map[disk.LogID][]byte, error) {
 	for key, value := range found {
 		m.values[key] = bytes.Clone(value)
 	}
-	return found, nil
+	offsets, err := clockOffsets()
+	memo, sameClock := bytes.CutPrefix(found[clockKey], offsets)
+	delete(found, clockKey)
+	if sameClock {
+		found[clockKey] = memo
+	}
+	return found, err
 }
 
 func appendRecord(b []byte, key disk.LogID, value []byte) []byte {
@@ -134,15 +183,53 @@ func appendRecord(b []byte, key disk.LogID, value []byte) []byte {
 	return b
 }
 
-// Set replaces a value. After an error the mark is out of date, and must be abandoned.
+// Set replaces a value. After an error the mark is lost until Restore.
 func (m *Mark) Set(key disk.LogID, value []byte) error {
-	m.values[key] = append(m.values[key][:0], value...)
-	if m.size > m.limit {
-		return m.rewrite()
+	if err := m.set(key, value); err != nil {
+		return errors.Join(err, m.abandon())
 	}
-	m.scratch = appendRecord(m.scratch[:0], key, value)
+	return nil
+}
+
+func (m *Mark) set(key disk.LogID, value []byte) error {
+	if key == clockKey {
+		offsets, err := clockOffsets() // They change under a process that is checkpointed and restored.
+		if err != nil {
+			delete(m.values, key)
+			return err
+		}
+		value = append(offsets, value...)
+	}
+	m.values[key] = append(m.values[key][:0], value...)
+	switch {
+	case m.file == nil:
+		return nil
+	case m.size > m.limit:
+		return m.Restore()
+	}
+	m.scratch = appendRecord(m.scratch[:0], key, m.values[key])
 	m.size += len(m.scratch)
 	return write(m.file, m.scratch)
+}
+
+// Intact reports whether the next process would find the mark and its lock as this one has left them.
+func (m *Mark) Intact() bool {
+	if !isAt(m.lock, m.path+".lock") || !isAt(m.file, m.path) {
+		return false
+	}
+	info, err := m.file.Stat()
+	return err == nil && info.Size() == int64(m.size)
+}
+
+// Restore writes the whole mark again, with its folder and lock if they are gone.
+func (m *Mark) Restore() error {
+	if err := prepare(filepath.Dir(m.path)); err != nil {
+		return err
+	}
+	if err := m.takeLock(); err != nil {
+		return err
+	}
+	return m.rewrite()
 }
 
 // rewrite replaces the file with one that holds only the latest values.
@@ -151,7 +238,7 @@ func (m *Mark) rewrite() error {
 	for key, value := range m.values {
 		content = appendRecord(content, key, value)
 	}
-	f, err := os.OpenFile(m.path+".new", os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o600)
+	f, err := os.OpenFile(m.path+".new", os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -161,21 +248,28 @@ func (m *Mark) rewrite() error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	if m.file != nil {
-		_ = m.file.Close() // It is in memory, and has been replaced.
-	}
+	discard(m.file)
 	m.file, m.size, m.limit = f, len(content), 2*len(content)+growth
 	return nil
 }
 
-// Abandon removes the mark, so that the next start is as after a reboot. The lock stays held.
-func (m *Mark) Abandon() error { return unlessMissing(os.Remove(m.path)) }
+// abandon removes the mark, so that the next start is as after a reboot. The lock stays held.
+func (m *Mark) abandon() error {
+	foreign := m.file != nil && !isAt(m.lock, m.path+".lock") && !isAt(m.file, m.path)
+	discard(m.file)
+	m.file = nil
+	if foreign {
+		return nil // This process's mark is gone already, and the path may be another's by now.
+	}
+	if err := unlessMissing(os.Remove(m.path)); err != nil {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
+	return nil
+}
 
 // Close unlocks the mark, and leaves it for the next process.
 func (m *Mark) Close() error {
-	if m.file != nil {
-		_ = m.file.Close() // It is in memory, so nothing can be lost.
-	}
+	discard(m.file)
 	return m.lock.Close()
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"headroom/internal/core/disk"
@@ -104,5 +105,92 @@ func BenchmarkSet(b *testing.B) {
 		if err := m.Set(one, value); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestOnlyTheClocksEntryIsLostInAnotherTimeNamespace(t *testing.T) {
+	name := cluster(t)
+	m, _ := open(t, name)
+	check(t, errors.Join(m.Set(one, []byte("log")), m.Set(clockKey, []byte("memo")), m.Close()))
+	m, boot := open(t, name)
+	if check(t, m.Close()); string(boot.Marks[clockKey]) != "memo" {
+		t.Errorf("in the same namespace, found %v", boot.Marks)
+	}
+	actual := clockOffsets
+	defer func() { clockOffsets = actual }()
+	clockOffsets = func() ([]byte, error) { return []byte("monotonic 300 0\n\x00"), nil }
+	m, boot = open(t, name)
+	if check(t, m.Close()); boot.Marks[clockKey] != nil || string(boot.Marks[one]) != "log" {
+		t.Errorf("in another namespace, found %v", boot.Marks)
+	}
+}
+
+// ownFolder gives a test a folder of marks that it may spoil.
+func ownFolder(t *testing.T) string {
+	t.Helper()
+	shared, err := dir()
+	check(t, err)
+	folder, err := os.MkdirTemp(shared, "test-")
+	check(t, err)
+	t.Cleanup(func() { check(t, os.RemoveAll(folder)) })
+	t.Setenv(DirVariable, folder)
+	return folder
+}
+
+func TestAMarkThatIsSweptAwayIsWrittenAgain(t *testing.T) {
+	for name, sweep := range map[string]func(path string) error{
+		"the mark":   os.Remove,
+		"its lock":   func(path string) error { return os.Remove(path + ".lock") },
+		"its folder": func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		"its end":    func(path string) error { return os.Truncate(path, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ownFolder(t)
+			m, _ := open(t, "c")
+			check(t, m.Set(one, []byte("before")))
+			if !m.Intact() {
+				t.Fatal("a new mark is not intact")
+			}
+			check(t, errors.Join(sweep(m.path), m.Set(two, []byte("after"))))
+			if m.Intact() {
+				t.Fatal("the loss went unseen")
+			}
+			check(t, m.Restore())
+			if _, boot := open(t, "c"); !boot.Contested || !m.Intact() {
+				t.Error("the mark is not locked and intact again")
+			}
+			check(t, m.Close())
+			m, boot := open(t, "c")
+			if check(t, m.Close()); string(boot.Marks[one]) != "before" || string(boot.Marks[two]) != "after" {
+				t.Errorf("found %v", boot.Marks)
+			}
+		})
+	}
+}
+
+func TestAnotherProcesssMarkIsLeftAlone(t *testing.T) {
+	folder := ownFolder(t)
+	first, _ := open(t, "c")
+	defer first.Close()
+	check(t, os.RemoveAll(folder))
+	second, _ := open(t, "c")
+	defer second.Close()
+	if first.Restore() == nil {
+		t.Error("the first process took the mark back")
+	}
+	for range 3 {
+		_ = first.Set(one, make([]byte, growth)) // It fails once the file is due to be written afresh.
+	}
+	if first.Intact() || !second.Intact() {
+		t.Errorf("intact: the first %v, the second %v", first.Intact(), second.Intact())
+	}
+}
+
+func TestTheFirstOfSystemdsFoldersIsUsed(t *testing.T) {
+	folder := ownFolder(t)
+	t.Setenv(DirVariable, "")
+	t.Setenv("RUNTIME_DIRECTORY", folder+":"+filepath.Join(folder, "second"))
+	if got, err := dir(); got != folder || err != nil {
+		t.Errorf("got %q, %v", got, err)
 	}
 }

@@ -14,6 +14,8 @@ func checkVolatile(string) error { return nil }
 
 func bootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
 
+var clockOffsets = func() ([]byte, error) { return []byte{0}, nil }
+
 func write(f *os.File, b []byte) error {
 	_, err := f.Write(b)
 	return err

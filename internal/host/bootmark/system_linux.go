@@ -35,6 +35,13 @@ func bootID() (string, error) {
 	return strings.TrimSpace(string(id)), err
 }
 
+// clockOffsets says how this process's time namespace shifts the monotonic clocks. It ends with a zero byte, so
+// that no such text begins another. A kernel without time namespaces has no such file.
+var clockOffsets = func() ([]byte, error) {
+	text, err := os.ReadFile("/proc/self/timens_offsets")
+	return append(text, 0), unlessMissing(err)
+}
+
 // write does not tell the scheduler, since a write to memory cannot block, and an ordinary
 // system call would wake the runtime's monitor thread at every frame.
 func write(f *os.File, b []byte) error {

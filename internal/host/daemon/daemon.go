@@ -85,6 +85,9 @@ func Run(ctx context.Context, c Config) error {
 	if err := d.serve(folder, ports); err != nil {
 		return errors.Join(err, d.shutDown())
 	}
+	if d.mark != nil {
+		go d.watchMark(running)
+	}
 	go paceCollector(running)
 	go watchCertificate(running, identity, log)
 	if orders != nil {

@@ -1,11 +1,21 @@
 package daemon
 
 import (
+	"context"
+	"errors"
 	"log/slog"
+	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/node"
 	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
+)
+
+const (
+	noMark = "the boot mark cannot be kept, so a crash of this process will count as a power loss"
+
+	markCheckPeriod = time.Second
 )
 
 // openMark returns nil if the node must do without a boot mark, which is safe but makes a crash dear.
@@ -17,18 +27,40 @@ func openMark(folder *nodedir.Node, log *slog.Logger) (*bootmark.Mark, disk.Boot
 	return mark, boot
 }
 
-const noMark = "the boot mark cannot be kept, so a crash of this process will count as a power loss"
-
-// Remember gives up the mark if it cannot be written. One that is out of date could vouch for an old disk.
 func (e effects) Remember(key disk.LogID, value []byte) {
 	if e.closed || e.mark == nil {
 		return
 	}
-	if err := e.mark.Set(key, value); err != nil {
+	switch err := e.mark.Set(key, value); {
+	case errors.Is(err, bootmark.ErrStale):
+		panic(err) // It could vouch for an old disk.
+	case err != nil:
 		e.log.Error(noMark, "cause", err)
-		if err := e.mark.Abandon(); err != nil {
-			panic(err)
+	}
+}
+
+// watchMark writes the mark again if something sweeps it away, as logind does to /dev/shm at a logout.
+func (d *driver) watchMark(ctx context.Context) {
+	var failure error
+	for tick := time.Tick(markCheckPeriod); ; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
 		}
-		e.mark = nil
+		d.with(func(n *node.Node) {
+			if d.closed || d.mark.Intact() {
+				return
+			}
+			err := d.mark.Restore()
+			switch {
+			case err == nil:
+				d.log.Warn("the boot mark was lost, and has been written again")
+			case failure == nil:
+				d.log.Error(noMark, "cause", err)
+			}
+			failure = err
+			n.SetMarked(err == nil)
+		})
 	}
 }
