@@ -1263,8 +1263,10 @@ type GetEdgeResponse struct {
 	Verdict string `protobuf:"bytes,25,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Why it would not believe its disk after a power loss, if it would not.
 	WhyPowerLossFences string `protobuf:"bytes,26,opt,name=why_power_loss_fences,json=whyPowerLossFences,proto3" json:"why_power_loss_fences,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How many parts in a million its oscillator gains. Unset until that has been measured with its peers.
+	ClockDriftPpm *int32 `protobuf:"zigzag32,40,opt,name=clock_drift_ppm,json=clockDriftPpm,proto3,oneof" json:"clock_drift_ppm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
@@ -1477,6 +1479,13 @@ func (x *GetEdgeResponse) GetWhyPowerLossFences() string {
 		return x.WhyPowerLossFences
 	}
 	return ""
+}
+
+func (x *GetEdgeResponse) GetClockDriftPpm() int32 {
+	if x != nil && x.ClockDriftPpm != nil {
+		return *x.ClockDriftPpm
+	}
+	return 0
 }
 
 // Share is an edge's part of one link, as the edge sees it.
@@ -1853,7 +1862,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xd3\b\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x94\t\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -1886,10 +1895,12 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\ffenced_until\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\vfencedUntil\x12\x1a\n" +
 	"\bstranded\x18\x18 \x01(\rR\bstranded\x12\x18\n" +
 	"\averdict\x18\x19 \x01(\tR\averdict\x121\n" +
-	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x1a9\n" +
+	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x12+\n" +
+	"\x0fclock_drift_ppm\x18( \x01(\x11H\x00R\rclockDriftPpm\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
+	"\x10_clock_drift_ppm\"\xf9\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -2027,6 +2038,7 @@ func file_headroom_v1_status_proto_init() {
 	if File_headroom_v1_status_proto != nil {
 		return
 	}
+	file_headroom_v1_status_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -34,6 +34,9 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 	if !e.ClockTrusted {
 		fmt.Fprintf(w, "Its clock is not confirmed by its peers (offset %s), so it admits nothing.\n", e.ClockOffset.AsDuration().Round(time.Millisecond))
 	}
+	if e.ClockDriftPpm != nil {
+		fmt.Fprintf(w, "Its oscillator drifts by %+d ppm, which it allows for.\n", *e.ClockDriftPpm)
+	}
 	fmt.Fprintf(w, "Reservations: %d", e.Reservations)
 	if e.Restored > 0 {
 		fmt.Fprintf(w, ", of which %d restored and unconfirmed", e.Restored)

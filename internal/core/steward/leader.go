@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/clock"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -43,7 +44,7 @@ type leader struct {
 	plan  *plan.Plan // The leader last adopted this plan.
 
 	ahead      *ledger.Ledger
-	zero       time.Duration // The stopwatch read zero at this monotonic reading.
+	zero       time.Duration // The stopwatch read zero when clock.Least gave this.
 	ops        []ledger.Op   // These are applied to ahead, but not proposed yet.
 	opsDue     unit.Mono     // They should be proposed by then.
 	pacedUntil unit.Mono     // The entries so far would all have left by then, had they been paced.
@@ -106,7 +107,7 @@ func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps, wait time.
 	}
 }
 
-func (l *leader) stopwatch() time.Duration { return time.Duration(l.site.Clock.Mono()) - l.zero }
+func (l *leader) stopwatch() time.Duration { return clock.Least(l.site.Clock.Mono()) - l.zero }
 
 // tick brings the ledger's stopwatch up to date. Whatever sets or passes a deadline needs that first.
 func (l *leader) tick() {

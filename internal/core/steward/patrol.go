@@ -3,7 +3,6 @@ package steward
 import (
 	"time"
 
-	"headroom/internal/core/clock"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -46,10 +45,8 @@ func (l *leader) patrol(now unit.Mono) {
 }
 
 // passed reports whether a deadline is certainly over, by the agreed time and by the stopwatch.
-// Each reading is lowered by as much as it could be ahead.
 func (l *leader) passed(d ledger.Deadline) bool {
-	longest := max(l.plan.Reach, l.plan.MaxTTL+l.plan.Lease)
-	return l.site.Clock.Trusted() && d.Left(l.site.Clock.Earliest(), l.stopwatch()-clock.Drift(longest)) <= 0
+	return l.site.Clock.Trusted() && d.Left(l.site.Clock.Earliest(), l.stopwatch()) <= 0
 }
 
 func (l *leader) reclaim(s *session, a *ledger.Account) {

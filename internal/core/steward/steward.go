@@ -11,7 +11,6 @@ package steward
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"headroom/internal/core/clock"
 	"headroom/internal/core/env"
@@ -95,7 +94,7 @@ func (s *Steward) Restore(snapshot []byte) error {
 // Lead implements replica.Machine. The stopwatch goes on from what this replica has seen pass
 // since its last reading, so an election neither loses that time nor adds any.
 func (s *Steward) Lead(term unit.Term) {
-	s.leader = newLeader(s.site, s.group, term, s.committed.Clone(), time.Duration(s.tickedAt)-s.committed.Stopwatch)
+	s.leader = newLeader(s.site, s.group, term, s.committed.Clone(), clock.Least(s.tickedAt)-s.committed.Stopwatch)
 
 	// It announces itself to its edges in this order. Each costs a handshake, so those that are likeliest to need quota go first.
 	accounts := slices.Clone(s.committed.Accounts)

@@ -48,6 +48,9 @@ type Clock struct {
 	Now     unit.Time
 	Trusted bool
 	Offset  time.Duration // It is the peers' median time less Now.
+
+	Measured bool
+	GainPPM  int64 // How much the oscillator gains, once Measured.
 }
 
 // Account is an edge's standing with one steward, as the edge sees it.

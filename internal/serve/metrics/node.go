@@ -25,6 +25,7 @@ var (
 	ready        = gauge("ready", "1 once the edge has checked in with all of its stewards.")
 	diskStalled  = gauge("disk_stalled", "1 while the edge's disk is not saving.")
 	clockTrusted = gauge("clock_trusted", "1 while the clock agrees with the peers'.")
+	clockDrift   = gauge("clock_drift_ratio", "How much this node's oscillator gains in a second, in seconds. Absent until measured.")
 	clockOffset  = gauge("clock_offset_seconds", "The peers' time less this node's.")
 	reservations = gauge("reservations", "Live reservations.")
 	restored     = gauge("reservations_restored", "Live reservations that were restored from a backup.")
@@ -85,6 +86,9 @@ func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 	emit(out, diskStalled, bit(e.DiskStalled))
 	emit(out, clockTrusted, bit(e.Clock.Trusted))
 	emit(out, clockOffset, e.Clock.Offset.Seconds())
+	if e.Clock.Measured {
+		emit(out, clockDrift, float64(e.Clock.GainPPM)/1e6)
+	}
 	emit(out, reservations, e.Live)
 	emit(out, restored, e.Restored)
 	emit(out, admits, e.Admits)

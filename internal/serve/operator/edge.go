@@ -55,6 +55,9 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		RestoredTo:         timestamp(e.RestoredTo),
 		Stranded:           uint32(e.Stranded),
 	}
+	if e.Clock.Measured {
+		out.ClockDriftPpm = new(int32(e.Clock.GainPPM))
+	}
 	var lastHeard, fencedUntil unit.Time
 	if e.DoubtUntil > e.Clock.Now {
 		out.DoubtUntil = timestamp(e.DoubtUntil)

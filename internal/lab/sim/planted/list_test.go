@@ -97,7 +97,7 @@ var recoveryBugs = []bug{
 	{"an idle edge seeds no backup", check.NoBackup, "TestAnIdleEdgeSeedsNewBackups",
 		"edge/compaction.go", "case e.shipper.NeedsBase(now):", "case e.shipper.NeedsBase(now) && (!BUG || e.log.Busy()):"},
 	{"a slewed wall clock is followed", check.EndedEarly, "TestASlewedClockEndsNothingEarly",
-		"clock/clock.go", "followDrift(allowed time.Duration) {", "followDrift(allowed time.Duration) {\nif BUG { allowed *= followShare / 10 }"},
+		"clock/clock.go", "followDrift(back, forward time.Duration) {", "followDrift(back, forward time.Duration) {\nif BUG { back, forward = 150*back, 150*forward }"},
 	{"a replica votes before it has probed", check.LedgersDiffer, byChaos,
 		"replica/slot.go", "g.reincarnate(g.incarnation())", "if g.reincarnate(g.incarnation()); BUG { g.probe.end(voteFloor{}) }"},
 	{"a contradicted replica is believed", check.LedgersDiffer, "TestAFleetPutBackWithinOneBootAdmitsNothingTwice",
