@@ -32,7 +32,9 @@ func Drift(period time.Duration) time.Duration { return maxDrift.of(period) }
 
 // Least is the least true time that can have passed while a sound monotonic clock reached a reading. A
 // stopwatch that runs on it never runs fast.
-func Least(reading unit.Mono) time.Duration { return time.Duration(reading - reading/unit.Mono(1e6/maxDrift)) }
+func Least(reading unit.Mono) time.Duration {
+	return time.Duration(reading - reading/unit.Mono(1e6/maxDrift))
+}
 
 // Rate is a measurement of the monotonic clock. The zero Rate says that there is none yet.
 type Rate struct {
