@@ -48,6 +48,7 @@ func (d *draft) place(now unit.Time) {
 	d.assignStewards()
 	d.reuseNumbers()
 	d.next.DeriveLimits(d.old)
+	d.seatStewards()
 	d.foundStewards(now)
 	d.assignNeighbours()
 }

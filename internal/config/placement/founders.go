@@ -23,7 +23,7 @@ func (d *draft) foundStewards(now unit.Time) {
 	for _, regional := range []bool{true, false} {
 		for id := len(d.old.Stewards); id < len(d.next.Stewards); id++ {
 			if s := &d.next.Stewards[id]; regional == (s.Region != "") {
-				s.Founders, s.FoundedAt = h.founders(s.Region), max(now, 1)
+				s.Founders, s.FoundedAt = h.founders(s), max(now, 1)
 			}
 		}
 	}
@@ -58,12 +58,12 @@ func (h *hosts) count(founders []unit.NodeID) {
 	}
 }
 
-// founders picks the members of a region's steward, or with "" of a core one. The first is meant
+// founders picks a steward's members. The first is meant
 // to lead, so that place is spread most carefully.
-func (h *hosts) founders(region string) []unit.NodeID {
+func (h *hosts) founders(s *plan.Steward) []unit.NodeID {
 	var picked []unit.NodeID
 	for range min(plan.Members, len(h.candidates)) {
-		rate := h.plan.RateJoining(region, picked)
+		rate := h.plan.RateJoining(s, picked)
 		id, _ := cheapest(h.candidates, picked, func(id unit.NodeID) cost {
 			led := 0
 			if len(picked) == 0 {
@@ -73,6 +73,7 @@ func (h *hosts) founders(region string) []unit.NodeID {
 		})
 		picked = append(picked, id)
 	}
+	slices.SortStableFunc(picked, func(a, b unit.NodeID) int { return cmp.Compare(s.Seat(a), s.Seat(b)) })
 	h.count(picked)
 	return picked
 }

@@ -107,7 +107,7 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 	if len(alive) == 0 {
 		return nil, errors.New("no node that may host the steward is left to found it on; add one with headroom apply")
 	}
-	s.Founders = newHosts(next, alive).founders(s.Region)
+	s.Founders = newHosts(next, alive).founders(s)
 	s.Generation++
 	s.FoundedAt = max(now, s.FoundedAt+1)
 	return next, nil

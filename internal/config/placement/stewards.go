@@ -14,6 +14,9 @@ const (
 	// edgesPerSteward sets the budget to the pairs of this many average edges. A leader's work then
 	// stays the same as the network grows, and there are fewer replicas than nodes.
 	edgesPerSteward = 8
+	// On steward machines a steward may be larger, and had better be: each has its own Raft messages and syncs.
+	// There is still one for each machine, and there are more as the network grows.
+	edgesPerMachineSteward = 64
 	// leastBudget keeps small clusters to few stewards, since even an idle one costs heartbeats.
 	leastBudget = 128
 )
@@ -23,13 +26,7 @@ func (d *draft) assignStewards() {
 	if len(d.next.Stewards) == 0 {
 		d.addSteward("") // the Arbiter, which no one region should hold
 	}
-	pairs := 0
-	for _, l := range d.next.Links {
-		if !l.Forgotten() {
-			pairs += weight(l)
-		}
-	}
-	budget := max(leastBudget, edgesPerSteward*pairs/len(activeNodes(d.next)))
+	budget := d.budget()
 
 	var regions []string
 	links := map[string][]unit.LinkID{}
@@ -44,6 +41,22 @@ func (d *draft) assignStewards() {
 	for _, region := range regions {
 		d.pack(region, links[region], budget)
 	}
+}
+
+// budget is the load at which a steward is full.
+func (d *draft) budget() int {
+	pairs := 0
+	for _, l := range d.next.Links {
+		if !l.Forgotten() {
+			pairs += weight(l)
+		}
+	}
+	nodes := len(activeNodes(d.next))
+	if !d.next.HasStewardMachines() {
+		return max(leastBudget, edgesPerSteward*pairs/nodes)
+	}
+	machines := len(d.next.Hosts())
+	return max(leastBudget, min(pairs/machines, edgesPerMachineSteward*pairs/(nodes-machines)))
 }
 
 // weight counts an unused link too, so that many of them do not all land on one steward.

@@ -3,7 +3,6 @@ package edge
 import (
 	"slices"
 
-	"headroom/internal/core/relay"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -20,7 +19,7 @@ type lastLeader struct {
 func (e *Edge) rememberLeaders() {
 	var moved []lastLeader
 	for _, a := range e.accounts {
-		if a.leader != e.plan.Stewards[a.group.Steward].Founders[0] {
+		if a.leader != e.plan.Stewards[a.group.Steward].Likely()[0] {
 			moved = append(moved, lastLeader{Group: a.group, Node: a.leader})
 		}
 	}
@@ -30,13 +29,8 @@ func (e *Edge) rememberLeaders() {
 	}
 }
 
-// recallLeaders sets whom a new run calls first. For a wide steward that is the edge's relay, lest all call on the leader.
+// recallLeaders sets whom a new run calls first.
 func (e *Edge) recallLeaders() {
-	for _, a := range e.accounts {
-		if founders := e.plan.Stewards[a.group.Steward].Founders; e.widths.Wide(e.plan, a.group.Steward) && !slices.Contains(founders, e.self) {
-			a.leader = relay.Assigned(e.self, founders, func(id unit.NodeID) bool { return id != founders[0] }, founders[0])
-		}
-	}
 	for _, l := range e.state.Leaders {
 		if a := e.account(l.Group); a != nil && int(l.Node) < len(e.plan.Nodes) {
 			a.leader = l.Node

@@ -3,7 +3,6 @@ package edge
 import (
 	"slices"
 
-	"headroom/internal/core/relay"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -22,9 +21,8 @@ const (
 // search is the state of an edge's search for a leader that does not answer.
 type search struct {
 	turn       int
-	lost       []unit.NodeID // These contacts hung up, the latest last. At most two members may be down.
-	redirected bool          // Another node named the leader, which has not been tried yet.
-	deaf       bool          // A redirect has been followed since the last message. Following more could loop between two nodes.
+	redirected bool // Another node named the leader, which has not been tried yet.
+	deaf       bool // A redirect has been followed since the last message. Following more could loop between two nodes.
 }
 
 // nextContact picks whom to try after some tries that went unanswered: by turns the last known
@@ -35,12 +33,12 @@ func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
 		return a.leader
 	}
 	a.deaf = false
-	others := e.informants(a)
+	others := e.plan.Nodes[e.self].Peers
 	switch {
 	case tries == secondTry && a.checkedIn && a.term > 0:
 		return e.secondChoice(a)
 	case tries >= voterTries:
-		others = slices.Concat(a.voters, e.plan.Nodes[e.self].Peers)
+		others = slices.Concat(a.voters, e.plan.Stewards[a.group.Steward].Seats, others)
 	}
 	if tries%2 == 0 || len(others) == 0 {
 		return a.leader
@@ -49,36 +47,29 @@ func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
 	return others[a.turn]
 }
 
-// SetRelayWidth replaces relay.DefaultWidth, if the width is not zero.
-func (e *Edge) SetRelayWidth(width int) { e.widths = relay.Widths{Limit: width} }
-
-// informants are the peers that are worth asking. Of a wide steward a peer knows only its own relay.
-func (e *Edge) informants(a *account) []unit.NodeID {
-	if e.widths.Wide(e.plan, a.group.Steward) {
-		return nil
-	}
-	return e.plan.Nodes[e.self].Peers
-}
-
-// secondChoice is the member that a leader would give this edge as its relay, in place of its present contact.
+// secondChoice is the member to try in place of the present contact: the next in the order of
+// leading, or without such an order one that spreads the edges over the members.
 func (e *Edge) secondChoice(a *account) unit.NodeID {
-	usable := func(id unit.NodeID) bool { return id != a.leader && !slices.Contains(a.lost, id) }
-	return relay.Assigned(e.self, a.voters, usable, a.leader)
+	seats := e.plan.Stewards[a.group.Steward].Seats
+	if i := slices.IndexFunc(seats, func(id unit.NodeID) bool { return id != a.leader }); i >= 0 {
+		return seats[i]
+	}
+	others := slices.DeleteFunc(slices.Clone(a.voters), func(id unit.NodeID) bool { return id == a.leader })
+	if len(others) == 0 {
+		return a.leader
+	}
+	return others[int(e.self)%len(others)]
 }
 
-// HungUp notes that a node seems to have died. No election follows the death of a relay, and so no
-// announcement either. Its edges must therefore move by themselves.
-func (e *Edge) HungUp(node unit.NodeID) {
+// Successors lists the nodes that are next in line to lead this edge's stewards, and lead none of them now.
+func (e *Edge) Successors() []unit.NodeID {
+	var next []unit.NodeID
 	for _, a := range e.accounts {
-		if a.leader != node || !e.widths.Wide(e.plan, a.group.Steward) {
-			continue
-		}
-		a.lost = append(a.lost[max(len(a.lost)-1, 0):], node)
-		if a.leader = e.secondChoice(a); a.end.Wake() != unit.Never {
-			a.redirected, a.wake = true, 0
-			a.end.Hurry(e.clock.Mono())
-		}
+		next = append(next, e.secondChoice(a))
 	}
+	return slices.DeleteFunc(next, func(id unit.NodeID) bool {
+		return slices.ContainsFunc(e.accounts, func(a *account) bool { return a.leader == id })
+	})
 }
 
 // Leader returns a steward's leader, if this edge is in touch with it.
@@ -106,7 +97,7 @@ func (e *Edge) hearRedirect(m *wire.Redirect) {
 // askPeers asks them where the leader is, in case the edge's own guess is down. That takes no new
 // connection, and usually one of them deals with the same steward.
 func (e *Edge) askPeers(a *account) {
-	for _, peer := range e.informants(a) {
+	for _, peer := range e.plan.Nodes[e.self].Peers {
 		if peer != a.leader {
 			a.post(peer, &wire.Hello{Group: a.group})
 		}

@@ -3,19 +3,10 @@ package node
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"headroom/internal/core/clock"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/unit"
-)
-
-const (
-	// An edge is hot above this many requests a second, and cool again below half of it.
-	hotRate    = 1500
-	ratePeriod = time.Second
-	// A shorter burst is not worth a new leader, which must shake hands with every sharer.
-	hotPeriods = 3
 )
 
 // duty is what decides whether this node should lead stewards.
@@ -24,9 +15,6 @@ type duty struct {
 	started  unit.Time // The process began no later. It is zero until the clock is trusted.
 	fitness  replica.Fitness
 	stopping bool
-	heat     int // The rate has been above hotRate for so many periods in a row, up to hotPeriods.
-	requests int
-	since    unit.Mono
 }
 
 // handedOver reports whether the node leads no steward that another could lead.
@@ -38,21 +26,9 @@ func (n *Node) handedOver() bool {
 }
 
 func (n *Node) updateDuty() {
-	d, now := &n.duty, n.clock.Mono()
-	if elapsed := now.Sub(d.since); elapsed >= ratePeriod {
-		rate := float64(d.requests) / elapsed.Seconds()
-		if d.requests, d.since = 0, now; rate > hotRate || d.heat == hotPeriods && rate > hotRate/2 {
-			d.heat = min(d.heat+1, hotPeriods)
-		} else {
-			d.heat = 0
-		}
-	}
-	fitness := replica.Fit
-	switch {
-	case d.stopping, n.edge.Stalled(), n.clock.Disputed():
+	d, fitness := &n.duty, replica.Fit
+	if d.stopping || n.edge.Stalled() || n.clock.Disputed() {
 		fitness = replica.Unfit
-	case d.heat == hotPeriods:
-		fitness = replica.Busy
 	}
 	if fitness != d.fitness {
 		d.fitness = fitness
@@ -69,7 +45,3 @@ func (n *Node) past() replica.Past {
 	}
 	return replica.Past{Born: cmp.Or(n.edge.Born(), replica.Unborn), Started: d.started}
 }
-
-// SetStrained says whether the process is short of processor time. Its busiest stewards then send it fewer
-// packets, at the cost of slower refills.
-func (n *Node) SetStrained(strained bool) { n.relay.SetStrained(strained) }

@@ -17,7 +17,6 @@ import (
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
-	"headroom/internal/core/relay"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
@@ -37,7 +36,6 @@ type Config struct {
 	PutBack    bool // An operator has declared that the disk was put back.
 	Boot       disk.Boot
 	NoBootMark bool  // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
-	RelayWidth int   // This replaces relay.DefaultWidth, if it is not zero.
 	Memory     int64 // The process may use this many bytes. Zero means no limit.
 
 	// Planned, if it is set, is given the newest plan before the logs are replayed. Its error ends the start.
@@ -56,7 +54,7 @@ type Node struct {
 	edge   *edge.Edge
 	host   *replica.Host
 	keeper *backup.Keeper
-	relay  *relay.Relay
+	post   *bundler
 	plans  plans
 	duty   duty
 	alone  bool      // The whole cluster is stopping.
@@ -64,6 +62,7 @@ type Node struct {
 	copied bool      // The folder is a copy, and its replicas are still on disk.
 
 	announced bool
+	warmAt    unit.Mono
 }
 
 // Open starts a node on the logs that its disk holds.
@@ -81,10 +80,11 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		}
 	}
 	c.Copied = c.Copied || c.PutBack // Either way, no replica on the disk can be believed.
-	trail := recovery.NewTrail(e, c.Boot.Marks, logs)
+	post := newBundler(e, c.Self, p)
+	trail := recovery.NewTrail(post, c.Boot.Marks, logs)
 	trail.Believe(planLog, true)
 	e = trail
-	n := &Node{self: c.Self, env: e, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
+	n := &Node{self: c.Self, env: e, post: post, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
 	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, PutBack: c.PutBack, Memory: c.Memory}
 	if n.edge, err = edge.Open(config, logs, now); err != nil {
 		return nil, err
@@ -94,8 +94,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	}
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
-	n.openRelay(c)
-	n.site = &steward.Site{Env: n.relay, Clock: n.clock, Pacer: n.pacer, Plan: p, Busy: n.relay.Busy}
+	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p}
 	n.duty.openedAt = now.Mono
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied,
@@ -118,7 +117,10 @@ func (n *Node) Expect(requests []call.Request) { n.edge.Expect(requests) }
 
 // Submit decides a request. Its answer comes now, or from a later call.
 func (n *Node) Submit(t call.Ticket, r *call.Request) {
-	n.duty.requests++
+	if self := &n.Plan().Nodes[n.self]; self.StewardMachine {
+		n.env.Answer(t, refusal(self.Name))
+		return
+	}
 	n.edge.Submit(t, r)
 }
 
@@ -131,8 +133,10 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.forSteward(from, m.Group, m)
 	case *wire.Report:
 		n.forSteward(from, m.Group, m)
-	case *wire.Relayed:
-		n.receiveRelayed(from, m)
+	case *wire.Bundle:
+		for _, part := range m.Parts {
+			n.Receive(from, part)
+		}
 	case *wire.Ping:
 		pong := n.clock.Answer(m)
 		pong.Plan = n.Plan().Rank()
@@ -148,8 +152,6 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.forgetOffer()
 	case *wire.HungUp:
 		n.host.HungUp(from)
-		n.relay.HungUp(from)
-		n.edge.HungUp(from)
 	case *wire.NewPlan:
 		n.hearPlan(m)
 	case *wire.Ship:
@@ -161,7 +163,6 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	default:
 		if m.Class() == wire.ClassRaft {
 			n.host.Receive(from, m)
-			n.relay.Heard(from)
 		} else {
 			n.edge.Receive(from, m)
 		}
@@ -205,7 +206,7 @@ func (n *Node) Flush() unit.Mono {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keeper.Flush(n.clock.Mono()))
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keepWarm(), n.keeper.Flush(n.clock.Mono()))
 	n.updateDuty()
 	raftWake := n.host.Flush()
 	leading := false
@@ -220,7 +221,8 @@ func (n *Node) Flush() unit.Mono {
 	if leading {
 		raftWake = n.host.Flush()
 	}
-	return min(wake, raftWake, n.relay.Flush(), n.pacer.Close())
+	n.post.flush()
+	return min(wake, raftWake, n.pacer.Close())
 }
 
 // StepCost is the work done since Advance, apart from deciding requests.

@@ -143,7 +143,7 @@ func (n *Node) bidFarewell(old, next *plan.Plan) {
 func (n *Node) planSaved(frames int) {
 	p := n.plans.saving[frames-1]
 	n.plans.saving = n.plans.saving[frames:]
-	n.site.Plan = p
+	n.site.Plan, n.post.plan = p, p
 	n.edge.SetPlan(p)
 	n.keeper.SetPlan(p)
 	n.host.SetPlan(p)
@@ -152,6 +152,6 @@ func (n *Node) planSaved(frames int) {
 		n.clock.SetPeers(self.Peers) // This pings them all, and so spreads the plan.
 	}
 	clear(n.plans.toldAt)
-	n.plans.remindAt = 0
+	n.plans.remindAt, n.warmAt = 0, 0
 	n.env.Note("adopted a plan", "version", p.Version, "by", p.Author)
 }

@@ -11,11 +11,12 @@ const Members = 5
 
 // Rating says how well a set of nodes suits a steward as its members. Lower is better, and each
 // element outweighs all later ones. Only sets of one size are compared.
-type Rating [6]int
+type Rating [7]int
 
 // The elements of a Rating.
 const (
-	crowding     = iota // Members beyond a minority in one region let that region stop or outvote the steward.
+	unseated     = iota // These members have no seat in a steward that has Seats.
+	crowding            // Members beyond a minority in one region let that region stop or outvote the steward.
 	avoided             // These members are on edges that the operator wants spared.
 	sharedRegion        // These pairs of members share a region.
 	noneAtHome          // No member could lead from the steward's own region.
@@ -26,15 +27,17 @@ const (
 // Compare orders ratings, with the better one first.
 func (r Rating) Compare(other Rating) int { return slices.Compare(r[:], other[:]) }
 
-// Rate rates the members of a steward whose region is home. A core steward has no home.
-// A node that only a later plan knows is taken to be in no region.
-func (p *Plan) Rate(home string, members []unit.NodeID) (r Rating) {
+// Rate rates the members of a steward. A node that only a later plan knows is taken to be in no region.
+func (p *Plan) Rate(s *Steward, members []unit.NodeID) (r Rating) {
 	r[noneAtHome] = 1
 	for i, id := range members {
-		site := p.siteOf(id)
+		site := p.siteOf(s, id)
+		if site.unseated {
+			r[unseated]++
+		}
 		before := 0 // This counts the earlier members in the same region.
 		for _, other := range members[:i] {
-			if p.siteOf(other).region == site.region {
+			if p.siteOf(s, other).region == site.region {
 				before++
 			}
 		}
@@ -46,7 +49,7 @@ func (p *Plan) Rate(home string, members []unit.NodeID) (r Rating) {
 		if site.preference != Prefer {
 			r[notPreferred]++
 		}
-		if home == "" || site.region == home {
+		if s.Region == "" || site.region == s.Region {
 			r[noneAtHome] = 0
 		} else {
 			r[awayFromHome]++
@@ -57,13 +60,13 @@ func (p *Plan) Rate(home string, members []unit.NodeID) (r Rating) {
 
 // RateJoining returns a function that rates the members together with one more node. It is quick
 // enough to be asked about every node.
-func (p *Plan) RateJoining(home string, members []unit.NodeID) func(unit.NodeID) Rating {
+func (p *Plan) RateJoining(s *Steward, members []unit.NodeID) func(unit.NodeID) Rating {
 	known := map[site]Rating{}
 	return func(id unit.NodeID) Rating {
-		r, ok := known[p.siteOf(id)]
+		r, ok := known[p.siteOf(s, id)]
 		if !ok {
-			r = p.Rate(home, append(slices.Clip(members), id))
-			known[p.siteOf(id)] = r
+			r = p.Rate(s, append(slices.Clip(members), id))
+			known[p.siteOf(s, id)] = r
 		}
 		return r
 	}
@@ -73,11 +76,13 @@ func (p *Plan) RateJoining(home string, members []unit.NodeID) func(unit.NodeID)
 type site struct {
 	region     string
 	preference Preference
+	unseated   bool
 }
 
-func (p *Plan) siteOf(id unit.NodeID) site {
-	if int(id) >= len(p.Nodes) {
-		return site{}
+func (p *Plan) siteOf(s *Steward, id unit.NodeID) site {
+	at := site{unseated: len(s.Seats) > 0 && !slices.Contains(s.Seats, id)}
+	if int(id) < len(p.Nodes) {
+		at.region, at.preference = p.Nodes[id].Region, p.Nodes[id].Steward
 	}
-	return site{p.Nodes[id].Region, p.Nodes[id].Steward}
+	return at
 }

@@ -48,6 +48,9 @@ func register[T any, P interface {
 
 // Append encodes m onto b.
 func Append(b []byte, m Message) []byte {
+	if bundle, ok := m.(*Bundle); ok {
+		return appendBundle(b, bundle)
+	}
 	buf := bytes.NewBuffer(append(b, byte(m.kind())))
 	if err := cbor.MarshalToBuffer(m, buf); err != nil {
 		panic(err) // Only a type that cannot be encoded gets here.
@@ -59,6 +62,9 @@ func Append(b []byte, m Message) []byte {
 func Decode(b []byte) (Message, error) {
 	if len(b) == 0 || len(b) > MaxBytes {
 		return nil, errors.New("peer message is empty or too large")
+	}
+	if kind(b[0]) == bundleKind {
+		return decodeBundle(b[1:])
 	}
 	create, ok := blank[kind(b[0])]
 	if !ok {

@@ -144,7 +144,7 @@ func (t *Transport) Send(to unit.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.NewPlan:
 		l.noteFarewell(m)
-	case *wire.Hello, *wire.CheckIn, *wire.Report:
+	case *wire.Hello, *wire.CheckIn, *wire.Report, *wire.Bundle:
 		l.own.Store(true)
 	}
 	if !l.send(parcel{class: class, body: body}) {

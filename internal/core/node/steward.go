@@ -1,0 +1,49 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// forSteward hands an edge's message to the steward if it leads here, and else says where the leader is.
+func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
+	leader, known := n.edge.Leader(name)
+	if g := n.host.Group(name.Steward); g != nil && g.Generation() == name.Generation {
+		if s := stewardOf(g); s.Leading() {
+			s.Receive(from, m)
+			return
+		}
+		leader, known = g.Leader()
+	}
+	if known && leader != n.self {
+		n.env.Send(from, &wire.Redirect{Group: name, Leader: leader})
+	}
+}
+
+// refusal is a steward machine's answer to every request.
+func refusal(name string) *call.Answer {
+	return &call.Answer{Outcome: call.Invalid, Cause: name + " is a steward machine, which takes no requests; send this one to an edge"}
+}
+
+// warmPeriod is shorter than the time for which the transport keeps an idle connection.
+const warmPeriod = 10 * time.Second
+
+// keepWarm pings the machines that would take over this edge's stewards, and returns when to do so again.
+// A new leader must speak to all of its edges at once, and has no time for a handshake with each.
+func (n *Node) keepWarm() unit.Mono {
+	if now := n.clock.Mono(); now >= n.warmAt {
+		n.warmAt = unit.Never
+		if successors := n.edge.Successors(); n.Plan().HasStewardMachines() {
+			slices.Sort(successors)
+			for _, id := range slices.Compact(successors) {
+				n.ping(id, &wire.Ping{})
+			}
+			n.warmAt = now.Add(warmPeriod)
+		}
+	}
+	return n.warmAt
+}
