@@ -54,7 +54,7 @@ func (a *account) reset(p *plan.Plan, id unit.StewardID) {
 	s := &p.Stewards[id]
 	*a = account{
 		group: wire.Group{Steward: id, Generation: s.Generation}, shares: a.shares,
-		contact: contact{leader: s.Founders[0], voters: s.Founders},
+		contact: contact{leader: s.Likely()[0], voters: s.Likely()},
 	}
 	a.enter(0)
 }

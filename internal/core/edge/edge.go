@@ -18,7 +18,6 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/recovery"
-	"headroom/internal/core/relay"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -48,7 +47,6 @@ type Edge struct {
 	closing  closing
 
 	activity policy.Activity
-	widths   relay.Widths
 	accounts []*account // They are sorted by steward.
 }
 

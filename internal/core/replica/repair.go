@@ -104,7 +104,7 @@ func (r *repairer) failing(id wire.ReplicaID) bool {
 	return r.g.host.node(id.Node()).State != plan.Active || f != nil && r.g.since(min(f.heardAt, f.keptUpAt)) > replaceAfter
 }
 
-func (r *repairer) home() string { return r.g.host.plan.Stewards[r.g.ID()].Region }
+func (r *repairer) home() *plan.Steward { return &r.g.host.plan.Stewards[r.g.ID()] }
 
 // worstVoter picks the one to do without: one that is failing, or else the one that leaves the best
 // placed. Of equals it takes one that is not answering, then the newest, and the leader last.

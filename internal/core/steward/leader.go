@@ -23,9 +23,6 @@ const (
 	// burst, as when demand leaps, entries leave entryGap apart, and operations share them.
 	entryGap   = 5 * time.Millisecond
 	entryBurst = 200
-	// A leader whose machine cannot keep up shares entries more widely, and has almost no burst.
-	busyEntryGap   = 8 * time.Millisecond
-	busyEntryBurst = 4
 
 	// An operation that is not pressing waits for others to share its entry. Nobody waits for a return to be
 	// committed. An edge does wait for a renewal, and repeats itself after 100 ms.
@@ -148,12 +145,7 @@ func (l *leader) flush() unit.Mono {
 	}
 	wake := min(l.deal(now), l.answer(now), l.patrolAt)
 	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight {
-		gap, burst := entryGap, (entryBurst-1)*entryGap
-		if l.site.Busy(l.name.Steward) {
-			gap, burst = busyEntryGap, (busyEntryBurst-1)*busyEntryGap
-		}
-		l.pacedUntil = min(l.pacedUntil, now.Add(burst+gap)) // What a larger burst allowed is not owed.
-		if at := max(l.opsDue, l.pacedUntil.Add(-burst)); now < at {
+		if at := max(l.opsDue, l.pacedUntil.Add(-(entryBurst-1)*entryGap)); now < at {
 			return min(wake, at)
 		}
 		n := min(len(l.ops), maxEntryOps)
@@ -162,7 +154,7 @@ func (l *leader) flush() unit.Mono {
 		}
 		l.noteDeferral(min(now, l.opsDue))
 		l.inFlight, l.ops = append(l.inFlight, l.ops[:n:n]), l.ops[n:]
-		l.pacedUntil = max(l.pacedUntil, now).Add(gap)
+		l.pacedUntil = max(l.pacedUntil, now).Add(entryGap)
 	}
 	return wake
 }

@@ -22,7 +22,6 @@ type office struct {
 	steward  *Steward
 	site     *Site
 	now      unit.Instant
-	busy     bool
 	stalled  bool     // Entries are not committed.
 	proposed [][]byte // These entries have yet to be committed.
 	entries  int
@@ -39,7 +38,7 @@ func newOffice(t *testing.T) *office {
 	}
 	o := &office{t: t, sent: map[unit.NodeID][]wire.Message{}}
 	o.now = unit.Instant{Wall: unit.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)), Mono: unit.Mono(time.Hour)}
-	o.site = &Site{Env: o, Clock: clock.New(o.now, 0, rand.New(rand.NewPCG(1, 2))), Plan: p, Busy: func(unit.StewardID) bool { return o.busy }}
+	o.site = &Site{Env: o, Clock: clock.New(o.now, 0, rand.New(rand.NewPCG(1, 2))), Plan: p}
 	o.site.Clock.SetPeers(nil)
 	o.steward = New(o.site, o)
 	o.steward.Lead(1)
@@ -132,24 +131,6 @@ func TestRenewalsShareAnEntryAndSayHowLongTheyWaited(t *testing.T) {
 	}
 	if n := o.entries - before; n != 1 {
 		t.Errorf("the renewals took %d entries", n)
-	}
-}
-
-func TestOnlyABusyLeaderPacesAShortBurst(t *testing.T) {
-	for busy, want := range map[bool]int{false: officeEdges, true: busyEntryBurst + int(officeEdges*time.Millisecond/busyEntryGap)} {
-		o := newOffice(t)
-		o.pass(time.Second)
-		o.busy, o.entries = busy, 0
-		for edge := range unit.NodeID(officeEdges) {
-			o.checkIn(edge)
-			o.pass(time.Millisecond)
-		}
-		if o.entries != want {
-			t.Errorf("busy %v: %d entries, want %d", busy, o.entries, want)
-		}
-		if o.pass(busyEntryGap); o.statement(officeEdges-1) == nil {
-			t.Errorf("busy %v: the last edge was not answered", busy)
-		}
 	}
 }
 

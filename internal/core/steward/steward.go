@@ -36,8 +36,6 @@ type Site struct {
 	Clock *clock.Clock
 	Pacer *work.Pacer
 	Plan  *plan.Plan // It is the node's current plan.
-
-	Busy func(unit.StewardID) bool // It reports whether a steward's messages are too many for this machine.
 }
 
 // Steward is one replica's state machine.

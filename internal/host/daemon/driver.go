@@ -60,7 +60,6 @@ type driver struct {
 	due     unit.Mono // The timer is set for this time.
 	tickets tickets
 	yielder yielder
-	strain  strainMeter
 	toSelf  []wire.Message
 	delay   *delayLine
 	closed  bool
@@ -158,7 +157,6 @@ func (d *driver) wake() {
 	defer exitOnPanic()
 	d.begin()
 	d.due = unset
-	d.node.SetStrained(d.strain.strained(d.now.Mono, processorTime))
 	d.yielder.offer(d.now.Mono)
 	d.end()
 }

@@ -98,7 +98,6 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	if t.uses(littleMemory) {
 		t.Memory, t.Check.FewEvents = 256<<10, true
 	}
-	t.RelayWidth = pick(r, 0, 0, 2)
 	violation := t.Play(t.script)
 	t.tally()
 	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts}

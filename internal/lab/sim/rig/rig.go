@@ -28,8 +28,6 @@ type Cluster struct {
 
 	// Memory is what each process that starts may use, in bytes. Zero means no limit.
 	Memory int64
-	// RelayWidth, if it is not zero, lets the followers of even a small steward relay for their leader.
-	RelayWidth int
 	// UnsavedCloses counts the processes that ended during a clean stop, before their close was on disk.
 	UnsavedCloses int
 	// Originals are the machines whose nodes have been given to others.
@@ -79,7 +77,7 @@ func NodeOn(m *world.Machine) *node.Node {
 
 func (c *Cluster) open(b world.Boot) (world.Process, error) {
 	config := b.Config(c.folders[b.Self])
-	config.Memory, config.RelayWidth = c.Memory, c.RelayWidth
+	config.Memory = c.Memory
 	return node.Open(config, b.Env, b.Logs, b.Now)
 }
 
