@@ -73,6 +73,9 @@ func (c *benchCluster) start(cmd *cobra.Command, cfg *bench.Config) ([]local.Edg
 	}
 	t := cfg.Workload.Topology
 	cmd.PrintErrf("Starting %d edge processes that share %d links\n", len(t.Edges), len(t.Links))
+	if len(t.Stewards) > 0 {
+		cmd.PrintErrf("and %d steward machines\n", len(t.Stewards))
+	}
 	began := time.Now()
 	cluster, err := local.Start(cmd.Context(), local.Config{Dir: c.dir, Topology: t, Binary: c.binary})
 	if err != nil {
@@ -80,7 +83,7 @@ func (c *benchCluster) start(cmd *cobra.Command, cfg *bench.Config) ([]local.Edg
 	}
 	cmd.PrintErrf("Every edge can admit after %.1f s\n", time.Since(began).Seconds())
 	c.own, cfg.Fault = cluster, cluster.Fault
-	return cluster.Edges(), nil
+	return append(cluster.Edges(), cluster.StewardMachines()...), nil
 }
 
 func (c *benchCluster) openPart(cmd *cobra.Command, cfg *bench.Config) (_ []local.Edge, err error) {

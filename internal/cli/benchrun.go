@@ -57,9 +57,9 @@ func (f *benchFlags) ownStart() (time.Time, unit.Time, error) {
 // runGathered is a run whose start time comes from a judge, and whose record goes there.
 func (f *benchFlags) runGathered(cmd *cobra.Command, cfg bench.Config) error {
 	ctx := cmd.Context()
-	namesake := cfg.Workload.Topology.Edges[0] // A part is named for its first edge.
+	namesake := cfg.Workload.Topology.Node(0) // A part is named for its first edge.
 	if len(cfg.Only) > 0 {
-		namesake = cfg.Workload.Topology.Edges[cfg.Only[0]]
+		namesake = cfg.Workload.Topology.Node(cfg.Only[0])
 	}
 	judge, err := gather.NewPart(f.upload, namesake.ID)
 	if err != nil {

@@ -134,7 +134,7 @@ func TestLoadIsSpreadAsTheNetworkGrows(t *testing.T) {
 		name                             string
 		edges, mostStewards, mostTalksTo int
 	}{{"steady", 12, 4, 2}, {"steady", 400, 60, 14}, {"mesh", 400, 65, 27}, {"steady", 1000, 140, 17}} {
-		p := placement.Found(must(scenario.New(c.name, scenario.Options{Edges: c.edges}))(t).Topology, "c")
+		p := placement.Found(must(scenario.New(c.name, scenario.Options{Edges: c.edges, Stewards: -1}))(t).Topology, "c")
 		pairs, all := make([]int, len(p.Stewards)), 0
 		links := make([]int, len(p.Stewards))
 		talksTo := make([][]unit.StewardID, c.edges)

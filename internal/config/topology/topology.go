@@ -118,7 +118,7 @@ func (t *Topology) Sharers() [][]unit.NodeID {
 func (t *Topology) Regions() []string {
 	var names []string
 	seen := map[string]bool{}
-	for _, e := range t.Edges {
+	for _, e := range t.Nodes() {
 		if !seen[e.Region] {
 			seen[e.Region] = true
 			names = append(names, e.Region)

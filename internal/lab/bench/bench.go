@@ -76,7 +76,7 @@ type Bench struct {
 	wantRead chan *edge // has room for every edge
 }
 
-// edge is the client of one edge.
+// edge is the client of one edge, or of a steward machine, of which it only reads the state.
 type edge struct {
 	*endpoint
 	id       unit.NodeID
@@ -102,7 +102,7 @@ func New(ctx context.Context, cfg Config) (*Bench, error) {
 	}
 	// Connections outlive ctx, so that Clear works after an interrupt.
 	connCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	b := &Bench{cfg: cfg, ids: newIDMaker(), edges: make([]*edge, len(w.Topology.Edges)), cancel: cancel, zero: time.Now()}
+	b := &Bench{cfg: cfg, ids: newIDMaker(), edges: make([]*edge, len(w.Topology.Nodes())), cancel: cancel, zero: time.Now()}
 	b.rec.Header = record.HeaderOf(w)
 	b.rec.Source, b.rec.Retries, b.rec.ReadBack = "real processes, transport "+string(cfg.Transport), cfg.Retries, true
 	b.rec.Wait, b.refusals = cfg.Wait, judge.NewRefusals(&b.rec.Network)
@@ -125,7 +125,7 @@ func (b *Bench) connect(ctx context.Context) error {
 		}
 		address := b.cfg.Addresses[e.Name]
 		if address == "" {
-			return fmt.Errorf("the cluster has no api address for %s, an edge of the workload", e.Name)
+			return fmt.Errorf("the cluster has no api address for %s, which the workload has", e.Name)
 		}
 		point, err := dial(ctx, address, b.cfg.Transport, b.cfg.Client)
 		if err != nil {
@@ -254,7 +254,7 @@ func (b *Bench) whole() bool { return len(b.mine) == len(b.edges) }
 
 // leads reports whether this part does what only one part should. The last edge is taken
 // for that because it is seldom a busy one.
-func (b *Bench) leads() bool { return b.edges[len(b.edges)-1] != nil }
+func (b *Bench) leads() bool { return b.edges[len(b.cfg.Workload.Topology.Edges)-1] != nil }
 
 func (b *Bench) edgeOf(r *record.Request) *edge { return b.edges[b.rec.Network.Paths[r.Path].Edge] }
 

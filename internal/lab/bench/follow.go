@@ -20,7 +20,7 @@ type follower struct {
 
 // follow watches an edge's events until the context ends.
 func (b *Bench) follow(ctx context.Context, e *edge) {
-	for {
+	for len(e.requests) > 0 {
 		stream, err := e.client.Admission.WatchEvents(ctx, &v1.ListEventsRequest{After: e.after, PageSize: call.MaxPageSize})
 		for err == nil {
 			var page *v1.ListEventsResponse
@@ -41,7 +41,7 @@ func (b *Bench) follow(ctx context.Context, e *edge) {
 func (b *Bench) catchUp(ctx context.Context, e *edge) {
 	ctx, cancel := context.WithTimeout(ctx, giveUp)
 	defer cancel()
-	for {
+	for len(e.requests) > 0 {
 		page, err := e.client.Admission.ListEvents(ctx, &v1.ListEventsRequest{After: e.after, PageSize: call.MaxPageSize})
 		if err != nil {
 			e.missed = true

@@ -25,7 +25,7 @@ func (b *Bench) checkLinks(ctx context.Context, e *edge, state *v1.GetEdgeRespon
 		unmatched[s.Link] = s
 	}
 	var links []topology.Link
-	for _, p := range t.Edges[e.id].Paths {
+	for _, p := range t.Node(e.id).Paths {
 		for _, l := range slices.Concat(p.Links, p.Protect) {
 			if unmatched[t.Links[l].ID] == nil {
 				return fmt.Errorf("the workload's path %s crosses link %s, which this edge does not share in the cluster", p.Name, t.Links[l].ID)

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/record"
 )
@@ -23,7 +24,7 @@ import (
 // the page on a steward's leader, whose core the parser may share.
 var wantedMetrics = []string{
 	"messages_sent_total", "quota_moved_kbps_total", "admitted_kbps_total", "process_cpu_seconds_total", "process_resident_memory_bytes",
-	"peer_connections", "steward_leading", "call_duration_seconds", "sync_seconds", "turn_seconds",
+	"peer_connections", "steward_leading", "call_duration_seconds", "sync_seconds", "turn_seconds", "refill_seconds",
 }
 
 const metricPrefix = "headroom_"
@@ -75,6 +76,7 @@ func parseSample(page io.Reader) (s record.Sample, err error) {
 		record.AnswerTime: m.durations("call_duration_seconds", ""), record.Turn: m.durations("turn_seconds", ""),
 		record.EdgeSync: m.durations("sync_seconds", "edge"), record.ReplicaSync: m.durations("sync_seconds", "replica"),
 	}
+	s.Refills = m.refills()
 	return s, err
 }
 
@@ -110,6 +112,20 @@ func (m metrics) durations(name, label string) (d record.Durations) {
 		}
 	}
 	return d
+}
+
+// refills is nil for a release that does not time them.
+func (m metrics) refills() *view.Refills {
+	found := m.find("refill_seconds", "")
+	if len(found) == 0 || len(found[0].GetHistogram().GetBucket()) != view.RefillBuckets {
+		return nil
+	}
+	h := found[0].GetHistogram()
+	r, before := &view.Refills{Sum: fromSeconds(h.GetSampleSum())}, uint64(0)
+	for i, b := range h.GetBucket() {
+		r.Within[i], before = uint32(b.GetCumulativeCount()-before), b.GetCumulativeCount()
+	}
+	return r
 }
 
 func fromSeconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -19,7 +19,8 @@ func (t *trial) readCounters() {
 	var total [wire.Classes]float64
 	rates := make([][wire.Classes]float64, len(t.res.Timeline))
 	previous := make([]*record.Sample, len(t.net.Edges))
-	timings, allTimings := make([]timingSums, len(t.net.Edges)), new(timingSums)
+	timings, allTimings, machineTimings := make([]timingSums, len(t.net.Edges)), new(timingSums), new(timingSums)
+	var refills refillSums
 	for i := range t.Samples {
 		s := &t.Samples[i]
 		before := previous[s.Edge]
@@ -46,7 +47,12 @@ func (t *trial) readCounters() {
 		edge.Load.Peers = max(edge.Load.Peers, s.Peers)
 		edge.Leading = max(edge.Leading, before.Leading, s.Leading)
 		timings[s.Edge].add(before, s, restarted)
-		allTimings.add(before, s, restarted)
+		t.addRefills(&refills, before, s, restarted)
+		if t.net.Edges[s.Edge].StewardMachine {
+			machineTimings.add(before, s, restarted)
+		} else {
+			allTimings.add(before, s, restarted)
+		}
 		for class, n := range d.Messages {
 			total[class] += part * float64(n)
 			edge.Load.Messages += part * float64(n) / t.Duration.Seconds()
@@ -61,8 +67,12 @@ func (t *trial) readCounters() {
 	for _, r := range rates {
 		c.Rates = append(c.Rates, byClass(r, 1))
 	}
-	c.Median, c.Busiest = t.rankLoads(0.5), t.rankLoads(1)
-	c.Timings = allTimings.summary()
+	edges, machines := t.res.PerEdge[:t.res.Edges], t.res.PerEdge[t.res.Edges:]
+	c.Median, c.Busiest = rankLoads(edges, 0.5), rankLoads(edges, 1)
+	c.Timings, c.Refills = allTimings.summary(), refills.summary()
+	if len(machines) > 0 {
+		c.StewardMachines = &StewardLoads{Median: rankLoads(machines, 0.5), Busiest: rankLoads(machines, 1), Timings: machineTimings.summary()}
+	}
 	for i := range timings {
 		t.res.PerEdge[i].Timings = timings[i].summary()
 	}
@@ -96,9 +106,9 @@ func byClass(counts [wire.Classes]float64, over float64) map[string]float64 {
 }
 
 // rankLoads takes the same quantile of each figure over the nodes.
-func (t *trial) rankLoads(q float64) Load {
+func rankLoads(nodes []Edge, q float64) Load {
 	var loads []*Load
-	for _, e := range t.res.PerEdge {
+	for _, e := range nodes {
 		if e.Load != nil {
 			loads = append(loads, e.Load)
 		}

@@ -79,7 +79,7 @@ func newTrial(rec *record.Record) *trial {
 	t := &trial{Record: rec, net: net, routes: newRoutes(net), kinship: kinshipOf(&rec.Header), sharers: make([]int, len(net.Links))}
 	t.res = &Result{
 		Name: rec.Name, Source: rec.Source, Violations: []Violation{},
-		Edges: len(net.Edges), Links: len(net.Links), Duration: seconds(rec.Duration),
+		Links: len(net.Links), Duration: seconds(rec.Duration),
 		Timeline: make([]Second, max(1, int(math.Ceil(rec.Duration.Seconds())))),
 		PerEdge:  make([]Edge, len(net.Edges)),
 	}
@@ -93,6 +93,9 @@ func newTrial(rec *record.Record) *trial {
 	}
 	for i, e := range net.Edges {
 		t.res.PerEdge[i].Name = e.Name
+		if !e.StewardMachine {
+			t.res.Edges++
+		}
 	}
 	for _, l := range t.routes.shareLink {
 		t.sharers[l]++

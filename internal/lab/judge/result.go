@@ -284,7 +284,7 @@ type Second struct {
 	IdealOthers Ratio `json:"ideal_others"`
 }
 
-// Edge is one edge's figures.
+// Edge is one edge's figures. The steward machines follow the edges in the list.
 type Edge struct {
 	Name      string  `json:"name"`
 	Odds      Ratio   `json:"odds"`       // admitted on the first answer
@@ -306,10 +306,19 @@ type Edge struct {
 type Counters struct {
 	PerRequest        map[string]float64 `json:"messages_per_request"` // by wire.Class
 	MovedOverAdmitted float64            `json:"moved_over_admitted"`
-	Busiest           Load               `json:"busiest"` // each figure's maximum over the nodes
+	Busiest           Load               `json:"busiest"` // each figure's maximum over the edges
 	Median            Load               `json:"median"`
 	Rates             []MessageRate      `json:"rates"`
-	Timings           Timings            `json:"timings,omitzero"` // of all nodes
+	Timings           Timings            `json:"timings,omitzero"` // of all edges
+	Refills           *Refills           `json:"refills,omitempty"`
+	StewardMachines   *StewardLoads      `json:"steward_machines,omitempty"`
+}
+
+// StewardLoads is for the steward machines what Counters gives for the edges.
+type StewardLoads struct {
+	Busiest Load    `json:"busiest"`
+	Median  Load    `json:"median"`
+	Timings Timings `json:"timings,omitzero"`
 }
 
 // Load is what one node used during the run.

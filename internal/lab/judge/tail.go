@@ -17,6 +17,11 @@ type Tail struct {
 	P99P99    Millis `json:"p99_p99_ms"`
 	SlowEdges Ratio  `json:"edges_over_5ms"`
 
+	// The same for the edges whose machine was measured, and lost under MostStolen of its time to its host.
+	SlowUnrobbed    Ratio  `json:"unrobbed_edges_over_5ms"`
+	WorstUnrobbed   Millis `json:"worst_unrobbed_p99_ms"`
+	WorstUnrobbedOn string `json:"worst_unrobbed_edge"`
+
 	Slow       Ratio `json:"answers_over_5ms"`
 	WorstTenth Ratio `json:"over_5ms_on_worst_tenth"` // of those, on the tenth of the edges with the highest p99
 
@@ -48,6 +53,9 @@ const (
 	// SlowAnswer is the most that a decision should take.
 	SlowAnswer = 5 * time.Millisecond
 
+	// MostStolen is the share of its core that a machine can lose before that alone may set its p99.
+	MostStolen = 0.01
+
 	// AfterMassKill covers the elections and the new leaders' handshakes.
 	AfterMassKill = 5 * time.Second
 
@@ -66,7 +74,7 @@ func (h *history) massKills() (after []window) {
 
 // explainTail runs once the answers are counted and the counters are read.
 func (t *trial) explainTail(l *latencies) {
-	tail, edges := &t.res.Latency.Tail, t.res.PerEdge
+	tail, edges := &t.res.Latency.Tail, t.res.PerEdge[:t.res.Edges]
 	var leaders, survivors Histogram
 	var busiest float64
 	for i := range edges {
@@ -93,6 +101,12 @@ func (t *trial) explainTail(l *latencies) {
 	tail.WorstTenth.Of = tail.Slow.N
 	for rank, e := range worstFirst {
 		tail.SlowEdges.count(e.Latency.P99 > millis(SlowAnswer))
+		if e.Machine != nil && e.Machine.Stolen < MostStolen {
+			tail.SlowUnrobbed.count(e.Latency.P99 > millis(SlowAnswer))
+			if e.Latency.P99 > tail.WorstUnrobbed {
+				tail.WorstUnrobbed, tail.WorstUnrobbedOn = e.Latency.P99, e.Name
+			}
+		}
 		if rank*10 < len(worstFirst) {
 			tail.WorstTenth.N += e.Slow
 		}

@@ -43,7 +43,7 @@ func confine(old, next *plan.Plan) {
 func requireAddresses(p *plan.Plan) error {
 	for _, n := range p.Nodes {
 		if n.State != plan.Retired && (n.PeerAddr == "" || n.APIAddr == "") {
-			return fmt.Errorf("edge %s needs both a peer and an api address, because the cluster is not all on one machine", n.Name)
+			return fmt.Errorf("%s %s needs both a peer and an api address, because the cluster is not all on one machine", n.Kind(), n.Name)
 		}
 	}
 	return nil

@@ -87,7 +87,7 @@ func (c *Cluster) resolve(target string) ([]unit.NodeID, error) {
 		return []unit.NodeID{id}, nil // it is draining
 	}
 	for i, index := range ids {
-		ids[i], _ = c.folder.NodeNamed(t.Edges[index].ID)
+		ids[i], _ = c.folder.NodeNamed(t.Node(index).ID)
 	}
 	return ids, err
 }

@@ -16,7 +16,7 @@ import (
 	"headroom/internal/lab/workload"
 )
 
-// Part is this machine's edges of a cluster that spans many. Every machine is given the same
+// Part is this machine's edges and steward machines of a cluster that spans many. Every machine is given the same
 // faults, and does its share of each. It opens no port for them, and follows no change of plan.
 type Part struct {
 	cluster *Cluster
@@ -32,8 +32,8 @@ func OpenPart(config Config, edges []unit.NodeID) (*Part, error) {
 	}
 	c.partial = true
 	p := &Part{cluster: c, edges: edges}
-	dirOf := func(id unit.NodeID) string { return filepath.Join(config.Dir, "nodes", config.Topology.Edges[id].ID) }
-	for i := 0; edges == nil && i < len(config.Topology.Edges); i++ {
+	dirOf := func(id unit.NodeID) string { return filepath.Join(config.Dir, "nodes", config.Topology.Node(id).ID) }
+	for i := 0; edges == nil && i < len(config.Topology.Edges)+len(config.Topology.Stewards); i++ {
 		if _, err := os.Stat(dirOf(unit.NodeID(i))); err == nil {
 			p.edges = append(p.edges, unit.NodeID(i))
 		}
@@ -56,7 +56,9 @@ func OpenPart(config Config, edges []unit.NodeID) (*Part, error) {
 func madeFor(p *plan.Plan, t *topology.Topology) error {
 	has := placement.Topology(p)
 	switch {
-	case len(p.Nodes) != len(t.Edges) || len(has.Edges) != len(t.Edges) || len(has.Links) != len(t.Links):
+	case len(has.Stewards) != len(t.Stewards):
+		return fmt.Errorf("they have %d steward machines, and it has %d", len(has.Stewards), len(t.Stewards))
+	case len(p.Nodes) != len(t.Edges)+len(t.Stewards) || len(has.Edges) != len(t.Edges) || len(has.Links) != len(t.Links):
 		return fmt.Errorf("they have %d edges and %d links, and it has %d and %d", len(has.Edges), len(has.Links), len(t.Edges), len(t.Links))
 	case has.MaxTTL != t.MaxTTL || has.Lease != t.Lease:
 		return fmt.Errorf("their max_ttl and lease are %v and %v, and its are %v and %v", has.MaxTTL, has.Lease, t.MaxTTL, t.Lease)
@@ -70,8 +72,8 @@ func madeFor(p *plan.Plan, t *topology.Topology) error {
 	samePath := func(a, b topology.Path) bool {
 		return a.Name == b.Name && slices.Equal(a.Links, b.Links) && slices.Equal(a.Protect, b.Protect)
 	}
-	for i, want := range t.Edges {
-		if got := has.Edges[i]; got.ID != want.ID || got.Region != want.Region || !slices.EqualFunc(got.Paths, want.Paths, samePath) {
+	for i, want := range t.Nodes() {
+		if got := has.Node(unit.NodeID(i)); got.ID != want.ID || got.Region != want.Region || !slices.EqualFunc(got.Paths, want.Paths, samePath) {
 			return fmt.Errorf("its edge %s has another place in the list, another region or other paths", want.ID)
 		}
 	}

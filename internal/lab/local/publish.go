@@ -25,22 +25,31 @@ type Edge struct {
 }
 
 type edgeList struct {
-	Edges []Edge `json:"edges"`
+	Edges    []Edge `json:"edges"`
+	Stewards []Edge `json:"stewards,omitempty"`
 }
 
 // Edges lists the edges that are not retired, in the plan's order.
-func (c *Cluster) Edges() []Edge {
+func (c *Cluster) Edges() []Edge { return c.list(false) }
+
+// StewardMachines is Edges for the steward machines.
+func (c *Cluster) StewardMachines() []Edge { return c.list(true) }
+
+func (c *Cluster) list(stewardMachines bool) []Edge {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var edges []Edge
 	for _, id := range c.folder.Plan.Unretired() {
-		n := &c.folder.Plan.Nodes[id]
-		edges = append(edges, Edge{ID: n.Name, API: "http://" + n.APIAddr, Region: n.Region})
+		if n := &c.folder.Plan.Nodes[id]; n.StewardMachine == stewardMachines {
+			edges = append(edges, Edge{ID: n.Name, API: "http://" + n.APIAddr, Region: n.Region})
+		}
 	}
 	return edges
 }
 
-func (c *Cluster) publish() error { return c.writeJSON(EdgesFile, 0o644, edgeList{c.Edges()}) }
+func (c *Cluster) publish() error {
+	return c.writeJSON(EdgesFile, 0o644, edgeList{c.Edges(), c.StewardMachines()})
+}
 
 func (c *Cluster) unpublish() error {
 	for _, name := range []string{EdgesFile, controlFile} {

@@ -12,7 +12,7 @@ type Network struct {
 	MaxTTL, Lease time.Duration
 	Classes       []string `json:",omitempty"` // most important first
 	Links         []Link
-	Edges         []Edge
+	Edges         []Edge // the steward machines last
 	Paths         []Path // of all edges, each edge's together
 }
 
@@ -24,11 +24,13 @@ type Link struct {
 	UpTo     []unit.Kbps `json:",omitempty"` // by class: what it and all after it may hold together
 }
 
-// Edge is one access node.
+// Edge is one access node, or a steward machine, which has no paths but suffers faults and is sampled as an edge is.
 type Edge struct {
 	Name, Region string
 	FirstPath    PathID // its n-th path is FirstPath+n
 	TrustDisk    bool   `json:",omitempty"` // the topology says that a loss of power costs it nothing
+
+	StewardMachine bool `json:",omitempty"`
 }
 
 // PathID is an index into a network's paths.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 )
 
@@ -21,6 +22,7 @@ type Sample struct {
 
 	Leading int                 `json:",omitempty"` // stewards
 	Timings *[Timings]Durations `json:",omitempty"`
+	Refills *view.Refills       `json:",omitempty"`
 }
 
 // Timing is something that a node times.

@@ -31,9 +31,9 @@ func NetworkOf(t *topology.Topology, largest unit.Kbps) Network {
 	for _, thin := range t.ThinLinks(largest) {
 		n.Links[thin.Link].Thin = true
 	}
-	for i, e := range t.Edges {
+	for i, e := range t.Nodes() {
 		trusted := cmp.Or(e.TrustDisk, t.TrustDisk) == plan.TrustAlways
-		n.Edges = append(n.Edges, Edge{Name: e.ID, Region: e.Region, FirstPath: PathID(len(n.Paths)), TrustDisk: trusted})
+		n.Edges = append(n.Edges, Edge{Name: e.ID, Region: e.Region, FirstPath: PathID(len(n.Paths)), TrustDisk: trusted, StewardMachine: i >= len(t.Edges)})
 		for _, p := range e.Paths {
 			n.Paths = append(n.Paths, Path{Edge: unit.NodeID(i), Name: p.Name, Links: p.Links, Protect: p.Protect})
 		}

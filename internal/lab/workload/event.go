@@ -84,7 +84,7 @@ var repairs = map[Action]Action{Kill: Restart, Stop: Restart, PowerOff: Restart,
 // EventsAndRepairs returns the events, then those that undo the faults still in force when the
 // trace ends, so that every edge can be read back.
 func (w *Workload) EventsAndRepairs() []Event {
-	needed := make([][]Action, len(w.Topology.Edges))
+	needed := make([][]Action, len(w.Topology.Nodes()))
 	for _, ev := range w.Events {
 		for _, e := range ev.Edges {
 			needed[e] = slices.DeleteFunc(needed[e], func(a Action) bool {
@@ -98,7 +98,7 @@ func (w *Workload) EventsAndRepairs() []Event {
 	all := slices.Clone(w.Events)
 	for e, actions := range needed {
 		for _, action := range actions {
-			all = append(all, Event{At: w.Duration, Action: action, Target: w.Topology.Edges[e].ID, Edges: []unit.NodeID{unit.NodeID(e)}})
+			all = append(all, Event{At: w.Duration, Action: action, Target: w.Topology.Node(unit.NodeID(e)).ID, Edges: []unit.NodeID{unit.NodeID(e)}})
 		}
 	}
 	return all
@@ -119,11 +119,11 @@ func ParseAction(s string) (Action, error) {
 	return "", fmt.Errorf("unknown action %.40q; the actions are %s", s, strings.Trim(fmt.Sprint(Actions), "[]"))
 }
 
-// Resolve returns the edges of a target: an edge, region:NAME or all. Letter case is ignored,
+// Resolve returns the edges and steward machines of a target: an id, region:NAME or all. Letter case is ignored,
 // unless two regions differ only by it.
 func Resolve(t *topology.Topology, target string) ([]unit.NodeID, error) {
 	matching := func(match func(topology.Edge) bool) (edges []unit.NodeID) {
-		for i, e := range t.Edges {
+		for i, e := range t.Nodes() {
 			if match(e) {
 				edges = append(edges, unit.NodeID(i))
 			}
@@ -144,7 +144,7 @@ func Resolve(t *topology.Topology, target string) ([]unit.NodeID, error) {
 	if strings.EqualFold(target, All) {
 		return matching(func(topology.Edge) bool { return true }), nil
 	}
-	return nil, fmt.Errorf("unknown target %.70q; give the id of an edge, %sNAME or %s", target, RegionPrefix, All)
+	return nil, fmt.Errorf("unknown target %.70q; give the id of an edge or a steward machine, %sNAME or %s", target, RegionPrefix, All)
 }
 
 // ResolveLink returns a link's id as the topology spells it. Letter case is ignored, unless two

@@ -92,7 +92,7 @@ func (e *Event) resolve(topo *topology.Topology) (err error) {
 	if e.Edges, err = Resolve(topo, e.Target); err != nil {
 		return err
 	}
-	switch first := topo.Edges[e.Edges[0]]; {
+	switch first := topo.Node(e.Edges[0]); {
 	case strings.Contains(e.Target, ":"):
 		e.Target = RegionPrefix + first.Region
 	case strings.EqualFold(e.Target, first.ID):
@@ -120,10 +120,10 @@ func (e *Event) readAmount(text string) (err error) {
 
 // CheckEvents finds the first of the sorted events that could not be carried out, and says why.
 func CheckEvents(topo *topology.Topology, events []Event) (int, error) {
-	down, copied := make([]bool, len(topo.Edges)), make([]bool, len(topo.Edges))
+	down, copied := make([]bool, len(topo.Nodes())), make([]bool, len(topo.Nodes()))
 	for i, e := range events {
 		for _, edge := range e.Edges {
-			switch id := topo.Edges[edge].ID; {
+			switch id := topo.Node(edge).ID; {
 			case e.Action.EndsProcess() || e.Action == Restart:
 				down[edge] = e.Action != Restart
 			case e.Action == Unfence && down[edge]:

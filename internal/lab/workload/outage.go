@@ -10,7 +10,8 @@ import (
 
 // AddOutage kills every tenth edge at once and cuts one more off, at the last marked change of
 // demand or else a third of the way through. Both end after two thirds of the time that is left.
-// The hot edge is spared, so that its figures are a survivor's.
+// The hot edge is spared, so that its figures are a survivor's. The first steward machine is
+// killed too, if the others make a majority.
 func (w *Workload) AddOutage() error {
 	const every = 10
 	edges := len(w.Topology.Edges)
@@ -30,13 +31,16 @@ func (w *Workload) AddOutage() error {
 		hot = int(w.Focus.Edge)
 	}
 	add := func(fault Action, e int) {
-		target, ids := w.Topology.Edges[e].ID, []unit.NodeID{unit.NodeID(e)}
+		target, ids := w.Topology.Node(unit.NodeID(e)).ID, []unit.NodeID{unit.NodeID(e)}
 		w.Events = append(w.Events, Event{At: from, Action: fault, Target: target, Edges: ids}, Event{At: until, Action: repairs[fault], Target: target, Edges: ids})
 	}
 	stride := min(every, edges)
 	add(Cut, (hot+2)%stride)
 	for e := (hot + 1) % stride; e < edges; e += stride {
 		add(Kill, e)
+	}
+	if len(w.Topology.Stewards) >= 3 {
+		add(Kill, edges)
 	}
 	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return nil

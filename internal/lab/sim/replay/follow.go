@@ -22,7 +22,7 @@ type follower struct {
 
 // follow asks an edge for its next events, unless it has been asked already.
 func (p *player) follow(m *world.Machine) {
-	if p.followers == nil || p.followers[m.ID].asking || !m.Up() {
+	if p.followers == nil || p.followers[m.ID].asking || !m.Up() || p.plan.Nodes[m.ID].StewardMachine {
 		return
 	}
 	f := &p.followers[m.ID]

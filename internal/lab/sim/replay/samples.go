@@ -40,7 +40,7 @@ func (p *player) sampleNodes() {
 		if m.Up() {
 			e := m.Process.(edgeProcess).Edge()
 			p.rec.Samples = append(p.rec.Samples, record.Sample{
-				At: p.now(), Edge: m.ID, Messages: m.Sent, Moved: e.Moved, Admitted: e.Admitted, Peers: len(m.Peers),
+				At: p.now(), Edge: m.ID, Messages: m.Sent, Moved: e.Moved, Admitted: e.Admitted, Peers: len(m.Peers), Refills: new(e.Refills),
 			})
 		}
 	}
