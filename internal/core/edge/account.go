@@ -35,6 +35,7 @@ type account struct {
 	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
 
 	end     exchange.End
+	refill  refillTimer
 	news    bool // Some share is pending.
 	renewAt unit.Mono
 	wake    unit.Mono
@@ -158,6 +159,7 @@ func (e *Edge) report(now unit.Mono, a *account) {
 		a.renewAt = e.commonRenewal(a)
 	}
 	a.news = false
+	a.refill.sent(now, r)
 	a.post(to, r)
 }
 
@@ -196,6 +198,7 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 	}
 	a.horizon, a.wake, a.unmarked = max(a.horizon, m.Horizon), 0, true
 	e.hearFence(a, m)
+	moved := e.moved
 	for i := range m.Lines {
 		l := &m.Lines[i]
 		s := e.shares[l.Link]
@@ -210,6 +213,7 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 			e.advise(now, s, l, refill)
 		}
 	}
+	a.refill.heard(now, m, e.moved > moved, &e.refills)
 	if m.Header.Full {
 		e.rememberLeaders()
 	}

@@ -19,6 +19,7 @@ import (
 	"headroom/internal/core/policy"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 )
 
@@ -47,6 +48,7 @@ type Edge struct {
 	closing  closing
 
 	activity policy.Activity
+	refills  view.Refills
 	accounts []*account // They are sorted by steward.
 }
 

@@ -46,7 +46,7 @@ func (e *Edge) View() view.Edge {
 	v := view.Edge{
 		Node: e.self, Plan: e.plan.Version, Waiting: e.waiting(), Clock: e.clock.View(),
 		Saved: e.recovery.Head(), DiskStalled: e.Stalled(), Live: e.book.Live(), Restored: e.restored,
-		Admits: e.admits, Rejects: e.rejects, Admitted: e.admitted, Moved: e.moved, Backups: e.shipper.View(now),
+		Admits: e.admits, Rejects: e.rejects, Admitted: e.admitted, Moved: e.moved, Refills: e.refills, Backups: e.shipper.View(now),
 	}
 	verdict := e.recovery.Verdict()
 	v.Stage, v.Proof, v.Start = e.recovery.Stage().String(), verdict.Proof.String(), verdict.Why

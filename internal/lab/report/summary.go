@@ -191,9 +191,16 @@ func counters(res *judge.Result) section {
 		classes = append(classes, fmt.Sprintf("%.3f %s", c.PerRequest[class.String()], class))
 	}
 	s.add("messages a request", "%s", strings.Join(classes, ", "))
+	if r := c.Refills; r != nil {
+		s.add("a refill", "p50 %.2f, p90 %.2f, p99 %.1f, at most %.0f ms, of %s at edges without faults", r.P50, r.P90, r.P99, r.Longest, Count(r.Count))
+	}
 	s.add("quota moved", "%.2f of the bandwidth admitted", c.MovedOverAdmitted)
-	s.add("median node", "%s", nodeLoad(c.Median))
-	s.add("most on any node", "%s", nodeLoad(c.Busiest))
+	s.add("median edge", "%s", nodeLoad(c.Median))
+	s.add("most on any edge", "%s", nodeLoad(c.Busiest))
+	if m := c.StewardMachines; m != nil {
+		s.add("median steward machine", "%s", nodeLoad(m.Median))
+		s.add("most on any of those", "%s", nodeLoad(m.Busiest))
+	}
 	s.addTimings(res)
 	return s
 }

@@ -27,6 +27,9 @@ func latencies(res *judge.Result) section {
 		s.add("generator's part", "%s", latency(l.SendDelay))
 	}
 	s.add("the edges' p99s", "median %.2f, p90 %.2f, p99 %.2f ms; %s over %v", tail.MedianP99, tail.P90P99, tail.P99P99, outOf(tail.SlowEdges), judge.SlowAnswer)
+	if tail.SlowUnrobbed.Of > 0 {
+		s.add(fmt.Sprintf("with under %.0f%% stolen", 100*judge.MostStolen), "%s over %v; at worst %.2f ms, on %s", outOf(tail.SlowUnrobbed), judge.SlowAnswer, tail.WorstUnrobbed, tail.WorstUnrobbedOn)
+	}
 	if tail.SlowEdges.N > 0 {
 		s.add(fmt.Sprint("answers over ", judge.SlowAnswer), "%s; %.0f%% of them on the worst tenth of the edges", percent(tail.Slow.Share()), 100*tail.WorstTenth.Share())
 	}
@@ -89,9 +92,13 @@ func (s *section) addTimings(res *judge.Result) {
 	add("an edge's sync", all.EdgeSync)
 	add("a replica's sync", all.ReplicaSync)
 	add("a turn", all.Turn)
+	if m := res.Counters.StewardMachines; m != nil {
+		add("a steward machine's sync", m.Timings.ReplicaSync)
+		add("its turn", m.Timings.Turn)
+	}
 
 	var machines []*judge.Machine
-	for _, e := range res.PerEdge {
+	for _, e := range res.PerEdge[:res.Edges] {
 		if e.Machine != nil {
 			machines = append(machines, e.Machine)
 		}

@@ -116,6 +116,9 @@ func (b *builder) topology() *topology.Topology {
 			t.Edges = append(t.Edges, topology.Edge{ID: b.edgeID(e), Region: regionName(r)})
 		}
 	}
+	for i := range b.Stewards {
+		t.Stewards = append(t.Stewards, topology.Edge{ID: fmt.Sprintf("steward-%02d", i+1), Region: regionName(i % len(b.regions))})
+	}
 	slices.SortFunc(b.flows, func(f, g *flow) int {
 		return cmp.Or(cmp.Compare(f.edge, g.edge), strings.Compare(f.name, g.name))
 	})

@@ -32,8 +32,8 @@ func (b *builder) addFaults() {
 	do(4, workload.Kill, killed)
 	do(6, workload.Restart, killed)
 	for _, e := range slices.Compact([]unit.NodeID{leader, b.focus.Edge}) {
-		do(10, workload.Pause, b.edgeID(e))
-		do(15, workload.Resume, b.edgeID(e))
+		do(10, workload.Pause, b.topology().Node(e).ID)
+		do(15, workload.Resume, b.topology().Node(e).ID)
 	}
 	do(19, workload.Cut, cut)
 	do(24, workload.Heal, cut)
@@ -76,8 +76,8 @@ func outages(b *builder) {
 func slow(b *builder) {
 	step(b)
 	for _, e := range b.focusFounders() {
-		b.fault(b.at(0.2), workload.Slow, b.edgeID(e), 100*time.Millisecond)
-		b.fault(b.at(0.8), workload.Heal, b.edgeID(e), 0)
+		b.fault(b.at(0.2), workload.Slow, b.topology().Node(e).ID, 100*time.Millisecond)
+		b.fault(b.at(0.8), workload.Heal, b.topology().Node(e).ID, 0)
 	}
 }
 

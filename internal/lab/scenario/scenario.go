@@ -23,6 +23,7 @@ import (
 // Options size a scenario. Zero stands for the default.
 type Options struct {
 	Edges    int
+	Stewards int     // steward machines, beside the edges; negative for none
 	Rate     float64 // reserves a second over all edges, before any surge
 	Duration time.Duration
 	Hold     time.Duration // the mean time until a release; about Rate times Hold reservations stand
@@ -53,6 +54,11 @@ const (
 // AddFlags lets a command line set the options.
 func (o *Options) AddFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.Edges, "edges", cmp.Or(o.Edges, defaultEdges), "edges in the scenario; full size is 400")
+	f.Func("stewards", "`number` of steward machines beside the edges (default none up to 100 edges, and then what 'headroom check' advises)", func(text string) error {
+		n, err := strconv.ParseUint(text, 10, 16)
+		o.Stewards = cmp.Or(int(n), -1) // a typed zero is not the default
+		return err
+	})
 	f.Float64Var(&o.Rate, "rate", o.Rate, "reserves a second over all edges (default 125 an edge, rising to 250 at 1000 edges)")
 	f.DurationVar(&o.Duration, "duration", o.Duration, "length of the scenario (default 30s; stadium 20s, faults 60s)")
 	f.DurationVar(&o.Hold, "hold", o.Hold, "mean time until a release (default 32s to 128s by scenario, and half that at 1000 edges)")
@@ -67,6 +73,7 @@ func (o *Options) AddFlags(f *pflag.FlagSet) {
 
 func (o Options) withDefaults(k kind) Options {
 	o.Edges = cmp.Or(o.Edges, defaultEdges)
+	o.Stewards = max(0, cmp.Or(o.Stewards, topology.StewardMachinesFor(o.Edges)))
 	perEdge := 125 * (1 + min(1, max(0, float64(o.Edges-400)/600)))
 	o.Rate = cmp.Or(o.Rate, perEdge*float64(o.Edges))
 	o.Duration = cmp.Or(o.Duration, k.duration, 30*time.Second)
@@ -78,6 +85,7 @@ func (o Options) withDefaults(k kind) Options {
 func (o Options) check(k kind) error {
 	return cmp.Or(
 		within("edges", o.Edges, k.leastEdges, topology.MaxEdges),
+		within("stewards", o.Stewards, 0, topology.MaxStewards),
 		within("rate", o.Rate, 1, maxRate),
 		within("duration", o.Duration, minDuration, maxDuration),
 		within("hold", o.Hold, minHold, maxHold),

@@ -97,6 +97,7 @@ func collectEdge(out chan<- prometheus.Metric, p *plan.Plan, e *view.Edge) {
 	}
 	emit(out, admitted, e.Admitted)
 	emit(out, moved, e.Moved)
+	collectRefills(out, &e.Refills)
 	caughtUp := 0
 	for _, b := range e.Backups {
 		caughtUp += bit(b.CaughtUp)
