@@ -51,6 +51,7 @@ type Client struct {
 
 	conn     *grpc.ClientConn
 	patience time.Duration
+	renewer  *renewer
 }
 
 // ParseAddress reads an edge's address: http://host:port, https://host:port, or host:port,
@@ -125,11 +126,13 @@ func New(address string, o Options) (*Client, error) {
 	if o.Patience == 0 {
 		o.Patience = DefaultPatience
 	}
+	admission := v1.NewAdmissionServiceClient(conn)
 	return &Client{
-		Admission: v1.NewAdmissionServiceClient(conn),
+		Admission: admission,
 		Status:    v1.NewStatusServiceClient(conn),
 		conn:      conn,
 		patience:  o.Patience,
+		renewer:   newRenewer(admission),
 	}, nil
 }
 

@@ -31,6 +31,10 @@ func (e *RejectedError) Error() string {
 	return fmt.Sprintf("rejected on %s: %s; retry after %s", where, e.Reason, e.RetryAfter)
 }
 
+func rejectedError(r *v1.Rejection) *RejectedError {
+	return &RejectedError{Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration()}
+}
+
 type decision interface {
 	GetAdmitted() *v1.Reservation
 	GetRejected() *v1.Rejection
@@ -43,7 +47,7 @@ func decide[Q any, A decision](ctx context.Context, c *Client, call func(context
 			return nil, err
 		}
 		if r := answer.GetRejected(); r != nil {
-			return nil, &RejectedError{Reason: r.Reason, Link: r.Link, Class: r.Class, RetryAfter: r.RetryAfter.AsDuration()}
+			return nil, rejectedError(r)
 		}
 		return answer.GetAdmitted(), nil
 	})
@@ -68,9 +72,8 @@ func retry[T any](ctx context.Context, patience time.Duration, attempt func() (T
 		if !again || time.Until(giveUp) < wait {
 			return result, err
 		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		awake := sleep(ctx, wait)
+		if !awake {
 			return result, err
 		}
 	}
@@ -86,4 +89,12 @@ func retryWait(err error, pause time.Duration) (time.Duration, bool) {
 	}
 	code := status.Code(err)
 	return jittered, code == codes.Unavailable || code == codes.ResourceExhausted
+}
+
+func sleep(ctx context.Context, d time.Duration) (awake bool) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }

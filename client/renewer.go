@@ -1,0 +1,258 @@
+package client
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+)
+
+const (
+	// attemptTimeout keeps a connection that has gone silent from using up all the time that is left.
+	attemptTimeout = 5 * time.Second
+	// renewalCalls batches may be under way at once, which renews 40,000 sessions a second over a round trip of 50 ms.
+	renewalCalls = 8
+	// Renewals are brought forward to a multiple of renewalBeat, so that they share batches.
+	renewalBeat = 10 * time.Millisecond
+	// batchBytes leaves room for one more operation of any size, and for framing.
+	batchBytes = api.MaxMessageBytes / 2
+)
+
+var errNoAnswer = errors.New("the edge did not answer before the expiry")
+
+// renewer renews all the sessions of one client. While the edge fails, it sends one batch after each
+// pause however many sessions wait, so an outage costs neither side anything. It has no goroutine of its own.
+type renewer struct {
+	edge  v1.AdmissionServiceClient
+	epoch time.Time
+
+	mu      sync.Mutex
+	resting queue // By when each is due.
+	ready   queue // Those that are due, by when each expires.
+	calls   int
+	alarm   *time.Timer
+
+	failure error // Why the last call failed as a whole, if it did.
+	pause   time.Duration
+	resume  time.Time
+}
+
+func newRenewer(edge v1.AdmissionServiceClient) *renewer {
+	return &renewer{
+		edge:    edge,
+		epoch:   time.Now(),
+		resting: queue{key: func(r *renewal) time.Time { return r.due }},
+		ready:   queue{key: func(r *renewal) time.Time { return r.until }},
+	}
+}
+
+func (n *renewer) add(s *Session, until time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s.renewal.expiry = time.AfterFunc(time.Until(until), func() { n.expire(s) })
+	n.rest(s, s.renewed(until))
+	n.send()
+}
+
+func (n *renewer) remove(s *Session, cause error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s.finish(cause)
+}
+
+func (n *renewer) expire(s *Session) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !time.Now().Before(s.renewal.until) { // A renewal may have come while this waited for the lock.
+		s.lose(cmp.Or(n.failure, s.renewal.failure, errNoAnswer))
+	}
+}
+
+func (s *Session) lose(why error) { s.finish(fmt.Errorf("%w: %w", ErrLost, why)) }
+
+func (s *Session) finish(cause error) {
+	s.end(cause)
+	s.renewal.expiry.Stop()
+	if q := s.renewal.queue; q != nil {
+		heap.Remove(q, s.renewal.index)
+	}
+}
+
+func (n *renewer) rest(s *Session, pause time.Duration) {
+	after := time.Since(n.epoch) + pause
+	if pause >= 2*renewalBeat {
+		after = after.Truncate(renewalBeat)
+	}
+	s.renewal.due = n.epoch.Add(after)
+	heap.Push(&n.resting, s)
+}
+
+// send starts as many calls as it may, and sets the alarm for the next that no answer will start.
+func (n *renewer) send() {
+	now, most := time.Now(), renewalCalls
+	for n.resting.Len() > 0 && !n.resting.first().After(now) {
+		heap.Push(&n.ready, heap.Pop(&n.resting))
+	}
+	if n.failure != nil {
+		most = 1
+	}
+	for n.ready.Len() > 0 && n.calls < most && !now.Before(n.resume) {
+		if sessions, batch := n.nextBatch(); len(sessions) > 0 {
+			n.calls++
+			go n.call(sessions, batch)
+		}
+	}
+	switch {
+	case n.calls >= most: // An answer comes first.
+	case n.ready.Len() > 0:
+		n.wakeAt(n.resume)
+	case n.resting.Len() > 0:
+		n.wakeAt(n.resting.first())
+	}
+}
+
+func (n *renewer) wakeAt(at time.Time) {
+	if n.alarm != nil {
+		n.alarm.Reset(time.Until(at))
+		return
+	}
+	n.alarm = time.AfterFunc(time.Until(at), func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.send()
+	})
+}
+
+func (n *renewer) nextBatch() (sessions []*Session, _ *v1.BatchRequest) {
+	batch := new(v1.BatchRequest)
+	for size := 0; n.ready.Len() > 0 && len(sessions) < streamBatch && size < batchBytes; {
+		s := heap.Pop(&n.ready).(*Session)
+		op := s.operation()
+		if op == nil {
+			n.rest(s, shortestPause)
+			continue
+		}
+		sessions, batch.Operations, size = append(sessions, s), append(batch.Operations, op), size+op.SizeVT()
+	}
+	return sessions, batch
+}
+
+func (n *renewer) call(sessions []*Session, batch *v1.BatchRequest) {
+	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+	defer cancel()
+	sent := time.Now()
+	response, err := n.edge.Batch(ctx, batch)
+	if err == nil && len(response.Results) != len(sessions) {
+		err = fmt.Errorf("the edge sent %d results for %d operations", len(response.Results), len(sessions))
+	}
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.calls--
+	if err == nil {
+		err = edgeFailure(batch, response)
+	}
+	n.note(err)
+	for i, s := range sessions {
+		if err != nil {
+			n.putOff(s)
+		} else {
+			n.take(s, sent, response.Results[i])
+		}
+	}
+	n.send()
+}
+
+// edgeFailure finds a response which says only that the edge as a whole can do nothing now.
+func edgeFailure(batch *v1.BatchRequest, response *v1.BatchResponse) error {
+	for i, result := range response.Results {
+		code := codes.Code(result.GetError().GetCode())
+		overloaded := code == codes.ResourceExhausted && batch.Operations[i].GetExtend() != nil // A full edge still extends.
+		if code != codes.Unavailable && !overloaded {
+			return nil
+		}
+	}
+	return ResultError(response.Results[0])
+}
+
+// note keeps the backoff that all sessions share.
+func (n *renewer) note(failure error) {
+	n.failure = failure
+	if failure == nil {
+		n.pause, n.resume = 0, time.Time{}
+		return
+	}
+	n.pause = min(max(2*n.pause, firstPause), lastPause)
+	n.resume = time.Now().Add(jitter(n.pause))
+}
+
+// putOff returns a session to its place in line, since the failure was not its own.
+func (n *renewer) putOff(s *Session) {
+	if s.renewal.step != extend {
+		<-s.changing
+	}
+	if s.Err() == nil {
+		heap.Push(&n.ready, s)
+	}
+}
+
+func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
+	if s.Err() != nil {
+		n.putOff(s)
+		return
+	}
+	shown, err := result.GetAdmitted(), ResultError(result)
+	switch {
+	case result.GetRejected() != nil:
+		err = rejectedError(result.GetRejected())
+	case shown == nil && err == nil:
+		err = errors.New("the edge neither admitted nor rejected")
+	}
+	pause := s.settle(sent, shown, err)
+	if status.Code(err) == codes.NotFound {
+		s.lose(err)
+		return
+	}
+	n.rest(s, pause)
+}
+
+// queue is a heap of sessions, the earliest first.
+type queue struct {
+	key      func(*renewal) time.Time
+	sessions []*Session
+}
+
+func (q *queue) first() time.Time { return q.key(&q.sessions[0].renewal) }
+
+func (q *queue) Len() int { return len(q.sessions) }
+
+func (q *queue) Less(i, j int) bool {
+	return q.key(&q.sessions[i].renewal).Before(q.key(&q.sessions[j].renewal))
+}
+
+func (q *queue) Swap(i, j int) {
+	q.sessions[i], q.sessions[j] = q.sessions[j], q.sessions[i]
+	q.sessions[i].renewal.index, q.sessions[j].renewal.index = i, j
+}
+
+func (q *queue) Push(x any) {
+	s := x.(*Session)
+	s.renewal.queue, s.renewal.index = q, len(q.sessions)
+	q.sessions = append(q.sessions, s)
+}
+
+func (q *queue) Pop() any {
+	last := len(q.sessions) - 1
+	s := q.sessions[last]
+	q.sessions[last], q.sessions, s.renewal.queue = nil, q.sessions[:last], nil
+	return s
+}

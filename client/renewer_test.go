@@ -1,0 +1,165 @@
+package client_test
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+type decision interface {
+	GetAdmitted() *v1.Reservation
+	GetRejected() *v1.Rejection
+}
+
+func resultOf[A decision](a A, err error) *v1.Result {
+	switch {
+	case err != nil:
+		return &v1.Result{Result: &v1.Result_Error{Error: &v1.Error{Code: uint32(status.Code(err)), Message: err.Error()}}}
+	case a.GetRejected() != nil:
+		return &v1.Result{Result: &v1.Result_Rejected{Rejected: a.GetRejected()}}
+	}
+	return &v1.Result{Result: &v1.Result_Admitted{Admitted: a.GetAdmitted()}}
+}
+
+func applyBatch(ctx context.Context, e v1.AdmissionServiceServer, batch *v1.BatchRequest) *v1.BatchResponse {
+	response := new(v1.BatchResponse)
+	for _, op := range batch.Operations {
+		switch {
+		case op.GetExtend() != nil:
+			response.Results = append(response.Results, resultOf(e.Extend(ctx, op.GetExtend())))
+		case op.GetModify() != nil:
+			response.Results = append(response.Results, resultOf(e.Modify(ctx, op.GetModify())))
+		default:
+			response.Results = append(response.Results, resultOf(e.Reserve(ctx, op.GetReserve())))
+		}
+	}
+	return response
+}
+
+func (k *keeper) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	return applyBatch(ctx, k, batch), ctx.Err()
+}
+
+// crowded is an edge with many reservations, and a disk that takes a while over each batch.
+type crowded struct {
+	v1.UnimplementedAdmissionServiceServer
+	mu       sync.Mutex
+	expiries map[string]time.Time
+	free     time.Time
+	calls    int
+	down     bool
+	starting bool
+	refused  string // Ids that begin with this digit lie on a link that is down.
+}
+
+const batchTime = 100 * time.Millisecond
+
+func (e *crowded) with(f func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	f()
+}
+
+func (e *crowded) hold(id string, ttl *durationpb.Duration) *v1.Reservation {
+	e.expiries[id] = time.Now().Add(ttl.AsDuration())
+	return &v1.Reservation{Id: id, Path: "p", ExpiresAt: timestamppb.New(e.expiries[id])}
+}
+
+func (e *crowded) Reserve(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: e.hold(r.Id, r.Ttl)}}, nil
+}
+
+func (e *crowded) Extend(_ context.Context, r *v1.ExtendRequest) (*v1.ExtendResponse, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch expiry, known := e.expiries[r.Id]; {
+	case e.starting:
+		return nil, status.Error(codes.Unavailable, "catching up")
+	case !known:
+		return nil, status.Error(codes.DataLoss, "lost")
+	case time.Now().After(expiry):
+		return nil, status.Error(codes.NotFound, "gone")
+	case r.Id[:1] == e.refused:
+		return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: rejection(v1.Reason_REASON_LINK_DOWN, time.Second)}}, nil
+	}
+	return &v1.ExtendResponse{Result: &v1.ExtendResponse_Admitted{Admitted: e.hold(r.Id, r.GetTtl())}}, nil
+}
+
+func (e *crowded) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	var down bool
+	var done time.Time
+	e.with(func() {
+		e.calls++
+		if e.free.Before(time.Now()) {
+			e.free = time.Now()
+		}
+		e.free = e.free.Add(batchTime * time.Duration(len(batch.Operations)) / 256)
+		down, done = e.down, e.free
+	})
+	if down {
+		return nil, status.Error(codes.Unavailable, "down")
+	}
+	time.Sleep(time.Until(done))
+	return applyBatch(ctx, e, batch), nil
+}
+
+// The edge renews 2,560 sessions a second, so after the outage there is time for all only if the
+// sessions with a short ttl, which began last, go first.
+func TestManySessionsShareOneBackoffAndTheMostUrgentGoFirst(t *testing.T) {
+	const patient, urgent, outage = 8000, 1000, 12 * time.Second
+	for name, c := range map[string]struct {
+		begin, end func(*crowded)
+		lost       int
+		mostCalls  int
+	}{
+		"down":        {func(e *crowded) { e.down = true }, func(e *crowded) { e.down = false }, 0, 80},
+		"starting":    {func(e *crowded) { e.starting = true }, func(e *crowded) { e.starting = false }, 0, 80},
+		"a lost disk": {func(e *crowded) { e.down = true }, func(e *crowded) { e.down = false; clear(e.expiries) }, 0, 80},
+		"a cut link":  {func(e *crowded) { e.refused = "2" }, func(*crowded) {}, 1111, 1500},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			e := &crowded{expiries: map[string]time.Time{}}
+			edge := connectInBubble(t, e)
+			var sessions []*client.Session
+			for i := range patient + urgent {
+				ttl := 24 * time.Second
+				if i >= patient {
+					ttl = outage + 2500*time.Millisecond
+				}
+				s, err := edge.StartSession(t.Context(), &v1.ReserveRequest{Id: strconv.Itoa(i), Path: "p", Ttl: durationpb.New(ttl)})
+				if err != nil {
+					t.Fatal(err)
+				}
+				sessions = append(sessions, s)
+			}
+			e.with(func() { c.begin(e) })
+			time.Sleep(outage)
+			var calls, lost int
+			e.with(func() { c.end(e); calls = e.calls })
+			time.Sleep(20 * time.Second)
+			for _, s := range sessions {
+				if s.Err() != nil {
+					lost++
+				}
+			}
+			if lost != c.lost || calls > c.mostCalls {
+				t.Errorf("%s: %d sessions were lost, after %d calls during the trouble", name, lost, calls)
+			}
+			_ = edge.Close()
+			time.Sleep(time.Minute) // All sessions end.
+		})
+	}
+}
