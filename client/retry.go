@@ -23,10 +23,18 @@ type RejectedError struct {
 	RetryAfter time.Duration
 }
 
+// NeverFits reports whether the rate is above the link's whole capacity, or the class's whole limit.
+func (e *RejectedError) NeverFits() bool {
+	return e.Reason == v1.Reason_REASON_LINK_FULL && e.RetryAfter == 0
+}
+
 func (e *RejectedError) Error() string {
 	where := fmt.Sprintf("link %q", e.Link)
 	if e.Class != "" {
 		where += fmt.Sprintf(", at the limit of class %q", e.Class)
+	}
+	if e.NeverFits() {
+		return fmt.Sprintf("rejected on %s: %s; the rate can never fit", where, e.Reason)
 	}
 	return fmt.Sprintf("rejected on %s: %s; retry after %s", where, e.Reason, e.RetryAfter)
 }

@@ -93,7 +93,7 @@ groups:
         expr: headroom_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 14 days."
+          summary: "The certificate of {{ $labels.instance }} or its CA expires within 14 days."
 
   - name: headroom-cluster
     rules:
@@ -124,6 +124,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Link {{ $labels.link }} is at least 95% reserved."
+
+      - alert: HeadroomClassFull
+        expr: >
+          sum by (job, link, class) (max by (job, link, class, state) (headroom_link_class_kbps))
+          / max by (job, link, class) (headroom_link_class_limit_kbps > 0) >= 0.95
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Class {{ $labels.class }} is at its limit on link {{ $labels.link }}."
+
+      - alert: HeadroomLinkOverfull
+        expr: max by (job, link) (headroom_link_excess_kbps) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Link {{ $labels.link }} holds more than its lowered capacity, and renewals can keep it so."
 
       - alert: HeadroomLinkFrozen
         expr: >

@@ -156,7 +156,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: a, severity: warning}
-            exp_annotations: {summary: "The certificate of a expires within 14 days."}
+            exp_annotations: {summary: "The certificate of a or its CA expires within 14 days."}
 
   - name: "HeadroomStewardLeaderless: no member leads"
     interval: 1m
@@ -269,3 +269,31 @@ tests:
       - alertname: HeadroomTopologyNotSpreading
         eval_time: 19m
         exp_alerts: []
+
+  - name: "HeadroomClassFull, also while two leaders report"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_link_class_kbps{job="headroom", instance="a", link="core-1", class="tv", state="reserved"}', values: 80x30}
+      - {series: 'headroom_link_class_kbps{job="headroom", instance="a", link="core-1", class="tv", state="frozen"}', values: 9x30}
+      - {series: 'headroom_link_class_limit_kbps{job="headroom", instance="a", link="core-1", class="tv"}', values: 90x30}
+      - {series: 'headroom_link_class_kbps{job="headroom", instance="a", link="core-2", class="tv", state="reserved"}', values: 50x30}
+      - {series: 'headroom_link_class_kbps{job="headroom", instance="b", link="core-2", class="tv", state="reserved"}', values: 50x30}
+      - {series: 'headroom_link_class_limit_kbps{job="headroom", instance="a", link="core-2", class="tv"}', values: 90x30}
+    alert_rule_test:
+      - alertname: HeadroomClassFull
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, link: core-1, class: tv, severity: warning}
+            exp_annotations: {summary: "Class tv is at its limit on link core-1."}
+
+  - name: "HeadroomLinkOverfull"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_link_excess_kbps{job="headroom", instance="a", link="core-1"}', values: 5x30}
+      - {series: 'headroom_link_excess_kbps{job="headroom", instance="a", link="core-2"}', values: 5 5 0x28}
+    alert_rule_test:
+      - alertname: HeadroomLinkOverfull
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, link: core-1, severity: warning}
+            exp_annotations: {summary: "Link core-1 holds more than its lowered capacity, and renewals can keep it so."}

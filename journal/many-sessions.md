@@ -18,4 +18,5 @@ failing, the edge was then met by all of them at once, and calls timed out in a 
 - Only a failure of the whole edge starts the shared backoff. If any refusal did, the sessions on a cut link, which become the most urgent of all, would hold up the healthy ones. They wait a quarter of their remaining time instead.
 - Due times are rounded down to 10 ms. Otherwise a quick edge is sent batches of one.
 
-**Result.** Measured below.
+**Result.** In the same trial, on two cores, none of the 100,000 is lost. `client/renewer_test.go` replays an outage, a slow start, a lost disk and a cut link
+against an edge that has time for all sessions only if the most urgent go first.

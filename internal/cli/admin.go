@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -21,10 +20,13 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
 	"headroom/internal/host/nodedir"
+	"headroom/internal/host/pki"
 )
 
 const (
 	adminTimeout = time.Minute
+	// linkStateTimeout gives up sooner on one edge, which may be a leader that has just been cut off.
+	linkStateTimeout = 3 * time.Second
 	// adminPatience rides out an election.
 	adminPatience = 10 * time.Second
 	adminPause    = 250 * time.Millisecond
@@ -32,14 +34,14 @@ const (
 
 // admin is a command's line to the cluster for changing it.
 type admin struct {
-	*connection
-	cmd      *cobra.Command
-	to       *target
-	http     *http.Client
-	talk     io.Writer // It is standard error when standard output is for a result.
-	patience time.Duration
-	shown    placement.Diff // It is the difference that the next change must make, if the operator has seen one.
-	result   changeResult
+	*connection // The first line. Its credential goes with every call, and the calls themselves go through lines.
+	cmd         *cobra.Command
+	to          *target
+	lines       *lines
+	talk        io.Writer // It is standard error when standard output is for a result.
+	patience    time.Duration
+	shown       placement.Diff // It is the difference that the next change must make, if the operator has seen one.
+	result      changeResult
 }
 
 // changeResult is what --json prints for a change.
@@ -59,30 +61,14 @@ func connectAdmin(cmd *cobra.Command, to *target) (*admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &admin{connection: edge, cmd: cmd, to: to, talk: cmd.OutOrStdout(), patience: adminPatience, result: changeResult{Changes: placement.Diff{}}}
+	a := &admin{connection: edge, cmd: cmd, to: to, lines: newLines(to, edge), talk: cmd.OutOrStdout(), patience: adminPatience, result: changeResult{Changes: placement.Diff{}}}
 	if to.json {
 		a.talk = cmd.ErrOrStderr()
 	}
-	// The transport takes the same way as the gRPC connection, through a proxy or not.
-	transport := &http.Transport{TLSClientConfig: edge.options.TLS, Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: atOnce}
-	a.http = &http.Client{Transport: transport, Timeout: adminTimeout}
 	return a, nil
 }
 
-func (a *admin) close() {
-	a.http.CloseIdleConnections()
-	_ = a.Close() // Nothing that the command did depends on it.
-}
-
-// tryAnotherEdge sends later calls through another edge, unless the operator has named this one or no other answers.
-// An edge that has just been cut off does not know it yet, so anyEdge may have picked it.
-func (a *admin) tryAnotherEdge() {
-	a.to.avoid = a.name
-	if other, err := connectAdmin(a.cmd, a.to); err == nil {
-		a.close()
-		a.connection, a.http = other.connection, other.http
-	}
-}
+func (a *admin) close() { a.lines.close() }
 
 // withAdmin connects, runs a change, and prints its result if JSON is wanted.
 func withAdmin(cmd *cobra.Command, to *target, run func(*admin) error) error {
@@ -124,21 +110,27 @@ func (a *admin) newestPlan() (p *plan.Plan, certain bool, err error) {
 // say talks to the operator.
 func (a *admin) say(format string, args ...any) { fmt.Fprintf(a.talk, format, args...) }
 
-// adminCall makes one call of AdminService, and returns gRPC status errors as other calls do.
+// adminCall makes a call of AdminService, all of which are safe to repeat, and returns gRPC status errors as other calls do.
 func adminCall[A, Q any](a *admin, method string, request *Q) (*A, error) {
-	r := connect.NewRequest(request)
-	r.Header().Set("Authorization", "Bearer "+a.options.Token)
-	answer, err := connect.NewClient[Q, A](a.http, a.url+method).CallUnary(a.cmd.Context(), r)
-	if failure, ok := errors.AsType[*connect.Error](err); ok {
-		message := failure.Message()
-		if host, secure := strings.CutPrefix(a.url, "https://"); secure && !connect.IsWireError(err) {
-			message += client.ProxyNote(host)
-		}
-		return nil, status.Error(codes.Code(failure.Code()), message)
-	} else if err != nil {
-		return nil, err
+	timeout := adminTimeout
+	if method == v1.AdminService_SetLinkState_FullMethodName {
+		timeout = linkStateTimeout
 	}
-	return answer.Msg, nil
+	return throughAny(a.cmd.Context(), a.lines, timeout, func(ctx context.Context, l *line) (*A, error) {
+		r := connect.NewRequest(request)
+		r.Header().Set("Authorization", "Bearer "+a.options.Token)
+		answer, err := connect.NewClient[Q, A](l.http, l.url+method).CallUnary(ctx, r)
+		if failure, ok := errors.AsType[*connect.Error](err); ok {
+			message := failure.Message()
+			if host, secure := strings.CutPrefix(l.url, "https://"); secure && !connect.IsWireError(err) {
+				message += client.ProxyNote(host)
+			}
+			return nil, status.Error(codes.Code(failure.Code()), message)
+		} else if err != nil {
+			return nil, err
+		}
+		return answer.Msg, nil
+	})
 }
 
 // persist repeats attempt for a while, as long as it fails with one of the given codes.
@@ -241,6 +233,9 @@ func (a *admin) record(p *plan.Plan) error {
 	}
 	for _, dir := range made {
 		a.say("Made %s for the new edge.\n", dir)
+	}
+	if len(made) > 0 {
+		warnOfSigner(a.cmd, folder, pki.DefaultValidity)
 	}
 	a.result.NewFolders = append(a.result.NewFolders, made...)
 	return nil

@@ -35,7 +35,9 @@ func newCertRenewCommand() *cobra.Command {
 		Short: "Give edges new keys and certificates; by default all of them",
 		Long: `Write a new nodes/EDGE/node.pem in the cluster's folder, and print its path. Copy it over the
 one in the node's folder on its machine. A running node takes it up by itself, and drops no
-connection. While the CA is being replaced, copy the ca.crt beside it too.`,
+connection. While the CA is being replaced, copy the ca.crt beside it too.
+
+No certificate outlasts the CA. If that ends within 30 days, the command says so and exits with 1.`,
 		RunE: func(cmd *cobra.Command, edges []string) error {
 			cluster, ids, err := f.open(edges)
 			if err != nil {
@@ -48,7 +50,19 @@ connection. While the CA is being replaced, copy the ca.crt beside it too.`,
 			for _, path := range paths {
 				fmt.Fprintln(cmd.OutOrStdout(), path)
 			}
-			return err
+			if err != nil {
+				return err
+			}
+			authority, err := cluster.Authority()
+			if err != nil {
+				return err
+			}
+			// A job that renews by itself sees only the exit code.
+			if err := endsEarly(authority, min(f.validity(), pki.Warning)); err != nil {
+				return fmt.Errorf("the new certificates are running out too: %w", err)
+			}
+			warnOfAuthority(cmd, authority, f.validity())
+			return nil
 		},
 	}
 	f.register(cmd)
@@ -72,6 +86,7 @@ Unless it had stopped cleanly, its old quota stays fenced until its horizon or '
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), args[1])
+			warnOfSigner(cmd, cluster, f.validity())
 			return nil
 		},
 	}

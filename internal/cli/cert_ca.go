@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +33,32 @@ func (f *caFlags) load() (*pki.Authority, error) {
 		return nil, nil //nolint:nilnil // The caller then makes one.
 	}
 	return pki.LoadAuthority(f.cert, f.key)
+}
+
+// warnOfAuthority says what keeps an authority's certificates from working as asked. The authority may be nil.
+func warnOfAuthority(cmd *cobra.Command, a *pki.Authority, validity time.Duration) {
+	if a == nil {
+		return
+	}
+	if err := endsEarly(a, validity); err != nil {
+		cmd.PrintErrf("Warning: %v.\n", err)
+	}
+	if !a.HasRoot() {
+		cmd.PrintErrln("Warning: the CA's chain has no root, so Node, Python and other callers that use OpenSSL need your root beside ca.crt.")
+	}
+}
+
+func endsEarly(a *pki.Authority, validity time.Duration) error {
+	if time.Until(a.Expires()) >= validity {
+		return nil
+	}
+	return fmt.Errorf("the CA expires on %s, and no certificate from it lasts longer; 'headroom cert new-ca' replaces it", a.Expires().Format(time.DateOnly))
+}
+
+// warnOfSigner is warnOfAuthority for a command that has just signed with the folder's.
+func warnOfSigner(cmd *cobra.Command, folder *nodedir.Cluster, validity time.Duration) {
+	a, _ := folder.Authority() // The signing has reported any failure.
+	warnOfAuthority(cmd, a, validity)
 }
 
 // withFolder is withAdmin for a change that needs the cluster's folder, which it brings up to date first.
@@ -73,13 +100,28 @@ func newCertNewCACommand() *cobra.Command {
 
   1. Give callers the new ca.crt or client.json, which trust both CAs.
   2. Run 'headroom cert renew', and copy each edge's node.pem and ca.crt to its machine.
-  3. Run 'headroom cert drop-old-ca'.`,
+  3. Run 'headroom cert drop-old-ca'.
+
+If the old CA has expired, no edge can be asked. The command then changes only the cluster's folder,
+and each edge is back as soon as it has its two files.`,
 		Example: "  headroom cert new-ca --dir prod\n  headroom cert new-ca --dir prod --ca-cert issuing.crt --ca-key issuing.key",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			authority, err := own.load()
 			if err != nil {
 				return err
+			}
+			warnOfAuthority(cmd, authority, pki.DefaultValidity)
+			folder, err := to.folder()
+			if err != nil {
+				return err
+			}
+			end, err := folder.TrustEnds()
+			if err != nil {
+				return err
+			}
+			if time.Now().After(end) {
+				return replaceExpiredCA(cmd, folder, authority, to.json)
 			}
 			return withFolder(cmd, &to, func(a *admin, folder *nodedir.Cluster) error { return a.newCA(folder, authority) })
 		},
@@ -89,15 +131,45 @@ func newCertNewCACommand() *cobra.Command {
 	return cmd
 }
 
+func stageAuthority(folder *nodedir.Cluster, own *pki.Authority) (*pki.Authority, error) {
+	if own != nil && slices.Contains(folder.Plan.Keys.Retired, plan.Fingerprint(own.Certificate().Raw)) {
+		return nil, errors.New("the cluster has dropped that CA, and never trusts it again")
+	}
+	return folder.StageAuthority(own)
+}
+
+const afterNewCA = "  1. Give callers the new ca.crt or client.json in %s.\n" +
+	"  2. Run 'headroom cert renew', and copy each edge's node.pem and ca.crt to its machine.\n  3. Run 'headroom cert drop-old-ca'.\n"
+
+// replaceExpiredCA asks no edge, since none can prove itself any more. Edges learn of the new CA from the ca.crt
+// that is copied to them, and the plan does when the old one is dropped.
+func replaceExpiredCA(cmd *cobra.Command, folder *nodedir.Cluster, own *pki.Authority, asJSON bool) error {
+	authority, err := stageAuthority(folder, own)
+	if err == nil {
+		err = folder.TrustStaged(authority)
+	}
+	if err == nil {
+		err = folder.SignWithStaged()
+	}
+	if err != nil {
+		return err
+	}
+	talk := cmd.OutOrStdout()
+	if asJSON {
+		talk = cmd.ErrOrStderr()
+		added := placement.Step{Verb: placement.Add, Kind: "ca", Name: fmt.Sprintf("%.16s", plan.Fingerprint(authority.Certificate().Raw))}
+		err = printJSON(cmd.OutOrStdout(), changeResult{Changes: placement.Diff{added}, Applied: true})
+	}
+	fmt.Fprintf(talk, "The old CA has expired, so no edge was asked. The folder has a new CA. Next:\n"+afterNewCA, folder.Dir)
+	return err
+}
+
 func (a *admin) newCA(folder *nodedir.Cluster, own *pki.Authority) error {
 	trusted, err := folder.Trusted()
 	if err != nil {
 		return err
 	}
-	if own != nil && slices.Contains(folder.Plan.Keys.Retired, plan.Fingerprint(own.Certificate().Raw)) {
-		return errors.New("the cluster has dropped that CA, and never trusts it again")
-	}
-	authority, err := folder.StageAuthority(own)
+	authority, err := stageAuthority(folder, own)
 	if err != nil {
 		return err
 	}
@@ -120,8 +192,7 @@ func (a *admin) newCA(folder *nodedir.Cluster, own *pki.Authority) error {
 		return err
 	}
 	a.reportStragglers("need the new ca.crt beside their renewed node.pem")
-	a.say("The cluster trusts the new CA. Next:\n  1. Give callers the new ca.crt or client.json in %s.\n"+
-		"  2. Run 'headroom cert renew', and copy each edge's node.pem and ca.crt to its machine.\n  3. Run 'headroom cert drop-old-ca'.\n", folder.Dir)
+	a.say("The cluster trusts the new CA. Next:\n"+afterNewCA, folder.Dir)
 	return nil
 }
 

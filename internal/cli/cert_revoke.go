@@ -57,6 +57,7 @@ func (a *admin) revokeKeys(folder *nodedir.Cluster, edge string) error {
 	if err != nil {
 		return fmt.Errorf("the keys are revoked, but there is no new one yet; 'headroom cert renew %s' makes it: %w", edge, err)
 	}
+	warnOfSigner(a.cmd, folder, pki.DefaultValidity)
 	a.say("Copy %s to the machine of %s, which is cut off until then.\n", paths[0], edge)
 	a.reportStragglers("may still take the revoked key")
 	return nil

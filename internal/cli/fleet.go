@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 )
@@ -27,15 +29,33 @@ func isOneEdge(target string) bool {
 
 // getCluster takes no shared view, since a command acts on it, and it could be from before the command began.
 func (a *admin) getCluster() (*v1.GetClusterResponse, error) {
-	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
-	defer cancel()
-	return a.Status.GetCluster(ctx, &v1.GetClusterRequest{Links: 1, Fresh: true})
+	return widestView(a.cmd.Context(), a.lines, &v1.GetClusterRequest{Links: 1, Fresh: true})
+}
+
+// widestView returns the cluster as an edge sees it that is not cut off, or else as the last one that answered does.
+func widestView(ctx context.Context, all *lines, request *v1.GetClusterRequest) (*v1.GetClusterResponse, error) {
+	var last *v1.GetClusterResponse
+	_, err := throughAny(ctx, all, callTimeout, func(ctx context.Context, l *line) (*v1.GetClusterResponse, error) {
+		view, err := l.Status.GetCluster(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		last = view
+		if view.CutOff {
+			return nil, status.Error(codes.Unavailable, "the edge is cut off")
+		}
+		return view, nil
+	})
+	if last != nil {
+		return last, nil
+	}
+	return nil, err
 }
 
 func (a *admin) getEdge(name string) (*v1.GetEdgeResponse, error) {
-	ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
-	defer cancel()
-	return a.Status.GetEdge(ctx, &v1.GetEdgeRequest{Id: name})
+	return throughAny(a.cmd.Context(), a.lines, callTimeout, func(ctx context.Context, l *line) (*v1.GetEdgeResponse, error) {
+		return l.Status.GetEdge(ctx, &v1.GetEdgeRequest{Id: name})
+	})
 }
 
 // edgesOf returns the cluster as it is now, and its edges that a target names.

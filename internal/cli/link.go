@@ -14,7 +14,10 @@ import (
 	"headroom/internal/host/nodedir"
 )
 
-const linkHolders = 20
+const (
+	linkHolders   = 20
+	renewalsStand = "Renewals still succeed, so this lasts until callers release enough or stop renewing."
+)
 
 func newLinkCommand() *cobra.Command {
 	var (
@@ -81,7 +84,7 @@ func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 	for _, limit := range l.Limits {
 		fmt.Fprintf(w, "Class %s and those after it hold %s, and may hold %s.\n", limit.Class, partOf(l.Link, limit.ReservedKbps), partOf(l.Link, limit.LimitKbps))
 		if excess := limit.ReservedKbps - limit.LimitKbps; excess > 0 {
-			fmt.Fprintf(w, "They are rejected until %s has drained.\n", roundedRate(excess))
+			fmt.Fprintf(w, "They are rejected until %s has been freed. %s\n", roundedRate(excess), renewalsStand)
 		}
 	}
 	if l.Link.RefusedKbps > 0 {
@@ -127,7 +130,9 @@ func linkOutlook(l *v1.Link) string {
 	case l.Down:
 		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + l.Id + "'. What is reserved on it is stranded."
 	case l.ExcessKbps > 0:
-		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. Requests are rejected until that has drained."
+		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. New requests are rejected until it fits.\n" + renewalsStand
+	case len(l.FullClasses) > 0 && l.ReservedKbps < topology.PromisedFill*l.CapacityKbps:
+		return frozen + roundedRate(free) + " is free, but class " + l.FullClasses[0] + " is at its limit, so it and later ones may be rejected."
 	case free == 0 && l.FrozenKbps > 0:
 		return frozen + "Nothing is free."
 	case l.ReservedKbps >= topology.PromisedFill*l.CapacityKbps:

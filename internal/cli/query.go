@@ -17,14 +17,19 @@ type statusMethod[Q, A any] = func(v1.StatusServiceClient, context.Context, Q, .
 // query puts one request to whichever edge the command line allows, and prints the answer as
 // JSON or with show.
 func query[Q any, A proto.Message](cmd *cobra.Command, to *target, method statusMethod[Q, A], request Q, show func(io.Writer, A) error) error {
+	return queryWith(cmd, to, func(ctx context.Context, all *lines) (A, error) {
+		return throughAny(ctx, all, callTimeout, func(ctx context.Context, l *line) (A, error) { return method(l.Status, ctx, request) })
+	}, show)
+}
+
+func queryWith[A proto.Message](cmd *cobra.Command, to *target, ask func(context.Context, *lines) (A, error), show func(io.Writer, A) error) error {
 	edge, err := to.anyEdge(cmd.Context())
 	if err != nil {
 		return err
 	}
-	defer edge.Close()
-	ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
-	defer cancel()
-	answer, err := method(edge.Status, ctx, request)
+	all := newLines(to, edge)
+	defer all.close()
+	answer, err := ask(cmd.Context(), all)
 	switch {
 	case err != nil:
 		return plainError(err)

@@ -2,12 +2,15 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +48,8 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status [EDGE]",
 		Short: "Show the cluster's health and fullest links, or one edge's own view",
 		Long: `Show what needs an operator and what to do about it. Then show the stewards and the edges (troubled
-ones first), the fullest links, and the links that have refused the most bandwidth.
+ones first), the fullest links, and the links that have refused the most bandwidth. A steward is a small
+group of nodes that keeps the books of some links, and deals their capacity to the edges.
 
 Of a link's capacity, RESERVED is under reservations as edges last reported, SLACK is ready
 at edges, POOL is held by none, and FROZEN is held by silent edges or fenced after a start in doubt.
@@ -57,7 +61,7 @@ With EDGE, show what that edge holds of each link, and why it would reject a req
 			if len(args) > 0 {
 				return edgeStatus(cmd, &to, args[0])
 			}
-			return query(cmd, &to, v1.StatusServiceClient.GetCluster, &v1.GetClusterRequest{},
+			return queryWith(cmd, &to, lookAtCluster,
 				func(w io.Writer, cluster *v1.GetClusterResponse) error { return printCluster(w, cluster, all) })
 		},
 	}
@@ -67,15 +71,81 @@ With EDGE, show what that edge holds of each link, and why it would reject a req
 	return cmd
 }
 
+// lookAtCluster gets the remedies for dead machines from a cut-off view only if it finds that they are dead.
+func lookAtCluster(ctx context.Context, all *lines) (*v1.GetClusterResponse, error) {
+	view, err := widestView(ctx, all, &v1.GetClusterRequest{})
+	if err != nil || !view.CutOff || !areNotRunning(ctx, view.Unreached) {
+		return view, err
+	}
+	return widestView(ctx, all, &v1.GetClusterRequest{UnreachedAreDown: true})
+}
+
+// areNotRunning reports whether each node's machine says that nothing listens at its address. Silence would
+// prove nothing, since this machine may be cut off too.
+func areNotRunning(ctx context.Context, nodes []*v1.Address) bool {
+	_, err := forEach(nodes, (*v1.Address).GetId, func(n *v1.Address) error {
+		_, address, _ := strings.Cut(n.Url, "://")
+		conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address)
+		switch {
+		case errors.Is(err, syscall.ECONNREFUSED):
+			return nil
+		case err == nil:
+			return errors.Join(errors.New("it is running"), conn.Close())
+		}
+		return err
+	})
+	return err == nil
+}
+
+func printProblem(w io.Writer, p *v1.Problem) {
+	heading := "Note"
+	if p.Critical {
+		heading = "CRITICAL"
+	}
+	fmt.Fprintf(w, "%s: %s\n  %s\n\n", heading, p.Text, p.Remedy)
+}
+
+// printCutOff leaves out the tables, which would show a healthy cluster as dead.
+func printCutOff(w io.Writer, c *v1.GetClusterResponse) error {
+	printProblem(w, c.Problems[0])
+	t := newTable(w, "NOT IN ITS REACH", "API")
+	for _, n := range c.Unreached[:min(len(c.Unreached), statusLinks)] {
+		t.row(n.Id, n.Url)
+	}
+	return t.end()
+}
+
+func healthsInWords(nodes []*v1.EdgeSummary) string {
+	healths := map[v1.Health]int{}
+	for _, n := range nodes {
+		healths[n.Health]++
+	}
+	return tally(healths, func(h v1.Health) string { return healthInWords[h] })
+}
+
 func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
-	healths, releases, costs := map[v1.Health]int{}, map[string]int{}, map[v1.PowerLoss]int{}
+	fmt.Fprintf(w, "Topology version %d, seen from %s.\n", c.PlanVersion, c.SeenFrom)
+	if c.CutOff {
+		return printCutOff(w, c)
+	}
+	var edges, machines []*v1.EdgeSummary
+	releases, costs := map[string]int{}, map[v1.PowerLoss]int{}
 	for _, e := range c.Edges {
-		healths[e.Health]++
 		releases[e.Version]++
+		if e.StewardMachine {
+			machines = append(machines, e)
+			continue
+		}
+		edges = append(edges, e)
 		costs[e.PowerLoss]++
 	}
-	fmt.Fprintf(w, "Topology version %d, seen from %s.\n", c.PlanVersion, c.SeenFrom)
-	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", tally(healths, func(h v1.Health) string { return healthInWords[h] }), c.LinkCount)
+	fmt.Fprintf(w, "Edges: %s. Links: %d.\n", healthsInWords(edges), c.LinkCount)
+	if len(machines) > 0 {
+		fmt.Fprintf(w, "Steward machines: %s.\n", healthsInWords(machines))
+	}
+	if c.FrozenLinks > 0 {
+		fmt.Fprintf(w, "Frozen: %s, on %d of the links.\n", roundedRate(c.FrozenKbps), c.FrozenLinks)
+	}
 	fmt.Fprintf(w, "Versions: %s. Feature version %d.\n", tally(releases, releaseInWords), c.FeatureVersion)
 	if fencing := costs[v1.PowerLoss_POWER_LOSS_FENCES]; fencing > 0 {
 		count := wholeNumber(float64(fencing))
@@ -97,19 +167,20 @@ func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
 		return limit
 	}
 	for _, p := range c.Problems[:show(len(c.Problems), statusProblems, "problems")] {
-		heading := "Note"
-		if p.Critical {
-			heading = "CRITICAL"
-		}
-		fmt.Fprintf(w, "%s: %s\n  %s\n\n", heading, p.Text, p.Remedy)
+		printProblem(w, p)
 	}
 	if !all {
 		troubledFirst(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
-		troubledFirst(c.Edges, func(e *v1.EdgeSummary) bool { return e.Health != v1.Health_HEALTH_OK })
+		troubledFirst(edges, isTroubled)
+		troubledFirst(machines, isTroubled)
 	}
 	err := printStewards(w, c.Stewards[:show(len(c.Stewards), statusStewards, "stewards")])
 	fmt.Fprintln(w)
-	err = errors.Join(err, printEdges(w, c.Edges[:show(len(c.Edges), statusEdges, "edges")], len(releases) > 1))
+	if len(machines) > 0 {
+		err = errors.Join(err, printMachines(w, machines[:show(len(machines), statusEdges, "steward machines")], c.Stewards))
+		fmt.Fprintln(w)
+	}
+	err = errors.Join(err, printEdges(w, edges[:show(len(edges), statusEdges, "edges")], len(releases) > 1))
 	fmt.Fprintln(w)
 	err = errors.Join(err, printLinks(w, c.Links[:show(len(c.Links), statusLinks, "links")]))
 	if len(c.MostRefused) > 0 {
@@ -138,6 +209,8 @@ func tally[K cmp.Ordered](counts map[K]int, words func(K) string) string {
 	return strings.Join(parts, ", ")
 }
 
+func isTroubled(e *v1.EdgeSummary) bool { return e.Health != v1.Health_HEALTH_OK }
+
 func troubledFirst[T any](list []T, troubled func(T) bool) {
 	rank := map[bool]int{true: 0, false: 1}
 	slices.SortStableFunc(list, func(a, b T) int { return rank[troubled(a)] - rank[troubled(b)] })
@@ -156,6 +229,21 @@ func printStewards(w io.Writer, stewards []*v1.Steward) error {
 			}
 		}
 		t.row(s.Id, cmp.Or(s.Leader, "NONE IN REACH"), cmp.Or(members, "-"))
+	}
+	return t.end()
+}
+
+func printMachines(w io.Writer, machines []*v1.EdgeSummary, stewards []*v1.Steward) error {
+	leads, members := map[string]int{}, map[string]int{}
+	for _, s := range stewards {
+		leads[s.Leader]++
+		for _, name := range s.Voters {
+			members[name]++
+		}
+	}
+	t := newTable(w, "STEWARD MACHINE", "REGION", "HEALTH", "LEADS", "MEMBER OF", "RELEASE")
+	for _, m := range machines {
+		t.row(m.Id, m.Region, healthInWords[m.Health], fmt.Sprint(leads[m.Id]), fmt.Sprint(members[m.Id]), cmp.Or(m.Version, "unknown"))
 	}
 	return t.end()
 }

@@ -27,6 +27,9 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 		state = "not ready: it is waiting for " + e.Waiting
 	}
 	fmt.Fprintf(w, "%s is %s. Topology version %d. Release %s.\n%s", e.Id, state, e.PlanVersion, printable(e.Version), labelsInWords(e.Labels))
+	if e.StewardMachine {
+		return printMachine(w, e)
+	}
 	printRecovery(w, e)
 	if e.DiskStalled {
 		fmt.Fprintln(w, "Its disk is not saving, so it confirms nothing.")
@@ -70,6 +73,17 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 		}
 	}
 	return t.end()
+}
+
+func printMachine(w io.Writer, e *v1.GetEdgeResponse) error {
+	if e.DiskStalled {
+		fmt.Fprintln(w, "Its disk is not saving, so it commits nothing.")
+	}
+	if !e.ClockTrusted {
+		fmt.Fprintf(w, "Its clock is not confirmed by its peers (offset %s).\n", e.ClockOffset.AsDuration().Round(time.Millisecond))
+	}
+	_, err := fmt.Fprintln(w, "It is a steward machine, and takes no requests. 'headroom status' shows the stewards that it leads.")
+	return err
 }
 
 func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {

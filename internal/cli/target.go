@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ type target struct {
 
 	credentialName string             // It names the credential's file in the cluster's folder.
 	avoid          string             // The method anyEdge does not pick this edge.
+	failed         []string           // Nor these, or others of their regions, while it has a choice.
 	moving         *topology.Topology // The edges may be at its addresses already. It is set only by apply.
 	json           bool
 }
@@ -50,6 +52,8 @@ func (t *target) register(cmd *cobra.Command, credentialName, edgeUsage string) 
 	cmd.MarkFlagsMutuallyExclusive("edge", "api")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("edge", complete(&t.dir, edgeNames)))
 }
+
+func (t *target) namesEdge() bool { return t.api != "" || t.edge != "" }
 
 // anyEdgeUsage describes --edge for a command that any edge can serve.
 const anyEdgeUsage = "ask through the edge with this `ID` (default any that answers)"
@@ -70,6 +74,9 @@ func (t *target) dial(name, address string) (*connection, error) {
 		return nil, usageError{err}
 	}
 	c := &connection{name: name, url: u.String()}
+	if u.Scheme == "https" && t.hasSpare() && !isFile(filepath.Join(t.dir, t.credentialName)) {
+		t.credentialName = nodedir.AdminFile
+	}
 	path := t.credential
 	if path == "" && (u.Scheme == "https" || t.credentialName == nodedir.AdminFile) {
 		path = filepath.Join(t.dir, t.credentialName)
@@ -98,7 +105,7 @@ func (t *target) folder() (*nodedir.Cluster, error) {
 // oneEdge connects to the edge that the command line names.
 func (t *target) oneEdge() (*connection, error) {
 	if t.api != "" {
-		return t.dial("", t.api)
+		return t.dialWithSpare("", t.api)
 	}
 	folder, err := t.folder()
 	if err != nil {
@@ -108,7 +115,33 @@ func (t *target) oneEdge() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.dial(n.Name, n.APIAddr)
+	return t.dialWithSpare(n.Name, n.APIAddr)
+}
+
+// hasSpare reports whether the command would use the folder's client.json, and admin.json lies beside it. The
+// callers' founding token may have been revoked, and the operator's own commands must outlast that.
+func (t *target) hasSpare() bool {
+	return t.credential == "" && t.credentialName == nodedir.ClientFile && isFile(filepath.Join(t.dir, nodedir.AdminFile))
+}
+
+func isFile(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+func (t *target) dialWithSpare(name, address string) (*connection, error) {
+	c, err := t.dial(name, address)
+	if err != nil || c.options.Token == "" || !t.hasSpare() {
+		return c, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	if _, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{}); status.Code(err) != codes.Unauthenticated {
+		return c, nil // The command's own call explains any other failure.
+	}
+	_ = c.Close() // It has changed nothing.
+	t.credentialName = nodedir.AdminFile
+	return t.dial(name, address)
 }
 
 func (t *target) namedEdge(folder *nodedir.Cluster) (*plan.Node, error) {
@@ -137,16 +170,46 @@ func (t *target) anyEdge(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if far := t.farFromFailures(nodes); len(far) > 0 {
+		if c, err := t.firstOf(ctx, far[:min(len(far), probedEdges)]); err == nil {
+			return c, nil
+		}
+	}
+	if others := slices.DeleteFunc(slices.Clone(nodes), t.hasFailed); len(others) > 0 {
+		nodes = others
+	}
+	return t.firstOf(ctx, nodes)
+}
+
+func (t *target) hasFailed(n *plan.Node) bool { return slices.Contains(t.failed, n.Name) }
+
+// farFromFailures lists the nodes of other regions than those that have failed, since a whole region may be cut off.
+func (t *target) farFromFailures(nodes []*plan.Node) []*plan.Node {
+	if len(t.failed) == 0 {
+		return nil
+	}
+	troubled := map[string]bool{}
+	for _, n := range nodes {
+		troubled[n.Region] = troubled[n.Region] || t.hasFailed(n)
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *plan.Node) bool { return troubled[n.Region] })
+}
+
+func (t *target) firstOf(ctx context.Context, nodes []*plan.Node) (*connection, error) {
 	var last error
 	// Each round is four times the last, so that a fleet that is mostly dark costs a few rounds.
 	for size, left := probedEdges, nodes; len(left) > 0; size = min(4*size, mostProbed) {
 		group := left[:min(size, len(left))]
 		left = left[len(group):]
 		var best probed
-		if best, last = t.probe(ctx, group); last == nil {
+		best, last = t.probe(ctx, group)
+		switch code := status.Code(last); {
+		case last == nil && best.refused && t.hasSpare():
+			t.credentialName = nodedir.AdminFile
+			return t.firstOf(ctx, nodes)
+		case last == nil:
 			return t.dial(best.name, best.address)
-		}
-		if status.Code(last) != codes.Unavailable && status.Code(last) != codes.DeadlineExceeded {
+		case code != codes.Unavailable && code != codes.DeadlineExceeded:
 			return nil, plainError(last)
 		}
 	}
@@ -179,6 +242,7 @@ func (t *target) candidates(folder *nodedir.Cluster) ([]*plan.Node, error) {
 type probed struct {
 	name, address string
 	edge          *v1.GetEdgeResponse
+	refused       bool // The edge does not take the token.
 	err           error
 }
 
@@ -201,7 +265,7 @@ func (t *target) probe(ctx context.Context, nodes []*plan.Node) (probed, error) 
 			defer c.Close()
 			o.edge, o.err = c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
 			if status.Code(o.err) == codes.Unauthenticated { // The edge is up, and the command's own call may be one that the token is good for.
-				o.edge, o.err = &v1.GetEdgeResponse{}, nil
+				o.edge, o.refused, o.err = &v1.GetEdgeResponse{}, true, nil
 			}
 			outcomes <- o
 		}()

@@ -105,10 +105,13 @@ func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration
 		if rejected.Class != "" {
 			why = fmt.Sprintf("%s (this is about the limit of class %s)", why, printable(rejected.Class))
 		}
-		err = fmt.Errorf("rejected at link %s: %s. Try again after %s; 'headroom link %[1]s' shows who holds it",
-			printable(rejected.Link), why, rejected.RetryAfter.Round(time.Millisecond))
+		rejection := &v1.Rejection{Reason: rejected.Reason, Link: rejected.Link, Class: rejected.Class}
+		advice := "The rate is above its whole capacity or limit, so it can never fit"
+		if !rejected.NeverFits() {
+			advice, rejection.RetryAfter = fmt.Sprint("Try again after ", rejected.RetryAfter.Round(time.Millisecond)), durationpb.New(rejected.RetryAfter)
+		}
+		err = fmt.Errorf("rejected at link %s: %s. %s; 'headroom link %[1]s' shows who holds it", printable(rejected.Link), why, advice)
 		if to.json {
-			rejection := &v1.Rejection{Reason: rejected.Reason, Link: rejected.Link, Class: rejected.Class, RetryAfter: durationpb.New(rejected.RetryAfter)}
 			err = errors.Join(err, printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection}}))
 		}
 		return err

@@ -18,7 +18,9 @@ import (
 )
 
 const rolesHelp = `A token with the role "read" may read reservations, events, status and metrics. One with "reserve" may
-also reserve, modify, extend and release. One with "admin" may also change the cluster.`
+also reserve, modify, extend and release. One with "operate" may read, and answer faults with link-down,
+link-up, fence end, attest, put-back and refound. One with "admin" may do all of this, and change the
+topology and the credentials.`
 
 func newTokenCommand() *cobra.Command {
 	return commandGroup("token", "Add, list and revoke named tokens", newTokenAddCommand(), newTokenListCommand(), newTokenRevokeCommand())
@@ -30,7 +32,7 @@ func newTokenAddCommand() *cobra.Command {
 		roleName, out string
 	)
 	cmd := &cobra.Command{
-		Use:   "add NAME --role read|reserve|admin",
+		Use:   "add NAME --role read|reserve|operate|admin",
 		Short: "Make a token, and print it once",
 		Long: `Make a token, and print it alone on standard output. The cluster keeps only its hash.
 
@@ -40,7 +42,7 @@ func newTokenAddCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			role, ok := plan.RoleNamed(roleName)
 			if !ok {
-				return usagef("--role is read, reserve or admin, not %.40q", roleName)
+				return usagef("--role is read, reserve, operate or admin, not %.40q", roleName)
 			}
 			if err := topology.CheckName(args[0]); err != nil {
 				return usagef("a token's name %w", err)
@@ -49,7 +51,7 @@ func newTokenAddCommand() *cobra.Command {
 		},
 	}
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
-	cmd.Flags().StringVar(&roleName, "role", "", "what the token may do: read, reserve or admin")
+	cmd.Flags().StringVar(&roleName, "role", "", "what the token may do: read, reserve, operate or admin")
 	cmd.Flags().StringVar(&out, "out", "", "also write a credential `FILE`, for --credential")
 	cobra.CheckErr(cmd.MarkFlagRequired("role"))
 	return cmd

@@ -31,12 +31,12 @@ type securedEdge struct {
 	dir     string // This is the cluster's folder.
 }
 
-func startSecuredEdge(t *testing.T) securedEdge {
+func startSecuredEdge(t *testing.T, initFlags ...string) securedEdge {
 	t.Helper()
 	dir := t.TempDir()
 	// The API's address is off loopback, which is what turns on TLS. Nothing connects to it.
 	network := oneLink(fmt.Sprintf("peer: %q, api: 'e0.example:7101'", spareAddresses(t, 1)[0].PeerAddr))
-	succeeds(t, "init", "--dir", dir, "--topology", writeFile(t, network))
+	succeeds(t, append([]string{"init", "--dir", dir, "--topology", writeFile(t, network)}, initFlags...)...)
 	_, address := startEdge(t, filepath.Join(dir, "nodes", "e0"))
 	return securedEdge{address, dir}
 }

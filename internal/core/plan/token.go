@@ -2,18 +2,31 @@ package plan
 
 import "slices"
 
-// Role is what a token may do. Each role may do all that the ones before it may.
+// Role is what a token may do. Plans store its number.
 type Role uint8
 
 // The roles.
 const (
 	RoleNone    Role = iota // An unknown or revoked token may do nothing.
-	RoleRead                // It may read reservations, events, status and metrics.
-	RoleReserve             // It may also reserve, modify, extend and release.
-	RoleAdmin               // It may also change the cluster.
+	RoleRead                // May read reservations, events, status and metrics.
+	RoleReserve             // May read, and reserve, modify, extend and release.
+	RoleAdmin               // May do anything.
+	RoleOperate             // May read, and answer faults, but not change the topology or credentials.
 )
 
-var roleNames = []string{"none", "read", "reserve", "admin"}
+var roleNames = []string{"none", "read", "reserve", "admin", "operate"}
+
+// Allows reports whether a token with this role may make a call that needs another.
+func (r Role) Allows(need Role) bool {
+	switch need {
+	case RoleNone:
+		return true
+	case RoleRead:
+		return r != RoleNone
+	default:
+		return r == need || r == RoleAdmin
+	}
+}
 
 func (r Role) String() string {
 	if int(r) < len(roleNames) {

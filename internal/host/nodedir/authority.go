@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/host/pki"
@@ -47,13 +48,41 @@ func (c *Cluster) Trusted() ([]*x509.Certificate, error) {
 	return pki.Trusted(inFolder, c.Plan.Keys), err
 }
 
-// TrustedPEM is Trusted as text.
-func (c *Cluster) TrustedPEM() (text []byte, err error) {
+// TrustedPEM is Trusted as the text of a ca.crt.
+func (c *Cluster) TrustedPEM() ([]byte, error) {
 	all, err := c.Trusted()
-	for _, ca := range all {
-		text = append(text, pki.EncodeCertificates(ca.Raw)...)
+	return pki.EncodeTrust(all, c.knownCertificates()), err
+}
+
+// knownCertificates finds the authorities' chains. A key's file holds its whole chain, but may be kept elsewhere.
+func (c *Cluster) knownCertificates() (known []*x509.Certificate) {
+	for _, name := range []string{nextKeyFile, caKeyFile, caCertFile} {
+		text, _ := os.ReadFile(filepath.Join(c.Dir, name))
+		known = append(known, pki.AllCertificates(text)...)
 	}
-	return text, err
+	return known
+}
+
+// TrustEnds returns when the last of the trusted authorities stops being valid. From then on no node can be reached.
+func (c *Cluster) TrustEnds() (end time.Time, _ error) {
+	all, err := c.Trusted()
+	known := c.knownCertificates()
+	for _, ca := range all {
+		if own := pki.ChainEnd(ca, known); own.After(end) {
+			end = own
+		}
+	}
+	return end, err
+}
+
+// TrustStaged makes the folder trust the staged authority without a word from the cluster.
+func (c *Cluster) TrustStaged(staged *pki.Authority) error {
+	all, err := c.Trusted()
+	if err != nil {
+		return err
+	}
+	all = append(slices.DeleteFunc(all, staged.Certificate().Equal), staged.Certificate())
+	return save(c.Dir, file{caCertFile, public, pki.EncodeTrust(all, c.knownCertificates())})
 }
 
 // StageAuthority saves the authority that is to sign next, so that its key is safe before the cluster

@@ -29,6 +29,9 @@ const (
 	// DefaultValidity is how long a node's certificate lasts unless the operator says otherwise.
 	DefaultValidity = 365 * day
 
+	// Warning is how long before its end a certificate is said to be running out.
+	Warning = 30 * day
+
 	authorityValidity = 30 * 365 * day
 
 	// backdate lets a node whose clock is behind still reach its peers, and so learn that it is.
@@ -126,8 +129,20 @@ func LoadAuthority(certFile, keyFile string) (*Authority, error) {
 // Certificate is the authority's own, which nodes and clients trust.
 func (a *Authority) Certificate() *x509.Certificate { return a.chain[0] }
 
-// CertPEM returns Certificate as text.
-func (a *Authority) CertPEM() []byte { return EncodeCertificates(a.Certificate().Raw) }
+// CertPEM returns the text of a ca.crt that trusts this authority.
+func (a *Authority) CertPEM() []byte { return EncodeTrust(a.chain[:1], a.chain) }
+
+// Expires is when the first certificate of the chain ends, and with it all that the authority has signed.
+func (a *Authority) Expires() time.Time { return earliestEnd(a.chain) }
+
+// HasRoot reports whether the chain is whole. Callers that are built on OpenSSL need that.
+func (a *Authority) HasRoot() bool { return slices.ContainsFunc(a.chain, isRoot) }
+
+func earliestEnd(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+func isRoot(c *x509.Certificate) bool { return bytes.Equal(c.RawIssuer, c.RawSubject) }
 
 // KeyPEM returns the chain of certificates and then the private key, so that one file holds the whole authority.
 func (a *Authority) KeyPEM() ([]byte, error) {
@@ -182,8 +197,8 @@ func (a *Authority) Issue(s Subject, validity time.Duration) ([]byte, error) {
 
 // checkIssued finds an authority that has run out, or whose constraints forbid what a node needs.
 func (a *Authority) checkIssued(leaf *x509.Certificate) error {
-	if expiry := a.Certificate().NotAfter; time.Now().After(expiry) {
-		return fmt.Errorf("the CA expired on %s", expiry.Format(time.DateOnly))
+	if expiry := a.Expires(); time.Now().After(expiry) {
+		return fmt.Errorf("the CA expired on %s; 'headroom cert new-ca' replaces a cluster's CA", expiry.Format(time.DateOnly))
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(a.Certificate())
@@ -211,14 +226,13 @@ func sign(template *x509.Certificate, validity time.Duration, parent *Authority)
 	if issuer.NotBefore.After(template.NotBefore) {
 		template.NotBefore = issuer.NotBefore
 	}
-	if issuer.NotAfter.Before(template.NotAfter) {
-		template.NotAfter = issuer.NotAfter
+	if end := parent.Expires(); end.Before(template.NotAfter) { // A node never sees the root, so its own certificate must tell.
+		template.NotAfter = end
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), parent.key)
 	if err != nil {
 		return nil, err
 	}
 	cert, err := x509.ParseCertificate(der)
-	isRoot := func(c *x509.Certificate) bool { return bytes.Equal(c.RawIssuer, c.RawSubject) }
 	return &Authority{chain: append([]*x509.Certificate{cert}, slices.DeleteFunc(slices.Clone(parent.chain), isRoot)...), key: key}, err
 }

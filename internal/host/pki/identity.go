@@ -143,8 +143,11 @@ func (i *Identity) certificate() *tls.Certificate {
 // Node is whose identity this is.
 func (i *Identity) Node() unit.NodeID { return i.id }
 
-// Expires returns when the certificate now in use runs out.
-func (i *Identity) Expires() time.Time { return i.certificate().Leaf.NotAfter }
+// Expires returns when the certificate now in use runs out, or the first authority above it.
+func (i *Identity) Expires() time.Time {
+	chain, _ := x509.ParseCertificates(bytes.Join(i.certificate().Certificate[1:], nil)) // One that cannot be read has no date to watch.
+	return earliestEnd(append(chain, i.certificate().Leaf))
+}
 
 // APIConfig serves clients, who prove themselves with a token. It takes TLS 1.2, which is all that some
 // proxies offer by default, with only the cipher suites that HTTP/2 allows.

@@ -29,12 +29,17 @@ func newTrust(inFolder []*x509.Certificate, cluster string, keys plan.Keys) *tru
 	return t
 }
 
-// Trusted lists the authorities that are trusted, given those that a folder names.
-func Trusted(inFolder []*x509.Certificate, keys plan.Keys) []*x509.Certificate {
-	all := slices.Clone(inFolder)
+// Trusted lists the authorities that are trusted, given those that a folder names. The newest comes last. A plan that
+// lists any lists all that it knows of, so one that only the folder names was made while the cluster was out of reach.
+func Trusted(inFolder []*x509.Certificate, keys plan.Keys) (all []*x509.Certificate) {
 	for _, der := range keys.Authorities {
 		if ca, err := x509.ParseCertificate(der); err == nil { // One that cannot be read is not trusted.
-			all = append(slices.DeleteFunc(all, ca.Equal), ca)
+			all = append(all, ca)
+		}
+	}
+	for _, ca := range inFolder {
+		if !slices.ContainsFunc(all, ca.Equal) {
+			all = append(all, ca)
 		}
 	}
 	return slices.DeleteFunc(all, func(ca *x509.Certificate) bool { return slices.Contains(keys.Retired, plan.Fingerprint(ca.Raw)) })
@@ -86,13 +91,45 @@ func EncodeCertificates(ders ...[]byte) (text []byte) {
 	return text
 }
 
-// ParseCertificates reads the certificates in a PEM text, of which there must be at least one.
-func ParseCertificates(text []byte) (all []*x509.Certificate, err error) {
+// aboveLine parts a ca.crt. OpenSSL accepts a chain only if it ends in a root, so callers need the authorities above the
+// cluster's. Nodes must not trust those, or anything that the operator's root has signed could pass for an edge.
+const aboveLine = "# The CAs above the cluster's follow. They are for callers, and Headroom itself does not trust them."
+
+// EncodeTrust writes a ca.crt, with as much of each authority's chain as is among the known certificates.
+func EncodeTrust(trusted, known []*x509.Certificate) (text []byte) {
+	all := slices.Clone(trusted)
+	for i := 0; i < len(all); i++ {
+		if i == len(trusted) {
+			text = append(text, aboveLine+"\n"...)
+		}
+		text = append(text, EncodeCertificates(all[i].Raw)...)
+		issuer := slices.IndexFunc(known, func(ca *x509.Certificate) bool { return all[i].CheckSignatureFrom(ca) == nil })
+		if issuer >= 0 && !slices.ContainsFunc(all, known[issuer].Equal) {
+			all = append(all, known[issuer])
+		}
+	}
+	return text
+}
+
+// ChainEnd returns when an authority stops being valid, as far as the known certificates show its chain.
+func ChainEnd(ca *x509.Certificate, known []*x509.Certificate) time.Time {
+	return earliestEnd(AllCertificates(EncodeTrust([]*x509.Certificate{ca}, known)))
+}
+
+// AllCertificates reads every certificate in a PEM text.
+func AllCertificates(text []byte) (all []*x509.Certificate) {
 	for block, rest := pem.Decode(withoutBOM(text)); block != nil; block, rest = pem.Decode(rest) {
 		if c, err := x509.ParseCertificate(block.Bytes); err == nil {
 			all = append(all, c)
 		}
 	}
+	return all
+}
+
+// ParseCertificates reads the authorities that a ca.crt trusts, of which there must be at least one.
+func ParseCertificates(text []byte) ([]*x509.Certificate, error) {
+	text, _, _ = bytes.Cut(text, []byte(aboveLine))
+	all := AllCertificates(text)
 	if len(all) == 0 {
 		return nil, errors.New("the cluster's CA certificate is missing or unreadable")
 	}

@@ -82,7 +82,7 @@ var (
 	messagesSent    = counter("messages_sent_total", "Messages sent to peers.", "class")
 	bytesSent       = counter("message_bytes_sent_total", "Bytes of messages sent to peers.", "class")
 	messagesDropped = counter("messages_dropped_total", "Messages dropped because a peer was unreachable or slow.", "class")
-	certExpiry      = gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.")
+	certExpiry      = gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires, or the first CA above it.")
 	connections     = gauge("peer_connections", "Open connections with peers.")
 )
 

@@ -47,6 +47,8 @@ var (
 	linkState    = gauge("link_kbps", "Capacity that is reserved, slack, pool or frozen. From the steward's leader only.", "link", "state")
 	linkExcess   = gauge("link_excess_kbps", "Held above a lowered capacity. From the steward's leader only.", "link")
 	linkRefused  = gauge("link_refused_kbps", "Sum of the rates refused in about the last minute. From the steward's leader only.", "link")
+	classLimit   = gauge("link_class_limit_kbps", "What a class and all later ones may hold of a link. From the steward's leader only.", "link", "class")
+	classState   = gauge("link_class_kbps", "The part of that limit which is reserved or frozen. From the steward's leader only.", "link", "class", "state")
 	linkDown     = gauge("link_down", "1 while the link is declared cut. From the steward's leader only.", "link")
 )
 
@@ -135,5 +137,11 @@ func collectSteward(out chan<- prometheus.Metric, p *plan.Plan, s *view.Steward)
 		emit(out, linkState, l.PoolKbps, l.Id, "pool")
 		emit(out, linkState, l.FrozenKbps, l.Id, "frozen")
 		emit(out, linkExcess, l.ExcessKbps, l.Id)
+	}
+	for _, c := range operator.DescribeClasses(p, s) {
+		link := p.Links[c.Link].Name
+		emit(out, classLimit, c.Limit, link, c.Class)
+		emit(out, classState, c.Reserved, link, c.Class, "reserved")
+		emit(out, classState, c.Frozen, link, c.Class, "frozen")
 	}
 }

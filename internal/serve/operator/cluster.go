@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -28,22 +30,68 @@ func (s *Service) GetCluster(ctx context.Context, r *v1.GetClusterRequest) (*v1.
 	if r.Fresh {
 		maxAge = 0
 	}
-	all := s.cluster.get(maxAge, func() *v1.GetClusterResponse {
-		// Others share the result, so this caller's leaving must not spoil it.
-		ctx, p := context.WithoutCancel(ctx), s.node.Plan()
-		stewards := s.gather(ctx, p)
-		edges := standingsOf(p, stewards)
-		s.askUnheard(ctx, p, edges)
-		return describeCluster(p, s.node.Self(), stewards, edges)
-	})
-	if r.Links == 0 || int64(r.Links) >= int64(len(all.Links)) {
-		return all, nil
+	// Others share the result, so this caller's leaving must not spoil it.
+	all := s.cluster.get(maxAge, func() overview { return s.look(context.WithoutCancel(ctx)) })
+	return all.answer(r), nil
+}
+
+// overview is one look at the cluster, which any number of callers share.
+type overview struct {
+	*v1.GetClusterResponse
+	reach reach
+}
+
+func (s *Service) look(ctx context.Context) overview {
+	p := s.node.Plan()
+	stewards := s.gather(ctx, p)
+	edges := standingsOf(p, stewards)
+	var o overview
+	var beside sync.WaitGroup
+	if slices.ContainsFunc(edges, func(e standing) bool { return e.silent }) || slices.ContainsFunc(stewards, func(h heard) bool { return h.Books == nil }) {
+		beside.Go(func() { o.reach = s.measureReach(ctx, p) })
 	}
-	return &v1.GetClusterResponse{
+	s.askUnheard(ctx, p, edges)
+	beside.Wait()
+	o.GetClusterResponse = describeCluster(p, s.node.Self(), stewards, edges)
+	return o
+}
+
+func (all overview) answer(r *v1.GetClusterRequest) *v1.GetClusterResponse {
+	links := all.Links
+	if filter := strings.ToLower(r.LinkFilter); filter != "" {
+		links = slices.DeleteFunc(slices.Clone(links), func(l *v1.Link) bool { return !strings.Contains(strings.ToLower(l.Id), filter) })
+	}
+	out := &v1.GetClusterResponse{
 		Cluster: all.Cluster, SeenFrom: all.SeenFrom, GatheredAt: all.GatheredAt, PlanVersion: all.PlanVersion,
-		Stewards: all.Stewards, Edges: all.Edges, Links: all.Links[:r.Links], LinkCount: all.LinkCount, Rejects: all.Rejects,
+		Stewards: all.Stewards, Edges: all.Edges, Links: links, LinkCount: all.LinkCount, Rejects: all.Rejects,
 		MostRefused: all.MostRefused, Problems: all.Problems, FeatureVersion: all.FeatureVersion, LongestFreeze: all.LongestFreeze,
-	}, nil
+		MatchingLinks: uint32(len(links)), FrozenKbps: all.FrozenKbps, FrozenLinks: all.FrozenLinks,
+	}
+	if r.Links > 0 && r.Links < out.MatchingLinks {
+		out.Links = links[:r.Links]
+	}
+	if all.reach.isCutOff() && !r.UnreachedAreDown {
+		out.CutOff, out.Unreached, out.Problems = true, all.reach.unreached, []*v1.Problem{all.reach.problem(all.SeenFrom)}
+	}
+	return out
+}
+
+// rankRefusing lists the links to upgrade. Refusals alone would let one huge request, or one edge's
+// fault, put a link that has room above those that have none.
+func rankRefusing(links []*v1.Link) []*v1.Link {
+	refusing := slices.DeleteFunc(slices.Clone(links), func(l *v1.Link) bool { return l.RefusedKbps == 0 })
+	// A link's fill wavers below the promise while it refuses, and its reports may be old.
+	const nearlyFull = 0.9
+	room := func(l *v1.Link) int {
+		if l.ReservedKbps >= nearlyFull*l.CapacityKbps || len(l.FullClasses) > 0 {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(refusing, func(a, b *v1.Link) int {
+		return cmp.Or(cmp.Compare(room(a), room(b)), cmp.Compare(b.RefusedKbps, a.RefusedKbps))
+	})
+	return refusing[:min(len(refusing), mostRefused)]
 }
 
 func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []standing) *v1.GetClusterResponse {
@@ -60,8 +108,9 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 			out.LinkCount++
 		}
 	}
+	silent := slices.DeleteFunc(p.Hosts(), func(id unit.NodeID) bool { return edges[id].answers() })
 	for i, h := range stewards {
-		out.Stewards = append(out.Stewards, describeSteward(p, unit.StewardID(i), h))
+		out.Stewards = append(out.Stewards, describeSteward(p, unit.StewardID(i), h, silent))
 		if h.Books != nil {
 			out.Links = append(out.Links, DescribeLinks(p, h.Books)...)
 		}
@@ -69,9 +118,13 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 	slices.SortFunc(out.Links, func(a, b *v1.Link) int {
 		return cmp.Or(cmp.Compare(Fill(b), Fill(a)), cmp.Compare(a.Id, b.Id))
 	})
-	refusing := slices.DeleteFunc(slices.Clone(out.Links), func(l *v1.Link) bool { return l.RefusedKbps == 0 })
-	slices.SortStableFunc(refusing, func(a, b *v1.Link) int { return cmp.Compare(b.RefusedKbps, a.RefusedKbps) })
-	out.MostRefused = refusing[:min(len(refusing), mostRefused)]
+	out.MostRefused = rankRefusing(out.Links)
+	for _, l := range out.Links {
+		if l.FrozenKbps > 0 {
+			out.FrozenKbps += l.FrozenKbps
+			out.FrozenLinks++
+		}
+	}
 
 	var total view.Rejects
 	for _, id := range p.Unretired() {
@@ -85,8 +138,8 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 	return out
 }
 
-// describeSteward says, of a steward without a leader, what has become of each member.
-func describeSteward(p *plan.Plan, id unit.StewardID, h heard) *v1.Steward {
+// describeSteward says, of a steward without a leader, what has become of each member. The silent nodes are those that could be members.
+func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.NodeID) *v1.Steward {
 	out := &v1.Steward{Id: p.Stewards[id].Name}
 	if h.Books != nil {
 		out.Leader, out.PlanVersion = nodeName(p, h.from), uint32(h.Books.Plan)
@@ -103,6 +156,10 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard) *v1.Steward {
 		if replicas[other.from] = r; r != nil && len(r.Voters) > 0 && (newest.Voters == nil || r.after(&newest)) {
 			voters, newest = r.Voters, *r
 		}
+	}
+	// The founders may have been replaced long ago. Only if no other node could hold a replica are they known to have lost theirs.
+	if newest.Voters == nil && slices.ContainsFunc(silent, func(id unit.NodeID) bool { return !slices.Contains(voters, id) }) {
+		return out
 	}
 	var dark, waiting, lost []unit.NodeID
 	for _, member := range voters {

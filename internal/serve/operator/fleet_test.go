@@ -115,7 +115,10 @@ func newFleet(t *testing.T) (*fleet, *plan.Plan) {
 	for i := range p.Nodes {
 		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}}
 		n.plan.Store(p)
-		n.Service = NewService(n, func(token string) (string, bool) { return token, token == "admin" })
+		n.Service = NewService(n, func(token string) plan.Token {
+			role, _ := plan.RoleNamed(token)
+			return plan.Token{Name: token, Role: role}
+		})
 		f.nodes = append(f.nodes, n)
 	}
 	return f, p

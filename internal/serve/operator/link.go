@@ -10,6 +10,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -27,19 +28,42 @@ func DescribeLinks(p *plan.Plan, books *view.Steward) (links []*v1.Link) {
 			refused[r.Link] += r.Rate
 		}
 	}
-	draining := map[unit.LinkID][]string{}
-	for _, b := range books.Limits {
-		if l := p.Limit(b.Link); l != nil && b.Quota+b.Fenced > l.Capacity {
-			draining[l.Link] = append(draining[l.Link], p.Classes[l.Class].Name)
+	draining, full := map[unit.LinkID][]string{}, map[unit.LinkID][]string{}
+	for _, c := range DescribeClasses(p, books) {
+		if c.Held > c.Limit {
+			draining[c.Link] = append(draining[c.Link], c.Class)
+		}
+		if c.Limit > 0 && float64(c.Reserved+c.Frozen) >= topology.PromisedFill*float64(c.Limit) {
+			full[c.Link] = append(full[c.Link], c.Class)
 		}
 	}
 	for _, l := range books.Links {
 		if link := describeLink(p, l); link != nil {
-			link.RefusedKbps, link.DrainingClasses = float64(refused[l.Link]), draining[l.Link]
+			link.RefusedKbps, link.DrainingClasses, link.FullClasses = float64(refused[l.Link]), draining[l.Link], full[l.Link]
 			links = append(links, link)
 		}
 	}
 	return links
+}
+
+// ClassBooks is what a class and all later ones hold of one link.
+type ClassBooks struct {
+	Link                          unit.LinkID
+	Class                         string
+	Limit, Held, Reserved, Frozen unit.Kbps
+}
+
+// DescribeClasses lists a leader's books for each class limit that p has.
+func DescribeClasses(p *plan.Plan, books *view.Steward) (classes []ClassBooks) {
+	for _, b := range books.Limits {
+		if l := p.Limit(b.Link); l != nil {
+			classes = append(classes, ClassBooks{
+				Link: l.Link, Class: p.Classes[l.Class].Name, Limit: l.Capacity,
+				Held: b.Quota + b.Fenced, Reserved: min(b.Reserved, b.Quota-b.Silent), Frozen: b.Silent + b.Fenced,
+			})
+		}
+	}
+	return classes
 }
 
 func describeLink(p *plan.Plan, l view.Link) *v1.Link {

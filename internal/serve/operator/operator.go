@@ -63,19 +63,19 @@ type Service struct {
 	Log *slog.Logger
 
 	node   Node
-	admins Admins
+	tokens Tokens
 
 	leaders    sync.Map // It maps a unit.StewardID to the unit.NodeID that last answered as its leader.
 	committing sync.Mutex
-	cluster    cache[*v1.GetClusterResponse]
+	cluster    cache[overview]
 }
 
-// Admins returns a token's name, and whether it may change the cluster.
-type Admins = func(token string) (name string, admin bool)
+// Tokens finds the token that a caller has sent. One that is not valid has no name.
+type Tokens = func(token string) plan.Token
 
 // NewService makes the service for a node.
-func NewService(node Node, admins Admins) *Service {
-	return &Service{Log: slog.New(slog.DiscardHandler), node: node, admins: admins}
+func NewService(node Node, tokens Tokens) *Service {
+	return &Service{Log: slog.New(slog.DiscardHandler), node: node, tokens: tokens}
 }
 
 type tokenKey struct{}
@@ -89,15 +89,6 @@ func WithToken(ctx context.Context, token string) context.Context {
 func tokenOf(ctx context.Context) string {
 	token, _ := ctx.Value(tokenKey{}).(string)
 	return token
-}
-
-// author returns the name of an admin token, which the change that it asks for is logged under.
-func (s *Service) author(token string) (string, error) {
-	name, admin := s.admins(token)
-	if token == "" || !admin {
-		return "", ErrNotAdmin
-	}
-	return name, nil
 }
 
 func (s *Service) logChange(author, change string) {

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,11 +16,11 @@ import (
 func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
 	for _, s := range c.Stewards {
 		if s.Leader == "" {
-			problems = append(problems, leaderless(s, c.SeenFrom))
+			problems = append(problems, leaderless(s, c.SeenFrom, silentHosts(c.Edges)))
 		}
 	}
 	for _, e := range c.Edges {
-		if len(e.AwaitedBackups) > 0 {
+		if len(e.AwaitedBackups) > 0 && !e.StewardMachine {
 			problems = append(problems, &v1.Problem{
 				Text: e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
 				Remedy: fmt.Sprintf("Power up or reconnect one of its backups: %s. Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned.",
@@ -32,11 +31,11 @@ func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
 	}
 	// A steward without a leader may hold quota for any edge.
 	unsure := slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
-	for _, kind := range slices.Concat(silentProblems(unsure), edgeProblems) {
+	for _, kind := range slices.Concat(silentProblems(unsure), edgeProblems, machineProblems) {
 		var names []string
 		var horizon time.Time
 		for _, e := range c.Edges {
-			if !kind.has(e) {
+			if e.StewardMachine != kind.machines || !kind.has(e) {
 				continue
 			}
 			names = append(names, e.Id)
@@ -54,19 +53,31 @@ func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
 		problems = append(problems, problem)
 	}
 	problems = append(problems, linkProblems(c.Links)...)
-	slices.SortStableFunc(problems, func(a, b *v1.Problem) int { return cmp.Compare(urgency(b), urgency(a)) })
+	slices.SortStableFunc(problems, func(a, b *v1.Problem) int { return falseLast(a.Critical) - falseLast(b.Critical) })
 	return problems
 }
 
-func urgency(p *v1.Problem) int {
-	if p.Critical {
-		return 1
+// falseLast is a key for sorting.
+func falseLast(b bool) int {
+	if b {
+		return 0
 	}
-	return 0
+	return 1
+}
+
+// silentHosts names the nodes that do not answer, and could hold a replica.
+func silentHosts(nodes []*v1.EdgeSummary) (names []string) {
+	machines := slices.ContainsFunc(nodes, (*v1.EdgeSummary).GetStewardMachine)
+	for _, n := range nodes {
+		if n.StewardMachine == machines && !n.Answers && n.Health != v1.Health_HEALTH_OK && n.Health != v1.Health_HEALTH_FENCED {
+			names = append(names, n.Id)
+		}
+	}
+	return names
 }
 
 // leaderless says what would give a steward its leader back.
-func leaderless(s *v1.Steward, seenFrom string) *v1.Problem {
+func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
 	p := &v1.Problem{Text: "Steward " + s.Id + " has no leader, so no quota moves on its links and they are not shown.", Critical: true}
 	for _, part := range []struct {
 		members []string
@@ -79,7 +90,15 @@ func leaderless(s *v1.Steward, seenFrom string) *v1.Problem {
 	missing := len(s.Voters)/2 + 1 - (len(s.Voters) - len(s.Dark) - len(s.Lost))
 	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", s.Id)
 	attest := fmt.Sprintf("'headroom attest %s' attests that the rebooted members' disks lost nothing and were not cloned, and lets them go on.", s.Id)
+	// The replica that named the members may itself have been replaced while it was down.
+	others := slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(s.Voters, name) })
 	switch dark := placement.SomeOf(s.Dark); {
+	case len(s.Voters) == 0:
+		p.Text += " No node that answers holds a replica of it."
+		p.Remedy = fmt.Sprintf("Power up or reconnect the nodes that may: %s. If their disks are lost, %s", placement.SomeOf(others), refound)
+	case missing > len(s.Dark) && len(others) > 0:
+		p.Remedy = fmt.Sprintf("Power up or reconnect %s, which may have replaced those members. If too few replicas are left even then, %s",
+			placement.SomeOf(slices.Concat(others, s.Dark)), refound)
 	case missing > len(s.Dark):
 		p.Remedy = "Too few replicas are left. " + refound
 	case missing > 0:
@@ -117,6 +136,7 @@ type edgeProblem struct {
 	text, cost        string
 	remedy            func(names []string) string
 	critical, freezes bool
+	machines          bool // It is about steward machines, and not edges.
 }
 
 // silentProblems tells the dark edges that freeze quota from those whose quota has returned or been freed.
@@ -173,10 +193,32 @@ var edgeProblems = []edgeProblem{{
 	remedy: fixed("Start them, or remove them with 'headroom retire'."),
 }, {
 	has: is(v1.Health_HEALTH_DRAINING), text: "These edges are draining", cost: "They admit nothing.",
-	remedy: func(names []string) string {
-		return fmt.Sprintf("'headroom retire %s' finishes the removal.", target(names, "EDGE"))
-	},
+	remedy: finishRemoval,
 }}
+
+var machineProblems = []edgeProblem{{
+	has: is(v1.Health_HEALTH_SILENT), text: "These steward machines do not answer", machines: true, critical: true,
+	cost:   "A steward goes on while most of its members run.",
+	remedy: fixed("Power up or reconnect them, or replace them. No edge takes their place."),
+}, {
+	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These steward machines' disks are not saving", machines: true, critical: true,
+	cost: "They commit nothing.", remedy: fixed("Free space or mend the disk."),
+}, {
+	has: func(e *v1.EdgeSummary) bool {
+		return e.Health == v1.Health_HEALTH_WAITING || e.Health == v1.Health_HEALTH_CLOCK_SUSPECT
+	},
+	text: "These steward machines run, but are not ready", machines: true, cost: "They may not be able to lead.",
+	remedy: func(names []string) string {
+		return fmt.Sprintf("'headroom status %s' says why.", target(names, "MACHINE"))
+	},
+}, {
+	has: is(v1.Health_HEALTH_DRAINING), text: "These steward machines are draining", machines: true, cost: "They hand over their replicas.",
+	remedy: finishRemoval,
+}}
+
+func finishRemoval(names []string) string {
+	return fmt.Sprintf("'headroom retire %s' finishes the removal.", target(names, "EDGE"))
+}
 
 // doubtProblems names the edges that are in doubt although nothing is fenced for them, as after a forfeit.
 func doubtProblems(p *plan.Plan, edges []standing) []*v1.Problem {
@@ -196,16 +238,22 @@ func doubtProblems(p *plan.Plan, edges []standing) []*v1.Problem {
 	}}
 }
 
+// drainRemedy promises no end, because renewals can keep a link overfull for good.
+const drainRemedy = "Renewals still succeed, so this lasts until callers release enough or stop renewing. 'headroom link LINK' shows which edges hold it."
+
 func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
-	var down, over, limited []string
+	var down, over, limited, full []string
 	for _, l := range links {
 		if l.Down {
 			down = append(down, l.Id)
 		}
-		if l.ExcessKbps > 0 {
+		switch {
+		case l.ExcessKbps > 0:
 			over = append(over, l.Id)
-		} else if len(l.DrainingClasses) > 0 {
+		case len(l.DrainingClasses) > 0:
 			limited = append(limited, fmt.Sprintf("%s (%s)", l.Id, strings.Join(l.DrainingClasses, ", ")))
+		case len(l.FullClasses) > 0:
+			full = append(full, fmt.Sprintf("%s (%s)", l.Id, strings.Join(l.FullClasses, ", ")))
 		}
 	}
 	if len(down) > 0 {
@@ -216,14 +264,20 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	}
 	if len(over) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   "These links hold more than their lowered capacity: " + placement.SomeOf(over) + ". They admit nothing until that has drained.",
-			Remedy: "Wait for reservations to end, or release some. Do not reduce the real link before then.",
+			Text:   "These links hold more than their lowered capacity: " + placement.SomeOf(over) + ". They admit nothing new until they fit.",
+			Remedy: drainRemedy + " Do not reduce the real link before then.",
 		})
 	}
 	if len(limited) > 0 {
 		problems = append(problems, &v1.Problem{
-			Text:   "These links hold more of a class than its lowered limit: " + placement.SomeOf(limited) + ". That class and later ones are rejected until it has drained.",
-			Remedy: "Wait for reservations to end, or release some.",
+			Text:   "These links hold more of a class than its lowered limit: " + placement.SomeOf(limited) + ". That class and later ones are rejected until it fits.",
+			Remedy: drainRemedy,
+		})
+	}
+	if len(full) > 0 {
+		problems = append(problems, &v1.Problem{
+			Text:   "These links have a class at its limit: " + placement.SomeOf(full) + ". That class and later ones may be rejected although the link has room.",
+			Remedy: "Raise the class's up_to, or add capacity.",
 		})
 	}
 	return problems

@@ -103,7 +103,7 @@ func TestLinksAreRankedByWhatAllEdgesRefused(t *testing.T) {
 		},
 	}
 	ranked := describeCluster(p, 0, stewards, standingsOf(p, stewards)).MostRefused
-	if len(ranked) != 2 || ranked[0].Id != "shared" || ranked[0].RefusedKbps != 60 || ranked[1].Id != "up0" {
+	if len(ranked) != 2 || ranked[0].Id != "up0" || ranked[1].Id != "shared" || ranked[1].RefusedKbps != 60 {
 		t.Errorf("got %v", ranked)
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 type topic uint8
 
-// The topics from topicPropose on change something, and need an admin's token.
+// The topics from topicPropose on change something, and need the token of an admin or an operator.
 const (
 	topicLeader    topic = iota + 1 // Do you lead Steward, and which plan have you?
 	topicBooks                      // The same, with the ledger if you do.
@@ -137,7 +137,7 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		}
 		return reply{Plan: s.node.Plan()}, nil
 	}
-	author, err := s.author(q.Token)
+	author, err := s.author(q)
 	if err != nil {
 		return reply{}, err
 	}

@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,15 +82,22 @@ func (s *standing) add(e view.Standing) {
 	}
 }
 
+// answers reports whether the node is known to run.
+func (s *standing) answers() bool { return s.own != nil || s.accounts > 0 && !s.silent && !s.asked }
+
 // askUnheard asks some of the edges that some steward does not hear from, to tell the dark from the stuck.
 func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing) {
 	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	asked := 0
-	// Edges of which nothing is known come first.
+	// Edges of which nothing is known come first, and before them the steward machines, of which no account ever tells.
+	nodes := p.Unretired()
+	slices.SortStableFunc(nodes, func(a, b unit.NodeID) int {
+		return falseLast(p.Nodes[a].StewardMachine) - falseLast(p.Nodes[b].StewardMachine)
+	})
 	for _, unknown := range []bool{true, false} {
-		for _, id := range p.Unretired() {
+		for _, id := range nodes {
 			e := &edges[id]
 			if asked == maxParallel || unknown != (e.accounts == 0) || !unknown && !e.silent && !e.leaderless {
 				continue
@@ -112,8 +120,9 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 	out := &v1.EdgeSummary{
 		Id: n.Name, Region: n.Region, Labels: describeLabels(n.Labels), Health: s.health(n), Version: s.Release,
 		QuotaKbps: float64(s.quota), Fenced: s.fenced, Awaited: s.awaited, Horizon: timestamp(s.horizon), Rejects: describeRejects(s.Rejects),
+		StewardMachine: n.StewardMachine,
 	}
-	if s.Release != "" {
+	if s.Release != "" && !n.StewardMachine { // Such a machine has no quota to fence.
 		out.PowerLoss = describePowerLoss(s.DiskTrusted)
 	}
 	if s.own != nil {

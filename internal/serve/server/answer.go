@@ -86,7 +86,11 @@ func (s *shown) show(r *call.Reservation) *shown {
 func reservation(r *call.Reservation) *v1.Reservation { return &new(shown).show(r).reservation }
 
 func rejection(a *call.Answer) *v1.Rejection {
-	return &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class, RetryAfter: durationpb.New(a.RetryAfter)}
+	r := &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class}
+	if neverFits := a.Reason == call.LinkFull && a.RetryAfter == 0; !neverFits {
+		r.RetryAfter = durationpb.New(a.RetryAfter)
+	}
+	return r
 }
 
 func reserveResponse(a *call.Answer) *v1.ReserveResponse {

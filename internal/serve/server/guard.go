@@ -27,7 +27,7 @@ var (
 )
 
 // roleFor returns the role that a call needs, by the path of its URL. A method that is added to
-// AdmissionService needs the role reserve unless it is listed here.
+// AdmissionService needs the role reserve, and one added to AdminService the role admin, unless it is listed here.
 func roleFor(path string) plan.Role {
 	switch path {
 	case healthCheck:
@@ -35,6 +35,10 @@ func roleFor(path string) plan.Role {
 	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
 		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName:
 		return plan.RoleRead
+	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_EndFences_FullMethodName, v1.AdminService_Forfeit_FullMethodName,
+		v1.AdminService_Attest_FullMethodName, v1.AdminService_GetPlan_FullMethodName,
+		v1.AdminService_ProposePlan_FullMethodName: // The node that commits a plan asks for more, unless it only refounds.
+		return plan.RoleOperate
 	}
 	switch service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); service {
 	case v1.AdmissionService_ServiceDesc.ServiceName:
@@ -98,15 +102,16 @@ func (g *guard) identify(token string, need plan.Role) *holder {
 	if h := k.holders[pki.DigestOf(token)]; h != nil {
 		return h
 	}
-	if need == plan.RoleAdmin && g.isRescue != nil && g.isRescue(token) {
+	if isForOperators(need) && g.isRescue != nil && g.isRescue(token) {
 		return rescuer
 	}
 	return &g.stranger
 }
 
-func (g *guard) adminName(token string) (name string, isAdmin bool) {
-	h := g.identify(token, plan.RoleAdmin)
-	return h.Name, h.Role >= plan.RoleAdmin
+func isForOperators(need plan.Role) bool { return need == plan.RoleAdmin || need == plan.RoleOperate }
+
+func (g *guard) operatorToken(token string) plan.Token {
+	return g.identify(token, plan.RoleOperate).Token
 }
 
 func bearerToken(authorization string) string {
@@ -119,23 +124,23 @@ func bearerToken(authorization string) string {
 
 // allows is check without the error and the log.
 func (g *guard) allows(need plan.Role, authorization string) bool {
-	return g.identify(bearerToken(authorization), need).Role >= need
+	return g.identify(bearerToken(authorization), need).Role.Allows(need)
 }
 
 // check refuses a call that its token does not allow, and logs that.
 func (g *guard) check(ctx context.Context, path, authorization string) error {
 	token, need := bearerToken(authorization), roleFor(path)
 	h := g.identify(token, need)
-	if h.Role >= need {
+	if h.Role.Allows(need) {
 		return nil
 	}
 	var err error
 	switch {
 	case h != &g.stranger:
-		err = status.Errorf(codes.PermissionDenied, "token %q has the role %s, and this call needs the role %s", h.Name, h.Role, need)
+		err = operator.WrongRole(h.Token, need)
 	case token != "":
 		err = errWrongToken
-	case need == plan.RoleAdmin:
+	case isForOperators(need):
 		err = operator.ErrNotAdmin
 	default:
 		err = errNoToken

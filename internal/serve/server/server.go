@@ -65,7 +65,7 @@ func New(c Config) (*Server, error) {
 		return nil, err
 	}
 	guard := newGuard(&c)
-	s := &Server{config: c, limits: limits, operator: operator.NewService(c.Backend, guard.adminName)}
+	s := &Server{config: c, limits: limits, operator: operator.NewService(c.Backend, guard.operatorToken)}
 	s.operator.Log = c.Log
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires)
