@@ -157,9 +157,13 @@ type GetClusterRequest struct {
 	// How many links to return, fullest first. Zero means all.
 	Links uint32 `protobuf:"varint,1,opt,name=links,proto3" json:"links,omitempty"`
 	// Gather the state anew. Otherwise it may be up to a second old, as callers share it.
-	Fresh         bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// Return only the links whose id contains this, in any case.
+	LinkFilter string `protobuf:"bytes,3,opt,name=link_filter,json=linkFilter,proto3" json:"link_filter,omitempty"`
+	// The caller has found that the nodes in `unreached` are not running, so the view is not a cut-off one.
+	UnreachedAreDown bool `protobuf:"varint,4,opt,name=unreached_are_down,json=unreachedAreDown,proto3" json:"unreached_are_down,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetClusterRequest) Reset() {
@@ -206,6 +210,20 @@ func (x *GetClusterRequest) GetFresh() bool {
 	return false
 }
 
+func (x *GetClusterRequest) GetLinkFilter() string {
+	if x != nil {
+		return x.LinkFilter
+	}
+	return ""
+}
+
+func (x *GetClusterRequest) GetUnreachedAreDown() bool {
+	if x != nil {
+		return x.UnreachedAreDown
+	}
+	return false
+}
+
 type GetClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's identity.
@@ -214,16 +232,18 @@ type GetClusterResponse struct {
 	SeenFrom   string                 `protobuf:"bytes,2,opt,name=seen_from,json=seenFrom,proto3" json:"seen_from,omitempty"`
 	GatheredAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=gathered_at,json=gatheredAt,proto3" json:"gathered_at,omitempty"`
 	// The version of the topology at that edge.
-	PlanVersion uint32         `protobuf:"varint,4,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
-	Stewards    []*Steward     `protobuf:"bytes,5,rep,name=stewards,proto3" json:"stewards,omitempty"`
-	Edges       []*EdgeSummary `protobuf:"bytes,6,rep,name=edges,proto3" json:"edges,omitempty"`
+	PlanVersion uint32     `protobuf:"varint,4,opt,name=plan_version,json=planVersion,proto3" json:"plan_version,omitempty"`
+	Stewards    []*Steward `protobuf:"bytes,5,rep,name=stewards,proto3" json:"stewards,omitempty"`
+	// The edges and the steward machines.
+	Edges []*EdgeSummary `protobuf:"bytes,6,rep,name=edges,proto3" json:"edges,omitempty"`
 	// Links whose steward has no reachable leader are left out.
 	Links []*Link `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
 	// How many links the cluster has.
 	LinkCount uint32 `protobuf:"varint,8,opt,name=link_count,json=linkCount,proto3" json:"link_count,omitempty"`
 	// The sum over edges.
 	Rejects *Rejects `protobuf:"bytes,9,opt,name=rejects,proto3" json:"rejects,omitempty"`
-	// The links on which bandwidth was refused in the last minute, most first, and at most 30.
+	// The links on which bandwidth was refused in the last minute, at most 30. Those that are full, or have
+	// a class at its limit, come first, and then those that refused most.
 	MostRefused []*Link `protobuf:"bytes,10,rep,name=most_refused,json=mostRefused,proto3" json:"most_refused,omitempty"`
 	// What needs an operator, most urgent first.
 	Problems []*Problem `protobuf:"bytes,11,rep,name=problems,proto3" json:"problems,omitempty"`
@@ -231,6 +251,15 @@ type GetClusterResponse struct {
 	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The longest that quota stays frozen while its steward runs: max_ttl plus lease.
 	LongestFreeze *durationpb.Duration `protobuf:"bytes,13,opt,name=longest_freeze,json=longestFreeze,proto3" json:"longest_freeze,omitempty"`
+	// The edge that answered reaches at most half of the cluster, so the rest may be healthy. The only problem says so.
+	CutOff bool `protobuf:"varint,14,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// If it is cut off: some of the nodes that it does not reach, from which to look instead.
+	Unreached []*Address `protobuf:"bytes,15,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	// How many links have a steward in reach and pass link_filter, before `links` cuts the list short.
+	MatchingLinks uint32 `protobuf:"varint,16,opt,name=matching_links,json=matchingLinks,proto3" json:"matching_links,omitempty"`
+	// The sum over all links that have a steward in reach, and how many of them have any.
+	FrozenKbps    float64 `protobuf:"fixed64,17,opt,name=frozen_kbps,json=frozenKbps,proto3" json:"frozen_kbps,omitempty"`
+	FrozenLinks   uint32  `protobuf:"varint,18,opt,name=frozen_links,json=frozenLinks,proto3" json:"frozen_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +385,94 @@ func (x *GetClusterResponse) GetLongestFreeze() *durationpb.Duration {
 	return nil
 }
 
+func (x *GetClusterResponse) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+func (x *GetClusterResponse) GetUnreached() []*Address {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
+func (x *GetClusterResponse) GetMatchingLinks() uint32 {
+	if x != nil {
+		return x.MatchingLinks
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetFrozenKbps() float64 {
+	if x != nil {
+		return x.FrozenKbps
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetFrozenLinks() uint32 {
+	if x != nil {
+		return x.FrozenLinks
+	}
+	return 0
+}
+
+// Address is where a node serves its API and its live page.
+type Address struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Address) Reset() {
+	*x = Address{}
+	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Address) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Address) ProtoMessage() {}
+
+func (x *Address) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Address.ProtoReflect.Descriptor instead.
+func (*Address) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Address) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Address) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
 // Problem is something wrong with the cluster, in sentences for people.
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +488,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	mi := &file_headroom_v1_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +500,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[2]
+	mi := &file_headroom_v1_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +513,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Problem) GetText() string {
@@ -427,6 +544,7 @@ type Steward struct {
 	// Empty if no leader answered.
 	Leader string `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Without a leader, these are the members as those that answer last knew them.
+	// Empty if no replica answers, and the members may be any of the nodes that are silent.
 	Voters   []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	Learners []string `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
 	// The version of the topology that its books follow.
@@ -443,7 +561,7 @@ type Steward struct {
 
 func (x *Steward) Reset() {
 	*x = Steward{}
-	mi := &file_headroom_v1_status_proto_msgTypes[3]
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +573,7 @@ func (x *Steward) String() string {
 func (*Steward) ProtoMessage() {}
 
 func (x *Steward) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[3]
+	mi := &file_headroom_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +586,7 @@ func (x *Steward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steward.ProtoReflect.Descriptor instead.
 func (*Steward) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Steward) GetId() string {
@@ -553,13 +671,15 @@ type EdgeSummary struct {
 	Awaited bool `protobuf:"varint,14,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// If it waits for one of its backups, these are they.
 	AwaitedBackups []string `protobuf:"bytes,15,rep,name=awaited_backups,json=awaitedBackups,proto3" json:"awaited_backups,omitempty"`
+	// It keeps ledgers, and takes no requests.
+	StewardMachine bool `protobuf:"varint,16,opt,name=steward_machine,json=stewardMachine,proto3" json:"steward_machine,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EdgeSummary) Reset() {
 	*x = EdgeSummary{}
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +691,7 @@ func (x *EdgeSummary) String() string {
 func (*EdgeSummary) ProtoMessage() {}
 
 func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[4]
+	mi := &file_headroom_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +704,7 @@ func (x *EdgeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeSummary.ProtoReflect.Descriptor instead.
 func (*EdgeSummary) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EdgeSummary) GetId() string {
@@ -692,6 +812,13 @@ func (x *EdgeSummary) GetAwaitedBackups() []string {
 	return nil
 }
 
+func (x *EdgeSummary) GetStewardMachine() bool {
+	if x != nil {
+		return x.StewardMachine
+	}
+	return false
+}
+
 // Rejects counts rejections by reason since an edge last started.
 type Rejects struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -707,7 +834,7 @@ type Rejects struct {
 
 func (x *Rejects) Reset() {
 	*x = Rejects{}
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +846,7 @@ func (x *Rejects) String() string {
 func (*Rejects) ProtoMessage() {}
 
 func (x *Rejects) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[5]
+	mi := &file_headroom_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +859,7 @@ func (x *Rejects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejects.ProtoReflect.Descriptor instead.
 func (*Rejects) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rejects) GetLinkFull() float64 {
@@ -800,13 +927,15 @@ type Link struct {
 	Labels map[string]string `protobuf:"bytes,11,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The classes for which edges hold more than a lowered limit. Each is rejected until that has drained.
 	DrainingClasses []string `protobuf:"bytes,12,rep,name=draining_classes,json=drainingClasses,proto3" json:"draining_classes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The classes whose limit is at least 95% reserved or frozen. Each may be rejected, with all later ones.
+	FullClasses   []string `protobuf:"bytes,13,rep,name=full_classes,json=fullClasses,proto3" json:"full_classes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +947,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[6]
+	mi := &file_headroom_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +960,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Link) GetId() string {
@@ -918,6 +1047,13 @@ func (x *Link) GetDrainingClasses() []string {
 	return nil
 }
 
+func (x *Link) GetFullClasses() []string {
+	if x != nil {
+		return x.FullClasses
+	}
+	return nil
+}
+
 type GetLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -927,7 +1063,7 @@ type GetLinkRequest struct {
 
 func (x *GetLinkRequest) Reset() {
 	*x = GetLinkRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1075,7 @@ func (x *GetLinkRequest) String() string {
 func (*GetLinkRequest) ProtoMessage() {}
 
 func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[7]
+	mi := &file_headroom_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1088,7 @@ func (x *GetLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkRequest.ProtoReflect.Descriptor instead.
 func (*GetLinkRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetLinkRequest) GetId() string {
@@ -977,7 +1113,7 @@ type GetLinkResponse struct {
 
 func (x *GetLinkResponse) Reset() {
 	*x = GetLinkResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1125,7 @@ func (x *GetLinkResponse) String() string {
 func (*GetLinkResponse) ProtoMessage() {}
 
 func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[8]
+	mi := &file_headroom_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1138,7 @@ func (x *GetLinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLinkResponse.ProtoReflect.Descriptor instead.
 func (*GetLinkResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetLinkResponse) GetLink() *Link {
@@ -1046,7 +1182,7 @@ type ClassLimit struct {
 
 func (x *ClassLimit) Reset() {
 	*x = ClassLimit{}
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1194,7 @@ func (x *ClassLimit) String() string {
 func (*ClassLimit) ProtoMessage() {}
 
 func (x *ClassLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[9]
+	mi := &file_headroom_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1207,7 @@ func (x *ClassLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassLimit.ProtoReflect.Descriptor instead.
 func (*ClassLimit) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClassLimit) GetClass() string {
@@ -1112,7 +1248,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1260,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[10]
+	mi := &file_headroom_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1273,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holder) GetEdge() string {
@@ -1185,7 +1321,7 @@ type GetEdgeRequest struct {
 
 func (x *GetEdgeRequest) Reset() {
 	*x = GetEdgeRequest{}
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1333,7 @@ func (x *GetEdgeRequest) String() string {
 func (*GetEdgeRequest) ProtoMessage() {}
 
 func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[11]
+	mi := &file_headroom_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1346,7 @@ func (x *GetEdgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeRequest.ProtoReflect.Descriptor instead.
 func (*GetEdgeRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetEdgeRequest) GetId() string {
@@ -1265,13 +1401,15 @@ type GetEdgeResponse struct {
 	WhyPowerLossFences string `protobuf:"bytes,26,opt,name=why_power_loss_fences,json=whyPowerLossFences,proto3" json:"why_power_loss_fences,omitempty"`
 	// How many parts in a million its oscillator gains. Unset until that has been measured with its peers.
 	ClockDriftPpm *int32 `protobuf:"zigzag32,40,opt,name=clock_drift_ppm,json=clockDriftPpm,proto3,oneof" json:"clock_drift_ppm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It keeps ledgers, and takes no requests.
+	StewardMachine bool `protobuf:"varint,27,opt,name=steward_machine,json=stewardMachine,proto3" json:"steward_machine,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
 	*x = GetEdgeResponse{}
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1421,7 @@ func (x *GetEdgeResponse) String() string {
 func (*GetEdgeResponse) ProtoMessage() {}
 
 func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[12]
+	mi := &file_headroom_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1434,7 @@ func (x *GetEdgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEdgeResponse.ProtoReflect.Descriptor instead.
 func (*GetEdgeResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetEdgeResponse) GetId() string {
@@ -1488,6 +1626,13 @@ func (x *GetEdgeResponse) GetClockDriftPpm() int32 {
 	return 0
 }
 
+func (x *GetEdgeResponse) GetStewardMachine() bool {
+	if x != nil {
+		return x.StewardMachine
+	}
+	return false
+}
+
 // Share is an edge's part of one link, as the edge sees it.
 type Share struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1516,7 +1661,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1673,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[13]
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1686,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Share) GetLink() string {
@@ -1642,7 +1787,7 @@ type ClassShare struct {
 
 func (x *ClassShare) Reset() {
 	*x = ClassShare{}
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1799,7 @@ func (x *ClassShare) String() string {
 func (*ClassShare) ProtoMessage() {}
 
 func (x *ClassShare) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1812,7 @@ func (x *ClassShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
 func (*ClassShare) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClassShare) GetClass() string {
@@ -1709,7 +1854,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1866,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1879,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Backup) GetEdge() string {
@@ -1755,10 +1900,13 @@ var File_headroom_v1_status_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"?\n" +
+	"\x18headroom/v1/status.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8e\x01\n" +
 	"\x11GetClusterRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x01(\rR\x05links\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"\xd8\x04\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1f\n" +
+	"\vlink_filter\x18\x03 \x01(\tR\n" +
+	"linkFilter\x12,\n" +
+	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\"\x90\x06\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1b\n" +
 	"\tseen_from\x18\x02 \x01(\tR\bseenFrom\x12;\n" +
@@ -1775,7 +1923,16 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	" \x03(\v2\x11.headroom.v1.LinkR\vmostRefused\x120\n" +
 	"\bproblems\x18\v \x03(\v2\x14.headroom.v1.ProblemR\bproblems\x12'\n" +
 	"\x0ffeature_version\x18\f \x01(\rR\x0efeatureVersion\x12@\n" +
-	"\x0elongest_freeze\x18\r \x01(\v2\x19.google.protobuf.DurationR\rlongestFreeze\"Q\n" +
+	"\x0elongest_freeze\x18\r \x01(\v2\x19.google.protobuf.DurationR\rlongestFreeze\x12\x17\n" +
+	"\acut_off\x18\x0e \x01(\bR\x06cutOff\x122\n" +
+	"\tunreached\x18\x0f \x03(\v2\x14.headroom.v1.AddressR\tunreached\x12%\n" +
+	"\x0ematching_links\x18\x10 \x01(\rR\rmatchingLinks\x12\x1f\n" +
+	"\vfrozen_kbps\x18\x11 \x01(\x01R\n" +
+	"frozenKbps\x12!\n" +
+	"\ffrozen_links\x18\x12 \x01(\rR\vfrozenLinks\"+\n" +
+	"\aAddress\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\"Q\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x1a\n" +
@@ -1788,7 +1945,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fplan_version\x18\x05 \x01(\rR\vplanVersion\x12\x12\n" +
 	"\x04dark\x18\x06 \x03(\tR\x04dark\x12\x18\n" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
-	"\x04lost\x18\b \x03(\tR\x04lost\"\xfb\x04\n" +
+	"\x04lost\x18\b \x03(\tR\x04lost\"\xa4\x05\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +
@@ -1808,7 +1965,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"last_heard\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x12\x18\n" +
 	"\aawaited\x18\x0e \x01(\bR\aawaited\x12'\n" +
-	"\x0fawaited_backups\x18\x0f \x03(\tR\x0eawaitedBackups\x1a9\n" +
+	"\x0fawaited_backups\x18\x0f \x03(\tR\x0eawaitedBackups\x12'\n" +
+	"\x0fsteward_machine\x18\x10 \x01(\bR\x0estewardMachine\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcb\x01\n" +
@@ -1819,7 +1977,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\vcatching_up\x18\x04 \x01(\x01R\n" +
 	"catchingUp\x12#\n" +
 	"\rclock_suspect\x18\x05 \x01(\x01R\fclockSuspect\x12\x1b\n" +
-	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\"\xcc\x03\n" +
+	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\"\xef\x03\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12#\n" +
@@ -1836,7 +1994,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x04down\x18\n" +
 	" \x01(\bR\x04down\x125\n" +
 	"\x06labels\x18\v \x03(\v2\x1d.headroom.v1.Link.LabelsEntryR\x06labels\x12)\n" +
-	"\x10draining_classes\x18\f \x03(\tR\x0fdrainingClasses\x1a9\n" +
+	"\x10draining_classes\x18\f \x03(\tR\x0fdrainingClasses\x12!\n" +
+	"\ffull_classes\x18\r \x03(\tR\vfullClasses\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\" \n" +
@@ -1862,7 +2021,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x94\t\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xbd\t\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -1896,7 +2055,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\bstranded\x18\x18 \x01(\rR\bstranded\x12\x18\n" +
 	"\averdict\x18\x19 \x01(\tR\averdict\x121\n" +
 	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x12+\n" +
-	"\x0fclock_drift_ppm\x18( \x01(\x11H\x00R\rclockDriftPpm\x88\x01\x01\x1a9\n" +
+	"\x0fclock_drift_ppm\x18( \x01(\x11H\x00R\rclockDriftPpm\x88\x01\x01\x12'\n" +
+	"\x0fsteward_machine\x18\x1b \x01(\bR\x0estewardMachine\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
@@ -1961,76 +2121,78 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
 	(*GetClusterRequest)(nil),     // 2: headroom.v1.GetClusterRequest
 	(*GetClusterResponse)(nil),    // 3: headroom.v1.GetClusterResponse
-	(*Problem)(nil),               // 4: headroom.v1.Problem
-	(*Steward)(nil),               // 5: headroom.v1.Steward
-	(*EdgeSummary)(nil),           // 6: headroom.v1.EdgeSummary
-	(*Rejects)(nil),               // 7: headroom.v1.Rejects
-	(*Link)(nil),                  // 8: headroom.v1.Link
-	(*GetLinkRequest)(nil),        // 9: headroom.v1.GetLinkRequest
-	(*GetLinkResponse)(nil),       // 10: headroom.v1.GetLinkResponse
-	(*ClassLimit)(nil),            // 11: headroom.v1.ClassLimit
-	(*Holder)(nil),                // 12: headroom.v1.Holder
-	(*GetEdgeRequest)(nil),        // 13: headroom.v1.GetEdgeRequest
-	(*GetEdgeResponse)(nil),       // 14: headroom.v1.GetEdgeResponse
-	(*Share)(nil),                 // 15: headroom.v1.Share
-	(*ClassShare)(nil),            // 16: headroom.v1.ClassShare
-	(*Backup)(nil),                // 17: headroom.v1.Backup
-	nil,                           // 18: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 19: headroom.v1.Link.LabelsEntry
-	nil,                           // 20: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
+	(*Address)(nil),               // 4: headroom.v1.Address
+	(*Problem)(nil),               // 5: headroom.v1.Problem
+	(*Steward)(nil),               // 6: headroom.v1.Steward
+	(*EdgeSummary)(nil),           // 7: headroom.v1.EdgeSummary
+	(*Rejects)(nil),               // 8: headroom.v1.Rejects
+	(*Link)(nil),                  // 9: headroom.v1.Link
+	(*GetLinkRequest)(nil),        // 10: headroom.v1.GetLinkRequest
+	(*GetLinkResponse)(nil),       // 11: headroom.v1.GetLinkResponse
+	(*ClassLimit)(nil),            // 12: headroom.v1.ClassLimit
+	(*Holder)(nil),                // 13: headroom.v1.Holder
+	(*GetEdgeRequest)(nil),        // 14: headroom.v1.GetEdgeRequest
+	(*GetEdgeResponse)(nil),       // 15: headroom.v1.GetEdgeResponse
+	(*Share)(nil),                 // 16: headroom.v1.Share
+	(*ClassShare)(nil),            // 17: headroom.v1.ClassShare
+	(*Backup)(nil),                // 18: headroom.v1.Backup
+	nil,                           // 19: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 20: headroom.v1.Link.LabelsEntry
+	nil,                           // 21: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	21, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
-	5,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
-	6,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
-	8,  // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
-	7,  // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
-	8,  // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
-	4,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	22, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
-	0,  // 8: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	21, // 9: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
-	7,  // 10: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
-	1,  // 11: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	18, // 12: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	21, // 13: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	19, // 14: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
-	8,  // 15: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
-	12, // 16: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
-	11, // 17: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
-	0,  // 18: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	21, // 19: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	22, // 20: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	21, // 21: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
-	7,  // 22: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	15, // 23: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	17, // 24: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	20, // 25: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
-	1,  // 26: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	21, // 27: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	21, // 28: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	21, // 29: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	21, // 30: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	16, // 31: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	2,  // 32: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	9,  // 33: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	13, // 34: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	3,  // 35: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	10, // 36: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	14, // 37: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	35, // [35:38] is the sub-list for method output_type
-	32, // [32:35] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	22, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	6,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
+	7,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
+	9,  // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
+	8,  // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
+	9,  // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
+	5,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
+	23, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	4,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
+	0,  // 9: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
+	22, // 10: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	8,  // 11: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
+	1,  // 12: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
+	19, // 13: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	22, // 14: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	20, // 15: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	9,  // 16: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
+	13, // 17: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
+	12, // 18: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
+	0,  // 19: headroom.v1.Holder.health:type_name -> headroom.v1.Health
+	22, // 20: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	23, // 21: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	22, // 22: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	8,  // 23: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
+	16, // 24: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	18, // 25: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	21, // 26: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	1,  // 27: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
+	22, // 28: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	22, // 29: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	22, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	22, // 31: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	17, // 32: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	2,  // 33: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	10, // 34: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	14, // 35: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	3,  // 36: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	11, // 37: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	15, // 38: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	36, // [36:39] is the sub-list for method output_type
+	33, // [33:36] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -2038,14 +2200,14 @@ func file_headroom_v1_status_proto_init() {
 	if File_headroom_v1_status_proto != nil {
 		return
 	}
-	file_headroom_v1_status_proto_msgTypes[12].OneofWrappers = []any{}
+	file_headroom_v1_status_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -177,7 +177,7 @@ func (a *admin) reportSpread(version plan.Version) {
 	err := persist(a.cmd.Context(), spreadPatience, func() error {
 		ctx, cancel := context.WithTimeout(a.cmd.Context(), callTimeout)
 		defer cancel()
-		now, err := a.Status.GetCluster(ctx, &v1.GetClusterRequest{})
+		now, err := widestView(ctx, a.lines, &v1.GetClusterRequest{})
 		if err != nil {
 			return err
 		}

@@ -52,6 +52,7 @@ If the topology does not set trust_disk, this asks about it on a terminal. Other
 			if err != nil {
 				return err
 			}
+			warnOfAuthority(cmd, authority, pki.DefaultValidity)
 			fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s, with a folder for each edge in %s.\nMove each to its machine and start it there, like this:\n  headroom edge --dir %s\n",
 				p.Cluster, filepath.Dir(cluster.NodeDir(0)), cluster.NodeDir(0))
 			return nil

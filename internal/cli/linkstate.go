@@ -1,20 +1,13 @@
 package cli
 
 import (
-	"slices"
-	"time"
-
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/host/nodedir"
 )
-
-// linkStateTimeout gives up on one edge, which may be a leader that has just been cut off.
-const linkStateTimeout = 3 * time.Second
 
 func newLinkDownCommand() *cobra.Command {
 	return linkStateCommand(true, "down", "Declare a link cut", `The link then admits and extends nothing. Edges move the reservations on it to their paths' protection,
@@ -37,15 +30,10 @@ func linkStateCommand(down bool, state, short, effect string) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return withAdmin(cmd, &to, func(a *admin) error {
-				passing := []codes.Code{codes.Unavailable, codes.DeadlineExceeded}
 				err := persist(cmd.Context(), adminPatience, func() error {
-					a.http.Timeout = linkStateTimeout
 					_, err := adminCall[v1.SetLinkStateResponse](a, v1.AdminService_SetLinkState_FullMethodName, &v1.SetLinkStateRequest{Link: args[0], Down: down})
-					if slices.Contains(passing, status.Code(err)) {
-						a.tryAnotherEdge()
-					}
 					return err
-				}, passing...)
+				}, codes.Unavailable, codes.DeadlineExceeded)
 				if err != nil {
 					return err
 				}

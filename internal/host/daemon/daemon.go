@@ -26,8 +26,6 @@ import (
 const (
 	stopPatience  = 8 * time.Second // A clean stop may take this long to get its log to the backups.
 	drainPatience = time.Second
-
-	certWarning = 30 * 24 * time.Hour
 )
 
 // ErrSuperseded ends a run that must not be restarted.
@@ -245,8 +243,8 @@ func (d *driver) stamp() {
 
 func watchCertificate(ctx context.Context, identity *pki.Identity, log *slog.Logger) {
 	for daily := time.Tick(24 * time.Hour); ; {
-		if expires := identity.Expires(); time.Until(expires) < certWarning {
-			log.Warn("the certificate is running out; 'headroom cert renew' makes a new one", "expires", expires)
+		if expires := identity.Expires(); time.Until(expires) < pki.Warning {
+			log.Warn("the certificate or its CA is running out; 'headroom cert renew' makes a new one, or says that the CA needs replacing", "expires", expires)
 		}
 		select {
 		case <-daily:
