@@ -31,7 +31,7 @@ func addCommands(root *cobra.Command) {
 			root.AddCommand(cmd)
 		}
 	}
-	group("Run a cluster:", newUpCommand(), newCheckCommand(), newInitCommand(), newEdgeCommand(), newCertCommand())
+	group("Run a cluster:", newUpCommand(), newRouteCommand(), newCheckCommand(), newInitCommand(), newEdgeCommand(), newCertCommand())
 	group("Reserve:", newReserveCommand(), newModifyCommand(), newExtendCommand(), newReleaseCommand(), newGetCommand(), newListCommand(), newEventsCommand())
 	group("See and change a cluster:", newStatusCommand(), newLinkCommand(), newTopologyCommand(), newApplyCommand(), newRetireCommand(),
 		newTokenCommand(), newFinishUpgradeCommand())

@@ -23,15 +23,17 @@ func Load(path string) (*Topology, error) {
 	return Parse(path, data)
 }
 
-// readFile stops just past the limit on a file's size.
 func readFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	return io.ReadAll(io.LimitReader(f, MaxFileBytes+1))
+	return ReadLimited(f)
 }
+
+// ReadLimited reads a file's text, and stops just past the limit on its size.
+func ReadLimited(r io.Reader) ([]byte, error) { return io.ReadAll(io.LimitReader(r, MaxFileBytes+1)) }
 
 // LoadAddresses reads only the id, region and api of each edge and then each steward machine, from a
 // topology or any other file that lists them as a topology does.
@@ -71,7 +73,7 @@ func Parse(name string, data []byte) (*Topology, error) {
 	if root == nil {
 		return nil, &FileError{File: name, Problems: []Problem{problem}}
 	}
-	p := parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, addressLines: map[string]int{}, wasLines: map[string]int{}}
+	p := newParser()
 	p.file(root)
 	if err := p.fileError(name); err != nil {
 		return nil, err
@@ -97,19 +99,39 @@ type nodeEntry struct {
 	kind  string
 }
 
+func newParser() *parser {
+	return &parser{links: map[string]unit.LinkID{}, edgeLines: map[string]int{}, addressLines: map[string]int{}, wasLines: map[string]int{}}
+}
+
 func (p *parser) file(root *node) {
-	f := p.fields(root, "the topology", []string{"max_ttl", "links", "edges"}, "lease", "wait", "trust_disk", "classes", "stewards")
+	f := p.fields(root, "the topology", []string{"max_ttl", "links", "edges"}, sharedKeys...)
+	p.settings(f)
+	for _, n := range p.list(f["links"], "links", MaxLinks) {
+		p.link(p.fields(n, "a link", []string{"id", "capacity"}, linkKeys...), "link")
+	}
+	for _, n := range p.list(f["edges"], "edges", MaxEdges) {
+		p.edge(p.fields(n, "an edge", []string{"id"}, slices.Insert(slices.Clone(edgeKeys), 1, "paths")...), n)
+	}
+	p.machines(f)
+}
+
+// These optional keys are the same in a topology and in an inventory.
+var (
+	sharedKeys = []string{"lease", "wait", "trust_disk", "classes", "stewards"}
+	edgeKeys   = []string{"region", "peer", "api", "trust_disk", "steward", "labels"}
+	linkKeys   = []string{"was", "up_to", "labels"}
+)
+
+func (p *parser) settings(f map[string]*node) {
 	p.out.MaxTTL = p.duration(f["max_ttl"], "max_ttl")
 	p.out.Lease = cmp.Or(p.duration(f["lease"], "lease"), DefaultLease)
 	p.out.TrustDisk = p.trust(f["trust_disk"])
 	p.out.Wait = p.wait(f["wait"])
 	p.classes(f["classes"])
-	for _, n := range p.list(f["links"], "links", MaxLinks) {
-		p.link(n)
-	}
-	for _, n := range p.list(f["edges"], "edges", MaxEdges) {
-		p.edge(n)
-	}
+}
+
+// machines reads the steward machines, once the edges are known.
+func (p *parser) machines(f map[string]*node) {
 	for _, n := range p.list(f["stewards"], "stewards", MaxStewards) {
 		p.stewardMachine(n)
 	}
@@ -149,14 +171,14 @@ func (p *parser) duration(n *node, key string) time.Duration {
 	return d
 }
 
-func (p *parser) link(n *node) {
-	f := p.fields(n, "a link", []string{"id", "capacity"}, "was", "up_to", "labels")
+// link reads a link, or those keys of a circuit that its two links have.
+func (p *parser) link(f map[string]*node, kind string) {
 	var link Link
-	link.ID, _ = p.checked(f["id"], "link id", CheckName)
+	link.ID, _ = p.checked(f["id"], kind+" id", CheckName)
 	if s, ok := p.text(f["capacity"], "capacity"); ok {
 		var err error
 		if link.Capacity, err = ParseCapacity(s); err != nil {
-			p.fail(f["capacity"], "capacity of link %.70q: %v", link.ID, err)
+			p.fail(f["capacity"], "capacity of %s %.70q: %v", kind, link.ID, err)
 		}
 	}
 	if was, ok := p.checked(f["was"], "was", CheckName); ok {
@@ -169,7 +191,7 @@ func (p *parser) link(n *node) {
 		return
 	}
 	if first, twice := p.links[link.ID]; twice {
-		p.fail(f["id"], "link id %.70q is repeated; it is first on line %d", link.ID, p.linkLines[first])
+		p.fail(f["id"], "%s id %.70q is repeated; it is first on line %d", kind, link.ID, p.linkLines[first])
 		return
 	}
 	// A faulty link is kept too, or every path over it would be reported as well.
@@ -183,8 +205,7 @@ func (p *parser) stewardMachine(n *node) {
 	p.out.Stewards = append(p.out.Stewards, p.node(n, "steward machine", f))
 }
 
-func (p *parser) edge(n *node) {
-	f := p.fields(n, "an edge", []string{"id"}, "region", "paths", "peer", "api", "trust_disk", "steward", "labels")
+func (p *parser) edge(f map[string]*node, n *node) {
 	e := p.node(n, "edge", f)
 	e.Paths, e.Steward = p.paths(f["paths"]), choice(p, f["steward"], "steward", "prefer or avoid", preferenceWords)
 	p.out.Edges = append(p.out.Edges, e)
