@@ -60,7 +60,7 @@ INVENTORY may be - for standard input.`,
 }
 
 func loadInventory(cmd *cobra.Command, path, capacity string) (*topology.Inventory, error) {
-	name, data, err := readInput(cmd, path)
+	name, data, err := readText(cmd, path)
 	if err != nil {
 		return nil, err
 	}
@@ -79,8 +79,8 @@ func loadInventory(cmd *cobra.Command, path, capacity string) (*topology.Invento
 	return routing.ParseGraphML(name, data, kbps)
 }
 
-// readInput reads a file, or standard input for "-", and names it for messages.
-func readInput(cmd *cobra.Command, path string) (name string, data []byte, err error) {
+// readText reads a file, or standard input for "-", and names it for messages.
+func readText(cmd *cobra.Command, path string) (name string, data []byte, err error) {
 	if path == "-" {
 		data, err = topology.ReadLimited(cmd.InOrStdin())
 		return "standard input", data, err
