@@ -78,6 +78,7 @@ func (p profile) build(b *builder) {
 	}
 	b.addMetros()
 	b.dealFills()
+	b.squeezeLinks(p)
 	b.sizeAtPeaks()
 	b.scaleToRate(nil, b.flows)
 	b.scaleToPeak()
@@ -119,16 +120,21 @@ const instants = 10
 
 // sizeAtPeaks makes each link reach its fill when its flows take most.
 func (b *builder) sizeAtPeaks() {
+	type kind struct { // Few flows differ in these, and live is slow.
+		shape *level
+		holds holds
+	}
 	most := make([]float64, len(b.links))
 	for i := range instants + 1 {
 		at, load := b.at(float64(i)/instants), make([]float64, len(b.links))
-		perRequest := map[*level]float64{} // the flows of a region have one shape, and all have the same holds
+		perRequest := map[kind]float64{}
 		for _, f := range b.flows {
-			if _, ok := perRequest[&f.shape[0]]; !ok {
-				perRequest[&f.shape[0]] = f.live(at) / f.rate
+			k := kind{&f.shape[0], f.holds}
+			if _, ok := perRequest[k]; !ok {
+				perRequest[k] = f.live(at) / f.rate
 			}
 			for _, l := range f.links {
-				load[l] += f.rate * perRequest[&f.shape[0]] * f.meanSize()
+				load[l] += f.rate * perRequest[k] * f.meanSize()
 			}
 		}
 		for l := range load {
