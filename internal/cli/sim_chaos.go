@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -56,7 +57,11 @@ func (f *chaosFlags) run(cmd *cobra.Command, first uint64, asJSON bool) error {
 	}
 	verdict := chaosVerdict(&summary, f.seeds)
 	if asJSON {
-		return errors.Join(json.NewEncoder(out).Encode(summary), out.Flush(), verdict)
+		whole := struct {
+			chaos.Summary
+			Unmet chaos.Unmet `json:"neverTogether"`
+		}{summary, summary.Meetings.Unmet()}
+		return errors.Join(json.NewEncoder(out).Encode(whole), out.Flush(), verdict)
 	}
 	printChaos(out, &summary)
 	if verdict == nil {
@@ -86,7 +91,23 @@ func printChaos(w io.Writer, s *chaos.Summary) {
 		}
 	}
 	_ = table.Flush() // The writer keeps the error.
+	if s.Seeds >= chaos.EnoughSeeds {
+		printUnmet(w, s.Meetings.Unmet())
+	}
 	for _, o := range s.Failures {
 		fmt.Fprintf(w, "FAIL seed %d: %v\n", o.Seed, o.Violation)
+	}
+}
+
+func printUnmet(w io.Writer, u chaos.Unmet) {
+	const most = 20
+	fmt.Fprintf(w, "\nOf plan changes, commands and faults, %d of %d pairs and %s of %s triples never occurred together.\n",
+		len(u.Pairs), u.OfPairs, report.Count(len(u.Triples)), report.Count(u.OfTriples))
+	all := slices.Concat(u.Pairs, u.Triples)
+	for _, combination := range all[:min(len(all), most)] {
+		fmt.Fprintf(w, "  %s\n", combination)
+	}
+	if len(all) > most {
+		fmt.Fprintln(w, "  --json lists the rest.")
 	}
 }

@@ -18,7 +18,7 @@ import (
 // Sound clocks are a little wrong, and their errors may change at any time.
 const (
 	maxSkew  = 50 * time.Millisecond // of a wall clock, either way
-	maxDrift = 100                   // of a monotonic clock, in parts a million
+	maxDrift = 500                   // of a monotonic clock, in parts a million
 )
 
 // mayStepClock allows a wall clock that is worse than that on one node at a time, while the
@@ -195,7 +195,7 @@ func lonely(p *plan.Plan) bool {
 //     admitted but what is kept.
 //   - They retire only an edge that holds no quota, fenced or not, and no replica.
 //   - Before refounding, they have powered off every machine that was replaced. Such a machine boots
-//     again only if it holds and founds no replica (refounding.go).
+//     again only if it holds no replica (refounding.go).
 //   - They refound only a steward of whose voters, as its furthest survivor knows them, no more than
 //     this many still have their data.
 func survivorsAllowed(voters int) int { return (voters - 1) / 2 }

@@ -31,6 +31,7 @@ type Outcome struct {
 	Violation *check.Violation `json:"violation,omitempty"`
 	Digest    uint64           `json:"digest"`
 	Counts    Counts           `json:"-"`
+	Meetings  *Meetings        `json:"-"`
 }
 
 // trial is one seed's run.
@@ -50,6 +51,9 @@ type trial struct {
 	brisk    bool    // faults are mostly short
 	calm     bool    // the faults are over
 	quiet    bool    // so is the load
+
+	moving     bool // edges are being moved as planned, which must need no operator
+	happenings happenings
 
 	calmAt     time.Duration
 	proposed   plan.Rank // the highest that an operator has sent
@@ -82,7 +86,10 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
 		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{},
 	}
-	t.focus = pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, members, members, refoundings, refoundings, refoundings, refoundings)
+	t.focus = pick(r, 0, 0, 0, 0, 0, disks, disks, clones, clones, clocks, members, members, refoundings, refoundings, refoundings, medleys, medleys, medleys, medleys)
+	if t.chance(0.01) {
+		t.focus = vigil
+	}
 	t.features = t.drawFeatures()
 	t.trusting = pick(t.rand, 0, 0, 0.5, 1, 1)
 	t.Cluster = rig.New(t.drawTopology(), world.Config{
@@ -100,20 +107,28 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	}
 	violation := t.Play(t.script)
 	t.tally()
-	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts}
+	if isOpen(violation) {
+		violation = nil
+	}
+	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts, Meetings: &t.happenings.met}
 }
 
 func (t *trial) script() {
 	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: t.millis(1, 3, 3, 10, 30)}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
-	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6) || t.focus == refoundings
+	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6) || t.oneEdge()
 	t.lonely = lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
+	if t.focus == vigil {
+		t.keepVigil()
+		t.heal()
+		return
+	}
 	t.startClients()
 
 	length := t.between(4*time.Second, 20*time.Second)
-	if t.focus != 0 {
+	if t.focus != 0 && t.focus != medleys {
 		length /= 2
 	}
 	if t.chance(0.03) {
@@ -131,7 +146,7 @@ func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
 		t.nodes[m.ID].asMade = t.imageOf(m)
 		t.states[m] = t.nodes[m.ID]
 		m.Clock.Skew = t.drawSkew()
-		m.Clock.Drift = t.rand.Int64N(2*maxDrift+1) - maxDrift
+		m.Clock.Drift = pick(t.rand, -maxDrift, maxDrift, t.rand.Int64N(2*maxDrift+1)-maxDrift, t.rand.Int64N(201)-100)
 		t.After(world.Span{Max: within}.Draw(t.rand), func() { t.Start(m.ID) })
 	}
 }
@@ -141,6 +156,7 @@ func (t *trial) watch(m *world.Machine) {
 	if len(t.Plan().Nodes) > len(t.Machines) {
 		t.enrol(t.Grow(), t.spell())
 	}
+	t.watchPlan()
 	if t.Backlog() > maxBacklog || t.Steps > maxSteps {
 		t.Check.Fail(check.Storm, "%d events are waiting after %d steps", t.Backlog(), t.Steps)
 	}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/call"
@@ -37,7 +38,7 @@ func (t *trial) startClients() {
 // moveLoad makes another edge the busiest. Refoundings need one edge to meet several faults in a row,
 // and the assumptions allow most of those only if it holds no replica.
 func (t *trial) moveLoad() {
-	if t.focus != refoundings || t.calm {
+	if !t.oneEdge() || t.calm {
 		t.hot = t.anyMachine().ID
 		return
 	}
@@ -54,6 +55,11 @@ func (t *trial) send(m *world.Machine, r request) {
 				t.AskOn(m, r, nil)
 			}
 		})
+	}
+	if r.Wait > 0 && t.chance(0.3) { // Its caller loses patience, and asks again.
+		again := r
+		again.Wait = pick(t.rand, 0, r.Wait, r.Wait/10)
+		t.After(t.between(10*time.Microsecond, 20*time.Millisecond), func() { t.AskOn(m, again, nil) })
 	}
 	t.AskOn(m, r, func(a *call.Answer) {
 		switch {
@@ -74,10 +80,7 @@ func (t *trial) drawRequest(m *world.Machine) request {
 		fresh := request{Op: call.Reserve, ID: t.name("id"), Rate: t.drawRate(), TTL: t.drawTTL()}
 		t.drawRoute(edge, &fresh)
 		t.adorn(edge, &fresh)
-		if len(n.recent) == remembered {
-			n.recent = n.recent[1:]
-		}
-		n.recent = append(n.recent, fresh)
+		n.remember(fresh)
 		if kind == 0 { // a Release that overtakes its Reserve
 			return request{Op: call.Release, ID: fresh.ID}
 		}
@@ -112,6 +115,13 @@ func (t *trial) drawRequest(m *world.Machine) request {
 	return change
 }
 
+func (n *machineState) remember(r request) {
+	if len(n.recent) == remembered {
+		n.recent = n.recent[1:]
+	}
+	n.recent = append(n.recent, r)
+}
+
 func (t *trial) drawRate() unit.Kbps {
 	return pick[unit.Kbps](t.rand, 1, 2, 5, 8, 8, 12, 25, 35)*unit.Mbps/t.share + unit.Kbps(t.rand.IntN(2)*t.rand.IntN(1000))
 }
@@ -143,6 +153,18 @@ func (t *trial) admitLittle(edge unit.NodeID) {
 	r := request{Op: call.Reserve, ID: t.name("id"), Rate: 1, TTL: t.drawTTL()}
 	t.drawRoute(edge, &r)
 	t.Ask(edge, r, nil)
+}
+
+// admitOnEachLink gives an edge a lasting reservation with each of its stewards alone.
+func (t *trial) admitOnEachLink(m *world.Machine) {
+	p := t.Plan()
+	for _, l := range p.Links {
+		if slices.Contains(l.Sharers, m.ID) {
+			r := request{Op: call.Reserve, ID: t.name("id"), Links: []string{l.Name}, Rate: 1, TTL: p.MaxTTL}
+			t.states[m].remember(r)
+			t.AskOn(m, r, nil)
+		}
+	}
 }
 
 // audit reads back what a machine was last asked for, as its clients would after a fault.

@@ -50,6 +50,7 @@ func (t *trial) drawStep() time.Duration {
 
 func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
 	t.Logf("n%d has its wall clock off by %v", m.ID, step)
+	t.saw(clockWrong)
 	m.Clock.Slew(0)
 	m.Clock.Step, t.nodes[m.ID].stepped = step, true
 	t.later(d, func() {
@@ -58,6 +59,22 @@ func (t *trial) setStep(m *world.Machine, step, d time.Duration) {
 			m.Clock.Step = 0
 		}
 	})
+}
+
+// shiftClock restarts a process within one boot, but with another zero of the monotonic clock.
+func (t *trial) shiftClock() bool {
+	m, by := t.victim(), t.between(100*time.Millisecond, pick(t.rand, 10*time.Second, 24*time.Hour))
+	if !m.Up() {
+		return false
+	}
+	t.end(m, false)
+	by = pick(t.rand, by, by, -by)
+	t.Logf("n%d has its monotonic clock shifted by %v", m.ID, by)
+	t.saw(clockWrong)
+	m.ShiftClock(by)
+	t.states[m].blindness = blindness{}
+	t.startAfter(m, t.moment())
+	return true
 }
 
 // chronySlew is the fastest that chrony slews a clock by default, in parts a million.
@@ -75,7 +92,7 @@ func (t *trial) slewClock() bool {
 	m.Clock.Step++ // The fault has begun, though the clock has yet to show it.
 	t.nodes[m.ID].stepped = true
 	if t.chance(0.4) {
-		t.later(t.spell(), t.Isolate([]unit.NodeID{m.ID}))
+		t.later(t.spell(), t.isolate(m.ID))
 	}
 	back := pick(t.rand, 0, -rate)
 	t.later(d, func() {

@@ -84,6 +84,7 @@ func (t *trial) replace(old *world.Machine, im *image) bool {
 		lost = t.touchedBy(old, im)
 	}
 	m := t.Replace(old.ID)
+	t.saw(machineReplaced)
 	n := &machineState{recent: slices.Clone(was.recent), cursor: was.cursor, diskState: was.diskState}
 	n.stepped, n.suspended = was.stepped, was.suspended
 	n.images, n.cloned = slices.Clone(n.images), true

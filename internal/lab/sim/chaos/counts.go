@@ -21,6 +21,8 @@ const (
 	retirements = "edges retired"
 	fencesEnded = "fences ended"
 	forfeits    = "quotas forfeited"
+	movedInTurn = "edges moved in turn"
+	vigils      = "edges left alone for many minutes"
 	regionBack  = faultPrefix + "region put back"
 	proofPrefix = "starts with proof: "
 )
@@ -52,15 +54,16 @@ func (t *trial) tally() {
 		"answers after a wait":        seen.Waits,
 		"moves off a cut link":        seen.Moves,
 		"events read":                 seen.Events,
+		"restored and compared":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils} {
 		t.counts[name] += 0
 	}
 	for proof := range recovery.TrustedDisk + 1 {
 		t.counts[proofPrefix+proof.String()] += 0
 	}
-	for _, f := range faults {
+	for _, f := range slices.Concat(faults, medleyChanges, medleyCommands, medleyBlows) {
 		t.counts[faultPrefix+f.name] += 0
 	}
 }

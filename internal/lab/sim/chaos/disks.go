@@ -93,6 +93,7 @@ func (t *trial) imageOf(m *world.Machine) *image {
 func (t *trial) breakDisk(h world.Health) bool {
 	m := t.victim()
 	t.Logf("n%d has a disk that saves nothing", m.ID)
+	t.saw(diskStalled)
 	m.Disk.SetHealth(h)
 	t.later(t.spell(), func() {
 		t.Logf("n%d has a sound disk", m.ID)
@@ -205,7 +206,7 @@ func (t *trial) putBack(m *world.Machine, im *image, down time.Duration) bool {
 func (t *trial) zeroTail() bool {
 	m, unheard := t.target(), t.between(10*time.Millisecond, time.Second)
 	if t.chance(0.6) {
-		t.later(unheard+pick(t.rand, 0, t.spell()), t.Isolate([]unit.NodeID{m.ID}))
+		t.later(unheard+pick(t.rand, 0, t.spell()), t.isolate(m.ID))
 	}
 	t.later(unheard, func() {
 		logs := append(slices.DeleteFunc(m.Disk.Logs(), func(l disk.LogID) bool { return l.Kind != disk.Replica }), edgeLog, edgeLog)
@@ -251,6 +252,8 @@ func (t *trial) replaceDeadDisk() bool {
 // lose notes that logs of a machine that is down are gone, or as in an image that it will take for current.
 func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.lostData = true
+	t.sawIf(inPlace == nil, diskLost)
+	t.sawIf(inPlace != nil, diskPutBack)
 	if slices.Contains(logs, disk.LogID{Kind: disk.Plan}) {
 		t.nodes[m.ID].plan = plan.Rank{}
 		t.LostPlan(m) // The boot mark proves nothing without the plan, but the other two proofs stand.

@@ -13,7 +13,7 @@ func (t *trial) anyMachine() *world.Machine { return pick(t.rand, t.Machines...)
 
 // target is the edge that is busiest now, as often as not.
 func (t *trial) target() *world.Machine {
-	if t.focus == refoundings && t.chance(0.7) { // The other edges must mostly stay out of doubt.
+	if t.oneEdge() && t.chance(0.7) { // The other edges must mostly stay out of doubt.
 		return t.Machines[t.hot]
 	}
 	return pick(t.rand, t.Machines[t.hot], t.anyMachine())
@@ -21,7 +21,7 @@ func (t *trial) target() *world.Machine {
 
 // victim is a target, or else a machine that leads a steward.
 func (t *trial) victim() *world.Machine {
-	if t.chance(0.35) && t.focus != refoundings {
+	if t.chance(0.35) && !t.oneEdge() {
 		if id, _, ok := t.Leader(t.anySteward()); ok {
 			return t.Machines[id]
 		}
@@ -66,7 +66,7 @@ func (t *trial) partition() bool {
 		t.later(t.spell(), t.Cut(side, other))
 		t.later(t.spell(), t.Cut(other, side))
 	} else {
-		t.later(t.spell(), t.Isolate(side))
+		t.later(t.spell(), t.isolate(side...))
 	}
 	return len(t.Machines) > 1
 }
@@ -88,6 +88,7 @@ func (t *trial) pauseFor(m *world.Machine, d time.Duration) bool {
 		return false
 	}
 	m.Pause()
+	t.saw(paused)
 	t.resumeAfter(m, d)
 	return true
 }
@@ -163,7 +164,9 @@ func (t *trial) end(m *world.Machine, reboot bool) {
 		t.counts[tornFrames] += uint64(unsynced - kept)
 		return kept
 	}
+	t.sawIf(wasUp && !reboot, crashed)
 	if reboot {
+		t.saw(powerLost)
 		m.Crash(keep)
 	} else if m.KillKeeping(keep); wasUp {
 		m.HangUp()
@@ -200,6 +203,7 @@ func (t *trial) stopThen(m *world.Machine, then func()) bool {
 	if !m.Up() || m.Stopping() || m.Replaced() {
 		return false
 	}
+	t.saw(stoppedCleanly)
 	m.Stop(func() {
 		if t.calm {
 			t.Start(m.ID)

@@ -31,7 +31,7 @@ func (t *trial) drawFeatures() (f features) {
 			f |= one
 		}
 	}
-	if t.focus == refoundings && t.chance(0.3) {
+	if t.oneEdge() && t.chance(0.3) {
 		f |= classes
 	}
 	return f
@@ -75,7 +75,7 @@ func (t *trial) adorn(edge unit.NodeID, r *request) {
 			r.Group, r.LeaveGroup = "", true
 		}
 	}
-	if t.uses(classes) && r.Op == call.Reserve {
+	if len(t.Plan().Classes) > 0 && r.Op == call.Reserve {
 		r.Class = pick(t.rand, "", "tv", "call", "emergency")
 	}
 	if t.uses(events) && r.Op == call.Reserve {
@@ -132,6 +132,7 @@ func (t *trial) cutFibre() bool {
 	if !t.uses(protection) {
 		return false
 	}
+	t.saw(linkDeclaredDown)
 	t.Logf("%s is cut", t.Plan().Links[link].Name)
 	t.SetLinkDown(link, true)
 	t.later(2*t.spell(), func() { t.SetLinkDown(link, false) })

@@ -44,12 +44,15 @@ func (t *trial) heal() {
 	t.every(5*poll, new(false), t.rescue)
 	t.every(5*poll, new(false), t.mendFibres)
 	t.awaitOrder()
-	if t.chance(0.15) && t.putRegionBack() {
+	if t.focus != vigil && t.chance(0.15) && t.putRegionBack() {
 		t.counts[regionBack]++
 		t.awaitOrder()
 	}
-	if t.chance(0.05) {
+	if t.focus != vigil && t.chance(0.05) {
 		t.forfeitAlone()
+	}
+	if t.chance(0.08) {
+		t.moveInTurn()
 	}
 	if t.Check.Counts.Admits < leastAdmits { // the faults left no room for the load, so it gets some now
 		t.quiet = false
@@ -102,6 +105,9 @@ func (t *trial) await(what string, lacking func() string) {
 // rescue refounds the stewards that lost a majority of their voters' data by chance.
 // One that did not must find a leader by itself.
 func (t *trial) rescue() {
+	if t.moving {
+		return
+	}
 	t.repeatRefounding()
 	for id, st := range t.Plan().Stewards {
 		s := unit.StewardID(id)

@@ -21,6 +21,7 @@ type Summary struct {
 	Seeds    uint64    `json:"seeds"`
 	Failures []Outcome `json:"failures"` // by seed
 	Counts   Counts    `json:"counts"`
+	Meetings Meetings  `json:"-"`
 }
 
 // RunMany plays seeds on every core, and calls each with their outcomes, one at a time.
@@ -52,6 +53,9 @@ func (s *Summary) Add(o Outcome) {
 	}
 	for name, n := range o.Counts {
 		s.Counts[name] += n
+	}
+	if o.Meetings != nil {
+		s.Meetings.add(o.Meetings)
 	}
 	if o.Violation != nil {
 		s.Failures = append(s.Failures, o)

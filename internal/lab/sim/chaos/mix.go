@@ -17,7 +17,12 @@ const (
 	clocks                        // steps and suspensions
 	members                       // replicas and plans
 	refoundings                   // all that may befall one edge while its steward forgets it
+	medleys                       // see medley.go
+	vigil                         // one edge is alone for many minutes, and nothing else happens
 )
+
+// oneEdge reports whether the seed keeps to one edge, which holds no replica if that can be helped.
+func (t *trial) oneEdge() bool { return t.focus == refoundings || t.focus == medleys }
 
 // fault is one kind of trouble. Its strike reports whether it found a way to happen.
 type fault struct {
@@ -78,19 +83,27 @@ var faults = append([]fault{
 	{"disk declared put back", 1, disks | members, (*trial).declarePutBack},
 	{"refounding", 1, disks | members | refoundings, (*trial).destroyAndRefound},
 	{"failover and back", 4, clones | refoundings, (*trial).failOverAndBack},
+	{"failover that fails", 3, clones | refoundings, (*trial).failOverInVain},
+	{"two runs with different witnesses", 3, clones | disks | refoundings, (*trial).splitWitnesses},
+	{"monotonic clock shifted", 2, clocks, (*trial).shiftClock},
 	{"backup that answers late", 2, disks | refoundings, (*trial).fetchLate},
 }, refoundingPlots...)
 
 // startFaults picks this run's kinds of fault, and lets them strike until the calm.
 func (t *trial) startFaults() {
 	r := t.rand
+	if t.focus == medleys {
+		t.every(700*time.Millisecond, &t.calm, t.orderImage)
+		t.After(t.between(300*time.Millisecond, 2*time.Second), t.startMedleys)
+		return
+	}
 	share, gap := pick(r, 0.15, 0.3, 0.3, 0.5, 1), t.millis(200, 500, 1000, 2000)
 	if t.focus != 0 {
 		share, gap = pick(r, 0.3, 0.5, 0.8), t.millis(60, 120, 250, 400)
 	}
-	kinds := t.focus
+	areas := t.focus
 	if t.focus == refoundings {
-		kinds = pick(r, refoundings, refoundings, refoundings, clocks, members, 0) // The plots meet the other kinds of fault too.
+		areas = pick(r, refoundings, refoundings, refoundings, clocks, members, 0) // The plots meet the other kinds of fault too.
 		share, gap = pick(r, 0.15, 0.3, 0.5), t.millis(200, 500, 1500, 4000)
 		t.After(t.between(500*time.Millisecond, 2*time.Second), func() {
 			t.every(t.millis(1000, 2000), &t.calm, func() { t.inflict(pick(r, refoundingPlots...)) })
@@ -99,7 +112,7 @@ func (t *trial) startFaults() {
 	var mix []fault
 	for len(mix) == 0 {
 		for _, f := range faults {
-			if f.focus&kinds == kinds && t.chance(share) {
+			if f.focus&areas == areas && t.chance(share) {
 				mix = append(mix, slices.Repeat([]fault{f}, f.weight)...)
 			}
 		}
@@ -108,9 +121,11 @@ func (t *trial) startFaults() {
 	t.every(gap, &t.calm, func() { t.inflict(pick(r, mix...)) })
 }
 
-func (t *trial) inflict(f fault) {
-	if f.strike(t) {
+func (t *trial) inflict(f fault) bool {
+	struck := f.strike(t)
+	if struck {
 		t.Logf("FAULT %s", f.name)
 		t.counts[faultPrefix+f.name]++
 	}
+	return struck
 }

@@ -5,34 +5,42 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
 // changePlan applies an edited topology. Sometimes a second operator races the first.
-func (t *trial) changePlan() bool {
-	proposed := false
+func (t *trial) changePlan() (proposed bool) {
 	for range pick(t.rand, 1, 1, 2) {
-		m := t.anyMachine()
-		if !m.Up() {
-			continue
-		}
-		old := t.Node(m.ID).Plan()
-		net := placement.Topology(old)
-		for range 1 + t.rand.IntN(3) {
-			t.edit(net)
-		}
-		if next, _, err := placement.Change(old, net, t.Time()); err == nil && next != old {
-			proposed = true
-			t.propose(next)
-			t.later(t.between(time.Millisecond, 5*time.Second), func() { t.propose(next) })
-		}
+		proposed = t.applyEdit(func(net *topology.Topology) {
+			for range 1 + t.rand.IntN(3) {
+				t.edit(net)
+			}
+		}) || proposed
 	}
 	return proposed
+}
+
+// applyEdit reads the topology from some node, and applies it with a change. A late copy of the command follows.
+func (t *trial) applyEdit(edit func(*topology.Topology)) bool {
+	m := t.anyMachine()
+	if !m.Up() {
+		return false
+	}
+	old := t.Node(m.ID).Plan()
+	net := placement.Topology(old)
+	edit(net)
+	next, _, err := placement.Change(old, net, t.Time())
+	if err != nil || next == old {
+		return false
+	}
+	t.propose(next)
+	t.later(t.between(time.Millisecond, 5*time.Second), func() { t.propose(next) })
+	return true
 }
 
 // propose offers a plan to every node, so to deposed leaders of the Arbiter too.
@@ -102,18 +110,25 @@ func (t *trial) holdsNothing(id unit.NodeID) bool {
 func (t *trial) endFence() (struck bool) {
 	all, keep := t.chance(0.3), t.chance(0.7)
 	for _, i := range t.rand.Perm(len(t.Machines)) {
-		id := unit.NodeID(i)
-		if struck && !all || !slices.ContainsFunc(t.Check.Edge(id).Accounts, func(a view.Account) bool { return a.Fenced }) {
-			continue
+		if !struck || all {
+			struck = t.endFenceOf(unit.NodeID(i), keep) || struck
 		}
-		struck = true
-		t.EndFences(id, keep, func(err error) {
-			if err == nil {
-				t.counts[fencesEnded]++
-			}
-		})
 	}
 	return struck
+}
+
+func (t *trial) endFenceOf(id unit.NodeID, keep bool) bool {
+	if !t.ShowsFence(id) {
+		return false
+	}
+	t.EndFences(id, keep, func(err error) {
+		if err == nil {
+			t.counts[fencesEnded]++
+			t.sawIf(keep, restoredKept)
+			t.sawIf(!keep, restoredDropped)
+		}
+	})
+	return true
 }
 
 // forfeit cuts an edge's power, and has its quota freed once the stewards have missed it.
@@ -124,10 +139,15 @@ func (t *trial) forfeit() bool {
 	}
 	t.end(m, true)
 	for at := time.Second; at < dark; at += time.Second {
-		t.later(at, func() { t.Forfeit(m.ID, func() { t.counts[forfeits]++ }) })
+		t.later(at, func() { t.Forfeit(m.ID, t.forfeited) })
 	}
 	t.startAfter(m, dark+t.moment())
 	return true
+}
+
+func (t *trial) forfeited() {
+	t.counts[forfeits]++
+	t.saw(deadEdgeFreed)
 }
 
 // forfeitAlone is forfeit in a cluster that is in order. Among other faults, an edge seldom stays dark for long enough.
@@ -139,7 +159,7 @@ func (t *trial) forfeitAlone() {
 	}
 	m.PowerOff()
 	t.Run(2500 * time.Millisecond)
-	t.Forfeit(m.ID, func() { t.counts[forfeits]++ })
+	t.Forfeit(m.ID, t.forfeited)
 	t.Run(t.moment())
 	t.StartOn(m)
 	t.awaitOrder()
@@ -152,9 +172,11 @@ func (t *trial) vouchForDisks() bool {
 		m.Do(func() {
 			if t.mayVouchFor(m) {
 				if stewards := rig.NodeOn(m).VouchForReplicas(); len(stewards) > 0 {
+					t.saw(diskVouchedFor)
 					t.Logf("an operator vouches for the replicas of %v on %v", stewards, m)
 				}
 				if t.nodes[m.ID].losses == 0 && rig.NodeOn(m).VouchForEdge() {
+					t.saw(diskVouchedFor)
 					t.Logf("an operator vouches for the edge on %v", m)
 				}
 			}
@@ -171,6 +193,7 @@ func (t *trial) declarePutBack() bool {
 			t.Logf("an operator declares that the disk of %v was put back", m)
 			t.lose(m, slices.DeleteFunc(m.Disk.Logs(), func(l disk.LogID) bool { return l.Kind != disk.Replica }), nil)
 			t.Check.Excuse(m.ID)
+			t.saw(putBackDeclared)
 			rig.NodeOn(m).DeclarePutBack()
 		}
 	})

@@ -24,6 +24,7 @@ func (t *trial) crashUnsynced() bool {
 		return false
 	}
 	t.Logf("n%d has a disk that saves nothing", m.ID)
+	t.saw(diskStalled)
 	m.Disk.SetHealth(world.Full)
 	if t.chance(0.5) { // which leaves it with slack to hand back
 		for _, r := range t.nodes[m.ID].recent {
@@ -54,7 +55,7 @@ func (t *trial) outliveRun() bool {
 	t.After(window, func() { *lag = 0 })
 	t.later(window, func() {
 		if sequel == 0 {
-			t.later(away, t.Isolate([]unit.NodeID{m.ID}))
+			t.later(away, t.isolate(m.ID))
 		} else if t.takeDown(m, away); sequel <= 2 && t.mayLoseDisks(m) {
 			t.wipeDisk(m)
 		}
@@ -191,4 +192,56 @@ func (t *trial) undoUnheard() bool {
 		}
 	})
 	return true
+}
+
+// splitWitnesses starts an edge twice from one closed disk. The first run reaches only some of its witnesses
+// while its clients release what they had, and the second reaches only the others.
+func (t *trial) splitWitnesses() bool {
+	m := t.target()
+	t.admitOnEachLink(m)
+	return t.stopThen(m, func() {
+		im := t.imageOf(m)
+		first, second := t.divideWitnesses(m.ID)
+		runs := t.between(500*time.Millisecond, 1200*time.Millisecond)
+		t.saw(partitioned)
+		m.Shuns = second
+		t.startAfter(m, t.moment())
+		t.later(runs-50*time.Millisecond, func() {
+			for _, r := range t.states[m].recent {
+				t.AskOn(m, request{Op: call.Release, ID: r.ID}, nil)
+			}
+		})
+		t.later(runs, func() {
+			if !m.Replaced() && t.rollBackTo(m, im, t.moment()) {
+				m.Shuns = first
+				t.later(900*time.Millisecond, func() { t.audit(m) })
+			}
+		})
+		t.After(runs+t.between(time.Second, 2*time.Second), func() { m.Shuns = nil })
+	})
+}
+
+// divideWitnesses splits the other nodes in two, so that each side has one of an edge's backups and, if it can, some of its stewards.
+func (t *trial) divideWitnesses(id unit.NodeID) (first, second []unit.NodeID) {
+	p, side := t.Plan(), map[unit.NodeID]int{}
+	for _, other := range t.Others(id) {
+		side[other] = t.rand.IntN(2)
+	}
+	next := t.rand.IntN(2)
+	for s := range unit.StewardID(len(p.Stewards)) {
+		if leader, _, led := t.Leader(s); led && t.serves(s, id) {
+			side[leader], next = next, 1-next
+		}
+	}
+	if backups := p.Nodes[id].Backups; len(backups) == 2 && side[backups[0]] == side[backups[1]] {
+		side[pick(t.rand, backups...)] ^= 1
+	}
+	for _, other := range t.Others(id) {
+		if side[other] == 0 {
+			first = append(first, other)
+		} else {
+			second = append(second, other)
+		}
+	}
+	return first, second
 }

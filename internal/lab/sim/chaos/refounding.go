@@ -38,8 +38,7 @@ func (t *trial) refoundBehindItsBack() bool {
 func (t *trial) refoundStewardsOf(id unit.NodeID) (struck bool) {
 	p, all := t.Plan(), t.chance(0.7)
 	for _, s := range t.rand.Perm(len(p.Stewards)) {
-		serves := func(l plan.Link) bool { return int(l.Steward) == s && slices.Contains(l.Sharers, id) }
-		if (all || !struck) && slices.ContainsFunc(p.Links, serves) {
+		if (all || !struck) && t.serves(unit.StewardID(s), id) {
 			struck = t.refoundAfter(unit.StewardID(s), true) || struck
 		}
 	}
@@ -49,6 +48,10 @@ func (t *trial) refoundStewardsOf(id unit.NodeID) (struck bool) {
 		}
 	}
 	return struck
+}
+
+func (t *trial) serves(s unit.StewardID, id unit.NodeID) bool {
+	return slices.ContainsFunc(t.Plan().Links, func(l plan.Link) bool { return l.Steward == s && slices.Contains(l.Sharers, id) })
 }
 
 // keepAcrossRefounding has an edge's stewards refounded while it is told to keep its restored reservations.
@@ -67,7 +70,7 @@ func (t *trial) keepAcrossRefounding() bool {
 		}
 		if t.chance(0.5) {
 			t.refoundStewardsOf(m.ID)
-			t.EndFences(m.ID, true, func(error) {})
+			t.endFenceOf(m.ID, true)
 		} else {
 			t.EndFences(m.ID, true, func(error) {
 				t.later(t.between(time.Millisecond, 50*time.Millisecond), func() { t.refoundStewardsOf(m.ID) })
@@ -123,7 +126,7 @@ func (t *trial) destroy(s unit.StewardID, onlyReplicas bool) bool {
 // refound first powers off every machine that another has replaced, as the operator must attest.
 func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
 	for _, old := range t.Originals {
-		if old.PowerOff(); t.focus == refoundings && t.chance(0.5) {
+		if old.PowerOff(); t.chance(0.5) {
 			t.later(t.moment(), func() { t.revive(old) })
 		}
 	}
@@ -138,6 +141,9 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	}
 	t.After(t.millis(100, 500), func() { t.keepRefounding(s, generation) })
 	down := slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return t.Machines[id].Running() && !t.Machines[id].Unplugged })
+	if !t.calm && t.chance(0.1) && !slices.Contains(down, t.hot) { // The operator reaches no other.
+		down = t.Others(t.hot)
+	}
 	next, err := placement.Refound(p, s, down, t.Time())
 	switch {
 	case err != nil:
@@ -151,10 +157,9 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 }
 
 // revive boots a machine that was replaced and powered off, as if nobody had removed its service.
-// One that holds or would found a replica is left off, since that replica would have gone back.
+// One that holds a replica is left off, since that replica would have gone back.
 func (t *trial) revive(old *world.Machine) {
-	founds := slices.ContainsFunc(t.Plan().Stewards, func(s plan.Steward) bool { return slices.Contains(s.Founders, old.ID) })
-	if !old.Booted() && !founds && !t.isMember(old.ID) && len(replicasIn(old.Disk.Logs())) == 0 {
+	if !old.Booted() && len(replicasIn(old.Disk.Logs())) == 0 {
 		t.counts[revivals]++
 		t.StartOn(old)
 	}

@@ -22,21 +22,32 @@ func (t *trial) drawTopology() *topology.Topology {
 	}
 	regions := pick(r, 1, 1, 2, 3, 3, 4)
 	edges := pick(r, 1, 2, 3, 3, 3, 4, 4, 5, 5, 5, 6, 6, 6, 7, 8, 9+r.IntN(4))
-	if t.focus == refoundings && t.chance(0.7) { // Some edges are then no steward's members, and a reservation outlasts the refounding.
-		edges, net.MaxTTL = 6+r.IntN(3), 5*time.Second
+	if t.focus == vigil {
+		edges, net.MaxTTL, net.Lease = 3, vigilTerm, vigilTerm
+	}
+	if t.oneEdge() && t.chance(0.7) { // Some edges are then no steward's members, and a reservation outlasts the refounding.
+		edges, net.MaxTTL = 6+r.IntN(3), t.millis(5000, 5000, 10_000)
 	}
 	for range edges {
 		t.addEdge(net, fmt.Sprint("r", r.IntN(regions)))
 	}
-	if regions > 1 && t.chance(0.5) { // a link that one region has to itself, and so a steward of its own
-		own, region := t.addLink(net), net.Edges[0].Region
-		for _, e := range net.Edges {
-			if e.Region == region {
-				e.Paths[0].Links = append(e.Paths[0].Links, own)
-			}
+	if regions > 1 && (t.chance(0.5) || t.oneEdge()) {
+		t.addRegionalLink(net, net.Edges[0].Region)
+		if last := net.Edges[len(net.Edges)-1].Region; last != net.Edges[0].Region && t.oneEdge() {
+			t.addRegionalLink(net, last)
 		}
 	}
 	return net
+}
+
+// addRegionalLink adds a link that one region has to itself, and so a steward of its own.
+func (t *trial) addRegionalLink(net *topology.Topology, region string) {
+	own := t.addLink(net)
+	for _, e := range net.Edges {
+		if e.Region == region {
+			e.Paths[0].Links = append(e.Paths[0].Links, own)
+		}
+	}
 }
 
 func (t *trial) drawTerm() time.Duration {
@@ -133,20 +144,30 @@ func (t *trial) edit(net *topology.Topology) {
 			net.Edges = slices.Delete(net.Edges, edge, edge+1)
 		}
 	case 9:
-		net.MaxTTL, net.Lease = t.drawTerm(), t.drawTerm()
+		t.changeTerms(net)
 	case 10:
 		t.bringBack(net)
 	case 12:
-		if len(net.Classes) > 0 {
-			net.Classes = append(slices.Clone(net.Classes[:2]), plan.Class{Name: "tv", UpTo: t.drawLastShare()})
-		} else {
-			net.Classes = []plan.Class{{Name: "emergency", UpTo: plan.Whole}, {Name: "call", UpTo: plan.Whole}, {Name: "tv", UpTo: t.drawLastShare()}}
-		}
+		t.changeLimits(net)
 	case 11:
 		if l := &net.Links[link]; l.Was == "" {
 			l.ID, l.Was = t.name("link"), l.ID
 		}
 	}
+}
+
+func (t *trial) changeTerms(net *topology.Topology) {
+	net.MaxTTL, net.Lease = t.drawTerm(), t.drawTerm()
+}
+
+// changeLimits adds, moves or removes the limit of the last class.
+func (t *trial) changeLimits(net *topology.Topology) {
+	if len(net.Classes) == 0 {
+		net.Classes = []plan.Class{{Name: "emergency", UpTo: plan.Whole}, {Name: "call", UpTo: plan.Whole}, {Name: "tv", UpTo: t.drawLastShare()}}
+		return
+	}
+	net.Classes = slices.Clone(net.Classes)
+	net.Classes[2].UpTo = pick(t.rand, t.drawLastShare(), t.drawLastShare(), net.Classes[1].UpTo)
 }
 
 // bringBack puts a removed link or edge into the topology again.

@@ -64,6 +64,9 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 	case o.Op != call.Reserve:
 	case a.Reason != call.CatchingUp:
 		c.denied(o, o.about, "is rejected when repeated")
+		for _, earlier := range o.about.open {
+			earlier.refused = earlier.refused || earlier.ticket < o.ticket && earlier.process == o.process
+		}
 	case !o.unsure:
 		c.missing(o, o.about, "is rejected when repeated")
 	}
@@ -76,6 +79,9 @@ func (c *Checker) doubted(o *op, a *call.Answer) {
 		return
 	}
 	c.Counts.Doubts++
+	if o.Op == call.Get {
+		c.checkNotRestored(o, r)
+	}
 	if !o.unsure {
 		c.missing(o, r, "is in doubt")
 	}
@@ -125,7 +131,9 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 	switch o.Op {
 	case call.Release:
 		c.Counts.Releases++
-		r.released = true
+		if !r.released {
+			r.released, r.changed = true, o.process.stamp()
+		}
 		r.end(o)
 		return
 	case call.Extend:
@@ -199,19 +207,23 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) bool {
 	case !got.Unconfirmed && o.at.Sub(got.Expires) > Allowance+o.blind:
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
 	case got.Unconfirmed && (!known || r.claim == nil && r.reused):
-		// It may be one that was restored, which the record of its own incarnation counts.
+		c.checkRestored(o, r, got) // It may be one that was restored, which the record of its own incarnation counts.
 	case r.claim != nil && r.claim.latest > o.order:
 		return true // A later answer has overtaken it.
 	case !known && (r.tornDown || len(r.namesakes()) > 0 && (r.renewed || r.in.kept)):
 		c.takeOver(o, r, got)
 	case !known && !r.mayBe(call.Reserve, o.order+1):
 		c.Fail(StaleDisk, "n%d vouches for %s, which it knows only from an earlier incarnation", o.edge.id, r.id)
+	case r.claim == nil && r.mayBe(call.Reserve, anyTurn) && !slices.ContainsFunc(r.open, (*op).mayAdmit):
+		c.Fail(RepeatDiffers, "n%d admits %s after it has rejected a repeat", o.edge.id, r.id)
 	default:
 		c.restate(o, r, got)
 		return true
 	}
 	return false
 }
+
+func (o *op) mayAdmit() bool { return o.Op == call.Reserve && !o.refused }
 
 // takeOver records a reservation that an incarnation has made its own, on the terms that it states.
 func (c *Checker) takeOver(o *op, r *reservation, got *call.Reservation) {
@@ -331,6 +343,9 @@ func (c *Checker) record(o *op, r *reservation, route []unit.LinkID, got *call.R
 		c.dropKept(r)
 	}
 	k := r.claim
+	if got.Expires != k.expires || got.Rate != k.rate || got.Group != k.group {
+		r.changed = o.process.stamp()
+	}
 	if got.Expires != k.expires {
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}

@@ -95,19 +95,28 @@ func (c *Checker) count(e *edge, k *claim, now charge) {
 		if group := k.counted.group; group != "" {
 			c.regroup(s, group, slices.DeleteFunc(s.groups[group].members, func(other *claim) bool { return other == k }))
 		} else {
-			s.live.add(c.loadOf(&k.counted), -1)
+			s.live.add(k.load, -1)
+			delete(s.claims, k)
 		}
 	}
-	k.counted = now
+	k.counted, k.load = now, c.loadOf(&now)
 	for _, l := range now.route {
 		s := c.links[l].stake(e.id)
 		if now.group != "" {
 			c.regroup(s, now.group, append(s.groups[now.group].members, k))
 		} else {
-			s.live.add(c.loadOf(&now), 1)
+			s.join(k)
 		}
-		c.links[l].changed = true
+		s.reach, s.changed, c.links[l].changed = max(s.reach, k.expires), true, true
 	}
+}
+
+func (s *stake) join(k *claim) {
+	if s.claims == nil {
+		s.claims = map[*claim]struct{}{}
+	}
+	s.claims[k] = struct{}{}
+	s.live.add(k.load, 1)
 }
 
 // stream is the members of one group that cross one link.
@@ -119,7 +128,7 @@ type stream struct {
 func (c *Checker) regroup(s *stake, group string, members []*claim) {
 	now := stream{members: members}
 	for _, k := range members {
-		for class, rate := range c.loadOf(&k.counted) {
+		for class, rate := range k.load {
 			now.load[class] = max(now.load[class], rate)
 		}
 	}
@@ -131,10 +140,14 @@ func (c *Checker) regroup(s *stake, group string, members []*claim) {
 	s.groups[group] = now
 }
 
-// loadOf goes by the classes of the first plan. The checker does not follow changes to that list.
+// loadOf counts a reservation with no class as the last of any classes that a plan may come to have.
+// The checker does not follow other changes to their list.
 func (c *Checker) loadOf(ch *charge) (l load) {
-	place, _ := c.founding.ClassNamed(ch.class)
-	for class := range max(place, 0) + 1 {
+	place, known := c.plan.ClassNamed(ch.class)
+	if !known || ch.class == "" {
+		place = len(l) - 1
+	}
+	for class := range place + 1 {
 		l[class] = ch.rate
 	}
 	return l

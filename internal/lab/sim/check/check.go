@@ -34,6 +34,7 @@ type Counts struct {
 	Admits, Rejects, Repeats, Releases, Extends, Modifies, Reads, Doubts uint64
 	Transfers, Reclaims, Fences, Drains                                  uint64
 	Renewed, Kept                                                        uint64 // restored reservations that became ordinary
+	Restored                                                             uint64 // readings of restored reservations that were held against the log that they came from
 	Joins, Fallbacks, Waits, Moves, Events                               uint64
 }
 
@@ -48,13 +49,14 @@ type Checker struct {
 
 	world     *world.World
 	violation *Violation
-	founding  *plan.Plan
 	plan      *plan.Plan // the newest that any node has adopted
 	ops       []*op      // by ticket; nil once answered or abandoned
 	edges     []*edge
 	links     []*link
 	linkIDs   map[string]unit.LinkID // by every name that a link has had
 	stewards  []*steward
+	committed map[unit.LinkID]bool // the limits that a committed ledger has had
+	dormant   map[*world.Machine]*process
 }
 
 // edge is what the checker knows of one node.
@@ -62,6 +64,7 @@ type edge struct {
 	id           unit.NodeID
 	processes    []*process // more than one while a clone runs beside its original
 	incarnations []*incarnation
+	lives        []*life
 	routes       map[string][][]unit.LinkID // by path: every route that a plan has given it, protection included
 	streams      map[uint64]*eventRecord
 	closed       map[unit.RunID]*incarnation // the runs that have begun a clean stop
@@ -76,21 +79,23 @@ type edge struct {
 
 // process is what the checker knows of one running process.
 type process struct {
-	edge        *edge
-	machine     *world.Machine
-	incarnation *incarnation // the last in which it could show reservations, or else its edge's latest
-	node        Node
-	plans       []*plan.Plan // all that it has been seen with, in order
-	view        view.Edge
-	began       unit.Time
-	applied     map[unit.StewardID]position
-	listing     *listing
-	answered    turn // the latest that has had an answer which rests on the log
+	edge         *edge
+	machine      *world.Machine
+	incarnation  *incarnation // the last in which it could show reservations, or else its edge's latest
+	node         Node
+	plans        []*plan.Plan // all that it has been seen with, in order
+	view         view.Edge
+	began        unit.Time
+	applied      map[unit.StewardID]position
+	listing      *listing
+	answered     turn // the latest that has had an answer which rests on the log
+	life         *life
+	acknowledged *unit.Time // see stamp
 }
 
 // New returns a checker for a cluster founded with p.
 func New(w *world.World, p *plan.Plan) *Checker {
-	c := &Checker{world: w, founding: p, linkIDs: map[string]unit.LinkID{}}
+	c := &Checker{world: w, linkIDs: map[string]unit.LinkID{}, committed: map[unit.LinkID]bool{}, dormant: map[*world.Machine]*process{}}
 	c.adopt(p)
 	return c
 }
@@ -152,6 +157,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	}
 	c.follow(p)
 	p.incarnation.seen(c.world.Time())
+	p.age()
 	return p
 }
 
@@ -170,15 +176,11 @@ func (c *Checker) Stepped(m *world.Machine, n Node) {
 	if p.at(recovery.Closed) {
 		p.edge.closed[p.view.Saved.Run] = p.incarnation
 	}
-	c.readSlack(p)
 	for _, s := range n.Hosted() {
 		c.readLedger(p, n, s)
 	}
-	for _, l := range c.links {
-		if l.changed {
-			c.checkLink(l)
-		}
-	}
+	c.readSlack(p)
+	c.checkLinks()
 }
 
 // MidStep reads a process's committed ledgers in the course of a step. By its end a replica may have
@@ -197,7 +199,7 @@ func (c *Checker) Crashed(m *world.Machine) {
 	p := c.process(m)
 	p.edge.crashes++
 	p.view = view.Edge{}
-	c.readSlack(p)
+	c.dropHands(p)
 	p.edge.processes = slices.DeleteFunc(p.edge.processes, func(other *process) bool { return other == p })
 	for t, o := range c.ops {
 		if o != nil && o.process == p {

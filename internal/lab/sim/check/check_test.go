@@ -52,7 +52,7 @@ func (h *history) commit(quotas ...unit.Kbps) {
 	h.ledger = view.Steward{Applied: h.ledger.Applied + 1, Plan: h.plan.Version}
 	for id, quota := range quotas {
 		link.Quota += quota
-		link.Holders = append(link.Holders, view.Holder{Node: unit.NodeID(id), Quota: quota})
+		link.Holders = append(link.Holders, view.Holder{Node: unit.NodeID(id), Quota: quota, Horizon: world.Origin.Add(2 * time.Minute)})
 		standing := view.Standing{Node: unit.NodeID(id), Epoch: 1, Quota: quota, Horizon: world.Origin.Add(time.Minute)}
 		if quota == 0 {
 			standing.Epoch++
@@ -144,7 +144,7 @@ func (h *history) readmitAtClone(originalGoesOn bool) {
 	h.checker.Crashed(original)
 }
 
-func (h *history) keep(kept ...call.Reservation) { h.checker.Attested(h.Machines[0], kept) }
+func (h *history) keep(kept ...call.Reservation) { h.checker.Attested(h.Machines[0], 0, kept) }
 
 // join admits a member of a group on edge 0.
 func (h *history) join(id string, rate unit.Kbps) {

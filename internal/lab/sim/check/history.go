@@ -22,19 +22,22 @@ const anyTurn = turn(1 << 62)
 // op is a request that an edge has taken.
 type op struct {
 	call.Request
+	ticket  call.Ticket
 	order   turn
 	at      unit.Time     // when it was taken
 	decided unit.Time     // no earlier than it was decided; zero while it may still be waiting
 	blind   time.Duration // see Checker.Blind
 
-	edge    *edge
-	process *process
-	in      *incarnation
-	plan    *plan.Plan    // the edge's, at the time
-	unsure  bool          // a witness may yet show the process that its disk is old
-	down    []unit.LinkID // the links that the edge knew to be down
-	about   *reservation  // nil for List and ListEvents
-	choices []choice
+	edge       *edge
+	process    *process
+	in         *incarnation
+	plan       *plan.Plan    // the edge's, at the time
+	unsure     bool          // a witness may yet show the process that its disk is old
+	restoredTo unit.Time     // the process said that its restored log reaches this time
+	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
+	down       []unit.LinkID // the links that the edge knew to be down
+	about      *reservation  // nil for List and ListEvents
+	choices    []choice
 }
 
 // choice is one way in which a Reserve or a Modify may be granted. A Modify leaves alone what is zero here.
@@ -69,6 +72,7 @@ type claim struct {
 	crashes     int // of its edge, when it was first shown
 
 	counted charge // how it now counts as live
+	load    load   // the same, by class
 }
 
 // reservation is all that is known of one id in one incarnation.
@@ -78,6 +82,8 @@ type reservation struct {
 	claim *claim
 	terms *op   // a Reserve that was answered OK
 	open  []*op // changes that may or may not have been made
+
+	changed *unit.Time // when an answer first showed it as it is, by the process's own clock
 
 	ended    *op // the first request whose answer showed that it had ended
 	released bool
@@ -98,8 +104,9 @@ func (r *reservation) mayBe(kind call.Op, before turn) bool {
 func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Ticket {
 	p, ticket := c.observe(m, n), call.Ticket(len(c.ops))
 	o := &op{
-		Request: req, order: turn(ticket), at: c.world.Time(),
+		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(),
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), unsure: p.unsure(), down: p.linksDown(),
+		restoredTo: p.view.RestoredTo,
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {

@@ -161,8 +161,8 @@ func (c *Checker) Excuse(id unit.NodeID) {
 func (c *Checker) Excused(id unit.NodeID) bool { return c.edge(id).excused }
 
 // Attested notes that an operator has ended the fences of the process's edge, and has torn down
-// all that other incarnations admitted, except what the edge lists as kept.
-func (c *Checker) Attested(m *world.Machine, kept []call.Reservation) {
+// all that the incarnations which were shown admitted, except what the edge lists as kept.
+func (c *Checker) Attested(m *world.Machine, since unit.Time, kept []call.Reservation) {
 	present := c.process(m).incarnation
 	present.kept = present.kept || len(kept) > 0
 	listed := map[string]*call.Reservation{}
@@ -177,7 +177,7 @@ func (c *Checker) Attested(m *world.Machine, kept []call.Reservation) {
 			case k != nil && got != nil && (now == nil || !now.touched && !now.renewed && len(now.open) == 0) && c.shows(k, got):
 				r.kept = true
 				delete(listed, r.id)
-			default:
+			case in.last >= since:
 				c.tearDown(r)
 			}
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // driftShare is the part of the time that a monotonic clock may gain, with room for rounding.
-const driftShare = 5000
+const driftShare = 1600
 
 // position is a point in a steward's committed history.
 type position struct {
@@ -58,9 +58,8 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 			}
 		}
 		s.at, s.view = at, v
-		for i := range v.Links {
-			c.book(&v, &v.Links[i])
-		}
+		c.book(&v)
+		c.narrow(n.Plan(), &v)
 	}
 }
 
@@ -72,7 +71,7 @@ func digest(v *view.Steward) uint64 {
 			sum = (sum ^ uint64(x) ^ sum>>31) * 0x9e3779b97f4a7c15
 		}
 	}
-	for _, l := range v.Links {
+	for _, l := range slices.Concat(v.Links, v.Limits) {
 		mix(int64(l.Link), int64(l.Capacity), int64(l.Quota), int64(l.Fenced), int64(l.Pool))
 		for _, h := range l.Holders {
 			if h.Quota != 0 {
@@ -84,31 +83,6 @@ func digest(v *view.Steward) uint64 {
 		mix(int64(s.Node), int64(s.Epoch), int64(s.Horizon), int64(s.Quota))
 	}
 	return sum
-}
-
-// book takes a link's figures from the latest ledger.
-func (c *Checker) book(v *view.Steward, books *view.Link) {
-	l := c.links[books.Link]
-	for i := range l.stakes {
-		l.stakes[i].held = 0
-	}
-	l.changed, l.pool, l.awaited = true, books.Pool, false
-	for _, h := range books.Holders {
-		if h.Unowned {
-			l.awaited = true
-		} else {
-			l.stake(h.Node).held += h.Quota
-		}
-	}
-	if books.Quota+books.Fenced > books.Capacity || l.awaited {
-		return
-	}
-	for len(l.limits) > 1 && l.limits[1].version <= v.Plan {
-		if l.limits[1].capacity < l.limits[0].capacity {
-			c.Counts.Drains++
-		}
-		l.limits = l.limits[1:]
-	}
 }
 
 // compare checks a ledger against its own earlier state.
@@ -123,7 +97,7 @@ func (c *Checker) compare(old, v *view.Steward) {
 			c.Counts.Transfers++
 		}
 		// Several entries may be applied in a step, so a grant may have come just before a lower capacity.
-		if taken := now.Quota + now.Fenced; taken > max(now.Capacity, was.Capacity, was.Quota+was.Fenced) && !c.links[now.Link].awaited && v.Plan <= old.Plan+1 {
+		if taken := now.Quota + now.Fenced; taken > max(now.Capacity, was.Capacity, was.Quota+was.Fenced) && len(old.Awaited) == 0 && v.Plan <= old.Plan+1 {
 			c.Fail(Unbalanced, "the ledger has handed out %d kbps of %s, whose capacity is %d", taken, c.plan.Links[now.Link].Name, now.Capacity)
 		}
 	}

@@ -13,7 +13,8 @@ const (
 	Overbooked    Name = "overbooked"     // live reservations exceed a link's capacity
 	OverGranted   Name = "over-granted"   // so would they, if the edges spent the quota they have
 	UnbackedQuota Name = "unbacked-quota" // an edge has more than the committed ledger gives it
-	OverLimit     Name = "over-limit"     // either holds of a class's limit on a link
+	Outlasts      Name = "outlasts"       // or may keep it for longer than the ledger will
+	OverLimit     Name = "over-limit"     // a class has, or could have, more than its limit on a link
 	Unbalanced    Name = "unbalanced"     // a ledger handed out more than the capacity, or grew while draining
 	LedgersDiffer Name = "ledgers-differ" // two replicas disagree at one index
 )
@@ -27,6 +28,7 @@ const (
 	Altered       Name = "altered"         // a reservation reads as no request made it
 	RepeatDiffers Name = "repeat-differs"  // a repeated Reserve was not answered as the first was
 	StaleDisk     Name = "stale-disk"      // an edge vouches for what it read from an old disk
+	BadMerge      Name = "bad-merge"       // a restored reservation is not as the log that it came from left it
 	NeedlessDoubt Name = "needless-doubt"  // an edge that never lost its disk acts as if it had
 	AdmittedOnCut Name = "admitted-on-cut" // an edge gave out more of a link that it knew to be down
 	BadEvents     Name = "bad-events"      // events changed, came out of order, or left out a change

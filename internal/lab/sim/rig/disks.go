@@ -1,17 +1,15 @@
 package rig
 
 import (
-	"errors"
-
-	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
 )
 
-// This file tells the checker which events may rightly put an edge in doubt, and what an operator has attested.
+// This file tells the checker which events may rightly put an edge in doubt.
 
 // EdgeLog is the log of an edge's reservations.
 var EdgeLog = disk.LogID{Kind: disk.Edge}
@@ -30,6 +28,14 @@ func (c *Cluster) crashed(m *world.Machine) {
 		c.UnsavedCloses++
 	}
 	c.Check.Crashed(m)
+	if next, err := m.Rehearse(); err == nil { // A start that fails is reported when it is really tried.
+		c.Check.Dormant(m, next.(*node.Node)) //nolint:forcetypeassert // open makes nothing else
+	}
+}
+
+func (c *Cluster) rebooted(m *world.Machine) {
+	c.Check.Forget(m)
+	c.LostMark(m)
 }
 
 // LostPlan is LostMark for a machine that starts from its folder's plan, which may not trust the disk although a later one does.
@@ -53,67 +59,20 @@ func (c *Cluster) Replace(id unit.NodeID) *world.Machine {
 	return c.World.Replace(c.Machines[id])
 }
 
+// Move starts a node that has stopped cleanly on a new machine, with a copy of its folder. That excuses nothing.
+func (c *Cluster) Move(id unit.NodeID) *world.Machine {
+	old := c.Machines[id]
+	old.PowerOff()
+	m := c.World.Replace(old)
+	m.Disk.Restore(old.Disk.Image())
+	return m
+}
+
 // PowerOffOriginals cuts the power of every machine that once had the node.
 func (c *Cluster) PowerOffOriginals(id unit.NodeID) {
 	for _, m := range c.Originals {
 		if m.ID == id {
 			m.PowerOff()
-		}
-	}
-}
-
-// EndFences does as an operator who attests truthfully. The edge's old machines lose power, and all
-// that they admitted is torn down, except what the edge lists if that is to be kept.
-func (c *Cluster) EndFences(id unit.NodeID, keep bool, then func(error)) {
-	c.PowerOffOriginals(id)
-	m, order := c.Machines[id], recovery.FenceEnd{Start: c.Check.Edge(id).Saved.Incarnation, KeepRestored: keep}
-	var kept []call.Reservation
-	end := func() {
-		if m.Replaced() {
-			then(errors.New("the edge has moved"))
-			return
-		}
-		err := NodeOn(m).EndDoubt(order)
-		if c.Logf("an operator ends the fences of %v, keeping %d: %v", m, len(kept), err); err == nil {
-			c.Check.Attested(m, kept)
-		}
-		then(err)
-	}
-	var list func(*call.Answer)
-	list = func(a *call.Answer) {
-		if a.Outcome != call.OK {
-			then(errors.New(a.Cause))
-		} else if kept = append(kept, a.Page.Reservations...); a.Page.Next != 0 {
-			c.AskOn(m, call.Request{Op: call.List, Cursor: a.Page.Next}, list)
-		} else {
-			m.Do(end)
-		}
-	}
-	if keep {
-		c.AskOn(m, call.Request{Op: call.List}, list)
-	} else {
-		m.Do(end)
-	}
-}
-
-// Forfeit has every steward's leader free the quota of an edge, for as long as all its machines are dark.
-func (c *Cluster) Forfeit(id unit.NodeID, done func()) {
-	c.PowerOffOriginals(id)
-	dead := c.Machines[id]
-	for s := range unit.StewardID(len(c.Plan().Stewards)) {
-		leader, v, _ := c.Leader(s)
-		for _, standing := range v.Edges {
-			if standing.Node != id {
-				continue
-			}
-			m := c.Machines[leader]
-			m.Do(func() {
-				if !dead.Booted() && !dead.Replaced() && NodeOn(m).Forfeit(s, id, standing.Epoch) == nil {
-					c.Logf("an operator has s%d free the quota of n%d", s, id)
-					c.Check.Forfeited(id)
-					done()
-				}
-			})
 		}
 	}
 }

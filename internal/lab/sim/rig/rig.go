@@ -45,7 +45,7 @@ type route struct{ from, to unit.NodeID }
 func New(t *topology.Topology, config world.Config) *Cluster {
 	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
-	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.LostMark
+	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
 	c.World = world.New(config)
 	c.Net.Blocked = c.blocked
 	c.Check = check.New(c.World, placement.Found(t, "simulated"))
@@ -93,6 +93,7 @@ func (c *Cluster) StartOn(m *world.Machine) {
 		c.LostPlan(m)
 	}
 	delete(c.closed, m)
+	c.Check.Forget(m)
 	if err := m.Start(); err != nil {
 		c.Check.Fail(check.Stuck, "%v does not start: %v", m, err)
 	}

@@ -113,3 +113,13 @@ func (e effects) Note(event string, args ...any) {
 		w.Noted(e.Machine)
 	}
 }
+
+// noEffects is the surroundings of a process that is only looked at.
+type noEffects struct{}
+
+func (noEffects) Send(unit.NodeID, wire.Message)   {}
+func (noEffects) Write(disk.LogID, disk.Frame)     {}
+func (noEffects) Remember(disk.LogID, []byte)      {}
+func (noEffects) Read(disk.LogID)                  {}
+func (noEffects) Answer(call.Ticket, *call.Answer) {}
+func (noEffects) Note(string, ...any)              {}

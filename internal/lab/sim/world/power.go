@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
 	"headroom/internal/core/unit"
 )
 
@@ -39,24 +40,33 @@ func (m *Machine) Start() error {
 		m.Clock.zero = w.now - Span{0, time.Minute}.Draw(w.Rand)
 	}
 	m.wakeAt, m.alarmAt = never, never
-	p, err := w.Open(Boot{
-		Self:      m.ID,
-		Rand:      rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64())),
-		Founder:   m.Disk.founder,
-		Copied:    m.Disk.copied,
-		PutBack:   m.Disk.PutBack,
-		Marks:     cloneMarks(m.marks),
-		Contested: m.beside != nil && m.beside.Up(),
-		Env:       effects{m},
-		Logs:      m.Disk.contents(),
-		Now:       m.Clock.Read(),
-	})
+	p, err := w.Open(m.boot(effects{m}, rand.New(rand.NewPCG(w.Rand.Uint64(), w.Rand.Uint64()))))
 	if err != nil {
 		return err
 	}
 	m.Process = p
 	m.wakeBy(w.now)
 	return nil
+}
+
+// Rehearse opens the process that a start would run now, with no effect on the machine or the world.
+func (m *Machine) Rehearse() (Process, error) {
+	return m.world.Open(m.boot(noEffects{}, rand.New(rand.NewPCG(0, 0))))
+}
+
+func (m *Machine) boot(e env.Env, r *rand.Rand) Boot {
+	return Boot{
+		Self:      m.ID,
+		Rand:      r,
+		Founder:   m.Disk.founder,
+		Copied:    m.Disk.copied,
+		PutBack:   m.Disk.PutBack,
+		Marks:     cloneMarks(m.marks),
+		Contested: m.beside != nil && m.beside.Up(),
+		Env:       e,
+		Logs:      m.Disk.contents(),
+		Now:       m.Clock.Read(),
+	}
 }
 
 func cloneMarks(marks map[disk.LogID][]byte) map[disk.LogID][]byte {
@@ -70,6 +80,13 @@ func cloneMarks(marks map[disk.LogID][]byte) map[disk.LogID][]byte {
 // ShareBoot makes the machine stand for a second folder on another one, whose boot mark and uptime its next process finds.
 func (m *Machine) ShareBoot(with *Machine) {
 	m.beside, m.marks, m.Clock.zero = with, cloneMarks(with.marks), with.Clock.zero
+}
+
+// ShiftClock moves the monotonic clock of a machine that is down, as starting in another time namespace does.
+// The daemon sees that, and withholds the boot mark's entry for the clock.
+func (m *Machine) ShiftClock(by time.Duration) {
+	m.Clock.zero = min(m.Clock.zero-by, m.world.now)
+	delete(m.marks, disk.LogID{Kind: disk.Clock})
 }
 
 // Booted reports whether the machine has a boot mark from an earlier start.

@@ -1,0 +1,66 @@
+package chaos
+
+import (
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+)
+
+// These need a cluster that is in order, because they demand more than safety.
+
+// moveInTurn moves edges to new machines as the manual says, each as soon as the last is ready. That must need no command.
+func (t *trial) moveInTurn() {
+	const eager = 2 * time.Millisecond
+	t.moving = true
+	defer func() { t.moving = false }()
+	active := t.Active()
+	for _, i := range t.rand.Perm(len(active))[:1+t.rand.IntN(len(active))] {
+		id := active[i]
+		old := t.Machines[id]
+		t.admitLittle(id)
+		t.Logf("FAULT n%d is moved", id)
+		t.saw(stoppedCleanly)
+		old.Stop(nil)
+		t.Await(patience, eager, func() bool { return !old.Up() })
+		m := t.Move(id)
+		t.states[m] = t.nodes[id]
+		t.StartOn(m)
+		if !t.Await(patience, eager, func() bool { return t.Status(id).GetReady() }) {
+			t.Check.Fail(check.Stuck, "n%d was moved as planned, and is waiting for %s", id, t.Status(id).GetWaiting())
+		}
+		if shown := t.Status(id); shown.GetProof() != recovery.SealedLog.String() {
+			t.Check.Fail(check.NeedlessDoubt, "n%d was moved as planned, but %s", id, shown.GetVerdict())
+		}
+		t.counts[movedInTurn]++
+		t.audit(m)
+	}
+	t.awaitOrder()
+}
+
+// vigilTerm is the max_ttl and the lease of a vigil.
+const vigilTerm = 30 * time.Minute
+
+// keepVigil leaves one edge alone for long enough that its oscillator's error adds up. Its wall clock is sound, so it must go on admitting.
+func (t *trial) keepVigil() {
+	t.Run(t.between(20*time.Second, time.Minute))
+	m := t.Machines[t.hot]
+	t.Logf("FAULT %v is left alone, and its oscillator is off by %d ppm", m, m.Clock.Drift)
+	t.counts[vigils]++
+	for _, id := range t.Others(m.ID) {
+		t.Machines[id].Kill() // To the edge that is a partition, and it costs no steps.
+	}
+	t.every(5*time.Second, &t.calm, func() {
+		r := request{Op: call.Reserve, ID: t.name("id"), Rate: 1 + unit.Kbps(t.rand.IntN(100)), TTL: t.between(time.Second, vigilTerm/2)}
+		t.drawRoute(m.ID, &r)
+		t.AskOn(m, r, func(a *call.Answer) {
+			if a.Reason == call.ClockSuspect {
+				t.Check.Fail(check.Stuck, "%v suspects a sound clock, and admits nothing", m)
+			}
+			t.later(r.TTL+t.millis(-400, -300, 300), func() { t.AskOn(m, request{Op: call.Get, ID: r.ID}, nil) })
+		})
+	})
+	t.Run(vigilTerm/3 + t.between(time.Minute, vigilTerm/2))
+}

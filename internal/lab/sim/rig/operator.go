@@ -1,0 +1,116 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
+	"headroom/internal/serve/operator"
+)
+
+// The operator here goes through the shipped operators' service, and acts on what that shows and on nothing else.
+
+// console is one machine's process as the service sees it. The simulator carries no calls between services.
+type console struct{ m *world.Machine }
+
+func (c console) Self() unit.NodeID                       { return c.m.ID }
+func (c console) Plan() *plan.Plan                        { return NodeOn(c.m).Plan() }
+func (c console) Do(f func(operator.Core))                { f(NodeOn(c.m)) }
+func (c console) SuggestAddresses(map[unit.NodeID]string) {}
+
+func (c console) Call(context.Context, unit.NodeID, []byte) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func serviceOn(m *world.Machine) (*operator.Service, context.Context) {
+	everyone := func(string) (string, bool) { return "operator", true }
+	return operator.NewService(console{m}, everyone), operator.WithToken(context.Background(), "admin")
+}
+
+// Status is what 'headroom status EDGE' shows, or nil if the edge does not answer.
+func (c *Cluster) Status(id unit.NodeID) *v1.GetEdgeResponse {
+	m := c.Machines[id]
+	if !m.Running() {
+		return nil
+	}
+	service, ctx := serviceOn(m)
+	shown, _ := service.GetEdge(ctx, &v1.GetEdgeRequest{}) // An error leaves it nil.
+	return shown
+}
+
+// ShowsFence reports whether 'headroom fence end' would offer to end a fence of the edge.
+func (c *Cluster) ShowsFence(id unit.NodeID) bool {
+	edge := c.Status(id)
+	return edge.GetReady() && (edge.Restored > 0 || edge.DoubtUntil != nil || slices.ContainsFunc(edge.Shares, (*v1.Share).GetFenced))
+}
+
+// EndFences does as an operator who attests truthfully to what the command shows. The edge's old machines lose power,
+// and all that was admitted under the fences shown is torn down, except what the edge lists if that is to be kept.
+func (c *Cluster) EndFences(id unit.NodeID, keep bool, then func(error)) {
+	m, shown := c.Machines[id], c.Status(id)
+	if shown == nil {
+		then(errors.New("the edge does not answer"))
+		return
+	}
+	c.PowerOffOriginals(id)
+	var since unit.Time
+	if shown.LastHeard != nil {
+		since = unit.TimeOf(shown.LastHeard.AsTime()).Add(-2 * check.Allowance)
+	}
+	var kept []call.Reservation
+	end := func() {
+		if m.Replaced() {
+			then(errors.New("the edge has moved"))
+			return
+		}
+		service, ctx := serviceOn(m)
+		_, err := service.EndFences(ctx, &v1.EndFencesRequest{Edge: shown.Id, KeepRestored: keep, Start: shown.Start, NoWait: true})
+		if c.Logf("an operator ends the fences of %v, keeping %d: %v", m, len(kept), err); err == nil {
+			c.Check.Attested(m, since, kept)
+		}
+		then(err)
+	}
+	var list func(*call.Answer)
+	list = func(a *call.Answer) {
+		if a.Outcome != call.OK {
+			then(errors.New(a.Cause))
+		} else if kept = append(kept, a.Page.Reservations...); a.Page.Next != 0 {
+			c.AskOn(m, call.Request{Op: call.List, Cursor: a.Page.Next}, list)
+		} else {
+			m.Do(end)
+		}
+	}
+	if keep {
+		c.AskOn(m, call.Request{Op: call.List}, list)
+	} else {
+		m.Do(end)
+	}
+}
+
+// Forfeit has every steward's leader free the quota of an edge, for as long as all its machines are dark.
+func (c *Cluster) Forfeit(id unit.NodeID, done func()) {
+	c.PowerOffOriginals(id)
+	dead := c.Machines[id]
+	for s := range unit.StewardID(len(c.Plan().Stewards)) {
+		leader, v, _ := c.Leader(s)
+		for _, standing := range v.Edges {
+			if standing.Node != id {
+				continue
+			}
+			m := c.Machines[leader]
+			m.Do(func() {
+				if !dead.Booted() && !dead.Replaced() && NodeOn(m).Forfeit(s, id, standing.Epoch) == nil {
+					c.Logf("an operator has s%d free the quota of n%d", s, id)
+					c.Check.Forfeited(id)
+					done()
+				}
+			})
+		}
+	}
+}
