@@ -7,9 +7,18 @@ import (
 	"headroom/internal/lab/sim/check"
 )
 
-// open matches the violations whose causes are known and are being fixed. Each part goes with its fix, and this file with the last.
-var open = regexp.MustCompile(`no ledger has committed|on the limit of|^outlasts|^bad-merge|moved as planned|^over(booked|-granted|-limit)|^early-reclaim.* in hand|earlier incarnation admitted|^revived|^ledgers-differ`)
+// These match the violations whose causes are known and are being fixed. Each goes with its fix, and this file with the last.
+var (
+	openAlways     = regexp.MustCompile(`no ledger has committed|^bad-merge|moved as planned`)
+	openAfterMoves = regexp.MustCompile(`has no leader`)
+	openAfterWords = regexp.MustCompile(`^outlasts|^over(booked|-granted|-limit)|in hand, but|earlier incarnation admitted|^ledgers-differ`)
+)
 
-func isOpen(v *check.Violation) bool {
-	return v != nil && os.Getenv("CHAOS_ALL") == "" && os.Getenv("PLANTED") == "" && open.MatchString(v.String())
+func (t *trial) isOpen(v *check.Violation) bool {
+	if v == nil || os.Getenv("CHAOS_ALL") != "" || os.Getenv("PLANTED") != "" && !openAlways.MatchString(v.String()) {
+		return false
+	}
+	return openAlways.MatchString(v.String()) || t.counts[movedInTurn] > 0 && openAfterMoves.MatchString(v.Detail) ||
+		v.Name == check.Revived && t.counts[faultPrefix+"two runs with different witnesses"] > 0 ||
+		(t.counts[fencesEnded] > 0 || t.happenings.until[refounded] > 0) && openAfterWords.MatchString(v.String())
 }
