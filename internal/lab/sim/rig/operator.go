@@ -29,7 +29,7 @@ func (c console) Call(context.Context, unit.NodeID, []byte) ([]byte, error) {
 }
 
 func serviceOn(m *world.Machine) (*operator.Service, context.Context) {
-	everyone := func(string) (string, bool) { return "operator", true }
+	everyone := func(string) plan.Token { return plan.Token{Name: "operator", Role: plan.RoleAdmin} }
 	return operator.NewService(console{m}, everyone), operator.WithToken(context.Background(), "admin")
 }
 
