@@ -52,7 +52,7 @@ func (t *trial) tally() {
 		"admits into a flowing group": seen.Joins,
 		"admits at a later option":    seen.Fallbacks,
 		"answers after a wait":        seen.Waits,
-		"moves off a cut link":        seen.Moves,
+		"moves to other links":        seen.Moves,
 		"events read":                 seen.Events,
 		"restored and compared":       seen.Restored,
 		"restored and kept":           seen.Kept,

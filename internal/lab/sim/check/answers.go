@@ -117,7 +117,7 @@ func (r *reservation) onFormerLink(p *plan.Plan) bool {
 			return true
 		}
 	}
-	return r.tornDown || r.claim != nil && (former(r.claim.route) || slices.ContainsFunc(r.in.edge.routes[r.claim.path], former))
+	return r.tornDown || r.claim != nil && (former(r.claim.route) || slices.ContainsFunc(r.in.edge.everyRoute(r.claim.path), former))
 }
 
 func sameTerms(a, b *op) bool {
@@ -295,8 +295,8 @@ func (c *Checker) possible(o *op, r *reservation, shown *charge, got *call.Reser
 			group = group || ch.group == shown.group && (made || ch.group != "" || change.LeaveGroup)
 		}
 	}
-	if !route && got.Path != "" && c.anyCut() {
-		if route = (choice{routes: r.in.edge.routes[got.Path]}).allows(shown.route); route {
+	if !route && got.Path != "" {
+		if route = (choice{routes: c.routesSince(r.in.edge, got.Path, r.planSince(o))}).allows(shown.route); route {
 			c.Counts.Moves++
 		}
 	}
@@ -350,7 +350,7 @@ func (c *Checker) record(o *op, r *reservation, route []unit.LinkID, got *call.R
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
-	k.expires, k.latest = got.Expires, o.order
+	k.expires, k.latest, k.plan = got.Expires, o.order, o.takenUnder
 	// The answer settles what came of every change before it, a Release that a crash lost too.
 	r.open = slices.DeleteFunc(r.open, func(change *op) bool { return change.order < o.order && change.decided != 0 })
 	c.recount(r)

@@ -26,13 +26,15 @@ func (c *Checker) recount(r *reservation) {
 		return
 	}
 	sure := k.charge
+	sure.within(c.routesSince(r.in.edge, k.path, k.plan))
 	for _, o := range r.open {
-		if o.Op == call.Modify {
-			sure.narrow(o)
+		if o.Op != call.Modify {
+			continue
 		}
-	}
-	if c.mayHaveMoved(r) {
-		sure.within(r.in.edge.routes[k.path])
+		sure.narrow(o)
+		for _, to := range o.choices {
+			sure.within(c.routesSince(r.in.edge, to.path, o.takenUnder))
+		}
 	}
 	if r.released || r.mayBe(call.Release, anyTurn) || c.world.Time() >= k.expires {
 		sure = charge{}
@@ -55,27 +57,11 @@ func (ch *charge) narrow(o *op) {
 // within keeps only the links that lie on every one of the routes.
 func (ch *charge) within(routes [][]unit.LinkID) {
 	for _, route := range routes {
-		if len(route) > 0 {
-			ch.route = slices.DeleteFunc(slices.Clone(ch.route), func(l unit.LinkID) bool { return !slices.Contains(route, l) })
+		off := func(l unit.LinkID) bool { return !slices.Contains(route, l) }
+		if len(route) > 0 && slices.ContainsFunc(ch.route, off) {
+			ch.route = slices.DeleteFunc(slices.Clone(ch.route), off)
 		}
 	}
-}
-
-// mayHaveMoved reports whether the edge may have taken a reservation off a link that was cut.
-func (c *Checker) mayHaveMoved(r *reservation) bool {
-	cut := func(l unit.LinkID) bool { return c.links[l].cut }
-	k := r.claim
-	return k.path != "" && slices.ContainsFunc(k.route, cut) || r.mayBe(call.Modify, anyTurn) && c.anyCut()
-}
-
-// LinkCut notes that an operator is declaring a link down. From then on, what lies on it may move.
-func (c *Checker) LinkCut(id unit.LinkID) {
-	c.links[id].cut = true
-	c.recountAll()
-}
-
-func (c *Checker) anyCut() bool {
-	return slices.ContainsFunc(c.links, func(l *link) bool { return l.cut })
 }
 
 func (c *Checker) recountAll() {

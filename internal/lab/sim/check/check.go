@@ -65,7 +65,9 @@ type edge struct {
 	processes    []*process // more than one while a clone runs beside its original
 	incarnations []*incarnation
 	lives        []*life
-	routes       map[string][][]unit.LinkID // by path: every route that a plan has given it, protection included
+	routes       map[string][]pastRoute // by path
+	planned      plan.Version           // the highest that any of its processes has had
+	wentBack     bool                   // one has had a lower since
 	streams      map[uint64]*eventRecord
 	closed       map[unit.RunID]*incarnation // the runs that have begun a clean stop
 	crashes      int
@@ -117,7 +119,7 @@ func (c *Checker) Fail(name Name, format string, args ...any) {
 
 func (c *Checker) edge(id unit.NodeID) *edge {
 	for int(id) >= len(c.edges) {
-		e := &edge{id: unit.NodeID(len(c.edges)), routes: map[string][][]unit.LinkID{}, streams: map[uint64]*eventRecord{}, closed: map[unit.RunID]*incarnation{}}
+		e := &edge{id: unit.NodeID(len(c.edges)), routes: map[string][]pastRoute{}, streams: map[uint64]*eventRecord{}, closed: map[unit.RunID]*incarnation{}}
 		e.begin(0)
 		c.edges = append(c.edges, e)
 	}
@@ -151,7 +153,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	p := c.process(m)
 	before := p.view
 	p.node, p.view = n, n.Edge()
-	p.readPlan()
+	c.notePlan(p.edge, p.readPlan().Version)
 	if p.at(recovery.Restoring) && c.lostItsWitness(p, &before) {
 		c.Excuse(m.ID)
 	}

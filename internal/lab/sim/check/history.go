@@ -43,6 +43,7 @@ type op struct {
 // choice is one way in which a Reserve or a Modify may be granted. A Modify leaves alone what is zero here.
 type choice struct {
 	routes [][]unit.LinkID // the links that it names, or those of its path and that path's protection
+	path   string
 	rate   unit.Kbps
 	group  string
 }
@@ -69,7 +70,8 @@ type claim struct {
 	expires     unit.Time
 	first       turn // of the earliest request whose answer showed it
 	latest      turn
-	crashes     int // of its edge, when it was first shown
+	plan        plan.Version // under which the latest was taken
+	crashes     int          // of its edge, when it was first shown
 
 	counted charge // how it now counts as live
 	load    load   // the same, by class
@@ -106,7 +108,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	o := &op{
 		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(),
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), unsure: p.unsure(), down: p.linksDown(),
-		restoredTo: p.view.RestoredTo,
+		restoredTo: p.view.RestoredTo, takenUnder: n.Plan().Version,
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {
@@ -188,7 +190,7 @@ func (c *Checker) choicesOf(o *op) (choices []choice) {
 		if option.Path == "" && option.Links == nil {
 			option.Path, option.Links = o.Path, o.Links
 		}
-		choices = append(choices, choice{c.routesOf(o, option), cmp.Or(option.Rate, o.Rate), cmp.Or(option.Group, o.Group)})
+		choices = append(choices, choice{c.routesOf(o, option), option.Path, cmp.Or(option.Rate, o.Rate), cmp.Or(option.Group, o.Group)})
 	}
 	return choices
 }
@@ -200,7 +202,7 @@ func (c *Checker) routesOf(o *op, option call.Option) [][]unit.LinkID {
 	case option.Path == "":
 		return nil
 	case o.Wait > 0: // The edge may have another plan by the time that it decides.
-		return o.edge.routes[option.Path]
+		return o.edge.everyRoute(option.Path)
 	}
 	for _, path := range o.plan.Nodes[o.edge.id].Paths {
 		if path.Name == option.Path {

@@ -136,18 +136,9 @@ func (c *Checker) adopt(p *plan.Plan) {
 		c.linkIDs[pl.Name] = unit.LinkID(i)
 	}
 	for id, n := range p.Nodes {
-		routes := c.edge(unit.NodeID(id)).routes
-		for _, path := range n.Paths {
-			for _, route := range [][]unit.LinkID{path.Links, path.Protect} {
-				if len(route) > 0 && !(choice{routes: routes[path.Name]}).allows(route) {
-					routes[path.Name] = append(routes[path.Name], route)
-				}
-			}
-		}
+		c.edge(unit.NodeID(id)).notePaths(n.Paths, p.Version)
 	}
-	if c.anyCut() { // A path may have new links to move to.
-		c.recountAll()
-	}
+	c.recountAll() // A path may have new links to move to.
 	for len(c.stewards) < len(p.Stewards) {
 		c.stewards = append(c.stewards, &steward{digests: map[position]uint64{}, opened: map[unit.NodeID]unit.Time{}})
 	}
