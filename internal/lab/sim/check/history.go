@@ -33,6 +33,7 @@ type op struct {
 	in         *incarnation
 	plan       *plan.Plan    // the edge's, at the time
 	unsure     bool          // a witness may yet show the process that its disk is old
+	takenUnder plan.Version  // that of its first plan, if it waits for another
 	restoredTo unit.Time     // the process said that its restored log reaches this time
 	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
 	down       []unit.LinkID // the links that the edge knew to be down
