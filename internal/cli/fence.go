@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,19 +18,21 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
+	"headroom/internal/serve/operator"
 )
 
 // silencePatience outlasts the time that a steward may take to notice that an edge is gone.
 const silencePatience = 30 * time.Second
 
 const (
-	keepStatement = `The restored reservations will stand, and the rest of each fence will be freed. You attest that:
-  - the machine that ran each edge before has been powered off or rebooted since;
-  - no traffic flows under any reservation but those that the edge lists.
+	keepStatement = `The restored reservations will stand, and the rest of each fence marked "ends" will be freed. You attest that:
+  - the machine that ran each of those starts has been powered off or rebooted since;
+  - no traffic flows under any reservation that they admitted, but for those that the edge lists.
 After a mere power loss, both are so. After a lost disk, any admit later than the restored log may be missing,
 and an edge that was cut off may have gone on admitting long after it was last heard.
+A fence named "refounding" is for all that the edge ever admitted before a steward was refounded.
 If either is untrue, links can be overbooked.`
-	dropStatement = `All of this quota will be freed, and the reservations that it was held for will end. You attest that:
+	dropStatement = `All quota marked "ends" will be freed, and the reservations that it was held for will end. You attest that:
   - the machine that ran each edge before has been powered off or rebooted since, and a dead edge's is off;
   - no traffic flows under any reservation that it admitted, listed or not.
 If either is untrue, links can be overbooked. To keep the traffic of running edges, give --keep-restored.`
@@ -36,8 +40,9 @@ If either is untrue, links can be overbooked. To keep the traffic of running edg
 
 func newFenceCommand() *cobra.Command {
 	var (
-		to        target
-		keep, yes bool
+		to     target
+		choice operator.FenceChoice
+		yes    bool
 	)
 	end := &cobra.Command{
 		Use:   "end TARGET",
@@ -51,16 +56,20 @@ the fence, and the rest is freed. Without it they are dropped, and the quota of 
 edges is freed too.
 
 Headroom cannot check that this is safe, so it shows what it knows and asks you to attest it.
-It ends only the fence of the start that it shows.`,
+Each start in doubt leaves a fence of its own. --keep-restored ends only the latest, since an earlier
+one may be for admits that a lost disk took with it. --fence or --every-fence ends those too.`,
 		Example: "  headroom fence end edge-003 --keep-restored\n  headroom fence end region:north",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return withAdmin(cmd, &to, func(a *admin) error { return a.endFences(args[0], keep, yes) })
+			return withAdmin(cmd, &to, func(a *admin) error { return a.endFences(args[0], choice, yes) })
 		},
 	}
 	end.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(end, nodedir.AdminFile, anyEdgeUsage)
-	end.Flags().BoolVar(&keep, "keep-restored", false, "let the restored reservations stand, and leave dead edges alone")
+	end.Flags().BoolVar(&choice.KeepRestored, "keep-restored", false, "let the restored reservations stand, and leave dead edges alone")
+	end.Flags().BoolVar(&choice.Every, "every-fence", false, "with --keep-restored, end the fences of earlier starts too")
+	end.Flags().StringSliceVar(&choice.Named, "fence", nil, "end only the fence with this `name`, and leave dead edges alone; may be repeated")
+	end.MarkFlagsMutuallyExclusive("fence", "every-fence")
 	end.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	return commandGroup("fence", "Free frozen quota early", end)
 }
@@ -69,15 +78,18 @@ It ends only the fence of the start that it shows.`,
 type frozen struct {
 	name    string
 	running *v1.GetEdgeResponse
+	order   *v1.EndFencesRequest // It is set for an edge that runs.
 	dead    *v1.EdgeSummary
 	seenAt  *timestamppb.Timestamp
 }
 
-func (a *admin) endFences(target string, keep, yes bool) error {
-	found, skipped, err := a.findFrozen(target, keep)
+func (a *admin) endFences(target string, choice operator.FenceChoice, yes bool) error {
+	found, skipped, err := a.findFrozen(target, choice.KeepRestored || len(choice.Named) > 0)
 	if err != nil {
 		return err
 	}
+	found, unchosen := chooseFences(found, choice)
+	skipped = errors.Join(skipped, unchosen)
 	if len(found) == 0 {
 		if skipped == nil {
 			a.say("There is no fence for %s.\n", target)
@@ -88,20 +100,21 @@ func (a *admin) endFences(target string, keep, yes bool) error {
 		return err
 	}
 	statement := dropStatement
-	if keep {
+	if choice.KeepRestored {
 		statement = keepStatement
 	}
 	if err := a.attest(yes, target, statement); err != nil {
 		return err
 	}
-	// All edges get their orders first, because a refounded steward ends its fence only for all at once.
-	ordered, err := forEach(found, func(f frozen) string { return f.name }, func(f frozen) error { return a.endFence(f, keep) })
+	// All edges get their orders first, because a refounded steward lets none keep anything until it knows about all.
+	ordered, err := forEach(found, func(f frozen) string { return f.name }, a.endFence)
 	deadline := time.Now().Add(adminPatience)
 	ended, unfinished := forEach(ordered, func(name string) string { return name }, func(name string) error {
-		if f := found[slices.IndexFunc(found, func(f frozen) bool { return f.name == name })]; f.running == nil {
+		f := found[slices.IndexFunc(found, func(f frozen) bool { return f.name == name })]
+		if f.running == nil {
 			return nil
 		}
-		return a.awaitFenceEnd(name, deadline)
+		return a.awaitFenceEnd(f.order, deadline)
 	})
 	for _, name := range ended {
 		a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Remove, Kind: "fence", Name: name})
@@ -109,7 +122,47 @@ func (a *admin) endFences(target string, keep, yes bool) error {
 	if a.result.Applied = len(ended) > 0; a.result.Applied {
 		a.say("The fences of %s have ended.\n", someOf(ended))
 	}
+	if left := withFencesLeft(found); len(left) > 0 {
+		a.say("The fences marked \"stays\" stand, for %s. --fence or --every-fence ends them.\n", someOf(left))
+	}
 	return errors.Join(skipped, err, unfinished)
+}
+
+// chooseFences drafts each running edge's order. The error is about the edges for which there is none.
+func chooseFences(found []frozen, choice operator.FenceChoice) (chosen []frozen, err error) {
+	var passed, names []string
+	for _, f := range found {
+		if f.running != nil {
+			f.order = choice.Order(f.running)
+		}
+		if f.running == nil || f.order != nil {
+			chosen, names = append(chosen, f), append(names, f.order.GetFences()...)
+			continue
+		}
+		var has []string
+		for _, fence := range f.running.Fences {
+			has = append(has, fence.Name)
+		}
+		passed = append(passed, fmt.Sprintf("%s (%s)", f.name, cmp.Or(strings.Join(has, ", "), "no fence")))
+	}
+	for _, name := range choice.Named {
+		if !slices.Contains(names, name) {
+			return nil, fmt.Errorf("no running edge of the target has a fence named %q; without --fence, the command lists them before it asks", name)
+		}
+	}
+	if len(passed) > 0 && len(choice.Named) == 0 {
+		err = fmt.Errorf("these edges have only fences that may hold admits lost in an earlier doubt: %s; to end them, give --fence or --every-fence", someOf(passed))
+	}
+	return chosen, err
+}
+
+func withFencesLeft(found []frozen) (names []string) {
+	for _, f := range found {
+		if len(f.order.GetFences()) < len(f.running.GetFences()) {
+			names = append(names, f.name)
+		}
+	}
+	return names
 }
 
 // findFrozen looks at each edge of a target. The first error is about the edges that it had to skip.
@@ -192,7 +245,7 @@ func inDoubt(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
 		return nil, err
 	case !edge.Ready:
 		return nil, fmt.Errorf("%s cannot tell yet what is fenced: it is waiting for %s", edge.Id, edge.Waiting)
-	case edge.Restored == 0 && edge.DoubtUntil == nil && !slices.ContainsFunc(edge.Shares, (*v1.Share).GetFenced):
+	case edge.Restored == 0 && edge.DoubtUntil == nil && len(edge.Fences) == 0:
 		return nil, nil
 	}
 	return []frozen{{name: edge.Id, running: edge}}, nil
@@ -216,12 +269,22 @@ func (a *admin) answersDirectly(p *plan.Plan, name string) bool {
 }
 
 func printFrozen(a *admin, found []frozen) error {
-	t := newTable(a.cmd.ErrOrStderr(), "EDGE", "STATE", "RESTORED", "RESTORED LOG REACHES", "LAST HEARD BEFORE", "FREED ANYWAY")
+	t := newTable(a.cmd.ErrOrStderr(), "EDGE", "STATE", "RESTORED", "RESTORED LOG REACHES", "FENCE", "LAST HEARD BEFORE", "FREED ANYWAY", "NOW")
 	for _, f := range found {
-		if e := f.running; e != nil {
-			t.row(f.name, "in doubt", fmt.Sprint(e.Restored), pastMoment(e.RestoredTo), pastMoment(e.LastHeard), moment(e.FencedUntil))
-		} else {
-			t.row(f.name, "does not answer", "-", "-", pastMoment(f.dead.LastHeard), moment(f.dead.Horizon))
+		e := f.running
+		if e == nil {
+			t.row(f.name, "does not answer", "-", "-", "all", pastMoment(f.dead.LastHeard), moment(f.dead.Horizon), "ends")
+			continue
+		}
+		if len(e.Fences) == 0 {
+			t.row(f.name, "in doubt", fmt.Sprint(e.Restored), pastMoment(e.RestoredTo), "none", "-", "-", "ends")
+		}
+		for _, fence := range e.Fences {
+			fate := "stays"
+			if slices.Contains(f.order.Fences, fence.Name) {
+				fate = "ends"
+			}
+			t.row(f.name, "in doubt", fmt.Sprint(e.Restored), pastMoment(e.RestoredTo), fence.Name, pastMoment(fence.LastHeard), moment(fence.Until), fate)
 		}
 	}
 	err := t.end()
@@ -229,10 +292,9 @@ func printFrozen(a *admin, found []frozen) error {
 	return err
 }
 
-func (a *admin) endFence(f frozen, keep bool) error {
+func (a *admin) endFence(f frozen) error {
 	if f.running != nil {
-		request := &v1.EndFencesRequest{Edge: f.name, KeepRestored: keep, Start: f.running.Start, NoWait: true}
-		_, err := adminCall[v1.EndFencesResponse](a, v1.AdminService_EndFences_FullMethodName, request)
+		_, err := adminCall[v1.EndFencesResponse](a, v1.AdminService_EndFences_FullMethodName, f.order)
 		return err
 	}
 	return persist(a.cmd.Context(), silencePatience, func() error {
@@ -241,12 +303,13 @@ func (a *admin) endFence(f frozen, keep bool) error {
 	}, codes.Unavailable)
 }
 
-func (a *admin) awaitFenceEnd(name string, deadline time.Time) error {
+func (a *admin) awaitFenceEnd(order *v1.EndFencesRequest, deadline time.Time) error {
+	ordered := func(f *v1.Fence) bool { return slices.Contains(order.Fences, f.Name) }
 	return persist(a.cmd.Context(), time.Until(deadline), func() error {
-		edge, err := a.getEdge(name)
-		if err == nil && (edge.Restored > 0 || slices.ContainsFunc(edge.Shares, (*v1.Share).GetFenced)) {
-			return status.Error(codes.Unavailable, "the order stands, but a steward has not carried it out yet. It needs a leader, and after "+
-				"a refounding an order for every edge that it awaits; 'headroom status' names them")
+		edge, err := a.getEdge(order.Edge)
+		if err == nil && (edge.Restored > 0 || slices.ContainsFunc(edge.Fences, ordered)) {
+			return status.Error(codes.Unavailable, "the order stands, but a steward has not carried it out yet. It needs a leader. After a refounding it also needs "+
+				"an order for every edge that it awaits, which 'headroom status' names, and all that they keep must fit")
 		}
 		return err
 	}, codes.Unavailable)

@@ -30,8 +30,9 @@ func newRefoundCommand() *cobra.Command {
 		Use:   "refound STEWARD",
 		Short: "Start a steward afresh after it has lost most of its members for good",
 		Long: `A steward without a majority grants nothing. If its members cannot be brought back, this founds
-it again on edges that answer. It rebuilds its books from their reports, and fences the rest of
-each link until all that the other edges could have admitted has expired.
+it again on edges that answer. It rebuilds its books from their reports. A link grants nothing
+more while any of its edges is silent or in doubt, until all that edge could have admitted has expired
+or 'headroom fence end' ends its fence. The other edges keep what they hold meanwhile.
 
 It is refused while the steward has a leader. The first steward in 'headroom status' orders all
 changes, so if that one is lost too, refound it first.`,
@@ -65,8 +66,8 @@ func (a *admin) refound(name string, yes bool) error {
 	}
 	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
 Edges that do not answer: %s.
-On each link that one of them shares, all that others do not hold is frozen until
-it reports, or for max_ttl plus the lease.
+A link that one of them shares, or that an edge in doubt does, grants nothing more until
+that edge has reported or its fence has ended, or for max_ttl plus the lease.
 You attest that:
   - most of the steward's members are gone for good, and not merely cut off from here;
   - every machine that another has replaced has been powered off or rebooted since;

@@ -29,8 +29,7 @@ type account struct {
 	unmarked  bool // The boot mark is behind.
 	offering  bool // The run has closed, and the steward has yet to take the offer of its slack.
 
-	fenceKnown bool      // The steward has said whether it holds a fence for this edge.
-	fenceUntil unit.Time // The fence lasts until then. It is zero if there is none.
+	fences fenceList
 
 	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
 
@@ -65,7 +64,7 @@ func (a *account) reset(p *plan.Plan, id unit.StewardID) {
 func (a *account) refound(p *plan.Plan) {
 	horizon := a.horizon
 	for _, s := range a.shares {
-		s.carried = max(0, s.granted-s.returned-s.fence.setAside())
+		s.carried, s.overfull = max(0, s.quota()-s.setAside()), s.draining || s.overfull && !a.checkedIn
 	}
 	a.reset(p, a.group.Steward)
 	a.carriedUntil = horizon
@@ -74,9 +73,10 @@ func (a *account) refound(p *plan.Plan) {
 // enter begins an epoch, whose totals start from zero.
 func (a *account) enter(epoch unit.Epoch) {
 	a.epoch, a.checkedIn, a.horizon, a.unmarked = epoch, false, 0, true
-	a.fenceKnown, a.fenceUntil = false, 0
+	a.fences = fenceList{}
 	for _, s := range a.shares {
-		s.granted, s.returned, s.sent, s.fence.held, s.draining, s.gauge = 0, 0, 0, 0, false, policy.Estimator{}
+		s.granted, s.returned, s.sent, s.draining, s.frozen, s.gauge = 0, 0, 0, false, false, policy.Estimator{}
+		s.fence = fencePart{need: s.fence.need}
 	}
 }
 
@@ -197,7 +197,7 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 		refill, a.stocked = a.end.Trip(), true
 	}
 	a.horizon, a.wake, a.unmarked = max(a.horizon, m.Horizon), 0, true
-	e.hearFence(a, m)
+	e.hearFences(a, m.Fences)
 	moved := e.moved
 	for i := range m.Lines {
 		l := &m.Lines[i]
@@ -209,7 +209,9 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 			e.moved += max(0, l.Granted-s.granted)
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
-		if e.touch(s); fresh {
+		e.touch(s)
+		if fresh {
+			s.frozen = l.Frozen
 			e.advise(now, s, l, refill)
 		}
 	}

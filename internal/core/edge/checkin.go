@@ -85,21 +85,17 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 	case a.standing != nil && !e.rules().Show:
 		return unit.Never // The account is woken when a backup has vouched.
 	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !e.caughtUpOnExpiry():
-		// A refounded steward takes what is claimed off the fence that it keeps for the others.
-		// What has expired may be theirs by now, so none of it may be in the claim.
+		// What has expired may be another's by now, and would turn into slack if it were declared.
 		return now.Add(expiryGrain)
 	case a.standing != nil:
 		e.acceptForfeit(a, a.standing)
-		// Reservations that are being kept are not in the claims yet, so a refounded steward must go on fencing for them.
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-			Mark: e.recovery.Head(), InDoubt: e.recovery.Doubtful() || e.state.Ending != nil, OldHorizon: a.carriedUntil, Forfeited: a.standing.Forfeited,
+			Mark: e.recovery.Head(), Forfeited: a.standing.Forfeited,
 			Unconfirmed: e.recovery.Record().Unconfirmed && a.carriedUntil == 0, // The last generation confirmed a run to which it gave a horizon.
 		}
-		for _, s := range a.shares {
-			if (max(s.used, s.carried) > 0 || plan.IsLimit(s.link)) && c.SeenEpoch == 0 {
-				c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used, Quota: s.carried})
-			}
+		if c.SeenEpoch == 0 {
+			e.declare(a, c)
 		}
 		// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
 		// The position is past the frame that unsealed the log, so a copy from before it is found out.
@@ -116,6 +112,33 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 		a.hellos++
 	}
 	return a.helloAt
+}
+
+// declare tells a steward that may have been refounded what the edge holds. The edge has stopped
+// hearing the previous generation, so that is all that it can ever spend of the old quota.
+func (e *Edge) declare(a *account, c *wire.CheckIn) {
+	c.InDoubt, c.OldHorizon = e.mayBeFenced(a), a.carriedUntil
+	for _, s := range a.shares {
+		if max(s.used, s.carried) > 0 || plan.IsLimit(s.link) {
+			c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used, Quota: s.carried})
+		}
+		if s.overfull {
+			c.Draining = append(c.Draining, s.link)
+		}
+	}
+}
+
+// mayBeFenced reports whether the previous generation may have held more for this edge than it can declare.
+func (e *Edge) mayBeFenced(a *account) bool {
+	stage := e.recovery.Stage()
+	switch {
+	case e.recovery.Doubtful():
+		return true
+	case e.state.Ending != nil:
+		return true // What is being kept is not yet in use.
+	}
+	// Until this incarnation has checked in, a replaced machine may go on renewing its horizon.
+	return e.recovery.Record().Lost && a.carriedUntil == 0 && (stage == recovery.Vouched || stage == recovery.CheckingIn)
 }
 
 // welcome completes a check-in.

@@ -1,34 +1,55 @@
 package edge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
+	"headroom/internal/core/book"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 )
 
-// This file ends a doubt on an operator's word.
+// This file ends fences on an operator's word.
 //
-// Restored reservations that are kept move from the fence to the edge's own quota, one steward at a
-// time. Throughout, whatever they need of a link is covered by the fence or set aside from the quota,
+// Restored reservations that are kept move from the fences to the edge's own quota, one steward at a
+// time. Throughout, whatever they need of a link is covered by a fence or set aside from the quota,
 // so the steward's credit is never mistaken for slack. They become ordinary only when all is quota.
 
 // fenceEnd is an operator's order that some steward has yet to carry out.
 type fenceEnd struct {
-	Keep []wire.Amount // The restored reservations need this much of each link.
+	Only  []unit.IncarnationID `cbor:",omitempty"` // Empty means every fence, a later refounding's too.
+	Keep  []wire.Amount        // The restored reservations need this much of each link.
+	Until unit.Time            `cbor:",omitempty"` // The last of them expires then.
+	Plan  plan.Rank            `cbor:",omitzero"`  // Keep covers the class limits of this plan.
 }
 
-// fencePart is one share's part in that.
+func (o *fenceEnd) ends(fence unit.IncarnationID) bool {
+	return len(o.Only) == 0 || slices.Contains(o.Only, fence)
+}
+
+// fencePart is one share's part in an order.
 type fencePart struct {
-	held unit.Kbps // The steward last said that it has this much fenced for this edge.
-	need unit.Kbps // The reservations that are being kept need this much.
+	need    unit.Kbps // The reservations that are being kept need this much.
+	held    unit.Kbps // The fences that are being ended held this much,
+	granted unit.Kbps // when the share had been granted this much.
 }
 
-// setAside is the quota that stands in for what the fence does not cover.
-func (f fencePart) setAside() unit.Kbps { return max(0, f.need-f.held) }
+// setAside is the quota that stands in for what the fences do not cover. Any grant since they were last
+// described may have come out of them.
+func (s *share) setAside() unit.Kbps {
+	f := &s.fence
+	if f.need == 0 {
+		return 0
+	}
+	covered := min(f.need, f.held) - max(0, s.granted-f.granted)
+	return f.need - max(0, covered)
+}
 
 // forfeit names a forfeiture that the edge has acted on, so that late word of it ends nothing more.
 type forfeit struct {
@@ -37,56 +58,132 @@ type forfeit struct {
 	Epoch unit.Epoch
 }
 
-// EndFences gives the fenced quota back, less what the restored reservations need if they are kept.
-// The operator attests that every earlier machine of this edge has been powered off or rebooted
-// since, and that nothing is in use but what is kept.
-func (e *Edge) EndFences(order recovery.FenceEnd) error {
+// EndFences gives some fences' quota back, less what the restored reservations need if they are kept.
+// The operator attests that those incarnations' machines have been powered off or rebooted since, and
+// that nothing which they admitted is in use but what is kept. The doubt ends with the last fence.
+func (e *Edge) EndFences(word recovery.FenceEnd) error {
 	switch waiting := e.waiting(); {
 	case waiting != "":
 		return errors.New("the edge is waiting for " + waiting)
-	case order.Start != e.recovery.Head().Incarnation:
+	case word.Start != e.recovery.Head().Incarnation:
 		return errors.New("the edge has started in doubt again since it was shown; look at it again")
 	case e.restorer.busy(e.clock.Mono()):
 		return errors.New("the edge is still restoring a backup's copy")
+	case slices.ContainsFunc(e.accounts, func(a *account) bool { return !a.fences.heard }):
+		return errors.New("the edge has yet to hear from every steward what is fenced")
 	}
-	ending := &fenceEnd{}
-	if order.KeepRestored {
-		var err error
-		if ending.Keep, err = e.needToKeep(); err != nil {
+	order, err := e.draftOrder(word.Fences)
+	if err != nil {
+		return err
+	}
+	if word.KeepRestored {
+		e.measureKept(order)
+		if err := e.checkRoom(order); err != nil {
 			return err
 		}
 	} else {
 		e.endRestored()
 	}
-	e.state.Ending = ending
-	e.recovery.EndDoubt()
-	e.setNeeds()
+	if e.state.Ending == nil {
+		e.noteNothingCredited()
+	}
+	e.recovery.StopRestoring()
+	if len(order.Only) == 0 {
+		e.recovery.EndDoubt()
+	}
+	e.setOrder(order)
+	return nil
+}
+
+// draftOrder chooses the fences: those that are named, and those that a standing order ends already.
+func (e *Edge) draftOrder(named []unit.IncarnationID) (*fenceEnd, error) {
+	order, fences := &fenceEnd{Plan: e.plan.Rank()}, e.describeFences()
+	chosen := func(f view.Fence) bool {
+		if standing := e.state.Ending; standing != nil && standing.ends(f.Name) {
+			return true
+		}
+		return slices.Contains(named, f.Name) || len(named) == 0 && !f.Earlier
+	}
+	for _, f := range fences {
+		if chosen(f) {
+			order.Only = append(order.Only, f.Name)
+		}
+	}
+	switch len(order.Only) {
+	case len(fences):
+		order.Only = nil
+	case 0:
+		return nil, errors.New("none of the edge's fences was named, and each is older than its last doubt; look at it again")
+	}
+	return order, nil
+}
+
+// measureKept works out what the restored reservations need, and for how long.
+func (e *Edge) measureKept(order *fenceEnd) {
+	order.Keep, order.Until, order.Plan = nil, 0, e.plan.Rank()
+	for s, need := range e.restoredUse() {
+		order.Keep = append(order.Keep, wire.Amount{Link: s.link, Kbps: need})
+	}
+	slices.SortFunc(order.Keep, func(a, b wire.Amount) int { return cmp.Compare(a.Link, b.Link) })
+	e.each(func(_ book.Key, _ []byte, entry book.Entry) {
+		if entry.Restored {
+			order.Until = max(order.Until, entry.Expires)
+		}
+	})
+}
+
+// checkRoom refuses an order that keeps more than its fences hold. That is no rarity, because releases
+// can be lost with a disk, so the edge's own slack may make up for it.
+func (e *Edge) checkRoom(order *fenceEnd) error {
+	held := map[unit.LinkID]unit.Kbps{}
 	for _, a := range e.accounts {
-		a.gate, a.renewAt, a.wake = e.log.Latest(), 0, 0
+		for _, f := range a.fences.covered(order) {
+			for _, line := range f.Lines {
+				held[line.Link] += line.Kbps
+			}
+		}
+	}
+	for _, need := range order.Keep {
+		s := e.shares[need.Link]
+		if s == nil || s.account == nil {
+			return errors.New("some restored reservations are on links that this edge has no account for; release them first")
+		}
+		excess := need.Kbps - held[s.link] - max(0, s.slack()+s.setAside())
+		switch {
+		case excess <= 0:
+		case len(order.Only) > 0:
+			return fmt.Errorf("the restored reservations exceed the fence on %s by %d kbps, and may belong to an earlier fence; end that too, or wait until they have been renewed or released", e.linkName(s.link), excess)
+		default:
+			return fmt.Errorf("the restored reservations exceed the fence on %s by %d kbps; release some of them, or end the fence without keeping them", e.linkName(s.link), excess)
+		}
 	}
 	return nil
 }
 
-// needToKeep lists what the restored reservations need. They may exceed the fence, because
-// releases can be lost with a disk, and then only the edge's own slack can make up for that.
-func (e *Edge) needToKeep() (keep []wire.Amount, err error) {
-	use := e.restoredUse()
+// noteNothingCredited spares the edge from setting its slack aside while it waits to hear of its fences
+// again. With no order standing, no grant so far has come out of them.
+func (e *Edge) noteNothingCredited() {
 	for _, a := range e.accounts {
-		for _, s := range a.shares {
-			need := use[s]
-			delete(use, s)
-			if excess := need - s.fence.held - max(0, s.slack()+s.fence.setAside()); excess > 0 {
-				return nil, fmt.Errorf("the restored reservations exceed the fence on %s by %d kbps; release some of them, or end the fence without keeping them", e.linkName(s.link), excess)
+		for i := range a.fences.list {
+			lines := slices.Clone(a.fences.list[i].Lines)
+			for j := range lines {
+				if s := e.shares[lines[j].Link]; s != nil {
+					lines[j].Granted = s.granted
+				}
 			}
-			if need > 0 {
-				keep = append(keep, wire.Amount{Link: s.link, Kbps: need})
-			}
+			a.fences.list[i].Lines = lines
 		}
 	}
-	if len(use) > 0 {
-		return nil, errors.New("some restored reservations are on links that this edge has no account for; release them first")
+}
+
+// setOrder logs an order, and passes it on once that is synced.
+func (e *Edge) setOrder(order *fenceEnd) {
+	e.state.Ending = order
+	e.saveState()
+	e.setNeeds()
+	for _, a := range e.accounts {
+		a.gate, a.renewAt, a.wake = e.log.Latest(), 0, 0
 	}
-	return keep, nil
 }
 
 // setNeeds brings the shares in line with the logged order.
@@ -94,24 +191,55 @@ func (e *Edge) setNeeds() {
 	for _, s := range e.shares {
 		s.fence.need = 0
 	}
-	if ending := e.state.Ending; ending != nil {
-		for _, k := range ending.Keep {
-			e.share(k.Link).fence.need = k.Kbps
+	if order := e.state.Ending; order != nil {
+		for _, k := range order.Keep {
+			if s := e.shares[k.Link]; s != nil {
+				s.fence.need = k.Kbps
+			}
+		}
+		for _, s := range e.shares {
+			if s.fence.need == 0 && order.Plan != e.plan.Rank() {
+				s.fence.need = s.of.fence.need // The limit may be new, and the reservations of any class.
+			}
 		}
 	}
 	for _, a := range e.accounts {
-		for _, s := range a.shares {
-			e.touch(s)
+		e.setCover(a)
+	}
+}
+
+// setCover notes on an account's shares what the fences that are being ended hold.
+func (e *Edge) setCover(a *account) {
+	for _, s := range a.shares {
+		s.fence = fencePart{need: s.fence.need, granted: math.MaxInt64}
+		e.touch(s)
+	}
+	if e.state.Ending == nil {
+		return
+	}
+	for _, f := range a.fences.covered(e.state.Ending) {
+		for _, line := range f.Lines {
+			if s := e.shares[line.Link]; s != nil && s.account == a {
+				s.fence.held, s.fence.granted = s.fence.held+line.Kbps, min(s.fence.granted, line.Granted)
+			}
 		}
 	}
 }
 
 // fenceOrder is what a report must ask of the account's steward, or nil.
-func (e *Edge) fenceOrder(a *account) *wire.Keep {
-	if e.state.Ending == nil || a.fenceUntil == 0 {
+func (e *Edge) fenceOrder(a *account) *wire.FenceEnd {
+	order := e.state.Ending
+	if order == nil || a.carriedOut(order) {
 		return nil
 	}
-	return a.keep(func(s *share) unit.Kbps { return s.fence.need })
+	m := &wire.FenceEnd{Keep: *a.keep(func(s *share) unit.Kbps { return s.fence.need })}
+	if a.keepsAny() {
+		m.Until = order.Until
+	}
+	for _, f := range a.fences.covered(order) {
+		m.Fences = append(m.Fences, f.Name)
+	}
+	return m
 }
 
 func (a *account) keep(amount func(*share) unit.Kbps) *wire.Keep {
@@ -122,27 +250,31 @@ func (a *account) keep(amount func(*share) unit.Kbps) *wire.Keep {
 	return keep
 }
 
-// hearFence takes a statement's word on the fence. Within an epoch a fence can only end, so word
-// that it has ended holds however late it comes.
-func (e *Edge) hearFence(a *account, m *wire.Statement) {
-	if a.fenceKnown && a.fenceUntil == 0 || m.FenceUntil != 0 && !m.Header.Full {
-		return
-	}
-	a.fenceKnown, a.fenceUntil = true, m.FenceUntil
-	e.recovery.DoubtUntil(m.FenceUntil)
-	for _, s := range a.shares {
-		s.fence.held = wire.AmountOf(m.Fenced, s.link)
-		e.touch(s)
-	}
+func (a *account) keepsAny() bool {
+	return slices.ContainsFunc(a.shares, func(s *share) bool { return s.fence.need > 0 })
 }
 
-// finishFenceEnd completes the order once no fence is left and the quota covers what is kept.
+// carriedOut reports whether the steward has ended an order's fences, and given a horizon that outlasts what is kept.
+func (a *account) carriedOut(order *fenceEnd) bool {
+	stands := func(f wire.Fence) bool { return order.ends(f.Name) }
+	return a.fences.heard && !slices.ContainsFunc(a.fences.list, stands) && (a.horizon >= order.Until || !a.keepsAny())
+}
+
+// finishFenceEnd completes the order once every steward has carried it out, and the quota covers what is kept.
 func (e *Edge) finishFenceEnd() {
-	short := func(s *share) bool { return s.fence.need > 0 && s.used+s.fence.need > s.granted-s.returned }
-	pending := func(a *account) bool {
-		return !a.fenceKnown || a.fenceUntil != 0 || e.restored > 0 && slices.ContainsFunc(a.shares, short)
+	order := e.state.Ending
+	if order == nil || !e.clock.Trusted() {
+		return
 	}
-	if e.state.Ending == nil || slices.ContainsFunc(e.accounts, pending) {
+	if order.Plan != e.plan.Rank() {
+		e.measureKept(order)
+		e.setOrder(order)
+	}
+	short := func(s *share) bool { return s.fence.need > 0 && s.used+s.fence.need > s.quota() }
+	pending := func(a *account) bool {
+		return !a.carriedOut(order) || e.restored > 0 && slices.ContainsFunc(a.shares, short)
+	}
+	if slices.ContainsFunc(e.accounts, pending) {
 		return
 	}
 	e.state.Ending = nil

@@ -23,6 +23,7 @@ type share struct {
 	capacity unit.Kbps
 	leaving  bool // No path uses the link any more.
 	draining bool
+	frozen   bool // Its steward can grant nothing for now, so slack that was returned would be lost.
 	down     bool
 	touched  bool    // It is in Edge.touched.
 	wanting  bool    // It has asked for quota for its standby or its claims.
@@ -43,6 +44,7 @@ type share struct {
 	told     unit.Kbps // The last report gave this as its use.
 	sent     unit.Kbps // This much of returned has left in reports, or is known to the steward.
 	carried  unit.Kbps // It had this quota under the steward's previous generation.
+	overfull bool      // The previous generation last said that it was draining.
 	refused  view.Meter
 }
 
@@ -51,7 +53,7 @@ func (s *share) isLimit() bool { return plan.IsLimit(s.link) }
 func (s *share) quota() unit.Kbps { return s.granted - s.returned }
 
 // taken is the part of the quota that the policy may neither spend nor hand back.
-func (s *share) taken() unit.Kbps { return s.used + s.standby + s.fence.setAside() }
+func (s *share) taken() unit.Kbps { return s.used + s.standby + s.setAside() }
 
 func (s *share) slack() unit.Kbps { return s.quota() - s.taken() }
 
@@ -94,6 +96,7 @@ func (e *Edge) bindShares() {
 		a.end.Restart()
 		a.wake = 0
 	}
+	e.setNeeds()
 }
 
 func (e *Edge) findAccount(id unit.StewardID) (int, bool) {

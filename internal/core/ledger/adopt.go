@@ -1,51 +1,91 @@
 package ledger
 
-import "slices"
+import (
+	"maps"
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
 
 // adopt sets capacities. A lower one takes nothing from anybody: it only empties the pool.
-// The first plan of a refounded steward fences every link whole.
+// A refounded steward's first plan gives every edge that may hold anything a fence of unknown amount.
 func (l *Ledger) adopt(a *Adopt) bool {
 	if !a.Plan.After(l.Plan) {
 		return false
 	}
+	first, awaited := len(l.Links) == 0, map[unit.NodeID][]unit.LinkID{}
 	l.Plan = a.Plan
 	for _, s := range a.Links {
-		i, ok := l.findLink(s.Link)
-		if !ok {
-			l.Links = slices.Insert(l.Links, i, &Link{ID: s.Link, Awaited: slices.Clone(s.Awaited)})
+		l.setCapacity(s.Link, s.Link, s.Capacity)
+		for _, node := range s.Awaited {
+			awaited[node] = append(awaited[node], s.Link)
 		}
-		link := l.Links[i]
-		if len(link.Awaited) > 0 {
-			// The old ledger may have been draining from a higher capacity, so a raise is no news of free room.
-			link.Unowned += max(0, s.Capacity-link.Capacity)
-		}
-		link.Capacity = s.Capacity
 	}
-	l.adoptLimits(a.Limits)
-	if a.Term.Length > 0 {
-		l.extend(&l.Unowned, a.Term)
+	for _, node := range slices.Sorted(maps.Keys(awaited)) {
+		l.fenceUnknown(node, awaited[node], l.deadline(a.Term))
+	}
+	for _, limit := range l.adoptLimits(a.Limits) {
+		limit.Lowered = limit.Unknown > 0 && !first // The class was free to take the whole link until now.
 	}
 	return true
 }
 
-// claim gives an edge that reports to a refounded steward the quota that it holds. A link's
-// fence lifts once all who might use it have reported, and none of them has lost a disk.
-func (l *Ledger) claim(a *Account, c *CheckIn) {
-	for _, link := range l.Links {
-		i := slices.Index(link.Awaited, c.Node)
-		if i < 0 {
+// setCapacity opens a link's books if it has none, and reports whether it did.
+func (l *Ledger) setCapacity(id, of unit.LinkID, capacity unit.Kbps) (link *Link, opened bool) {
+	i, known := l.findLink(id)
+	if !known {
+		l.Links = slices.Insert(l.Links, i, &Link{ID: id, Of: of})
+	}
+	link = l.Links[i]
+	link.Lowered = link.Lowered || link.Unknown > 0 && capacity < link.Capacity
+	link.Capacity = capacity
+	return link, !known
+}
+
+// adoptLimits replaces the class limits, and returns the new ones. Whatever holds a link may be of any
+// class, so a new limit starts with a copy of each charge on its link. If those exceed it, it drains.
+func (l *Ledger) adoptLimits(limits []Limit) (added []*Link) {
+	kept, addedOn := make(map[unit.LinkID]bool, len(limits)), map[unit.LinkID][]unit.LinkID{}
+	for _, m := range limits {
+		if !plan.IsLimit(m.ID) || plan.IsLimit(m.Of) || l.Link(m.Of) == nil {
 			continue
 		}
-		if held := c.Request.Claim(link.ID, c.Term.Now); held > 0 {
-			a.credit(link, held)
-			link.Unowned = max(0, link.Unowned-held)
-			a.Deadline = l.Unowned // What the edge uses was admitted under the old horizons.
+		limit, opened := l.setCapacity(m.ID, m.Of, m.Capacity)
+		if opened {
+			added, addedOn[m.Of] = append(added, limit), append(addedOn[m.Of], m.ID)
 		}
-		if !c.Request.InDoubt {
-			link.Awaited = slices.Delete(link.Awaited, i, i+1)
+		kept[m.ID] = true
+	}
+	if len(added) > 0 {
+		l.seed(addedOn)
+	}
+	if len(kept) < len(l.Limits()) {
+		l.dropLimits(func(id unit.LinkID) bool { return plan.IsLimit(id) && !kept[id] })
+	}
+	return added
+}
+
+func (l *Ledger) seed(limitsOn map[unit.LinkID][]unit.LinkID) {
+	for c := range l.charges {
+		var copies []wire.Amount
+		for _, held := range c.amounts(whole) {
+			for _, limit := range limitsOn[held.Link] {
+				copies = append(copies, wire.Amount{Link: limit, Kbps: held.Kbps})
+			}
 		}
-		if len(link.Awaited) == 0 {
-			link.Unowned = 0
+		if len(copies) > 0 {
+			l.raise(c, copies, c.Deadline, c)
 		}
 	}
+}
+
+// dropLimits forgets limits, and so what is charged to them.
+func (l *Ledger) dropLimits(gone func(unit.LinkID) bool) {
+	l.Links = slices.DeleteFunc(l.Links, func(k *Link) bool { return gone(k.ID) })
+	for c := range l.charges {
+		c.Totals = slices.DeleteFunc(c.Totals, func(t Total) bool { return gone(t.Link) })
+	}
+	l.Fences = slices.DeleteFunc(l.Fences, func(f *Fence) bool { return len(f.Totals) == 0 })
 }

@@ -3,14 +3,20 @@ package ledger
 import (
 	"slices"
 
-	"headroom/internal/core/invariant"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // Apply performs an operation if the rules allow it, and reports whether it did.
-func (l *Ledger) Apply(op Op) bool {
-	ok := l.perform(op)
+func (l *Ledger) Apply(op Op) (ok bool) {
+	l.effect = effect{links: l.effect.links[:0], drawn: l.effect.drawn[:0]}
+	if op.format1 != nil {
+		ok = l.replay(op.format1)
+	} else {
+		ok = l.perform(op)
+	}
+	l.check()
 	if ok {
 		l.Applied++
 	}
@@ -34,12 +40,10 @@ func (l *Ledger) perform(op Op) bool {
 		return l.reclaim(op.Reclaim)
 	case op.Lapse != nil:
 		return l.lapse(*op.Lapse)
-	case op.EndFences != nil:
-		return l.Current(*op.EndFences) != nil && l.endFences(func(f Fence) bool { return f.Node == op.EndFences.Node })
-	case op.Unfence != nil:
-		return l.unfence(op.Unfence)
-	case op.Lift != nil:
-		return l.lift(*op.Lift)
+	case op.Attest != nil:
+		return l.attest(op.Attest)
+	case op.Keep != nil:
+		return l.keep(*op.Keep)
 	case op.Offer != nil:
 		return l.offer(op.Offer)
 	case op.Accept != nil:
@@ -66,26 +70,12 @@ func (l *Ledger) Current(c Caller) *Account {
 }
 
 func (l *Ledger) grant(t *Transfer) bool {
-	a, link := l.Current(t.Caller), l.Link(t.Link)
-	if a == nil || link == nil || l.OfferOf(a.Node) != nil {
+	a := l.Current(t.Caller)
+	if a == nil || l.OfferOf(a.Node) != nil {
 		return false
 	}
-	granted := a.Total(t.Link).Granted
-	if t.Total <= granted || t.Total-granted > link.Pool() {
-		return false
-	}
-	a.credit(link, t.Total-granted)
-	invariant.Check(link.Quota+link.Fenced+link.Unowned <= link.Capacity, "a grant leaves quota and fences within the capacity")
-	return true
-}
-
-func (a *Account) credit(link *Link, amount unit.Kbps) {
-	i, ok := a.findTotal(link.ID)
-	if !ok {
-		a.Totals = slices.Insert(a.Totals, i, Total{Link: link.ID})
-	}
-	a.Totals[i].Granted += amount
-	link.Quota += amount
+	more := []wire.Amount{{Link: t.Link, Kbps: t.Total - a.Total(t.Link).Granted}}
+	return l.raise(&a.Charge, more, a.Deadline, fromPool)
 }
 
 func (l *Ledger) takeBack(t *Transfer) bool {
@@ -93,19 +83,12 @@ func (l *Ledger) takeBack(t *Transfer) bool {
 	if a == nil {
 		return false
 	}
-	i, ok := a.findTotal(t.Link)
-	if !ok || t.Total <= a.Totals[i].Returned || t.Total > a.Totals[i].Granted {
+	less := []wire.Amount{{Link: t.Link, Kbps: t.Total - a.Total(t.Link).Returned}}
+	if !l.lower(&a.Charge, less, a.Deadline, evidence{kind: returned}) {
 		return false
 	}
-	l.debit(&a.Totals[i], t.Total-a.Totals[i].Returned)
 	a.Mark.Pos = max(a.Mark.Pos, t.Caller.Pos)
 	return true
-}
-
-func (l *Ledger) debit(t *Total, amount unit.Kbps) {
-	link := l.Link(t.Link)
-	t.Returned, link.Quota = t.Returned+amount, link.Quota-amount
-	invariant.Check(t.Quota() >= 0 && link.Quota >= 0, "no more quota comes back than was granted")
 }
 
 func (l *Ledger) renew(r *Renew) bool {
@@ -113,98 +96,52 @@ func (l *Ledger) renew(r *Renew) bool {
 	if a == nil {
 		return false
 	}
-	l.extend(&a.Deadline, r.Term)
 	a.Mark.Pos = max(a.Mark.Pos, r.Caller.Pos)
-	return true
+	return l.raise(&a.Charge, nil, l.deadline(r.Term), fromPool)
 }
 
-func (l *Ledger) extend(d *Deadline, t Term) {
-	d.Horizon = max(d.Horizon, t.Now.Add(t.Length))
-	d.Stopwatch = max(d.Stopwatch, l.Stopwatch+t.Length)
+func (l *Ledger) deadline(t Term) Deadline {
+	return Deadline{Horizon: t.Now.Add(t.Length), Stopwatch: l.Stopwatch + t.Length}
 }
 
 func (l *Ledger) checkIn(c *CheckIn) bool {
 	i, known := l.findAccount(c.Node)
-	a := &Account{Node: c.Node}
+	a := &Account{Charge: Charge{Node: c.Node}}
 	if known {
 		a = l.Accounts[i]
 	}
 	r := &c.Request
-	if a.Epoch != r.SeenEpoch || a.Mark != r.SeenMark || r.Mark.Run == 0 || r.Forfeited != slices.Contains(l.Forfeited, c.Node) {
+	if a.Epoch != r.SeenEpoch || a.Mark != r.SeenMark || r.Mark.Run == 0 || r.Mark.Incarnation == wire.BeforeRefounding ||
+		r.Forfeited != slices.Contains(l.Forfeited, c.Node) {
 		return false
 	}
 	switch {
 	case !known:
 		l.Accounts = slices.Insert(l.Accounts, i, a)
 		a.Epoch = 1
-		l.claim(a, c)
-		l.claimLimits(a, c)
+		l.declare(a, c)
 	case a.Mark.Incarnation != r.Mark.Incarnation:
-		l.fence(a)
+		l.fence(a, a.Mark.Incarnation)
 	}
 	a.Mark, a.Open = r.Mark, true
 	l.withdrawOffer(c.Node)
 	l.Forfeited = slices.DeleteFunc(l.Forfeited, func(n unit.NodeID) bool { return n == c.Node })
-	l.extend(&a.Deadline, c.Term)
-	return true
+	return l.raise(&a.Charge, nil, l.deadline(c.Term), fromPool)
 }
 
-// fence ends the epoch of an account whose disk was lost. Nobody knows how its quota was
-// last spent, so all of it stays held.
-func (l *Ledger) fence(a *Account) {
-	f := Fence{Node: a.Node, Epoch: a.Epoch, Deadline: a.Deadline}
-	for _, t := range a.Totals {
-		if t.Quota() > 0 {
-			l.Link(t.Link).Fenced += t.Quota()
-			f.Totals = append(f.Totals, t)
-		}
-	}
-	if len(f.Totals) > 0 {
-		l.Fences = append(l.Fences, f)
-	}
-	l.endEpoch(a)
-}
-
-func (l *Ledger) endEpoch(a *Account) {
-	for _, t := range a.Totals {
-		l.Link(t.Link).Quota -= t.Quota()
+// endEpoch empties an account, whose totals then start from zero.
+func (l *Ledger) endEpoch(a *Account, why evidence) bool {
+	if !l.empty(&a.Charge, why) {
+		return false
 	}
 	a.Totals, a.Open = nil, false
 	a.Epoch++
+	return true
 }
 
 func (l *Ledger) reclaim(r *Reclaim) bool {
 	a := l.Account(r.Node)
-	if a == nil || !a.Open || a.Deadline.Horizon != r.Horizon || a.Deadline.Left(r.Now, l.Stopwatch) > 0 {
-		return false
-	}
-	l.endEpoch(a)
-	return true
-}
-
-func (l *Ledger) lapse(now unit.Time) bool {
-	changed := l.endFences(func(f Fence) bool { return f.Deadline.Left(now, l.Stopwatch) <= 0 })
-	if l.Unowned.Horizon != 0 && l.Unowned.Left(now, l.Stopwatch) <= 0 {
-		for _, link := range l.Links {
-			link.Unowned, link.Awaited = 0, nil
-		}
-		l.Unowned, l.Unclaimed, changed = Deadline{}, nil, true
-	}
-	return changed
-}
-
-func (l *Ledger) endFences(ends func(Fence) bool) bool {
-	before := len(l.Fences)
-	l.Fences = slices.DeleteFunc(l.Fences, func(f Fence) bool {
-		if !ends(f) {
-			return false
-		}
-		for _, t := range f.Totals {
-			l.Link(t.Link).Fenced -= t.Quota()
-		}
-		return true
-	})
-	return len(l.Fences) < before
+	return a != nil && a.Open && a.Deadline.Horizon == r.Horizon && l.endEpoch(a, evidence{kind: expired, now: r.Now})
 }
 
 func (l *Ledger) order(next *plan.Plan) bool {

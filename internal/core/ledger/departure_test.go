@@ -29,18 +29,6 @@ func TestAnOfferIsTakenUnlessARunFollows(t *testing.T) {
 	expectPool(t, followed, 400)
 }
 
-func TestKeptReservationsTakeNoMoreThanTheFenceHeld(t *testing.T) {
-	for need, pool := range map[unit.Kbps]unit.Kbps{0: 1000, 250: 750, 900: 400} {
-		l := holding(t)
-		earlier := caller(l, 1)
-		expect(t, l, checkIn(l, 1, 2, 2), true, "a new incarnation")
-		expect(t, l, Op{Unfence: keeping(earlier, need)}, false, "an order from the fenced run")
-		expect(t, l, Op{Unfence: keeping(caller(l, 1), need)}, true, "the order")
-		expect(t, l, Op{Unfence: keeping(caller(l, 1), need)}, false, "its repeat")
-		expectPool(t, l, pool)
-	}
-}
-
 func TestAForfeitedEdgeMustKnowItBeforeItChecksIn(t *testing.T) {
 	l := holding(t)
 	expect(t, l, Op{Forfeit: &Forfeit{Node: 1, Epoch: 2}}, false, "a forfeit of another epoch")
@@ -53,32 +41,11 @@ func TestAForfeitedEdgeMustKnowItBeforeItChecksIn(t *testing.T) {
 }
 
 func TestEveryOperationSurvivesEncodingAndNoOtherIsSkipped(t *testing.T) {
-	zeros := []Op{{Unfence: &Keeping{}}, {Offer: &Closing{}}, {Accept: &Caller{}}, {Forfeit: &Forfeit{}}, {Reclaim: &Reclaim{}}}
+	zeros := []Op{{Attest: &Attestation{}}, {Keep: &Caller{}}, {Offer: &Closing{}}, {Accept: &Caller{}}, {Forfeit: &Forfeit{}}, {Reclaim: &Reclaim{}}}
 	if ops, err := Decode(Encode(zeros)); err != nil || len(ops) != len(zeros) {
 		t.Errorf("operations on node 0 decode as %v, %v", ops, err)
 	}
 	if _, err := Decode(append([]byte{format}, wire.Marshal([]map[int]int{{99: 1}})...)); err == nil {
 		t.Error("an operation of a later release was skipped")
 	}
-}
-
-func TestARefoundedFenceIsKeptFromOnlyOnEveryEdgesWord(t *testing.T) {
-	l := New()
-	expect(t, l, adopt(1, capacity, 1, 2, 3), true, "a refounding")
-	for node := unit.NodeID(1); node <= 3; node++ {
-		op := checkIn(l, node, 1, 1)
-		op.CheckIn.Request.InDoubt = true
-		expect(t, l, op, true, "a check-in in doubt")
-	}
-	lift := func(first, second unit.Kbps) Op {
-		return Op{Lift: &[]Keeping{*keeping(caller(l, 1), first), *keeping(caller(l, 2), second)}}
-	}
-	expect(t, l, Op{Unfence: keeping(caller(l, 1), 300)}, false, "keeping a part while others are awaited")
-	expect(t, l, lift(300, 200), false, "the word of two in three")
-	expect(t, l, Op{Unfence: keeping(caller(l, 3), 0)}, true, "an order that keeps nothing")
-	expectPool(t, l, 0)
-	expect(t, l, lift(600, 600), false, "more than the link")
-	expectPool(t, l, 0)
-	expect(t, l, lift(300, 200), true, "the word of both that are left")
-	expectPool(t, l, 500)
 }

@@ -1,6 +1,6 @@
 // Package ledger is a steward's replicated record of who may hold how much of its links.
 // It checks every operation as it applies it, so nothing that a leader or a policy asks for
-// can make quota and fences exceed a link's capacity.
+// can overbook a link. charge.go has the rule, and the only two functions that change a charge.
 package ledger
 
 import (
@@ -18,50 +18,60 @@ import (
 const Allowance = time.Second
 
 // format versions snapshots and entries.
-const format = 1
+const format = 2
 
 // Ledger is the whole replicated state. Only Apply changes it.
 type Ledger struct {
 	Format    int
 	Applied   uint64 // This many operations have been applied.
 	Plan      plan.Rank
-	Links     []*Link    // They are sorted by id.
-	Accounts  []*Account // They are sorted by node.
-	Fences    []Fence
-	Offers    []Offer          `cbor:",omitempty"`
+	Links     []*Link          // Sorted by id, so the class limits come last.
+	Accounts  []*Account       // Sorted by node.
+	Fences    []*Fence         // Sorted by node, and then oldest first.
+	Offers    []Offer          `cbor:",omitempty"` // Sorted by node.
 	Forfeited []unit.NodeID    `cbor:",omitempty"` // These edges have yet to hear that their quota was freed.
-	Limits    []Limit          `cbor:",omitempty"` // They are sorted by id, and each is among the Links too.
 	States    []wire.LinkState `cbor:",omitempty"` // Each link that has ever been declared down or up has one.
 
 	// Stopwatch is time that leaders have seen pass on their monotonic clocks. It may run
 	// slow, as when every replica is down, but never fast.
 	Stopwatch time.Duration
 
-	// Unowned is when a refounded steward stops waiting for edges to claim what they use.
-	Unowned Deadline
-	// Unclaimed is how much of each limit those edges have yet to claim.
-	Unclaimed []wire.Amount `cbor:",omitempty"`
-
 	// Ordered is the newest plan, on the Arbiter only.
 	Ordered *plan.Plan
+
+	changedAt map[unit.NodeID]uint64
+	effect    effect
 }
 
-// Link is one link's books.
+// Link is the books of a link, or of a class's limit on one.
 type Link struct {
 	_        struct{} `cbor:",toarray"`
 	ID       unit.LinkID
+	Of       unit.LinkID // A limit is on this link. A link has its own id here.
 	Capacity unit.Kbps
-	Quota    unit.Kbps     // It is the sum over the accounts.
-	Fenced   unit.Kbps     // It is the sum over the fences.
-	Unowned  unit.Kbps     // This much is kept for the Awaited.
-	Awaited  []unit.NodeID // A refounded steward does not know yet what these edges use.
+	Quota    unit.Kbps // The sum over the accounts.
+	Fenced   unit.Kbps // The sum over the fences of known amount.
+	Unknown  int       // So many fences hold an unknown amount.
+
+	// Lowered keeps a link draining for as long as an unknown amount hides whether it fits a lower capacity.
+	Lowered bool
+}
+
+// Frozen is what the fences keep from being granted. An unknown amount takes all that is left.
+func (l *Link) Frozen() unit.Kbps {
+	if l.Unknown > 0 {
+		return max(l.Fenced, l.Capacity-l.Quota)
+	}
+	return l.Fenced
 }
 
 // Pool is what may be granted.
-func (l *Link) Pool() unit.Kbps { return max(0, l.Capacity-l.Quota-l.Fenced-l.Unowned) }
+func (l *Link) Pool() unit.Kbps { return max(0, l.Capacity-l.Quota-l.Frozen()) }
 
-// Draining reports whether more is held than a lowered capacity allows.
-func (l *Link) Draining() bool { return l.Quota+l.Fenced > l.Capacity }
+// Draining reports whether edges must give back all that they can, because the capacity was lowered.
+func (l *Link) Draining() bool { return l.Lowered || l.Quota+l.Fenced > l.Capacity }
+
+func (l *Link) fits() bool { return l.Unknown == 0 && l.Quota+l.Fenced <= l.Capacity }
 
 // Deadline is a horizon by both clocks.
 type Deadline struct {
@@ -75,51 +85,54 @@ func (d Deadline) Left(now unit.Time, stopwatch time.Duration) time.Duration {
 	return max(d.Horizon.Sub(now), d.Stopwatch-stopwatch) + Allowance
 }
 
-// Account is one edge's standing.
+func (d Deadline) orLater(e Deadline) Deadline {
+	return Deadline{Horizon: max(d.Horizon, e.Horizon), Stopwatch: max(d.Stopwatch, e.Stopwatch)}
+}
+
+func (d Deadline) orSooner(e Deadline) Deadline {
+	return Deadline{Horizon: min(d.Horizon, e.Horizon), Stopwatch: min(d.Stopwatch, e.Stopwatch)}
+}
+
+// Account is one edge's standing, and the charge for its current incarnation.
 type Account struct {
-	_        struct{} `cbor:",toarray"`
-	Node     unit.NodeID
-	Epoch    unit.Epoch
-	Mark     unit.Mark // This run checked in last, and its log had got this far.
-	Open     bool      // It is false from a reclaim until the next check-in.
-	Deadline Deadline
-	Totals   []Total // They are sorted by link.
+	_ struct{} `cbor:",toarray"`
+	Charge
+	Epoch unit.Epoch
+	Mark  unit.Mark // This run checked in last, and its log had got this far.
+	Open  bool      // False from a reclaim until the next check-in.
 }
 
-// Total is the running totals of one account on one link.
-type Total struct {
-	_        struct{} `cbor:",toarray"`
-	Link     unit.LinkID
-	Granted  unit.Kbps
-	Returned unit.Kbps
-}
-
-// Quota is what the edge holds.
-func (t Total) Quota() unit.Kbps { return t.Granted - t.Returned }
-
-// Fence is the quota of an epoch whose disk was lost.
+// Fence is the charge for an incarnation that has ended.
 type Fence struct {
-	_        struct{} `cbor:",toarray"`
-	Node     unit.NodeID
-	Epoch    unit.Epoch
-	Deadline Deadline
-	Totals   []Total
+	_ struct{} `cbor:",toarray"`
+	Charge
+	Name unit.IncarnationID // The incarnation, or wire.BeforeRefounding.
 }
 
 // New returns the ledger of a steward that has just been founded.
-func New() *Ledger { return &Ledger{Format: format} }
+func New() *Ledger { return &Ledger{Format: format, changedAt: map[unit.NodeID]uint64{}} }
 
 // Snapshot encodes the ledger.
 func (l *Ledger) Snapshot() []byte { return wire.Marshal(l) }
 
 // Restore decodes a snapshot.
 func Restore(snapshot []byte) (*Ledger, error) {
-	l := new(Ledger)
-	if err := wire.Unmarshal(snapshot, l); err != nil {
-		return nil, fmt.Errorf("ledger snapshot: %w", err)
+	var stored struct{ Format int }
+	l, err := New(), wire.Unmarshal(snapshot, &stored)
+	switch {
+	case err != nil:
+	case stored.Format == format:
+		err = wire.Unmarshal(snapshot, l)
+	case stored.Format == 1:
+		err = l.restoreFormat1(snapshot)
+	default:
+		err = fmt.Errorf("it has format %d; this release reads formats 1 to %d", stored.Format, format)
 	}
-	if l.Format != format {
-		return nil, fmt.Errorf("ledger snapshot has format %d; this release reads format %d", l.Format, format)
+	if err == nil {
+		err = l.Audit()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ledger snapshot: %w", err)
 	}
 	return l, nil
 }
@@ -127,27 +140,56 @@ func Restore(snapshot []byte) (*Ledger, error) {
 // Clone returns a copy that shares nothing that Apply changes.
 func (l *Ledger) Clone() *Ledger {
 	c := *l
-	c.Fences, c.Offers, c.Forfeited = slices.Clone(l.Fences), slices.Clone(l.Offers), slices.Clone(l.Forfeited)
-	c.Links, c.Accounts, c.Unclaimed = nil, nil, slices.Clone(l.Unclaimed)
-	for _, link := range l.Links {
-		twin := *link
-		twin.Awaited = slices.Clone(link.Awaited)
-		c.Links = append(c.Links, &twin)
-	}
-	for _, a := range l.Accounts {
-		twin := *a
-		twin.Totals = slices.Clone(a.Totals)
-		c.Accounts = append(c.Accounts, &twin)
+	c.Offers, c.Forfeited = slices.Clone(l.Offers), slices.Clone(l.Forfeited)
+	c.Links, c.Accounts, c.Fences = cloneEach(l.Links), cloneEach(l.Accounts), cloneEach(l.Fences)
+	c.changedAt, c.effect = map[unit.NodeID]uint64{}, effect{}
+	for charge := range c.charges {
+		charge.Totals = slices.Clone(charge.Totals)
 	}
 	return &c
 }
 
-// Link returns a link's books, or nil.
+func cloneEach[T any](list []*T) []*T {
+	list = slices.Clone(list)
+	for i, item := range list {
+		list[i] = new(*item)
+	}
+	return list
+}
+
+func (l *Ledger) charges(yield func(*Charge) bool) {
+	for _, a := range l.Accounts {
+		if !yield(&a.Charge) {
+			return
+		}
+	}
+	for _, f := range l.Fences {
+		if !yield(&f.Charge) {
+			return
+		}
+	}
+}
+
+// Link returns the books of a link or a limit, or nil.
 func (l *Ledger) Link(id unit.LinkID) *Link {
 	if i, ok := l.findLink(id); ok {
 		return l.Links[i]
 	}
 	return nil
+}
+
+// Limits returns the books of the class limits.
+func (l *Ledger) Limits() []*Link {
+	i, _ := l.findLink(plan.FirstLimit)
+	return l.Links[i:]
+}
+
+// NewestLimit returns the highest id of a limit, or zero if there is none.
+func (l *Ledger) NewestLimit() unit.LinkID {
+	if n := len(l.Links); n > 0 && plan.IsLimit(l.Links[n-1].ID) {
+		return l.Links[n-1].ID
+	}
+	return 0
 }
 
 // Account returns an edge's account, or nil if it has never checked in.
@@ -158,27 +200,10 @@ func (l *Ledger) Account(node unit.NodeID) *Account {
 	return nil
 }
 
-// HasFence reports whether an earlier epoch of the edge is still fenced.
-func (l *Ledger) HasFence(node unit.NodeID) bool {
-	return slices.ContainsFunc(l.Fences, func(f Fence) bool { return f.Node == node })
-}
-
-// Total returns the account's totals on a link.
-func (a *Account) Total(link unit.LinkID) Total {
-	if i, ok := a.findTotal(link); ok {
-		return a.Totals[i]
-	}
-	return Total{Link: link}
-}
-
 func (l *Ledger) findLink(id unit.LinkID) (int, bool) {
 	return slices.BinarySearchFunc(l.Links, id, func(k *Link, id unit.LinkID) int { return cmp.Compare(k.ID, id) })
 }
 
 func (l *Ledger) findAccount(node unit.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(l.Accounts, node, func(a *Account, n unit.NodeID) int { return cmp.Compare(a.Node, n) })
-}
-
-func (a *Account) findTotal(link unit.LinkID) (int, bool) {
-	return slices.BinarySearchFunc(a.Totals, link, func(t Total, id unit.LinkID) int { return cmp.Compare(t.Link, id) })
 }

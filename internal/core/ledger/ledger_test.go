@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -44,6 +42,9 @@ func expect(t *testing.T, l *Ledger, op Op, want bool, why string) {
 	t.Helper()
 	if got := l.Apply(op); got != want {
 		t.Fatalf("%s: applied = %v, want %v", why, got, want)
+	}
+	if err := l.Audit(); err != nil {
+		t.Fatalf("%s: %v", why, err)
 	}
 }
 
@@ -101,8 +102,8 @@ func TestReclaimNeedsBothClocks(t *testing.T) {
 func TestLostDiskIsFencedUntilItsHorizon(t *testing.T) {
 	l := holding(t)
 	expect(t, l, checkIn(l, 1, 2, 2), true, "a new incarnation's check-in")
-	if a := l.Account(1); a.Epoch != 2 || a.Total(0).Quota() != 0 || !l.HasFence(1) {
-		t.Fatalf("account = %+v, fenced = %v", a, l.HasFence(1))
+	if a := l.Account(1); a.Epoch != 2 || a.Total(0).Quota() != 0 || len(l.FencesOf(1)) != 1 {
+		t.Fatalf("account = %+v, fences = %v", a, l.FencesOf(1))
 	}
 	expectPool(t, l, 400)
 	due := start.Add(reach + Allowance)
@@ -146,60 +147,8 @@ func TestRefoundingKeepsSlackOnlyWithinTheOldHorizon(t *testing.T) {
 		l.Apply(adopt(7, capacity, 1, 2))
 		op := checkIn(l, 1, 1, 1)
 		op.CheckIn.Request.Claims, op.CheckIn.Request.OldHorizon = []wire.Claim{{Used: 300, Quota: 400}}, horizon
-		if l.Apply(op); l.Account(1).Total(0).Quota() != want || l.Link(0).Unowned != capacity-want {
+		if l.Apply(op); l.Account(1).Total(0).Quota() != want || l.Link(0).Pool() != 0 {
 			t.Fatalf("quota = %d, want %d; link %+v", l.Account(1).Total(0).Quota(), want, l.Link(0))
 		}
 	}
-}
-
-// Whatever is asked of it, the ledger's sums match its accounts and fit the link, and a replica
-// that goes through the stored formats ends up the same.
-func TestRandomOperationsKeepTheBooks(t *testing.T) {
-	for seed := range uint64(50) {
-		rng := rand.New(rand.NewPCG(seed, 0))
-		l := holding(t)
-		twin, applied := l.Clone(), 0
-		for step := range 400 {
-			op := randomOp(rng, l, time.Duration(step)*time.Second)
-			ops, err := Decode(Encode([]Op{op}))
-			if err != nil {
-				t.Fatal(err)
-			}
-			if twin.Apply(ops[0]); l.Apply(op) {
-				applied++
-			}
-			if twin, err = Restore(twin.Snapshot()); err != nil || !bytes.Equal(twin.Snapshot(), l.Snapshot()) {
-				t.Fatalf("seed %d, step %d: the replica differs (%v)", seed, step, err)
-			}
-			var quota, fenced unit.Kbps
-			for _, a := range l.Accounts {
-				quota += a.Total(0).Quota()
-			}
-			for _, f := range l.Fences {
-				fenced += f.Totals[0].Quota()
-			}
-			if k := l.Link(0); k.Quota != quota || k.Fenced != fenced || quota+fenced > capacity {
-				t.Fatalf("seed %d, step %d: link %+v, but accounts hold %d and fences %d", seed, step, k, quota, fenced)
-			}
-		}
-		if applied < 100 {
-			t.Fatalf("seed %d: only %d operations applied", seed, applied)
-		}
-	}
-}
-
-func randomOp(rng *rand.Rand, l *Ledger, elapsed time.Duration) Op {
-	node, now := unit.NodeID(rng.IntN(3)), start.Add(elapsed)
-	a := l.Account(node)
-	if a == nil || rng.IntN(10) == 0 {
-		return checkIn(l, node, unit.IncarnationID(1+rng.IntN(2)), unit.RunID(rng.Uint64()|1))
-	}
-	c, amount := caller(l, node), unit.Kbps(rng.IntN(500)-50)
-	return []Op{
-		{Grant: &Transfer{Caller: c, Total: a.Total(0).Granted + amount}},
-		{Return: &Transfer{Caller: c, Total: a.Total(0).Returned + amount}},
-		{Renew: &Renew{Caller: c, Term: Term{Now: now, Length: time.Second}}},
-		{Reclaim: &Reclaim{Node: node, Horizon: a.Deadline.Horizon, Now: now}},
-		{Lapse: &now}, {EndFences: &c}, tick(elapsed),
-	}[rng.IntN(7)]
 }

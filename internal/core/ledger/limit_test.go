@@ -64,7 +64,7 @@ func TestARefoundedStewardGrantsNoneOfALimitThatNobodyHasClaimed(t *testing.T) {
 	expect(t, l, limited(2, 500), true, "a higher limit")
 	expect(t, l, Op{Grant: transfer(51)}, false, "a grant of the raise")
 	expect(t, l, Op{Return: transfer(20)}, true, "a return")
-	expect(t, l, Op{Grant: transfer(70)}, true, "a grant of what was returned")
+	expect(t, l, Op{Grant: transfer(70)}, false, "a grant of what was returned")
 	expect(t, l, checkIn(l, 2, 1, 1), true, "the last edge's check-in")
 	expect(t, l, Op{Grant: transfer(520)}, true, "a grant of the rest")
 }

@@ -13,22 +13,23 @@ import (
 
 // Op is one change to the ledger. Exactly one field is set.
 type Op struct {
-	Grant     *Transfer       `cbor:"1,keyasint,omitempty"`
-	Return    *Transfer       `cbor:"2,keyasint,omitempty"`
-	Tick      *time.Duration  `cbor:"3,keyasint,omitempty"` // Set the stopwatch to this reading.
-	Renew     *Renew          `cbor:"4,keyasint,omitempty"`
-	CheckIn   *CheckIn        `cbor:"5,keyasint,omitempty"`
-	Reclaim   *Reclaim        `cbor:"6,keyasint,omitempty"`
-	Lapse     *unit.Time      `cbor:"7,keyasint,omitempty"` // End the fences that are due at this time.
-	EndFences *Caller         `cbor:"8,keyasint,omitempty"` // Only the logs of earlier releases hold this. It keeps nothing.
-	Adopt     *Adopt          `cbor:"9,keyasint,omitempty"`
-	Order     *plan.Plan      `cbor:"10,keyasint,omitempty"` // Make this the next plan.
-	Unfence   *Keeping        `cbor:"11,keyasint,omitempty"` // End this edge's fences on an operator's word.
-	Offer     *Closing        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
-	Accept    *Caller         `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
-	Forfeit   *Forfeit        `cbor:"14,keyasint,omitempty"`
-	Lift      *[]Keeping      `cbor:"15,keyasint,omitempty"` // End a refounded steward's fence on the word of every edge that it awaits.
-	SetState  *wire.LinkState `cbor:"20,keyasint,omitempty"`
+	Grant    *Transfer       `cbor:"1,keyasint,omitempty"`
+	Return   *Transfer       `cbor:"2,keyasint,omitempty"`
+	Tick     *time.Duration  `cbor:"3,keyasint,omitempty"` // Set the stopwatch to this reading.
+	Renew    *Renew          `cbor:"4,keyasint,omitempty"`
+	CheckIn  *CheckIn        `cbor:"5,keyasint,omitempty"`
+	Reclaim  *Reclaim        `cbor:"6,keyasint,omitempty"`
+	Lapse    *unit.Time      `cbor:"7,keyasint,omitempty"` // End the fences that are due at this time.
+	Adopt    *Adopt          `cbor:"9,keyasint,omitempty"`
+	Order    *plan.Plan      `cbor:"10,keyasint,omitempty"` // Make this the next plan.
+	Offer    *Closing        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
+	Accept   *Caller         `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
+	Forfeit  *Forfeit        `cbor:"14,keyasint,omitempty"`
+	SetState *wire.LinkState `cbor:"20,keyasint,omitempty"`
+	Attest   *Attestation    `cbor:"21,keyasint,omitempty"`
+	Keep     *Caller         `cbor:"22,keyasint,omitempty"` // Make quota of what an Attestation left of a refounding's fence.
+
+	format1 *format1Op
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current
@@ -83,6 +84,12 @@ type Keeping struct {
 	Keep   []wire.Amount
 }
 
+// Attestation is an operator's word that nothing under some fences is in use, but for what the edge keeps.
+type Attestation struct {
+	Keeping
+	Fences []unit.IncarnationID
+}
+
 // Closing is a closed run's Keeping. All that it keeps has expired by the end of the Term, unless that is zero.
 type Closing struct {
 	Keeping
@@ -111,15 +118,28 @@ type Setting struct {
 	Awaited  []unit.NodeID // At a refounding, these edges may hold quota from the old ledger.
 }
 
+// Limit is a class's limit as a plan has it.
+type Limit struct {
+	_        struct{} `cbor:",toarray"`
+	ID       unit.LinkID
+	Of       unit.LinkID
+	Capacity unit.Kbps
+}
+
 // Encode packs operations into a Raft entry.
 func Encode(ops []Op) []byte { return append([]byte{format}, wire.Marshal(ops)...) }
 
 // Decode unpacks a Raft entry.
 func Decode(entry []byte) (ops []Op, err error) {
-	if len(entry) == 0 || entry[0] != format {
-		return nil, fmt.Errorf("ledger entry is not of format %d", format)
+	switch {
+	case len(entry) > 0 && entry[0] == format:
+		err = wire.Unmarshal(entry[1:], &ops)
+	case len(entry) > 0 && entry[0] == 1:
+		ops, err = decodeFormat1(entry[1:])
+	default:
+		err = fmt.Errorf("ledger entry is not of formats 1 to %d", format)
 	}
-	if err := wire.Unmarshal(entry[1:], &ops); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	// Decoding drops the fields that it does not know, and a replica that skipped one would differ from the others.

@@ -27,46 +27,18 @@ func (l *leader) closed(s *session, c ledger.Caller, m *wire.Report) bool {
 	if m.Closing != nil && l.ahead.OfferOf(s.node) == nil {
 		l.tick()
 		kept, term := ledger.Keeping{Caller: c, Keep: m.Closing.Amounts}, ledger.Term{Now: m.Closing.From, Length: m.Closing.Lasts}
-		l.change(s, ledger.Op{Offer: &ledger.Closing{Keeping: kept, Term: term}})
+		l.do(ledger.Op{Offer: &ledger.Closing{Keeping: kept, Term: term}})
 		l.loseTouch(s)
 	}
 	return l.ahead.OfferOf(s.node) != nil
 }
 
-// endFencesOf carries out an operator's order that an edge has passed on.
-func (l *leader) endFencesOf(s *session, order ledger.Keeping) {
-	if s.order = order; l.do(ledger.Op{Unfence: &order}) {
-		l.unfenced(s)
-	}
-	l.lift()
-}
-
-// lift ends a refounded steward's fence, which is one for all the edges that it awaits, if each of them has an order.
-func (l *leader) lift() {
-	var orders []ledger.Keeping
-	for _, node := range l.ahead.Awaited() {
-		orders = append(orders, l.session(node).order)
-	}
-	if l.do(ledger.Op{Lift: &orders}) {
-		for _, o := range orders {
-			l.unfenced(l.session(o.Caller.Node))
-		}
-	}
-}
-
-// unfenced begins a full exchange with an edge whose fences have just ended, from which the allocators learn of its new quota.
-func (l *leader) unfenced(s *session) {
-	s.gate = l.ahead.Applied
-	l.resetHolders(s)
-	l.greet(s, s.caller)
-	l.redealAll()
-}
-
 // acceptOffers takes the slack of the closed runs that no other run has followed in time.
 func (l *leader) acceptOffers() {
 	for _, o := range l.ahead.Offers {
-		if s := l.session(o.Caller.Node); !o.Accepted && l.stopwatch()-o.At >= offerWait && l.change(s, ledger.Op{Accept: &o.Caller}) {
-			l.resetHolders(s)
+		if !o.Accepted && l.stopwatch()-o.At >= offerWait {
+			l.do(ledger.Op{Accept: &o.Caller})
+			l.resetHolders(l.session(o.Caller.Node))
 		}
 	}
 }
@@ -80,12 +52,10 @@ func (s *Steward) Forfeit(node unit.NodeID, seen unit.Epoch) error {
 	if l.plan == nil || talk.inTouch || l.site.Clock.Mono().Sub(talk.openedAt) < forfeitWait {
 		return ErrNotSilent
 	}
-	if !l.change(talk, ledger.Op{Forfeit: &ledger.Forfeit{Node: node, Epoch: seen}}) {
+	if !l.free(ledger.Op{Forfeit: &ledger.Forfeit{Node: node, Epoch: seen}}) {
 		return ErrChanged
 	}
 	l.site.Env.Note("freeing a dead edge's quota on an operator's word", "steward", l.name.Steward, "holder", node)
 	l.loseTouch(talk)
-	l.lift()
-	l.redealAll()
 	return nil
 }

@@ -99,9 +99,16 @@ func (l *leader) doWithin(op ledger.Op, wait time.Duration) bool {
 
 // grant raises an edge's total on a link. The edge hears of it once it is committed, which may be put off for so long.
 func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps, wait time.Duration) {
-	if l.doWithin(ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link, Total: total}}, wait) {
-		s.gate = l.ahead.Applied
+	l.doWithin(ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link, Total: total}}, wait)
+}
+
+// free is do for an operation that may change the fences, whose links are then dealt afresh.
+func (l *leader) free(op ledger.Op) bool {
+	ok := l.do(op)
+	for _, link := range l.ahead.Touched() {
+		l.redeal(l.allocations[link.ID])
 	}
+	return ok
 }
 
 func (l *leader) stopwatch() time.Duration { return clock.Least(l.site.Clock.Mono()) - l.zero }
@@ -128,12 +135,15 @@ func (l *leader) committed() []ledger.Op {
 	return ops
 }
 
-// send passes a message to an edge once every change to its account is committed.
-func (l *leader) send(s *session, m wire.Message) {
-	if s.gate <= l.done {
+// send passes a message to an edge once all that the ledger says of that edge is committed.
+// Every message to an edge goes this way, and the ledger itself notes which edges an operation changes.
+func (l *leader) send(s *session, m wire.Message) { l.sendAfter(l.ahead.ChangedAt(s.node), s, m) }
+
+func (l *leader) sendAfter(applied uint64, s *session, m wire.Message) {
+	if applied <= l.done {
 		l.site.Env.Send(s.node, m)
 	} else if len(l.held) < maxBacklog {
-		l.held = append(l.held, heldMessage{after: s.gate, since: l.site.Clock.Mono(), to: s.node, message: m})
+		l.held = append(l.held, heldMessage{after: applied, since: l.site.Clock.Mono(), to: s.node, message: m})
 	}
 }
 

@@ -19,10 +19,8 @@ func (l *leader) patrol(now unit.Mono) {
 	if l.patrolAt = now.Add(patrolPeriod); l.plan == nil {
 		return
 	}
-	waiting := len(l.ahead.Fences) > 0 || l.ahead.Unowned.Horizon != 0
-	if waiting && l.site.Clock.Trusted() {
-		l.endFences()
-	}
+	waiting := len(l.ahead.Fences) > 0
+	l.lapseFences()
 	l.acceptOffers()
 	for _, s := range l.roster {
 		if s.inTouch && now.Sub(s.heardAt) > 2*l.plan.Renewal()+time.Second {
@@ -31,6 +29,7 @@ func (l *leader) patrol(now unit.Mono) {
 		if a := l.ahead.Account(s.node); a != nil && a.Open {
 			waiting = waiting || !s.inTouch
 			l.reclaim(s, a)
+			l.keep(s)
 		}
 		if !s.inTouch && now >= s.announceAt && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
 			l.sendStanding(s)
@@ -54,21 +53,9 @@ func (l *leader) reclaim(s *session, a *ledger.Account) {
 		return
 	}
 	l.tick()
-	if l.change(s, ledger.Op{Reclaim: &ledger.Reclaim{Node: s.node, Horizon: a.Deadline.Horizon, Now: l.site.Clock.Earliest()}}) {
+	if l.do(ledger.Op{Reclaim: &ledger.Reclaim{Node: s.node, Horizon: a.Deadline.Horizon, Now: l.site.Clock.Earliest()}}) {
 		l.site.Env.Note("reclaiming a silent edge's quota", "steward", l.name.Steward, "holder", s.node)
 		l.loseTouch(s)
-	}
-}
-
-func (l *leader) endFences() {
-	due := l.ahead.Unowned.Horizon != 0 && l.passed(l.ahead.Unowned)
-	for _, f := range l.ahead.Fences {
-		due = due || l.passed(f.Deadline)
-	}
-	if now := l.site.Clock.Earliest(); due {
-		l.tick()
-		l.do(ledger.Op{Lapse: &now})
-		l.redealAll()
 	}
 }
 

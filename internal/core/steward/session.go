@@ -15,7 +15,6 @@ import (
 type session struct {
 	node    unit.NodeID
 	caller  ledger.Caller // This is the edge's run, once that has spoken to this leader.
-	gate    uint64        // This many operations must be committed before the edge is told anything.
 	end     exchange.End
 	holders []*holder
 
@@ -24,7 +23,8 @@ type session struct {
 	announceAt    unit.Mono
 	announcements int
 	openedAt      unit.Mono
-	order         ledger.Keeping // Its run last asked for this end of its fences.
+	keeping       ledger.Caller // This run waits for what it keeps of a refounding's fence to fit.
+	ordering      bool          // Its last report had an order to end fences.
 	condition     view.Condition
 
 	listed  bool // The session is in leader.due.
@@ -39,15 +39,6 @@ func (l *leader) session(node unit.NodeID) *session {
 		l.sessions[node], l.roster = s, append(l.roster, s)
 	}
 	return s
-}
-
-// change is do for an operation that the edge must not hear of before it is committed.
-func (l *leader) change(s *session, op ledger.Op) bool {
-	if !l.do(op) {
-		return false
-	}
-	s.gate = l.ahead.Applied
-	return true
 }
 
 func (l *leader) list(s *session) {
@@ -89,10 +80,9 @@ func (l *leader) standing(s *session) *wire.Standing {
 // costs the edge a fence, so the answer waits for a commit, which a leader that has been deposed cannot make.
 func (l *leader) refuseToConfirm(s *session, run unit.RunID) {
 	l.tick()
-	s.gate = l.ahead.Applied
 	m := l.standing(s)
 	m.Unconfirmable = run
-	l.send(s, m)
+	l.sendAfter(l.ahead.Applied, s, m)
 }
 
 func (l *leader) checkIn(s *session, m *wire.CheckIn) {
@@ -104,19 +94,18 @@ func (l *leader) checkIn(s *session, m *wire.CheckIn) {
 		l.sendStanding(s) // An incarnation never takes the account back from a later one.
 		return
 	}
-	if a == nil && m.Unconfirmed && slices.Contains(l.ahead.Awaited(), s.node) {
+	if a == nil && m.Unconfirmed && l.ahead.RefoundingFence(s.node) != nil {
 		l.refuseToConfirm(s, m.Mark.Run)
 		return
 	}
 	if a == nil || !a.Open || a.Mark.Run != m.Mark.Run {
 		l.tick()
-		if !l.change(s, ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizon()}}) {
+		if !l.free(ledger.Op{CheckIn: &ledger.CheckIn{Node: s.node, Request: *m, Term: l.horizon()}}) {
 			l.sendStanding(s)
 			return
 		}
 		a = l.ahead.Account(s.node)
 		l.resetHolders(s)
-		l.lift() // The edges that are still awaited may all have orders.
 	}
 	l.greet(s, ledger.Caller{Node: s.node, Epoch: a.Epoch, Run: a.Mark.Run})
 }
@@ -152,13 +141,14 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	if m.Condition != nil {
 		s.condition = *m.Condition
 	}
-	if m.EndFences != nil {
-		l.endFencesOf(s, ledger.Keeping{Caller: c, Keep: m.EndFences.Amounts})
+	s.ordering = m.EndFences != nil
+	if s.ordering {
+		l.endFencesOf(s, a, m.EndFences)
 	}
 	term := l.horizon()
 	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 {
 		l.tick()
-		l.change(s, ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
+		l.do(ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
 	}
 	l.list(s)
 }
@@ -199,14 +189,14 @@ func (l *leader) sendStatement(now unit.Mono, s *session) {
 		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
 		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(),
 	}
-	var fenced []wire.Amount
-	m.FenceUntil, fenced = l.ahead.FencesOf(s.node)
 	urgent := false
 	for _, holder := range s.holders {
 		urgent = urgent || holder.urgent
 	}
-	if m.Header = s.end.Next(now, urgent); m.Header.Full {
-		m.States, m.Fenced = l.ahead.States, fenced
+	m.Header = s.end.Next(now, urgent)
+	m.Fences = l.describeFences(a, m.Header.Full || s.ordering)
+	if m.Header.Full {
+		m.States = l.ahead.States
 	}
 	for _, holder := range s.holders {
 		if holder.pending || m.Header.Full {

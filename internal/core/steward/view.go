@@ -1,10 +1,13 @@
 package steward
 
 import (
+	"slices"
+
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 )
 
 // View describes the committed ledger, with what a leader has heard beside it.
@@ -19,30 +22,42 @@ func (s *Steward) View(holders bool) view.Steward {
 	}
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {
-		v.Links[i] = view.Link{Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Fenced + k.Unowned, Pool: k.Pool(), Down: l.State(k.ID).DownIn(s.site.Plan)}
-		links[k.ID] = &v.Links[i]
-		if holders && len(k.Awaited) > 0 {
-			v.Links[i].Holders = []view.Holder{{Quota: k.Unowned, Fence: true, Unowned: true, Horizon: l.Unowned.Horizon}}
+		v.Links[i] = view.Link{
+			Link: k.ID, Capacity: k.Capacity, Quota: k.Quota, Fenced: k.Frozen(), Unknown: k.Unknown, Pool: k.Pool(),
+			Down: l.State(k.ID).DownIn(s.site.Plan),
 		}
+		links[k.ID] = &v.Links[i]
 	}
-	v.Awaited = l.Awaited()
 	for _, a := range l.Accounts {
 		v.Edges = append(v.Edges, s.viewAccount(a, links, holders))
 	}
 	for _, f := range l.Fences {
-		for _, t := range f.Totals {
-			if k := links[t.Link]; holders {
-				k.Holders = append(k.Holders, view.Holder{Node: f.Node, Quota: t.Quota(), Fence: true, Horizon: f.Deadline.Horizon})
-			}
+		if f.Name == wire.BeforeRefounding {
+			v.Awaited = append(v.Awaited, f.Node)
+		}
+		if holders {
+			viewFence(f, links)
 		}
 	}
-	n := len(l.Links) - len(l.Limits) // The ids of limits are the highest.
+	n := len(l.Links) - len(l.Limits())
 	v.Links, v.Limits = v.Links[:n:n], v.Links[n:]
 	return v
 }
 
+func viewFence(f *ledger.Fence, links map[unit.LinkID]*view.Link) {
+	for _, t := range f.Totals {
+		h := view.Holder{Node: f.Node, Quota: t.Quota(), Fence: true, Incarnation: f.Name, Horizon: f.Deadline.Horizon}
+		if h.Quota == wire.Unknown {
+			h.Quota, h.Unowned = 0, true
+		}
+		if t.Quota() > 0 {
+			links[t.Link].Holders = append(links[t.Link].Holders, h)
+		}
+	}
+}
+
 func (s *Steward) viewAccount(a *ledger.Account, links map[unit.LinkID]*view.Link, holders bool) view.Standing {
-	v := view.Standing{Node: a.Node, Epoch: a.Epoch, Heard: a.Mark, Horizon: a.Deadline.Horizon, Fenced: s.committed.HasFence(a.Node)}
+	v := view.Standing{Node: a.Node, Epoch: a.Epoch, Heard: a.Mark, Horizon: a.Deadline.Horizon, Fenced: slices.ContainsFunc(s.committed.FencesOf(a.Node), func(f *ledger.Fence) bool { return f.Name != wire.BeforeRefounding })}
 	var talk *session
 	if s.leader != nil {
 		talk = s.leader.sessions[a.Node]

@@ -58,6 +58,9 @@ type CheckIn struct {
 	InDoubt    bool      // The edge may have admitted more than it knows.
 	Forfeited  bool      `cbor:",omitempty"` // The edge has ended its reservations, as a Standing told it to.
 
+	// Draining lists the links that the previous generation last said were above their capacity.
+	Draining []unit.LinkID `cbor:",omitempty"`
+
 	// Unconfirmed means that the run's proof holds only if this steward remembers no later run.
 	Unconfirmed bool `cbor:",omitempty"`
 }
@@ -70,22 +73,28 @@ type Claim struct {
 	Quota unit.Kbps
 }
 
-// Claim returns what the edge may keep of a link. Past its old horizon that is only what it uses:
+// Held returns what the edge may keep of each link. Past its old horizon that is only what it uses:
 // it may have been reclaimed without hearing of it.
-func (c *CheckIn) Claim(link unit.LinkID, now unit.Time) unit.Kbps {
-	for _, claim := range c.Claims {
-		if claim.Link == link && now < c.OldHorizon {
-			return min(max(claim.Used, claim.Quota), maxAmount)
-		}
-		if claim.Link == link {
-			return min(claim.Used, maxAmount)
+func (c *CheckIn) Held(now unit.Time) []Amount {
+	held := make([]Amount, len(c.Claims))
+	for i, claim := range c.Claims {
+		held[i] = Amount{Link: claim.Link, Kbps: claim.Used}
+		if now < c.OldHorizon {
+			held[i].Kbps = max(claim.Used, claim.Quota)
 		}
 	}
-	return 0
+	return held
 }
 
-// maxAmount is beyond any link, and small enough that sums of it cannot overflow.
-const maxAmount = 1000 * unit.Tbps
+const (
+	// MaxAmount is beyond any link, and small enough that sums of it cannot overflow.
+	MaxAmount = 1000 * unit.Tbps
+	// Unknown is the amount of a fence that may hold anything.
+	Unknown = 2 * MaxAmount
+
+	// BeforeRefounding names the fence for all that an edge admitted under a steward's earlier generations.
+	BeforeRefounding unit.IncarnationID = 0
+)
 
 // Report is what a checked-in edge tells its steward.
 type Report struct {
@@ -98,9 +107,9 @@ type Report struct {
 	Lines     []ReportLine
 	Condition *view.Condition // It is set once in each renewal period.
 	Routine   bool            // Only the time for a renewal prompted this report.
-	EndFences *Keep           // An operator has ended the fences, and this much of them becomes quota.
-	Closing   *Closing        // The run has closed, and offers its slack.
-	States    []LinkState     // They are set in a full report.
+	EndFences *FenceEnd
+	Closing   *Closing    // The run has closed, and offers its slack.
+	States    []LinkState // They are set in a full report.
 }
 
 // Amount is some of one link.
@@ -110,19 +119,32 @@ type Amount struct {
 	Kbps unit.Kbps
 }
 
-// AmountOf returns the sum of a link's amounts in a list.
-func AmountOf(amounts []Amount, link unit.LinkID) (sum unit.Kbps) {
-	for _, a := range amounts {
-		if a.Link == link {
-			sum += min(max(a.Kbps, 0), maxAmount)
-		}
-	}
-	return sum
-}
-
 // Keep is what an edge's reservations need of a steward's links.
 type Keep struct {
 	Amounts []Amount
+}
+
+// FenceEnd is an operator's order to end some fences. What is kept of them becomes quota.
+type FenceEnd struct {
+	Keep
+	Fences []unit.IncarnationID
+	Until  unit.Time // All that is kept expires by then, so the horizon must reach it.
+}
+
+// Fence is what a steward holds for one of an edge's earlier incarnations.
+type Fence struct {
+	_     struct{} `cbor:",toarray"`
+	Name  unit.IncarnationID
+	Until unit.Time
+	Lines []FenceLine // They are set only in a statement that is full, or that answers a FenceEnd.
+}
+
+// FenceLine is a fence's amount on one link.
+type FenceLine struct {
+	_       struct{} `cbor:",toarray"`
+	Link    unit.LinkID
+	Kbps    unit.Kbps // It may be Unknown.
+	Granted unit.Kbps // The account's total at that moment. Any later grant may have come out of the fence.
 }
 
 // Closing is what a closed run's reservations need, and for how long.
@@ -146,18 +168,17 @@ type ReportLine struct {
 
 // Statement is what a steward tells a checked-in edge. All its totals are committed.
 type Statement struct {
-	_          struct{} `cbor:",toarray"`
-	Group      Group
-	Header     exchange.Header
-	Term       unit.Term
-	Epoch      unit.Epoch
-	Run        unit.RunID
-	Horizon    unit.Time
-	Lines      []StatementLine
-	FenceUntil unit.Time   // The last fence for this edge ends then. It is zero if there is none.
-	Fenced     []Amount    // A full statement says what the fences hold.
-	Routine    bool        // Only a renewal prompted this statement.
-	States     []LinkState // They are set in a full statement.
+	_       struct{} `cbor:",toarray"`
+	Group   Group
+	Header  exchange.Header
+	Term    unit.Term
+	Epoch   unit.Epoch
+	Run     unit.RunID
+	Horizon unit.Time
+	Lines   []StatementLine
+	Fences  []Fence
+	Routine bool        // Only a renewal prompted this statement.
+	States  []LinkState // They are set in a full statement.
 
 	// NewestLimit is the highest id among the steward's class limits. An edge whose plan is older must
 	// not take quota, since it would spend it outside a limit that it does not know.
@@ -171,6 +192,7 @@ type StatementLine struct {
 	Granted  unit.Kbps
 	Returned unit.Kbps
 	Draining bool // The link is above a lowered capacity, so the edge must admit nothing and return all slack.
+	Frozen   bool // Nothing can be granted while a fence's amount is unknown, so the edge should keep its slack.
 	Urgent   bool // This is a recall, and the answer must have this link's line.
 	Advice   policy.Advice
 }

@@ -15,14 +15,85 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 )
 
 // startName is how operators see the incarnation whose fence they end.
 func startName(e *view.Edge) string { return strconv.FormatUint(uint64(e.Saved.Incarnation), 16) }
 
+// refoundingFence is the name of the fence for all that an edge admitted before a steward was refounded.
+const refoundingFence = "refounding"
+
+func fenceName(name unit.IncarnationID) string {
+	if name == wire.BeforeRefounding {
+		return refoundingFence
+	}
+	return strconv.FormatUint(uint64(name), 16)
+}
+
+func parseFenceName(name string) (unit.IncarnationID, error) {
+	if name == refoundingFence {
+		return wire.BeforeRefounding, nil
+	}
+	n, err := strconv.ParseUint(name, 16, 64)
+	if err != nil {
+		return 0, status.Errorf(codes.InvalidArgument, "%.64q is not the name of a fence; GetEdge lists them", name)
+	}
+	return unit.IncarnationID(n), nil
+}
+
+func describeFences(out *v1.GetEdgeResponse, fences []view.Fence) {
+	var lastHeard, until unit.Time
+	for _, f := range fences {
+		lastHeard, until = max(lastHeard, f.LastHeard), max(until, f.Until)
+		out.Fences = append(out.Fences, &v1.Fence{Name: fenceName(f.Name), LastHeard: timestamp(f.LastHeard), Until: timestamp(f.Until), Earlier: f.Earlier})
+	}
+	out.LastHeard, out.FencedUntil = timestamp(lastHeard), timestamp(until)
+}
+
+// FenceChoice is what an operator asks of 'fence end'.
+type FenceChoice struct {
+	KeepRestored bool
+	Every        bool     // Earlier fences end too.
+	Named        []string // Only these end, unless it is empty.
+}
+
+// Order returns the request for an edge, which names every fence that the operator is to be asked about.
+// It is nil if the edge has fences, and none of them is chosen.
+func (c FenceChoice) Order(edge *v1.GetEdgeResponse) *v1.EndFencesRequest {
+	r := &v1.EndFencesRequest{Edge: edge.Id, KeepRestored: c.KeepRestored, Start: edge.Start, NoWait: true}
+	for _, f := range edge.Fences {
+		if c.chooses(f) {
+			r.Fences = append(r.Fences, f.Name)
+		}
+	}
+	if len(r.Fences) == 0 && len(edge.Fences)+len(c.Named) > 0 {
+		return nil
+	}
+	return r
+}
+
+func (c FenceChoice) chooses(f *v1.Fence) bool {
+	switch {
+	case len(c.Named) > 0:
+		return slices.Contains(c.Named, f.Name)
+	case c.Every, !c.KeepRestored: // Whoever drops the reservations attests that none of any start is in use.
+		return true
+	}
+	return !f.Earlier
+}
+
 // EndFences implements AdminService.
 func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.EndFencesResponse, error) {
-	return &v1.EndFencesResponse{}, s.order(ctx, r.Edge, question{Topic: topicEndFences, Start: r.Start, KeepRestored: r.KeepRestored, NoWait: r.NoWait})
+	q := question{Topic: topicEndFences, Start: r.Start, KeepRestored: r.KeepRestored, NoWait: r.NoWait}
+	for _, name := range r.Fences {
+		fence, err := parseFenceName(name)
+		if err != nil {
+			return nil, err
+		}
+		q.Fences = append(q.Fences, fence)
+	}
+	return &v1.EndFencesResponse{}, s.order(ctx, r.Edge, q)
 }
 
 // order has one edge act on an admin's word.
@@ -46,7 +117,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 			err = errors.New("it has started in doubt again since it was shown; run the command again")
 			return
 		}
-		err = c.EndDoubt(recovery.FenceEnd{Start: e.Saved.Incarnation, KeepRestored: q.KeepRestored})
+		err = c.EndDoubt(recovery.FenceEnd{Start: e.Saved.Incarnation, KeepRestored: q.KeepRestored, Fences: q.Fences})
 	})
 	if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
@@ -56,10 +127,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 	} else {
 		s.logChange(author, "end this edge's fence, and drop its restored reservations")
 	}
-	ended := q.NoWait || await(ctx, func() bool {
-		e := s.edge()
-		return !e.EndingFences && !slices.ContainsFunc(e.Accounts, func(a view.Account) bool { return a.Fenced })
-	})
+	ended := q.NoWait || await(ctx, func() bool { return !s.edge().EndingFences })
 	if !ended {
 		return status.Error(codes.Unavailable, "some stewards have not ended their fences yet; the edge keeps asking them")
 	}

@@ -1,0 +1,117 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+// fenceList is what one steward holds for this edge's earlier incarnations, as far as the edge has heard.
+type fenceList struct {
+	heard bool
+	list  []wire.Fence
+}
+
+// hear takes a statement's list, and reports whether it had news. Within an epoch fences only end, so
+// a late statement brings none back.
+func (l *fenceList) hear(told []wire.Fence) (changed bool) {
+	if !l.heard {
+		l.heard, l.list = true, slices.Clone(told)
+		return true
+	}
+	left := l.list[:0]
+	for _, f := range l.list {
+		i := slices.IndexFunc(told, func(t wire.Fence) bool { return t.Name == f.Name && t.Until == f.Until })
+		switch {
+		case i < 0:
+			changed = true
+		case told[i].Lines != nil:
+			left, changed = append(left, told[i]), true
+		default:
+			left = append(left, f)
+		}
+	}
+	l.list = left
+	return changed
+}
+
+// known sums the amounts on each link, and leaves out those that are unknown.
+func (l *fenceList) known() (sums map[unit.LinkID]unit.Kbps) {
+	if len(l.list) > 0 {
+		sums = map[unit.LinkID]unit.Kbps{}
+	}
+	for _, f := range l.list {
+		for _, line := range f.Lines {
+			if line.Kbps != wire.Unknown {
+				sums[line.Link] += line.Kbps
+			}
+		}
+	}
+	return sums
+}
+
+// covered lists the fences that an order ends.
+func (l *fenceList) covered(order *fenceEnd) []wire.Fence {
+	return slices.DeleteFunc(slices.Clone(l.list), func(f wire.Fence) bool { return !order.ends(f.Name) })
+}
+
+func (e *Edge) hearFences(a *account, told []wire.Fence) {
+	if !a.fences.hear(told) {
+		return
+	}
+	for _, f := range told {
+		e.recovery.DoubtUntil(f.Until)
+	}
+	e.setCover(a)
+}
+
+// describeFences lists the fences of all stewards by name, oldest first.
+func (e *Edge) describeFences() (shown []view.Fence) {
+	for _, a := range e.accounts {
+		for _, f := range a.fences.list {
+			i := slices.IndexFunc(shown, func(v view.Fence) bool { return v.Name == f.Name })
+			if i < 0 {
+				i, shown = len(shown), append(shown, view.Fence{Name: f.Name})
+			}
+			shown[i].Until = max(shown[i].Until, f.Until)
+		}
+	}
+	if len(shown) == 0 {
+		return nil
+	}
+	last := e.lastDoubt(shown)
+	for i := range shown {
+		f := &shown[i]
+		// A refounding's fence stands for every incarnation, so also for the one before that doubt.
+		f.Earlier = last != 0 && (f.Name == wire.BeforeRefounding || lineage.Precedes(f.Name, last))
+		if f.Name != wire.BeforeRefounding {
+			f.LastHeard = f.Until.Add(-e.plan.MaxTTL - e.plan.Lease)
+		}
+	}
+	slices.SortFunc(shown, func(a, b view.Fence) int {
+		return cmp.Or(cmp.Compare(a.LastHeard, b.LastHeard), cmp.Compare(a.Name, b.Name))
+	})
+	return shown
+}
+
+// lastDoubt returns the latest incarnation before this one that itself began in doubt, or zero
+// if none is fenced or recent enough for what it had lost to be live.
+func (e *Edge) lastDoubt(fences []view.Fence) (last unit.IncarnationID) {
+	self := e.recovery.Head().Incarnation
+	recently := e.clock.Earliest().Add(-max(e.plan.Reach, e.plan.MaxTTL+e.plan.Lease))
+	for _, run := range e.recovery.Record().Lineage {
+		if run.Incarnation != self && lineage.DatedAfter(run.Incarnation, recently) {
+			last = max(last, run.Incarnation)
+		}
+	}
+	for _, f := range fences {
+		if lineage.DatedAfter(f.Name, 0) {
+			last = max(last, f.Name)
+		}
+	}
+	return last
+}

@@ -1,0 +1,61 @@
+package steward
+
+import (
+	"slices"
+
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/wire"
+)
+
+// endFencesOf carries out an operator's order, which the edge repeats until it is done.
+func (l *leader) endFencesOf(s *session, a *ledger.Account, order *wire.FenceEnd) {
+	if a.Deadline.Horizon < order.Until && l.site.Clock.Trusted() {
+		l.tick()
+		now := l.site.Clock.Now()
+		l.do(ledger.Op{Renew: &ledger.Renew{Caller: s.caller, Term: ledger.Term{Now: now, Length: order.Until.Sub(now)}}})
+	}
+	word := &ledger.Attestation{Keeping: ledger.Keeping{Caller: s.caller, Keep: order.Amounts}, Fences: order.Fences}
+	if l.free(ledger.Op{Attest: word}) {
+		l.unfenced(s)
+	}
+	if slices.Contains(order.Fences, wire.BeforeRefounding) {
+		s.keeping = s.caller
+		l.keep(s)
+	}
+}
+
+// keep gives an edge what it keeps of a refounding's fence, if that fits by now.
+func (l *leader) keep(s *session) {
+	if run := s.keeping; s.inTouch && run.Run != 0 && l.free(ledger.Op{Keep: &run}) {
+		s.keeping = ledger.Caller{}
+		l.unfenced(s)
+	}
+}
+
+// unfenced begins a full exchange with an edge whose fences have changed, from which the allocators learn of its new quota.
+func (l *leader) unfenced(s *session) {
+	l.resetHolders(s)
+	s.end.Restart()
+	l.list(s)
+}
+
+func (l *leader) lapseFences() {
+	if slices.ContainsFunc(l.ahead.Fences, func(f *ledger.Fence) bool { return l.passed(f.Deadline) }) {
+		l.tick()
+		l.free(ledger.Op{Lapse: new(l.site.Clock.Earliest())})
+	}
+}
+
+// describeFences lists an account's fences for a statement.
+func (l *leader) describeFences(a *ledger.Account, withAmounts bool) (list []wire.Fence) {
+	for _, f := range l.ahead.FencesOf(a.Node) {
+		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon}
+		if withAmounts {
+			for _, t := range f.Totals {
+				told.Lines = append(told.Lines, wire.FenceLine{Link: t.Link, Kbps: t.Quota(), Granted: a.Total(t.Link).Granted})
+			}
+		}
+		list = append(list, told)
+	}
+	return list
+}
