@@ -384,10 +384,12 @@ type EndFencesRequest struct {
 	// The restored reservations take their bandwidth from the fence. Without this they are dropped.
 	KeepRestored bool `protobuf:"varint,2,opt,name=keep_restored,json=keepRestored,proto3" json:"keep_restored,omitempty"`
 	// GetEdge's start, as the operator saw it. The call fails if the edge has been in doubt again since.
-	// Empty means whichever fence it has now.
+	// Empty means whichever start it has now.
 	Start string `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	// Answer once the edge has taken the order. GetEdge then shows when it has been carried out.
-	NoWait        bool `protobuf:"varint,4,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	NoWait bool `protobuf:"varint,4,opt,name=no_wait,json=noWait,proto3" json:"no_wait,omitempty"`
+	// The names of the fences to end, from GetEdge. Empty means those that are not `earlier`.
+	Fences        []string `protobuf:"bytes,5,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *EndFencesRequest) GetNoWait() bool {
 		return x.NoWait
 	}
 	return false
+}
+
+func (x *EndFencesRequest) GetFences() []string {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
 }
 
 type EndFencesResponse struct {
@@ -775,12 +784,13 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x05moved\x18\x01 \x01(\rR\x05moved\"(\n" +
 	"\x12ProposePlanRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\"\x15\n" +
-	"\x13ProposePlanResponse\"z\n" +
+	"\x13ProposePlanResponse\"\x92\x01\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12#\n" +
 	"\rkeep_restored\x18\x02 \x01(\bR\fkeepRestored\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\tR\x05start\x12\x17\n" +
-	"\ano_wait\x18\x04 \x01(\bR\x06noWait\"\x13\n" +
+	"\ano_wait\x18\x04 \x01(\bR\x06noWait\x12\x16\n" +
+	"\x06fences\x18\x05 \x03(\tR\x06fences\"\x13\n" +
 	"\x11EndFencesResponse\"c\n" +
 	"\x0eForfeitRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12=\n" +

@@ -918,7 +918,7 @@ type Link struct {
 	PoolKbps float64 `protobuf:"fixed64,6,opt,name=pool_kbps,json=poolKbps,proto3" json:"pool_kbps,omitempty"`
 	// Held by silent edges, or fenced after a lost disk.
 	FrozenKbps float64 `protobuf:"fixed64,7,opt,name=frozen_kbps,json=frozenKbps,proto3" json:"frozen_kbps,omitempty"`
-	// Still held above a lowered capacity. It drains as reservations end.
+	// Still held above a lowered capacity. It drains as reservations end. It is zero only once the link is known to fit.
 	ExcessKbps float64 `protobuf:"fixed64,8,opt,name=excess_kbps,json=excessKbps,proto3" json:"excess_kbps,omitempty"`
 	// The sum of the rates that were refused on it in about the last minute. Each retry counts.
 	RefusedKbps float64 `protobuf:"fixed64,9,opt,name=refused_kbps,json=refusedKbps,proto3" json:"refused_kbps,omitempty"`
@@ -928,7 +928,9 @@ type Link struct {
 	// The classes for which edges hold more than a lowered limit. Each is rejected until that has drained.
 	DrainingClasses []string `protobuf:"bytes,12,rep,name=draining_classes,json=drainingClasses,proto3" json:"draining_classes,omitempty"`
 	// The classes whose limit is at least 95% reserved or frozen. Each may be rejected, with all later ones.
-	FullClasses   []string `protobuf:"bytes,13,rep,name=full_classes,json=fullClasses,proto3" json:"full_classes,omitempty"`
+	FullClasses []string `protobuf:"bytes,13,rep,name=full_classes,json=fullClasses,proto3" json:"full_classes,omitempty"`
+	// A refounded steward does not know what some edges hold. The link grants nothing, and excess_kbps is at least 1.
+	Unknown       bool `protobuf:"varint,20,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1054,13 @@ func (x *Link) GetFullClasses() []string {
 		return x.FullClasses
 	}
 	return nil
+}
+
+func (x *Link) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 type GetLinkRequest struct {
@@ -1233,15 +1242,16 @@ func (x *ClassLimit) GetReservedKbps() float64 {
 
 // Holder is an edge's quota on a link, or a fence.
 type Holder struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for a refounded steward's fence for the edges that have not reported.
-	Edge         string  `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	QuotaKbps    float64 `protobuf:"fixed64,2,opt,name=quota_kbps,json=quotaKbps,proto3" json:"quota_kbps,omitempty"`
-	ReservedKbps float64 `protobuf:"fixed64,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Edge         string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	QuotaKbps    float64                `protobuf:"fixed64,2,opt,name=quota_kbps,json=quotaKbps,proto3" json:"quota_kbps,omitempty"`
+	ReservedKbps float64                `protobuf:"fixed64,3,opt,name=reserved_kbps,json=reservedKbps,proto3" json:"reserved_kbps,omitempty"`
 	// OK, SILENT or FENCED.
 	Health Health `protobuf:"varint,4,opt,name=health,proto3,enum=headroom.v1.Health" json:"health,omitempty"`
 	// Set if it is frozen: the quota returns to the pool soon after this, later only if its steward was down.
-	ReturnsAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=returns_at,json=returnsAt,proto3" json:"returns_at,omitempty"`
+	ReturnsAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=returns_at,json=returnsAt,proto3" json:"returns_at,omitempty"`
+	// A refounded steward does not know what this edge holds, so quota_kbps is zero.
+	Unknown       bool `protobuf:"varint,6,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1309,6 +1319,13 @@ func (x *Holder) GetReturnsAt() *timestamppb.Timestamp {
 		return x.ReturnsAt
 	}
 	return nil
+}
+
+func (x *Holder) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 type GetEdgeRequest struct {
@@ -1403,8 +1420,10 @@ type GetEdgeResponse struct {
 	ClockDriftPpm *int32 `protobuf:"zigzag32,40,opt,name=clock_drift_ppm,json=clockDriftPpm,proto3,oneof" json:"clock_drift_ppm,omitempty"`
 	// It keeps ledgers, and takes no requests.
 	StewardMachine bool `protobuf:"varint,27,opt,name=steward_machine,json=stewardMachine,proto3" json:"steward_machine,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What its stewards hold for its earlier starts, oldest first.
+	Fences        []*Fence `protobuf:"bytes,50,rep,name=fences,proto3" json:"fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
@@ -1633,6 +1652,86 @@ func (x *GetEdgeResponse) GetStewardMachine() bool {
 	return false
 }
 
+func (x *GetEdgeResponse) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+// Fence is the quota of an edge from one start in doubt to the next.
+type Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "refounding" stands for all that the edge admitted before a steward was refounded.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// About when a steward last heard from that start.
+	LastHeard *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
+	// When it ends by itself.
+	Until *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
+	// It may hold admits that an earlier doubt lost, so it is ended only by name.
+	Earlier       bool `protobuf:"varint,4,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Fence) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Fence) GetLastHeard() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastHeard
+	}
+	return nil
+}
+
+func (x *Fence) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *Fence) GetEarlier() bool {
+	if x != nil {
+		return x.Earlier
+	}
+	return false
+}
+
 // Share is an edge's part of one link, as the edge sees it.
 type Share struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1661,7 +1760,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1772,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[14]
+	mi := &file_headroom_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1785,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Share) GetLink() string {
@@ -1787,7 +1886,7 @@ type ClassShare struct {
 
 func (x *ClassShare) Reset() {
 	*x = ClassShare{}
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1898,7 @@ func (x *ClassShare) String() string {
 func (*ClassShare) ProtoMessage() {}
 
 func (x *ClassShare) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[15]
+	mi := &file_headroom_v1_status_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1911,7 @@ func (x *ClassShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassShare.ProtoReflect.Descriptor instead.
 func (*ClassShare) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClassShare) GetClass() string {
@@ -1854,7 +1953,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1965,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_status_proto_msgTypes[16]
+	mi := &file_headroom_v1_status_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1978,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_status_proto_rawDescGZIP(), []int{16}
+	return file_headroom_v1_status_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Backup) GetEdge() string {
@@ -1977,7 +2076,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\vcatching_up\x18\x04 \x01(\x01R\n" +
 	"catchingUp\x12#\n" +
 	"\rclock_suspect\x18\x05 \x01(\x01R\fclockSuspect\x12\x1b\n" +
-	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\"\xef\x03\n" +
+	"\tlink_down\x18\x06 \x01(\x01R\blinkDown\"\x89\x04\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12#\n" +
@@ -1995,7 +2094,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	" \x01(\bR\x04down\x125\n" +
 	"\x06labels\x18\v \x03(\v2\x1d.headroom.v1.Link.LabelsEntryR\x06labels\x12)\n" +
 	"\x10draining_classes\x18\f \x03(\tR\x0fdrainingClasses\x12!\n" +
-	"\ffull_classes\x18\r \x03(\tR\vfullClasses\x1a9\n" +
+	"\ffull_classes\x18\r \x03(\tR\vfullClasses\x12\x18\n" +
+	"\aunknown\x18\x14 \x01(\bR\aunknown\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\" \n" +
@@ -2011,7 +2111,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x05class\x18\x01 \x01(\tR\x05class\x12\x1d\n" +
 	"\n" +
 	"limit_kbps\x18\x02 \x01(\x01R\tlimitKbps\x12#\n" +
-	"\rreserved_kbps\x18\x03 \x01(\x01R\freservedKbps\"\xc8\x01\n" +
+	"\rreserved_kbps\x18\x03 \x01(\x01R\freservedKbps\"\xe2\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x1d\n" +
 	"\n" +
@@ -2019,9 +2119,10 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\rreserved_kbps\x18\x03 \x01(\x01R\freservedKbps\x12+\n" +
 	"\x06health\x18\x04 \x01(\x0e2\x13.headroom.v1.HealthR\x06health\x129\n" +
 	"\n" +
-	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\" \n" +
+	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
+	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xbd\t\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xe9\t\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2056,11 +2157,18 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\averdict\x18\x19 \x01(\tR\averdict\x121\n" +
 	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x12+\n" +
 	"\x0fclock_drift_ppm\x18( \x01(\x11H\x00R\rclockDriftPpm\x88\x01\x01\x12'\n" +
-	"\x0fsteward_machine\x18\x1b \x01(\bR\x0estewardMachine\x1a9\n" +
+	"\x0fsteward_machine\x18\x1b \x01(\bR\x0estewardMachine\x12*\n" +
+	"\x06fences\x182 \x03(\v2\x12.headroom.v1.FenceR\x06fences\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
-	"\x10_clock_drift_ppm\"\xf9\x02\n" +
+	"\x10_clock_drift_ppm\"\xa2\x01\n" +
+	"\x05Fence\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
+	"\n" +
+	"last_heard\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x120\n" +
+	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x18\n" +
+	"\aearlier\x18\x04 \x01(\bR\aearlier\"\xf9\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -2121,7 +2229,7 @@ func file_headroom_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_headroom_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_headroom_v1_status_proto_goTypes = []any{
 	(Health)(0),                   // 0: headroom.v1.Health
 	(PowerLoss)(0),                // 1: headroom.v1.PowerLoss
@@ -2139,60 +2247,64 @@ var file_headroom_v1_status_proto_goTypes = []any{
 	(*Holder)(nil),                // 13: headroom.v1.Holder
 	(*GetEdgeRequest)(nil),        // 14: headroom.v1.GetEdgeRequest
 	(*GetEdgeResponse)(nil),       // 15: headroom.v1.GetEdgeResponse
-	(*Share)(nil),                 // 16: headroom.v1.Share
-	(*ClassShare)(nil),            // 17: headroom.v1.ClassShare
-	(*Backup)(nil),                // 18: headroom.v1.Backup
-	nil,                           // 19: headroom.v1.EdgeSummary.LabelsEntry
-	nil,                           // 20: headroom.v1.Link.LabelsEntry
-	nil,                           // 21: headroom.v1.GetEdgeResponse.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
+	(*Fence)(nil),                 // 16: headroom.v1.Fence
+	(*Share)(nil),                 // 17: headroom.v1.Share
+	(*ClassShare)(nil),            // 18: headroom.v1.ClassShare
+	(*Backup)(nil),                // 19: headroom.v1.Backup
+	nil,                           // 20: headroom.v1.EdgeSummary.LabelsEntry
+	nil,                           // 21: headroom.v1.Link.LabelsEntry
+	nil,                           // 22: headroom.v1.GetEdgeResponse.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
 }
 var file_headroom_v1_status_proto_depIdxs = []int32{
-	22, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
+	23, // 0: headroom.v1.GetClusterResponse.gathered_at:type_name -> google.protobuf.Timestamp
 	6,  // 1: headroom.v1.GetClusterResponse.stewards:type_name -> headroom.v1.Steward
 	7,  // 2: headroom.v1.GetClusterResponse.edges:type_name -> headroom.v1.EdgeSummary
 	9,  // 3: headroom.v1.GetClusterResponse.links:type_name -> headroom.v1.Link
 	8,  // 4: headroom.v1.GetClusterResponse.rejects:type_name -> headroom.v1.Rejects
 	9,  // 5: headroom.v1.GetClusterResponse.most_refused:type_name -> headroom.v1.Link
 	5,  // 6: headroom.v1.GetClusterResponse.problems:type_name -> headroom.v1.Problem
-	23, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
+	24, // 7: headroom.v1.GetClusterResponse.longest_freeze:type_name -> google.protobuf.Duration
 	4,  // 8: headroom.v1.GetClusterResponse.unreached:type_name -> headroom.v1.Address
 	0,  // 9: headroom.v1.EdgeSummary.health:type_name -> headroom.v1.Health
-	22, // 10: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
+	23, // 10: headroom.v1.EdgeSummary.horizon:type_name -> google.protobuf.Timestamp
 	8,  // 11: headroom.v1.EdgeSummary.rejects:type_name -> headroom.v1.Rejects
 	1,  // 12: headroom.v1.EdgeSummary.power_loss:type_name -> headroom.v1.PowerLoss
-	19, // 13: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
-	22, // 14: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
-	20, // 15: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
+	20, // 13: headroom.v1.EdgeSummary.labels:type_name -> headroom.v1.EdgeSummary.LabelsEntry
+	23, // 14: headroom.v1.EdgeSummary.last_heard:type_name -> google.protobuf.Timestamp
+	21, // 15: headroom.v1.Link.labels:type_name -> headroom.v1.Link.LabelsEntry
 	9,  // 16: headroom.v1.GetLinkResponse.link:type_name -> headroom.v1.Link
 	13, // 17: headroom.v1.GetLinkResponse.holders:type_name -> headroom.v1.Holder
 	12, // 18: headroom.v1.GetLinkResponse.limits:type_name -> headroom.v1.ClassLimit
 	0,  // 19: headroom.v1.Holder.health:type_name -> headroom.v1.Health
-	22, // 20: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
-	23, // 21: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
-	22, // 22: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
+	23, // 20: headroom.v1.Holder.returns_at:type_name -> google.protobuf.Timestamp
+	24, // 21: headroom.v1.GetEdgeResponse.clock_offset:type_name -> google.protobuf.Duration
+	23, // 22: headroom.v1.GetEdgeResponse.doubt_until:type_name -> google.protobuf.Timestamp
 	8,  // 23: headroom.v1.GetEdgeResponse.rejects:type_name -> headroom.v1.Rejects
-	16, // 24: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
-	18, // 25: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
-	21, // 26: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
+	17, // 24: headroom.v1.GetEdgeResponse.shares:type_name -> headroom.v1.Share
+	19, // 25: headroom.v1.GetEdgeResponse.backups:type_name -> headroom.v1.Backup
+	22, // 26: headroom.v1.GetEdgeResponse.labels:type_name -> headroom.v1.GetEdgeResponse.LabelsEntry
 	1,  // 27: headroom.v1.GetEdgeResponse.power_loss:type_name -> headroom.v1.PowerLoss
-	22, // 28: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	22, // 29: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
-	22, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
-	22, // 31: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	17, // 32: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	2,  // 33: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	10, // 34: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	14, // 35: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	3,  // 36: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	11, // 37: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	15, // 38: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	36, // [36:39] is the sub-list for method output_type
-	33, // [33:36] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 28: headroom.v1.GetEdgeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	23, // 29: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
+	23, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
+	16, // 31: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
+	23, // 32: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	23, // 33: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	23, // 34: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	18, // 35: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	2,  // 36: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	10, // 37: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	14, // 38: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	3,  // 39: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	11, // 40: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	15, // 41: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	39, // [39:42] is the sub-list for method output_type
+	36, // [36:39] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }
@@ -2207,7 +2319,7 @@ func file_headroom_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_status_proto_rawDesc), len(file_headroom_v1_status_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

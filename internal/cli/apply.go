@@ -201,7 +201,9 @@ func (a *admin) reportSpread(version plan.Version) {
 			continue
 		}
 		excess := roundedRate(l.ExcessKbps) + " more than its new capacity"
-		if l.ExcessKbps == 0 {
+		if l.Unknown {
+			excess = "an amount that its refounded steward does not know yet"
+		} else if l.ExcessKbps == 0 {
 			excess = "more than its new limit for " + someOf(l.DrainingClasses)
 		}
 		a.result.Draining = append(a.result.Draining, l.Id)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -59,7 +58,9 @@ func capacityInWords(l *v1.Link) string {
 	if l.CapacityKbps > 0 {
 		capacity = topology.FormatCapacity(unit.Kbps(l.CapacityKbps))
 	}
-	if l.ExcessKbps > 0 {
+	if l.Unknown {
+		capacity += ", an unknown amount to drain"
+	} else if l.ExcessKbps > 0 {
 		capacity += ", " + roundedRate(l.ExcessKbps) + " to drain"
 	}
 	if l.Down {
@@ -110,7 +111,11 @@ func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 		if h.Health != v1.Health_HEALTH_OK {
 			reserved = "unknown"
 		}
-		t.row(cmp.Or(h.Edge, "(edges not yet heard)"), roundedRate(h.QuotaKbps), reserved, healthInWords[h.Health], moment(h.ReturnsAt))
+		quota := roundedRate(h.QuotaKbps)
+		if h.Unknown {
+			quota = "unknown"
+		}
+		t.row(h.Edge, quota, reserved, healthInWords[h.Health], moment(h.ReturnsAt))
 	}
 	err := t.end()
 	if len(holders) < len(l.Holders) {
@@ -129,6 +134,8 @@ func linkOutlook(l *v1.Link) string {
 	switch {
 	case l.Down:
 		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + l.Id + "'. What is reserved on it is stranded."
+	case l.Unknown:
+		return "Its steward was refounded, and does not know what some edges hold. Until it does, the link grants nothing, and may be above a lowered capacity."
 	case l.ExcessKbps > 0:
 		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. New requests are rejected until it fits.\n" + renewalsStand
 	case len(l.FullClasses) > 0 && l.ReservedKbps < topology.PromisedFill*l.CapacityKbps:

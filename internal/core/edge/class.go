@@ -90,7 +90,7 @@ func (s *share) keepStandby() {
 		if outer.standbyWanted = wanted; outer.draining {
 			outer.standby = 0
 		} else {
-			outer.standby = min(wanted, max(0, outer.quota()-outer.used-outer.fence.setAside()))
+			outer.standby = min(wanted, max(0, outer.quota()-outer.used-outer.setAside()))
 		}
 	}
 }

@@ -61,16 +61,15 @@ func (e *Edge) View() view.Edge {
 		}
 		shown := view.Account{
 			Steward: a.group.Steward, Leader: a.leader, CheckedIn: a.checkedIn, CutOff: a.end.Silent(now),
-			Epoch: a.epoch, Horizon: a.horizon, Fenced: a.fenceUntil != 0, FenceUntil: a.fenceUntil, Links: make([]view.Share, len(a.shares)),
+			Epoch: a.epoch, Horizon: a.horizon, Fenced: len(a.fences.list) > 0, Links: make([]view.Share, len(a.shares)),
 		}
+		fenced := a.fences.known()
 		for i, s := range a.shares {
-			shown.Links[i] = view.Share{Link: s.link, Quota: s.granted - s.returned, Used: s.used + s.fence.setAside(), Fenced: s.fence.held, Full: s.full()}
-		}
-		if shown.Fenced && a.epoch > 1 { // In its first epoch, the fence is a refounded steward's.
-			shown.LastHeard = a.fenceUntil.Add(-e.plan.MaxTTL - e.plan.Lease)
+			shown.Links[i] = view.Share{Link: s.link, Quota: s.granted - s.returned, Used: s.used + s.setAside(), Fenced: fenced[s.link], Full: s.full()}
 		}
 		v.Accounts = append(v.Accounts, shown)
 	}
+	v.Fences = e.describeFences()
 	e.describeAdmission(&v)
 	v.Ready = v.Waiting == ""
 	return v

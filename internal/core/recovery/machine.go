@@ -131,7 +131,7 @@ func (m *Machine) beginIncarnation() {
 		r.RestoredTo = m.reached
 	}
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
-	r.Lost, r.LostAt = true, 0
+	r.Lost, r.LostAt, r.Settled = true, 0, false
 	m.beginRun(lineage.Undated(m.rand.Uint64()))
 	m.startedAt, m.vouchAt, m.attested = m.clock.Mono(), 0, false
 }
@@ -279,11 +279,20 @@ func (m *Machine) DoubtUntil(t unit.Time) {
 type FenceEnd struct {
 	Start        unit.IncarnationID // The operator was shown this incarnation.
 	KeepRestored bool               // The restored reservations stand. Otherwise they end.
+
+	// Fences names the fences that the operator's word is about. Empty means those that are not view.Fence.Earlier.
+	Fences []unit.IncarnationID
 }
 
 // EndDoubt takes an operator's word that nothing is in use but what the book holds.
 func (m *Machine) EndDoubt() {
 	m.record.Lost, m.record.LostAt, m.record.DoubtUntil = false, 0, 0
+	m.save()
+}
+
+// StopRestoring takes an operator's word about the reservations that have been restored so far, which a further copy would outdate.
+func (m *Machine) StopRestoring() {
+	m.record.Settled = true
 	m.save()
 }
 
@@ -298,7 +307,7 @@ func (m *Machine) MergeUntil() unit.Time {
 // Wants reports whether a copy that ends at the mark has records to restore.
 func (m *Machine) Wants(end unit.Mark) bool {
 	r := &m.record
-	return r.Lost && !r.Lineage.Includes(end) && (r.LostAt == 0 || m.clock.Now() < m.MergeUntil())
+	return r.Lost && !r.Settled && !r.Lineage.Includes(end) && (r.LostAt == 0 || m.clock.Now() < m.MergeUntil())
 }
 
 // Newest reports whether a copy includes all that has been restored so far.

@@ -29,6 +29,7 @@ type Record struct {
 	VouchedAt unit.Time  // An incarnation with a later date has superseded that run.
 
 	Lost       bool      // An earlier incarnation may have admitted what this log lacks.
+	Settled    bool      `cbor:",omitempty"` // No further copy is restored in this doubt.
 	LostAt     unit.Time `cbor:",omitempty"` // This incarnation began then. It is zero until the clock is trusted.
 	DoubtUntil unit.Time // All that the log may lack has expired by then.
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.

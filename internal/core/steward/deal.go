@@ -19,6 +19,7 @@ type allocation struct {
 	sharers   int
 	holders   map[unit.NodeID]*holder
 	draining  bool
+	frozen    bool
 	listed    bool // it is in dealing.due
 	dealAt    unit.Mono
 }
@@ -96,9 +97,6 @@ func (l *leader) resetHolders(s *session) {
 			t.allocator.Assume(s.node, total.Quota())
 		}
 	}
-	if l.ahead.Unowned.Horizon != 0 {
-		l.redealAll() // its report may have lifted a refounded steward's fence
-	}
 }
 
 func (l *leader) redeal(t *allocation) {
@@ -160,15 +158,15 @@ func (l *leader) deal(now unit.Mono) unit.Mono {
 
 func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	link := t.link
-	if t.draining != link.Draining() {
-		t.draining = !t.draining
+	if t.draining != link.Draining() || t.frozen != (link.Unknown > 0) {
+		t.draining, t.frozen = link.Draining(), link.Unknown > 0
 		for _, s := range l.roster {
 			if holder := t.holders[s.node]; holder != nil {
 				l.mention(holder, true)
 			}
 		}
 	}
-	fenced := link.Fenced + link.Unowned
+	fenced := link.Frozen()
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
 	l.dealing.orders, t.dealAt = t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
 	for _, o := range l.dealing.orders {
@@ -193,7 +191,7 @@ func (s *holder) line(a *ledger.Account) wire.StatementLine {
 	total := a.Total(s.allocation.link.ID)
 	l := wire.StatementLine{
 		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
-		Draining: s.allocation.draining, Urgent: s.urgent, Advice: s.advice,
+		Draining: s.allocation.draining, Frozen: s.allocation.frozen, Urgent: s.urgent, Advice: s.advice,
 	}
 	s.pending, s.urgent = false, false
 	return l

@@ -27,6 +27,7 @@ type Edge struct {
 	BootMark     bool          // A start after a crash of the process would go on at once.
 	RestoredTo   unit.Time     // In doubt, the restored log reaches this time.
 	EndingFences bool          // An operator's order to end the fences is under way.
+	Fences       []Fence       // The stewards hold these for its earlier incarnations, oldest first.
 	FormerCopies []unit.NodeID // This node keeps copies of their logs until their new backups are complete.
 	Clock        Clock
 	Saved        unit.Mark // Its synced log ends here.
@@ -56,17 +57,23 @@ type Clock struct {
 
 // Account is an edge's standing with one steward, as the edge sees it.
 type Account struct {
-	Steward    unit.StewardID
-	Leader     unit.NodeID // It is a guess, unless the account is CheckedIn and not CutOff.
-	CheckedIn  bool
-	CutOff     bool
-	Epoch      unit.Epoch
-	Horizon    unit.Time
-	Fenced     bool // The steward still holds a fence for this edge.
-	FenceUntil unit.Time
-	LastHeard  unit.Time // The fenced incarnation last renewed its horizon at about this time.
-	Links      []Share
-	Limits     []Share // These are the shares of class limits, by the limits' ids.
+	Steward   unit.StewardID
+	Leader    unit.NodeID // It is a guess, unless the account is CheckedIn and not CutOff.
+	CheckedIn bool
+	CutOff    bool
+	Epoch     unit.Epoch
+	Horizon   unit.Time
+	Fenced    bool // The steward still holds a fence for this edge.
+	Links     []Share
+	Limits    []Share // These are the shares of class limits, by the limits' ids.
+}
+
+// Fence is what an edge's stewards hold for one of its earlier incarnations.
+type Fence struct {
+	Name      unit.IncarnationID // Zero stands for all that it admitted before a steward was refounded.
+	Until     unit.Time
+	LastHeard unit.Time // The incarnation last renewed its horizon at about this time. It is zero if nobody knows.
+	Earlier   bool      // It may hold admits that were lost before the start which caused the present doubt.
 }
 
 // Share is an edge's part of one link.
@@ -118,6 +125,7 @@ type Link struct {
 	Capacity unit.Kbps
 	Quota    unit.Kbps
 	Fenced   unit.Kbps
+	Unknown  int // So many fences hold an unknown amount, which Fenced counts as all that is left of the capacity.
 	Pool     unit.Kbps
 	Reserved unit.Kbps // A leader has heard that this much of Quota is used.
 	Silent   unit.Kbps // A leader finds this much of Quota held by edges that do not answer.
@@ -127,13 +135,14 @@ type Link struct {
 
 // Holder is an edge's quota on a link, or a fence.
 type Holder struct {
-	Node     unit.NodeID
-	Quota    unit.Kbps
-	Reserved unit.Kbps // Only a leader knows this.
-	Fence    bool
-	Unowned  bool      // This is a refounded steward's fence for the edges that have not reported, and Node is unset.
-	Silent   bool      // Only a leader knows this.
-	Horizon  unit.Time // The quota returns to the pool soon after this, unless the edge reports.
+	Node        unit.NodeID
+	Quota       unit.Kbps
+	Reserved    unit.Kbps // Only a leader knows this.
+	Fence       bool
+	Unowned     bool               // This is a refounded steward's fence of unknown amount, and Quota is zero.
+	Incarnation unit.IncarnationID // This is the name of a fence.
+	Silent      bool               // Only a leader knows this.
+	Horizon     unit.Time          // The quota returns to the pool soon after this, unless the edge reports.
 }
 
 // Standing is an account as its steward sees it.

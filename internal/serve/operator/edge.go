@@ -59,14 +59,10 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 	if e.Clock.Measured {
 		out.ClockDriftPpm = new(int32(e.Clock.GainPPM))
 	}
-	var lastHeard, fencedUntil unit.Time
 	if e.DoubtUntil > e.Clock.Now {
 		out.DoubtUntil = timestamp(e.DoubtUntil)
 	}
 	for _, a := range e.Accounts {
-		if a.Fenced {
-			lastHeard, fencedUntil = max(lastHeard, a.LastHeard), max(fencedUntil, a.FenceUntil)
-		}
 		limits := describeClassShares(p, a.Limits)
 		for _, share := range a.Links {
 			if int(share.Link) >= len(p.Links) {
@@ -84,7 +80,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 			})
 		}
 	}
-	out.LastHeard, out.FencedUntil = timestamp(lastHeard), timestamp(fencedUntil)
+	describeFences(out, e.Fences)
 	for _, b := range e.Backups {
 		out.Backups = append(out.Backups, &v1.Backup{Edge: nodeName(p, b.Node), CaughtUp: b.CaughtUp})
 	}

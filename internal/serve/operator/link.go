@@ -37,6 +37,11 @@ func DescribeLinks(p *plan.Plan, books *view.Steward) (links []*v1.Link) {
 			full[c.Link] = append(full[c.Link], c.Class)
 		}
 	}
+	if books.Plan < p.Version {
+		for _, l := range unbookedLimits(p, books) {
+			draining[l.Link] = append(draining[l.Link], p.Classes[l.Class].Name)
+		}
+	}
 	for _, l := range books.Links {
 		if link := describeLink(p, l); link != nil {
 			link.RefusedKbps, link.DrainingClasses, link.FullClasses = float64(refused[l.Link]), draining[l.Link], full[l.Link]
@@ -59,18 +64,41 @@ func DescribeClasses(p *plan.Plan, books *view.Steward) (classes []ClassBooks) {
 		if l := p.Limit(b.Link); l != nil {
 			classes = append(classes, ClassBooks{
 				Link: l.Link, Class: p.Classes[l.Class].Name, Limit: l.Capacity,
-				Held: b.Quota + b.Fenced, Reserved: min(b.Reserved, b.Quota-b.Silent), Frozen: b.Silent + b.Fenced,
+				Held: mayBeHeld(b, l.Capacity), Reserved: min(b.Reserved, b.Quota-b.Silent), Frozen: b.Silent + b.Fenced,
 			})
 		}
 	}
 	return classes
 }
 
+// unbookedLimits lists the limits in p that a steward has yet to take up, so that nothing binds their classes.
+func unbookedLimits(p *plan.Plan, books *view.Steward) []plan.Limit {
+	booked := make(map[unit.LinkID]bool, len(books.Limits))
+	for _, b := range books.Limits {
+		booked[b.Link] = true
+	}
+	return slices.DeleteFunc(slices.Clone(p.Limits), func(l plan.Limit) bool { return booked[l.ID] })
+}
+
+// mayBeHeld is how much of a link or a limit is held. It is above the planned capacity unless the books show
+// that it fits and will go on fitting, since an operator may then reduce the real link.
+func mayBeHeld(l view.Link, planned unit.Kbps) unit.Kbps {
+	held := l.Quota + l.Fenced
+	switch {
+	case l.Capacity > planned: // The steward has yet to hear of the lower capacity, and still grants up to the old one.
+		return max(held, l.Capacity)
+	case l.Unknown > 0:
+		return max(held, planned+1)
+	}
+	return held
+}
+
 func describeLink(p *plan.Plan, l view.Link) *v1.Link {
 	if int(l.Link) >= len(p.Links) {
 		return nil
 	}
-	planned, held := &p.Links[l.Link], l.Quota+l.Fenced
+	planned := &p.Links[l.Link]
+	held := mayBeHeld(l, planned.Capacity)
 	if planned.Capacity == 0 && held == 0 {
 		return nil
 	}
@@ -82,8 +110,9 @@ func describeLink(p *plan.Plan, l view.Link) *v1.Link {
 		ReservedKbps: float64(reserved),
 		SlackKbps:    float64(l.Quota - l.Silent - reserved),
 		PoolKbps:     float64(max(planned.Capacity-held, 0)),
-		FrozenKbps:   float64(l.Silent + l.Fenced),
+		FrozenKbps:   float64(l.Silent + held - l.Quota),
 		ExcessKbps:   float64(max(held-planned.Capacity, 0)),
+		Unknown:      l.Unknown > 0,
 		Down:         l.Down,
 		Labels:       describeLabels(planned.Labels),
 	}
@@ -167,11 +196,9 @@ func (s *Service) setLinkState(ctx context.Context, q question, author string) e
 
 func describeHolder(p *plan.Plan, h view.Holder) *v1.Holder {
 	out := &v1.Holder{QuotaKbps: float64(h.Quota), ReservedKbps: float64(min(h.Reserved, h.Quota)), Health: v1.Health_HEALTH_OK}
-	if !h.Unowned {
-		out.Edge = nodeName(p, h.Node)
-	}
+	out.Edge, out.Unknown = nodeName(p, h.Node), h.Unowned
 	switch {
-	case h.Fence || h.Unowned:
+	case h.Fence:
 		out.Health, out.ReturnsAt = v1.Health_HEALTH_FENCED, timestamp(h.Horizon)
 	case h.Silent:
 		out.Health, out.ReturnsAt = v1.Health_HEALTH_SILENT, timestamp(h.Horizon)

@@ -168,7 +168,7 @@ var edgeProblems = []edgeProblem{{
 	},
 }, {
 	has:  (*v1.EdgeSummary).GetAwaited,
-	text: "A refounded steward does not know what these edges hold", cost: "All that others do not hold of their links is frozen.", critical: true,
+	text: "A refounded steward does not know what these edges hold", cost: "Their links grant nothing, and may be above a lowered capacity.", critical: true,
 	remedy: fixed("Start those that are down, and use 'headroom fence end' for those in doubt or dead. Otherwise it ends max_ttl plus lease after the refounding."),
 }, {
 	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These edges' disks are not saving", cost: "They confirm nothing.", critical: true,
@@ -248,6 +248,7 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 			down = append(down, l.Id)
 		}
 		switch {
+		case l.Unknown: // The edges that its steward awaits are the problem.
 		case l.ExcessKbps > 0:
 			over = append(over, l.Id)
 		case len(l.DrainingClasses) > 0:

@@ -40,12 +40,13 @@ type question struct {
 	Token   string
 
 	Rank         plan.Rank
-	Start        string      `cbor:",omitempty"`
-	KeepRestored bool        `cbor:",omitempty"`
-	NoWait       bool        `cbor:",omitempty"`
-	Node         unit.NodeID `cbor:",omitempty"`
-	Epoch        unit.Epoch  `cbor:",omitempty"`
-	Down         bool        `cbor:",omitempty"`
+	Start        string               `cbor:",omitempty"`
+	Fences       []unit.IncarnationID `cbor:",omitempty"`
+	KeepRestored bool                 `cbor:",omitempty"`
+	NoWait       bool                 `cbor:",omitempty"`
+	Node         unit.NodeID          `cbor:",omitempty"`
+	Epoch        unit.Epoch           `cbor:",omitempty"`
+	Down         bool                 `cbor:",omitempty"`
 }
 
 type reply struct {

@@ -25,7 +25,7 @@ var witnessBugs = []bug{
 	{"a superseded run goes on", check.Stuck, "TestACloneFencesItsOriginal",
 		"recovery/machine.go", "if m.stage.leadsTo(Superseded) && lineage", "if !BUG && m.stage.leadsTo(Superseded) && lineage"},
 	{"a fence is ended for a start that was not shown", check.EarlyReclaim, "TestAnOrderToEndAFenceLapsesWithTheStartThatWasShown",
-		"edge/fence.go", "case order.Start !=", "case !BUG && order.Start !="},
+		"edge/fence.go", "case word.Start !=", "case !BUG && word.Start !="},
 	{"a former backup's copy is erased at once", check.Lost, "TestAFormerBackupKeepsItsCopyUntilTheNewOnesHaveIt",
 		"edge/start.go", "&& e.shipper.Complete() {", "&& (BUG || e.shipper.Complete()) {"},
 	{"a copy's ended ids are not restored", check.Revived, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
@@ -67,13 +67,13 @@ var refoundingBugs = []bug{
 	{"what has expired is claimed", check.EarlyReclaim, "TestAnEdgeThatHasLostTheTimeClaimsNothingFromARefoundedSteward",
 		"edge/checkin.go", "&& !e.caughtUpOnExpiry():", "&& !BUG && !e.caughtUpOnExpiry():"},
 	{"an edge in doubt claims all that it holds", check.UnbackedQuota, "TestAnEdgeInDoubtDoesNotLiftARefoundedStewardsFence",
-		"ledger/adopt.go", "if !c.Request.InDoubt {", "if BUG || !c.Request.InDoubt {"},
+		"ledger/fence.go", "if !c.Request.InDoubt {", "if BUG || !c.Request.InDoubt {"},
 	{"what is being kept is not claimed", check.UnbackedQuota, "TestReservationsThatAreBeingKeptOutliveARefounding",
-		"edge/checkin.go", "|| e.state.Ending != nil", "|| !BUG && e.state.Ending != nil"},
+		"edge/checkin.go", "case e.state.Ending != nil:", "case !BUG && e.state.Ending != nil:"},
 	{"quota that is set aside is claimed", check.UnbackedQuota, "TestQuotaThatIsSetAsideIsNotSpentAfterARefounding",
-		"edge/account.go", "s.carried = max(0, s.granted-s.returned-s.fence.setAside())", "if s.carried = max(0, s.granted-s.returned-s.fence.setAside()); BUG { s.carried = s.granted - s.returned }"},
+		"edge/account.go", "s.overfull && !a.checkedIn", "s.overfull && !a.checkedIn; if BUG { s.carried = s.quota() }"},
 	{"a class's limit is claimed with its link", check.OverLimit, "TestAnEdgeClaimsOnlyWhatItHeldOfAClassLimit",
-		"ledger/limit.go", "if slices.ContainsFunc(c.Request.Claims,", "if !BUG && slices.ContainsFunc(c.Request.Claims,"},
+		"ledger/fence.go", "!listed && n[limit.Of]", "(BUG || !listed) && n[limit.Of]"},
 }
 
 // These break the rules by which a node notices that it has been frozen.
