@@ -50,7 +50,7 @@ type Stream struct {
 type callback = func(*v1.Result, error)
 
 func waits(op *v1.Operation) bool {
-	return op.GetReserve().GetWait() != nil || op.GetModify().GetWait() != nil
+	return op.GetReserve().GetWait().AsDuration() > 0 || op.GetModify().GetWait().AsDuration() > 0
 }
 
 // Stream opens a batch stream, which lasts until Close or the end of ctx.

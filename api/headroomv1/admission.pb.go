@@ -452,7 +452,7 @@ type ReserveRequest struct {
 	// Free text that List can filter by. At most 128 bytes of UTF-8.
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	// If quota is on its way, the edge repeats the request for up to this long, at most 10 seconds.
-	// Without it, no answer waits for the network.
+	// If it is not given, the topology's applies. Without either, no answer waits for the network.
 	Wait          *durationpb.Duration `protobuf:"bytes,10,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

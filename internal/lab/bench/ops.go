@@ -47,9 +47,7 @@ func (b *Bench) reserveOp(i uint32) *v1.Operation {
 	for _, o := range c.Options {
 		r.Options = append(r.Options, &v1.Option{Path: o.Path, Kbps: uint32(o.Rate)})
 	}
-	if c.Wait > 0 {
-		r.Wait = durationpb.New(c.Wait)
-	}
+	r.Wait = durationpb.New(c.Wait) // Even zero is given, or the topology's wait would hide the first decision.
 	return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: r}}
 }
 

@@ -92,6 +92,7 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 	var waiting map[string]bool // An earlier operation on each of these ids may wait.
 	for i, operation := range m.Operations {
 		r, flaw := operationRequest(operation)
+		a.defaultWait(&r)
 		if r.Follows = waiting[r.ID]; r.Wait > 0 && i+1 < n {
 			if waiting == nil {
 				waiting = map[string]bool{}

@@ -55,7 +55,9 @@ func withChoices(r *call.Request, options []*v1.Option, wait *durationpb.Duratio
 	for _, o := range options {
 		r.Options = append(r.Options, call.Option{Path: o.GetPath(), Links: o.GetLinks(), Rate: unit.Kbps(o.GetKbps()), Group: o.GetGroup()})
 	}
-	if r.Wait = wait.AsDuration(); r.Wait < 0 || r.Wait > call.MaxWait {
+	if wait == nil {
+		r.Wait = waitNotGiven
+	} else if r.Wait = wait.AsDuration(); r.Wait < 0 || r.Wait > call.MaxWait {
 		return flaw(fmt.Sprintf("wait is %v; it must be from zero to %v", r.Wait, call.MaxWait))
 	}
 	return sized(r)

@@ -24,6 +24,7 @@ func (a *admission) submit(ctx context.Context, r call.Request, flaw flaw, done 
 		done(refused)
 		return
 	}
+	a.defaultWait(&r)
 	s := &single{pendingCall{service: a, conn: intake.FromContext(ctx)}, [1]call.Request{r}, done}
 	s.begin(s.request[:])
 	a.backend.Submit(s.request[:], s)
