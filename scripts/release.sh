@@ -22,7 +22,7 @@ for platform; do
 	name=headroom-$version-${platform%/*}-${platform#*/}
 	mkdir "$stage/$name"
 	mv "$stage/headroom" "$stage/$name/"
-	cp -R LICENSE README.md CHANGELOG.md deploy docs proto "$stage/$name/"
+	scripts/copy-manual.sh "$stage/$name"
 	tar -C "$stage" -czf "$out/$name.tar.gz" "$name"
 	archives="$archives $name.tar.gz"
 	echo "$out/$name.tar.gz"

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -115,7 +116,8 @@ defaults
 listen edge
   bind DIR/h2 proto h2
   bind DIR/h1
-  server e0 EDGE ssl verify required ca-file CA verifyhost e0.example alpn h2,http/1.1
+  option httpchk GET /healthz
+  server e0 EDGE ssl verify required ca-file CA verifyhost e0.example alpn h2,http/1.1 check inter 50 fall 1
 `},
 }
 
@@ -151,8 +153,23 @@ func TestCallsPassThroughRealProxies(t *testing.T) {
 			if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK || !strings.Contains(string(body), name) {
 				t.Errorf("JSON got %s: %s", response.Status, body)
 			}
+			firstPageComes(ctx, t, web, token)
 			releaseIsWatched(ctx, t, c, name)
 		})
+	}
+}
+
+// firstPageComes fails if a proxy holds back the pages of a Connect stream.
+func firstPageComes(ctx context.Context, t *testing.T, web *http.Client, token string) {
+	t.Helper()
+	watch, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+v1.AdmissionService_WatchEvents_FullMethodName, strings.NewReader("\x00\x00\x00\x00\x02{}"))
+	check(t, err)
+	watch.Header = http.Header{"Content-Type": {"application/connect+json"}, "Authorization": {"Bearer " + strings.TrimSpace(token)}}
+	response, err := web.Do(watch)
+	check(t, err)
+	defer response.Body.Close()
+	if text, err := bufio.NewReader(response.Body).ReadString(']'); !strings.Contains(text, "KIND_ADMITTED") {
+		t.Errorf("the watch got %s: %q, %v", response.Status, text, err)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package page is the read-only live page. It is three static files; the script polls
+// Package page is the read-only live page. It is static files, whose script polls
 // StatusService.GetCluster, which is where credentials are checked.
 package page
 
@@ -7,7 +7,7 @@ import (
 	"net/http"
 )
 
-//go:embed index.html page.css page.js
+//go:embed index.html page.css *.js
 var files embed.FS
 
 // policy lets the page load nothing from elsewhere and run no inline script.
@@ -17,7 +17,7 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect
 // Register serves the page at /.
 func Register(mux *http.ServeMux) {
 	static := http.FileServerFS(files)
-	for _, pattern := range []string{"GET /{$}", "GET /page.css", "GET /page.js"} {
+	for _, pattern := range []string{"GET /{$}", "GET /page.css", "GET /page.js", "GET /dom.js", "GET /rejects.js"} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", policy)
 			w.Header().Set("X-Content-Type-Options", "nosniff")

@@ -1,9 +1,10 @@
-// Names come from the topology, so they reach the document only as text nodes and attributes.
+import { byId, element, fill } from "./dom.js";
+import { recentRejects } from "./rejects.js";
 
-const shownLinks = 30;
+const linksAtFirst = 30;
 const shownProblems = 8;
 const shownRefusing = 10;
-const rateWindowMs = 60_000;
+const shownHolders = 20;
 
 const reasons = {
   linkFull: "Link full",
@@ -14,19 +15,19 @@ const reasons = {
   linkDown: "Link down",
 };
 
-const byId = (id) => document.getElementById(id);
+const wanted = { links: linksAtFirst, linkFilter: "", openLink: null };
+
 const count = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
-const health = (edge) => edge.health.replace("HEALTH_", "").replace("UNSPECIFIED", "unknown").replace("_", "-").toLowerCase();
+const counted = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
+const time = (stamp) => new Date(stamp).toLocaleTimeString();
+const health = (node) => node.health.replace("HEALTH_", "").replace("UNSPECIFIED", "unknown").replace("_", "-").toLowerCase();
 const labelled = (text, { labels }) => [text, ...Object.entries(labels).map(([key, value]) => `${key}: ${value}`)].join("\n");
 
-function element(tag, className, ...children) {
-  const e = document.createElement(tag);
-  if (className) e.className = className;
-  e.append(...children);
-  return e;
-}
-
-const row = (...cells) => element("tr", "", ...cells.map((cell) => element("td", "", cell)));
+const cell = (...children) => element("td", {}, ...children);
+const figure = (text) => element("td", { class: "figure" }, text);
+const row = (...cells) => element("tr", {}, ...cells);
+const note = (text) => element("p", { class: "faint" }, text);
+const tile = (kind, attributes = {}) => element("i", { class: kind, ...attributes });
 
 function rate(kbps) {
   const [size, unit] = [[1e9, "Tbps"], [1e6, "Gbps"], [1e3, "Mbps"]].find(([size]) => kbps >= size) ?? [1, "kbps"];
@@ -38,117 +39,176 @@ function share(kbps, link) {
   return link.capacityKbps ? `${((100 * kbps) / link.capacityKbps).toFixed(1)}%` : rate(kbps);
 }
 
-const linkName = (link) => (link.down ? `${link.id} (down)` : link.id);
-
-function linkRow(link) {
-  const parts = ["reserved", "frozen", "slack", "pool"].map((name) => [name, link[`${name}Kbps`]]);
-  const bar = element("div", "bar");
-  for (const [name, kbps] of parts) {
-    const part = element("i", name);
-    part.style.width = `${(100 * kbps) / (link.capacityKbps + link.excessKbps)}%`;
-    bar.append(part);
-  }
-  const tr = row(linkName(link), bar, link.capacityKbps ? rate(link.capacityKbps) : "removed", ...parts.map(([, kbps]) => share(kbps, link)));
-  tr.title = labelled(`${link.id}, kept by steward ${link.steward}`, link);
-  return tr;
+function linkName(link) {
+  if (link.down) return `${link.id} (down)`;
+  return link.fullClasses.length ? `${link.id} (class ${link.fullClasses[0]} is at its limit)` : link.id;
 }
 
-function showProblems({ problems }) {
-  const items = problems
-    .slice(0, shownProblems)
-    .map((problem) => element("li", problem.critical ? "critical" : "", element("strong", "", problem.text), " ", problem.remedy));
-  if (problems.length > shownProblems) items.push(element("li", "", `${count(problems.length - shownProblems)} more: see headroom status --all`));
-  byId("problems").replaceChildren(...items);
+// Slack is drawn as free, since any edge that needs it can have it.
+function linkRow(link) {
+  const bar = element("div", { class: "bar free" });
+  for (const name of ["reserved", "frozen"]) {
+    const part = tile(name);
+    part.style.width = `${(100 * link[`${name}Kbps`]) / (link.capacityKbps + link.excessKbps)}%`;
+    bar.append(part);
+  }
+  const name = element("button", { value: link.id, "aria-expanded": link.id === wanted.openLink }, linkName(link));
+  return element("tr", { "data-key": `link ${link.id}`, title: labelled(`${link.id}, kept by steward ${link.steward}`, link) },
+    cell(name, bar), figure(link.capacityKbps ? rate(link.capacityKbps) : "removed"), figure(share(link.reservedKbps, link)), figure(share(link.frozenKbps, link)));
+}
+
+function holderRow(holder) {
+  const frozen = health(holder) !== "ok";
+  const state = frozen ? ` (${health(holder)}${holder.returnsAt ? `, returns at ${time(holder.returnsAt)}` : ""})` : "";
+  return row(cell((holder.edge || "edges not yet heard") + state), figure(rate(holder.quotaKbps)), figure(frozen ? "unknown" : rate(holder.reservedKbps)));
+}
+
+function holdersOf({ link, leader, holders, limits }) {
+  const frozenFirst = (a, b) => (health(a) === "ok") - (health(b) === "ok") || b.reservedKbps - a.reservedKbps;
+  const head = row(element("th", { class: "name" }, "Holder"), element("th", {}, "Quota"), element("th", {}, "Reserved"));
+  return [
+    note(`Of what is free, ${rate(link.slackKbps)} is ready at edges and ${rate(link.poolKbps)} is in the pool. Steward ${link.steward} keeps the books, led by ${leader}.`),
+    ...limits.map((limit) => note(`Class ${limit.class} and those after it hold ${rate(limit.reservedKbps)}, and may hold ${rate(limit.limitKbps)}.`)),
+    element("table", {}, head, ...holders.toSorted(frozenFirst).slice(0, shownHolders).map(holderRow)),
+    ...(holders.length > shownHolders ? [note(`Showing ${shownHolders} of ${count(holders.length)} holders.`)] : []),
+  ];
+}
+
+function showLinks(cluster, open) {
+  const details = (link) =>
+    element("tr", { class: "holders", "data-key": `holders ${link.id}` }, element("td", { colspan: 4 }, ...(open.link ? holdersOf(open) : [note(open.message)])));
+  fill("links", ...cluster.links.flatMap((link) => (link.id === open?.id ? [linkRow(link), details(link)] : [linkRow(link)])));
+  fill("frozen", cluster.frozenLinks ? `frozen by silent edges or fences: ${rate(cluster.frozenKbps)} on ${counted(cluster.frozenLinks, "link")}` : "frozen: nothing");
+  fill("shown", cluster.matchingLinks ? `Showing ${count(cluster.links.length)} of ${counted(cluster.matchingLinks, "link")}.` : "No link to show.");
+  byId("more").hidden = cluster.links.length >= cluster.matchingLinks;
+}
+
+// Odd parts are the commands that a remedy quotes, which one click then selects whole.
+const withCommands = (text) => text.split(/'(headroom [^']*)'/).map((part, i) => (i % 2 ? element("code", {}, part) : part));
+
+function stateOf({ cutOff, seenFrom, problems, edges }) {
+  const critical = problems.filter((problem) => problem.critical).length;
+  if (cutOff) return ["critical", `This node, ${seenFrom}, is cut off. Open the page on another.`];
+  if (critical) return ["critical", `${counted(critical, "problem")} to mend.`];
+  if (problems.length) return ["", `Nothing is critical, but see ${problems.length === 1 ? "this note" : "these notes"}.`];
+  if (edges.some((edge) => health(edge) !== "ok")) return ["", "No problem is known, but some nodes have not been heard yet."];
+  return ["healthy", "Healthy: every edge reports, every steward has a leader, and nothing is frozen."];
+}
+
+function showProblems(cluster) {
+  const { problems, unreached } = cluster;
+  const [kind, text] = stateOf(cluster);
+  byId("state").className = kind;
+  fill("state", text);
+  const items = problems.slice(0, shownProblems).map((problem) =>
+    element("li", { class: problem.critical ? "critical" : "", "data-key": problem.remedy }, element("strong", {}, problem.text), " ", ...withCommands(problem.remedy)));
+  if (problems.length > shownProblems) items.push(element("li", {}, ...withCommands(`${count(problems.length - shownProblems)} more: see 'headroom status --all'.`)));
+  fill("problems", ...items);
+  fill("elsewhere", ...unreached.map(({ id, url }) => element("a", { href: `${url}/` }, id)));
 }
 
 function showRefused({ mostRefused }) {
-  const rows = mostRefused.slice(0, shownRefusing).map((link) => row(linkName(link), rate(link.refusedKbps), share(link.reservedKbps, link)));
-  byId("refused").replaceChildren(...rows);
-  byId("refusing").hidden = rows.length === 0;
+  fill("refused", ...mostRefused.slice(0, shownRefusing).map((link) => row(cell(linkName(link)), figure(rate(link.refusedKbps)), figure(share(link.reservedKbps, link)))));
+  byId("refusing").hidden = mostRefused.length === 0;
 }
 
-function showEdges(cluster) {
-  const groups = Map.groupBy(cluster.edges, health);
-  byId("edge-counts").replaceChildren(
-    ...[...groups].map(([name, edges]) => element("li", "", element("i", name), `${count(edges.length)} ${name}`)),
-  );
-
-  const regions = [];
-  for (const [region, edges] of Map.groupBy(cluster.edges, (edge) => edge.region)) {
-    const title = (edge) => labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim(), edge);
-    const tiles = edges.map((edge) => Object.assign(element("i", health(edge)), { title: title(edge) }));
-    regions.push(element("span", "", region), element("div", "tiles", ...tiles));
-  }
-  byId("regions").replaceChildren(...regions);
+function showEdges(edges) {
+  fill("edge-counts", ...[...Map.groupBy(edges, health)].map(([name, group]) => element("li", {}, tile(name), `${count(group.length)} ${name}`)));
+  const edgeTile = (edge) => tile(health(edge), { title: labelled(`${edge.id}: ${health(edge)} ${edge.version}`.trim(), edge) });
+  fill("regions", ...[...Map.groupBy(edges, (edge) => edge.region)].flatMap(([region, group]) =>
+    [element("span", {}, region), element("div", { class: "tiles" }, ...group.map(edgeTile))]));
 }
 
-// Edges report their counts only every few seconds, so rates are taken over a longer window.
-const history = [];
+function showMachines(machines, stewards) {
+  const led = Map.groupBy(stewards, (steward) => steward.leader);
+  fill("machines", ...machines.map((machine) => row(cell(machine.id), cell(machine.region), figure(health(machine)), figure(count(led.get(machine.id)?.length ?? 0)))));
+  byId("machine-list").hidden = machines.length === 0;
+}
 
 function showRejects(cluster) {
-  const now = performance.now();
-  history.push({ at: now, rejects: new Map(cluster.edges.map((edge) => [edge.id, edge.rejects])) });
-  while (now - history[0].at > rateWindowMs) history.shift();
-  const before = history[0];
-  const seconds = (now - before.at) / 1000;
-
-  const rows = Object.entries(reasons).map(([key, label]) => {
-    let added = 0;
-    let worst;
-    for (const edge of cluster.edges) {
-      added += Math.max(0, edge.rejects[key] - (before.rejects.get(edge.id)?.[key] ?? 0)); // a restart resets its count
-      if (edge.rejects[key] > (worst?.rejects[key] ?? 0)) worst = edge;
-    }
-    return row(label, count(cluster.rejects[key]), seconds ? count(added / seconds) : "–", worst?.id ?? "–");
-  });
-  byId("rejects").replaceChildren(...rows);
+  const recent = recentRejects(cluster, performance.now());
+  fill("rejects", ...Object.entries(reasons).map(([key, label]) => {
+    const worst = cluster.edges.reduce((most, edge) => (edge.rejects[key] > (most?.rejects[key] ?? 0) ? edge : most), null);
+    return row(figure(label), figure(count(cluster.rejects[key])), figure(count(recent[key] ?? 0)), cell(worst?.id ?? "–"));
+  }));
 }
 
-function show(cluster) {
-  byId("summary").textContent =
-    `${count(cluster.edges.length)} edges, ${count(cluster.linkCount)} links, ${count(cluster.stewards.length)} stewards. ` +
-    `Topology version ${cluster.planVersion}. Seen from ${cluster.seenFrom} at ${new Date(cluster.gatheredAt).toLocaleTimeString()}.`;
-  byId("links").replaceChildren(...cluster.links.map(linkRow));
+function show(cluster, open) {
+  const { edges = [], machines = [] } = Object.groupBy(cluster.edges, (node) => (node.stewardMachine ? "machines" : "edges"));
+  const stewards = counted(cluster.stewards.length, "steward") + (machines.length ? ` on ${counted(machines.length, "machine")}` : "");
+  fill("summary", `${counted(edges.length, "edge")}, ${counted(cluster.linkCount, "link")}, ${stewards}. ` +
+    `Topology version ${cluster.planVersion}. Seen from ${cluster.seenFrom} at ${time(cluster.gatheredAt)}.`);
   showProblems(cluster);
-  showRefused(cluster);
-  showEdges(cluster);
   showRejects(cluster);
+  byId("cluster").hidden = cluster.cutOff; // it would show a healthy cluster as dead
+  showLinks(cluster, open);
+  showRefused(cluster);
+  showEdges(edges);
+  showMachines(machines, cluster.stewards);
+  byId("view").hidden = false;
 }
 
 let token = "";
 let refreshMs = 1000;
 
-async function refresh() {
+function ask(method, request) {
   const headers = { "Content-Type": "application/json" };
   if (token) headers.Authorization = `Bearer ${token}`;
-  const response = await fetch("headroom.v1.StatusService/GetCluster", {
-    method: "POST",
-    headers,
-    body: JSON.stringify({ links: shownLinks }),
-    signal: AbortSignal.timeout(10_000),
-  });
+  return fetch(`headroom.v1.StatusService/${method}`, { method: "POST", headers, body: JSON.stringify(request), signal: AbortSignal.timeout(10_000) });
+}
+
+async function refresh() {
+  const { links, linkFilter, openLink: id } = wanted;
+  const [response, open] = await Promise.all([
+    ask("GetCluster", { links, linkFilter }),
+    id === null ? null : ask("GetLink", { id }).then(async (answer) => ({ id, ...(await answer.json()) })),
+  ]);
   byId("login").hidden = response.status !== 401;
   if (response.status === 401) return token ? "That token was refused." : "This edge needs a token. One with the role read is enough.";
   const body = await response.json();
   if (!response.ok) return `The edge answered with an error: ${body.message}`;
-  show(body);
-  refreshMs = Math.max(1000, 5 * body.edges.length); // a refresh costs the edge CPU in proportion
-  byId("cluster").hidden = false;
+  show(body, open);
+  refreshMs = Math.max(1000, 5 * (body.edges.length + body.links.length)); // a refresh costs the edge CPU in proportion
   return "";
+}
+
+// One refresh runs at a time. A change of what is wanted ends the pause before the next.
+let changed = false;
+let wake = () => {};
+
+function want(change) {
+  Object.assign(wanted, change);
+  changed = true;
+  wake();
 }
 
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
   token = byId("token").value.trim();
+  want({});
+});
+byId("search").addEventListener("input", ({ target }) => want({ linkFilter: target.value.trim(), links: linksAtFirst }));
+byId("more").addEventListener("click", () => want({ links: 4 * wanted.links }));
+byId("links").addEventListener("click", ({ target }) => {
+  if (target.matches("button")) want({ openLink: target.value === wanted.openLink ? null : target.value });
 });
 
 async function poll() {
-  if (!document.hidden) {
-    const problem = await refresh().catch((error) => `This edge does not answer (${error.message}). Any other edge serves the same page.`);
-    Object.assign(byId("problem"), { textContent: problem, hidden: !problem });
-    byId("cluster").classList.toggle("stale", Boolean(problem));
+  for (;;) {
+    changed = false;
+    if (!document.hidden) {
+      const problem = await refresh().catch((error) => `This edge does not answer (${error.message}). Any other edge serves the same page.`);
+      fill("problem", problem);
+      byId("problem").hidden = !problem;
+      byId("view").classList.toggle("stale", Boolean(problem));
+      byId("state").hidden = Boolean(problem);
+    }
+    if (changed) continue;
+    await new Promise((resolve) => {
+      wake = resolve;
+      setTimeout(resolve, refreshMs);
+    });
   }
-  setTimeout(poll, refreshMs);
 }
 
 poll();

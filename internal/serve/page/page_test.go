@@ -3,15 +3,19 @@ package page_test
 import (
 	"flag"
 	"fmt"
+	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
@@ -20,8 +24,9 @@ import (
 
 var screenshot = flag.String("screenshot", "", "save a picture of the page at 1,000 edges to this `FILE`")
 
-// render returns the document once the page's script has run in Chromium.
-func render(t *testing.T, getCluster http.HandlerFunc, args ...string) string {
+// render returns the document once the page's script has run in Chromium. If there is a user, that script
+// uses the page in a frame as wide as a phone, and the document holds only what it returns.
+func render(t *testing.T, service http.HandlerFunc, user string, args ...string) string {
 	t.Helper()
 	browser, err := exec.LookPath("chromium")
 	if err != nil {
@@ -29,21 +34,72 @@ func render(t *testing.T, getCluster http.HandlerFunc, args ...string) string {
 	}
 	mux := http.NewServeMux()
 	page.Register(mux)
-	mux.Handle("POST "+v1.StatusService_GetCluster_FullMethodName, getCluster)
-	server := httptest.NewServer(mux)
+	mux.Handle("POST /headroom.v1.StatusService/", service)
+	mux.HandleFunc("GET /user", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, phone, user) })
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		mux.ServeHTTP(answer, r)
+		maps.Copy(w.Header(), answer.Header())
+		if policy := w.Header().Get("Content-Security-Policy"); policy != "" {
+			w.Header().Set("Content-Security-Policy", strings.Replace(policy, "frame-ancestors 'none'", "", 1))
+		}
+		w.WriteHeader(answer.Code)
+		_, _ = answer.Body.WriteTo(w)
+	}))
 	defer server.Close()
+	address, budget := server.URL, "2500"
+	if user != "" {
+		address, budget = address+"/user", "60000"
+	}
 
 	args = append(args, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--user-data-dir="+t.TempDir(),
-		"--window-size=1440,1000", "--virtual-time-budget=2500", "--dump-dom")
+		"--window-size=1440,1000", "--virtual-time-budget="+budget, "--dump-dom")
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // Chromium will not start as root otherwise
 	}
-	document, err := exec.CommandContext(t.Context(), browser, append(args, server.URL)...).Output()
+	document, err := exec.CommandContext(t.Context(), browser, append(args, address)...).Output()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return string(document)
+}
+
+const phone = `<!doctype html><iframe src="/" width="390" height="800"></iframe><script>
+const sleep = (seconds) => new Promise((done) => setTimeout(done, 1000 * seconds));
+const use = async (page, byId) => { await sleep(1); %s };
+onload = async () => {
+  const page = frames[0].document;
+  document.documentElement.textContent = await use(page, (id) => page.getElementById(id)).catch(String);
+};
+</script>`
+
+// serve answers GetCluster with what look makes of the request and its number, and GetLink with two holders.
+func serve(look func(r *v1.GetClusterRequest, n int) *v1.GetClusterResponse) http.HandlerFunc {
+	var looks atomic.Int64
+	return func(w http.ResponseWriter, r *http.Request) {
+		var answer proto.Message = &v1.GetLinkResponse{Link: &v1.Link{}, Holders: []*v1.Holder{
+			{Edge: "a", QuotaKbps: 9e3, ReservedKbps: 8e3, Health: v1.Health_HEALTH_OK},
+			{Edge: markup, QuotaKbps: 5e3, Health: v1.Health_HEALTH_SILENT},
+		}}
+		if r.URL.Path == v1.StatusService_GetCluster_FullMethodName {
+			request := new(v1.GetClusterRequest)
+			body, _ := io.ReadAll(r.Body)
+			_ = protojson.Unmarshal(body, request)
+			answer = look(request, int(looks.Add(1)))
+		}
+		body, _ := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(answer)
+		_, _ = w.Write(body)
+	}
+}
+
+func wantAll(t *testing.T, document string, wanted ...string) {
+	t.Helper()
+	for _, want := range wanted {
+		if !strings.Contains(document, want) {
+			t.Errorf("%s is missing from %.1500s", want, document)
+		}
+	}
 }
 
 const markup = `<img src=x onerror=alert(1)>`
@@ -51,7 +107,7 @@ const markup = `<img src=x onerror=alert(1)>`
 func bigCluster() *v1.GetClusterResponse {
 	random := rand.New(rand.NewPCG(1, 1))
 	c := &v1.GetClusterResponse{
-		SeenFrom: markup, GatheredAt: timestamppb.Now(), PlanVersion: 3, LinkCount: 5000,
+		SeenFrom: markup, GatheredAt: timestamppb.Now(), PlanVersion: 3, LinkCount: 5000, MatchingLinks: 5000, FrozenKbps: 90e6, FrozenLinks: 1,
 		Stewards: []*v1.Steward{{Id: "core", Leader: "edge-0001"}, {Id: markup}},
 		Rejects:  &v1.Rejects{LinkFull: 12345},
 	}
@@ -71,6 +127,8 @@ func bigCluster() *v1.GetClusterResponse {
 	}
 	c.Links[0] = &v1.Link{Id: markup, CapacityKbps: 400e6, ReservedKbps: 300e6, FrozenKbps: 90e6, SlackKbps: 6e6, PoolKbps: 4e6}
 	c.Links[1] = &v1.Link{Id: "lowered", CapacityKbps: 100e6, ReservedKbps: 141e6, ExcessKbps: 41e6, RefusedKbps: 25e6}
+	c.Links[2].Id = strings.Repeat("long", 30)
+	c.Edges = append(c.Edges, &v1.EdgeSummary{Id: "machine-1", StewardMachine: true, Health: v1.Health_HEALTH_OK, Rejects: &v1.Rejects{}})
 	c.MostRefused = c.Links[1:2]
 	c.Problems = []*v1.Problem{{Text: "Silent: " + markup + ".", Remedy: "Power it up.", Critical: true}}
 	return c
@@ -81,22 +139,13 @@ func TestShowsAThousandEdgesAndKeepsNamesAsText(t *testing.T) {
 	if *screenshot != "" {
 		args = append(args, "--screenshot="+*screenshot)
 	}
-	body, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(bigCluster())
-	if err != nil {
-		t.Fatal(err)
-	}
-	document := render(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body) }, args...)
+	document := render(t, serve(func(*v1.GetClusterRequest, int) *v1.GetClusterResponse { return bigCluster() }), "", args...)
 
 	const escaped = "&lt;img src=x onerror=alert(1)&gt;"
-	for _, want := range []string{
-		"1,000 edges, 5,000 links", "997 ok", "1 silent", "1 fenced",
-		"<td>" + escaped + "</td>", `class="frozen" style="width: 22.5%;"`, "<td>75.0%</td><td>22.5%</td><td>1.5%</td><td>1.0%</td>",
-		"<td>Link full</td><td>12,345</td>", "Silent: " + escaped + ".</strong> Power it up.", "<td>lowered</td><td>25 Gbps</td><td>141.0%</td>",
-	} {
-		if !strings.Contains(document, want) {
-			t.Errorf("the page lacks %s", want)
-		}
-	}
+	wantAll(t, strings.ReplaceAll(document, ` class="figure"`, ""),
+		"1,000 edges, 5,000 links, 2 stewards on 1 machine", "997 ok", "1 silent", "1 fenced", "<td>machine-1</td>", "1 problem to mend",
+		escaped+"</button>", `class="frozen" style="width: 22.5%;"`, "<td>75.0%</td><td>22.5%</td>", "90 Gbps on 1 link", "Showing 30 of 5,000 links",
+		"<td>Link full</td><td>12,345</td>", "Silent: "+escaped+".</strong> Power it up.", "<td>lowered</td><td>25 Gbps</td><td>141.0%</td>")
 	if tiles := strings.Count(document, `<i class="ok" title=`); tiles != 997 {
 		t.Errorf("%d tiles are ok", tiles)
 	}
@@ -106,8 +155,70 @@ func TestShowsAThousandEdgesAndKeepsNamesAsText(t *testing.T) {
 }
 
 func TestAsksForTheToken(t *testing.T) {
-	document := render(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	document := render(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) }, "")
 	if !strings.Contains(document, `<form id="login">`) || !strings.Contains(document, "needs a token") {
 		t.Errorf("got %s", document)
 	}
+}
+
+func smallCluster() *v1.GetClusterResponse {
+	return &v1.GetClusterResponse{
+		SeenFrom: "a", GatheredAt: timestamppb.Now(), Rejects: &v1.Rejects{}, MatchingLinks: 1,
+		Edges: []*v1.EdgeSummary{{Id: "a", Health: v1.Health_HEALTH_OK, Version: "v1", Rejects: &v1.Rejects{}}},
+		Links: []*v1.Link{{Id: "idle", CapacityKbps: 100, SlackKbps: 75, PoolKbps: 25}},
+	}
+}
+
+func TestAnIdleNetworkIsHealthyAndItsBarsAreEmpty(t *testing.T) {
+	document := render(t, serve(func(*v1.GetClusterRequest, int) *v1.GetClusterResponse { return smallCluster() }), "")
+	wantAll(t, document, "Healthy:", `<div class="bar free"><i class="reserved" style="width: 0%;"></i><i class="frozen" style="width: 0%;"></i></div>`)
+}
+
+func TestACutOffNodeShowsOnlyThatAndLinksToOthers(t *testing.T) {
+	document := render(t, serve(func(*v1.GetClusterRequest, int) *v1.GetClusterResponse {
+		c := smallCluster()
+		c.CutOff, c.Unreached = true, []*v1.Address{{Id: "b", Url: "https://b.example:7101"}}
+		return c
+	}), "")
+	wantAll(t, document, "This node, a, is cut off", `<a href="https://b.example:7101/">b</a>`, `<main id="cluster" hidden`)
+}
+
+func TestOnAPhoneALinkIsFoundAndOpenedAndACommandStaysSelected(t *testing.T) {
+	document := render(t, serve(func(r *v1.GetClusterRequest, n int) *v1.GetClusterResponse {
+		c := bigCluster()
+		c.Edges = c.Edges[990:]
+		c.Problems = []*v1.Problem{{Text: fmt.Sprint("Look ", n), Remedy: "Run 'headroom link-up x'."}}
+		if n%2 == 0 {
+			c.Problems = append([]*v1.Problem{{Text: "Another comes and goes."}}, c.Problems...)
+		}
+		if r.LinkFilter != "" {
+			c.Links[0].Id = "found " + r.LinkFilter
+		}
+		return c
+	}), `byId("search").value = "x";
+		byId("search").dispatchEvent(new Event("input"));
+		await sleep(1);
+		byId("links").querySelector("button").click();
+		page.getSelection().selectAllChildren(byId("problems").querySelector("code"));
+		await sleep(5);
+		const over = page.documentElement.scrollWidth - page.documentElement.clientWidth;
+		return ["over " + over, "selected " + page.getSelection(), byId("links").rows[0].textContent, page.querySelector(".holders").textContent].join("|")`)
+	wantAll(t, document, "over 0|", "selected headroom link-up x|", "found x", "(silent)5 Mbpsunknowna9 Mbps8 Mbps")
+}
+
+func TestRejectsFromBeforeAHealAreNotShownAsRecent(t *testing.T) {
+	document := render(t, serve(func(_ *v1.GetClusterRequest, n int) *v1.GetClusterResponse {
+		c := smallCluster()
+		switch edge := c.Edges[0]; {
+		case n > 30:
+			edge.Rejects = &v1.Rejects{CutOff: 9000, LinkFull: 7}
+		case n > 12: // Its first report after the heal.
+			edge.Rejects.CutOff = 9000
+		case n > 2 && n < 6:
+			edge.Health = v1.Health_HEALTH_SILENT
+		}
+		c.Rejects = c.Edges[0].Rejects
+		return c
+	}), `await sleep(45); return [...byId("rejects").rows].map((row) => [...row.cells].map((cell) => cell.textContent).join(" ")).join("|")`)
+	wantAll(t, document, "Link full 7 7 a", "Cut off 9,000 0 a")
 }

@@ -15,6 +15,8 @@ type head struct {
 	id   uint32
 	last bool // No messages follow.
 
+	expects bool // The client holds its body back until it is told to go on.
+
 	verb, path, authority, contentType, encoding, authorization string
 
 	// fields are all but the pseudo-headers. The next request reuses the list.
@@ -60,6 +62,8 @@ func (c *conn) field(f hpack.HeaderField) {
 	case "content-length":
 		n, err := strconv.ParseUint(f.Value, 10, 63)
 		h.length, h.malformed = int64(n), h.malformed || err != nil
+	case "expect":
+		h.expects = strings.EqualFold(f.Value, "100-continue")
 	case "te":
 		h.malformed = h.malformed || !strings.EqualFold(f.Value, "trailers")
 	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":

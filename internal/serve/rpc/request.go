@@ -68,7 +68,7 @@ func (c *conn) open(h *head) error {
 	if m.quick == nil {
 		call.headBytes = int(h.size)
 	}
-	if open, err := c.enrol(call, refusal); !open || m.handler == nil {
+	if open, err := c.enrol(call, refusal, h.expects && !h.last); !open || m.handler == nil {
 		return err
 	}
 	return c.start(call, m.handler, h.authorization, nil)
@@ -95,7 +95,7 @@ func (c *conn) start(call *Call, handler Handler, authorization string, unread [
 	return nil
 }
 
-func (c *conn) enrol(call *Call, refusal error) (open bool, _ error) {
+func (c *conn) enrol(call *Call, refusal error, expects bool) (open bool, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.draining || c.closed || len(c.calls) >= c.server.config.MaxCalls {
@@ -107,6 +107,8 @@ func (c *conn) enrol(call *Call, refusal error) (open bool, _ error) {
 	}
 	if refusal != nil {
 		call.finish(refusal)
+	} else if expects {
+		c.writeHeaders(call.id, false, ":status", "100")
 	}
 	return refusal == nil, nil
 }

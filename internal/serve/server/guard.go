@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"headroom/api"
@@ -30,7 +31,7 @@ var (
 // AdmissionService needs the role reserve, and one added to AdminService the role admin, unless it is listed here.
 func roleFor(path string) plan.Role {
 	switch path {
-	case healthCheck:
+	case healthCheck, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName:
 		return plan.RoleNone
 	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
 		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName:
@@ -173,7 +174,7 @@ func (g *guard) againstBrowsers(next http.Handler) http.Handler {
 	origins := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case !g.admitsHost(r.Host) && r.URL.Path != healthPage: // That page is open to all, and a proxy's probe names any host.
+		case !g.admitsHost(r.Host) && !isProbe(r): // Health is open to all, and a proxy's probe names any host.
 			refuse(w, r, errForeignHost)
 		case origins.Check(r) != nil:
 			refuse(w, r, errCrossOrigin)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,6 +20,10 @@ import (
 const (
 	healthCheck = healthpb.Health_Check_FullMethodName
 	healthPage  = "/healthz"
+
+	// Health/Watch needs no token, so what it can cost is bounded: its watchers share one look in each healthPoll.
+	healthPoll        = time.Second
+	maxHealthWatchers = 1024
 )
 
 // health says whether the edge can admit. One that is cut off still can. One that is draining counts as
@@ -26,6 +32,15 @@ type health struct {
 	healthpb.UnimplementedHealthServer
 	backend  Backend
 	stopping context.Context
+
+	watchers atomic.Int32
+	mu       sync.Mutex
+	looked   time.Time
+	seen     healthpb.HealthCheckResponse_ServingStatus
+}
+
+func isProbe(r *http.Request) bool {
+	return r.URL.Path == healthPage || r.URL.Path == "/" && r.Method == http.MethodOptions
 }
 
 // problem is empty if there is none.
@@ -57,27 +72,53 @@ func (h *health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(w, "ok")
 }
 
+func (h *health) status() healthpb.HealthCheckResponse_ServingStatus {
+	if h.problem() != "" {
+		return healthpb.HealthCheckResponse_NOT_SERVING
+	}
+	return healthpb.HealthCheckResponse_SERVING
+}
+
+func (h *health) recentStatus() healthpb.HealthCheckResponse_ServingStatus {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Since(h.looked) >= healthPoll/2 || h.stopping.Err() != nil {
+		h.seen, h.looked = h.status(), time.Now()
+	}
+	return h.seen
+}
+
+func isKnownService(name string) bool {
+	return name == "" || name == v1.AdmissionService_ServiceDesc.ServiceName
+}
+
 func (h *health) Check(_ context.Context, r *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
-	if r.Service != "" && r.Service != v1.AdmissionService_ServiceDesc.ServiceName {
+	if !isKnownService(r.Service) {
 		return nil, status.Error(codes.NotFound, "unknown service")
 	}
-	if h.problem() != "" {
-		return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_NOT_SERVING}, nil
-	}
-	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil
+	return &healthpb.HealthCheckResponse{Status: h.status()}, nil
+}
+
+func (h *health) List(context.Context, *healthpb.HealthListRequest) (*healthpb.HealthListResponse, error) {
+	now := &healthpb.HealthCheckResponse{Status: h.status()}
+	return &healthpb.HealthListResponse{Statuses: map[string]*healthpb.HealthCheckResponse{"": now, v1.AdmissionService_ServiceDesc.ServiceName: now}}, nil
 }
 
 func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_WatchServer) error {
-	last := healthpb.HealthCheckResponse_UNKNOWN
+	defer h.watchers.Add(-1)
+	if h.watchers.Add(1) > maxHealthWatchers {
+		return status.Errorf(codes.ResourceExhausted, "the edge has %d watchers of its health, which is the limit", maxHealthWatchers)
+	}
+	known, last := isKnownService(r.Service), healthpb.HealthCheckResponse_UNKNOWN
+	r.Reset() // A stranger's request may be large.
 	for {
-		stopping := h.stopping.Err() != nil
-		now, err := h.Check(stream.Context(), r)
-		if err != nil {
-			now = &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVICE_UNKNOWN}
+		stopping, now := h.stopping.Err() != nil, healthpb.HealthCheckResponse_SERVICE_UNKNOWN
+		if known {
+			now = h.recentStatus()
 		}
-		if now.Status != last {
-			last = now.Status
-			if err := stream.Send(now); err != nil {
+		if now != last {
+			last = now
+			if err := stream.Send(&healthpb.HealthCheckResponse{Status: now}); err != nil {
 				return err
 			}
 		}
@@ -85,7 +126,7 @@ func (h *health) Watch(r *healthpb.HealthCheckRequest, stream healthpb.Health_Wa
 			return errStopping
 		}
 		select {
-		case <-time.After(time.Second):
+		case <-time.After(healthPoll):
 		case <-h.stopping.Done():
 		case <-stream.Context().Done():
 			return status.FromContextError(stream.Context().Err()).Err()

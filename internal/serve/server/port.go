@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,6 +81,12 @@ func (p *port) route(ctx context.Context, raw *intake.Conn) {
 // http2Method begins every HTTP/2 connection, and no HTTP/1 request.
 const http2Method = "PRI "
 
+// probeWait is longer than a round trip, after which a health check has sent its request.
+const probeWait = 200 * time.Millisecond
+
+// probeMethods are the first bytes of the health checks that proxies make in HTTP/1.
+var probeMethods = []string{"GET ", "HEAD", "OPTI", "POST"}
+
 // clientConn is a connection above any TLS.
 type clientConn struct {
 	net.Conn
@@ -86,22 +94,38 @@ type clientConn struct {
 	unread []byte // greet has read these bytes.
 }
 
-// greet finds out which version of HTTP the client speaks. TLS settles that in its handshake. A client
-// that knows beforehand that it may use HTTP/2 says so in its first bytes, as in RFC 9113, section 3.3.
+// greet finds out which version of HTTP the client speaks, from its first bytes as in RFC 9113, section 3.3.
+// What TLS has agreed on does not settle it: HAProxy's health checks offer h2, and then speak HTTP/1.
 func (c *clientConn) greet(config *tls.Config) (isHTTP2 bool, _ error) {
+	var agreed string
 	if config != nil {
 		secure := tls.Server(c.Conn, config)
 		if err := secure.Handshake(); err != nil {
 			return false, err
 		}
-		c.Conn = secure
-		if protocol := secure.ConnectionState().NegotiatedProtocol; protocol != "" {
-			return protocol == http2.NextProtoTLS, nil
-		}
+		c.Conn, agreed = secure, secure.ConnectionState().NegotiatedProtocol
 	}
-	c.unread = make([]byte, len(http2Method))
-	_, err := io.ReadFull(c.Conn, c.unread)
+	if agreed == http2.NextProtoTLS {
+		return c.keepsToHTTP2()
+	}
+	err := c.readFirstBytes()
 	return string(c.unread) == http2Method, err
+}
+
+func (c *clientConn) readFirstBytes() error {
+	c.unread = make([]byte, len(http2Method))
+	n, err := io.ReadFull(c.Conn, c.unread)
+	c.unread = c.unread[:n]
+	return err
+}
+
+// keepsToHTTP2 waits only briefly, because some clients say nothing until the server has sent its settings.
+func (c *clientConn) keepsToHTTP2() (bool, error) {
+	err := errors.Join(c.SetReadDeadline(time.Now().Add(probeWait)), c.readFirstBytes(), c.SetReadDeadline(time.Time{}))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return true, nil
+	}
+	return !slices.Contains(probeMethods, string(c.unread)), err // HTTP/2 has its own way to refuse anything else.
 }
 
 func (c *clientConn) Read(b []byte) (int, error) {

@@ -31,6 +31,8 @@ func (r routes) post(path string, h http.Handler) {
 
 func (r routes) health(h *health) {
 	r.mux.Handle("GET "+healthPage, h)
+	r.mux.Handle("OPTIONS "+healthPage, h) // HAProxy's default method, and with no path its default request.
+	r.mux.Handle("OPTIONS /{$}", h)
 	r.post(healthCheck, unary(healthCheck, h.Check, maxProbeBytes))
 }
 
@@ -146,6 +148,7 @@ func connectWatch(a *admission) http.Handler {
 func streaming(handler http.Handler, unaryMethod string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if acceptType(w, r, streamTypes, "this method is a stream, for gRPC and Connect clients; with plain JSON, call "+unaryMethod) {
+			w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds messages back until it has filled a buffer.
 			handler.ServeHTTP(w, r)
 		}
 	})
