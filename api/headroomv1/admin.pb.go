@@ -673,9 +673,11 @@ func (*AttestResponse) Descriptor() ([]byte, []int) {
 }
 
 type SetLinkStateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Link          string                 `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
-	Down          bool                   `protobuf:"varint,2,opt,name=down,proto3" json:"down,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Link  string                 `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	Down  bool                   `protobuf:"varint,2,opt,name=down,proto3" json:"down,omitempty"`
+	// Further links, or all of them.
+	Links         []string `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *SetLinkStateRequest) GetDown() bool {
 		return x.Down
 	}
 	return false
+}
+
+func (x *SetLinkStateRequest) GetLinks() []string {
+	if x != nil {
+		return x.Links
+	}
+	return nil
 }
 
 type SetLinkStateResponse struct {
@@ -799,10 +808,11 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\rAttestRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12%\n" +
 	"\x04disk\x18\x02 \x01(\x0e2\x11.headroom.v1.DiskR\x04disk\"\x10\n" +
-	"\x0eAttestResponse\"=\n" +
+	"\x0eAttestResponse\"S\n" +
 	"\x13SetLinkStateRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x12\n" +
-	"\x04down\x18\x02 \x01(\bR\x04down\"\x16\n" +
+	"\x04down\x18\x02 \x01(\bR\x04down\x12\x14\n" +
+	"\x05links\x18\x03 \x03(\tR\x05links\"\x16\n" +
 	"\x14SetLinkStateResponse*@\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x10DISK_UNSPECIFIED\x10\x00\x12\x0f\n" +

@@ -52,7 +52,8 @@ type AdminServiceClient interface {
 	Forfeit(ctx context.Context, in *ForfeitRequest, opts ...grpc.CallOption) (*ForfeitResponse, error)
 	// Attest passes on an operator's word about one running edge's disk.
 	Attest(ctx context.Context, in *AttestRequest, opts ...grpc.CallOption) (*AttestResponse, error)
-	// SetLinkState declares a link cut or mended, and answers once its steward has committed that.
+	// SetLinkState declares links cut or mended, and answers once their stewards have committed that.
+	// If a name is unknown, nothing changes.
 	SetLinkState(ctx context.Context, in *SetLinkStateRequest, opts ...grpc.CallOption) (*SetLinkStateResponse, error)
 }
 
@@ -158,7 +159,8 @@ type AdminServiceServer interface {
 	Forfeit(context.Context, *ForfeitRequest) (*ForfeitResponse, error)
 	// Attest passes on an operator's word about one running edge's disk.
 	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
-	// SetLinkState declares a link cut or mended, and answers once its steward has committed that.
+	// SetLinkState declares links cut or mended, and answers once their stewards have committed that.
+	// If a name is unknown, nothing changes.
 	SetLinkState(context.Context, *SetLinkStateRequest) (*SetLinkStateResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }

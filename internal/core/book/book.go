@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"headroom/internal/core/chunk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -84,15 +85,16 @@ func (s *slot) set(e Entry) {
 // Book is the table. It is not safe for concurrent use.
 type Book struct {
 	index     index
-	slots     chunked[slot] // An entry never moves, which is what makes scans resumable.
-	blocks    chunked[block]
+	slots     chunk.Array[slot] // An entry never moves, which is what makes scans resumable.
+	blocks    chunk.Array[block]
 	vacant    uint32 // It is the first vacant slot's number plus one.
 	texts     textStore
-	owners    chunked[ownerTag] // It has a tag for each slot, as far as entries have had owners.
+	owners    chunk.Array[ownerTag] // It has a tag for each slot, as far as entries have had owners.
 	live      int
 	textBytes int     // It is the sum of the lengths of the live entries' texts.
 	expiry    dueHeap // It orders the blocks by their bounds.
 	dead      tombstones
+	era       uint64 // It counts the calls of Unstate.
 	pacer     *work.Pacer
 
 	visited [maxTextBytes]byte // This is Scan's copy of a text, which outlasts the entry.
@@ -140,7 +142,7 @@ func (b *Book) locate(k Key) (probe, ref) {
 		switch {
 		case r == nowhere,
 			r.dead() && b.dead.at(r.number()).key == k,
-			!r.dead() && b.slots.at(r.number()).key == k:
+			!r.dead() && b.slots.At(r.number()).key == k:
 			b.index.last = lookUp{k, p, r}
 			return p, r
 		}
@@ -155,14 +157,14 @@ func (b *Book) Find(k Key) (Entry, State) {
 	case r.dead():
 		return Entry{}, Dead
 	default:
-		return b.slots.at(r.number()).entry(), Live
+		return b.slots.At(r.number()).entry(), Live
 	}
 }
 
 // Text returns the text of a live entry, which is valid until the book next changes.
 func (b *Book) Text(k Key) []byte {
 	_, r := b.locate(k)
-	return b.textOf(b.slots.at(r.number()))
+	return b.textOf(b.slots.At(r.number()))
 }
 
 func (b *Book) textOf(s *slot) []byte { return b.texts.get(s.text, int(s.textLen)) }
@@ -184,7 +186,7 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 		}
 		n = b.fillSlot()
 		b.index.set(p, liveRef(n))
-	} else if s := b.slots.at(n); s.groupLen|s.ownerLen|e.GroupLen|e.OwnerLen != 0 {
+	} else if s := b.slots.At(n); s.groupLen|s.ownerLen|e.GroupLen|e.OwnerLen != 0 {
 		b.dropText(s)
 	} else { // The text is only the id, which is there already.
 		s.set(e)
@@ -192,7 +194,7 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 		b.state(n)
 		return
 	}
-	s := b.slots.at(n)
+	s := b.slots.At(n)
 	s.key, s.text, s.textLen = k, b.texts.add(len(text)), uint16(len(text))
 	s.set(e)
 	b.schedule(n, e.Expires)
@@ -208,17 +210,20 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 // the end of such an entry by its key alone, since a reader of the log has the rest.
 func (b *Book) Stated(k Key) bool {
 	_, r := b.locate(k)
-	return b.blocks.at(r.number()/blockSize).stated&(1<<(r.number()%blockSize)) != 0
+	in := b.blocks.At(r.number() / blockSize)
+	return in.statedIn == b.era && in.stated&(1<<(r.number()%blockSize)) != 0
 }
 
-func (b *Book) state(slot uint32) { b.blocks.at(slot / blockSize).stated |= 1 << (slot % blockSize) }
+func (b *Book) state(slot uint32) {
+	in := b.blocks.At(slot / blockSize)
+	if in.statedIn != b.era {
+		in.stated, in.statedIn = 0, b.era
+	}
+	in.stated |= 1 << (slot % blockSize)
+}
 
 // Unstate makes Stated false for every entry.
-func (b *Book) Unstate() {
-	for n := range b.blocks.size {
-		b.blocks.at(n).stated = 0
-	}
-}
+func (b *Book) Unstate() { b.era++ }
 
 func (b *Book) dropText(s *slot) {
 	b.texts.remove(s.text, int(s.textLen))
@@ -275,24 +280,24 @@ func (b *Book) Forget(now unit.Time, most int) (more bool) {
 //
 // The text is valid only during the visit, which may Put, End or Drop the visited key.
 func (b *Book) Scan(cursor uint64, most int, visit func(k Key, text []byte, e Entry)) (next uint64) {
-	return b.scan(cursor, most, func(slot uint32) { b.visit(b.slots.at(slot), visit) })
+	return b.scan(cursor, most, func(slot uint32) { b.visit(b.slots.At(slot), visit) })
 }
 
 // Restate is Scan for a visit that logs each entry and leaves the book as it is.
 func (b *Book) Restate(cursor uint64, most int, visit func(text []byte, e Entry)) (next uint64) {
 	return b.scan(cursor, most, func(slot uint32) {
-		s := b.slots.at(slot)
+		s := b.slots.At(slot)
 		visit(b.textOf(s), s.entry())
 		b.state(slot)
 	})
 }
 
 func (b *Book) scan(cursor uint64, most int, visit func(slot uint32)) (next uint64) {
-	left := scanStart(cursor, b.slots.size)
+	left := scanStart(cursor, b.slots.Len())
 	for most = max(most, 1); most > 0 && left > 0; most-- {
 		b.pacer.Spend(work.Glance)
 		last := left - 1
-		ahead := b.blocks.at(last/blockSize).filled << (blockSize - 1 - last%blockSize)
+		ahead := b.blocks.At(last/blockSize).filled << (blockSize - 1 - last%blockSize)
 		if ahead == 0 {
 			left = last - last%blockSize
 			continue
@@ -324,25 +329,25 @@ func (b *Book) ScanDead(cursor uint64, most int, visit func(k Key, until unit.Ti
 }
 
 func (b *Book) fillSlot() uint32 {
-	n := b.slots.size
+	n := b.slots.Len()
 	if b.vacant == 0 {
-		b.slots.extend(n + 1)
+		b.slots.Extend(n + 1)
 		if n%blockSize == 0 {
 			b.addBlock()
 		}
 	} else {
 		n = b.vacant - 1
-		b.vacant = uint32(b.slots.at(n).text)
+		b.vacant = uint32(b.slots.At(n).text)
 	}
-	b.blocks.at(n / blockSize).filled |= 1 << (n % blockSize)
+	b.blocks.At(n / blockSize).filled |= 1 << (n % blockSize)
 	b.live++
 	return n
 }
 
 func (b *Book) vacate(n uint32) {
-	s := b.slots.at(n)
+	s := b.slots.At(n)
 	b.dropText(s)
-	b.blocks.at(n / blockSize).filled &^= 1 << (n % blockSize)
+	b.blocks.At(n / blockSize).filled &^= 1 << (n % blockSize)
 	b.live--
 	s.text, b.vacant = textRef(b.vacant), n+1
 }

@@ -10,6 +10,8 @@ import (
 
 const (
 	blockSize = 64
+	// One call of Expire visits at most this many entries.
+	expireRound = 16
 
 	// noExpiry is the bound of a block that was found empty. That of any other is earlier.
 	noExpiry unit.Time = math.MaxInt64
@@ -21,35 +23,36 @@ const (
 // memory several times at each such change. Here those cost nothing: the bound is left as it is, and
 // corrected when its time comes.
 type block struct {
-	filled uint64    // It has a bit for each slot that is live.
-	stated uint64    // It has a bit for each slot that is Book.Stated.
-	bound  unit.Time // None of its entries expires before this.
+	filled   uint64    // It has a bit for each slot that is live.
+	stated   uint64    // It has a bit for each slot that is Book.Stated.
+	statedIn uint64    // Those bits hold only in this Book.era.
+	bound    unit.Time // None of its entries expires before this.
 }
 
 func (b *Book) addBlock() {
-	n := b.blocks.size
-	b.blocks.extend(n + 1)
-	b.blocks.at(n).bound = noExpiry
+	n := b.blocks.Len()
+	b.blocks.Extend(n + 1)
+	b.blocks.At(n).bound = noExpiry
 	b.expiry.add(n, noExpiry)
 }
 
 // schedule makes a slot's block come up no later than the given time.
 func (b *Book) schedule(slot uint32, expires unit.Time) {
-	if bound := min(expires, noExpiry-1); bound < b.blocks.at(slot/blockSize).bound {
+	if bound := min(expires, noExpiry-1); bound < b.blocks.At(slot/blockSize).bound {
 		b.setBound(slot/blockSize, bound)
 	}
 }
 
 func (b *Book) setBound(n uint32, bound unit.Time) {
-	b.blocks.at(n).bound = bound
+	b.blocks.At(n).bound = bound
 	b.expiry.move(n, bound)
 }
 
 // members yields the filled slots of a block.
 func (b *Book) members(n uint32) func(yield func(*slot) bool) {
 	return func(yield func(*slot) bool) {
-		for rest := b.blocks.at(n).filled; rest != 0; rest &= rest - 1 {
-			if !yield(b.slots.at(n*blockSize + uint32(bits.TrailingZeros64(rest)))) {
+		for rest := b.blocks.At(n).filled; rest != 0; rest &= rest - 1 {
+			if !yield(b.slots.At(n*blockSize + uint32(bits.TrailingZeros64(rest)))) {
 				return
 			}
 		}
@@ -85,9 +88,9 @@ func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
 		return 0
 	}
 	n := b.expiry.first().item
-	keys, slots := make([]Key, 0, blockSize), make([]*slot, 0, blockSize)
+	keys, slots := make([]Key, 0, expireRound), make([]*slot, 0, expireRound)
 	for s := range b.members(n) {
-		if s.expires <= by {
+		if s.expires <= by && len(keys) < expireRound {
 			keys, slots = append(keys, s.key), append(slots, s)
 		}
 	}
@@ -104,7 +107,7 @@ func (b *Book) Expire(by unit.Time, visit func(Key, Entry)) int {
 func (b *Book) Earliest() (Key, Entry, bool) {
 	for b.live > 0 {
 		first := b.expiry.first()
-		if s := b.tighten(first.item); b.blocks.at(first.item).bound == first.when {
+		if s := b.tighten(first.item); b.blocks.At(first.item).bound == first.when {
 			return s.key, s.entry(), true
 		}
 	}

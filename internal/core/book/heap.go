@@ -1,6 +1,9 @@
 package book
 
-import "headroom/internal/core/unit"
+import (
+	"headroom/internal/core/chunk"
+	"headroom/internal/core/unit"
+)
 
 // fanOut halves the depth of a binary heap, and so its cache misses.
 const fanOut = 4
@@ -12,28 +15,28 @@ type dueItem struct {
 
 // dueHeap orders small numbers by a time. Unlike with container/heap, nothing is boxed.
 type dueHeap struct {
-	nodes chunked[dueItem]
-	place chunked[uint32] // It says where each item is in nodes.
+	nodes chunk.Array[dueItem]
+	place chunk.Array[uint32] // It says where each item is in nodes.
 	size  uint32
 }
 
-func (h *dueHeap) first() dueItem { return *h.nodes.at(0) }
+func (h *dueHeap) first() dueItem { return *h.nodes.At(0) }
 
 func (h *dueHeap) add(item uint32, when unit.Time) {
 	h.size++
-	h.nodes.extend(h.size)
-	h.place.extend(item + 1)
+	h.nodes.Extend(h.size)
+	h.place.Extend(item + 1)
 	h.settle(h.size-1, dueItem{when, item})
 }
 
 func (h *dueHeap) move(item uint32, when unit.Time) {
-	h.settle(*h.place.at(item), dueItem{when, item})
+	h.settle(*h.place.At(item), dueItem{when, item})
 }
 
 func (h *dueHeap) remove(item uint32) {
 	h.size--
-	if i := *h.place.at(item); i < h.size {
-		h.settle(i, *h.nodes.at(h.size))
+	if i := *h.place.At(item); i < h.size {
+		h.settle(i, *h.nodes.At(h.size))
 	}
 }
 
@@ -41,7 +44,7 @@ func (h *dueHeap) remove(item uint32) {
 func (h *dueHeap) settle(i uint32, d dueItem) {
 	for i > 0 {
 		parent := (i - 1) / fanOut
-		above := *h.nodes.at(parent)
+		above := *h.nodes.At(parent)
 		if above.when <= d.when {
 			break
 		}
@@ -51,7 +54,7 @@ func (h *dueHeap) settle(i uint32, d dueItem) {
 	for {
 		least, below := i, d
 		for c := i*fanOut + 1; c <= i*fanOut+fanOut && c < h.size; c++ {
-			if n := h.nodes.at(c); n.when < below.when {
+			if n := h.nodes.At(c); n.when < below.when {
 				least, below = c, *n
 			}
 		}
@@ -64,6 +67,6 @@ func (h *dueHeap) settle(i uint32, d dueItem) {
 }
 
 func (h *dueHeap) put(i uint32, d dueItem) {
-	*h.nodes.at(i) = d
-	*h.place.at(d.item) = i
+	*h.nodes.At(i) = d
+	*h.place.At(d.item) = i
 }

@@ -1,6 +1,10 @@
 package book
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"headroom/internal/core/chunk"
+)
 
 // ref names a slot or a tombstone.
 type ref uint32
@@ -48,7 +52,7 @@ type index struct {
 	directory []uint32 // It gives a page's number for the high bits of a tag.
 	pages     []page
 	depth     uint8
-	slab      slab[cell]
+	slab      chunk.Slab[cell]
 	last      lookUp // A change nearly always follows a look at the same key. It is zero once it is out of date.
 }
 
@@ -153,7 +157,7 @@ func (x *index) split(tag uint32) {
 		x.directory, x.depth = doubled, depth
 	}
 	added := uint32(len(x.pages))
-	x.pages = append(x.pages, page{cells: x.slab.take(fullPageCells), depth: depth, early: uint8(added % stagger)})
+	x.pages = append(x.pages, page{cells: x.slab.Take(fullPageCells), depth: depth, early: uint8(added % stagger)})
 	span := uint32(1) << (x.depth - depth)
 	first := (tag>>(32-depth) | 1) * span
 	for i := range span {

@@ -1,33 +1,41 @@
 package book
 
-import "github.com/zeebo/xxh3"
+import (
+	"github.com/zeebo/xxh3"
+
+	"headroom/internal/core/chunk"
+	"headroom/internal/core/work"
+)
 
 // ownerTag is a short hash of an owner. The book keeps one for each slot in an array of their own, so
 // a search for one owner reads two bytes an entry. A tag outlasts its entry, and is then merely a false match.
 type ownerTag uint16
 
 func (b *Book) tagOwner(slot uint32, owner []byte) {
-	b.owners.extend(slot + 1)
-	*b.owners.at(slot) = ownerTag(xxh3.Hash(owner))
+	b.owners.Extend(slot + 1)
+	*b.owners.At(slot) = ownerTag(xxh3.Hash(owner))
 }
 
-// ownerStretch is how many slots one call of ScanOwner looks at, which takes about a millisecond.
-const ownerStretch = 2 << 20
+const (
+	tagsPerGlance = 40
+	ownerStretch  = 1 << 20 // One call of ScanOwner looks at this many slots, which takes half a millisecond.
+)
 
 // ScanOwner is Scan for the entries of one owner, which must not be empty.
 func (b *Book) ScanOwner(owner string, cursor uint64, most int, visit func(k Key, text []byte, e Entry)) (next uint64) {
-	left, tag := scanStart(cursor, b.owners.size), ownerTag(xxh3.HashString(owner))
+	left, tag := scanStart(cursor, b.owners.Len()), ownerTag(xxh3.HashString(owner))
 	for end := left - min(left, ownerStretch); most > 0 && left > end; {
-		first := (left - 1) / chunkSize * chunkSize
-		tags := b.owners.chunks[first/chunkSize][:left-first]
+		first := (left - 1) / chunk.Size * chunk.Size
+		tags := b.owners.Around(first)[:left-first]
 		i := len(tags) - 1
 		for i >= 0 && tags[i] != tag {
 			i--
 		}
-		if left = first + uint32(max(i, 0)); i < 0 || b.blocks.at(left/blockSize).filled&(1<<(left%blockSize)) == 0 {
+		b.pacer.Spend(work.Cost(len(tags)-i)/tagsPerGlance + work.Glance)
+		if left = first + uint32(max(i, 0)); i < 0 || b.blocks.At(left/blockSize).filled&(1<<(left%blockSize)) == 0 {
 			continue
 		}
-		s := b.slots.at(left)
+		s := b.slots.At(left)
 		if text := b.textOf(s); string(text[len(text)-int(s.ownerLen):]) == owner {
 			b.visit(s, visit)
 			most--

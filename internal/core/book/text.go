@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/chunk"
 )
 
 const (
@@ -38,7 +39,7 @@ type textStore struct {
 	pages []textPage
 	open  [maxTextBytes/textStep + 1][]uint32 // For each width in steps, these pages have a vacant cell.
 	empty []uint32
-	slab  slab[byte]
+	slab  chunk.Slab[byte]
 }
 
 // textPage counts its places in steps.
@@ -100,7 +101,7 @@ func (s *textStore) emptyPage() (number uint32) {
 		number, s.empty = s.empty[last], s.empty[:last]
 		return number
 	}
-	s.pages = append(s.pages, textPage{data: (*[textPageSize]byte)(s.slab.take(textPageSize))})
+	s.pages = append(s.pages, textPage{data: (*[textPageSize]byte)(s.slab.Take(textPageSize))})
 	return uint32(len(s.pages) - 1)
 }
 

@@ -29,14 +29,14 @@ func (b *Book) warm(keys []Key, ending bool) {
 			}
 		}
 		for _, number := range live {
-			s := b.slots.at(number)
-			sum += uint32(s.key[0]) + uint32(s.textLen) + uint32(b.blocks.at(number/blockSize).filled)
+			s := b.slots.At(number)
+			sum += uint32(s.key[0]) + uint32(s.textLen) + uint32(b.blocks.At(number/blockSize).filled)
 		}
 		if !ending {
 			live = nil
 		}
 		for _, number := range live {
-			s := b.slots.at(number)
+			s := b.slots.At(number)
 			sum += uint32(b.textOf(s)[:1][0])
 		}
 		b.warmed, keys = sum, keys[n:]

@@ -4,6 +4,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
 	"headroom/internal/core/view"
 	"headroom/internal/core/work"
 )
@@ -15,7 +16,8 @@ type admission struct {
 	budget budget
 	pacer  work.Pacer
 
-	paths    map[string]*path
+	paths    map[string]*path       // These have been looked up in the present binding.
+	sweep    work.Job               // It binds the routes that nothing uses. It is nil once all are bound.
 	linkIDs  map[string]unit.LinkID // These are the links of its paths.
 	shares   map[unit.LinkID]*share
 	touched  []*share // They are to be reviewed at the next Flush.
@@ -24,20 +26,18 @@ type admission struct {
 	limitsChanged bool   // The use of the limits has yet to be worked out.
 	listing       uint64 // It is random, and tells page tokens from those of an earlier book.
 
-	groups groupTable
-	mover  mover
-	waits  waits
+	usage *usage.Table
+	mover mover
+	waits waits
 
 	// These are reused by each request.
 	choices  [call.MaxOptions]choice
 	replaced holding // The reservation that it would change takes this.
 	reply    call.Answer
 
-	expireAt     unit.Mono // No expiry is worked on before this.
-	replayedTo   unit.Time // An earlier run may have freed whatever expired by then.
-	expiredAt    unit.Mono // The last slice of expiries was worked on then.
-	expireAdmits uint64    // There had been this many admits by then.
+	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 
+	stranded int // This many live entries are on routes that are astray.
 	restored int // This many live entries are Restored.
 	admits   uint64
 	rejects  view.Rejects
@@ -50,7 +50,7 @@ func (e *Edge) Pacer() *work.Pacer { return &e.pacer }
 
 // openAdmission readies admission for an image that was replayed or inherited.
 func (e *Edge) openAdmission() {
-	e.replayedTo, e.listing, e.groups = e.watermark, e.rand.Uint64(), groupTable{}
+	e.replayedTo, e.listing = e.watermark, e.rand.Uint64()
 	e.numbers, e.linkNames = nil, nil
 	e.book.CountIn(&e.pacer)
 	e.setBudget()
@@ -58,6 +58,7 @@ func (e *Edge) openAdmission() {
 	if e.history.stream == 0 {
 		e.breakStream()
 	}
+	e.forgetCounts()
 	e.bindShares()
 	e.bindRoutes()
 	e.recount()
@@ -66,12 +67,14 @@ func (e *Edge) openAdmission() {
 // work does admission's share of a Flush, and returns when there is more.
 func (e *Edge) work(now unit.Mono) unit.Mono {
 	wake := unit.Never
-	if e.clock.Trusted() {
-		e.dateTombstones()
+	if e.sweep != nil && e.pacer.Run(e.sweep) {
+		e.sweep = nil
+	}
+	if len(e.undated) > 0 && e.clock.Trusted() {
+		e.pacer.Run(e.dateTombstone)
 	}
 	if e.rules().Show { // Before that, a backup may know of a release or an extension.
-		wake = e.expire(now)
-		wake = min(wake, e.moveReservations(now))
+		wake = min(e.expire(), e.mover.flush(now, e.sweep == nil))
 	}
 	if len(e.waits.kept) > 0 {
 		e.restock()
@@ -83,11 +86,7 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 
 // describeAdmission adds what only admission knows to a view whose accounts list every share.
 func (e *Edge) describeAdmission(v *view.Edge) {
-	for r := range e.routes.all {
-		if r.down {
-			v.Stranded += r.live
-		}
-	}
+	v.Stranded = e.stranded
 	for i := range v.Accounts {
 		a := &v.Accounts[i]
 		all := a.Links

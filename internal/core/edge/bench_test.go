@@ -159,9 +159,8 @@ func BenchmarkCut(b *testing.B) {
 			l, from, to := newLoaded(b, "", live, plain), mainLink, spare
 			began := l.Now()
 			l.measure(b, float64(live), "ns/move", func() {
-				l.setDown(from, true)
+				l.setDown(mainLink, from == mainLink)
 				l.within(time.Minute, "all have moved", func() bool { return l.share(l.machine.ID, from).Used == 0 })
-				l.setDown(from, false)
 				from, to = to, from
 			})
 			b.ReportMetric((l.Now()-began).Seconds()/float64(b.N), "simulated-s")
@@ -187,12 +186,11 @@ func BenchmarkFleetCut(b *testing.B) {
 	for b.Loop() {
 		c.Run(20 * time.Second)
 		began := c.Now()
-		c.setDown(from, true)
+		c.setDown(mainLink, from == mainLink)
 		c.within(time.Minute, "all have moved", func() bool {
 			return !slices.ContainsFunc(c.Machines, func(m *world.Machine) bool { return c.share(m.ID, to).Used != each*8*mbps })
 		})
 		longest = max(longest, c.Now()-began)
-		c.setDown(from, false)
 		from, to = to, from
 	}
 	b.ReportMetric(0, "ns/op")

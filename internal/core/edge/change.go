@@ -123,14 +123,22 @@ func (e *Edge) deadUntil() unit.Time {
 	return until
 }
 
-// dateTombstones gives a time to those that were made while the clock was not trusted.
+// dateTombstones gives a time to all those that were made while the clock was not trusted.
 func (e *Edge) dateTombstones() {
-	for _, k := range e.undated {
-		if _, state := e.book.Find(k); state == book.Dead {
-			e.endID(k)
-		}
+	for len(e.undated) > 0 {
+		e.dateTombstone()
 	}
-	e.undated = nil
+}
+
+func (e *Edge) dateTombstone() (done bool) {
+	k := e.undated[0]
+	if _, state := e.book.Find(k); state == book.Dead {
+		e.endID(k)
+	}
+	if e.undated = e.undated[1:]; len(e.undated) == 0 {
+		e.undated = nil
+	}
+	return e.undated == nil
 }
 
 func (e *Edge) extend(r *call.Request) *call.Answer {
@@ -170,10 +178,10 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 	}
 	k := book.KeyOf(r.ID)
 	old, state := e.find(k)
-	d := defaults{entry: book.Entry{Rate: 1}, route: new(route)} // These let the request be checked even if the id is not live.
+	d := defaults{entry: book.Entry{Rate: 1}, route: &route{routeNames: &routeNames{}}} // These let the request be checked even if the id is not live.
 	if state == book.Live {
 		_, group, owner := book.Split(e.book.Text(k), &old)
-		d = defaults{entry: old, route: e.routes.byNumber[old.Route], owner: string(owner)}
+		d = defaults{entry: old, route: e.routeOf(&old), owner: string(owner)}
 		if d.class = d.route.class; !r.LeaveGroup {
 			d.group = string(group)
 		}
@@ -194,6 +202,9 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 // A restored reservation's bandwidth is behind a fence, so changing it is charged as a new admit.
 func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.Entry, patient bool) *call.Answer {
 	e.replaced = e.holdingOf(e.book.Text(k), &old)
+	for i := range choices {
+		choices[i].followPath(&e.replaced, old)
+	}
 	c, refusal := e.choose(k, choices, &e.replaced, old, patient)
 	switch {
 	case refusal != nil:
@@ -201,6 +212,10 @@ func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.En
 	case e.changesNothing(k, c, old):
 		return e.describe(r.ID, k, &old)
 	}
-	e.put(k, c, &e.replaced, old, call.Changed)
+	kind := call.Changed
+	if c.sentHome {
+		kind = call.Moved
+	}
+	e.put(k, c, &e.replaced, old, kind)
 	return e.describe(r.ID, k, &c.entry)
 }

@@ -5,6 +5,8 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/invariant"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/work"
 )
 
 // This file keeps the shares' use in step with the book. A share's use is always the sum of the rates
@@ -15,7 +17,11 @@ import (
 type holding struct {
 	route *route
 	rate  unit.Kbps
-	group *group // It is nil outside a group, and for a group's first member until that is admitted.
+	group group // It is zero outside a group, and for a group's first member until that is admitted.
+}
+
+func (h *holding) member() usage.Member {
+	return usage.Member{Group: h.group.key, Span: h.route.span, Rate: h.rate}
 }
 
 // holdingOf returns what a live entry takes.
@@ -28,12 +34,8 @@ func (e *Edge) holdingOf(text []byte, entry *book.Entry) holding {
 
 // termsOf returns what a live entry would take if it were not restored.
 func (e *Edge) termsOf(text []byte, entry *book.Entry) holding {
-	h := holding{route: e.routes.byNumber[entry.Route], rate: entry.Rate}
-	if entry.GroupLen > 0 {
-		_, group, _ := book.Split(text, entry)
-		h.group = e.groups.byName[string(group)]
-	}
-	return h
+	_, name, _ := book.Split(text, entry)
+	return holding{route: e.routeOf(entry), rate: entry.Rate, group: e.groupNamed(name)}
 }
 
 // rateOn is the reservation's own rate on a share, whatever its group takes.
@@ -46,7 +48,7 @@ func (h *holding) rateOn(s *share) unit.Kbps {
 
 // frees is how much of a share would be freed if the reservation ended.
 func (h *holding) frees(s *share) unit.Kbps {
-	if h.group == nil {
+	if !h.group.exists() {
 		return h.rateOn(s)
 	}
 	return h.group.charge(s, &holding{}) - h.group.charge(s, h)
@@ -54,7 +56,7 @@ func (h *holding) frees(s *share) unit.Kbps {
 
 // more is how much the use of one of its shares rises if the holding takes the place of another.
 func (h *holding) more(s *share, was *holding) unit.Kbps {
-	if h.group == nil && was.route == nil {
+	if !h.group.exists() && was.route == nil {
 		return h.rate
 	}
 	return max(0, h.rate-h.group.charge(s, was)) - was.frees(s)
@@ -84,22 +86,28 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 
 // store puts a choice into the book in place of old, once the shares have been charged for it.
 func (e *Edge) store(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
-	c.entry.Route, c.entry.Rate, c.entry.Restored = e.routes.file(c.route).number, c.rate, false
+	c.entry.Rate, c.entry.Restored = c.rate, false
+	e.rewrite(k, c, was, old, kind)
+}
+
+// rewrite is store for an entry that is just as the choice has it, on the choice's route.
+func (e *Edge) rewrite(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
+	c.entry.Route = e.routes.file(c.route).number
 	e.enlist(c.text, &c.entry)
 	if old.Rate != 0 {
 		e.delist(was, &old)
 	}
 	e.book.PutBytes(k, c.text, c.entry)
-	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.names)
+	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.routeNames)
 }
 
 // end frees what a live entry takes, and leaves its id dead until the given time.
 func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
-	text, r := e.book.Text(k), e.routes.byNumber[entry.Route]
+	text, r := e.book.Text(k), e.routeOf(&entry)
 	was := e.holdingOf(text, &entry)
 	switch {
 	case entry.Restored:
-	case was.group == nil:
+	case !was.group.exists():
 		for _, s := range r.shares {
 			e.vacate(s, entry.Rate)
 		}
@@ -109,7 +117,7 @@ func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit
 		}
 	}
 	v := book.Event{Kind: kind, Until: until}
-	e.recordEvent(k, v, text, entry, r.names)
+	e.recordEvent(k, v, text, entry, r.routeNames)
 	e.delist(&was, &entry)
 	e.bury(k, entry, v)
 }
@@ -124,81 +132,79 @@ func (e *Edge) confirm(k book.Key, entry book.Entry) {
 	e.store(k, c, &holding{}, entry, call.Changed)
 }
 
-// setStranded records that an entry is stranded, or that it no longer is.
-func (e *Edge) setStranded(k book.Key, entry book.Entry, stranded bool) {
-	c, kind := e.choiceFrom(k, entry), call.Stranded
-	if c.entry.Stranded = stranded; stranded {
-		c.route.stranded++
-	} else {
-		c.route.stranded--
-		kind = call.Changed
-	}
-	e.book.PutBytes(k, c.text, c.entry)
-	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.names)
-}
-
-// enlist counts an entry on its route and in its group.
+// enlist counts an entry on its route and its links.
 func (e *Edge) enlist(text []byte, entry *book.Entry) {
-	r := e.routes.byNumber[entry.Route]
-	if r.live++; entry.Stranded {
-		r.stranded++
+	r := e.routeOf(entry)
+	r.span.Number = uint32(r.number)
+	before := r.span.Load()
+	if !entry.Restored {
+		_, name, _ := book.Split(text, entry)
+		e.usage.Add(usage.Member{Group: groupKey(name), Span: r.span, Rate: entry.Rate})
 	}
-	switch {
-	case entry.Restored:
-		e.restored++
-	case entry.GroupLen > 0:
-		_, group, _ := book.Split(text, entry)
-		e.groups.join(group, r, entry.Rate)
-	default:
-		r.plain += entry.Rate
-	}
+	e.tally(r, entry, 1, before)
 }
 
 // delist undoes enlist.
 func (e *Edge) delist(was *holding, entry *book.Entry) {
-	r := e.routes.byNumber[entry.Route]
-	if r.live--; entry.Stranded {
-		r.stranded--
+	r := e.routeOf(entry)
+	before := r.span.Load()
+	if !entry.Restored {
+		e.usage.Remove(was.member())
 	}
-	switch {
-	case entry.Restored:
-		e.restored--
-	case was.group != nil:
-		e.groups.leave(was)
-	default:
-		r.plain -= entry.Rate
+	e.tally(r, entry, -1, before)
+	if r.live == 0 {
+		r.move = nil
 	}
 	e.routes.forgetUnused(r)
+}
+
+// tally adds or takes away one entry in the counts, once its route's load has changed from what it was before.
+func (e *Edge) tally(r *route, entry *book.Entry, one int, before usage.Load) {
+	cost := work.Cost(len(r.shares)) * work.Glance
+	if entry.GroupLen > 0 {
+		cost *= 2 * work.Lookup
+	}
+	e.pacer.Spend(cost)
+	r.live += one
+	if entry.Stranded {
+		r.stranded += one
+	}
+	if entry.Restored {
+		e.restored += one
+	}
+	if r.astray {
+		e.stranded += one
+	}
+	if r.move != nil {
+		r.move.add(one, r.span.Load().Minus(before))
+	}
 }
 
 // recount works out everything that follows from the book. It reads every entry, so it is for starts
 // and lost disks only.
 func (e *Edge) recount() {
-	e.restored, e.groups = 0, groupTable{byName: map[string]*group{}}
-	for r := range e.routes.all {
-		r.live, r.stranded, r.plain, r.grouped = 0, 0, 0, 0
-	}
+	e.forgetCounts()
 	e.each(func(_ book.Key, text []byte, entry book.Entry) { e.enlist(text, &entry) })
-	for r := range e.routes.all {
-		e.routes.forgetUnused(r)
-	}
 	e.book.Unstate() // Entries may have been put that the log does not hold.
 	e.recharge()
 	e.planMoves()
 }
 
-// recharge works out the shares' use from the routes and groups.
+func (e *Edge) forgetCounts() {
+	e.restored, e.stranded = 0, 0
+	e.usage = usage.New(func(number uint32) *usage.Span { return e.routes.byNumber[number].span }, e.rankOf)
+	e.mover.reset(e, &e.pacer)
+	for r := range e.routes.all {
+		r.live, r.stranded, r.move, r.span = 0, 0, nil, nil
+	}
+	e.rebind()
+}
+
+// recharge works out the shares' use from the sums of their links.
 func (e *Edge) recharge() {
 	e.limitsChanged = false
 	for _, s := range e.shares {
-		s.used = 0
-	}
-	for r := range e.routes.all {
-		for _, s := range r.shares {
-			s.used += r.plain
-		}
-	}
-	for _, g := range e.groups.byName {
-		g.chargeAll()
+		e.pacer.Spend(work.Lookup)
+		s.used = e.usage.Use(e.usage.Link(s.of.link), s.rank)
 	}
 }

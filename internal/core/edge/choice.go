@@ -12,15 +12,17 @@ import (
 
 // When to try again after a rejection that no refill will cure.
 const (
-	retryCatchingUp = 100 * time.Millisecond
-	retryLater      = time.Second
+	retryCatchingUp               = 100 * time.Millisecond
+	retryLater                    = time.Second
+	retryNever      time.Duration = 0 // The rate is above a whole capacity or limit.
 )
 
 // choice is one way in which a reservation could stand. A request without options has one.
 type choice struct {
 	holding
-	entry book.Entry // Its rate and route are set only when it is admitted.
-	text  []byte
+	entry    book.Entry // Its rate and route are set only when it is admitted.
+	text     []byte
+	sentHome bool // The edge chose its route, to follow the path.
 
 	// These say how it was weighed.
 	refusal *call.Answer // It is set if something other than quota bars it.
@@ -33,7 +35,7 @@ type choice struct {
 func (e *Edge) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &e.choices[0]
 	c.entry, c.text = entry, append(c.text[:0], e.book.Text(k)...)
-	c.holding = e.termsOf(c.text, &entry)
+	c.holding, c.sentHome = e.termsOf(c.text, &entry), false
 	return c
 }
 
@@ -70,7 +72,7 @@ func (e *Edge) listChoices(r *call.Request, d *defaults) ([]choice, *call.Answer
 }
 
 func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (refusal *call.Answer) {
-	c.entry, c.holding = d.entry, holding{route: d.route, rate: d.entry.Rate}
+	c.entry, c.holding, c.sentHome = d.entry, holding{route: d.route, rate: d.entry.Rate}, false
 	if o.Rate != 0 {
 		c.rate = o.Rate
 	}
@@ -90,13 +92,12 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (re
 	if o.Group != "" {
 		group = o.Group
 	}
-	if group != "" {
-		c.group = e.groups.byName[group]
-	}
 	if c.route != d.route { // A caller is given a route that is down only if the mover would have none better.
 		c.entry.Stranded = c.route.down
 	}
 	c.text = book.AppendText(c.text[:0], &c.entry, id, group, d.owner)
+	_, name, _ := book.Split(c.text, &c.entry)
+	c.group = e.groupNamed(name)
 	return nil
 }
 
@@ -135,7 +136,17 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 			return nil, a
 		}
 	}
-	return nil, e.rejectChoice(k, &choices[len(choices)-1])
+	last := len(choices) - 1 // If any choice could ever fit, the caller must hear when to try again.
+	for i := last; i >= 0; i-- {
+		if !neverFits(choices[i].refusal) {
+			return nil, e.rejectChoice(k, &choices[i])
+		}
+	}
+	return nil, choices[last].refusal
+}
+
+func neverFits(a *call.Answer) bool {
+	return a != nil && a.Reason == call.LinkFull && a.RetryAfter == retryNever
 }
 
 func (e *Edge) changesNothing(k book.Key, c *choice, old book.Entry) bool {
@@ -149,7 +160,12 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 	if !e.clock.Trusted() {
 		return e.untimely(c)
 	}
-	later := old.Restored || c.entry.Expires > old.Expires
+	later := c.outlasts(old)
+	for _, s := range c.route.shares {
+		if c.rate > s.capacity && !s.leaving && s.checkedIn() && c.more(s, was) > 0 {
+			return s.rejection(call.LinkFull, retryNever)
+		}
+	}
 	for _, s := range c.route.shares {
 		switch {
 		case s.leaving && (later || c.raises(s, was)):
@@ -160,15 +176,16 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 			return s.rejection(call.LinkDown, retryLater)
 		case c.entry.Expires > s.account.horizon:
 			return s.rejection(call.CutOff, retryLater)
-		case c.rate > s.capacity && c.more(s, was) > 0:
-			return s.rejection(call.LinkFull, retryLater)
-		case c.group != nil && s.used > s.quota() && (c.group != was.group || c.rate > was.rateOn(s)):
+		case c.group.exists() && s.used > s.quota() && (c.group != was.group || c.rate > was.rateOn(s)):
 			// The members that it would share with may have expired under an earlier epoch, and hold no quota.
 			return s.rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
 	return nil
 }
+
+// outlasts reports whether the choice would hold quota for longer than the entry that it replaces does.
+func (c *choice) outlasts(old book.Entry) bool { return old.Restored || c.entry.Expires > old.Expires }
 
 // raises reports whether the choice would have a higher rate on a share, or add to its use as one that leaves a group does.
 func (c *choice) raises(s *share, was *holding) bool {
@@ -188,12 +205,16 @@ func (e *Edge) untimely(c *choice) *call.Answer {
 
 // takesMemory reports whether the choice would need more memory than the entry that it replaces.
 func (c *choice) takesMemory(old *book.Entry) bool {
-	return !c.route.filed || c.entry.GroupLen > old.GroupLen || c.entry.GroupLen > 0 && c.group == nil
+	return !c.route.filed || c.entry.GroupLen > old.GroupLen || c.entry.GroupLen > 0 && !c.group.exists()
 }
 
 // listNeeds says what the choice would take of each share, and how much slack it may use there.
 func (c *choice) listNeeds(was *holding) []need {
 	c.needs = c.needs[:0]
+	ahead := c.route.rank + 1 // The claims of this many classes go first.
+	if was.route != nil && was.route.home == c.route {
+		ahead-- // Its own class's claim is made for it too.
+	}
 	for _, s := range c.route.shares {
 		more := c.more(s, was)
 		if s.nest != nil {
@@ -205,7 +226,7 @@ func (c *choice) listNeeds(was *holding) []need {
 		}
 		spare := s.slack() + standby
 		if s.claims != nil {
-			spare = max(standby, spare-s.claims.before(c.route.rank+1))
+			spare = max(standby, spare-s.claims.before(ahead))
 		}
 		c.needs = append(c.needs, need{share: s, more: more, spare: spare})
 	}

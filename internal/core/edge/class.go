@@ -128,7 +128,7 @@ func (e *Edge) restock() {
 			least = s.claims.least
 		}
 		if s.claims != nil {
-			amount += s.claims.wanted
+			amount += s.claims.amount(s.claims.wanted)
 		}
 		if amount > 0 || s.wanting {
 			e.want(s, amount, min(least, amount))

@@ -29,7 +29,8 @@ const (
 type network struct {
 	up, main, spare string // These are capacities, and default to 1Gbps.
 	classes         string
-	edges           int // It defaults to usualEdges.
+	tv              string // It replaces that path.
+	edges           int    // It defaults to usualEdges.
 }
 
 func (n network) parse(t testing.TB) *topology.Topology {
@@ -46,7 +47,7 @@ func (n network) parse(t testing.TB) *topology.Topology {
 	}
 	text += "edges:\n"
 	for i := range cmp.Or(n.edges, usualEdges) {
-		text += fmt.Sprintf("  - {id: e%d, paths: {tv: {links: [up, main], protect: [up, spare]}, bare: [main], alt: [spare]}}\n", i)
+		text += fmt.Sprintf("  - {id: e%d, paths: {tv: %s, bare: [main], alt: [spare]}}\n", i, cmp.Or(n.tv, "{links: [up, main], protect: [up, spare]}"))
 	}
 	parsed, err := topology.Parse("test", []byte(text))
 	if err != nil {

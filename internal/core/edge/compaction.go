@@ -137,7 +137,7 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 }
 
 func (e *Edge) restateEntry(text []byte, entry book.Entry) {
-	entry.Route = e.logged(e.routes.byNumber[entry.Route].names)
+	entry.Route = e.logged(e.routes.byNumber[entry.Route].routeNames)
 	e.log.Append(book.AppendPut(e.log.Spare(), text, entry))
 }
 

@@ -10,45 +10,29 @@ import (
 )
 
 const (
-	// A backlog is worked off at one entry for each expiryPace, which leaves most of the core to
-	// requests. A busy edge wakes more often, and so works in smaller slices.
-	expiryPace  = time.Microsecond
-	expirySlice = 1024                   // At most this many entries end between two looks at the requests.
-	lookCost    = 2                      // Searching the book takes as long as ending this many.
-	expiryRest  = 200 * time.Microsecond // Slices are at least this far apart.
-	expiryGrain = 10 * time.Millisecond  // Expiries this close together share a wake-up and a sync.
+	expiryGrain = 10 * time.Millisecond // Expiries this close together share a wake-up and a sync.
+	forgetPiece = 32
 )
 
 // expire frees what has expired, and returns when to look again. Clients see a reservation end
 // without it, by the watermark of any later frame.
-func (e *Edge) expire(now unit.Mono) unit.Mono {
-	if now < e.expireAt {
-		return e.expireAt
+func (e *Edge) expire() unit.Mono {
+	now := e.clock.Now()
+	for turn := e.pacer.Turn(); len(e.undated) == 0 && e.book.Forget(now, 0) && turn.Lasts(); {
+		e.book.Forget(now, forgetPiece)
 	}
-	most := int(min(max(now.Sub(e.expiredAt)/expiryPace, 1), expirySlice))
-	most += (1 + lookCost) * int(e.admits-e.expireAdmits) // Admits can then never outrun expiry.
-	e.expiredAt, e.expireAdmits = now, e.admits
-	more := len(e.undated) == 0 && e.book.Forget(e.clock.Now(), 2*most)
-	if next := e.expireSlice(most); !more && next > now {
-		return next
-	}
-	e.expireAt = now.Add(expiryRest)
-	return e.expireAt
-}
-
-func (e *Edge) expireSlice(most int) unit.Mono {
 	allowance := e.clock.Lead() // Capacity stays held for this long, in case the clock is ahead.
-	for {
+	for turn := e.pacer.Turn(); ; {
 		next, ok := e.book.NextExpiry()
 		switch due := next.Add(allowance); {
 		case !ok:
 			return unit.Never
-		case due > e.clock.Now():
+		case due > now:
 			return e.clock.At(due).Add(expiryGrain)
-		case most <= 0, e.backlogged():
-			return e.clock.Mono()
+		case e.backlogged(), !turn.Lasts(): // The sync or the pacer wakes the edge.
+			return unit.Never
 		}
-		most -= e.book.Expire(e.clock.Now().Add(-allowance), e.lapse) + lookCost
+		e.book.Expire(now.Add(-allowance), e.lapse)
 	}
 }
 

@@ -46,18 +46,6 @@ type linkNameNote struct {
 	Name string
 }
 
-// notedRoute is a route as one of the log's numbers stands for it.
-type notedRoute struct {
-	route *route
-	names *routeNames
-}
-
-// enter puts a live entry on the route, which from then on has the names that the log gave it.
-func (n notedRoute) enter(e book.Entry) book.Entry {
-	e.Route, n.route.names = n.route.number, n.names
-	return e
-}
-
 // image is everything that a log rebuilds, be it this disk's or a backup's copy.
 type image struct {
 	book      *book.Book
@@ -70,14 +58,14 @@ type image struct {
 	undated   []book.Key       // These tombstones wait for a trusted clock.
 
 	// These are used only while a log is replayed.
-	numbers   map[book.Route]notedRoute
+	numbers   map[book.Route]*route
 	linkNames map[unit.LinkID]string
 }
 
 func newImage() *image {
 	return &image{
 		book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(),
-		numbers: map[book.Route]notedRoute{}, linkNames: map[unit.LinkID]string{},
+		numbers: map[book.Route]*route{}, linkNames: map[unit.LinkID]string{},
 	}
 }
 
@@ -96,11 +84,17 @@ func (m *image) replay(f disk.Frame) error {
 	return nil
 }
 
-func (m *image) loggedRoute(number book.Route) (notedRoute, error) {
+func (m *image) loggedRoute(number book.Route) (*route, error) {
 	if r, ok := m.numbers[number]; ok {
 		return r, nil
 	}
-	return notedRoute{}, fmt.Errorf("a reservation has unknown route %d", number)
+	return nil, fmt.Errorf("a reservation has unknown route %d", number)
+}
+
+// enter puts an entry on the route.
+func (r *route) enter(e book.Entry) book.Entry {
+	e.Route = r.number
+	return e
 }
 
 // Put implements book.Reader.
@@ -119,14 +113,14 @@ func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 	case err != nil:
 		return err
 	case v.Number != 0:
-		m.history.addPast(v, text, &e, r.names)
+		m.history.addPast(v, text, &e, r.routeNames)
 		return nil
 	case v.Ends():
 		m.bury(k, e, v)
 	default:
 		m.book.PutBytes(k, text, r.enter(e))
 	}
-	m.history.add(v.Kind, text, &e, r.names)
+	m.history.add(v.Kind, text, &e, r.routeNames)
 	return nil
 }
 
@@ -134,7 +128,7 @@ func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 func (m *image) EndEvent(k book.Key, v book.Event) {
 	e, state := m.book.Find(k)
 	if state == book.Live {
-		m.history.add(v.Kind, m.book.Text(k), &e, m.routes.byNumber[e.Route].names)
+		m.history.add(v.Kind, m.book.Text(k), &e, m.routes.byNumber[e.Route].routeNames)
 	} else { // No log should lack the entry. If one does, readers of events are told, and the reservations still open.
 		m.history.skipTo(m.history.next + 1)
 	}
@@ -198,12 +192,11 @@ func (m *image) replayRoute(tag byte, body []byte) error {
 	if err := wire.Unmarshal(body, into); err != nil {
 		return err
 	}
-	r := m.routes.file(m.routes.find(n.Route.Path, n.Class, n.Route.Links))
-	names := &routeNames{routeSpec: r.routeSpec, shownClass: n.ShownClass, linkNames: make([]string, len(r.links))}
-	for i, l := range r.links {
+	names := &routeNames{path: n.Route.Path, class: n.Class, links: n.Route.Links, shownClass: n.ShownClass, linkNames: make([]string, len(n.Route.Links))}
+	for i, l := range names.links {
 		names.linkNames[i] = m.linkNames[l] // A log of format 1 has no names, and no events that would need them.
 	}
-	m.numbers[n.Route.Number] = notedRoute{r, names}
+	m.numbers[n.Route.Number] = m.routes.file(m.routes.find(names))
 	return nil
 }
 

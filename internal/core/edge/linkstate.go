@@ -48,18 +48,12 @@ func (e *Edge) linkStates(a *account) (states []wire.LinkState) {
 	return states
 }
 
-// bindLinkStates marks the shares and routes that are down, and has the moves planned afresh.
+// bindLinkStates marks the shares that are down, and has the routes follow.
 func (e *Edge) bindLinkStates() {
 	for _, state := range e.links {
 		if s := e.shares[state.Link]; s != nil {
 			s.down = state.DownIn(e.plan)
 		}
 	}
-	for r := range e.routes.all {
-		r.down = e.anyDown(r.links)
-	}
-	for _, p := range e.paths {
-		p.routes = nil
-	}
-	e.planMoves()
+	e.rebind()
 }

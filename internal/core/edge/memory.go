@@ -42,7 +42,7 @@ func (e *Edge) setBudget() {
 }
 
 func (e *Edge) tableMemory() int {
-	return e.book.Memory() + e.groups.memory + e.routes.memory + 32*len(e.undated)
+	return e.book.Memory() + e.usage.Memory() + e.routes.memory + 32*len(e.undated)
 }
 
 // tableWorth is how many bytes it takes to restate the tables.

@@ -55,7 +55,7 @@ func (e *Edge) restoredUse() map[*share]unit.Kbps {
 			return
 		}
 		_, group, _ := book.Split(text, &entry)
-		for _, s := range e.routes.byNumber[entry.Route].shares {
+		for _, s := range e.routeOf(&entry).shares {
 			if len(group) == 0 {
 				use[s] += entry.Rate
 			} else if f := (flow{string(group), s}); entry.Rate > flows[f] {
@@ -88,7 +88,7 @@ func (e *Edge) endRestored() {
 // endOn ends the reservations that cross any of an account's links.
 func (e *Edge) endOn(a *account) {
 	e.each(func(k book.Key, _ []byte, entry book.Entry) {
-		if slices.ContainsFunc(e.routes.byNumber[entry.Route].shares, func(s *share) bool { return s.account == a }) {
+		if slices.ContainsFunc(e.routeOf(&entry).shares, func(s *share) bool { return s.account == a }) {
 			e.end(k, entry, call.Released, e.deadUntil())
 		}
 	})

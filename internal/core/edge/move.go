@@ -1,23 +1,21 @@
 package edge
 
 import (
-	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+	"headroom/internal/core/work"
 )
 
-// The edge moves the reservations on a link that is down to the other side of their path. A move
-// takes quota and is logged exactly as a Modify is, so the promises hold for it in the same way.
-// None of the mover's own state is logged: a start works it out again from the book and the links' states.
-//
-// While reservations wait for a link's quota they have a claim on it, and new requests of the same
-// or a later class get only the slack beyond that claim.
+// The mover decides when each reservation that is not where it belongs gets its turn, and what is claimed
+// for it meanwhile. settle.go does the moving. None of the mover's state is logged: a start works it out
+// again from the book, the plan and the links' states. See journal/following-paths.md.
 
 const (
 	// Each class asks for quota one refill later than the class before it, so that the stewards serve
@@ -25,129 +23,127 @@ const (
 	longestStagger = 100 * time.Millisecond
 	// What has not moved this long after its class began is recorded as stranded.
 	movePatience = time.Second
-	// A move that has got nowhere for this long asks for more only of the links that it is short of.
-	moveLull = 300 * time.Millisecond
 
-	// Moves at full speed flood the log, the backups and the readers of events, and admits wait behind
-	// those. So the mover spreads its work over about moveSlices slices, one each moveRest.
-	moveSlices   = 700
-	leastSlice   = 16
-	largestSlice = 1024
-	scanSlice    = 4096 // It looks at this many entries of the book in one slice.
-	moveRest     = time.Millisecond
-	moveReview   = 2 * time.Millisecond // An idle mover looks for room at most this often.
-
+	// A round looks for room for every move. Rounds are this far apart, or further if there are many moves.
+	roundRest   = 2 * time.Millisecond
+	restPerMove = 10 * time.Microsecond
 	// Once reservations are stranded, each pass over them is followed by this much rest for each.
 	restPerStranded = 2 * time.Microsecond
 	// A pass is made this often even without new room, since a horizon or a group may have changed.
 	passPeriod = time.Second
 
+	// One piece of work finds or settles this many reservations.
+	findPiece   = 128
+	settlePiece = 8
+
 	noRate unit.Kbps = math.MaxInt64
 )
 
-// mover is the work that links being down, or up again, has made.
+// books is what the mover needs of the edge.
+type books interface {
+	// scanMoves visits some reservations whose routes have a move, as book.Scan does.
+	scanMoves(cursor uint64, most int, visit func(book.Key, *move)) (next uint64)
+	// settle tries to move reservations, and puts those that must wait back into the move's queue.
+	settle(m *move, keys []book.Key)
+	notFlowing(s *share) unit.Kbps
+	touch(s *share)
+	backlogged() bool
+}
+
+// mover is the work that changes to paths, links' states and names have made.
 type mover struct {
-	moves    []*move // They are sorted by rank.
-	scanning bool    // The moves' keys are still being collected.
-	cursor   uint64
-	slice    int // One slice looks at this many reservations.
-	claimed  []*share
-	workAt   unit.Mono
+	books books
+	pacer *work.Pacer
+	moves []*move
+	byKey map[string]*move
+	key   []byte
+
+	// An index from routes to entries would tax every Reserve for a rare event, so a scan finds them.
+	unfound bool // Some move lacks its keys.
+	scans   uint64
+	cursor  uint64 // It is zero unless a scan is under way.
+
+	round   uint64
+	next    int // The round has looked at this many moves.
+	roundAt unit.Mono
+	dueAt   unit.Mono                // No move needs a pass before this, unless quota arrives.
+	passing [plan.MaxClasses][]*move // These are in a pass, by rank.
 }
 
-// move is the reservations on one route that is down, or that was.
+// move is the reservations of one class that need the same shares, however many routes they lie on.
 type move struct {
-	from, to *route   // There may be no route to move to.
-	gains    []*share // These are the shares of to that from lacks.
-	startAt  unit.Mono
-	movedAt  unit.Mono // It last moved a reservation then.
-	overdue  bool      // Passes record what they cannot move as stranded.
+	key     string
+	rank    int
+	movable bool     // Otherwise its reservations only have something to record.
+	gains   []*share // These are the shares that they lack.
+	stakes  []stake  // There is one for each gain.
+	live    int
+	load    usage.Load
 
-	// A pass goes through keys from next on, and keeps those that must wait in keys[:kept].
-	keys       []book.Key
-	next, kept int
-	passing    bool
-	passedAt   unit.Mono
-	least      unit.Kbps // It is the smallest amount of quota that the last pass lacked, or noRate.
-	lacking    unit.Kbps // It is the same for the present pass.
+	startAt unit.Mono
+	movedAt unit.Mono // It last moved a reservation then.
+	progress
 }
 
-// claims is what the moves lack of one share.
-type claims struct {
-	byRank        [plan.MaxClasses]unit.Kbps
-	wanted, least unit.Kbps // The steward is asked for these.
+// progress is how far a move has got since its keys were found.
+type progress struct {
+	foundIn  uint64 // It is the mover's scan that found them.
+	waiting  keyQueue
+	left     int  // The present pass has yet to look at this many.
+	overdue  bool // Passes record what they cannot move as stranded.
+	passed   bool
+	passedAt unit.Mono
+	least    unit.Kbps // It is the smallest amount of quota that the last pass lacked, or noRate.
+	lacking  unit.Kbps // It is the same for the present pass.
 }
 
-// before is the sum of the claims of the classes before a rank.
-func (c *claims) before(rank int) (sum unit.Kbps) {
-	if c != nil {
-		for _, claim := range c.byRank[:rank] {
-			sum += claim
-		}
+func (m *move) add(live int, load usage.Load) { m.live, m.load = m.live+live, m.load.Plus(load) }
+
+// enrol makes a route part of a move, or of none.
+func (r *route) enrol(m *move) {
+	if r.move != nil {
+		r.move.add(-r.live, usage.Load{}.Minus(r.span.Load()))
 	}
-	return sum
+	if m != nil {
+		m.add(r.live, r.span.Load())
+	}
+	r.move = m
 }
 
-// moveReservations does a slice of the mover's work, and returns when to call it again.
-func (e *Edge) moveReservations(now unit.Mono) unit.Mono {
-	w := &e.mover
-	if len(w.moves) == 0 {
-		return unit.Never
+// assign gives a route that has just been bound to the move that it needs.
+func (w *mover) assign(r *route, now unit.Mono) {
+	movable := r.home != nil && !r.home.down
+	unrecorded := r.renamed || r.astray && r.stranded < r.live || !r.astray && r.stranded > 0
+	if r.live == 0 || !movable && !unrecorded {
+		r.enrol(nil)
+		return
 	}
-	if now < w.workAt {
-		return w.workAt
+	m := w.moveFor(r, movable)
+	if m != r.move {
+		m.startAt = max(m.startAt, now.Add(time.Duration(m.rank)*m.stagger()))
 	}
-	wake, budget := unit.Never, w.slice
-	if w.scanning || e.backlogged() {
-		e.collect()
-		budget = 0
-	}
-	for _, m := range w.moves {
-		due := m.due(now)
-		if due <= now && budget > 0 {
-			budget -= e.pass(now, m, budget)
-			due = m.due(now)
-		}
-		wake = min(wake, due)
-	}
-	w.moves = slices.DeleteFunc(w.moves, func(m *move) bool {
-		done := m.from.live == 0 || m.passedAt != 0 && !m.passing && (m.to == nil || len(m.keys) == 0)
-		if done {
-			m.from.move = nil
-		}
-		return done
-	})
-	e.stakeClaims(now)
-	if w.workAt = now.Add(moveReview); wake <= now || w.scanning {
-		w.workAt = now.Add(moveRest)
-		return w.workAt
-	}
-	return max(wake, w.workAt)
+	w.unfound = w.unfound || m != r.move || !movable
+	w.roundAt = 0
+	r.enrol(m)
 }
 
-// planMoves lists the moves afresh, after a change to the plan, a link's state or the whole book.
-func (e *Edge) planMoves() {
-	w, now := &e.mover, e.clock.Mono()
-	w.moves = nil
-	total := 0
-	for r := range e.routes.all {
-		earlier := r.move
-		if r.move = nil; r.live == 0 || !r.down && r.stranded == 0 {
-			continue
-		}
-		m := &move{from: r, startAt: now, least: 1, keys: make([]book.Key, 0, r.live)}
-		if m.to = e.detour(r); m.to != nil {
-			m.gains = slices.DeleteFunc(slices.Clone(m.to.shares), r.crosses)
-			if m.startAt = now.Add(time.Duration(r.rank) * m.stagger()); earlier != nil && earlier.to == m.to {
-				m.startAt = earlier.startAt
-			}
-		}
-		r.move, w.moves, total = m, append(w.moves, m), total+r.live
+func (w *mover) moveFor(r *route, movable bool) *move {
+	gains := make([]*share, 0, 16)
+	w.key = w.key[:0]
+	if movable {
+		gains = slices.DeleteFunc(append(gains, r.home.shares...), r.crosses)
+		w.key = append(w.key, byte(r.rank))
 	}
-	slices.SortStableFunc(w.moves, func(a, b *move) int { return cmp.Compare(a.from.rank, b.from.rank) })
-	w.slice = min(max(total/moveSlices, leastSlice), largestSlice)
-	w.scanning, w.cursor, w.workAt = len(w.moves) > 0, 0, 0
-	e.stakeClaims(now)
+	for _, s := range gains {
+		w.key = binary.AppendUvarint(w.key, uint64(s.link))
+	}
+	if m := w.byKey[string(w.key)]; m != nil {
+		return m
+	}
+	m := &move{key: string(w.key), rank: r.rank, movable: movable, gains: slices.Clone(gains), stakes: make([]stake, len(gains))}
+	m.least = 1
+	w.byKey[m.key], w.moves = m, append(w.moves, m)
+	return m
 }
 
 func (m *move) stagger() (d time.Duration) {
@@ -157,53 +153,101 @@ func (m *move) stagger() (d time.Duration) {
 	return min(d, longestStagger)
 }
 
-// detour returns the route that a route's reservations must move to, or nil.
-func (e *Edge) detour(r *route) *route {
-	if p := e.paths[r.path]; p != nil && r.down {
-		if to := e.pathRoute(p, r.class); !to.down {
-			return to
-		}
+// pause gives up a scan that is under way, since routes are about to change their moves.
+func (w *mover) pause() { w.cursor = 0 }
+
+// flush does a slice of the mover's work, and returns when to call it again. Until all routes are bound
+// it only claims.
+func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
+	if len(w.moves) == 0 {
+		return unit.Never
 	}
-	return nil
+	if bound && w.unfound && w.pacer.Run(w.find) {
+		w.unfound, w.roundAt = false, 0
+	}
+	found := bound && !w.unfound
+	wake := w.goRound(now, found)
+	if found {
+		wake = min(wake, w.pass(now))
+	}
+	return wake
 }
 
-// collect reads the next stretch of the book for the moves' keys.
-func (e *Edge) collect() {
-	w := &e.mover
-	if !w.scanning {
+// find is the job of collecting the moves' keys.
+func (w *mover) find() (done bool) {
+	if w.cursor == 0 {
+		w.scans, w.passing = w.scans+1, [plan.MaxClasses][]*move{}
+	}
+	w.cursor = w.books.scanMoves(w.cursor, findPiece, func(k book.Key, m *move) {
+		if m.foundIn != w.scans {
+			m.progress = progress{foundIn: w.scans, least: 1}
+		}
+		m.waiting.push(k)
+	})
+	return w.cursor == 0
+}
+
+// goRound renews each move's claims, drops those that are done, and begins the passes that are due.
+func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
+	whole := w.next == 0
+	if whole {
+		if now < w.roundAt {
+			return w.roundAt
+		}
+		w.round, w.dueAt = w.round+1, unit.Never
+	}
+	for turn := w.pacer.Turn(); w.next < len(w.moves); {
+		if !turn.Lasts() {
+			return unit.Never
+		}
+		m := w.moves[w.next]
+		w.tend(now, m)
+		if m.live == 0 || found && !m.movable && m.waiting.len == 0 {
+			w.dropNext()
+			continue
+		}
+		if found {
+			w.consider(now, m)
+		}
+		w.next++
+	}
+	w.next, w.roundAt = 0, now.Add(max(roundRest, time.Duration(len(w.moves))*restPerMove))
+	if !whole { // Quota may have come for a move that the round had passed.
+		return w.roundAt
+	}
+	return max(w.dueAt, w.roundAt)
+}
+
+func (w *mover) tend(now unit.Mono, m *move) {
+	w.pacer.Spend(work.Lookup * work.Cost(1+len(m.gains)))
+	w.restake(now, m)
+}
+
+func (w *mover) dropNext() {
+	last := len(w.moves) - 1
+	delete(w.byKey, w.moves[w.next].key)
+	w.moves[w.next], w.moves[last] = w.moves[last], nil
+	w.moves = w.moves[:last]
+}
+
+// consider begins a move's pass if that is due.
+func (w *mover) consider(now unit.Mono, m *move) {
+	if m.left > 0 || m.waiting.len == 0 {
 		return
 	}
-	w.cursor = e.book.Scan(w.cursor, scanSlice, func(k book.Key, _ []byte, entry book.Entry) {
-		if m := e.routes.byNumber[entry.Route].move; m != nil {
-			m.keys = append(m.keys, k)
-		}
-	})
-	w.scanning = w.cursor != 0
-}
-
-// room is the least quota that any of the shares that the move needs could give it now.
-func (m *move) room() unit.Kbps {
-	room := noRate - 1
-	for _, s := range m.gains {
-		room = min(room, s.roomToMove(m.from.rank))
+	if due := m.due(); due > now {
+		w.dueAt = min(w.dueAt, due)
+		return
 	}
-	return room
-}
-
-func (s *share) roomToMove(rank int) unit.Kbps {
-	if s.draining {
-		return 0
-	}
-	return s.slack() + s.standbyFor(rank) - s.claims.before(rank)
+	m.left, m.lacking, m.overdue = m.waiting.len, noRate, !m.movable || now >= m.startAt.Add(movePatience)
+	w.passing[m.rank] = append(w.passing[m.rank], m)
 }
 
 // due is when the move's next pass should begin, if no quota arrives before.
-func (m *move) due(now unit.Mono) unit.Mono {
-	rested := m.passedAt.Add(time.Duration(len(m.keys)) * restPerStranded)
+func (m *move) due() unit.Mono {
+	rested := m.passedAt.Add(time.Duration(m.waiting.len) * restPerStranded)
 	switch {
-	case m.passing:
-		return now
-	case m.passedAt == 0, !m.overdue && m.room() >= m.least:
+	case !m.passed, !m.overdue && m.room() >= m.least:
 		return m.startAt
 	case !m.overdue:
 		return m.startAt.Add(movePatience)
@@ -213,117 +257,58 @@ func (m *move) due(now unit.Mono) unit.Mono {
 	return rested.Add(passPeriod)
 }
 
-// pass goes on through a move's reservations, and returns how much of the slice it took.
-func (e *Edge) pass(now unit.Mono, m *move, most int) int {
-	if !m.passing {
-		m.passing, m.next, m.kept, m.lacking = true, 0, 0, noRate
-		m.overdue = m.to == nil || now >= m.startAt.Add(movePatience)
-	}
-	keys := m.keys[m.next:min(m.next+most, len(m.keys))]
-	for _, k := range keys {
-		if !e.settleOne(m, k) {
-			m.keys[m.kept] = k
-			m.kept++
-		}
-	}
-	if m.next += len(keys); m.next == len(m.keys) {
-		m.keys, m.passing, m.passedAt, m.least = m.keys[:m.kept], false, max(now, 1), m.lacking
-	}
-	return max(len(keys), 1)
-}
-
-// settleOne moves a reservation or records what has become of it, and reports whether it needs nothing more.
-func (e *Edge) settleOne(m *move, k book.Key) bool {
-	old, state := e.book.Find(k)
-	if state != book.Live || e.routes.byNumber[old.Route] != m.from || old.Expires <= e.clock.Now() {
-		return true
-	}
-	c := e.choiceFrom(k, old)
-	if m.to != nil && !old.Restored {
-		was := c.holding
-		c.route, c.entry.Stranded = m.to, false
-		lacks, possible := e.lacksToMove(c, &was, old)
-		if possible && lacks == 0 {
-			e.put(k, c, &was, old, call.Moved)
-			m.movedAt = e.clock.Mono()
-			return true
-		}
-		if possible {
-			m.lacking = min(m.lacking, lacks)
-		}
-	}
-	if stranded := m.from.down; stranded != old.Stranded && (m.overdue || !stranded) {
-		e.setStranded(k, old, stranded)
-	}
-	return !m.from.down
-}
-
-// lacksToMove returns the most that a move needs of any share that has too little, and whether quota
-// is all that it needs. It does not ask the policy, whose rationing is for new requests.
-func (e *Edge) lacksToMove(c *choice, was *holding, old book.Entry) (lacks unit.Kbps, possible bool) {
-	if e.barred(c, was, old) != nil {
-		return 0, false
-	}
-	for _, s := range c.route.shares {
-		s.keepStandby()
-		if more := c.more(s, was); more > max(0, s.roomToMove(c.route.rank)) {
-			lacks = max(lacks, more)
-		}
-	}
-	return lacks, true
-}
-
-// stakeClaims works out what the moves claim and want of each share.
-func (e *Edge) stakeClaims(now unit.Mono) {
-	w := &e.mover
-	for _, s := range w.claimed {
-		s.claims = nil
-		e.touch(s)
-	}
-	w.claimed = w.claimed[:0]
-	for _, m := range w.moves {
-		load, room := m.from.plain+m.from.grouped, m.room()
-		if load == 0 || m.overdue && m.least == noRate {
-			continue
-		}
-		stuck := m.overdue && slices.ContainsFunc(m.gains, func(s *share) bool { return m.heldUpBy(now, s) })
-		for _, s := range m.gains {
-			claim, want := load, load
-			switch {
-			case now < m.startAt:
-				want = 0
-			case !stuck:
-			case m.limitedWithin(now, s):
-				continue
-			case !m.heldUpBy(now, s): // More of this link would only lie idle.
-				claim = min(load, max(room, m.least))
-				want = claim
-			case s.hopeless(now, m.least) && !s.full(): // Smaller requests must not be refused on a link with room.
-				claim = 0
+// pass goes on with the passes, the most important class first, and returns when a round should follow.
+func (w *mover) pass(now unit.Mono) unit.Mono {
+	wake, turn := unit.Never, w.pacer.Turn()
+	for rank := range w.passing {
+		for len(w.passing[rank]) > 0 && !w.books.backlogged() && turn.Lasts() {
+			m := w.passing[rank][0]
+			keys := m.waiting.pop(min(m.left, settlePiece))
+			w.books.settle(m, keys)
+			m.left -= len(keys)
+			if m.left == 0 {
+				m.passed, m.passedAt, m.least = true, now, m.lacking
+				w.passing[rank], wake = w.passing[rank][1:], max(w.roundAt, now)
 			}
-			e.stake(s, m, claim, want)
+			w.tend(now, m)
 		}
 	}
+	return wake
 }
 
-// heldUpBy reports whether a share is unlikely to give the move all that it needs soon.
-func (m *move) heldUpBy(now unit.Mono, s *share) bool {
-	return s.full() || s.roomToMove(m.from.rank) < m.least && (now.Sub(m.movedAt) > moveLull || s.hopeless(now, m.least))
-}
-
-// limitedWithin reports whether a narrower limit on a share's link has no room for the move. What is
-// left of the share is then a band of the more important classes, and the move must not hold any of it.
-func (m *move) limitedWithin(now unit.Mono, s *share) bool {
-	return slices.ContainsFunc(m.gains, func(limit *share) bool {
-		return limit.of == s.of && limit.capacity < s.capacity && limit.roomToMove(m.from.rank) < m.least && m.heldUpBy(now, limit)
-	})
-}
-
-func (e *Edge) stake(s *share, m *move, claim, want unit.Kbps) {
-	if s.claims == nil {
-		s.claims, e.mover.claimed = &claims{least: noRate}, append(e.mover.claimed, s)
-		e.touch(s)
+// reset forgets every move, with its claims.
+func (w *mover) reset(b books, pacer *work.Pacer) {
+	for _, m := range w.moves {
+		for _, s := range m.gains {
+			s.claims = nil
+			b.touch(s)
+		}
 	}
-	s.claims.byRank[m.from.rank] += claim
-	s.claims.wanted, s.claims.least = s.claims.wanted+want, min(s.claims.least, m.least)
+	*w = mover{books: b, pacer: pacer, byKey: map[string]*move{}}
+}
+
+// keyQueue is a queue in short pieces, so that a million keys need no large allocation.
+type keyQueue struct {
+	pieces [][]book.Key
+	len    int
+}
+
+func (q *keyQueue) push(k book.Key) {
+	const longest = 1024
+	if n := len(q.pieces); n == 0 || len(q.pieces[n-1]) >= longest {
+		q.pieces = append(q.pieces, make([]book.Key, 0, min(q.len+1, longest)))
+	}
+	last := &q.pieces[len(q.pieces)-1]
+	*last = append(*last, k)
+	q.len++
+}
+
+// pop takes at least one key of a queue that is not empty.
+func (q *keyQueue) pop(most int) []book.Key {
+	keys := q.pieces[0][:min(most, len(q.pieces[0]))]
+	q.pieces[0], q.len = q.pieces[0][len(keys):], q.len-len(keys)
+	if len(q.pieces[0]) == 0 {
+		q.pieces[0], q.pieces = nil, q.pieces[1:]
+	}
+	return keys
 }

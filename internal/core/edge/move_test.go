@@ -19,7 +19,7 @@ func kinds(events []call.Event, id string) (list []call.EventKind) {
 	return list
 }
 
-func TestACutMovesReservationsToTheirProtectionAndLinkUpLeavesThemThere(t *testing.T) {
+func TestACutMovesReservationsToTheirProtectionAndLinkUpMovesThemBack(t *testing.T) {
 	c := newCluster(t, network{})
 	var before call.Reservation
 	for range 30 {
@@ -44,18 +44,13 @@ func TestACutMovesReservationsToTheirProtectionAndLinkUpLeavesThemThere(t *testi
 
 	c.setDown(mainLink, false)
 	c.Run(200 * tick)
-	c.uses(0, 626*mbps, mbps, 626*mbps)
-	c.must(0, call.Request{Op: call.Modify, ID: before.ID, Path: "tv"})
-	c.uses(0, 626*mbps, 21*mbps, 606*mbps)
-	c.setDown(spare, true)
-	c.Run(200 * tick)
 	c.uses(0, 626*mbps, 627*mbps, 0)
 
 	events, _ := c.events(call.EventCursor{})
 	for id, want := range map[string][]call.EventKind{
 		bare.ID:   {call.Admitted, call.Stranded, call.Changed},
-		before.ID: {call.Admitted, call.Moved, call.Changed},
-		"r1":      {call.Admitted, call.Moved, call.Moved},
+		before.ID: {call.Admitted, call.Moved, call.Moved},
+		"r2":      {call.Admitted, call.Moved, call.Moved},
 	} {
 		if got := kinds(events, id); !slices.Equal(got, want) {
 			t.Errorf("%s has the events %v; want %v", id, got, want)

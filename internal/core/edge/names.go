@@ -6,18 +6,21 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
-// A later plan may rename a link, give its number to another link, or make another class the last.
-// Live reservations follow the plan, but an event keeps the names that held when it happened, and the
-// log holds those names.
+// A later plan may rename a link, give its number to another link, or drop a class. A route keeps its
+// names, and so do the events that refer to them. Its reservations go over to a route with the new names,
+// each with an event, so a reader of events never falls out of step with List.
 
-// routeNames is how callers see a route under one plan. Its names never change, so answers and
-// events share them.
+// routeNames is what tells one route from another, and how callers see it. It never changes, so answers
+// and events share it.
 type routeNames struct {
-	routeSpec
+	path       string // It is empty if the caller gave the links.
+	class      string // It is as the caller gave it.
+	links      []unit.LinkID
 	linkNames  []string
-	shownClass string // It is the last class if the caller gave none.
+	shownClass string // It is the class that the route counts in: the last, unless the plan has the one given.
 
 	// The log has numbers of its own for routes, which begin again at each base and each start.
 	notedIn uint32 // It is the routeTable.era in which these names were last noted.
@@ -25,32 +28,51 @@ type routeNames struct {
 	onPage  uint8 // They were last given this place among the routes of a page of events.
 }
 
+// memory is about how many bytes a route takes, with its names.
+func (n *routeNames) memory() int { return 576 + 80*len(n.links) }
+
 func (n *routeNames) present(to *call.Reservation, text string, entry *book.Entry) {
 	to.ID, to.Group, to.Owner = book.Split(text, entry)
 	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.path, n.linkNames, n.shownClass, entry.Rate, entry.Expires
 }
 
-// name gives a route the names that the plan has for its links and class, and reports whether that
-// replaced others. A link that the plan does not know keeps the name that it had.
-func (e *Edge) name(r *route) (renamed bool) {
-	was := r.names
-	now := &routeNames{routeSpec: r.routeSpec, linkNames: make([]string, len(r.links)), shownClass: r.class}
-	if r.class == "" && len(e.plan.Classes) > 0 {
-		now.shownClass = e.plan.Classes[len(e.plan.Classes)-1].Name
+// plannedName is empty for a link that the plan does not know, as after the plan's log was lost.
+func (e *Edge) plannedName(l unit.LinkID) string {
+	if int(l) >= len(e.plan.Links) {
+		return ""
 	}
-	r.named = true
+	return e.plan.Links[l].Name
+}
+
+// rankOf returns a class's place in the plan. One that the plan no longer has counts as the last.
+func (e *Edge) rankOf(class string) int {
+	rank, known := e.plan.ClassNamed(class)
+	if !known {
+		rank, _ = e.plan.ClassNamed("")
+	}
+	return rank
+}
+
+func (e *Edge) shownClass(class string) string {
+	if len(e.plan.Classes) == 0 {
+		return ""
+	}
+	return e.plan.Classes[e.rankOf(class)].Name
+}
+
+// compareNames sets whether the plan knows a route's links, and whether it calls anything otherwise.
+func (e *Edge) compareNames(r *route) {
+	if slices.Contains(r.linkNames, "") { // A log of format 1 has no names, so these are the first that anyone sees.
+		filled := &routeNames{path: r.path, class: r.class, links: r.links, shownClass: r.shownClass}
+		for i, l := range r.links {
+			filled.linkNames = append(filled.linkNames, cmp.Or(r.linkNames[i], e.plannedName(l)))
+		}
+		r.routeNames = filled
+	}
+	r.named, r.renamed = true, r.shownClass != e.shownClass(r.class)
 	for i, l := range r.links {
-		if int(l) < len(e.plan.Links) {
-			now.linkNames[i] = e.plan.Links[l].Name
-		}
-		r.named = r.named && now.linkNames[i] != ""
-		if was != nil {
-			now.linkNames[i] = cmp.Or(now.linkNames[i], was.linkNames[i])
-		}
+		r.named = r.named && e.plannedName(l) != ""
+		r.renamed = r.renamed || e.plannedName(l) != r.linkNames[i]
 	}
-	if was != nil && was.shownClass == now.shownClass && slices.Equal(was.linkNames, now.linkNames) {
-		return false
-	}
-	r.names = now
-	return was != nil
+	r.renamed = r.renamed && r.named
 }

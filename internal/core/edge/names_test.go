@@ -33,7 +33,7 @@ func TestEventsKeepTheNamesThatHeldWhenTheyHappened(t *testing.T) {
 	c.release(0, kept)
 	c.must(0, c.reserve("alt", mbps))
 
-	want := []string{"r1 [spare] tv", "r2 [main] tv", "r1 [spare] tv", "r2 [trunk] bulk", "r3 [other] bulk"}
+	want := []string{"r1 [spare] tv", "r2 [main] tv", "r1 [spare] tv", "r2 [trunk] bulk", "r2 [trunk] bulk", "r3 [other] bulk"}
 	check := func(when string) {
 		t.Helper()
 		events, _ := c.events(call.EventCursor{})

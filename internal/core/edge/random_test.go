@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 )
@@ -33,6 +34,34 @@ func (c *cluster) randomRequest() call.Request {
 		return c.reserve("", 0, withOptions(o, option()), lasting(ttl), waiting)
 	}
 	return c.reserve(o.Path, o.Rate, inGroup(o.Group), inClass(pick(c, "", "tv", "call", "emergency")), ownedBy(pick(c, "", "home")), lasting(ttl))
+}
+
+// applyRandomChange reroutes a path, or changes the classes, if that makes any difference.
+func (c *cluster) applyRandomChange() {
+	n := network{
+		spare: "300Mbps", tv: pick(c, "", "[up, spare]", "{links: [main, spare], protect: [up]}"),
+		classes: pick(c, threeClasses, "[{id: emergency}, {id: tv, up_to: 95%}, {id: call, up_to: 90%}]", "[{id: call}, {id: other, up_to: 90%}]"),
+	}
+	if _, diff, _ := placement.Change(c.node(0).Plan(), n.parse(c.t), c.Time()); len(diff) > 0 {
+		c.apply(n)
+	}
+}
+
+// checkPlaces demands that a reservation reads as stranded just if it is not on its path's current links, or those are down.
+func (c *cluster) checkPlaces(live map[string]call.Reservation) {
+	c.t.Helper()
+	down := func(l unit.LinkID) bool { return c.share(0, l).Down }
+	for _, path := range c.node(0).Plan().Nodes[0].Paths {
+		var names []string
+		for _, l := range path.Current(down) {
+			names = append(names, linkNames[l])
+		}
+		for _, r := range live {
+			if home := slices.Equal(r.Links, names) && !slices.ContainsFunc(path.Current(down), down); r.Path == path.Name && r.Stranded == home {
+				c.t.Fatalf("the path lies on %v, and the reservation is %+v", names, r)
+			}
+		}
+	}
 }
 
 // checkUse compares an edge's use of its links and limits with a plain sum over its listing.
@@ -83,14 +112,17 @@ func TestUseAndEventsAlwaysAgreeWithTheListing(t *testing.T) {
 					cursor = page.After
 				case 2, 3, 4:
 					c.setDown(pick(c, mainLink, spare), pick(c, true, false))
+				case 5, 6:
+					c.applyRandomChange()
 				}
 				c.Run(2 * time.Second)
 				live := c.settledListing()
 				c.checkUse(live)
+				c.checkPlaces(live)
 				var events []call.Event
 				events, cursor = c.events(cursor)
 				for _, v := range events {
-					if followed[v.Reservation.ID] = v.Reservation; v.Kind >= call.Released {
+					if followed[v.Reservation.ID] = v.Reservation; v.Kind.Ends() {
 						delete(followed, v.Reservation.ID)
 					}
 				}

@@ -71,7 +71,7 @@ func (e *Edge) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 	switch {
 	case entry.Expires <= e.clock.Latest() || !e.rules().Show:
 		return e.catchingUp()
-	case !e.routes.byNumber[entry.Route].named:
+	case !e.routeOf(entry).named:
 		return &planBehind
 	}
 	if entry.GroupLen|entry.OwnerLen != 0 {
@@ -84,9 +84,9 @@ func (e *Edge) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 
 // present shows a live entry.
 func (e *Edge) present(to *call.Reservation, text string, entry *book.Entry) {
-	r := e.routes.byNumber[entry.Route]
-	r.names.present(to, text, entry)
-	to.Stranded = r.down
+	r := e.routeOf(entry)
+	r.present(to, text, entry)
+	to.Stranded = r.astray
 	to.Unconfirmed = entry.Restored || !e.clock.Trusted() || e.rules().Absent == recovery.CannotKnow && !r.checkedIn()
 }
 
@@ -119,7 +119,7 @@ func (e *Edge) list(r *call.Request) *call.Answer {
 	visit := func(_ book.Key, text []byte, entry book.Entry) {
 		switch {
 		case e.expired(entry), entry.Expires <= latest:
-		case !e.routes.byNumber[entry.Route].named:
+		case !e.routeOf(&entry).named:
 			page.Incomplete = true
 		default:
 			page.Reservations = append(page.Reservations, call.Reservation{})

@@ -52,7 +52,7 @@ func (e *Edge) noteRoute(r *routeNames) {
 	}
 	r.notedIn, r.notedAs = e.routes.era, e.routes.noted
 	e.routes.noted++
-	if n := (routeNote{Number: r.notedAs, Path: r.path, Links: r.links}); r.shownClass == "" {
+	if n := (routeNote{Number: r.notedAs, Path: r.path, Links: r.links}); r.class == "" && r.shownClass == "" {
 		e.note(noteRoute, wire.Marshal(n))
 	} else {
 		e.note(noteClassRoute, wire.Marshal(classRouteNote{Route: n, Class: r.class, ShownClass: r.shownClass}))

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"fmt"
 
 	"headroom/internal/core/book"
@@ -95,13 +96,14 @@ func (e *Edge) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 }
 
 func (e *Edge) countRejection(r *call.Request, a *call.Answer) *call.Answer {
-	if link, ok := e.linkIDs[a.Link]; ok && a.Reason != call.CatchingUp && a.Reason != call.ClockSuspect {
+	if link, ok := e.linkIDs[a.Link]; ok && a.Reason != call.CatchingUp && a.Reason != call.ClockSuspect && !neverFits(a) {
 		s := e.shares[link]
 		s.refused.Add(e.clock.Mono(), max(0, e.choices[0].rate-e.replaced.rateOn(s)))
 	}
 	if r.Op == call.Reserve && e.rules().Absent != recovery.NotFound {
 		e.reply = *a
 		e.reply.Reason = call.CatchingUp // Any other reason would say that the id holds nothing.
+		e.reply.RetryAfter = cmp.Or(a.RetryAfter, retryCatchingUp)
 		a = &e.reply
 	}
 	e.rejects[a.Reason]++

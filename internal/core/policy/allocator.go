@@ -114,6 +114,7 @@ func (a *Allocator) weighWant(s *edgeState) {
 		wanted = min(sane(s.signal.Want), room)
 	}
 	more := wanted - s.wanted
+	a.stirred = a.stirred || more > 0 // The room may have come with a line that asked for nothing.
 	a.wants, a.needs, s.need, s.wanted = a.wants+more, a.needs+more, s.need+more, wanted
 }
 

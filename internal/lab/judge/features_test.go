@@ -114,6 +114,13 @@ func TestViolationsOfFeatures(t *testing.T) {
 			s.admit(13*sec, fromB, 400)
 		}},
 
+		{"left on its protection after a repair", DeadLink, func(s *story) {
+			s.cutCore()
+			s.Events = append(s.Events, record.Event{At: 7 * sec, Action: record.LinkUp, Target: "core"})
+			s.move(s.admit(sec, fromA, 400), 6*sec)
+			s.follow()
+		}},
+
 		{"an admit without its event", WrongEvents, func(s *story) { s.follow(); s.admit(sec, fromA, 5) }},
 		{"a release without its event", WrongEvents, func(s *story) { i := s.admit(sec, fromA, 5); s.follow(); s.release(i, 2*sec) }},
 		{"an event twice", WrongEvents, func(s *story) { s.follow(); s.Hear(0, sec, &call.Event{Kind: call.Released}) }},

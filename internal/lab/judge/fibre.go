@@ -89,7 +89,7 @@ func (t *trial) checkCuts() {
 			r := &t.Requests[i]
 			stays = t.stays(stays[:0], i, asRead)
 			n := slices.IndexFunc(stays, func(s stay) bool {
-				return o.maybe.overlaps(window{s.from, s.until}) && slices.Contains(t.routes.all[s.route].links, o.link)
+				return (window{o.maybe.from, o.sure.until}).overlaps(window{s.from, s.until}) && slices.Contains(t.routes.all[s.route].links, o.link)
 			})
 			if n < 0 || r.Admitted+2*t.skew[t.edgeOf(r)] > o.sure.until {
 				continue
@@ -105,6 +105,34 @@ func (t *trial) checkCuts() {
 			}
 		}
 		t.res.Cuts = append(t.res.Cuts, cut)
+		t.checkRepair(o, followed)
+	}
+}
+
+// checkRepair demands that what lay on protection comes back once its path is whole again, or is stranded.
+func (t *trial) checkRepair(o outage, followed []bool) {
+	if o.maybe.until >= t.Duration-cutNotice {
+		return
+	}
+	notice := window{o.sure.until, o.maybe.until + cutNotice}
+	cutAgain := func(l unit.LinkID) bool {
+		return slices.ContainsFunc(t.fibre.outages, func(other outage) bool { return other != o && other.link == l && other.maybe.overlaps(notice) })
+	}
+	var stays []stay
+	for i := range uint32(len(t.Requests)) {
+		r := &t.Requests[i]
+		stays = t.stays(stays[:0], i, asRead)
+		path, _ := t.Held(r)
+		away := func(s stay) bool {
+			return s.route == routeOf(path, protecting) && s.from < notice.from && s.until > notice.until
+		}
+		told := func(m record.Move) bool { return m.Stranded && m.Protected }
+		switch edge, links := t.edgeOf(r), t.net.Paths[path].Links; {
+		case !slices.ContainsFunc(stays, away), !slices.Contains(links, o.link), slices.ContainsFunc(links, cutAgain):
+		case !followed[edge], t.history.outOfReach(edge, 2, notice), t.history.suffered(edge, killed, notice):
+		case !slices.ContainsFunc(t.fibre.movesOf(i), told):
+			t.res.violate(DeadLink, "%s stayed on its protection after %s was mended, and was not stranded", t.describe(r), t.net.Links[o.link].Name)
+		}
 	}
 }
 

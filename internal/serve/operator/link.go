@@ -169,31 +169,6 @@ func describeLimits(p *plan.Plan, link unit.LinkID, books []view.Link) (limits [
 	return limits
 }
 
-// SetLinkState implements AdminService. It needs only the link's steward.
-func (s *Service) SetLinkState(ctx context.Context, r *v1.SetLinkStateRequest) (*v1.SetLinkStateResponse, error) {
-	p := s.node.Plan()
-	id, err := findLink(p, r.Link)
-	if err != nil {
-		return nil, err
-	}
-	return &v1.SetLinkStateResponse{}, s.orderLeader(ctx, question{Topic: topicLinkState, Steward: p.Links[id].Steward, Link: id, Down: r.Down})
-}
-
-func (s *Service) setLinkState(ctx context.Context, q question, author string) error {
-	err := s.actAsLeader(ctx, q.Steward, func(c Core) error { return c.SetLinkDown(q.Link, q.Down) }, func(books *view.Steward) bool {
-		return slices.ContainsFunc(books.Links, func(l view.Link) bool { return l.Link == q.Link && l.Down == q.Down })
-	})
-	if err != nil {
-		return err
-	}
-	command := "link-up "
-	if q.Down {
-		command = "link-down "
-	}
-	s.logChange(author, command+s.node.Plan().Links[q.Link].Name)
-	return nil
-}
-
 func describeHolder(p *plan.Plan, h view.Holder) *v1.Holder {
 	out := &v1.Holder{QuotaKbps: float64(h.Quota), ReservedKbps: float64(min(h.Reserved, h.Quota)), Health: v1.Health_HEALTH_OK}
 	out.Edge, out.Unknown = nodeName(p, h.Node), h.Unowned

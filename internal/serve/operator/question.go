@@ -28,7 +28,7 @@ const (
 	topicForfeit                    // Free what Steward holds for Node.
 	topicIntact                     // Your disk has lost nothing.
 	topicPutBack                    // Your disk was put back.
-	topicLinkState                  // Link is Down, or is up.
+	topicLinkState                  // Links are Down, or are up.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -46,6 +46,7 @@ type question struct {
 	NoWait       bool                 `cbor:",omitempty"`
 	Node         unit.NodeID          `cbor:",omitempty"`
 	Epoch        unit.Epoch           `cbor:",omitempty"`
+	Links        []unit.LinkID        `cbor:",omitempty"`
 	Down         bool                 `cbor:",omitempty"`
 }
 

@@ -1,0 +1,115 @@
+package edge
+
+import (
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
+
+// This file brings single reservations to where they belong. A move takes quota and is logged exactly as
+// a Modify is, so the promises hold for it in the same way.
+
+// planMoves has the mover look at the whole book afresh, after entries were put or confirmed in bulk.
+func (e *Edge) planMoves() {
+	e.rebind()
+	e.mover.unfound = true
+}
+
+func (e *Edge) scanMoves(cursor uint64, most int, visit func(book.Key, *move)) (next uint64) {
+	return e.book.Scan(cursor, most, func(k book.Key, _ []byte, entry book.Entry) {
+		if m := e.routeOf(&entry).move; m != nil {
+			visit(k, m)
+		}
+	})
+}
+
+func (e *Edge) notFlowing(s *share) unit.Kbps { return e.usage.NotFlowing(e.usage.Link(s.of.link)) }
+
+func (e *Edge) settle(m *move, keys []book.Key) {
+	e.book.Warm(keys)
+	for _, k := range keys {
+		old, state := e.book.Find(k)
+		if state != book.Live || old.Expires <= e.clock.Now() || e.routeOf(&old).move != m {
+			continue
+		}
+		if m.movable && !old.Restored && e.tryMove(m, k, old) { // A move would make a restored one ordinary, on terms that the edge is not sure of.
+			continue
+		}
+		e.recordStanding(m, k, old)
+		if m.movable {
+			m.waiting.push(k)
+		}
+	}
+}
+
+// tryMove moves a reservation to its path's current links if it fits there. It does not ask the policy,
+// whose rationing is for new requests.
+func (e *Edge) tryMove(m *move, k book.Key, old book.Entry) (moved bool) {
+	c := e.choiceFrom(k, old)
+	was := c.holding
+	c.goHome()
+	e.pacer.Spend(c.weighingCost())
+	var lacks unit.Kbps
+	for _, s := range c.route.shares {
+		s.keepStandby()
+		if more := c.more(s, &was); more > max(0, s.roomToMove(m.rank)) {
+			lacks = max(lacks, more)
+		}
+	}
+	switch refusal := e.barred(c, &was, old); {
+	case refusal == nil && lacks == 0:
+		e.put(k, c, &was, old, call.Moved)
+		m.movedAt = e.clock.Mono()
+		return true
+	case lacks > 0 && (refusal == nil || refusal.Reason == call.CatchingUp): // A new link's steward has yet to answer.
+		m.lacking = min(m.lacking, lacks)
+	}
+	return false
+}
+
+func (c *choice) weighingCost() work.Cost {
+	each := work.Lookup
+	if c.group.exists() {
+		each = work.Change
+	}
+	return each * work.Cost(len(c.route.shares))
+}
+
+// recordStanding gives an event to a reservation that stays on its links, if it has become stranded, is so
+// no longer, or goes by other names.
+func (e *Edge) recordStanding(m *move, k book.Key, old book.Entry) {
+	r := e.routeOf(&old)
+	stranded := r.astray && (old.Stranded || m.overdue)
+	if stranded == old.Stranded && !r.renamed {
+		return
+	}
+	c, kind := e.choiceFrom(k, old), call.Changed
+	was := e.holdingOf(c.text, &old)
+	if r.renamed {
+		c.route = e.route(r.path, r.class, r.links)
+	}
+	if stranded && !old.Stranded {
+		kind = call.Stranded
+	}
+	c.entry.Stranded = stranded
+	e.rewrite(k, c, &was, old, kind)
+	if m.movable && c.route.move == nil {
+		c.route.enrol(m)
+	}
+}
+
+func (c *choice) goHome() {
+	c.route, c.entry.Stranded, c.sentHome = c.route.home, c.route.home.down, true
+}
+
+// followPath sends a choice to its path's current links if it would otherwise take more, or for longer, of
+// links that the path has left. One that only takes less may stay.
+func (c *choice) followPath(was *holding, old book.Entry) {
+	raises := func(s *share) bool { return c.raises(s, was) }
+	if c.route.home != nil && (c.outlasts(old) || slices.ContainsFunc(c.route.shares, raises)) {
+		c.goHome()
+	}
+}

@@ -1,0 +1,15 @@
+package plan
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// Current returns the links on which a path's reservations belong: its protection while only that is whole.
+func (p *Path) Current(down func(unit.LinkID) bool) []unit.LinkID {
+	if len(p.Protect) > 0 && slices.ContainsFunc(p.Links, down) && !slices.ContainsFunc(p.Protect, down) {
+		return p.Protect
+	}
+	return p.Links
+}

@@ -1,0 +1,252 @@
+// Package usage adds up what an edge's reservations take of each link.
+//
+// The members of a group share one stream. Each link, and each limit on it, is charged the highest rate
+// among the members that cross it. No change here takes longer for the number of groups, or of the routes
+// that one group takes, and groups hold no pointers for the collector to follow. See journal/groups.md.
+package usage
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"headroom/internal/core/unit"
+)
+
+// Group stands for a group's name. At 128 bits, two names are taken never to share one. Zero is no group.
+type Group [2]uint64
+
+// GroupNamed returns the group with a name.
+func GroupNamed(name []byte) Group {
+	h := xxh3.Hash128(name)
+	return Group{h.Hi, h.Lo}
+}
+
+// class stands for a class's name, which outlasts its place in any plan.
+type class uint32
+
+// Span is a list of links and a class.
+type Span struct {
+	Number uint32 // The table finds the span again by this, for as long as a member has it.
+	class  class
+	links  []*Link // The last two, own and Table.anywhere, count only streams.
+	own    Link
+	plain  unit.Kbps
+}
+
+// Load is bandwidth, with what groups take apart from the rest.
+type Load struct{ Plain, Streams unit.Kbps }
+
+// Plus returns the sum.
+func (l Load) Plus(o Load) Load { return Load{l.Plain + o.Plain, l.Streams + o.Streams} }
+
+// Minus returns the difference.
+func (l Load) Minus(o Load) Load { return Load{l.Plain - o.Plain, l.Streams - o.Streams} }
+
+// UpTo returns as much of the load as a rate holds.
+func (l Load) UpTo(rate unit.Kbps) Load {
+	plain := min(l.Plain, rate)
+	return Load{plain, min(l.Streams, rate-plain)}
+}
+
+// Load is what the span's members would take of a link that only they crossed.
+func (s *Span) Load() Load { return Load{s.plain, s.own.streams} }
+
+// Member is one reservation.
+type Member struct {
+	Group Group
+	Span  *Span
+	Rate  unit.Kbps
+}
+
+// Table is the sums.
+type Table struct {
+	span    func(number uint32) *Span
+	classes []string
+	ranks   []int // They are the places of the classes in the plan.
+	rankOf  func(class string) int
+
+	links    map[unit.LinkID]*Link
+	anywhere Link // Every group crosses it.
+	numbered linkNumber
+
+	groups map[Group]group
+	flows  map[flow]tree // Only mixed groups have flows.
+	rates  forest
+}
+
+// group is the members of one group. Most groups are uniform, with one span and one rate, and need no more than this.
+type group struct {
+	rate    unit.Kbps // It is zero once the group is mixed.
+	span    uint32
+	members uint32
+}
+
+func (g group) uniform() bool { return g.rate != 0 }
+
+// flow is a group on one link.
+type flow struct {
+	group Group
+	link  linkNumber
+}
+
+// New returns an empty table, which finds its spans and the places of their classes with the given functions.
+func New(span func(number uint32) *Span, rankOf func(class string) int) *Table {
+	return &Table{span: span, rankOf: rankOf, links: map[unit.LinkID]*Link{}, groups: map[Group]group{}, flows: map[flow]tree{}}
+}
+
+// Rerank asks again for the classes' places, after a change of plan.
+func (t *Table) Rerank() {
+	for c, name := range t.classes {
+		t.ranks[c] = t.rankOf(name)
+	}
+}
+
+// Link returns a link's sums.
+func (t *Table) Link(id unit.LinkID) *Link {
+	l := t.links[id]
+	if l == nil {
+		t.numbered++
+		l = &Link{number: t.numbered}
+		t.links[id] = l
+	}
+	return l
+}
+
+// NewSpan returns a span, which its caller numbers.
+func (t *Table) NewSpan(links []unit.LinkID, className string) *Span {
+	c := slices.Index(t.classes, className)
+	if c < 0 {
+		c, t.classes, t.ranks = len(t.classes), append(t.classes, className), append(t.ranks, t.rankOf(className))
+	}
+	t.numbered++
+	s := &Span{class: class(c), links: make([]*Link, 0, len(links)+2), own: Link{number: t.numbered}}
+	for _, id := range links {
+		s.links = append(s.links, t.Link(id))
+	}
+	s.links = append(s.links, &s.own, &t.anywhere)
+	return s
+}
+
+// Has reports whether a group has members.
+func (t *Table) Has(g Group) bool { return t.groups[g].members > 0 }
+
+// Memory is about how many bytes the groups take, with their room to grow.
+func (t *Table) Memory() int {
+	const groupMemory, flowMemory, nodeMemory = 80, 64, 32
+	return len(t.groups)*groupMemory + len(t.flows)*flowMemory + t.rates.count*nodeMemory
+}
+
+// Add counts a reservation.
+func (t *Table) Add(m Member) {
+	if m.Group == (Group{}) {
+		m.Span.addPlain(m.Rate)
+		return
+	}
+	g := t.groups[m.Group]
+	switch {
+	case g.members == 0:
+		g = group{rate: m.Rate, span: m.Span.Number}
+		m.Span.addStream(m.Rate)
+	case g.rate == m.Rate && g.span == m.Span.Number:
+	case g.uniform():
+		first := Member{m.Group, t.span(g.span), g.rate}
+		first.Span.addStream(-g.rate)
+		t.addToFlows(first, int32(g.members))
+		g.rate = 0
+		fallthrough
+	default:
+		t.addToFlows(m, 1)
+	}
+	g.members++
+	t.groups[m.Group] = g
+}
+
+// Remove undoes Add.
+func (t *Table) Remove(m Member) {
+	if m.Group == (Group{}) {
+		m.Span.addPlain(-m.Rate)
+		return
+	}
+	g := t.groups[m.Group]
+	g.members--
+	switch {
+	case !g.uniform():
+		t.addToFlows(m, -1)
+	case g.members == 0:
+		m.Span.addStream(-m.Rate)
+	}
+	if g.members == 0 {
+		delete(t.groups, m.Group)
+	} else {
+		t.groups[m.Group] = g
+	}
+}
+
+func (t *Table) addToFlows(m Member, members int32) {
+	var before, after [8]level
+	for _, l := range m.Span.links {
+		f := flow{m.Group, l.number}
+		was := t.flows[f]
+		tops := t.rates.tops(before[:0], was, level{})
+		now := t.rates.add(was, level{m.Span.class, m.Rate}, members)
+		if newTops := t.rates.tops(after[:0], now, level{}); !slices.Equal(tops, newTops) {
+			l.addStream(tops, -1)
+			l.addStream(newTops, 1)
+		}
+		switch now {
+		case was:
+		case empty:
+			delete(t.flows, f)
+		default:
+			t.flows[f] = now
+		}
+	}
+}
+
+// Highest is what a group takes of a link in the classes from a rank on. It leaves out one member,
+// if that belongs to the group.
+func (t *Table) Highest(key Group, l *Link, fromRank int, without Member) (rate unit.Kbps) {
+	g := t.groups[key]
+	if g.uniform() {
+		span := t.span(g.span)
+		alone := without.Group == key && g.members == 1
+		if alone || t.ranks[span.class] < fromRank || !slices.Contains(span.links, l) {
+			return 0
+		}
+		return g.rate
+	}
+	var absent level
+	if without.Group == key && slices.Contains(without.Span.links, l) {
+		absent = level{without.Span.class, without.Rate}
+	}
+	var buf [8]level
+	for _, top := range t.rates.tops(buf[:0], t.flows[flow{key, l.number}], absent) {
+		if t.ranks[top.class] >= fromRank {
+			rate = max(rate, top.rate)
+		}
+	}
+	return rate
+}
+
+// Use is what all reservations take of a link in the classes from a rank on.
+func (t *Table) Use(l *Link, fromRank int) (sum unit.Kbps) {
+	bound := func(c class) bool { return t.ranks[c] >= fromRank }
+	for _, own := range l.own {
+		if bound(own.class) {
+			sum += own.rate
+		}
+	}
+	for _, shared := range l.shared {
+		if slices.ContainsFunc(shared.classes, bound) {
+			sum += shared.rate
+		}
+	}
+	return sum
+}
+
+// Streams is what the groups would take of a link that all of them crossed.
+func (t *Table) Streams() unit.Kbps { return t.anywhere.streams }
+
+// NotFlowing is the most that the groups could add to a link, wherever their members moved.
+func (t *Table) NotFlowing(l *Link) unit.Kbps { return t.anywhere.streams - l.streams }
