@@ -21,7 +21,7 @@ func HTML(w io.Writer, res *judge.Result) error {
 		drawn = append(drawn, template.HTML(p.draw(res).svg(res))) //nolint:gosec // charts escape their text
 	}
 	return page.Execute(w, map[string]any{
-		"Result": res, "Headline": headline(res), "Verdict": verdict(res),
+		"Result": res, "Headline": headline(res), "Verdict": verdict(res), "Upgrade": upgrade(res),
 		"Sections": summarise(res, linksShown, len(res.PerLink)), "Plots": drawn,
 		"Tiles": []line{
 			{"false rejects in the whole run", perMillion(res.FalseRejects.Whole.All)},

@@ -2,10 +2,26 @@ package report
 
 import (
 	"fmt"
+	"slices"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/judge"
 )
+
+// upgrade names the link that refused most for want of capacity. One that refused only falsely, or
+// because it was cut, would gain nothing from more.
+func upgrade(res *judge.Result) string {
+	i := slices.IndexFunc(res.PerLink, func(l judge.Link) bool {
+		return l.Full > l.False || l.Refused > 0 && l.IdealPeak >= topology.PromisedFill
+	})
+	if i < 0 {
+		return "No link refused requests for want of capacity."
+	}
+	l := res.PerLink[i]
+	return fmt.Sprintf("Upgrade first: %s (%.4g Gbps). It refused %s requests, and peaked at %s (ideal broker %s).",
+		l.Name, l.CapacityGbps, Count(l.Refused), percent(l.PeakFill), percent(l.IdealPeak))
+}
 
 // links is the planner's table: how full each link got, and how much it turned away.
 func links(res *judge.Result, rows int) section {

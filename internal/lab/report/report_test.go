@@ -92,3 +92,22 @@ func TestCount(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLinkToUpgradeComesFirstAndIsOneThatWasFull(t *testing.T) {
+	res, _ := results()
+	res.PerLink = []judge.Link{
+		{Name: "cut", Refused: 90, IdealPeak: 0.5},
+		{Name: "badly shared", Refused: 80, Full: 80, False: 80, IdealPeak: 0.5},
+		{Name: "class at its limit", Refused: 70, Full: 70, IdealPeak: 0.5},
+	}
+	if second := strings.Split(render(t, res, Text), "\n")[1]; !strings.HasPrefix(second, "Upgrade first: class at its limit") {
+		t.Error(second)
+	}
+	if top, _, _ := strings.Cut(render(t, res, HTML), "<svg"); !strings.Contains(top, "Upgrade first: class at its limit") {
+		t.Error(top)
+	}
+	res.PerLink = res.PerLink[:2]
+	if said := upgrade(res); !strings.HasPrefix(said, "No link") {
+		t.Error(said)
+	}
+}

@@ -15,6 +15,7 @@ func Text(w io.Writer, res *judge.Result) error {
 	var b strings.Builder
 	say := func(format string, args ...any) { b.WriteString(Printable(fmt.Sprintf(format, args...)) + "\n") }
 	say("%s: %s", res.Name, headline(res))
+	say("%s", upgrade(res))
 	for _, s := range summarise(res, linksShown, linkRows) {
 		say("%s", s.Title)
 		for _, l := range s.Lines {
