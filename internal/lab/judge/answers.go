@@ -159,7 +159,7 @@ func (t *trial) compare(r *record.Request, ideal bool) {
 		class.IdealOdds.count(ideal)
 	}
 	t.res.PerEdge[edge].IdealOdds.count(ideal)
-	if !t.onFocus[r.Path] {
+	if !t.asksOfFocus(r) {
 		return
 	}
 	s := &t.res.Timeline[t.second(r.Due)]

@@ -103,5 +103,18 @@ func (t *trial) chooseFocus() {
 	}
 }
 
+// asksOfFocus reports whether a request would lie on the focus link when it is due. A protection link
+// carries nothing of a path until that is cut.
+func (t *trial) asksOfFocus(r *record.Request) bool {
+	if !t.onFocus[r.Path] {
+		return false
+	}
+	route, ok := t.usable(r.Path, func(l unit.LinkID) bool { return t.fibre.mayBeDown(l, r.Due, 0) })
+	if !ok { // It is refused, and counts against the links that it wanted.
+		route = routeOf(r.Path, working)
+	}
+	return slices.Contains(t.routes.all[route].links, t.focus)
+}
+
 // fillStep is the time between points of the focus link's plot.
 func (t *trial) fillStep() time.Duration { return max(100*time.Millisecond, t.Duration/1000) }

@@ -158,7 +158,8 @@ func (t *trial) checkEffort() {
 	}
 	// A run in which everything was admitted has shown all that its workload could.
 	if a := t.res.Answers; t.res.Safety.MovedBy == "" && (a.Admitted < a.Requests || a.Admitted == 0) {
-		t.res.violate(NoQuotaMoved, "a fixed split of every link would have served this run, and no node counted a transfer")
+		t.res.violate(NoQuotaMoved, "%d of %d requests were not admitted, and nothing shows that quota moved between edges: "+
+			"no node counted a transfer, and what was admitted fits a fixed split", a.Requests-a.Admitted, a.Requests)
 	}
 }
 

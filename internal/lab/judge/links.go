@@ -20,6 +20,7 @@ type Link struct {
 	Refused      int64     `json:"refused"`
 	RefusedRate  unit.Kbps `json:"refused_kbps"` // the sum of those requests' rates
 	False        int64     `json:"false_rejects"`
+	Full         int64     `json:"refused_as_full"`
 }
 
 func refusedByLink(r *record.Request) bool {
@@ -66,6 +67,9 @@ func (t *trial) listLinks() {
 		if r := &t.Requests[i]; refusedByLink(r) {
 			t.res.PerLink[r.Link].Refused++
 			t.res.PerLink[r.Link].RefusedRate += r.Rate
+			if r.Reason == call.LinkFull {
+				t.res.PerLink[r.Link].Full++
+			}
 		}
 	}
 }
