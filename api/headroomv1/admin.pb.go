@@ -208,6 +208,104 @@ func (x *GetPlanResponse) GetDrainedLinks() []uint32 {
 	return nil
 }
 
+type GetUseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	// Zero for the first page.
+	Cursor        uint32 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUseRequest) Reset() {
+	*x = GetUseRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUseRequest) ProtoMessage() {}
+
+func (x *GetUseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUseRequest.ProtoReflect.Descriptor instead.
+func (*GetUseRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetUseRequest) GetEdge() string {
+	if x != nil {
+		return x.Edge
+	}
+	return ""
+}
+
+func (x *GetUseRequest) GetCursor() uint32 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+type GetUseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque, like a plan.
+	Page          []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUseResponse) Reset() {
+	*x = GetUseResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUseResponse) ProtoMessage() {}
+
+func (x *GetUseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUseResponse.ProtoReflect.Descriptor instead.
+func (*GetUseResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetUseResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 type SuggestAddressesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each edge's id, with its peer address as host:port.
@@ -218,7 +316,7 @@ type SuggestAddressesRequest struct {
 
 func (x *SuggestAddressesRequest) Reset() {
 	*x = SuggestAddressesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	mi := &file_headroom_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +328,7 @@ func (x *SuggestAddressesRequest) String() string {
 func (*SuggestAddressesRequest) ProtoMessage() {}
 
 func (x *SuggestAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	mi := &file_headroom_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +341,7 @@ func (x *SuggestAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestAddressesRequest.ProtoReflect.Descriptor instead.
 func (*SuggestAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SuggestAddressesRequest) GetPeers() map[string]string {
@@ -263,7 +361,7 @@ type SuggestAddressesResponse struct {
 
 func (x *SuggestAddressesResponse) Reset() {
 	*x = SuggestAddressesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	mi := &file_headroom_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +373,7 @@ func (x *SuggestAddressesResponse) String() string {
 func (*SuggestAddressesResponse) ProtoMessage() {}
 
 func (x *SuggestAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	mi := &file_headroom_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +386,7 @@ func (x *SuggestAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestAddressesResponse.ProtoReflect.Descriptor instead.
 func (*SuggestAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SuggestAddressesResponse) GetMoved() uint32 {
@@ -307,7 +405,7 @@ type ProposePlanRequest struct {
 
 func (x *ProposePlanRequest) Reset() {
 	*x = ProposePlanRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[4]
+	mi := &file_headroom_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +417,7 @@ func (x *ProposePlanRequest) String() string {
 func (*ProposePlanRequest) ProtoMessage() {}
 
 func (x *ProposePlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[4]
+	mi := &file_headroom_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +430,7 @@ func (x *ProposePlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposePlanRequest.ProtoReflect.Descriptor instead.
 func (*ProposePlanRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProposePlanRequest) GetPlan() []byte {
@@ -350,7 +448,7 @@ type ProposePlanResponse struct {
 
 func (x *ProposePlanResponse) Reset() {
 	*x = ProposePlanResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[5]
+	mi := &file_headroom_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +460,7 @@ func (x *ProposePlanResponse) String() string {
 func (*ProposePlanResponse) ProtoMessage() {}
 
 func (x *ProposePlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[5]
+	mi := &file_headroom_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +473,7 @@ func (x *ProposePlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposePlanResponse.ProtoReflect.Descriptor instead.
 func (*ProposePlanResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type EndFencesRequest struct {
@@ -396,7 +494,7 @@ type EndFencesRequest struct {
 
 func (x *EndFencesRequest) Reset() {
 	*x = EndFencesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[6]
+	mi := &file_headroom_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +506,7 @@ func (x *EndFencesRequest) String() string {
 func (*EndFencesRequest) ProtoMessage() {}
 
 func (x *EndFencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[6]
+	mi := &file_headroom_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +519,7 @@ func (x *EndFencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFencesRequest.ProtoReflect.Descriptor instead.
 func (*EndFencesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EndFencesRequest) GetEdge() string {
@@ -467,7 +565,7 @@ type EndFencesResponse struct {
 
 func (x *EndFencesResponse) Reset() {
 	*x = EndFencesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[7]
+	mi := &file_headroom_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +577,7 @@ func (x *EndFencesResponse) String() string {
 func (*EndFencesResponse) ProtoMessage() {}
 
 func (x *EndFencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[7]
+	mi := &file_headroom_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +590,7 @@ func (x *EndFencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFencesResponse.ProtoReflect.Descriptor instead.
 func (*EndFencesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type ForfeitRequest struct {
@@ -506,7 +604,7 @@ type ForfeitRequest struct {
 
 func (x *ForfeitRequest) Reset() {
 	*x = ForfeitRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[8]
+	mi := &file_headroom_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +616,7 @@ func (x *ForfeitRequest) String() string {
 func (*ForfeitRequest) ProtoMessage() {}
 
 func (x *ForfeitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[8]
+	mi := &file_headroom_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +629,7 @@ func (x *ForfeitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForfeitRequest.ProtoReflect.Descriptor instead.
 func (*ForfeitRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ForfeitRequest) GetEdge() string {
@@ -556,7 +654,7 @@ type ForfeitResponse struct {
 
 func (x *ForfeitResponse) Reset() {
 	*x = ForfeitResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[9]
+	mi := &file_headroom_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +666,7 @@ func (x *ForfeitResponse) String() string {
 func (*ForfeitResponse) ProtoMessage() {}
 
 func (x *ForfeitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[9]
+	mi := &file_headroom_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +679,7 @@ func (x *ForfeitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForfeitResponse.ProtoReflect.Descriptor instead.
 func (*ForfeitResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type AttestRequest struct {
@@ -594,7 +692,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[10]
+	mi := &file_headroom_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +704,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[10]
+	mi := &file_headroom_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +717,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttestRequest) GetEdge() string {
@@ -644,7 +742,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[11]
+	mi := &file_headroom_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +754,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[11]
+	mi := &file_headroom_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +767,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type SetLinkStateRequest struct {
@@ -684,7 +782,7 @@ type SetLinkStateRequest struct {
 
 func (x *SetLinkStateRequest) Reset() {
 	*x = SetLinkStateRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[12]
+	mi := &file_headroom_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +794,7 @@ func (x *SetLinkStateRequest) String() string {
 func (*SetLinkStateRequest) ProtoMessage() {}
 
 func (x *SetLinkStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[12]
+	mi := &file_headroom_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +807,7 @@ func (x *SetLinkStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLinkStateRequest.ProtoReflect.Descriptor instead.
 func (*SetLinkStateRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetLinkStateRequest) GetLink() string {
@@ -741,7 +839,7 @@ type SetLinkStateResponse struct {
 
 func (x *SetLinkStateResponse) Reset() {
 	*x = SetLinkStateResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[13]
+	mi := &file_headroom_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +851,7 @@ func (x *SetLinkStateResponse) String() string {
 func (*SetLinkStateResponse) ProtoMessage() {}
 
 func (x *SetLinkStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[13]
+	mi := &file_headroom_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +864,7 @@ func (x *SetLinkStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLinkStateResponse.ProtoReflect.Descriptor instead.
 func (*SetLinkStateResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 var File_headroom_v1_admin_proto protoreflect.FileDescriptor
@@ -782,7 +880,12 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\vunreachable\x18\x02 \x03(\tR\vunreachable\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\tR\x06behind\x12-\n" +
 	"\x12supported_features\x18\x04 \x01(\rR\x11supportedFeatures\x12#\n" +
-	"\rdrained_links\x18\x05 \x03(\rR\fdrainedLinks\"\x9a\x01\n" +
+	"\rdrained_links\x18\x05 \x03(\rR\fdrainedLinks\";\n" +
+	"\rGetUseRequest\x12\x12\n" +
+	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\rR\x06cursor\"$\n" +
+	"\x0eGetUseResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"\x9a\x01\n" +
 	"\x17SuggestAddressesRequest\x12E\n" +
 	"\x05peers\x18\x01 \x03(\v2/.headroom.v1.SuggestAddressesRequest.PeersEntryR\x05peers\x1a8\n" +
 	"\n" +
@@ -817,9 +920,10 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x04Disk\x12\x14\n" +
 	"\x10DISK_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vDISK_INTACT\x10\x01\x12\x11\n" +
-	"\rDISK_PUT_BACK\x10\x022\xb1\x04\n" +
+	"\rDISK_PUT_BACK\x10\x022\xf4\x04\n" +
 	"\fAdminService\x12D\n" +
-	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12P\n" +
+	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12A\n" +
+	"\x06GetUse\x12\x1a.headroom.v1.GetUseRequest\x1a\x1b.headroom.v1.GetUseResponse\x12P\n" +
 	"\vProposePlan\x12\x1f.headroom.v1.ProposePlanRequest\x1a .headroom.v1.ProposePlanResponse\x12_\n" +
 	"\x10SuggestAddresses\x12$.headroom.v1.SuggestAddressesRequest\x1a%.headroom.v1.SuggestAddressesResponse\x12J\n" +
 	"\tEndFences\x12\x1d.headroom.v1.EndFencesRequest\x1a\x1e.headroom.v1.EndFencesResponse\x12D\n" +
@@ -840,46 +944,50 @@ func file_headroom_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_headroom_v1_admin_proto_goTypes = []any{
 	(Disk)(0),                        // 0: headroom.v1.Disk
 	(*GetPlanRequest)(nil),           // 1: headroom.v1.GetPlanRequest
 	(*GetPlanResponse)(nil),          // 2: headroom.v1.GetPlanResponse
-	(*SuggestAddressesRequest)(nil),  // 3: headroom.v1.SuggestAddressesRequest
-	(*SuggestAddressesResponse)(nil), // 4: headroom.v1.SuggestAddressesResponse
-	(*ProposePlanRequest)(nil),       // 5: headroom.v1.ProposePlanRequest
-	(*ProposePlanResponse)(nil),      // 6: headroom.v1.ProposePlanResponse
-	(*EndFencesRequest)(nil),         // 7: headroom.v1.EndFencesRequest
-	(*EndFencesResponse)(nil),        // 8: headroom.v1.EndFencesResponse
-	(*ForfeitRequest)(nil),           // 9: headroom.v1.ForfeitRequest
-	(*ForfeitResponse)(nil),          // 10: headroom.v1.ForfeitResponse
-	(*AttestRequest)(nil),            // 11: headroom.v1.AttestRequest
-	(*AttestResponse)(nil),           // 12: headroom.v1.AttestResponse
-	(*SetLinkStateRequest)(nil),      // 13: headroom.v1.SetLinkStateRequest
-	(*SetLinkStateResponse)(nil),     // 14: headroom.v1.SetLinkStateResponse
-	nil,                              // 15: headroom.v1.SuggestAddressesRequest.PeersEntry
-	(*timestamppb.Timestamp)(nil),    // 16: google.protobuf.Timestamp
+	(*GetUseRequest)(nil),            // 3: headroom.v1.GetUseRequest
+	(*GetUseResponse)(nil),           // 4: headroom.v1.GetUseResponse
+	(*SuggestAddressesRequest)(nil),  // 5: headroom.v1.SuggestAddressesRequest
+	(*SuggestAddressesResponse)(nil), // 6: headroom.v1.SuggestAddressesResponse
+	(*ProposePlanRequest)(nil),       // 7: headroom.v1.ProposePlanRequest
+	(*ProposePlanResponse)(nil),      // 8: headroom.v1.ProposePlanResponse
+	(*EndFencesRequest)(nil),         // 9: headroom.v1.EndFencesRequest
+	(*EndFencesResponse)(nil),        // 10: headroom.v1.EndFencesResponse
+	(*ForfeitRequest)(nil),           // 11: headroom.v1.ForfeitRequest
+	(*ForfeitResponse)(nil),          // 12: headroom.v1.ForfeitResponse
+	(*AttestRequest)(nil),            // 13: headroom.v1.AttestRequest
+	(*AttestResponse)(nil),           // 14: headroom.v1.AttestResponse
+	(*SetLinkStateRequest)(nil),      // 15: headroom.v1.SetLinkStateRequest
+	(*SetLinkStateResponse)(nil),     // 16: headroom.v1.SetLinkStateResponse
+	nil,                              // 17: headroom.v1.SuggestAddressesRequest.PeersEntry
+	(*timestamppb.Timestamp)(nil),    // 18: google.protobuf.Timestamp
 }
 var file_headroom_v1_admin_proto_depIdxs = []int32{
-	15, // 0: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
-	16, // 1: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
+	17, // 0: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
+	18, // 1: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
 	0,  // 2: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
 	1,  // 3: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
-	5,  // 4: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
-	3,  // 5: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
-	7,  // 6: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
-	9,  // 7: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
-	11, // 8: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
-	13, // 9: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
-	2,  // 10: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
-	6,  // 11: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
-	4,  // 12: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
-	8,  // 13: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
-	10, // 14: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
-	12, // 15: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
-	14, // 16: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
+	3,  // 4: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
+	7,  // 5: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
+	5,  // 6: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
+	9,  // 7: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
+	11, // 8: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
+	13, // 9: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
+	15, // 10: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
+	2,  // 11: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
+	4,  // 12: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
+	8,  // 13: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
+	6,  // 14: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
+	10, // 15: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
+	12, // 16: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
+	14, // 17: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
+	16, // 18: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
+	11, // [11:19] is the sub-list for method output_type
+	3,  // [3:11] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -896,7 +1004,7 @@ func file_headroom_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admin_proto_rawDesc), len(file_headroom_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	AdminService_GetPlan_FullMethodName          = "/headroom.v1.AdminService/GetPlan"
+	AdminService_GetUse_FullMethodName           = "/headroom.v1.AdminService/GetUse"
 	AdminService_ProposePlan_FullMethodName      = "/headroom.v1.AdminService/ProposePlan"
 	AdminService_SuggestAddresses_FullMethodName = "/headroom.v1.AdminService/SuggestAddresses"
 	AdminService_EndFences_FullMethodName        = "/headroom.v1.AdminService/EndFences"
@@ -38,6 +39,8 @@ const (
 type AdminServiceClient interface {
 	// GetPlan returns the cluster's description of itself.
 	GetPlan(ctx context.Context, in *GetPlanRequest, opts ...grpc.CallOption) (*GetPlanResponse, error)
+	// GetUse returns a page of what an edge has booked on each route, for rehearsing a change.
+	GetUse(ctx context.Context, in *GetUseRequest, opts ...grpc.CallOption) (*GetUseResponse, error)
 	// ProposePlan commits the next version of the plan, and succeeds if that very plan is already
 	// in force. It fails with aborted if another change came first, and with failed_precondition
 	// if it would refound a steward that has a leader or retire an edge that is still needed.
@@ -69,6 +72,16 @@ func (c *adminServiceClient) GetPlan(ctx context.Context, in *GetPlanRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetPlanResponse)
 	err := c.cc.Invoke(ctx, AdminService_GetPlan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) GetUse(ctx context.Context, in *GetUseRequest, opts ...grpc.CallOption) (*GetUseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetUseResponse)
+	err := c.cc.Invoke(ctx, AdminService_GetUse_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -145,6 +158,8 @@ func (c *adminServiceClient) SetLinkState(ctx context.Context, in *SetLinkStateR
 type AdminServiceServer interface {
 	// GetPlan returns the cluster's description of itself.
 	GetPlan(context.Context, *GetPlanRequest) (*GetPlanResponse, error)
+	// GetUse returns a page of what an edge has booked on each route, for rehearsing a change.
+	GetUse(context.Context, *GetUseRequest) (*GetUseResponse, error)
 	// ProposePlan commits the next version of the plan, and succeeds if that very plan is already
 	// in force. It fails with aborted if another change came first, and with failed_precondition
 	// if it would refound a steward that has a leader or retire an edge that is still needed.
@@ -174,6 +189,9 @@ type UnimplementedAdminServiceServer struct{}
 
 func (UnimplementedAdminServiceServer) GetPlan(context.Context, *GetPlanRequest) (*GetPlanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPlan not implemented")
+}
+func (UnimplementedAdminServiceServer) GetUse(context.Context, *GetUseRequest) (*GetUseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUse not implemented")
 }
 func (UnimplementedAdminServiceServer) ProposePlan(context.Context, *ProposePlanRequest) (*ProposePlanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProposePlan not implemented")
@@ -228,6 +246,24 @@ func _AdminService_GetPlan_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).GetPlan(ctx, req.(*GetPlanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_GetUse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).GetUse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_GetUse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).GetUse(ctx, req.(*GetUseRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -350,6 +386,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetPlan",
 			Handler:    _AdminService_GetPlan_Handler,
+		},
+		{
+			MethodName: "GetUse",
+			Handler:    _AdminService_GetUse_Handler,
 		},
 		{
 			MethodName: "ProposePlan",

@@ -52,6 +52,7 @@ type changeResult struct {
 	NewFolders []string       `json:"newFolders,omitempty"`
 	Draining   []string       `json:"drainingLinks,omitempty"`
 	Hazards    []string       `json:"warnings,omitempty"`
+	WhatIf     *whatIf        `json:"whatIf,omitempty"`
 	Token      string         `json:"token,omitempty"`
 	Stragglers []string       `json:"edgesBehind,omitempty"`
 }

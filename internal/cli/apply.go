@@ -34,17 +34,24 @@ func newApplyCommand() *cobra.Command {
 		Long: `Compare FILE with the running cluster's topology, and make the difference in one step.
 It is safe to interrupt and to repeat. If someone else's change comes first, nothing is done.
 
-It asks before it removes an edge, a link or a class, and if the file looks cut short or seems to rename
-a link without 'was'. Without a terminal it refuses such a change, unless it is given --yes.
+It asks before it removes an edge, a link or a class, before it would end sessions or demote a class, and if
+the file looks cut short or seems to rename a link without 'was'. Without a terminal it refuses such a change,
+unless it is given --yes. FILE may be - for standard input.
 
-No reservation is ever evicted. A lowered or removed link drains as its reservations end. A removed
+--dry-run also lists, from live use, the links that the change would overfill and what would be stranded.
+
+No reservation is ever evicted. Those of a changed path move to its new links. A lowered or removed link drains as its reservations end. A removed
 edge admits nothing more and waits for 'headroom retire'. An added edge gets a folder in
 DIR/nodes to run from; 'headroom up' starts it by itself. Edges whose machines have moved are sought
 at the file's addresses too.`,
-		Example: "  headroom apply network.yaml --dry-run",
+		Example: "  headroom apply network.yaml\n  headroom route inventory.yaml --down river | headroom apply --dry-run -",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			wanted, err := topology.Load(args[0])
+			name, text, err := readText(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			wanted, err := topology.Parse(name, text)
 			if err != nil {
 				return err
 			}
@@ -53,8 +60,8 @@ at the file's addresses too.`,
 		},
 	}
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
-	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show the difference and change nothing")
-	cmd.Flags().BoolVar(&yes, "yes", false, "remove edges and links without asking")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show the difference and what would not fit, and change nothing")
+	cmd.Flags().BoolVar(&yes, "yes", false, "go on without asking")
 	return cmd
 }
 
@@ -122,16 +129,23 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 	}
 	diff := placement.Compare(p.old, p.next)
 	a.result.Hazards = placement.Hazards(p.old, p.next, wanted)
+	effect := ""
+	if dryRun || !yes && reroutes(p.old, p.next) {
+		if a.result.WhatIf, err = a.rehearse(p.old, p.next); err != nil {
+			return err
+		}
+		effect, a.result.Hazards = a.result.WhatIf.String(), append(a.result.Hazards, a.result.WhatIf.hazards()...)
+	}
 	warning := strings.Join(append(a.result.Hazards, ""), "\n")
 	switch {
 	case dryRun:
 		a.result.Changes, a.result.Version = diff, p.old.Version
-		a.say("%s%sDry run: nothing was changed.\n", diff, warning)
+		a.say("%s%s%sDry run: nothing was changed.\n", diff, effect, warning)
 		return nil
 	case len(p.next.Nodes) > len(p.old.Nodes) && !a.hasFolder():
 		return errors.New("adding an edge needs the cluster's folder, to sign its certificate: give --dir")
 	case warning != "" && !yes:
-		a.cmd.PrintErrf("%s\n%s", diff, warning)
+		a.cmd.PrintErrf("%s%s\n%s", diff, effect, warning)
 		if err := a.confirm(); err != nil {
 			return err
 		}

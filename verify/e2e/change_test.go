@@ -49,7 +49,8 @@ func TestADrainedLinksNumberServesANewLink(t *testing.T) {
 	withLink := func(name string) string {
 		return writeFile(t, strings.ReplaceAll(edgesOnOneLink(3, "10Gbps"), "shared", name))
 	}
-	c.admits("first", "e1", "9Gbps")
+	// Booked by its links, it stays where it is when the path moves.
+	eventually(t, func() error { return c.prints("first", "reserve first --links shared --ttl 1h --rate 9Gbps --edge e1") })
 	check(t, c.prints("starts empty", "apply --yes", withLink("second")))
 	check(t, c.prints("now version 3", "apply --yes", withLink("third")))
 	check(t, c.prints("9Gbps", "link shared"))

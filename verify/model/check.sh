@@ -31,8 +31,13 @@ if [ $# -ge 2 ]; then
 fi
 
 # The longest searches come first.
-xargs -L 1 -P 4 sh "$0" <<VARIANTS
+xargs -L 1 -P 8 sh "$0" <<VARIANTS
 escrow none ALL_RULES
+counting none REFOUND LIMIT RESIZE
+counting none LOSSES=1 REFOUND TTL
+counting none LOSSES=1 REFOUND RESIZE
+counting none LOSSES=2 TTL RESIZE
+counting none LOSSES=1 LIMIT
 recovery none STARTS=2 TRUSTED SNAPSHOTS
 recovery none STARTS=2 TRUSTED STEWARDS=2
 recovery none STARTS=3 TRUSTED OPERATOR
@@ -99,4 +104,20 @@ recovery overbooked NO_DOUBTFUL_CLAIM STARTS=1 REFOUND
 recovery overbooked NO_KEEPING_CLAIM STARTS=1 REFOUND OPERATOR
 recovery overbooked NO_RESTORED_MERGE STARTS=1 LATE
 recovery overbooked NO_RIVAL_CHECK STARTS=2 LATE OPERATOR
+counting recovered REACH LOSSES=1 REFOUND
+counting uncovered NO_UNKNOWN REFOUND RESIZE
+counting uncovered NO_REACH REFOUND TTL
+counting uncovered NO_SLACK REFOUND
+counting overgranted NO_OLD_HORIZON REFOUND
+counting uncovered NO_ONCE REFOUND
+counting uncovered NO_PROOF LOSSES=1 REFOUND
+counting uncovered NO_ONE_FENCE LOSSES=2
+counting uncovered NO_FENCE_NAME LOSSES=2 REFOUND
+counting overgranted NO_KEEP_FIT LOSSES=1
+counting uncovered NO_KEEP_DEADLINE LOSSES=1 TTL
+counting uncovered NO_KEEP_LIMIT LOSSES=1 LIMIT
+counting uncovered NO_SEED_FENCES LOSSES=1 LIMIT
+counting uncovered NO_SEED_KEPT LIMIT
+counting uncovered NO_OLD_PLAN LIMIT
+counting uncovered NO_MODIFY_CHARGE LOSSES=1
 VARIANTS

@@ -162,21 +162,17 @@ func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 		return joined(path.Links, name) + " (protected by " + joined(path.Protect, name) + ")"
 	}
 	for _, path := range was.Paths {
-		if _, stays := findPath(is.Paths, path.Name); !stays {
+		if _, stays := plan.FindPath(is.Paths, path.Name); !stays {
 			d.add(Remove, "path", is.Name+"/"+path.Name, "")
 		}
 	}
 	for _, path := range is.Paths {
-		if i, had := findPath(was.Paths, path.Name); !had {
+		if i, had := plan.FindPath(was.Paths, path.Name); !had {
 			d.add(Add, "path", is.Name+"/"+path.Name, route(next, path))
 		} else if !slices.Equal(was.Paths[i].Links, path.Links) || !slices.Equal(was.Paths[i].Protect, path.Protect) {
 			d.add(Alter, "path", is.Name+"/"+path.Name, route(old, was.Paths[i])+" -> "+route(next, path))
 		}
 	}
-}
-
-func findPath(paths []plan.Path, name string) (int, bool) {
-	return slices.BinarySearchFunc(paths, name, func(p plan.Path, name string) int { return strings.Compare(p.Name, name) })
 }
 
 // at returns the zero value for what the older plan does not have yet.

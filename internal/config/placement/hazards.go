@@ -9,8 +9,8 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Hazards lists, in sentences, the parts of a change that an operator must confirm. They are the
-// ones that a truncated file or an unstated rename would cause: the first takes edges out of
+// Hazards lists, in sentences, the parts of a change that an operator must confirm. They end sessions, demote
+// a class, or are what a truncated file or an unstated rename would cause: the first takes edges out of
 // service, and the second starts a busy fibre's books from zero. The plan next must be what Change
 // made of old and t.
 func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
@@ -43,8 +43,28 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 	count("It removes %d of %d edges: %s.", edges, len(before.Edges))
 	count("It leaves %d of %d edges without any path: %s.", idled, len(before.Edges))
 	count("It removes %d of %d links: %s.", links, len(before.Links))
-	count("It removes %d of %d classes: %s.", classes, len(before.Classes))
+	count("It removes %d of %d classes: %s. Their live reservations will rank last, and new requests for them are refused.", classes, len(before.Classes))
+	count("It demotes %d of %d classes: %s. Their live reservations will rank behind a class that came after them.", demoted(old, next), len(before.Classes))
+	if next.MaxTTL < old.MaxTTL {
+		hazards = append(hazards, fmt.Sprintf("It lowers max_ttl from %s to %s. A session that renews with a longer ttl is refused, and ends.",
+			topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL)))
+	}
 	return slices.Concat(hazards, unstatedRenames(old, next), cutShort(old, next, t))
+}
+
+// demoted lists the classes that another of the old ones overtakes.
+func demoted(old, next *plan.Plan) (names []string) {
+	for i, c := range old.Classes {
+		place, stays := next.ClassNamed(c.Name)
+		overtakes := func(later plan.Class) bool {
+			other, ok := next.ClassNamed(later.Name)
+			return ok && other < place
+		}
+		if stays && slices.ContainsFunc(old.Classes[i+1:], overtakes) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // sameLink reports whether is carries on the books of was, as a link in service.
@@ -83,7 +103,7 @@ func heirs(old, next *plan.Plan) map[unit.LinkID]unit.LinkID {
 	successors := map[unit.LinkID][]unit.LinkID{}
 	for id, n := range old.Nodes {
 		for _, was := range n.Paths {
-			i, stays := findPath(next.Nodes[id].Paths, was.Name)
+			i, stays := plan.FindPath(next.Nodes[id].Paths, was.Name)
 			if !stays || len(next.Nodes[id].Paths[i].Links) != len(was.Links) {
 				continue
 			}
@@ -110,7 +130,7 @@ func cutShort(old, next *plan.Plan, t *topology.Topology) []string {
 	last := t.Edges[len(t.Edges)-1].ID
 	for id, n := range old.Nodes {
 		for _, was := range n.Paths {
-			i, stays := findPath(next.Nodes[id].Paths, was.Name)
+			i, stays := plan.FindPath(next.Nodes[id].Paths, was.Name)
 			if !stays {
 				continue
 			}

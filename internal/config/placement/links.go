@@ -76,7 +76,7 @@ func places(old *plan.Plan, t *topology.Topology) map[string][]unit.LinkID {
 	}
 	for _, e := range t.Edges {
 		for _, p := range e.Paths {
-			i, ok := findPath(paths[e.ID], p.Name)
+			i, ok := plan.FindPath(paths[e.ID], p.Name)
 			if !ok || len(paths[e.ID][i].Links) != len(p.Links) {
 				continue
 			}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"headroom/internal/core/unit"
 )
@@ -12,4 +13,9 @@ func (p *Path) Current(down func(unit.LinkID) bool) []unit.LinkID {
 		return p.Protect
 	}
 	return p.Links
+}
+
+// FindPath looks a name up in a node's paths.
+func FindPath(paths []Path, name string) (int, bool) {
+	return slices.BinarySearchFunc(paths, name, func(p Path, name string) int { return strings.Compare(p.Name, name) })
 }

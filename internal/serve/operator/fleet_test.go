@@ -146,3 +146,5 @@ func outsiders(p *plan.Plan) []unit.NodeID {
 	}
 	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return founder[id] })
 }
+
+func (fakeCore) Uses(int) view.Uses { return view.Uses{} }

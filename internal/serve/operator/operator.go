@@ -40,6 +40,7 @@ type Node interface {
 type Core interface {
 	Plan() *plan.Plan
 	Edge() view.Edge
+	Uses(cursor int) view.Uses
 	Hosted() []unit.StewardID
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 	ProposePlan(next *plan.Plan) error

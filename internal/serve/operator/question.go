@@ -22,6 +22,7 @@ const (
 	topicBooks                      // The same, with the ledger if you do.
 	topicLink                       // The same, with only Link and its holders.
 	topicEdge                       // How is your edge?
+	topicUse                        // What has your edge booked, from Cursor on?
 	topicPlan                       // Send your plan, once it has at least Rank.
 	topicPropose                    // Commit Plan.
 	topicEndFences                  // End your edge's fences.
@@ -48,6 +49,7 @@ type question struct {
 	Epoch        unit.Epoch           `cbor:",omitempty"`
 	Links        []unit.LinkID        `cbor:",omitempty"`
 	Down         bool                 `cbor:",omitempty"`
+	Cursor       int                  `cbor:",omitempty"`
 }
 
 type reply struct {
@@ -63,6 +65,7 @@ type reply struct {
 	Replica  *replica      // It is set by a member that does not lead.
 	Books    *view.Steward
 	Edge     *view.Edge
+	Uses     view.Uses `cbor:",omitzero"`
 	Plan     *plan.Plan
 }
 
@@ -133,6 +136,8 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	case topicEdge:
 		edge := s.edge()
 		return reply{Edge: &edge, Release: view.Release}, nil
+	case topicUse:
+		return reply{Uses: s.uses(q.Cursor)}, nil
 	case topicPlan:
 		if !await(ctx, func() bool { return !q.Rank.After(s.node.Plan().Rank()) }) {
 			return reply{}, status.Errorf(codes.Unavailable, "edge %q has not saved version %d of the plan yet", nodeName(s.node.Plan(), s.node.Self()), q.Rank.Version)

@@ -15,6 +15,7 @@ func (r routes) operator(o *operator.Service) {
 	forAdmin(r, v1.AdminService_SuggestAddresses_FullMethodName, o.SuggestAddresses)
 	forAdmin(r, v1.AdminService_Forfeit_FullMethodName, o.Forfeit)
 	forAdmin(r, v1.AdminService_Attest_FullMethodName, o.Attest)
+	forAdmin(r, v1.AdminService_GetUse_FullMethodName, o.GetUse)
 	forAdmin(r, v1.AdminService_SetLinkState_FullMethodName, o.SetLinkState)
 	forAdmin(r, v1.AdminService_EndFences_FullMethodName, o.EndFences)
 }
