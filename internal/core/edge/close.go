@@ -44,7 +44,7 @@ func (e *Edge) Close() {
 		e.log.Seal()
 		return
 	}
-	e.restorer = restorer{intake: e.restorer.intake}
+	e.restorer.abandon()
 	e.trail.Insist(commitlog.ID)
 	e.ship()
 }

@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/commitlog"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -14,12 +15,12 @@ import (
 
 // The notes that the log holds beside the book's own records.
 const (
-	noteState byte = iota + 1 // A loggedState leads every base.
-	noteRoute                 // A routeNote precedes the route's first use in each run and base.
-	noteStamp                 // A position and a watermark end every frame.
-	noteClear                 // Every Restored entry is dead until the time that it holds.
-	noteDoubt                 // Every entry is Restored from here on.
-	noteKeep                  // Every entry is ordinary from here on.
+	noteState    byte = iota + 1 // A loggedState leads every base.
+	noteRoute                    // A routeNote precedes the route's first use in each run and base.
+	noteFrameEnd                 // A position and a watermark end every frame.
+	noteClear                    // Every Restored entry is dead until the time that it holds.
+	noteDoubt                    // Every entry is Restored from here on.
+	noteKeep                     // Every entry is ordinary from here on.
 )
 
 // state is what the log says of the edge, beside its reservations and its history.
@@ -101,7 +102,7 @@ func (e *Edge) writeFrame(now unit.Mono, compacting bool) {
 	e.recovery.Reach(e.log.Next())
 	head := e.recovery.Head()
 	e.watermark = e.clock.Now()
-	e.log.Append(appendStamp(e.log.Spare(), head.Pos, e.watermark))
+	e.log.Append(appendFrameEnd(e.log.Spare(), head.Pos, e.watermark))
 	e.markPosition(head)
 	f := e.log.Write(now, base, trim)
 	e.compaction.count(f)
@@ -125,11 +126,11 @@ func (e *Edge) saveState() {
 	e.log.Append(book.AppendNote(e.log.Spare(), noteState, body))
 }
 
-func appendStamp(buf []byte, pos unit.Position, watermark unit.Time) []byte {
+func appendFrameEnd(buf []byte, pos unit.Position, watermark unit.Time) []byte {
 	var body [16]byte
 	binary.LittleEndian.PutUint64(body[:], uint64(pos))
 	binary.LittleEndian.PutUint64(body[8:], uint64(watermark))
-	return book.AppendNote(buf, noteStamp, body[:])
+	return book.AppendNote(buf, noteFrameEnd, body[:])
 }
 
 // replayNote applies a note that is not about reservations.
@@ -137,7 +138,7 @@ func (m *image) replayNote(tag byte, body []byte) error {
 	switch {
 	case tag == noteState:
 		return m.replayState(body)
-	case tag == noteStamp && len(body) == 16 && m.replayed != nil:
+	case tag == noteFrameEnd && len(body) == 16 && m.replayed != nil:
 		m.replayed.Lineage.Reach(unit.Position(binary.LittleEndian.Uint64(body)))
 		m.watermark = max(m.watermark, unit.Time(binary.LittleEndian.Uint64(body[8:])))
 		return nil
@@ -153,10 +154,34 @@ func (m *image) replayState(body []byte) error {
 	if err := s.Check(); err != nil {
 		return err
 	}
-	// Format 1 has no noteDoubt. A change of incarnation stands for it.
-	if s.Format == 1 && m.replayed != nil && m.replayed.Lineage.Head().Incarnation != s.Lineage.Head().Incarnation {
-		m.setRestored(true)
+	if m.replayed != nil {
+		was, is := m.replayed.Lineage.Head(), s.Lineage.Head()
+		m.whole = m.whole && is.Pos == was.Pos && s.Lineage.Includes(was)
+		if s.Format == 1 && was.Incarnation != is.Incarnation { // Format 1 has no noteDoubt.
+			m.markRestored()
+		}
 	}
 	m.replayed, m.state = &s.Record, s.state
 	return nil
+}
+
+// nextStamp is the stamp of a change in the frame that is being replayed.
+func (m *image) nextStamp() lineage.Stamp {
+	if m.replayed == nil {
+		return 0 // The replay fails at the end of the frame.
+	}
+	return m.replayed.Lineage.Next()
+}
+
+// stamped gives a stamp to an entry whose record has none. That is exact for an event. Formats 1 and 2 restate
+// entries without stamps too, and those get the latest that they can have had.
+func (m *image) stamped(e book.Entry) book.Entry {
+	switch {
+	case e.Stamp != 0, m.replayed == nil:
+	case e.Restored:
+		e.Stamp = lineage.StampAt(m.replayed.Basis)
+	default:
+		e.Stamp = m.nextStamp()
+	}
+	return e
 }

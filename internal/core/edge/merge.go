@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
@@ -20,26 +21,38 @@ func (e *Edge) restoreAll() {
 	e.breakStream()
 }
 
-// doubtAll makes every reservation Restored, and casts doubt on every ended id.
+// doubtAll makes every reservation Restored, and marks every ended id as lapsed too. Those stay dead, but cannot
+// be called so for certain: an incarnation that lacked this image may have admitted one of them again.
 func (m *image) doubtAll() {
-	m.setRestored(true)
-	m.doubtEnded(m, func(until unit.Time) unit.Time { return until })
-}
-
-// doubtEnded marks the ids that have ended in an image as lapsed too. They stay dead, but cannot be
-// called so for certain: an incarnation that lacked that image may have admitted one of them again.
-func (m *image) doubtEnded(in *image, keep func(until unit.Time) unit.Time) {
+	m.markRestored()
 	type tombstone struct {
 		key   book.Key
 		until unit.Time
 	}
 	var lapsed []tombstone
-	in.eachEnded(func(k book.Key, until unit.Time) { lapsed = append(lapsed, tombstone{lapsedKey(k), keep(until)}) })
+	m.eachEnded(func(k book.Key, until unit.Time) { lapsed = append(lapsed, tombstone{lapsedKey(k), until}) })
 	for _, t := range lapsed {
 		if _, state := m.book.Find(t.key); state == book.Unknown {
 			m.End(t.key, t.until)
 		}
 	}
+}
+
+func (m *image) markRestored() {
+	m.each(func(k book.Key, text []byte, e book.Entry) {
+		e.Restored = true
+		m.book.PutBytes(k, text, e)
+	})
+}
+
+// keepAll makes the restored reservations ordinary, which counts as a change of each.
+func (m *image) keepAll(stamp lineage.Stamp) {
+	m.each(func(k book.Key, text []byte, e book.Entry) {
+		if e.Restored {
+			e.Restored, e.Stamp = false, stamp
+			m.book.PutBytes(k, text, e)
+		}
+	})
 }
 
 // restoredUse returns how much more of each link would be used if the restored reservations were ordinary.
@@ -69,7 +82,7 @@ func (e *Edge) restoredUse() map[*share]unit.Kbps {
 
 // keepRestored makes the restored reservations ordinary.
 func (e *Edge) keepRestored() {
-	e.setRestored(false)
+	e.keepAll(e.recovery.Stamp())
 	e.note(noteKeep, nil)
 	e.recount()
 }
@@ -90,38 +103,6 @@ func (e *Edge) endOn(a *account) {
 	e.each(func(k book.Key, _ []byte, entry book.Entry) {
 		if slices.ContainsFunc(e.routeOf(&entry).shares, func(s *share) bool { return s.account == a }) {
 			e.end(k, entry, call.Released, e.deadUntil())
-		}
-	})
-}
-
-// merge restores a backup's copy into the book. What this incarnation has admitted or ended
-// stands, and the rest is as the newest copy has it.
-func (e *Edge) merge(theirs *image, newest bool) {
-	e.book.Forget(e.clock.Now(), math.MaxInt) // An old disk's tombstones say nothing of ids that were used again.
-	if newest {
-		e.each(func(k book.Key, _ []byte, entry book.Entry) {
-			if entry.Restored {
-				e.book.Drop(k)
-			}
-		})
-	}
-	e.mergeEnded(theirs)
-	theirs.each(func(k book.Key, text []byte, entry book.Entry) {
-		if mine, state := e.book.Find(k); state == book.Unknown || mine.Restored && mine.Expires < entry.Expires {
-			r := theirs.routes.byNumber[entry.Route]
-			entry.Route, entry.Restored = e.routes.file(e.route(r.path, r.class, r.links)).number, true
-			e.book.PutBytes(k, text, entry)
-		}
-	})
-	e.doubtEnded(theirs, func(unit.Time) unit.Time { return e.deadUntil() })
-	e.breakStream()
-	e.recount()
-}
-
-func (e *Edge) mergeEnded(theirs *image) {
-	theirs.eachEnded(func(k book.Key, _ unit.Time) {
-		if mine, state := e.book.Find(k); state != book.Live || mine.Restored {
-			e.book.End(k, e.deadUntil())
 		}
 	})
 }

@@ -47,7 +47,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	}
 	e.disk.memo = recall[clock.Memo](c.Boot, clockKey)
 	e.clock = clock.Resume(now, e.watermark, e.disk.memo, c.Rand)
-	e.restorer.marked = recall[unit.Mark](c.Boot, tipLog)
+	e.restorer = restorer{e: e, marked: recall[unit.Mark](c.Boot, tipLog)}
 	facts := recovery.Facts{
 		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, PutBack: c.PutBack, Trusted: e.distrust() == "",
 		Contested: c.Boot.Contested, EdgeLog: c.Trail.Found(commitlog.ID), PlanLog: c.Trail.Found(disk.LogID{Kind: disk.Plan}),
@@ -122,14 +122,14 @@ func (e *Edge) hearReceipt(from unit.NodeID, r *wire.Receipt) {
 	if !slices.Contains(e.plan.Nodes[e.self].Backups, from) {
 		return
 	}
-	if _, stands := e.hearWitness(r.Has); stands && e.shipper.Hear(e.clock.Mono(), from, r) && !e.fetch(from, r.Has) {
+	if _, stands := e.hearWitness(r.Has); stands && e.shipper.Hear(e.clock.Mono(), from, r) && !e.restorer.fetch(from, r.Has) {
 		e.shipper.Clear(from)
 	}
 }
 
 // hearHolding answers a former backup, which keeps its copy until the present ones have the whole log.
 func (e *Edge) hearHolding(from unit.NodeID, h *wire.Holding) {
-	if _, stands := e.hearWitness(h.Has); stands && !e.fetch(from, h.Has) && e.shipper.Complete() {
+	if _, stands := e.hearWitness(h.Has); stands && !e.restorer.fetch(from, h.Has) && e.shipper.Complete() {
 		e.env.Send(from, &wire.Discard{Has: h.Has})
 	}
 }
@@ -142,7 +142,7 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 	e.markClock()
 	e.recovery.Date(max(e.plan.MaxTTL, e.plan.Reach))
 	e.finishFenceEnd()
-	wake := e.restore(now)
+	wake := e.restorer.flush(now)
 	if e.rules().Show || e.restorer.busy(now) {
 		return wake
 	}
@@ -159,6 +159,7 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 		a.wake = 0
 	}
 	if len(e.accounts) == 0 {
+		e.breakStream() // No steward can say that another run has not shown other events after this log.
 		e.recovery.CheckedIn(true)
 	}
 	return wake

@@ -80,6 +80,16 @@ func (m *Machine) Head() unit.Mark { return m.record.Lineage.Head() }
 // Reach notes that the log has been written up to a position.
 func (m *Machine) Reach(pos unit.Position) { m.record.Lineage.Reach(pos) }
 
+// Stamp is for a reservation that is being changed now.
+func (m *Machine) Stamp() lineage.Stamp { return m.record.Lineage.Next() }
+
+// Confirmed reports whether no other run can have followed the log that this one began with. A run acknowledges
+// a release once any one steward knows of it, so only all of them together can say so.
+func (m *Machine) Confirmed() bool { return !m.record.Unconfirmed }
+
+// Confirms reports whether no other run can have changed or ended a reservation since it was stamped.
+func (m *Machine) Confirms(s lineage.Stamp) bool { return m.Confirmed() || s.Of(m.Head().Run) }
+
 // Stage returns how far the run has got.
 func (m *Machine) Stage() Stage {
 	if m.stage == Serving && m.Doubtful() {
@@ -117,7 +127,7 @@ func (m *Machine) beginRun(incarnation unit.IncarnationID) {
 	if len(m.record.Lineage) > 0 {
 		pos = m.Head().Pos
 	}
-	m.record.Lineage = m.record.Lineage.Begin(unit.Mark{Incarnation: incarnation, Run: unit.RunID(m.rand.Uint64() | 1), Pos: pos})
+	m.record.Lineage = m.record.Lineage.Begin(unit.Mark{Incarnation: incarnation, Run: m.record.Lineage.NewRun(m.rand.Uint64), Pos: pos})
 }
 
 // beginIncarnation gives up the claim to the old quota. The incarnation has a provisional name,
@@ -287,6 +297,7 @@ type FenceEnd struct {
 // EndDoubt takes an operator's word that nothing is in use but what the book holds.
 func (m *Machine) EndDoubt() {
 	m.record.Lost, m.record.LostAt, m.record.DoubtUntil = false, 0, 0
+	m.record.Lineage.Settle()
 	m.save()
 }
 
@@ -310,13 +321,19 @@ func (m *Machine) Wants(end unit.Mark) bool {
 	return r.Lost && !r.Settled && !r.Lineage.Includes(end) && (r.LostAt == 0 || m.clock.Now() < m.MergeUntil())
 }
 
-// Newest reports whether a copy includes all that has been restored so far.
-func (m *Machine) Newest(theirs *Record) bool { return theirs.Lineage.Includes(m.record.Basis) }
+// newest reports whether a copy includes all that has been restored so far.
+func (m *Machine) newest(theirs *Record) bool { return theirs.Lineage.Includes(m.record.Basis) }
 
-// Merged notes that the log now holds a copy's reservations, which reach a time.
+// Learn adds a copy's runs to the ancestry before any of its reservations, whose stamps name them.
+func (m *Machine) Learn(theirs *Record) {
+	m.record.Lineage = m.record.Lineage.Absorb(theirs.Lineage.Unread())
+	m.save()
+}
+
+// Merged notes that the log now holds a whole copy's reservations, which reach a time.
 func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 	r := &m.record
-	if m.Newest(theirs) {
+	if m.newest(theirs) {
 		r.Basis = theirs.Lineage.Head()
 	}
 	r.Lineage, r.RestoredTo = r.Lineage.Absorb(theirs.Lineage), max(r.RestoredTo, reaches)
@@ -325,7 +342,7 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 
 // MayInherit reports whether a copy is a closed log that nothing on this machine is later than.
 func (m *Machine) MayInherit(theirs *Record, marked unit.Mark) bool {
-	return m.stage == Restoring && theirs.Stage == Closed && m.Newest(theirs) && theirs.Lineage.Includes(marked)
+	return m.stage == Restoring && theirs.Stage == Closed && m.newest(theirs) && theirs.Lineage.Includes(marked)
 }
 
 // Inherit continues the incarnation of a closed copy, whose whole book the log now holds.

@@ -8,7 +8,7 @@ import (
 )
 
 // Format versions an edge's log.
-const Format = 2
+const Format = 3
 
 // Record is what an edge's log says of its own history.
 type Record struct {
@@ -38,19 +38,21 @@ type Record struct {
 
 // Check refuses a record that this release cannot read.
 func (r *Record) Check() error {
-	if r.Format < 1 || r.Format > Format || len(r.Lineage) == 0 || r.Stage > Closed || r.Format == Format && r.Stage == 0 {
+	if r.Format < 1 || r.Format > Format || len(r.Lineage) == 0 || r.Stage > Closed || r.Format > 1 && r.Stage == 0 {
 		return fmt.Errorf("it has format %d; this release reads formats 1 to %d", r.Format, Format)
 	}
 	return nil
 }
 
-// migrated brings a record of format 1 up to date. Those releases wrote no close record and
+// migrated brings a record up to date. The releases of format 1 wrote no close record and
 // believed any disk that was not a copy, so such a log counts as sealed this once.
 func (r Record) migrated(copied bool) Record {
-	if r.Format != 1 {
+	first := r.Format == 1
+	r.Format = Format
+	if !first {
 		return r
 	}
-	r.Format, r.Stage, r.Sealed = Format, Closed, !copied
+	r.Stage, r.Sealed = Closed, !copied
 	if r.Lost {
 		r.LostAt = r.Born
 	}

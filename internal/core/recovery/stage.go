@@ -11,6 +11,8 @@
 //  2. A run takes over unfenced quota only if its log holds every admit made from that quota.
 //  3. Of two incarnations that are alive at once, the one with the later date wins, and the other
 //     stops as soon as any witness names the winner.
+//  4. A run changes nothing until one steward knows of it, and relies on nothing that it began with until
+//     every steward has said that no other run followed. So of two runs from one log, the later hears of the earlier.
 package recovery
 
 import "slices"
@@ -65,8 +67,8 @@ type Rules struct {
 	// Show lets Get, List, Extend, Modify and a repeated Reserve act on live reservations, and lets
 	// them expire. Before that, a backup may know of a release or an extension.
 	Show bool
-	// Release lets a release be acknowledged, and events be listed. Until a steward has checked the run in,
-	// another start from the same log could still take the edge over, and would not know of either.
+	// Release lets a release be acknowledged. Until a steward has checked the run in, another start from
+	// the same log could still be confirmed, and would not know of it.
 	Release bool
 	Absent  Absence
 }

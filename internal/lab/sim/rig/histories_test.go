@@ -1,0 +1,247 @@
+package rig_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
+)
+
+// In these stories an edge's history forks, and the branches meet again.
+
+// unshipped makes changes that no backup hears of, and then cuts the machine's power.
+func (s *stage) unshipped(edge unit.NodeID, changes func()) (original *world.Machine) {
+	s.AwaitBackups(backupLimit)
+	s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == edge && ships(m) }
+	changes()
+	original = s.Machines[edge]
+	original.PowerOff()
+	s.Net.Blocked = nil
+	return original
+}
+
+// handBack cuts the power of an edge's machine, and boots the disk that it had before.
+func (s *stage) handBack(edge unit.NodeID, original *world.Machine) {
+	s.t.Helper()
+	s.AwaitBackups(backupLimit)
+	s.Machines[edge].PowerOff()
+	s.Replace(edge).Disk.RollBack(original.Disk.Image())
+	s.Start(edge)
+	s.within(5*time.Second, "the old disk is in doubt", s.inStage(edge, recovery.InDoubt))
+}
+
+func (s *stage) expectRate(edge unit.NodeID, id string, rate unit.Kbps) {
+	s.t.Helper()
+	if a := s.ask(edge, call.Request{Op: call.Get, ID: id}); a.Reservation.Rate != rate {
+		s.failf(check.BadMerge, "%s should have %d kbps, and reads as %+v", id, rate, a)
+	}
+}
+
+func TestTheIncarnationThatLastChangedAnIDDecidesIt(t *testing.T) {
+	const before, after = 25 * unit.Mbps, 40 * unit.Mbps
+	for _, attested := range []bool{false, true} {
+		for _, pause := range []time.Duration{0, call.DeadTime + 5*time.Second} {
+			t.Run(fmt.Sprint("attested ", attested, ", after ", pause), func(t *testing.T) {
+				evening(t, plan.TrustNever, func(s *stage) {
+					edge := s.outsider()
+					ids := s.viewers(edge, 4)
+					raised, released, lowered, untouched := ids[0], ids[1], ids[2], ids[3]
+					var unheard string
+					original := s.unshipped(edge, func() {
+						s.ask(edge, call.Request{Op: call.Extend, ID: raised, TTL: eveningTTL})
+						s.ask(edge, call.Request{Op: call.Modify, ID: lowered, Rate: unit.Mbps})
+						unheard = s.viewers(edge, 1)[0]
+					})
+
+					s.Replace(edge)
+					s.Start(edge)
+					s.within(5*time.Second, "the new machine is ready", s.ready(edge))
+					if attested {
+						s.keepRestored(edge)
+						s.expectNoFence()
+					}
+					s.obtain(2*time.Second, "a raise", edge, call.Request{Op: call.Modify, ID: raised, Rate: after})
+					s.ask(edge, call.Request{Op: call.Release, ID: released})
+					s.Run(pause)
+
+					s.handBack(edge, original)
+					s.expectRate(edge, raised, after)
+					s.expectRate(edge, released, 0)
+					s.expectRate(edge, untouched, before)
+					if attested { // The operator's word is later than all that the original did.
+						s.expectRate(edge, lowered, before)
+						s.expectRate(edge, unheard, 0)
+					} else {
+						s.expectRate(edge, lowered, unit.Mbps)
+						s.expectRate(edge, unheard, before)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAnEarlierIncarnationsReleaseDoesNotEndALaterAdmit(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Hour)
+		original := s.unshipped(edge, func() { s.ask(edge, call.Request{Op: call.Release, ID: r.ID}) })
+		s.Replace(edge)
+		s.Start(edge)
+		s.obtain(2*time.Second, "an admit", edge, r)
+		s.handBack(edge, original)
+		s.expectRate(edge, r.ID, r.Rate)
+	})
+}
+
+// A new backup's copy claims the whole ancestry from its first frame, long before it has every reservation.
+func TestACopyThatIsNotWholeEndsNothing(t *testing.T) {
+	scriptOn(t, eveningNetwork(plan.TrustNever), 1, func(s *stage) {
+		edge := s.outsider()
+		for range 8000 {
+			s.obtain(time.Second, "an admit", edge, s.request("out", 1, time.Hour))
+		}
+		old, keepers := s.Machines[edge].Disk.Image(), s.Plan().Nodes[edge].Backups
+		oldEnd := s.Check.Edge(edge).Saved.Pos
+		s.viewers(edge, 1)
+		s.AwaitBackups(backupLimit)
+		s.viewers(edge, 1)
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+			ship, ok := m.(*wire.Ship)
+			return ok && from == edge && len(ship.Parts) > 0 && !ship.Parts[0].Frame.Base
+		}
+		for _, keeper := range keepers {
+			s.wipe(keeper)
+			s.Start(keeper)
+		}
+		s.Run(backupLimit)
+		if v := s.Check.Edge(edge); v.Backups[0].Has.Pos <= oldEnd || v.Backups[0].Has.Pos >= v.Saved.Pos {
+			s.fatalf("no copy ends between %d and %d: %+v", oldEnd, v.Saved.Pos, v.Backups)
+		}
+		s.Machines[edge].PowerOff()
+		s.Machines[edge].Disk.RollBack(old)
+		s.Net.Blocked = nil
+		s.Start(edge)
+		s.within(5*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		if v := s.Check.Edge(edge); v.Restored < 8000 {
+			s.failf(check.Lost, "it has %d of the 8000 reservations on its own disk", v.Restored)
+		}
+	})
+}
+
+// Two runs begin from one closed log, and each reaches the steward and the backup that the other does not.
+func TestAReleaseThatOneStewardKnowsOfIsNotUndone(t *testing.T) {
+	direct := func() *topology.Topology {
+		net := eveningNetwork(plan.TrustNever)()
+		for i := range net.Edges {
+			net.Edges[i].Paths[1].Links = []unit.LinkID{core}
+		}
+		return net
+	}
+	scriptOn(t, direct, 2, func(s *stage) {
+		edge := s.outsider()
+		id, node := s.viewers(edge, 1)[0], s.Plan().Nodes[edge]
+		s.stop(edge)
+		closed := s.Machines[edge].Disk.Image()
+		startWithout := func(link unit.LinkID, backup unit.NodeID) {
+			s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+				hello, greets := m.(*wire.Hello)
+				checkIn, checks := m.(*wire.CheckIn)
+				steward := s.Plan().Links[link].Steward
+				return from == edge && (greets && hello.Group.Steward == steward || checks && checkIn.Group.Steward == steward || to == backup && m.Class() == wire.ClassBackup)
+			}
+			s.Start(edge)
+			s.within(2*time.Second, "one steward checks it in", s.inStage(edge, recovery.CheckingIn))
+		}
+		startWithout(core, node.Backups[0])
+		if a := s.ask(edge, call.Request{Op: call.Release, ID: id}); a.Outcome != call.OK {
+			s.fatalf("the release is answered %+v", a)
+		}
+		delayed := s.request("out", unit.Mbps, time.Hour)
+		s.ask(edge, call.Request{Op: call.Release, ID: delayed.ID})
+		s.Run(2 * time.Second)
+
+		s.Machines[edge].PowerOff()
+		s.Replace(edge).Disk.RollBack(closed)
+		startWithout(node.Paths[0].Links[0], node.Backups[1])
+		for _, r := range []call.Request{{Op: call.Get, ID: id}, {Op: call.Extend, ID: id, TTL: eveningTTL}, {Op: call.Modify, ID: id, Rate: 1}, delayed, {Op: call.ListEvents}} {
+			s.Run(100 * time.Millisecond)
+			s.ask(edge, r) // The checker fails an answer that contradicts the first run's.
+		}
+		s.expectOrdinary(edge, s.viewers(edge, 1))
+
+		s.Net.Blocked = nil
+		s.within(5*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		s.within(2*time.Second, "the release is restored", func() bool {
+			return s.ask(edge, call.Request{Op: call.Get, ID: id}).Outcome == call.MaybeLost
+		})
+	})
+}
+
+// Two starts from one log could give its expiries different times, and no steward could tell the second of the first.
+func TestAnEdgeWithNoStewardBeginsANewStreamOfEvents(t *testing.T) {
+	pathless := func() *topology.Topology {
+		net := network()
+		net.Edges[0].Paths = nil
+		return net
+	}
+	scriptOn(t, pathless, 1, func(s *stage) {
+		s.stop(0)
+		closed := s.Machines[0].Disk.Image()
+		s.Start(0)
+		s.within(time.Second, "it is ready", s.ready(0))
+		cursor := s.ask(0, call.Request{Op: call.ListEvents}).Page.After
+		s.Machines[0].PowerOff()
+		s.Machines[0].Disk.RollBack(closed)
+		for _, keeper := range s.Plan().Nodes[0].Backups {
+			s.wipe(keeper)
+			s.Start(keeper)
+		}
+		s.Start(0)
+		s.within(2*time.Second, "it is ready again", s.ready(0))
+		if a := s.ask(0, call.Request{Op: call.ListEvents, After: cursor}); a.Outcome != call.OutOfRange {
+			s.failf(check.BadEvents, "the other run's cursor is answered %+v", a)
+		}
+	})
+}
+
+func TestATombstoneInACopyDoesNotDenyALaterAdmit(t *testing.T) {
+	script(t, func(s *stage) {
+		h, r := newHermit(s), s.request("out", 5*unit.Mbps, maxTTL)
+		h.deaf = h.backups[1:]
+		s.ask(h.id, call.Request{Op: call.Release, ID: r.ID})
+		s.Run(100 * time.Millisecond)
+
+		h.deaf = h.backups[:1] // It alone knows of the release.
+		s.wipe(h.id)
+		s.Start(h.id)
+		s.within(time.Second, "it is ready", s.ready(h.id))
+		h.deaf = h.backups
+		s.obtain(time.Second, "an admit that no backup hears of", h.id, r)
+
+		h.deaf = nil
+		s.wipe(h.id)
+		s.Start(h.id)
+		s.within(time.Second, "it is ready again", s.ready(h.id))
+		s.ask(h.id, call.Request{Op: call.Get, ID: r.ID}) // The checker fails a not_found.
+	})
+}
+
+func TestALateCopyDoesNotUndoARelease(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		s.startWithoutCopy(edge)
+		id := fmt.Sprint("id", s.ids) // Only the late copy has it.
+		s.ask(edge, call.Request{Op: call.Release, ID: id})
+		s.Net.Blocked = nil
+		s.Run(3 * time.Second)
+		s.expectRate(edge, id, 0)
+	})
+}
