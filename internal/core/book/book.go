@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"headroom/internal/core/chunk"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -38,10 +39,11 @@ type Entry struct {
 	Rate     unit.Kbps
 	Route    Route
 	Expires  unit.Time
-	Terms    uint64 // It is a hash of the first request's terms
-	Restored bool   // It was admitted by an earlier incarnation, and its bandwidth is behind a fence.
-	Stranded bool   // The edge has recorded that it lies on a link that is down.
-	GroupLen uint8  // See Split.
+	Terms    uint64        // It is a hash of the first request's terms
+	Stamp    lineage.Stamp // Its last change, which decides between rival histories.
+	Restored bool          // It was admitted by an earlier incarnation, and its bandwidth is behind a fence.
+	Stranded bool          // The edge has recorded that it lies on a link that is down.
+	GroupLen uint8         // See Split.
 	OwnerLen uint8
 }
 
@@ -61,6 +63,7 @@ type slot struct {
 	rate     unit.Kbps
 	expires  unit.Time
 	terms    uint64
+	stamp    lineage.Stamp
 	route    Route
 	text     textRef // In a vacant slot it is the next vacant slot's number plus one.
 	textLen  uint16
@@ -72,14 +75,14 @@ type slot struct {
 
 func (s *slot) entry() Entry {
 	return Entry{
-		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms,
+		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Stamp: s.stamp,
 		Restored: s.restored, Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen,
 	}
 }
 
 func (s *slot) set(e Entry) {
 	s.rate, s.route, s.expires, s.terms, s.restored = e.Rate, e.Route, e.Expires, e.Terms, e.Restored
-	s.stranded, s.groupLen, s.ownerLen = e.Stranded, e.GroupLen, e.OwnerLen
+	s.stamp, s.stranded, s.groupLen, s.ownerLen = e.Stamp, e.Stranded, e.GroupLen, e.OwnerLen
 }
 
 // Book is the table. It is not safe for concurrent use.
@@ -117,7 +120,7 @@ func (b *Book) Dead() int { return b.dead.count }
 // What an entry and a tombstone take of memory, apart from the text. Each includes a cell of the
 // index when that is at its emptiest.
 const (
-	entryMemory     = 84
+	entryMemory     = 92
 	tombstoneMemory = 48
 )
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
@@ -26,12 +27,13 @@ const (
 	flagRestored = 1 << iota
 	flagStranded
 	flagLabelled
-	allFlags = 1<<iota - 1
+	flagStamped // A varint follows the lengths.
+	allFlags    = 1<<iota - 1
 )
 
 // The usual sizes of records, apart from the text.
 const (
-	putBytes = 24
+	putBytes = 31
 	endBytes = 25
 	// EventBytes is that of a restated event.
 	EventBytes = 32
@@ -96,6 +98,9 @@ func (e *Entry) flags() (flags byte) {
 	if e.GroupLen|e.OwnerLen != 0 {
 		flags |= flagLabelled
 	}
+	if e.Stamp != 0 {
+		flags |= flagStamped
+	}
 	return flags
 }
 
@@ -104,6 +109,9 @@ func (e *Entry) appendHead(buf []byte, textLen int) []byte {
 	buf = append(buf, flags, byte(textLen-int(e.GroupLen)-int(e.OwnerLen)))
 	if flags&flagLabelled != 0 {
 		buf = append(buf, e.GroupLen, e.OwnerLen)
+	}
+	if flags&flagStamped != 0 {
+		buf = binary.AppendUvarint(buf, uint64(e.Stamp))
 	}
 	return buf
 }
@@ -227,6 +235,9 @@ func (d *decoder) entry(c *record, flags byte) {
 	e, idLen := Entry{Restored: flags&flagRestored != 0, Stranded: flags&flagStranded != 0}, d.byte()
 	if flags&flagLabelled != 0 {
 		e.GroupLen, e.OwnerLen = d.byte(), d.byte()
+	}
+	if flags&flagStamped != 0 {
+		e.Stamp = lineage.Stamp(d.varint())
 	}
 	c.text = d.bytes(uint64(idLen) + uint64(e.GroupLen) + uint64(e.OwnerLen))
 	rate, route := d.varint(), d.varint()

@@ -26,6 +26,8 @@ type admission struct {
 	limitsChanged bool   // The use of the limits has yet to be worked out.
 	listing       uint64 // It is random, and tells page tokens from those of an earlier book.
 
+	commonEvents uint64 // Every run that began from this log has the events before this one.
+
 	usage *usage.Table
 	mover mover
 	waits waits
@@ -51,7 +53,10 @@ func (e *Edge) Pacer() *work.Pacer { return &e.pacer }
 // openAdmission readies admission for an image that was replayed or inherited.
 func (e *Edge) openAdmission() {
 	e.replayedTo, e.listing = e.watermark, e.rand.Uint64()
-	e.numbers, e.linkNames = nil, nil
+	e.numbers, e.linkNames, e.commonEvents = nil, nil, 0
+	if e.replayed != nil && !e.replayed.Unconfirmed {
+		e.commonEvents = e.history.next
+	}
 	e.book.CountIn(&e.pacer)
 	e.setBudget()
 	e.beginEra()
@@ -74,7 +79,10 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 		e.pacer.Run(e.dateTombstone)
 	}
 	if e.rules().Show { // Before that, a backup may know of a release or an extension.
-		wake = min(e.expire(), e.mover.flush(now, e.sweep == nil))
+		wake = e.expire()
+	}
+	if e.rules().Show && e.recovery.Confirmed() { // A move must not revive what another run has released.
+		wake = min(wake, e.mover.flush(now, e.sweep == nil))
 	}
 	if len(e.waits.kept) > 0 {
 		e.restock()

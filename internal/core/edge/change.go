@@ -89,6 +89,8 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 	switch entry, state := e.book.Find(k); {
 	case !e.rules().Release:
 		return e.catchingUp()
+	case state == book.Unknown && !e.recovery.Confirmed():
+		return e.catchingUp() // Another start from this log could admit the id through a steward that has not heard of this one.
 	case state == book.Live:
 		kind := call.Released
 		if !entry.Restored && e.expired(entry) {
@@ -201,6 +203,9 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 // change replaces a live reservation with the first choice that fits, or leaves it as it is.
 // A restored reservation's bandwidth is behind a fence, so changing it is charged as a new admit.
 func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.Entry, patient bool) *call.Answer {
+	if !e.recovery.Confirms(old.Stamp) {
+		return e.catchingUp() // Another run may have released it.
+	}
 	e.replaced = e.holdingOf(e.book.Text(k), &old)
 	for i := range choices {
 		choices[i].followPath(&e.replaced, old)

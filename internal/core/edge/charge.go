@@ -86,7 +86,7 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 
 // store puts a choice into the book in place of old, once the shares have been charged for it.
 func (e *Edge) store(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
-	c.entry.Rate, c.entry.Restored = c.rate, false
+	c.entry.Rate, c.entry.Restored, c.entry.Stamp = c.rate, false, e.recovery.Stamp()
 	e.rewrite(k, c, was, old, kind)
 }
 

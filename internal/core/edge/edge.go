@@ -91,7 +91,7 @@ func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.Holding:
 		e.hearHolding(from, m)
 	case *wire.Chunk:
-		e.hearChunk(from, m)
+		e.restorer.hearChunk(from, m)
 	}
 }
 

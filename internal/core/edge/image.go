@@ -55,6 +55,7 @@ type image struct {
 	state     state
 	replayed  *recovery.Record // This is the history as the log had it. It is nil for an empty log.
 	watermark unit.Time        // Reservations that expire by this time have ended.
+	whole     bool             // The book holds all that the record claims. A backup may have missed part of the log.
 	undated   []book.Key       // These tombstones wait for a trusted clock.
 
 	// These are used only while a log is replayed.
@@ -78,6 +79,7 @@ func (m *image) replay(f disk.Frame) error {
 	if m.replayed == nil {
 		return errors.New("it does not begin with a state")
 	}
+	m.whole = m.whole || f.Trim
 	if len(m.undated) == 0 {
 		m.book.Forget(m.watermark, math.MaxInt)
 	}
@@ -101,7 +103,7 @@ func (r *route) enter(e book.Entry) book.Entry {
 func (m *image) Put(k book.Key, text []byte, e book.Entry) error {
 	r, err := m.loggedRoute(e.Route)
 	if err == nil {
-		m.book.PutBytes(k, text, r.enter(e))
+		m.book.PutBytes(k, text, r.enter(m.stamped(e)))
 	}
 	return err
 }
@@ -118,7 +120,7 @@ func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error
 	case v.Ends():
 		m.bury(k, e, v)
 	default:
-		m.book.PutBytes(k, text, r.enter(e))
+		m.book.PutBytes(k, text, r.enter(m.stamped(e)))
 	}
 	m.history.add(v.Kind, text, &e, r.routeNames)
 	return nil
@@ -174,7 +176,7 @@ func (m *image) Note(tag byte, body []byte) error {
 	case tag == noteDoubt:
 		m.doubtAll()
 	case tag == noteKeep:
-		m.setRestored(false)
+		m.keepAll(m.nextStamp())
 	case tag == noteClear && len(body) == 8:
 		m.clearRestored(unit.Time(binary.LittleEndian.Uint64(body)))
 	default:
@@ -205,13 +207,6 @@ func (m *image) each(visit func(k book.Key, text []byte, e book.Entry)) {
 	for cursor := m.book.Scan(0, math.MaxInt32, visit); cursor != 0; {
 		cursor = m.book.Scan(cursor, math.MaxInt32, visit)
 	}
-}
-
-func (m *image) setRestored(restored bool) {
-	m.each(func(k book.Key, text []byte, e book.Entry) {
-		e.Restored = restored
-		m.book.PutBytes(k, text, e)
-	})
 }
 
 func (m *image) clearRestored(until unit.Time) {

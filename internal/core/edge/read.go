@@ -87,7 +87,7 @@ func (e *Edge) present(to *call.Reservation, text string, entry *book.Entry) {
 	r := e.routeOf(entry)
 	r.present(to, text, entry)
 	to.Stranded = r.astray
-	to.Unconfirmed = entry.Restored || !e.clock.Trusted() || e.rules().Absent == recovery.CannotKnow && !r.checkedIn()
+	to.Unconfirmed = entry.Restored || !e.clock.Trusted() || !e.recovery.Confirms(entry.Stamp)
 }
 
 // pageTexts lets the texts of a page share an allocation.
@@ -146,15 +146,21 @@ func (e *Edge) eventCursor(next uint64) call.EventCursor {
 // it shows, so no reader sees an event that a restart would take back.
 func (e *Edge) listEvents(r *call.Request) *call.Answer {
 	h, from := &e.history, cmp.Or(r.After, e.eventCursor(e.history.first))
+	end := h.next
+	if !e.recovery.Confirmed() {
+		end = e.commonEvents
+	}
 	switch foreign := from.Stream != h.stream || from.Next > h.next; {
 	case !e.rules().Release, foreign && e.rules().Absent == recovery.CannotKnow:
 		return e.catchingUp()
+	case !e.recovery.Confirmed() && from.Next >= end:
+		return e.catchingUp() // Another run from the same log may have shown other events from here on.
 	case foreign:
 		return &elsewhere
 	case from.Next < h.first:
 		return &tooOld
 	}
-	page := &call.Page{Events: make([]call.Event, min(uint64(cmp.Or(r.Limit, call.MaxPageSize)), h.next-from.Next))}
+	page := &call.Page{Events: make([]call.Event, min(uint64(cmp.Or(r.Limit, call.MaxPageSize)), end-from.Next))}
 	var texts pageTexts
 	for i := range page.Events {
 		v, names, text, entry := h.at(from.Next + uint64(i))

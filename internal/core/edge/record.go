@@ -73,6 +73,9 @@ func (e *Edge) recordEvent(k book.Key, v book.Event, text []byte, entry book.Ent
 		e.log.Append(book.AppendEndEvent(e.log.Spare(), k, v))
 	} else {
 		entry.Route = e.logged(r)
+		if entry.Stamp == e.recovery.Stamp() {
+			entry.Stamp = 0 // A replay takes it from the record's place in the log.
+		}
 		e.log.Append(book.AppendEvent(e.log.Spare(), text, &entry, v))
 	}
 	e.history.add(v.Kind, text, &entry, r)

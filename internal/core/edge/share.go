@@ -112,7 +112,3 @@ func (e *Edge) account(g wire.Group) *account {
 }
 
 func (s *share) checkedIn() bool { return s.account != nil && s.account.checkedIn }
-
-func (r *route) checkedIn() bool {
-	return !slices.ContainsFunc(r.shares, func(s *share) bool { return !s.checkedIn() })
-}

@@ -77,6 +77,7 @@ type edge struct {
 	lastSeen     *world.Machine
 	switchedAt   unit.Time // lastSeen last changed then
 	forfeited    bool      // an operator has had its quota taken
+	stewardless  bool      // it has served with no steward to confirm its log
 }
 
 // process is what the checker knows of one running process.

@@ -16,10 +16,13 @@ type eventRecord struct {
 	live  map[string]call.Reservation
 }
 
+// oneStream reports whether nothing has happened after which the edge may begin a new stream.
+func (e *edge) oneStream() bool { return !e.excused && !e.forfeited && !e.stewardless }
+
 // eventsListed checks that events never change once shown, that each follows from those before
 // it, and that a reader who has caught up has heard of all that was acknowledged.
 func (c *Checker) eventsListed(o *op, a *call.Answer) {
-	if a.Outcome == call.OutOfRange && !o.edge.excused && !o.edge.forfeited && !c.FewEvents {
+	if a.Outcome == call.OutOfRange && o.edge.oneStream() && !c.FewEvents {
 		c.Fail(BadEvents, "n%d has lost the events after %+v", o.edge.id, o.After)
 	}
 	if a.Outcome != call.OK || o.unsure || o.process.incarnation != o.in {
@@ -33,7 +36,7 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 		v.whole = !o.edge.excused && !c.FewEvents && o.After == call.EventCursor{}
 		o.edge.streams[stream] = v
 	}
-	if len(o.edge.streams) > 1 && !o.edge.excused && !o.edge.forfeited || o.After != (call.EventCursor{}) && o.After != (call.EventCursor{Stream: stream, Next: first}) {
+	if len(o.edge.streams) > 1 && o.edge.oneStream() || o.After != (call.EventCursor{}) && o.After != (call.EventCursor{Stream: stream, Next: first}) {
 		c.Fail(BadEvents, "n%d answers the cursor %+v with %d events up to %+v", o.edge.id, o.After, len(page.Events), page.After)
 		return
 	}
@@ -52,7 +55,8 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 			c.play(o, v, &event)
 		}
 	}
-	if caughtUp := len(page.Events) < o.Limit && page.After.Next == v.next; caughtUp && v.whole && !o.edge.forfeited {
+	withheld := len(page.Events) > 0 && o.checkingIn // The run's own events wait for every steward.
+	if caughtUp := len(page.Events) < o.Limit && page.After.Next == v.next && !withheld; caughtUp && v.whole && !o.edge.forfeited {
 		c.compareEvents(o, v)
 	}
 }

@@ -36,6 +36,7 @@ type op struct {
 	takenUnder plan.Version  // that of its first plan, if it waits for another
 	restoredTo unit.Time     // the process said that its restored log reaches this time
 	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
+	checkingIn bool          // some steward had yet to check the run in
 	down       []unit.LinkID // the links that the edge knew to be down
 	about      *reservation  // nil for List and ListEvents
 	choices    []choice
@@ -109,7 +110,7 @@ func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Tic
 	o := &op{
 		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(),
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), unsure: p.unsure(), down: p.linksDown(),
-		restoredTo: p.view.RestoredTo, takenUnder: n.Plan().Version,
+		restoredTo: p.view.RestoredTo, takenUnder: n.Plan().Version, checkingIn: p.at(recovery.CheckingIn),
 	}
 	c.ops = append(c.ops, o)
 	if req.Wait == 0 {

@@ -81,6 +81,7 @@ func (c *Checker) checkDoubt(p *process) {
 		e.excusedAt, e.switchedAt, e.settled = c.world.Time(), c.world.Time(), false
 	}
 	e.lastSeen = p.machine
+	e.stewardless = e.stewardless || p.at(recovery.Serving, recovery.InDoubt) && len(p.view.Accounts) == 0
 	switch {
 	case !e.excused && p.at(recovery.Restoring, recovery.InDoubt, recovery.Superseded):
 		c.Fail(NeedlessDoubt, "nothing has happened to the disk of n%d, but it is %s", e.id, p.view.Stage)
