@@ -58,7 +58,7 @@ func (m *member) open(founder bool) (_ *node.Node, err error) {
 	}
 	now := c.now()
 	m.now = now.Mono
-	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Founder: founder, Boot: disk.Boot{Marks: maps.Clone(m.marks)}}
+	config := node.Config{Self: m.id, Plan: c.plan, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0)), Founder: founder, SharedPlan: true, Boot: disk.Boot{Marks: maps.Clone(m.marks)}}
 	return node.Open(config, m, m.logs, now)
 }
 

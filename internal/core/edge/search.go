@@ -61,15 +61,20 @@ func (e *Edge) secondChoice(a *account) unit.NodeID {
 	return others[int(e.self)%len(others)]
 }
 
-// Successors lists the nodes that are next in line to lead this edge's stewards, and lead none of them now.
-func (e *Edge) Successors() []unit.NodeID {
+// Standbys lists the nodes that are next in line to lead this edge's stewards and lead none of them now.
+// If there is none, it lists one leader.
+func (e *Edge) Standbys() []unit.NodeID {
 	var next []unit.NodeID
 	for _, a := range e.accounts {
-		next = append(next, e.secondChoice(a))
+		id := e.secondChoice(a)
+		if !slices.Contains(next, id) && !slices.ContainsFunc(e.accounts, func(other *account) bool { return other.leader == id }) {
+			next = append(next, id)
+		}
 	}
-	return slices.DeleteFunc(next, func(id unit.NodeID) bool {
-		return slices.ContainsFunc(e.accounts, func(a *account) bool { return a.leader == id })
-	})
+	if len(next) == 0 && len(e.accounts) > 0 {
+		return []unit.NodeID{e.accounts[0].leader}
+	}
+	return next
 }
 
 // Leader returns a steward's leader, if this edge is in touch with it.

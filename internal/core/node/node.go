@@ -6,6 +6,7 @@ package node
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -16,6 +17,7 @@ import (
 	"headroom/internal/core/edge"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/planlog"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/replica"
 	"headroom/internal/core/steward"
@@ -38,6 +40,8 @@ type Config struct {
 	NoBootMark bool  // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
 	Memory     int64 // The process may use this many bytes. Zero means no limit.
 
+	SharedPlan bool // Many nodes share the memory of Plan, so none gains by encoding it or cutting it down at its start.
+
 	// Planned, if it is set, is given the newest plan before the logs are replayed. Its error ends the start.
 	Planned func(*plan.Plan) error
 }
@@ -55,22 +59,24 @@ type Node struct {
 	host   *replica.Host
 	keeper *backup.Keeper
 	post   *bundler
-	plans  plans
+	plans  *planlog.Log
 	duty   duty
 	alone  bool      // The whole cluster is stopping.
 	stopAt unit.Mono // A stopping node closes its run by then, whether or not it still leads.
 	copied bool      // The folder is a copy, and its replicas are still on disk.
 
+	spreading spreading
 	announced bool
 	warmAt    unit.Mono
 }
 
 // Open starts a node on the logs that its disk holds.
 func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Node, error) {
-	p, err := newestPlan(c.Plan, logs[planLog])
+	plans, err := planlog.Open(c.Plan, logs[planlog.ID])
 	if err != nil {
 		return nil, err
 	}
+	p := plans.Current()
 	if int(c.Self) >= len(p.Nodes) {
 		return nil, fmt.Errorf("the plan has no node %d", c.Self)
 	}
@@ -82,9 +88,15 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	c.Copied = c.Copied || c.PutBack // Either way, no replica on the disk can be believed.
 	post := newBundler(e, c.Self, p)
 	trail := recovery.NewTrail(post, c.Boot.Marks, logs)
-	trail.Believe(planLog, true)
+	trail.Believe(planlog.ID, true)
 	e = trail
-	n := &Node{self: c.Self, env: e, post: post, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans{toldAt: map[unit.NodeID]unit.Mono{}}}
+	n := &Node{self: c.Self, env: e, post: post, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans}
+	n.spreading.behind = map[unit.NodeID]straggler{}
+	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })
+	hosts := func() bool { return n.host == nil && hosted || n.host != nil && len(n.host.Groups()) > 0 }
+	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
+	p = plans.Current()
+	post.plan, c.Plan = p, nil // The closures below would keep the folder's plan in memory.
 	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, PutBack: c.PutBack, Memory: c.Memory}
 	if n.edge, err = edge.Open(config, logs, now); err != nil {
 		return nil, err
@@ -149,7 +161,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.Pong:
 		n.clock.Hear(from, m)
 		n.comparePlans(from, m.Plan)
-		n.forgetOffer()
+		n.plans.Tidy()
 	case *wire.HungUp:
 		n.host.HungUp(from)
 	case *wire.NewPlan:
@@ -182,7 +194,9 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 	case disk.Edge:
 		n.edge.Saved(frames)
 	case disk.Plan:
-		n.planSaved(frames)
+		if n.plans.Saved(frames) {
+			n.adoptPlan()
+		}
 	case disk.Replica:
 		n.host.Saved(log, frames)
 		n.trail.Believe(log, n.host.Recovered(unit.StewardID(log.N)))
@@ -192,7 +206,13 @@ func (n *Node) Saved(log disk.LogID, frames int) {
 }
 
 // Loaded delivers a log that the node asked to read.
-func (n *Node) Loaded(log disk.LogID, c disk.Contents) { n.keeper.Loaded(n.clock.Mono(), log, c) }
+func (n *Node) Loaded(log disk.LogID, c disk.Contents) {
+	if log != planlog.ID {
+		n.keeper.Loaded(n.clock.Mono(), log, c)
+	} else if n.plans.Loaded(c) {
+		n.adoptPlan()
+	}
+}
 
 // Flush emits writes and messages, and returns when to wake the node if nothing happens.
 func (n *Node) Flush() unit.Mono {

@@ -2,11 +2,9 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -21,44 +19,33 @@ var (
 )
 
 const (
-	planFormat = 1
 	tellPeriod = time.Second // One peer is sent the plan at most this often.
+
+	// A peer that is still behind after this long is sent the whole plan, although the changes should have done.
+	changePatience = 2 * time.Second
+	// An edge leaves a large plan's stragglers to the steward machines for this long, since encoding it
+	// would keep its requests waiting. A straggler pings one of those at its start, and in each warmPeriod.
+	edgePatience = 2 * warmPeriod
 )
 
-var planLog = disk.LogID{Kind: disk.Plan}
-
-// plans is the state of spreading and saving plans.
-type plans struct {
-	saving   []*plan.Plan
-	toldAt   map[unit.NodeID]unit.Mono
-	refused  plan.Rank // The node has said why it refuses this plan, and need not say so each second.
+// spreading is the state of bringing peers up to date.
+type spreading struct {
+	behind   map[unit.NodeID]straggler
 	remindAt unit.Mono
-	offered  offered
 }
 
-func newestPlan(first *plan.Plan, stored disk.Contents) (*plan.Plan, error) {
-	if len(stored.Frames) == 0 {
-		return first, first.Supported()
-	}
-	data := stored.Frames[len(stored.Frames)-1].Data
-	if len(data) == 0 || data[0] != planFormat {
-		return nil, fmt.Errorf("the stored plan is not of format %d", planFormat)
-	}
-	p := new(plan.Plan)
-	if err := wire.Unmarshal(data[1:], p); err != nil {
-		return nil, fmt.Errorf("the stored plan: %w", err)
-	}
-	if p.Cluster != first.Cluster {
-		return nil, errors.New("the data folder belongs to another cluster")
-	}
-	if !p.Rank().After(first.Rank()) {
-		p = first
-	}
-	return p, p.Supported()
+// straggler is a peer that has an older plan.
+type straggler struct {
+	has           plan.Rank
+	since, toldAt unit.Mono
 }
 
 // Plan returns the current plan.
 func (n *Node) Plan() *plan.Plan { return n.site.Plan }
+
+// WholePlan returns the current plan with every node's paths. On an edge that keeps only an outline, it
+// returns nil until the rest has been read from disk, which then takes one long step.
+func (n *Node) WholePlan() *plan.Plan { return n.plans.Whole() }
 
 // ProposePlan asks that next follow the current plan. It has, once Plan returns it; a racing
 // proposal may win instead. Only the Arbiter's leader can be asked, except for a plan that
@@ -88,61 +75,84 @@ func (n *Node) ProposePlan(next *plan.Plan) error {
 }
 
 func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
-	now := n.clock.Mono()
-	if at, told := n.plans.toldAt[peer]; n.Plan().Rank().After(theirs) && (!told || now.Sub(at) >= tellPeriod) {
-		n.plans.toldAt[peer] = now
-		n.env.Send(peer, n.offer(n.Plan()))
+	p, now := n.Plan(), n.clock.Mono()
+	if !p.Rank().After(theirs) {
+		delete(n.spreading.behind, peer)
+		return
+	}
+	s, known := n.spreading.behind[peer]
+	if known && now.Sub(s.toldAt) < tellPeriod {
+		return
+	}
+	if !known || s.has != theirs {
+		s = straggler{has: theirs, since: now}
+	}
+	s.toldAt = now
+	n.spreading.behind[peer] = s
+
+	changes, waited := n.plans.ChangesFrom(theirs), now.Sub(s.since)
+	cheap := n.plans.Cheap() || p.Nodes[n.self].StewardMachine || !p.HasStewardMachines()
+	if waited >= edgePatience || cheap && (changes == nil || waited >= changePatience) {
+		if whole := n.plans.Offer(); whole != nil {
+			changes = []*wire.NewPlan{whole}
+		}
+	}
+	for _, m := range changes {
+		n.env.Send(peer, m)
 	}
 }
 
 // remind compares plans with the draining nodes that have this one as a peer, and returns when to
 // do so again. Nobody else pings them, and the peers of their old plan may be as far behind as they are.
 func (n *Node) remind() unit.Mono {
-	if now := n.clock.Mono(); now >= n.plans.remindAt {
-		n.plans.remindAt = unit.Never
-		for id, other := range n.Plan().Nodes {
-			if other.State == plan.Draining && slices.Contains(other.Peers, n.self) {
+	if now := n.clock.Mono(); now >= n.spreading.remindAt {
+		n.spreading.remindAt = unit.Never
+		nodes := n.Plan().Nodes
+		for id := range nodes {
+			if nodes[id].State == plan.Draining && slices.Contains(nodes[id].Peers, n.self) {
 				n.ping(unit.NodeID(id), &wire.Ping{})
-				n.plans.remindAt = now.Add(tellPeriod)
+				n.spreading.remindAt = now.Add(tellPeriod)
 			}
 		}
 	}
-	return n.plans.remindAt
+	return n.spreading.remindAt
 }
 
-// savePlan writes a plan if it is the newest so far. It is adopted once it is saved, since the
-// edge's log will refer to its links.
+// savePlan writes a plan that has been decided here, if it is the newest so far.
 func (n *Node) savePlan(p *plan.Plan) {
-	newest := n.Plan()
-	if k := len(n.plans.saving); k > 0 {
-		newest = n.plans.saving[k-1]
+	old := n.plans.Newest()
+	if m := n.plans.Originate(p); m != nil {
+		n.bidFarewell(old, m)
 	}
-	if len(p.Stewards) == 0 || !p.Rank().After(newest.Rank()) || p.Rank() == n.plans.refused {
-		return
+}
+
+func (n *Node) hearPlan(m *wire.NewPlan) {
+	old := n.plans.Newest()
+	if n.plans.Hear(m) {
+		n.bidFarewell(old, m)
 	}
-	if err := p.Follows(newest); err != nil {
-		n.plans.refused = p.Rank()
-		n.env.Note("refused a plan", "version", p.Version, "error", err)
-		return
-	}
-	n.bidFarewell(newest, p)
-	n.plans.saving = append(n.plans.saving, p)
-	n.env.Write(planLog, disk.Frame{Base: true, Trim: true, Data: append([]byte{planFormat}, n.offer(p).Encoded()...)})
 }
 
 // bidFarewell sends a plan to the nodes that it retires, from each of their peers. That must happen
 // before the plan is adopted, because nobody talks to a retired node. One that misses it stays draining.
-func (n *Node) bidFarewell(old, next *plan.Plan) {
-	for id, was := range old.Nodes {
-		if was.State != plan.Retired && next.Nodes[id].State == plan.Retired && slices.Contains(was.Peers, n.self) {
-			n.env.Send(unit.NodeID(id), n.offer(next))
+func (n *Node) bidFarewell(old *plan.Plan, m *wire.NewPlan) {
+	for i := range old.Nodes {
+		id, was := unit.NodeID(i), &old.Nodes[i]
+		if was.State == plan.Retired || !slices.Contains(was.Peers, n.self) || !m.Retires(id) {
+			continue
+		}
+		// It may have missed earlier changes too, and has no later chance.
+		if p := n.plans.Newest(); m.Change != nil && n.plans.Cheap() && !p.Outline {
+			n.env.Send(id, &wire.NewPlan{Plan: p})
+		} else {
+			n.env.Send(id, m)
 		}
 	}
 }
 
-func (n *Node) planSaved(frames int) {
-	p := n.plans.saving[frames-1]
-	n.plans.saving = n.plans.saving[frames:]
+// adoptPlan has every part follow the plan that has become current.
+func (n *Node) adoptPlan() {
+	p := n.plans.Current()
 	n.site.Plan, n.post.plan = p, p
 	n.edge.SetPlan(p)
 	n.keeper.SetPlan(p)
@@ -151,7 +161,7 @@ func (n *Node) planSaved(frames int) {
 	if self := &p.Nodes[n.self]; self.State != plan.Retired {
 		n.clock.SetPeers(self.Peers) // This pings them all, and so spreads the plan.
 	}
-	clear(n.plans.toldAt)
-	n.plans.remindAt, n.warmAt = 0, 0
+	clear(n.spreading.behind)
+	n.spreading.remindAt, n.warmAt = 0, min(n.warmAt, n.clock.Mono().Add(warmPeriod))
 	n.env.Note("adopted a plan", "version", p.Version, "by", p.Author)
 }

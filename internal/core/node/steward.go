@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"headroom/internal/core/call"
@@ -33,17 +32,19 @@ func refusal(name string) *call.Answer {
 const warmPeriod = 10 * time.Second
 
 // keepWarm pings the machines that would take over this edge's stewards, and returns when to do so again.
-// A new leader must speak to all of its edges at once, and has no time for a handshake with each.
+// A new leader must speak to all of its edges at once, and has no time for a handshake with each. The pings
+// also compare plans, so that an edge which is far behind gets the whole plan from a steward machine.
 func (n *Node) keepWarm() unit.Mono {
-	if now := n.clock.Mono(); now >= n.warmAt {
-		n.warmAt = unit.Never
-		if successors := n.edge.Successors(); n.Plan().HasStewardMachines() {
-			slices.Sort(successors)
-			for _, id := range slices.Compact(successors) {
-				n.ping(id, &wire.Ping{})
-			}
-			n.warmAt = now.Add(warmPeriod)
+	now := n.clock.Mono()
+	if now < n.warmAt {
+		return n.warmAt
+	}
+	n.warmAt = unit.Never
+	if n.Plan().HasStewardMachines() {
+		for _, id := range n.edge.Standbys() {
+			n.ping(id, &wire.Ping{})
 		}
+		n.warmAt = now.Add(warmPeriod)
 	}
 	return n.warmAt
 }

@@ -35,6 +35,9 @@ type Plan struct {
 	Author     string   `cbor:",omitempty" json:",omitempty"` // It names the token with which this version was made.
 
 	Wait time.Duration `cbor:",omitempty" json:",omitempty"` // For a Reserve or Modify that gives none.
+
+	// Outline marks what OutlineFor returns. It is encoded, so that no node accepts a plan that was made from one.
+	Outline bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Version orders plans. Each change adds one; the first is 1.

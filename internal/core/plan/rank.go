@@ -46,6 +46,11 @@ func (p *Plan) Unretired() []unit.NodeID {
 
 // Follows checks that p may replace old: it is of the same cluster, and every id in either is valid in p.
 func (p *Plan) Follows(old *Plan) error {
+	return p.followsIn(old, everyPlace(p.Nodes), everyPlace(p.Links))
+}
+
+// followsIn is Follows for a plan whose nodes and links differ from old's only at these places.
+func (p *Plan) followsIn(old *Plan, nodes, links []int) error {
 	if err := p.Supported(); err != nil {
 		return err
 	}
@@ -55,12 +60,12 @@ func (p *Plan) Follows(old *Plan) error {
 	if len(p.Nodes) < len(old.Nodes) || len(p.Links) < len(old.Links) || len(p.Stewards) < len(old.Stewards) {
 		return errors.New("the plan drops nodes, links or stewards")
 	}
-	for i := range old.Links {
-		if !p.Links[i].follows(&old.Links[i]) {
+	for _, i := range links {
+		if i < len(old.Links) && !p.Links[i].follows(&old.Links[i]) {
 			return fmt.Errorf("the plan gives link %q's number to another link or steward", old.Links[i].Name)
 		}
 	}
-	if p.MaxTTL <= 0 || p.Lease <= 0 || !p.closed() {
+	if p.MaxTTL <= 0 || p.Lease <= 0 || p.Outline || !p.closed(nodes, links) {
 		return errors.New("the plan is malformed")
 	}
 	return nil
@@ -73,15 +78,17 @@ func (l *Link) follows(old *Link) bool {
 }
 
 // closed reports whether the plan refers only to what it lists.
-func (p *Plan) closed() bool {
-	for _, n := range p.Nodes {
+func (p *Plan) closed(nodes, links []int) bool {
+	for _, i := range nodes {
+		n := &p.Nodes[i]
 		if !below(n.Backups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||
 			slices.ContainsFunc(n.Paths, func(r Path) bool { return !below(r.Links, len(p.Links)) || !below(r.Protect, len(p.Links)) }) {
 			return false
 		}
 	}
-	for _, l := range p.Links {
-		if l.Capacity < 0 || int(l.Steward) >= len(p.Stewards) || !below(l.Holders(), len(p.Nodes)) {
+	for _, i := range links {
+		l := &p.Links[i]
+		if l.Capacity < 0 || int(l.Steward) >= len(p.Stewards) || !below(l.Sharers, len(p.Nodes)) || !below(l.Former, len(p.Nodes)) {
 			return false
 		}
 	}

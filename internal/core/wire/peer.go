@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"bytes"
-
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -24,30 +22,6 @@ type Pong struct {
 	Plan    plan.Rank
 	Time    unit.Time
 	Trusted bool // The sender's own peers have confirmed Time.
-}
-
-// NewPlan brings a peer up to date. It keeps the plan's encoding, which its receiver saves and passes on as
-// it is. Encoding the plan of 10,000 edges would keep a node from its requests for a quarter of a second.
-type NewPlan struct {
-	Plan    *plan.Plan
-	encoded []byte
-}
-
-// Encoded returns Marshal(m.Plan), which must not be changed.
-func (m *NewPlan) Encoded() []byte {
-	if m.encoded == nil {
-		m.encoded = Marshal(m.Plan)
-	}
-	return m.encoded
-}
-
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (m *NewPlan) MarshalBinary() ([]byte, error) { return m.Encoded(), nil }
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (m *NewPlan) UnmarshalBinary(b []byte) error {
-	m.Plan, m.encoded = new(plan.Plan), bytes.Clone(b)
-	return Unmarshal(b, m.Plan)
 }
 
 // HungUp is not sent by a node. The transport delivers it in a node's name when the last connection with that

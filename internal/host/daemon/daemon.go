@@ -80,6 +80,7 @@ func Run(ctx context.Context, c Config) error {
 	if d.mark != nil {
 		defer d.mark.Close()
 	}
+	folder.Plan = nil // The node has the plan now, and a second copy of a large one would stay in memory.
 	if err := d.serve(folder, ports); err != nil {
 		return errors.Join(err, d.shutDown())
 	}

@@ -3,7 +3,6 @@ package peer
 import (
 	"time"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/wire"
 )
 
@@ -13,7 +12,7 @@ const farewellTime = staleAfter
 
 // noteFarewell begins that time if a plan retires the node that it is sent to.
 func (l *link) noteFarewell(m *wire.NewPlan) {
-	if p := m.Plan; p != nil && int(l.peer) < len(p.Nodes) && p.Nodes[l.peer].State == plan.Retired {
+	if m.Retires(l.peer) {
 		l.farewellEnds.Store(new(time.Now().Add(farewellTime)))
 	}
 }

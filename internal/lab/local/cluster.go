@@ -150,6 +150,8 @@ func (c *Cluster) reported(p *process, r tether.Report) {
 	c.mu.Unlock()
 	if r.Plan != nil {
 		p.tell(func(o *tether.Order) { o.WantPlan = false })
+	}
+	if r.Plan != nil && !r.Plan.Outline {
 		go c.follow(r.Plan)
 	}
 	if newer && r.Plan == nil && p.firstMention(r.Version) {

@@ -137,7 +137,10 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 // Forfeit implements AdminService. It frees nothing unless every steward that may hold something for
 // the edge has a leader that does not hear from it.
 func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.ForfeitResponse, error) {
-	p := s.node.Plan()
+	p, err := s.wholePlan(ctx)
+	if err != nil {
+		return nil, err
+	}
 	id, err := findNode(p, r.Edge)
 	if err != nil {
 		return nil, err

@@ -39,6 +39,7 @@ type Node interface {
 // Core is the part of node.Node that operators read and change.
 type Core interface {
 	Plan() *plan.Plan
+	WholePlan() *plan.Plan
 	Edge() view.Edge
 	Uses(cursor int) view.Uses
 	Hosted() []unit.StewardID

@@ -165,7 +165,11 @@ func (s *Service) commit(ctx context.Context, next *plan.Plan, author string) er
 	if !await(ctx, func() bool { return s.node.Plan().Version >= next.Version }) {
 		return status.Error(codes.Unavailable, "the change is not committed yet, but may still be")
 	}
-	if now := s.node.Plan(); !bytes.Equal(wire.Marshal(now), wire.Marshal(next)) {
+	now, err := s.wholePlan(ctx)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(wire.Marshal(now), wire.Marshal(next)) {
 		return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d, by token %q", now.Version, now.Author)
 	}
 	if next.Version > current.Version {

@@ -142,7 +142,12 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		if !await(ctx, func() bool { return !q.Rank.After(s.node.Plan().Rank()) }) {
 			return reply{}, status.Errorf(codes.Unavailable, "edge %q has not saved version %d of the plan yet", nodeName(s.node.Plan(), s.node.Self()), q.Rank.Version)
 		}
-		return reply{Plan: s.node.Plan()}, nil
+		p, err := s.wholePlan(ctx)
+		return reply{Plan: p}, err
+	case topicPropose: // It is vetted against the whole plan.
+		if _, err := s.wholePlan(ctx); err != nil {
+			return reply{}, err
+		}
 	}
 	author, err := s.author(q)
 	if err != nil {

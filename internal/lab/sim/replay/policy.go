@@ -28,7 +28,9 @@ func policyName(name string) string {
 func opener(name string, p *plan.Plan, w *workload.Workload, commit time.Duration) (func(world.Boot) (world.Process, error), error) {
 	if policyName(name) == Shipped {
 		return func(b world.Boot) (world.Process, error) {
-			return node.Open(b.Config(p), b.Env, b.Logs, b.Now)
+			config := b.Config(p)
+			config.SharedPlan = true
+			return node.Open(config, b.Env, b.Logs, b.Now)
 		}, nil
 	}
 	if len(w.Terms) > 0 {
