@@ -126,7 +126,7 @@ func (r *run) deal(l *link, asker *share, asked uint64) {
 			s.batched++
 			b.sends = append(b.sends, func() { s.batched--; send(r.now.Sub(ordered)) })
 			if o.Grant > 0 {
-				r.commit(b, r.now.Add(o.Wait))
+				r.commit(b, r.now)
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package policy
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"headroom/internal/core/unit"
 )
@@ -219,7 +218,7 @@ func (a *Allocator) starved(s *edgeState, advice Advice) bool {
 func (a *Allocator) tell(s *edgeState, grant unit.Kbps, send Urgency) {
 	if !s.ordered {
 		s.ordered, s.order = true, len(a.orders)
-		a.orders, a.ordered = append(a.orders, Order{Node: s.node, Wait: a.patience(s)}), append(a.ordered, s)
+		a.orders, a.ordered = append(a.orders, Order{Node: s.node}), append(a.ordered, s)
 	}
 	s.quota += grant
 	a.link.pool -= grant
@@ -227,35 +226,6 @@ func (a *Allocator) tell(s *edgeState, grant unit.Kbps, send Urgency) {
 	o := &a.orders[s.order]
 	o.Grant, o.Send, o.Advice = o.Grant+grant, max(o.Send, send), s.told
 	o.Advice.Trim = s.recalled // this line may overtake the recall, or replace it
-}
-
-const (
-	// longestWait is the most that a grant waits for others to share its commit.
-	longestWait = 20 * time.Millisecond
-	// No reject is false on a link past the promised fill, so a grant waits longer there. It still
-	// leaves before the edge would repeat its ask.
-	longestWaitPastPromise = 50 * time.Millisecond
-	// An edge that has asked waits only with this many large requests in hand, and with more if all
-	// requests come in clumps. Its curve values only what comes within one refill.
-	waitInHand, waitInHandClumped = 2, 14
-)
-
-// patience is how long a grant may wait before the false rejects that it risks outweigh the
-// messages of a commit of its own.
-func (a *Allocator) patience(s *edgeState) time.Duration {
-	d := &s.demand
-	if s.lacks() > 0 || s.told.TooLarge == 0 {
-		return 0
-	}
-	if a.link.freeShare() < settled {
-		return min(duration(0.5/d.requests), longestWaitPastPromise) // The next request is unlikely to come first.
-	}
-	slack := s.slack() - s.need - kbps(2*d.requests*d.mean*longestWait.Seconds()) // what the wait may leave
-	inHand := waitInHand + (waitInHandClumped-waitInHand)*a.clumps.afterRequest.shares[2]
-	if s.answer && !a.link.full && float64(slack) < inHand*d.large {
-		return 0
-	}
-	return time.Duration(min(a.link.cost/s.curve.risk(slack, s.limit), longestWait.Seconds()) * float64(time.Second))
 }
 
 func (a *Allocator) edge(node unit.NodeID) *edgeState {

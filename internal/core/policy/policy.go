@@ -148,8 +148,7 @@ type Books struct {
 // Order is a line that an Allocator wants sent to one edge, once its Grant is committed.
 type Order struct {
 	Node   unit.NodeID
-	Grant  unit.Kbps     // more quota; may be zero
-	Wait   time.Duration // how long the grant may wait for others to share its commit
+	Grant  unit.Kbps // more quota; may be zero
 	Advice Advice
 	Send   Urgency // Urgent is a recall: the edge answers it with the link's line
 }

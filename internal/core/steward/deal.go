@@ -173,7 +173,7 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 		holder := t.holders[o.Node]
 		if s := holder.session; o.Grant > 0 {
 			total := l.ahead.Account(s.node).Total(link.ID).Granted + min(o.Grant, link.Pool())
-			l.grant(s, link.ID, total, o.Wait)
+			l.grant(s, link.ID, total)
 		}
 		holder.advice = o.Advice
 		l.mention(holder, o.Send == policy.Urgent)

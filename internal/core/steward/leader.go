@@ -12,17 +12,12 @@ import (
 )
 
 const (
-	maxInFlight   = 4       // Past so many entries, operations wait, and so share one.
+	maxInFlight   = 2       // Past so many entries, operations wait, and so share one. See journal/refills.md.
 	maxBacklog    = 1 << 16 // Past so many operations or held messages, edges are ignored.
 	maxEntryOps   = 1 << 12
 	proposeRetry  = 20 * time.Millisecond
 	patrolPeriod  = 250 * time.Millisecond
 	stopwatchSave = 500 * time.Millisecond
-
-	// An entry costs a sync on three machines and four packets, however little it holds. So past a
-	// burst, as when demand leaps, entries leave entryGap apart, and operations share them.
-	entryGap   = 5 * time.Millisecond
-	entryBurst = 200
 
 	// An operation that is not pressing waits for others to share its entry. Nobody waits for a return to be
 	// committed. An edge does wait for a renewal, and repeats itself after 100 ms.
@@ -40,14 +35,13 @@ type leader struct {
 	term  unit.Term
 	plan  *plan.Plan // The leader last adopted this plan.
 
-	ahead      *ledger.Ledger
-	zero       time.Duration // The stopwatch read zero when clock.Least gave this.
-	ops        []ledger.Op   // These are applied to ahead, but not proposed yet.
-	opsDue     unit.Mono     // They should be proposed by then.
-	pacedUntil unit.Mono     // The entries so far would all have left by then, had they been paced.
-	inFlight   [][]ledger.Op
-	done       uint64 // So many operations are committed, counted as ahead.Applied is.
-	held       []heldMessage
+	ahead    *ledger.Ledger
+	zero     time.Duration // The stopwatch read zero when clock.Least gave this.
+	ops      []ledger.Op   // These are applied to ahead, but not proposed yet.
+	opsDue   unit.Mono     // They should be proposed by then.
+	inFlight [][]ledger.Op
+	done     uint64 // So many operations are committed, counted as ahead.Applied is.
+	held     []heldMessage
 
 	sessions map[unit.NodeID]*session
 	roster   []*session // The roster has the sessions in a fixed order.
@@ -97,9 +91,9 @@ func (l *leader) doWithin(op ledger.Op, wait time.Duration) bool {
 	return true
 }
 
-// grant raises an edge's total on a link. The edge hears of it once it is committed, which may be put off for so long.
-func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps, wait time.Duration) {
-	l.doWithin(ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link, Total: total}}, wait)
+// grant raises an edge's total on a link. The edge hears of it once it is committed.
+func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps) {
+	l.do(ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link, Total: total}})
 }
 
 // free is do for an operation that may change the fences, whose links are then dealt afresh.
@@ -155,8 +149,8 @@ func (l *leader) flush() unit.Mono {
 	}
 	wake := min(l.deal(now), l.answer(now), l.patrolAt)
 	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight {
-		if at := max(l.opsDue, l.pacedUntil.Add(-(entryBurst-1)*entryGap)); now < at {
-			return min(wake, at)
+		if now < l.opsDue {
+			return min(wake, l.opsDue)
 		}
 		n := min(len(l.ops), maxEntryOps)
 		if !l.group.Propose(ledger.Encode(l.ops[:n])) {
@@ -164,7 +158,6 @@ func (l *leader) flush() unit.Mono {
 		}
 		l.noteDeferral(min(now, l.opsDue))
 		l.inFlight, l.ops = append(l.inFlight, l.ops[:n:n]), l.ops[n:]
-		l.pacedUntil = max(l.pacedUntil, now).Add(entryGap)
 	}
 	return wake
 }
