@@ -36,10 +36,10 @@ func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 }
 
 type listed struct {
-	ID, Path  string
-	Links     []string
-	Kbps      unit.Kbps
-	ExpiresAt time.Time
+	ID, Path, Class string
+	Links           []string
+	Kbps            unit.Kbps
+	ExpiresAt       time.Time
 }
 
 type cluster struct {
@@ -163,7 +163,7 @@ func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
 	var got, want []string
 	for r, more := (call.Request{Op: call.List, Limit: call.MaxPageSize}), true; more; more = r.Cursor != 0 {
 		a := c.ask(id, r)
-		if a.Outcome != call.OK || a.Page.Incomplete != unconfirmed {
+		if a.Outcome != call.OK || a.Page.Incomplete != (unconfirmed && !c.node(id).Edge().EndingFences) {
 			c.t.Fatalf("e%d answers a listing with %+v", id, a)
 		}
 		for _, live := range a.Page.Reservations {
@@ -173,7 +173,7 @@ func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
 	}
 	for _, l := range c.listed[c.folders[id].Name()] {
 		want = append(want, fmt.Sprintf("%+v", call.Reservation{
-			ID: l.ID, Path: l.Path, Links: l.Links, Rate: l.Kbps, Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed,
+			ID: l.ID, Path: l.Path, Class: l.Class, Links: l.Links, Rate: l.Kbps, Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed,
 		}))
 	}
 	slices.Sort(got)
