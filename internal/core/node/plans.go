@@ -55,6 +55,9 @@ func (n *Node) ProposePlan(next *plan.Plan) error {
 	if err := next.Follows(current); err != nil {
 		return err
 	}
+	if err := n.host.TakeOrder(next); err != nil {
+		return err
+	}
 	if next.Rank().Arbiter > current.Rank().Arbiter {
 		n.savePlan(next)
 		return nil

@@ -93,8 +93,9 @@ type Host struct {
 	Config
 	plan    *plan.Plan
 	fitness Fitness
-	slots   []*slot  // They are sorted by steward.
-	groups  []*Group // These are the replicas that hold data, sorted by steward.
+	slots   []*slot     // They are sorted by steward.
+	groups  []*Group    // These are the replicas that hold data, sorted by steward.
+	ordered []unit.Time // This process was given the order for the one-member stewards with these FoundedAt.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.

@@ -96,7 +96,7 @@ func (s *slot) obey(st *plan.Steward) {
 		d := s.dormant
 		s.dormant = nil
 		s.start(d, !d.recovery.Contradicted && s.host.Proven != nil && s.host.Proven(s.steward))
-	case s.unfounded(st) && s.host.Past.Born < st.FoundedAt:
+	case s.unfounded(st) && s.host.mayFound(st):
 		s.found(st)
 	}
 }

@@ -126,6 +126,9 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	var err error
 	if refounds(own, next, plan.Arbiter) {
 		to.from = s.newest(s.survey(ctx, plan.Arbiter))
+		if founders := next.Stewards[plan.Arbiter].Founders; len(founders) == 1 {
+			to.from = founders[0] // It founds the steward only if it has taken the order itself.
+		}
 	} else if to, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}

@@ -110,20 +110,25 @@ func TestASlowClockDoesNotLetANewDiskFoundAStewardAgain(t *testing.T) {
 	script(t, func(s *stage) {
 		id := s.Plan().Links[north].Steward
 		founder := s.Machines[s.bystander()]
-		next, err := placement.Refound(s.Plan(), id, s.Others(founder.ID), s.Time().Add(50*time.Millisecond))
+		second := s.Machines[s.bystander(founder.ID)]
+		next, err := placement.Refound(s.Plan(), id, s.Others(founder.ID, second.ID), s.Time().Add(50*time.Millisecond))
 		if err != nil {
 			s.fatalf("%v", err)
 		}
 		arbiter := s.leaderOf(core)
 		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
-		s.within(100*time.Millisecond, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
+		s.within(100*time.Millisecond, "it founds the steward", func() bool {
+			v, hosted := s.Node(founder.ID).Steward(id, false)
+			return hosted && v.Generation > 0
+		})
 
+		second.PowerOff() // Nobody is left to invite it.
 		founder.Clock.Skew = -150 * time.Millisecond
 		s.wipe(founder.ID)
 		s.Start(founder.ID)
 		s.within(time.Second, "it has the plan again", func() bool { return s.Node(founder.ID).Plan().Rank() == next.Rank() })
 		s.Run(time.Second)
-		if v, hosted := s.Node(founder.ID).Steward(id, false); hosted && v.Leading {
+		if v, hosted := s.Node(founder.ID).Steward(id, false); hosted {
 			s.fatalf("it founded the steward a second time: %+v", v)
 		}
 	})
