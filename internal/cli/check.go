@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/workload"
@@ -20,10 +21,12 @@ import (
 func newCheckCommand() *cobra.Command {
 	var largestText string
 	var asJSON bool
+	var memoryMiB uint32
 	cmd := &cobra.Command{
 		Use:   "check FILE",
 		Short: "Validate a topology or a workload folder, and list its thin links",
-		Long: `Validate a topology file, or a whole workload folder. It exits with 1 if that is bad.
+		Long: `Validate a topology file, or a whole workload folder. It exits with 1 if that is bad, or if a node
+would need more than --memory. It also says when a network should have steward machines, and how many.
 
 Headroom promises to reject a request only if a link on its path is at least 95% reserved.
 On a thin link the last 5% is too small for every sharing edge to keep two of the largest
@@ -39,7 +42,7 @@ may be rejected with a time at which to try again. A thin link is never overbook
 					return usagef("--largest: %w", err)
 				}
 			}
-			result, err := checkInput(args[0], largest)
+			result, err := checkInput(args[0], largest, int64(memoryMiB)<<20)
 			if asJSON {
 				return errors.Join(err, printJSON(cmd.OutOrStdout(), result))
 			}
@@ -51,6 +54,7 @@ may be rejected with a time at which to try again. A thin link is never overbook
 	}
 	cmd.Flags().StringVar(&largestText, "largest", "",
 		"the largest request that clients make (default "+topology.FormatCapacity(topology.DefaultLargestRequest)+", or the trace's largest)")
+	cmd.Flags().Uint32Var(&memoryMiB, "memory", 4096, "the `MiB` of memory that each node has")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON, also for a bad file")
 	return cmd
 }
@@ -71,9 +75,15 @@ type checkSummary struct {
 	Regions  int            `json:"regions"`
 	Links    int            `json:"links"`
 	Paths    int            `json:"paths"`
+	Stewards int            `json:"steward_machines"`
+	Advised  int            `json:"steward_machines_advised"`
+	Neediest string         `json:"neediest_node"`
+	Memory   int64          `json:"neediest_node_mib"` // before it holds any reservation
 	Workload *checkWorkload `json:"workload,omitempty"`
 	Largest  unit.Kbps      `json:"largest_request_kbps"`
 	Thin     []checkThin    `json:"thin_links"` // The thinnest comes first.
+
+	spread string
 }
 
 type checkWorkload struct {
@@ -90,12 +100,19 @@ type checkThin struct {
 	Fill     float64   `json:"promise_holds_up_to"`
 }
 
-func checkInput(path string, largest unit.Kbps) (checkResult, error) {
+func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, error) {
 	t, w, err := loadForCheck(path)
 	if err != nil {
 		return checkResult{Problems: checkProblems(path, err)}, err
 	}
+	neediest, needs := placement.Neediest(t)
+	if err := placement.CheckMemory(neediest, needs, memory); err != nil {
+		err = fmt.Errorf("%w. If it has more, say so with --memory", err)
+		return checkResult{Problems: checkProblems(path, err)}, err
+	}
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
+	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges))
+	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)
 	for _, e := range t.Edges {
 		s.Paths += len(e.Paths)
 	}
@@ -147,9 +164,7 @@ func (s *checkSummary) print(out io.Writer, path string) error {
 	if w := s.Workload; w != nil {
 		fmt.Fprintf(out, "Standing rows: %d, timed rows: %d over %.1f s, events: %d.\n", w.Standing, w.Timed, w.Seconds, w.Events)
 	}
-	if s.Regions == 2 {
-		fmt.Fprintln(out, "With two regions, the blackout of one can stop a steward. With three or more it cannot.")
-	}
+	s.printStewards(out)
 	largest := topology.FormatCapacity(s.Largest)
 	if len(s.Thin) == 0 {
 		_, err := fmt.Fprintf(out, "No link is thin for requests of up to %s.\n", largest)

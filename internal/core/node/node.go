@@ -66,6 +66,8 @@ type Node struct {
 	copied bool      // The folder is a copy, and its replicas are still on disk.
 
 	spreading spreading
+	memory    int64
+	budget    stewardBudget
 	announced bool
 	warmAt    unit.Mono
 }
@@ -90,7 +92,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	trail := recovery.NewTrail(post, c.Boot.Marks, logs)
 	trail.Believe(planlog.ID, true)
 	e = trail
-	n := &Node{self: c.Self, env: e, post: post, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans}
+	n := &Node{self: c.Self, env: e, post: post, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans, memory: c.Memory}
 	n.spreading.behind = map[unit.NodeID]straggler{}
 	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })
 	hosts := func() bool { return n.host == nil && hosted || n.host != nil && len(n.host.Groups()) > 0 }
@@ -228,6 +230,7 @@ func (n *Node) Flush() unit.Mono {
 	}
 	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keepWarm(), n.keeper.Flush(n.clock.Mono()))
 	n.updateDuty()
+	n.budgetStewards()
 	raftWake := n.host.Flush()
 	leading := false
 	for _, g := range n.host.Groups() {
@@ -267,7 +270,7 @@ func (n *Node) ping(to unit.NodeID, p *wire.Ping) {
 // Edge describes this node's edge.
 func (n *Node) Edge() view.Edge {
 	v := n.edge.View()
-	v.BootMark, v.FormerCopies = n.marked, n.keeper.Former()
+	v.BootMark, v.FormerCopies, v.Memory = n.marked, n.keeper.Former(), n.memory
 	return v
 }
 

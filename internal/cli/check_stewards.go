@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+)
+
+// ordinaryMiB is the memory that the manual gives every node.
+const ordinaryMiB = 64
+
+func (s *checkSummary) printStewards(out io.Writer) {
+	switch {
+	case s.Stewards == 0 && s.Advised > 0:
+		fmt.Fprintf(out, "Past %d edges, an edge that leads a steward answers too slowly. List %d machines of two cores under 'stewards'.\n", topology.MostEdgesHosting, s.Advised)
+	case s.Stewards < s.Advised:
+		fmt.Fprintf(out, "Steward machines: %d. At 250 reserves a second on each edge, this network needs %d of two cores.\n", s.Stewards, s.Advised)
+	case s.Stewards > 0:
+		fmt.Fprintf(out, "Steward machines: %d.\n", s.Stewards)
+	}
+	fmt.Fprint(out, s.spread)
+	if s.Memory > ordinaryMiB {
+		fmt.Fprintf(out, "%s needs about %d MiB before it holds any reservation, which is the most of any node.\n", s.Neediest, s.Memory)
+	}
+}
+
+// spreadAdvice returns a line about the one fault that can stop a steward, or nothing.
+func spreadAdvice(t *topology.Topology) string {
+	if len(t.Stewards) == 0 {
+		if len(t.Regions()) == 2 {
+			return "With two regions, the blackout of one can stop a steward. With three or more it cannot.\n"
+		}
+		return ""
+	}
+	if len(t.Stewards) < 3 {
+		return "With fewer than three steward machines, the loss of one stops every refill.\n"
+	}
+	members, inRegion := min(plan.Members, len(t.Stewards)), map[string]int{}
+	regions := t.Regions()
+	seats := 0 // So many members fit, with no more in any region than can be lost.
+	for _, machine := range t.Stewards {
+		inRegion[machine.Region]++
+		if inRegion[machine.Region] <= (members-1)/2 {
+			seats++
+		}
+	}
+	if seats < members && len(regions) > 1 {
+		return "The blackout of one region can stop a steward. Spread the steward machines evenly over three regions or more.\n"
+	}
+	return ""
+}
