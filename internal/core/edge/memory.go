@@ -30,15 +30,22 @@ const (
 
 // budget is how much memory the edge's reservations and ended ids may count as.
 type budget struct {
-	bytes   int
-	minute  time.Duration
-	unknown int // It counts those releases in that minute.
+	bytes    int
+	stewards int // The replicas on this node may need so many bytes.
+	minute   time.Duration
+	unknown  int // It counts those releases in that minute.
 }
 
 func (e *Edge) setBudget() {
 	limit := int(cmp.Or(e.memory, 1<<50))
-	e.budget.bytes = min(max(limit/8*budgetEighths-programMemory, limit/4), largestBudget)
+	e.budget.bytes = min(max(limit/8*budgetEighths-programMemory-e.budget.stewards, min(limit/4, programMemory)), largestBudget)
 	e.history.room = min(limit/64, call.KeptEventBytes)
+}
+
+// SetStewardMemory leaves so many bytes to the stewards on this node.
+func (e *Edge) SetStewardMemory(bytes int) {
+	e.budget.stewards = bytes
+	e.setBudget()
 }
 
 func (e *Edge) tableMemory() int {

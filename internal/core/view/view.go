@@ -40,6 +40,7 @@ type Edge struct {
 	Rejects      Rejects
 	Admitted     unit.Kbps // It is the sum of all rates that this process has admitted.
 	Moved        unit.Kbps // It is the sum of all quota that this process has received and returned.
+	Memory       int64     // The process may use this many bytes. Zero means no limit.
 	Refills      Refills
 	Accounts     []Account
 	Backups      []Backup

@@ -204,6 +204,9 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
 	if err := s.vetFeatures(ctx, current, next); err != nil {
 		return err
 	}
+	if err := s.vetMemory(ctx, current, next); err != nil {
+		return err
+	}
 	for i := range current.Stewards {
 		if id := unit.StewardID(i); refounds(current, next, id) {
 			if leader, ok := leaderAmong(s.survey(ctx, id)); ok {
