@@ -103,7 +103,9 @@ func show(out io.Writer, floor, sim *run, runs []*run) error {
 	row("False rejects a million; after a retry", "", func(r *run) string {
 		return fmt.Sprintf("%.1f; %.1f", r.FalseRejects.Whole.All.PerMillion(), r.FalseRejects.AfterRetry.All.PerMillion())
 	})
-	row("  over the simulator's", "1.2", func(r *run) string { return list(r.FalseRejects.Whole.All.Share() / sim.FalseRejects.Whole.All.Share()) })
+	row("  over the simulator's", "1.2", func(r *run) string {
+		return list(r.FalseRejects.Whole.All.Share() / sim.FalseRejects.Whole.All.Share())
+	})
 	row("Calls that failed at healthy edges", "0", func(r *run) string { return fmt.Sprint(r.Answers.Failed) })
 	row("An edge's connections: median, most", "20", func(r *run) string { return list(r.Counters.Median.Peers, r.Counters.Busiest.Peers) })
 	row("An edge's MiB: median, most", "64", func(r *run) string { return list(r.Counters.Median.MemoryMiB, r.Counters.Busiest.MemoryMiB) })
