@@ -20,7 +20,10 @@ func (t *trial) startClients() {
 	t.share = pick[unit.Kbps](r, 1, 1, 3, 3, 8)
 	t.every(2*time.Second, &t.quiet, t.moveLoad)
 	t.every(t.millis(8, 15, 25, 50), &t.quiet, func() {
-		m := t.target()
+		m := t.Machines[pick(r, t.hot, t.hot, t.anyEdge())]
+		if t.chance(0.3) {
+			m = t.target()
+		}
 		for range pick(r, 1, 1, 1, 1, 1, 4) {
 			t.send(m, t.drawRequest(m))
 		}
@@ -39,11 +42,11 @@ func (t *trial) startClients() {
 // and the assumptions allow most of those only if it holds no replica.
 func (t *trial) moveLoad() {
 	if !t.oneEdge() || t.calm {
-		t.hot = t.anyMachine().ID
+		t.hot = t.anyEdge()
 		return
 	}
 	for tries := 0; tries < len(t.Machines) && t.isMember(t.hot); tries++ {
-		t.hot = t.anyMachine().ID
+		t.hot = t.anyEdge()
 	}
 }
 

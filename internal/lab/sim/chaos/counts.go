@@ -44,6 +44,7 @@ func (t *trial) tally() {
 		"reclaims":                    seen.Reclaims,
 		"fences":                      seen.Fences,
 		"drains":                      seen.Drains,
+		"seeds with steward machines": count(t.Plan().HasStewardMachines()),
 		"plans adopted":               uint64(t.Plan().Version - 1),
 		"messages lost":               t.Net.Lost,
 		"messages repeated":           t.Net.Repeated,
@@ -70,3 +71,10 @@ func (t *trial) tally() {
 
 // Names lists what is counted, in order.
 func (c Counts) Names() []string { return slices.Sorted(maps.Keys(c)) }
+
+func count(happened bool) uint64 {
+	if happened {
+		return 1
+	}
+	return 0
+}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/disk"
@@ -10,6 +11,10 @@ import (
 )
 
 func (t *trial) anyMachine() *world.Machine { return pick(t.rand, t.Machines...) }
+
+func (t *trial) anyEdge() unit.NodeID {
+	return pick(t.rand, slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return t.Plan().Nodes[id].StewardMachine })...)
+}
 
 // target is the edge that is busiest now, as often as not.
 func (t *trial) target() *world.Machine {

@@ -81,6 +81,7 @@ func (t *trial) adorn(edge unit.NodeID, r *request) {
 	if t.uses(events) && r.Op == call.Reserve {
 		r.Owner = t.drawOwner()
 	}
+	r.Wait = t.Plan().Wait // The API gives this to a request that states none.
 	if t.uses(waits) && t.chance(0.5) {
 		r.Wait = t.between(time.Millisecond, 2*time.Second)
 	}

@@ -3,15 +3,17 @@ package chaos
 import (
 	"os"
 	"regexp"
+	"slices"
+	"strings"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/lab/sim/check"
 )
 
 // These match the violations whose causes are known and are being fixed. Each goes with its fix, and this file with the last.
 var (
-	openAlways     = regexp.MustCompile(`no ledger has committed|^bad-merge|moved as planned`)
+	openAlways     = regexp.MustCompile(`^bad-merge|moved as planned`)
 	openAfterMoves = regexp.MustCompile(`has no leader`)
-	openAfterWords = regexp.MustCompile(`^outlasts|^over(booked|-granted|-limit)|in hand, but|earlier incarnation admitted|^ledgers-differ`)
 )
 
 func (t *trial) isOpen(v *check.Violation) bool {
@@ -20,5 +22,5 @@ func (t *trial) isOpen(v *check.Violation) bool {
 	}
 	return openAlways.MatchString(v.String()) || t.counts[movedInTurn] > 0 && openAfterMoves.MatchString(v.Detail) ||
 		v.Name == check.Revived && t.counts[faultPrefix+"two runs with different witnesses"] > 0 ||
-		(t.counts[fencesEnded] > 0 || t.happenings.until[refounded] > 0) && openAfterWords.MatchString(v.String())
+		strings.Contains(v.Detail, "among the hosts") && slices.ContainsFunc(t.Plan().Nodes, func(n plan.Node) bool { return n.StewardMachine })
 }

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
+	"headroom/internal/serve/operator"
 )
 
 // changePlan applies an edited topology. Sometimes a second operator races the first.
@@ -121,7 +122,11 @@ func (t *trial) endFenceOf(id unit.NodeID, keep bool) bool {
 	if !t.ShowsFence(id) {
 		return false
 	}
-	t.EndFences(id, keep, func(err error) {
+	choice := operator.FenceChoice{KeepRestored: keep, Every: t.chance(0.3)}
+	if fences := t.Status(id).Fences; len(fences) > 0 && t.chance(0.2) {
+		choice.Named = []string{pick(t.rand, fences...).Name}
+	}
+	t.EndChosenFences(id, choice, func(err error) {
 		if err == nil {
 			t.counts[fencesEnded]++
 			t.sawIf(keep, restoredKept)

@@ -72,7 +72,11 @@ func (t *trial) returnLate() bool {
 	}
 	m.SetTrap(&world.Trap{
 		When: func(sent wire.Message) (returns bool) {
-			if report, ok := sent.(*wire.Report); ok {
+			for _, part := range wire.Parts(sent) {
+				report, ok := part.(*wire.Report)
+				if !ok {
+					continue
+				}
 				for _, l := range report.Lines {
 					before, seen := returned[l.Link]
 					returns, returned[l.Link] = returns || seen && l.Returned > before, l.Returned

@@ -16,7 +16,7 @@ const maxMachines = 14
 // drawTopology makes a small network whose few links are soon full.
 func (t *trial) drawTopology() *topology.Topology {
 	r := t.rand
-	net := &topology.Topology{MaxTTL: t.drawTerm(), Lease: t.drawTerm(), Classes: t.drawClasses()}
+	net := &topology.Topology{MaxTTL: t.drawTerm(), Lease: t.drawTerm(), Wait: t.millis(0, 0, 0, 20, 200), Classes: t.drawClasses()}
 	for range pick(r, 1, 2, 2, 3, 4) {
 		t.addLink(net)
 	}
@@ -30,6 +30,13 @@ func (t *trial) drawTopology() *topology.Topology {
 	}
 	for range edges {
 		t.addEdge(net, fmt.Sprint("r", r.IntN(regions)))
+	}
+	if t.focus != vigil && t.chance(0.35) {
+		for range pick(r, 1, 2, 3, 3, 3, 5, 5, 6) {
+			t.addStewardMachine(net, fmt.Sprint("r", r.IntN(regions)))
+		}
+		edges := min(len(net.Edges), pick(r, 2, 3, 4, 6)) // They need not outnumber the members now.
+		net.Edges = net.Edges[:edges]
 	}
 	if regions > 1 && (t.chance(0.5) || t.oneEdge()) {
 		t.addRegionalLink(net, net.Edges[0].Region)
@@ -68,13 +75,33 @@ func (t *trial) addLink(net *topology.Topology) unit.LinkID {
 	return unit.LinkID(len(net.Links) - 1)
 }
 
-func (t *trial) addEdge(net *topology.Topology, region string) {
+func (t *trial) drawTrust() plan.Trust {
 	usual := plan.TrustUnset
 	if t.chance(t.trusting) {
 		usual = plan.TrustAlways
 	}
-	trust := pick(t.rand, usual, usual, usual, plan.TrustAlways, plan.TrustNever)
-	e := topology.Edge{ID: t.name("edge"), Region: region, TrustDisk: trust}
+	return pick(t.rand, usual, usual, usual, plan.TrustAlways, plan.TrustNever)
+}
+
+func (t *trial) addStewardMachine(net *topology.Topology, region string) {
+	net.Stewards = append(net.Stewards, topology.Edge{ID: t.name("steward"), Region: region, TrustDisk: t.drawTrust()})
+}
+
+// changeStewardMachines adds one or takes one away. The first takes every steward from the edges, and the last gives them back.
+func (t *trial) changeStewardMachines(net *topology.Topology) {
+	switch {
+	case len(net.Stewards) > 0 && t.chance(0.5):
+		gone := t.rand.IntN(len(net.Stewards))
+		net.Stewards = slices.Delete(net.Stewards, gone, gone+1)
+	case len(t.Machines) < maxMachines:
+		for range pick(t.rand, 1, 1, 3) {
+			t.addStewardMachine(net, pick(t.rand, net.Edges...).Region)
+		}
+	}
+}
+
+func (t *trial) addEdge(net *topology.Topology, region string) {
+	e := topology.Edge{ID: t.name("edge"), Region: region, TrustDisk: t.drawTrust()}
 	for range 1 + t.rand.IntN(2) {
 		t.setPath(net, &e)
 	}
@@ -123,7 +150,7 @@ func without(route []unit.LinkID, gone unit.LinkID) []unit.LinkID {
 func (t *trial) edit(net *topology.Topology) {
 	r := t.rand
 	link, edge := r.IntN(len(net.Links)), r.IntN(len(net.Edges))
-	switch e := &net.Edges[edge]; r.IntN(13) {
+	switch e := &net.Edges[edge]; r.IntN(14) {
 	case 0, 1, 2:
 		net.Links[link].Capacity = t.drawCapacity()
 	case 3:
@@ -149,6 +176,8 @@ func (t *trial) edit(net *topology.Topology) {
 		t.bringBack(net)
 	case 12:
 		t.changeLimits(net)
+	case 13:
+		t.changeStewardMachines(net)
 	case 11:
 		if l := &net.Links[link]; l.Was == "" {
 			l.ID, l.Was = t.name("link"), l.ID
@@ -178,7 +207,7 @@ func (t *trial) bringBack(net *topology.Topology) {
 		net.Links[t.addLink(net)].ID = l.Name
 		t.setPath(net, &net.Edges[0])
 	}
-	if len(t.Machines) < maxMachines && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
+	if len(t.Machines) < maxMachines && !n.StewardMachine && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
 		t.addEdge(net, n.Region)
 		added := &net.Edges[len(net.Edges)-1]
 		added.ID, added.TrustDisk = n.Name, n.TrustDisk // The faults go by the newest plan's word on a disk.

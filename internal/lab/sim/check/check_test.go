@@ -144,7 +144,9 @@ func (h *history) readmitAtClone(originalGoesOn bool) {
 	h.checker.Crashed(original)
 }
 
-func (h *history) keep(kept ...call.Reservation) { h.checker.Attested(h.Machines[0], 0, kept) }
+func (h *history) keep(kept ...call.Reservation) {
+	h.checker.Attested(h.Machines[0], check.Word{Every: true, Kept: kept})
+}
 
 // join admits a member of a group on edge 0.
 func (h *history) join(id string, rate unit.Kbps) {

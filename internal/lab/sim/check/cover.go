@@ -45,7 +45,6 @@ type hand struct {
 // books is one resource as the latest committed ledger has it.
 type books struct {
 	id      unit.LinkID
-	pool    unit.Kbps
 	charges []view.Holder
 	fresh   bool // the ledger has moved in the step being checked
 }
@@ -53,11 +52,18 @@ type books struct {
 // unknown is the amount of a charge that covers anything.
 const unknown = unit.Kbps(1) << 50
 
+func amountOf(h *view.Holder) unit.Kbps {
+	if h.Unowned {
+		return unknown
+	}
+	return h.Quota
+}
+
 // held is the sum of an edge's charges that outlast a time.
 func (b *books) held(node unit.NodeID, after unit.Time) (sum unit.Kbps) {
 	for i := range b.charges {
 		if h := &b.charges[i]; h.Node == node && h.Horizon.Add(deadlineError) > after {
-			sum += h.Quota
+			sum += amountOf(h)
 		}
 	}
 	return sum
@@ -67,28 +73,19 @@ func (b *books) held(node unit.NodeID, after unit.Time) (sum unit.Kbps) {
 func (c *Checker) book(v *view.Steward) {
 	for i := range v.Links {
 		l := c.links[v.Links[i].Link]
-		l.books, l.changed = append(l.books[:0], booksOf(v, &v.Links[i], &v.Links[i])), true
+		l.books, l.changed = append(l.books[:0], booksOf(&v.Links[i])), true
 	}
 	for i := range v.Limits {
 		c.committed[v.Limits[i].Link] = true
 		if limit := c.plan.Limit(v.Limits[i].Link); limit != nil {
 			l := c.links[limit.Link]
-			l.books = append(l.books, booksOf(v, &v.Limits[i], &v.Links[slices.IndexFunc(v.Links, func(k view.Link) bool { return k.Link == l.id })]))
+			l.books = append(l.books, booksOf(&v.Limits[i]))
 		}
 	}
 }
 
-func booksOf(v *view.Steward, resource, of *view.Link) books {
-	b := books{id: resource.Link, pool: resource.Pool, fresh: true}
-	b.charges = slices.DeleteFunc(slices.Clone(resource.Holders), func(h view.Holder) bool { return h.Unowned })
-	for _, h := range of.Holders {
-		for _, node := range v.Awaited {
-			if h.Unowned {
-				b.charges = append(b.charges, view.Holder{Node: node, Quota: unknown, Horizon: h.Horizon})
-			}
-		}
-	}
-	return b
+func booksOf(resource *view.Link) books {
+	return books{id: resource.Link, charges: resource.Holders, fresh: true}
 }
 
 // Dormant notes the process that a machine would run if it were started now. That could spend what the
@@ -222,25 +219,6 @@ func (c *Checker) checkFit(l *link) {
 		if need[class] > l.ceiling[class] {
 			c.Fail(OverLimit, "%s has %d kbps live or in edges' hands for %s and later classes, over their %d", name, need[class], named.Name, l.ceiling[class])
 		}
-	}
-	if len(l.books) > 0 && l.books[0].pool > 0 {
-		c.checkPool(l)
-	}
-}
-
-// checkPool keeps a ledger from offering what an edge may hold under a charge of unknown amount.
-func (c *Checker) checkPool(l *link) {
-	b := &l.books[0]
-	if !slices.ContainsFunc(b.charges, func(h view.Holder) bool { return h.Quota == unknown }) {
-		return
-	}
-	var taken unit.Kbps
-	for id := range l.stakes {
-		s := &l.stakes[id]
-		taken += max(s.live[0]+s.inHand(c.world.Time())[0], b.held(unit.NodeID(id), 0)%unknown)
-	}
-	if taken+b.pool > l.width() {
-		c.Fail(EarlyReclaim, "the refounded ledger offers %d kbps of %s, but %d of its %d is taken", b.pool, c.plan.Links[l.id].Name, taken, l.width())
 	}
 }
 

@@ -93,10 +93,11 @@ type reservation struct {
 	released bool
 	endedAt  unit.Time // no later than it ended
 
+	keepers []*incarnation // an operator has had these later incarnations take the claim over
+
 	touched  bool // this incarnation has admitted or released the id
 	renewed  bool // an Extend or a Modify may have made a restored one ordinary
 	reused   bool // the id was dead for so long that the edge may have forgotten it
-	kept     bool // an operator has had a later incarnation take the claim over
 	tornDown bool // an operator has ended it without this incarnation's knowledge
 }
 

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -161,10 +162,22 @@ func (c *Checker) Excuse(id unit.NodeID) {
 // Excused reports whether Excuse has been called for an edge.
 func (c *Checker) Excused(id unit.NodeID) bool { return c.edge(id).excused }
 
-// Attested notes that an operator has ended the fences of the process's edge, and has torn down
-// all that the incarnations which were shown admitted, except what the edge lists as kept.
-func (c *Checker) Attested(m *world.Machine, since unit.Time, kept []call.Reservation) {
-	present := c.process(m).incarnation
+// Word is what an operator attests in ending an edge's fences: nothing that some incarnations admitted is in use, but what is kept.
+type Word struct {
+	Every  bool
+	Fences []unit.IncarnationID
+	Kept   []call.Reservation
+}
+
+// covers reports whether the word is about an incarnation's admits.
+func (c *Checker) covers(w *Word, in *incarnation) bool {
+	return w.Every || slices.Contains(w.Fences, in.name) || slices.Contains(w.Fences, wire.BeforeRefounding) && in.first <= c.refoundedAt
+}
+
+// Attested notes that an operator has ended fences of the process's edge, and has first made the word true.
+func (c *Checker) Attested(m *world.Machine, w Word) {
+	present, kept := c.process(m).incarnation, w.Kept
+	covered := func(in *incarnation) bool { return c.covers(&w, in) }
 	present.kept = present.kept || len(kept) > 0
 	listed := map[string]*call.Reservation{}
 	for i := range kept {
@@ -176,9 +189,9 @@ func (c *Checker) Attested(m *world.Machine, since unit.Time, kept []call.Reserv
 			switch k, got := r.claim, listed[r.id]; {
 			case in == present:
 			case k != nil && got != nil && (now == nil || !now.touched && !now.renewed && len(now.open) == 0) && c.shows(k, got):
-				r.kept = true
+				r.keepers = append(r.keepers, present)
 				delete(listed, r.id)
-			case in.last >= since:
+			case covered(in) || slices.ContainsFunc(r.keepers, covered):
 				c.tearDown(r)
 			}
 		}
@@ -213,7 +226,7 @@ func (c *Checker) tearDown(r *reservation) {
 // one may now change it, or answers for it.
 func (c *Checker) dropKept(r *reservation) {
 	for _, other := range r.namesakes() {
-		if other.kept {
+		if len(other.keepers) > 0 {
 			c.tearDown(other)
 		}
 	}

@@ -51,6 +51,7 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 			c.compare(&s.view, &v)
 		} else {
 			clear(s.opened)
+			c.refoundedAt = c.world.Time()
 		}
 		for _, e := range v.Edges {
 			if _, known := s.opened[e.Node]; !known {
@@ -59,7 +60,7 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 		}
 		s.at, s.view = at, v
 		c.book(&v)
-		c.narrow(n.Plan(), &v)
+		c.narrow(&v)
 	}
 }
 
@@ -87,18 +88,15 @@ func digest(v *view.Steward) uint64 {
 
 // compare checks a ledger against its own earlier state.
 func (c *Checker) compare(old, v *view.Steward) {
+	c.checkGains(old, v, old.Links, v.Links)
+	c.checkGains(old, v, old.Limits, v.Limits)
 	for _, now := range v.Links {
 		i := slices.IndexFunc(old.Links, func(l view.Link) bool { return l.Link == now.Link })
 		if i < 0 {
 			continue
 		}
-		was := old.Links[i]
-		if now.Quota != was.Quota {
+		if now.Quota != old.Links[i].Quota {
 			c.Counts.Transfers++
-		}
-		// Several entries may be applied in a step, so a grant may have come just before a lower capacity.
-		if taken := now.Quota + now.Fenced; taken > max(now.Capacity, was.Capacity, was.Quota+was.Fenced) && len(old.Awaited) == 0 && v.Plan <= old.Plan+1 {
-			c.Fail(Unbalanced, "the ledger has handed out %d kbps of %s, whose capacity is %d", taken, c.plan.Links[now.Link].Name, now.Capacity)
 		}
 	}
 	for _, now := range v.Edges {
@@ -124,12 +122,38 @@ func (c *Checker) compare(old, v *view.Steward) {
 	}
 }
 
+// checkGains fails if an edge's charges on a resource have risen, unless all the charges then fit. A
+// charge of unknown amount counts as more than any capacity, and so covers whatever replaces it.
+func (c *Checker) checkGains(old, v *view.Steward, before, after []view.Link) {
+	for i := range after {
+		now := &after[i]
+		at := slices.IndexFunc(before, func(l view.Link) bool { return l.Link == now.Link })
+		if at < 0 || v.Plan > old.Plan+1 {
+			continue // A new limit starts as a copy of its link's charges, and a plan between the two may have had more room.
+		}
+		was, is := booksOf(&before[at]), booksOf(now)
+		var total unit.Kbps
+		for j := range is.charges {
+			total += amountOf(&is.charges[j])
+		}
+		// Several entries may be applied in a step, so a grant may have come just before a lower capacity.
+		if total <= max(now.Capacity, before[at].Capacity) {
+			continue
+		}
+		for _, h := range is.charges {
+			if had, has := was.held(h.Node, 0), is.held(h.Node, 0); has > had && had < unknown {
+				c.Fail(Unbalanced, "s%d has raised the charges of n%d on resource %d from %d to %d kbps, although not all of them fit: %+v", v.Steward, h.Node, now.Link, had, has, *now)
+			}
+		}
+	}
+}
+
 // lastExpiry is how long an incarnation needs its quota at a steward if it admits nothing more.
 func (c *Checker) lastExpiry(closed *incarnation, id unit.StewardID) (last unit.Time) {
 	stewarded := func(l unit.LinkID) bool { return c.plan.Links[l].Steward == id }
 	for _, in := range closed.edge.incarnations {
 		for _, r := range in.order {
-			if k := r.claim; k != nil && (in == closed || r.kept) && slices.ContainsFunc(k.counted.route, stewarded) {
+			if k := r.claim; k != nil && (in == closed || len(r.keepers) > 0) && slices.ContainsFunc(k.counted.route, stewarded) {
 				last = max(last, k.expires)
 			}
 		}

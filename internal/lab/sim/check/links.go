@@ -20,15 +20,9 @@ type link struct {
 	changed bool
 	cut     bool // it has been declared down at some time
 
-	widths  []order // the plan whose capacity is in force, then those that have changed it since
-	shares  []order // the same for its classes' limits
-	ceiling load    // the most that may be reserved
-}
-
-// order is a plan that changed a link.
-type order struct {
-	version plan.Version
-	plan    *plan.Plan
+	widths  []*plan.Plan // the plan whose capacity is in force, then those that have changed it since
+	shares  []*plan.Plan // the same for its classes' limits
+	ceiling load         // the most that may be reserved
 }
 
 func (l *link) stake(id unit.NodeID) *stake {
@@ -38,22 +32,22 @@ func (l *link) stake(id unit.NodeID) *stake {
 	return &l.stakes[id]
 }
 
-func (l *link) capacity(o order) unit.Kbps { return o.plan.Links[l.id].Capacity }
+func (l *link) capacity(p *plan.Plan) unit.Kbps { return p.Links[l.id].Capacity }
 
 // follow takes a link's terms from a new plan.
-func (l *link) follow(o order) {
-	if n := len(l.widths); n == 0 || l.capacity(l.widths[n-1]) != l.capacity(o) {
-		l.widths = append(l.widths, o)
+func (l *link) follow(p *plan.Plan) {
+	if n := len(l.widths); n == 0 || l.capacity(l.widths[n-1]) != l.capacity(p) {
+		l.widths = append(l.widths, p)
 	}
-	if n := len(l.shares); n == 0 || l.limits(l.shares[n-1], l.capacity(l.shares[n-1])) != l.limits(o, l.capacity(o)) {
-		l.shares = append(l.shares, o)
+	if n := len(l.shares); n == 0 || l.limits(l.shares[n-1], l.capacity(l.shares[n-1])) != l.limits(p, l.capacity(p)) {
+		l.shares = append(l.shares, p)
 	}
 	l.setCeiling()
 }
 
 // limits applies a plan's shares to a capacity.
-func (l *link) limits(o order, capacity unit.Kbps) (most load) {
-	with := plan.Plan{Classes: o.plan.Classes, Links: []plan.Link{{Capacity: capacity, UpTo: o.plan.Links[l.id].UpTo}}}
+func (l *link) limits(p *plan.Plan, capacity unit.Kbps) (most load) {
+	with := plan.Plan{Classes: p.Classes, Links: []plan.Link{{Capacity: capacity, UpTo: p.Links[l.id].UpTo}}}
 	limits := with.ClassLimits(0)
 	for class := range most {
 		if class < len(limits) {
@@ -79,16 +73,17 @@ func (l *link) setCeiling() {
 
 // width is the capacity of the real link.
 func (l *link) width() (most unit.Kbps) {
-	for _, o := range l.widths {
-		most = max(most, l.capacity(o))
+	for _, p := range l.widths {
+		most = max(most, l.capacity(p))
 	}
 	return most
 }
 
-// narrow does as an operator who reads 'headroom link' at a node with the ledger's own plan.
-func (c *Checker) narrow(p *plan.Plan, v *view.Steward) {
+// narrow does as an operator who reads 'headroom link' at a node with the newest plan.
+func (c *Checker) narrow(v *view.Steward) {
+	p := c.plan
 	pending := func(books view.Link) bool { l := c.links[books.Link]; return len(l.widths) > 1 || len(l.shares) > 1 }
-	if p.Version != v.Plan || !slices.ContainsFunc(v.Links, pending) {
+	if v.Generation != p.Stewards[v.Steward].Generation || !slices.ContainsFunc(v.Links, pending) {
 		return
 	}
 	shown := operator.DescribeLinks(p, v)
@@ -103,36 +98,23 @@ func (c *Checker) narrow(p *plan.Plan, v *view.Steward) {
 			continue
 		}
 		before := l.width()
-		if l.widths = inForce(l.widths, v.Plan); l.width() < before {
+		if l.widths = l.widths[len(l.widths)-1:]; l.width() < before {
 			c.Counts.Drains++
 		}
 		if classesDrained {
-			l.shares = inForce(l.shares, v.Plan)
+			l.shares = l.shares[len(l.shares)-1:]
 		}
 		l.setCeiling()
 	}
 }
 
-// inForce drops the orders that a version has replaced.
-func inForce(orders []order, version plan.Version) []order {
-	for len(orders) > 1 && orders[1].version <= version {
-		orders = orders[1:]
-	}
-	return orders
-}
-
 func (c *Checker) adopt(p *plan.Plan) {
-	// Refounding the Arbiter may use a version's number again, and a ledger shows only the number.
-	version := p.Version
-	if c.plan != nil {
-		version = max(version, c.plan.Version+1)
-	}
 	c.plan = p
 	for i, pl := range p.Links {
 		if i == len(c.links) {
 			c.links = append(c.links, &link{id: unit.LinkID(i)})
 		}
-		c.links[i].follow(order{version, p})
+		c.links[i].follow(p)
 		c.linkIDs[pl.Name] = unit.LinkID(i)
 	}
 	for id, n := range p.Nodes {

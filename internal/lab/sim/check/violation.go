@@ -45,6 +45,7 @@ const (
 const (
 	Panic     Name = "panic"
 	Storm     Name = "storm"      // messages bred faster than they were consumed
+	LongStep  Name = "long-step"  // one step did so much that requests would wait too long behind it
 	Stuck     Name = "stuck"      // the healed cluster did not come back into order
 	Leaked    Name = "leaked"     // the healed cluster cannot use all of a link
 	NoBackup  Name = "no-backup"  // a backup in the healed cluster did not catch up

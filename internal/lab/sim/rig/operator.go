@@ -3,7 +3,7 @@ package rig
 import (
 	"context"
 	"errors"
-	"slices"
+	"strconv"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
@@ -47,22 +47,28 @@ func (c *Cluster) Status(id unit.NodeID) *v1.GetEdgeResponse {
 // ShowsFence reports whether 'headroom fence end' would offer to end a fence of the edge.
 func (c *Cluster) ShowsFence(id unit.NodeID) bool {
 	edge := c.Status(id)
-	return edge.GetReady() && (edge.Restored > 0 || edge.DoubtUntil != nil || slices.ContainsFunc(edge.Shares, (*v1.Share).GetFenced))
+	return edge.GetReady() && (edge.Restored > 0 || edge.DoubtUntil != nil || len(edge.Fences) > 0)
 }
 
-// EndFences does as an operator who attests truthfully to what the command shows. The edge's old machines lose power,
-// and all that was admitted under the fences shown is torn down, except what the edge lists if that is to be kept.
+// EndFences is EndChosenFences for every fence that the edge has.
 func (c *Cluster) EndFences(id unit.NodeID, keep bool, then func(error)) {
-	m, shown := c.Machines[id], c.Status(id)
+	c.EndChosenFences(id, operator.FenceChoice{KeepRestored: keep, Every: true}, then)
+}
+
+// EndChosenFences does as an operator who attests truthfully to what 'fence end' asks. The edge's old machines lose power.
+// All that was admitted under the fences which it marks as ending is torn down, except what the edge lists if that is to be kept.
+func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, then func(error)) {
+	m, shown, keep := c.Machines[id], c.Status(id), choice.KeepRestored
 	if shown == nil {
 		then(errors.New("the edge does not answer"))
 		return
 	}
-	c.PowerOffOriginals(id)
-	var since unit.Time
-	if shown.LastHeard != nil {
-		since = unit.TimeOf(shown.LastHeard.AsTime()).Add(-2 * check.Allowance)
+	order := choice.Order(shown)
+	if order == nil {
+		then(errors.New("none of the edge's fences is chosen"))
+		return
 	}
+	c.PowerOffOriginals(id)
 	var kept []call.Reservation
 	end := func() {
 		if m.Replaced() {
@@ -70,9 +76,9 @@ func (c *Cluster) EndFences(id unit.NodeID, keep bool, then func(error)) {
 			return
 		}
 		service, ctx := serviceOn(m)
-		_, err := service.EndFences(ctx, &v1.EndFencesRequest{Edge: shown.Id, KeepRestored: keep, Start: shown.Start, NoWait: true})
-		if c.Logf("an operator ends the fences of %v, keeping %d: %v", m, len(kept), err); err == nil {
-			c.Check.Attested(m, since, kept)
+		_, err := service.EndFences(ctx, order)
+		if c.Logf("an operator ends the fences %v of %v's %d, keeping %d: %v", order.Fences, m, len(shown.Fences), len(kept), err); err == nil {
+			c.Check.Attested(m, check.Word{Every: !keep, Fences: incarnations(order.Fences), Kept: kept})
 		}
 		then(err)
 	}
@@ -91,6 +97,15 @@ func (c *Cluster) EndFences(id unit.NodeID, keep bool, then func(error)) {
 	} else {
 		m.Do(end)
 	}
+}
+
+// incarnations reads the names of fences. That of a refounding is no number, and stands for zero.
+func incarnations(fences []string) (names []unit.IncarnationID) {
+	for _, fence := range fences {
+		name, _ := strconv.ParseUint(fence, 16, 64)
+		names = append(names, unit.IncarnationID(name))
+	}
+	return names
 }
 
 // Forfeit has every steward's leader free the quota of an edge, for as long as all its machines are dark.

@@ -60,12 +60,12 @@ func (c *Cluster) Disorder() string {
 // Weakness names a steward that is short of voters or has one that is leaving, or is empty.
 func (c *Cluster) Weakness() string {
 	const replicas = 5
-	active := c.Active()
+	active := c.Plan().Hosts()
 	for id := range c.Plan().Stewards {
 		_, v, _ := c.Leader(unit.StewardID(id))
 		staying := slices.DeleteFunc(slices.Clone(v.Voters), func(n unit.NodeID) bool { return !slices.Contains(active, n) })
 		if len(staying) < len(v.Voters) || len(staying) < min(replicas, len(active)) {
-			return fmt.Sprintf("s%d has voters %v and learners %v among the active nodes %v", id, v.Voters, v.Learners, active)
+			return fmt.Sprintf("s%d has voters %v and learners %v among the hosts %v", id, v.Voters, v.Learners, active)
 		}
 	}
 	return ""

@@ -15,6 +15,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
@@ -103,6 +104,9 @@ func (c *Cluster) stepped(m *world.Machine) {
 	n := NodeOn(m)
 	if m.Stopping() {
 		c.closed[m] = n.Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
+	}
+	if cost := n.StepCost(); cost > work.StepBudget {
+		c.Check.Fail(check.LongStep, "a step of %v cost %d, over the budget of %d", m, cost, work.StepBudget)
 	}
 	c.Check.Stepped(m, n)
 	if c.Watch != nil {

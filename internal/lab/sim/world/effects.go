@@ -49,10 +49,20 @@ func (e effects) Send(to unit.NodeID, m wire.Message) {
 		e.held = append(e.held, func() { e.Send(to, m) })
 		return
 	}
-	if _, statement := m.(*wire.Statement); statement && e.world.MidStep != nil {
+	if e.world.MidStep != nil && holdsStatement(m) {
 		e.world.MidStep(e.Machine)
 	}
 	e.world.Net.send(e.Machine, to, m)
+}
+
+func holdsStatement(m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Statement:
+		return true
+	case *wire.Bundle:
+		return slices.ContainsFunc(m.Parts, holdsStatement)
+	}
+	return false
 }
 
 func (e effects) Write(log disk.LogID, f disk.Frame) {
