@@ -18,7 +18,7 @@ const officeEdges = 100
 // office is a leading steward with one link. It is also the steward's Raft group and its network.
 type office struct {
 	env.Env
-	t        *testing.T
+	t        testing.TB
 	steward  *Steward
 	site     *Site
 	now      unit.Instant
@@ -36,6 +36,10 @@ func newOffice(t *testing.T) *office {
 	for id := range unit.NodeID(officeEdges) {
 		p.Links[0].Sharers = append(p.Links[0].Sharers, id)
 	}
+	return openOffice(t, p)
+}
+
+func openOffice(t testing.TB, p *plan.Plan) *office {
 	o := &office{t: t, sent: map[unit.NodeID][]wire.Message{}}
 	o.now = unit.Instant{Wall: unit.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)), Mono: unit.Mono(time.Hour)}
 	o.site = &Site{Env: o, Clock: clock.New(o.now, 0, rand.New(rand.NewPCG(1, 2))), Plan: p}
@@ -46,11 +50,11 @@ func newOffice(t *testing.T) *office {
 	return o
 }
 
-func (*office) ID() unit.StewardID          { return 0 }
-func (*office) Generation() unit.Generation { return 0 }
-func (*office) Voters() []unit.NodeID       { return []unit.NodeID{0} }
-func (o *office) HeldSince() unit.Mono      { return o.now.Mono }
-func (*office) Note(string, ...any)         {}
+func (*office) ID() unit.StewardID            { return 0 }
+func (o *office) Generation() unit.Generation { return o.site.Plan.Stewards[0].Generation }
+func (*office) Voters() []unit.NodeID         { return []unit.NodeID{0} }
+func (o *office) HeldSince() unit.Mono        { return o.now.Mono }
+func (*office) Note(string, ...any)           {}
 
 func (o *office) Propose(entry []byte) bool {
 	o.proposed, o.entries = append(o.proposed, entry), o.entries+1
