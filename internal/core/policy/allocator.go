@@ -16,7 +16,7 @@ import (
 //
 // Allocate looks only at the edges that are waiting, and at all of them only in a rebalance pass.
 type Allocator struct {
-	edges  []*edgeState // in order of arrival
+	edges  []*edgeState
 	byNode map[unit.NodeID]*edgeState
 	queue  []*edgeState // heard since the last Allocate, or waiting for the pool
 	traffic
@@ -35,7 +35,7 @@ type Allocator struct {
 func (a *Allocator) Assume(node unit.NodeID, quota unit.Kbps) {
 	s := a.edge(node)
 	a.count(s, -1)
-	*s = edgeState{node: node, quota: quota, used: quota, queued: s.queued}
+	*s = edgeState{node: node, index: s.index, quota: quota, used: quota, queued: s.queued}
 	a.count(s, 1)
 	a.stirred = true
 }
@@ -62,7 +62,9 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 // Remove forgets an edge whose quota has gone: reclaimed, fenced or retired.
 func (a *Allocator) Remove(node unit.NodeID) {
 	a.Assume(node, 0)
-	a.edges = slices.DeleteFunc(a.edges, func(s *edgeState) bool { return s.node == node })
+	at, last := a.byNode[node].index, a.edges[len(a.edges)-1]
+	a.edges[at], last.index = last, at
+	a.edges = slices.Delete(a.edges, len(a.edges)-1, len(a.edges))
 	delete(a.byNode, node)
 }
 
@@ -234,7 +236,7 @@ func (a *Allocator) edge(node unit.NodeID) *edgeState {
 		if a.byNode == nil {
 			a.byNode = map[unit.NodeID]*edgeState{}
 		}
-		s = &edgeState{node: node}
+		s = &edgeState{node: node, index: int32(len(a.edges))}
 		a.byNode[node], a.edges = s, append(a.edges, s)
 	}
 	return s

@@ -9,7 +9,8 @@ import (
 // edgeState is what an Allocator knows of one edge that shares its link.
 type edgeState struct {
 	node        unit.NodeID
-	live        bool // it has been heard, and has not gone silent since
+	index       int32 // in Allocator.edges
+	live        bool  // it has been heard, and has not gone silent since
 	quota, used unit.Kbps
 	signal      Signal
 	heardAt     unit.Mono

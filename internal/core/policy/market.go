@@ -41,42 +41,75 @@ type stakes struct {
 
 // market is the sum of a link's curves.
 type market struct {
-	wanted         [grades]unit.Kbps
-	opening        [grades]walk // by the index into widths at which a band outgrows its stride
+	byGrade        *gradeSums // Kept only for a link with many edges. Most links have few, and it takes 6 KB.
 	sway, requests float64
 }
 
-func (m *market) add(u *curve, sign unit.Kbps) {
+// fewEdges have their curves added up afresh for each price.
+const fewEdges = 4
+
+type gradeSums struct {
+	wanted  [grades]unit.Kbps
+	opening [grades]walk // by the index into widths at which a band outgrows its stride
+}
+
+func addSigned(total *float64, sign unit.Kbps, x float64) { *total = max(*total+float64(sign)*x, 0) }
+
+func (g *gradeSums) add(u *curve, sign unit.Kbps) {
 	for _, r := range u.segments() {
-		m.wanted[r.grade] += sign * r.size
+		g.wanted[r.grade] += sign * r.size
 	}
 	if u.sway == 0 {
 		return
 	}
-	sum := func(total *float64, x float64) { *total = max(*total+float64(sign)*x, 0) }
 	ratio := u.sway / u.stride
-	opening := &m.opening[gradeOf(ratio*ratio*ratio)]
-	sum(&opening.sway, u.sway)
-	sum(&opening.stride, u.stride)
-	sum(&m.sway, u.sway)
-	sum(&m.requests, u.requests)
+	opening := &g.opening[gradeOf(ratio*ratio*ratio)]
+	addSigned(&opening.sway, sign, u.sway)
+	addSigned(&opening.stride, sign, u.stride)
+}
+
+func (m *market) add(u *curve, sign unit.Kbps) {
+	if m.byGrade != nil {
+		m.byGrade.add(u, sign)
+	}
+	if u.sway != 0 {
+		addSigned(&m.sway, sign, u.sway)
+		addSigned(&m.requests, sign, u.requests)
+	}
+}
+
+// price clears the market of the given edges, which are those that it sums.
+func (m *market) price(edges []*edgeState, budget unit.Kbps, s stakes) price {
+	if m.byGrade != nil {
+		return m.clear(m.byGrade, budget, s)
+	}
+	var sums gradeSums
+	for _, e := range edges {
+		if e.live {
+			sums.add(&e.curve, 1)
+		}
+	}
+	if len(edges) > fewEdges {
+		m.byGrade = new(sums)
+	}
+	return m.clear(&sums, budget, s)
 }
 
 // clear finds the price at which segments, width and buffer use up the budget.
-func (m *market) clear(budget unit.Kbps, s stakes) price {
+func (m *market) clear(sums *gradeSums, budget unit.Kbps, s stakes) price {
 	scale, left := math.Cbrt(3*s.message), float64(budget)
 	var last price // with all of the grade above filled
 	var open walk  // the sum of the bands that have outgrown their strides
 	for g, next := grades-1, grades-1; ; g-- {
 		width, buffer := scale*widths[g-1], s.surges/worths[g-1]
 		for ; next >= 0 && widths[next] <= width; next-- {
-			open = walk{open.sway + m.opening[next].sway, open.stride + m.opening[next].stride}
+			open = walk{open.sway + sums.opening[next].sway, open.stride + sums.opening[next].stride}
 		}
 		spread := sliver*width*m.sway + buffer*m.requests
 		if bands := width*open.sway - open.stride; bands > 0 {
 			spread += bands
 		}
-		wanted := float64(m.wanted[g])
+		wanted := float64(sums.wanted[g])
 		if (left-wanted)*s.share < spread || g == 1 {
 			part := between(left, last.spread/s.share, wanted+spread/s.share+1)
 			along := func(from, to float64) float64 { return from + part*(to-from) }

@@ -96,8 +96,8 @@ func (t *tally) add(class int, memory uint16) {
 // the census counts as that many more.
 type census struct {
 	tally
-	largest [classes]unit.Kbps
-	used    []uint8 // the classes that have had a sample, in order
+	used    []uint8     // the classes that have had a sample, in order
+	largest []unit.Kbps // for each of those
 }
 
 const (
@@ -112,11 +112,12 @@ func (c *census) take(own *tally, size unit.Kbps) {
 		return
 	}
 	class := classOf(size)
-	if at, ok := slices.BinarySearch(c.used, uint8(class)); !ok {
-		c.used = slices.Insert(c.used, at, uint8(class))
+	at, ok := slices.BinarySearch(c.used, uint8(class))
+	if !ok {
+		c.used, c.largest = slices.Insert(c.used, at, uint8(class)), slices.Insert(c.largest, at, 0)
 	}
-	if c.counts[class] == 0 || size > c.largest[class] {
-		c.largest[class] = size
+	if c.counts[class] == 0 || size > c.largest[at] {
+		c.largest[at] = size
 	}
 	c.add(class, censusMemory)
 	own.add(class, edgeMemory)
@@ -138,8 +139,8 @@ func (c *census) steps(steps []step, own *tally, seen uint16, d *demand) []step 
 	add := func(top, share float64) {
 		steps, below = appendConcave(steps, step{top - below, share}, mostSteps), top
 	}
-	for _, class := range c.used {
-		top, share := float64(c.largest[class]), perOwn*float64(own.counts[class])+perCensus*float64(c.counts[class])
+	for at, class := range c.used {
+		top, share := float64(c.largest[at]), perOwn*float64(own.counts[class])+perCensus*float64(c.counts[class])
 		if int(class) == peak {
 			top, share = max(top, d.peak), max(share, d.peakShare)
 		} else if int(class) > peak && below < d.peak {
