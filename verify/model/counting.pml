@@ -48,6 +48,8 @@ byte used, expiry;
 byte restored, restoredExpiry;
 bool fenced;       /* edge 0 knows of no end to its fences */
 byte order = NO_ORDER; /* the fence that an operator has told it to end */
+bit named;         /* the incarnation whose machine the operator has spoken for */
+bool sole;         /* the edge had no other fence then */
 bool vouched;      /* the operator has spoken for every machine that edge 0 left */
 bool ended;        /* the ledger has carried that out */
 
@@ -151,7 +153,8 @@ inline takeDeclaration(e) {
 #ifdef NO_KEEP_FIT
 #define keepable true
 #else
-#define keepable (restored == 0 || fits(LINK, restored - ordered(LINK)) && fits(CLASS, restored - ordered(CLASS)))
+#define keeps(r) (order != FOUNDING && restored <= ordered(r) || fits(r, restored - ordered(r)))
+#define keepable (restored == 0 || keeps(LINK) && keeps(CLASS))
 #endif
 
 inline endFence() {
@@ -175,7 +178,7 @@ inline endFence() {
 	flowing = restored > 0;
 	if
 	:: vouched -> clear(replaced[0]); clear(replaced[1])
-	:: else -> clear(replaced[order % 2])
+	:: else -> clear(replaced[named])
 	fi
 }
 
@@ -213,7 +216,7 @@ inline hear(e) {
 	:: e == 0 && ended ->
 		recovered = restored > 0 && refounded;
 		used = used + restored; expiry = max(expiry, restoredExpiry);
-		restored = 0; restoredExpiry = 0; flowing = false; order = NO_ORDER; vouched = false; ended = false
+		restored = 0; restoredExpiry = 0; flowing = false; order = NO_ORDER; named = 0; sole = false; vouched = false; ended = false
 	:: else
 	fi;
 	fenced = (e == 0 -> hasFence : fenced)
@@ -227,7 +230,7 @@ inline declare(e) {
 #ifdef NO_FENCE_NAME
 		order = (order == NO_ORDER -> NO_ORDER : FOUNDING)
 #else
-		order = NO_ORDER
+		order = (order != NO_ORDER && sole -> FOUNDING : NO_ORDER)
 #endif
 	:: else
 	fi;
@@ -241,12 +244,17 @@ inline declare(e) {
 
 /* The old machine may go on, and the new one restores reservations that may have ended since. */
 inline lose(rate) {
-	set(replaced[losses], exposed(0, LINK, 1), exposed(0, CLASS, 1), max(max(quota[0].ends, expiry), (flowing -> restoredExpiry : 0)));
+	if
+	:: follows(0) -> /* It may have heard of all that was committed. */
+		set(replaced[losses], account[0].on[LINK], account[0].on[(limited -> CLASS : LINK)], account[0].ends)
+	:: else ->
+		set(replaced[losses], exposed(0, LINK, 1), exposed(0, CLASS, 1), max(max(quota[0].ends, expiry), (flowing -> restoredExpiry : 0)))
+	fi;
 	restoredExpiry = (rate > 0 -> max(quota[0].ends, restoredExpiry) : 0);
 	restored = (restoredExpiry > 0 -> rate : 0);
 	losses++;
 	clear(quota[0]);
-	used = 0; expiry = 0; fenced = true; flowing = false; order = NO_ORDER; vouched = false; ended = false
+	used = 0; expiry = 0; fenced = true; flowing = false; order = NO_ORDER; named = 0; sole = false; vouched = false; ended = false
 }
 
 inline tick() {
@@ -319,8 +327,8 @@ active proctype world() {
 	STEP(moved[0] && !opened[0] && declaredBy < losses, opened[0] = true; incarnation = losses; account[0].ends = term)
 
 	/* The operator names one fence, and the word covers the machines behind that fence alone. */
-	STEP(follows(0) && order == NO_ORDER && fence[0].ends > 0, order = 0)
-	STEP(follows(0) && order == NO_ORDER && fence[1].ends > 0, order = 1)
+	STEP(follows(0) && order == NO_ORDER && fence[0].ends > 0, order = 0; named = 0; sole = fence[1].ends + founding[0].ends == 0)
+	STEP(follows(0) && order == NO_ORDER && fence[1].ends > 0, order = 1; named = 1; sole = fence[0].ends + founding[0].ends == 0)
 	STEP(follows(0) && order == NO_ORDER && founding[0].ends > 0, order = FOUNDING; vouched = true)
 	STEP(follows(0) && order != NO_ORDER && !ended && ordered(LINK) + ordered(CLASS) > 0 && keepable, endFence())
 
