@@ -40,8 +40,8 @@ A run acknowledged a Release after any one steward, and confirmed a reservation 
 | --- | --- |
 | A Release waits for a steward of the id's path | Unknown ids, moves to another path and events each need a further rule. |
 | One fixed steward for each edge | Its outage stops everything after a restart, and a new plan can change which it is. |
-| One steward and one backup to write; all stewards or all backups to read | It is the most available, but a backup's word is not synced, and can be put back with the edge. |
-| **One steward to release; all of them to rely on the old log** (chosen) | While a steward has no majority, a restarted edge cannot extend what it held before. It can admit and release. |
+| One steward to release; all of them to rely on the old log | Built first. While any steward was out of reach, a restarted edge could renew nothing that it held, on any link. |
+| **To release, every steward, or one and a backup. To rely on the old log, every steward, or one and both backups** (chosen) | Renewals wait only while a steward and a backup are both away. A backup's word counts once it is synced, so with a steward away they resume after about 1.5 s. A backup that is put back along with the edge can still hide a release. |
 
 The stamp says which entries are this run's own, and those are confirmed at once. Events from before the start are common to both runs, and are listed at once too.
 

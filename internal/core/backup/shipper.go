@@ -149,6 +149,20 @@ func (s *Shipper) Witnessed() bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.cleared && t.knew })
 }
 
+// Synced counts the backups that have synced a frame of a run, those of them that remembered the edge from before, and all.
+func (s *Shipper) Synced(run unit.RunID) (synced, witnesses, all int) {
+	for _, t := range s.targets {
+		if t.synced.Run != run {
+			continue
+		}
+		synced++
+		if t.knew {
+			witnesses++
+		}
+	}
+	return synced, witnesses, len(s.targets)
+}
+
 func (t *target) absent(now unit.Mono) bool { return now.Sub(t.askedAt) > absentAfter }
 
 // NeedsBase reports whether a backup that is answering can be served only by restating the log.

@@ -87,7 +87,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 func (e *Edge) release(r *call.Request) *call.Answer {
 	k := book.KeyOf(r.ID)
 	switch entry, state := e.book.Find(k); {
-	case !e.rules().Release:
+	case !e.recovery.Known():
 		return e.catchingUp()
 	case state == book.Unknown && !e.recovery.Confirmed():
 		return e.catchingUp() // Another start from this log could admit the id through a steward that has not heard of this one.

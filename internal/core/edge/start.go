@@ -141,6 +141,7 @@ func (e *Edge) Retry(node unit.NodeID) { e.shipper.Retry(node) }
 func (e *Edge) recover(now unit.Mono) unit.Mono {
 	e.markClock()
 	e.recovery.Date(max(e.plan.MaxTTL, e.plan.Reach))
+	e.recovery.Back(e.backing())
 	e.finishFenceEnd()
 	wake := e.restorer.flush(now)
 	if e.rules().Show || e.restorer.busy(now) {
@@ -163,6 +164,16 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 		e.recovery.CheckedIn(true)
 	}
 	return wake
+}
+
+func (e *Edge) backing() recovery.Backing {
+	switch synced, witnesses, all := e.shipper.Synced(e.recovery.Head().Run); {
+	case all > 0 && witnesses == all:
+		return recovery.EveryBackup
+	case all == 0 || synced > 0:
+		return recovery.OneBackup
+	}
+	return recovery.NoBackup
 }
 
 // unchecked returns an account that has not checked in, or nil.

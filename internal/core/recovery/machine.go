@@ -83,9 +83,22 @@ func (m *Machine) Reach(pos unit.Position) { m.record.Lineage.Reach(pos) }
 // Stamp is for a reservation that is being changed now.
 func (m *Machine) Stamp() lineage.Stamp { return m.record.Lineage.Next() }
 
-// Confirmed reports whether no other run can have followed the log that this one began with. A run acknowledges
-// a release once any one steward knows of it, so only all of them together can say so.
-func (m *Machine) Confirmed() bool { return !m.record.Unconfirmed }
+// Back takes the news of how many backups have synced the run.
+func (m *Machine) Back(b Backing) {
+	if m.stage == CheckingIn && b > m.record.Backing {
+		m.record.Backing = b
+		m.save()
+	}
+}
+
+// Known reports whether any later start from the same log must hear of this run before it is Confirmed.
+func (m *Machine) Known() bool {
+	return m.stage == Serving || m.stage == CheckingIn && m.record.Backing >= OneBackup
+}
+
+// Confirmed reports whether no other run that was Known can have followed the log that this one began with.
+// Such a run has reached a steward and a backup, or else every steward.
+func (m *Machine) Confirmed() bool { return !m.record.Unconfirmed || m.record.Backing == EveryBackup }
 
 // Confirms reports whether no other run can have changed or ended a reservation since it was stamped.
 func (m *Machine) Confirms(s lineage.Stamp) bool { return m.Confirmed() || s.Of(m.Head().Run) }
@@ -127,6 +140,7 @@ func (m *Machine) beginRun(incarnation unit.IncarnationID) {
 	if len(m.record.Lineage) > 0 {
 		pos = m.Head().Pos
 	}
+	m.record.Backing = NoBackup
 	m.record.Lineage = m.record.Lineage.Begin(unit.Mark{Incarnation: incarnation, Run: m.record.Lineage.NewRun(m.rand.Uint64), Pos: pos})
 }
 

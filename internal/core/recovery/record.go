@@ -24,6 +24,9 @@ type Record struct {
 	// no other run followed its log.
 	Unconfirmed bool `cbor:",omitempty"`
 
+	// Backing says which backups have synced this run. It is kept up only until every steward has checked the run in.
+	Backing Backing `cbor:",omitempty"`
+
 	Born      unit.Time  // This disk's history began then. It is zero until the clock is trusted.
 	Vouched   unit.RunID // This is the last run that a backup vouched for. Later ones admitted nothing.
 	VouchedAt unit.Time  // An incarnation with a later date has superseded that run.
@@ -35,6 +38,16 @@ type Record struct {
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
 	RestoredTo unit.Time `cbor:",omitempty"` // The restored log reaches this time.
 }
+
+// Backing is how many of an edge's backups have synced a record of a run.
+type Backing uint8
+
+// The degrees of backing. The values are stored in logs.
+const (
+	NoBackup    Backing = iota
+	OneBackup           // One has, or the edge has no backups.
+	EveryBackup         // All have, and each remembered the edge from before.
+)
 
 // Check refuses a record that this release cannot read.
 func (r *Record) Check() error {

@@ -11,8 +11,8 @@
 //  2. A run takes over unfenced quota only if its log holds every admit made from that quota.
 //  3. Of two incarnations that are alive at once, the one with the later date wins, and the other
 //     stops as soon as any witness names the winner.
-//  4. A run changes nothing until one steward knows of it, and relies on nothing that it began with until
-//     every steward has said that no other run followed. So of two runs from one log, the later hears of the earlier.
+//  4. Witnesses intersect. A run acknowledges a release only once it is Known, and relies on what it began
+//     with only once it is Confirmed. So of two runs from one log, the later hears of the earlier first.
 package recovery
 
 import "slices"
@@ -67,8 +67,7 @@ type Rules struct {
 	// Show lets Get, List, Extend, Modify and a repeated Reserve act on live reservations, and lets
 	// them expire. Before that, a backup may know of a release or an extension.
 	Show bool
-	// Release lets a release be acknowledged. Until a steward has checked the run in, another start from
-	// the same log could still be confirmed, and would not know of it.
+	// Release lets events be listed, and a release be acknowledged once the run is Known.
 	Release bool
 	Absent  Absence
 }

@@ -69,7 +69,7 @@ var recoveryBugs = []bug{
 	{"a check-in is no compare-and-swap", check.UnbackedQuota, "TestOfTwoCheckInsThatSawTheSameAccountOnlyOneWins",
 		"ledger/apply.go", "a.Mark != r.SeenMark", "!BUG && a.Mark != r.SeenMark"},
 	{"a release is taken before any check-in", check.Revived, "TestAStartThatNoStewardKnowsOfAcknowledgesNoRelease",
-		"edge/change.go", "case !e.rules().Release:", "case !e.rules().Release && (!BUG || !e.rules().Reserve):"},
+		"edge/change.go", "case !e.recovery.Known():", "case !e.recovery.Known() && (!BUG || !e.rules().Reserve):"},
 	{"events are shown before any check-in", check.BadEvents, "TestAStartThatNoStewardKnowsOfShowsNoEvent",
 		"edge/read.go", "case !e.rules().Release, foreign", "case BUG && e.rules().Show && !foreign: end = h.next\ncase !e.rules().Release, foreign"},
 	{"an offer outlives a check-in", check.EarlyReclaim, byChaos,

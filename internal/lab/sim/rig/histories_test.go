@@ -136,6 +136,51 @@ func TestACopyThatIsNotWholeEndsNothing(t *testing.T) {
 	})
 }
 
+// withoutSteward blocks an edge's check-in with the steward of a link.
+func (s *stage) withoutSteward(edge unit.NodeID, link unit.LinkID) func(from, to unit.NodeID, m wire.Message) bool {
+	return func(from, _ unit.NodeID, m wire.Message) bool {
+		checkIn, ok := m.(*wire.CheckIn)
+		return ok && from == edge && checkIn.Group.Steward == s.Plan().Links[link].Steward
+	}
+}
+
+func TestARestartedEdgeRenewsWhileAnotherLinksStewardIsAway(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge, r := s.outsider(), s.request("home", unit.Mbps, time.Hour)
+		s.obtain(2*time.Second, "an admit", edge, r)
+		s.stop(edge)
+		s.Net.Blocked = s.withoutSteward(edge, core)
+		s.Start(edge)
+		s.obtain(2*time.Second, "a renewal", edge, call.Request{Op: call.Extend, ID: r.ID, TTL: eveningTTL})
+	})
+}
+
+// The first run's backups hear nothing of it, so the second could have the word of both.
+func TestARunThatOnlyOneStewardKnowsOfAcknowledgesNoRelease(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		id, home := s.viewers(edge, 1)[0], s.Plan().Nodes[edge].Paths[0].Links[0]
+		s.stop(edge)
+		closed := s.Machines[edge].Disk.Image()
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return from == edge && ships(m) || s.withoutSteward(edge, core)(from, to, m)
+		}
+		s.Start(edge)
+		s.Run(2 * time.Second)
+		s.ask(edge, call.Request{Op: call.Release, ID: id})
+
+		s.Machines[edge].PowerOff()
+		s.Replace(edge).Disk.RollBack(closed)
+		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool {
+			standing, ok := m.(*wire.Standing)
+			return ok && to == edge && standing.Group.Steward == s.Plan().Links[home].Steward
+		}
+		s.Start(edge)
+		s.Run(2 * time.Second)
+		s.expectOrdinary(edge, []string{id})
+	})
+}
+
 // Two runs begin from one closed log, and each reaches the steward and the backup that the other does not.
 func TestAReleaseThatOneStewardKnowsOfIsNotUndone(t *testing.T) {
 	direct := func() *topology.Topology {
@@ -161,9 +206,7 @@ func TestAReleaseThatOneStewardKnowsOfIsNotUndone(t *testing.T) {
 			s.within(2*time.Second, "one steward checks it in", s.inStage(edge, recovery.CheckingIn))
 		}
 		startWithout(core, node.Backups[0])
-		if a := s.ask(edge, call.Request{Op: call.Release, ID: id}); a.Outcome != call.OK {
-			s.fatalf("the release is answered %+v", a)
-		}
+		s.obtain(2*time.Second, "a release", edge, call.Request{Op: call.Release, ID: id})
 		delayed := s.request("out", unit.Mbps, time.Hour)
 		s.ask(edge, call.Request{Op: call.Release, ID: delayed.ID})
 		s.Run(2 * time.Second)
@@ -172,7 +215,7 @@ func TestAReleaseThatOneStewardKnowsOfIsNotUndone(t *testing.T) {
 		s.Replace(edge).Disk.RollBack(closed)
 		startWithout(node.Paths[0].Links[0], node.Backups[1])
 		for _, r := range []call.Request{{Op: call.Get, ID: id}, {Op: call.Extend, ID: id, TTL: eveningTTL}, {Op: call.Modify, ID: id, Rate: 1}, delayed, {Op: call.ListEvents}} {
-			s.Run(100 * time.Millisecond)
+			s.Run(time.Second)
 			s.ask(edge, r) // The checker fails an answer that contradicts the first run's.
 		}
 		s.expectOrdinary(edge, s.viewers(edge, 1))
