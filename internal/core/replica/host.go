@@ -11,7 +11,7 @@
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
 //   - incarnation.go silences the original of a clone.
 //   - election.go keeps the timers, because the library's cannot be seeded.
-//   - leader.go and pacing.go send entries, and repair.go replaces and moves members.
+//   - leader.go sends entries, and repair.go replaces and moves members.
 //   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good.
 package replica
 

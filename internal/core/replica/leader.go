@@ -61,7 +61,7 @@ type follower struct {
 	mayTest     bool      // It has just answered, so the library may test with an empty append where its log ends.
 	gone        bool
 	fitness     Fitness
-	pacing
+	sentAt      unit.Mono // The last entries were sent to it then.
 }
 
 func newLeadership(g *Group) *leadership {
@@ -138,15 +138,13 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 	case pb.MessageType(m.Type) != pb.MsgAppResp:
 	case !m.Reject:
 		f.acked = max(f.acked, m.Entry.Index)
-		if f.acknowledged(f.acked, now); l.repairer.premature(f) {
+		if l.repairer.premature(f) {
 			return false // The follower repeats it after the next heartbeat.
 		}
 	case m.Entry.Index <= f.acked:
 		// The refusal is late, or the follower has been rolled back and will learn so from a heartbeat.
 		// The library would send the same entries again at once, for every refusal.
 		return false
-	default:
-		l.keepNothing()
 	}
 	f.mayTest = pb.MessageType(m.Type) == pb.MsgHeartbeatResp || m.Reject
 	return true
@@ -169,7 +167,7 @@ func (l *leadership) rosterChanged(change *pb.ConfChange) {
 	g.host.Env.Note("members changed", "steward", g.ID(), "voters", g.Voters(), "learners", g.Learners())
 }
 
-func (l *leadership) due() unit.Mono { return min(l.beatAt, l.repairAt, l.lateAt()) }
+func (l *leadership) due() unit.Mono { return min(l.beatAt, l.repairAt) }
 
 func (l *leadership) runTimers() {
 	g, now := l.g, l.g.host.now
@@ -182,8 +180,6 @@ func (l *leadership) runTimers() {
 	l.observeProgress()
 	if now >= l.beatAt {
 		l.heartbeat()
-	} else if now >= l.lateAt() {
-		l.keepNothing()
 	}
 	l.repairAt = unit.Never
 	if l.handingOver && now >= l.abortAt {
@@ -207,7 +203,6 @@ func (l *leadership) heartbeat() {
 	// Heartbeats lie on a grid, so that one wake-up serves all the groups that this node leads.
 	beat := g.election.beat()
 	l.beatAt = (now - now%unit.Mono(beat)).Add(beat)
-	l.choosePrompt()
 	g.stepTimer(pb.MsgBeat)
 }
 
@@ -241,8 +236,7 @@ func (l *leadership) send(frame frameCount, m *wire.Raft) {
 	case f == nil:
 		return
 	case kind == pb.MsgApp && len(m.Entries) > 0:
-		l.sendOrKeep(f, m)
-		return
+		f.sentAt = l.g.host.now
 	case kind == pb.MsgApp:
 		if !f.mayTest {
 			return // It only announces a commit, which the next append or heartbeat does too.
@@ -253,7 +247,6 @@ func (l *leadership) send(frame frameCount, m *wire.Raft) {
 			return
 		}
 	}
-	l.sendKept(f)
 	l.g.store.sendAfter(frame, m)
 }
 
@@ -270,7 +263,7 @@ func (l *leadership) completeHeartbeat(f *follower, m *wire.Raft) bool {
 		m.Commit = 0
 	}
 	// An append that is on its way will be answered instead.
-	whole := f.match == g.store.log.last().Index || len(f.pending) > 0 && f.waited(g.host.now) < heartbeatEvery/2
+	whole := f.match == g.store.log.last().Index || g.since(f.sentAt) < heartbeatEvery/2
 	m.Pair = len(g.roster.Voters) == 2 && slices.Contains(g.roster.Voters, f.id)
 	m.Quiet = f.streaming && whole && g.since(f.heardAt) < answerEvery
 	return true
@@ -291,7 +284,6 @@ func (l *leadership) handOver(limit Fitness) {
 	}
 	if successor != nil {
 		l.handingOver, l.abortAt, l.handoverAt = true, now.Add(handoverTimeout), now.Add(handoverRetry)
-		l.keepNothing()
 		g.raft.TransferLeader(uint64(successor.id))
 	}
 }
