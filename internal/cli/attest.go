@@ -18,11 +18,14 @@ func newAttestCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "attest TARGET",
-		Short: "Let rebooted edges go on without the dark ones that they wait for",
+		Short: "Let rebooted or moved edges go on without the ones that they wait for",
 		Long: `After a reboot a steward's member cannot tell whether its disk has lost anything, so it waits to hear from
 more of the others than a majority. If too few come back, the steward has no leader. An edge likewise
 waits for one of its two backups. Powering up a dark machine is the safe way out. This is the other: you
 attest that the waiting edges' disks are intact.
+
+It also finishes a planned move of a steward's only member, or of most of its members at once. Nobody is
+then left to say that their folders are not old backups. Nothing is fenced.
 
 TARGET is a steward, an edge, region:NAME or all. Only edges that are waiting are affected.`,
 		Example: "  headroom attest north-s1",
@@ -50,11 +53,11 @@ func (a *admin) attestIntact(target string, yes bool) error {
 		a.say("No edge of the target %s is waiting. 'headroom status' says what a steward without a leader needs.\n", target)
 		return nil
 	}
-	err = a.attest(yes, target, fmt.Sprintf(`These edges have rebooted, and wait for others that do not answer: %s.
+	err = a.attest(yes, target, fmt.Sprintf(`These edges have rebooted or been moved, and too few others can vouch for them: %s.
 You attest that each of their disks:
-  - has lost nothing that it had synced, and was not put back to a snapshot;
+  - has lost nothing that it had synced, and was not put back to a snapshot or restored from a backup;
   - is not a copy whose original may run elsewhere.
-After a mere power loss, both are so. If either is untrue, links can be overbooked.`, someOf(waiting)))
+After a mere power loss, both are so. After a move, they are if the old folder is never started again. If either is untrue, links can be overbooked.`, someOf(waiting)))
 	if err != nil {
 		return err
 	}

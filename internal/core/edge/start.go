@@ -184,6 +184,9 @@ func (e *Edge) unchecked() *account {
 	return nil
 }
 
+// FromClosedLog reports whether this start believes its log because the last run stopped cleanly.
+func (e *Edge) FromClosedLog() bool { return e.recovery.Verdict().Proof == recovery.SealedLog }
+
 // Attest lets a start go on without its backups, on an operator's word, and reports whether it was waiting for them.
 func (e *Edge) Attest() bool { return e.recovery.Attest() }
 

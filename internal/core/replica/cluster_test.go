@@ -216,9 +216,11 @@ type testNode struct {
 	born            unit.Time
 	copied, damaged bool
 	contradicted    bool
-	proven          bool         // The next start is in the same boot, after one that had recovered.
-	twin            *testNode    // This process runs from a clone of the disk, or is the original.
-	frames          []disk.Frame // synced
+	moved           bool          // The copy was closed cleanly.
+	syncTime        time.Duration // It adds to the cluster's.
+	proven          bool          // The next start is in the same boot, after one that had recovered.
+	twin            *testNode     // This process runs from a clone of the disk, or is the original.
+	frames          []disk.Frame  // synced
 	unsynced        []disk.Frame
 	syncing         bool
 	stalledUntil    unit.Mono
@@ -253,7 +255,7 @@ func (n *testNode) start() {
 	c, proven, contradicted := n.c, n.proven, n.contradicted
 	n.proven, n.contradicted = false, false
 	h, err := Open(Config{
-		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Past: Past{Born: n.born}, Copied: n.copied,
+		Self: n.id, Env: n, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)), Past: Past{Born: n.born}, Copied: n.copied, Moved: n.moved,
 		Proven:       func(unit.StewardID) bool { return proven },
 		Contradicted: func(unit.StewardID) bool { return contradicted },
 		NewMachine:   func(g *Group) Machine { return &testMachine{n: n, generation: g.Generation()} },
@@ -261,7 +263,7 @@ func (n *testNode) start() {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n.host, n.copied, n.damaged, n.wake = h, false, false, unit.Never
+	n.host, n.copied, n.moved, n.damaged, n.wake = h, false, false, false, unit.Never
 	n.handle(func() {})
 }
 
@@ -409,7 +411,7 @@ func (n *testNode) sync() {
 		return
 	}
 	n.syncing = true
-	c.after(max(c.syncTime, n.stalledUntil.Sub(c.now)), func() {
+	c.after(max(c.syncTime+n.syncTime, n.stalledUntil.Sub(c.now)), func() {
 		if n.host == h {
 			n.keep(frames)
 			n.syncing = false

@@ -11,7 +11,7 @@ const contradiction = "its log is older than what this boot had saved"
 
 // failsTrial discards a contradicted replica if a member is recovering or too few have data, and reports whether it did.
 func (g *Group) failsTrial(inDoubt bool) bool {
-	if !g.store.recovery.Contradicted || !inDoubt {
+	if g.store.recovery.Suspicion != contradicted || !inDoubt {
 		return false
 	}
 	g.slot.discard(contradiction, g.settled())

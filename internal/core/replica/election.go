@@ -68,11 +68,36 @@ func (t *tally) add(term unit.Term, id wire.ReplicaID) {
 	t.from = append(without(t.from, id), id)
 }
 
+// tempo is how quickly a group notices that its leader has gone, and replaces it.
+type tempo struct{ beat, calmBeat, stagger time.Duration }
+
+var (
+	onEdges = tempo{heartbeatEvery, 2 * heartbeatEvery, stagger}
+	// Steward machines lead few groups and answer no requests, so they can afford more heartbeats, and are seldom late with one.
+	onMachines = tempo{heartbeatEvery / 2, heartbeatEvery / 2, 20 * time.Millisecond}
+)
+
+func (e *election) tempo() tempo {
+	if len(e.g.steward().Seats) > 0 {
+		return onMachines
+	}
+	return onEdges
+}
+
 func (e *election) beat() time.Duration {
 	if e.calm {
-		return 2 * heartbeatEvery
+		return e.tempo().calmBeat
 	}
-	return heartbeatEvery
+	return e.tempo().beat
+}
+
+// inOrder lists the voters in the order in which they campaign.
+func (e *election) inOrder() []wire.ReplicaID {
+	st, voters := e.g.steward(), e.g.roster.Voters
+	if len(st.Seats) == 0 {
+		return voters
+	}
+	return slices.SortedStableFunc(slices.Values(voters), func(a, b wire.ReplicaID) int { return st.Seat(a.Node()) - st.Seat(b.Node()) })
 }
 
 // led tells whether the group has a live leader. While it does, no rival is helped.
@@ -97,7 +122,7 @@ func (e *election) begin(led bool, canWin func(wire.ReplicaID) bool) {
 		if g.slot.lastVote == 0 && g.store.log.last().Index > foundingIndex {
 			wait = moment // This replica does not know who led last.
 		}
-		e.schedule(wait, slices.Concat([]wire.ReplicaID{g.slot.lastVote}, without(g.roster.Voters, g.slot.lastVote)), canWin)
+		e.schedule(wait, slices.Concat([]wire.ReplicaID{g.slot.lastVote}, without(e.inOrder(), g.slot.lastVote)), canWin)
 	}
 	e.answerEarly()
 }
@@ -108,7 +133,7 @@ func (e *election) heardLeader(calm bool) {
 	if g.leader != 0 {
 		e.lastLeader = g.leader
 	}
-	e.schedule(missedBeats*e.beat()+stagger, g.roster.Voters, func(id wire.ReplicaID) bool { return id != g.leader })
+	e.schedule(missedBeats*e.beat()+e.tempo().stagger, e.inOrder(), func(id wire.ReplicaID) bool { return id != g.leader })
 }
 
 // hungUp takes the hint that a node is dead. If it led, all its followers campaign at once, and give
@@ -145,7 +170,7 @@ func (e *election) schedule(wait time.Duration, order []wire.ReplicaID, canWin f
 			break
 		}
 		if id != 0 && canWin(id) {
-			wait += stagger
+			wait += e.tempo().stagger
 		}
 	}
 	e.campaignAt = e.g.host.now.Add(wait + reluctance[e.g.fitness()])

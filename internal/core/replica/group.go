@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -36,7 +37,8 @@ type Group struct {
 
 	store      store
 	election   election
-	probe      *probe      // It is set while Recovering, and at times while Following without a leader.
+	probe      *probe // It is set while Recovering, and at times while Following without a leader.
+	rollCall   rollCall
 	leadership *leadership // It is set just while Leading.
 }
 
@@ -96,10 +98,12 @@ func (g *Group) HeldSince() unit.Mono { return g.arrivals[0].at }
 // unless Follow comes first. If false, as during a handover, it may be offered again later.
 func (g *Group) Propose(entry []byte) bool { return g.state == Leading && g.leadership.propose(entry) }
 
-// fitness is the node's, made worse if the leader should rather be in the steward's own region.
+func (g *Group) steward() *plan.Steward { return &g.host.plan.Stewards[g.ID()] }
+
+// fitness is the node's, made worse if the leader should rather be in the steward's own region. Seats outrank that.
 func (g *Group) fitness() Fitness {
 	h, fitness := g.host, g.slot.fitness()
-	if home := h.plan.Stewards[g.ID()].Region; home != "" && h.node(h.Self).Region != home {
+	if home := g.steward().Region; home != "" && len(g.steward().Seats) == 0 && h.node(h.Self).Region != home {
 		for _, id := range g.roster.Voters {
 			if id != g.election.lastLeader && h.node(id.Node()).Region == home {
 				return max(fitness, Busy)
@@ -132,6 +136,7 @@ func (g *Group) receive(m wire.RaftMessage) {
 			g.answerProbe(m)
 		}
 	case *wire.RaftProbeReply:
+		g.rollCall.hear(m)
 		if g.probe != nil && m.Nonce == g.probe.nonce && !g.removedBy(m.Settled) && g.admit(from, m.Incarnation, m.Known) && !g.failsTrial(!m.Recovered) {
 			g.probe.replied(m)
 		}
@@ -218,7 +223,7 @@ func (g *Group) flush() unit.Mono {
 	if g.store.dirty && g.state != Discarded {
 		g.store.write(g.applied, g.snapshot)
 	}
-	return g.due()
+	return min(g.due(), g.callRoll())
 }
 
 func (g *Group) runTimers() {

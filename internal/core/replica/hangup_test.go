@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/wire"
+
 	"headroom/internal/core/unit"
 )
 
@@ -66,7 +68,7 @@ func TestAMinorityThatIsHungUpOnDisturbsNobody(t *testing.T) {
 func TestColdStart(t *testing.T) {
 	for _, spread := range []time.Duration{ms, 5 * ms, 20 * ms, 100 * ms} {
 		var times []time.Duration
-		same := 0
+		able := 0
 		for seed := range *seeds / 4 {
 			c := running(t, seed, "aabbc", func(c *cluster) { c.delay, c.spread, c.proposeEvery, c.refuses = ms, ms, 5*ms, true })
 			c.leader().crash()
@@ -80,19 +82,34 @@ func TestColdStart(t *testing.T) {
 				starts = append(starts, time.Second+time.Duration(c.rand.ExpFloat64()*float64(spread)))
 				c.after(starts[n.id], n.start)
 			}
+			formerStart, behind := starts[former.id], false
+			for _, n := range c.nodes {
+				behind = behind || compareLogs(savedLog(t, former), savedLog(t, n)) < 0
+			}
 			slices.Sort(starts)
 			c.run(starts[3])
 			began := c.now
 			c.await("a leader", 4*stagger, func() bool { return c.leader() != nil })
 			times = append(times, c.now.Sub(began))
 			c.run(time.Second)
-			if c.leader() == former {
-				same++
+			if spread > 5*ms || behind || formerStart > starts[3]+c.delay {
+				continue
+			}
+			if able++; c.leader() != former {
+				t.Errorf("seed %d: the last leader was up in time with the whole log, and does not lead again", seed)
 			}
 		}
 		logTimes(t, spread, times)
-		if spread <= 5*ms && same < len(times)*9/10 {
-			t.Errorf("the last leader led again after only %d of %d starts", same, len(times))
+		if spread <= 5*ms && able < len(times)/2 {
+			t.Errorf("the last leader could lead again after only %d of %d starts", able, len(times))
 		}
 	}
+}
+
+func savedLog(t *testing.T, n *testNode) wire.EntryID {
+	d, err := replay(n.frames)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d.log.last()
 }

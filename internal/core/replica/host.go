@@ -9,9 +9,10 @@
 //   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
 //   - canvass.go finds a group that has left an old roster behind.
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
+//   - moved.go keeps a replica through a planned move.
 //   - incarnation.go silences the original of a clone.
 //   - election.go keeps the timers, because the library's cannot be seeded.
-//   - leader.go sends entries, and repair.go replaces and moves members.
+//   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
 //   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good.
 package replica
 
@@ -65,7 +66,8 @@ type Config struct {
 	Env    env.Env
 	Rand   *rand.Rand // It must differ at every start, since replica ids come from it.
 	Past   Past
-	Copied bool // Every replica that is found on disk is stale.
+	Copied bool // The disk is a copy, so every replica on it is stale.
+	Moved  bool // But it was closed cleanly first, so they are only on trial.
 	// Proven reports that a steward's log is just as the last process of this boot left it, while that
 	// process had it as Recovered. Nil proves nothing.
 	Proven func(unit.StewardID) bool
@@ -92,7 +94,9 @@ const lateness = 50 * time.Millisecond
 type Host struct {
 	Config
 	plan    *plan.Plan
+	hosts   []unit.NodeID // The plan lets these nodes hold replicas.
 	fitness Fitness
+	leaving bool
 	slots   []*slot     // They are sorted by steward.
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
 	ordered []unit.Time // This process was given the order for the one-member stewards with these FoundedAt.
@@ -106,7 +110,7 @@ type Host struct {
 // Open recovers the replicas in logs, and founds those that the plan orders.
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
-	h := &Host{Config: c, plan: p, now: now, wake: unit.Never}
+	h := &Host{Config: c, plan: p, hosts: p.Hosts(), now: now, wake: unit.Never}
 	byNumber := func(a, b disk.LogID) int { return cmp.Compare(a.N, b.N) }
 	for _, id := range slices.SortedFunc(maps.Keys(logs), byNumber) {
 		if id.Kind != disk.Replica {
@@ -123,7 +127,9 @@ func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mo
 // SetPlan adopts a newer plan.
 func (h *Host) SetPlan(p *plan.Plan) {
 	newer := p != h.plan
-	h.plan = p
+	if newer {
+		h.plan, h.hosts = p, p.Hosts()
+	}
 	for _, s := range h.slots {
 		if s.unburied && newer {
 			s.bury(false)
@@ -193,6 +199,7 @@ func (h *Host) Saved(log disk.LogID, frames int) {
 	if i, ok := h.find(unit.StewardID(log.N)); ok && log.Kind == disk.Replica {
 		s := h.slots[i]
 		s.saved += frameCount(frames)
+		s.syncs.add(h.now.Sub(s.waitingSince))
 		s.waitingSince = h.now
 	}
 }

@@ -20,9 +20,6 @@ const (
 	liveWithin      = 700 * time.Millisecond // A member that was heard this lately can be counted on.
 	quorumEvery     = time.Second            // A leader that hears no majority in one such period resigns.
 	snapshotTimeout = time.Second
-	handoverTimeout = 300 * time.Millisecond // Nothing can be proposed meanwhile.
-	handoverRetry   = time.Second
-	minTenure       = 5 * time.Second // A leader that is only Busy stays this long, so that leadership does not bounce.
 
 	// proposal starts every proposed entry, so that an empty one differs from the library's own.
 	proposal = 1
@@ -61,14 +58,15 @@ type follower struct {
 	mayTest     bool      // It has just answered, so the library may test with an empty append where its log ends.
 	gone        bool
 	fitness     Fitness
-	sentAt      unit.Mono // The last entries were sent to it then.
+	sync        time.Duration // The slowest of its last few syncs.
+	sentAt      unit.Mono     // The last entries were sent to it then.
 }
 
 func newLeadership(g *Group) *leadership {
 	now := g.host.now
 	l := &leadership{
 		g: g, term: g.Term(), began: now, beatIndex: g.store.log.last().Index, busyUntil: now.Add(2 * calmAfter),
-		beatAt: now.Add(heartbeatEvery), quorumAt: now.Add(quorumEvery), repairAt: unit.Never,
+		beatAt: now.Add(g.election.tempo().beat), quorumAt: now.Add(quorumEvery), repairAt: unit.Never,
 	}
 	l.repairer = repairer{g: g, l: l}
 	g.election.calm, g.election.lastLeader = false, g.id
@@ -133,7 +131,7 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 	if f == nil || m.Entry.Index > l.g.store.log.last().Index {
 		return false
 	}
-	f.heardAt, f.answered, f.gone, f.fitness = now, true, false, min(Fitness(m.Fitness), Unfit)
+	f.heardAt, f.answered, f.gone, f.fitness, f.sync = now, true, false, min(Fitness(m.Fitness), Unfit), m.Sync
 	switch {
 	case pb.MessageType(m.Type) != pb.MsgAppResp:
 	case !m.Reject:
@@ -186,9 +184,7 @@ func (l *leadership) runTimers() {
 		l.handingOver = false
 		g.raft.TransferLeader(uint64(g.id)) // This is the library's way to call a handover off.
 	}
-	if fitness := g.fitness(); fitness == Unfit || fitness == Busy && g.since(l.began) >= minTenure {
-		l.handOver(fitness - 1)
-	}
+	l.considerHandover()
 	if l.announced && !l.repairer.changing && !l.handingOver {
 		l.repairer.repair()
 	}
@@ -255,7 +251,7 @@ func (l *leadership) send(frame frameCount, m *wire.Raft) {
 func (l *leadership) completeHeartbeat(f *follower, m *wire.Raft) bool {
 	g := l.g
 	progressed := f.acked > f.ackedAtBeat
-	if f.ackedAtBeat = f.acked; progressed && f.streaming && g.since(f.sentAt) < heartbeatEvery && g.applied > g.roster.Index+1 {
+	if f.ackedAtBeat = f.acked; progressed && f.streaming && g.since(f.sentAt) < g.election.tempo().beat && g.applied > g.roster.Index+1 {
 		return false
 	}
 	var known bool
@@ -263,27 +259,8 @@ func (l *leadership) completeHeartbeat(f *follower, m *wire.Raft) bool {
 		m.Commit = 0
 	}
 	// An append that is on its way will be answered instead.
-	whole := f.match == g.store.log.last().Index || g.since(f.sentAt) < heartbeatEvery/2
+	whole := f.match == g.store.log.last().Index || g.since(f.sentAt) < g.election.tempo().beat/2
 	m.Pair = len(g.roster.Voters) == 2 && slices.Contains(g.roster.Voters, f.id)
 	m.Quiet = f.streaming && whole && g.since(f.heardAt) < answerEvery
 	return true
-}
-
-// handOver passes the leadership to the fittest voter that keeps up, if it is no worse than a limit.
-func (l *leadership) handOver(limit Fitness) {
-	g, now := l.g, l.g.host.now
-	if now < l.handoverAt {
-		return
-	}
-	var successor *follower
-	for _, i := range g.host.Rand.Perm(len(l.followers)) {
-		f := l.followers[i]
-		if f.fitness <= limit && l.caughtUp(f) && slices.Contains(g.roster.Voters, f.id) && (successor == nil || f.fitness < successor.fitness) {
-			successor = f
-		}
-	}
-	if successor != nil {
-		l.handingOver, l.abortAt, l.handoverAt = true, now.Add(handoverTimeout), now.Add(handoverRetry)
-		g.raft.TransferLeader(uint64(successor.id))
-	}
 }

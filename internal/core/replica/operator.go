@@ -11,7 +11,7 @@ import (
 // that this disk has lost nothing and has not been cloned. It returns the stewards that were waiting.
 func (h *Host) Vouch() (ended []unit.StewardID) {
 	for _, g := range h.groups {
-		if g.state == Recovering && !g.store.recovery.Contradicted { // Evidence outranks the operator's word.
+		if g.state == Recovering && g.store.recovery.Suspicion != contradicted { // Evidence outranks the operator's word.
 			ended = append(ended, g.ID())
 			h.Env.Note("an operator has vouched for this replica's disk", "steward", g.ID(), "silent", g.Awaited())
 			// The floor of an earlier probe still holds, since the disk has lost nothing.
@@ -52,5 +52,9 @@ func (g *Group) Awaited() []unit.NodeID {
 	if g.state != Recovering {
 		return nil
 	}
-	return slices.Compact(slices.Sorted(slices.Values(nodesOf(g.probe.unanswered()))))
+	awaited := g.probe.unanswered()
+	if g.moved() { // It also waits for those that were moved too, and if it is alone, for an operator.
+		awaited = append(slices.Concat(awaited, g.probe.gone), g.id)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(nodesOf(awaited))))
 }

@@ -79,6 +79,10 @@ func (p *probe) postpone(d time.Duration) {
 
 // answerProbe answers once the prober's incarnation, and any jump of the term, are saved.
 func (g *Group) answerProbe(m *wire.RaftProbe) {
+	if g.moved() {
+		g.answerAsMoved(m)
+		return
+	}
 	wasLeading := g.state == Leading
 	g.reachTerm(m.Jump)
 	frame := max(g.store.rosterFrame, g.store.recoveryFrame)
@@ -128,7 +132,14 @@ func (p *probe) discount(id wire.ReplicaID) { p.live = without(p.live, id) }
 
 func (p *probe) replied(m *wire.RaftProbeReply) {
 	from := m.Route.From
-	if p.answered(from) || m.Term < p.jump || p.foundEmpty(m.Settled) {
+	switch {
+	case p.answered(from):
+		return
+	case m.Moved:
+		p.gone = append(p.gone, from)
+		p.learn(m.Settled)
+		return
+	case m.Term < p.jump, p.foundEmpty(m.Settled), p.g.moved() && !p.vouchesForMove(m):
 		return
 	}
 	p.live = append(p.live, from)
@@ -297,7 +308,7 @@ func (p *probe) tally() answers {
 func (p *probe) judge() {
 	g, following, count := p.g, p.g.state != Recovering, p.tally()
 	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
-	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0
+	conclusive := count.blocking || !g.moved() && count.allAnswered && len(p.uncanvassed()) == 0
 	switch {
 	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
 	case conclusive && (count.allLive || p.jump != 0):
@@ -331,7 +342,7 @@ func (p *probe) end(floor voteFloor) {
 		}
 		return
 	}
-	g.store.recovery.Floor, g.store.recovery.Contradicted = floor, false
+	g.store.recovery.Floor, g.store.recovery.Suspicion = floor, unsuspected
 	g.store.recoveryChanged()
 	g.store.floorFrame = g.store.recoveryFrame
 	g.enter(Following)

@@ -43,7 +43,26 @@ type recoveryState struct {
 	_            struct{} `cbor:",toarray"`
 	Floor        voteFloor
 	Incarnations wire.Incarnations
-	Contradicted bool // The boot mark has shown the log to be old, and the replica has not recovered since.
+	Suspicion    suspicion // It lasts until the replica has recovered.
+}
+
+// suspicion is a reason why a recovery probe alone will not do for a log.
+type suspicion uint8
+
+const (
+	unsuspected  suspicion = iota
+	contradicted           // The boot mark has shown it to be old.
+	movedHere              // It is a copy of one that was closed cleanly.
+)
+
+// UnmarshalCBOR also reads the flag that earlier releases stored for contradicted.
+func (s *suspicion) UnmarshalCBOR(data []byte) error {
+	var flag bool
+	if wire.Unmarshal(data, &flag) == nil {
+		*s = suspicion(one(flag))
+		return nil
+	}
+	return wire.Unmarshal(data, (*uint8)(s))
 }
 
 // frame is one frame of a replica's log.

@@ -70,10 +70,14 @@ func (r *repairer) repair() {
 	if slices.ContainsFunc(sound, r.failing) {
 		sound = slices.DeleteFunc(slices.Clone(sound), r.failing)
 	}
+	room := size
+	if len(sound) < size && slices.ContainsFunc(g.roster.Voters, r.standsIn) {
+		room = plan.Members
+	}
 	switch {
-	case len(g.roster.Voters) > size:
+	case len(g.roster.Voters) > room:
 		if worst := r.worstVoter(); worst == g.id {
-			l.handOver(Busy)
+			l.handOver(func(*follower) bool { return true })
 		} else if r.holdsWithout(worst) {
 			r.propose(pb.ConfChangeRemoveNode, worst)
 		}
@@ -88,30 +92,39 @@ func (r *repairer) repair() {
 }
 
 // wantedSize is how many voters a steward should have.
-func (h *Host) wantedSize() int {
-	nodes, active := h.plan.Nodes, 0
-	for i := 0; i < len(nodes) && active < plan.Members; i++ {
-		if nodes[i].State == plan.Active {
-			active++
-		}
-	}
-	return max(active, 1)
+func (h *Host) wantedSize() int { return min(max(len(h.hosts), 1), plan.Members) }
+
+// pair reports whether a steward has no majority without each of its members, and so can replace neither.
+func (h *Host) pair() bool { return h.wantedSize() == 2 }
+
+// mayHost reports whether the plan wants replicas on a node. One that only a newer plan knows is taken to be such.
+func (h *Host) mayHost(node unit.NodeID) bool {
+	_, listed := slices.BinarySearch(h.hosts, node)
+	return listed || int(node) >= len(h.plan.Nodes)
 }
 
 // failing tells whether a member should be replaced.
 func (r *repairer) failing(id wire.ReplicaID) bool {
-	f := r.l.follower(id)
-	return r.g.host.node(id.Node()).State != plan.Active || f != nil && r.g.since(min(f.heardAt, f.keptUpAt)) > replaceAfter
+	return !r.g.host.mayHost(id.Node()) || r.stuck(id)
 }
 
-func (r *repairer) home() *plan.Steward { return &r.g.host.plan.Stewards[r.g.ID()] }
+func (r *repairer) stuck(id wire.ReplicaID) bool {
+	f := r.l.follower(id)
+	return f != nil && r.g.since(min(f.heardAt, f.keptUpAt)) > replaceAfter
+}
+
+// standsIn tells whether a voter is a working edge that steward machines are to replace. Those stay until the machines have joined.
+func (r *repairer) standsIn(id wire.ReplicaID) bool {
+	h := r.g.host
+	return !h.mayHost(id.Node()) && h.node(id.Node()).State == plan.Active && !r.stuck(id)
+}
 
 // worstVoter picks the one to do without: one that is failing, or else the one that leaves the best
 // placed. Of equals it takes one that is not answering, then the newest, and the leader last.
 func (r *repairer) worstVoter() wire.ReplicaID {
 	g := r.g
 	rest := func(id wire.ReplicaID) plan.Rating {
-		return g.host.plan.Rate(r.home(), nodesOf(without(g.roster.Voters, id)))
+		return g.host.plan.Rate(r.g.steward(), nodesOf(without(g.roster.Voters, id)))
 	}
 	worth := func(id wire.ReplicaID) int {
 		f := r.l.follower(id)
@@ -121,7 +134,7 @@ func (r *repairer) worstVoter() wire.ReplicaID {
 	slices.Reverse(newestFirst)
 	return slices.MinFunc(newestFirst, func(a, b wire.ReplicaID) int {
 		if r.failing(a) || r.failing(b) {
-			return cmp.Or(cmp.Compare(one(!r.failing(a)), one(!r.failing(b))), cmp.Compare(worth(a), worth(b)))
+			return cmp.Or(cmp.Compare(one(!r.failing(a)), one(!r.failing(b))), cmp.Compare(one(r.standsIn(a)), one(r.standsIn(b))), cmp.Compare(worth(a), worth(b)))
 		}
 		return cmp.Or(rest(a).Compare(rest(b)), cmp.Compare(worth(a), worth(b)))
 	})
@@ -171,7 +184,7 @@ func (r *repairer) premature(acker *follower) bool {
 
 // additions lists the nodes that could join the sound voters.
 func (r *repairer) additions(sound []wire.ReplicaID) []candidate {
-	rate := r.g.host.plan.RateJoining(r.home(), nodesOf(sound))
+	rate := r.g.host.plan.RateJoining(r.g.steward(), nodesOf(sound))
 	return r.candidates(func(node unit.NodeID) (plan.Rating, bool) { return rate(node), true })
 }
 
@@ -180,9 +193,9 @@ func (r *repairer) improvements() []candidate {
 	p, voters := r.g.host.plan, r.g.roster.Voters
 	var exchanges []func(unit.NodeID) plan.Rating
 	for _, id := range voters {
-		exchanges = append(exchanges, p.RateJoining(r.home(), nodesOf(without(voters, id))))
+		exchanges = append(exchanges, p.RateJoining(r.g.steward(), nodesOf(without(voters, id))))
 	}
-	present := p.Rate(r.home(), nodesOf(voters))
+	present := p.Rate(r.g.steward(), nodesOf(voters))
 	all := r.candidates(func(node unit.NodeID) (plan.Rating, bool) {
 		best := present
 		for _, rate := range exchanges {
@@ -216,13 +229,13 @@ func (r *repairer) candidates(rate func(unit.NodeID) (rating plan.Rating, eligib
 		witnesses = append(witnesses, witnessesOutside(g.host, g.host.node(node).Region, g.roster.Voters)...)
 	}
 	taken := nodesOf(members(g.roster))
-	for _, i := range g.host.Rand.Perm(len(p.Nodes)) {
-		node := unit.NodeID(i)
-		if p.Nodes[i].State != plan.Active || slices.Contains(taken, node) {
+	for _, i := range g.host.Rand.Perm(len(g.host.hosts)) {
+		node := g.host.hosts[i]
+		if slices.Contains(taken, node) {
 			continue
 		}
 		if rating, eligible := rate(node); eligible {
-			all = append(all, candidate{one(!slices.Contains(witnesses, node)), rating, load[i], node})
+			all = append(all, candidate{one(!slices.Contains(witnesses, node)), rating, load[node], node})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Or(a.compareSite(b), cmp.Compare(a.load, b.load)) })

@@ -38,6 +38,7 @@ type slot struct {
 
 	written, saved frameCount
 	waitingSince   unit.Mono
+	syncs          syncTimes
 }
 
 // recover takes in the log as it was found at start.
@@ -57,18 +58,26 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 	switch {
 	case d.id == 0:
 		s.tombstone = settledIn(&d.snapshot)
+	case s.host.Copied && s.host.Moved && s.current() && d.recovery.Suspicion != contradicted:
+		s.dormant, d.recovery.Suspicion = d, movedHere
 	case s.host.Copied:
 		s.discard("its data folder is a copy", settledIn(&d.snapshot))
 	case s.host.Contradicted != nil && s.host.Contradicted(s.steward):
-		if s.host.wantedSize() != 2 {
+		if !s.host.pair() {
 			s.discard(contradiction, settledIn(&d.snapshot))
 			break
 		}
-		s.dormant, d.recovery.Contradicted = d, true
+		s.dormant, d.recovery.Suspicion = d, contradicted
 	default:
 		s.dormant = d
 	}
 	return nil
+}
+
+// current reports whether the replica starts at once, and so saves what this start has found out about it.
+func (s *slot) current() bool {
+	stewards := s.host.plan.Stewards
+	return int(s.steward) < len(stewards) && stewards[s.steward].Generation == s.generation
 }
 
 // bury gives up a damaged log, which may have been of any generation that the node knew of.
@@ -95,7 +104,7 @@ func (s *slot) obey(st *plan.Steward) {
 	case s.dormant != nil:
 		d := s.dormant
 		s.dormant = nil
-		s.start(d, !d.recovery.Contradicted && s.host.Proven != nil && s.host.Proven(s.steward))
+		s.start(d, d.recovery.Suspicion == unsuspected && s.host.Proven != nil && s.host.Proven(s.steward))
 	case s.unfounded(st) && s.host.mayFound(st):
 		s.found(st)
 	}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -118,14 +120,15 @@ type Raft struct {
 	Entries  []RaftEntry
 	Snapshot *RaftSnapshot
 
-	Roster      uint64       // This is the Index of the sender's roster.
-	Fitness     uint8        // This is the sender's fitness to lead.
-	Incarnation Incarnation  // This is the sender's own.
-	Known       Incarnations // Votes, snapshots and changes of members carry what the sender knows.
-	VoteNonce   uint64       // A vote repeats its request's nonce, which tells the candidate's processes apart.
-	Calm        bool         // The leader sends heartbeats at the slower pace.
-	Quiet       bool         // The heartbeat needs no answer.
-	Pair        bool         // The heartbeat's sender has only one other voter, and so cannot replace it.
+	Roster      uint64        // This is the Index of the sender's roster.
+	Fitness     uint8         // This is the sender's fitness to lead.
+	Sync        time.Duration // The slowest of the sender's last few syncs.
+	Incarnation Incarnation   // This is the sender's own.
+	Known       Incarnations  // Votes, snapshots and changes of members carry what the sender knows.
+	VoteNonce   uint64        // A vote repeats its request's nonce, which tells the candidate's processes apart.
+	Calm        bool          // The leader sends heartbeats at the slower pace.
+	Quiet       bool          // The heartbeat needs no answer.
+	Pair        bool          // The heartbeat's sender has only one other voter, and so cannot replace it.
 }
 
 // RaftProbe asks a replica how far it has come. One whose Route.To has the number zero asks a node
@@ -151,6 +154,7 @@ type RaftProbeReply struct {
 	Last        EntryID // This is the end of the sender's log, or zero unless it is a voter.
 	Led         bool    // The sender has a live leader.
 	Recovered   bool    // The sender is not itself waiting for the end of a recovery probe.
+	Moved       bool    // The sender is on trial after a move, and its log counts as lost.
 	Settled     Settled
 	Pending     []Roster // The changes that are still unapplied in the sender's log lead to these.
 }

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	handoverTimeout = 300 * time.Millisecond // Nothing can be proposed meanwhile.
+	handoverRetry   = time.Second
+	minTenure       = 5 * time.Second // A leader that is only misplaced stays this long, so that leadership does not bounce.
+
+	// No commit is quicker than the leader's own sync. A disk is slow beside another if it takes
+	// slowFactor times as long, and long enough to matter beside a round trip.
+	slowSync   = 10 * time.Millisecond
+	slowFactor = 4
+)
+
+// syncTimes is how long a log's last few syncs took. One slow sync says little of a disk.
+type syncTimes [3]time.Duration
+
+func (t *syncTimes) add(d time.Duration)  { *t = syncTimes{d, t[0], t[1]} }
+func (t *syncTimes) best() time.Duration  { return slices.Min(t[:]) }
+func (t *syncTimes) worst() time.Duration { return slices.Max(t[:]) }
+
+func slower(a, b time.Duration) bool { return a > slowSync && a > slowFactor*b }
+
+// considerHandover passes the leadership on if another voter would lead better.
+func (l *leadership) considerHandover() {
+	g, disk := l.g, &l.g.slot.syncs
+	fitness, seat := g.fitness(), g.steward().Seat(g.host.Self)
+	l.handOver(func(f *follower) bool {
+		switch {
+		case fitness == Unfit, slower(disk.best(), f.sync):
+			return true
+		case g.since(l.began) < minTenure, slower(2*f.sync, disk.worst()): // The margin keeps a slow disk from winning it back.
+			return false
+		}
+		return cmp.Or(cmp.Compare(f.fitness, fitness), cmp.Compare(g.steward().Seat(f.id.Node()), seat)) < 0
+	})
+}
+
+// handOver passes the leadership to the best of the voters that keep up and are wanted, if there is one.
+func (l *leadership) handOver(wanted func(*follower) bool) {
+	g, now := l.g, l.g.host.now
+	if now < l.handoverAt {
+		return
+	}
+	var able []*follower
+	for _, f := range l.followers {
+		if f.fitness != Unfit && l.caughtUp(f) && slices.Contains(g.roster.Voters, f.id) && wanted(f) {
+			able = append(able, f)
+		}
+	}
+	if len(able) == 0 {
+		return
+	}
+	g.host.Rand.Shuffle(len(able), func(i, j int) { able[i], able[j] = able[j], able[i] })
+	successor := slices.MinFunc(able, func(a, b *follower) int {
+		return cmp.Or(
+			cmp.Compare(one(slower(a.sync, b.sync)), one(slower(b.sync, a.sync))),
+			cmp.Compare(a.fitness, b.fitness),
+			cmp.Compare(g.steward().Seat(a.id.Node()), g.steward().Seat(b.id.Node())),
+		)
+	})
+	l.handingOver, l.abortAt, l.handoverAt = true, now.Add(handoverTimeout), now.Add(handoverRetry)
+	g.raft.TransferLeader(uint64(successor.id))
+}

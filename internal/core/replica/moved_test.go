@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/wire"
+)
+
+// stopCleanly ends a process as a clean stop does, and returns how long it had to linger.
+func (n *testNode) stopCleanly() time.Duration {
+	began := n.c.now
+	n.handle(func() { n.host.Leave(); n.host.SetFitness(Unfit) })
+	n.c.runUntil(2*time.Second, func() bool { return n.host.Spared() && (!n.leading() || len(n.c.nodes) == 1) })
+	n.keep(len(n.unsynced))
+	n.kill()
+	return n.c.now.Sub(began)
+}
+
+func (n *testNode) startMoved() {
+	n.copied, n.moved = true, true
+	n.start()
+}
+
+func (c *cluster) wantNoDiscards() {
+	c.t.Helper()
+	if slices.ContainsFunc(c.nodes, func(n *testNode) bool { return len(n.discards) > 0 }) {
+		c.t.Fatalf("a replica was discarded\n%s", c)
+	}
+}
+
+func (c *cluster) wantNoCommit(d time.Duration) {
+	c.t.Helper()
+	c.run(time.Second)
+	began := c.now
+	if c.run(d); c.appliedAt > began {
+		c.t.Fatalf("an entry was committed\n%s", c)
+	}
+}
+
+func TestMovesInTurnNeedNoOperatorHoweverQuickTheyAre(t *testing.T) {
+	for _, regions := range []string{"ab", "abc", "aabc", "aabbc", "aaaaa", "aabbcab"} {
+		for seed := range uint64(5) {
+			c := running(t, seed, regions)
+			for range 2 {
+				for _, i := range c.rand.Perm(len(c.nodes)) {
+					c.nodes[i].stopCleanly()
+					c.after(c.upTo(200*ms), c.nodes[i].startMoved)
+					c.runUntil(time.Second, func() bool { return c.nodes[i].host != nil })
+				}
+			}
+			c.awaitCommit(2 * time.Second)
+			c.wantNoDiscards()
+		}
+	}
+}
+
+func TestAStopDoesNotWaitForOneDeadMemberOfFive(t *testing.T) {
+	c := running(t, 1, "aabbc")
+	c.nodes[4].crash()
+	if took := c.nodes[3].stopCleanly(); took > 20*ms {
+		t.Fatalf("it lingered for %v", took)
+	}
+}
+
+// Nothing tells these folders from a backup of the whole cluster, so they wait for an operator.
+func TestMostMembersMovedTogetherWaitForAnOperator(t *testing.T) {
+	for regions, moved := range map[string]int{"a": 1, "ab": 2, "abc": 2, "aabbc": 3} {
+		c := running(t, 1, regions)
+		for _, n := range c.nodes[:moved] {
+			n.keep(len(n.unsynced))
+			n.crash()
+		}
+		for _, n := range c.nodes[:moved] {
+			n.startMoved()
+		}
+		c.run(50 * ms)
+		c.nodes[0].crashInBoot() // The trial outlasts the process that began it.
+		c.nodes[0].start()
+		c.wantNoCommit(5 * time.Second)
+		for _, n := range c.nodes[:moved] {
+			if len(n.group().Awaited()) == 0 {
+				t.Fatalf("node %d does not say that it waits\n%s", n.id, c)
+			}
+			n.handle(func() { n.host.Vouch() })
+		}
+		c.awaitCommit(3 * time.Second)
+		c.wantNoDiscards()
+	}
+}
+
+func TestAnOldBackupAndASnapshotDoNotVouchForEachOther(t *testing.T) {
+	for _, regions := range []string{"ab", "abc"} {
+		c := running(t, 1, regions)
+		var old [2][]disk.Frame
+		for i := range old {
+			old[i] = slices.Clone(c.nodes[i].frames)
+		}
+		c.run(time.Second)
+		for i, n := range c.nodes {
+			if n.crash(); i < len(old) {
+				n.frames = old[i]
+			}
+		}
+		c.nodes[0].startMoved()
+		c.nodes[1].start()
+		c.wantNoCommit(5 * time.Second)
+	}
+}
+
+func TestAMoveBesideARebootNeedsNoOperator(t *testing.T) {
+	c := running(t, 1, "abc")
+	c.nodes[0].stopCleanly()
+	c.nodes[1].crash()
+	c.nodes[0].startMoved()
+	c.nodes[1].start()
+	c.awaitVoters(3*time.Second, exactly(0, 1, 2))
+	c.wantNoDiscards()
+}
+
+func TestTheFlagOfEarlierReleasesReadsAsContradicted(t *testing.T) {
+	for flag, want := range map[bool]suspicion{false: unsuspected, true: contradicted} {
+		var got recoveryState
+		if err := wire.Unmarshal(wire.Marshal([]any{voteFloor{}, wire.Incarnations{}, flag}), &got); err != nil || got.Suspicion != want {
+			t.Errorf("%v reads as %+v, %v", flag, got, err)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+# A planned move keeps its replicas
+
+## The problem
+
+The manual's move is to stop an edge, copy its folder and start it. A copied folder's replicas were discarded, and rejoined under new ids, which takes a few
+changes of members and about a second. The edge was ready in 50 ms. So an operator who moved the next edge at once took a steward's majority, and the cluster stayed
+down until `refound`. In a cluster of one or two, a single move did. Fresh simulator seeds showed it in 20 of 1,000.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep the edge "not ready" until its replicas have rejoined | It does nothing for a script that does not wait, or for a cluster of two. |
+| Move the replicas away before stopping | Five edges have nowhere to put them, and a plain restart would pay for it too. |
+| Treat a closed copy as a rebooted disk | A whole cluster restored from a cold backup would then grant its capacity twice with no warning. Today that is caught. |
+| Hand each member a token at the stop, and believe a copy that matches it | Cold backups of most members, taken together, match each other's tokens. |
+| **Keep the replica on trial, and let a stop wait until it can be spared** (chosen) | Only this was built. |
+
+A replica on trial recovers in one round trip, from members that have a leader without it. That is just when it could have rejoined before. To the others' probes it counts
+as lost, so nothing rests on a copy that did not before.
+
+The trial alone is not enough. Of three members, the first moved one needs both others, and the second may already be stopping. So a stopping node calls the roll, and goes on
+serving until a majority of the others has answered as recovered, for at most 2 s. With five members, one dead one costs no wait.
+
+A pair never has a leader without both. My first rule there was "the partner has recovered". But a partner that was put back would recover by hearing that the copy counts as lost,
+and the two would vouch for each other. In a pair the copy therefore does not answer at all.
+
+## What is left to the operator
+
+A steward's only member, and most members moved at once, look exactly like a restored backup. They wait, say so, and go on after `attest`, with nothing fenced.
+A copy of a folder that had not stopped cleanly is no planned move, and is discarded as before.
+
+With real processes, moving every edge in turn with no pause now passes for clusters of 2, 3, 5 and 8.

@@ -1,0 +1,29 @@
+# Slow disks, seats, and the end of pacing
+
+## A leader with a slow disk
+
+Entries already travel while the leader syncs them, but nothing is committed until it has, because a recovery probe relies on the leader's log. So at 200 ms a sync
+every refill took that long, and healthy edges rejected 10%. A disk counted as bad only once it had saved nothing for a second.
+
+| Option | Verdict |
+| --- | --- |
+| Commit on the followers' syncs alone | It breaks the argument of the recovery probe, and the leader's own edge would still be slow. |
+| A fixed limit, such as 20 ms | With every disk over it, a leader at 200 ms stays, beside followers at 25. |
+| **Compare with the followers** (chosen) | Each answer carries the slowest of the follower's last three syncs. The leader hands over when the *quickest* of its own three is over 10 ms and four times that. |
+
+One slow sync moves nothing, and neither do disks that are all slow. At 200 ms the handover comes after three syncs. A voter whose disk is twice as slow as the leader's does not win the
+leadership back for its seat or its region.
+
+## Seats
+
+Steward machines beat every 50 ms and campaign 20 ms apart, in the order of their seats. In the package's test, with 1 ms one way, the next seat commits within 220 ms of the
+leader vanishing without a word. Edges that host stewards keep the slower tempo, since heartbeats are most of their background work.
+
+When machines are added to a running cluster, the wanted size may fall from five to three. The old rule would first have removed two edges, and with one machine that had
+not been started yet, four. Working edges now stay until the machines have joined.
+
+## Pacing
+
+A busy leader used to send each entry at once to only a majority, which saved nearly half of its packets. That mattered to a leader that was also an edge on one core.
+It made a commit wait for the chosen two rather than the quickest two, and kept the others from winning an election. It is in
+[experiments/pacing](../experiments/pacing/pacing.patch), which applies to the commit that added it.
