@@ -89,7 +89,7 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 	switch entry, state := e.book.Find(k); {
 	case !e.recovery.Known():
 		return e.catchingUp()
-	case state == book.Unknown && !e.recovery.Confirmed():
+	case state == book.Unknown && e.rules().Absent == recovery.CannotKnow:
 		return e.catchingUp() // Another start from this log could admit the id through a steward that has not heard of this one.
 	case state == book.Live:
 		kind := call.Released

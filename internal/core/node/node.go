@@ -111,7 +111,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p}
 	n.duty.openedAt = now.Mono
 	n.host, err = replica.Open(replica.Config{
-		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied,
+		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied, Moved: n.edge.FromClosedLog(),
 		Proven:       func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
 		Contradicted: func(id unit.StewardID) bool { return trail.Found(replicaLog(id)) == recovery.Contradicts },
 		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
@@ -270,6 +270,9 @@ func (n *Node) ping(to unit.NodeID, p *wire.Ping) {
 // Edge describes this node's edge.
 func (n *Node) Edge() view.Edge {
 	v := n.edge.View()
+	if moved := n.host.OnTrial(); len(moved) > 0 && !v.Ready {
+		v.Waiting += fmt.Sprintf("; its folder was moved, so if most members of steward %s were too, run 'headroom attest all'", n.Plan().Stewards[moved[0]].Name)
+	}
 	v.BootMark, v.FormerCopies, v.Memory = n.marked, n.keeper.Former(), n.memory
 	return v
 }

@@ -6,7 +6,8 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// handOverPatience is how long a stopping node goes on serving while others take over the stewards that it leads.
+// handOverPatience is how long a stopping node goes on serving while others take over the stewards that it leads,
+// and show that they can do without it.
 const handOverPatience = 2 * time.Second
 
 // Stop begins a clean stop: the node hands over its stewards, and then closes its run. It must be
@@ -14,6 +15,10 @@ const handOverPatience = 2 * time.Second
 func (n *Node) Stop() {
 	if !n.duty.stopping {
 		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
+		n.host.Leave()
+		if alone := n.host.Alone(); len(alone) > 0 {
+			n.env.Note("this node is a steward's only member; if its folder is moved or copied, 'headroom attest all' must follow the next start", "steward", n.Plan().Stewards[alone[0]].Name)
+		}
 	}
 }
 
@@ -32,7 +37,7 @@ func (n *Node) stop() unit.Mono {
 	if !n.duty.stopping {
 		return unit.Never
 	}
-	if n.clock.Mono() < n.stopAt && !n.handedOver() {
+	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared()) {
 		return n.stopAt
 	}
 	n.edge.Close()

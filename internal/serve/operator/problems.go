@@ -82,14 +82,14 @@ func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
 	for _, part := range []struct {
 		members []string
 		state   string
-	}{{s.Dark, "Members that do not answer"}, {s.Waiting, "Members that have rebooted and wait for more of the others"}, {s.Lost, "Members that have lost their replica"}} {
+	}{{s.Dark, "Members that do not answer"}, {s.Waiting, "Members that have rebooted or been moved, and wait for more of the others"}, {s.Lost, "Members that have lost their replica"}} {
 		if len(part.members) > 0 {
 			p.Text += " " + part.state + ": " + placement.SomeOf(part.members) + "."
 		}
 	}
 	missing := len(s.Voters)/2 + 1 - (len(s.Voters) - len(s.Dark) - len(s.Lost))
 	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", s.Id)
-	attest := fmt.Sprintf("'headroom attest %s' attests that the rebooted members' disks lost nothing and were not cloned, and lets them go on.", s.Id)
+	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", s.Id)
 	// The replica that named the members may itself have been replaced while it was down.
 	others := slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(s.Voters, name) })
 	switch dark := placement.SomeOf(s.Dark); {

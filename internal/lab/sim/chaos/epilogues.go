@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/rig"
 )
 
 // These need a cluster that is in order, because they demand more than safety.
@@ -28,6 +29,9 @@ func (t *trial) moveInTurn() {
 		m := t.Move(id)
 		t.states[m] = t.nodes[id]
 		t.StartOn(m)
+		if len(t.Plan().Hosts()) == 1 { // Nobody else can say that the folder is not an old backup.
+			m.Do(func() { rig.NodeOn(m).VouchForReplicas() })
+		}
 		if !t.Await(patience, eager, func() bool { return t.Status(id).GetReady() }) {
 			t.Check.Fail(check.Stuck, "n%d was moved as planned, and is waiting for %s", id, t.Status(id).GetWaiting())
 		}

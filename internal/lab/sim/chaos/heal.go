@@ -144,8 +144,9 @@ func (t *trial) mayHaveLost() bool { return t.lostData || t.UnsavedCloses > 0 }
 func (t *trial) hasMajority(s unit.StewardID) bool {
 	holds := func(voters []unit.NodeID) bool {
 		intact := slices.DeleteFunc(slices.Clone(voters), func(id unit.NodeID) bool {
-			_, hosted := t.replica(id, s)
-			return t.Machines[id].Up() && !hosted || t.harmed[replica{s, id}].rolledBack
+			v, hosted := t.replica(id, s)
+			onTrial := slices.Contains(v.WaitsFor, id) // Its folder is a copy, which may be old.
+			return t.Machines[id].Up() && !hosted || onTrial || t.harmed[replica{s, id}].rolledBack
 		})
 		return 2*len(intact) > len(voters)
 	}

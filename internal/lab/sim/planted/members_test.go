@@ -9,7 +9,7 @@ var memberBugs = []bug{
 	{"one of a pair gives up a replica that was put back", check.Stuck, "TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand",
 		"replica/group.go", "if m.Pair {", "if !BUG && m.Pair {"},
 	{"two contradicted replicas recover from each other", check.LedgersDiffer, "TestTwoEdgesPutBackWithinOneBootDoNotVouchForEachOther",
-		"replica/contradicted.go", "if !g.store.recovery.Contradicted ||", "if BUG || !g.store.recovery.Contradicted ||"},
+		"replica/contradicted.go", "if g.store.recovery.Suspicion != contradicted ||", "if BUG || g.store.recovery.Suspicion != contradicted ||"},
 	{"a removal does not wait for those who stay", check.LedgersDiffer, "TestARemovalLeavesNoCommitOnOneDiskAlone",
 		"replica/repair.go", "if r.l.announced && !r.changing {", "if BUG || r.l.announced && !r.changing {"},
 	{"an old roster is believed without a canvass", check.LedgersDiffer, "TestASnapshotFromBeforeTheSecondMemberJoinedDoesNotLeadAlone",
