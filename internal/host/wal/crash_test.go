@@ -96,7 +96,7 @@ func (r *rig) giveAny() {
 // turn does a round of the worker's job, and reports whether any of it is left.
 func (r *rig) turn() (more bool, err error) {
 	n := 0
-	if err = r.w.write(); err == nil && r.w.written > 0 {
+	if err = r.w.stage(); err == nil && r.w.written > 0 {
 		n, err = r.w.sync()
 		r.saved += n
 	}
@@ -212,7 +212,7 @@ func (r *rig) restartEveryWay() {
 func (r *rig) useEverySpare() {
 	for len(r.w.pool.spares) > 0 {
 		r.give(minSegment/2, false, false)
-		err := r.w.write()
+		err := errors.Join(r.w.stage(), r.w.write())
 		n, syncErr := r.w.sync()
 		if r.saved += n; err != nil || syncErr != nil {
 			r.failf("saving: %v", errors.Join(err, syncErr))

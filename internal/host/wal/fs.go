@@ -21,10 +21,10 @@ type fileSystem interface {
 }
 
 type file interface {
-	io.WriterAt
 	io.Closer
-	Sync() error
-	WriteOut() // It starts what Sync would write, and promises nothing.
+	Put(b []byte, offset int) error
+	Save(b []byte, offset int) error // Put, which may be of nothing, and then a sync of the whole file.
+	WriteOut()                       // It starts what Save would write, and promises nothing.
 }
 
 // makeDir makes sure that dir exists, also after a power cut.

@@ -176,9 +176,8 @@ func (m *memFS) SyncDir(path string) error {
 
 func (n *inode) Close() error { return nil }
 
-func (n *inode) WriteAt(b []byte, offset int64) (int, error) {
-	at := int(offset)
-	return len(b), n.fs.do("write", func(failing bool) error {
+func (n *inode) Put(b []byte, at int) error {
+	return n.fs.do("write", func(failing bool) error {
 		if failing {
 			b = b[:n.fs.rand.IntN(len(b)+1)]
 		}
@@ -196,7 +195,12 @@ func (n *inode) WriteAt(b []byte, offset int64) (int, error) {
 	})
 }
 
-func (n *inode) Sync() error {
+func (n *inode) Save(b []byte, at int) error {
+	if len(b) > 0 {
+		if err := n.Put(b, at); err != nil {
+			return err
+		}
+	}
 	return n.fs.do("sync", func(failing bool) error {
 		n.writeBack(!failing)
 		return nil

@@ -127,7 +127,7 @@ func (p *pool) settle(r *reader, h *history, chain []*found) error {
 				return err
 			}
 			buf = again.appendTo(buf[:0], f.segment.marker)
-			if err := f.segment.writeAt(buf, int(f.offset)); err != nil {
+			if err := f.segment.file.Put(buf, int(f.offset)); err != nil {
 				return err
 			}
 		}
@@ -136,7 +136,7 @@ func (p *pool) settle(r *reader, h *history, chain []*found) error {
 		}
 	}
 	for _, s := range unsettled {
-		if err := s.file.Sync(); err != nil {
+		if err := s.sync(); err != nil {
 			return err
 		}
 	}

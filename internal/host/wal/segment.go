@@ -43,10 +43,7 @@ func segmentNumber(name string) (uint64, bool) {
 // room always leaves space for a seal.
 func (s *segment) room() int { return s.size - s.end - pieceOverhead }
 
-func (s *segment) writeAt(b []byte, offset int) error {
-	_, err := s.file.WriteAt(b, int64(offset))
-	return err
-}
+func (s *segment) sync() error { return s.file.Save(nil, 0) }
 
 // close ignores errors: all that matters was synced before.
 func (s *segment) close() { _ = s.file.Close() }
@@ -74,7 +71,7 @@ func createSegment(fs fileSystem, path string, size int, rest func()) (*segment,
 }
 
 func (s *segment) fill(rest func()) error {
-	if err := s.writeAt(segmentHeader(formatVersion, s.marker, s.size), 0); err != nil {
+	if err := s.file.Put(segmentHeader(formatVersion, s.marker, s.size), 0); err != nil {
 		return err
 	}
 	for at := 0; at < s.size; at += fillStep {
@@ -85,11 +82,11 @@ func (s *segment) fill(rest func()) error {
 			rest()
 		}
 		from := max(at, segmentOverhead)
-		if err := s.writeAt(zeros[:min(at+fillStep, s.size)-from], from); err != nil {
+		if err := s.file.Put(zeros[:min(at+fillStep, s.size)-from], from); err != nil {
 			return err
 		}
 	}
-	return s.file.Sync()
+	return s.sync()
 }
 
 func openSegment(r *reader, path string) (*segment, []byte, error) {

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	// the edge's own log on the same disk.
 	lazySyncGap   = time.Second
 	lazySyncBytes = 256 << 10
+
+	// Each frame takes the place of the seal before it, so a log that is busier than this needs none.
+	sealAfter = 50 * time.Millisecond
 
 	firstPause   = 5 * time.Millisecond
 	longestPause = 500 * time.Millisecond
@@ -48,6 +52,7 @@ type worker struct {
 
 	syncGap  time.Duration
 	nextSync time.Time
+	sealAt   time.Time
 	retry    time.Time
 	pause    backoff
 
@@ -100,12 +105,7 @@ func (k *worker) run() {
 
 	timer := time.NewTimer(0)
 	for !k.collect() {
-		if wait := k.step(time.Now()); wait > 0 {
-			timer.Reset(wait)
-		}
-		if len(k.wake) == 0 {
-			k.writer.seal()
-		}
+		timer.Reset(k.step(time.Now()))
 		select {
 		case <-k.wake:
 		case <-timer.C:
@@ -135,19 +135,22 @@ func (k *worker) collect() bool {
 	return stopping
 }
 
-// step writes and syncs what is due. It returns how long until more is due, or zero to wait for news.
+// step writes, syncs and seals what is due. It returns how long until more is due.
 func (k *worker) step(now time.Time) time.Duration {
 	if now.Before(k.retry) {
 		return k.retry.Sub(now)
 	}
 	w := k.writer
-	err := w.write()
-	if err == nil && w.written > 0 {
-		if now.Before(k.nextSync) && w.writtenBytes < lazySyncBytes && !w.unsaved[w.written-1].Prompt {
+	err := w.stage()
+	switch {
+	case err != nil || w.written == 0:
+	case !now.Before(k.nextSync) || w.writtenBytes >= lazySyncBytes || w.unsaved[w.written-1].Prompt:
+		k.nextSync, k.sealAt = now.Add(k.syncGap), now.Add(sealAfter)
+		err = k.sync()
+	default:
+		if err = w.write(); err == nil {
 			return k.nextSync.Sub(now)
 		}
-		k.nextSync = now.Add(k.syncGap)
-		err = k.sync()
 	}
 	if err != nil {
 		k.report(err)
@@ -161,7 +164,11 @@ func (k *worker) step(now time.Time) time.Duration {
 	} else if err := w.pool.err(); err != nil {
 		k.report(err)
 	}
-	return 0
+	if now.Before(k.sealAt) {
+		return k.sealAt.Sub(now)
+	}
+	w.seal()
+	return math.MaxInt64
 }
 
 func (k *worker) sync() error {
@@ -233,7 +240,7 @@ func (k *worker) finish() {
 	w := k.writer
 	var err error
 	for err == nil && len(w.unsaved) > 0 {
-		if err = w.write(); err == nil && w.written > 0 {
+		if err = w.stage(); err == nil && w.written > 0 {
 			err = k.sync()
 		} else if err == nil {
 			_, err = w.pool.tend(func() {})

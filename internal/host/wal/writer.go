@@ -56,15 +56,20 @@ func newWriter(fs fileSystem, dir string) *writer {
 
 func (w *writer) current() *segment { return w.live[len(w.live)-1] }
 
-// write puts unsaved frames into segments, for as long as there is room.
-func (w *writer) write() error {
+// stage gives unsaved frames their places in segments, for as long as there is room. Their last bytes
+// stay in the buffer, so that sync can write and save them in one errand.
+func (w *writer) stage() error {
 	var err error
 	for room := true; room && err == nil && w.written < len(w.unsaved); {
 		room, err = w.writeFrame(w.unsaved[w.written])
 	}
-	if err == nil {
-		err = w.flush()
-	}
+	return w.rewindOn(err)
+}
+
+// write puts staged frames into their files, for a log whose sync can wait.
+func (w *writer) write() error { return w.rewindOn(w.flush()) }
+
+func (w *writer) rewindOn(err error) error {
 	if err != nil {
 		w.rewind()
 	}
@@ -127,21 +132,29 @@ func (w *writer) flush() error {
 	if len(w.buf) == 0 {
 		return nil
 	}
-	s, buf := w.current(), w.buf
+	return w.current().file.Put(w.takeBuffer())
+}
+
+// takeBuffer empties the buffer, and returns its bytes and their place in the last segment.
+func (w *writer) takeBuffer() (b []byte, offset int) {
+	s, b := w.current(), w.buf
 	if !slices.Contains(w.dirty, s) {
 		w.dirty = append(w.dirty, s)
 	}
-	w.buf, w.sealed = buf[:0], false
-	return s.writeAt(buf, s.end-len(buf))
+	w.buf, w.sealed = b[:0], false
+	return b, s.end - len(b)
 }
 
-// sync saves the written frames, and returns how many they were.
+// sync saves the staged frames, of which there must be some, and returns how many they were.
 func (w *writer) sync() (int, error) {
+	err := w.current().file.Save(w.takeBuffer())
 	for _, s := range w.dirty {
-		if err := s.file.Sync(); err != nil {
-			w.rewind()
-			return 0, err
+		if err == nil && s != w.current() {
+			err = s.sync()
 		}
+	}
+	if err != nil {
+		return 0, w.rewindOn(err)
 	}
 	frames, left, trimmed := w.written, w.savedLive-1, w.start > w.saved.start
 	w.unsaved, w.lost = slices.Delete(w.unsaved, 0, frames), false
@@ -193,14 +206,14 @@ func (w *writer) seal() {
 // sealIn needs no sync and ignores errors, since a log is whole without its seals.
 func (w *writer) sealIn(s *segment) {
 	p := piece{name: pieceName{run: w.run}, synced: w.saved.tip}
-	_ = s.writeAt(p.appendTo(w.buf, s.marker), s.end)
+	_ = s.file.Put(p.appendTo(w.buf, s.marker), s.end)
 }
 
 func (w *writer) syncSeal() error {
 	if len(w.live) == 0 {
 		return nil
 	}
-	return w.current().file.Sync()
+	return w.current().sync()
 }
 
 // read returns the saved frames and that many unsaved ones. An error says why the result is Damaged.
