@@ -57,8 +57,8 @@ func (p *pool) next() unit.LinkID {
 	return p.links[min(i, len(p.links)-1)]
 }
 
-// linksLeft returns how many more links make five an edge.
-func (b *builder) linksLeft() int { return linksPerEdge*b.Edges - len(b.links) }
+// linksLeft returns how many more links the scenario is to have.
+func (b *builder) linksLeft() int { return b.Links - len(b.links) }
 
 // tree adds the everyday traffic, on paths that climb from an uplink through a metro link and
 // a regional one to the core. It returns those flows, which take what is left of the rate.

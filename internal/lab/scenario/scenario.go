@@ -23,6 +23,7 @@ import (
 // Options size a scenario. Zero stands for the default.
 type Options struct {
 	Edges    int
+	Links    int     // at least linksPerEdge for each edge
 	Stewards int     // steward machines, beside the edges; negative for none
 	Rate     float64 // reserves a second over all edges, before any surge
 	Duration time.Duration
@@ -54,6 +55,7 @@ const (
 // AddFlags lets a command line set the options.
 func (o *Options) AddFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.Edges, "edges", cmp.Or(o.Edges, defaultEdges), "edges in the scenario; full size is 400")
+	f.IntVar(&o.Links, "links", o.Links, "links in the scenario (default, and least, 5 an edge)")
 	f.Func("stewards", "`number` of steward machines beside the edges (default none up to 100 edges, and then what 'headroom check' advises)", func(text string) error {
 		n, err := strconv.ParseUint(text, 10, 16)
 		o.Stewards = cmp.Or(int(n), -1) // a typed zero is not the default
@@ -73,6 +75,7 @@ func (o *Options) AddFlags(f *pflag.FlagSet) {
 
 func (o Options) withDefaults(k kind) Options {
 	o.Edges = cmp.Or(o.Edges, defaultEdges)
+	o.Links = cmp.Or(o.Links, linksPerEdge*o.Edges)
 	o.Stewards = max(0, cmp.Or(o.Stewards, topology.StewardMachinesFor(o.Edges)))
 	perEdge := 125 * (1 + min(1, max(0, float64(o.Edges-400)/600)))
 	o.Rate = cmp.Or(o.Rate, perEdge*float64(o.Edges))
@@ -85,6 +88,7 @@ func (o Options) withDefaults(k kind) Options {
 func (o Options) check(k kind) error {
 	return cmp.Or(
 		within("edges", o.Edges, k.leastEdges, topology.MaxEdges),
+		within("links", o.Links, linksPerEdge*o.Edges, 2*linksPerEdge*o.Edges),
 		within("stewards", o.Stewards, 0, topology.MaxStewards),
 		within("rate", o.Rate, 1, maxRate),
 		within("duration", o.Duration, minDuration, maxDuration),
