@@ -32,6 +32,7 @@ type account struct {
 	fences fenceList
 
 	carriedUntil unit.Time // This was the horizon under the steward's previous generation, if that is known.
+	carriedFence unit.Time // That generation's last fence for this edge lasted until then.
 
 	end     exchange.End
 	refill  refillTimer
@@ -62,12 +63,15 @@ func (a *account) reset(p *plan.Plan, id unit.StewardID) {
 // refound moves the account to its steward's new generation, to which it will claim its old quota.
 // What is set aside is left out, because the new steward's fence stands for that.
 func (a *account) refound(p *plan.Plan) {
-	horizon := a.horizon
+	horizon, fenced := a.horizon, max(a.carriedFence, a.fences.until())
 	for _, s := range a.shares {
-		s.carried, s.overfull = max(0, s.quota()-s.setAside()), s.draining || s.overfull && !a.checkedIn
+		s.carried = max(0, s.quota()-s.setAside())
+		if s.draining {
+			s.fitted = wire.Unknown
+		}
 	}
 	a.reset(p, a.group.Steward)
-	a.carriedUntil = horizon
+	a.carriedUntil, a.carriedFence = horizon, fenced
 }
 
 // enter begins an epoch, whose totals start from zero.
@@ -211,7 +215,7 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
 		e.touch(s)
 		if fresh {
-			s.frozen = l.Frozen
+			s.frozen, s.fitted = l.Frozen, s.capacity
 			e.advise(now, s, l, refill)
 		}
 	}

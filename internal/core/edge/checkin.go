@@ -122,7 +122,7 @@ func (e *Edge) declare(a *account, c *wire.CheckIn) {
 		if max(s.used, s.carried) > 0 || plan.IsLimit(s.link) {
 			c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used, Quota: s.carried})
 		}
-		if s.overfull {
+		if s.capacity < s.fitted {
 			c.Draining = append(c.Draining, s.link)
 		}
 	}
@@ -132,7 +132,7 @@ func (e *Edge) declare(a *account, c *wire.CheckIn) {
 func (e *Edge) mayBeFenced(a *account) bool {
 	stage := e.recovery.Stage()
 	switch {
-	case e.recovery.Doubtful():
+	case e.recovery.Doubtful(), e.clock.Earliest() < a.carriedFence:
 		return true
 	case e.state.Ending != nil:
 		return true // What is being kept is not yet in use.
@@ -143,7 +143,7 @@ func (e *Edge) mayBeFenced(a *account) bool {
 
 // welcome completes a check-in.
 func (e *Edge) welcome(a *account) {
-	a.checkedIn, a.standing, a.hellos, a.renewAt = true, nil, 0, 0
+	a.checkedIn, a.standing, a.hellos, a.renewAt, a.carriedFence = true, nil, 0, 0, 0
 	for _, s := range a.shares {
 		e.touch(s)
 	}

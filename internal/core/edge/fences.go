@@ -39,6 +39,14 @@ func (l *fenceList) hear(told []wire.Fence) (changed bool) {
 	return changed
 }
 
+// until is when the last fence ends, or zero.
+func (l *fenceList) until() (last unit.Time) {
+	for _, f := range l.list {
+		last = max(last, f.Until)
+	}
+	return last
+}
+
 // known sums the amounts on each link, and leaves out those that are unknown.
 func (l *fenceList) known() (sums map[unit.LinkID]unit.Kbps) {
 	if len(l.list) > 0 {
@@ -63,9 +71,7 @@ func (e *Edge) hearFences(a *account, told []wire.Fence) {
 	if !a.fences.hear(told) {
 		return
 	}
-	for _, f := range told {
-		e.recovery.DoubtUntil(f.Until)
-	}
+	e.recovery.DoubtUntil(a.fences.until())
 	e.setCover(a)
 }
 

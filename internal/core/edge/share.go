@@ -44,7 +44,7 @@ type share struct {
 	told     unit.Kbps // The last report gave this as its use.
 	sent     unit.Kbps // This much of returned has left in reports, or is known to the steward.
 	carried  unit.Kbps // It had this quota under the steward's previous generation.
-	overfull bool      // The previous generation last said that it was draining.
+	fitted   unit.Kbps // The link is not known to fit a capacity below this. It outlasts a refounding.
 	refused  view.Meter
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
@@ -23,6 +24,9 @@ func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch
 	}
 	return stewardOf(g).Forfeit(edge, seen)
 }
+
+// TakeOrder lets this process found the stewards that a plan refounds on this node alone, once that plan is adopted.
+func (n *Node) TakeOrder(next *plan.Plan) { n.host.TakeOrder(next) }
 
 // VouchForReplicas lets this node's replicas stop waiting for other members, and returns their
 // stewards. The operator attests that this disk has lost nothing and has not been cloned.

@@ -58,7 +58,7 @@ type CheckIn struct {
 	InDoubt    bool      // The edge may have admitted more than it knows.
 	Forfeited  bool      `cbor:",omitempty"` // The edge has ended its reservations, as a Standing told it to.
 
-	// Draining lists the links that the previous generation last said were above their capacity.
+	// Draining lists the links that the previous generation was draining, or that have been lowered since it was last heard.
 	Draining []unit.LinkID `cbor:",omitempty"`
 
 	// Unconfirmed means that the run's proof holds only if this steward remembers no later run.

@@ -60,18 +60,28 @@ func withTV(share plan.Share) func(*topology.Topology) {
 
 // The core is lowered from 10 to 6 Gbps while two edges use 4 each. One is cut off. The other releases and asks again.
 func TestALoweredLinkGoesOnDrainingAfterARefounding(t *testing.T) {
+	t.Run("the edge has been told", func(t *testing.T) { lowerAndRefound(t, true) })
+	t.Run("the steward was gone by then", func(t *testing.T) { lowerAndRefound(t, false) })
+}
+
+func lowerAndRefound(t *testing.T, told bool) {
 	evening(t, plan.TrustAlways, func(s *stage) {
 		silent, other := s.outsider(), s.region("south")[0]
 		first := s.request("out", 4*unit.Gbps, time.Hour)
 		s.obtain(2*time.Second, "an admit", silent, s.request("out", 4*unit.Gbps, time.Hour))
 		s.obtain(2*time.Second, "an admit", other, first)
+		cut := s.Net.Blocked
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			statement, ok := m.(*wire.Statement)
+			return cut(from, to, m) || ok && !told && statement.Group.Generation == 0
+		}
 		s.changeAnyway(func(n *topology.Topology) { n.Links[core].Capacity = 6 * unit.Gbps })
 		heal := s.Isolate([]unit.NodeID{silent})
 		s.refound(s.Plan().Links[core].Steward, silent)
 		s.ask(other, call.Request{Op: call.Release, ID: first.ID})
 		s.expectRefused(other, func() call.Request { return s.request("out", 3500*unit.Mbps, time.Hour) })
 		if s.excessShown(core) == 0 {
-			s.fatalf("nothing is shown to drain, although nobody knows what n%d holds", silent)
+			s.fatalf("nothing is shown to drain, although nobody knows what n%d holds: %+v", silent, s.Books(core))
 		}
 		heal()
 		s.obtain(5*time.Second, "an admit that fits", other, s.request("out", unit.Gbps, time.Hour))
