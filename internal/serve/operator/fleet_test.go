@@ -74,6 +74,7 @@ type unscripted interface {
 	VouchForReplicas() []unit.StewardID
 	VouchForEdge() bool
 	DeclarePutBack()
+	TakeOrder(*plan.Plan)
 	SetLinkDown(unit.LinkID, bool) error
 }
 

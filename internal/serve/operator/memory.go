@@ -21,7 +21,7 @@ const (
 // stewards. A node that does not answer is not held against it, and nor is a need that does not grow.
 func (s *Service) vetMemory(ctx context.Context, current, next *plan.Plan) error {
 	for id := range current.Stewards {
-		if refounds(current, next, unit.StewardID(id)) {
+		if next.Refounds(current, unit.StewardID(id)) {
 			return nil // A repair is never refused: the steward is down anyway.
 		}
 	}

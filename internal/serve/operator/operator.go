@@ -45,6 +45,7 @@ type Core interface {
 	Hosted() []unit.StewardID
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
 	ProposePlan(next *plan.Plan) error
+	TakeOrder(next *plan.Plan)
 	EndDoubt(order recovery.FenceEnd) error
 	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error
 	VouchForReplicas() []unit.StewardID

@@ -124,24 +124,23 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 
 	var to heard
 	var err error
-	if refounds(own, next, plan.Arbiter) {
+	if next.Refounds(own, plan.Arbiter) {
 		to.from = s.newest(s.survey(ctx, plan.Arbiter))
-		if founders := next.Stewards[plan.Arbiter].Founders; len(founders) == 1 {
-			to.from = founders[0] // It founds the steward only if it has taken the order itself.
+		if founder, alone := next.Stewards[plan.Arbiter].SoleFounder(); alone {
+			to.from = founder
 		}
 	} else if to, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
+	if err := s.orderSoleFounders(ctx, own, next); err != nil {
+		return nil, err
+	}
 	if _, err := s.ask(ctx, to.from, question{Topic: topicPropose, Plan: next, Token: tokenOf(ctx)}); err != nil {
 		return nil, err
 	}
 	return &v1.ProposePlanResponse{}, nil
-}
-
-func refounds(current, next *plan.Plan, id unit.StewardID) bool {
-	return next.Stewards[id].Generation > current.Stewards[id].Generation
 }
 
 // commit runs on the node that can adopt the plan. The node's ProposePlan is the
@@ -208,7 +207,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
 		return err
 	}
 	for i := range current.Stewards {
-		if id := unit.StewardID(i); refounds(current, next, id) {
+		if id := unit.StewardID(i); next.Refounds(current, id) {
 			if leader, ok := leaderAmong(s.survey(ctx, id)); ok {
 				return status.Errorf(codes.FailedPrecondition, "steward %q has a leader, %q, so it needs no refounding",
 					current.Stewards[i].Name, nodeName(current, leader.from))

@@ -25,6 +25,7 @@ const (
 	topicUse                        // What has your edge booked, from Cursor on?
 	topicPlan                       // Send your plan, once it has at least Rank.
 	topicPropose                    // Commit Plan.
+	topicFound                      // Found what Plan refounds on you alone.
 	topicEndFences                  // End your edge's fences.
 	topicForfeit                    // Free what Steward holds for Node.
 	topicIntact                     // Your disk has lost nothing.
@@ -160,6 +161,8 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 	switch q.Topic {
 	case topicPropose:
 		return s.commit(ctx, q.Plan, author)
+	case topicFound:
+		return s.takeOrder(q.Plan)
 	case topicEndFences:
 		return s.endOwnFences(ctx, q, author)
 	case topicForfeit:

@@ -77,7 +77,7 @@ var refoundingBugs = []bug{
 	{"what is being kept is not claimed", check.UnbackedQuota, "TestReservationsThatAreBeingKeptOutliveARefounding",
 		"edge/checkin.go", "case e.state.Ending != nil:", "case !BUG && e.state.Ending != nil:"},
 	{"quota that is set aside is claimed", check.UnbackedQuota, "TestQuotaThatIsSetAsideIsNotSpentAfterARefounding",
-		"edge/account.go", "s.overfull && !a.checkedIn", "s.overfull && !a.checkedIn; if BUG { s.carried = s.quota() }"},
+		"edge/account.go", "s.carried = max(0, s.quota()-s.setAside())", "if s.carried = max(0, s.quota()-s.setAside()); BUG { s.carried = s.quota() }"},
 	{"a class's limit is claimed with its link", check.OverLimit, "TestAnEdgeClaimsOnlyWhatItHeldOfAClassLimit",
 		"ledger/fence.go", "!listed && n[limit.Of]", "(BUG || !listed) && n[limit.Of]"},
 }
