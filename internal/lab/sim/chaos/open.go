@@ -12,7 +12,7 @@ import (
 
 // These match the violations whose causes are known and are being fixed. Each goes with its fix, and this file with the last.
 var (
-	openAlways     = regexp.MustCompile(`^bad-merge|moved as planned`)
+	openAlways     = regexp.MustCompile(`moved as planned`)
 	openAfterMoves = regexp.MustCompile(`has no leader`)
 )
 
@@ -21,6 +21,5 @@ func (t *trial) isOpen(v *check.Violation) bool {
 		return false
 	}
 	return openAlways.MatchString(v.String()) || t.counts[movedInTurn] > 0 && openAfterMoves.MatchString(v.Detail) ||
-		v.Name == check.Revived && t.counts[faultPrefix+"two runs with different witnesses"] > 0 ||
-		strings.Contains(v.Detail, "among the hosts") && slices.ContainsFunc(t.Plan().Nodes, func(n plan.Node) bool { return n.StewardMachine })
+		(strings.Contains(v.Detail, "among the hosts") || openAfterMoves.MatchString(v.Detail)) && slices.ContainsFunc(t.Plan().Nodes, func(n plan.Node) bool { return n.StewardMachine })
 }

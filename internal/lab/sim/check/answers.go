@@ -241,7 +241,7 @@ func (c *Checker) takeOver(o *op, r *reservation, got *call.Reservation) {
 
 // restate checks a reservation against the changes that may have been made, and records it.
 func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
-	shown := charge{c.linksNamed(o.plan, got.Links), got.Rate, got.Class, got.Group}
+	shown := charge{c.linksShown(o, r, got), got.Rate, got.Class, got.Group}
 	earliest, latest := c.expiryRange(o, r)
 	switch {
 	case got.Expires > latest || !c.possible(o, r, &shown, got):
@@ -350,6 +350,7 @@ func (c *Checker) record(o *op, r *reservation, route []unit.LinkID, got *call.R
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
+	k.names = slices.Clone(got.Links)
 	k.expires, k.latest, k.plan = got.Expires, o.order, o.takenUnder
 	// The answer settles what came of every change before it, a Release that a crash lost too.
 	r.open = slices.DeleteFunc(r.open, func(change *op) bool { return change.order < o.order && change.decided != 0 })

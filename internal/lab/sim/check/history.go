@@ -69,6 +69,7 @@ func (o *op) latest(now unit.Time) unit.Time {
 type claim struct {
 	charge
 	path, owner string
+	names       []string // of its links
 	expires     unit.Time
 	first       turn // of the earliest request whose answer showed it
 	latest      turn

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -83,4 +84,17 @@ func (r *reservation) planSince(o *op) plan.Version {
 func (c *Checker) LinkCut(id unit.LinkID) {
 	c.links[id].cut = true
 	c.recountAll()
+}
+
+// linksShown allows for a reservation that shows its links' old names until the edge has recorded their renaming.
+// By then another link may have such a name, but a reservation that is on its path's current links is not stranded.
+func (c *Checker) linksShown(o *op, r *reservation, got *call.Reservation) []unit.LinkID {
+	k := r.claim
+	reroutes := func(change *op) bool {
+		return change.Op == call.Modify && slices.ContainsFunc(change.choices, func(to choice) bool { return to.routes != nil })
+	}
+	if k != nil && slices.Equal(k.names, got.Links) && (got.Stranded || got.Path == "") && !slices.ContainsFunc(r.open, reroutes) {
+		return k.route
+	}
+	return c.linksNamed(o.plan, got.Links)
 }
