@@ -26,11 +26,12 @@ type Traffic struct {
 type Registry struct {
 	Calls    *Calls
 	registry *prometheus.Registry
+	pause    func()
 }
 
-// New reads the node and the two functions at each scrape.
-func New(node operator.Node, traffic func() Traffic, certExpires func() time.Time) *Registry {
-	r := &Registry{Calls: newCalls(), registry: prometheus.NewRegistry()}
+// New reads the node and the two functions at each scrape, which calls pause between slices of its work.
+func New(node operator.Node, traffic func() Traffic, certExpires func() time.Time, pause func()) *Registry {
+	r := &Registry{Calls: newCalls(), registry: prometheus.NewRegistry(), pause: pause}
 	r.registry.MustRegister(
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "headroom"}),
 		r.Calls.seconds,
@@ -39,7 +40,7 @@ func New(node operator.Node, traffic func() Traffic, certExpires func() time.Tim
 			collectTraffic(out, traffic())
 			emit(out, certExpiry, certExpires().Unix())
 		}),
-		nodeCollector{node},
+		sliced{nodeCollector{node}, pause},
 	)
 	return r
 }
@@ -50,7 +51,43 @@ func (r *Registry) Add(t *Timings) { r.registry.MustRegister(t) }
 // Handler serves GET /metrics.
 func (r *Registry) Handler() http.Handler {
 	// A compressor's tables would be a tenth of an edge's memory.
-	return promhttp.HandlerFor(r.registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 8})
+	handler := promhttp.HandlerFor(r.registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 8})
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(slicedWriter{w, r.pause}, request)
+	})
+}
+
+// sliced is a collector that pauses, since a leader has a dozen series or more for each link.
+type sliced struct {
+	prometheus.Collector
+	pause func()
+}
+
+func (s sliced) Collect(out chan<- prometheus.Metric) {
+	const seriesInSlice = 32
+	in, count := make(chan prometheus.Metric, seriesInSlice), 0
+	go func() {
+		defer close(in)
+		s.Collector.Collect(in)
+	}()
+	for m := range in {
+		if count%seriesInSlice == 0 {
+			s.pause()
+		}
+		out <- m
+		count++
+	}
+}
+
+// slicedWriter relies on the encoder's writing a few kilobytes at a time.
+type slicedWriter struct {
+	http.ResponseWriter
+	pause func()
+}
+
+func (w slicedWriter) Write(b []byte) (int, error) {
+	w.pause()
+	return w.ResponseWriter.Write(b)
 }
 
 // family is a metric whose values are read when it is scraped.

@@ -44,6 +44,7 @@ type overview struct {
 func (s *Service) look(ctx context.Context) overview {
 	p := s.node.Plan()
 	stewards := s.gather(ctx, p)
+	s.Pause()
 	edges := standingsOf(p, stewards)
 	var o overview
 	var beside sync.WaitGroup
@@ -52,6 +53,7 @@ func (s *Service) look(ctx context.Context) overview {
 	}
 	s.askUnheard(ctx, p, edges)
 	beside.Wait()
+	s.Pause()
 	o.GetClusterResponse = describeCluster(p, s.node.Self(), stewards, edges)
 	return o
 }

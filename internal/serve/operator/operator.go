@@ -64,6 +64,8 @@ type Service struct {
 	// Log gets a line for each change to the cluster that this node makes, with the name of the token
 	// that asked for it. It may be replaced before the first call.
 	Log *slog.Logger
+	// Pause is called before each slice of work that grows with the fleet. It too may be replaced.
+	Pause func()
 
 	node   Node
 	tokens Tokens
@@ -78,7 +80,7 @@ type Tokens = func(token string) plan.Token
 
 // NewService makes the service for a node.
 func NewService(node Node, tokens Tokens) *Service {
-	return &Service{Log: slog.New(slog.DiscardHandler), node: node, tokens: tokens}
+	return &Service{Log: slog.New(slog.DiscardHandler), Pause: func() {}, node: node, tokens: tokens}
 }
 
 type tokenKey struct{}

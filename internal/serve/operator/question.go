@@ -92,6 +92,7 @@ func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, e
 	var r reply
 	b, err := s.node.Call(ctx, to, wire.Marshal(q))
 	if err == nil {
+		s.Pause()
 		err = wire.Unmarshal(b, &r)
 	}
 	if err != nil {
@@ -127,6 +128,7 @@ func (s *Service) ServePeer(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		r = reply{Code: status.Code(err), Message: status.Convert(err).Message()}
 	}
+	s.Pause()
 	return wire.Marshal(r), nil
 }
 

@@ -22,14 +22,20 @@ type generated interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
+// Encoded is a message that has been encoded already.
+type Encoded []byte
+
 // encode adds a protobuf message to out, with its prefix.
 func encode(out *bytes.Buffer, message any) (err error) {
 	b := append(out.AvailableBuffer(), make([]byte, prefixBytes)...)
-	if m, ok := message.(generated); ok {
+	switch m := message.(type) {
+	case *Encoded:
+		b = append(b, *m...)
+	case generated:
 		size := m.SizeVT()
 		b = slices.Grow(b, size)[:prefixBytes+size]
 		_, err = m.MarshalToSizedBufferVT(b) // It fills b from the end.
-	} else {
+	default:
 		b, err = proto.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
 	}
 	if err != nil {

@@ -107,6 +107,9 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 // RegisterQuick replaces a registered method, named as "/package.Service/Method".
 func (s *Server) RegisterQuick(name string, q Quick) { s.methods[name] = method{quick: q} }
 
+// RegisterUnary does the same with a handler that may wait.
+func (s *Server) RegisterUnary(name string, h Handler) { s.methods[name] = method{handler: h} }
+
 // RegisterStream does the same for a streaming method that carries bulk loads. Their requests are slowed
 // by flow control and do not count towards Config.Memory, so h must limit how many calls it serves at once,
 // before it reads. The same goes for Config.Handler at that path.

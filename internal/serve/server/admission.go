@@ -27,6 +27,10 @@ type admission struct {
 	waitsDropped      intake.SparseLog
 	streams           atomic.Int32
 	maxStreams        int
+
+	background *background
+	pages      chan struct{} // See pagesAtOnce.
+	feed       feed
 }
 
 func (a *admission) register(s *rpc.Server, r routes) {
@@ -37,11 +41,11 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	serveOperation(a, s, r, v1.AdmissionService_Extend_FullMethodName, extendRequest, extendResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Modify_FullMethodName, modifyRequest, modifyResponse)
 	serveOperation(a, s, r, v1.AdmissionService_Get_FullMethodName, getRequest, getResponse)
-	serveSingle(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
-	serveSingle(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
+	servePages(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
+	servePages(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
 
 	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, a.quickBatch)
-	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.blockingBatch)
+	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.blockingBatch, options)
 
 	s.RegisterStream(v1.AdmissionService_BatchStream_FullMethodName, func(s *rpc.Stream) error { return a.serveStream(grpcStream{s}) })
 	r.post(v1.AdmissionService_BatchStream_FullMethodName, connectBatchStream(a))
@@ -50,13 +54,9 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	r.post(v1.AdmissionService_WatchEvents_FullMethodName, connectWatch(a))
 }
 
-func serveSingle[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) {
-	s.RegisterQuick(name, quick(a, convert, respond))
-	forClients(r, name, blocking(a, convert, respond))
-}
-
-// serveOperation is serveSingle for a method whose messages are small enough for a shortcut.
+// serveOperation serves a method whose messages are small enough for a shortcut.
 func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) {
-	serveSingle(a, s, r, name, convert, respond)
+	s.RegisterQuick(name, quick(a, convert, respond))
+	forClients(r, name, blocking(a, convert, respond), options)
 	r.shortcuts.methods[name] = newShortcut(a, name, convert, respond)
 }

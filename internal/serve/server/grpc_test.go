@@ -197,18 +197,3 @@ func TestAPageIsTheSameInGRPCAndJSON(t *testing.T) {
 	_, body := f.post("List", "")
 	sameJSON(t, string(must(jsonCodec("json").Marshal(page))), body)
 }
-
-func TestPagesCountAsWorkInFlight(t *testing.T) {
-	f := start(t, Config{})
-	c := f.client(client.Options{})
-	f.node.stall()
-	const pages = 1 + maxLoad/(1+callLoad+call.MaxPageSize/pageShare)
-	for range pages {
-		go func() { _, _ = c.Admission.List(t.Context(), &v1.ListRequest{PageSize: call.MaxPageSize}) }()
-	}
-	f.node.await(pages)
-	f.node.locked(func() { f.node.stalled = false })
-	if _, err := c.Admission.List(t.Context(), &v1.ListRequest{}); status.Code(err) != codes.ResourceExhausted {
-		t.Errorf("behind %d pages, another got %v", pages, err)
-	}
-}

@@ -44,6 +44,7 @@ type pendingCall struct {
 	conn    *intake.Conn
 	load    int64
 	counter *atomic.Int64 // This is the service's count that includes load.
+	decides bool          // Background work makes way for it.
 	started time.Time
 	waited  bool // It was not decided at once, so its time says nothing of the edge's speed.
 }
@@ -66,6 +67,10 @@ func (p *pendingCall) begin(requests []call.Request) {
 		}
 	}
 	p.counter.Add(p.load)
+	p.decides = requests[0].Op != call.List && requests[0].Op != call.ListEvents
+	if p.decides {
+		a.background.beginDeciding()
+	}
 	p.conn.BeginWork()
 	p.started = time.Now()
 }
@@ -81,6 +86,9 @@ func (p *pendingCall) note(op call.Op, a *call.Answer) {
 // end follows the last answer.
 func (p *pendingCall) end() {
 	p.counter.Add(-p.load)
+	if p.decides {
+		p.service.background.endDeciding()
+	}
 	p.conn.EndWork()
 	if !p.waited {
 		p.service.calls.Took(time.Since(p.started))

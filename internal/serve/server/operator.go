@@ -6,10 +6,10 @@ import (
 )
 
 // operator routes the calls of StatusService and AdminService.
-func (r routes) operator(o *operator.Service) {
-	forClients(r, v1.StatusService_GetCluster_FullMethodName, o.GetCluster)
-	forClients(r, v1.StatusService_GetLink_FullMethodName, o.GetLink)
-	forClients(r, v1.StatusService_GetEdge_FullMethodName, o.GetEdge)
+func (r routes) operator(o *operator.Service, b *background) {
+	forClients(r, v1.StatusService_GetCluster_FullMethodName, o.GetCluster, b.readerOptions())
+	forClients(r, v1.StatusService_GetLink_FullMethodName, o.GetLink, b.readerOptions())
+	forClients(r, v1.StatusService_GetEdge_FullMethodName, o.GetEdge, b.readerOptions())
 	forAdmin(r, v1.AdminService_GetPlan_FullMethodName, o.GetPlan)
 	forAdmin(r, v1.AdminService_ProposePlan_FullMethodName, o.ProposePlan)
 	forAdmin(r, v1.AdminService_SuggestAddresses_FullMethodName, o.SuggestAddresses)

@@ -14,6 +14,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/operator"
+	"headroom/internal/serve/rpc"
 )
 
 // routes serves the gRPC services' own methods as http.Handlers, in the Connect protocol.
@@ -33,12 +34,12 @@ func (r routes) health(h *health) {
 	r.mux.Handle("GET "+healthPage, h)
 	r.mux.Handle("OPTIONS "+healthPage, h) // HAProxy's default method, and with no path its default request.
 	r.mux.Handle("OPTIONS /{$}", h)
-	r.post(healthCheck, unary(healthCheck, h.Check, maxProbeBytes))
+	r.post(healthCheck, unary(healthCheck, h.Check, maxProbeBytes, options))
 }
 
 // forClients adds a method of AdmissionService or StatusService.
-func forClients[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error)) {
-	handler := unary(name, method, api.MaxMessageBytes)
+func forClients[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error), codecs connect.HandlerOption) {
+	handler := unary(name, method, api.MaxMessageBytes, codecs)
 	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		awaitTurn(r.Context(), name)
 		body := &countedBody{ReadCloser: r.Body, held: intake.Holding{Memory: routes.memory}}
@@ -53,7 +54,7 @@ func forClients[Q, A any](routes routes, name string, method func(context.Contex
 // forAdmin adds a method of AdminService. Its bodies are not counted, since a plan can be larger than any
 // client's share, and only an operator can send one.
 func forAdmin[Q, A any](routes routes, name string, method func(context.Context, *Q) (*A, error)) {
-	handler := unary(name, method, maxAdminBytes)
+	handler := unary(name, method, maxAdminBytes, options)
 	routes.post(name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler.ServeHTTP(w, r.WithContext(operator.WithToken(r.Context(), bearerToken(r.Header.Get("Authorization")))))
 	}))
@@ -75,7 +76,7 @@ var (
 	errorWriter = connect.NewErrorWriter(options)
 )
 
-func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), maxBytes int) http.Handler {
+func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), maxBytes int, codecs connect.HandlerOption) http.Handler {
 	handler := connect.NewUnaryHandlerSimple(name,
 		func(ctx context.Context, request *Q) (*A, error) {
 			conn := intake.FromContext(ctx)
@@ -84,7 +85,7 @@ func unary[Q, A any](name string, method func(context.Context, *Q) (*A, error), 
 			answer, err := method(ctx, request)
 			return answer, connectError(err)
 		},
-		options, connect.WithReadMaxBytes(maxBytes),
+		codecs, connect.WithReadMaxBytes(maxBytes),
 	)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if acceptType(w, r, unaryTypes, "send the header Content-Type: application/json") && limitBody(w, r, maxBytes) {
@@ -137,10 +138,10 @@ func connectBatchStream(a *admission) http.Handler {
 
 func connectWatch(a *admission) http.Handler {
 	return streaming(connect.NewServerStreamHandler(v1.AdmissionService_WatchEvents_FullMethodName,
-		func(ctx context.Context, r *connect.Request[v1.ListEventsRequest], s *connect.ServerStream[v1.ListEventsResponse]) error {
-			return connectError(a.watchEvents(ctx, r.Header().Get("Authorization"), r.Msg, s.Send))
+		func(ctx context.Context, r *connect.Request[v1.ListEventsRequest], s *connect.ServerStream[rpc.Encoded]) error {
+			return connectError(a.watchEvents(ctx, r.Header(), r.Msg, s.Send))
 		},
-		options, connect.WithReadMaxBytes(maxProbeBytes),
+		a.background.readerOptions(), connect.WithReadMaxBytes(maxProbeBytes),
 	), "ListEvents")
 }
 

@@ -46,13 +46,14 @@ type Config struct {
 
 // Server serves one node's API.
 type Server struct {
-	config   Config
-	limits   limits
-	operator *operator.Service
-	http2    *rpc.Server
-	http1    *http1.Server
-	stopping context.Context
-	stop     context.CancelFunc
+	config     Config
+	limits     limits
+	operator   *operator.Service
+	background *background
+	http2      *rpc.Server
+	http1      *http1.Server
+	stopping   context.Context
+	stop       context.CancelFunc
 }
 
 // New prepares a server. Nothing runs until Serve.
@@ -64,15 +65,20 @@ func New(c Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	background, err := newBackground()
+	if err != nil {
+		return nil, err
+	}
 	guard := newGuard(&c)
-	s := &Server{config: c, limits: limits, operator: operator.NewService(c.Backend, guard.operatorToken)}
-	s.operator.Log = c.Log
+	s := &Server{config: c, limits: limits, background: background, operator: operator.NewService(c.Backend, guard.operatorToken)}
+	s.operator.Log, s.operator.Pause = c.Log, background.pause
 	s.stopping, s.stop = context.WithCancel(context.Background())
-	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires)
+	registry := metrics.New(c.Backend, c.Backend.Traffic, c.CertExpires, background.pause)
 	if c.Timings != nil {
 		registry.Add(c.Timings)
 	}
 	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, maxStreams: limits.streams}
+	admission.background, admission.pages = background, make(chan struct{}, pagesAtOnce)
 	admission.waitsDropped.Log = c.Log
 	health := &health{backend: c.Backend, stopping: s.stopping}
 	memory := &intake.Memory{Limit: limits.heldBytes, Refusals: intake.SparseLog{Log: c.Log}}
@@ -109,7 +115,7 @@ func New(c Config) (*Server, error) {
 	healthpb.RegisterHealthServer(s.http2, health)
 	reflection.Register(s.http2)
 	admission.register(s.http2, routes)
-	routes.operator(s.operator)
+	routes.operator(s.operator, background)
 	routes.health(health)
 	routes.mux.Handle("GET /metrics", guard.protect("/metrics", registry.Handler()))
 	page.Register(routes.mux)
@@ -137,6 +143,7 @@ func (s *Server) Serve(l net.Listener) error {
 // Shutdown takes no more calls, and waits for those under way until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.stop()
+	_ = s.background.slices.Close() // Readers then finish without pauses. It fails only the second time.
 	var other sync.WaitGroup
 	defer other.Wait()
 	other.Go(func() { s.http2.Shutdown(ctx) })

@@ -3,10 +3,10 @@ package server
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	v1 "headroom/api/headroomv1"
-	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
 )
 
@@ -19,7 +19,7 @@ const (
 	watchGather = 20 * time.Millisecond
 	// watchHeartbeat is the longest between two pages, so that proxies do not take the stream for dead.
 	watchHeartbeat = 20 * time.Second
-	// watchPage keeps the encoding of one page to about a millisecond in JSON.
+	// watchPage keeps the reading of one page, and its sending, to one slice each.
 	watchPage = 250
 )
 
@@ -27,12 +27,13 @@ const (
 //
 // The edge keeps nothing for a watcher, who is only a cursor. One that reads slowly blocks here in send, and
 // gets out_of_range once it has fallen behind the oldest event that is kept.
-func (a *admission) watchEvents(ctx context.Context, authorization string, m *v1.ListEventsRequest, send func(*v1.ListEventsResponse) error) error {
+func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.ListEventsRequest, send func(*rpc.Encoded) error) error {
 	end, err := a.openStream(ctx)
 	if err != nil {
 		return err
 	}
 	defer end()
+	defer a.feed.join()()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(a.stopping, func() { cancel(errStopping) })()
@@ -40,25 +41,31 @@ func (a *admission) watchEvents(ctx context.Context, authorization string, m *v1
 	r, flaw := listEventsRequest(m)
 	r.Limit = min(r.Limit, watchPage)
 	for sent := (time.Time{}); ; r.Wait = watchPoll {
-		answer, err := a.await(ctx, r, flaw)
+		p, err := a.nextEvents(ctx, r, flaw)
 		if err == nil {
-			err = a.guard.check(ctx, v1.AdmissionService_WatchEvents_FullMethodName, authorization)
+			err = a.guard.check(ctx, v1.AdmissionService_WatchEvents_FullMethodName, header.Get("Authorization"))
 		}
-		if err == nil && (len(answer.Page.Events) > 0 || time.Since(sent) >= watchHeartbeat) {
-			err, sent = send(listEventsResponse(answer)), time.Now()
+		if err == nil && (p.events > 0 || time.Since(sent) >= watchHeartbeat) {
+			err, sent = a.sendPage(p.response, header, send), time.Now()
 		}
 		switch {
 		case errors.Is(context.Cause(ctx), errStopping):
 			return errStopping
 		case err != nil:
 			return err
-		case len(answer.Page.Events) < r.Limit:
-			time.Sleep(watchGather)
-		default:
-			intake.FromContext(ctx).YieldTurn()
 		}
-		r.After = answer.Page.After
+		r.After = p.to
+		time.Sleep(time.Until(p.nextAt))
 	}
+}
+
+func (a *admission) sendPage(p *response, header http.Header, send func(*rpc.Encoded) error) error {
+	text, err := p.encodedFor(header)
+	if err != nil {
+		return err
+	}
+	a.background.pause()
+	return send(text)
 }
 
 func (a *admission) grpcWatch(s *rpc.Stream) error {
@@ -66,5 +73,5 @@ func (a *admission) grpcWatch(s *rpc.Stream) error {
 	if err := s.ReceiveOnly(m); err != nil {
 		return err
 	}
-	return a.watchEvents(s.Context(), s.Authorization(), m, func(page *v1.ListEventsResponse) error { return s.SendMsg(page) })
+	return a.watchEvents(s.Context(), http.Header{"Authorization": {s.Authorization()}}, m, func(text *rpc.Encoded) error { return s.SendMsg(text) })
 }

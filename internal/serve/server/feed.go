@@ -1,0 +1,104 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"headroom/internal/core/call"
+)
+
+// sharedPages lets a watcher be this many pages behind the others, and still be sent theirs.
+const sharedPages = 16
+
+// feed lets watchers share their pages of events, so that each is read and encoded once. A watcher is still
+// only a cursor. One whose cursor begins no known page reads a page of its own, which ends where a known one
+// begins or ends, and so it falls into step with the others.
+type feed struct {
+	mu       sync.Mutex
+	pages    []*eventPage // The oldest is first.
+	watchers int
+}
+
+// eventPage is one read of events. Its other fields are set before ready is closed.
+type eventPage struct {
+	from  call.EventCursor
+	limit int
+	ready chan struct{}
+
+	*response
+	err    error
+	to     call.EventCursor
+	events int
+	nextAt time.Time // Events gather until then, if this page took all that there were.
+}
+
+// join counts a watcher until leave is called. No page is kept without one.
+func (f *feed) join() (leave func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.watchers++
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.watchers--
+		if f.watchers == 0 {
+			f.pages = nil
+		}
+	}
+}
+
+// find returns the page that answers a request, and whether it is new, so that the caller must read it.
+func (f *feed) find(r call.Request) (_ *eventPage, isNew bool) {
+	own := &eventPage{from: r.After, limit: r.Limit, ready: make(chan struct{})}
+	if r.Wait == 0 { // A first page is owed at once, and a shared one may be waiting for events.
+		return own, true
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, p := range f.pages {
+		if p.from == r.After && (p.limit <= r.Limit || p.events > 0 && p.events <= r.Limit) {
+			return p, false
+		}
+		for _, bound := range []call.EventCursor{p.from, p.to} {
+			if bound.Stream == r.After.Stream && bound.Next > r.After.Next {
+				own.limit = int(min(uint64(own.limit), bound.Next-r.After.Next))
+			}
+		}
+	}
+	f.pages = append(slices.Delete(f.pages, 0, max(0, len(f.pages)+1-sharedPages)), own)
+	return own, true
+}
+
+// finish publishes a page. Only one that has events stays true, and is kept.
+func (f *feed) finish(p *eventPage, b *background, given *call.Answer) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer close(p.ready)
+	p.err = answerError(given)
+	if p.err == nil {
+		answer := *given
+		p.response, p.to, p.events = newResponse(b, &answer, listEventsResponse), answer.Page.After, len(answer.Page.Events)
+	}
+	if p.events < p.limit {
+		p.nextAt = time.Now().Add(watchGather)
+	}
+	if p.events == 0 {
+		f.pages = slices.DeleteFunc(f.pages, func(other *eventPage) bool { return other == p })
+	}
+}
+
+// nextEvents waits for a page. The read goes on if its first watcher leaves, since others may be waiting for it.
+func (a *admission) nextEvents(ctx context.Context, r call.Request, flaw flaw) (*eventPage, error) {
+	p, isNew := a.feed.find(r)
+	if isNew {
+		r.Limit = p.limit
+		a.background.pause()
+		a.submit(ctx, r, flaw, func(answer *call.Answer) { a.feed.finish(p, a.background, answer) })
+	}
+	if err := wait(ctx, p.ready); err != nil {
+		return nil, err
+	}
+	return p, p.err
+}
