@@ -17,6 +17,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/lab/workload"
@@ -134,6 +135,7 @@ func (c *crowd) placeStanding(ctx context.Context) error {
 func (c *crowd) begin(zero time.Time) {
 	for _, s := range c.shards {
 		s.post(0, func() { s.zero = c.mono(zero) })
+		s.post(c.mono(zero), func() { s.earlier = s.refills() })
 	}
 	time.AfterFunc(time.Until(zero), func() { c.begun.Store(true); c.elections.Store(0); c.lag.Store(0) })
 }
@@ -141,6 +143,9 @@ func (c *crowd) begin(zero time.Time) {
 // usurps picks the messages that would give the widest link's steward a leader other than those
 // cast for it. They are dropped, so that a real edge which is slow cannot shed its work.
 func (c *crowd) usurps(from unit.NodeID, m wire.Message) bool {
+	if b, ok := m.(*wire.Bundle); ok {
+		return slices.ContainsFunc(b.Parts, func(part wire.Message) bool { return c.usurps(from, part) })
+	}
 	r, ok := m.(*wire.Raft)
 	if !ok || r.Route.Steward != c.steward {
 		return false
@@ -171,6 +176,16 @@ func (c *crowd) killTenth(zero time.Time, third time.Duration) {
 }
 
 func (c *crowd) show() {
+	var all view.Refills
+	for _, s := range c.shards {
+		counted := make(chan view.Refills)
+		s.post(0, func() { counted <- s.refills() })
+		now := <-counted
+		for i, n := range now.Within {
+			all.Within[i] += n - min(n, s.earlier.Within[i])
+		}
+	}
+	fmt.Printf("refills of all the real node's stewards: %d; p50 %v, p90 %v, p99 %v\n", all.Count(), all.Quantile(0.5), all.Quantile(0.9), all.Quantile(0.99))
 	fmt.Printf("fleet: %d reserves; rejected as full %d, quota on its way %d, cut off %d, catching up %d; %d elections; at most %.0f ms behind\n",
 		c.requests.Load(), c.rejects[call.LinkFull].Load(), c.rejects[call.QuotaOnItsWay].Load(), c.rejects[call.CutOff].Load(),
 		c.rejects[call.CatchingUp].Load(), c.elections.Load(), time.Duration(c.lag.Load()).Seconds()*1000)

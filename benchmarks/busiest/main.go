@@ -1,12 +1,13 @@
 //go:build linux
 
-// Busiest measures one real edge, on one core and a real disk, as a member of a whole fleet at
-// full rate. By default it is the node that leads the widest link's steward.
+// Busiest measures one real node, on its own cores and a real disk, as a member of a whole fleet at
+// full rate. By default it is the steward machine that leads the widest link's steward, or with
+// -stewards -1 the edge that does. Raise -rate and lower -hold to find where it saturates.
 //
 // The other nodes run the shipped protocol in this process, in real time, with no disks and a
 // fixed delay between them. Each has its own certificate and TLS connection to the real edge.
 //
-//	go run ./benchmarks/busiest -edges 400 -core 3
+//	go run ./benchmarks/busiest -edges 400 -core 2,3
 //
 // To give the real edge a machine of its own, run this with -listen on a large machine, and with
 // -join and the same scenario on the small one.
@@ -46,15 +47,17 @@ type options struct {
 	late     time.Duration
 	hop      time.Duration
 
-	core, clientCore, shards, port int
-	dir, binary, profiler, child   string
-	listen, join                   string
+	core, clientCore             string
+	shards, port                 int
+	dir, binary, profiler, child string
+	listen, join                 string
 }
 
 func main() {
 	o := options{size: scenario.Options{Skew: 0.5}}
 	flag.StringVar(&o.scenario, "scenario", "steady", "the built-in scenario; its events are left out")
 	flag.IntVar(&o.size.Edges, "edges", 400, "edges in the fleet")
+	flag.IntVar(&o.size.Stewards, "stewards", 0, "steward machines beside them; -1 for none (default: the scenario's)")
 	flag.DurationVar(&o.size.Duration, "duration", 30*time.Second, "length of the run")
 	flag.Float64Var(&o.size.Rate, "rate", 0, "reserves a second over all edges (default: the scenario's)")
 	flag.DurationVar(&o.size.Hold, "hold", 0, "the mean time until a release (default: the scenario's); less is quicker to set up, and makes links thinner")
@@ -64,10 +67,10 @@ func main() {
 	flag.IntVar(&o.restarts, "restarts", 0, "time so many restarts of the whole fleet, 6 s apart, within -duration")
 	flag.DurationVar(&o.late, "late", 0, "in those restarts, start the real edge so much later, as a slower machine would")
 	flag.DurationVar(&o.hop, "hop", 1500*time.Microsecond, "the delay between two nodes, one way")
-	flag.IntVar(&o.core, "core", 0, "the real edge's core")
-	flag.IntVar(&o.clientCore, "client-core", -1, "its load generator's core (default: the same)")
+	flag.StringVar(&o.core, "core", "0", "the real node's cores, as taskset takes them")
+	flag.StringVar(&o.clientCore, "client-core", "", "its load generator's core (default: the same)")
 	flag.IntVar(&o.shards, "threads", 4, "threads for the rest of the fleet; run this program under taskset, away from those cores")
-	flag.IntVar(&o.port, "port", 9000, "the first of edges+1 free ports")
+	flag.IntVar(&o.port, "port", 9000, "the first of as many free ports as nodes, and one more")
 	flag.StringVar(&o.dir, "dir", "", "a folder on the disk to use (default: the temporary one)")
 	flag.StringVar(&o.binary, "binary", "", "a headroom program for the real edge (default: this tree's code)")
 	flag.StringVar(&o.profiler, "pprof", "", "serve the real edge's profiles and traces at this address; not with -binary")
@@ -75,7 +78,7 @@ func main() {
 	flag.StringVar(&o.join, "join", "", "be the real edge's machine for the fleet that listens at this address")
 	flag.StringVar(&o.child, "child", "", "for internal use")
 	flag.Parse()
-	if o.clientCore < 0 {
+	if o.clientCore == "" {
 		o.clientCore = o.core
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)

@@ -14,7 +14,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -49,8 +48,8 @@ func startReal(ctx context.Context, o options, dir string) (*realEdge, error) {
 	child := func(role string) []string {
 		return slices.Concat([]string{self}, os.Args[1:], []string{"-child", role, "-dir", dir})
 	}
-	pinned := func(core int, args []string) *exec.Cmd {
-		cmd := exec.CommandContext(ctx, "taskset", append([]string{"-c", strconv.Itoa(core)}, args...)...)
+	pinned := func(core string, args []string) *exec.Cmd {
+		cmd := exec.CommandContext(ctx, "taskset", append([]string{"-c", core}, args...)...)
 		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		return cmd
 	}
@@ -110,7 +109,7 @@ func (r *realEdge) measure() error {
 	after, err2 := usageOf(r.edge.Process.Pid)
 	_, err3 := io.Copy(os.Stdout, r.fromClient)
 	rate := func(a, b uint64) float64 { return float64(a-b) / length.Seconds() }
-	fmt.Printf("edge: %.1f%% of a core; %.0f MiB, and %.0f at most; a second: %.0f context switches, %.0f reads, %.0f writes\n",
+	fmt.Printf("node: %.1f%% of a core; %.0f MiB, and %.0f at most; a second: %.0f context switches, %.0f reads, %.0f writes\n",
 		rate(after.nanos, before.nanos)/1e7, float64(after.memory)/(1<<20), float64(after.peak)/(1<<20),
 		rate(after.switches, before.switches), rate(after.reads, before.reads), rate(after.writes, before.writes))
 	fmt.Printf("machine: %.2f cores idle\n", rate(after.idle, before.idle)/1e9)
@@ -175,7 +174,9 @@ func runClient(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	showLatency(rec)
+	if len(rec.Requests) > 0 {
+		showLatency(rec)
+	}
 	showTraffic(rec.Samples)
 	for range o.restarts {
 		var at time.Duration

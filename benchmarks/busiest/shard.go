@@ -15,6 +15,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/lab/workload"
 )
 
@@ -35,7 +36,8 @@ type shard struct {
 	rows     []workload.Row
 	timeline []step
 	zero     unit.Mono
-	admitAt  unit.Mono // the last standing reservation's
+	admitAt  unit.Mono    // the last standing reservation's
+	earlier  view.Refills // those before the zero
 	events   events
 	posted   uint64
 
@@ -131,6 +133,18 @@ func (s *shard) run(ctx context.Context) {
 		}
 		s.lag.Store(max(s.lag.Load(), int64(s.now().Mono.Sub(now))))
 	}
+}
+
+func (s *shard) refills() (sum view.Refills) {
+	for _, m := range s.members {
+		if m.node == nil {
+			continue
+		}
+		for i, n := range m.node.Edge().Refills.Within {
+			sum.Within[i] += n
+		}
+	}
+	return sum
 }
 
 func (s *shard) submit(m *member, i uint32, op call.Op) {
