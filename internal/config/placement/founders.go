@@ -69,7 +69,7 @@ func (h *hosts) founders(s *plan.Steward) []unit.NodeID {
 			if len(picked) == 0 {
 				led = h.led[id]
 			}
-			return cost{rate(id), [5]int{led, h.hosted[id], h.scatter(id)}}
+			return cost{rate(id), ties{led, h.hosted[id], h.scatter(id)}}
 		})
 		picked = append(picked, id)
 	}
@@ -84,8 +84,10 @@ func (h *hosts) scatter(id unit.NodeID) int { return mix(id, unit.NodeID(h.hoste
 // cost ranks a choice. Earlier entries outweigh all later ones.
 type cost struct {
 	rating plan.Rating
-	ties   [5]int
+	ties   ties
 }
+
+type ties [7]int
 
 func (c cost) less(other cost) bool {
 	return cmp.Or(c.rating.Compare(other.rating), slices.Compare(c.ties[:], other.ties[:])) < 0

@@ -65,6 +65,8 @@ func (d *draft) complete(active []unit.NodeID, size, fromOwnRegion int, listOf f
 		region[id] = cmp.Or(numbers[nodes[id].Region], len(numbers)+1)
 		numbers[nodes[id].Region] = region[id]
 	}
+	// Two nodes that choose each other share one connection. That leaves an edge room for the steward machines'.
+	mutual := d.next.HasStewardMachines()
 	for length := range size {
 		for i := range nodes {
 			list, self := listOf(&nodes[i]), unit.NodeID(i)
@@ -76,7 +78,9 @@ func (d *draft) complete(active []unit.NodeID, size, fromOwnRegion int, listOf f
 			id, found := cheapest(active, append([]unit.NodeID{self}, *list...), func(id unit.NodeID) cost {
 				misplaced := (region[id] == region[self]) != wantInside
 				repeated := slices.ContainsFunc(*list, func(other unit.NodeID) bool { return region[other] == region[id] })
-				return cost{ties: [5]int{one(chosen[id] >= mostChosen), one(misplaced), one(repeated), chosen[id], mix(self, id)}}
+				stranger := mutual && !slices.Contains(*listOf(&nodes[id]), self)
+				cannotReturn := stranger && len(*listOf(&nodes[id])) > length
+				return cost{ties: ties{one(chosen[id] >= mostChosen), one(misplaced), one(repeated), one(stranger), one(cannotReturn), chosen[id], mix(self, id)}}
 			})
 			if found {
 				*list = append(*list, id)

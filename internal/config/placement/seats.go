@@ -8,7 +8,7 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// A machine may carry this many hundredths of the mean load before a steward prefers another to its
+// A machine may carry this many hundredths of its fair load before a steward prefers another to its
 // present seat or its own region. With no margin, every change of paths would move members.
 const fairLoad = 110
 
@@ -28,11 +28,8 @@ func (d *draft) seatStewards() {
 		order[i] = i
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(loads[b], loads[a]) })
-	s := newSeating(d.next, loads)
-	leaders := make([]unit.NodeID, len(stewards))
-	for _, i := range order {
-		leaders[i] = s.leader(&stewards[i], loads[i])
-	}
+	s := newSeating(d.next, loads, order)
+	leaders := s.leaders(order, loads)
 	for _, i := range order {
 		stewards[i].Seats = s.seats(&stewards[i], leaders[i], loads[i])
 	}
@@ -54,31 +51,51 @@ type seating struct {
 	plan     *plan.Plan
 	machines []unit.NodeID
 	members  int
+	mean     int
 	fair     int // A machine should lead at most this much.
 
 	led, kept map[unit.NodeID]int
 	inherited map[[2]unit.NodeID]int // The second machine takes this over when the first is lost.
 }
 
-func newSeating(p *plan.Plan, loads []int) *seating {
+func newSeating(p *plan.Plan, loads, order []int) *seating {
 	s := &seating{plan: p, machines: p.Hosts(), led: map[unit.NodeID]int{}, kept: map[unit.NodeID]int{}, inherited: map[[2]unit.NodeID]int{}}
-	for _, load := range loads {
-		s.fair += load
+	// Stewards cannot be split, so the fair load is the most that dealing them to the least loaded gives any machine.
+	dealt := make([]int, len(s.machines))
+	for _, i := range order {
+		dealt[slices.Index(dealt, slices.Min(dealt))] += loads[i]
+		s.mean += loads[i]
 	}
-	s.members, s.fair = min(plan.Members, len(s.machines)), s.fair*fairLoad/100/len(s.machines)
+	s.members, s.mean, s.fair = min(plan.Members, len(s.machines)), s.mean/len(s.machines), slices.Max(dealt)*fairLoad/100
 	return s
 }
 
-func (s *seating) leader(st *plan.Steward, load int) unit.NodeID {
-	id, _ := cheapest(s.machines, nil, func(id unit.NodeID) cost {
-		excess := max(0, s.led[id]+load-s.fair)
-		moves := len(st.Seats) > 0 && st.Seats[0] != id
-		away := st.Region != "" && s.plan.Nodes[id].Region != st.Region
-		return cost{ties: [5]int{excess, one(moves), one(away), s.led[id]}}
-	})
-	s.led[id] += load
-	s.kept[id] += load
-	return id
+// leaders lets those stay that do not overload their machines, and then places the others.
+func (s *seating) leaders(order, loads []int) []unit.NodeID {
+	leaders := make([]unit.NodeID, len(order))
+	lead := func(i int, id unit.NodeID) {
+		leaders[i] = id
+		s.led[id] += loads[i]
+		s.kept[id] += loads[i]
+	}
+	var homeless []int
+	for _, i := range order {
+		if seats := s.plan.Stewards[i].Seats; len(seats) > 0 && slices.Contains(s.machines, seats[0]) && s.led[seats[0]]+loads[i] <= s.fair {
+			lead(i, seats[0])
+		} else {
+			homeless = append(homeless, i)
+		}
+	}
+	for _, i := range homeless {
+		home := s.plan.Stewards[i].Region
+		id, _ := cheapest(s.machines, nil, func(id unit.NodeID) cost {
+			// Only a machine with room to spare is worth having for being at home.
+			excess := max(0, s.led[id]+loads[i]-s.mean*fairLoad/100)
+			return cost{ties: ties{excess, one(home != "" && s.plan.Nodes[id].Region != home), s.led[id]}}
+		})
+		lead(i, id)
+	}
+	return leaders
 }
 
 // seats adds the followers. The second seat takes over from a lost leader, so those of one
@@ -88,8 +105,8 @@ func (s *seating) seats(st *plan.Steward, leader unit.NodeID, load int) []unit.N
 	for len(seats) < s.members {
 		rate := s.plan.RateJoining(&plan.Steward{Region: st.Region}, seats)
 		id, _ := cheapest(s.machines, seats, func(id unit.NodeID) cost {
-			excess := max(0, s.kept[id]+load-s.members*s.fair)
-			return cost{rate(id), [5]int{excess, one(!slices.Contains(st.Seats, id)), s.kept[id], mix(leader, id)}}
+			excess := max(0, s.kept[id]+load-s.members*s.mean*fairLoad/100)
+			return cost{rate(id), ties{excess, one(!slices.Contains(st.Seats, id)), s.kept[id], mix(leader, id)}}
 		})
 		seats = append(seats, id)
 		s.kept[id] += load

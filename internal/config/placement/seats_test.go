@@ -27,7 +27,7 @@ func checkSeats(t *testing.T, p *plan.Plan) {
 		total += loads[id]
 	}
 	for id, load := range led {
-		if mean := total / len(p.Hosts()); load > mean*8/5 {
+		if mean := total / len(p.Hosts()); load > mean+slices.Max(loads)*3/4 {
 			t.Errorf("%s leads %d pairs, and the mean is %d", p.Nodes[id].Name, load, mean)
 		}
 	}
@@ -80,5 +80,18 @@ func TestAnEdgeCannotBecomeAStewardMachine(t *testing.T) {
 	net.Edges, net.Stewards = net.Edges[:2], []topology.Edge{{ID: net.Edges[2].ID, Region: "r0"}}
 	if _, _, err := placement.Change(p, net, 10); err == nil || !strings.Contains(err.Error(), "cannot move between") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnEdgeOfALargeFleetHasFewNeighbours(t *testing.T) {
+	p := placement.Found(must(scenario.New("evening", scenario.Options{Edges: 400}))(t).Topology, "c")
+	pairs := map[[2]unit.NodeID]bool{}
+	for id, n := range p.Nodes {
+		for _, peer := range n.Peers {
+			pairs[[2]unit.NodeID{min(peer, unit.NodeID(id)), max(peer, unit.NodeID(id))}] = true
+		}
+	}
+	if mean := 2 * float64(len(pairs)) / float64(len(p.Nodes)); mean > 4.5 {
+		t.Errorf("a node has %.1f neighbours on average", mean)
 	}
 }

@@ -15,8 +15,8 @@ const (
 	// stays the same as the network grows, and there are fewer replicas than nodes.
 	edgesPerSteward = 8
 	// On steward machines a steward may be larger, and had better be: each has its own Raft messages and syncs.
-	// There is still one for each machine, and there are more as the network grows.
-	edgesPerMachineSteward = 64
+	// There is still one for each machine. See journal/steward-machines.md.
+	edgesPerMachineSteward = 40
 	// leastBudget keeps small clusters to few stewards, since even an idle one costs heartbeats.
 	leastBudget = 128
 )

@@ -125,7 +125,7 @@ func TestAnEdgeSendsOneMessageToAMachineForAllItsStewards(t *testing.T) {
 			}
 			return false
 		}
-		s.obtain(100*time.Millisecond, "a refill on two stewards' links", 0, s.request("out", unit.Gbps, time.Second))
+		s.obtain(100*time.Millisecond, "a refill on two stewards' links", 0, s.request("out", 4*unit.Gbps, time.Second))
 		if p := s.Plan(); p.Links[core].Steward == p.Links[north].Steward || len(sent) == 0 {
 			s.fatalf("the edge sent no bundle to the stewards %+v", p.Stewards)
 		}
