@@ -17,6 +17,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/node"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
@@ -126,7 +127,20 @@ func spread(origin *planlog.Log, n *node.Node, next *plan.Plan, peer unit.NodeID
 	}
 	var sent *wire.NewPlan
 	var heard wire.Message
-	timed("the machine", func() { sent = origin.Originate(next) })
+	var proposal *planlog.Proposal
+	timed("the machine: outside its steps", func() { proposal, err = planlog.Propose(origin.Newest(), next) })
+	if err != nil {
+		return err
+	}
+	timed("ordering", func() {
+		var ops []ledger.Op
+		if ops, err = ledger.Decode(ledger.Encode([]ledger.Op{{Order: proposal.Order}})); err == nil {
+			sent = origin.Obey(ops[0].Order)
+		}
+	})
+	if err != nil {
+		return err
+	}
 	encoded, old := wire.Append(nil, sent), n.Plan().Rank()
 	timed("the edge: decoding", func() { heard, err = wire.Decode(encoded) })
 	if err != nil {

@@ -237,8 +237,8 @@ func (n *Node) Flush() unit.Mono {
 		n.trail.Believe(replicaLog(g.ID()), n.host.Recovered(g.ID()))
 		s := stewardOf(g)
 		wake, leading = min(wake, s.Flush()), leading || s.Leading()
-		if p := s.Ordered(); p != nil {
-			n.savePlan(p)
+		if order := s.Ordered(); order != nil {
+			n.savePlan(order)
 		}
 	}
 	if leading {

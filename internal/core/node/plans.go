@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/planlog"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -52,16 +53,25 @@ func (n *Node) WholePlan() *plan.Plan { return n.plans.Whole() }
 // proposal may win instead. Only the Arbiter's leader can be asked, except for a plan that
 // refounds the Arbiter, which has nobody left to order it.
 func (n *Node) ProposePlan(next *plan.Plan) error {
-	current := n.Plan()
-	if err := next.Follows(current); err != nil {
+	p, err := planlog.Propose(n.Plan(), next)
+	if err != nil {
 		return err
+	}
+	return n.Propose(p)
+}
+
+// Propose is ProposePlan for a caller that has prepared the plan outside the node's step.
+func (n *Node) Propose(p *planlog.Proposal) error {
+	current, next := n.Plan(), p.Next
+	if p.Old.Rank() != current.Rank() {
+		return ErrStalePlan
 	}
 	n.TakeOrder(next)
 	if next.Rank().Arbiter > current.Rank().Arbiter {
 		if founder, alone := next.Stewards[plan.Arbiter].SoleFounder(); alone && founder != n.self {
 			return ErrNotFounder
 		}
-		n.savePlan(next)
+		n.savePlan(p.Order)
 		return nil
 	}
 	g := n.host.Group(plan.Arbiter)
@@ -71,7 +81,7 @@ func (n *Node) ProposePlan(next *plan.Plan) error {
 	switch arbiter := stewardOf(g); {
 	case next.Version != current.Version+1 || next.Rank().Arbiter != g.Generation():
 		return ErrStalePlan
-	case arbiter.Order(next):
+	case arbiter.Order(p.Order):
 		return nil
 	case arbiter.View(false).Plan == 0 && !n.clock.Trusted():
 		return ErrNoTime
@@ -124,9 +134,9 @@ func (n *Node) remind() unit.Mono {
 }
 
 // savePlan writes a plan that has been decided here, if it is the newest so far.
-func (n *Node) savePlan(p *plan.Plan) {
+func (n *Node) savePlan(order *wire.Order) {
 	old := n.plans.Newest()
-	if m := n.plans.Originate(p); m != nil {
+	if m := n.plans.Obey(order); m != nil {
 		n.bidFarewell(old, m)
 	}
 }

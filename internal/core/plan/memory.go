@@ -6,9 +6,9 @@ import "headroom/internal/core/unit"
 const (
 	ProgramMemory = 32 << 20 // With its connections, before any link or reservation.
 
-	ShareMemory  = 2 << 10  // An edge needs this for each that it shares.
-	ledgerMemory = 15 << 10 // A steward's leader needs this,
-	holderMemory = 3 << 10  // and this for each edge that shares it.
+	ShareMemory  = 2 << 10 // An edge needs this for each that it shares.
+	ledgerMemory = 6 << 10 // A steward's leader needs this,
+	holderMemory = 3 << 10 // and this for each edge that shares it.
 )
 
 // eachLedger calls f with the link of every link and class limit.

@@ -152,28 +152,6 @@ func (l *Log) Newest() *plan.Plan {
 
 func (l *Log) wants(r plan.Rank) bool { return r.After(l.Newest().Rank()) && r != l.refused }
 
-// Originate saves a plan that has been decided on this node, if it is the newest so far. It returns
-// the message that spreads it, or nil.
-func (l *Log) Originate(next *plan.Plan) *wire.NewPlan {
-	old := l.Newest()
-	if len(next.Stewards) == 0 || !l.wants(next.Rank()) || !l.accepts(next.Rank(), next.Follows(old)) {
-		return nil
-	}
-	if l.digest == 0 {
-		l.measure()
-	}
-	m := &wire.NewPlan{Plan: next}
-	// An edge that has only an outline needs the whole plan back when it may have to host stewards.
-	if !old.Outline && old.Version/wholeEvery == next.Version/wholeEvery && (next.HasStewardMachines() || !old.HasStewardMachines()) {
-		change := &wire.NewPlan{Change: &wire.PlanChange{Before: l.digest, After: m.Digest(), Change: old.ChangeTo(next)}}
-		if l.grown+len(change.Encoded()) <= max(l.size/4, SmallPlan) {
-			m = change
-		}
-	}
-	l.save(next, m)
-	return m
-}
-
 // Hear saves what a peer has sent, if that leads to the newest plan so far, and reports whether it does.
 func (l *Log) Hear(m *wire.NewPlan) bool {
 	old, next := l.Newest(), m.Plan

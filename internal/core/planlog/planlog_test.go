@@ -61,6 +61,15 @@ func start(t *testing.T, self unit.NodeID, p *plan.Plan) *keeper {
 	return (&keeper{self: self, folder: p}).restart(t)
 }
 
+// originate returns nil if the plan is refused.
+func (k *keeper) originate(next *plan.Plan) *wire.NewPlan {
+	p, err := planlog.Propose(k.Newest(), next)
+	if err != nil {
+		return nil
+	}
+	return k.Obey(p.Order)
+}
+
 // hear takes a message as it comes off the wire.
 func (k *keeper) hear(t *testing.T, m *wire.NewPlan) bool {
 	t.Helper()
@@ -128,7 +137,7 @@ func TestChangesLeadToTheVeryPlanThroughRestarts(t *testing.T) {
 	wholes := 0
 	for range 600 {
 		p = edited(p, randomEdit(r))
-		m := origin.Originate(p)
+		m := origin.originate(p)
 		origin.sync()
 		if m.Change == nil {
 			wholes++
@@ -150,7 +159,7 @@ func TestAnEdgeOfALargeFleetKeepsAnOutlineAndCanReadTheRest(t *testing.T) {
 	origin, peer := start(t, machine, p), start(t, edge, p)
 	for range 10 {
 		p = edited(p, randomEdit(r))
-		m := origin.Originate(p)
+		m := origin.originate(p)
 		origin.sync()
 		if !peer.hear(t, m) || !same(peer.Current(), p.OutlineFor(edge)) || origin.Current().Outline {
 			t.Fatalf("version %d: the edge lacks its outline, or the machine the whole", p.Version)
@@ -162,7 +171,7 @@ func TestAnEdgeOfALargeFleetKeepsAnOutlineAndCanReadTheRest(t *testing.T) {
 	if kept := len(wire.Marshal(peer.restart(t).Current())); kept > planlog.OutlineFrom/20 || peer.Whole() != nil {
 		t.Fatalf("after a restart the edge keeps %d bytes", kept)
 	}
-	if origin.Originate(edited(peer.Current(), func(*plan.Plan) {})) != nil {
+	if origin.originate(edited(peer.Current(), func(*plan.Plan) {})) != nil {
 		t.Error("a plan that was made from an outline was taken")
 	}
 	if !peer.Loaded(disk.Contents{Frames: peer.frames}) || !same(peer.Whole(), p) {
@@ -174,7 +183,7 @@ func TestAnEdgeGetsTheWholePlanWhenTheMachinesGo(t *testing.T) {
 	p := fleet(100, planlog.OutlineFrom/100)
 	origin, peer := start(t, machine, p), start(t, edge, p)
 	p = edited(p, func(p *plan.Plan) { p.Nodes[machine].State = plan.Draining })
-	if !peer.hear(t, origin.Originate(p)) || !same(peer.Current(), p) {
+	if !peer.hear(t, origin.originate(p)) || !same(peer.Current(), p) {
 		t.Error("the edge could not lead a steward with the plan that it has")
 	}
 }
@@ -185,10 +194,10 @@ func TestAChangeToAnotherPlanOfTheSameRankIsNotApplied(t *testing.T) {
 	refound := func(founder unit.NodeID) *plan.Plan {
 		return edited(p, func(p *plan.Plan) { p.Stewards[0] = plan.Steward{Generation: 1, Founders: []unit.NodeID{founder}} })
 	}
-	peer.Originate(refound(2))
-	origin.Originate(refound(3))
+	peer.originate(refound(2))
+	origin.originate(refound(3))
 	next := edited(refound(3), func(p *plan.Plan) { p.Author = "later" })
-	change := origin.Originate(next)
+	change := origin.originate(next)
 	origin.sync()
 	if change.Change == nil || peer.hear(t, change) {
 		t.Fatalf("the peer took %+v", change)
@@ -206,7 +215,7 @@ func TestAMalformedChangeIsRefusedOnce(t *testing.T) {
 	} {
 		p := fleet(3, 1)
 		origin, peer := start(t, machine, p), start(t, edge, p)
-		change := *origin.Originate(edited(p, func(p *plan.Plan) { p.Links[0].Capacity++ })).Change
+		change := *origin.originate(edited(p, func(p *plan.Plan) { p.Links[0].Capacity++ })).Change
 		spoil(&change.Change)
 		if m := (&wire.NewPlan{Change: &change}); peer.hear(t, m) || peer.hear(t, m) || peer.notes != 1 {
 			t.Errorf("%s: the peer has version %d, and said so %d times", name, peer.Current().Version, peer.notes)
@@ -227,5 +236,20 @@ func TestANodeDoesNotStartOnAPlanOfLaterFeatures(t *testing.T) {
 				t.Errorf("feature version %d gave %v", features, err)
 			}
 		}
+	}
+}
+
+func TestAPlanThatAnEarlierReleaseOrderedIsObeyed(t *testing.T) {
+	p := fleet(3, 1)
+	next, k := edited(p, func(p *plan.Plan) { p.Lease++ }), start(t, machine, p)
+	var read, again struct{ Order *wire.Order }
+	if err := wire.Unmarshal(wire.Marshal(struct{ Order *plan.Plan }{next}), &read); err != nil {
+		t.Fatal(err)
+	}
+	if err := wire.Unmarshal(wire.Marshal(read), &again); err != nil {
+		t.Fatal(err)
+	}
+	if k.Obey(again.Order) == nil || !same(k.Newest(), next) {
+		t.Errorf("the node has version %d", k.Newest().Version)
 	}
 }

@@ -92,3 +92,30 @@ func (m *NewPlan) UnmarshalBinary(b []byte) error {
 	}
 	return fmt.Errorf("it is of format %d, and this headroom knows only up to %d", b[0], planChange)
 }
+
+// Order is a plan as the Arbiter commits it. Its parts are the encodings of NewPlans, which Raft copies without
+// reading them. A member that has the version before reads only the change.
+type Order struct {
+	_      struct{} `cbor:",toarray"`
+	Rank   plan.Rank
+	Whole  []byte
+	Change []byte // It may be empty.
+}
+
+// UnmarshalCBOR also reads the bare plan that earlier releases committed.
+func (o *Order) UnmarshalCBOR(b []byte) error {
+	const majorType, mapType = 0xe0, 0xa0
+	if b[0]&majorType != mapType {
+		type plain Order
+		return Unmarshal(b, (*plain)(o))
+	}
+	var p plan.Plan
+	if err := Unmarshal(b, &p); err != nil {
+		return err
+	}
+	if len(p.Stewards) == 0 {
+		return errors.New("an ordered plan has no stewards")
+	}
+	*o = Order{Rank: p.Rank(), Whole: append([]byte{wholePlan}, b...)}
+	return nil
+}
