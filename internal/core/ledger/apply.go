@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -144,8 +143,8 @@ func (l *Ledger) reclaim(r *Reclaim) bool {
 	return a != nil && a.Open && a.Deadline.Horizon == r.Horizon && l.endEpoch(a, evidence{kind: expired, now: r.Now})
 }
 
-func (l *Ledger) order(next *plan.Plan) bool {
-	if next.Version != l.Plan.Version+1 || l.Ordered != nil && l.Ordered.Version >= next.Version {
+func (l *Ledger) order(next *wire.Order) bool {
+	if next.Rank.Version != l.Plan.Version+1 || l.Ordered != nil && l.Ordered.Rank.Version >= next.Rank.Version {
 		return false
 	}
 	l.Ordered = next

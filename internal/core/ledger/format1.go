@@ -48,7 +48,7 @@ type format1Snapshot struct {
 	States    []wire.LinkState
 	Stopwatch time.Duration
 	Unowned   Deadline // The fence for all of the Awaited ends then.
-	Ordered   *plan.Plan
+	Ordered   *wire.Order
 }
 
 // format1Name names a fence whose incarnation was not stored. It counts as older than any that was.

@@ -37,7 +37,7 @@ type Ledger struct {
 	Stopwatch time.Duration
 
 	// Ordered is the newest plan, on the Arbiter only.
-	Ordered *plan.Plan
+	Ordered *wire.Order
 
 	changedAt map[unit.NodeID]uint64
 	effect    effect

@@ -21,7 +21,7 @@ type Op struct {
 	Reclaim  *Reclaim        `cbor:"6,keyasint,omitempty"`
 	Lapse    *unit.Time      `cbor:"7,keyasint,omitempty"` // End the fences that are due at this time.
 	Adopt    *Adopt          `cbor:"9,keyasint,omitempty"`
-	Order    *plan.Plan      `cbor:"10,keyasint,omitempty"` // Make this the next plan.
+	Order    *wire.Order     `cbor:"10,keyasint,omitempty"` // Make this the next plan.
 	Offer    *Closing        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
 	Accept   *Caller         `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
 	Forfeit  *Forfeit        `cbor:"14,keyasint,omitempty"`

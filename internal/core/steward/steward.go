@@ -112,10 +112,10 @@ func (s *Steward) Leading() bool { return s.leader != nil }
 func (s *Steward) Applied() uint64 { return s.committed.Applied }
 
 // Ordered returns the newest plan that this steward has committed as the Arbiter, or nil.
-func (s *Steward) Ordered() *plan.Plan { return s.committed.Ordered }
+func (s *Steward) Ordered() *wire.Order { return s.committed.Ordered }
 
 // Order proposes the next plan, and reports whether it follows the last. Only a leader may be asked.
-func (s *Steward) Order(next *plan.Plan) bool {
+func (s *Steward) Order(next *wire.Order) bool {
 	s.leader.adopt()
 	return s.leader.do(ledger.Op{Order: next})
 }

@@ -18,7 +18,7 @@ func (s *Steward) View(holders bool) view.Steward {
 		Plan: l.Plan.Version, Stopwatch: l.Stopwatch, Links: make([]view.Link, len(l.Links)),
 	}
 	if l.Ordered != nil {
-		v.Ordered = l.Ordered.Rank()
+		v.Ordered = l.Ordered.Rank
 	}
 	links := make(map[unit.LinkID]*view.Link, len(l.Links))
 	for i, k := range l.Links {

@@ -13,6 +13,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/planlog"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -84,7 +85,8 @@ func (c fakeCore) Steward(id unit.StewardID, _ bool) (view.Steward, bool) {
 	return s, ok
 }
 
-func (c fakeCore) ProposePlan(next *plan.Plan) error {
+func (c fakeCore) Propose(p *planlog.Proposal) error {
+	next := p.Next
 	if next.Version != c.Plan().Version+1 {
 		return errors.New("stale")
 	}

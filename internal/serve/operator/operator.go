@@ -14,6 +14,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/planlog"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -44,7 +45,7 @@ type Core interface {
 	Uses(cursor int) view.Uses
 	Hosted() []unit.StewardID
 	Steward(id unit.StewardID, holders bool) (view.Steward, bool)
-	ProposePlan(next *plan.Plan) error
+	Propose(p *planlog.Proposal) error
 	TakeOrder(next *plan.Plan)
 	EndDoubt(order recovery.FenceEnd) error
 	Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch) error

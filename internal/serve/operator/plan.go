@@ -14,6 +14,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/planlog"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -158,8 +159,10 @@ func (s *Service) commit(ctx context.Context, next *plan.Plan, author string) er
 		if err := s.vet(ctx, current, next); err != nil {
 			return err
 		}
-		var err error
-		s.node.Do(func(c Core) { err = c.ProposePlan(next) })
+		proposal, err := planlog.Propose(current, next)
+		if err == nil {
+			s.node.Do(func(c Core) { err = c.Propose(proposal) })
+		}
 		if err != nil && s.node.Plan().Version < next.Version {
 			return status.Errorf(codes.Unavailable, "the change was not taken: %v", err)
 		}
