@@ -79,7 +79,7 @@ func (a *account) enter(epoch unit.Epoch) {
 	a.epoch, a.checkedIn, a.horizon, a.unmarked = epoch, false, 0, true
 	a.fences = fenceList{}
 	for _, s := range a.shares {
-		s.granted, s.returned, s.sent, s.draining, s.frozen, s.gauge = 0, 0, 0, false, false, policy.Estimator{}
+		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
 		s.fence = fencePart{need: s.fence.need}
 	}
 }
@@ -215,7 +215,7 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
 		e.touch(s)
 		if fresh {
-			s.frozen, s.fitted = l.Frozen, s.capacity
+			s.fitted = s.capacity
 			e.advise(now, s, l, refill)
 		}
 	}

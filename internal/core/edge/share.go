@@ -23,7 +23,6 @@ type share struct {
 	capacity unit.Kbps
 	leaving  bool // No path uses the link any more.
 	draining bool
-	frozen   bool // Its steward can grant nothing for now, so slack that was returned would be lost.
 	down     bool
 	touched  bool    // It is in Edge.touched.
 	wanting  bool    // It has asked for quota for its standby or its claims.

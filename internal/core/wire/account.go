@@ -192,7 +192,6 @@ type StatementLine struct {
 	Granted  unit.Kbps
 	Returned unit.Kbps
 	Draining bool // The link is above a lowered capacity, so the edge must admit nothing and return all slack.
-	Frozen   bool // Nothing can be granted while a fence's amount is unknown, so the edge should keep its slack.
 	Urgent   bool // This is a recall, and the answer must have this link's line.
 	Advice   policy.Advice
 }

@@ -95,13 +95,26 @@ func TestEdgesKeepTheirSlackWhileARefoundedStewardAwaitsAnother(t *testing.T) {
 	evening(t, plan.TrustAlways, func(s *stage) {
 		silent, other := s.outsider(), s.region("south")[0]
 		ids := s.viewers(other, 40)
-		s.Isolate([]unit.NodeID{silent})
+		heal := s.Isolate([]unit.NodeID{silent})
 		s.refound(s.Plan().Links[core].Steward, silent)
 		for _, id := range ids {
 			s.ask(other, call.Request{Op: call.Release, ID: id})
 		}
+		statements, cut := 0, s.Net.Blocked
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			if to == other && is[*wire.Statement](m) {
+				statements++
+			}
+			return cut(from, to, m)
+		}
+		s.expectRefused(s.region("west")[0], func() call.Request { return onCore(s, unit.Gbps) })
 		s.Run(30 * time.Second)
+		if statements > 30 {
+			s.fatalf("an idle edge was sent %d statements", statements)
+		}
 		s.viewers(other, len(ids))
+		heal()
+		s.obtain(5*time.Second, "an admit beyond its slack", other, onCore(s, 2*unit.Gbps))
 	})
 }
 
