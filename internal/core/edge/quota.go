@@ -183,9 +183,6 @@ func (e *Edge) reviewShare(now unit.Mono, s *share) {
 	move := policy.Move{Return: s.slack(), Next: unit.Never}
 	if !s.leaving && !s.draining {
 		move = s.gauge.Review(now, s.taken(), s.slack())
-		if s.frozen {
-			move.Return = 0
-		}
 	} else if move.Return > 0 {
 		move.Send = policy.Urgent // nobody is going to recall it if the message is lost
 	}

@@ -124,9 +124,16 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	holder, quota := t.holder(s), a.Total(line.Link).Quota()
 	taken := min(max(line.Used, 0), quota)
 	holder.used = taken - min(max(line.Standby, 0), taken)
-	if line.Leaving {
+	switch {
+	case t.link.Unknown > 0: // Nothing can be granted, so the allocator has nothing to recall slack for.
 		t.allocator.Assume(s.node, quota)
-	} else {
+		if line.Urgent || holder.advice != policy.StandStill {
+			holder.advice = policy.StandStill
+			l.mention(holder, false)
+		}
+	case line.Leaving:
+		t.allocator.Assume(s.node, quota)
+	default:
 		t.allocator.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)
 	}
 	l.redeal(t)
@@ -191,7 +198,7 @@ func (s *holder) line(a *ledger.Account) wire.StatementLine {
 	total := a.Total(s.allocation.link.ID)
 	l := wire.StatementLine{
 		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
-		Draining: s.allocation.draining, Frozen: s.allocation.frozen, Urgent: s.urgent, Advice: s.advice,
+		Draining: s.allocation.draining, Urgent: s.urgent, Advice: s.advice,
 	}
 	s.pending, s.urgent = false, false
 	return l

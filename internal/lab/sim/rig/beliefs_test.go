@@ -248,6 +248,7 @@ func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testi
 		}
 		s.expectNoFence()
 		s.obtain(2*time.Second, "an admit", 1, onCore(s, most))
+		s.within(10*time.Millisecond, "the edge has heard that its fence has ended", func() bool { return !s.Check.Edge(0).EndingFences })
 		s.expectOrdinary(0, kept)
 	})
 }
