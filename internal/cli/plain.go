@@ -38,8 +38,8 @@ func plainError(err error) error {
 		return errors.New("interrupted; it is safe to run the command again")
 	case errors.Is(err, operator.ErrNotAdmin):
 		return fmt.Errorf("this needs a valid admin token; give the cluster's %s, by --dir or --credential", nodedir.AdminFile)
-	case s.Code() == codes.PermissionDenied && strings.HasSuffix(s.Message(), "role admin"):
-		return fmt.Errorf("%s; give the cluster's %s or another admin token, by --dir or --credential", s.Message(), nodedir.AdminFile)
+	case s.Code() == codes.PermissionDenied && strings.HasSuffix(s.Message(), "admin"):
+		return fmt.Errorf("%s; give the cluster's %s or another token with that role, by --dir or --credential", s.Message(), nodedir.AdminFile)
 	case s.Code() == codes.Unauthenticated:
 		return fmt.Errorf("%s; give a valid one with --credential FILE, as 'headroom token add --out FILE' makes it", s.Message())
 	case s.Code() == codes.OutOfRange:
