@@ -61,7 +61,7 @@ func cells() []cell {
 	r, all := rand.New(rand.NewPCG(1, 1)), make([]cell, cellCount)
 	const ms = time.Millisecond
 	deal(r, all, func(c *cell) *int { return &c.sharers }, 5, 20, 50, 150, 400, 1000)
-	deal(r, all, func(c *cell) *unit.Kbps { return &c.each }, 60*unit.Mbps, 120*unit.Mbps, 200*unit.Mbps, 400*unit.Mbps)
+	deal(r, all, func(c *cell) *unit.Kbps { return &c.each }, 60*unit.Mbps, 120*unit.Mbps, 200*unit.Mbps, 400*unit.Mbps, 1200*unit.Mbps)
 	deal(r, all, func(c *cell) *float64 { return &c.demand }, 0.7, 0.93, 1.05, 1.15, 1.25, 1.4, 1.6, 2)
 	deal(r, all, func(c *cell) *clumps { return &c.clumps }, clumps{1, 0}, clumps{1.5, 10 * ms}, clumps{2, 100 * ms}, clumps{4, 25 * ms})
 	deal(r, all, func(c *cell) *time.Duration { return &c.hold }, 5*time.Second, 15*time.Second, 40*time.Second)

@@ -11,16 +11,16 @@ import (
 
 // figures is what the grid keeps of a run. Counts are of requests.
 type figures struct {
-	Requests, False, FalseAtLast, Rejected, Retried float64
-	Carried                                         float64 // of the ideal broker's bandwidth
-	Past                                            float64 // the share of the second half in which the link that refused most was past 95%
-	Messages                                        float64 // to move quota, for each request
+	Requests, False, NotThin, FalseAtLast, Rejected, Retried float64
+	Carried                                                  float64 // of the ideal broker's bandwidth
+	Past                                                     float64 // the share of the second half in which the link that refused most was past 95%
+	Messages                                                 float64 // to move quota, for each request
 }
 
 func figuresOf(r *judge.Result) figures {
 	f := figures{
 		Requests: float64(r.Answers.Requests), False: float64(r.FalseRejects.Whole.All.N), FalseAtLast: float64(r.FalseRejects.AfterRetry.All.N),
-		Rejected: float64(r.Answers.Rejected), Retried: float64(r.Retries.All.Of), Carried: r.Ideal.Carried,
+		NotThin: float64(r.FalseRejects.Whole.NotThin.N), Rejected: float64(r.Answers.Rejected), Retried: float64(r.Retries.All.Of), Carried: r.Ideal.Carried,
 	}
 	late := r.Focus.Fill[len(r.Focus.Fill)/2:]
 	for _, point := range late {
@@ -52,7 +52,7 @@ func report(caller string, cells []cell, columns []column) {
 		}
 		fmt.Println()
 	}
-	fmt.Printf("\n%-14s %8s %7s %7s %6s %6s %8s %7s %7s %7s %5s %8s\n", caller, "false", "ratio", "worst", "worse", "atlast", "rejected", "retried", "carried", "under95", "past", "messages")
+	fmt.Printf("\n%-14s %8s %7s %7s %6s %7s %6s %8s %7s %7s %7s %5s %8s\n", caller, "false", "ratio", "worst", "worse", "notthin", "atlast", "rejected", "retried", "carried", "under95", "past", "messages")
 	for _, col := range columns {
 		col.total(bestOf(columns))
 	}
@@ -91,6 +91,7 @@ func (col *column) total(best []float64) {
 			under++
 		}
 		mean.False += f.False / f.Requests / n
+		mean.NotThin += f.NotThin / f.Requests / n
 		mean.FalseAtLast += f.FalseAtLast / f.Requests / n
 		mean.Rejected += f.Rejected / f.Requests / n
 		mean.Retried += f.Retried / f.Requests / n
@@ -98,6 +99,6 @@ func (col *column) total(best []float64) {
 		mean.Past += f.Past / n
 		mean.Messages += f.Messages / n
 	}
-	fmt.Printf("%-14s %8.0f %7.3f %7.2f %6d %6.0f %7.1f%% %6.1f%% %6.2f%% %7d %4.0f%% %8.2f\n", col.name, 1e6*mean.False, math.Exp(logRatio), worst, worse,
-		1e6*mean.FalseAtLast, 100*mean.Rejected, 100*mean.Retried, 100*mean.Carried, under, 100*mean.Past, mean.Messages)
+	fmt.Printf("%-14s %8.0f %7.3f %7.2f %6d %7.0f %6.0f %7.1f%% %6.1f%% %6.2f%% %7d %4.0f%% %8.2f\n", col.name, 1e6*mean.False, math.Exp(logRatio), worst, worse,
+		1e6*mean.NotThin, 1e6*mean.FalseAtLast, 100*mean.Rejected, 100*mean.Retried, 100*mean.Carried, under, 100*mean.Past, mean.Messages)
 }

@@ -52,7 +52,8 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 	s.live, s.recalled, s.heardAt, s.fade = true, false, now, 1
 	s.need, s.wanted, s.boosted = 0, 0, 0
 	s.quota, s.used, s.signal = quota, min(sane(used), quota), sig
-	s.curve, s.appraised = curve{}, false // that waits until the Books are known
+	s.curve.reset()
+	s.appraised = false // that waits until the Books are known
 	a.count(s, 1)
 	if !s.queued {
 		s.queued, a.queue = true, append(a.queue, s)

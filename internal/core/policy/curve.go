@@ -34,13 +34,13 @@ const (
 
 // curve is the utility of slack to one edge. Each segment is worth no more than the one below.
 type curve struct {
-	store [mostSegments + 1]segment // one more, since the floor may split one
-	count int
+	segments []segment
 	walk
 	requests float64 // a second: what a surge multiplies, and a steward without a leader leaves unserved
 }
 
-func (u *curve) segments() []segment { return u.store[:u.count] }
+// reset empties the curve, but keeps its memory.
+func (u *curve) reset() { *u = curve{segments: u.segments[:0]} }
 
 // walk is how an edge's slack wanders. With a band of width w, a random walk of variance v a
 // second sends messages in proportion to v/(w+stride)², so the fewest are sent in all when
@@ -49,6 +49,8 @@ type walk struct {
 	sway   float64 // that root
 	stride float64 // the mean request
 }
+
+func (w walk) plus(other walk) walk { return walk{w.sway + other.sway, w.stride + other.stride} }
 
 // demand is a Signal made safe to compute with.
 type demand struct {
@@ -137,13 +139,15 @@ func utility(hull []step, d *demand, sizes []step) []step {
 	return hull
 }
 
-// newCurve values slack for the given demand and sizes. Slack up to floor is worth any price. The
+// draw values slack for the given demand and sizes. Slack up to floor is worth any price. The
 // segments stop at limit, so that no edge can bid for more than it could be given.
-func newCurve(d *demand, sizes []step, floor, limit unit.Kbps) (u curve) {
+func (u *curve) draw(d *demand, sizes []step, floor, limit unit.Kbps) {
+	u.reset()
 	var top unit.Kbps
 	add := func(upTo unit.Kbps, g grade) {
-		if upTo = min(upTo, limit); upTo > top {
-			u.store[u.count], u.count, top = segment{upTo - top, g}, u.count+1, upTo
+		upTo = min(upTo, limit)
+		if upTo > top && g > 0 { // No price is so low as to buy grade 0.
+			u.segments, top = append(u.segments, segment{upTo - top, g}), upTo
 		}
 	}
 	add(floor, grades-1)
@@ -155,7 +159,6 @@ func newCurve(d *demand, sizes []step, floor, limit unit.Kbps) (u curve) {
 	}
 	square := d.mean*(d.mean+d.large)/2 + d.peakShare*(d.peak*d.peak-d.large*d.large)
 	u.walk, u.requests = walk{math.Cbrt(2 * d.requests * square), d.mean}, d.requests
-	return u
 }
 
 // stock is the slack that is worth holding at a price. A part of a segment seldom lets in another
@@ -163,7 +166,7 @@ func newCurve(d *demand, sizes []step, floor, limit unit.Kbps) (u curve) {
 // the pool can spare it. Only a segment that multiplies the slack is given in part, for the sizes not yet seen.
 func (u *curve) stock(at price, reach unit.Kbps) unit.Kbps {
 	var sum unit.Kbps
-	for _, s := range u.segments() {
+	for _, s := range u.segments {
 		switch {
 		case s.grade > at.grade:
 			sum += s.size
@@ -182,7 +185,7 @@ func (u *curve) stock(at price, reach unit.Kbps) unit.Kbps {
 
 // gradeAt is what more slack is worth to an edge that has so much.
 func (u *curve) gradeAt(slack unit.Kbps) grade {
-	for _, s := range u.segments() {
+	for _, s := range u.segments {
 		if slack -= s.size; slack < 0 {
 			return s.grade
 		}
@@ -194,7 +197,7 @@ func (u *curve) gradeAt(slack unit.Kbps) grade {
 func (u *curve) risk(from, to unit.Kbps) float64 {
 	var sum float64
 	var foot unit.Kbps
-	for _, s := range u.segments() {
+	for _, s := range u.segments {
 		if covered := min(foot+s.size, to) - max(foot, from); covered > 0 {
 			sum += float64(covered) * worths[s.grade]
 		}

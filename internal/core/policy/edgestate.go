@@ -82,7 +82,7 @@ func (s *edgeState) appraise(all *traffic, l *linkState) {
 	}
 	s.appraised, s.floor, s.limit = true, l.floor, l.limit(&s.demand)
 	var store [mostSteps]step
-	s.curve = newCurve(&s.demand, all.census.steps(store[:0], &s.sizes, z.Samples, &s.demand), s.floor, s.limit)
+	s.curve.draw(&s.demand, all.census.steps(store[:0], &s.sizes, z.Samples, &s.demand), s.floor, s.limit)
 }
 
 // outdated reports whether it was appraised without sizes that it would now borrow, or to another floor or limit.

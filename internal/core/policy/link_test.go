@@ -16,7 +16,7 @@ const (
 
 // link is one link's edges and steward, joined by a network with a fixed delay.
 type link struct {
-	t         *testing.T
+	t         testing.TB
 	now       unit.Mono
 	rand      *rand.Rand
 	capacity  unit.Kbps
@@ -26,6 +26,8 @@ type link struct {
 	edges     []*edge
 	later     map[unit.Mono][]func()
 	messages  int
+	heard     int           // reports
+	dealing   time.Duration // real time in the Allocator, for benchmarks
 }
 
 type edge struct {
@@ -41,7 +43,7 @@ type edge struct {
 
 func (e *edge) slack() unit.Kbps { return e.quota - e.used }
 
-func newLink(t *testing.T, capacity unit.Kbps, sharers int) *link {
+func newLink(t testing.TB, capacity unit.Kbps, sharers int) *link {
 	l := &link{
 		t: t, rand: rand.New(rand.NewPCG(1, 2)), capacity: capacity, pool: capacity,
 		dealAt: unit.Never, later: map[unit.Mono][]func(){},
@@ -156,13 +158,17 @@ func (l *link) review(e *edge) {
 	used, signal := e.used, e.Signal(l.now, e.used)
 	l.send(e, func() {
 		e.ledger, l.pool, l.dealAt = e.ledger-m.Return, l.pool+m.Return, l.now
+		began := time.Now()
 		l.allocator.Hear(l.now, e.node, signal, used, e.ledger, m.Send == Urgent)
+		l.heard, l.dealing = l.heard+1, l.dealing+time.Since(began)
 	})
 }
 
 func (l *link) deal() {
 	var orders []Order
+	began := time.Now()
 	orders, l.dealAt = l.allocator.Allocate(l.now, Books{Capacity: l.capacity, Pool: l.pool}, len(l.edges), nil)
+	l.dealing += time.Since(began)
 	for _, o := range orders {
 		e := l.edges[o.Node]
 		if e.ledger, l.pool = e.ledger+o.Grant, l.pool-o.Grant; l.pool < 0 || o.Grant < 0 {

@@ -74,7 +74,7 @@ func (a *Allocator) settle() {
 	// very large request without a recall, but is of no use to an edge that is cut off.
 	share := 0.9 - 0.2*between(free, 0, roomy)
 	room := between(free, promised, roomy)
-	l.price = a.market.price(a.edges, budget, stakes{l.cost, roomySurges * room * room, share})
+	l.price = a.market.clear(budget, stakes{l.cost, roomySurges * room * room, share})
 	l.reserve = kbps(l.price.spread * (1/share - 1))
 	if l.sharers == 1 {
 		l.reserve = 0 // the edge offers its pool unasked

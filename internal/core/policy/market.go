@@ -2,6 +2,8 @@ package policy
 
 import (
 	"math"
+	"slices"
+	"sort"
 
 	"headroom/internal/core/unit"
 )
@@ -41,79 +43,67 @@ type stakes struct {
 
 // market is the sum of a link's curves.
 type market struct {
-	byGrade        *gradeSums // Kept only for a link with many edges. Most links have few, and it takes 6 KB.
+	levels         []level // those in use, the highest first
 	sway, requests float64
 }
 
-// fewEdges have their curves added up afresh for each price.
-const fewEdges = 4
-
-type gradeSums struct {
-	wanted  [grades]unit.Kbps
-	opening [grades]walk // by the index into widths at which a band outgrows its stride
+// level is what the curves have at one grade.
+type level struct {
+	grade   grade
+	users   int32 // segments and bands
+	wanted  unit.Kbps
+	opening walk // of the bands that outgrow their strides at this index into widths
 }
 
-func addSigned(total *float64, sign unit.Kbps, x float64) { *total = max(*total+float64(sign)*x, 0) }
-
-func (g *gradeSums) add(u *curve, sign unit.Kbps) {
-	for _, r := range u.segments() {
-		g.wanted[r.grade] += sign * r.size
+// add counts a curve, or with a sign of -1 takes it out.
+func (m *market) add(u *curve, sign unit.Kbps) {
+	for _, s := range u.segments {
+		m.change(level{grade: s.grade, users: int32(sign), wanted: sign * s.size})
 	}
 	if u.sway == 0 {
 		return
 	}
-	ratio := u.sway / u.stride
-	opening := &g.opening[gradeOf(ratio*ratio*ratio)]
-	addSigned(&opening.sway, sign, u.sway)
-	addSigned(&opening.stride, sign, u.stride)
+	ratio, times := u.sway/u.stride, float64(sign)
+	m.change(level{grade: gradeOf(ratio * ratio * ratio), users: int32(sign), opening: walk{times * u.sway, times * u.stride}})
+	m.sway, m.requests = max(m.sway+times*u.sway, 0), max(m.requests+times*u.requests, 0)
 }
 
-func (m *market) add(u *curve, sign unit.Kbps) {
-	if m.byGrade != nil {
-		m.byGrade.add(u, sign)
+func (m *market) change(by level) {
+	i := sort.Search(len(m.levels), func(i int) bool { return m.levels[i].grade <= by.grade })
+	if i == len(m.levels) || m.levels[i].grade != by.grade {
+		m.levels = slices.Insert(m.levels, i, by)
+		return
 	}
-	if u.sway != 0 {
-		addSigned(&m.sway, sign, u.sway)
-		addSigned(&m.requests, sign, u.requests)
+	l := &m.levels[i]
+	l.users, l.wanted, l.opening = l.users+by.users, l.wanted+by.wanted, l.opening.plus(by.opening)
+	if l.users == 0 {
+		m.levels = slices.Delete(m.levels, i, i+1)
 	}
-}
-
-// price clears the market of the given edges, which are those that it sums.
-func (m *market) price(edges []*edgeState, budget unit.Kbps, s stakes) price {
-	if m.byGrade != nil {
-		return m.clear(m.byGrade, budget, s)
-	}
-	var sums gradeSums
-	for _, e := range edges {
-		if e.live {
-			sums.add(&e.curve, 1)
-		}
-	}
-	if len(edges) > fewEdges {
-		m.byGrade = new(sums)
-	}
-	return m.clear(&sums, budget, s)
 }
 
 // clear finds the price at which segments, width and buffer use up the budget.
-func (m *market) clear(sums *gradeSums, budget unit.Kbps, s stakes) price {
+func (m *market) clear(budget unit.Kbps, s stakes) price {
 	scale, left := math.Cbrt(3*s.message), float64(budget)
 	var last price // with all of the grade above filled
 	var open walk  // the sum of the bands that have outgrown their strides
-	for g, next := grades-1, grades-1; ; g-- {
+	unfilled, unopened := m.levels, m.levels
+	for g := grade(grades - 1); ; g-- {
 		width, buffer := scale*widths[g-1], s.surges/worths[g-1]
-		for ; next >= 0 && widths[next] <= width; next-- {
-			open = walk{open.sway + sums.opening[next].sway, open.stride + sums.opening[next].stride}
+		for ; len(unopened) > 0 && widths[unopened[0].grade] <= width; unopened = unopened[1:] {
+			open = open.plus(unopened[0].opening)
 		}
 		spread := sliver*width*m.sway + buffer*m.requests
 		if bands := width*open.sway - open.stride; bands > 0 {
 			spread += bands
 		}
-		wanted := float64(sums.wanted[g])
+		var wanted float64
+		if len(unfilled) > 0 && unfilled[0].grade == g {
+			wanted, unfilled = float64(unfilled[0].wanted), unfilled[1:]
+		}
 		if (left-wanted)*s.share < spread || g == 1 {
 			part := between(left, last.spread/s.share, wanted+spread/s.share+1)
 			along := func(from, to float64) float64 { return from + part*(to-from) }
-			return price{grade(g), part, along(last.width, width), along(last.buffer, buffer), along(last.spread, spread)}
+			return price{g, part, along(last.width, width), along(last.buffer, buffer), along(last.spread, spread)}
 		}
 		left, last.width, last.buffer, last.spread = left-wanted, width, buffer, spread
 	}

@@ -62,43 +62,59 @@ func (s *sizes) summary() Sizes {
 	}
 }
 
-// classes is how many classes of size there are, four to each doubling. The last takes all larger sizes.
-const classes = 128
-
-func classOf(size unit.Kbps) int {
+// classOf sorts sizes into four classes to each doubling.
+func classOf(size unit.Kbps) uint8 {
 	doublings := bits.Len64(uint64(size)) - 1
 	if doublings < 2 {
 		return 0
 	}
-	return min(4*doublings+int(size>>(doublings-2)&3), classes-1)
+	return uint8(4*doublings + int(size>>(doublings-2)&3))
 }
 
 // tally counts samples by class.
 type tally struct {
-	counts [classes]uint16
-	total  uint16
+	bins  []bin // those that are not empty, in order
+	total uint16
+}
+
+type bin struct {
+	class   uint8
+	count   uint16
+	largest unit.Kbps
+}
+
+func (t *tally) find(class uint8) (int, bool) {
+	return slices.BinarySearchFunc(t.bins, class, func(b bin, class uint8) int { return int(b.class) - int(class) })
+}
+
+func (t *tally) count(class uint8) uint16 {
+	if i, ok := t.find(class); ok {
+		return t.bins[i].count
+	}
+	return 0
 }
 
 // add halves the counts so far whenever they reach memory.
-func (t *tally) add(class int, memory uint16) {
+func (t *tally) add(size unit.Kbps, memory uint16) {
 	if t.total >= memory {
 		t.total = 0
-		for c := range t.counts {
-			t.counts[c] /= 2
-			t.total += t.counts[c]
+		for i := range t.bins {
+			t.bins[i].count /= 2
+			t.total += t.bins[i].count
 		}
+		t.bins = slices.DeleteFunc(t.bins, func(b bin) bool { return b.count == 0 })
 	}
-	t.counts[class]++
-	t.total++
+	i, ok := t.find(classOf(size))
+	if !ok {
+		t.bins = slices.Insert(t.bins, i, bin{class: classOf(size)})
+	}
+	b := &t.bins[i]
+	b.count, b.largest, t.total = b.count+1, max(b.largest, size), t.total+1
 }
 
 // census is the samples from all of a link's edges. A quiet edge gives too few of its own, so
 // the census counts as that many more.
-type census struct {
-	tally
-	used    []uint8     // the classes that have had a sample, in order
-	largest []unit.Kbps // for each of those
-}
+type census struct{ tally }
 
 const (
 	censusWeight = 3 * remembered
@@ -108,19 +124,10 @@ const (
 
 // take counts an edge's sample, both here and in that edge's own tally.
 func (c *census) take(own *tally, size unit.Kbps) {
-	if size == 0 {
-		return
+	if size > 0 {
+		c.add(size, censusMemory)
+		own.add(size, edgeMemory)
 	}
-	class := classOf(size)
-	at, ok := slices.BinarySearch(c.used, uint8(class))
-	if !ok {
-		c.used, c.largest = slices.Insert(c.used, at, uint8(class)), slices.Insert(c.largest, at, 0)
-	}
-	if c.counts[class] == 0 || size > c.largest[at] {
-		c.largest[at] = size
-	}
-	c.add(class, censusMemory)
-	own.add(class, edgeMemory)
 }
 
 // step is an amount of slack, on top of the steps below it, and the share of requests that it lets in.
@@ -139,14 +146,14 @@ func (c *census) steps(steps []step, own *tally, seen uint16, d *demand) []step 
 	add := func(top, share float64) {
 		steps, below = appendConcave(steps, step{top - below, share}, mostSteps), top
 	}
-	for at, class := range c.used {
-		top, share := float64(c.largest[at]), perOwn*float64(own.counts[class])+perCensus*float64(c.counts[class])
-		if int(class) == peak {
+	for _, b := range c.bins {
+		top, share := float64(b.largest), perOwn*float64(own.count(b.class))+perCensus*float64(b.count)
+		if b.class == peak {
 			top, share = max(top, d.peak), max(share, d.peakShare)
-		} else if int(class) > peak && below < d.peak {
+		} else if b.class > peak && below < d.peak {
 			add(d.peak, d.peakShare)
 		}
-		if share > 0 && top > below {
+		if top > below {
 			add(top, share)
 		}
 	}
