@@ -135,7 +135,8 @@ func linkOutlook(l *v1.Link) string {
 	case l.Down:
 		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + l.Id + "'. What is reserved on it is stranded."
 	case l.Unknown:
-		return "Its steward was refounded, and does not know what some edges hold. Until it does, the link grants nothing, and may be above a lowered capacity."
+		return frozen + "Its steward was refounded, and does not know what some edges hold. Until it does, the link grants nothing, and may be above a lowered capacity.\n" +
+			"Start those edges, and use 'headroom fence end' for any that is in doubt or dead."
 	case l.ExcessKbps > 0:
 		return frozen + "Edges hold " + roundedRate(l.ExcessKbps) + " more than the capacity. New requests are rejected until it fits.\n" + renewalsStand
 	case len(l.FullClasses) > 0 && l.ReservedKbps < topology.PromisedFill*l.CapacityKbps:
