@@ -1,7 +1,7 @@
 // Command outages measures what each kind of outage costs, in the simulator, over ten minutes or
-// more with links at 90%. Each is run once with hour-long ttls, and once with 90 s ttls that are renewed.
+// more with links at 90% or another fill. Each is run once with hour-long ttls, and once with 90 s ttls that are renewed.
 //
-//	go run ./benchmarks/recovery/outages [-only REGEXP] [-seed N] [-out DIR]
+//	go run ./benchmarks/recovery/outages [-only REGEXP] [-fill SHARE] [-seed N] [-out DIR]
 //
 // The columns count from the start of the outage:
 //
@@ -41,10 +41,11 @@ func main() {
 	only := flag.String("only", "", "run the outages whose names match this")
 	seed := flag.Uint64("seed", 1, "seed of the demand and of the simulator")
 	out := flag.String("out", "", "also write each workload as a folder in this one, for 'headroom sim' or 'headroom bench'")
+	fill := flag.Float64("fill", 0.9, "the share of each link that the demand fills")
 	jobs := flag.Int("jobs", 4, "how many to run at once")
 	flag.Parse()
 	wanted, err := regexp.Compile(*only)
-	if err != nil || *jobs < 1 {
+	if err != nil || *jobs < 1 || *fill <= 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -53,7 +54,7 @@ func main() {
 	runs.SetLimit(*jobs)
 	for i := range lines {
 		if o := outages[i/2]; wanted.MatchString(o.name) {
-			runs.Go(func() (err error) { lines[i], err = measure(o, i%2 == 1, *seed, *out); return err })
+			runs.Go(func() (err error) { lines[i], err = measure(o, *fill, i%2 == 1, *seed, *out); return err })
 		}
 	}
 	err = runs.Wait()
@@ -67,8 +68,8 @@ func main() {
 	}
 }
 
-func measure(o outage, renewing bool, seed uint64, out string) (string, error) {
-	s, ttl := newScript(demand(o.length, renewing, seed)), "1h"
+func measure(o outage, fill float64, renewing bool, seed uint64, out string) (string, error) {
+	s, ttl := newScript(demand(o.length, fill, renewing, seed)), "1h"
 	if o.script(s); renewing {
 		ttl = "90s"
 	}

@@ -21,7 +21,6 @@ const (
 	// Each edge has about 3,750 viewers.
 	ratePerEdge = 10 // a second
 	meanHold    = 375 * time.Second
-	fill        = 0.9
 
 	longTTL     = time.Hour
 	renewedTTL  = 90 * time.Second
@@ -35,8 +34,8 @@ func edgeName(e unit.NodeID) string { return fmt.Sprintf("edge-%02d", e+1) }
 // The links are each edge's uplink, then each region's metro link, and then the core.
 func metroOf(e unit.NodeID) unit.LinkID { return edges + unit.LinkID(e)/edgesPerRegion }
 
-// network has links that the demand fills to 90%, and the documented max_ttl of 4 h.
-func network() *topology.Topology {
+// network has links that the demand fills to a share, and the documented max_ttl of 4 h.
+func network(fill float64) *topology.Topology {
 	var sum unit.Kbps
 	for _, size := range sizes {
 		sum += size
@@ -56,8 +55,8 @@ func network() *topology.Topology {
 }
 
 // demand is a Poisson stream at each edge, with exponential holds, and what it leaves standing.
-func demand(length time.Duration, renewing bool, seed uint64) *workload.Workload {
-	w := &workload.Workload{Topology: network(), Duration: length, Largest: slices.Max(sizes)}
+func demand(length time.Duration, fill float64, renewing bool, seed uint64) *workload.Workload {
+	w := &workload.Workload{Topology: network(fill), Duration: length, Largest: slices.Max(sizes)}
 	ttl, terms := longTTL, workload.TermsID(0)
 	if renewing {
 		ttl, terms = renewedTTL, w.Terms.Add(workload.Terms{Renew: renewPeriod})

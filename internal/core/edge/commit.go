@@ -18,9 +18,9 @@ const (
 	noteState    byte = iota + 1 // A loggedState leads every base.
 	noteRoute                    // A routeNote precedes the route's first use in each run and base.
 	noteFrameEnd                 // A position and a watermark end every frame.
-	noteClear                    // Every Restored entry is dead until the time that it holds.
+	noteClear                    // Every Restored entry is dead until the time that it holds. Formats 1 and 2 wrote it.
 	noteDoubt                    // Every entry is Restored from here on.
-	noteKeep                     // Every entry is ordinary from here on.
+	noteKeep                     // Every entry is ordinary from here on. Formats 1 and 2 wrote it.
 )
 
 // state is what the log says of the edge, beside its reservations and its history.

@@ -85,7 +85,7 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 	entry.Route, entry.Restored = e.routes.file(e.route(r.path, r.class, r.links)).number, true
 	e.enlist(text, &entry)
 	if state == book.Live {
-		e.delist(&holding{}, &own)
+		e.delist(k, &holding{}, &own)
 	}
 	e.book.PutBytes(k, text, entry)
 	e.restateEntry(text, entry)

@@ -107,23 +107,20 @@ func (r *restorer) release(backup unit.NodeID) {
 	r.intake = nil
 }
 
-// work does a slice of an intake. A log or a backup that has fallen behind wakes the edge when it has caught up.
+// work does a slice of an intake, and returns when to go on, unless the pacer says so.
 func (r *restorer) work(now unit.Mono, in *intake) unit.Mono {
 	e := r.e
-	merged := false
-	for turn := e.pacer.Turn(); in.job != nil && !e.backlogged() && !e.shipper.Congested(now) && turn.Lasts(); {
-		e.pacer.Spend(work.Glance)
-		merged = in.merging
-		switch done := in.job(); {
-		case !done:
-		case in.merging:
-			r.finishMerge(in)
-		default:
-			r.choose(in)
-		}
+	if !in.merging && e.advance(&in.job) {
+		r.choose(in)
 	}
-	if merged {
-		e.breakStream()
+	if in.merging {
+		changes := e.log.Pending()
+		if e.advance(&in.job) {
+			r.finishMerge(in)
+		}
+		if e.log.Pending() != changes {
+			e.breakStream()
+		}
 	}
 	if r.intake == nil {
 		return now // The next copy may be waiting.
@@ -150,7 +147,6 @@ func (r *restorer) read(f *backup.Fetcher) {
 // choose decides what to do with a copy that has been read.
 func (r *restorer) choose(in *intake) {
 	e, theirs := r.e, in.theirs
-	in.job = nil
 	switch {
 	case theirs == nil || theirs.replayed == nil:
 		r.release(in.from)
@@ -174,7 +170,7 @@ func (r *restorer) finishMerge(in *intake) {
 		e.recovery.Merged(in.theirs.replayed, in.theirs.watermark)
 	}
 	e.planMoves()
-	e.env.Note("restored reservations from a backup", "backup", in.from, "restored", e.restored)
+	e.env.Note("restored reservations from a backup", "backup", in.from, "restored", e.restored.count)
 	in.job, in.theirs, in.savedAt = nil, nil, e.log.Latest()
 }
 

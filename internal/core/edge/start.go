@@ -67,6 +67,8 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	verdict := e.recovery.Verdict()
 	if verdict.Proof == recovery.NoProof {
 		e.enterDoubt()
+		e.doubtAll()
+		e.noteDoubt()
 	} else {
 		e.beginRun()
 	}
@@ -90,9 +92,7 @@ func (e *Edge) enterDoubt() {
 	e.env.Note("this start has no proof; unless a backup holds a closed log, the old quota is fenced and the reservations are restored", "because", e.recovery.Verdict().Why)
 	e.state.Ending = nil
 	e.beginRun()
-	e.restoreAll()
 	e.resetAccounts()
-	e.compaction.wanted = true
 }
 
 func (e *Edge) resetAccounts() {
@@ -111,7 +111,7 @@ func (e *Edge) hearWitness(mark unit.Mark) (finding recovery.Finding, stands boo
 	switch finding = e.recovery.Hear(mark); finding {
 	case recovery.Disproved:
 		e.enterDoubt()
-		e.recount()
+		e.doubting = e.doubtJob()
 	case recovery.Overtaken:
 		e.standDown()
 	}
@@ -142,6 +142,11 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 	e.markClock()
 	e.recovery.Date(max(e.plan.MaxTTL, e.plan.Reach))
 	e.recovery.Back(e.backing())
+	e.advance(&e.doubting)
+	if e.doubting != nil {
+		return unit.Never
+	}
+	e.advance(&e.orders.forfeit)
 	e.finishFenceEnd()
 	wake := e.restorer.flush(now)
 	if e.rules().Show || e.restorer.busy(now) {
@@ -156,9 +161,7 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 	}
 	e.recovery.Vouch()
 	e.shipper.Vouch(e.recovery.Head().Incarnation)
-	for _, a := range e.accounts {
-		a.wake = 0
-	}
+	e.wakeAccounts()
 	if len(e.accounts) == 0 {
 		e.breakStream() // No steward can say that another run has not shown other events after this log.
 		e.recovery.CheckedIn(true)
@@ -174,6 +177,12 @@ func (e *Edge) backing() recovery.Backing {
 		return recovery.OneBackup
 	}
 	return recovery.NoBackup
+}
+
+func (e *Edge) wakeAccounts() {
+	for _, a := range e.accounts {
+		a.wake = 0
+	}
 }
 
 // unchecked returns an account that has not checked in, or nil.
@@ -204,6 +213,6 @@ func (e *Edge) loseWitness() {
 func (e *Edge) disprove(why string) {
 	if e.recovery.Disprove(why) {
 		e.enterDoubt()
-		e.recount()
+		e.doubting = e.doubtJob()
 	}
 }

@@ -1,0 +1,74 @@
+package edge
+
+import (
+	"math"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
+
+// This file hands the whole book over to the fence of the incarnation that admitted it.
+
+// doubtJob makes every reservation Restored in a running edge, which answers nothing meanwhile. The log says so only
+// at the end, since a compaction may restate an entry as ordinary until then. A start before that is in doubt anyway.
+func (e *Edge) doubtJob() work.Job {
+	return work.InOrder(
+		scanning(e.book.Scan, func(k book.Key, text []byte, entry book.Entry) {
+			if !entry.Restored {
+				was, restored := e.holdingOf(text, &entry), entry
+				restored.Restored = true
+				e.enlist(text, &restored)
+				e.delist(k, &was, &entry)
+				e.book.PutBytes(k, text, restored)
+			}
+		}),
+		scanning(e.book.ScanDead, e.doubtTombstone),
+		func() bool {
+			e.book.Unstate() // Entries have been put that the log does not hold.
+			e.recharge()
+			e.noteDoubt()
+			return true
+		},
+	)
+}
+
+func (e *Edge) noteDoubt() {
+	e.note(noteDoubt, nil)
+	e.breakStream()
+	e.compaction.wanted = true
+}
+
+// doubtAll is doubtJob for a start or a replay, when nothing has been counted yet.
+func (m *image) doubtAll() {
+	m.markRestored()
+	for cursor := m.book.ScanDead(0, math.MaxInt32, m.doubtTombstone); cursor != 0; {
+		cursor = m.book.ScanDead(cursor, math.MaxInt32, m.doubtTombstone)
+	}
+}
+
+// doubtTombstone marks an ended id as lapsed too. It stays dead, but cannot be called so for
+// certain: an incarnation that lacked this image may have admitted it again.
+func (m *image) doubtTombstone(k book.Key, until unit.Time) {
+	if _, state := m.book.Find(lapsedKey(k)); state == book.Unknown {
+		m.End(lapsedKey(k), until)
+	}
+}
+
+func (m *image) markRestored() {
+	m.each(func(k book.Key, text []byte, e book.Entry) {
+		e.Restored = true
+		m.book.PutBytes(k, text, e)
+	})
+}
+
+// keepAll replays noteKeep, which formats 1 and 2 wrote in place of an event for each reservation.
+func (m *image) keepAll(stamp lineage.Stamp) {
+	m.each(func(k book.Key, text []byte, e book.Entry) {
+		if e.Restored {
+			e.Restored, e.Stamp = false, stamp
+			m.book.PutBytes(k, text, e)
+		}
+	})
+}

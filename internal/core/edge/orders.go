@@ -1,0 +1,98 @@
+package edge
+
+import (
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
+
+// This file does to the book what an operator's word calls for. Each reservation gets its event, and is changed by
+// itself, so requests are decided in between, and a restart goes on from wherever the log ends.
+
+// orderWork is the passes over the book that are under way.
+type orderWork struct {
+	ending  work.Job // It keeps or drops the restored reservations.
+	of      *fenceEnd
+	lacked  bool // The last pass had too little quota to keep them all.
+	forfeit work.Job
+}
+
+// advance gives a job a turn, and forgets it once it is done. The log and the backups wake the edge when they have caught up.
+func (e *Edge) advance(job *work.Job) (done bool) {
+	if *job == nil {
+		return false
+	}
+	congested := e.shipper.Congested(e.clock.Mono())
+	for turn := e.pacer.Turn(); !done && !congested && !e.backlogged() && turn.Lasts(); {
+		e.pacer.Spend(work.Glance)
+		done = (*job)()
+	}
+	if done {
+		*job = nil
+	}
+	return done
+}
+
+// passOver does a slice of an order's pass over the restored reservations, and reports whether none is left to do.
+func (e *Edge) passOver(order *fenceEnd, visit func(book.Key, book.Entry)) (finished bool) {
+	w := &e.orders
+	if e.restored.count == 0 {
+		w.ending = nil
+		return true
+	}
+	if w.ending == nil || w.of != order {
+		w.of, w.lacked = order, false
+		w.ending = scanning(e.book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
+			if entry.Restored {
+				visit(k, entry)
+			}
+		})
+	}
+	return e.advance(&w.ending) && !w.lacked
+}
+
+func (e *Edge) drop(k book.Key, entry book.Entry) { e.end(k, entry, call.Dropped, e.deadUntil()) }
+
+// keepOne makes a restored reservation ordinary, if it is still live and the quota covers it.
+func (e *Edge) keepOne(k book.Key, entry book.Entry) {
+	if entry.Expires <= e.clock.Earliest() {
+		return
+	}
+	terms := e.termsOf(e.book.Text(k), &entry)
+	lacks := func(s *share) bool {
+		return !s.checkedIn() || entry.Expires > s.account.horizon || s.used+terms.more(s, &holding{}) > s.quota()
+	}
+	if slices.ContainsFunc(terms.route.shares, lacks) {
+		e.orders.lacked = true
+		return
+	}
+	e.confirm(k, entry)
+}
+
+// beginForfeit starts to end the reservations that cross an account's links, and returns when the account should
+// next be served. The end of any forfeiture wakes it.
+func (e *Edge) beginForfeit(now unit.Mono, a *account) unit.Mono {
+	if e.orders.forfeit != nil {
+		return unit.Never
+	}
+	f := forfeit{Group: a.group, Epoch: a.standing.Epoch}
+	e.env.Note("an operator freed this edge's quota while it was dead, so its reservations on that steward's links end", "steward", e.plan.Stewards[a.group.Steward].Name)
+	onAccount := func(s *share) bool { return s.account == a }
+	e.orders.forfeit = work.InOrder(
+		scanning(e.book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
+			if slices.ContainsFunc(e.routeOf(&entry).shares, onAccount) {
+				e.drop(k, entry)
+			}
+		}),
+		func() bool {
+			e.state.Forfeits = append(e.state.Forfeits, f)
+			e.saveState()
+			e.wakeAccounts()
+			return true
+		},
+	)
+	return now
+}

@@ -1,0 +1,79 @@
+package edge
+
+import (
+	"headroom/internal/core/book"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/usage"
+)
+
+// restoredSums is what the restored reservations would take if they were ordinary. A fence covers them, so
+// they are in no share's use. The sums do not count on a group's ordinary members, which may leave at any time.
+type restoredSums struct {
+	count int
+	until unit.Time // None of them expires later.
+	table *usage.Table
+	spans map[book.Route]*restoredSpan
+}
+
+type restoredSpan struct {
+	*usage.Span
+	members int
+}
+
+func newRestoredSums(rankOf func(class string) int) *restoredSums {
+	t := &restoredSums{spans: map[book.Route]*restoredSpan{}}
+	t.table = usage.New(func(number uint32) *usage.Span { return t.spans[book.Route(number)].Span }, rankOf)
+	return t
+}
+
+func (t *restoredSums) add(r *route, group usage.Group, entry *book.Entry) {
+	span := t.spans[r.number]
+	if span == nil {
+		span = &restoredSpan{Span: t.table.NewSpan(r.links, r.class)}
+		span.Number, t.spans[r.number] = uint32(r.number), span
+	}
+	span.members++
+	t.count, t.until = t.count+1, max(t.until, entry.Expires)
+	t.table.Add(usage.Member{Group: group, Span: span.Span, Rate: entry.Rate})
+}
+
+func (t *restoredSums) remove(r *route, group usage.Group, entry *book.Entry) {
+	span := t.spans[r.number]
+	t.table.Remove(usage.Member{Group: group, Span: span.Span, Rate: entry.Rate})
+	span.members--
+	t.count--
+	if span.members == 0 {
+		delete(t.spans, r.number)
+	}
+	if t.count == 0 {
+		t.until = 0
+	}
+}
+
+// on is what they would take of a share.
+func (t *restoredSums) on(s *share) unit.Kbps {
+	if t.count == 0 {
+		return 0
+	}
+	return t.table.Use(t.table.Link(s.of.link), s.rank)
+}
+
+// putRenewalsFirst has a choice leave room for the restored reservations, unless it carries on one that is live. Each is
+// charged afresh when it is renewed, and a session that cannot renew is dropped. See journal/surviving-doubt.md.
+func (e *Edge) putRenewalsFirst(c *choice) {
+	if e.restored.count == 0 || e.state.Ending != nil || c.entry.Restored || c.sentHome {
+		return
+	}
+	for i := range c.needs {
+		c.needs[i].renewals = e.restored.on(c.needs[i].share)
+	}
+}
+
+// behindRenewals reports whether meeting the need might leave a renewal without room. The edge does not fetch
+// their quota ahead of them, since it would lie idle if they never come, or cannot pass another link.
+func (n *need) behindRenewals(now unit.Mono) bool {
+	if s := n.share; n.renewals > 0 && n.more+n.renewals > n.spare {
+		return s.account.end.Silent(now) || s.gauge.PastPromise(s.taken()+n.more+n.renewals)
+	}
+	return false
+}
