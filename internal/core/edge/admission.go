@@ -40,7 +40,7 @@ type admission struct {
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 
 	stranded int // This many live entries are on routes that are astray.
-	restored int // This many live entries are Restored.
+	restored *restoredSums
 	admits   uint64
 	rejects  view.Rejects
 	admitted unit.Kbps

@@ -95,7 +95,7 @@ func (e *Edge) rewrite(k book.Key, c *choice, was *holding, old book.Entry, kind
 	c.entry.Route = e.routes.file(c.route).number
 	e.enlist(c.text, &c.entry)
 	if old.Rate != 0 {
-		e.delist(was, &old)
+		e.delist(k, was, &old)
 	}
 	e.book.PutBytes(k, c.text, c.entry)
 	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.routeNames)
@@ -118,7 +118,7 @@ func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit
 	}
 	v := book.Event{Kind: kind, Until: until}
 	e.recordEvent(k, v, text, entry, r.routeNames)
-	e.delist(&was, &entry)
+	e.delist(k, &was, &entry)
 	e.bury(k, entry, v)
 }
 
@@ -137,18 +137,24 @@ func (e *Edge) enlist(text []byte, entry *book.Entry) {
 	r := e.routeOf(entry)
 	r.span.Number = uint32(r.number)
 	before := r.span.Load()
-	if !entry.Restored {
-		_, name, _ := book.Split(text, entry)
+	_, name, _ := book.Split(text, entry)
+	if entry.Restored {
+		e.restored.add(r, groupKey(name), entry)
+	} else {
 		e.usage.Add(usage.Member{Group: groupKey(name), Span: r.span, Rate: entry.Rate})
 	}
 	e.tally(r, entry, 1, before)
 }
 
-// delist undoes enlist.
-func (e *Edge) delist(was *holding, entry *book.Entry) {
+// delist undoes enlist, for an entry that is still in the book.
+func (e *Edge) delist(k book.Key, was *holding, entry *book.Entry) {
 	r := e.routeOf(entry)
 	before := r.span.Load()
-	if !entry.Restored {
+	if entry.Restored {
+		_, name, _ := book.Split(e.book.Text(k), entry)
+		e.restored.remove(r, groupKey(name), entry)
+		e.lowerNeeds(r.shares)
+	} else {
 		e.usage.Remove(was.member())
 	}
 	e.tally(r, entry, -1, before)
@@ -169,9 +175,6 @@ func (e *Edge) tally(r *route, entry *book.Entry, one int, before usage.Load) {
 	if entry.Stranded {
 		r.stranded += one
 	}
-	if entry.Restored {
-		e.restored += one
-	}
 	if r.astray {
 		e.stranded += one
 	}
@@ -191,7 +194,7 @@ func (e *Edge) recount() {
 }
 
 func (e *Edge) forgetCounts() {
-	e.restored, e.stranded = 0, 0
+	e.restored, e.stranded = newRestoredSums(e.rankOf), 0
 	e.usage = usage.New(func(number uint32) *usage.Span { return e.routes.byNumber[number].span }, e.rankOf)
 	e.mover.reset(e, &e.pacer)
 	for r := range e.routes.all {

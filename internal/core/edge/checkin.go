@@ -87,8 +87,9 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !e.caughtUpOnExpiry():
 		// What has expired may be another's by now, and would turn into slack if it were declared.
 		return now.Add(expiryGrain)
+	case a.standing != nil && e.owesForfeit(a):
+		return e.beginForfeit(now, a)
 	case a.standing != nil:
-		e.acceptForfeit(a, a.standing)
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
 			Mark: e.recovery.Head(), Forfeited: a.standing.Forfeited,

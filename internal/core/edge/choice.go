@@ -111,6 +111,7 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 			c.verdict, c.refusal = policy.Fits, nil
 		} else if c.refusal = e.barred(c, was, old); c.refusal == nil {
 			if c.refusal = c.behindMoves(c.listNeeds(was)); c.refusal == nil {
+				e.putRenewalsFirst(c)
 				c.verdict, c.blame = e.weigh(k, c.needs)
 			}
 		}

@@ -21,6 +21,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // Edge is the state machine.
@@ -44,7 +45,9 @@ type Edge struct {
 	recovery *recovery.Machine
 	trail    *recovery.Trail
 	disk     diskTrust
+	doubting work.Job // It hands the book over to the fence.
 	restorer restorer
+	orders   orderWork
 	closing  closing
 
 	activity policy.Activity

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"headroom/internal/core/book"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
@@ -19,11 +18,12 @@ import (
 //
 // Restored reservations that are kept move from the fences to the edge's own quota, one steward at a
 // time. Throughout, whatever they need of a link is covered by a fence or set aside from the quota,
-// so the steward's credit is never mistaken for slack. They become ordinary only when all is quota.
+// so the steward's credit is never mistaken for slack. They become ordinary only once all is quota.
 
 // fenceEnd is an operator's order that some steward has yet to carry out.
 type fenceEnd struct {
 	Only  []unit.IncarnationID `cbor:",omitempty"` // Empty means every fence, a later refounding's too.
+	Drop  bool                 `cbor:",omitempty"` // The restored reservations end.
 	Keep  []wire.Amount        // The restored reservations need this much of each link.
 	Until unit.Time            `cbor:",omitempty"` // The last of them expires then.
 	Plan  plan.Rank            `cbor:",omitzero"`  // Keep covers the class limits of this plan.
@@ -69,6 +69,8 @@ func (e *Edge) EndFences(word recovery.FenceEnd) error {
 		return errors.New("the edge has started in doubt again since it was shown; look at it again")
 	case e.restorer.busy(e.clock.Mono()):
 		return errors.New("the edge is still restoring a backup's copy")
+	case e.dropping():
+		return errors.New("the edge is still ending the restored reservations, as it was last told to")
 	case slices.ContainsFunc(e.accounts, func(a *account) bool { return !a.fences.heard }):
 		return errors.New("the edge has yet to hear from every steward what is fenced")
 	}
@@ -82,7 +84,7 @@ func (e *Edge) EndFences(word recovery.FenceEnd) error {
 			return err
 		}
 	} else {
-		e.endRestored()
+		order.Drop = true
 	}
 	if e.state.Ending == nil {
 		e.noteNothingCredited()
@@ -121,15 +123,16 @@ func (e *Edge) draftOrder(named []unit.IncarnationID) (*fenceEnd, error) {
 // measureKept works out what the restored reservations need, and for how long.
 func (e *Edge) measureKept(order *fenceEnd) {
 	order.Keep, order.Until, order.Plan = nil, 0, e.plan.Rank()
-	for s, need := range e.restoredUse() {
-		order.Keep = append(order.Keep, wire.Amount{Link: s.link, Kbps: need})
+	if order.Drop {
+		return
+	}
+	order.Until = e.restored.until
+	for _, s := range e.shares {
+		if need := e.restored.on(s); need > 0 {
+			order.Keep = append(order.Keep, wire.Amount{Link: s.link, Kbps: need})
+		}
 	}
 	slices.SortFunc(order.Keep, func(a, b wire.Amount) int { return cmp.Compare(a.Link, b.Link) })
-	e.each(func(_ book.Key, _ []byte, entry book.Entry) {
-		if entry.Restored {
-			order.Until = max(order.Until, entry.Expires)
-		}
-	})
 }
 
 // checkRoom refuses an order that keeps more than its fences hold. That is no rarity, because releases
@@ -204,8 +207,23 @@ func (e *Edge) setNeeds() {
 		}
 	}
 	for _, a := range e.accounts {
+		e.lowerNeeds(a.shares)
 		e.setCover(a)
 	}
+}
+
+// lowerNeeds stops setting quota aside for restored reservations that have ended or become ordinary.
+func (e *Edge) lowerNeeds(shares []*share) {
+	for _, s := range shares {
+		if s.fence.need > 0 {
+			s.fence.need = min(s.fence.need, e.restored.on(s))
+			e.touch(s)
+		}
+	}
+}
+
+func (e *Edge) dropping() bool {
+	return e.state.Ending != nil && e.state.Ending.Drop && e.restored.count > 0
 }
 
 // setCover notes on an account's shares what the fences that are being ended hold.
@@ -260,10 +278,14 @@ func (a *account) carriedOut(order *fenceEnd) bool {
 	return a.fences.heard && !slices.ContainsFunc(a.fences.list, stands) && (a.horizon >= order.Until || !a.keepsAny())
 }
 
-// finishFenceEnd completes the order once every steward has carried it out, and the quota covers what is kept.
+// finishFenceEnd drops the restored reservations at once, or keeps them once every steward has carried
+// the order out. The order is complete when both are done.
 func (e *Edge) finishFenceEnd() {
 	order := e.state.Ending
-	if order == nil || !e.clock.Trusted() {
+	if e.dropping() {
+		e.passOver(order, e.drop)
+	}
+	if order == nil || !e.clock.Trusted() || e.dropping() {
 		return
 	}
 	if order.Plan != e.plan.Rank() {
@@ -272,27 +294,23 @@ func (e *Edge) finishFenceEnd() {
 	}
 	short := func(s *share) bool { return s.fence.need > 0 && s.used+s.fence.need > s.quota() }
 	pending := func(a *account) bool {
-		return !a.carriedOut(order) || e.restored > 0 && slices.ContainsFunc(a.shares, short)
+		passFailed := e.orders.lacked && e.orders.ending == nil
+		return !a.carriedOut(order) || passFailed && slices.ContainsFunc(a.shares, short)
 	}
 	if slices.ContainsFunc(e.accounts, pending) {
 		return
 	}
+	if finished := e.passOver(order, e.keepOne); !finished {
+		return
+	}
 	e.state.Ending = nil
 	e.saveState()
-	e.keepRestored()
 	e.setNeeds()
 }
 
-// acceptForfeit ends the reservations whose quota an operator freed while this edge was dead.
-func (e *Edge) acceptForfeit(a *account, m *wire.Standing) {
-	f := forfeit{Group: a.group, Epoch: m.Epoch}
-	if !m.Forfeited || slices.Contains(e.state.Forfeits, f) {
-		return
-	}
-	e.env.Note("an operator freed this edge's quota while it was dead, so its reservations on that steward's links end", "steward", e.plan.Stewards[a.group.Steward].Name)
-	e.endOn(a)
-	e.state.Forfeits = append(e.state.Forfeits, f)
-	e.saveState()
+// owesForfeit reports whether an operator freed this edge's quota while it was dead, and its reservations have yet to end.
+func (e *Edge) owesForfeit(a *account) bool {
+	return a.standing.Forfeited && !slices.Contains(e.state.Forfeits, forfeit{Group: a.group, Epoch: a.standing.Epoch})
 }
 
 func (e *Edge) linkName(id unit.LinkID) string {

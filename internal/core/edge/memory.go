@@ -49,7 +49,7 @@ func (e *Edge) SetStewardMemory(bytes int) {
 }
 
 func (e *Edge) tableMemory() int {
-	return e.book.Memory() + e.usage.Memory() + e.routes.memory + 32*len(e.undated)
+	return e.book.Memory() + e.usage.Memory() + e.restored.table.Memory() + e.routes.memory + 32*len(e.undated)
 }
 
 // tableWorth is how many bytes it takes to restate the tables.

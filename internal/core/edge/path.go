@@ -121,6 +121,7 @@ func (e *Edge) bindRouteShares(r *route) {
 // bindRoutes makes the routes follow a new plan, once the shares do.
 func (e *Edge) bindRoutes() {
 	e.usage.Rerank()
+	e.restored.table.Rerank()
 	e.linkIDs = map[string]unit.LinkID{}
 	for _, a := range e.accounts {
 		for _, s := range a.shares {

@@ -20,7 +20,8 @@ type need struct {
 	more      unit.Kbps // it takes nothing unless this is positive
 	spare     unit.Kbps // the slack that this request may use
 	verdict   policy.Verdict
-	contested bool // as in policy.Request
+	contested bool      // as in policy.Request
+	renewals  unit.Kbps // what restored reservations may yet ask for, which goes first
 }
 
 func (n *need) request(k book.Key) policy.Request {
@@ -39,6 +40,8 @@ func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
 		v = n.share.gauge.Decide(now, n.request(k), n.spare)
 	}
 	switch {
+	case n.behindRenewals(now):
+		return max(v, policy.NoRoom)
 	case n.more <= n.spare:
 		return v
 	case n.share.used+n.more > n.share.capacity:

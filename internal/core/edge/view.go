@@ -45,7 +45,7 @@ func (e *Edge) View() view.Edge {
 	now := e.clock.Mono()
 	v := view.Edge{
 		Node: e.self, Plan: e.plan.Version, Waiting: e.waiting(), Clock: e.clock.View(),
-		Saved: e.recovery.Head(), DiskStalled: e.Stalled(), Live: e.book.Live(), Restored: e.restored,
+		Saved: e.recovery.Head(), DiskStalled: e.Stalled(), Live: e.book.Live(), Restored: e.restored.count,
 		Admits: e.admits, Rejects: e.rejects, Admitted: e.admitted, Moved: e.moved, Refills: e.refills, Backups: e.shipper.View(now),
 	}
 	verdict := e.recovery.Verdict()

@@ -35,7 +35,7 @@ var witnessBugs = []bug{
 	{"a copy's tombstones are believed", check.Lost, "TestATombstoneInACopyDoesNotDenyALaterAdmit",
 		"edge/histories.go", "state != book.Live {\n\t\t\tm.e.endID", "state != book.Live && (!BUG || key == k) {\nm.e.endID"},
 	{"an old disk's tombstones are believed", check.Lost, "TestATombstoneOnAnOldDiskDoesNotDenyALaterAdmit",
-		"edge/merge.go", "func (m *image) doubtAll() {", "func (m *image) doubtAll() {\nif BUG { m.markRestored(); return }"},
+		"edge/doubt.go", "func (m *image) doubtAll() {", "func (m *image) doubtAll() {\nif BUG { m.markRestored(); return }"},
 	{"the older terms win a merge", check.BadMerge, "TestTheIncarnationThatLastChangedAnIDDecidesIt",
 		"edge/histories.go", "(!own.Restored ||", "(BUG || !own.Restored ||"},
 	{"a copy that is not whole is believed", check.Lost, "TestACopyThatIsNotWholeEndsNothing",

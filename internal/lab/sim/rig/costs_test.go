@@ -56,7 +56,7 @@ func TestReplacingADeadDiskUnderARunningProcessFencesAndLosesNothing(t *testing.
 func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing.T) {
 	evening(t, plan.TrustAlways, func(s *stage) {
 		edge := s.bystander()
-		ids := s.viewers(edge, 200) // They take half of both links, and the fence holds their edge's slack too.
+		ids := s.viewers(edge, 120) // Beside their fence, both links have room for their renewals and for new admits.
 		s.Run(2 * time.Second)
 		s.Machines[edge].PowerOff()
 		s.Replace(edge)
@@ -82,7 +82,7 @@ func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing
 		}
 		busy.stopped = true
 		s.expectOrdinary(edge, ids)
-		s.obtain(3*time.Second, "the rest of the link", edge, s.request("out", capacity*2/5, time.Hour))
+		s.obtain(3*time.Second, "the rest of the link", edge, s.request("out", capacity*3/5, time.Hour))
 	})
 }
 
