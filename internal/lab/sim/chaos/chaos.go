@@ -107,9 +107,6 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	}
 	violation := t.Play(t.script)
 	t.tally()
-	if t.isOpen(violation) {
-		violation = nil
-	}
 	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts, Meetings: &t.happenings.met}
 }
 

@@ -32,7 +32,10 @@ func (t *trial) applyEdit(edit func(*topology.Topology)) bool {
 	if !m.Up() {
 		return false
 	}
-	old := t.Node(m.ID).Plan()
+	old := t.Node(m.ID).WholePlan()
+	if old == nil {
+		return false
+	}
 	net := placement.Topology(old)
 	edit(net)
 	next, _, err := placement.Change(old, net, t.Time())
@@ -64,6 +67,7 @@ func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 			if next.Rank().After(t.offered) {
 				t.offered = next.Rank()
 			}
+			t.Check.Proposed(next)
 			t.noteSoleFounders(next)
 			t.Logf("n%d is offered plan %+v", m.ID, *next)
 		}
@@ -123,7 +127,7 @@ func (t *trial) endFenceOf(id unit.NodeID, keep bool) bool {
 		return false
 	}
 	choice := operator.FenceChoice{KeepRestored: keep, Every: t.chance(0.3)}
-	if fences := t.Status(id).Fences; len(fences) > 0 && t.chance(0.2) {
+	if fences := t.Status(id).Fences; len(fences) > 1 && t.chance(0.5) {
 		choice.Named = []string{pick(t.rand, fences...).Name}
 	}
 	t.EndChosenFences(id, choice, func(err error) {

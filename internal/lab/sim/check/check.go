@@ -56,7 +56,8 @@ type Checker struct {
 	linkIDs     map[string]unit.LinkID // by every name that a link has had
 	stewards    []*steward
 	committed   map[unit.LinkID]bool // the limits that a committed ledger has had
-	refoundedAt unit.Time            // a refounded steward last committed its first entry then
+	proposed    []*plan.Plan
+	refoundedAt unit.Time // a refounded steward last committed its first entry then
 	dormant     map[*world.Machine]*process
 }
 
@@ -149,9 +150,7 @@ func (c *Checker) process(m *world.Machine) *process {
 
 // observe reads a process's plan and its view of itself.
 func (c *Checker) observe(m *world.Machine, n Node) *process {
-	if p := n.Plan(); p.Rank().After(c.plan.Rank()) {
-		c.adopt(p)
-	}
+	c.followPlan(m.ID, n.Plan())
 	p := c.process(m)
 	before := p.view
 	p.node, p.view = n, n.Edge()
@@ -190,9 +189,7 @@ func (c *Checker) Stepped(m *world.Machine, n Node) {
 // MidStep reads a process's committed ledgers in the course of a step. By its end a replica may have
 // been discarded, and the checker would never see a grant that an edge has been told of.
 func (c *Checker) MidStep(m *world.Machine, n Node) {
-	if p := n.Plan(); p.Rank().After(c.plan.Rank()) {
-		c.adopt(p)
-	}
+	c.followPlan(m.ID, n.Plan())
 	for _, s := range n.Hosted() {
 		c.readLedger(c.process(m), n, s)
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // driftShare is the part of the time that a monotonic clock may gain, with room for rounding.
-const driftShare = 1600
+const driftShare = 5000
 
 // position is a point in a steward's committed history.
 type position struct {

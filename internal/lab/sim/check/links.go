@@ -1,11 +1,13 @@
 package check
 
 import (
+	"bytes"
 	"slices"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/serve/operator"
 )
 
@@ -106,6 +108,23 @@ func (c *Checker) narrow(v *view.Steward) {
 		}
 		l.setCeiling()
 	}
+}
+
+// Proposed notes a plan that may come to be adopted. The first node to do that may keep only an outline of it.
+func (c *Checker) Proposed(p *plan.Plan) { c.proposed = append(c.proposed, p) }
+
+// followPlan adopts a node's plan if it is the newest.
+func (c *Checker) followPlan(node unit.NodeID, p *plan.Plan) {
+	if !p.Rank().After(c.plan.Rank()) {
+		return
+	}
+	if p.Outline {
+		outline := wire.Marshal(p)
+		p = c.proposed[slices.IndexFunc(c.proposed, func(whole *plan.Plan) bool {
+			return whole.Rank() == p.Rank() && int(node) < len(whole.Nodes) && bytes.Equal(wire.Marshal(whole.OutlineFor(node)), outline)
+		})]
+	}
+	c.adopt(p)
 }
 
 func (c *Checker) adopt(p *plan.Plan) {

@@ -17,7 +17,7 @@ import (
 var census = flag.Int("census", 0, "run this many seeds on each altered core, and log how often each violation came")
 
 // maxSeeds is many times what the rarest bug needs. A hunt stops at its first catch.
-const maxSeeds = 5000
+var maxSeeds = flag.Int("seeds", 5000, "give up a hunt after this many seeds")
 
 // bug is one rule broken, by replacing some text in a file of the core. In the new text, BUG
 // stands for a condition that is true when this is the bug that was planted. A rule that the core
@@ -46,7 +46,7 @@ func (b *bug) caughtIn(out []byte) []byte {
 }
 
 func TestEachPlantedBugIsCaughtByName(t *testing.T) {
-	bugs := slices.Concat(escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs)
+	bugs := slices.Concat(escrowBugs, recoveryBugs, witnessBugs, refoundingBugs, memberBugs, clockBugs, trafficBugs, combinedBugs)
 	altered := sources{} // one build holds them all, each behind its name in the environment
 	for _, b := range bugs {
 		altered.replace(t, b.file, regexp.QuoteMeta(b.old), strings.ReplaceAll(b.with, "BUG", fmt.Sprintf("(planted == %q)", b.name)))
@@ -66,7 +66,7 @@ func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 			case b.script != byChaos:
 				cmd = exec.CommandContext(t.Context(), scripts, "-test.run", "^"+b.script+"$", "-test.failfast")
 			default:
-				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(maxSeeds))
+				cmd = exec.CommandContext(t.Context(), hunt, "-want", string(b.want), "-seeds", fmt.Sprint(*maxSeeds))
 			}
 			cmd.Env = append(os.Environ(), "PLANTED="+b.name)
 			out, _ := cmd.CombinedOutput() // What it prints shows more than how it exits.
@@ -76,7 +76,7 @@ func TestEachPlantedBugIsCaughtByName(t *testing.T) {
 			case caught == nil:
 				t.Errorf("it was not caught as %s:\n%s", b.want, out)
 			default:
-				t.Logf("%s", caught)
+				t.Logf("%s %s", regexp.MustCompile(`in \d+ seeds`).Find(out), caught)
 			}
 		})
 	}

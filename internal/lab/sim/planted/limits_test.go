@@ -27,6 +27,8 @@ var limits = []struct {
 	{"backup/keeper.go", "chunkBytes", 300},
 	{"backup/keeper.go", "maxUnsaved", 20000},
 	{"steward/leader.go", "maxEntryOps", 4},
+	{"planlog/planlog.go", "OutlineFrom", 1},
+	{"planlog/planlog.go", "wholeEvery", 3},
 	{"replica/store.go", "compactAfter", 2000},
 	{"replica/store.go", "keptEntries", 4},
 	{"replica/group.go", "maxAppendBytes", 400},

@@ -14,7 +14,7 @@ var escrowBugs = []bug{
 		"ledger/ledger.go", "stopwatch time.Duration) time.Duration {", "stopwatch time.Duration) time.Duration {\nif BUG { return d.Horizon.Sub(now) - Allowance }"},
 	{"entries are dated without the pauses", check.FastStopwatch, byChaos,
 		"replica/host.go", "nodeTime() unit.Mono {", "nodeTime() unit.Mono {\nif BUG { return h.now };"},
-	{"no horizon check", check.EarlyReclaim, byChaos,
+	{"no horizon check", check.Outlasts, byChaos,
 		"edge/choice.go", "case c.entry.Expires > s.account.horizon:", "case !BUG && c.entry.Expires > s.account.horizon:"},
 	{"no fence", check.EarlyReclaim, byChaos,
 		"ledger/fence.go", "l.addFence(name, &a.Charge)", "if !BUG { l.addFence(name, &a.Charge) }"},

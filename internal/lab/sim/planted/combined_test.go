@@ -1,0 +1,33 @@
+package planted
+
+import "headroom/internal/lab/sim/check"
+
+// These put back wrong answers that a release gave only when several features met.
+var combinedBugs = []bug{
+	{"what is kept gets no later deadline", check.Outlasts, "TestKeptReservationsOutlastALoweredMaxTTL",
+		"ledger/fence.go", "until = f.Deadline", "if !BUG { until = f.Deadline }"},
+	{"what is kept gets no later deadline", "", "",
+		"edge/fence.go", "order.Until = max(order.Until, entry.Expires)", "if !BUG { order.Until = max(order.Until, entry.Expires) }"},
+	{"an unknown amount shows nothing to drain", check.Overbooked, byChaos,
+		"../serve/operator/link.go", "case l.Unknown > 0:", "case !BUG && l.Unknown > 0:"},
+	{"a ledger that lags the plan shows nothing to drain", check.OverGranted, byChaos,
+		"../serve/operator/link.go", "case l.Capacity > planned:", "case !BUG && l.Capacity > planned:"},
+	{"one word ends every fence", check.EarlyReclaim, byChaos,
+		"ledger/fence.go", "case !slices.Contains(w.Fences, f.Name):", "case !BUG && !slices.Contains(w.Fences, f.Name):"},
+	{"a new limit leaves out what is being kept", check.UnbackedQuota, "TestANewLimitCountsWhatIsBeingKept",
+		"edge/fence.go", "s.fence.need == 0 && order.Plan != e.plan.Rank() {", "!BUG && s.fence.need == 0 && order.Plan != e.plan.Rank() {"},
+	{"a new limit leaves out what is being kept", "", "",
+		"edge/fence.go", "\tif order.Plan != e.plan.Rank() {", "if !BUG && order.Plan != e.plan.Rank() {"},
+	{"a new limit's quota is sent before its commit", check.UnbackedQuota, byChaos,
+		"ledger/adopt.go", "l.raise(c, copies, c.Deadline, c)", "was := l.changedAt[c.Node]; if l.raise(c, copies, c.Deadline, c); BUG { l.changedAt[c.Node] = was }"},
+	{"an oscillator is taken to be within 100 ppm", check.Stuck, byChaos,
+		"clock/rate.go", "return likely + wander", "if BUG { return wander }; return likely + wander"},
+	{"a Reserve goes on waiting after its repeat is rejected", check.RepeatDiffers, byChaos,
+		"edge/wait.go", `if id == "" ||`, `if BUG || id == "" ||`},
+	{"a planned move discards its replicas", check.Stuck, byChaos,
+		"replica/slot.go", "case s.host.Copied && s.host.Moved &&", "case !BUG && s.host.Copied && s.host.Moved &&"},
+	{"any machine of a sole founder founds its steward", check.LedgersDiffer, "TestOnlyOneMachineOfAnEdgeFoundsAStewardOfOne",
+		"replica/alone.go", "(!alone ||", "(BUG || !alone ||"},
+	{"an edge with no steward goes on with its events", check.BadEvents, "TestAnEdgeWithNoStewardBeginsANewStreamOfEvents",
+		"edge/start.go", "e.breakStream() // No steward", "if !BUG { e.breakStream() } // No steward"},
+}

@@ -1,0 +1,66 @@
+# One invariant, checked at its cause
+
+600,000 seeds and two models passed on f8b4096. An hour of combining features by hand then found twelve kinds of wrong answer.
+The harness was changed first, on that unfixed core, until fresh seeds found them too.
+
+## Why the seeds had missed them
+
+| What the harness did | What it hid |
+| --- | --- |
+| It compared amounts, and never deadlines. | A reservation that outlasted its charge failed only if its edge was then cut off for the whole horizon. |
+| It skipped every edge of a link while a refounded steward awaited any. It kept the old capacity meanwhile, whatever `link` showed. | The checker knew better than the operator, so a wrong display could not hurt. |
+| It never compared a class's limit with the ledger, followed only the first plan's classes, and allowed the highest limit there had ever been. | Every fault in adding or lowering a limit. |
+| Its operator tore down all traffic that the edge did not list, from any incarnation. | That made every attestation true, also of a fence that was never shown and of terms that a merge had got wrong. |
+| Restored reservations could read as anything. | Older terms won a merge, and the operator then "tore down" the newer. |
+| Runs lasted 20 s, with oscillators within 100 ppm. | An error of 450 ppm needs six minutes to matter. |
+| A steward without a majority was refounded whenever any disk had been lost, and a planned move counted as a lost disk. | Planned moves that stopped the cluster. |
+| A replaced machine was not booted if its edge founded a steward. | Two ledgers of one steward. |
+| Repeats came at a random time within 10 s, with the same `wait`, and a rejection said nothing about an attempt that was still waiting. | An admit after its repeat was rejected. |
+
+## What it does now
+
+`check/cover.go` holds the invariant. For each edge, link and limit, what is live or in hand must fit the edge's committed charges, now and after each of their deadlines.
+When a process ends, the simulator opens the process that the machine would start next, with no effects, and counts its slack too. So a boot mark that holds too much fails at the crash, whether or not a start follows.
+
+The operator calls the shipped service. It narrows a real link when `link` shows nothing to drain, and tears down only what was admitted under the fences that `fence end` marks as ending.
+An edge in doubt is held to the time that it prints for its restored log. The commands that gather from many nodes use goroutines and real timers, so `refound`, `retire` and the freeing of a dead edge
+still read the leaders' views directly, and an attestation is made true with the simulator's own knowledge.
+
+A fifth of the seeds play medleys: three to six plan changes, commands and faults, drawn blindly and aimed at one edge. The summary counts which of 26 kinds have met within one horizon.
+
+## What fresh seeds found on f8b4096
+
+A frequent fault ends a seed before a rare one can show. So each row was hunted with the more frequent ones switched off, in a copy of the harness, from seeds that had not been run before.
+
+| Wrong answer | Violation | Seeds to the first | Found in all |
+| --- | --- | --- | --- |
+| A new limit's quota is sent before its commit | `unbacked-quota` | 3 | 13 of 200 |
+| A waiting Reserve is admitted after its repeat was rejected | `repeat-differs` | 7 | 23 of 200 |
+| A disk that is guessed to be physical is cloned or put back | `ended-early`, `unbacked-quota` | 8 | 6 of 300 |
+| The monotonic clock moves within one boot | `lost`, `unbacked-quota` | 22 | about 15 of 500 |
+| `link` shows nothing to drain after a refounding | `overbooked` | 49 | 4 of 500 |
+| Planned moves stop the cluster | `stuck` | 124 | 9 of 500 |
+| A slow oscillator stops admission | `stuck` | 235 | 1 of 500; one seed in a hundred is long enough |
+| `fence end` ends a fence that it does not show | `lost`, `early-reclaim` | 266 | 9 of 1,000 |
+| A Release that only some witnesses heard is undone | `revived` | 1,059 | 12 of 10,000 |
+| A limit is added while reservations are being kept | `over-limit`, `unbacked-quota` | 1,334 | 2 of 10,000 |
+| The older terms win a merge | `bad-merge` | 2,172 | 8 of 10,000 |
+| Kept reservations outlast their horizon | `outlasts` | 2,911 | 3 of 10,000 |
+| Two machines of one edge found one steward | `ledgers-differ` | 3,746 | 2 of 10,000 |
+
+Traces were read for one or more seeds of most rows. The counts go by the violation's text, and not every seed was traced.
+
+Three things were not shown:
+
+- **The guess itself** is made by the daemon. The simulator took its result as an input, so that row shows only what a wrong guess costs. The same holds now for the daemon's noticing of another time namespace.
+- **A fast oscillator** failed as `altered` in 10 of 2,000 seeds, because a ttl came out over 250 ms too long. That ends the seed before bandwidth is reused early.
+- **The wrong event of seed 770004941** did not recur in about 25,000 seeds. It needs an edge with no steward at all that starts twice from one closed log, with a reader of its events. A script has it.
+
+## Wrong guesses
+
+- The check of restored terms first found nothing in 6,000 seeds. A process that is still restoring starts its clock at its old log's time, so its life seemed to cover every restored log, and the check stood aside as unsure. It is now counted, and a sweep in which it never applies fails.
+- Splitting an edge's witnesses at random found nothing in 6,000 seeds. The plot has to put different stewards' leaders on the two sides, and the edge needs a reservation with each steward alone.
+- Judging which fence was shown by its "last heard" time gave false alarms, because that time is worked out from the present `max_ttl`. Fences now have names.
+- The process that a stopped machine would start may have a newer plan than any that is running, and so be free of a limit. Such a one is not counted.
+
+A seed cost 0.12 core-seconds before all this.
