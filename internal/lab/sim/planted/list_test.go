@@ -54,7 +54,7 @@ var recoveryBugs = []bug{
 		"recovery/trail.go", "binary.LittleEndian.Uint64(entry[1:]) == end.digest", "BUG || binary.LittleEndian.Uint64(entry[1:]) == end.digest"},
 	{"a sync is not marked", check.UnbackedQuota, "TestASnapshotThatIsOneFrameOldDoesNotResume",
 		"recovery/trail.go", "k.points = slices.Delete(k.points, 0, frames)", "if k.points = slices.Delete(k.points, 0, frames); BUG && id.Kind == disk.Edge { return }"},
-	{"a return is not marked", check.UnbackedQuota, "TestAResumedProcessDoesNotSpendWhatItHadReturned",
+	{"a return is not marked", check.EarlyReclaim, "TestAResumedProcessDoesNotSpendWhatItHadReturned",
 		"edge/account.go", "s.sent, a.unmarked = r.Lines[i].Returned, true", "if !BUG { s.sent, a.unmarked = r.Lines[i].Returned, true }"},
 	{"a new run spends the marked quota", check.UnbackedQuota, "TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota",
 		"edge/mark.go", "m.Run != e.recovery.Head().Run", "!BUG && m.Run != e.recovery.Head().Run"},

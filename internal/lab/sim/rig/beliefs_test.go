@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
@@ -339,11 +340,12 @@ func TestASlewedClockEndsNothingEarly(t *testing.T) {
 func TestARenamedLinkKeepsItsBooks(t *testing.T) {
 	evening(t, plan.TrustAlways, func(s *stage) {
 		edge, r := s.bystander(), s.request("out", most, time.Hour)
+		r.Path, r.Links = "", []string{"core"} // By its path, it would follow to whichever link had the new name.
 		s.obtain(2*time.Second, "an admit", edge, r)
-		s.change(func(net *topology.Topology) { net.Links[core].ID, net.Links[core].Was = "CKT-42", "core" })
+		s.changeAnyway(func(net *topology.Topology) { net.Links[core].ID, net.Links[core].Was = "CKT-42", "core" })
 		for range 20 {
 			if a := s.ask(s.region("west")[0], s.request("out", most, time.Hour)); a.Outcome != call.Rejected {
-				s.fatalf("another edge is answered %+v", a)
+				s.failf(check.Overbooked, "another edge is answered %+v", a)
 			}
 			s.Run(50 * time.Millisecond)
 		}
