@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 )
 
@@ -41,7 +42,7 @@ func TestOnlyOneMachineOfAnEdgeFoundsAStewardOfOne(t *testing.T) {
 			s.fatalf("the plan did not reach both machines: %v", err)
 		}
 		if first, second := s.Node(edge).Hosted(), rig.NodeOn(old).Hosted(); !slices.Contains(first, plan.Arbiter) || len(second) > 0 {
-			s.fatalf("the new machine has replicas of %v, and the old one of %v", first, second)
+			s.failf(check.LedgersDiffer, "the new machine has replicas of %v, and the old one of %v", first, second)
 		}
 	})
 }
