@@ -44,7 +44,7 @@ func (e *Edge) Close() {
 		e.log.Seal()
 		return
 	}
-	e.restorer.abandon()
+	e.recoverer.copies.abandon()
 	e.trail.Insist(commitlog.ID)
 	e.ship()
 }

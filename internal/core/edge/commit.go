@@ -116,7 +116,7 @@ func (e *Edge) writeFrame(now unit.Mono, compacting bool) {
 // this boot then believes a log from elsewhere only if it reaches that far.
 func (e *Edge) markPosition(head unit.Mark) {
 	if e.recovery.CanAdmit() {
-		e.restorer.marked = head
+		e.recoverer.copies.marked = head
 		e.env.Remember(tipLog, wire.Marshal(head))
 	}
 }

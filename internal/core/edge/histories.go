@@ -25,6 +25,7 @@ type merger struct {
 
 	ours, their, both lineage.Index // A copy that is not whole reflects nothing, since any id may be missing from it.
 	ourLatest         unit.Mark
+	unannounced       bool // An entry has been taken since the stream of events was last broken.
 	answering         bool // This incarnation may have ended ids itself, and no copy is later than that.
 }
 
@@ -41,9 +42,22 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 	e.recovery.Learn(theirs.replayed)
 	return work.InOrder(
 		scanning(e.book.Scan, m.weighOurs),
-		scanning(theirs.book.Scan, m.weighTheirs),
+		m.announcing(scanning(theirs.book.Scan, m.weighTheirs)),
 		scanning(theirs.book.ScanDead, func(k book.Key, _ unit.Time) { m.doubtEnded(k) }),
+		func() bool { e.planMoves(); return true },
 	)
+}
+
+// announcing breaks the stream of events after each piece of a job that has taken entries, since those have no event.
+func (m *merger) announcing(job work.Job) work.Job {
+	return func() bool {
+		done := job()
+		if m.unannounced {
+			m.unannounced = false
+			m.e.breakStream()
+		}
+		return done
+	}
 }
 
 // scanning is the job of one of the book's scans.
@@ -89,6 +103,7 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 	}
 	e.book.PutBytes(k, text, entry)
 	e.restateEntry(text, entry)
+	m.unannounced = true
 }
 
 // doubtEnded keeps an id dead that another history has ended, and marks it as lapsed too. It cannot be called

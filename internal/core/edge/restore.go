@@ -13,7 +13,7 @@ import (
 
 // restorer gets an earlier incarnation's log back from the backups, one copy at a time.
 type restorer struct {
-	e        *Edge
+	*runParts
 	fetchers []*backup.Fetcher
 	intake   *intake
 	taken    []unit.Mark // These copies have been read. The lineage does not say so of one that was not whole.
@@ -49,7 +49,7 @@ func (r *restorer) fetcher(node unit.NodeID) *backup.Fetcher {
 }
 
 func (r *restorer) wants(end unit.Mark) bool {
-	return r.e.recovery.Wants(end) && !slices.Contains(r.taken, end)
+	return r.machine.Wants(end) && !slices.Contains(r.taken, end)
 }
 
 // fetch begins to restore a node's copy if it has anything to restore, and reports whether the copy is still needed.
@@ -57,20 +57,16 @@ func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
 	switch {
 	case r.intake != nil && r.intake.from == node, r.fetcher(node) != nil:
 	case r.wants(has):
-		r.fetchers = append(r.fetchers, backup.NewFetcher(r.e.clock.Mono(), node))
+		r.fetchers = append(r.fetchers, backup.NewFetcher(r.clock.Mono(), node))
 	default:
 		return false
 	}
 	return true
 }
 
-func (r *restorer) hearChunk(from unit.NodeID, c *wire.Chunk) {
-	// The copy may have become a rival's since the backup last said where it ends.
-	if _, stands := r.e.hearWitness(c.Copy); !stands {
-		return
-	}
+func (r *restorer) hear(from unit.NodeID, c *wire.Chunk) {
 	if f := r.fetcher(from); f != nil {
-		f.Hear(r.e.clock.Mono(), c)
+		f.Hear(r.clock.Mono(), c)
 	}
 }
 
@@ -79,19 +75,19 @@ func (r *restorer) abandon() { r.fetchers, r.intake = nil, nil }
 
 // flush drives the fetches, takes the finished copies in, and returns when to look again.
 func (r *restorer) flush(now unit.Mono) unit.Mono {
-	e, wake := r.e, unit.Never
-	if in := r.intake; in != nil && in.savedAt != 0 && in.savedAt <= e.log.Synced() {
+	wake := unit.Never
+	if in := r.intake; in != nil && in.savedAt != 0 && in.savedAt <= r.log.Synced() {
 		r.release(in.from)
 	}
 	r.fetchers = slices.DeleteFunc(r.fetchers, func(f *backup.Fetcher) bool {
 		switch {
-		case !f.Done || r.intake != nil || !e.clock.Trusted():
-			wake = min(wake, f.Flush(now, e.env))
-			return f.Stuck(now) && !slices.Contains(e.plan.Nodes[e.self].Backups, f.Node)
+		case !f.Done || r.intake != nil || !r.clock.Trusted():
+			wake = min(wake, f.Flush(now, r.env))
+			return f.Stuck(now) && !slices.Contains(r.edge.backups(), f.Node)
 		case r.wants(f.Copy):
 			r.read(f)
 		default:
-			e.shipper.Clear(f.Node)
+			r.shipper.Clear(f.Node)
 		}
 		return true
 	})
@@ -103,41 +99,33 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 
 // release lets the backup's copy be written over.
 func (r *restorer) release(backup unit.NodeID) {
-	r.e.shipper.Clear(backup)
+	r.shipper.Clear(backup)
 	r.intake = nil
 }
 
 // work does a slice of an intake, and returns when to go on, unless the pacer says so.
 func (r *restorer) work(now unit.Mono, in *intake) unit.Mono {
-	e := r.e
-	if !in.merging && e.advance(&in.job) {
+	switch done := r.edge.advance(&in.job); {
+	case !done:
+		return unit.Never
+	case in.merging:
+		r.finishMerge(in)
+	default:
 		r.choose(in)
 	}
-	if in.merging {
-		changes := e.log.Pending()
-		if e.advance(&in.job) {
-			r.finishMerge(in)
-		}
-		if e.log.Pending() != changes {
-			e.breakStream()
-		}
-	}
-	if r.intake == nil {
-		return now // The next copy may be waiting.
-	}
-	return unit.Never
+	return now
 }
 
 // read begins an intake by replaying the copy.
 func (r *restorer) read(f *backup.Fetcher) {
 	in := &intake{from: f.Node, theirs: newImage()}
-	in.theirs.book.CountIn(&r.e.pacer)
+	in.theirs.book.CountIn(r.pacer)
 	in.job = work.Each(f.Frames, func(frame disk.Frame) {
 		if in.theirs == nil {
 			return
 		}
 		if err := in.theirs.replay(frame); err != nil {
-			r.e.env.Note("a backup's copy is unreadable", "backup", f.Node, "error", err)
+			r.env.Note("a backup's copy is unreadable", "backup", f.Node, "error", err)
 			in.theirs = nil
 		}
 	})
@@ -146,43 +134,32 @@ func (r *restorer) read(f *backup.Fetcher) {
 
 // choose decides what to do with a copy that has been read.
 func (r *restorer) choose(in *intake) {
-	e, theirs := r.e, in.theirs
-	switch {
+	switch theirs := in.theirs; {
 	case theirs == nil || theirs.replayed == nil:
 		r.release(in.from)
-	case e.recovery.MayInherit(theirs.replayed, r.marked):
-		// Whatever the closed run saw expire must not be live here, since it may have returned that quota.
-		e.clock.NotBefore(theirs.watermark)
-		in.heir, theirs.state = &inheritance{theirs.replayed, theirs.state}, e.state
-		e.image = theirs
-		e.openAdmission()
-		e.log.SkipPast(theirs.replayed.Lineage.Head().Pos)
-		e.compaction.wanted = true
-		e.env.Note("took over the log of a run that stopped cleanly", "backup", in.from, "reservations", e.book.Live())
+	case r.machine.MayInherit(theirs.replayed, r.marked):
+		in.heir = &inheritance{theirs.replayed, r.edge.adopt(theirs)}
+		r.env.Note("took over the log of a run that stopped cleanly", "backup", in.from, "reservations", theirs.book.Live())
 	default:
-		in.job, in.merging = e.mergeJob(theirs), true
+		in.job, in.merging = r.edge.mergeJob(theirs), true
 	}
 }
 
 func (r *restorer) finishMerge(in *intake) {
-	e := r.e
 	if in.theirs.whole {
-		e.recovery.Merged(in.theirs.replayed, in.theirs.watermark)
+		r.machine.Merged(in.theirs.replayed, in.theirs.watermark)
 	}
-	e.planMoves()
-	e.env.Note("restored reservations from a backup", "backup", in.from, "restored", e.restored.count)
-	in.job, in.theirs, in.savedAt = nil, nil, e.log.Latest()
+	r.env.Note("restored reservations from a backup", "backup", in.from, "reservations", in.theirs.book.Live())
+	in.theirs, in.savedAt = nil, r.log.Latest()
 }
 
 // compacted is called as a compaction ends, when the log is about to hold the whole book and nothing else.
 func (r *restorer) compacted() {
-	e, in := r.e, r.intake
+	in := r.intake
 	if in == nil || in.heir == nil || in.savedAt != 0 {
 		return
 	}
-	e.state = in.heir.state
-	e.recovery.Inherit(in.heir.record)
-	e.beginRun()
-	e.resetAccounts() // Every witness is judged afresh, against the inherited ancestry.
-	r.fetchers, r.taken, in.savedAt = nil, nil, e.log.Latest()
+	r.machine.Inherit(in.heir.record)
+	r.edge.inherit(in.heir.state)
+	r.fetchers, r.taken, in.savedAt = nil, nil, r.log.Latest()
 }

@@ -15,7 +15,7 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// This file carries out what package recovery decides, from the start until the run is serving.
+// This file starts a run, and is the edge's side of what recoverer.go decides.
 
 // Config is what an edge is started with.
 type Config struct {
@@ -47,14 +47,15 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	}
 	e.disk.memo = recall[clock.Memo](c.Boot, clockKey)
 	e.clock = clock.Resume(now, e.watermark, e.disk.memo, c.Rand)
-	e.restorer = restorer{e: e, marked: recall[unit.Mark](c.Boot, tipLog)}
+	marked := recall[unit.Mark](c.Boot, tipLog)
 	facts := recovery.Facts{
 		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, PutBack: c.PutBack, Trusted: e.distrust() == "",
 		Contested: c.Boot.Contested, EdgeLog: c.Trail.Found(commitlog.ID), PlanLog: c.Trail.Found(disk.LogID{Kind: disk.Plan}),
-		Marked: e.restorer.marked, Tip: readTip(logs[tipLog]),
+		Marked: marked, Tip: readTip(logs[tipLog]),
 	}
 	e.recovery = recovery.Start(facts, e.clock, c.Rand, e.saveState)
 	e.log = commitlog.New(e.env, e.recovery.Head().Pos)
+	e.recoverer = newRecoverer(&runParts{edge: e, machine: e.recovery, shipper: e.shipper, log: e.log, clock: e.clock, pacer: &e.pacer, env: e.env}, marked)
 	if e.recovery.Verdict().Proof == recovery.NoProof && !facts.OnlyUntrusted() {
 		e.trail.Void(commitlog.ID) // Whatever spoke against this log may be gone by the next start.
 	}
@@ -84,13 +85,13 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 // beginRun logs the run, and has every backup asked about it.
 func (e *Edge) beginRun() {
 	e.saveState()
-	e.shipper.Begin(e.recovery.Head(), e.plan.Nodes[e.self].Backups)
+	e.shipper.Begin(e.recovery.Head(), e.backups())
 }
 
 // enterDoubt follows the machine into a new incarnation. Checking in under it fences the old quota.
 func (e *Edge) enterDoubt() {
 	e.env.Note("this start has no proof; unless a backup holds a closed log, the old quota is fenced and the reservations are restored", "because", e.recovery.Verdict().Why)
-	e.state.Ending = nil
+	e.state.Ending, e.orders = nil, orderWork{}
 	e.beginRun()
 	e.resetAccounts()
 }
@@ -103,80 +104,46 @@ func (e *Edge) resetAccounts() {
 	e.setNeeds()
 }
 
-// hearWitness acts on what another node remembers of this edge, and reports whether the run goes on as it was.
-func (e *Edge) hearWitness(mark unit.Mark) (finding recovery.Finding, stands bool) {
-	if e.recovery.Stage() == recovery.Closed {
-		return recovery.Consistent, true // The next start will be judged by the same witnesses.
-	}
-	switch finding = e.recovery.Hear(mark); finding {
-	case recovery.Disproved:
-		e.enterDoubt()
-		e.doubting = e.doubtJob()
-	case recovery.Overtaken:
-		e.standDown()
-	}
-	return finding, finding != recovery.Overtaken
-}
-
-func (e *Edge) hearReceipt(from unit.NodeID, r *wire.Receipt) {
-	if !slices.Contains(e.plan.Nodes[e.self].Backups, from) {
-		return
-	}
-	if _, stands := e.hearWitness(r.Has); stands && e.shipper.Hear(e.clock.Mono(), from, r) && !e.restorer.fetch(from, r.Has) {
-		e.shipper.Clear(from)
-	}
-}
-
-// hearHolding answers a former backup, which keeps its copy until the present ones have the whole log.
-func (e *Edge) hearHolding(from unit.NodeID, h *wire.Holding) {
-	if _, stands := e.hearWitness(h.Has); stands && !e.restorer.fetch(from, h.Has) && e.shipper.Complete() {
-		e.env.Send(from, &wire.Discard{Has: h.Has})
-	}
-}
+func (e *Edge) backups() []unit.NodeID { return e.plan.Nodes[e.self].Backups }
 
 // Retry takes the news that a node has started. If it is a backup, it may have missed the question.
 func (e *Edge) Retry(node unit.NodeID) { e.shipper.Retry(node) }
 
-// recover does what waits on the clock and the backups, and returns when to look again.
+// recover does recovery's share of a Flush, and returns when there is more.
 func (e *Edge) recover(now unit.Mono) unit.Mono {
 	e.markClock()
 	e.recovery.Date(max(e.plan.MaxTTL, e.plan.Reach))
-	e.recovery.Back(e.backing())
-	e.advance(&e.doubting)
-	if e.doubting != nil {
-		return unit.Never
-	}
 	e.advance(&e.orders.forfeit)
 	e.finishFenceEnd()
-	wake := e.restorer.flush(now)
-	if e.rules().Show || e.restorer.busy(now) {
-		return wake
+	return e.recoverer.flush(now)
+}
+
+func (e *Edge) adopt(theirs *image) (own state) {
+	// Whatever the closed run saw expire must not be live here, since it may have returned that quota.
+	e.clock.NotBefore(theirs.watermark)
+	own, theirs.state = theirs.state, e.state
+	e.image, e.orders = theirs, orderWork{}
+	e.openAdmission()
+	e.log.SkipPast(theirs.replayed.Lineage.Head().Pos)
+	e.compaction.wanted = true
+	return own
+}
+
+func (e *Edge) inherit(own state) {
+	e.state = own
+	e.beginRun()
+	e.resetAccounts() // Every witness is judged afresh, against the inherited ancestry.
+}
+
+func (e *Edge) vouched(newIncarnation bool) {
+	if newIncarnation {
+		e.compaction.wanted = true // The backups need a base under its final name.
 	}
-	heard, unheard := e.shipper.Cleared()
-	if at := e.recovery.VouchAt(recovery.Backups{Heard: heard, Unheard: unheard, Witnessed: e.shipper.Witnessed()}); now < at {
-		return min(wake, at)
-	}
-	if e.recovery.Stage() == recovery.Restoring {
-		e.compaction.wanted = true // The backups need a base under the incarnation's final name.
-	}
-	e.recovery.Vouch()
-	e.shipper.Vouch(e.recovery.Head().Incarnation)
 	e.wakeAccounts()
 	if len(e.accounts) == 0 {
 		e.breakStream() // No steward can say that another run has not shown other events after this log.
 		e.recovery.CheckedIn(true)
 	}
-	return wake
-}
-
-func (e *Edge) backing() recovery.Backing {
-	switch synced, witnesses, all := e.shipper.Synced(e.recovery.Head().Run); {
-	case all > 0 && witnesses == all:
-		return recovery.EveryBackup
-	case all == 0 || synced > 0:
-		return recovery.OneBackup
-	}
-	return recovery.NoBackup
 }
 
 func (e *Edge) wakeAccounts() {
@@ -200,19 +167,4 @@ func (e *Edge) FromClosedLog() bool { return e.recovery.Verdict().Proof == recov
 func (e *Edge) Attest() bool { return e.recovery.Attest() }
 
 // Distrust puts the run in doubt on an operator's word that its disk was put back.
-func (e *Edge) Distrust() { e.disprove(recovery.DeclaredPutBack) }
-
-// loseWitness takes the news that a steward was refounded before it checked this run in. A seal or a trusted
-// disk is a proof only because the stewards remember any later run, so nothing is left of that proof.
-func (e *Edge) loseWitness() {
-	if e.recovery.Record().Unconfirmed {
-		e.disprove("a steward was refounded before it could confirm that no other run followed this log")
-	}
-}
-
-func (e *Edge) disprove(why string) {
-	if e.recovery.Disprove(why) {
-		e.enterDoubt()
-		e.doubting = e.doubtJob()
-	}
-}
+func (e *Edge) Distrust() { e.recoverer.disprove(recovery.DeclaredPutBack) }

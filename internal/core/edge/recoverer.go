@@ -1,0 +1,152 @@
+package edge
+
+import (
+	"slices"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/env"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+)
+
+// recoverable is what recovery needs of the edge's book and accounts.
+type recoverable interface {
+	backups() []unit.NodeID
+	advance(job *work.Job) (done bool)
+
+	// enterDoubt gives up the quota, and doubtJob hands the reservations over to its fence.
+	enterDoubt()
+	doubtJob() work.Job
+	// mergeJob restores a copy into the book. adopt puts a closed copy in the book's
+	// place, and inherit continues that copy's run once the log holds it.
+	mergeJob(theirs *image) work.Job
+	adopt(theirs *image) (own state)
+	inherit(own state)
+	// vouched lets the accounts check in.
+	vouched(newIncarnation bool)
+	standDown()
+}
+
+// runParts is what recovery works with.
+type runParts struct {
+	edge    recoverable
+	machine *recovery.Machine
+	shipper *backup.Shipper
+	log     *commitlog.Log
+	clock   *clock.Clock
+	pacer   *work.Pacer
+	env     env.Env
+}
+
+// recoverer tells package recovery what the witnesses say of the run, and carries out what that decides.
+type recoverer struct {
+	*runParts
+	doubting work.Job // Nothing else goes on until it is done.
+	copies   restorer
+}
+
+func newRecoverer(parts *runParts, marked unit.Mark) recoverer {
+	return recoverer{runParts: parts, copies: restorer{runParts: parts, marked: marked}}
+}
+
+// hear acts on what another node remembers of this edge, and reports whether the run goes on.
+func (r *recoverer) hear(mark unit.Mark) (finding recovery.Finding, stands bool) {
+	if r.machine.Stage() == recovery.Closed {
+		return recovery.Consistent, true // The next start will be judged by the same witnesses.
+	}
+	finding = r.machine.Hear(mark)
+	switch finding {
+	case recovery.Disproved:
+		r.enterDoubt()
+	case recovery.Overtaken:
+		r.edge.standDown()
+	}
+	return finding, finding != recovery.Overtaken
+}
+
+func (r *recoverer) enterDoubt() {
+	r.edge.enterDoubt()
+	r.doubting = r.edge.doubtJob()
+}
+
+func (r *recoverer) disprove(why string) {
+	if r.machine.Disprove(why) {
+		r.enterDoubt()
+	}
+}
+
+// loseWitness takes the news that a steward was refounded before it checked this run in. A seal or a trusted
+// disk is a proof only because the stewards remember any later run, so nothing is left of that proof.
+func (r *recoverer) loseWitness() {
+	if r.machine.Record().Unconfirmed {
+		r.disprove("a steward was refounded before it could confirm that no other run followed this log")
+	}
+}
+
+func (r *recoverer) hearReceipt(from unit.NodeID, m *wire.Receipt) {
+	if !slices.Contains(r.edge.backups(), from) {
+		return
+	}
+	if _, stands := r.hear(m.Has); !stands {
+		return
+	}
+	if stopped := r.shipper.Hear(r.clock.Mono(), from, m); !stopped {
+		return
+	}
+	if needed := r.copies.fetch(from, m.Has); !needed {
+		r.shipper.Clear(from)
+	}
+}
+
+// hearHolding answers a former backup, which keeps its copy until the present ones have the whole log.
+func (r *recoverer) hearHolding(from unit.NodeID, m *wire.Holding) {
+	if _, stands := r.hear(m.Has); !stands {
+		return
+	}
+	if needed := r.copies.fetch(from, m.Has); !needed && r.shipper.Complete() {
+		r.env.Send(from, &wire.Discard{Has: m.Has})
+	}
+}
+
+func (r *recoverer) hearChunk(from unit.NodeID, m *wire.Chunk) {
+	// The copy may have become a rival's since the backup last said where it ends.
+	if _, stands := r.hear(m.Copy); stands {
+		r.copies.hear(from, m)
+	}
+}
+
+// flush does what waits on the clock and the backups, and returns when to look again.
+func (r *recoverer) flush(now unit.Mono) unit.Mono {
+	r.machine.Back(r.backing())
+	r.edge.advance(&r.doubting)
+	if r.doubting != nil {
+		return unit.Never
+	}
+	wake := r.copies.flush(now)
+	if r.machine.Stage().Rules().Show || r.copies.busy(now) {
+		return wake
+	}
+	heard, unheard := r.shipper.Cleared()
+	if at := r.machine.VouchAt(recovery.Backups{Heard: heard, Unheard: unheard, Witnessed: r.shipper.Witnessed()}); now < at {
+		return min(wake, at)
+	}
+	newIncarnation := r.machine.Stage() == recovery.Restoring
+	r.machine.Vouch()
+	r.shipper.Vouch(r.machine.Head().Incarnation)
+	r.edge.vouched(newIncarnation)
+	return wake
+}
+
+func (r *recoverer) backing() recovery.Backing {
+	switch synced, witnesses, all := r.shipper.Synced(r.machine.Head().Run); {
+	case all > 0 && witnesses == all:
+		return recovery.EveryBackup
+	case all == 0 || synced > 0:
+		return recovery.OneBackup
+	}
+	return recovery.NoBackup
+}
