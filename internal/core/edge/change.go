@@ -125,13 +125,7 @@ func (e *Edge) deadUntil() unit.Time {
 	return until
 }
 
-// dateTombstones gives a time to all those that were made while the clock was not trusted.
-func (e *Edge) dateTombstones() {
-	for len(e.undated) > 0 {
-		e.dateTombstone()
-	}
-}
-
+// dateTombstone gives a time to one that was made while the clock was not trusted.
 func (e *Edge) dateTombstone() (done bool) {
 	k := e.undated[0]
 	if _, state := e.book.Find(k); state == book.Dead {

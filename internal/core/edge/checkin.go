@@ -47,7 +47,7 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if a == nil {
 		return
 	}
-	finding, stands := e.hearWitness(unit.Mark{Incarnation: m.Mark.Incarnation, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
+	finding, stands := e.recoverer.hear(unit.Mark{Incarnation: m.Mark.Incarnation, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
 	if !stands {
 		return
 	}
@@ -58,7 +58,7 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 		return
 	}
 	if m.Unconfirmable == e.recovery.Head().Run {
-		e.loseWitness()
+		e.recoverer.loseWitness()
 	}
 	now := e.clock.Mono()
 	if a.repeats(now, m) {

@@ -131,7 +131,7 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 	}
 	s.phase, s.hurried = resting, false
 	if !s.wanted {
-		e.restorer.compacted()
+		e.recoverer.copies.compacted()
 	}
 	return true
 }

@@ -4,7 +4,7 @@
 //
 // It has three parts. Admission (request.go and the files that it uses) decides requests against
 // the book. The log (package commitlog, commit.go, compaction.go) makes the book durable. Recovery
-// (package recovery, start.go, restore.go, fence.go, close.go) decides what the log is worth.
+// (package recovery, recoverer.go and the files that it uses) decides what the log is worth.
 // Admission sees recovery only through the row of rules that Edge.rules returns.
 package edge
 
@@ -21,7 +21,6 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
-	"headroom/internal/core/work"
 )
 
 // Edge is the state machine.
@@ -42,13 +41,12 @@ type Edge struct {
 	compaction compaction
 	shipper    *backup.Shipper
 
-	recovery *recovery.Machine
-	trail    *recovery.Trail
-	disk     diskTrust
-	doubting work.Job // It hands the book over to the fence.
-	restorer restorer
-	orders   orderWork
-	closing  closing
+	recovery  *recovery.Machine
+	trail     *recovery.Trail
+	disk      diskTrust
+	recoverer recoverer
+	orders    orderWork
+	closing   closing
 
 	activity policy.Activity
 	refills  view.Refills
@@ -90,11 +88,11 @@ func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 	case *wire.Redirect:
 		e.hearRedirect(m)
 	case *wire.Receipt:
-		e.hearReceipt(from, m)
+		e.recoverer.hearReceipt(from, m)
 	case *wire.Holding:
-		e.hearHolding(from, m)
+		e.recoverer.hearHolding(from, m)
 	case *wire.Chunk:
-		e.restorer.hearChunk(from, m)
+		e.recoverer.hearChunk(from, m)
 	}
 }
 

@@ -67,7 +67,7 @@ func (e *Edge) EndFences(word recovery.FenceEnd) error {
 		return errors.New("the edge is waiting for " + waiting)
 	case word.Start != e.recovery.Head().Incarnation:
 		return errors.New("the edge has started in doubt again since it was shown; look at it again")
-	case e.restorer.busy(e.clock.Mono()):
+	case e.recoverer.copies.busy(e.clock.Mono()):
 		return errors.New("the edge is still restoring a backup's copy")
 	case e.dropping():
 		return errors.New("the edge is still ending the restored reservations, as it was last told to")
