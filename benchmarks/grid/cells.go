@@ -21,10 +21,12 @@ type cell struct {
 	crossing crossing
 }
 
-// clumps gives the mean number of requests in a clump, and the mean time between them.
+// clumps gives the mean number of requests in a clump, and the mean time between them. If the
+// callers change channel, each request of a clump follows the release of the one before instead.
 type clumps struct {
-	size float64
-	gap  time.Duration
+	size    float64
+	gap     time.Duration
+	changes bool
 }
 
 // crossing is the share of the hub's requests that also cross an overloaded link. That is either
@@ -63,7 +65,8 @@ func cells() []cell {
 	deal(r, all, func(c *cell) *int { return &c.sharers }, 5, 20, 50, 150, 400, 1000)
 	deal(r, all, func(c *cell) *unit.Kbps { return &c.each }, 60*unit.Mbps, 120*unit.Mbps, 200*unit.Mbps, 400*unit.Mbps, 1200*unit.Mbps)
 	deal(r, all, func(c *cell) *float64 { return &c.demand }, 0.7, 0.93, 1.05, 1.15, 1.25, 1.4, 1.6, 2)
-	deal(r, all, func(c *cell) *clumps { return &c.clumps }, clumps{1, 0}, clumps{1.5, 10 * ms}, clumps{2, 100 * ms}, clumps{4, 25 * ms})
+	deal(r, all, func(c *cell) *clumps { return &c.clumps }, clumps{1, 0, false}, clumps{1.5, 10 * ms, false}, clumps{2, 100 * ms, false},
+		clumps{4, 25 * ms, false}, clumps{12, 3 * ms, false}, clumps{3, 5 * ms, true})
 	deal(r, all, func(c *cell) *time.Duration { return &c.hold }, 5*time.Second, 15*time.Second, 40*time.Second)
 	deal(r, all, func(c *cell) *sizes { return &c.sizes }, video, video, mixed, mixed, tails, equal)
 	deal(r, all, func(c *cell) *float64 { return &c.skew }, 0.4, 0.9, 1.4)
@@ -101,7 +104,7 @@ func (c *cell) duration() time.Duration {
 	return time.Duration(min(max(requests/c.rate(), 40), 400)) * time.Second
 }
 
-const cellHeading = "cell sharers  Mbps demand  clumps  hold sizes skew crossing"
+const cellHeading = "cell sharers  Mbps demand   clumps  hold sizes skew crossing"
 
 func (c *cell) String() string {
 	kind := "narrow"
@@ -111,8 +114,12 @@ func (c *cell) String() string {
 	case c.crossing.wide:
 		kind = "wide"
 	}
-	return fmt.Sprintf("%4d %7d %5d %6.2f %3.1f/%-3d %4.0fs %s %4.1f %.1f %-6s", c.number, c.sharers, c.each/unit.Mbps, c.demand,
-		c.clumps.size, c.clumps.gap.Milliseconds(), c.hold.Seconds(), c.sizes.name, c.skew, c.crossing.share, kind)
+	mark := "/"
+	if c.clumps.changes {
+		mark = "c"
+	}
+	return fmt.Sprintf("%4d %7d %5d %6.2f %4.1f%s%-3d %4.0fs %s %4.1f %.1f %-6s", c.number, c.sharers, c.each/unit.Mbps, c.demand,
+		c.clumps.size, mark, c.clumps.gap.Milliseconds(), c.hold.Seconds(), c.sizes.name, c.skew, c.crossing.share, kind)
 }
 
 // mean is in kbps.

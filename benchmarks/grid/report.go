@@ -39,7 +39,7 @@ const few = 30
 
 func report(caller string, cells []cell, columns []column) {
 	if !*brief {
-		fmt.Printf("\nCallers: %s. Each column has false rejects a million; then first tries rejected, retried, carried and time past 95%%, in percent.\n%-61s", caller, cellHeading)
+		fmt.Printf("\nCallers: %s. Each column has false rejects a million; then first tries rejected, retried, carried and time past 95%%, in percent.\n%-62s", caller, cellHeading)
 		for _, col := range columns {
 			fmt.Printf(" | %-24s", col.name)
 		}

@@ -112,9 +112,17 @@ func (c *cell) workload(seed uint64) *workload.Workload {
 			}
 		}
 		between := time.Duration(float64(c.hold) * min(c.clumps.size*c.sizes.mean()/f.load, 1e6))
-		for at := exponential(r, between); at < end; at += exponential(r, between) {
+		// Viewers began changing channel before the run did.
+		for at := exponential(r, between) - time.Duration(5*c.clumps.size)*c.hold; at < end; at += exponential(r, between) {
 			for due, more := at, true; more && due < end; due += exponential(r, c.clumps.gap) {
-				rows, more = append(rows, draw(due)), r.Float64() > 1/c.clumps.size
+				row := draw(due)
+				if due >= 0 {
+					rows = append(rows, row)
+				}
+				if c.clumps.changes {
+					due += row.Hold
+				}
+				more = r.Float64() > 1/c.clumps.size
 			}
 		}
 	}

@@ -173,7 +173,8 @@ func (e *Edge) review(now unit.Mono) unit.Mono {
 		}
 	}
 	for _, s := range e.touched {
-		s.touched, s.reviewAt, s.gauge.Edge = false, unit.Never, &e.activity
+		s.touched, s.reviewAt = false, unit.Never
+		s.gauge.Edge, s.gauge.Trusted = &e.activity, e.distrust() == ""
 		if s.checkedIn() {
 			e.reviewShare(now, s)
 		}

@@ -11,7 +11,7 @@ import (
 // A quiet link sees too few requests to notice that its edge has woken or gone to sleep. But its
 // part of the edge's requests changes slowly, and the edge's own rate is known within moments.
 type Activity struct {
-	count          uint64
+	count          float64   // requests, each at its weight
 	last           unit.Mono // The last request came then.
 	window         float64   // So many requests have come since windowAt.
 	windowAt       unit.Mono // It is zero before the first request.
@@ -22,32 +22,13 @@ type Activity struct {
 	credit         int       // So many more requests on links are typical without another release.
 }
 
-const (
-	// A window has at least so many requests and lasts at least so long, so that no clump fills it.
-	windowRequests = 48
-	windowLength   = 100 * time.Millisecond
-	windowsKept    = 8
-	// A window whose rate is so many times off starts the estimate afresh.
-	jump = 2.5
-
-	// A lull is a silence that would have held so many requests, and that lasts at least so long.
-	lullRequests = 24
-	shortestLull = 250 * time.Millisecond
-	// A lull is reported once more, when it has lasted so many times as long.
-	longLull = 8
-
-	// Each release vouches for so many requests, up to mostTypical in all.
-	typicalPerRelease = 16
-	mostTypical       = 256
-)
-
 // Request counts a request. It reports whether the edge's rate has changed so much that every
 // link should have a Review.
 func (a *Activity) Request(now unit.Mono) (changed bool) {
-	if a.count++; a.count == 1 || a.lulls > 0 {
+	if a.count == 0 || a.lulls > 0 {
 		a.window, a.windowAt, a.woken = 0, now, a.lulls > 0
 	}
-	a.last, a.lulls = now, 0
+	a.count, a.last, a.lulls = a.count+a.weight(), now, 0
 	took := now.Sub(a.windowAt)
 	if a.window++; a.window < windowRequests || took < windowLength {
 		return false
@@ -58,7 +39,7 @@ func (a *Activity) Request(now unit.Mono) (changed bool) {
 	}
 	a.requests, a.span = keep*a.requests+a.window, keep*a.span+seconds(took)
 	a.window, a.windowAt, a.woken = 0, now, false
-	if changed = differs(a.requests/a.span, a.noted, 1.5); changed {
+	if changed = differs(a.requests/a.span, a.noted, activityNews); changed {
 		a.noted = a.requests / a.span
 	}
 	return changed
@@ -112,6 +93,15 @@ func (a *Activity) typical() bool {
 	return a.credit > 0
 }
 
+// weight is what a request counts for toward its link's portion. A bulk load has more of the links
+// whose sessions last longer, so it is only a hint.
+func (a *Activity) weight() float64 {
+	if a.credit == 0 {
+		return bulkWeight
+	}
+	return 1
+}
+
 // differs reports whether either figure is more than so many times the other.
 func differs(x, y, times float64) bool { return x > times*y || y > times*x }
 
@@ -119,7 +109,7 @@ func differs(x, y, times float64) bool { return x > times*y || y > times*x }
 type portion struct {
 	count, among float64 // the link's requests, and the edge's up to the last of them
 	started      bool
-	last         uint64
+	last         float64
 }
 
 func (p *portion) start(a *Activity) {
@@ -129,17 +119,16 @@ func (p *portion) start(a *Activity) {
 }
 
 func (p *portion) add(a *Activity) {
-	const memory = 2 * remembered
 	if a == nil {
 		return
 	}
-	if p.count > memory-1 {
-		p.count, p.among = p.count*(1-1.0/memory), p.among*(1-1.0/memory)
+	if p.count > portionMemory-1 {
+		p.count, p.among = p.count*(1-1.0/portionMemory), p.among*(1-1.0/portionMemory)
 	}
-	p.count, p.among, p.last = p.count+1, p.among+float64(a.count-p.last), a.count
+	p.count, p.among, p.last = p.count+a.weight(), p.among+a.count-p.last, a.count
 }
 
 // of is never zero. Until the link has had a few requests, it leans toward a small part.
 func (p *portion) of(a *Activity) float64 {
-	return (p.count + 0.5) / (p.among + float64(a.count-p.last) + remembered/(1+p.count))
+	return (p.count + 0.5) / (p.among + a.count - p.last + remembered/(1+p.count))
 }

@@ -11,7 +11,7 @@ import (
 func TestAQuietLinkFollowsItsEdgesRate(t *testing.T) {
 	var edge Activity
 	e := Estimator{Edge: &edge}
-	now := unit.Mono(time.Second)
+	now, requests := unit.Mono(time.Second), 0
 	e.Signal(now, 0)
 	e.Advised(now, Advice{TooLarge: unit.Gbps}, hop)
 	for _, phase := range []struct {
@@ -20,7 +20,8 @@ func TestAQuietLinkFollowsItsEdgesRate(t *testing.T) {
 		lasts     time.Duration
 	}{{"a bulk load", 4000, 2 * time.Second}, {"a lull", 50, 3 * time.Second}, {"waking", 500, time.Second}} {
 		for end := now.Add(phase.lasts); now < end; now = now.Add(time.Duration(float64(time.Second) / phase.perSecond)) {
-			changed, here := edge.Request(now), edge.count%200 == 0
+			requests++
+			changed, here := edge.Request(now), requests%200 == 0
 			if here {
 				e.Admitted(now, Request{Rate: unit.Mbps})
 			}

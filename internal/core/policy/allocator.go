@@ -45,8 +45,9 @@ func (a *Allocator) Assume(node unit.NodeID, quota unit.Kbps) {
 // Order for the edge.
 func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quota unit.Kbps, urgent bool) {
 	s := a.edge(node)
+	a.shortfall.learn(now, sig.Timing.AfterRequest.Count, a.claimed)
 	a.count(s, -1)
-	a.learn(s, &sig)
+	a.learn(&sig)
 	s.answer = s.answer || urgent || !s.live
 	a.stirred = a.stirred || s.answer || s.recalled
 	s.live, s.recalled, s.heardAt, s.fade = true, false, now, 1
@@ -140,7 +141,7 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	}
 	if s.refused = least > 0 && least > a.roomFor(s)-s.wanted; s.refused {
 		// Edges keep quiet about what they free within their bands, so there may be room after all.
-		a.audit = a.audit || s.answer && a.link.shed == 0 && now.Sub(a.auditedAt) > stale
+		a.audit = a.audit || s.answer && a.link.toll == 0 && now.Sub(a.auditedAt) > stale
 	}
 	var boosted unit.Kbps
 	if s.idle(now) < s.boost.linger {
@@ -155,11 +156,11 @@ func (a *Allocator) reappraise(s *edgeState, fade float64) {
 	s.fade, s.boost, s.retain = fade, boost{}, 0
 	s.appraise(&a.traffic, &a.link)
 	a.count(s, 1)
-	if l := &a.link; !l.full && l.price.grade > 0 {
+	if l := &a.link; !l.brimming && l.price.grade > 0 {
 		// A boost costs an ask and a return. Keeping what is freed saves a return, an ask and its answer.
 		s.retain = a.clumps.bestRetention(&s.curve, &s.demand, l.price, 3*l.cost)
 		b := a.clumps.bestBoost(&s.curve, s.demand.refill, s.signal.Timing.Burst, l.price, 2*l.cost)
-		if b.size > 0 && s.curve.stock(l.price, 0)+b.size > a.advise(s).Keep {
+		if b.size > 0 && s.curve.stock(l.price)+b.size > a.advise(s).Keep {
 			s.boost = b
 		}
 	}

@@ -83,18 +83,6 @@ type excess struct {
 	shares      [gapClasses]float64 // By the end of each class, a request has followed this share of the events.
 }
 
-const (
-	gapMemory = 1500
-	// mostGaps is what one Signal counts for at most, so that a busy edge does not speak for all.
-	mostGaps = 32
-	// Until it has seen several gaps, the steward leans toward there being no excess.
-	priorGaps = 8
-	// An excess counts only beyond so many standard deviations, and beyond what an edge's rate being
-	// so many times higher than reported would explain. Slack that is held for a false one admits nobody.
-	significance = 2
-	rateError    = 1.15
-)
-
 // learn takes the gaps of an edge that has so many requests in one refill, of which the share alone
 // comes by chance. It returns what each gap counted for, and how much of the earlier ones was kept.
 func (x *excess) learn(g Gaps, perRefill, alone float64) (weight, keep float64) {
@@ -175,7 +163,7 @@ func (c *clumping) bestBoost(u *curve, refill float64, burst uint8, at price, me
 		chance := math.Pow(min(u.requests*refill, 1), float64(burst-1))
 		rest = followed / (followed + chance) * lasting / (1 - c.goesOn())
 	}
-	base, bestGain := u.stock(at, 0), 0.0
+	base, bestGain := u.stock(at), 0.0
 	for class := 1; class < gapClasses; class++ {
 		// The boost is held for so many seconds, in which so many requests of the clump come.
 		held := ((gapEnds[class]-1)*(1-again(class)/2) + followed) * refill
@@ -184,7 +172,7 @@ func (c *clumping) bestBoost(u *curve, refill float64, burst uint8, at price, me
 			continue
 		}
 		busier := 1 + served/held/(u.requests*unheralded)
-		more := u.stock(at.dividedBy(busier), 0) - base
+		more := u.stock(at.dividedBy(busier)) - base
 		gain := held*(busier*u.risk(base, base+more)-float64(more)*worths[at.grade]) - messages/unheralded
 		if gain > bestGain {
 			bestGain, best = gain, boost{more, duration(gapEnds[class] * refill)}
@@ -198,7 +186,7 @@ func (c *clumping) bestRetention(u *curve, d *demand, at price, messages float64
 	if c.afterRelease.shares[gapClasses-1] == 0 {
 		return 0
 	}
-	base, bestGain := u.stock(at, 0), 0.0
+	base, bestGain := u.stock(at), 0.0
 	saved := u.risk(base, base+kbps(d.mean))/u.requests + messages // for each request that comes in time
 	for class, share := range c.afterRelease.shares {
 		held := gapEnds[class] * d.refill

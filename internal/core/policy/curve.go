@@ -61,7 +61,12 @@ type demand struct {
 	peakShare         float64 // of requests
 	followed, goesOn  float64 // as in clumping, within one refill
 	weight            float64 // what a request counts for, against one whose reject would be false
+	thrift            float64 // the exponent by which a request counts for less the larger it is
 }
+
+// value is what admitting a request of a size is worth, against one of the mean size. On a link that
+// stays under the promised fill, what one request takes is missed by those after it.
+func (d *demand) value(size float64) float64 { return math.Pow(size/d.mean, -d.thrift) }
 
 // backlog is the slack that a request needs if others came less than a refill before it: its own
 // size, and what they took. It is modelled as a gamma distribution.
@@ -94,31 +99,16 @@ func (b backlog) above(slack float64) float64 {
 	return b.share * math.Erfc((math.Cbrt(slack/b.mean)-1+1/(9*shape))*3*math.Sqrt(shape/2)) / 2
 }
 
-// meanSquare estimates the mean square of the usual sizes. It is always above the square of the mean.
-func meanSquare(d *demand, steps []step) float64 {
-	var top, shares, sum, squares float64
-	for _, s := range steps {
-		size := top + 0.7*s.size // a step ends at a size asked for, so most of its requests are near its top
-		if top += s.size; top <= 1.5*d.large {
-			shares, sum, squares = shares+s.share, sum+s.share*size, squares+s.share*size*size
-		}
-	}
-	ratio := (1 + d.large/d.mean) / 2
-	if sum > 0 {
-		ratio = squares * shares / (sum * sum)
-	}
-	return d.mean * d.mean * max(ratio, 1.1)
-}
-
 // utility returns the steps by which slack lets in more requests, whether or not they meet a backlog.
-func utility(hull []step, d *demand, sizes []step) []step {
-	b := newBacklog(d, meanSquare(d, sizes))
+func utility(hull []step, d *demand, all *census) []step {
+	var store [mostSteps]step
+	sizes, b := all.steps(store[:0], d), newBacklog(d, all.meanSquare(d))
 	top, above, left := 0.0, b.share, tailSteps
 	add := func(size, share float64) {
 		top += size
 		was := above
 		above = b.above(top)
-		hull = appendConcave(hull, step{size, share*(1-b.share) + was - above}, mostSegments)
+		hull = appendConcave(hull, step{size, share*(1-b.share) + (was-above)*d.value(min(top, (d.mean+d.large)/2))}, mostSegments)
 	}
 	stride := max(0.6*math.Sqrt(b.variance), d.mean/2)
 	for _, s := range sizes {
@@ -141,7 +131,7 @@ func utility(hull []step, d *demand, sizes []step) []step {
 
 // draw values slack for the given demand and sizes. Slack up to floor is worth any price. The
 // segments stop at limit, so that no edge can bid for more than it could be given.
-func (u *curve) draw(d *demand, sizes []step, floor, limit unit.Kbps) {
+func (u *curve) draw(d *demand, sizes *census, floor, limit unit.Kbps) {
 	u.reset()
 	var top unit.Kbps
 	add := func(upTo unit.Kbps, g grade) {
@@ -162,20 +152,16 @@ func (u *curve) draw(d *demand, sizes []step, floor, limit unit.Kbps) {
 }
 
 // stock is the slack that is worth holding at a price. A part of a segment seldom lets in another
-// request, so one at the margin counts only if it ends within reach, which is what the edge has or
-// the pool can spare it. Only a segment that multiplies the slack is given in part, for the sizes not yet seen.
-func (u *curve) stock(at price, reach unit.Kbps) unit.Kbps {
+// request, so one at the margin is left out. Only a segment that multiplies the slack is given in
+// part, for the sizes not yet seen.
+func (u *curve) stock(at price) unit.Kbps {
 	var sum unit.Kbps
 	for _, s := range u.segments {
 		switch {
 		case s.grade > at.grade:
 			sum += s.size
-		case s.grade < at.grade:
-			return sum
-		case float64(s.size) >= 3*u.stride+2*float64(sum):
+		case s.grade == at.grade && float64(s.size) >= 3*u.stride+2*float64(sum):
 			sum += unit.Kbps(float64(s.size) * at.part)
-		case sum+s.size <= reach:
-			sum += s.size
 		default:
 			return sum
 		}

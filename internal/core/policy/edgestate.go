@@ -15,11 +15,11 @@ type edgeState struct {
 	signal      Signal
 	heardAt     unit.Mono
 
-	sizes        tally
 	appraised    bool // the curve is for this signal
 	demand       demand
 	curve        curve
 	floor, limit unit.Kbps // with which the curve was made
+	scale        float64   // its reported rate was multiplied by this, besides the fade
 	fade         float64   // the share of its reported rate that is still believed
 	boost        boost
 	retain       time.Duration // for which it keeps what a release has freed
@@ -49,10 +49,6 @@ func (s *edgeState) idle(now unit.Mono) time.Duration {
 	return now.Sub(s.heardAt) + s.signal.Idle.duration()
 }
 
-// contestedWeight is what a contested request counts for. It is not nothing, since the other link
-// may ease, and the caller would still rather be admitted at once.
-const contestedWeight = 0.1
-
 // appraise rebuilds the curve. An edge that has seen few requests is taken to get the sizes
 // that others get on this link.
 func (s *edgeState) appraise(all *traffic, l *linkState) {
@@ -68,8 +64,11 @@ func (s *edgeState) appraise(all *traffic, l *linkState) {
 		z.Peak, every = common.Peak, float64(common.PeakEvery)+float64(z.Samples)
 	}
 	size := func(k unit.Kbps) float64 { return float64(max(min(k, l.capacity), 1)) }
+	// Near the promised fill, every admit helps the link past it, where no reject is false.
+	short := l.shortOfPromise()
+	s.scale = all.shortfall.scale()
 	s.demand = demand{
-		requests:  float64(max(s.signal.Requests, 1)) / 1000 * s.fade,
+		requests:  s.claimed() * s.scale,
 		freed:     float64(sane(s.signal.Freed)) * s.fade,
 		refill:    likelyRefill(s.signal.Refill.duration()).Seconds(),
 		mean:      size(z.Mean),
@@ -78,24 +77,30 @@ func (s *edgeState) appraise(all *traffic, l *linkState) {
 		peakShare: 1 / max(every, 20),
 		followed:  all.clumps.followed(),
 		goesOn:    all.clumps.goesOn(),
-		weight:    1 - (1-contestedWeight)*min(float64(s.signal.Contested)/100, 1),
+		weight:    1 - short*(1-contestedWeight)*min(float64(s.signal.Contested)/100, 1),
+		thrift:    short * thrift,
 	}
 	s.appraised, s.floor, s.limit = true, l.floor, l.limit(&s.demand)
-	var store [mostSteps]step
-	s.curve.draw(&s.demand, all.census.steps(store[:0], &s.sizes, z.Samples, &s.demand), s.floor, s.limit)
+	s.curve.draw(&s.demand, &all.census, s.floor, s.limit)
 }
 
-// outdated reports whether it was appraised without sizes that it would now borrow, or to another floor or limit.
-func (s *edgeState) outdated(common Sizes, l *linkState) bool {
-	moved := func(now, was unit.Kbps) bool { return now > was*5/4 || now < was*4/5 }
-	return moved(l.limit(&s.demand), s.limit) || moved(l.floor, s.floor) || s.demand.peak < float64(common.Peak) ||
-		s.signal.Sizes.Samples < remembered && s.demand.large < float64(common.Large)
+// claimed is the requests a second that it has reported and that are still believed.
+func (s *edgeState) claimed() float64 { return float64(max(s.signal.Requests, 1)) / 1000 * s.fade }
+
+// outdated reports whether it was appraised without sizes that it would now borrow, or to another floor, limit or scale.
+func (s *edgeState) outdated(all *traffic, l *linkState) bool {
+	moved := func(now, was float64) bool { return differs(now, was, redrawAt) }
+	borrows := s.signal.Sizes.Samples < remembered && s.demand.large < float64(all.common.Large)
+	if borrows || s.demand.peak < float64(all.common.Peak) {
+		return true
+	}
+	return moved(float64(l.limit(&s.demand)), float64(s.limit)) || moved(float64(l.floor), float64(s.floor)) || moved(all.shortfall.scale(), s.scale)
 }
 
 // misled reports whether what it was last told would make it give callers the wrong answer.
 func (s *edgeState) misled(now Advice) bool {
 	was := &s.told
-	return was.Full && !now.Full || was.Shed > 0 && now.Shed == 0 || s.signal.Least > 0 && was.Refused != now.Refused
+	return was.Full && !now.Full || was.Rationed && !now.Rationed || was.Shed > 0 && now.Shed == 0 || s.signal.Least > 0 && was.Refused != now.Refused
 }
 
 // faded is how much of its reported rate to believe after its silence. An edge never reports
@@ -105,20 +110,6 @@ func (s *edgeState) faded(now unit.Mono) float64 {
 	patience := float64(min(s.signal.Sizes.Samples, remembered)) + 1 + steps*steps
 	expected := float64(s.signal.Requests) / 1000 * now.Sub(s.heardAt).Seconds()
 	return 1 / (1 + expected/patience)
-}
-
-// comfortRequests is how many large requests an edge should have in hand on a full link. More
-// would save messages and leave more of the link unused.
-const comfortRequests = 1.5
-
-// comfort is the slack with which it would seldom run short, or speak, on a full link.
-func (s *edgeState) comfort() unit.Kbps {
-	if s.signal.Sizes.Samples == 0 {
-		return 0
-	}
-	d := &s.demand
-	asked := d.requests * d.mean
-	return kbps(min(comfortRequests*d.large+2*asked*d.refill, asked))
 }
 
 // sums are totals over a link's edges.
@@ -131,6 +122,7 @@ type sums struct {
 	comfort  unit.Kbps
 	asked    unit.Kbps // in a second
 	turnover unit.Kbps // freed in a second
+	claimed  float64   // requests a second
 	live     int
 }
 
@@ -139,6 +131,7 @@ func (t *sums) count(s *edgeState, sign unit.Kbps) {
 	t.taken += sign * s.used
 	if s.live {
 		t.live += int(sign)
+		t.claimed = max(t.claimed+float64(sign)*s.claimed(), 0)
 		t.needs += sign * s.need
 		t.wants += sign * s.wanted
 		t.boosts += sign * s.boosted

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"math"
 	"time"
 
 	"headroom/internal/core/unit"
@@ -15,6 +14,8 @@ import (
 type Estimator struct {
 	// Edge, if set, is the activity of the edge, which must count each request before this link hears of it.
 	Edge *Activity
+	// Trusted says that the edge's disk is believed after a reboot.
+	Trusted bool
 
 	started         bool
 	requests, frees eventRate
@@ -30,28 +31,18 @@ type Estimator struct {
 	advisedAt       unit.Mono
 	refusedUntil    unit.Mono // how long a refusal stands; a caller that persists has the edge ask again sooner
 	mayReturn       unit.Kbps // before it must hear from the steward again
-	owed            float64   // rejections that shedding has called for and not yet had
+	turns           turns
 	holds           holds
 	want, wantLeast unit.Kbps
 
-	told       Signal
-	toldUsed   unit.Kbps
-	news       bool // the steward should hear from this edge at once
-	asking     bool
-	askedAt    unit.Mono
-	late       time.Duration // how long an ask had waited at lateAt
-	lateAt     unit.Mono
-	pleadAfter unit.Mono // on a full link, when a rejection may next be taken to the steward
+	told     Signal
+	toldUsed unit.Kbps
+	news     bool // the steward should hear from this edge at once
+	asking   bool
+	askedAt  unit.Mono
+	late     time.Duration // how long an ask had waited at lateAt
+	lateAt   unit.Mono
 }
-
-const (
-	// mostCredit is how many rejections for lack of slack may be set against later shedding.
-	mostCredit = 6
-	// negligible is a number of requests a second that is not worth telling from none.
-	negligible = 0.005
-	// contestMemory is how many requests say whether the next is likely to be contested.
-	contestMemory = 3
-)
 
 // Decide says whether a request may be taken from slack. Call it once for each request and link.
 func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
@@ -59,37 +50,36 @@ func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
 	if e.contested *= 1 - share; r.Contested {
 		e.contested += share
 	}
-	slack -= e.guarded(now, r, slack)
-	// A retry has had its draw already.
-	if e.shedding(now) && e.holds.find(now, r) < 0 {
-		// Carrying the remainder from request to request gives the probability without drawing lots.
-		e.owed += 1 - math.Exp(-float64(r.Rate)/float64(e.advice.Shed))
-		if e.owed <= 0.5 && r.Rate <= slack {
-			return Fits
-		}
-		// Only an edge that has rejected more than its share has cause to ask for more.
-		if e.owed = max(e.owed-1, -mostCredit); e.owed > -1 || now < e.pleadAfter {
+	fits, takesTurn := r.Rate <= slack-e.guarded(now, r, slack), e.takesTurn(now, r)
+	if takesTurn && e.advice.Shed > 0 {
+		shed := e.turns.shed(now, r.Rate, e.advice.Shed, fits)
+		if shed {
 			return Shed
 		}
 	}
 	switch {
-	case r.Rate <= slack:
+	case fits:
 		return Fits
 	case e.NoRoom(now, r.Rate), e.wantLeast < e.advice.TooLarge && e.NoRoom(now, r.Rate+e.want):
 		return NoRoom
+	case !takesTurn || !e.advice.Rationed:
+		return Short
+	}
+	if refused := e.turns.ration(); refused {
+		return Shed
 	}
 	return Short
 }
 
-// shedding reports whether the link sheds requests. A steward that does not answer cannot end that, so it lapses.
-func (e *Estimator) shedding(now unit.Mono) bool {
-	return e.advice.Shed > 0 && (!e.asking || now.Sub(e.askedAt) < e.RetryAfter())
+// takesTurn reports whether a full link may turn the request away. A retry has had its turn already,
+// and a steward that does not answer could not say that the link has eased.
+func (e *Estimator) takesTurn(now unit.Mono, r Request) bool {
+	return e.advice.Full && (!e.asking || now.Sub(e.askedAt) < e.RetryAfter()) && e.holds.find(now, r) < 0
 }
 
 // guarded is the slack that a request must leave for retries. Refusing it is one more false
 // reject, so it may use what a refill could replace in time, and all of it once several are waiting.
 func (e *Estimator) guarded(now unit.Mono, r Request, slack unit.Kbps) unit.Kbps {
-	const mostGuarded = 3
 	h := &e.holds
 	switch {
 	case h.total == 0 || h.spurned || len(h.list) > mostGuarded || e.advice.Full || h.find(now, r) >= 0:
@@ -120,7 +110,7 @@ func (e *Estimator) PastPromise(used unit.Kbps) bool {
 // Admitted notes that a request was taken from slack.
 func (e *Estimator) Admitted(now unit.Mono, r Request) {
 	if retry := e.note(now, r); retry && e.advice.Shed > 0 {
-		e.owed++ // Its first rejection no longer stands in for one by shedding.
+		e.turns.owed++ // Its first rejection no longer stands in for one by shedding.
 	}
 }
 
@@ -136,10 +126,9 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Verdict, retry
 		e.news = e.news || now.Sub(e.advisedAt) > stale && !e.asking
 		return
 	case own == NoRoom || own == Short && e.advice.Shed > 0 && !retry:
-		if now < e.pleadAfter {
+		if pleads := e.turns.plead(now, e.RetryAfter()); !pleads {
 			return
 		}
-		e.pleadAfter = now.Add(min(4*e.RetryAfter(), stale))
 	}
 	// An answer that is late while requests are being lost cannot wait to be measured. Each time
 	// the wait doubles, the edge asks for enough to last twice as long.
@@ -148,7 +137,6 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Verdict, retry
 	}
 	due := now.Add(retryAfter)
 	if e.holds.add(hold{r, due, due.Add(e.grace(r.Rate))}) && own != Fits {
-		const pipelined = 4 // beyond these, the next ask waits for an answer
 		e.news = e.news || !e.asking || len(e.holds.list) <= pipelined
 	}
 }
@@ -193,7 +181,7 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 	a.High = max(sane(a.High), a.Keep)
 	a.Linger, a.Retain = min(a.Linger, micros(stale)), min(a.Retain, micros(stale))
 	if e.advice.Shed == 0 {
-		e.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
+		e.turns.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
 	}
 	e.advice, e.advisedAt, e.asking = a, now, false
 	// What an edge hands back while cut off is lost to it. So without a fresh answer it risks only
@@ -240,9 +228,10 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	if e.told.Need > 0 && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
 		m.Send = Quiet // a retry has taken what the steward still thinks is free
 	}
+	e.news = e.news || e.told.Trusted && !e.Trusted // its band may now be too high
 	// Where slack is scarce it goes by rate, so the steward should hear of a new one before the next request.
 	if m.Send == Silent && a.TooLarge > 0 && (a.Scarce || a.Low <= 2*e.told.Sizes.Large) && e.Edge.known() {
-		if rate, told := e.perSecond(now)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, 3) {
+		if rate, told := e.perSecond(now)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, newsworthy) {
 			m.Send, e.news = Quiet, e.news || rate > told
 		}
 	}
@@ -274,6 +263,7 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		Timing:    e.gaps.take(),
 		Need:      e.holds.total,
 		Least:     e.holds.least(),
+		Trusted:   e.Trusted,
 		Want:      e.want,
 		WantLeast: e.wantLeast,
 	}
@@ -294,16 +284,16 @@ func (e *Estimator) RetryAfter() time.Duration {
 
 // perSecond goes by the link's own requests where they are frequent, and otherwise by its part of the edge's.
 func (e *Estimator) perSecond(now unit.Mono) float64 {
-	const recent = 0.5 // seconds
-	if e.requests.span+seconds(now.Sub(e.requests.last)) < recent {
+	if e.requests.span+seconds(now.Sub(e.requests.last)) < recentSpan.Seconds() {
 		return e.requests.perSecond(now, e.refillTime())
 	}
 	return e.usualPerSecond(now)
 }
 
-// usualPerSecond is the link's part of the edge's rate, which one clump hardly raises.
+// usualPerSecond is the link's part of the edge's rate, which one clump hardly raises. A link with a
+// large part knows as much from its own requests.
 func (e *Estimator) usualPerSecond(now unit.Mono) float64 {
-	if !e.Edge.known() {
+	if !e.Edge.known() || e.portion.of(e.Edge) > ownPortion {
 		return e.requests.perSecond(now, e.refillTime())
 	}
 	return e.portion.of(e.Edge) * e.Edge.perSecond(now)

@@ -2,16 +2,9 @@ package policy
 
 import (
 	"slices"
-	"time"
 
 	"headroom/internal/core/unit"
 )
-
-// longestGrace is the most by which a retry may be late and still find its slack.
-const longestGrace = 200 * time.Millisecond
-
-// mostHolds bounds the memory and time spent on a flood of rejections.
-const mostHolds = 64
 
 // hold is slack set aside for the retry of a rejected request.
 type hold struct {

@@ -49,7 +49,7 @@ func newLink(t testing.TB, capacity unit.Kbps, sharers int) *link {
 		dealAt: unit.Never, later: map[unit.Mono][]func(){},
 	}
 	for i := range sharers {
-		l.edges = append(l.edges, &edge{node: unit.NodeID(i), owes: true})
+		l.edges = append(l.edges, &edge{Estimator: Estimator{Trusted: true}, node: unit.NodeID(i), owes: true})
 	}
 	l.run(time.Second)
 	return l

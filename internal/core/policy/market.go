@@ -23,10 +23,6 @@ func (at price) dividedBy(times float64) price {
 	return at
 }
 
-// sliver is the share of a band that is given even if one request would cross it, and so it saves
-// no messages. It serves requests much smaller than any seen so far.
-const sliver = 1.0 / 32
-
 // half is half the width of a curve's band.
 func (at price) half(u *curve) float64 {
 	return max(at.width*u.sway-u.stride, 0) + sliver*at.width*u.sway

@@ -29,6 +29,7 @@ type Signal struct {
 	Refill    Micros
 	Idle      Micros // since the last request
 	Contested uint8  // the percentage of recent requests that were Contested
+	Trusted   bool   // the edge's disk is believed after a reboot
 	Sizes     Sizes
 	Timing    Timing
 	Need      unit.Kbps // slack that rejected requests will come back for
@@ -87,6 +88,7 @@ type Advice struct {
 	Scarce   bool      // slack goes by rate, so the edge should say when that changes
 	Refused  bool      // the retries that the edge told of do not fit
 	Full     bool      // the steward will say when this ends
+	Rationed bool      // most requests that lack slack are to be told that the link is full
 	Shed     unit.Kbps // if not zero, admit a request with the probability exp(-rate/Shed)
 }
 
@@ -159,17 +161,6 @@ const most = 1000 * unit.Tbps
 func sane(k unit.Kbps) unit.Kbps { return min(max(k, 0), most) }
 
 func kbps(f float64) unit.Kbps { return unit.Kbps(min(max(f, 0), float64(most))) }
-
-// stale is the age at which word of how full a link is must be confirmed.
-const stale = time.Second
-
-const (
-	// firstRefill stands in for the refill time until one has been measured.
-	firstRefill = 10 * time.Millisecond
-	// A refill is taken to last between these. The shortest allows for a scheduler's hiccup.
-	shortestRefill = 4 * time.Millisecond
-	longestRefill  = 2 * time.Second
-)
 
 func likelyRefill(d time.Duration) time.Duration { return min(max(d, shortestRefill), longestRefill) }
 

@@ -188,11 +188,9 @@ func TestNoMoreIsAdvisedThanIsFree(t *testing.T) {
 		for range 100 {
 			l.offer(100*time.Millisecond, hold, uneven)
 			var sum unit.Kbps
-			l.allocator.link.squeezed = true
 			for _, s := range l.allocator.edges {
 				sum += l.allocator.advise(s).Keep
 			}
-			l.allocator.link.squeezed = false
 			if free := l.allocator.link.free; sum > free {
 				t.Fatalf("at a fill of %v, %d kbps are advised of %d", fill, sum, free)
 			}

@@ -7,16 +7,6 @@ import (
 	"headroom/internal/core/unit"
 )
 
-const (
-	// remembered is how many events an estimate rests on. Counting events, not seconds, serves
-	// an edge with one request a minute as well as one with thousands a second.
-	remembered = 32
-	// A stretch of at least this many events that is surprise times shorter than expected means that
-	// demand has jumped. Steady random arrivals do that about once in 1,000 stretches.
-	stretch  = 8
-	surprise = 4
-)
-
 // eventRate estimates how often something happens.
 type eventRate struct {
 	count, span float64 // events, and the seconds up to the last of them

@@ -8,17 +8,6 @@ import (
 	"headroom/internal/core/unit"
 )
 
-const (
-	// refreshPeriod is how often a busy link looks again at the edges that it has not heard.
-	refreshPeriod = 250 * time.Millisecond
-	// passGap, for each edge, is the least time between passes, so that they take a bounded share of the thread.
-	passGap = 10 * time.Microsecond
-	// A pass sends at most so many lines, and the rest follow after burstGap. A longer burst would
-	// hold up the leader's own callers.
-	mostUnasked = 64
-	burstGap    = 10 * time.Millisecond
-)
-
 // passes is an Allocator's state between rebalance passes.
 type passes struct {
 	nextPass, refreshedAt, auditedAt unit.Mono
@@ -52,7 +41,7 @@ func (a *Allocator) refreshIfDue(now unit.Mono) {
 		if !s.live {
 			continue
 		}
-		if fade := s.faded(now); fade < 0.8*s.fade || s.outdated(a.common, &a.link) {
+		if fade := s.faded(now); fade*redrawAt < s.fade || s.outdated(&a.traffic, &a.link) {
 			a.reappraise(s, fade)
 		}
 		a.weighNeed(now, s)
@@ -97,16 +86,9 @@ func (a *Allocator) volunteer(s *edgeState, grant unit.Kbps, send Urgency) {
 	}
 }
 
-// recall asks for the given amount, from as few edges as will do. It takes the segments at the
-// margin too if nothing else would be enough. Only a retry is worth crumbs.
+// recall asks for the given amount, from as few edges as will do. Only a retry is worth crumbs.
 func (a *Allocator) recall(amount unit.Kbps) {
-	l := &a.link
-	pressing := slices.ContainsFunc(a.queue, func(s *edgeState) bool { return s.lacks() > 0 })
-	if a.findDonors(pressing) < amount-l.reserve {
-		l.squeezed = true
-		defer func() { l.squeezed = false }()
-		a.findDonors(pressing)
-	}
+	a.findDonors(slices.ContainsFunc(a.queue, func(s *edgeState) bool { return s.lacks() > 0 }))
 	slices.SortStableFunc(a.donors, func(x, y donor) int { return cmp.Compare(y.excess, x.excess) })
 	for _, d := range a.donors {
 		if d.edge.recalled {
@@ -121,8 +103,8 @@ func (a *Allocator) recall(amount unit.Kbps) {
 	}
 }
 
-// findDonors lists the edges that hold more than they should, and returns by how much in all.
-func (a *Allocator) findDonors(crumbs bool) (sum unit.Kbps) {
+// findDonors lists the edges that hold more than they should.
+func (a *Allocator) findDonors(crumbs bool) {
 	a.donors = a.donors[:0]
 	for _, s := range a.edges {
 		if !s.live || s.spare() <= 0 {
@@ -131,10 +113,9 @@ func (a *Allocator) findDonors(crumbs bool) (sum unit.Kbps) {
 		advice := a.advise(s)
 		excess := s.spare() - advice.Keep
 		if excess > 0 && (crumbs || s.recalled || excess >= max(kbps(s.demand.mean/2), (advice.High-advice.Keep)/2)) {
-			a.donors, sum = append(a.donors, donor{s, excess}), sum+excess
+			a.donors = append(a.donors, donor{s, excess})
 		}
 	}
-	return sum
 }
 
 // poll asks for the figures of every edge that may have freed something without saying so.

@@ -161,3 +161,23 @@ func TestWantsComeBeforeOtherEdgesRequests(t *testing.T) {
 		t.Errorf("quota was promised %d times, and the want has %d kbps", promises, wanter.slack())
 	}
 }
+
+// After a reboot its quota is fenced, and its sessions must renew out of the rest.
+func TestAnUntrustedSoleSharerLeavesRoomToRenewEverything(t *testing.T) {
+	l := newLink(t, 10*unit.Gbps, 1)
+	e := l.edges[0]
+	e.Trusted = false
+	l.run(time.Second)
+	for _, percent := range []unit.Kbps{44, 10, 70, 20, 49, 40, 94, 0} {
+		for target := l.capacity * percent / 100; e.used != target; l.run(10 * tick) {
+			if step := min(max(target-e.used, -25*unit.Mbps), 25*unit.Mbps); step < 0 {
+				l.release(e, -step)
+			} else if v := l.reserve(e, Request{Rate: step}); v != Fits {
+				t.Fatalf("verdict %d with %d kbps used", v, e.used)
+			}
+			if e.used < l.capacity*45/100 && e.used > l.capacity-e.ledger {
+				t.Fatalf("a fence of %d kbps would leave too little for the %d in use", e.ledger, e.used)
+			}
+		}
+	}
+}

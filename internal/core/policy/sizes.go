@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -18,9 +19,6 @@ type sizes struct {
 	// Requests since the first and since the last that came near the peak, and how many did.
 	sinceFirst, sinceLast, near uint32
 }
-
-// era is after how many smaller requests a peak is forgotten. It counts for less and less until then.
-const era = 60_000
 
 func (s *sizes) add(rate unit.Kbps) {
 	s.recent[s.seen%remembered] = float32(rate)
@@ -71,8 +69,8 @@ func classOf(size unit.Kbps) uint8 {
 	return uint8(4*doublings + int(size>>(doublings-2)&3))
 }
 
-// tally counts samples by class.
-type tally struct {
+// census counts, by class, the samples from all of a link's edges. A quiet edge gives too few of its own.
+type census struct {
 	bins  []bin // those that are not empty, in order
 	total uint16
 }
@@ -83,71 +81,56 @@ type bin struct {
 	largest unit.Kbps
 }
 
-func (t *tally) find(class uint8) (int, bool) {
-	return slices.BinarySearchFunc(t.bins, class, func(b bin, class uint8) int { return int(b.class) - int(class) })
-}
-
-func (t *tally) count(class uint8) uint16 {
-	if i, ok := t.find(class); ok {
-		return t.bins[i].count
+// take counts a sample, and halves the counts so far whenever they reach censusMemory.
+func (c *census) take(size unit.Kbps) {
+	if size == 0 {
+		return
 	}
-	return 0
-}
-
-// add halves the counts so far whenever they reach memory.
-func (t *tally) add(size unit.Kbps, memory uint16) {
-	if t.total >= memory {
-		t.total = 0
-		for i := range t.bins {
-			t.bins[i].count /= 2
-			t.total += t.bins[i].count
+	if c.total >= censusMemory {
+		c.total = 0
+		for i := range c.bins {
+			c.bins[i].count /= 2
+			c.total += c.bins[i].count
 		}
-		t.bins = slices.DeleteFunc(t.bins, func(b bin) bool { return b.count == 0 })
+		c.bins = slices.DeleteFunc(c.bins, func(b bin) bool { return b.count == 0 })
 	}
-	i, ok := t.find(classOf(size))
+	i, ok := slices.BinarySearchFunc(c.bins, classOf(size), func(b bin, class uint8) int { return cmp.Compare(b.class, class) })
 	if !ok {
-		t.bins = slices.Insert(t.bins, i, bin{class: classOf(size)})
+		c.bins = slices.Insert(c.bins, i, bin{class: classOf(size)})
 	}
-	b := &t.bins[i]
-	b.count, b.largest, t.total = b.count+1, max(b.largest, size), t.total+1
+	b := &c.bins[i]
+	b.count, b.largest, c.total = b.count+1, max(b.largest, size), c.total+1
 }
 
-// census is the samples from all of a link's edges. A quiet edge gives too few of its own, so
-// the census counts as that many more.
-type census struct{ tally }
-
-const (
-	censusWeight = 3 * remembered
-	censusMemory = 1024
-	edgeMemory   = 2 * remembered
-)
-
-// take counts an edge's sample, both here and in that edge's own tally.
-func (c *census) take(own *tally, size unit.Kbps) {
-	if size > 0 {
-		c.add(size, censusMemory)
-		own.add(size, edgeMemory)
+// meanSquare estimates the mean square of an edge's usual sizes. It is always above the square of the mean.
+func (c *census) meanSquare(d *demand) float64 {
+	var count, sum, squares float64
+	for _, b := range c.bins {
+		if n, size := float64(b.count), float64(b.largest); size <= 1.5*d.large {
+			count, sum, squares = count+n, sum+n*size, squares+n*size*size
+		}
 	}
+	ratio := (1 + d.large/d.mean) / 2
+	if sum > 0 {
+		ratio = squares * count / (sum * sum)
+	}
+	return d.mean * d.mean * max(ratio, 1.1)
 }
 
-// step is an amount of slack, on top of the steps below it, and the share of requests that it lets in.
+// step is an amount of slack, on top of the steps below it, and the share of requests that it lets in, each at its value.
 type step struct{ size, share float64 }
 
 const mostSteps = 12
 
 // steps appends the slack that an edge needs to admit its next request, whatever the size. Each
 // step ends at a size that callers ask for, and lets in fewer for each kbps than the one below.
-// seen is how many requests the edge has had, which its samples cannot outweigh.
-func (c *census) steps(steps []step, own *tally, seen uint16, d *demand) []step {
-	weight := float64(min(own.total, seen))
-	perOwn := weight / (weight + censusWeight) / float64(max(own.total, 1))
-	perCensus := censusWeight / (weight + censusWeight) / float64(max(c.total, 1))
+func (c *census) steps(steps []step, d *demand) []step {
 	peak, below := classOf(kbps(d.peak)), 0.0
 	add := func(top, share float64) {
-		steps, below = appendConcave(steps, step{top - below, share}, mostSteps), top
+		steps, below = appendConcave(steps, step{top - below, share * d.value(top)}, mostSteps), top
 	}
 	for _, b := range c.bins {
-		top, share := float64(b.largest), perOwn*float64(own.count(b.class))+perCensus*float64(b.count)
+		top, share := float64(b.largest), float64(b.count)/float64(c.total)
 		if b.class == peak {
 			top, share = max(top, d.peak), max(share, d.peakShare)
 		} else if b.class > peak && below < d.peak {

@@ -7,21 +7,18 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// tops is where an edge's steps end, after it and another edge have each sent 100 signals.
-func tops(own, other []unit.Kbps, seen uint16) (tops []unit.Kbps) {
+// tops is where an edge's steps end, after it has sent 100 signals.
+func tops(pattern []unit.Kbps, thrift float64) (tops []unit.Kbps) {
 	var c census
-	var tallies [2]tally
-	for i, pattern := range [][]unit.Kbps{own, other} {
-		var s sizes
-		for n := 0; n < 100 && len(pattern) > 0; n++ {
-			for _, size := range pattern {
-				s.add(size)
-			}
-			c.take(&tallies[i], s.summary().Sample)
+	var s sizes
+	for range 100 {
+		for _, size := range pattern {
+			s.add(size)
 		}
+		c.take(s.summary().Sample)
 	}
 	var top float64
-	for _, s := range c.steps(nil, &tallies[0], seen, &demand{peak: float64(slices.Max(append(own, other...))), peakShare: 0.001}) {
+	for _, s := range c.steps(nil, &demand{mean: meanOfMix, peak: float64(slices.Max(pattern)), peakShare: 0.001, thrift: thrift}) {
 		top += s.size
 		tops = append(tops, kbps(top))
 	}
@@ -30,16 +27,16 @@ func tops(own, other []unit.Kbps, seen uint16) (tops []unit.Kbps) {
 
 func TestStepsEndAtTheSizesAskedFor(t *testing.T) {
 	for name, c := range map[string]struct {
-		own, other []unit.Kbps
-		seen       uint16
-		want       []unit.Kbps
+		sizes  []unit.Kbps
+		thrift float64
+		want   []unit.Kbps
 	}{
-		"each size is worth less":             {[]unit.Kbps{64, 64, 2000, 25_000}, nil, era, []unit.Kbps{64, 2000, 25_000}},
-		"a rare size is skipped":              {[]unit.Kbps{15_000, 25_000, 25_000, 25_000}, nil, era, []unit.Kbps{25_000}},
-		"a new edge borrows the link's sizes": {nil, []unit.Kbps{2000, 25_000}, 0, []unit.Kbps{2000, 25_000}},
-		"an edge's own sizes count for more":  {[]unit.Kbps{25_000}, []unit.Kbps{11_000}, era, []unit.Kbps{25_000}},
+		"each size is worth less":          {[]unit.Kbps{64, 64, 2000, 25_000}, 0, []unit.Kbps{64, 2000, 25_000}},
+		"a rare size is skipped":           {[]unit.Kbps{15_000, 25_000, 25_000, 25_000}, 0, []unit.Kbps{25_000}},
+		"a small size is barely skipped":   {[]unit.Kbps{8000, 25_000, 25_000, 25_000}, 0, []unit.Kbps{25_000}},
+		"thrift makes it a step of itself": {[]unit.Kbps{8000, 25_000, 25_000, 25_000}, thrift, []unit.Kbps{8000, 25_000}},
 	} {
-		if got := tops(c.own, c.other, c.seen); !slices.Equal(got, c.want) {
+		if got := tops(c.sizes, c.thrift); !slices.Equal(got, c.want) {
 			t.Errorf("%s: steps end at %v, not %v", name, got, c.want)
 		}
 	}

@@ -1,0 +1,132 @@
+package policy
+
+import "time"
+
+// This file has the policy's constants, by the part that uses them. journal/thin-links.md measures
+// what happens without each part. Measure a change with benchmarks/grid, and with the realistic scenarios.
+
+// Shares of a link's capacity that are free.
+const (
+	roomy          = 0.3
+	farFromPromise = 0.07
+	nearPromise    = 0.06
+	promised       = 0.05  // With more than this free, a reject is a false one.
+	passed         = 0.047 // With less, the link is not about to fall back under the promised fill.
+	fullEnds       = 0.045 // The steward's figures lag, so it keeps a margin.
+	sheddingEnds   = 0.04
+	sheddingBegins = 0.025
+)
+
+// Pricing slack.
+const (
+	// So many rejects are worth risking to save one message. They cost little on a full link, where
+	// some request is going to be turned away in any case.
+	messageCost, fullMessageCost = 1e-3, 1
+	// Of what bands and buffers could have, these shares stay in the pool.
+	tightPool, roomyPool = 0.1, 0.3
+	// roomySurges is stakes.surges on a roomy link. It falls to nothing at the promised fill, since
+	// a surge that passes that fill is not rejected falsely.
+	roomySurges = 5e-4
+	// So much of a band is given even if one request would cross it. It saves no messages, but serves
+	// requests much smaller than any seen so far.
+	sliver = 1.0 / 32
+	// A contested request counts for something, since the other link may ease.
+	contestedWeight = 0.1
+	contestMemory   = 3   // requests
+	thrift          = 0.5 // as in demand
+)
+
+// Full links.
+const (
+	fullBegins      = 0.85 // of the free capacity at which that state ends
+	fullMargin      = 6    // large requests, by which chance moves the fill
+	livelyRequests  = 8    // large requests must be freed in a second, or nobody is turned away early
+	retryOneIn      = 8    // of the requests that lack slack, under rationing
+	comfortRequests = 1.5  // large requests in hand; more would save messages and leave more of the link unused
+	sheddingRange   = 2.5  // times the mark, where shedding fades out
+	mostCredit      = 6    // rejections for lack of slack may be set against later shedding
+	pleaGap         = 4    // times RetryAfter, between an edge's asks that may be refused
+)
+
+// A link's only sharer, if its disk is not trusted.
+const (
+	survivableFill = 0.45 // Up to this, all of its sessions can renew after a power loss.
+	leanStep       = 0.03 // It hands back this share of the link at a time.
+)
+
+// Retries.
+const (
+	longestGrace = 200 * time.Millisecond // A retry may be so late and still find its slack.
+	mostHolds    = 64                     // This bounds the memory and time spent on a flood of rejections.
+	mostGuarded  = 3                      // With more holds than this, first tries may use their slack.
+	pipelined    = 4                      // With more, the next ask waits for an answer.
+)
+
+// Refills and the age of news.
+const (
+	firstRefill    = 10 * time.Millisecond // This stands in until one has been measured.
+	shortestRefill = 4 * time.Millisecond  // This allows for a scheduler's hiccup.
+	longestRefill  = 2 * time.Second
+	stale          = time.Second // Older word of how full a link is must be confirmed.
+)
+
+// A link's rate at one edge.
+const (
+	// An estimate rests on so many events. Counting events, not seconds, serves an edge with one
+	// request a minute as well as one with thousands a second.
+	remembered = 32
+	// A stretch of at least so many events that is so many times shorter than expected means that
+	// demand has jumped. Steady random arrivals do that about once in 1,000 stretches.
+	stretch, surprise = 8, 4
+	// A link goes by its own requests if those that it remembers came within this time, or if they
+	// are over this part of its edge's.
+	recentSpan, ownPortion = 500 * time.Millisecond, 1.0 / 3
+	// While the free capacity would not leave so many large requests with each sharer, an edge reports
+	// a rate that has changed so many times over.
+	scarceRequests, newsworthy = 8, 3
+	negligible                 = 0.005 // requests a second, which are not worth telling from none
+	// The steward checks the reported rates over this time, and leans toward them by so many requests.
+	shortfallMemory, shortfallPrior = time.Second, 20
+)
+
+// An edge's activity over all of its links.
+const (
+	// A window has at least so many requests and lasts at least so long, so that no clump fills it.
+	windowRequests, windowLength = 48, 100 * time.Millisecond
+	windowsKept                  = 8
+	jump                         = 2.5 // A window whose rate is so many times off starts the estimate afresh.
+	activityNews                 = 1.5 // At so many times, every link has a Review.
+	// A lull is a silence that would have held so many requests, and that lasts at least so long.
+	lullRequests, shortestLull = 24, 250 * time.Millisecond
+	longLull                   = 8 // A lull is reported once more, when it has lasted so many times as long.
+	// Each release vouches for so many requests, up to a limit. The rest are taken for a bulk load.
+	typicalPerRelease, mostTypical = 16, 256
+	bulkWeight                     = 0.3
+	portionMemory                  = 2 * remembered
+)
+
+// Sizes.
+const (
+	era          = 60_000 // After so many smaller requests a peak is forgotten. It counts for less and less until then.
+	censusMemory = 1024   // samples
+)
+
+// Clumps.
+const (
+	gapMemory = 1500
+	mostGaps  = 32 // One Signal counts for no more, so that a busy edge does not speak for all.
+	priorGaps = 8  // Until it has seen several gaps, the steward leans toward there being no excess.
+	// An excess counts only beyond so many standard deviations, and beyond what an edge's rate being
+	// so many times higher than reported would explain. Slack that is held for a false one admits nobody.
+	significance, rateError = 2, 1.15
+)
+
+// The steward's passes over a link's edges.
+const (
+	refreshPeriod = 250 * time.Millisecond // A busy link looks again this often at the edges that it has not heard.
+	redrawAt      = 1.25                   // A curve is drawn again when what it rests on has changed so many times over.
+	passGap       = 10 * time.Microsecond  // This, for each edge, is the least time between passes, which bounds their cost.
+	// A pass sends at most so many lines, and the rest follow after a gap. A longer burst would hold up
+	// the leader's other work.
+	mostUnasked, burstGap = 64, 10 * time.Millisecond
+)
