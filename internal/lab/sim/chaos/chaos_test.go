@@ -17,6 +17,9 @@ func TestHundredsOfSeedsKeepEveryPromise(t *testing.T) {
 	if missing := summary.Missing(); summary.Seeds != seeds || len(missing) > 0 {
 		t.Errorf("%d seeds ran, and these never happened: %q", summary.Seeds, missing)
 	}
+	if u := summary.Meetings.Unmet(); len(u.Pairs) > u.OfPairs/10 || len(u.Triples) > u.OfTriples/4 {
+		t.Errorf("%d triples never occurred together, nor these pairs: %q", len(u.Triples), u.Pairs)
+	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

@@ -25,12 +25,20 @@ type diskState struct {
 	saved  unit.Mark
 	saves  map[unit.Mark]int // the order in which its edge log reached each mark
 
+	serves, servedBefore service // the last two incarnations that were ready
+
 	asMade      *image // by init
 	images      []image
 	imageWanted bool
 	refuter     refuter   // until the node has noticed an older edge log that it would otherwise trust
 	aloneIn     plan.Rank // the last plan that was offered with this node as a new steward's only founder
 	cloned      bool
+}
+
+// service is an incarnation, and how often the edge log had been lost when it began to serve.
+type service struct {
+	name   unit.IncarnationID
+	losses int
 }
 
 // refuter is what will show a start that its trusted disk is old.
@@ -279,6 +287,9 @@ func (t *trial) watchDisk(m *world.Machine) {
 	}
 	if n.saved = e.Saved; n.saves[e.Saved] == 0 {
 		n.saves[e.Saved] = len(n.saves) + 1
+	}
+	if e.Ready && e.Saved.Incarnation != n.serves.name {
+		n.servedBefore, n.serves = n.serves, service{e.Saved.Incarnation, n.losses}
 	}
 	if e.Ready || t.hasBeenVouchedFor(m) {
 		n.refuter = nothingToRefute

@@ -25,6 +25,9 @@ const (
 
 // heal ends every fault, and demands that the cluster comes back whole.
 func (t *trial) heal() {
+	if t.Check.Violation() != nil {
+		return
+	}
 	t.calm, t.calmAt = true, t.Now()
 	t.Logf("the faults end")
 	t.HealAll()

@@ -130,7 +130,8 @@ func (t *trial) endFenceOf(id unit.NodeID, keep bool) bool {
 	if fences := t.Status(id).Fences; len(fences) > 1 && t.chance(0.5) {
 		choice.Named = []string{pick(t.rand, fences...).Name}
 	}
-	t.EndChosenFences(id, choice, func(err error) {
+	n := t.nodes[id]
+	t.EndChosenFences(id, choice, !n.cloned && n.servedBefore.losses == n.losses && n.servedBefore.name != 0, func(err error) {
 		if err == nil {
 			t.counts[fencesEnded]++
 			t.sawIf(keep, restoredKept)

@@ -148,6 +148,51 @@ func (h *history) keep(kept ...call.Reservation) {
 	h.checker.Attested(h.Machines[0], check.Word{Every: true, Kept: kept})
 }
 
+// attest has edge 0 lose its disk, and nearly all its quota freed on an operator's word.
+func (h *history) attest(w check.Word) {
+	h.loseDisk()
+	h.checker.Attested(h.Machines[0], w)
+	h.commit(1, 99)
+}
+
+// split shows a later ledger, in which part of the charge of edge 0 ends after a while.
+func (h *history) split(part unit.Kbps, lasts time.Duration) {
+	link := h.ledger.Links[0]
+	link.Holders = append(slices.Clone(link.Holders), view.Holder{Quota: part, Fence: true, Horizon: h.Time().Add(lasts)})
+	link.Holders[0].Quota -= part
+	h.ledger.Applied, h.ledger.Links = h.ledger.Applied+1, []view.Link{link}
+	h.checker.Stepped(h.Machines[0], h)
+}
+
+// sleep shows a machine that is down, and whose next process would have this much slack.
+func (h *history) sleep(id unit.NodeID, slack unit.Kbps) {
+	h.edge.Accounts = []view.Account{{CheckedIn: true, Horizon: world.Origin.Add(time.Minute), Links: []view.Share{{Quota: slack}}}}
+	h.checker.Dormant(h.Machines[id], h)
+}
+
+// rejectRepeat has edge 1 reject the repeat of a Reserve that is waiting, and then admit that.
+func (h *history) rejectRepeat(reason call.Reason) {
+	first, admitted := reserve(10), shown(10, h.Time().Add(ttl))
+	first.Wait, admitted.Waited = time.Second, true
+	ticket := h.send(1, first)
+	h.call(1, reserve(10), call.Answer{Outcome: call.Rejected, Reason: reason})
+	h.checker.Answered(ticket, &admitted)
+}
+
+// restore has edge 0 lose its disk a little later, and say that it has restored its log up to then.
+func (h *history) restore() {
+	h.edge.Clock.Now += 2
+	h.checker.Stepped(h.Machines[0], h)
+	h.edge.RestoredTo = h.edge.Clock.Now
+	h.loseDisk()
+}
+
+func (h *history) unconfirmed(rate unit.Kbps) call.Answer {
+	a := shown(rate, h.expires)
+	a.Reservation.Unconfirmed = true
+	return a
+}
+
 // join admits a member of a group on edge 0.
 func (h *history) join(id string, rate unit.Kbps) {
 	r, a := reserve(rate), shown(rate, h.Time().Add(ttl))
@@ -187,6 +232,16 @@ var histories = []struct {
 	{"one kbps more", check.Overbooked, func(h *history) { h.admit(1, 51) }},
 	{"quota credited twice", check.OverGranted, func(h *history) { h.believe(1, 80) }},
 	{"quota that no ledger has committed", check.UnbackedQuota, func(h *history) { h.believe(1, 41) }},
+	{"a charge that ends before its reservation", check.Outlasts, func(h *history) { h.split(60, time.Second) }},
+	{"a charge that ends early, and is not needed by then", "", func(h *history) { h.split(10, time.Second) }},
+	{"slack that outlasts its charge", check.Outlasts, func(h *history) { h.split(60, 30*time.Second); h.believe(0, 1) }},
+	{"a stopped machine whose boot mark holds too much", check.UnbackedQuota, func(h *history) { h.sleep(1, 41) }},
+	{"quota taken from a stopped machine's boot mark", check.EarlyReclaim, func(h *history) { h.sleep(1, 40); h.commit(60, 39) }},
+	{"the same once it has lost power", "", func(h *history) { h.sleep(1, 40); h.checker.Forget(h.Machines[1]); h.commit(60, 39) }},
+	{"quota of a limit that no ledger has", check.UnbackedQuota, func(h *history) {
+		h.edge.Accounts = []view.Account{{CheckedIn: true, Limits: []view.Share{{Link: plan.FirstLimit, Quota: 1}}}}
+		h.checker.Stepped(h.Machines[1], h)
+	}},
 	{"a grant beyond the capacity", check.Unbalanced, func(h *history) { h.commit(60, 41) }},
 	{"a drain that shrinks", "", func(h *history) { h.lower(70); h.commit(60, 40); h.commit(55, 30) }},
 	{"a drain that grows", check.Unbalanced, func(h *history) { h.lower(70); h.commit(60, 30); h.commit(60, 31) }},
@@ -246,9 +301,18 @@ var histories = []struct {
 		h.plan.Links[0].Sharers = nil
 		h.checker.Answered(ticket, &frozen)
 	}},
+	{"an admit after its repeat was rejected", check.RepeatDiffers, func(h *history) { h.rejectRepeat(call.LinkFull) }},
+	{"an admit after its repeat was told to catch up", "", func(h *history) { h.rejectRepeat(call.CatchingUp) }},
 	{"two answers", check.BadAnswer, func(h *history) { h.checker.Answered(0, &ok) }},
 
 	{"in doubt after a lost disk", "", func(h *history) { h.loseDisk(); h.get(maybeLost) }},
+	{"restored as it was", "", func(h *history) { h.restore(); h.get(h.unconfirmed(50)) }},
+	{"restored with other terms", check.BadMerge, func(h *history) { h.restore(); h.get(h.unconfirmed(49)) }},
+	{"missing from the restored log", check.BadMerge, func(h *history) { h.restore(); h.get(maybeLost) }},
+	{"restored after its release", check.BadMerge, func(h *history) { h.call(0, release, ok); h.restore(); h.get(h.unconfirmed(50)) }},
+	{"a fence freed on a word about another", check.EarlyReclaim, func(h *history) { h.attest(check.Word{Fences: []unit.IncarnationID{7}}) }},
+	{"a fence freed on a word about it", "", func(h *history) { h.attest(check.Word{Fences: []unit.IncarnationID{1}}) }},
+	{"a list that was taken to be whole", check.EarlyReclaim, func(h *history) { h.attest(check.Word{Every: true, Unchecked: true}) }},
 	{"not found after a lost disk", check.Lost, func(h *history) { h.loseDisk(); h.get(notFound) }},
 	{"confirmed after a lost disk", check.StaleDisk, func(h *history) { h.loseDisk(); h.get(shown(50, h.expires)) }},
 	{"its bandwidth used after a lost disk", check.Overbooked, func(h *history) { h.loseDisk(); h.admit(1, 51) }},

@@ -146,6 +146,9 @@ func (p *process) slackByClass(account *view.Account, share view.Share) (slack l
 	for class := range slack {
 		slack[class] = max(share.Quota-share.Used, 0)
 	}
+	if p.readPlan().Links[share.Link].Capacity == 0 {
+		return load{slack[0]} // A removed link has no limits, and admits no class.
+	}
 	for _, part := range account.Limits {
 		if limit := p.readPlan().Limit(part.Link); limit != nil && limit.Link == share.Link {
 			for class := limit.Class; class < len(slack); class++ {

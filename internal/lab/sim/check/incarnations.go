@@ -167,6 +167,8 @@ type Word struct {
 	Every  bool
 	Fences []unit.IncarnationID
 	Kept   []call.Reservation
+	// Unchecked says that the operator takes the edge's list to be whole, and so looks for no traffic that it lacks.
+	Unchecked bool
 }
 
 // covers reports whether the word is about an incarnation's admits.
@@ -191,11 +193,20 @@ func (c *Checker) Attested(m *world.Machine, w Word) {
 			case k != nil && got != nil && (now == nil || !now.touched && !now.renewed && len(now.open) == 0) && c.shows(k, got):
 				r.keepers = append(r.keepers, present)
 				delete(listed, r.id)
+			case w.Unchecked && !slices.ContainsFunc(kept, func(k call.Reservation) bool { return k.ID == r.id }) && !r.changedLater():
 			case covered(in) || slices.ContainsFunc(r.keepers, covered):
 				c.tearDown(r)
 			}
 		}
 	}
+}
+
+// changedLater reports whether a later incarnation, or one that ran beside this one, may have changed the id.
+func (r *reservation) changedLater() bool {
+	return slices.ContainsFunc(r.namesakes(), func(other *reservation) bool {
+		later := other.in.number > r.in.number || other.in.overlaps(r.in)
+		return later && (other.touched || other.renewed || other.claim != nil || len(other.open) > 0)
+	})
 }
 
 func (c *Checker) shows(k *claim, got *call.Reservation) bool {

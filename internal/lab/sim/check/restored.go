@@ -1,8 +1,6 @@
 package check
 
 import (
-	"slices"
-
 	"headroom/internal/core/call"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
@@ -68,11 +66,7 @@ func (o *op) restoredAs(r *reservation) *reservation {
 		return nil
 	}
 	old := author.ids[r.id]
-	changedSince := func(other *reservation) bool {
-		later := other.in.number > author.number || other.in.overlaps(author)
-		return later && (other.touched || other.renewed || other.claim != nil || len(other.open) > 0)
-	}
-	if old.changed == nil || *old.changed >= o.restoredTo || len(old.open) > 0 || slices.ContainsFunc(old.namesakes(), changedSince) {
+	if old.changed == nil || *old.changed >= o.restoredTo || len(old.open) > 0 || old.changedLater() {
 		return nil
 	}
 	return old

@@ -52,12 +52,13 @@ func (c *Cluster) ShowsFence(id unit.NodeID) bool {
 
 // EndFences is EndChosenFences for every fence that the edge has.
 func (c *Cluster) EndFences(id unit.NodeID, keep bool, then func(error)) {
-	c.EndChosenFences(id, operator.FenceChoice{KeepRestored: keep, Every: true}, then)
+	c.EndChosenFences(id, operator.FenceChoice{KeepRestored: keep, Every: true}, false, then)
 }
 
 // EndChosenFences does as an operator who attests truthfully to what 'fence end' asks. The edge's old machines lose power.
 // All that was admitted under the fences which it marks as ending is torn down, except what the edge lists if that is to be kept.
-func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, then func(error)) {
+// After a mere power loss, the command says that its default leaves nothing to tear down, and the operator believes it.
+func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, merePowerLoss bool, then func(error)) {
 	m, shown, keep := c.Machines[id], c.Status(id), choice.KeepRestored
 	if shown == nil {
 		then(errors.New("the edge does not answer"))
@@ -78,7 +79,8 @@ func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, t
 		service, ctx := serviceOn(m)
 		_, err := service.EndFences(ctx, order)
 		if c.Logf("an operator ends the fences %v of %v's %d, keeping %d: %v", order.Fences, m, len(shown.Fences), len(kept), err); err == nil {
-			c.Check.Attested(m, check.Word{Every: !keep, Fences: incarnations(order.Fences), Kept: kept})
+			unchecked := merePowerLoss && keep && !choice.Every && choice.Named == nil
+			c.Check.Attested(m, check.Word{Every: !keep, Fences: incarnations(order.Fences), Kept: kept, Unchecked: unchecked})
 		}
 		then(err)
 	}
