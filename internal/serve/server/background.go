@@ -3,6 +3,7 @@ package server
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"headroom/internal/host/socket"
 )
@@ -17,7 +18,20 @@ type background struct {
 
 	// Long encodings that took turns with one another would all hold their buffers until the end.
 	encoding sync.Mutex
+
+	decided   atomic.Bool // There has been a decision since the last page.
+	mu        sync.Mutex
+	busyUntil time.Time
+	nextPage  time.Time
 }
+
+// Slices do not help against the collector, which a reader in a tight loop sets off dozens of times a second.
+// So while an edge has callers, each item that is listed puts off the next page by about four times its cost.
+const (
+	binaryItemTime = 5 * time.Microsecond
+	jsonItemTime   = 30 * time.Microsecond
+	busySpell      = time.Second
+)
 
 func newBackground() (*background, error) {
 	b := new(background)
@@ -28,9 +42,29 @@ func newBackground() (*background, error) {
 
 func (b *background) pause() { b.slices.Wait() }
 
+// listed counts a page against the readers' share of the core, and returns how long it must be held back.
+func (b *background) listed(items int, asJSON bool) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now, each := time.Now(), binaryItemTime
+	if asJSON {
+		each = jsonItemTime
+	}
+	if b.decided.Swap(false) {
+		b.busyUntil = now.Add(busySpell)
+	}
+	if now.After(b.busyUntil) {
+		return 0
+	}
+	wait := max(0, b.nextPage.Sub(now))
+	b.nextPage = now.Add(wait + time.Duration(items)*each)
+	return wait
+}
+
 // beginDeciding says that a caller waits for a decision, until the matching endDeciding.
 func (b *background) beginDeciding() {
 	b.deciding.Add(1)
+	b.decided.Store(true)
 	b.admits.Begin()
 }
 

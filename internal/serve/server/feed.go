@@ -9,8 +9,11 @@ import (
 	"headroom/internal/core/call"
 )
 
-// sharedPages lets a watcher be this many pages behind the others, and still be sent theirs.
-const sharedPages = 16
+// A watcher may be this far behind the others, and still be sent their pages.
+const (
+	sharedPages  = 16
+	sharedEvents = 4 * call.MaxPageSize
+)
 
 // feed lets watchers share their pages of events, so that each is read and encoded once. A watcher is still
 // only a cursor. One whose cursor begins no known page reads a page of its own, which ends where a known one
@@ -86,6 +89,13 @@ func (f *feed) finish(p *eventPage, b *background, given *call.Answer) {
 	}
 	if p.events == 0 {
 		f.pages = slices.DeleteFunc(f.pages, func(other *eventPage) bool { return other == p })
+	}
+	for i, kept := len(f.pages)-1, 0; i >= 0; i-- {
+		kept += f.pages[i].events
+		if kept > sharedEvents {
+			f.pages = slices.Delete(f.pages, 0, i+1)
+			break
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/status"
@@ -42,10 +43,12 @@ func newResponse[A pageMessage](b *background, answer *call.Answer, respond func
 	}
 }
 
+func wantsJSON(header http.Header) bool { return strings.Contains(header.Get("Content-Type"), "json") }
+
 // encodedFor returns the page in the encoding of a request's content type.
 func (p *response) encodedFor(header http.Header) (*rpc.Encoded, error) {
 	encode := p.binary
-	if strings.Contains(header.Get("Content-Type"), "json") {
+	if wantsJSON(header) {
 		encode = p.json
 	}
 	text, err := encode()
@@ -105,6 +108,7 @@ func servePages[Q any, A pageMessage](a *admission, s *rpc.Server, r routes, nam
 		if err != nil {
 			return nil, err
 		}
+		time.Sleep(a.background.listed(len(answer.Page.Reservations)+len(answer.Page.Events), wantsJSON(header)))
 		return newResponse(a.background, answer, respond).encodedFor(header)
 	}
 	s.RegisterUnary(name, func(stream *rpc.Stream) error {

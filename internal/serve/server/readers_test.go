@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -111,7 +112,7 @@ func TestWatchersFallIntoStepAndShareTheirPages(t *testing.T) {
 	sizes := make([]int, crowd)
 	for i := range crowd {
 		log.end.Add(uint64(1 + random.IntN(20)))
-		sizes[i] = []int{100, 100, 100, 100, 100, 100, 100, 3}[i%8]
+		sizes[i] = []int{call.MaxPageSize, 100, call.MaxPageSize, 3}[i%4]
 		if i%2 == 0 {
 			nexts = append(nexts, connectWatcher(ctx, f))
 		} else {
@@ -128,8 +129,27 @@ func TestWatchersFallIntoStepAndShareTheirPages(t *testing.T) {
 			catchUp(i, sizes[i])
 		}
 	}
-	// Pages of the two sizes overlap, so an event may be read a few times.
-	if read := eventsRead.Load(); read > 4*rounds*each {
+	// Pages of different sizes overlap, so an event may be read a few times.
+	if read := eventsRead.Load(); read > 6*rounds*each {
 		t.Errorf("%d events were read for %d watchers of %d", read, crowd, rounds*each)
 	}
+}
+
+func TestListingIsSlowedOnlyWhileThereAreDecisions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := new(background)
+		if wait := b.listed(1000, true) + b.listed(1000, true); wait != 0 {
+			t.Errorf("an idle edge holds pages back for %v", wait)
+		}
+		b.beginDeciding()
+		b.endDeciding()
+		first, second, third := b.listed(1000, true), b.listed(1000, false), b.listed(1, false)
+		if first != 0 || second != 1000*jsonItemTime || third != second+1000*binaryItemTime {
+			t.Errorf("a busy edge holds pages back for %v, %v and %v", first, second, third)
+		}
+		time.Sleep(2 * busySpell)
+		if wait := b.listed(1000, true) + b.listed(1000, true); wait != 0 {
+			t.Errorf("once it is idle again, it holds pages back for %v", wait)
+		}
+	})
 }

@@ -63,7 +63,10 @@ func TestACallerThatExpects100IsToldToGoOn(t *testing.T) {
 			ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got100Continue: func() { told.Store(true) }})
 			r := must(http.NewRequestWithContext(ctx, http.MethodPost, f.url+method, strings.NewReader(body)))
 			r.Header = http.Header{"Content-Type": {jsonType}, "Expect": {"100-continue"}}
-			response := must(f.http.Do(r))
+			response, err := f.http.Do(r)
+			if err != nil {
+				t.Fatal(err)
+			}
 			_ = response.Body.Close()
 			if !told.Load() || response.StatusCode != http.StatusOK {
 				t.Errorf("HTTP/%d, %s: told is %v, and the status %s", version, method, told.Load(), response.Status)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 	"headroom/internal/serve/rpc"
 )
 
@@ -19,8 +20,6 @@ const (
 	watchGather = 20 * time.Millisecond
 	// watchHeartbeat is the longest between two pages, so that proxies do not take the stream for dead.
 	watchHeartbeat = 20 * time.Second
-	// watchPage keeps the reading of one page, and its sending, to one slice each.
-	watchPage = 250
 )
 
 // watchEvents sends a page at once, and then whenever there are events.
@@ -39,7 +38,9 @@ func (a *admission) watchEvents(ctx context.Context, header http.Header, m *v1.L
 	defer context.AfterFunc(a.stopping, func() { cancel(errStopping) })()
 
 	r, flaw := listEventsRequest(m)
-	r.Limit = min(r.Limit, watchPage)
+	if m.PageSize == 0 { // Each page waits for a sync, so only large ones keep up with a fibre cut.
+		r.Limit = call.MaxPageSize
+	}
 	for sent := (time.Time{}); ; r.Wait = watchPoll {
 		p, err := a.nextEvents(ctx, r, flaw)
 		if err == nil {
