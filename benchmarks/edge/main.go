@@ -28,9 +28,9 @@ import (
 
 // options are the flags.
 type options struct {
-	skip          string
+	skip, only    string
 	binary, dir   string
-	core          int
+	core, port    int
 	transport     bench.Transport
 	clients, live int
 	rates         []int
@@ -54,6 +54,7 @@ const usage = `Usage: edge -binary HEADROOM [flags] EXPERIMENT
   restart    from kill -9 to the first admit, and the admits after it
   overload   a flood of reserves, and the releases beside it
   footprint  memory and CPU at an average edge's load, and when idle
+  stalls     admits during cuts, changes of plan, merges, mass expiry and heavy readers; it has its own clusters
 
 `
 
@@ -76,8 +77,10 @@ func main() {
 	flag.StringVar((*string)(&o.transport), "transport", string(bench.Stream), "of the trace: stream, grpc or json; features takes a list, which may have json2 for HTTP/2")
 	flag.IntVar(&o.clients, "clients", 2, "generators that share the trace; one falls behind near 90,000 reserves/s")
 	flag.IntVar(&o.live, "live", 15_000, "standing reservations")
-	rates := flag.String("rates", "250,6000", "top, features: the rates of reserves a second")
-	flag.StringVar(&o.skip, "skip", "", "calls, features: phases to leave out, such as List,compact")
+	rates := flag.String("rates", "250,6000", "top, features, stalls: the rates of reserves a second")
+	flag.StringVar(&o.skip, "skip", "", "calls, features, stalls: phases to leave out, such as List,compact")
+	flag.StringVar(&o.only, "only", "", "stalls: the events to time, such as cut-4000,classes")
+	flag.IntVar(&o.port, "port", 28700, "stalls: the first of ten ports on loopback")
 	flag.DurationVar(&o.window, "window", 3*time.Second, "the measured time of a phase")
 	flag.StringVar((*string)(&o.floods.transport), "flood", string(bench.Stream), "overload: the flood's transport")
 	flag.IntVar(&o.floods.rate, "flood-rate", 800_000, "overload: reserves a second in all")
@@ -93,7 +96,7 @@ func main() {
 	}
 	o.classes = flag.Arg(0) == "features"
 	experiment := experiments[flag.Arg(0)]
-	if experiment == nil || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, slices.Min(o.rates), o.floods.flooders) < 1 || o.floods.rate < o.floods.flooders {
+	if experiment == nil && flag.Arg(0) != "stalls" || flag.NArg() != 1 || o.binary == "" || min(o.clients, o.live, slices.Min(o.rates), o.floods.flooders) < 1 || o.floods.rate < o.floods.flooders {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -105,6 +108,9 @@ func main() {
 func run(o options, experiment func(context.Context, *rig) error) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
+	if experiment == nil {
+		return stalls(ctx, o)
+	}
 	r, err := newRig(ctx, o)
 	if err != nil {
 		return err

@@ -25,6 +25,11 @@ type sender struct {
 
 // send makes Poisson arrivals at a rate until a given time, and returns when all have been answered.
 func send(ctx context.Context, address string, t bench.Transport, rate int, until time.Time, arrive func(s *sender, n int, due time.Time)) error {
+	return sendWhile(ctx, ctx, address, t, rate, until, arrive)
+}
+
+// sendWhile is send that also stops making arrivals once during has ended.
+func sendWhile(ctx, during context.Context, address string, t bench.Transport, rate int, until time.Time, arrive func(s *sender, n int, due time.Time)) error {
 	s := new(sender)
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
@@ -34,7 +39,12 @@ func send(ctx context.Context, address string, t bench.Transport, rate int, unti
 	}
 	defer s.driver.Close()
 	gap := func() time.Duration { return time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(rate)) }
-	err = bench.Pace(s.ctx, until, gap, func(n int, due time.Time) { arrive(s, n, due) })
+	pacing, stop := context.WithCancel(s.ctx)
+	defer stop()
+	defer context.AfterFunc(during, stop)()
+	if err = bench.Pace(pacing, until, gap, func(n int, due time.Time) { arrive(s, n, due) }); during.Err() != nil {
+		err = nil
+	}
 	s.unanswered.Wait()
 	return errors.Join(err, context.Cause(s.ctx))
 }

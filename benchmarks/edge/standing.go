@@ -16,6 +16,7 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/client"
 	"headroom/internal/core/call"
 )
 
@@ -34,27 +35,31 @@ func reserve(id string, path int, ttl time.Duration) *v1.Operation {
 
 // stand places the standing reservations, all to expire within milliseconds of one time.
 func (r *rig) stand(ctx context.Context, expiry time.Time) error {
+	return placeAll(ctx, r.client, r.live, expiry, func(n int) *v1.Operation { return reserve(standingID(n), n, 0) })
+}
+
+func placeAll(ctx context.Context, c *client.Client, live int, expiry time.Time, request func(n int) *v1.Operation) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2)
-	for first := 0; first < r.live; first += api.MaxBatch {
+	for first := 0; first < live; first += api.MaxBatch {
 		group.Go(func() error {
 			var batch v1.BatchRequest
-			for n := first; n < min(first+api.MaxBatch, r.live); n++ {
-				batch.Operations = append(batch.Operations, reserve(standingID(n), n, 0))
+			for n := first; n < min(first+api.MaxBatch, live); n++ {
+				batch.Operations = append(batch.Operations, request(n))
 			}
-			return r.place(ctx, &batch, expiry)
+			return place(ctx, c, &batch, expiry)
 		})
 	}
 	return group.Wait()
 }
 
-func (r *rig) place(ctx context.Context, batch *v1.BatchRequest, expiry time.Time) error {
+func place(ctx context.Context, c *client.Client, batch *v1.BatchRequest, expiry time.Time) error {
 	for {
 		ttl := durationpb.New(time.Until(expiry))
 		for _, op := range batch.Operations {
 			op.GetReserve().Ttl = ttl
 		}
-		response, err := r.client.Admission.Batch(ctx, batch)
+		response, err := c.Admission.Batch(ctx, batch)
 		if err != nil {
 			return err
 		}

@@ -14,8 +14,9 @@ const (
 	Tip                     // It holds a second copy of the edge log's position. N is zero.
 
 	// These name entries of the boot mark only.
-	Account // It holds the edge's quota with steward N.
+	Account // It holds the edge's standing with steward N.
 	Clock   // It holds the node's agreed time. N is zero.
+	Shares  // It holds a page of the edge's quota with one steward.
 )
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.

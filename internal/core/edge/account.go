@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // maxOutbox stops reports from piling up behind a stalled disk.
@@ -26,7 +27,7 @@ type account struct {
 	stocked   bool // The steward has answered the first report.
 	epoch     unit.Epoch
 	horizon   unit.Time
-	unmarked  bool // The boot mark is behind.
+	mark      accountMark
 	offering  bool // The run has closed, and the steward has yet to take the offer of its slack.
 
 	fences fenceList
@@ -36,7 +37,9 @@ type account struct {
 
 	end     exchange.End
 	refill  refillTimer
-	news    bool // Some share is pending.
+	lines   exchange.Lines[*share]
+	news    bool // Some share has been mentioned since the last report.
+	urgent  bool // Some line that is owed wants an answer.
 	renewAt unit.Mono
 	wake    unit.Mono
 
@@ -54,7 +57,7 @@ type outgoing struct {
 func (a *account) reset(p *plan.Plan, id unit.StewardID) {
 	s := &p.Stewards[id]
 	*a = account{
-		group: wire.Group{Steward: id, Generation: s.Generation}, shares: a.shares,
+		group: wire.Group{Steward: id, Generation: s.Generation}, shares: a.shares, lines: a.lines,
 		contact: contact{leader: s.Likely()[0], voters: s.Likely()},
 	}
 	a.enter(0)
@@ -76,7 +79,7 @@ func (a *account) refound(p *plan.Plan) {
 
 // enter begins an epoch, whose totals start from zero.
 func (a *account) enter(epoch unit.Epoch) {
-	a.epoch, a.checkedIn, a.horizon, a.unmarked = epoch, false, 0, true
+	a.epoch, a.checkedIn, a.horizon = epoch, false, 0
 	a.fences = fenceList{}
 	for _, s := range a.shares {
 		s.granted, s.returned, s.sent, s.draining, s.gauge = 0, 0, 0, false, policy.Estimator{}
@@ -93,7 +96,11 @@ func (e *Edge) serve(now unit.Mono, a *account) {
 		a.wake = e.checkIn(now, a)
 	default:
 		if a.news || a.end.Due(now) || now >= a.renewAt {
-			e.report(now, a)
+			e.report(now, a, false)
+		}
+		owes := func() bool { return a.lines.Owed() && a.end.MayPage() && len(a.outbox) < maxOutbox && !a.offering }
+		for turn := e.pacer.RareTurn(); owes() && turn.Lasts(); {
+			e.report(now, a, true)
 		}
 		a.wake = min(a.end.Wake(), a.renewAt)
 	}
@@ -101,7 +108,7 @@ func (e *Edge) serve(now unit.Mono, a *account) {
 	for ; n < len(a.outbox) && a.outbox[n].after <= e.log.Synced(); n++ {
 		e.noteSent(a, a.outbox[n].message)
 	}
-	if a.unmarked && a.epoch != 0 {
+	if a.epoch != 0 {
 		e.markAccount(a)
 	}
 	for _, o := range a.outbox[:n] {
@@ -121,7 +128,8 @@ func (e *Edge) noteSent(a *account, m wire.Message) {
 	}
 	for i := range r.Lines {
 		if s := e.shares[r.Lines[i].Link]; s != nil && r.Lines[i].Returned > s.sent {
-			s.sent, a.unmarked = r.Lines[i].Returned, true
+			s.sent = r.Lines[i].Returned
+			a.mark.note(s)
 		}
 	}
 }
@@ -130,14 +138,16 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 	a.outbox = append(a.outbox, outgoing{after: a.gate, to: to, message: m})
 }
 
-func (e *Edge) report(now unit.Mono, a *account) {
+// report sends the account's news. A further page also goes on with a restatement, and wants an answer, since
+// nothing else would show the loss of the last.
+func (e *Edge) report(now unit.Mono, a *account, further bool) {
 	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.recovery.Head().Run, EndFences: e.fenceOrder(a)}
 	if a.offering {
 		r.Closing = e.offer(a)
 	}
 	r.Pos = max(e.log.Synced(), a.gate) // It is synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
-	urgent := slices.ContainsFunc(a.shares, func(s *share) bool { return s.urgent })
+	urgent := a.urgent || further
 	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-e.plan.Renewal()/4), a.leader
 	if renew {
 		// The spread keeps edges that started together from renewing together.
@@ -149,22 +159,41 @@ func (e *Edge) report(now unit.Mono, a *account) {
 		to = e.nextContact(a, a.end.Tries())
 	}
 	r.Header = a.end.Next(now, renew || urgent)
-	if r.Header.Full {
+	switch {
+	case r.Header.Full:
 		r.States = e.linkStates(a)
-	}
-	for _, s := range a.shares {
-		// A full report stands in for ones that were lost, and an ask may have been among them.
-		s.urgent = s.urgent || r.Header.Full && s.gauge.Asking()
-		if s.pending || r.Header.Full || renew && s.used != s.told {
-			r.Lines = append(r.Lines, s.line(now))
+		a.lines.Restate(len(a.shares))
+	case renew:
+		e.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
+		for _, s := range a.shares {
+			if s.used != s.told {
+				s.queueLine()
+			}
 		}
 	}
+	r.Lines = a.takeLines(now, r.Header.Full || further)
+	e.pacer.Spend(work.Cost(1+len(r.Lines)) * exchange.LineCost)
 	if renew && len(r.Lines) == 0 {
 		a.renewAt = e.commonRenewal(a)
 	}
-	a.news = false
+	a.news, a.urgent = false, false
 	a.refill.sent(now, r)
 	a.post(to, r)
+}
+
+func (a *account) takeLines(now unit.Mono, restating bool) (lines []wire.ReportLine) {
+	if restating {
+		a.lines.TakeRestated(a.shares, func(s *share) {
+			s.urgent = s.urgent || s.gauge.Asking() // It stands in for reports that were lost, and an ask may have been among them.
+			lines = append(lines, s.line(now))
+		})
+	}
+	a.lines.TakeNews(func(s *share) {
+		if s.pending && s.account == a {
+			lines = append(lines, s.line(now))
+		}
+	})
+	return lines
 }
 
 // commonRenewal brings an idle account's next renewal forward to one of a few instants that all
@@ -200,7 +229,8 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if answered {
 		refill, a.stocked = a.end.Trip(), true
 	}
-	a.horizon, a.wake, a.unmarked = max(a.horizon, m.Horizon), 0, true
+	a.horizon, a.wake = max(a.horizon, m.Horizon), 0
+	e.pacer.Spend(work.Cost(len(m.Lines)) * work.Change)
 	e.hearFences(a, m.Fences)
 	moved := e.moved
 	for i := range m.Lines {
@@ -213,6 +243,7 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 			e.moved += max(0, l.Granted-s.granted)
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
+		a.mark.note(s)
 		e.touch(s)
 		if fresh {
 			s.fitted = s.capacity

@@ -16,21 +16,23 @@ type admission struct {
 	budget budget
 	pacer  work.Pacer
 
-	paths    map[string]*path       // These have been looked up in the present binding.
-	sweep    work.Job               // It binds the routes that nothing uses. It is nil once all are bound.
-	linkIDs  map[string]unit.LinkID // These are the links of its paths.
-	shares   map[unit.LinkID]*share
-	touched  []*share // They are to be reviewed at the next Flush.
-	reviewAt unit.Mono
+	paths   map[string]*path       // These have been looked up in the present binding.
+	sweep   work.Job               // It binds the routes that nothing uses. It is nil once all are bound.
+	linkIDs map[string]unit.LinkID // These are the links of its paths.
+	shares  map[unit.LinkID]*share
+	reviews reviews
 
-	limitsChanged bool   // The use of the limits has yet to be worked out.
-	listing       uint64 // It is random, and tells page tokens from those of an earlier book.
+	adoption *adoption
+	dropped  work.Queue[*share] // The plan no longer has these limits.
+
+	listing uint64 // It is random, and tells page tokens from those of an earlier book.
 
 	commonEvents uint64 // Every run that began from this log has the events before this one.
 
-	usage *usage.Table
-	mover mover
-	waits waits
+	usage   *usage.Table
+	mover   mover
+	readers readers
+	waits   waits
 
 	// These are reused by each request.
 	choices  [call.MaxOptions]choice
@@ -64,8 +66,10 @@ func (e *Edge) openAdmission() {
 		e.breakStream()
 	}
 	e.forgetCounts()
-	e.bindShares()
-	e.bindRoutes()
+	if e.linkIDs == nil {
+		e.linkIDs = map[string]unit.LinkID{}
+	}
+	e.bindPlan()
 	e.recount()
 }
 
@@ -85,11 +89,9 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 		wake = min(wake, e.mover.flush(now, e.sweep == nil))
 	}
 	if len(e.waits.kept) > 0 {
-		e.restock()
 		wake = min(wake, e.repeatKept(now))
 	}
-	e.restock()
-	return wake
+	return min(wake, e.answerReaders(now))
 }
 
 // describeAdmission adds what only admission knows to a view whose accounts list every share.
@@ -111,6 +113,7 @@ func (e *Edge) describeAdmission(v *view.Edge) {
 
 // refusals lists the demand that the edge has lately refused on an account's links.
 func (e *Edge) refusals(a *account) (list []view.Refusal) {
+	e.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
 	for _, s := range a.shares {
 		if rate := s.refused.Sum(e.clock.Mono()); rate > 0 {
 			list = append(list, view.Refusal{Link: s.link, Rate: rate})

@@ -205,7 +205,6 @@ func (e *Edge) forgetCounts() {
 
 // recharge works out the shares' use from the sums of their links.
 func (e *Edge) recharge() {
-	e.limitsChanged = false
 	for _, s := range e.shares {
 		e.pacer.Spend(work.Lookup)
 		s.used = e.usage.Use(e.usage.Link(s.of.link), s.rank)

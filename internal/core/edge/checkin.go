@@ -145,8 +145,6 @@ func (e *Edge) mayBeFenced(a *account) bool {
 // welcome completes a check-in.
 func (e *Edge) welcome(a *account) {
 	a.checkedIn, a.standing, a.hellos, a.renewAt, a.carriedFence = true, nil, 0, 0, 0
-	for _, s := range a.shares {
-		e.touch(s)
-	}
+	e.touchAll()
 	e.recovery.CheckedIn(e.unchecked() == nil)
 }

@@ -1,9 +1,6 @@
 package edge
 
 import (
-	"cmp"
-	"slices"
-
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -24,50 +21,12 @@ const (
 	leastStandby unit.Kbps = 128
 )
 
-// bindLimits gives each link's share the shares of its limits.
-func (e *Edge) bindLimits() {
-	for _, a := range e.accounts {
-		a.shares = slices.DeleteFunc(a.shares, func(s *share) bool {
-			gone := s.isLimit() && e.plan.Limit(s.link) == nil
-			if s.nest, s.band = nil, 0; gone {
-				delete(e.shares, s.link)
-				s.account, e.limitsChanged = nil, true
-			}
-			return gone
-		})
-	}
-	for _, limit := range e.plan.Limits {
-		link := e.shares[limit.Link]
-		if link == nil || link.account == nil {
-			continue
-		}
-		s := e.share(limit.ID)
-		if s.account == nil {
-			s.account, link.account.shares, e.limitsChanged = link.account, append(link.account.shares, s), true
-		}
-		s.of, s.rank, s.class = link, limit.Class, e.plan.Classes[limit.Class].Name
-		s.name, s.capacity, s.leaving = link.name, limit.Capacity, link.leaving
-		if link.nest == nil {
-			link.nest = []*share{link}
-		}
-		link.nest = append(link.nest, s)
-	}
-	for _, a := range e.accounts {
-		for _, s := range a.shares {
-			s.standby, s.standbyWanted = 0, 0
-			s.sizeBands(len(e.plan.Sharers(s.link)))
-			e.touch(s)
-		}
-	}
-}
-
-// sizeBands puts a link's nest in order, and works out this edge's part of each band.
-func (s *share) sizeBands(sharers int) {
+// sizeBands works out this edge's part of each of a link's bands.
+func (s *share) sizeBands() {
 	if s.nest == nil || s.leaving {
 		return
 	}
-	slices.SortFunc(s.nest[1:], func(a, b *share) int { return cmp.Compare(a.rank, b.rank) })
-	edges, bands := unit.Kbps(sharers), unit.Kbps(len(s.nest)-1)
+	edges, bands := unit.Kbps(s.sharers), unit.Kbps(len(s.nest)-1)
 	for i, inner := range s.nest[1:] {
 		if outer := s.nest[i]; inner.rank > outer.rank {
 			outer.band = min((outer.capacity-inner.capacity)/edges, max(standbyShare.Of(s.capacity)/bands/edges, leastStandby))
@@ -109,30 +68,27 @@ func (s *share) standbyFor(rank int) unit.Kbps {
 	return max(0, s.standby-(s.standbyWanted-own.standbyWanted))
 }
 
-// restock brings the standbys of the links that have news up to date, and asks for the quota that
-// standbys and moves lack. It runs before the policy reviews those links.
-func (e *Edge) restock() {
-	for i := 0; i < len(e.touched); i++ { //nolint:intrange // The list grows meanwhile.
-		s := e.touched[i]
-		if s.of.nest != nil {
-			s.of.keepStandby()
-			for _, sibling := range s.of.nest {
-				if sibling.standby != sibling.standbyShown {
-					sibling.standbyShown = sibling.standby
-					e.touch(sibling)
-				}
+// restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby
+// and the moves lack, ahead of any edge's band. It runs before the policy reviews the share.
+func (e *Edge) restock(s *share) {
+	if s.of.nest != nil {
+		s.of.keepStandby()
+		for _, sibling := range s.of.nest {
+			if sibling.standby != sibling.standbyShown && sibling != s {
+				e.touch(sibling)
 			}
+			sibling.standbyShown = sibling.standby
 		}
-		amount, least := s.standbyWanted-s.standby, unit.Kbps(1)
-		if s.claims != nil && amount == 0 {
-			least = s.claims.least
-		}
-		if s.claims != nil {
-			amount += s.claims.amount(s.claims.wanted)
-		}
-		if amount > 0 || s.wanting {
-			e.want(s, amount, min(least, amount))
-			s.wanting = amount > 0
-		}
+	}
+	amount, least := s.standbyWanted-s.standby, unit.Kbps(1)
+	if s.claims != nil && amount == 0 {
+		least = s.claims.least
+	}
+	if s.claims != nil {
+		amount += s.claims.amount(s.claims.wanted)
+	}
+	if amount > 0 || s.wanting {
+		s.gauge.Want(amount, min(least, amount))
+		s.wanting = amount > 0
 	}
 }

@@ -80,8 +80,12 @@ type cluster struct {
 func newCluster(t testing.TB, n network) *cluster { return startCluster(t, n, 0, 1) }
 
 func startCluster(t testing.TB, n network, memory int64, seed uint64) *cluster {
+	return foundCluster(t, n.parse(t), memory, seed)
+}
+
+func foundCluster(t testing.TB, network *topology.Topology, memory int64, seed uint64) *cluster {
 	c := &cluster{t: t, memory: memory, cutOff: map[unit.NodeID]bool{}, answers: map[call.Ticket]func(*call.Answer){}}
-	first := placement.Found(n.parse(t), "test")
+	first := placement.Found(network, "test")
 	c.World = world.New(world.Config{
 		Seed: seed, Sync: world.Span{Min: 400 * time.Microsecond, Max: 800 * time.Microsecond}, BackupSync: world.Span{Min: 20 * tick},
 		Open: func(b world.Boot) (world.Process, error) {

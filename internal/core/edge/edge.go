@@ -62,18 +62,6 @@ func (e *Edge) Born() unit.Time { return e.recovery.Record().Born }
 // rules says what requests may be answered just now.
 func (e *Edge) rules() recovery.Rules { return e.recovery.Stage().Rules() }
 
-// SetPlan adopts a plan, which must already be saved.
-func (e *Edge) SetPlan(p *plan.Plan) {
-	if e.log.Sealed() {
-		return
-	}
-	e.plan = p
-	e.shipper.SetBackups(p.Nodes[e.self].Backups)
-	e.bindShares()
-	e.bindRoutes()
-	e.saveTip()
-}
-
 // Receive takes a message from a steward or a backup.
 func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 	if e.log.Sealed() {
@@ -104,7 +92,7 @@ func (e *Edge) Flush() unit.Mono {
 	}
 	wake := min(e.recover(now), e.work(now), e.review(now))
 	for _, a := range e.accounts {
-		if now >= a.wake {
+		if now >= a.wake || a.lines.Owed() {
 			e.serve(now, a)
 		}
 		wake = min(wake, a.wake)

@@ -230,8 +230,8 @@ func (e *Edge) dropping() bool {
 func (e *Edge) setCover(a *account) {
 	for _, s := range a.shares {
 		s.fence = fencePart{need: s.fence.need, granted: math.MaxInt64}
-		e.touch(s)
 	}
+	e.touchAll()
 	if e.state.Ending == nil {
 		return
 	}

@@ -6,6 +6,8 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+	"slices"
 )
 
 // This file keeps what a later start judges the log by, and what lets a crashed process go on.
@@ -69,16 +71,42 @@ func (e *Edge) markClock() {
 	}
 }
 
-// markedAccount is an account as the boot mark holds it.
+// accountMark is how far the boot mark is behind an account.
+type accountMark struct {
+	written markedAccount
+	pages   []sharePage // These have changed.
+}
+
+// markedAccount is an account as the boot mark holds it, apart from its shares.
 type markedAccount struct {
 	_         struct{} `cbor:",toarray"`
-	Group     wire.Group
-	Run       unit.RunID
+	Of        markedEpoch
 	CheckedIn bool
-	Epoch     unit.Epoch
 	Horizon   unit.Time
 	Leader    unit.NodeID
-	Shares    []markedShare
+}
+
+// markedEpoch says which totals these are. A page that is left from any others is ignored.
+type markedEpoch struct {
+	_     struct{} `cbor:",toarray"`
+	Group wire.Group
+	Run   unit.RunID
+	Epoch unit.Epoch
+}
+
+// sharePage numbers a stretch of links, whose shares and limits are marked together. It goes by the links'
+// ids, which never change, so no share can leave an older copy of its totals on another page.
+type sharePage uint32
+
+const (
+	linksPerPage    = 64
+	pagesPerSteward = plan.MaxListed / linksPerPage
+)
+
+type markedPage struct {
+	_      struct{} `cbor:",toarray"`
+	Of     markedEpoch
+	Shares []markedShare
 }
 
 type markedShare struct {
@@ -93,16 +121,48 @@ func (a *account) markKey() disk.LogID {
 	return disk.LogID{Kind: disk.Account, N: uint32(a.group.Steward)}
 }
 
+func (a *account) pageKey(p sharePage) disk.LogID {
+	return disk.LogID{Kind: disk.Shares, N: uint32(a.group.Steward)*pagesPerSteward + uint32(p)}
+}
+
+func (s *share) page() sharePage { return sharePage(s.of.link / linksPerPage) }
+
+func (m *accountMark) note(s *share) {
+	if !slices.Contains(m.pages, s.page()) {
+		m.pages = append(m.pages, s.page())
+	}
+}
+
+// markAccount writes what has changed of an account.
 func (e *Edge) markAccount(a *account) {
-	m := markedAccount{
-		Group: a.group, Run: e.recovery.Head().Run, CheckedIn: a.checkedIn, Epoch: a.epoch, Horizon: a.horizon, Leader: a.leader,
-		Shares: make([]markedShare, len(a.shares)),
+	of := markedEpoch{Group: a.group, Run: e.recovery.Head().Run, Epoch: a.epoch}
+	for _, p := range a.mark.pages {
+		page := markedPage{Of: of, Shares: e.markedShares(a, p)}
+		e.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
+		e.env.Remember(a.pageKey(p), wire.Marshal(&page))
 	}
-	for i, s := range a.shares {
-		m.Shares[i] = markedShare{Link: s.link, Granted: s.granted, Returned: s.sent, Draining: s.draining}
+	a.mark.pages = a.mark.pages[:0]
+	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.leader}); m != a.mark.written {
+		a.mark.written = m
+		e.env.Remember(a.markKey(), wire.Marshal(&a.mark.written))
 	}
-	e.env.Remember(a.markKey(), wire.Marshal(&m))
-	a.unmarked = false
+}
+
+func (e *Edge) markedShares(a *account, p sharePage) (marked []markedShare) {
+	for i := range unit.LinkID(linksPerPage) {
+		link := e.shares[unit.LinkID(p)*linksPerPage+i]
+		if link == nil || link.account != a {
+			continue
+		}
+		shares := link.nest
+		if shares == nil {
+			shares = []*share{link}
+		}
+		for _, s := range shares {
+			marked = append(marked, markedShare{Link: s.link, Granted: s.granted, Returned: s.sent, Draining: s.draining})
+		}
+	}
+	return marked
 }
 
 // resume takes up the run where its last process left it.
@@ -114,15 +174,23 @@ func (e *Edge) resume(b disk.Boot) {
 	for _, a := range e.accounts {
 		a.end.Resume(e.clock.Mono())
 		m := recall[markedAccount](b, a.markKey())
-		if !m.CheckedIn || m.Group != a.group || m.Run != e.recovery.Head().Run || int(m.Leader) >= len(e.plan.Nodes) {
+		if !m.CheckedIn || m.Of.Group != a.group || m.Of.Run != e.recovery.Head().Run || int(m.Leader) >= len(e.plan.Nodes) {
 			continue
 		}
-		a.epoch, a.horizon, a.leader, a.stocked = m.Epoch, m.Horizon, m.Leader, true
-		for _, marked := range m.Shares {
-			if s := e.shares[marked.Link]; s != nil && s.account == a {
-				s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
+		a.epoch, a.horizon, a.leader, a.stocked = m.Of.Epoch, m.Horizon, m.Leader, true
+		for p := range sharePage(len(e.plan.Links)/linksPerPage + 1) {
+			if page := recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
+				e.resumeShares(a, page.Shares)
 			}
 		}
 		e.welcome(a)
+	}
+}
+
+func (e *Edge) resumeShares(a *account, shares []markedShare) {
+	for _, marked := range shares {
+		if s := e.shares[marked.Link]; s != nil && s.account == a {
+			s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
+		}
 	}
 }

@@ -118,24 +118,6 @@ func (e *Edge) bindRouteShares(r *route) {
 	}
 }
 
-// bindRoutes makes the routes follow a new plan, once the shares do.
-func (e *Edge) bindRoutes() {
-	e.usage.Rerank()
-	e.restored.table.Rerank()
-	e.linkIDs = map[string]unit.LinkID{}
-	for _, a := range e.accounts {
-		for _, s := range a.shares {
-			if !s.isLimit() && !s.leaving {
-				e.linkIDs[s.name] = s.link
-			}
-		}
-	}
-	if e.limitsChanged {
-		e.recharge()
-	}
-	e.bindLinkStates()
-}
-
 // rebind begins a new binding.
 func (e *Edge) rebind() {
 	e.routes.binding++

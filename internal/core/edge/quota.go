@@ -107,13 +107,6 @@ func (e *Edge) missed(k book.Key, needs []need, worst policy.Verdict) {
 	}
 }
 
-// want asks for slack of the given amount, ahead of any edge's band, until it is next called.
-// Less is of use if it is at least least.
-func (e *Edge) want(s *share, amount, least unit.Kbps) {
-	s.gauge.Want(amount, least)
-	e.touch(s)
-}
-
 // hopeless reports whether the link is known to have no room for the rate, whoever held its quota.
 func (s *share) hopeless(now unit.Mono, rate unit.Kbps) bool {
 	return s.draining || s.gauge.NoRoom(now, rate)
@@ -140,50 +133,8 @@ func (e *Edge) vacate(s *share, less unit.Kbps) {
 	e.touch(s)
 }
 
-func (e *Edge) touch(s *share) {
-	if !s.touched {
-		s.touched, e.touched = true, append(e.touched, s)
-	}
-}
-
-func (e *Edge) touchAll() {
-	for _, a := range e.accounts {
-		for _, s := range a.shares {
-			e.touch(s)
-		}
-	}
-}
-
-// review asks the estimators that have news, or whose time has come, what to do.
-func (e *Edge) review(now unit.Mono) unit.Mono {
-	changed, lullAt := e.activity.Review(now)
-	if changed {
-		e.touchAll()
-	}
-	if now >= e.reviewAt {
-		e.reviewAt = unit.Never
-		for _, a := range e.accounts {
-			for _, s := range a.shares {
-				if now >= s.reviewAt {
-					e.touch(s)
-				} else {
-					e.reviewAt = min(e.reviewAt, s.reviewAt)
-				}
-			}
-		}
-	}
-	for _, s := range e.touched {
-		s.touched, s.reviewAt = false, unit.Never
-		s.gauge.Edge, s.gauge.Trusted = &e.activity, e.distrust() == ""
-		if s.checkedIn() {
-			e.reviewShare(now, s)
-		}
-	}
-	e.touched = e.touched[:0]
-	return min(e.reviewAt, lullAt)
-}
-
-func (e *Edge) reviewShare(now unit.Mono, s *share) {
+// reviewShare returns when the share wants its next review.
+func (e *Edge) reviewShare(now unit.Mono, s *share) unit.Mono {
 	move := policy.Move{Return: s.slack(), Next: unit.Never}
 	if !s.leaving && !s.draining {
 		move = s.gauge.Review(now, s.taken(), s.slack())
@@ -196,16 +147,24 @@ func (e *Edge) reviewShare(now unit.Mono, s *share) {
 		s.account.gate = max(s.account.gate, e.log.LastFree())
 		move.Send = max(move.Send, policy.Quiet)
 	}
-	s.reviewAt, e.reviewAt = move.Next, min(e.reviewAt, move.Next)
 	if move.Send != policy.Silent {
 		s.mention(move.Send == policy.Urgent)
 	}
+	return move.Next
 }
 
 // mention puts the share in its account's next report.
 func (s *share) mention(urgent bool) {
-	s.pending, s.urgent = true, s.urgent || urgent
-	s.account.news, s.account.wake = true, 0
+	a := s.account
+	s.queueLine()
+	s.urgent, a.urgent, a.news, a.wake = s.urgent || urgent, a.urgent || urgent, true, 0
+}
+
+func (s *share) queueLine() {
+	if !s.pending {
+		s.pending = true
+		s.account.lines.Add(s)
+	}
 }
 
 // line is the share's part of a report.

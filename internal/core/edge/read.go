@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/recovery"
+	"headroom/internal/core/work"
 )
 
 // This file holds the handlers of the requests that change nothing.
@@ -122,6 +123,7 @@ func (e *Edge) list(r *call.Request) *call.Answer {
 		case !e.routeOf(&entry).named:
 			page.Incomplete = true
 		default:
+			e.pacer.Spend(work.Lookup)
 			page.Reservations = append(page.Reservations, call.Reservation{})
 			e.present(&page.Reservations[len(page.Reservations)-1], texts.add(text, cap(page.Reservations)), &entry)
 		}
@@ -161,6 +163,7 @@ func (e *Edge) listEvents(r *call.Request) *call.Answer {
 		return &tooOld
 	}
 	page := &call.Page{Events: make([]call.Event, min(uint64(cmp.Or(r.Limit, call.MaxPageSize)), end-from.Next))}
+	e.pacer.Spend(work.Change + work.Cost(len(page.Events))*work.Lookup)
 	var texts pageTexts
 	for i := range page.Events {
 		v, names, text, entry := h.at(from.Next + uint64(i))

@@ -47,9 +47,10 @@ func (e *Edge) Submit(t call.Ticket, r *call.Request) {
 		e.endWaits(r.ID)
 	}
 	patient := r.Wait > 0 && len(e.waits.kept) < maxKept
-	if a := e.decide(r, patient); patient && worthWaiting(r, a) {
+	switch a := e.decide(r, patient); {
+	case patient && worthWaiting(a):
 		e.keep(t, r, a)
-	} else {
+	case !e.keepReader(t, r, a):
 		e.conclude(t, r, a)
 	}
 	if r.Op == call.Release {

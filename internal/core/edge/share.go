@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // share is this edge's part of one link, or of one class's limit on a link.
@@ -21,10 +21,11 @@ type share struct {
 	standby  unit.Kbps // This unused quota is kept for the more important classes.
 	fence    fencePart
 	capacity unit.Kbps
+	sharers  int
 	leaving  bool // No path uses the link any more.
 	draining bool
 	down     bool
-	touched  bool    // It is in Edge.touched.
+	touched  bool    // It waits for a review.
 	wanting  bool    // It has asked for quota for its standby or its claims.
 	claims   *claims // It is nil unless reservations wait to move onto it.
 
@@ -36,18 +37,16 @@ type share struct {
 	standbyWanted unit.Kbps
 	standbyShown  unit.Kbps // The policy has seen this standby.
 
-	gauge    policy.Estimator
-	reviewAt unit.Mono
-	pending  bool      // It is in its account's next report.
-	urgent   bool      // That report wants an answer.
-	told     unit.Kbps // The last report gave this as its use.
-	sent     unit.Kbps // This much of returned has left in reports, or is known to the steward.
-	carried  unit.Kbps // It had this quota under the steward's previous generation.
-	fitted   unit.Kbps // The link is not known to fit a capacity below this. It outlasts a refounding.
-	refused  view.Meter
+	gauge   policy.Estimator
+	alarm   work.Alarm // It is set for the next review.
+	pending bool       // It is in its account's next report.
+	urgent  bool       // That report wants an answer.
+	told    unit.Kbps  // The last report gave this as its use.
+	sent    unit.Kbps  // This much of returned has left in reports, or is known to the steward.
+	carried unit.Kbps  // It had this quota under the steward's previous generation.
+	fitted  unit.Kbps  // The link is not known to fit a capacity below this. It outlasts a refounding.
+	refused view.Meter
 }
-
-func (s *share) isLimit() bool { return plan.IsLimit(s.link) }
 
 func (s *share) quota() unit.Kbps { return s.granted - s.returned }
 
@@ -63,39 +62,6 @@ func (e *Edge) share(link unit.LinkID) *share {
 		s.of, e.shares[link] = s, s
 	}
 	return s
-}
-
-// bindShares opens an account with the steward of every link on which the plan says that this
-// edge may hold quota.
-func (e *Edge) bindShares() {
-	for i := range e.plan.Links {
-		link := &e.plan.Links[i]
-		_, sharer := slices.BinarySearch(link.Sharers, e.self)
-		_, former := slices.BinarySearch(link.Former, e.self)
-		if !sharer && !former && e.shares[unit.LinkID(i)] == nil {
-			continue
-		}
-		s := e.share(unit.LinkID(i))
-		s.leaving, s.name, s.capacity = !sharer, link.Name, link.Capacity
-		if s.account == nil {
-			at, ok := e.findAccount(link.Steward)
-			if !ok {
-				e.accounts = slices.Insert(e.accounts, at, &account{})
-				e.accounts[at].reset(e.plan, link.Steward)
-			}
-			s.account = e.accounts[at]
-			s.account.shares = append(s.account.shares, s)
-		}
-	}
-	e.bindLimits()
-	for _, a := range e.accounts {
-		if a.group.Generation != e.plan.Stewards[a.group.Steward].Generation {
-			a.refound(e.plan)
-		}
-		a.end.Restart()
-		a.wake = 0
-	}
-	e.setNeeds()
 }
 
 func (e *Edge) findAccount(id unit.StewardID) (int, bool) {

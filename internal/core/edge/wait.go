@@ -6,11 +6,12 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
 )
 
-// A request with a wait is decided like any other. If quota is on its way, or a reader has no events
-// yet, the edge keeps the request instead of answering, and decides it afresh when that may have
-// changed. A kept request holds no bandwidth and is not logged, so it is no different from a retry.
+// A request with a wait is decided like any other. If quota is on its way, the edge keeps the request
+// instead of answering, and decides it afresh when that may have changed.
+// A kept request holds no bandwidth and is not logged, so it is no different from a retry.
 
 // maxKept bounds the requests that wait. Past it a request gets its first decision.
 const maxKept = 4096
@@ -42,10 +43,7 @@ type lack struct {
 }
 
 // worthWaiting reports whether a later decision may be better than this answer.
-func worthWaiting(r *call.Request, a *call.Answer) bool {
-	if r.Op == call.ListEvents {
-		return a.Outcome == call.OK && len(a.Page.Events) == 0
-	}
+func worthWaiting(a *call.Answer) bool {
 	return a.Outcome == call.Rejected && a.Reason == call.QuotaOnItsWay
 }
 
@@ -79,12 +77,7 @@ func (e *Edge) addKept(t call.Ticket, r *call.Request) *keptRequest {
 }
 
 func (e *Edge) noteLack(w *keptRequest, a *call.Answer) {
-	w.retryAt, w.lacking = w.deadline, w.lacking[:0]
-	if w.request.Op == call.ListEvents {
-		w.request.After = a.Page.After
-		return
-	}
-	w.retryAt = min(w.deadline, e.clock.Mono().Add(a.RetryAfter))
+	w.retryAt, w.lacking = min(w.deadline, e.clock.Mono().Add(a.RetryAfter)), w.lacking[:0]
 	for _, n := range e.waits.lacking {
 		if n.verdict != policy.Fits {
 			w.lacking = append(w.lacking, lack{n.share, n.more, n.share.slack() + max(n.more-n.spare, 1)})
@@ -98,8 +91,6 @@ func (e *Edge) due(now unit.Mono, w *keptRequest) bool {
 		return w.behind.answered
 	case now >= w.retryAt:
 		return true
-	case w.request.Op == call.ListEvents:
-		return w.request.After != e.eventCursor(e.history.next)
 	}
 	covered := true
 	for _, l := range w.lacking {
@@ -117,26 +108,26 @@ func (e *Edge) due(now unit.Mono, w *keptRequest) bool {
 
 // repeatKept decides again the requests that are due, and returns when to look again.
 func (e *Edge) repeatKept(now unit.Mono) unit.Mono {
-	wake, next := unit.Never, e.history.next
+	const prompt = 256 * work.Change // Callers wait for these, so many are decided even in a step without a slice.
+	wake, turn := unit.Never, e.pacer.LongTurn(prompt)
+	e.pacer.Spend(work.Cost(len(e.waits.kept)) * work.Glance / 4)
 	e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
-		if e.due(now, w) && e.repeat(w, now < w.deadline) {
+		if e.due(now, w) && turn.Lasts() && e.repeat(w, now < w.deadline) {
 			return true
 		}
 		wake = min(wake, w.retryAt)
 		return false
 	})
-	if e.history.next != next && len(e.waits.kept) > 0 {
-		return now // A reader that was passed over may have an event by now.
-	}
 	return wake
 }
 
 // repeat decides a kept request again, and reports whether that answered it.
 func (e *Edge) repeat(w *keptRequest, patient bool) bool {
 	r := &w.request
+	e.pacer.Spend(work.Change)
 	a := *e.decide(r, patient)
 	w.behind = nil
-	if patient && worthWaiting(r, &a) {
+	if patient && worthWaiting(&a) {
 		e.noteLack(w, &a)
 		return false
 	}
@@ -144,7 +135,7 @@ func (e *Edge) repeat(w *keptRequest, patient bool) bool {
 	if e.waits.byID[r.ID] == 0 {
 		delete(e.waits.byID, r.ID)
 	}
-	w.answered, a.Waited = true, r.Op != call.ListEvents
+	w.answered, a.Waited = true, true
 	e.conclude(w.ticket, r, &a)
 	return true
 }
@@ -152,8 +143,8 @@ func (e *Edge) repeat(w *keptRequest, patient bool) bool {
 // endWaits gives all that waits with an id its last decision, in order. An answer to a later change
 // speaks for the earlier attempts too, so none of them may take effect after it.
 func (e *Edge) endWaits(id string) {
-	if id == "" || e.waits.byID[id] == 0 {
-		return // Readers of events name no id.
+	if e.waits.byID[id] == 0 {
+		return
 	}
 	e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
 		return w.request.ID == id && e.repeat(w, false)
@@ -166,4 +157,5 @@ func (e *Edge) dismissWaiting() {
 		e.repeat(w, false)
 	}
 	e.waits.kept = nil
+	e.dismissReaders()
 }

@@ -165,11 +165,19 @@ func (n *Node) bidFarewell(old *plan.Plan, m *wire.NewPlan) {
 	}
 }
 
-// adoptPlan has every part follow the plan that has become current.
+// adoptPlan begins to adopt the plan that has become current. The edge may take several steps over a large one.
 func (n *Node) adoptPlan() {
-	p := n.plans.Current()
+	n.edge.SetPlan(n.plans.Current())
+	n.followEdge()
+}
+
+// followEdge has every other part follow a plan once the edge does.
+func (n *Node) followEdge() {
+	p := n.edge.Adopt()
+	if p == n.site.Plan {
+		return
+	}
 	n.site.Plan, n.post.plan = p, p
-	n.edge.SetPlan(p)
 	n.keeper.SetPlan(p)
 	n.host.SetPlan(p)
 	// A retired node has no peers, but is no cluster of one, which may trust its wall clock alone.

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // This file joins the leader to the policy. Safety rests on none of it: every transfer goes
@@ -19,9 +20,11 @@ type allocation struct {
 	sharers   int
 	holders   map[unit.NodeID]*holder
 	draining  bool
+	toldEarly bool // a line has shown a change of draining ahead of the deal, which may find it undone
 	frozen    bool
 	listed    bool // it is in dealing.due
-	dealAt    unit.Mono
+	gone      bool // the ledger no longer has the link
+	alarm     work.Alarm
 }
 
 // holder is one edge that shares one link.
@@ -36,41 +39,86 @@ type holder struct {
 
 // dealing is the schedule of deals.
 type dealing struct {
-	due    []*allocation
-	at     unit.Mono // the earliest that any allocation named
+	known  []*allocation // in a fixed order
+	due    work.Queue[*allocation]
+	timed  work.Agenda[*allocation]
+	all    work.Job // deals every link, behind those that have news; nil unless that is wanted
+	behind bool     // the last turn ended with deals left
 	orders []policy.Order
 }
 
+const (
+	dealCost = 6 * work.Change
+	// So many links are dealt even in a step without a slice, since a refill may wait for each.
+	promptDeals = 64
+)
+
 // setAllocations follows the ledger's links and the plan's sharers.
 func (l *leader) setAllocations() {
-	old := l.allocations
-	l.allocations = make(map[unit.LinkID]*allocation, len(l.ahead.Links))
-	for _, link := range l.ahead.Links {
-		t := old[link.ID]
-		if t == nil || t.link != link {
-			t = &allocation{link: link, holders: map[unit.NodeID]*holder{}}
-			l.addHolders(t)
+	d, next := &l.dealing, 0
+	forgetGone := func() bool {
+		l.site.Pacer.Spend(2 * work.Lookup)
+		switch last := len(d.known) - 1; {
+		case next > last:
+			return true
+		case l.current(d.known[next]):
+			next++
+		default:
+			d.known[next], d.known = d.known[last], d.known[:last]
 		}
-		l.allocations[link.ID], t.sharers = t, len(l.plan.Sharers(link.ID))
+		return false
 	}
-	gone := func(t *allocation) bool { return l.allocations[t.link.ID] != t }
-	l.dealing.due = slices.DeleteFunc(l.dealing.due, gone)
-	for _, s := range l.roster {
-		s.holders = slices.DeleteFunc(s.holders, func(holder *holder) bool { return gone(holder.allocation) })
-		if s.inTouch {
-			s.end.Restart() // it may have reported on a link before this leader knew of it
-			l.list(s)
-		}
+	redealAll := work.Each(slices.Clone(l.ahead.Links), func(link *ledger.Link) {
+		t := l.allocation(link.ID)
+		t.sharers = len(l.plan.Sharers(link.ID))
+		l.redeal(t)
+	})
+	d.all = work.InOrder(forgetGone, redealAll, work.Each(l.roster, l.restate))
+}
+
+// current reports whether the ledger still has an allocation's link, and forgets the allocation if not.
+func (l *leader) current(t *allocation) bool {
+	if !t.gone && l.ahead.Link(t.link.ID) != t.link {
+		t.gone = true
+		delete(l.allocations, t.link.ID)
 	}
-	l.redealAll()
+	return !t.gone
+}
+
+// restate begins a full exchange, since the edge may have reported on a link before this leader knew of it.
+func (l *leader) restate(s *session) {
+	l.site.Pacer.Spend(work.Cost(1+len(s.holders)) * work.Glance)
+	s.holders = slices.DeleteFunc(s.holders, func(holder *holder) bool { return holder.allocation.gone })
+	if s.inTouch {
+		s.end.Restart()
+		l.list(s)
+	}
+}
+
+// allocation returns nil for a link that the ledger lacks.
+func (l *leader) allocation(id unit.LinkID) *allocation {
+	if t := l.allocations[id]; t != nil && l.current(t) {
+		return t
+	}
+	link := l.ahead.Link(id)
+	if link == nil {
+		return nil
+	}
+	l.site.Pacer.Spend(4*work.Change + work.Cost(len(l.ahead.Accounts))*work.Glance)
+	t := &allocation{link: link, holders: map[unit.NodeID]*holder{}, sharers: len(l.plan.Sharers(id))}
+	l.allocations[id], l.dealing.known = t, append(l.dealing.known, t)
+	l.addHolders(t)
+	return t
 }
 
 // addHolders tells a new allocation's allocator who holds quota of its link.
 func (l *leader) addHolders(t *allocation) {
 	for _, a := range l.ahead.Accounts {
 		if total := a.Total(t.link.ID); total.Granted > 0 {
-			t.holder(l.session(a.Node)).used = total.Quota()
+			holder := t.holder(l.session(a.Node))
+			holder.used = total.Quota()
 			t.allocator.Assume(a.Node, total.Quota())
+			l.mention(holder, false) // a full statement may have been begun without it
 		}
 	}
 }
@@ -92,7 +140,7 @@ func (l *leader) resetHolders(s *session) {
 	}
 	if a := l.ahead.Account(s.node); a != nil {
 		for _, total := range a.Totals {
-			t := l.allocations[total.Link]
+			t := l.allocation(total.Link)
 			t.holder(s).used = total.Quota()
 			t.allocator.Assume(s.node, total.Quota())
 		}
@@ -101,18 +149,13 @@ func (l *leader) resetHolders(s *session) {
 
 func (l *leader) redeal(t *allocation) {
 	if !t.listed {
-		t.listed, l.dealing.due = true, append(l.dealing.due, t)
-	}
-}
-
-func (l *leader) redealAll() {
-	for _, link := range l.ahead.Links {
-		l.redeal(l.allocations[link.ID])
+		t.listed = true
+		l.dealing.due.Push(t)
 	}
 }
 
 func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wire.ReportLine, fresh bool) {
-	t := l.allocations[line.Link]
+	t := l.allocation(line.Link)
 	if t == nil {
 		return
 	}
@@ -142,31 +185,37 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 // deal runs the allocators that have news, or whose time has come.
 func (l *leader) deal(now unit.Mono) unit.Mono {
 	d := &l.dealing
-	if now >= d.at && l.plan != nil {
-		d.at = unit.Never
-		for _, link := range l.ahead.Links {
-			if t := l.allocations[link.ID]; now >= t.dealAt {
+	d.behind = false
+	for turn := l.site.Pacer.LongTurn(promptDeals * dealCost); ; {
+		switch {
+		case d.due.Len() == 0 && d.timed.Next() > now && d.all == nil:
+			return d.timed.Next()
+		case !turn.Lasts():
+			d.behind = true
+			return unit.Never
+		case d.due.Len() > 0:
+			t := d.due.Pop()
+			t.listed = false
+			if l.current(t) {
+				l.dealLink(now, t)
+			}
+		case d.all != nil:
+			if d.all() {
+				d.all = nil
+			}
+		default:
+			l.site.Pacer.Spend(work.Lookup)
+			if t, due := d.timed.Take(now); due {
 				l.redeal(t)
-			} else {
-				d.at = min(d.at, t.dealAt)
 			}
 		}
 	}
-	for _, t := range d.due {
-		t.listed = false
-		l.dealLink(now, t)
-		d.at = min(d.at, t.dealAt)
-	}
-	if d.due = d.due[:0]; l.plan == nil {
-		return unit.Never
-	}
-	return d.at
 }
 
 func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	link := t.link
-	if t.draining != link.Draining() || t.frozen != (link.Unknown > 0) {
-		t.draining, t.frozen = link.Draining(), link.Unknown > 0
+	if t.toldEarly || t.draining != link.Draining() || t.frozen != (link.Unknown > 0) {
+		t.draining, t.frozen, t.toldEarly = link.Draining(), link.Unknown > 0, false
 		for _, s := range l.roster {
 			if holder := t.holders[s.node]; holder != nil {
 				l.mention(holder, true)
@@ -175,7 +224,10 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	}
 	fenced := link.Frozen()
 	books := policy.Books{Capacity: link.Capacity, Fenced: fenced, Pool: link.Capacity - link.Quota - fenced}
-	l.dealing.orders, t.dealAt = t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
+	orders, next := t.allocator.Allocate(now, books, t.sharers, l.dealing.orders[:0])
+	l.site.Pacer.Spend(dealCost + work.Cost(len(orders))*work.Change)
+	l.dealing.orders = orders
+	l.dealing.timed.Set(&t.alarm, t, max(next, now+1))
 	for _, o := range l.dealing.orders {
 		holder := t.holders[o.Node]
 		if s := holder.session; o.Grant > 0 {
@@ -189,16 +241,22 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 
 // mention puts the holder in its session's next statement.
 func (l *leader) mention(holder *holder, urgent bool) {
-	holder.pending, holder.urgent, holder.session.news = true, holder.urgent || urgent, true
-	l.list(holder.session)
+	s := holder.session
+	if !holder.pending {
+		s.lines.Add(holder)
+	}
+	holder.pending, holder.urgent, s.news, s.urgent = true, holder.urgent || urgent, true, s.urgent || urgent
+	l.list(s)
 }
 
 // line is the holder's part of a statement.
 func (s *holder) line(a *ledger.Account) wire.StatementLine {
-	total := a.Total(s.allocation.link.ID)
+	link := s.allocation.link
+	s.allocation.toldEarly = s.allocation.toldEarly || link.Draining() != s.allocation.draining
+	total := a.Total(link.ID)
 	l := wire.StatementLine{
 		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
-		Draining: s.allocation.draining, Urgent: s.urgent, Advice: s.advice,
+		Draining: link.Draining(), Urgent: s.urgent, Advice: s.advice,
 	}
 	s.pending, s.urgent = false, false
 	return l

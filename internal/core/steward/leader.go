@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 const (
@@ -44,9 +45,10 @@ type leader struct {
 	held     []heldMessage
 
 	sessions map[unit.NodeID]*session
-	roster   []*session // The roster has the sessions in a fixed order.
-	due      []*session // These sessions have something to send.
-	retryAt  unit.Mono  // No session must repeat itself before then.
+	roster   []*session           // The roster has the sessions in a fixed order.
+	due      work.Queue[*session] // These sessions have something to send.
+	paging   work.Queue[*session] // These owe lines that did not fit into their last statements.
+	retryAt  unit.Mono            // No session must repeat itself before then.
 	patrolAt unit.Mono
 
 	allocations map[unit.LinkID]*allocation
@@ -100,7 +102,7 @@ func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps) {
 func (l *leader) free(op ledger.Op) bool {
 	ok := l.do(op)
 	for _, link := range l.ahead.Touched() {
-		l.redeal(l.allocations[link.ID])
+		l.redeal(l.allocation(link.ID))
 	}
 	return ok
 }

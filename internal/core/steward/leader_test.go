@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 const officeEdges = 100
@@ -42,7 +43,7 @@ func newOffice(t *testing.T) *office {
 func openOffice(t testing.TB, p *plan.Plan) *office {
 	o := &office{t: t, sent: map[unit.NodeID][]wire.Message{}}
 	o.now = unit.Instant{Wall: unit.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)), Mono: unit.Mono(time.Hour)}
-	o.site = &Site{Env: o, Clock: clock.New(o.now, 0, rand.New(rand.NewPCG(1, 2))), Plan: p}
+	o.site = &Site{Env: o, Pacer: new(work.Pacer), Clock: clock.New(o.now, 0, rand.New(rand.NewPCG(1, 2))), Plan: p}
 	o.site.Clock.SetPeers(nil)
 	o.steward = New(o.site, o)
 	o.steward.Lead(1)

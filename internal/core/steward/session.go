@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
 // session is the leader's conversation with one edge.
@@ -17,6 +18,7 @@ type session struct {
 	caller  ledger.Caller // This is the edge's run, once that has spoken to this leader.
 	end     exchange.End
 	holders []*holder
+	lines   exchange.Lines[*holder]
 
 	inTouch       bool
 	heardAt       unit.Mono
@@ -29,6 +31,8 @@ type session struct {
 
 	listed  bool // The session is in leader.due.
 	news    bool // Some link has news for the edge.
+	urgent  bool // Some of that wants an answer.
+	paging  bool // The session is in leader.paging.
 	routine bool // All that is owed is the answer to a renewal.
 }
 
@@ -43,7 +47,8 @@ func (l *leader) session(node unit.NodeID) *session {
 
 func (l *leader) list(s *session) {
 	if !s.listed {
-		s.listed, l.due = true, append(l.due, s)
+		s.listed = true
+		l.due.Push(s)
 	}
 }
 
@@ -132,6 +137,7 @@ func (l *leader) hear(s *session, m *wire.Report) {
 	s.caller, s.heardAt = c, now
 	s.routine = m.Routine && !s.listed
 	fresh, _ := s.end.Receive(now, m.Header)
+	l.site.Pacer.Spend(work.Cost(1+len(m.Lines)) * 2 * work.Change)
 	for i := range m.Lines {
 		l.hearLine(now, s, a, &m.Lines[i], fresh)
 	}
@@ -163,46 +169,75 @@ func (l *leader) answer(now unit.Mono) unit.Mono {
 			}
 		}
 	}
-	for _, s := range l.due {
-		if s.listed = false; !s.inTouch {
-			continue
-		}
-		if s.end.Silent(now) {
-			l.loseTouch(s)
-			continue
-		}
-		if s.news || s.end.Due(now) {
-			l.sendStatement(now, s)
-		}
-		l.retryAt = min(l.retryAt, s.end.Wake())
+	for turn := l.site.Pacer.LongTurn(promptLines * exchange.LineCost); l.due.Len() > 0 && turn.Lasts(); {
+		l.site.Pacer.Spend(work.Lookup)
+		l.attend(now, l.due.Pop())
 	}
-	l.due = l.due[:0]
-	if len(l.dealing.due) > 0 {
+	for turn := l.site.Pacer.RareTurn(); l.paging.Len() > 0 && turn.Lasts(); {
+		s := l.paging.Pop()
+		s.paging = false
+		if s.owesPage() {
+			l.sendStatement(now, s, true)
+		}
+		l.await(s)
+	}
+	if l.dealing.due.Len() > 0 && !l.dealing.behind {
 		return now
 	}
 	return l.retryAt
 }
 
-func (l *leader) sendStatement(now unit.Mono, s *session) {
+// So many lines are sent even in a step without a slice, since a refill may wait for each.
+const promptLines = 128
+
+func (l *leader) attend(now unit.Mono, s *session) {
+	s.listed = false
+	switch {
+	case !s.inTouch:
+		return
+	case s.end.Silent(now):
+		l.loseTouch(s)
+		return
+	case s.news || s.end.Due(now):
+		l.sendStatement(now, s, false)
+	}
+	l.await(s)
+}
+
+func (s *session) owesPage() bool { return s.inTouch && s.lines.Owed() && s.end.MayPage() }
+
+// await sees to it that a session gets its next page, and repeats what is not answered.
+func (l *leader) await(s *session) {
+	l.retryAt = min(l.retryAt, s.end.Wake())
+	if s.owesPage() && !s.paging {
+		s.paging = true
+		l.paging.Push(s)
+	}
+}
+
+// sendStatement sends a session's news. A further page also goes on with a restatement, and wants an answer,
+// since nothing else would show the loss of the last.
+func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 	a := l.ahead.Account(s.node)
 	m := &wire.Statement{
 		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
 		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(),
 	}
-	urgent := false
-	for _, holder := range s.holders {
-		urgent = urgent || holder.urgent
-	}
-	m.Header = s.end.Next(now, urgent)
+	m.Header = s.end.Next(now, s.urgent || further)
 	m.Fences = l.describeFences(a, m.Header.Full || s.ordering)
 	if m.Header.Full {
 		m.States = l.ahead.States
+		s.lines.Restate(len(s.holders))
 	}
-	for _, holder := range s.holders {
-		if holder.pending || m.Header.Full {
-			m.Lines = append(m.Lines, holder.line(a))
+	if m.Header.Full || further {
+		s.lines.TakeRestated(s.holders, func(h *holder) { m.Lines = append(m.Lines, h.line(a)) })
+	}
+	s.lines.TakeNews(func(h *holder) {
+		if h.pending && !h.allocation.gone {
+			m.Lines = append(m.Lines, h.line(a))
 		}
-	}
-	s.news, s.routine = false, false
+	})
+	l.site.Pacer.Spend(work.Cost(1+len(m.Lines)) * exchange.LineCost)
+	s.news, s.urgent, s.routine = false, false, false
 	l.send(s, m)
 }

@@ -49,7 +49,7 @@ type Pacer struct {
 	serving  Cost // This much of the step went on requests.
 	requests int  // They have been decided since the last Close.
 
-	sliceEnd Cost // The slice lasts until spent reaches this.
+	sliceEnd Cost // The slice lasts until spent reaches this. It is zero in a step without one.
 	sliced   Cost // Turns have used this much of it.
 	restEnd  unit.Mono
 	behind   bool // A turn has ended with work left.
@@ -81,9 +81,9 @@ func (p *Pacer) Open() {
 	if p.requests > 0 {
 		due = due.Add(patience)
 	}
-	p.sliceEnd, p.sliced, p.behind = p.spent, 0, false
+	p.sliceEnd, p.sliced, p.behind = 0, 0, false
 	if p.now >= due {
-		p.sliceEnd += slice
+		p.sliceEnd = p.spent + slice
 	}
 }
 
@@ -112,8 +112,20 @@ type Turn struct {
 }
 
 // Turn begins a turn. It is for a Flush: an input only notes what is to be done.
-func (p *Pacer) Turn() Turn {
-	return Turn{pacer: p, from: p.spent, end: p.spent + leastTurn + Cost(p.requests)*perRequest, before: p.sliced}
+func (p *Pacer) Turn() Turn { return p.LongTurn(leastTurn) }
+
+// LongTurn is Turn for work that requests wait for, of which so much is done even without a slice.
+func (p *Pacer) LongTurn(least Cost) Turn {
+	return Turn{pacer: p, from: p.spent, end: p.spent + least + Cost(p.requests)*perRequest, before: p.sliced}
+}
+
+// RareTurn is Turn for work whose pieces are nearly as long as a slice. It has none in a step without a slice.
+func (p *Pacer) RareTurn() Turn {
+	t := Turn{pacer: p, from: p.spent, end: p.spent, before: p.sliced}
+	if p.sliceEnd > 0 {
+		t.end++
+	}
+	return t
 }
 
 // Lasts reports whether the turn may do another small piece. Ask only while there is one: after a
@@ -123,7 +135,7 @@ func (t Turn) Lasts() bool {
 	if p.spent < t.end {
 		return true
 	}
-	if t.from < p.sliceEnd {
+	if p.sliceEnd > 0 {
 		p.sliced = max(p.sliced, t.before+p.spent-t.from)
 	}
 	if p.spent < p.sliceEnd {
@@ -145,15 +157,21 @@ func (p *Pacer) Run(job Job) (done bool) {
 	return done
 }
 
+// Count is the job of visiting the numbers from zero up to n.
+func Count(n int, visit func(int)) Job {
+	next := 0
+	return func() bool {
+		if next < n {
+			visit(next)
+			next++
+		}
+		return next == n
+	}
+}
+
 // Each is the job of visiting the items of a list.
 func Each[T any](items []T, visit func(T)) Job {
-	return func() bool {
-		if len(items) > 0 {
-			visit(items[0])
-			items = items[1:]
-		}
-		return len(items) == 0
-	}
+	return Count(len(items), func(i int) { visit(items[i]) })
 }
 
 // InOrder is the job of doing several, one after another.

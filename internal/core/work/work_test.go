@@ -1,6 +1,7 @@
 package work_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -60,5 +61,41 @@ func TestJobsRunInOrderAndThenWantNoStep(t *testing.T) {
 	done := p.Run(work.InOrder(work.Each([]int{1, 2}, visit), work.Each(nil, visit), work.Each([]int{3}, visit)))
 	if wake := p.Close(); !done || wake != unit.Never || !slices.Equal(seen, []int{1, 2, 3}) {
 		t.Fatalf("done is %v, the next step is at %v, and the jobs saw %v", done, wake, seen)
+	}
+}
+
+func TestAnAgendaGivesEachThingWhenItIsLastSetToBeDue(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var agenda work.Agenda[int]
+	alarms, due := make([]work.Alarm, 20), slices.Repeat([]unit.Mono{unit.Never}, 20)
+	for now := range unit.Mono(5000) {
+		i := r.IntN(len(due))
+		due[i] = []unit.Mono{now + 1 + unit.Mono(r.IntN(40)), unit.Never}[r.IntN(5)/4]
+		agenda.Set(&alarms[i], i, due[i])
+		for agenda.Next() <= now {
+			if thing, rings := agenda.Take(now); rings && due[thing] != now {
+				t.Fatalf("%d rings at %d, and is due at %d", thing, now, due[thing])
+			} else if rings {
+				due[thing] = unit.Never
+			}
+		}
+		if slices.Min(due) <= now {
+			t.Fatalf("at %d these are due: %v", now, due)
+		}
+	}
+}
+
+func TestAQueueKeepsItsOrderWhileItGrowsAndShrinks(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var q work.Queue[int]
+	for pushed, popped := 0, 0; popped < 5000; {
+		if q.Len() == 0 || r.IntN(100) < 51 {
+			q.Push(pushed)
+			pushed++
+		} else if got := q.Pop(); got == popped {
+			popped++
+		} else {
+			t.Fatalf("thing %d is %d", popped, got)
+		}
 	}
 }

@@ -1,0 +1,208 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
+
+// A new plan is compared with the shares in slices, while the edge goes on under the old one, as it would
+// if the plan had come a little later. One step then makes just the changes that were found. So nothing
+// else ever sees a mixture of two plans.
+
+// promptAdoption is enough work to adopt a usual plan in the step that brings it.
+const promptAdoption = 400 * work.Change
+
+// adoption is a plan that the edge is getting ready for.
+type adoption struct {
+	plan     *plan.Plan
+	prepare  work.Job
+	limitsOn map[unit.LinkID][]*plan.Limit
+	changes  []linkChange
+}
+
+// linkChange is what a plan makes of one of the edge's links.
+type linkChange struct {
+	share   *share
+	planned *plan.Link
+	leaving bool
+	limits  []*plan.Limit // The widest comes first.
+	nest    []*share      // It has the link's share and then one for each limit, if there are any.
+}
+
+// SetPlan begins to adopt a plan, which must already be saved.
+func (e *Edge) SetPlan(p *plan.Plan) { e.adoption = e.newAdoption(p) }
+
+// Adopt gives the adoption a turn, and returns the plan that the node is to follow.
+func (e *Edge) Adopt() *plan.Plan {
+	if a := e.adoption; a != nil && e.log.Sealed() {
+		return a.plan // A run that has ended stays as it is.
+	}
+	for turn := e.pacer.LongTurn(promptAdoption); e.adoption != nil && turn.Lasts(); {
+		if a := e.adoption; a.prepare() {
+			e.adoption = nil
+			e.shipper.SetBackups(a.plan.Nodes[e.self].Backups)
+			e.switchTo(a)
+			e.saveTip()
+		}
+	}
+	for turn := e.pacer.Turn(); e.dropped.Len() > 0 && turn.Lasts(); {
+		e.pacer.Spend(work.Lookup)
+		if s := e.dropped.Pop(); e.shares[s.link] == s {
+			delete(e.shares, s.link)
+		}
+	}
+	return e.plan
+}
+
+// bindPlan makes the shares and routes follow the present plan at once, for an edge that is not serving yet.
+func (e *Edge) bindPlan() {
+	a := e.newAdoption(e.plan)
+	for !a.prepare() {
+	}
+	e.switchTo(a)
+	if e.adoption != nil { // It has compared itself with shares that may just have changed.
+		e.adoption = e.newAdoption(e.adoption.plan)
+	}
+}
+
+func (e *Edge) newAdoption(p *plan.Plan) *adoption {
+	a := &adoption{plan: p, limitsOn: map[unit.LinkID][]*plan.Limit{}}
+	a.prepare = work.InOrder(
+		work.Count(len(p.Limits), func(i int) {
+			e.pacer.Spend(work.Lookup)
+			if limit := &p.Limits[i]; e.mayHold(p, limit.Link) {
+				a.limitsOn[limit.Link] = append(a.limitsOn[limit.Link], limit)
+			}
+		}),
+		work.Count(len(p.Links), func(i int) {
+			e.pacer.Spend(2 * work.Glance)
+			if e.mayHold(p, unit.LinkID(i)) {
+				e.compareLink(a, unit.LinkID(i))
+			}
+		}),
+	)
+	return a
+}
+
+// mayHold reports whether the edge needs an account for a link.
+func (e *Edge) mayHold(p *plan.Plan, link unit.LinkID) bool {
+	_, sharer := slices.BinarySearch(p.Links[link].Sharers, e.self)
+	_, former := slices.BinarySearch(p.Links[link].Former, e.self)
+	return sharer || former || e.shares[link] != nil
+}
+
+// compareLink notes a link if the plan changes it. The shares that it makes have no account yet, and so take no part.
+func (e *Edge) compareLink(a *adoption, id unit.LinkID) {
+	c := linkChange{share: e.share(id), planned: &a.plan.Links[id], limits: a.limitsOn[id]}
+	e.pacer.Spend(work.Lookup * work.Cost(2+len(c.limits)))
+	_, sharer := slices.BinarySearch(c.planned.Sharers, e.self)
+	c.leaving = !sharer
+	slices.SortFunc(c.limits, func(x, y *plan.Limit) int { return cmp.Compare(x.Class, y.Class) })
+	if c.changesNothing(a.plan) {
+		return
+	}
+	if len(c.limits) > 0 {
+		c.nest = append(make([]*share, 0, 1+len(c.limits)), c.share)
+	}
+	for _, limit := range c.limits {
+		if s := e.shares[limit.ID]; s == nil || s.account == nil {
+			e.pacer.Spend(2 * work.Change)
+			e.shares[limit.ID] = &share{link: limit.ID, of: c.share}
+		}
+		c.nest = append(c.nest, e.shares[limit.ID])
+	}
+	a.changes = append(a.changes, c)
+}
+
+func (c *linkChange) changesNothing(p *plan.Plan) bool {
+	s := c.share
+	sameLimit := func(s *share, l *plan.Limit) bool {
+		return s.link == l.ID && s.capacity == l.Capacity && s.rank == l.Class && s.class == p.Classes[l.Class].Name
+	}
+	return s.account != nil && s.leaving == c.leaving && s.name == c.planned.Name && s.capacity == c.planned.Capacity &&
+		s.sharers == len(c.planned.Sharers) && slices.EqualFunc(s.limits(), c.limits, sameLimit)
+}
+
+// limits returns the shares of the limits on a link.
+func (s *share) limits() []*share { return s.nest[min(1, len(s.nest)):] }
+
+// switchTo makes a plan the present one.
+func (e *Edge) switchTo(a *adoption) {
+	e.plan = a.plan
+	e.usage.Rerank()
+	e.restored.table.Rerank()
+	for i := range a.changes { // Links may swap their names, so all the old ones go first.
+		if c := &a.changes[i]; c.renames() && e.linkIDs[c.share.name] == c.share.link {
+			delete(e.linkIDs, c.share.name)
+		}
+	}
+	dropped := e.dropped.Len()
+	for i := range a.changes {
+		e.changeLink(&a.changes[i])
+	}
+	for _, account := range e.accounts {
+		if e.dropped.Len() > dropped {
+			account.shares = slices.DeleteFunc(account.shares, func(s *share) bool { return s.account == nil })
+		}
+		if account.group.Generation != e.plan.Stewards[account.group.Steward].Generation {
+			account.refound(e.plan)
+		}
+		account.end.Restart()
+		account.wake = 0
+	}
+	if e.state.Ending != nil {
+		e.setNeeds()
+	}
+	e.touchAll()
+	e.bindLinkStates()
+}
+
+func (c *linkChange) renames() bool {
+	return c.share.leaving != c.leaving || c.share.name != c.planned.Name
+}
+
+func (e *Edge) changeLink(c *linkChange) {
+	s := c.share
+	e.pacer.Spend(work.Lookup * work.Cost(1+len(c.limits)))
+	if c.renames() && !c.leaving {
+		e.pacer.Spend(work.Lookup)
+		e.linkIDs[c.planned.Name] = s.link
+	}
+	s.leaving, s.name, s.capacity, s.sharers = c.leaving, c.planned.Name, c.planned.Capacity, len(c.planned.Sharers)
+	if s.account == nil {
+		e.openAccount(c.planned.Steward).add(s)
+	}
+	for _, old := range s.limits() {
+		if !slices.Contains(c.nest, old) {
+			old.account = nil
+			e.dropped.Push(old)
+		}
+	}
+	s.nest, s.band, s.standby, s.standbyWanted = c.nest, 0, 0, 0
+	for i, limit := range s.limits() {
+		if limit.account == nil {
+			s.account.add(limit)
+		}
+		planned := c.limits[i]
+		limit.name, limit.leaving, limit.band, limit.standby, limit.standbyWanted = s.name, s.leaving, 0, 0, 0
+		limit.capacity, limit.rank, limit.class = planned.Capacity, planned.Class, e.plan.Classes[planned.Class].Name
+		limit.used = e.usage.Use(e.usage.Link(s.link), limit.rank)
+	}
+	s.sizeBands()
+}
+
+func (a *account) add(s *share) { s.account, a.shares = a, append(a.shares, s) }
+
+// openAccount returns the account with a steward, which it opens if need be.
+func (e *Edge) openAccount(steward unit.StewardID) *account {
+	at, ok := e.findAccount(steward)
+	if !ok {
+		e.accounts = slices.Insert(e.accounts, at, &account{})
+		e.accounts[at].reset(e.plan, steward)
+	}
+	return e.accounts[at]
+}
