@@ -119,9 +119,16 @@ func (t *trial) mayVouchFor(m *world.Machine) bool {
 	return !m.Replaced() && !t.nodes[m.ID].cloned
 }
 
+// outvoted reports whether the members that are spoilt would be a minority. A node that runs twice
+// counts as one of them already if the steward is about to take it in.
 func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
-	voters := t.voters(s)
-	return t.spoilt(s, voters, more) <= max(1, survivorsAllowed(len(voters)))
+	members, more := slices.Clone(t.voters(s)), slices.Clone(more)
+	for _, old := range t.Originals {
+		if old.Booted() && len(members) < plan.Members && !slices.Contains(members, old.ID) && slices.Contains(t.Plan().Hosts(), old.ID) {
+			members, more = append(members, old.ID), append(more, t.Machines[old.ID])
+		}
+	}
+	return t.spoilt(s, members, more) <= max(1, survivorsAllowed(len(members)))
 }
 
 func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {

@@ -52,7 +52,7 @@ type trial struct {
 	calm     bool    // the faults are over
 	quiet    bool    // so is the load
 
-	moving     bool // edges are being moved as planned, which must need no operator
+	unaided    bool // what is going on must need no refounding
 	happenings happenings
 
 	calmAt     time.Duration

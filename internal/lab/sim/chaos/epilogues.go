@@ -15,8 +15,8 @@ import (
 // moveInTurn moves edges to new machines as the manual says, each as soon as the last is ready. That must need no command.
 func (t *trial) moveInTurn() {
 	const eager = 2 * time.Millisecond
-	t.moving = true
-	defer func() { t.moving = false }()
+	t.unaided = true
+	defer func() { t.unaided = false }()
 	active := t.Active()
 	for _, i := range t.rand.Perm(len(active))[:1+t.rand.IntN(len(active))] {
 		id := active[i]

@@ -108,7 +108,7 @@ func (t *trial) await(what string, lacking func() string) {
 // rescue refounds the stewards that lost a majority of their voters' data by chance.
 // One that did not must find a leader by itself.
 func (t *trial) rescue() {
-	if t.moving {
+	if t.unaided {
 		return
 	}
 	t.repeatRefounding()

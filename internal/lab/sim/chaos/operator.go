@@ -168,10 +168,12 @@ func (t *trial) forfeitAlone() {
 		t.Run(20 * time.Millisecond)
 	}
 	m.PowerOff()
+	t.unaided = true // The operator knows that this machine is only dark.
 	t.Run(2500 * time.Millisecond)
 	t.Forfeit(m.ID, t.forfeited)
 	t.Run(t.moment())
 	t.StartOn(m)
+	t.unaided = false
 	t.awaitOrder()
 	t.audit(m)
 }
