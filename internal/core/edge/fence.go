@@ -217,6 +217,7 @@ func (e *Edge) lowerNeeds(shares []*share) {
 	for _, s := range shares {
 		if s.fence.need > 0 {
 			s.fence.need = min(s.fence.need, e.restored.on(s))
+			e.log.NoteFreed() // Until this is synced, neither a fence nor a return may give up the difference.
 			e.touch(s)
 		}
 	}
@@ -250,6 +251,7 @@ func (e *Edge) fenceOrder(a *account) *wire.FenceEnd {
 	if order == nil || a.carriedOut(order) {
 		return nil
 	}
+	a.gate = max(a.gate, e.log.LastFree())
 	m := &wire.FenceEnd{Keep: *a.keep(func(s *share) unit.Kbps { return s.fence.need })}
 	if a.keepsAny() {
 		m.Until = order.Until

@@ -12,11 +12,14 @@ import (
 // adopt sets capacities. A lower one takes nothing from anybody: it only empties the pool.
 // A refounded steward's first plan gives every edge that may hold anything a fence of unknown amount.
 func (l *Ledger) adopt(a *Adopt) bool {
-	if !a.Plan.After(l.Plan) {
+	if !a.Plan.After(l.Plan) || l.Begun.After(a.Plan) {
 		return false
 	}
 	first, awaited := len(l.Links) == 0, map[unit.NodeID][]unit.LinkID{}
-	l.Plan = a.Plan
+	l.Begun = a.Plan
+	if !a.More {
+		l.Plan = a.Plan
+	}
 	for _, s := range a.Links {
 		l.setCapacity(s.Link, s.Link, s.Capacity)
 		for _, node := range s.Awaited {
@@ -26,8 +29,11 @@ func (l *Ledger) adopt(a *Adopt) bool {
 	for _, node := range slices.Sorted(maps.Keys(awaited)) {
 		l.fenceUnknown(node, awaited[node], l.deadline(a.Term))
 	}
-	for _, limit := range l.adoptLimits(a.Limits) {
+	for _, limit := range l.setLimits(a.Limits) {
 		limit.Lowered = limit.Unknown > 0 && !first // The class was free to take the whole link until now.
+	}
+	if len(a.Dropped) > 0 {
+		l.dropLimits(a.Dropped)
 	}
 	return true
 }
@@ -44,45 +50,37 @@ func (l *Ledger) setCapacity(id, of unit.LinkID, capacity unit.Kbps) (link *Link
 	return link, !known
 }
 
-// adoptLimits replaces the class limits, and returns the new ones. Whatever holds a link may be of any
-// class, so a new limit starts with a copy of each charge on its link. If those exceed it, it drains.
-func (l *Ledger) adoptLimits(limits []Limit) (added []*Link) {
-	kept, addedOn := make(map[unit.LinkID]bool, len(limits)), map[unit.LinkID][]unit.LinkID{}
+// setLimits returns the limits that are new. Whatever holds a link may be of any class, so a new
+// limit starts with a copy of each charge on its link. If those exceed it, it drains.
+func (l *Ledger) setLimits(limits []Limit) (added []*Link) {
 	for _, m := range limits {
 		if !plan.IsLimit(m.ID) || plan.IsLimit(m.Of) || l.Link(m.Of) == nil {
 			continue
 		}
-		limit, opened := l.setCapacity(m.ID, m.Of, m.Capacity)
-		if opened {
-			added, addedOn[m.Of] = append(added, limit), append(addedOn[m.Of], m.ID)
+		if limit, opened := l.setCapacity(m.ID, m.Of, m.Capacity); opened {
+			added = append(added, limit)
 		}
-		kept[m.ID] = true
 	}
-	if len(added) > 0 {
-		l.seed(addedOn)
-	}
-	if len(kept) < len(l.Limits()) {
-		l.dropLimits(func(id unit.LinkID) bool { return plan.IsLimit(id) && !kept[id] })
-	}
-	return added
-}
-
-func (l *Ledger) seed(limitsOn map[unit.LinkID][]unit.LinkID) {
 	for c := range l.charges {
 		var copies []wire.Amount
-		for _, held := range c.amounts(whole) {
-			for _, limit := range limitsOn[held.Link] {
-				copies = append(copies, wire.Amount{Link: limit, Kbps: held.Kbps})
+		for _, limit := range added {
+			if held := c.Total(limit.Of).Quota(); held > 0 {
+				copies = append(copies, wire.Amount{Link: limit.ID, Kbps: held})
 			}
 		}
 		if len(copies) > 0 {
 			l.raise(c, copies, c.Deadline, c)
 		}
 	}
+	return added
 }
 
 // dropLimits forgets limits, and so what is charged to them.
-func (l *Ledger) dropLimits(gone func(unit.LinkID) bool) {
+func (l *Ledger) dropLimits(sorted []unit.LinkID) {
+	gone := func(id unit.LinkID) bool {
+		_, listed := slices.BinarySearch(sorted, id)
+		return listed && plan.IsLimit(id)
+	}
 	l.Links = slices.DeleteFunc(l.Links, func(k *Link) bool { return gone(k.ID) })
 	for c := range l.charges {
 		c.Totals = slices.DeleteFunc(c.Totals, func(t Total) bool { return gone(t.Link) })

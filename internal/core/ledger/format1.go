@@ -59,7 +59,7 @@ func (l *Ledger) restoreFormat1(snapshot []byte) error {
 	if err := wire.Unmarshal(snapshot, &old); err != nil {
 		return err
 	}
-	l.Applied, l.Plan, l.Stopwatch, l.Ordered = old.Applied, old.Plan, old.Stopwatch, old.Ordered
+	l.Applied, l.Plan, l.Begun, l.Stopwatch, l.Ordered = old.Applied, old.Plan, old.Plan, old.Stopwatch, old.Ordered
 	l.Offers, l.Forfeited, l.States = old.Offers, old.Forfeited, old.States
 	slices.SortFunc(l.Offers, func(a, b Offer) int { return cmp.Compare(a.Caller.Node, b.Caller.Node) })
 
@@ -138,7 +138,13 @@ func (l *Ledger) replay(op *format1Op) bool {
 			l.replayKeep(k.Caller, l.measure(k.Keep))
 		}
 	case op.Adopt != nil:
-		l.adopt(op.Adopt)
+		whole := *op.Adopt // It lists every limit that stays.
+		for _, limit := range l.Limits() {
+			if _, stays := slices.BinarySearchFunc(whole.Limits, limit.ID, func(m Limit, id unit.LinkID) int { return cmp.Compare(m.ID, id) }); !stays {
+				whole.Dropped = append(whole.Dropped, limit.ID)
+			}
+		}
+		l.adopt(&whole)
 		for _, link := range l.Links {
 			link.Lowered = false
 		}

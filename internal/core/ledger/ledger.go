@@ -25,6 +25,7 @@ type Ledger struct {
 	Format    int
 	Applied   uint64 // This many operations have been applied.
 	Plan      plan.Rank
+	Begun     plan.Rank        // Some of this plan has been adopted, which no older one may undo.
 	Links     []*Link          // Sorted by id, so the class limits come last.
 	Accounts  []*Account       // Sorted by node.
 	Fences    []*Fence         // Sorted by node, and then oldest first.

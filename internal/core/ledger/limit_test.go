@@ -32,7 +32,9 @@ func TestANewLimitCountsAllQuotaAndFencesOfItsLink(t *testing.T) {
 	expect(t, l, Op{Grant: transfer(350)}, true, "a grant up to the limit")
 	expectPool(t, l, 100)
 
-	expect(t, l, adopt(3, capacity), true, "a plan without the limit")
+	without := adopt(3, capacity)
+	without.Adopt.Dropped = []unit.LinkID{plan.FirstLimit}
+	expect(t, l, without, true, "a plan without the limit")
 	if l.Link(plan.FirstLimit) != nil || len(l.Account(1).Totals) != 1 || len(l.Fences[0].Totals) != 1 {
 		t.Fatalf("the limit has left something in %+v", l)
 	}
@@ -67,6 +69,19 @@ func TestARefoundedStewardGrantsNoneOfALimitThatNobodyHasClaimed(t *testing.T) {
 	expect(t, l, Op{Grant: transfer(70)}, false, "a grant of what was returned")
 	expect(t, l, checkIn(l, 2, 1, 1), true, "the last edge's check-in")
 	expect(t, l, Op{Grant: transfer(520)}, true, "a grant of the rest")
+}
+
+func TestAnOlderPlanDoesNotUndoPartOfANewerOne(t *testing.T) {
+	l, piece := holding(t), adopt(3, 700)
+	piece.Adopt.More = true
+	expect(t, l, piece, true, "a piece of plan 3")
+	expect(t, l, adopt(2, capacity), false, "plan 2, from a leader that has no later one")
+	if l.Plan.Version != 1 {
+		t.Fatalf("the ledger claims to have plan %d", l.Plan.Version)
+	}
+	expect(t, l, Op{Adopt: &Adopt{Plan: piece.Adopt.Plan}}, true, "the last piece")
+	expect(t, l, piece, false, "a piece after the last")
+	expectPool(t, l, 100)
 }
 
 func TestTheLaterWordOnALinkWins(t *testing.T) {

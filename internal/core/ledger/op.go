@@ -102,12 +102,14 @@ type Forfeit struct {
 	Epoch unit.Epoch
 }
 
-// Adopt takes over the steward's part of a plan.
+// Adopt makes some of the changes that a plan means for the steward.
 type Adopt struct {
-	Plan   plan.Rank
-	Links  []Setting
-	Limits []Limit `cbor:",omitempty"` // They are sorted by id.
-	Term   Term    // At a refounding, the old ledger's reservations can last this long.
+	Plan    plan.Rank
+	Links   []Setting
+	Limits  []Limit       `cbor:",omitempty"` // Sorted by id.
+	Dropped []unit.LinkID `cbor:",omitempty"` // These limits are gone. Sorted.
+	More    bool          `cbor:",omitempty"` // The ledger has the plan only after a later operation.
+	Term    Term          // At a refounding, the old ledger's reservations can last this long.
 }
 
 // Setting is a link as a plan has it.

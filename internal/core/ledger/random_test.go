@@ -72,6 +72,9 @@ func randomOp(rng *rand.Rand, l *Ledger, elapsed time.Duration) (kind string, op
 	c, link := caller(l, node), l.Links[rng.IntN(len(l.Links))].ID
 	next := adopt(l.Plan.Version+1, capacity-amount)
 	next.Adopt.Limits = []Limit{{ID: max(plan.FirstLimit, l.NewestLimit()) + unit.LinkID(rng.IntN(2)), Capacity: 500 + amount}}
+	if old := l.NewestLimit(); old != 0 && old != next.Adopt.Limits[0].ID {
+		next.Adopt.Dropped = []unit.LinkID{old}
+	}
 	choices := []struct {
 		kind string
 		op   Op

@@ -36,6 +36,8 @@ type leader struct {
 	term  unit.Term
 	plan  *plan.Plan // The leader last adopted this plan.
 
+	adopting work.Job // Set while the ledger has yet to be brought up to that plan.
+
 	ahead    *ledger.Ledger
 	zero     time.Duration // The stopwatch read zero when clock.Least gave this.
 	ops      []ledger.Op   // These are applied to ahead, but not proposed yet.
@@ -172,41 +174,6 @@ func (l *leader) noteDeferral(until unit.Mono) {
 			m.Header.Deferred = max(until.Sub(h.since), 0)
 		}
 	}
-}
-
-// adopt brings the ledger and the leader up to the node's plan.
-func (l *leader) adopt() {
-	p := l.site.Plan
-	refounding := l.name.Generation > 0 && l.ahead.Plan.Version == 0
-	if l.plan == p || refounding && !l.site.Clock.Trusted() {
-		return
-	}
-	l.plan = p
-	op := &ledger.Adopt{Plan: p.Rank(), Limits: limitsOf(p, l.name.Steward)}
-	if refounding {
-		l.tick()
-		op.Term = ledger.Term{Now: l.site.Clock.Now(), Length: max(p.Reach, p.MaxTTL+p.Lease)}
-	}
-	for i := range p.Links {
-		link := &p.Links[i]
-		if link.Steward != l.name.Steward {
-			continue
-		}
-		setting, holders := ledger.Setting{Link: unit.LinkID(i), Capacity: link.Capacity}, link.Holders()
-		if refounding {
-			setting.Awaited = holders
-		}
-		op.Links = append(op.Links, setting)
-		for _, node := range holders {
-			l.session(node)
-		}
-	}
-	l.do(ledger.Op{Adopt: op})
-	for _, a := range l.ahead.Accounts {
-		l.session(a.Node)
-	}
-	l.setAllocations()
-	l.patrolAt = 0
 }
 
 // horizon is the term that a horizon set now should have.

@@ -48,6 +48,9 @@ func (l *leader) passed(d ledger.Deadline) bool {
 	return l.site.Clock.Trusted() && d.Left(l.site.Clock.Earliest(), l.stopwatch()) <= 0
 }
 
+// reach is the longest that any plan has let a horizon lie ahead.
+func (l *leader) reach() time.Duration { return max(l.plan.Reach, l.plan.MaxTTL+l.plan.Lease) }
+
 func (l *leader) reclaim(s *session, a *ledger.Account) {
 	if !l.passed(a.Deadline) {
 		return

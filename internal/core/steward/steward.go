@@ -71,6 +71,9 @@ func (s *Steward) apply(ops []ledger.Op) {
 		if s.committed.Apply(op); op.Tick != nil {
 			s.tickedAt = s.group.HeldSince()
 		}
+		if op.Adopt != nil {
+			s.site.Pacer.Spend(adoptCost(op.Adopt, s.committed))
+		}
 		if op.Grant != nil {
 			s.grantedAt[op.Grant.Caller.Node] = s.committed.Applied
 		}
@@ -116,7 +119,7 @@ func (s *Steward) Ordered() *wire.Order { return s.committed.Ordered }
 
 // Order proposes the next plan, and reports whether it follows the last. Only a leader may be asked.
 func (s *Steward) Order(next *wire.Order) bool {
-	s.leader.adopt()
+	s.leader.adoptNow()
 	return s.leader.do(ledger.Op{Order: next})
 }
 

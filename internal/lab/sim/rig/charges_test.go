@@ -11,6 +11,7 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
 	"headroom/internal/serve/operator"
 )
 
@@ -221,4 +222,36 @@ func TestANewLimitsQuotaWaitsForItsCommit(t *testing.T) {
 			s.Run(tick)
 		}
 	})
+}
+
+// A release that is not synced may yet be undone by a power loss.
+func TestWhatIsKeptShrinksOnlyByReleasesThatAreSynced(t *testing.T) {
+	for name, credited := range map[string]bool{"in the fence": false, "set aside": true} {
+		t.Run(name, func(t *testing.T) {
+			evening(t, plan.TrustNever, func(s *stage) {
+				edge, id := s.outsider(), s.Plan().Links[core].Steward
+				m, kept := s.Machines[edge], s.request("out", 5*unit.Gbps, time.Hour)
+				s.obtain(2*time.Second, "an admit", edge, kept)
+				m.PowerOff()
+				s.Start(edge)
+				s.within(time.Second, "it is ready", s.ready(edge))
+				s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool {
+					report, ok := m.(*wire.Report)
+					return ok && from == edge && (report.Group.Steward != id || !credited)
+				}
+				s.keepRestored(edge)
+				s.Run(500 * time.Millisecond)
+				m.Disk.SetHealth(world.Stalled)
+				s.AskOn(m, call.Request{Op: call.Release, ID: kept.ID}, func(*call.Answer) {})
+				s.Run(10 * time.Millisecond)
+				s.Net.Blocked = nil
+				for range 1500 {
+					s.Run(time.Millisecond)
+					if held, _ := s.held(edge); held < kept.Rate {
+						s.fatalf("the ledger holds %d kbps for it", held)
+					}
+				}
+			})
+		})
+	}
 }

@@ -1,0 +1,157 @@
+package steward
+
+import (
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
+
+// adoptPiece is about how much one operation may cost while a plan is adopted.
+const adoptPiece work.Cost = 10_000
+
+// adopt takes up the node's plan, and gives the ledger a turn at following it.
+func (l *leader) adopt() {
+	p := l.site.Plan
+	refounding := l.name.Generation > 0 && l.ahead.Plan.Version == 0
+	if l.plan != p && (!refounding || l.site.Clock.Trusted()) {
+		l.plan = p
+		if refounding {
+			l.refound()
+		}
+		l.adopting = (&adoption{leader: l, piece: &ledger.Adopt{}}).job()
+	}
+	if l.adopting != nil && l.site.Pacer.Run(l.adopting) {
+		l.adopting = nil
+	}
+}
+
+// adoptNow is adopt for a caller that needs the whole plan in the ledger.
+func (l *leader) adoptNow() {
+	l.adopt()
+	for l.adopting != nil {
+		if l.adopting() {
+			l.adopting = nil
+		}
+	}
+}
+
+// refound opens a new generation's books in one operation, so that no link is ever without its fences.
+func (l *leader) refound() {
+	p := l.plan
+	l.tick()
+	op := &ledger.Adopt{Plan: p.Rank(), Term: ledger.Term{Now: l.site.Clock.Now(), Length: l.reach()}}
+	for i := range p.Links {
+		if link := &p.Links[i]; link.Steward == l.name.Steward {
+			op.Links = append(op.Links, ledger.Setting{Link: unit.LinkID(i), Capacity: link.Capacity, Awaited: link.Holders()})
+		}
+	}
+	for _, m := range p.Limits {
+		if p.Links[m.Link].Steward == l.name.Steward {
+			op.Limits = append(op.Limits, limitOf(m))
+		}
+	}
+	l.do(ledger.Op{Adopt: op})
+}
+
+func limitOf(m plan.Limit) ledger.Limit {
+	return ledger.Limit{ID: m.ID, Of: m.Link, Capacity: m.Capacity}
+}
+
+// adoption gives the ledger what a plan changes, a piece at a time.
+type adoption struct {
+	*leader
+	piece *ledger.Adopt
+}
+
+// job goes in an order in which no class ever has more room than under either plan: a new limit binds
+// before its link is raised, and an old one until those that replace it do.
+func (a *adoption) job() work.Job {
+	return work.InOrder(
+		a.eachLink(a.openLink), work.Each(a.plan.Limits, a.setLimit), a.eachLink(a.resizeLink),
+		work.Each(append([]*ledger.Link(nil), a.ahead.Limits()...), a.dropLimit), a.finish,
+	)
+}
+
+func (a *adoption) eachLink(visit func(unit.LinkID, *plan.Link)) work.Job {
+	links, next := a.plan.Links, 0
+	return func() bool {
+		if next < len(links) && links[next].Steward == a.name.Steward {
+			a.site.Pacer.Spend(work.Lookup)
+			visit(unit.LinkID(next), &links[next])
+		}
+		next++
+		return next >= len(links)
+	}
+}
+
+func (a *adoption) openLink(id unit.LinkID, link *plan.Link) {
+	holders := link.Holders()
+	a.site.Pacer.Spend(work.Cost(len(holders)) * work.Glance)
+	for _, node := range holders {
+		a.session(node)
+	}
+	if a.ahead.Link(id) == nil {
+		a.setLink(id, link)
+	}
+}
+
+func (a *adoption) resizeLink(id unit.LinkID, link *plan.Link) {
+	if books := a.ahead.Link(id); books != nil && books.Capacity != link.Capacity {
+		a.setLink(id, link)
+	}
+}
+
+func (a *adoption) setLink(id unit.LinkID, link *plan.Link) {
+	a.piece.Links = append(a.piece.Links, ledger.Setting{Link: id, Capacity: link.Capacity})
+	a.sendIfFull()
+}
+
+func (a *adoption) setLimit(m plan.Limit) {
+	if a.plan.Links[m.Link].Steward != a.name.Steward {
+		return
+	}
+	a.site.Pacer.Spend(work.Lookup)
+	if books := a.ahead.Link(m.ID); books == nil || books.Capacity != m.Capacity {
+		a.piece.Limits = append(a.piece.Limits, limitOf(m))
+		a.sendIfFull()
+	}
+}
+
+// dropLimit leaves all that go to the last piece, since dropping any reads every charge.
+func (a *adoption) dropLimit(books *ledger.Link) {
+	a.site.Pacer.Spend(work.Lookup)
+	if a.plan.Limit(books.ID) == nil {
+		a.piece.Dropped = append(a.piece.Dropped, books.ID)
+	}
+}
+
+func (a *adoption) sendIfFull() {
+	if adoptCost(a.piece, a.ahead) >= adoptPiece {
+		a.piece.More = true
+		a.sendPiece()
+	}
+}
+
+func (a *adoption) sendPiece() {
+	a.piece.Plan = a.plan.Rank()
+	a.site.Pacer.Spend(adoptCost(a.piece, a.ahead))
+	a.do(ledger.Op{Adopt: a.piece})
+	a.piece = &ledger.Adopt{}
+}
+
+func (a *adoption) finish() bool {
+	a.sendPiece()
+	for _, account := range a.ahead.Accounts {
+		a.session(account.Node)
+	}
+	a.setAllocations()
+	a.patrolAt = 0
+	return true
+}
+
+// adoptCost counts each limit as new, and so as seeded from every charge.
+func adoptCost(op *ledger.Adopt, l *ledger.Ledger) work.Cost {
+	charges := work.Cost(len(l.Accounts) + len(l.Fences))
+	return work.Cost(len(op.Links))*2*work.Change + work.Cost(len(op.Limits))*(2*work.Change+charges*work.Lookup) + work.Cost(len(op.Dropped))*work.Lookup
+}
