@@ -43,7 +43,7 @@ func DescribeLinks(p *plan.Plan, books *view.Steward) (links []*v1.Link) {
 		}
 	}
 	for _, l := range books.Links {
-		if link := describeLink(p, l); link != nil {
+		if link := describeLink(p, books, l); link != nil {
 			link.RefusedKbps, link.DrainingClasses, link.FullClasses = float64(refused[l.Link]), draining[l.Link], full[l.Link]
 			links = append(links, link)
 		}
@@ -64,7 +64,7 @@ func DescribeClasses(p *plan.Plan, books *view.Steward) (classes []ClassBooks) {
 		if l := p.Limit(b.Link); l != nil {
 			classes = append(classes, ClassBooks{
 				Link: l.Link, Class: p.Classes[l.Class].Name, Limit: l.Capacity,
-				Held: mayBeHeld(b, l.Capacity), Reserved: min(b.Reserved, b.Quota-b.Silent), Frozen: b.Silent + b.Fenced,
+				Held: mayBeHeld(p, books, b, l.Capacity), Reserved: min(b.Reserved, b.Quota-b.Silent), Frozen: b.Silent + b.Fenced,
 			})
 		}
 	}
@@ -82,23 +82,25 @@ func unbookedLimits(p *plan.Plan, books *view.Steward) []plan.Limit {
 
 // mayBeHeld is how much of a link or a limit is held. It is above the planned capacity unless the books show
 // that it fits and will go on fitting, since an operator may then reduce the real link.
-func mayBeHeld(l view.Link, planned unit.Kbps) unit.Kbps {
+func mayBeHeld(p *plan.Plan, books *view.Steward, l view.Link, planned unit.Kbps) unit.Kbps {
 	held := l.Quota + l.Fenced
 	switch {
 	case l.Capacity > planned: // The steward has yet to hear of the lower capacity, and still grants up to the old one.
 		return max(held, l.Capacity)
 	case l.Unknown > 0:
 		return max(held, planned+1)
+	case books.Plan+1 < p.Version: // It may yet adopt a plan in between, with any capacity at all.
+		return max(held, planned+1)
 	}
 	return held
 }
 
-func describeLink(p *plan.Plan, l view.Link) *v1.Link {
+func describeLink(p *plan.Plan, books *view.Steward, l view.Link) *v1.Link {
 	if int(l.Link) >= len(p.Links) {
 		return nil
 	}
 	planned := &p.Links[l.Link]
-	held := mayBeHeld(l, planned.Capacity)
+	held := mayBeHeld(p, books, l, planned.Capacity)
 	if planned.Capacity == 0 && held == 0 {
 		return nil
 	}
