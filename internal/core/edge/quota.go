@@ -4,107 +4,21 @@ import (
 	"time"
 
 	"headroom/internal/core/book"
-	"headroom/internal/core/call"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
-// This file joins the edge to the policy. Safety rests on three lines of it: decide never
-// allows more than slack, a return never exceeds slack, and a return waits for the sync of
-// the releases and expiries that made it slack.
+// This file keeps each share's policy up to date, and acts for it. Safety rests on two lines of it: a return
+// never exceeds slack, and it waits for the sync of the releases and expiries that made it slack.
 
-// need is what a request would take of one link.
-type need struct {
-	share     *share
-	more      unit.Kbps // it takes nothing unless this is positive
-	spare     unit.Kbps // the slack that this request may use
-	verdict   policy.Verdict
-	contested bool      // as in policy.Request
-	renewals  unit.Kbps // what restored reservations may yet ask for, which goes first
-}
-
-func (n *need) request(k book.Key) policy.Request {
-	return policy.Request{ID: k[0], Rate: n.more, Contested: n.contested}
-}
-
-func (n *need) pastPromise() bool { return n.more > 0 && n.share.gauge.PastPromise(n.share.taken()) }
-
-// decide says whether the link can take on the need.
-func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
-	if n.more <= 0 {
-		return policy.Fits
-	}
-	v := policy.NoRoom
-	if !n.share.draining {
-		v = n.share.gauge.Decide(now, n.request(k), n.spare)
-	}
-	switch {
-	case n.behindRenewals(now):
-		return max(v, policy.NoRoom)
-	case n.more <= n.spare:
-		return v
-	case n.share.used+n.more > n.share.capacity:
-		return max(v, policy.NoRoom) // The edge's own reservations leave no room, whatever the steward last said.
-	}
-	return max(v, policy.Short)
-}
-
-// weigh decides every need, and returns the worst verdict and the index of the need that has it.
-func (e *Edge) weigh(k book.Key, needs []need) (worst policy.Verdict, blame int) {
-	now, past := e.clock.Mono(), 0
-	if e.activity.Request(now) {
+// weigh counts a request in the edge's activity, and decides it.
+func (e *Edge) weigh(k book.Key, w *weighing) {
+	now := e.clock.Mono()
+	if changed := e.activity.Request(now); changed {
 		e.touchAll()
 	}
-	for i := range needs {
-		if needs[i].pastPromise() {
-			past++
-		}
-	}
-	for i := range needs {
-		n := &needs[i]
-		n.contested = past > 1 || past == 1 && !n.pastPromise()
-		if n.verdict = n.decide(now, k); n.verdict > worst {
-			worst, blame = n.verdict, i
-		}
-	}
-	return worst, blame
-}
-
-// refuse notes that a weighed request is rejected, and fetches quota for its retry. It returns what
-// to tell the caller, and the index of the need whose link to name.
-func (e *Edge) refuse(k book.Key, needs []need, worst policy.Verdict, blame int) (call.Reason, int, time.Duration) {
-	now, reason, retry := e.clock.Mono(), call.QuotaOnItsWay, time.Duration(0)
-	if worst.Full() {
-		reason = call.LinkFull
-	}
-	for i, n := range needs {
-		switch {
-		case n.verdict == policy.Fits:
-		case n.share.account.end.Silent(now):
-			reason, blame, retry = call.CutOff, i, max(retry, retryLater)
-		default:
-			retry = max(retry, n.share.gauge.RetryAfter())
-		}
-	}
-	for _, n := range needs {
-		if n.more > 0 {
-			n.share.gauge.Rejected(now, n.request(k), n.verdict, worst, retry)
-			e.touch(n.share)
-		}
-	}
-	return reason, blame, retry
-}
-
-// missed notes that a weighed option did not fit and that a worse one was admitted. No retry will
-// come, but the next caller should find slack of this size if the links have room.
-func (e *Edge) missed(k book.Key, needs []need, worst policy.Verdict) {
-	for _, n := range needs {
-		if n.verdict == policy.Short && !worst.Full() {
-			n.share.gauge.Missed(e.clock.Mono(), n.request(k))
-			e.touch(n.share)
-		}
-	}
+	w.weigh(now, k)
 }
 
 // hopeless reports whether the link is known to have no room for the rate, whoever held its quota.

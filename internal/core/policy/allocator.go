@@ -45,7 +45,7 @@ func (a *Allocator) Assume(node unit.NodeID, quota unit.Kbps) {
 // Order for the edge.
 func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quota unit.Kbps, urgent bool) {
 	s := a.edge(node)
-	a.shortfall.learn(now, sig.Timing.AfterRequest.Count, a.claimed)
+	a.bias.learn(now, sig.Timing.AfterRequest.Count, a.claimed)
 	a.count(s, -1)
 	a.learn(&sig)
 	s.answer = s.answer || urgent || !s.live
@@ -80,6 +80,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), max(b.Capacity-b.Fenced-a.taken, 0)
 	l.sharers = max(sharers, len(a.edges), 1)
 	l.setFloor(a.common)
+	a.bias.prompt = l.free < promptRequests*a.common.Large*unit.Kbps(l.sharers)
 	for _, s := range a.queue {
 		a.weighWant(s)
 	}

@@ -53,7 +53,7 @@ func (s *edgeState) idle(now unit.Mono) time.Duration {
 // that others get on this link.
 func (s *edgeState) appraise(all *traffic, l *linkState) {
 	z, common := s.signal.Sizes, &all.common
-	if z.Samples < stretch && common.Samples > z.Samples {
+	if z.Samples < fewSamples && common.Samples > z.Samples {
 		z.Mean = common.Mean
 	}
 	if z.Samples < remembered {
@@ -66,7 +66,7 @@ func (s *edgeState) appraise(all *traffic, l *linkState) {
 	size := func(k unit.Kbps) float64 { return float64(max(min(k, l.capacity), 1)) }
 	// Near the promised fill, every admit helps the link past it, where no reject is false.
 	short := l.shortOfPromise()
-	s.scale = all.shortfall.scale()
+	s.scale = all.bias.scale()
 	s.demand = demand{
 		requests:  s.claimed() * s.scale,
 		freed:     float64(sane(s.signal.Freed)) * s.fade,
@@ -76,7 +76,7 @@ func (s *edgeState) appraise(all *traffic, l *linkState) {
 		peak:      max(size(z.Peak), size(z.Large)),
 		peakShare: 1 / max(every, 20),
 		followed:  all.clumps.followed(),
-		goesOn:    all.clumps.goesOn(),
+		goesOn:    all.clumps.goesOn() * clumpTakes,
 		weight:    1 - short*(1-contestedWeight)*min(float64(s.signal.Contested)/100, 1),
 		thrift:    short * thrift,
 	}
@@ -94,7 +94,7 @@ func (s *edgeState) outdated(all *traffic, l *linkState) bool {
 	if borrows || s.demand.peak < float64(all.common.Peak) {
 		return true
 	}
-	return moved(float64(l.limit(&s.demand)), float64(s.limit)) || moved(float64(l.floor), float64(s.floor)) || moved(all.shortfall.scale(), s.scale)
+	return moved(float64(l.limit(&s.demand)), float64(s.limit)) || moved(float64(l.floor), float64(s.floor)) || moved(all.bias.scale(), s.scale)
 }
 
 // misled reports whether what it was last told would make it give callers the wrong answer.

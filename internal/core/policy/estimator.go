@@ -254,7 +254,6 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 	e.advice.Promised -= used - e.toldUsed
 	e.toldUsed, e.told = used, Signal{
 		Requests:  perThousandSeconds(e.perSecond(now)),
-		Usual:     perThousandSeconds(e.usualPerSecond(now)),
 		Freed:     kbps(e.frees.perSecond(now, refill) * e.freedSize),
 		Refill:    micros(e.lag(now)),
 		Idle:      micros(now.Sub(e.gaps.last)),
@@ -282,17 +281,9 @@ func (e *Estimator) RetryAfter() time.Duration {
 	return retryAfter(e.refillTime(), likelyRefill(e.advice.Trip.duration()))
 }
 
-// perSecond goes by the link's own requests where they are frequent, and otherwise by its part of the edge's.
-func (e *Estimator) perSecond(now unit.Mono) float64 {
-	if e.requests.span+seconds(now.Sub(e.requests.last)) < recentSpan.Seconds() {
-		return e.requests.perSecond(now, e.refillTime())
-	}
-	return e.usualPerSecond(now)
-}
-
-// usualPerSecond is the link's part of the edge's rate, which one clump hardly raises. A link with a
+// perSecond is the link's part of the edge's rate, which one clump hardly raises. A link with a
 // large part knows as much from its own requests.
-func (e *Estimator) usualPerSecond(now unit.Mono) float64 {
+func (e *Estimator) perSecond(now unit.Mono) float64 {
 	if !e.Edge.known() || e.portion.of(e.Edge) > ownPortion {
 		return e.requests.perSecond(now, e.refillTime())
 	}

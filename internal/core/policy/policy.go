@@ -24,7 +24,6 @@ import (
 type Signal struct {
 	_         struct{}  `cbor:",toarray"`
 	Requests  uint32    // in a thousand seconds, rejected ones included
-	Usual     uint32    // the same, but slower to follow a clump or a surge
 	Freed     unit.Kbps // by releases and expiries, in a second
 	Refill    Micros
 	Idle      Micros // since the last request

@@ -244,13 +244,14 @@ func FuzzNonsenseDoesNoLastingHarm(f *testing.F) {
 			signal := Signal{Requests: uint32(k()), Freed: k(), Refill: Micros(k()), Sizes: sizes, Need: k(), Least: k()}
 			signal.Idle, signal.Contested, signal.Want, signal.WantLeast = Micros(k()), uint8(k()), k(), k()
 			gaps := func() Gaps { return Gaps{Count: uint8(k()), ByClass: [gapClasses]uint8{uint8(k()), 2: uint8(k())}} }
-			signal.Usual = uint32(k())
+			signal.Trusted = r.IntN(2) == 0
 			signal.Timing = Timing{AfterRequest: gaps(), AfterRelease: gaps(), Burst: uint8(k()), Thirds: uint8(k()), Lasting: uint8(k())}
 			l.allocator.Hear(l.now, e.node, signal, k(), e.ledger, r.IntN(2) == 0)
 			l.deal()
 			e.Advised(l.now, Advice{
 				Low: k(), Keep: k(), High: k(), Trim: r.IntN(2) == 0, Boost: k(), Linger: Micros(k()), Promised: k(), Refused: r.IntN(2) == 0,
 				Retain: Micros(k()), Scarce: r.IntN(2) == 0, TooLarge: k(), Turnover: k(), Trip: Micros(k()), Full: r.IntN(2) == 0, Shed: k(),
+				Rationed: r.IntN(2) == 0,
 			}, time.Duration(k()))
 			l.offer(10*tick, time.Second, each(50))
 		}

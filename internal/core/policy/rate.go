@@ -20,8 +20,8 @@ func (p *eventRate) tick(now unit.Mono, refill time.Duration) {
 	// An estimate rests on more events only while they all came within ten refills. This runs eight
 	// times for a reservation, so it tests before it divides.
 	lag := seconds(refill)
-	if p.count > remembered-1 && p.span > 10*lag {
-		keep := max((remembered-1)/p.count, 10*lag/p.span)
+	if p.count > rateMemory-1 && p.span > 10*lag {
+		keep := max((rateMemory-1)/p.count, 10*lag/p.span)
 		p.count, p.span = keep*p.count, keep*p.span
 	}
 	p.count++

@@ -8,11 +8,11 @@ import (
 
 // traffic is what a steward has learnt of a link's requests from all of its edges together.
 type traffic struct {
-	common    Sizes // what requests are like, for the edges that have seen few
-	census    census
-	clumps    clumping
-	shortfall shortfall
-	trip      time.Duration
+	common Sizes // what requests are like, for the edges that have seen few
+	census census
+	clumps clumping
+	bias   bias
+	trip   time.Duration
 }
 
 // learn takes an edge's Signal.
@@ -24,7 +24,7 @@ func (a *Allocator) learn(sig *Signal) {
 	a.learnPeak(z)
 	a.learnTrip(refill)
 	a.census.take(sane(z.Sample))
-	a.clumps.learn(&sig.Timing, float64(sig.Usual)/1000*a.shortfall.scale(), refill)
+	a.clumps.learn(&sig.Timing, float64(sig.Requests)/1000*a.bias.scale(), refill)
 }
 
 // learnTrip leans toward the slower edges, but one that has stalled must not delay every retry.
@@ -46,24 +46,30 @@ func (a *Allocator) learnPeak(z Sizes) {
 	}
 }
 
-// shortfall is how far the rates that a link's edges report fall short of the requests that they then count.
+// bias is how far the rates that a link's edges report are from the requests that they then count.
 //
-// A quiet edge knows a link's part of its requests mostly from the reservations that were loaded in bulk.
-// Where sessions are brief, that is far too little at every edge alike. Chance would then pass for
-// clumps, and boosts would take the slack. The steward hears enough requests to see it in a moment.
-type shortfall struct {
+// A quiet edge knows a link's rate mostly from the reservations that were loaded in bulk, and so errs
+// as all the others do. With rates too low, chance passes for clumps and boosts take the slack. With
+// rates too high, clumps pass for chance. The steward hears enough requests to see either in a moment.
+type bias struct {
 	counted, claimed float64 // recent requests
 	at               unit.Mono
+	prompt           bool // slack is so scarce that nearly every request is reported at once
 }
 
 // learn takes the requests that one Signal counts, and the rate that all edges have claimed since the last.
-func (f *shortfall) learn(now unit.Mono, counted uint8, perSecond float64) {
-	passed := seconds(now.Sub(f.at))
-	keep := 1 / (1 + passed/shortfallMemory.Seconds())
-	f.counted, f.claimed, f.at = keep*(f.counted+float64(min(counted, mostGaps))), keep*(f.claimed+passed*perSecond), now
+func (b *bias) learn(now unit.Mono, counted uint8, perSecond float64) {
+	passed := seconds(now.Sub(b.at))
+	keep := 1 / (1 + passed/biasMemory.Seconds())
+	b.counted, b.claimed, b.at = keep*(b.counted+float64(min(counted, mostGaps))), keep*(b.claimed+passed*perSecond), now
 }
 
-// scale is never under 1, since an edge within its band counts requests that it has yet to tell of.
-func (f *shortfall) scale() float64 {
-	return max((f.counted+shortfallPrior)/(f.claimed+shortfallPrior), 1)
+// scale is what to multiply the reported rates by. An edge within its band has requests that it has yet
+// to tell of, so too few prove nothing unless the bands are narrow.
+func (b *bias) scale() float64 {
+	least := 1.0
+	if b.prompt {
+		least = leastScale
+	}
+	return max((b.counted+biasPrior)/(b.claimed+biasPrior), least)
 }

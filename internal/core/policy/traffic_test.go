@@ -7,18 +7,23 @@ import (
 	"headroom/internal/core/unit"
 )
 
-func TestRatesThatAllEdgesUnderstateAreScaledUp(t *testing.T) {
+func TestRatesThatAllEdgesMisstateAreScaled(t *testing.T) {
 	const edges, perSecond = 100, 2
-	for claimed, want := range map[float64]float64{perSecond / 4.0: 4, perSecond: 1, 3 * perSecond: 1} {
+	for _, c := range []struct {
+		claimed float64
+		prompt  bool
+		want    float64
+	}{{perSecond / 4.0, false, 4}, {perSecond, true, 1}, {3 * perSecond, false, 1}, {3 * perSecond, true, 1.0 / 3}} {
 		var a Allocator
+		a.bias.prompt = c.prompt
 		now := unit.Mono(time.Second)
 		for n := range 5 * edges * perSecond {
 			now = now.Add(time.Second / edges / perSecond)
-			sig := Signal{Requests: perThousandSeconds(claimed), Timing: Timing{AfterRequest: Gaps{Count: 1}}}
+			sig := Signal{Requests: perThousandSeconds(c.claimed), Timing: Timing{AfterRequest: Gaps{Count: 1}}}
 			a.Hear(now, unit.NodeID(n%edges), sig, 0, 0, false)
 		}
-		if got := a.shortfall.scale(); differs(got, want, 1.35) {
-			t.Errorf("claims of %v requests a second are scaled by %.2f, and not %v", claimed, got, want)
+		if got := a.bias.scale(); differs(got, c.want, 1.35) {
+			t.Errorf("%+v: the rates are scaled by %.2f", c, got)
 		}
 	}
 }

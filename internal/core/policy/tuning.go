@@ -72,21 +72,21 @@ const (
 
 // A link's rate at one edge.
 const (
-	// An estimate rests on so many events. Counting events, not seconds, serves an edge with one
-	// request a minute as well as one with thousands a second.
-	remembered = 32
+	// An estimate rests on so many events, which is several of the largest clumps. Counting events, not
+	// seconds, serves an edge with one request a minute as well as one with thousands a second.
+	rateMemory = 128
 	// A stretch of at least so many events that is so many times shorter than expected means that
-	// demand has jumped. Steady random arrivals do that about once in 1,000 stretches.
-	stretch, surprise = 8, 4
-	// A link goes by its own requests if those that it remembers came within this time, or if they
-	// are over this part of its edge's.
-	recentSpan, ownPortion = 500 * time.Millisecond, 1.0 / 3
+	// demand has jumped. A shorter stretch could be one clump.
+	stretch, surprise = 48, 4
+	ownPortion        = 1.0 / 3 // A link with more of its edge's requests goes by its own.
 	// While the free capacity would not leave so many large requests with each sharer, an edge reports
 	// a rate that has changed so many times over.
 	scarceRequests, newsworthy = 8, 3
 	negligible                 = 0.005 // requests a second, which are not worth telling from none
 	// The steward checks the reported rates over this time, and leans toward them by so many requests.
-	shortfallMemory, shortfallPrior = time.Second, 20
+	biasMemory, biasPrior = time.Second, 20
+	// It lowers them, to no less than this share, only while each sharer has under so many large requests free.
+	leastScale, promptRequests = 0.2, 2
 )
 
 // An edge's activity over all of its links.
@@ -102,11 +102,13 @@ const (
 	// Each release vouches for so many requests, up to a limit. The rest are taken for a bulk load.
 	typicalPerRelease, mostTypical = 16, 256
 	bulkWeight                     = 0.3
-	portionMemory                  = 2 * remembered
+	portionMemory                  = 64
 )
 
 // Sizes.
 const (
+	remembered   = 32     // An edge sums up so many of the latest.
+	fewSamples   = 8      // With fewer, the link's mean stands in for its own.
 	era          = 60_000 // After so many smaller requests a peak is forgotten. It counts for less and less until then.
 	censusMemory = 1024   // samples
 )
@@ -114,8 +116,10 @@ const (
 // Clumps.
 const (
 	gapMemory = 1500
-	mostGaps  = 32 // One Signal counts for no more, so that a busy edge does not speak for all.
-	priorGaps = 8  // Until it has seen several gaps, the steward leans toward there being no excess.
+	// A request that is rejected takes no slack, so a backlog grows by only this part of what goesOn says.
+	clumpTakes = 0.7
+	mostGaps   = 32 // One Signal counts for no more, so that a busy edge does not speak for all.
+	priorGaps  = 8  // Until it has seen several gaps, the steward leans toward there being no excess.
 	// An excess counts only beyond so many standard deviations, and beyond what an edge's rate being
 	// so many times higher than reported would explain. Slack that is held for a false one admits nobody.
 	significance, rateError = 2, 1.15

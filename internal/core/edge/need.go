@@ -1,0 +1,111 @@
+package edge
+
+import (
+	"time"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/policy"
+	"headroom/internal/core/unit"
+)
+
+// This file puts a request to the policy of each of its links. Safety rests on one thing in it:
+// decide never allows more than slack.
+
+// need is what a request would take of one link.
+type need struct {
+	share     *share
+	more      unit.Kbps // it takes nothing unless this is positive
+	spare     unit.Kbps // the slack that this request may use
+	verdict   policy.Verdict
+	contested bool      // as in policy.Request
+	renewals  unit.Kbps // what restored reservations may yet ask for, which goes first
+}
+
+func (n *need) request(k book.Key) policy.Request {
+	return policy.Request{ID: k[0], Rate: n.more, Contested: n.contested}
+}
+
+func (n *need) pastPromise() bool { return n.more > 0 && n.share.gauge.PastPromise(n.share.taken()) }
+
+// decide says whether the link can take on the need.
+func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
+	if n.more <= 0 {
+		return policy.Fits
+	}
+	v := policy.NoRoom
+	if !n.share.draining {
+		v = n.share.gauge.Decide(now, n.request(k), n.spare)
+	}
+	switch {
+	case n.behindRenewals(now):
+		return max(v, policy.NoRoom)
+	case n.more <= n.spare:
+		return v
+	case n.share.used+n.more > n.share.capacity:
+		return max(v, policy.NoRoom) // The edge's own reservations leave no room, whatever the steward last said.
+	}
+	return max(v, policy.Short)
+}
+
+// weighing is what a request would take of all of its links, and their answer.
+type weighing struct {
+	needs   []need
+	verdict policy.Verdict // the worst
+	blame   int            // the need whose link a rejection names
+}
+
+// weigh decides every need.
+func (w *weighing) weigh(now unit.Mono, k book.Key) {
+	past := 0
+	for i := range w.needs {
+		if w.needs[i].pastPromise() {
+			past++
+		}
+	}
+	w.verdict, w.blame = policy.Fits, 0
+	for i := range w.needs {
+		n := &w.needs[i]
+		n.contested = past > 1 || past == 1 && !n.pastPromise()
+		n.verdict = n.decide(now, k)
+		if n.verdict > w.verdict {
+			w.verdict, w.blame = n.verdict, i
+		}
+	}
+}
+
+// refuse notes that the request is rejected, so that quota is fetched for its retry, and returns the answer.
+// touch gets each share that then has news.
+func (w *weighing) refuse(now unit.Mono, k book.Key, touch func(*share)) *call.Answer {
+	reason, blame, retry := call.QuotaOnItsWay, w.blame, time.Duration(0)
+	if w.verdict.Full() {
+		reason = call.LinkFull
+	}
+	for i, n := range w.needs {
+		switch {
+		case n.verdict == policy.Fits:
+		case n.share.account.end.Silent(now):
+			reason, blame, retry = call.CutOff, i, max(retry, retryLater)
+		default:
+			retry = max(retry, n.share.gauge.RetryAfter())
+		}
+	}
+	for _, n := range w.needs {
+		if n.more > 0 {
+			n.share.gauge.Rejected(now, n.request(k), n.verdict, w.verdict, retry)
+			touch(n.share)
+		}
+	}
+	return w.needs[blame].share.rejection(reason, retry)
+}
+
+// miss notes that this option lacked slack and that a worse one was admitted. No retry will come,
+// but the next caller should find slack of this size.
+func (w *weighing) miss(now unit.Mono, k book.Key, touch func(*share)) {
+	for _, n := range w.needs {
+		if n.verdict == policy.Short {
+			n.share.gauge.Missed(now, n.request(k))
+			touch(n.share)
+		}
+	}
+}
