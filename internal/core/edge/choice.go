@@ -26,9 +26,7 @@ type choice struct {
 
 	// These say how it was weighed.
 	refusal *call.Answer // It is set if something other than quota bars it.
-	needs   []need
-	verdict policy.Verdict
-	blame   int
+	weighing
 }
 
 // choiceFrom returns the first choice, set to leave a live entry as it is.
@@ -112,14 +110,14 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 		} else if c.refusal = e.barred(c, was, old); c.refusal == nil {
 			if c.refusal = c.behindMoves(c.listNeeds(was)); c.refusal == nil {
 				e.putRenewalsFirst(c)
-				c.verdict, c.blame = e.weigh(k, c.needs)
+				e.weigh(k, &c.weighing)
 			}
 		}
 		switch {
 		case c.refusal != nil:
 		case c.verdict == policy.Fits:
 			if coming != nil {
-				e.missed(k, coming.needs, coming.verdict)
+				coming.miss(e.clock.Mono(), k, e.touch)
 			}
 			return c, nil
 		case c.verdict == policy.Short && coming == nil && !c.cutOff(e.clock.Mono()):
@@ -260,9 +258,8 @@ func (e *Edge) rejectChoice(k book.Key, c *choice) *call.Answer {
 	if c.refusal != nil {
 		return c.refusal
 	}
-	reason, blame, retry := e.refuse(k, c.needs, c.verdict, c.blame)
 	e.waits.lacking = c.needs
-	return c.needs[blame].share.rejection(reason, retry)
+	return c.refuse(e.clock.Mono(), k, e.touch)
 }
 
 func (s *share) rejection(reason call.Reason, retry time.Duration) *call.Answer {
