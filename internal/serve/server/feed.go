@@ -28,6 +28,7 @@ type feed struct {
 type eventPage struct {
 	from  call.EventCursor
 	limit int
+	waits bool // The node holds the read until there are events.
 	ready chan struct{}
 
 	*response
@@ -35,6 +36,19 @@ type eventPage struct {
 	to     call.EventCursor
 	events int
 	nextAt time.Time // Events gather until then, if this page took all that there were.
+}
+
+// answers needs the feed's lock.
+func (p *eventPage) answers(r call.Request) bool {
+	switch {
+	case p.from != r.After:
+		return false
+	case p.from == call.EventCursor{}: // The oldest event is another one from moment to moment.
+		return false
+	case p.events > 0:
+		return p.events <= r.Limit
+	}
+	return p.limit <= r.Limit && (r.Wait > 0 || !p.waits) // A first page is owed at once.
 }
 
 // join counts a watcher until leave is called. No page is kept without one.
@@ -54,14 +68,11 @@ func (f *feed) join() (leave func()) {
 
 // find returns the page that answers a request, and whether it is new, so that the caller must read it.
 func (f *feed) find(r call.Request) (_ *eventPage, isNew bool) {
-	own := &eventPage{from: r.After, limit: r.Limit, ready: make(chan struct{})}
-	if r.Wait == 0 { // A first page is owed at once, and a shared one may be waiting for events.
-		return own, true
-	}
+	own := &eventPage{from: r.After, limit: r.Limit, waits: r.Wait > 0, ready: make(chan struct{})}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, p := range f.pages {
-		if p.from == r.After && (p.limit <= r.Limit || p.events > 0 && p.events <= r.Limit) {
+		if p.answers(r) {
 			return p, false
 		}
 		for _, bound := range []call.EventCursor{p.from, p.to} {
@@ -101,11 +112,15 @@ func (f *feed) finish(p *eventPage, b *background, given *call.Answer) {
 
 // nextEvents waits for a page. The read goes on if its first watcher leaves, since others may be waiting for it.
 func (a *admission) nextEvents(ctx context.Context, r call.Request, flaw flaw) (*eventPage, error) {
+	if flaw != "" { // Its refusal must reach no other watcher.
+		_, err := a.await(ctx, r, flaw)
+		return nil, err
+	}
 	p, isNew := a.feed.find(r)
 	if isNew {
 		r.Limit = p.limit
 		a.background.pause()
-		a.submit(ctx, r, flaw, func(answer *call.Answer) { a.feed.finish(p, a.background, answer) })
+		a.submit(ctx, r, "", func(answer *call.Answer) { a.feed.finish(p, a.background, answer) })
 	}
 	if err := wait(ctx, p.ready); err != nil {
 		return nil, err

@@ -153,3 +153,15 @@ func TestListingIsSlowedOnlyWhileThereAreDecisions(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirstPageIsSharedButNeverWaitsForEvents(t *testing.T) {
+	var f feed
+	first := call.Request{After: call.EventCursor{Stream: 1, Next: 5}, Limit: 100}
+	later := first
+	later.Wait = watchPoll
+	held, _ := f.find(later)
+	own, isNew := f.find(first)
+	if again, _ := f.find(first); !isNew || own == held || again != own {
+		t.Errorf("behind a read that waits, a first page is new: %v, and the next shares it: %v", isNew, again == own)
+	}
+}
