@@ -52,11 +52,15 @@ A fence is named for the incarnation that ended, which is the same at every stew
 | Refuse unless all are named | It is the least code, but one lost disk then makes every later power loss cost four hours. |
 | **End the latest, and the others only by name** (chosen) | The doubt stays while any fence does, so restoring has to be stopped separately. |
 
+The first version then kept every restored reservation, if there was room. Chaos found why that is wrong after 8,000 seeds: one of them had been extended on the lost disk, so it read as confirmed with an expiry that was too soon.
+Each reservation now says which run last changed it, and an order that leaves a fence is refused while any restored one may belong to that fence. Keeping only the others would be kinder, but needs a second table of sums, and sessions that renew soon leave the old fence anyway.
+
 A refounding's fence stands for every earlier incarnation, and so would merge two. The edge's ancestry shows whether the incarnation before this one itself began in doubt. If it did, that fence too is ended only by name.
 An order that named every fence does carry over to a later refounding, since the word covered all earlier incarnations, and the present one declares.
 
 The edge sets aside `need - held`, and must never see the credit beside the old `held`. That used to rest on "a fence can only end", which stopped being true, and a late statement after a crash could already break it.
 Each fence's amount now travels with the account's total at that moment, and any later grant counts as having come out of the fence. So any list is safe, however late.
+Once `need` fell with each release, it had the fault that returns have always been guarded against: a power loss could undo the release after the fence had gone. An order now waits for the same sync. Reading found that, and no seed had.
 
 ## The rival: no declarations
 
@@ -80,6 +84,17 @@ Now the leader leaves the allocator out, and advises a band with no top. The edg
 
 "Keep their slack" was also too much. The story of the lowered link still failed, because a new steward that knows of no excess lets a draining edge spend again.
 So an edge declares which links it was draining, or has seen lowered since it last heard, and such a link drains until all is known.
+
+## What `link` calls drained
+
+An operator may shrink the real link once nothing is left to drain, so that figure must be zero only if the link fits and will go on fitting. It is at least 1 under an unknown fence, and while the ledger still has a higher capacity.
+Chaos added a third case: a ledger two plans behind can pass through any capacity in between.
+
+## A plan in pieces
+
+Every change of plan used to send the ledger all of its links and limits, which took 25 to 40 ms on each replica at 10,000 links. The leader now sends only what differs, in pieces that fit a step.
+The order is new links, limits, capacities and then the limits that go, so that no class has more room midway than under either plan. A refounding's first plan stays whole, or a link would be without its fences for a moment.
+A snapshot and an election's copy of the ledger are still one step each, of about 15 ms at 32,000 links and limits.
 
 ## The old format
 

@@ -13,7 +13,7 @@ func TestAnEarlierFenceEndsOnlyWhenItIsAskedFor(t *testing.T) {
 		c.do(workload.Restart, "e1")
 		check(t, c.awaitReady())
 	}
-	c.admits("first", "e1", "6Gbps")
+	c.admits("first", "e1", "1Gbps")
 	losePower()
 	c.admits("second", "e1", "100Mbps")
 	losePower()
@@ -24,15 +24,15 @@ func TestAnEarlierFenceEndsOnlyWhenItIsAskedFor(t *testing.T) {
 	}
 	earlier := edge.Fences[0].Name
 
-	fails(t, "may belong to an earlier fence", c.args("fence end e1 --keep-restored --yes")...)
+	fails(t, "may belong to a fence that would stay", c.args("fence end e1 --keep-restored --yes")...)
 	fails(t, "has a fence named", c.args("fence end e1 --keep-restored --fence 12 --yes")...)
 	check(t, c.prints("released", "release first --edge e1"))
 	check(t, c.prints(`marked "stays" stand`, "fence end e1 --keep-restored --yes"))
 	check(t, c.prints(`"unconfirmed": false`, "get second --json --edge e1"))
-	c.rejects("e2", "5Gbps")
+	c.rejects("e2", "9.2Gbps")
 
 	fails(t, earlier, c.args("fence end e1 --keep-restored --yes")...)
 	check(t, c.prints("have ended", "fence end e1 --keep-restored --yes --fence "+earlier))
-	c.admits("after", "e2", "5Gbps")
+	c.admits("after", "e2", "9.2Gbps")
 	check(t, c.prints("no fence", "fence end e1 --keep-restored --every-fence"))
 }

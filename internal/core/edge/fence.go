@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
@@ -117,7 +118,26 @@ func (e *Edge) draftOrder(named []unit.IncarnationID) (*fenceEnd, error) {
 	case 0:
 		return nil, errors.New("none of the edge's fences was named, and each is older than its last doubt; look at it again")
 	}
+	if n := e.restoredUnder(slices.DeleteFunc(fences, chosen)); n > 0 {
+		return nil, fmt.Errorf("%d of the restored reservations may belong to a fence that would stay; end that too, or wait until they have been renewed or released", n)
+	}
 	return order, nil
+}
+
+// restoredUnder counts the restored reservations that the incarnations behind some fences may have changed
+// last. An order that leaves those fences says nothing of their true terms, so it can neither keep nor drop them.
+func (e *Edge) restoredUnder(fences []view.Fence) (count int) {
+	runs := e.recovery.Record().Lineage.Index()
+	for run, entries := range e.restored.byRun {
+		known := runs.Mark(run).Incarnation
+		mayHaveChanged := func(f view.Fence) bool {
+			return known == 0 || f.Name == wire.BeforeRefounding || !lineage.Precedes(f.Name, known)
+		}
+		if slices.ContainsFunc(fences, mayHaveChanged) {
+			count += entries
+		}
+	}
+	return count
 }
 
 // measureKept works out what the restored reservations need, and for how long.
@@ -152,11 +172,7 @@ func (e *Edge) checkRoom(order *fenceEnd) error {
 			return errors.New("some restored reservations are on links that this edge has no account for; release them first")
 		}
 		excess := need.Kbps - held[s.link] - max(0, s.slack()+s.setAside())
-		switch {
-		case excess <= 0:
-		case len(order.Only) > 0:
-			return fmt.Errorf("the restored reservations exceed the fence on %s by %d kbps, and may belong to an earlier fence; end that too, or wait until they have been renewed or released", e.linkName(s.link), excess)
-		default:
+		if excess > 0 {
 			return fmt.Errorf("the restored reservations exceed the fence on %s by %d kbps; release some of them, or end the fence without keeping them", e.linkName(s.link), excess)
 		}
 	}

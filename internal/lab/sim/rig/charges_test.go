@@ -152,7 +152,10 @@ func TestEndingTheLatestFenceLeavesAnEarlierOne(t *testing.T) {
 				s.Check.Excuse(edge)
 				heal()
 				s.Start(edge)
-				s.ask(edge, call.Request{Op: call.Release, ID: s.viewers(edge, 1)[0]})
+				s.viewers(edge, 1)
+				for _, r := range s.ask(edge, call.Request{Op: call.List}).Page.Reservations {
+					s.ask(edge, call.Request{Op: call.Release, ID: r.ID})
+				}
 				s.Run(time.Second)
 				m.PowerOff()
 				if refound {
@@ -254,4 +257,36 @@ func TestWhatIsKeptShrinksOnlyByReleasesThatAreSynced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An extension is lost with the disk, so the restored expiry is too soon. The word on a later fence does not make it right.
+func TestAnOrderDoesNotSpeakForTheReservationsOfAFenceThatStays(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		m, old := s.Machines[edge], s.request("out", unit.Mbps, time.Minute)
+		s.obtain(2*time.Second, "an admit", edge, old)
+		s.Run(time.Second)
+		heal := s.Isolate([]unit.NodeID{edge})
+		s.obtain(time.Second, "an extension", edge, call.Request{Op: call.Extend, ID: old.ID, TTL: time.Hour})
+		m.PowerOff()
+		m.Disk.Wipe()
+		s.Check.Excuse(edge)
+		heal()
+		s.Start(edge)
+		s.ask(edge, call.Request{Op: call.Release, ID: s.viewers(edge, 1)[0]})
+		m.PowerOff()
+		s.Start(edge)
+		s.within(5*time.Second, "it is ready", s.ready(edge))
+		s.Run(time.Second)
+		for _, keep := range []bool{true, false} {
+			var err error
+			m.Do(func() {
+				err = s.Node(edge).EndDoubt(recovery.FenceEnd{Start: s.Check.Edge(edge).Saved.Incarnation, KeepRestored: keep})
+			})
+			s.Run(time.Second)
+			if a := s.ask(edge, call.Request{Op: call.Get, ID: old.ID}); err == nil || !a.Reservation.Unconfirmed {
+				s.fatalf("the order gives %v, and the reservation reads %+v", err, a)
+			}
+		}
+	})
 }
