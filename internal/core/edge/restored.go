@@ -2,6 +2,7 @@ package edge
 
 import (
 	"headroom/internal/core/book"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 )
@@ -13,6 +14,7 @@ type restoredSums struct {
 	until unit.Time // None of them expires later.
 	table *usage.Table
 	spans map[book.Route]*restoredSpan
+	byRun map[lineage.Stamp]int // So many were last changed by each run.
 }
 
 type restoredSpan struct {
@@ -21,7 +23,7 @@ type restoredSpan struct {
 }
 
 func newRestoredSums(rankOf func(class string) int) *restoredSums {
-	t := &restoredSums{spans: map[book.Route]*restoredSpan{}}
+	t := &restoredSums{spans: map[book.Route]*restoredSpan{}, byRun: map[lineage.Stamp]int{}}
 	t.table = usage.New(func(number uint32) *usage.Span { return t.spans[book.Route(number)].Span }, rankOf)
 	return t
 }
@@ -33,6 +35,7 @@ func (t *restoredSums) add(r *route, group usage.Group, entry *book.Entry) {
 		span.Number, t.spans[r.number] = uint32(r.number), span
 	}
 	span.members++
+	t.byRun[entry.Stamp.Run()]++
 	t.count, t.until = t.count+1, max(t.until, entry.Expires)
 	t.table.Add(usage.Member{Group: group, Span: span.Span, Rate: entry.Rate})
 }
@@ -41,6 +44,7 @@ func (t *restoredSums) remove(r *route, group usage.Group, entry *book.Entry) {
 	span := t.spans[r.number]
 	t.table.Remove(usage.Member{Group: group, Span: span.Span, Rate: entry.Rate})
 	span.members--
+	t.byRun[entry.Stamp.Run()]--
 	t.count--
 	if span.members == 0 {
 		delete(t.spans, r.number)

@@ -25,6 +25,9 @@ func StampAt(m unit.Mark) Stamp { return Stamp(m.Pos)<<tagBits | Stamp(tagOf(m.R
 func (s Stamp) tag() tag           { return tag(s & (1<<tagBits - 1)) }
 func (s Stamp) pos() unit.Position { return unit.Position(s >> tagBits) }
 
+// Run is the stamp less its position, which is the same for all changes that one run made.
+func (s Stamp) Run() Stamp { return Stamp(s.tag()) }
+
 // Of reports whether a run made the change.
 func (s Stamp) Of(run unit.RunID) bool { return s.tag() == tagOf(run) }
 

@@ -91,7 +91,7 @@ var recoveryBugs = []bug{
 	{"what is kept is freed with the fence", check.EarlyReclaim, "TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt",
 		"ledger/fence.go", "kept := f.amounts(need.upTo)", "kept := f.amounts(need.upTo); if BUG { kept = nil }"},
 	{"more than the fence is kept", check.UnbackedQuota, "TestRestoredReservationsThatExceedTheFenceAreNotKept",
-		"edge/fence.go", "case excess <= 0:", "case BUG || excess <= 0:"},
+		"edge/fence.go", "if excess > 0 {", "if !BUG && excess > 0 {"},
 	{"a forfeit ends no reservations", check.UnbackedQuota, "TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing",
 		"edge/orders.go", "if slices.ContainsFunc(e.routeOf(&entry).shares, onAccount)", "if !BUG && slices.ContainsFunc(e.routeOf(&entry).shares, onAccount)"},
 	{"an idle edge seeds no backup", check.NoBackup, "TestAnIdleEdgeSeedsNewBackups",
