@@ -115,12 +115,20 @@ func printCutOff(w io.Writer, c *v1.GetClusterResponse) error {
 	return t.end()
 }
 
-func healthsInWords(nodes []*v1.EdgeSummary) string {
-	healths := map[v1.Health]int{}
-	for _, n := range nodes {
-		healths[n.Health]++
+// healthOf keeps the word "silent" for a node that does not answer at all.
+func healthOf(n *v1.EdgeSummary) string {
+	if n.Health == v1.Health_HEALTH_SILENT && n.Answers {
+		return "out of touch"
 	}
-	return tally(healths, func(h v1.Health) string { return healthInWords[h] })
+	return healthInWords[n.Health]
+}
+
+func healthsInWords(nodes []*v1.EdgeSummary) string {
+	healths := map[string]int{}
+	for _, n := range nodes {
+		healths[healthOf(n)]++
+	}
+	return tally(healths, func(health string) string { return health })
 }
 
 func printCluster(w io.Writer, c *v1.GetClusterResponse, all bool) error {
@@ -243,7 +251,7 @@ func printMachines(w io.Writer, machines []*v1.EdgeSummary, stewards []*v1.Stewa
 	}
 	t := newTable(w, "STEWARD MACHINE", "REGION", "HEALTH", "LEADS", "MEMBER OF", "RELEASE")
 	for _, m := range machines {
-		t.row(m.Id, m.Region, healthInWords[m.Health], fmt.Sprint(leads[m.Id]), fmt.Sprint(members[m.Id]), cmp.Or(m.Version, "unknown"))
+		t.row(m.Id, m.Region, healthOf(m), fmt.Sprint(leads[m.Id]), fmt.Sprint(members[m.Id]), cmp.Or(m.Version, "unknown"))
 	}
 	return t.end()
 }
@@ -264,7 +272,7 @@ func printEdges(w io.Writer, edges []*v1.EdgeSummary, releases bool) error {
 	}
 	t := newTable(w, columns("RELEASE", "EDGE", "REGION", "HEALTH", "POWER LOSS", "REJECTS")...)
 	for _, e := range edges {
-		health := healthInWords[e.Health]
+		health := healthOf(e)
 		if e.Health == v1.Health_HEALTH_SILENT && e.QuotaKbps > 0 {
 			health += "; quota returns " + moment(e.Horizon)
 		}

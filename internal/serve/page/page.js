@@ -20,7 +20,8 @@ const wanted = { links: linksAtFirst, linkFilter: "", openLink: null };
 const count = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
 const counted = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
 const time = (stamp) => new Date(stamp).toLocaleTimeString();
-const health = (node) => node.health.replace("HEALTH_", "").replace("UNSPECIFIED", "unknown").replace("_", "-").toLowerCase();
+const health = (node) =>
+  node.answers && node.health === "HEALTH_SILENT" ? "out-of-touch" : node.health.replace("HEALTH_", "").replace("UNSPECIFIED", "unknown").replace("_", "-").toLowerCase();
 const labelled = (text, { labels }) => [text, ...Object.entries(labels).map(([key, value]) => `${key}: ${value}`)].join("\n");
 
 const cell = (...children) => element("td", {}, ...children);
