@@ -11,8 +11,9 @@ every refill took that long, and healthy edges rejected 10%. A disk counted as b
 | A fixed limit, such as 20 ms | With every disk over it, a leader at 200 ms stays, beside followers at 25. |
 | **Compare with the followers** (chosen) | Each answer carries the slowest of the follower's last three syncs. The leader hands over when the *quickest* of its own three is over 10 ms and four times that. |
 
-One slow sync moves nothing, and neither do disks that are all slow. At 200 ms the handover comes after three syncs. A voter whose disk is twice as slow as the leader's does not win the
-leadership back for its seat or its region.
+That took three syncs, or 600 ms. With real processes and a tenfold surge that began with the slowdown, healthy edges still rejected 1.2% over 17 s. So a leader also hands over once a
+single sync has taken 50 ms, to a voter that has saved the same entries already. A lower limit would answer the outliers of ordinary disks with a handover and a handback.
+Disks that are all slow move nothing. A voter whose disk is twice as slow as the leader's does not win the leadership back for its seat or its region.
 
 ## Seats
 

@@ -15,6 +15,8 @@ type restoredSums struct {
 	table *usage.Table
 	spans map[book.Route]*restoredSpan
 	byRun map[lineage.Stamp]int // So many were last changed by each run.
+
+	renewals, unrenewed int // So many renewals have been asked for, and so many of them have ended without one.
 }
 
 type restoredSpan struct {
@@ -50,7 +52,7 @@ func (t *restoredSums) remove(r *route, group usage.Group, entry *book.Entry) {
 		delete(t.spans, r.number)
 	}
 	if t.count == 0 {
-		t.until = 0
+		t.until, t.renewals, t.unrenewed = 0, 0, 0
 	}
 }
 
@@ -62,14 +64,25 @@ func (t *restoredSums) on(s *share) unit.Kbps {
 	return t.table.Use(t.table.Link(s.of.link), s.rank)
 }
 
+// toRenew is what their renewals may yet ask of a share. That is all of it at first, and falls to twice the
+// part that has been seen to renew, so that callers who never do are not waited for in vain.
+func (t *restoredSums) toRenew(s *share) unit.Kbps {
+	const priorShare = 20 // One in so many counts as having renewed already.
+	renewals := t.renewals + (t.count+t.unrenewed)/priorShare + 1
+	return unit.Kbps(float64(t.on(s)) * min(1, 2*float64(renewals)/float64(renewals+t.unrenewed)))
+}
+
 // putRenewalsFirst has a choice leave room for the restored reservations, unless it carries on one that is live. Each is
 // charged afresh when it is renewed, and a session that cannot renew is dropped. See journal/surviving-doubt.md.
 func (e *Edge) putRenewalsFirst(c *choice) {
-	if e.restored.count == 0 || e.state.Ending != nil || c.entry.Restored || c.sentHome {
-		return
-	}
-	for i := range c.needs {
-		c.needs[i].renewals = e.restored.on(c.needs[i].share)
+	switch {
+	case e.restored.count == 0, c.sentHome:
+	case c.entry.Restored:
+		e.restored.renewals++
+	case e.state.Ending == nil: // Otherwise their quota is set aside.
+		for i := range c.needs {
+			c.needs[i].renewals = e.restored.toRenew(c.needs[i].share)
+		}
 	}
 }
 

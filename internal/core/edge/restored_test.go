@@ -211,3 +211,20 @@ func (l *loaded) timeSteps(b *testing.B, name string, begin func(), done func() 
 	b.ReportMetric(float64(l.edge.longest.Microseconds())/1000, name+"-step-ms")
 	b.ReportMetric((l.Now() - began).Seconds(), name+"-s")
 }
+
+func TestNoRoomIsKeptForRenewalsThatDoNotCome(t *testing.T) {
+	c := newCluster(t, network{})
+	var held []call.Reservation
+	for range 300 {
+		held = append(held, c.must(0, c.reserve("bare", 2*mbps)))
+	}
+	c.doubt()
+	if admitted, _ := c.fill(0, "bare", 2*mbps); len(admitted) > 0 {
+		t.Fatalf("%d were admitted ahead of the renewals", len(admitted))
+	}
+	c.release(0, held[:100]...)
+	spare := 950*mbps - c.share(0, mainLink).Fenced - 400*mbps/3 // Room is kept for under a third of the rest.
+	if admitted, _ := c.fill(0, "bare", 2*mbps); len(admitted) == 0 || unit.Kbps(2*len(admitted))*mbps < spare {
+		t.Fatalf("only %d were admitted, although no caller renews", len(admitted))
+	}
+}

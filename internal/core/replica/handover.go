@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"headroom/internal/core/unit"
 )
 
 const (
@@ -15,9 +17,11 @@ const (
 	// slowFactor times as long, and long enough to matter beside a round trip.
 	slowSync   = 10 * time.Millisecond
 	slowFactor = 4
+	// One sync that takes this long has cost more than a handover does.
+	stuckSync = 50 * time.Millisecond
 )
 
-// syncTimes is how long a log's last few syncs took. One slow sync says little of a disk.
+// syncTimes is how long a log's last few syncs took. One that is a little slow says little of a disk.
 type syncTimes [3]time.Duration
 
 func (t *syncTimes) add(d time.Duration)  { *t = syncTimes{d, t[0], t[1]} }
@@ -26,13 +30,41 @@ func (t *syncTimes) worst() time.Duration { return slices.Max(t[:]) }
 
 func slower(a, b time.Duration) bool { return a > slowSync && a > slowFactor*b }
 
+// stuckAt is when the sync under way will have taken too long.
+func (s *slot) stuckAt() unit.Mono {
+	if s.saved == s.written {
+		return unit.Never
+	}
+	return s.waitingSince.Add(stuckSync)
+}
+
+// slowestSync also counts the one that is under way.
+func (s *slot) slowestSync() time.Duration {
+	if s.saved == s.written {
+		return s.syncs.worst()
+	}
+	return max(s.syncs.worst(), s.host.now.Sub(s.waitingSince))
+}
+
+// diskDue is when to look at the sync under way, unless that has been done.
+func (l *leadership) diskDue() unit.Mono {
+	if at := l.g.slot.stuckAt(); at > l.consideredAt {
+		return at
+	}
+	return unit.Never
+}
+
 // considerHandover passes the leadership on if another voter would lead better.
 func (l *leadership) considerHandover() {
 	g, disk := l.g, &l.g.slot.syncs
 	fitness, seat := g.fitness(), g.steward().Seat(g.host.Self)
+	l.consideredAt = g.host.now
+	stuck := g.host.now >= g.slot.stuckAt()
 	l.handOver(func(f *follower) bool {
 		switch {
 		case fitness == Unfit, slower(disk.best(), f.sync):
+			return true
+		case stuck && f.acked > g.applied && slower(g.slot.slowestSync(), f.sync): // It has saved what this disk has not.
 			return true
 		case g.since(l.began) < minTenure, slower(2*f.sync, disk.worst()): // The margin keeps a slow disk from winning it back.
 			return false

@@ -13,7 +13,7 @@ func TestALeaderWithASlowDiskHandsOverForGood(t *testing.T) {
 	for name, c := range map[string]*cluster{"on edges": running(t, 1, "aabbc"), "on machines": seated(t, 1)} {
 		slow := c.leader()
 		slow.syncTime = 200 * ms
-		c.await(name+": a handover", time.Second, func() bool { return c.leader() != nil && c.leader() != slow })
+		c.await(name+": a handover", 100*ms, func() bool { return c.leader() != nil && c.leader() != slow })
 		next := c.leader()
 		if c.run(3 * minTenure); c.leader() != next {
 			t.Fatalf("%s: the leadership bounced\n%s", name, c)
@@ -23,9 +23,9 @@ func TestALeaderWithASlowDiskHandsOverForGood(t *testing.T) {
 
 func TestNeitherOneSlowSyncNorSlowDisksEverywhereMoveTheLeader(t *testing.T) {
 	c := running(t, 1, "aabbc")
-	c.leader().stalledUntil = c.now.Add(200 * ms)
+	c.leader().stalledUntil = c.now.Add(stuckSync - 5*ms)
 	c.run(2 * time.Second)
-	c.syncTime = 40 * ms
+	c.syncTime = 2 * stuckSync
 	c.run(2 * minTenure)
 	c.wantLeaders(1)
 }

@@ -39,6 +39,7 @@ type leadership struct {
 	busyUntil unit.Mono // A log that grew at calmRate would catch up with this one then.
 
 	beatAt, quorumAt, repairAt unit.Mono
+	consideredAt               unit.Mono // A handover was last considered then.
 	handingOver                bool
 	abortAt                    unit.Mono // The handover under way is called off then.
 	handoverAt                 unit.Mono // The next one may begin then.
@@ -165,7 +166,7 @@ func (l *leadership) rosterChanged(change *pb.ConfChange) {
 	g.host.Env.Note("members changed", "steward", g.ID(), "voters", g.Voters(), "learners", g.Learners())
 }
 
-func (l *leadership) due() unit.Mono { return min(l.beatAt, l.repairAt) }
+func (l *leadership) due() unit.Mono { return min(l.beatAt, l.repairAt, l.diskDue()) }
 
 func (l *leadership) runTimers() {
 	g, now := l.g, l.g.host.now
