@@ -107,6 +107,9 @@ func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit
 	was := e.holdingOf(text, &entry)
 	switch {
 	case entry.Restored:
+		if kind != call.Dropped && entry.Expires > e.recovery.Record().LostAt { // Its caller had the chance to renew it.
+			e.restored.unrenewed++
+		}
 	case !was.group.exists():
 		for _, s := range r.shares {
 			e.vacate(s, entry.Rate)

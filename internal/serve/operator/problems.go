@@ -107,7 +107,8 @@ func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
 	case len(s.Waiting) > 0:
-		p.Remedy = "If this lasts, check that its members reach each other's peer ports. Otherwise " + attest
+		p.Remedy = "After a planned move, 'headroom attest all' finishes it. If they have only rebooted and this lasts, " +
+			"check that they reach each other's peer ports. Otherwise " + attest
 	case len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s. Enough others run for an election, so check their disks too, and that they reach each other's peer ports.", dark)
 	default:
