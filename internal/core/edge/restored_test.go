@@ -219,8 +219,8 @@ func TestNoRoomIsKeptForRenewalsThatDoNotCome(t *testing.T) {
 		held = append(held, c.must(0, c.reserve("bare", 2*mbps)))
 	}
 	c.doubt()
-	if admitted, _ := c.fill(0, "bare", 2*mbps); len(admitted) > 0 {
-		t.Fatalf("%d were admitted ahead of the renewals", len(admitted))
+	if admitted, last := c.fill(0, "bare", 2*mbps); len(admitted) > 0 || last.RetryAfter < time.Second {
+		t.Fatalf("%d were admitted ahead of the renewals, and the last is answered %+v", len(admitted), last)
 	}
 	c.release(0, held[:100]...)
 	spare := 950*mbps - c.share(0, mainLink).Fenced - 400*mbps/3 // Room is kept for under a third of the rest.
