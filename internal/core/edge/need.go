@@ -86,6 +86,8 @@ func (w *weighing) refuse(now unit.Mono, k book.Key, touch func(*share)) *call.A
 		case n.verdict == policy.Fits:
 		case n.share.account.end.Silent(now):
 			reason, blame, retry = call.CutOff, i, max(retry, retryLater)
+		case n.behindRenewals(now): // No refill will cure that.
+			retry = max(retry, retryLater)
 		default:
 			retry = max(retry, n.share.gauge.RetryAfter())
 		}
