@@ -233,7 +233,7 @@ func (a *admin) record(p *plan.Plan) error {
 		return fmt.Errorf("the cluster has the change, but its folder does not; mend this and run the command again: %w", err)
 	}
 	for _, dir := range made {
-		a.say("Made %s for the new edge.\n", dir)
+		a.say("Made %s for the new node.\n", dir)
 	}
 	if len(made) > 0 {
 		warnOfSigner(a.cmd, folder, pki.DefaultValidity)

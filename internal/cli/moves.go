@@ -21,11 +21,12 @@ func (t *target) addressesOf(n *plan.Node) []string {
 	if t.moving == nil {
 		return addresses
 	}
-	i := slices.IndexFunc(t.moving.Edges, func(e topology.Edge) bool { return e.ID == n.Name && e.API != "" })
+	nodes := t.moving.Nodes()
+	i := slices.IndexFunc(nodes, func(e topology.Edge) bool { return e.ID == n.Name && e.API != "" })
 	if i < 0 || isLocal(n) {
 		return addresses
 	}
-	moved := t.moving.Edges[i].API
+	moved := nodes[i].API
 	return slices.Compact(append(addresses, net.JoinHostPort(hostOf(moved), portOf(n.APIAddr)), moved))
 }
 
@@ -34,7 +35,7 @@ func (t *target) edgeAt(host string) (name string) {
 	if t.moving == nil {
 		return ""
 	}
-	for _, e := range t.moving.Edges {
+	for _, e := range t.moving.Nodes() {
 		if hostOf(e.API) != host {
 			continue
 		}
@@ -60,7 +61,7 @@ func portOf(address string) string {
 // all changed, no steward has a leader until then, and so no plan could be committed.
 func (a *admin) suggestAddresses(t *topology.Topology) (stop func(), err error) {
 	request := &v1.SuggestAddressesRequest{Peers: map[string]string{}}
-	for _, e := range t.Edges {
+	for _, e := range t.Nodes() {
 		if e.Peer != "" {
 			request.Peers[e.ID] = e.Peer
 		}
