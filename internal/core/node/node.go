@@ -107,6 +107,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		return nil, err
 	}
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
+	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
 	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p}
 	n.duty.openedAt = now.Mono

@@ -28,7 +28,8 @@ const (
 const StepBudget Cost = 250_000
 
 const (
-	slice = 15_000 // All sliced work together may cost this in one step.
+	slice          = 15_000 // All sliced work together may cost this in one step.
+	dedicatedSlice = StepBudget / 2
 	// Slices begin at least this many times their length apart, which leaves most of the core to requests.
 	spacing = 3
 	// A step with requests waiting has no slice, unless there has been none for this long.
@@ -43,6 +44,9 @@ const (
 
 // Pacer counts a node's work and shares out its slices. The zero value is ready for use.
 type Pacer struct {
+	// Dedicated is for a node that takes no requests. Every step has a slice, a longer one, with no rest after it.
+	Dedicated bool
+
 	now      unit.Mono
 	spent    Cost // Since the node started.
 	stepFrom Cost // The step began at this count.
@@ -82,14 +86,16 @@ func (p *Pacer) Open() {
 		due = due.Add(patience)
 	}
 	p.sliceEnd, p.sliced, p.behind = 0, 0, false
-	if p.now >= due {
+	if p.Dedicated {
+		p.sliceEnd = p.spent + dedicatedSlice
+	} else if p.now >= due {
 		p.sliceEnd = p.spent + slice
 	}
 }
 
 // Close ends what Open began, and returns when the work that is left wants the next step.
 func (p *Pacer) Close() unit.Mono {
-	if p.sliced > 0 {
+	if p.sliced > 0 && !p.Dedicated {
 		p.restEnd = p.now.Add(spacing * time.Duration(p.sliced) * costTime)
 	}
 	p.requests, p.sliceEnd = 0, 0

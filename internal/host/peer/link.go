@@ -262,7 +262,7 @@ func (l *link) read(c *conn) {
 			c.batch, err = l.open(body, c.batch)
 		}
 		if len(c.batch) > 0 && (err != nil || len(c.batch) == maxBatch || !c.in.ready()) {
-			l.t.handler.Receive(l.peer, c.batch)
+			l.t.deliver(l.peer, c.batch)
 			clear(c.batch)
 			c.batch = c.batch[:0]
 		}
@@ -291,7 +291,7 @@ func (l *link) reportHangUp() {
 	select {
 	case <-l.t.started:
 		if l.connections() == 0 && l.t.ctx.Err() == nil && l.t.canReach(l.peer) {
-			l.t.handler.Receive(l.peer, []wire.Message{&wire.HungUp{}})
+			l.t.deliver(l.peer, []wire.Message{&wire.HungUp{}})
 		}
 	default:
 	}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -63,6 +64,7 @@ type Transport struct {
 	identity *pki.Identity
 	log      *slog.Logger
 	handler  Handler
+	gathered chan Arrival  // It is nil unless this is a steward machine.
 	started  chan struct{} // The channel is closed once handler is set.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -89,8 +91,12 @@ type Transport struct {
 // New makes a transport. It can send at once, and receives from Start on.
 func New(c Config) (*Transport, error) {
 	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
+	traffic := trafficAtOnce
+	if t.isStewardMachine(c.Plan) {
+		traffic = math.MaxInt // No client waits behind it.
+	}
 	var err error
-	if t.writes, err = socket.NewSlicerBehind(&t.foreground, trafficAtOnce); err != nil {
+	if t.writes, err = socket.NewSlicerBehind(&t.foreground, traffic); err != nil {
 		return nil, err
 	}
 	if t.handshakes, err = socket.NewSlicerBehind(&t.foreground, 1); err != nil {
@@ -99,7 +105,7 @@ func New(c Config) (*Transport, error) {
 	if t.arrivals, err = socket.NewSlicerBehind(&t.foreground, arrivalsAtOnce); err != nil {
 		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close())
 	}
-	if t.reads, err = socket.NewWatcher(&t.foreground, trafficAtOnce); err != nil {
+	if t.reads, err = socket.NewWatcher(&t.foreground, traffic); err != nil {
 		return nil, errors.Join(err, t.writes.Close(), t.handshakes.Close(), t.arrivals.Close())
 	}
 	t.queue.handshakes = t.handshakes
@@ -117,6 +123,10 @@ func (t *Transport) Foreground() *socket.Foreground { return &t.foreground }
 // Start accepts connections until Close, which also closes the listener.
 func (t *Transport) Start(l net.Listener, h Handler) {
 	t.handler = h
+	if g, ok := h.(Gatherer); ok && t.isStewardMachine(t.plan.Load()) {
+		t.gathered = make(chan Arrival, mostGathered)
+		go t.gather(g)
+	}
 	close(t.started)
 	context.AfterFunc(t.ctx, func() { _ = l.Close() })
 	go t.accept(l)
@@ -202,6 +212,11 @@ func (t *Transport) name(id unit.NodeID) string {
 		return nodes[id].Name
 	}
 	return fmt.Sprintf("node %d", id)
+}
+
+func (t *Transport) isStewardMachine(p *plan.Plan) bool {
+	self := t.identity.Node()
+	return int(self) < len(p.Nodes) && p.Nodes[self].StewardMachine
 }
 
 // isRetired is false beyond the plan: such a node was added by a version not yet seen here.
