@@ -9,7 +9,7 @@ const (
 	leastStewardMachines   = 5 // Each steward then has all of its members.
 )
 
-// StewardMachinesFor says how many steward machines of two cores a network of so many edges should have.
+// StewardMachinesFor says how many steward machines of four cores a network of so many edges should have.
 func StewardMachinesFor(edges int) int {
 	if edges <= MostEdgesHosting {
 		return 0

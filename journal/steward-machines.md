@@ -1,0 +1,68 @@
+# Steward machines
+
+## The problem
+
+On 400 one-core machines the edge that led the busiest steward answered in 50 ms at p99, and the median edge had 65 to 76 connections. Relaying, handing over by load
+and pacing each spared that edge a little, and each made refills slower. A trial with ten pathless machines marked `prefer` did better than all three. So the cause was that
+one process did two jobs, and the three remedies are gone (`experiments/stewards`).
+
+A steward machine runs the same `node.Node` as an edge, with no paths. That is why `init`, `retire`, `cert issue`, the faults, the boot mark and the clock all work for it
+unchanged. A second kind of process would have needed each of them again.
+
+## How many stewards
+
+`sim --scenario evening --edges 975 --rate 250000 --duration 3s --refill 5.3ms`, one run each, before neighbours were paired:
+
+| Machines; stewards for each | Raft messages a request | The median edge's connections | Messages a second from the median machine; the busiest |
+| --- | --- | --- | --- |
+| **25; one** | 0.25 | 23 | 4,075; 12,411 |
+| 25; two | 0.36 | 29 | 5,852; 13,017 |
+| 12; two | 0.25 | 18 | 9,614; 18,531 |
+
+I expected two for each machine to even the load out. By pairs it does, from 1.6 times the mean to under 1.35 at 400 edges. But the busiest machine is the one with the
+link that happens to be full and thin, which no plan knows, and halving its steward left that link where it was. So there is one steward for each machine, or for 40 edges.
+
+Seats are in the plan, and no leader moves because of what it measures. A moving leader must restate every link to every edge, just when it is busiest. Edges also know from
+the plan whom to call, and which connection to keep ready. My first seating let an overloaded machine outweigh a present seat, and replacing one machine moved 11 of 16
+leaders. Now those that fit stay, and only the rest are placed.
+
+## Connections
+
+An edge had four peers of its choice and about four that chose it. Preferring a node that has already chosen this one makes that four in all. It is done only beside steward
+machines, since a small cluster gains nothing, and its peers in its own region are then just its two neighbours in the file.
+
+## One message to a machine
+
+A step's messages for one node leave as one bundle. I had hoped that this would also join different stewards' Raft messages, but their commits end at different moments, so
+it joins little but renewals, heartbeats and the asks of one request. The count that matters is set by the policy: at 1,000 edges rebalancing alone is 0.33 to 0.66 a request,
+and backups and upkeep add 0.15. **The target of 0.5 in all is met only where few links are thin:** 0.29 on nine real edges, 0.53 on 200 simulated ones, and 0.84 to 1.04 on 975.
+
+## Overload fed on itself
+
+`benchmarks/busiest` runs one real steward machine among a whole fleet. On a virtual machine of two cores, as the offered load rose fourfold, the statements that it sent
+fell from 1,690 a second to 770, and its stewards held elections. More cores did not help. Each message got a step of its own, each step ended with the dealing that was due,
+and the reader had to win the lock back after every two connections: the slicing that protects an edge's callers, on a machine that has none.
+
+Now a steward machine reads without slices, and one step takes all that has arrived, so steps grow longer and cheaper under load. On two cores of one shared machine, with
+400 edges, 10 machines, 100,000 reserves a second and a hold of 6 s, alternately:
+
+| Refills, ms | p50 | p90 | p99 | Elections |
+| --- | --- | --- | --- | --- |
+| A step for each message | 7.7; 10.2 | 36; 75 | 150; 581 | 0; 10 |
+| Gathered | 7.8; 8.4 | 16; 18 | 44; 36 | 0; 0 |
+
+The profile had pointed at the policy's passes over all edges, a third of the time. Making a pass that found nothing wait five times as long saved only a quarter of the
+edges scanned in the simulator, so I left that alone.
+
+SATURATION
+
+## Backups on the steward machines
+
+`experiments/stewards/backups-on-machines.patch`. Nine one-core edges at 250 reserves a second and three steward machines, alternately:
+
+| | Fleet p99, ms | The median edge's p99 | Its connections |
+| --- | --- | --- | --- |
+| **On edges** | 5.25; 4.83; 4.64 | 3.31; 2.86; 2.96 | 7 |
+| On the machines | 4.32; 3.71; 4.35 | 2.90; 2.59; 3.23 | 5 |
+
+The fleet's p99 was better in all three pairs, and the median edge's in two. BACKUPS
