@@ -23,7 +23,7 @@ whole in the log costs nothing in memory, and the rare command that needs it rea
 | --- | --- | --- |
 | Bytes sent and saved for a token; a capacity; 20 edges' paths | 217; 271; 30,600 | The same |
 | The edge's longest step for a change, ms | 0.3-0.4 | 1.4-3.3, and once 12 |
-| The edge's heap with no reservations, MiB | 5.8 | 11.6, and 68 with the whole plan |
+| The edge's heap with no reservations, MiB | 5.8 | 11.6, and about 57 with the whole plan |
 | An Arbiter's member's step, with the change worked out in it, ms | 16-38 | 170-270 |
 | The same, as shipped | 1.5-18 | 8-150 |
 
@@ -32,7 +32,7 @@ My first outline saved nothing. A closure in `node.Open` kept the folder's plan 
 ## What breaks next
 
 1. **The lists are still indexed by number,** so an outline has an entry for every node and link: 1.1 KiB for each edge of the fleet. A change to one link copies that list, which is the
-   edge's 2 to 3 ms. Memory and cost therefore still grow, at a sixth of the old rate and less. Ending that needs sparse lists in every package, and `status` on an edge would have to ask a steward machine for names.
+   edge's 2 to 3 ms. Memory and cost therefore still grow, memory at a fifth of the old rate. Ending that needs sparse lists in every package, and `status` on an edge would have to ask a steward machine for names.
 2. **The Arbiter's five machines** copy 22 MB through Raft for each change, and in each snapshot. Their longest steps, of 150 ms, are about what starts an election.
 3. **A whole version,** once in 256, and each start, decode everything. The peak of memory at a start is as before, and past 15,000 edges it does not fit in a message.
 4. **Connections.** 250 steward machines would give an edge far more than 20, unless its links keep to a few of them.

@@ -39,8 +39,8 @@ and backups and upkeep add 0.15. **The target of 0.5 in all is met only where fe
 
 ## Overload fed on itself
 
-`benchmarks/busiest` runs one real steward machine among a whole fleet. On a virtual machine of two cores, as the offered load rose fourfold, the statements that it sent
-fell from 1,690 a second to 770, and its stewards held elections. More cores did not help. Each message got a step of its own, each step ended with the dealing that was due,
+`benchmarks/busiest` runs one real steward machine among a whole fleet. On a virtual machine of two cores, as the rate doubled and the links grew thinner, the statements that it sent
+fell from 1,690 a second to 770, and its stewards held elections. The rest of the fleet fell behind too in those runs, but more cores did not help. Each message got a step of its own, each step ended with the dealing that was due,
 and the reader had to win the lock back after every two connections: the slicing that protects an edge's callers, on a machine that has none.
 
 Now a steward machine reads without slices, and one step takes all that has arrived, so steps grow longer and cheaper under load. On two cores of one shared machine, with
@@ -54,8 +54,6 @@ Now a steward machine reads without slices, and one step takes all that has arri
 The profile had pointed at the policy's passes over all edges, a third of the time. Making a pass that found nothing wait five times as long saved only a quarter of the
 edges scanned in the simulator, so I left that alone.
 
-SATURATION
-
 ## Backups on the steward machines
 
 `experiments/stewards/backups-on-machines.patch`. Nine one-core edges at 250 reserves a second and three steward machines, alternately:
@@ -65,4 +63,5 @@ SATURATION
 | **On edges** | 5.25; 4.83; 4.64 | 3.31; 2.86; 2.96 | 7 |
 | On the machines | 4.32; 3.71; 4.35 | 2.90; 2.59; 3.23 | 5 |
 
-The fleet's p99 was better in all three pairs, and the median edge's in two. BACKUPS
+The fleet's p99 was better in all three pairs, and the median edge's in two. It is not shipped. At 1,000 edges it adds 1,200 packets and 80 synced logs a second to each of the machines that are
+nearest to saturation, and a backup that is late breaks a promise, where a late refill only costs false rejects. A start also relies on a backup and a steward as two witnesses, which could then be one disk.
