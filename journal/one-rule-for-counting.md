@@ -94,7 +94,19 @@ Chaos added a third case: a ledger two plans behind can pass through any capacit
 
 Every change of plan used to send the ledger all of its links and limits, which took 25 to 40 ms on each replica at 10,000 links. The leader now sends only what differs, in pieces that fit a step.
 The order is new links, limits, capacities and then the limits that go, so that no class has more room midway than under either plan. A refounding's first plan stays whole, or a link would be without its fences for a moment.
-A snapshot and an election's copy of the ledger are still one step each, of about 15 ms at 32,000 links and limits.
+
+The patrol likewise visits edges in slices, and a fence lapses by an operation for its own edge. These are the longest steps in `BenchmarkALargeSteward`, on a shared machine.
+
+| Step | Size | Before | After |
+| --- | --- | --- | --- |
+| One link is lowered | 32,000 links and limits | 25-40 ms | 1-3 ms |
+| An election | 200 links of 1,000 edges | 470 ms | 3 ms, and then steps of up to 7 |
+| A plan changes, and no edge answers | The same | 190 ms | 50-90 ms |
+| A snapshot | The same | 25 ms | The same |
+| A refounding's first plan | The same | | 160-200 ms, once |
+
+What is left of the third row is the allocators' passes over their edges, which the benchmark makes fall due on all 200 links at once. Counting them would slice them, but a refill that is queued behind
+would then wait three times as long, so they were left.
 
 ## The old format
 

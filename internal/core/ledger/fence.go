@@ -44,11 +44,14 @@ func (l *Ledger) addFence(name unit.IncarnationID, of *Charge) {
 	}
 }
 
-func (l *Ledger) dropFence(f *Fence, why evidence) {
-	l.empty(&f.Charge, why)
+func (l *Ledger) dropFence(f *Fence, why evidence) bool {
+	if !l.empty(&f.Charge, why) {
+		return false
+	}
 	from, _ := l.findFences(f.Node)
 	at := from + slices.Index(l.Fences[from:], f)
 	l.Fences = slices.Delete(l.Fences, at, at+1)
+	return true
 }
 
 // fence ends the epoch of an account whose edge has started in doubt. Nobody knows how its quota was
@@ -86,10 +89,11 @@ func (l *Ledger) declare(a *Account, c *CheckIn) {
 	}
 }
 
-func (l *Ledger) lapse(now unit.Time) bool {
-	before := len(l.Fences)
-	l.Fences = slices.DeleteFunc(l.Fences, func(f *Fence) bool { return l.empty(&f.Charge, evidence{kind: expired, now: now}) })
-	return len(l.Fences) < before
+func (l *Ledger) lapse(due Lapse) (changed bool) {
+	for _, f := range slices.Clone(l.FencesOf(due.Node)) {
+		changed = l.dropFence(f, evidence{kind: expired, now: due.Now}) || changed
+	}
+	return changed
 }
 
 // attest takes an operator's word that nothing under the named fences is in use but what the edge keeps.

@@ -91,7 +91,8 @@ func TestALinkDrainsWhileAnUnknownAmountHidesWhetherItFits(t *testing.T) {
 			t.Errorf("after %s the link does not drain", why)
 		}
 		l.Apply(tick(reach + Allowance))
-		expect(t, l, Op{Lapse: new(start.Add(reach + Allowance))}, true, "the deadline")
+		l.Apply(Op{Lapse: &Lapse{Node: 1, Now: start.Add(reach + Allowance)}})
+		expect(t, l, Op{Lapse: &Lapse{Node: 2, Now: start.Add(reach + Allowance)}}, true, "the deadline")
 		if l.Link(0).Draining() {
 			t.Errorf("after %s the link drains for ever", why)
 		}

@@ -87,9 +87,10 @@ func (l *Ledger) restoreFormat1(snapshot []byte) error {
 	return nil
 }
 
-// format1Op is an Op, with the three that format 2 does not have.
+// format1Op is an Op, with the four that format 2 does not have.
 type format1Op struct {
 	Op
+	LapseAll  *unit.Time `cbor:"7,keyasint,omitempty"`
 	EndFences *Caller    `cbor:"8,keyasint,omitempty"`
 	Unfence   *Keeping   `cbor:"11,keyasint,omitempty"`
 	Lift      *[]Keeping `cbor:"15,keyasint,omitempty"`
@@ -119,6 +120,10 @@ func (l *Ledger) replay(op *format1Op) bool {
 		}
 	case op.CheckIn != nil:
 		l.replayCheckIn(*op.CheckIn)
+	case op.LapseAll != nil:
+		for _, f := range slices.Clone(l.Fences) {
+			l.lapse(Lapse{Node: f.Node, Now: *op.LapseAll})
+		}
 	case op.EndFences != nil:
 		for _, f := range slices.Clone(l.FencesOf(op.EndFences.Node)) {
 			if f.Name != wire.BeforeRefounding {

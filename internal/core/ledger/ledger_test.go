@@ -107,9 +107,9 @@ func TestLostDiskIsFencedUntilItsHorizon(t *testing.T) {
 	}
 	expectPool(t, l, 400)
 	due := start.Add(reach + Allowance)
-	expect(t, l, Op{Lapse: &due}, false, "by the wall clock alone")
+	expect(t, l, Op{Lapse: &Lapse{Node: 1, Now: due}}, false, "by the wall clock alone")
 	l.Apply(tick(reach + Allowance))
-	expect(t, l, Op{Lapse: &due}, true, "when due")
+	expect(t, l, Op{Lapse: &Lapse{Node: 1, Now: due}}, true, "when due")
 	expectPool(t, l, capacity)
 }
 

@@ -19,7 +19,6 @@ type Op struct {
 	Renew    *Renew          `cbor:"4,keyasint,omitempty"`
 	CheckIn  *CheckIn        `cbor:"5,keyasint,omitempty"`
 	Reclaim  *Reclaim        `cbor:"6,keyasint,omitempty"`
-	Lapse    *unit.Time      `cbor:"7,keyasint,omitempty"` // End the fences that are due at this time.
 	Adopt    *Adopt          `cbor:"9,keyasint,omitempty"`
 	Order    *wire.Order     `cbor:"10,keyasint,omitempty"` // Make this the next plan.
 	Offer    *Closing        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
@@ -28,6 +27,7 @@ type Op struct {
 	SetState *wire.LinkState `cbor:"20,keyasint,omitempty"`
 	Attest   *Attestation    `cbor:"21,keyasint,omitempty"`
 	Keep     *Caller         `cbor:"22,keyasint,omitempty"` // Make quota of what an Attestation left of a refounding's fence.
+	Lapse    *Lapse          `cbor:"23,keyasint,omitempty"`
 
 	format1 *format1Op
 }
@@ -76,6 +76,12 @@ type Reclaim struct {
 	Node    unit.NodeID
 	Horizon unit.Time
 	Now     unit.Time
+}
+
+// Lapse ends those of an edge's fences whose deadline has passed.
+type Lapse struct {
+	Node unit.NodeID
+	Now  unit.Time
 }
 
 // Keeping names a run, and what its reservations need of each link.

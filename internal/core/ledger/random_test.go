@@ -83,7 +83,7 @@ func randomOp(rng *rand.Rand, l *Ledger, elapsed time.Duration) (kind string, op
 		{"return", Op{Return: &Transfer{Caller: c, Link: link, Total: a.Total(link).Returned + amount}}},
 		{"renewal", Op{Renew: &Renew{Caller: c, Term: Term{Now: now, Length: time.Second}}}},
 		{"reclaim", Op{Reclaim: &Reclaim{Node: node, Horizon: a.Deadline.Horizon, Now: now}}},
-		{"lapse", Op{Lapse: &now}},
+		{"lapse", Op{Lapse: &Lapse{Node: node, Now: now}}},
 		{"word", attest(c, amount, unit.IncarnationID(rng.IntN(4)), unit.IncarnationID(rng.IntN(4)))},
 		{"keep", Op{Keep: &c}},
 		{"plan", next},

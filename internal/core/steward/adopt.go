@@ -145,6 +145,9 @@ func (a *adoption) finish() bool {
 	for _, account := range a.ahead.Accounts {
 		a.session(account.Node)
 	}
+	for _, fence := range a.ahead.Fences {
+		a.session(fence.Node)
+	}
 	a.setAllocations()
 	a.patrolAt = 0
 	return true

@@ -3,6 +3,7 @@ package steward
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,12 @@ func widePlan(links, classes, edges int, generation unit.Generation) *plan.Plan 
 // reportAll checks an edge in, and has it report that it is idle on every link and limit.
 func (o *office) reportAll(edge unit.NodeID) {
 	var end exchange.End
-	first := o.join(edge, &end)
+	o.checkIn(edge)
+	var first *wire.Statement
+	for ; first == nil; first = o.statement(edge) {
+		o.pass(time.Millisecond)
+	}
+	end.Receive(o.now.Mono, first.Header)
 	r := &wire.Report{Epoch: first.Epoch, Run: first.Run, Pos: 1, Header: end.Next(o.now.Mono, true)}
 	for _, link := range o.steward.committed.Links {
 		r.Lines = append(r.Lines, wire.ReportLine{Link: link.ID, Urgent: true})
@@ -65,19 +71,30 @@ func BenchmarkALargeSteward(b *testing.B) {
 				var o *office
 				before := heapMiB()
 				timed("found", 1, func() { o = openOffice(b, widePlan(size.links, size.classes, size.edges, size.generation)) })
-				o.pass(100 * time.Millisecond)
+				o.pass(2 * time.Second)
 				timed("join", size.edges, func() {
 					for edge := range unit.NodeID(size.edges) {
 						o.reportAll(edge)
 					}
 				})
+				o.pass(2 * time.Second)
+				clear(o.sent)
 				b.ReportMetric(heapMiB()-before, "MiB")
 				timed("forget", 1, func() { o.steward.leader.loseTouch(o.steward.leader.session(0)) })
 				timed("snapshot", 1, func() { o.steward.Snapshot() })
-				timed("elect", 1, func() {
-					o.steward.Lead(2)
-					o.steward.Flush()
-				})
+				longestStep := func(name string) {
+					o.longest = 0
+					o.pass(3 * time.Second)
+					b.ReportMetric(o.longest.Seconds()*1000, name+"-step-ms")
+				}
+				next := *o.site.Plan
+				next.Version, next.Links = next.Version+1, slices.Clone(next.Links)
+				next.Links[0].Capacity /= 2
+				next.DeriveLimits(o.site.Plan)
+				o.site.Plan = &next
+				longestStep("replan")
+				timed("elect", 1, func() { o.steward.Lead(2) })
+				longestStep("lead")
 			}
 		})
 	}

@@ -33,13 +33,11 @@ func (l *leader) closed(s *session, c ledger.Caller, m *wire.Report) bool {
 	return l.ahead.OfferOf(s.node) != nil
 }
 
-// acceptOffers takes the slack of the closed runs that no other run has followed in time.
-func (l *leader) acceptOffers() {
-	for _, o := range l.ahead.Offers {
-		if !o.Accepted && l.stopwatch()-o.At >= offerWait {
-			l.do(ledger.Op{Accept: &o.Caller})
-			l.resetHolders(l.session(o.Caller.Node))
-		}
+// acceptOffer takes the slack of a closed run that no other run has followed in time.
+func (l *leader) acceptOffer(s *session) {
+	if o := l.ahead.OfferOf(s.node); o != nil && !o.Accepted && l.stopwatch()-o.At >= offerWait {
+		l.do(ledger.Op{Accept: new(o.Caller)})
+		l.resetHolders(s)
 	}
 }
 

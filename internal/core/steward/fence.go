@@ -39,10 +39,10 @@ func (l *leader) unfenced(s *session) {
 	l.list(s)
 }
 
-func (l *leader) lapseFences() {
-	if slices.ContainsFunc(l.ahead.Fences, func(f *ledger.Fence) bool { return l.passed(f.Deadline) }) {
+func (l *leader) lapseFences(s *session) {
+	if slices.ContainsFunc(l.ahead.FencesOf(s.node), func(f *ledger.Fence) bool { return l.passed(f.Deadline) }) {
 		l.tick()
-		l.free(ledger.Op{Lapse: new(l.site.Clock.Earliest())})
+		l.free(ledger.Op{Lapse: &ledger.Lapse{Node: s.node, Now: l.site.Clock.Earliest()}})
 	}
 }
 

@@ -51,7 +51,9 @@ type leader struct {
 	due      work.Queue[*session] // These sessions have something to send.
 	paging   work.Queue[*session] // These owe lines that did not fit into their last statements.
 	retryAt  unit.Mono            // No session must repeat itself before then.
-	patrolAt unit.Mono
+
+	patrolAt   unit.Mono
+	patrolling work.Job // Set while a round is under way.
 
 	allocations map[unit.LinkID]*allocation
 	dealing     dealing
@@ -103,6 +105,7 @@ func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps) {
 // free is do for an operation that may change the fences, whose links are then dealt afresh.
 func (l *leader) free(op ledger.Op) bool {
 	ok := l.do(op)
+	l.site.Pacer.Spend(work.Cost(len(l.ahead.Touched())) * work.Glance)
 	for _, link := range l.ahead.Touched() {
 		l.redeal(l.allocation(link.ID))
 	}
@@ -148,10 +151,7 @@ func (l *leader) sendAfter(applied uint64, s *session, m wire.Message) {
 func (l *leader) flush() unit.Mono {
 	now := l.site.Clock.Mono()
 	l.adopt()
-	if now >= l.patrolAt {
-		l.patrol(now)
-	}
-	wake := min(l.deal(now), l.answer(now), l.patrolAt)
+	wake := min(l.patrol(now), l.deal(now), l.answer(now))
 	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight {
 		if now < l.opsDue {
 			return min(wake, l.opsDue)

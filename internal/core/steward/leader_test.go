@@ -26,6 +26,7 @@ type office struct {
 	stalled  bool     // Entries are not committed.
 	proposed [][]byte // These entries have yet to be committed.
 	entries  int
+	longest  time.Duration // For benchmarks: the longest step, by the real clock.
 	sent     map[unit.NodeID][]wire.Message
 }
 
@@ -67,11 +68,17 @@ func (o *office) Send(to unit.NodeID, m wire.Message) { o.sent[to] = append(o.se
 // pass lets time go by a millisecond at a time. Each entry is committed as soon as it is proposed.
 func (o *office) pass(d time.Duration) {
 	for range d / time.Millisecond {
-		for o.steward.Flush(); len(o.proposed) > 0 && !o.stalled; o.proposed = o.proposed[1:] {
+		began := time.Now()
+		o.site.Pacer.Begin(o.now.Mono)
+		o.site.Pacer.Open()
+		o.steward.Flush()
+		o.site.Pacer.Close()
+		for ; len(o.proposed) > 0 && !o.stalled; o.proposed = o.proposed[1:] {
 			if err := o.steward.Apply(o.proposed[0]); err != nil {
 				o.t.Fatal(err)
 			}
 		}
+		o.longest = max(o.longest, time.Since(began))
 		o.now = unit.Instant{Wall: o.now.Wall.Add(time.Millisecond), Mono: o.now.Mono.Add(time.Millisecond)}
 		o.site.Clock.Advance(o.now)
 	}

@@ -6,6 +6,7 @@ import (
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
 )
 
 // A leader announces itself to the edges that are out of touch, at these shortest and longest intervals.
@@ -14,33 +15,56 @@ const (
 	slowAnnouncement  = 2 * time.Second
 )
 
-// patrol looks for edges that have gone quiet, and for quota whose horizon has passed.
-func (l *leader) patrol(now unit.Mono) {
-	if l.patrolAt = now.Add(patrolPeriod); l.plan == nil {
-		return
-	}
-	waiting := len(l.ahead.Fences) > 0
-	l.lapseFences()
-	l.acceptOffers()
-	for _, s := range l.roster {
-		if s.inTouch && now.Sub(s.heardAt) > 2*l.plan.Renewal()+time.Second {
-			l.loseTouch(s)
-		}
-		if a := l.ahead.Account(s.node); a != nil && a.Open {
-			waiting = waiting || !s.inTouch
-			l.reclaim(s, a)
-			l.keep(s)
-		}
-		if !s.inTouch && now >= s.announceAt && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
-			l.sendStanding(s)
-			s.announceAt = now.Add(min(firstAnnouncement<<min(s.announcements, 3), slowAnnouncement))
-			s.announcements++
+// patrol looks for edges that have gone quiet, and for charges whose deadline has passed. It returns when to call it
+// again. Many edges may fall silent at once, so it visits them in slices.
+func (l *leader) patrol(now unit.Mono) unit.Mono {
+	if l.patrolling == nil && now >= l.patrolAt {
+		l.patrolAt = now.Add(patrolPeriod)
+		if l.plan != nil {
+			l.patrolling = l.round()
 		}
 	}
-	// Saving the stopwatch as it runs keeps restarts from putting a reclaim off for ever.
-	if waiting && l.stopwatch()-l.ahead.Stopwatch >= stopwatchSave {
-		l.tick()
+	if l.patrolling != nil && l.site.Pacer.Run(l.patrolling) {
+		l.patrolling = nil
 	}
+	if l.patrolling != nil {
+		return unit.Never // The pacer wakes the node.
+	}
+	return l.patrolAt
+}
+
+func (l *leader) round() work.Job {
+	waiting := false
+	visit := func(s *session) { waiting = l.visit(s) || waiting }
+	return work.InOrder(work.Each(l.roster, visit), func() bool {
+		// Saving the stopwatch as it runs keeps restarts from putting a reclaim off for ever.
+		if waiting && l.stopwatch()-l.ahead.Stopwatch >= stopwatchSave {
+			l.tick()
+		}
+		return true
+	})
+}
+
+// visit reports whether anything that is held for the edge waits for its deadline.
+func (l *leader) visit(s *session) (waiting bool) {
+	l.site.Pacer.Spend(work.Lookup)
+	now := l.site.Clock.Mono()
+	l.lapseFences(s)
+	l.acceptOffer(s)
+	if s.inTouch && now.Sub(s.heardAt) > 2*l.plan.Renewal()+time.Second {
+		l.loseTouch(s)
+	}
+	if a := l.ahead.Account(s.node); a != nil && a.Open {
+		waiting = !s.inTouch
+		l.reclaim(s, a)
+		l.keep(s)
+	}
+	if !s.inTouch && now >= s.announceAt && int(s.node) < len(l.plan.Nodes) && l.plan.Nodes[s.node].State != plan.Retired {
+		l.sendStanding(s)
+		s.announceAt = now.Add(min(firstAnnouncement<<min(s.announcements, 3), slowAnnouncement))
+		s.announcements++
+	}
+	return waiting || len(l.ahead.FencesOf(s.node)) > 0
 }
 
 // passed reports whether a deadline is certainly over, by the agreed time and by the stopwatch.
