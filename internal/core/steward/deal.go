@@ -115,6 +115,7 @@ func (l *leader) allocation(id unit.LinkID) *allocation {
 func (l *leader) addHolders(t *allocation) {
 	for _, a := range l.ahead.Accounts {
 		if total := a.Total(t.link.ID); total.Granted > 0 {
+			l.site.Pacer.Spend(2 * work.Change)
 			holder := t.holder(l.session(a.Node))
 			holder.used = total.Quota()
 			t.allocator.Assume(a.Node, total.Quota())
@@ -133,6 +134,7 @@ func (t *allocation) holder(s *session) *holder {
 
 // resetHolders tells the allocators that all they know of an edge is what the ledger says.
 func (l *leader) resetHolders(s *session) {
+	l.site.Pacer.Spend(work.Cost(len(s.holders)) * work.Lookup)
 	for _, holder := range s.holders {
 		holder.allocation.allocator.Remove(s.node)
 		holder.used, holder.advice = 0, policy.Advice{}
@@ -169,6 +171,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	holder.used = taken - min(max(line.Standby, 0), taken)
 	switch {
 	case t.link.Unknown > 0: // Nothing can be granted, so the allocator has nothing to recall slack for.
+		t.frozen = true // The deal may come only after the thaw, and must still end this advice.
 		t.allocator.Assume(s.node, quota)
 		if line.Urgent || holder.advice != policy.StandStill {
 			holder.advice = policy.StandStill
@@ -216,6 +219,7 @@ func (l *leader) dealLink(now unit.Mono, t *allocation) {
 	link := t.link
 	if t.toldEarly || t.draining != link.Draining() || t.frozen != (link.Unknown > 0) {
 		t.draining, t.frozen, t.toldEarly = link.Draining(), link.Unknown > 0, false
+		l.site.Pacer.Spend(work.Cost(len(l.roster)) * work.Glance)
 		for _, s := range l.roster {
 			if holder := t.holders[s.node]; holder != nil {
 				l.mention(holder, true)
