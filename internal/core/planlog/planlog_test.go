@@ -145,7 +145,7 @@ func TestChangesLeadToTheVeryPlanThroughRestarts(t *testing.T) {
 		if !peer.hear(t, m) || !same(peer.Current(), p) || len(peer.frames) > 256 {
 			t.Fatalf("version %d: the peer has version %d in %d frames", p.Version, peer.Current().Version, len(peer.frames))
 		}
-		if r.IntN(40) == 0 && !(same(origin.restart(t).Current(), p) && same(peer.restart(t).Current(), p)) {
+		if r.IntN(40) == 0 && (!same(origin.restart(t).Current(), p) || !same(peer.restart(t).Current(), p)) {
 			t.Fatalf("version %d did not survive a restart", p.Version)
 		}
 	}
@@ -217,7 +217,9 @@ func TestAMalformedChangeIsRefusedOnce(t *testing.T) {
 		origin, peer := start(t, machine, p), start(t, edge, p)
 		change := *origin.originate(edited(p, func(p *plan.Plan) { p.Links[0].Capacity++ })).Change
 		spoil(&change.Change)
-		if m := (&wire.NewPlan{Change: &change}); peer.hear(t, m) || peer.hear(t, m) || peer.notes != 1 {
+		m := &wire.NewPlan{Change: &change}
+		peer.hear(t, m)
+		if peer.hear(t, m) || peer.notes != 1 || peer.Current().Version != 1 {
 			t.Errorf("%s: the peer has version %d, and said so %d times", name, peer.Current().Version, peer.notes)
 		}
 	}
