@@ -111,7 +111,7 @@ var trafficBugs = []bug{
 	{"a group is charged its first member's rate", check.UnbackedQuota, byChaos,
 		"edge/charge.go", "return max(0, h.rate-h.group.charge(s, was)) - was.frees(s)", "if BUG && h.group.charge(s, was) > 0 { return -was.frees(s) }\nreturn max(0, h.rate-h.group.charge(s, was)) - was.frees(s)"},
 	{"a class's limit is as large as its link", check.OverLimit, byChaos,
-		"ledger/adopt.go", "kept[m.ID] = true", "if kept[m.ID] = true; BUG { limit.Capacity = l.Link(m.Of).Capacity }"},
+		"ledger/adopt.go", "if limit, opened := l.setCapacity(m.ID,", "if BUG { m.Capacity = l.Link(m.Of).Capacity }\nif limit, opened := l.setCapacity(m.ID,"},
 	{"a link that is down admits", check.AdmittedOnCut, byChaos,
 		"edge/choice.go", "case s.down &&", "case !BUG && s.down &&"},
 	{"a release has no event", check.BadEvents, byChaos,
