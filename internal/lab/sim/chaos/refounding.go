@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/world"
@@ -126,7 +127,12 @@ func (t *trial) destroy(s unit.StewardID, onlyReplicas bool) bool {
 // refound first powers off every machine that another has replaced, as the operator must attest.
 func (t *trial) refound(s unit.StewardID, generation unit.Generation) {
 	for _, old := range t.Originals {
-		if old.PowerOff(); t.chance(0.5) {
+		if m := t.Machines[old.ID]; m.Booted() && t.mayReboot(m) && lineage.Precedes(t.states[m].saved.Incarnation, t.states[old].saved.Incarnation) {
+			t.end(m, true) // The old machine's start was the later, so this is the one that has been replaced.
+			t.startAfter(m, t.moment())
+		}
+		old.PowerOff()
+		if t.chance(0.5) {
 			t.later(t.moment(), func() { t.revive(old) })
 		}
 	}
@@ -138,6 +144,9 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	p := t.Plan()
 	if p.Stewards[s].Generation > generation {
 		return
+	}
+	if _, v, led := t.Leader(s); t.calm && led && v.Generation == generation {
+		return // The command refuses a steward that has a leader.
 	}
 	t.After(t.millis(100, 500), func() { t.keepRefounding(s, generation) })
 	down := slices.DeleteFunc(t.Others(), func(id unit.NodeID) bool { return t.Machines[id].Running() && !t.Machines[id].Unplugged })

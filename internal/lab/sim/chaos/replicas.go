@@ -98,6 +98,7 @@ func (t *trial) replicaOn(m *world.Machine, s unit.StewardID) (view.Steward, boo
 // watchOriginal follows a machine that has been replaced. Whatever its replicas go on to commit,
 // the new machine lacks.
 func (t *trial) watchOriginal(m *world.Machine) {
+	t.states[m].saved = t.Check.View(m).Saved
 	for _, s := range rig.NodeOn(m).Hosted() {
 		r, v := replica{s, m.ID}, t.Check.Ledger(s)
 		h := t.harmed[r]

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -210,6 +211,6 @@ func (t *trial) bringBack(net *topology.Topology) {
 	if len(t.Machines) < maxMachines && !n.StewardMachine && !slices.ContainsFunc(net.Edges, func(e topology.Edge) bool { return e.ID == n.Name }) {
 		t.addEdge(net, n.Region)
 		added := &net.Edges[len(net.Edges)-1]
-		added.ID, added.TrustDisk = n.Name, n.TrustDisk // The faults go by the newest plan's word on a disk.
+		added.ID, added.TrustDisk = n.Name, cmp.Or(n.TrustDisk, plan.TrustNever) // The faults go by the newest plan's word on a disk.
 	}
 }

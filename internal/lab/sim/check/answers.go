@@ -206,7 +206,7 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) bool {
 		c.Fail(Revived, "%s on n%d reads as live after request %.0f showed it ended", r.id, o.edge.id, r.ended.order)
 	case !got.Unconfirmed && o.at.Sub(got.Expires) > Allowance+o.blind:
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
-	case got.Unconfirmed && (!known || r.claim == nil && r.reused):
+	case got.Unconfirmed && (!known || r.claim == nil && (r.reused || len(r.namesakes()) > 0 && !r.mayBe(call.Reserve, anyTurn))):
 		c.checkRestored(o, r, got) // It may be one that was restored, which the record of its own incarnation counts.
 	case r.claim != nil && r.claim.latest > o.order:
 		return true // A later answer has overtaken it.

@@ -23,7 +23,7 @@ var combinedBugs = []bug{
 	{"an oscillator is taken to be within 100 ppm", check.Stuck, byChaos,
 		"clock/rate.go", "return likely + wander", "if BUG { return wander }; return likely + wander"},
 	{"a Reserve goes on waiting after its repeat is rejected", check.RepeatDiffers, byChaos,
-		"edge/wait.go", `if id == "" ||`, `if BUG || id == "" ||`},
+		"edge/wait.go", "endWaits(id string) {", "endWaits(id string) {\nif BUG { return }"},
 	{"a planned move discards its replicas", check.Stuck, byChaos,
 		"replica/slot.go", "case s.host.Copied && s.host.Moved &&", "case !BUG && s.host.Copied && s.host.Moved &&"},
 	{"any machine of a sole founder founds its steward", check.LedgersDiffer, "TestOnlyOneMachineOfAnEdgeFoundsAStewardOfOne",
