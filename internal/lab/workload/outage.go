@@ -5,13 +5,15 @@ import (
 	"errors"
 	"slices"
 
+	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
 // AddOutage kills every tenth edge at once and cuts one more off, at the last marked change of
 // demand or else a third of the way through. Both end after two thirds of the time that is left.
-// The hot edge is spared, so that its figures are a survivor's. The first steward machine is
-// killed too, if the others make a majority.
+// The hot edge is spared, so that its figures are a survivor's. The steward machine that
+// leads the focus link is killed too, if the others make a majority.
 func (w *Workload) AddOutage() error {
 	const every = 10
 	edges := len(w.Topology.Edges)
@@ -40,8 +42,17 @@ func (w *Workload) AddOutage() error {
 		add(Kill, e)
 	}
 	if len(w.Topology.Stewards) >= 3 {
-		add(Kill, edges)
+		add(Kill, int(w.focusLeader()))
 	}
 	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return nil
+}
+
+// focusLeader is the node that leads the focus link's steward in a new cluster, or without a focus the Arbiter.
+func (w *Workload) focusLeader() unit.NodeID {
+	p, steward := placement.Found(w.Topology, ""), plan.Arbiter
+	if w.Focus != nil {
+		steward = p.Links[w.Focus.Link].Steward
+	}
+	return p.Stewards[steward].Likely()[0]
 }
