@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
@@ -143,16 +144,14 @@ func (s *site) awaitEdge(ctx context.Context, what string, done func(*v1.GetEdge
 	})
 }
 
-// cut lasts until one reservation is seen on the protection, and none is stranded.
+// cut lasts until the oldest reservations, which move last, are seen on the protection. Asking the edge for
+// its count of stranded ones would have it describe all its links each time.
 func cut(ctx context.Context, s *site) error {
-	if err := s.command(ctx, "link-down", "working"); err != nil {
-		return err
-	}
-	err := await(ctx, "a reservation has moved", func() bool {
-		got, err := s.client.Admission.Get(ctx, &v1.GetRequest{Id: standingID(0)})
+	moved := func(n int) bool {
+		got, err := s.client.Admission.Get(ctx, &v1.GetRequest{Id: standingID(n)})
 		return err == nil && slices.Contains(got.Reservation.Links, "protecting")
-	})
-	return errors.Join(err, s.awaitEdge(ctx, "all have moved", func(e *v1.GetEdgeResponse) bool { return e.Stranded == 0 }))
+	}
+	return errors.Join(s.command(ctx, "link-down", "working"), await(ctx, "all have moved", func() bool { return moved(0) && moved(api.MaxBatch) }))
 }
 
 func addClasses(ctx context.Context, s *site) error {

@@ -64,20 +64,23 @@ func (e stallEvent) time(ctx context.Context, o options, rate int) error {
 	var admits, syncs timings
 	var took time.Duration
 	began := time.Now().Add(2 * warmUp)
-	group, ctx := errgroup.WithContext(ctx)
-	during, end := context.WithCancel(ctx)
+	group, running := errgroup.WithContext(ctx)
+	during, end := context.WithCancel(running)
 	refused := make(chan int, 1)
 	group.Go(func() error { return timeSyncs(during, s.folder, began, &syncs) })
-	group.Go(func() error { return s.probe(ctx, during, rate, began, &admits, refused) })
+	group.Go(func() error { return s.probe(running, during, rate, began, &admits, refused) })
 	group.Go(func() error {
 		defer end()
-		sleepUntil(ctx, began)
-		err := e.happen(ctx, s)
+		sleepUntil(running, began)
+		err := e.happen(running, s)
 		took = time.Since(began)
-		sleepUntil(ctx, began.Add(shortestEvent))
+		sleepUntil(running, began.Add(shortestEvent))
 		return err
 	})
 	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := s.awaitEdge(ctx, "none is stranded", func(e *v1.GetEdgeResponse) bool { return e.Stranded == 0 }); err != nil {
 		return err
 	}
 	a, sync, note := admits.h.Summary(), syncs.h.Summary(), ""

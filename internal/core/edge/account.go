@@ -138,8 +138,7 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 	a.outbox = append(a.outbox, outgoing{after: a.gate, to: to, message: m})
 }
 
-// report sends the account's news. A further page also goes on with a restatement, and wants an answer, since
-// nothing else would show the loss of the last.
+// report sends the account's news. A further page also goes on with a restatement.
 func (e *Edge) report(now unit.Mono, a *account, further bool) {
 	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.recovery.Head().Run, EndFences: e.fenceOrder(a)}
 	if a.offering {
@@ -158,7 +157,11 @@ func (e *Edge) report(now unit.Mono, a *account, further bool) {
 	if a.end.Overdue(now) {
 		to = e.nextContact(a, a.end.Tries())
 	}
-	r.Header = a.end.Next(now, renew || urgent)
+	if further {
+		r.Header = a.end.NextPage(now)
+	} else {
+		r.Header = a.end.Next(now, renew || urgent)
+	}
 	switch {
 	case r.Header.Full:
 		r.States = e.linkStates(a)

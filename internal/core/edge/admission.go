@@ -25,7 +25,8 @@ type admission struct {
 	adoption *adoption
 	dropped  work.Queue[*share] // The plan no longer has these limits.
 
-	listing uint64 // It is random, and tells page tokens from those of an earlier book.
+	wroteAt unit.Mono // The last frame was written then.
+	listing uint64    // It is random, and tells page tokens from those of an earlier book.
 
 	commonEvents uint64 // Every run that began from this log has the events before this one.
 
@@ -52,6 +53,9 @@ type admission struct {
 // Pacer returns the pacer that the whole node shares.
 func (e *Edge) Pacer() *work.Pacer { return &e.pacer }
 
+// AnswersWait reports whether any answer waits for the disk.
+func (e *Edge) AnswersWait() bool { return e.log.Waiting() > 0 }
+
 // openAdmission readies admission for an image that was replayed or inherited.
 func (e *Edge) openAdmission() {
 	e.replayedTo, e.listing = e.watermark, e.rand.Uint64()
@@ -64,6 +68,9 @@ func (e *Edge) openAdmission() {
 	e.beginEra()
 	if e.history.stream == 0 {
 		e.breakStream()
+	}
+	for _, s := range e.shares {
+		s.down = false // An inherited image brings its own word on the links, which may be none.
 	}
 	e.forgetCounts()
 	if e.linkIDs == nil {

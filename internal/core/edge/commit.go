@@ -86,6 +86,10 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 			return min(wake, due)
 		}
 	}
+	if at := e.gatherUntil(); now < at {
+		return min(wake, at)
+	}
+	e.wroteAt = now
 	e.writeFrame(now, compacting)
 	e.planCompaction(now)
 	if e.closing.begun {

@@ -34,7 +34,7 @@ const (
 
 	// One piece of work finds or settles this many reservations.
 	findPiece   = 128
-	settlePiece = 8
+	settlePiece = 4
 
 	noRate unit.Kbps = math.MaxInt64
 )

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/binary"
+	"time"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/unit"
@@ -79,6 +80,16 @@ func (e *Edge) recordEvent(k book.Key, v book.Event, text []byte, entry book.Ent
 		e.log.Append(book.AppendEvent(e.log.Spare(), text, &entry, v))
 	}
 	e.history.add(v.Kind, text, &entry, r)
+}
+
+// gatherUntil is how long the records of sliced work may wait for a request's frame. With a sync for each slice
+// the disk would never rest, and every admit would wait for the end of one before its own.
+func (e *Edge) gatherUntil() unit.Mono {
+	const longest, largest = 5 * time.Millisecond, 64 << 10
+	if !e.pacer.Behind() || e.AnswersWait() || e.closing.begun || e.compaction.hurried || e.log.Pending() > largest {
+		return 0
+	}
+	return e.wroteAt.Add(longest)
 }
 
 // backlogged reports whether so much waits to be written that work which can wait should.

@@ -36,11 +36,12 @@ type Header struct {
 
 // End is one side's state. The zero End has sent and heard nothing.
 type End struct {
-	sent, got uint64
-	whole     bool // No message is missing up to got.
-	owed      bool // An answer is due.
-	full      bool // The next message must be full.
-	resend    bool // The next message must ask for a full one.
+	sent, got    uint64
+	acked, paged uint64 // The other side has had this message, and this one was the last further page.
+	whole        bool   // No message is missing up to got.
+	owed         bool   // An answer is due.
+	full         bool   // The next message must be full.
+	resend       bool   // The next message must ask for a full one.
 
 	awaited  uint64    // This is the oldest urgent message not yet answered, or zero.
 	latest   uint64    // This is the newest urgent message.
@@ -66,7 +67,7 @@ func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
 		return false, false
 	}
 	e.whole = h.Full || e.whole && h.Seq == e.got+1
-	e.got = h.Seq
+	e.got, e.acked = h.Seq, h.Ack
 	e.owed = e.owed || h.Urgent || h.Resend
 	e.full = e.full || h.Resend
 	if e.timed != 0 && h.Ack >= e.timed {

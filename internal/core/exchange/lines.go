@@ -1,13 +1,15 @@
 package exchange
 
-import "headroom/internal/core/work"
+import (
+	"headroom/internal/core/unit"
+	"headroom/internal/core/work"
+)
 
 // pageLines bounds the lines of news in one message, and those that it restates.
 const pageLines = 100
 
-// LineCost is the work of making a line and encoding it, with a part for its receiver. The sender's pace is
-// all that keeps the receiver's steps short.
-const LineCost = 5 * work.Change
+// LineCost is the work of making a line and encoding it, and of decoding the line that answers it.
+const LineCost = 8 * work.Change
 
 // Lines is which of its lines one side owes. An edge may have tens of thousands, so a Full message holds
 // only the first page of them and the rest follow. Losing any page shows as a gap, like any other loss.
@@ -49,5 +51,13 @@ func (l *Lines[T]) TakeNews(visit func(T)) {
 	}
 }
 
-// MayPage reports whether a further page may follow what has been sent. None goes to a side that has stopped answering.
-func (e *End) MayPage() bool { return e.tries == 0 }
+// MayPage reports whether a further page may follow. Each waits for the answer to the one before, so
+// that the receiver sets the pace, and none goes to a side that has stopped answering.
+func (e *End) MayPage() bool { return e.acked >= e.paged && e.tries == 0 }
+
+// NextPage is Next for a further page. It wants an answer, since nothing else would show the loss of the last.
+func (e *End) NextPage(now unit.Mono) Header {
+	h := e.Next(now, true)
+	e.paged = h.Seq
+	return h
+}

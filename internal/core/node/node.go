@@ -219,7 +219,7 @@ func (n *Node) Loaded(log disk.LogID, c disk.Contents) {
 
 // Flush emits writes and messages, and returns when to wake the node if nothing happens.
 func (n *Node) Flush() unit.Mono {
-	n.pacer.Open()
+	n.pacer.Open(n.edge.AnswersWait())
 	n.followEdge()
 	wake := n.stop()
 	// Once the edge has saved a frame, the folder stops counting as a copy. The copy's replicas

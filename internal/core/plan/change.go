@@ -16,7 +16,8 @@ type Change struct {
 	Links    []Entry[Link]
 	Stewards []Entry[Steward]
 
-	NewLimits bool // Head.Limits replaces the limits. Otherwise they stay.
+	NewLimits bool         // Limits replaces the limits. Otherwise they stay.
+	Limits    packedLimits `cbor:",omitempty"`
 }
 
 // Entry is a new or altered element of a list.
@@ -32,9 +33,9 @@ func (p *Plan) ChangeTo(next *Plan) Change {
 		From: p.Rank(), To: next.Rank(), Head: *next, NewLimits: !slices.Equal(p.Limits, next.Limits),
 		Nodes: differing(p.Nodes, next.Nodes), Links: differing(p.Links, next.Links), Stewards: differing(p.Stewards, next.Stewards),
 	}
-	c.Head.Nodes, c.Head.Links, c.Head.Stewards = nil, nil, nil
-	if !c.NewLimits {
-		c.Head.Limits = nil
+	c.Head.Nodes, c.Head.Links, c.Head.Stewards, c.Head.Limits = nil, nil, nil, nil
+	if c.NewLimits {
+		c.Limits = pack(next.Limits)
 	}
 	return c
 }
@@ -57,11 +58,12 @@ func (p *Plan) Apply(c *Change, self unit.NodeID) (*Plan, error) {
 	nodes, nodesFit := patched(p.Nodes, c.Nodes)
 	links, linksFit := patched(p.Links, c.Links)
 	stewards, stewardsFit := patched(p.Stewards, c.Stewards)
-	next.Nodes, next.Links, next.Stewards = nodes, links, stewards
+	limits, limitsFit := c.Limits.unpack()
+	next.Nodes, next.Links, next.Stewards, next.Limits = nodes, links, stewards, limits
 	if !c.NewLimits {
 		next.Limits = p.Limits
 	}
-	if !nodesFit || !linksFit || !stewardsFit || c.From != p.Rank() || c.To != next.Rank() {
+	if !nodesFit || !linksFit || !stewardsFit || !limitsFit || c.From != p.Rank() || c.To != next.Rank() {
 		return nil, errBadChange
 	}
 	if err := next.followsIn(p, places(c.Nodes), places(c.Links)); err != nil {

@@ -119,7 +119,6 @@ func (l *leader) addHolders(t *allocation) {
 			holder := t.holder(l.session(a.Node))
 			holder.used = total.Quota()
 			t.allocator.Assume(a.Node, total.Quota())
-			l.mention(holder, false) // a full statement may have been begun without it
 		}
 	}
 }

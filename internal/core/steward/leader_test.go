@@ -70,7 +70,7 @@ func (o *office) pass(d time.Duration) {
 	for range d / time.Millisecond {
 		began := time.Now()
 		o.site.Pacer.Begin(o.now.Mono)
-		o.site.Pacer.Open()
+		o.site.Pacer.Open(false)
 		o.steward.Flush()
 		o.site.Pacer.Close()
 		for ; len(o.proposed) > 0 && !o.stalled; o.proposed = o.proposed[1:] {

@@ -215,15 +215,18 @@ func (l *leader) await(s *session) {
 	}
 }
 
-// sendStatement sends a session's news. A further page also goes on with a restatement, and wants an answer,
-// since nothing else would show the loss of the last.
+// sendStatement sends a session's news. A further page also goes on with a restatement.
 func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 	a := l.ahead.Account(s.node)
 	m := &wire.Statement{
 		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
 		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(),
 	}
-	m.Header = s.end.Next(now, s.urgent || further)
+	if further {
+		m.Header = s.end.NextPage(now)
+	} else {
+		m.Header = s.end.Next(now, s.urgent)
+	}
 	m.Fences = l.describeFences(a, m.Header.Full || s.ordering)
 	if m.Header.Full {
 		m.States = l.ahead.States

@@ -32,8 +32,14 @@ const (
 	dedicatedSlice = StepBudget / 2
 	// Slices begin at least this many times their length apart, which leaves most of the core to requests.
 	spacing = 3
-	// A step with requests waiting has no slice, unless there has been none for this long.
+	// A node that has had no request for this long, as while it restores its log, takes slices that are
+	// idleSlices times as long, with the same rest between them.
+	idleAfter  = time.Second
+	idleSlices = 3
+	// No slice begins while a request waits for its answer, unless one has been due for this long.
 	patience = 2 * time.Millisecond
+	// Answers leave on other threads of the same core, so they get this long before the next slice.
+	answering = 100 * time.Microsecond
 
 	// Each turn may cost this much even without a slice. Routine work then needs no step of its own, and
 	// no kind of work can starve another.
@@ -56,7 +62,9 @@ type Pacer struct {
 	sliceEnd Cost // The slice lasts until spent reaches this. It is zero in a step without one.
 	sliced   Cost // Turns have used this much of it.
 	restEnd  unit.Mono
-	behind   bool // A turn has ended with work left.
+	servedAt unit.Mono
+	freeAt   unit.Mono // No request holds a slice back from then on.
+	behind   bool      // A turn has ended with work left.
 }
 
 // Begin starts a step.
@@ -72,37 +80,52 @@ func (p *Pacer) Spent() Cost { return p.spent }
 // cost beyond a generous allowance counts against the step.
 func (p *Pacer) Served(from Cost) {
 	const allowance = 40 * Change
-	p.requests++
+	p.requests, p.servedAt = p.requests+1, p.now
 	p.serving += min(p.spent-from, allowance)
 }
 
 // Step is what the present step has cost, for comparing with StepBudget.
 func (p *Pacer) Step() Cost { return p.spent - p.stepFrom - p.serving }
 
-// Open begins the part of a step that follows its inputs, and decides whether that has a slice.
-func (p *Pacer) Open() {
-	due := p.restEnd
-	if p.requests > 0 {
-		due = due.Add(patience)
+// Open begins the part of a step that follows its inputs, and decides whether that has a slice. It is
+// told whether any answer waits for the disk.
+func (p *Pacer) Open(waiting bool) {
+	switch {
+	case waiting:
+		p.freeAt = unit.Never
+	case p.requests > 0, p.freeAt == unit.Never:
+		p.freeAt = p.now.Add(answering)
 	}
 	p.sliceEnd, p.sliced, p.behind = 0, 0, false
-	if p.Dedicated {
+	switch {
+	case p.Dedicated:
 		p.sliceEnd = p.spent + dedicatedSlice
-	} else if p.now >= due {
+	case p.now < p.sliceAt():
+	case p.idle():
+		p.sliceEnd = p.spent + idleSlices*slice
+	default:
 		p.sliceEnd = p.spent + slice
 	}
 }
 
+func (p *Pacer) idle() bool { return p.now.Sub(p.servedAt) >= idleAfter }
+
+func (p *Pacer) sliceAt() unit.Mono { return min(max(p.restEnd, p.freeAt), p.restEnd.Add(patience)) }
+
+// Behind reports whether a turn of this step has ended with work left.
+func (p *Pacer) Behind() bool { return p.behind }
+
 // Close ends what Open began, and returns when the work that is left wants the next step.
 func (p *Pacer) Close() unit.Mono {
 	if p.sliced > 0 && !p.Dedicated {
-		p.restEnd = p.now.Add(spacing * time.Duration(p.sliced) * costTime)
+		length := time.Duration(p.sliced) * costTime
+		p.restEnd = p.now.Add(length + (spacing-1)*min(length, time.Duration(slice)*costTime))
 	}
 	p.requests, p.sliceEnd = 0, 0
 	if !p.behind {
 		return unit.Never
 	}
-	return max(p.restEnd, p.now)
+	return max(p.sliceAt(), p.now)
 }
 
 // Turn is one kind of work's part of a step. Those that come first in a step get the slice first.

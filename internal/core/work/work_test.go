@@ -16,7 +16,7 @@ func step(p *work.Pacer, now unit.Mono, requests, jobs int) (pieces []int, wake 
 	for range requests {
 		p.Served(p.Spent())
 	}
-	p.Open()
+	p.Open(false)
 	pieces = make([]int, jobs)
 	for i := range pieces {
 		p.Run(func() bool {
@@ -42,10 +42,28 @@ func TestEndlessWorkTakesAThirdOfTheTimeInShortSteps(t *testing.T) {
 	}
 }
 
+func TestANodeWithoutRequestsWorksFaster(t *testing.T) {
+	var p work.Pacer
+	busy, _ := step(&p, 0, 0, 1)
+	if idle, _ := step(&p, unit.Mono(2*time.Second), 0, 1); idle[0] < 2*busy[0] || p.Step() > work.StepBudget/4 {
+		t.Fatalf("an idle node's slice has %d pieces and costs %d; a busy one's has %d", idle[0], p.Step(), busy[0])
+	}
+}
+
+func TestNoSliceBeginsWhileAnAnswerWaitsForTheDisk(t *testing.T) {
+	var p work.Pacer
+	_, rested := step(&p, 0, 0, 1)
+	p.Begin(rested)
+	p.Open(true)
+	if p.RareTurn().Lasts() || p.Close().Sub(rested) < time.Millisecond {
+		t.Fatal("the slice did not wait")
+	}
+}
+
 func TestASliceWaitsForRequestsButNotForEver(t *testing.T) {
 	var p work.Pacer
 	full, rested := step(&p, 0, 0, 1)
-	if short, wake := step(&p, rested, 1, 1); short[0]*10 > full[0] || wake != rested {
+	if short, wake := step(&p, rested, 1, 1); short[0]*10 > full[0] || wake.Sub(rested) > time.Millisecond {
 		t.Fatalf("beside a request %d pieces are done, against %d, and the next step is at %v", short[0], full[0], wake)
 	}
 	if late, _ := step(&p, rested.Add(3*time.Millisecond), 1, 1); late[0] < full[0] {
@@ -57,7 +75,7 @@ func TestJobsRunInOrderAndThenWantNoStep(t *testing.T) {
 	var p work.Pacer
 	var seen []int
 	visit := func(n int) { seen = append(seen, n) }
-	p.Open()
+	p.Open(false)
 	done := p.Run(work.InOrder(work.Each([]int{1, 2}, visit), work.Each(nil, visit), work.Each([]int{3}, visit)))
 	if wake := p.Close(); !done || wake != unit.Never || !slices.Equal(seen, []int{1, 2, 3}) {
 		t.Fatalf("done is %v, the next step is at %v, and the jobs saw %v", done, wake, seen)

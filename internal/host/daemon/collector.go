@@ -20,6 +20,10 @@ const (
 // one a second would set its p99. It may gather twice its live heap: see journal/stream-garbage.md.
 const busyGarbage = 16 << 20
 
+// Reservations and groups hold no pointers, but thousands of links do. A collection then takes tens of
+// milliseconds, so it waits for as much garbage as it must scan, up to this: see journal/slices.md.
+const scanGarbage = 40 << 20
+
 // paceCollector lets about a second's garbage gather between collections. Go ties that amount to the live
 // heap, which suits an edge at neither end. A small one would collect many times a second when busy, each time
 // delaying the requests on its one core. A large one would double a table that costs next to nothing to scan.
@@ -28,7 +32,7 @@ func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
 	var made uint64
 	for tick, percent := time.Tick(paceEvery), 100; ; {
@@ -41,18 +45,18 @@ func paceCollector(ctx context.Context) {
 		metrics.Read(samples)
 		made = samples[0].Value.Uint64() - allocated
 		// A single burst, such as a new leader's handshakes, must not raise the allowance.
-		if next := gcPercent(samples[1].Value.Uint64(), min(made, madeBefore)); next != percent {
+		if next := gcPercent(samples[1].Value.Uint64(), samples[2].Value.Uint64(), min(made, madeBefore)); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-// gcPercent takes the live heap, and the bytes that are allocated in each period.
-func gcPercent(live, made uint64) int {
+// gcPercent takes the live heap, the part of it that holds pointers, and the bytes that are allocated in each period.
+func gcPercent(live, scanned, made uint64) int {
 	const leastLive = 4 << 20 // The runtime scales its smallest heap, of this size, by the percentage too.
 	if made > busyGarbage {
 		made = max(made, 2*live)
 	}
-	return int(100 * max(leastGarbage, min(made, mostGarbage), live/8) / max(live, leastLive))
+	return int(100 * max(leastGarbage, min(made, mostGarbage), min(scanned, scanGarbage), live/8) / max(live, leastLive))
 }
