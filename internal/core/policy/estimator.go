@@ -312,6 +312,7 @@ func (e *Estimator) note(now unit.Mono, r Request) (retry bool) {
 	}
 	e.start(now)
 	e.requests.tick(now, e.refillTime())
+	e.turns.count()
 	e.sizes.add(r.Rate)
 	e.portion.add(e.Edge)
 	e.gaps.request(now, e.refillTime(), e.Edge.typical())

@@ -84,7 +84,7 @@ func (s *edgeState) comfort() unit.Kbps {
 // request to request gives each probability without drawing lots.
 type turns struct {
 	owed       float64   // rejections that shedding has called for and not yet had
-	refused    int       // requests that rationing has refused a retry since it last allowed one
+	refusals   float64   // so many requests may yet be refused a retry
 	pleadAfter unit.Mono // when a rejection may next be taken to the steward
 }
 
@@ -99,11 +99,17 @@ func (t *turns) shed(now unit.Mono, rate, toll unit.Kbps, fits bool) bool {
 	return t.owed > -1 || now < t.pleadAfter
 }
 
-// ration reports whether a request that lacks slack gets no retry. Some always do, so that an edge
-// too quiet to be dealt any slack is not refused for good.
+// count notes a request other than a retry.
+func (t *turns) count() { t.refusals = min(t.refusals+rationedShare, mostRefusals) }
+
+// ration reports whether a request that lacks slack gets no retry. Only a share of an edge's requests
+// can be refused so, or one that is too quiet to be dealt any slack would be refused for good.
 func (t *turns) ration() bool {
-	t.refused = (t.refused + 1) % retryOneIn
-	return t.refused != 1
+	if t.refusals < 1 {
+		return false
+	}
+	t.refusals--
+	return true
 }
 
 // plead reports whether a rejection may be taken to the steward, and if so puts off the next.

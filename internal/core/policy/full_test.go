@@ -52,10 +52,11 @@ func TestKeptRetriesLeaveAThinLinkItsSlack(t *testing.T) {
 	}
 }
 
-func TestRationingRefusesNoEdgeForGood(t *testing.T) {
+func TestAnEdgeWithNoSlackStillGetsHalfOfItsRetries(t *testing.T) {
+	const requests = 80
 	var e Estimator
 	now, retries := unit.Mono(time.Second), 0
-	for id := range uint64(10 * retryOneIn) {
+	for id := range uint64(requests) {
 		now = now.Add(time.Second)
 		e.Review(now, 0, 0)
 		e.Advised(now, Advice{TooLarge: unit.Gbps, Full: true, Rationed: true}, hop)
@@ -69,7 +70,7 @@ func TestRationingRefusesNoEdgeForGood(t *testing.T) {
 			retries++
 		}
 	}
-	if retries != 10 {
-		t.Errorf("%d requests were fetched for, and not 10", retries)
+	if retries < requests/2 || retries > requests/2+1 {
+		t.Errorf("of %d requests that lacked slack, %d were fetched for", requests, retries)
 	}
 }

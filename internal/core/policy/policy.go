@@ -87,7 +87,7 @@ type Advice struct {
 	Scarce   bool      // slack goes by rate, so the edge should say when that changes
 	Refused  bool      // the retries that the edge told of do not fit
 	Full     bool      // the steward will say when this ends
-	Rationed bool      // most requests that lack slack are to be told that the link is full
+	Rationed bool      // requests that lack slack are to be told, within a limit, that the link is full
 	Shed     unit.Kbps // if not zero, admit a request with the probability exp(-rate/Shed)
 }
 

@@ -41,7 +41,8 @@ const (
 	fullBegins      = 0.85 // of the free capacity at which that state ends
 	fullMargin      = 6    // large requests, by which chance moves the fill
 	livelyRequests  = 8    // large requests must be freed in a second, or nobody is turned away early
-	retryOneIn      = 8    // of the requests that lack slack, under rationing
+	rationedShare   = 0.5  // of an edge's requests, at most, are refused a retry
+	mostRefusals    = 3    // of those may be saved up for a clump
 	comfortRequests = 1.5  // large requests in hand; more would save messages and leave more of the link unused
 	sheddingRange   = 2.5  // times the mark, where shedding fades out
 	mostCredit      = 6    // rejections for lack of slack may be set against later shedding
