@@ -16,8 +16,7 @@ type admission struct {
 	budget budget
 	pacer  work.Pacer
 
-	paths   map[string]*path       // These have been looked up in the present binding.
-	sweep   work.Job               // It binds the routes that nothing uses. It is nil once all are bound.
+	router  router
 	linkIDs map[string]unit.LinkID // These are the links of its paths.
 	shares  map[unit.LinkID]*share
 	reviews reviews
@@ -42,7 +41,6 @@ type admission struct {
 
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 
-	stranded int // This many live entries are on routes that are astray.
 	restored *restoredSums
 	admits   uint64
 	rejects  view.Rejects
@@ -64,6 +62,7 @@ func (e *Edge) openAdmission() {
 		e.commonEvents = e.history.next
 	}
 	e.book.CountIn(&e.pacer)
+	e.readers.pacer, e.readers.answer = &e.pacer, func(t call.Ticket, r *call.Request) { e.conclude(t, r, e.decide(r, false)) }
 	e.setBudget()
 	e.beginEra()
 	if e.history.stream == 0 {
@@ -83,9 +82,7 @@ func (e *Edge) openAdmission() {
 // work does admission's share of a Flush, and returns when there is more.
 func (e *Edge) work(now unit.Mono) unit.Mono {
 	wake := unit.Never
-	if e.sweep != nil && e.pacer.Run(e.sweep) {
-		e.sweep = nil
-	}
+	bound := e.router.sweep()
 	if len(e.undated) > 0 && e.clock.Trusted() {
 		e.pacer.Run(e.dateTombstone)
 	}
@@ -93,17 +90,17 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 		wake = e.expire()
 	}
 	if e.rules().Show && e.recovery.Confirmed() { // A move must not revive what another run has released.
-		wake = min(wake, e.mover.flush(now, e.sweep == nil))
+		wake = min(wake, e.mover.flush(now, bound))
 	}
 	if len(e.waits.kept) > 0 {
 		wake = min(wake, e.repeatKept(now))
 	}
-	return min(wake, e.answerReaders(now))
+	return min(wake, e.readers.answerDue(now, e.eventCursor(e.history.next)))
 }
 
 // describeAdmission adds what only admission knows to a view whose accounts list every share.
 func (e *Edge) describeAdmission(v *view.Edge) {
-	v.Stranded = e.stranded
+	v.Stranded = e.router.stranded
 	for i := range v.Accounts {
 		a := &v.Accounts[i]
 		all := a.Links

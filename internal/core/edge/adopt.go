@@ -18,6 +18,11 @@ const promptAdoption = 400 * work.Change
 
 // adoption is a plan that the edge is getting ready for.
 type adoption struct {
+	self   unit.NodeID
+	shares map[unit.LinkID]*share
+	share  func(unit.LinkID) *share
+	pacer  *work.Pacer
+
 	plan     *plan.Plan
 	prepare  work.Job
 	limitsOn map[unit.LinkID][]*plan.Limit
@@ -70,18 +75,18 @@ func (e *Edge) bindPlan() {
 }
 
 func (e *Edge) newAdoption(p *plan.Plan) *adoption {
-	a := &adoption{plan: p, limitsOn: map[unit.LinkID][]*plan.Limit{}}
+	a := &adoption{plan: p, self: e.self, shares: e.shares, share: e.share, pacer: &e.pacer, limitsOn: map[unit.LinkID][]*plan.Limit{}}
 	a.prepare = work.InOrder(
 		work.Count(len(p.Limits), func(i int) {
-			e.pacer.Spend(work.Lookup)
-			if limit := &p.Limits[i]; e.mayHold(p, limit.Link) {
+			a.pacer.Spend(work.Lookup)
+			if limit := &p.Limits[i]; a.mayHold(limit.Link) {
 				a.limitsOn[limit.Link] = append(a.limitsOn[limit.Link], limit)
 			}
 		}),
 		work.Count(len(p.Links), func(i int) {
-			e.pacer.Spend(2 * work.Glance)
-			if e.mayHold(p, unit.LinkID(i)) {
-				e.compareLink(a, unit.LinkID(i))
+			a.pacer.Spend(2 * work.Glance)
+			if a.mayHold(unit.LinkID(i)) {
+				a.compareLink(unit.LinkID(i))
 			}
 		}),
 	)
@@ -89,17 +94,17 @@ func (e *Edge) newAdoption(p *plan.Plan) *adoption {
 }
 
 // mayHold reports whether the edge needs an account for a link.
-func (e *Edge) mayHold(p *plan.Plan, link unit.LinkID) bool {
-	_, sharer := slices.BinarySearch(p.Links[link].Sharers, e.self)
-	_, former := slices.BinarySearch(p.Links[link].Former, e.self)
-	return sharer || former || e.shares[link] != nil
+func (a *adoption) mayHold(link unit.LinkID) bool {
+	_, sharer := slices.BinarySearch(a.plan.Links[link].Sharers, a.self)
+	_, former := slices.BinarySearch(a.plan.Links[link].Former, a.self)
+	return sharer || former || a.shares[link] != nil
 }
 
 // compareLink notes a link if the plan changes it. The shares that it makes have no account yet, and so take no part.
-func (e *Edge) compareLink(a *adoption, id unit.LinkID) {
-	c := linkChange{share: e.share(id), planned: &a.plan.Links[id], limits: a.limitsOn[id]}
-	e.pacer.Spend(work.Lookup * work.Cost(2+len(c.limits)))
-	_, sharer := slices.BinarySearch(c.planned.Sharers, e.self)
+func (a *adoption) compareLink(id unit.LinkID) {
+	c := linkChange{share: a.share(id), planned: &a.plan.Links[id], limits: a.limitsOn[id]}
+	a.pacer.Spend(work.Lookup * work.Cost(2+len(c.limits)))
+	_, sharer := slices.BinarySearch(c.planned.Sharers, a.self)
 	c.leaving = !sharer
 	slices.SortFunc(c.limits, func(x, y *plan.Limit) int { return cmp.Compare(x.Class, y.Class) })
 	if c.changesNothing(a.plan) {
@@ -109,11 +114,11 @@ func (e *Edge) compareLink(a *adoption, id unit.LinkID) {
 		c.nest = append(make([]*share, 0, 1+len(c.limits)), c.share)
 	}
 	for _, limit := range c.limits {
-		if s := e.shares[limit.ID]; s == nil || s.account == nil {
-			e.pacer.Spend(2 * work.Change)
-			e.shares[limit.ID] = &share{link: limit.ID, of: c.share}
+		if s := a.shares[limit.ID]; s == nil || s.account == nil {
+			a.pacer.Spend(2 * work.Change)
+			a.shares[limit.ID] = &share{link: limit.ID, of: c.share}
 		}
-		c.nest = append(c.nest, e.shares[limit.ID])
+		c.nest = append(c.nest, a.shares[limit.ID])
 	}
 	a.changes = append(a.changes, c)
 }

@@ -179,7 +179,7 @@ func (e *Edge) tally(r *route, entry *book.Entry, one int, before usage.Load) {
 		r.stranded += one
 	}
 	if r.astray {
-		e.stranded += one
+		e.router.stranded += one
 	}
 	if r.move != nil {
 		r.move.add(one, r.span.Load().Minus(before))
@@ -197,13 +197,15 @@ func (e *Edge) recount() {
 }
 
 func (e *Edge) forgetCounts() {
-	e.restored, e.stranded = newRestoredSums(e.rankOf), 0
-	e.usage = usage.New(func(number uint32) *usage.Span { return e.routes.byNumber[number].span }, e.rankOf)
+	rank := func(class string) int { return rankOf(e.plan, class) }
+	e.restored = newRestoredSums(rank)
+	e.usage = usage.New(func(number uint32) *usage.Span { return e.routes.byNumber[number].span }, rank)
 	e.mover.reset(e, &e.pacer)
 	for r := range e.routes.all {
 		r.live, r.stranded, r.move, r.span = 0, 0, nil, nil
 	}
-	e.rebind()
+	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer}
+	e.router.rebind(e.plan)
 }
 
 // recharge works out the shares' use from the sums of their links.

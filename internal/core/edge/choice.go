@@ -82,7 +82,7 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (re
 	case len(o.Group) > call.MaxGroupBytes:
 		return invalid("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
 	case c.route == nil || o.Path != "" || len(o.Links) > 0:
-		if c.route, refusal = e.resolve(o.Path, o.Links, d.class); refusal != nil {
+		if c.route, refusal = e.router.resolve(o, d.class, e.linkIDs); refusal != nil {
 			return refusal
 		}
 	}

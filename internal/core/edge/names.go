@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -37,42 +38,42 @@ func (n *routeNames) present(to *call.Reservation, text string, entry *book.Entr
 }
 
 // plannedName is empty for a link that the plan does not know, as after the plan's log was lost.
-func (e *Edge) plannedName(l unit.LinkID) string {
-	if int(l) >= len(e.plan.Links) {
+func plannedName(p *plan.Plan, l unit.LinkID) string {
+	if int(l) >= len(p.Links) {
 		return ""
 	}
-	return e.plan.Links[l].Name
+	return p.Links[l].Name
 }
 
 // rankOf returns a class's place in the plan. One that the plan no longer has counts as the last.
-func (e *Edge) rankOf(class string) int {
-	rank, known := e.plan.ClassNamed(class)
+func rankOf(p *plan.Plan, class string) int {
+	rank, known := p.ClassNamed(class)
 	if !known {
-		rank, _ = e.plan.ClassNamed("")
+		rank, _ = p.ClassNamed("")
 	}
 	return rank
 }
 
-func (e *Edge) shownClass(class string) string {
-	if len(e.plan.Classes) == 0 {
+func shownClass(p *plan.Plan, class string) string {
+	if len(p.Classes) == 0 {
 		return ""
 	}
-	return e.plan.Classes[e.rankOf(class)].Name
+	return p.Classes[rankOf(p, class)].Name
 }
 
 // compareNames sets whether the plan knows a route's links, and whether it calls anything otherwise.
-func (e *Edge) compareNames(r *route) {
+func (r *route) compareNames(p *plan.Plan) {
 	if slices.Contains(r.linkNames, "") { // A log of format 1 has no names, so these are the first that anyone sees.
 		filled := &routeNames{path: r.path, class: r.class, links: r.links, shownClass: r.shownClass}
 		for i, l := range r.links {
-			filled.linkNames = append(filled.linkNames, cmp.Or(r.linkNames[i], e.plannedName(l)))
+			filled.linkNames = append(filled.linkNames, cmp.Or(r.linkNames[i], plannedName(p, l)))
 		}
 		r.routeNames = filled
 	}
-	r.named, r.renamed = true, r.shownClass != e.shownClass(r.class)
+	r.named, r.renamed = true, r.shownClass != shownClass(p, r.class)
 	for i, l := range r.links {
-		r.named = r.named && e.plannedName(l) != ""
-		r.renamed = r.renamed || e.plannedName(l) != r.linkNames[i]
+		r.named = r.named && plannedName(p, l) != ""
+		r.renamed = r.renamed || plannedName(p, l) != r.linkNames[i]
 	}
 	r.renamed = r.renamed && r.named
 }

@@ -12,6 +12,9 @@ const maxReaders = 4096
 // readers is the ListEvents requests that wait for an event. One event makes them all due, so they are
 // answered in slices.
 type readers struct {
+	pacer  *work.Pacer
+	answer func(call.Ticket, *call.Request) // Decides a request for the last time.
+
 	waiting   work.Queue[*reader] // They are in the order of their cursors. Some may have been answered at their deadlines.
 	deadlines work.Agenda[*reader]
 	count     int
@@ -24,54 +27,52 @@ type reader struct {
 	answered bool
 }
 
-// keepReader makes a request wait if it is a patient reader's, and would get no events.
-func (e *Edge) keepReader(t call.Ticket, r *call.Request, a *call.Answer) (kept bool) {
-	rs := &e.readers
+// keep makes a request wait if it is a patient reader's, and would get no events.
+func (rs *readers) keep(now unit.Mono, t call.Ticket, r *call.Request, a *call.Answer) (kept bool) {
 	if r.Op != call.ListEvents || r.Wait == 0 || a.Outcome != call.OK || len(a.Page.Events) > 0 || rs.count == maxReaders {
 		return false
 	}
 	w := &reader{ticket: t, request: call.Request{Op: call.ListEvents, After: a.Page.After, Limit: r.Limit}}
 	rs.count++
 	rs.waiting.Push(w)
-	rs.deadlines.Set(&w.deadline, w, e.clock.Mono().Add(r.Wait))
+	rs.deadlines.Set(&w.deadline, w, now.Add(r.Wait))
 	return true
 }
 
-// answerReaders answers some of those that are due, and returns when to look again.
-func (e *Edge) answerReaders(now unit.Mono) unit.Mono {
-	rs, present := &e.readers, e.eventCursor(e.history.next)
+// answerDue answers some of those whose deadlines have come or whose cursors are behind the present one, and returns when to look again.
+func (rs *readers) answerDue(now unit.Mono, present call.EventCursor) unit.Mono {
 	due := func() bool {
 		return rs.waiting.Len() > 0 && (rs.waiting.First().answered || rs.waiting.First().request.After != present)
 	}
-	for turn := e.pacer.Turn(); due() && turn.Lasts(); {
-		e.answerReader(rs.waiting.Pop())
+	for turn := rs.pacer.Turn(); due() && turn.Lasts(); {
+		rs.answerOne(rs.waiting.Pop())
 	}
-	for turn := e.pacer.Turn(); rs.deadlines.Next() <= now; {
+	for turn := rs.pacer.Turn(); rs.deadlines.Next() <= now; {
 		if !turn.Lasts() {
 			return unit.Never
 		}
-		e.pacer.Spend(work.Lookup)
+		rs.pacer.Spend(work.Lookup)
 		if w, late := rs.deadlines.Take(now); late {
-			e.answerReader(w)
+			rs.answerOne(w)
 		}
 	}
 	if rs.count == 0 {
-		*rs = readers{} // The deadlines that are left would wake an idle edge for nothing.
+		*rs = readers{pacer: rs.pacer, answer: rs.answer} // The deadlines that are left would wake an idle edge for nothing.
 	}
 	return rs.deadlines.Next()
 }
 
-func (e *Edge) answerReader(w *reader) {
-	e.pacer.Spend(work.Glance)
+func (rs *readers) answerOne(w *reader) {
+	rs.pacer.Spend(work.Glance)
 	if !w.answered {
 		w.answered = true
-		e.readers.count--
-		e.conclude(w.ticket, &w.request, e.decide(&w.request, false))
+		rs.count--
+		rs.answer(w.ticket, &w.request)
 	}
 }
 
-func (e *Edge) dismissReaders() {
-	for e.readers.waiting.Len() > 0 {
-		e.answerReader(e.readers.waiting.Pop())
+func (rs *readers) dismiss() {
+	for rs.waiting.Len() > 0 {
+		rs.answerOne(rs.waiting.Pop())
 	}
 }

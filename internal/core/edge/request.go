@@ -50,7 +50,7 @@ func (e *Edge) Submit(t call.Ticket, r *call.Request) {
 	switch a := e.decide(r, patient); {
 	case patient && worthWaiting(a):
 		e.keep(t, r, a)
-	case !e.keepReader(t, r, a):
+	case !e.readers.keep(e.clock.Mono(), t, r, a):
 		e.conclude(t, r, a)
 	}
 	if r.Op == call.Release {

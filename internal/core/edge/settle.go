@@ -14,7 +14,7 @@ import (
 
 // planMoves has the mover look at the whole book afresh, after entries were put or confirmed in bulk.
 func (e *Edge) planMoves() {
-	e.rebind()
+	e.router.rebind(e.plan)
 	e.mover.unfound = true
 }
 
@@ -89,7 +89,7 @@ func (e *Edge) recordStanding(m *move, k book.Key, old book.Entry) {
 	c, kind := e.choiceFrom(k, old), call.Changed
 	was := e.holdingOf(c.text, &old)
 	if r.renamed {
-		c.route = e.route(r.path, r.class, r.links)
+		c.route = e.router.route(r.path, r.class, r.links)
 	}
 	if stranded && !old.Stranded {
 		kind = call.Stranded

@@ -108,6 +108,9 @@ func (p *Pacer) Open(waiting bool) {
 	}
 }
 
+// KeepShort keeps slices short although no request comes, for a node whose slices make work for others that serve.
+func (p *Pacer) KeepShort() { p.servedAt = p.now }
+
 func (p *Pacer) idle() bool { return p.now.Sub(p.servedAt) >= idleAfter }
 
 func (p *Pacer) sliceAt() unit.Mono { return min(max(p.restEnd, p.freeAt), p.restEnd.Add(patience)) }
