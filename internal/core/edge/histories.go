@@ -96,7 +96,7 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 		return
 	}
 	r := m.theirs.routes.byNumber[entry.Route]
-	entry.Route, entry.Restored = e.routes.file(e.route(r.path, r.class, r.links)).number, true
+	entry.Route, entry.Restored = e.routes.file(e.router.route(r.path, r.class, r.links)).number, true
 	e.enlist(text, &entry)
 	if state == book.Live {
 		e.delist(k, &holding{}, &own)

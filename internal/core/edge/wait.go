@@ -157,5 +157,5 @@ func (e *Edge) dismissWaiting() {
 		e.repeat(w, false)
 	}
 	e.waits.kept = nil
-	e.dismissReaders()
+	e.readers.dismiss()
 }

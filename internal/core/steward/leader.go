@@ -149,6 +149,7 @@ func (l *leader) sendAfter(applied uint64, s *session, m wire.Message) {
 }
 
 func (l *leader) flush() unit.Mono {
+	l.site.Pacer.KeepShort()
 	now := l.site.Clock.Mono()
 	l.adopt()
 	wake := min(l.patrol(now), l.deal(now), l.answer(now))
