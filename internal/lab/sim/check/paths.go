@@ -87,14 +87,24 @@ func (c *Checker) LinkCut(id unit.LinkID) {
 }
 
 // linksShown allows for a reservation that shows its links' old names until the edge has recorded their renaming.
-// By then another link may have such a name, but a reservation that is on its path's current links is not stranded.
+// By then another link may have such a name. But only one that has moved is on other links and not stranded.
 func (c *Checker) linksShown(o *op, r *reservation, got *call.Reservation) []unit.LinkID {
-	k := r.claim
+	now := c.linksNamed(o.plan, got.Links)
+	var before []unit.LinkID
+	switch k := r.claim; {
+	case k != nil && slices.Equal(k.names, got.Links):
+		before = k.route
+	case k == nil && len(r.open) > 0 && !slices.ContainsFunc(got.Links, func(name string) bool { return linkNamed(r.open[0].plan, name) < 0 }):
+		before = c.linksNamed(r.open[0].plan, got.Links)
+	}
 	reroutes := func(change *op) bool {
 		return change.Op == call.Modify && slices.ContainsFunc(change.choices, func(to choice) bool { return to.routes != nil })
 	}
-	if k != nil && slices.Equal(k.names, got.Links) && (got.Stranded || got.Path == "") && !slices.ContainsFunc(r.open, reroutes) {
-		return k.route
+	if before == nil || sameLinks(before, now) || slices.ContainsFunc(r.open, reroutes) {
+		return now
 	}
-	return c.linksNamed(o.plan, got.Links)
+	if got.Stranded || got.Path == "" || (choice{routes: c.routesSince(o.edge, got.Path, o.plan.Version)}).allows(before) {
+		return before
+	}
+	return now
 }

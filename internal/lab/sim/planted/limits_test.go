@@ -23,6 +23,7 @@ var limits = []struct {
 	{"edge/move.go", "findPiece", 8},
 	{"exchange/lines.go", "pageLines", 2},
 	{"edge/review.go", "promptReviews", 1},
+	{"steward/adopt.go", "adoptPiece", 1},
 	{"steward/deal.go", "promptDeals", 1},
 	{"edge/adopt.go", "promptAdoption", 1},
 	{"edge/account.go", "maxOutbox", 2},
@@ -43,7 +44,7 @@ var limits = []struct {
 func TestPromisesHoldWithTinyLimits(t *testing.T) {
 	altered := sources{}
 	for _, l := range limits {
-		altered.replace(t, l.file, `\b`+l.name+` += .*`, fmt.Sprint(l.name, " = ", l.value))
+		altered.replace(t, l.file, `\b`+l.name+`( [\w.]+)? += .*`, fmt.Sprint(l.name, " = ", l.value))
 	}
 	out, err := exec.CommandContext(t.Context(), altered.build(t, "hunt", "build", "./testdata/hunt"), "-seeds", fmt.Sprint(cmp.Or(*census, 150))).CombinedOutput()
 	if t.Logf("%s", out); err != nil {

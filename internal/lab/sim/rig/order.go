@@ -64,6 +64,11 @@ func (c *Cluster) Weakness() string {
 	for id := range c.Plan().Stewards {
 		_, v, _ := c.Leader(unit.StewardID(id))
 		staying := slices.DeleteFunc(slices.Clone(v.Voters), func(n unit.NodeID) bool { return !slices.Contains(active, n) })
+		for _, voter := range staying { // A leader that has just lost its majority does not know yet.
+			if n := c.Node(voter); n == nil || !slices.Contains(n.Hosted(), unit.StewardID(id)) {
+				return fmt.Sprintf("s%d has no replica on its voter n%d", id, voter)
+			}
+		}
 		if len(staying) < len(v.Voters) || len(staying) < min(replicas, len(active)) {
 			return fmt.Sprintf("s%d has voters %v and learners %v among the hosts %v", id, v.Voters, v.Learners, active)
 		}
