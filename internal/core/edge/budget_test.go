@@ -11,15 +11,17 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 	"headroom/internal/lab/sim/world"
 )
 
-// A usual edge has 15,000 reservations, up to 1,000 paths and links, and a few dozen readers.
+// A usual edge has 15,000 reservations, up to 1,000 paths and links, a few dozen readers, and 400 others in its fleet.
 const (
 	manyReservations = 150_000
 	manyPaths        = topology.MaxPaths - 1
 	manyReaders      = 640
+	manyEdges        = 4000
 )
 
 // homes gives the first edge a link and a protected path for each of n homes.
@@ -134,4 +136,25 @@ func TestNoStepIsLongForTheNumberOfReaders(t *testing.T) {
 	c.within(time.Second, "every reader has events", func() bool {
 		return !slices.ContainsFunc(pages, func(a call.Answer) bool { return a.Outcome != call.OK || len(a.Page.Events) == 0 })
 	})
+}
+
+// Three edges run, and keep the stewards. The rest of the fleet is in the plan, and never answers.
+func TestNoStepIsLongForTheSizeOfTheFleet(t *testing.T) {
+	t.Parallel()
+	fleet := func(capacity unit.Kbps) *topology.Topology {
+		all := network{edges: manyEdges}.parse(t)
+		all.Links[spare].Capacity = capacity
+		for i := 3; i < manyEdges; i++ {
+			all.Edges[i].Steward = plan.Avoid
+		}
+		return all
+	}
+	c := newCluster(t, network{edges: 3})
+	c.Net.Blocked = func(_, to unit.NodeID, _ wire.Message) bool { return to >= 3 }
+	c.applyTopology(fleet(unit.Gbps))
+	c.Run(5 * time.Second)
+	c.withinBudget()
+	c.applyTopology(fleet(2 * unit.Gbps))
+	c.Run(5 * time.Second)
+	c.must(0, c.reserve("alt", 1500*mbps))
 }
