@@ -21,7 +21,7 @@ const (
 const busyGarbage = 16 << 20
 
 // Reservations and groups hold no pointers, but thousands of links do. A collection then takes tens of
-// milliseconds, so it waits for as much garbage as it must scan, up to this: see journal/slices.md.
+// milliseconds, so it waits for twice as much garbage as it must scan, up to this: see journal/slices.md.
 const scanGarbage = 40 << 20
 
 // paceCollector lets about a second's garbage gather between collections. Go ties that amount to the live
@@ -58,5 +58,5 @@ func gcPercent(live, scanned, made uint64) int {
 	if made > busyGarbage {
 		made = max(made, 2*live)
 	}
-	return int(100 * max(leastGarbage, min(made, mostGarbage), min(scanned, scanGarbage), live/8) / max(live, leastLive))
+	return int(100 * max(leastGarbage, min(made, mostGarbage), min(2*scanned, scanGarbage), live/8) / max(live, leastLive))
 }

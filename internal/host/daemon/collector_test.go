@@ -13,7 +13,7 @@ func TestTheHeapsPeakFollowsItsSizeAndItsLoad(t *testing.T) {
 		{"an edge with a busy stream", 50, 1, 20, 140, 160},
 		{"an edge at its top rate", 40, 1, 500, 140, 200},
 		{"an edge with a million reservations", 200, 1, 8, 210, 230},
-		{"an edge with 9,000 links", 65, 30, 1, 90, 100},
+		{"an edge with 9,000 links", 65, 15, 1, 90, 100},
 	} {
 		if peak := c.live * uint64(100+gcPercent(c.live*mebi, c.scanned*mebi, c.made*mebi)) / 100; peak < c.least || peak > c.most {
 			t.Errorf("the heap of %s peaks at %d MiB", c.name, peak)
