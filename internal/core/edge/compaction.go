@@ -84,7 +84,8 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	s := &e.compaction
 	worth, events := e.tableWorth(), e.history.records
 	// An unhurried compaction ends with the log at four or five times its worth.
-	hurry := s.wanted || e.shipper.NeedsTrim() || s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes
+	tooLong := s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes
+	hurry := s.wanted || e.shipper.NeedsTrim() || tooLong && !e.closing.begun // A close waits for whatever is hurried.
 	s.hurried = s.phase != resting && (s.hurried || hurry)
 	trimming := e.unshipped.Frame.Trim
 	switch {
@@ -95,7 +96,7 @@ func (e *Edge) planCompaction(now unit.Mono) {
 		return
 	case e.shipper.NeedsBase(now):
 		hurry = true
-	case s.phase != resting, !hurry && s.logBytes < 2*worth+events+slackBytes:
+	case s.phase != resting, !hurry && (e.closing.begun || s.logBytes < 2*worth+events+slackBytes):
 		return
 	}
 	*s = compaction{base: true, hurried: hurry, phase: restatingLive, events: e.history.next, sliceAt: now, logBytes: s.logBytes}
