@@ -84,8 +84,8 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	s := &e.compaction
 	worth, events := e.tableWorth(), e.history.records
 	// An unhurried compaction ends with the log at four or five times its worth.
-	tooLong := s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes
-	hurry := s.wanted || e.shipper.NeedsTrim() || tooLong && !e.closing.begun // A close waits for whatever is hurried.
+	tooLong := func() bool { return s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes }
+	hurry := s.wanted || e.shipper.NeedsTrim() || !e.closing.begun && tooLong() // A close waits for whatever is hurried.
 	s.hurried = s.phase != resting && (s.hurried || hurry)
 	trimming := e.unshipped.Frame.Trim
 	switch {
