@@ -43,7 +43,8 @@ A run acknowledged a Release after any one steward, and confirmed a reservation 
 | One steward to release; all of them to rely on the old log | Built first. While any steward was out of reach, a restarted edge could renew nothing that it held, on any link. |
 | **To release, every steward, or one and a backup. To rely on the old log, every steward, or one and both backups** (chosen) | Renewals wait only while a steward and a backup are both away. A backup's word counts once it is synced, so with a steward away they resume after about 1.5 s. A backup that is put back along with the edge can still hide a release. |
 
-An admit needs only its own stewards, so the Release of an id that the edge does not know still waits for all of them.
+An admit needs only its own stewards, so the Release of an id that the edge does not know still waits for all of them. For the same reason a Reserve with options waits
+for the stewards of all its options. Two seeds in 200,000 had each run admit it by another one.
 The stamp says which entries are this run's own, and those are confirmed at once. Events from before the start are common to both runs, and are listed at once too.
 
 An edge with no paths has no steward to ask. One simulated run in about 600,000 showed a retired edge dating one expiry twice. Such a start now begins a new stream of events.

@@ -16,18 +16,21 @@ down until `refound`. In a cluster of one or two, a single move did. Fresh simul
 | Hand each member a token at the stop, and believe a copy that matches it | Cold backups of most members, taken together, match each other's tokens. |
 | **Keep the replica on trial, and let a stop wait until it can be spared** (chosen) | Only this was built. |
 
-A replica on trial recovers in one round trip, from members that have a leader without it. That is just when it could have rejoined before. To the others' probes it counts
+A replica on trial recovers in one round trip, from a majority that has a leader without it. That is just when it could have rejoined before. To the others' probes it counts
 as lost, so nothing rests on a copy that did not before.
 
 The trial alone is not enough. Of three members, the first moved one needs both others, and the second may already be stopping. So a stopping node calls the roll, and goes on
 serving until a majority of the others has answered as recovered, for at most 2 s. With five members, one dead one costs no wait.
 
-A pair never has a leader without both. My first rule there was "the partner has recovered". But a partner that was put back would recover by hearing that the copy counts as lost,
-and the two would vouch for each other. In a pair the copy therefore does not answer at all.
+A pair never has a majority without both. I first let the partner vouch alone, which made a pair's move need no command. One seed in 200,000 then started both members twice, from closed copies beside
+their originals, and each couple committed. Discarding copies had been safe against that, so the rule went again.
+
+Keeping the id had a second cost, which that seed led me to. The old machines of a cluster that was moved one by one could all be started again, and would recover from each other. New ids used to
+prevent that. So a move leaps the replica's incarnation, and a folder that hears of a leap past its own is on trial too.
 
 ## What is left to the operator
 
-A steward's only member, and most members moved at once, look exactly like a restored backup. They wait, say so, and go on after `attest`, with nothing fenced.
+A member of a steward of one or two, and most members moved at once, look exactly like a restored backup. They wait, say so, and go on after `attest`, with nothing fenced.
 A copy of a folder that had not stopped cleanly is no planned move, and is discarded as before.
 
-With real processes, moving every edge in turn with no pause now passes for clusters of 2, 3, 5 and 8.
+With real processes, moving every edge in turn with no pause now passes for clusters of 3, 5 and 9.

@@ -50,3 +50,4 @@ like that of the ordinary ones. Renewals needed those sums anyway, and an order 
 it falls as it does. A restart in the middle simply goes on, since the order is in the log and so is each change.
 
 At that size, keeping takes 2.2 s in all, merging a late backup 4.5 s, and going into doubt 1.4 s, in simulated time with a third of the core.
+The longest real steps, in three runs of `BenchmarkRestored` on a quiet machine, were 4.7-5.4 ms to keep, 0.5-6.6 to drop, 4.8-6.8 to merge and under 1 to doubt. They had been 394-411 ms to keep, 1,346-1,843 to merge and 366-395 to doubt.

@@ -24,7 +24,7 @@ more of the others than a majority. If too few come back, the steward has no lea
 waits for one of its two backups. Powering up a dark machine is the safe way out. This is the other: you
 attest that the waiting edges' disks are intact.
 
-It also finishes a planned move of a steward's only member, or of most of its members at once. Nobody is
+It also finishes a planned move in a cluster of one or two, or of most of a steward's members at once. No majority is
 then left to say that their folders are not old backups. Nothing is fenced.
 
 TARGET is a steward, an edge, region:NAME or all. Only edges that are waiting are affected.`,

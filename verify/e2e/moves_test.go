@@ -30,7 +30,7 @@ func (s *site) move(edge string) {
 
 func TestEdgesMovedInQuickSuccessionNeedNoCommand(t *testing.T) {
 	t.Parallel()
-	for _, edges := range []int{2, 3, 5} {
+	for _, edges := range []int{3, 5} {
 		t.Run(fmt.Sprint(edges), func(t *testing.T) {
 			s := startSmallSite(t, edges)
 			for _, edge := range s.names {
@@ -43,8 +43,14 @@ func TestEdgesMovedInQuickSuccessionNeedNoCommand(t *testing.T) {
 	}
 }
 
-func TestOneCommandFinishesTheMoveOfALoneEdge(t *testing.T) {
-	s := startSmallSite(t, 1)
+func TestOneCommandFinishesAMoveInAClusterOfOneOrTwo(t *testing.T) {
+	t.Parallel()
+	for _, edges := range []int{1, 2} {
+		t.Run(fmt.Sprint(edges), func(t *testing.T) { moveWithOneCommand(t, startSmallSite(t, edges)) })
+	}
+}
+
+func moveWithOneCommand(t *testing.T, s *site) {
 	s.move(victim)
 	check(t, logHas(s.logOf(victim), "must follow the next start"))
 	eventually(t, func() error {

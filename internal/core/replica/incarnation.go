@@ -100,6 +100,7 @@ func (g *Group) learnIncarnation(id wire.ReplicaID, latest wire.Incarnation) {
 // superseded handles word that another process has run this replica, or has at least tried to.
 // This one then lacks whatever that one promised, just as if its disk had been put back.
 func (g *Group) superseded(latest wire.Incarnation) {
+	g.noticeMove(latest)
 	switch g.state {
 	case Recovering:
 		if g.probe.asked {

@@ -10,25 +10,32 @@ import (
 // A copy of a folder that was closed cleanly is, as a rule, a planned move. But it may be an old backup, and
 // so may the folders of all the other members. So a moved replica keeps its id and its data, and is on trial.
 //
-// The invariant is that no replica's recovery rests on a moved one. A moved one recovers only from members that
-// have a leader without it, or on an operator's word. In a pair, which has no leader without it, the partner must
-// have needed no recovery itself. See journal/planned-moves.md.
+// The invariant is that no replica's recovery rests on a moved one. A moved one recovers only from a majority that has
+// a leader without it, or on an operator's word. The folder that it left is on trial too, once it hears of the move.
+// See journal/planned-moves.md.
+
+// moveLeap is what a move adds to a replica's incarnation. No number of mere restarts comes near it.
+const moveLeap = 1 << 48
 
 func (g *Group) moved() bool { return g.store.recovery.Suspicion == movedHere }
 
-// answerAsMoved lets a prober go on as if this replica had lost its data. In a pair the prober would then seem
-// to have recovered by itself, so it gets no answer.
+// answerAsMoved lets a prober go on as if this replica had lost its data.
 func (g *Group) answerAsMoved(m *wire.RaftProbe) {
-	if !g.host.pair() {
-		reply := &wire.RaftProbeReply{Route: g.route(m.Route.From), Incarnation: g.incarnation(), Nonce: m.Nonce, Settled: g.settled(), Moved: true}
-		g.store.sendAfter(g.store.recoveryFrame, reply)
-	}
+	reply := &wire.RaftProbeReply{Route: g.route(m.Route.From), Incarnation: g.incarnation(), Nonce: m.Nonce, Settled: g.settled(), Moved: true}
+	g.store.sendAfter(g.store.recoveryFrame, reply)
 }
 
 // vouchesForMove reports whether an answer can end a moved replica's trial. The second round of
 // a probe deposes the leader, but follows a first that found one.
-func (p *probe) vouchesForMove(m *wire.RaftProbeReply) bool {
-	return m.Led || p.jump != 0 || m.Recovered && p.g.host.pair()
+func (p *probe) vouchesForMove(m *wire.RaftProbeReply) bool { return m.Led || p.jump != 0 }
+
+// noticeMove puts a replica on trial that has been moved away from this disk. Otherwise the old machines
+// of a cluster that was moved one by one would, if they were all started again, form a second group.
+func (g *Group) noticeMove(latest wire.Incarnation) {
+	if r := &g.store.recovery; latest-g.incarnation() >= moveLeap/2 && r.Suspicion == unsuspected {
+		r.Suspicion = movedHere
+		g.store.recoveryChanged()
+	}
 }
 
 // rollCall asks the other voters of a stopping node's group whether they could do without it. If one is still on
@@ -50,13 +57,13 @@ func (h *Host) Spared() bool {
 
 func (g *Group) spared() bool {
 	voters, present := g.roster.Voters, 0
-	if !slices.Contains(voters, g.id) {
+	if !slices.Contains(voters, g.id) || majority(len(voters)) == len(voters) {
 		return true
 	}
 	for _, id := range g.rollCall.present {
 		present += one(slices.Contains(voters, id))
 	}
-	return g.state != Recovering && present >= min(majority(len(voters)), len(voters)-1)
+	return g.state != Recovering && present >= majority(len(voters))
 }
 
 // callRoll asks the voters that have not answered, and returns when to ask again.
@@ -96,10 +103,10 @@ func (h *Host) OnTrial() (ids []unit.StewardID) {
 	return ids
 }
 
-// Alone lists the stewards of which this node is the only voter. Nobody could vouch for its folder after a move.
-func (h *Host) Alone() (ids []unit.StewardID) {
+// Indispensable lists the stewards that have no majority without this node, and so none to vouch for its folder after a move.
+func (h *Host) Indispensable() (ids []unit.StewardID) {
 	for _, g := range h.groups {
-		if slices.Equal(g.roster.Voters, []wire.ReplicaID{g.id}) {
+		if voters := g.roster.Voters; slices.Contains(voters, g.id) && majority(len(voters)) == len(voters) {
 			ids = append(ids, g.ID())
 		}
 	}

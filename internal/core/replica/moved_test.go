@@ -41,7 +41,7 @@ func (c *cluster) wantNoCommit(d time.Duration) {
 }
 
 func TestMovesInTurnNeedNoOperatorHoweverQuickTheyAre(t *testing.T) {
-	for _, regions := range []string{"ab", "abc", "aabc", "aabbc", "aaaaa", "aabbcab"} {
+	for _, regions := range []string{"abc", "aabc", "aabbc", "aaaaa", "aabbcab"} {
 		for seed := range uint64(5) {
 			c := running(t, seed, regions)
 			for range 2 {
@@ -67,7 +67,7 @@ func TestAStopDoesNotWaitForOneDeadMemberOfFive(t *testing.T) {
 
 // Nothing tells these folders from a backup of the whole cluster, so they wait for an operator.
 func TestMostMembersMovedTogetherWaitForAnOperator(t *testing.T) {
-	for regions, moved := range map[string]int{"a": 1, "ab": 2, "abc": 2, "aabbc": 3} {
+	for regions, moved := range map[string]int{"a": 1, "ab": 1, "aa": 2, "abc": 2, "aabbc": 3} {
 		c := running(t, 1, regions)
 		for _, n := range c.nodes[:moved] {
 			n.keep(len(n.unsynced))
@@ -106,6 +106,28 @@ func TestAnOldBackupAndASnapshotDoNotVouchForEachOther(t *testing.T) {
 		}
 		c.nodes[0].startMoved()
 		c.nodes[1].start()
+		c.wantNoCommit(5 * time.Second)
+	}
+}
+
+func TestTheOldMachinesOfAMovedClusterFormNoSecondGroup(t *testing.T) {
+	for _, proven := range []bool{false, true} {
+		c := running(t, 1, "abc")
+		var old [3][]disk.Frame
+		for i, n := range c.nodes {
+			n.stopCleanly()
+			old[i] = slices.Clone(n.frames)
+			n.startMoved()
+		}
+		c.awaitCommit(2 * time.Second)
+		c.run(time.Second)
+		for i, n := range c.nodes {
+			n.crash()
+			n.frames, n.proven = old[i], proven
+		}
+		for _, n := range c.nodes {
+			n.start()
+		}
 		c.wantNoCommit(5 * time.Second)
 	}
 }

@@ -286,11 +286,12 @@ func (p *probe) lastCall() unit.Mono {
 type answers struct {
 	allLive     bool // All have answered with their data.
 	allAnswered bool // All have answered, with their data or without.
+	majority    bool // Those with data are a majority by themselves.
 	blocking    bool // Those with data are more than a minority, and so share a member with every majority.
 }
 
 func (p *probe) tally() answers {
-	a := answers{allLive: true, allAnswered: true, blocking: true}
+	a := answers{allLive: true, allAnswered: true, majority: true, blocking: true}
 	for _, r := range p.electorates() {
 		others, live, answered := without(r.Voters, p.g.id), 0, 0
 		for _, id := range others {
@@ -299,6 +300,7 @@ func (p *probe) tally() answers {
 		}
 		a.allLive = a.allLive && live == len(others)
 		a.allAnswered = a.allAnswered && answered == len(others)
+		a.majority = a.majority && live >= majority(len(r.Voters))
 		a.blocking = a.blocking && live > len(r.Voters)-majority(len(r.Voters))
 	}
 	return a
@@ -308,7 +310,10 @@ func (p *probe) tally() answers {
 func (p *probe) judge() {
 	g, following, count := p.g, p.g.state != Recovering, p.tally()
 	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
-	conclusive := count.blocking || !g.moved() && count.allAnswered && len(p.uncanvassed()) == 0
+	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0
+	if g.moved() {
+		conclusive = count.majority
+	}
 	switch {
 	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
 	case conclusive && (count.allLive || p.jump != 0):

@@ -52,7 +52,7 @@ type suspicion uint8
 const (
 	unsuspected  suspicion = iota
 	contradicted           // The boot mark has shown it to be old.
-	movedHere              // It is a copy of one that was closed cleanly.
+	movedHere              // It is a copy of one that was closed cleanly, or such a copy has run since.
 )
 
 // UnmarshalCBOR also reads the flag that earlier releases stored for contradicted.

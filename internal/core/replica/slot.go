@@ -31,6 +31,7 @@ type slot struct {
 	lastVote wire.ReplicaID // The replica had voted for this one when it was started. As a rule, that is the last leader.
 
 	used       bool // The log holds a replica or a tombstone of this generation.
+	arrived    bool // This process found the replica in a folder that had been moved.
 	founded    bool // This process has founded the replica of this generation.
 	unburied   bool // The log is damaged, and has no tombstone yet.
 	generation unit.Generation
@@ -59,7 +60,7 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 	case d.id == 0:
 		s.tombstone = settledIn(&d.snapshot)
 	case s.host.Copied && s.host.Moved && s.current() && d.recovery.Suspicion != contradicted:
-		s.dormant, d.recovery.Suspicion = d, movedHere
+		s.dormant, s.arrived, d.recovery.Suspicion = d, true, movedHere
 	case s.host.Copied:
 		s.discard("its data folder is a copy", settledIn(&d.snapshot))
 	case s.host.Contradicted != nil && s.host.Contradicted(s.steward):
@@ -140,7 +141,8 @@ func (s *slot) start(d *durable, proven bool) {
 	if proven {
 		g.election.begin(false, func(wire.ReplicaID) bool { return true })
 	} else {
-		g.reincarnate(g.incarnation())
+		g.reincarnate(g.incarnation() + wire.Incarnation(one(s.arrived))*moveLeap)
+		s.arrived = false
 	}
 	g.absorb()
 }

@@ -207,6 +207,11 @@ func TestAReleaseThatOneStewardKnowsOfIsNotUndone(t *testing.T) {
 		}
 		startWithout(core, node.Backups[0])
 		s.obtain(2*time.Second, "a release", edge, call.Request{Op: call.Release, ID: id})
+		either := s.request("", unit.Mbps, time.Hour)
+		either.Options = []call.Option{{Path: "out"}, {Path: "home"}}
+		s.ask(edge, either)
+		s.Run(100 * time.Millisecond)
+		s.ask(edge, either)
 		delayed := s.request("out", unit.Mbps, time.Hour)
 		s.ask(edge, call.Request{Op: call.Release, ID: delayed.ID})
 		s.Run(2 * time.Second)
@@ -214,7 +219,7 @@ func TestAReleaseThatOneStewardKnowsOfIsNotUndone(t *testing.T) {
 		s.Machines[edge].PowerOff()
 		s.Replace(edge).Disk.RollBack(closed)
 		startWithout(node.Paths[0].Links[0], node.Backups[1])
-		for _, r := range []call.Request{{Op: call.Get, ID: id}, {Op: call.Extend, ID: id, TTL: eveningTTL}, {Op: call.Modify, ID: id, Rate: 1}, delayed, {Op: call.ListEvents}} {
+		for _, r := range []call.Request{{Op: call.Get, ID: id}, {Op: call.Extend, ID: id, TTL: eveningTTL}, {Op: call.Modify, ID: id, Rate: 1}, delayed, either, {Op: call.ListEvents}} {
 			s.Run(time.Second)
 			s.ask(edge, r) // The checker fails an answer that contradicts the first run's.
 		}
