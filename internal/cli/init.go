@@ -53,8 +53,8 @@ If the topology does not set trust_disk, this asks about it on a terminal. Other
 				return err
 			}
 			warnOfAuthority(cmd, authority, pki.DefaultValidity)
-			if len(p.Hosts()) == 1 {
-				cmd.PrintErrln("Warning: one node holds every steward, so nobody can vouch for its folder. Once it has run, moving it will need 'headroom attest all'.")
+			if len(p.Hosts()) <= 2 {
+				cmd.PrintErrln("Warning: with fewer than three nodes to hold the stewards, no majority can vouch for a folder. Once one has run, moving it will need 'headroom attest all'.")
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s, with a folder for each edge in %s.\nMove each to its machine and start it there, like this:\n  headroom edge --dir %s\n",
 				p.Cluster, filepath.Dir(cluster.NodeDir(0)), cluster.NodeDir(0))

@@ -73,6 +73,9 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	case e.crowded():
 		return e.outOfMemory()
 	}
+	if s := e.unaskedOption(choices); s != nil {
+		return s.rejection(call.CatchingUp, retryCatchingUp)
+	}
 	e.replaced = holding{}
 	c, refusal := e.choose(k, choices, &e.replaced, book.Entry{}, patient)
 	if refusal != nil {
@@ -82,6 +85,22 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	e.admitted += c.rate
 	e.put(k, c, &e.replaced, book.Entry{}, call.Admitted)
 	return e.describe(r.ID, k, &c.entry)
+}
+
+// unaskedOption returns a share of some option whose steward may know of another run from this log, or nil.
+// That run may have admitted the same request by that option.
+func (e *Edge) unaskedOption(choices []choice) *share {
+	if len(choices) == 1 || e.recovery.Confirmed() {
+		return nil
+	}
+	for i := range choices {
+		for _, s := range choices[i].route.shares {
+			if !s.checkedIn() {
+				return s
+			}
+		}
+	}
+	return nil
 }
 
 func (e *Edge) release(r *call.Request) *call.Answer {

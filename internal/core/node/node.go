@@ -273,7 +273,7 @@ func (n *Node) ping(to unit.NodeID, p *wire.Ping) {
 func (n *Node) Edge() view.Edge {
 	v := n.edge.View()
 	if moved := n.host.OnTrial(); len(moved) > 0 && !v.Ready {
-		v.Waiting += fmt.Sprintf("; its folder was moved, so if most members of steward %s were too, run 'headroom attest all'", n.Plan().Stewards[moved[0]].Name)
+		v.Waiting += fmt.Sprintf("; its folder was moved, so if steward %s has no majority without moved members, run 'headroom attest all'", n.Plan().Stewards[moved[0]].Name)
 	}
 	v.BootMark, v.FormerCopies, v.Memory = n.marked, n.keeper.Former(), n.memory
 	return v

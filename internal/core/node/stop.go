@@ -16,8 +16,8 @@ func (n *Node) Stop() {
 	if !n.duty.stopping {
 		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
 		n.host.Leave()
-		if alone := n.host.Alone(); len(alone) > 0 {
-			n.env.Note("this node is a steward's only member; if its folder is moved or copied, 'headroom attest all' must follow the next start", "steward", n.Plan().Stewards[alone[0]].Name)
+		if needing := n.host.Indispensable(); len(needing) > 0 {
+			n.env.Note("a steward has no majority without this node; if its folder is moved or copied, 'headroom attest all' must follow the next start", "steward", n.Plan().Stewards[needing[0]].Name)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (t *trial) moveInTurn() {
 		m := t.Move(id)
 		t.states[m] = t.nodes[id]
 		t.StartOn(m)
-		if len(t.Plan().Hosts()) == 1 { // Nobody else can say that the folder is not an old backup.
+		if len(t.Plan().Hosts()) <= 2 { // No majority can say that the folder is not an old backup.
 			m.Do(func() { rig.NodeOn(m).VouchForReplicas() })
 		}
 		if !t.Await(patience, eager, func() bool { return t.Status(id).GetReady() }) {

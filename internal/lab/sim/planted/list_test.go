@@ -99,7 +99,7 @@ var recoveryBugs = []bug{
 	{"a slewed wall clock is followed", check.EndedEarly, "TestASlewedClockEndsNothingEarly",
 		"clock/clock.go", "followDrift(back, forward time.Duration) {", "followDrift(back, forward time.Duration) {\nif BUG { back, forward = 150*back, 150*forward }"},
 	{"a replica votes before it has probed", check.LedgersDiffer, byChaos,
-		"replica/slot.go", "g.reincarnate(g.incarnation())", "if g.reincarnate(g.incarnation()); BUG { g.probe.end(voteFloor{}) }"},
+		"replica/slot.go", "s.arrived = false", "if s.arrived = false; BUG { g.probe.end(voteFloor{}) }"},
 	{"a contradicted replica is believed", check.LedgersDiffer, "TestAFleetPutBackWithinOneBootAdmitsNothingTwice",
 		"replica/slot.go", "case s.host.Contradicted != nil &&", "case !BUG && s.host.Contradicted != nil &&"},
 	{"a cloned replica does not silence its original", check.LedgersDiffer, "TestAClonedMemberCannotJoinTwoMajorities",
