@@ -15,7 +15,7 @@ One edge loses power for 20 s, and nobody acts. It has 3,750 sessions and an upl
 | f8b4096 | 1,637 | 2,294 | 2,914 | 2,486 | 3,645 | 5,379 |
 | Renewals first, keeping room for all of them | 1,604 | 2,289 | 2,909 | 5,663 | 5,975 | 5,975 |
 | Lean slack alone | 0 | 640 | | 0 | 879 | |
-| **Lean slack, and room for those that are likely to renew** | 0 | 601 | 2,833 | 1 | 1,249 | 5,739 |
+| **Lean slack, and room for those that are likely to renew** | 0 | 593 | 2,834 | 1 | 876 | 4,908 |
 
 The first figures at 90% are from the tree just before this change, whose false rejects equal the release's.
 
@@ -29,7 +29,10 @@ rush in first. In `TestRenewalsComeBeforeNewAdmits`, none of 150 sessions renewe
 | Fetch quota for all restored reservations, and keep it for them | It would also protect them from other edges. But it lies idle on a shared link if they cannot pass the uplink, or never renew. Not built. |
 | Keep room only once a renewal has been seen | A rush of newcomers just after the start would take it all. Not built. |
 | Reject a newcomer if the link would then lack room for every restored reservation | Built. It more than doubled the false rejects of callers who never renew. |
-| **The same, scaled to twice the part that is seen to renew** (chosen) | It starts at all of them. After a twentieth have ended with no renewal, it begins to fall. |
+| **The same, scaled to twice the part that is seen to renew** (chosen) | It starts at all of them, and begins to fall once eight have ended with no renewal. |
+
+At first a twentieth of the restored reservations counted as having renewed. That was far too slow to learn: `sim --scenario faults --edges 32 --seed 21`, in which nobody renews, had 1,032 false rejects.
+A hundredth gave 605, and a fixed eight, four and two gave 33, 5 and 4. Eight still lets a few callers hang up before the first renewal comes.
 
 The room is the steward's last word on the link, so nothing is fetched ahead. An edge that is cut off goes by its own slack.
 

@@ -67,8 +67,8 @@ func (t *restoredSums) on(s *share) unit.Kbps {
 // toRenew is what their renewals may yet ask of a share. That is all of it at first, and falls to twice the
 // part that has been seen to renew, so that callers who never do are not waited for in vain.
 func (t *restoredSums) toRenew(s *share) unit.Kbps {
-	const priorShare = 20 // One in so many counts as having renewed already.
-	renewals := t.renewals + (t.count+t.unrenewed)/priorShare + 1
+	const prior = 8 // So many count as having renewed already.
+	renewals := t.renewals + prior
 	return unit.Kbps(float64(t.on(s)) * min(1, 2*float64(renewals)/float64(renewals+t.unrenewed)))
 }
 
