@@ -24,12 +24,18 @@ func (p *process) age() {
 		*p.acknowledged, p.acknowledged = now, nil
 	}
 	if p.at(recovery.Restoring) { // What it writes now is no part of any restored log.
-		p.life = nil
+		if p.life != nil { // Its log reaches the step in which its proof failed.
+			p.life.last = now
+		}
+		p.life, p.restoring = nil, true
 		return
 	}
 	serving := p.at(recovery.Serving, recovery.InDoubt)
 	if p.life == nil || p.life.serving != nil && (!serving || p.life.serving != p.incarnation) {
 		p.life = &life{first: now}
+		if p.restoring { // Otherwise it may be standing at the time of the log that it started from.
+			p.life.first--
+		}
 		p.edge.lives = append(p.edge.lives, p.life)
 	}
 	if p.life.last = now; serving && p.life.serving == nil {
