@@ -53,8 +53,8 @@ Traces were read for one or more seeds of most rows. The counts go by the violat
 Three things were not shown:
 
 - **The guess itself** is made by the daemon. The simulator took its result as an input, so that row shows only what a wrong guess costs. The same holds now for the daemon's noticing of another time namespace.
-- **A fast oscillator** failed as `altered` in 10 of 2,000 seeds, because a ttl came out over 250 ms too long. That ends the seed before bandwidth is reused early.
-- **The wrong event of seed 770004941** did not recur in about 25,000 seeds. It needs an edge with no steward at all that starts twice from one closed log, with a reader of its events. A script has it.
+- **A fast oscillator** failed as `altered` in 10 of 2,000 seeds, minutes into a cut, which fits a ttl that comes out over 250 ms too long. That ends the seed before bandwidth is reused early.
+- **The wrong event of seed 770004941** did not recur in about 24,000 seeds. It needs an edge with no steward at all that starts twice from one closed log, with a reader of its events. A script has it.
 
 ## Wrong guesses
 
@@ -63,4 +63,23 @@ Three things were not shown:
 - Judging which fence was shown by its "last heard" time gave false alarms, because that time is worked out from the present `max_ttl`. Fences now have names.
 - The process that a stopped machine would start may have a newer plan than any that is running, and so be free of a limit. Such a one is not counted.
 
-A seed cost 0.12 core-seconds before all this.
+## What it found in the rebuilt core
+
+| Fault | How often |
+| --- | --- |
+| A leader recalled slack on a frozen link, the edge gave none, and the two repeated that without pause. | 3 in 4,500 seeds, as `storm` |
+| A steward other than the Arbiter could not be refounded on one steward machine. | 4 in 600 |
+| A link was raised and lowered within 50 ms. Its ledger still had the first, lowest capacity, so `link` showed nothing to drain, and the ledger then passed through the highest. | 1 in 12,000 |
+| Ending only the latest fence made an earlier fence's restored reservation ordinary, with a stale expiry. | 1 in 12,000 |
+| Two runs from one closed log, heard by different stewards, each admitted one Reserve at a different option. | 2 in 200,000 |
+| Both members of a pair were started twice from closed copies, and there were two ledgers. | 1 in 200,000 |
+| An edge that took over a closed log kept a link marked as down, which nobody could then declare up. | 1 in 200,000 |
+| With tiny limits, a closing run began one compaction after another, and never sealed its log. | 9 in 3,000 |
+
+About as many failures were the harness's own. Three corrected its operator: it went on refounding a steward that had a leader again, took a leader that had just lost its majority for order,
+and rebooted only the older of an edge's two machines when the newer was the one superseded. One corrected an assumption: two cloned members at once were ruled out only among voters, and so not while
+one of them was being promoted. One exclusion went: a replaced machine now boots even if its edge founds a steward.
+
+## Cost
+
+A seed cost 0.12 core-seconds before, and costs 0.17 to 0.19 now. The checker is about 30% of that, and half of its share is building the edge's view after every step.
