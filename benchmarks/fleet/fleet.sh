@@ -122,14 +122,15 @@ judge() {
       ${JUDGE:-} >"$out/$run.txt" 2>"$out/$run.log" &
     pids+=($!)
   done
-  timeout 30 "$0" round_trip "$1" >"$out/$1.trip" || true # A firewall may drop those connections.
-  for run in "${@:2}"; do cp "$out/$1.trip" "$out/$run.trip"; done
   for run; do
     # The bare server admits everything, so its run is judged to fail.
     wait "${pids[0]}" || [[ $(show "$run" programs | tail -1) == bare && -s $out/$run.json ]] || status=1
     pids=("${pids[@]:1}")
     echo "$run: $(cat "$out/$run.log" "$out/$run.txt" | tail -1)"
   done
+  # This comes last, when the machines are idle.
+  timeout 30 "$0" round_trip "$1" >"$out/$1.trip" || true # A firewall may drop those connections.
+  for run in "${@:2}"; do cp "$out/$1.trip" "$out/$run.trip"; done
   return "$status"
 }
 

@@ -1,5 +1,5 @@
 // Package syncs keeps the ways of waiting for a sync that lost. testdata/direct.go stands in for
-// internal/host/wal/courier_linux.go, together with any one of the other Go files there. From the repository's root:
+// internal/host/wal/courier_linux.go, together with aio.go, handoff.go, plain.go or raw.go; inline.go does so alone. From the repository's root:
 //
 //	W=internal/host/wal T=experiments/syncs/testdata
 //	echo "{\"Replace\":{\"$W/courier_linux.go\":\"$T/direct.go\",\"$W/sync.go\":\"$T/aio.go\"}}" >/tmp/overlay.json

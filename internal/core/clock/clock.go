@@ -2,7 +2,7 @@
 // slews, and it is set by the wall clock only when peers agree with the wall clock.
 //
 // The package assumes that every wall clock but one is within Accuracy of the true time, and that a
-// monotonic clock drifts no more than Drift says, or than it has been measured to. It then keeps these invariants:
+// monotonic clock drifts no more than maxDrift, or than it has been measured to. It then keeps these invariants:
 //
 //  1. Now never goes back.
 //  2. Once peers have agreed, Earliest is never after the true time. So capacity that is freed by

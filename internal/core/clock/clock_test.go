@@ -122,7 +122,7 @@ func TestLeadCoversAClockThatIsAhead(t *testing.T) {
 		if want := ahead + Accuracy + creep; !b.Trusted() || b.Lead() != want {
 			t.Errorf("%v ahead: trusted = %v, lead = %v, want %v", ahead, b.Trusted(), b.Lead(), want)
 		}
-		if b.run(time.Minute, false); b.Lead() < MaxLead || b.Lead() > MaxLead+Drift(time.Minute+time.Second) {
+		if b.run(time.Minute, false); b.Lead() < MaxLead || b.Lead() > MaxLead+maxDrift.of(time.Minute+time.Second) {
 			t.Errorf("%v ahead and cut off: lead = %v", ahead, b.Lead())
 		}
 	}

@@ -27,9 +27,6 @@ func (p PPM) of(period time.Duration) time.Duration {
 
 func ppmOf(part, period time.Duration) PPM { return PPM(part / (period / time.Millisecond)) }
 
-// Drift is the most that a sound monotonic clock gains or loses over a period.
-func Drift(period time.Duration) time.Duration { return maxDrift.of(period) }
-
 // Least is the least true time that can have passed while a sound monotonic clock reached a reading. A
 // stopwatch that runs on it never runs fast.
 func Least(reading unit.Mono) time.Duration {

@@ -130,7 +130,7 @@ func ownFolder(t *testing.T) string {
 	t.Helper()
 	shared, err := dir()
 	check(t, err)
-	folder, err := os.MkdirTemp(shared, "test-")
+	folder, err := os.MkdirTemp(shared, "test-") //nolint:usetesting // It must lie in memory.
 	check(t, err)
 	t.Cleanup(func() { check(t, os.RemoveAll(folder)) })
 	t.Setenv(DirVariable, folder)
