@@ -48,3 +48,9 @@ known kernel bug, to within 10 ppm in 15 s (`TestAWorseOscillatorIsMeasuredAndAl
 
 The process holds every value in memory, so it can write the mark again at any time. It looks once a second. A failed write is now the same state as a swept mark, where it used to be for good.
 If another process has taken the lock meanwhile, the mark is left to it.
+
+## Two readings that a stop parts
+
+On a machine with a load of 100 to 200, the independent check saw an edge's time run 7 to 14 ms ahead for up to 4 s, with sound clocks. The likely cause is that the process was kept waiting between reading its stopwatch and its
+wall clock, in a step that also heard a peer, and so adopted a wall clock that only seemed ahead. The allowance for freeing capacity is measured against the peers, so it covers that, but a reservation read as ended that much early.
+The daemon now reads again if the pair took over 200 µs. The overloaded run was not repeated.
