@@ -28,3 +28,9 @@ not been started yet, four. Working edges now stay until the machines have joine
 A busy leader used to send each entry at once to only a majority, which saved nearly half of its packets. That mattered to a leader that was also an edge on one core.
 It made a commit wait for the chosen two rather than the quickest two, and kept the others from winning an election. It is in
 [experiments/pacing](../experiments/pacing/pacing.patch), which applies to the commit that added it.
+
+## A hold-down after a handover
+
+The independent check, on a machine at a load of 100 to 200, saw one steward change leader 57 times in 65 s. Whether stuck syncs or lost heartbeats did that could not be told from outside. But a test in which each
+new leader's disk stalls once for 100 ms showed that the first can: the leadership moved at every stall. Making every leader stay 5 s before one stuck sync counts failed the test of a slow disk, since a leader that
+has just been elected must still leave within 100 ms. So only a leader that was handed the leadership waits. Three slow syncs in a row still move it at once.

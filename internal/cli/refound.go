@@ -70,7 +70,8 @@ A link that one of them shares, or that an edge in doubt does, grants nothing mo
 that edge has reported or its fence has ended, or for max_ttl plus the lease.
 You attest that:
   - most of the steward's members are gone for good, and not merely cut off from here;
-  - where an edge has had several machines, each but the last to start has been powered off or rebooted since;
+  - every machine that another has replaced has been powered off or rebooted since, and so have both
+    machines of an edge that ran on two at once;
   - nobody is refounding it from the other side of a partition;
   - no edge that does not answer, and no lost or replaced disk, had a newer topology than version %d.
 If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), seen.Version))

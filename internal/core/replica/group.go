@@ -40,6 +40,8 @@ type Group struct {
 	probe      *probe // It is set while Recovering, and at times while Following without a leader.
 	rollCall   rollCall
 	leadership *leadership // It is set just while Leading.
+
+	succeedsUntil unit.Mono // It was handed the leadership, and one stuck sync does not move that on before then.
 }
 
 // newGroup returns a Blank replica around what its log holds.
@@ -162,6 +164,7 @@ func (g *Group) receiveRaft(m *wire.Raft) {
 	case pb.MsgPreVote, pb.MsgVote:
 		g.election.fromCandidate(m)
 	case pb.MsgTimeoutNow:
+		g.succeedsUntil = g.host.now.Add(minTenure)
 		g.election.takeOver(m)
 	default:
 		g.election.fromVoter(m)

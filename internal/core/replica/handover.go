@@ -59,7 +59,8 @@ func (l *leadership) considerHandover() {
 	g, disk := l.g, &l.g.slot.syncs
 	fitness, seat := g.fitness(), g.steward().Seat(g.host.Self)
 	l.consideredAt = g.host.now
-	stuck := g.host.now >= g.slot.stuckAt()
+	// Where every disk stalls in turn, a successor that passed the leadership on as quickly would send it round and round.
+	stuck := g.host.now >= max(g.slot.stuckAt(), g.succeedsUntil)
 	l.handOver(func(f *follower) bool {
 		switch {
 		case fitness == Unfit, slower(disk.best(), f.sync):

@@ -30,6 +30,20 @@ func TestNeitherOneSlowSyncNorSlowDisksEverywhereMoveTheLeader(t *testing.T) {
 	c.wantLeaders(1)
 }
 
+func TestDisksThatStallInTurnDoNotSendTheLeadershipRound(t *testing.T) {
+	c := running(t, 1, "aabbc")
+	changes, last := 0, c.leader()
+	for range 8 {
+		last.stalledUntil = c.now.Add(2 * stuckSync)
+		c.run(minTenure / 10)
+		c.await("a leader", time.Second, func() bool { return c.leader() != nil })
+		changes, last = changes+one(c.leader() != last), c.leader()
+	}
+	if changes != 1 {
+		t.Fatalf("the leader changed %d times within one tenure", changes)
+	}
+}
+
 func seat(p *plan.Plan, seats ...unit.NodeID) {
 	for _, id := range seats {
 		p.Nodes[id].StewardMachine = true

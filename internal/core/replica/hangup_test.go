@@ -100,7 +100,7 @@ func TestColdStart(t *testing.T) {
 			}
 		}
 		logTimes(t, spread, times)
-		if spread <= 5*ms && able < len(times)/2 {
+		if spread <= 5*ms && able < len(times)*3/4 {
 			t.Errorf("the last leader could lead again after only %d of %d starts", able, len(times))
 		}
 	}
