@@ -19,7 +19,7 @@ import (
 type RejectedError struct {
 	Reason     v1.Reason
 	Link       string
-	Class      string // It is set if a class's limit stood in the way, and not the link's capacity.
+	Class      string // Set if a class's limit stood in the way, and not the link's capacity.
 	RetryAfter time.Duration
 }
 

@@ -44,7 +44,7 @@ type Stream struct {
 	tagged  map[uint32]callback // These are for the operations with one, by the tag of their batch.
 	// Operations with a wait are numbered in order, once as they are submitted and again as they are sent.
 	submittedTag, sentTag uint32
-	err                   error // It is why Submit refuses.
+	err                   error // Why Submit refuses.
 }
 
 type callback = func(*v1.Result, error)

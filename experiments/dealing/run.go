@@ -271,7 +271,7 @@ func (r *run) reviewAll(edge unit.NodeID) {
 	}
 }
 
-func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Duration) {
+func (r *run) reserve(i int) (worst policy.Fit, blame *share, retry time.Duration) {
 	q := &r.rows[i]
 	req, route := policy.Request{ID: uint64(i), Rate: q.Rate}, r.route(q)
 	past := 0
@@ -281,7 +281,7 @@ func (r *run) reserve(i int) (worst policy.Verdict, blame *share, retry time.Dur
 		}
 	}
 	r.stir(q.Edge)
-	verdicts := make([]policy.Verdict, 0, 16)
+	verdicts := make([]policy.Fit, 0, 16)
 	for _, s := range route {
 		req.Contested = past > 1 || past == 1 && !s.estimator.PastPromise(s.used)
 		v := s.estimator.Decide(r.now, req, s.slack())

@@ -78,7 +78,7 @@ func (r *run) state(l *link) string {
 	return "more"
 }
 
-func (r *run) causeOf(s *share, rate unit.Kbps, v policy.Verdict) string {
+func (r *run) causeOf(s *share, rate unit.Kbps, v policy.Fit) string {
 	switch {
 	case v.Full():
 		return "thought-full"
@@ -104,7 +104,7 @@ func (r *run) hasRoom(q *request) bool {
 func (r *run) volume(q *request) float64 { return float64(q.Rate) * (r.endOf(q) - q.At).Seconds() }
 
 // count notes a first answer.
-func (r *run) count(q *request, worst policy.Verdict, blame *share, room bool) {
+func (r *run) count(q *request, worst policy.Fit, blame *share, room bool) {
 	r.requests++
 	r.asked[q.Edge]++
 	if q.ideal {

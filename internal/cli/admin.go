@@ -38,9 +38,9 @@ type admin struct {
 	cmd         *cobra.Command
 	to          *target
 	lines       *lines
-	talk        io.Writer // It is standard error when standard output is for a result.
+	talk        io.Writer // Standard error when standard output is for a result.
 	patience    time.Duration
-	shown       placement.Diff // It is the difference that the next change must make, if the operator has seen one.
+	shown       placement.Diff // The difference that the next change must make, if the operator has seen one.
 	result      changeResult
 }
 

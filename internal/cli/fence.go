@@ -78,7 +78,7 @@ one may be for admits that a lost disk took with it. --fence or --every-fence en
 type frozen struct {
 	name    string
 	running *v1.GetEdgeResponse
-	order   *v1.EndFencesRequest // It is set for an edge that runs.
+	order   *v1.EndFencesRequest // Set for an edge that runs.
 	dead    *v1.EdgeSummary
 	seenAt  *timestamppb.Timestamp
 }

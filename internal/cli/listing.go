@@ -34,7 +34,7 @@ type listed struct {
 
 type sharedTerms struct {
 	path, class, group    string
-	links                 string // They are separated by line breaks, which no name has.
+	links                 string // Separated by line breaks, which no name has.
 	unconfirmed, stranded bool
 }
 

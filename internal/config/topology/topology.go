@@ -70,7 +70,7 @@ type Link struct {
 	Capacity unit.Kbps
 	Was      string       // The link's id before a rename, or empty.
 	UpTo     []plan.Class // The link's own limits, in the order of the classes.
-	Labels   []plan.Label // They are sorted by key.
+	Labels   []plan.Label // Sorted by key.
 }
 
 // Edge is one access node, or in Topology.Stewards one steward machine.
@@ -83,7 +83,7 @@ type Edge struct {
 
 	TrustDisk plan.Trust
 	Steward   plan.Preference
-	Labels    []plan.Label // They are sorted by key.
+	Labels    []plan.Label // Sorted by key.
 }
 
 // Path is a named route from an edge.

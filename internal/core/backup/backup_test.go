@@ -68,7 +68,7 @@ func (p *pair) run(d time.Duration) {
 				if p.shipper.Hear(p.now, keeper, m) {
 					p.shipper.Clear(keeper)
 				}
-			case *wire.Holding:
+			case *wire.FormerCopy:
 				p.offers++
 			}
 		}

@@ -115,7 +115,7 @@ func (k *Keeper) Flush(now unit.Mono) unit.Mono {
 		if s := k.copies[owner]; k.plan.Nodes[owner].State == plan.Retired {
 			k.erase(s)
 		} else {
-			k.env.Send(owner, &wire.Holding{Has: s.end})
+			k.env.Send(owner, &wire.FormerCopy{Has: s.end})
 			k.offerAt = now.Add(offerPeriod)
 		}
 	}
@@ -180,7 +180,8 @@ func (k *Keeper) Saved(log disk.LogID, frames int) {
 	for _, f := range s.unsaved[:frames] {
 		s.synced, s.unsavedBytes = f.end, s.unsavedBytes-f.size
 	}
-	if s.unsaved = s.unsaved[frames:]; s.owed != nil && len(s.unsaved) == 0 {
+	s.unsaved = s.unsaved[frames:]
+	if s.owed != nil && len(s.unsaved) == 0 {
 		k.env.Send(unit.NodeID(log.N), &wire.Receipt{Attempt: *s.owed, Has: s.end, Synced: s.synced})
 		s.owed = nil
 	}

@@ -78,7 +78,8 @@ func (s *Shipper) Begin(head unit.Mark, backups []unit.NodeID) {
 func (s *Shipper) SetBackups(backups []unit.NodeID) {
 	targets := make([]*target, len(backups))
 	for i, node := range backups {
-		if targets[i] = s.target(node); targets[i] == nil {
+		targets[i] = s.target(node)
+		if targets[i] == nil {
 			targets[i] = &target{node: node, probe: firstProbe, askedAt: unit.Never}
 		}
 	}

@@ -64,7 +64,8 @@ func (s *Shipper) gather(t *target) (parts []wire.Part) {
 			parts = append(parts, p)
 		}
 		t.next++
-		if size += len(p.Frame.Data); size >= shipBytes {
+		size += len(p.Frame.Data)
+		if size >= shipBytes {
 			break
 		}
 	}

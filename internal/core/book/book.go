@@ -39,7 +39,7 @@ type Entry struct {
 	Rate     unit.Kbps
 	Route    Route
 	Expires  unit.Time
-	Terms    uint64        // It is a hash of the first request's terms
+	Terms    uint64        // A hash of the first request's terms
 	Stamp    lineage.Stamp // Its last change, which decides between rival histories.
 	Restored bool          // It was admitted by an earlier incarnation, and its bandwidth is behind a fence.
 	Stranded bool          // The edge has recorded that it lies on a link that is down.
@@ -90,11 +90,11 @@ type Book struct {
 	index     index
 	slots     chunk.Array[slot] // An entry never moves, which is what makes scans resumable.
 	blocks    chunk.Array[block]
-	vacant    uint32 // It is the first vacant slot's number plus one.
+	vacant    uint32 // The first vacant slot's number plus one.
 	texts     textStore
 	owners    chunk.Array[ownerTag] // It has a tag for each slot, as far as entries have had owners.
 	live      int
-	textBytes int     // It is the sum of the lengths of the live entries' texts.
+	textBytes int     // The sum of the lengths of the live entries' texts.
 	expiry    dueHeap // It orders the blocks by their bounds.
 	dead      tombstones
 	era       uint64 // It counts the calls of Unstate.
@@ -204,7 +204,8 @@ func put[T string | []byte](b *Book, k Key, text T, e Entry) {
 	b.state(n)
 	b.textBytes += len(text)
 	kept := b.textOf(s)
-	if copy(kept, text); e.OwnerLen > 0 {
+	copy(kept, text)
+	if e.OwnerLen > 0 {
 		b.tagOwner(n, kept[len(kept)-int(e.OwnerLen):])
 	}
 }

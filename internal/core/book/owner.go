@@ -32,7 +32,8 @@ func (b *Book) ScanOwner(owner string, cursor uint64, most int, visit func(k Key
 			i--
 		}
 		b.pacer.Spend(work.Cost(len(tags)-i)/tagsPerGlance + work.Glance)
-		if left = first + uint32(max(i, 0)); i < 0 || b.blocks.At(left/blockSize).filled&(1<<(left%blockSize)) == 0 {
+		left = first + uint32(max(i, 0))
+		if i < 0 || b.blocks.At(left/blockSize).filled&(1<<(left%blockSize)) == 0 {
 			continue
 		}
 		s := b.slots.At(left)

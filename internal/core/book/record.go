@@ -153,7 +153,7 @@ type Reader interface {
 type record struct {
 	kind, tag byte
 	key       Key
-	text      []byte // It is an entry's text, or a note's body.
+	text      []byte // An entry's text, or a note's body.
 	entry     Entry  // An End sets only Expires.
 	event     Event
 }

@@ -45,10 +45,10 @@ type textStore struct {
 // textPage counts its places in steps.
 type textPage struct {
 	data   *[textPageSize]byte
-	place  uint32 // It is the page's index in its list of open pages.
+	place  uint32 // The page's index in its list of open pages.
 	filled uint16
 	fresh  uint16 // The cells from this place on have never been used.
-	vacant uint16 // It is the first vacant cell's place plus one. Each vacant cell holds the next one's.
+	vacant uint16 // The first vacant cell's place plus one. Each vacant cell holds the next one's.
 }
 
 func stepsOf(length int) int { return max(1, (length+textStep-1)/textStep) }
@@ -76,7 +76,8 @@ func (s *textStore) add(length int) textRef {
 		at = p.vacant - 1
 		p.vacant = binary.LittleEndian.Uint16(p.data[int(at)*textStep:])
 	}
-	if p.filled++; p.full(steps) {
+	p.filled++
+	if p.full(steps) {
 		s.unlist(number, steps)
 	}
 	return textRef(number*cellsPerPage + uint32(at))
@@ -90,7 +91,8 @@ func (s *textStore) remove(r textRef, length int) {
 	}
 	binary.LittleEndian.PutUint16(p.data[int(at)*textStep:], p.vacant)
 	p.vacant = at + 1
-	if p.filled--; p.filled == 0 {
+	p.filled--
+	if p.filled == 0 {
 		s.unlist(number, steps)
 		*p, s.empty = textPage{data: p.data}, append(s.empty, number)
 	}

@@ -26,7 +26,7 @@ type tombstone struct {
 
 // row is a queue of tombstones, in the order in which they were made.
 type row struct {
-	list       []tombstone // It is nil while the row is unused.
+	list       []tombstone // Nil while the row is unused.
 	head, tail uint32
 	place      uint64 // A scan's cursor has this value at the row's first tombstone. It rises from row to row.
 }
@@ -41,7 +41,7 @@ type tombstones struct {
 	unused []uint32
 	byAge  []uint32    // These are the rows in use, oldest first.
 	places uint64      // This many places have been given to rows.
-	open   uint32      // It is the number, plus one, of the row being filled.
+	open   uint32      // The number, plus one, of the row being filled.
 	order  dueHeap     // It orders the rows in use, each by a time no later than its head's.
 	spare  []tombstone // One spare row is enough for steady turnover, and a burst's memory goes back.
 	count  int

@@ -121,17 +121,17 @@ const (
 	CatchingUp                      // This run has not checked in yet, or an earlier attempt may be live.
 	ClockSuspect                    // This node's clock disagrees with its peers'.
 	LinkDown                        // An operator has declared the link cut.
-	Reasons                         // It is one more than the last reason.
+	Reasons                         // One more than the last reason.
 )
 
 // Reservation is a live reservation as it now stands.
 type Reservation struct {
 	ID          string
-	Path        string   // It is empty if the caller gave links.
+	Path        string   // Empty if the caller gave links.
 	Links       []string // The list is shared, and must not be modified.
 	Rate        unit.Kbps
 	Expires     unit.Time
-	Class       string // It is the last class if the request gave none, and empty if the plan has none.
+	Class       string // The last class if the request gave none, and empty if the plan has none.
 	Group       string
 	Owner       string
 	Unconfirmed bool // It was read from a disk or backup that may be out of date.
@@ -155,7 +155,7 @@ type Answer struct {
 // listing appears in it once.
 type Page struct {
 	Reservations []Reservation
-	Next         uint64 // It is the next Cursor, or zero after the last page.
+	Next         uint64 // The next Cursor, or zero after the last page.
 	Incomplete   bool   // The edge is catching up or has lost its disk, so some may be missing.
 
 	Events []Event

@@ -35,13 +35,13 @@ func (k EventKind) Ends() bool { return k >= Released }
 type Event struct {
 	Kind        EventKind
 	At          unit.Time   // The edge recorded it then, which for an expiry is a little after Reservation.Expires.
-	Reservation Reservation // It is as the change left it, or as it stood when it ended.
+	Reservation Reservation // As the change left it, or as it stood when it ended.
 }
 
 // EventCursor is a place in an edge's events. The zero cursor is before the oldest that is kept.
 type EventCursor struct {
 	Stream uint64 // It names an unbroken sequence of events. A lost disk begins another.
-	Next   uint64 // It is the number of the next event.
+	Next   uint64 // The number of the next event.
 }
 
 // ErrCursor means that a text is not one that EventCursor.String gives.

@@ -176,7 +176,8 @@ func (c *Clock) bound(sign unit.Time) time.Duration {
 			continue
 		}
 		apart := time.Duration(sign*(own-s.origin)) + s.margin
-		if off, heard = max(off, apart), true; s.trusted && s.disputes(own) {
+		off, heard = max(off, apart), true
+		if s.trusted && s.disputes(own) {
 			first, second = max(first, apart), max(second, min(first, apart))
 		}
 	}

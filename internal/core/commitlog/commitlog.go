@@ -46,8 +46,8 @@ type Log struct {
 	freedAt unit.Position // This is the last written frame that holds a release or an expiry.
 	freed   bool          // The next frame will hold one.
 
-	flights []flight // They are written but not synced, oldest first.
-	waiters []waiter // They are in order of position.
+	flights []flight // Written but not synced, oldest first.
+	waiters []waiter // In order of position.
 }
 
 type flight struct {
@@ -154,7 +154,8 @@ func (l *Log) Abandon(a *call.Answer) {
 // following frames in its spare capacity.
 func (l *Log) Write(now unit.Mono, base, trim bool) disk.Frame {
 	f := disk.Frame{Base: base, Trim: trim, Data: l.buf}
-	if l.buf = l.Spare(); cap(l.buf) < len(f.Data) {
+	l.buf = l.Spare()
+	if cap(l.buf) < len(f.Data) {
 		l.buf = make([]byte, 0, min(max(framesPerBlock*len(f.Data), leastBlock), largestBlock))
 	}
 	l.written, l.next = l.next, l.next+1

@@ -144,7 +144,7 @@ func (e *Edge) report(now unit.Mono, a *account, further bool) {
 	if a.offering {
 		r.Closing = e.offer(a)
 	}
-	r.Pos = max(e.log.Synced(), a.gate) // It is synced by the time the report leaves, and is past the releases behind its returns.
+	r.Pos = max(e.log.Synced(), a.gate) // Synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
 	urgent := a.urgent || further
 	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-e.plan.Renewal()/4), a.leader
@@ -214,7 +214,8 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if a == nil || m.Run != e.recovery.Head().Run || m.Epoch < a.epoch || m.Term < a.term {
 		return
 	}
-	if e.hearLinkStates(m.States); !e.knowsLimit(m.NewestLimit) {
+	e.hearLinkStates(m.States)
+	if !e.knowsLimit(m.NewestLimit) {
 		return
 	}
 	if m.Epoch > a.epoch {

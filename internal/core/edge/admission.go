@@ -25,7 +25,7 @@ type admission struct {
 	dropped  work.Queue[*share] // The plan no longer has these limits.
 
 	wroteAt unit.Mono // The last frame was written then.
-	listing uint64    // It is random, and tells page tokens from those of an earlier book.
+	listing uint64    // Random, and tells page tokens from those of an earlier book.
 
 	commonEvents uint64 // Every run that began from this log has the events before this one.
 
@@ -106,7 +106,8 @@ func (e *Edge) describeAdmission(v *view.Edge) {
 		all := a.Links
 		a.Links = all[:0]
 		for _, shown := range all {
-			if shown.Down = e.shares[shown.Link].down; plan.IsLimit(shown.Link) {
+			shown.Down = e.shares[shown.Link].down
+			if plan.IsLimit(shown.Link) {
 				a.Limits = append(a.Limits, shown)
 			} else {
 				a.Links = append(a.Links, shown)

@@ -150,7 +150,8 @@ func (e *Edge) dateTombstone() (done bool) {
 	if _, state := e.book.Find(k); state == book.Dead {
 		e.endID(k)
 	}
-	if e.undated = e.undated[1:]; len(e.undated) == 0 {
+	e.undated = e.undated[1:]
+	if len(e.undated) == 0 {
 		e.undated = nil
 	}
 	return e.undated == nil
@@ -197,7 +198,8 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 	if state == book.Live {
 		_, group, owner := book.Split(e.book.Text(k), &old)
 		d = defaults{entry: old, route: e.routeOf(&old), owner: string(owner)}
-		if d.class = d.route.class; !r.LeaveGroup {
+		d.class = d.route.class
+		if !r.LeaveGroup {
 			d.group = string(group)
 		}
 	}

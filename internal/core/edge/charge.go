@@ -17,7 +17,7 @@ import (
 type holding struct {
 	route *route
 	rate  unit.Kbps
-	group group // It is zero outside a group, and for a group's first member until that is admitted.
+	group group // Zero outside a group, and for a group's first member until that is admitted.
 }
 
 func (h *holding) member() usage.Member {

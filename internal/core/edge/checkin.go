@@ -72,7 +72,8 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if m.Epoch > a.epoch {
 		a.enter(m.Epoch)
 	}
-	if a.wake = 0; a.checkedIn {
+	a.wake = 0
+	if a.checkedIn {
 		a.end.Restart()
 	} else {
 		a.standing = m

@@ -25,7 +25,7 @@ type choice struct {
 	sentHome bool // The edge chose its route, to follow the path.
 
 	// These say how it was weighed.
-	refusal *call.Answer // It is set if something other than quota bars it.
+	refusal *call.Answer // Set if something other than quota bars it.
 	weighing
 }
 
@@ -40,7 +40,7 @@ func (e *Edge) choiceFrom(k book.Key, entry book.Entry) *choice {
 // defaults are what a request's choices have unless they say otherwise.
 type defaults struct {
 	entry        book.Entry
-	route        *route // It is nil for a Reserve.
+	route        *route // Nil for a Reserve.
 	class        string
 	group, owner string
 }
@@ -82,7 +82,8 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (re
 	case len(o.Group) > call.MaxGroupBytes:
 		return invalid("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
 	case c.route == nil || o.Path != "" || len(o.Links) > 0:
-		if c.route, refusal = e.router.resolve(o, d.class, e.linkIDs); refusal != nil {
+		c.route, refusal = e.router.resolve(o, d.class, e.linkIDs)
+		if refusal != nil {
 			return refusal
 		}
 	}
@@ -102,13 +103,14 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (re
 // choose returns the first choice that fits in place of old, or else the answer that refuses them all.
 // A patient caller is refused rather than given a worse choice while quota for a better one is on its way.
 func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry, patient bool) (*choice, *call.Answer) {
-	var coming *choice // It is the best that lacks only quota which the links have room for.
+	var coming *choice // The best that lacks only quota which the links have room for.
 	for i := range choices {
 		c := &choices[i]
 		if old.Rate != 0 && e.changesNothing(k, c, old) {
 			c.verdict, c.refusal = policy.Fits, nil
 		} else if c.refusal = e.barred(c, was, old); c.refusal == nil {
-			if c.refusal = c.behindMoves(c.listNeeds(was)); c.refusal == nil {
+			c.refusal = c.behindMoves(c.listNeeds(was))
+			if c.refusal == nil {
 				e.putRenewalsFirst(c)
 				e.weigh(k, &c.weighing)
 			}
@@ -121,7 +123,8 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 			}
 			return c, nil
 		case c.verdict == policy.Short && coming == nil && !c.cutOff(e.clock.Mono()):
-			if coming = c; patient {
+			coming = c
+			if patient {
 				return nil, e.rejectChoice(k, c)
 			}
 		}

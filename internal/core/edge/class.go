@@ -46,7 +46,8 @@ func (s *share) keepStandby() {
 	for i := len(s.nest) - 2; i >= 0; i-- {
 		outer, inner := s.nest[i], s.nest[i+1]
 		wanted += max(0, outer.band-(outer.used-inner.used))
-		if outer.standbyWanted = wanted; outer.draining {
+		outer.standbyWanted = wanted
+		if outer.draining {
 			outer.standby = 0
 		} else {
 			outer.standby = min(wanted, max(0, outer.quota()-outer.used-outer.setAside()))

@@ -40,7 +40,8 @@ func (e *Edge) Close() {
 		return
 	}
 	e.dismissWaiting()
-	if e.closing.begun = e.recovery.Close(); !e.closing.begun {
+	e.closing.begun = e.recovery.Close()
+	if !e.closing.begun {
 		e.log.Seal()
 		return
 	}
@@ -58,7 +59,8 @@ func (e *Edge) seal(now unit.Mono) {
 	e.closing.sealedAt, e.closing.from, e.closing.until = now, e.clock.Earliest(), e.clock.Now()
 	e.each(func(_ book.Key, _ []byte, entry book.Entry) { e.closing.until = max(e.closing.until, entry.Expires) })
 	for _, a := range e.accounts {
-		if a.offering = a.checkedIn && e.state.Ending == nil; a.offering {
+		a.offering = a.checkedIn && e.state.Ending == nil
+		if a.offering {
 			a.gate, a.wake = e.log.Latest(), 0
 			a.end.Restart()
 		}

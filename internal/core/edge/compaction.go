@@ -116,18 +116,21 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 		room, s.sliceAt = max(room, compactionSlice), now.Add(compactionRest)
 	}
 	if s.phase == restatingLive {
-		if s.cursor = e.book.Restate(s.cursor, room*e.book.Live()/(live+1)+1, e.restateEntry); s.cursor != 0 {
+		s.cursor = e.book.Restate(s.cursor, room*e.book.Live()/(live+1)+1, e.restateEntry)
+		if s.cursor != 0 {
 			return false
 		}
 		s.phase = restatingDead
 	}
 	if s.phase == restatingDead {
-		if s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.restateTombstone); s.cursor != 0 {
+		s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.restateTombstone)
+		if s.cursor != 0 {
 			return false
 		}
 		s.phase = restatingEvents
 	}
-	if s.events = e.restateEvents(s.events, room); s.events > e.history.first {
+	s.events = e.restateEvents(s.events, room)
+	if s.events > e.history.first {
 		return false
 	}
 	s.phase, s.hurried = resting, false

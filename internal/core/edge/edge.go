@@ -50,7 +50,7 @@ type Edge struct {
 
 	activity policy.Activity
 	refills  view.Refills
-	accounts []*account // They are sorted by steward.
+	accounts []*account // Sorted by steward.
 }
 
 // Clock returns the node's clock, which starts from this edge's log.
@@ -77,8 +77,8 @@ func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 		e.hearRedirect(m)
 	case *wire.Receipt:
 		e.recoverer.hearReceipt(from, m)
-	case *wire.Holding:
-		e.recoverer.hearHolding(from, m)
+	case *wire.FormerCopy:
+		e.recoverer.hearFormerCopy(from, m)
 	case *wire.Chunk:
 		e.recoverer.hearChunk(from, m)
 	}

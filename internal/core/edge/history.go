@@ -15,16 +15,16 @@ import (
 
 // history is the latest events. They are numbered from 1.
 type history struct {
-	stream uint64 // It is random, and changes whenever reservations change without events.
-	first  uint64 // It is the number of the oldest event that is kept.
+	stream uint64 // Random, and changes whenever reservations change without events.
+	first  uint64 // The number of the oldest event that is kept.
 	next   uint64
 	now    unit.Time // The log gives this as the time of the next event.
 
 	pages   []*eventPage // The first holds the event numbered first.
 	spare   *eventPage
 	memory  int
-	records int // It is about how many bytes it takes to restate the events.
-	room    int // It is the most memory that they may take.
+	records int // About how many bytes it takes to restate the events.
+	room    int // The most memory that they may take.
 }
 
 const (
@@ -108,7 +108,8 @@ func (h *history) store(p *eventPage, number uint64, kind call.EventKind, at uni
 
 func (h *history) newPage() *eventPage {
 	p := h.spare
-	if h.spare = nil; p == nil {
+	h.spare = nil
+	if p == nil {
 		return new(eventPage)
 	}
 	clear(p.routes)

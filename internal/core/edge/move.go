@@ -61,7 +61,7 @@ type mover struct {
 	// An index from routes to entries would tax every Reserve for a rare event, so a scan finds them.
 	unfound bool // Some move lacks its keys.
 	scans   uint64
-	cursor  uint64 // It is zero unless a scan is under way.
+	cursor  uint64 // Zero unless a scan is under way.
 
 	round   uint64
 	next    int // The round has looked at this many moves.
@@ -87,14 +87,14 @@ type move struct {
 
 // progress is how far a move has got since its keys were found.
 type progress struct {
-	foundIn  uint64 // It is the mover's scan that found them.
+	foundIn  uint64 // The mover's scan that found them.
 	waiting  keyQueue
 	left     int  // The present pass has yet to look at this many.
 	overdue  bool // Passes record what they cannot move as stranded.
 	passed   bool
 	passedAt unit.Mono
-	least    unit.Kbps // It is the smallest amount of quota that the last pass lacked, or noRate.
-	lacking  unit.Kbps // It is the same for the present pass.
+	least    unit.Kbps // The smallest amount of quota that the last pass lacked, or noRate.
+	lacking  unit.Kbps // The same for the present pass.
 }
 
 func (m *move) add(live int, load usage.Load) { m.live, m.load = m.live+live, m.load.Plus(load) }

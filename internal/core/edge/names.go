@@ -17,14 +17,14 @@ import (
 // routeNames is what tells one route from another, and how callers see it. It never changes, so answers
 // and events share it.
 type routeNames struct {
-	path       string // It is empty if the caller gave the links.
-	class      string // It is as the caller gave it.
+	path       string // Empty if the caller gave the links.
+	class      string // As the caller gave it.
 	links      []unit.LinkID
 	linkNames  []string
-	shownClass string // It is the class that the route counts in: the last, unless the plan has the one given.
+	shownClass string // The class that the route counts in: the last, unless the plan has the one given.
 
 	// The log has numbers of its own for routes, which begin again at each base and each start.
-	notedIn uint32 // It is the routeTable.era in which these names were last noted.
+	notedIn uint32 // The routeTable.era in which these names were last noted.
 	notedAs book.Route
 	onPage  uint8 // They were last given this place among the routes of a page of events.
 }

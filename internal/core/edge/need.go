@@ -17,7 +17,7 @@ type need struct {
 	share     *share
 	more      unit.Kbps // it takes nothing unless this is positive
 	spare     unit.Kbps // the slack that this request may use
-	verdict   policy.Verdict
+	verdict   policy.Fit
 	contested bool      // as in policy.Request
 	renewals  unit.Kbps // what restored reservations may yet ask for, which goes first
 }
@@ -29,7 +29,7 @@ func (n *need) request(k book.Key) policy.Request {
 func (n *need) pastPromise() bool { return n.more > 0 && n.share.gauge.PastPromise(n.share.taken()) }
 
 // decide says whether the link can take on the need.
-func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
+func (n *need) decide(now unit.Mono, k book.Key) policy.Fit {
 	if n.more <= 0 {
 		return policy.Fits
 	}
@@ -51,8 +51,8 @@ func (n *need) decide(now unit.Mono, k book.Key) policy.Verdict {
 // weighing is what a request would take of all of its links, and their answer.
 type weighing struct {
 	needs   []need
-	verdict policy.Verdict // the worst
-	blame   int            // the need whose link a rejection names
+	verdict policy.Fit // the worst
+	blame   int        // the need whose link a rejection names
 }
 
 // weigh decides every need.

@@ -15,7 +15,7 @@ type readers struct {
 	pacer  *work.Pacer
 	answer func(call.Ticket, *call.Request) // Decides a request for the last time.
 
-	waiting   work.Queue[*reader] // They are in the order of their cursors. Some may have been answered at their deadlines.
+	waiting   work.Queue[*reader] // In the order of their cursors. Some may have been answered at their deadlines.
 	deadlines work.Agenda[*reader]
 	count     int
 }

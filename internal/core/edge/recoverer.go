@@ -102,8 +102,8 @@ func (r *recoverer) hearReceipt(from unit.NodeID, m *wire.Receipt) {
 	}
 }
 
-// hearHolding answers a former backup, which keeps its copy until the present ones have the whole log.
-func (r *recoverer) hearHolding(from unit.NodeID, m *wire.Holding) {
+// hearFormerCopy answers a former backup, which keeps its copy until the present ones have the whole log.
+func (r *recoverer) hearFormerCopy(from unit.NodeID, m *wire.FormerCopy) {
 	if _, stands := r.hear(m.Has); !stands {
 		return
 	}

@@ -88,7 +88,8 @@ func (e *Edge) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 		e.env.Answer(t, a)
 		return
 	case call.Rejected:
-		if a = e.countRejection(r, a); r.Op == call.Reserve {
+		a = e.countRejection(r, a)
+		if r.Op == call.Reserve {
 			e.env.Answer(t, a) // It claims nothing about any reservation.
 			return
 		}

@@ -26,7 +26,7 @@ type intake struct {
 	theirs  *image
 	job     work.Job      // What is left of reading and merging it, or nil.
 	merging bool          // The job is changing the book.
-	heir    *inheritance  // It is set if the copy was closed, and its image has replaced this edge's.
+	heir    *inheritance  // Set if the copy was closed, and its image has replaced this edge's.
 	savedAt unit.Position // This frame completes it. It is zero until that is written.
 }
 

@@ -23,14 +23,14 @@ type route struct {
 	// These follow the plan and the links' states. Edge.routeOf brings them up to date.
 	boundIn binding
 	shares  []*share // The links' shares come first, and then those of the limits that bind the class, the narrowest first.
-	rank    int      // It is the class's place in the plan.
+	rank    int      // The class's place in the plan.
 	named   bool     // The plan knows all of its links.
 	renamed bool     // The plan has other names for it.
 	down    bool
 	astray  bool   // Its reservations read as stranded: a link is down, or the path does not lie here.
-	home    *route // It is set if the path lies elsewhere.
+	home    *route // Set if the path lies elsewhere.
 
-	move           *move // It is set while the mover has work on the route.
+	move           *move // Set while the mover has work on the route.
 	live, stranded int   // They count its reservations, and those recorded as stranded.
 	span           *usage.Span
 }

@@ -14,7 +14,7 @@ import (
 // share is this edge's part of one link, or of one class's limit on a link.
 type share struct {
 	link     unit.LinkID
-	account  *account // It is nil while the plan does not list this edge on the link.
+	account  *account // Nil while the plan does not list this edge on the link.
 	granted  unit.Kbps
 	returned unit.Kbps
 	used     unit.Kbps
@@ -27,7 +27,7 @@ type share struct {
 	down     bool
 	touched  bool    // It waits for a review.
 	wanting  bool    // It has asked for quota for its standby or its claims.
-	claims   *claims // It is nil unless reservations wait to move onto it.
+	claims   *claims // Nil unless reservations wait to move onto it.
 
 	of            *share    // This is the link's own share, which may be this one.
 	nest          []*share  // A link with limits lists its own share and then theirs, the widest first.
@@ -38,8 +38,8 @@ type share struct {
 	standbyShown  unit.Kbps // The policy has seen this standby.
 
 	gauge   policy.Estimator
-	alarm   work.Alarm // It is set for the next review.
-	pending bool       // It is in its account's next report.
+	alarm   work.Alarm // Set for the next review.
+	pending bool       // In its account's next report.
 	urgent  bool       // That report wants an answer.
 	told    unit.Kbps  // The last report gave this as its use.
 	sent    unit.Kbps  // This much of returned has left in reports, or is known to the steward.

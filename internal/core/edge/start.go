@@ -21,7 +21,7 @@ import (
 type Config struct {
 	Self    unit.NodeID
 	Plan    *plan.Plan
-	Trail   *recovery.Trail // It is the edge's Env.
+	Trail   *recovery.Trail // The edge's Env.
 	Boot    disk.Boot
 	Rand    *rand.Rand
 	Founder bool  // The disk is as init made it.

@@ -77,7 +77,8 @@ func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
 		}
 		e.timed = 0
 	}
-	if answer = e.awaited != 0 && h.Ack >= e.awaited; answer {
+	answer = e.awaited != 0 && h.Ack >= e.awaited
+	if answer {
 		e.answered(now, h.Ack)
 	}
 	e.resend = !e.whole && e.awaited == 0
@@ -155,7 +156,8 @@ func (e *End) Next(now unit.Mono, urgent bool) Header {
 	}
 	switch {
 	case overdue:
-		if e.tries++; e.since == 0 {
+		e.tries++
+		if e.since == 0 {
 			e.since = now
 		}
 		e.deadline = now.Add(e.patience())

@@ -51,14 +51,14 @@ func (l Lineage) Successor(t unit.Time) unit.IncarnationID {
 	return incarnation
 }
 
-// Verdict is what a witness's mark says about the disk.
-type Verdict uint8
+// Comparison is what a witness's mark says about the disk.
+type Comparison uint8
 
-// The verdicts.
+// The comparisons.
 const (
-	Current Verdict = iota // The disk holds all that the witness heard.
-	Former                 // The witness heard from an earlier incarnation.
-	Behind                 // The witness heard something that this disk knows nothing of.
+	Current Comparison = iota // The disk holds all that the witness heard.
+	Former                    // The witness heard from an earlier incarnation.
+	Behind                    // The witness heard something that this disk knows nothing of.
 )
 
 // Head is the mark of the run now writing. The lineage must not be empty.
@@ -73,7 +73,7 @@ func (l Lineage) Begin(m unit.Mark) Lineage {
 }
 
 // Judge compares a witness's mark with the ancestry.
-func (l Lineage) Judge(m unit.Mark) Verdict {
+func (l Lineage) Judge(m unit.Mark) Comparison {
 	switch incarnation := l.Head().Incarnation; {
 	case m == unit.Mark{}, m.Incarnation == incarnation && l.Includes(m):
 		return Current

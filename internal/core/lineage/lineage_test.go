@@ -15,7 +15,7 @@ func TestJudge(t *testing.T) {
 	for _, c := range []struct {
 		name  string
 		heard unit.Mark
-		want  Verdict
+		want  Comparison
 	}{
 		{"nothing", unit.Mark{}, Current},
 		{"this run", mark(3, 21, 900), Current},
@@ -36,7 +36,7 @@ func TestLivesThatTheDiskNeverHeardOfAreJudgedByTheirDates(t *testing.T) {
 	for _, c := range []struct {
 		name        string
 		own, others unit.IncarnationID
-		want        Verdict
+		want        Comparison
 	}{
 		{"an earlier date", Dated(noon), Dated(noon - 2), Former},
 		{"a later date", Dated(noon), Dated(noon + 2), Behind},

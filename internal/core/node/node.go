@@ -224,7 +224,8 @@ func (n *Node) Flush() unit.Mono {
 	wake := n.stop()
 	// Once the edge has saved a frame, the folder stops counting as a copy. The copy's replicas
 	// must be discarded on disk by then, or a crash would bring them back as current.
-	if n.copied = n.copied && n.host.Opening(); !n.copied {
+	n.copied = n.copied && n.host.Opening()
+	if !n.copied {
 		wake = min(wake, n.edge.Flush())
 	}
 	if !n.announced {

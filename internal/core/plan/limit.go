@@ -18,7 +18,7 @@ const FirstLimit unit.LinkID = 1 << 31
 type Limit struct {
 	ID       unit.LinkID
 	Link     unit.LinkID
-	Class    int // It is the place in Plan.Classes of the first class that the limit binds.
+	Class    int // The place in Plan.Classes of the first class that the limit binds.
 	Capacity unit.Kbps
 }
 

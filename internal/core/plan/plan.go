@@ -17,20 +17,20 @@ const Arbiter unit.StewardID = 0
 // Plans are stored by field name. A field that is added must be omitted when empty, and its zero
 // value must mean what plans meant before it existed.
 type Plan struct {
-	Cluster  string // It is a random identity that init made.
+	Cluster  string // A random identity that init made.
 	Version  Version
 	MaxTTL   time.Duration
 	Lease    time.Duration
-	Reach    time.Duration // It is the greatest MaxTTL+Lease of any earlier version.
+	Reach    time.Duration // The greatest MaxTTL+Lease of any earlier version.
 	Nodes    []Node
 	Links    []Link
 	Stewards []Steward
 
 	Features   Features `cbor:",omitempty" json:",omitempty"` // Read it with FeatureVersion.
 	Classes    []Class  `cbor:",omitempty" json:",omitempty"` // The most important comes first.
-	Limits     []Limit  `cbor:",omitempty" json:",omitempty"` // They are sorted by id. DeriveLimits sets them.
+	Limits     []Limit  `cbor:",omitempty" json:",omitempty"` // Sorted by id. DeriveLimits sets them.
 	LimitsMade uint32   `cbor:",omitempty" json:",omitempty"` // It counts the limits that any version has had.
-	Tokens     []Token  `cbor:",omitempty" json:",omitempty"` // They are sorted by name. Read them with Keyring.
+	Tokens     []Token  `cbor:",omitempty" json:",omitempty"` // Sorted by name. Read them with Keyring.
 	Keys       Keys     `cbor:",omitzero" json:",omitzero"`   // It says which certificates peers accept.
 	Author     string   `cbor:",omitempty" json:",omitempty"` // It names the token with which this version was made.
 
@@ -60,13 +60,13 @@ type Node struct {
 	PeerAddr string // host:port
 	APIAddr  string // host:port
 	State    NodeState
-	Paths    []Path        // They are sorted by name.
+	Paths    []Path        // Sorted by name.
 	Backups  []unit.NodeID // They hold copies of its log, and witness it.
 	Peers    []unit.NodeID // They compare clocks and plan versions with it, and include the Backups.
 
 	TrustDisk Trust      `cbor:",omitempty" json:",omitempty"` // The edge's own setting, or else the topology's.
 	Steward   Preference `cbor:",omitempty" json:",omitempty"`
-	Labels    []Label    `cbor:",omitempty" json:",omitempty"` // They are sorted by key.
+	Labels    []Label    `cbor:",omitempty" json:",omitempty"` // Sorted by key.
 
 	// A steward machine keeps ledgers, has no paths and takes no requests. A node never changes its kind.
 	StewardMachine bool `cbor:",omitempty" json:",omitempty"`
@@ -120,16 +120,16 @@ const MaxListed = 1 << 17
 // forgotten, and its number may go to a new link of the same steward.
 type Link struct {
 	Name     string    `cbor:",omitempty"`
-	Capacity unit.Kbps `cbor:",omitempty"` // It is zero once the link is removed.
+	Capacity unit.Kbps `cbor:",omitempty"` // Zero once the link is removed.
 	Steward  unit.StewardID
 	Sharers  []unit.NodeID `cbor:",omitempty"` // These edges have a path or a protection path over it. They are sorted.
 	Former   []unit.NodeID `cbor:",omitempty"` // These edges once had one, and are not retired. They are sorted.
 
-	FirstName string  `cbor:",omitempty" json:",omitempty"` // It is set once the link has been renamed.
-	Was       string  `cbor:",omitempty" json:",omitempty"` // It is the name before the latest rename.
+	FirstName string  `cbor:",omitempty" json:",omitempty"` // Set once the link has been renamed.
+	Was       string  `cbor:",omitempty" json:",omitempty"` // The name before the latest rename.
 	Reuses    uint32  `cbor:",omitempty" json:",omitempty"` // It counts the links with this number that were forgotten.
 	UpTo      []Class `cbor:",omitempty" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
-	Labels    []Label `cbor:",omitempty" json:",omitempty"` // They are sorted by key.
+	Labels    []Label `cbor:",omitempty" json:",omitempty"` // Sorted by key.
 }
 
 // Forgotten reports whether no link has this number at present.
@@ -138,9 +138,9 @@ func (l *Link) Forgotten() bool { return l.Name == "" }
 // Steward is one Raft group and the ledger that it keeps.
 type Steward struct {
 	Name       string
-	Region     string // It is empty for a core steward.
+	Region     string // Empty for a core steward.
 	Generation unit.Generation
-	Founders   []unit.NodeID // They are this generation's first members.
+	Founders   []unit.NodeID // This generation's first members.
 	FoundedAt  unit.Time     // This generation was ordered then. It is never zero.
 
 	// Seats are the steward machines that should be its members, in the order in which they should lead.

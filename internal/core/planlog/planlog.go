@@ -55,14 +55,14 @@ type Log struct {
 	reading bool
 
 	// These describe the newest plan, saved or not.
-	digest  wire.Digest // It is zero until it is first needed.
+	digest  wire.Digest // Zero until it is first needed.
 	size    int         // The last whole version took so many bytes.
 	grown   int         // The changes since then take so many.
 	inLog   bool        // The log leads to it. Otherwise it came from the node's folder.
 	damaged bool
 
 	changes []*wire.NewPlan // They lead to the newest plan, without a gap.
-	whole   *wire.NewPlan   // It is the whole plan that was last saved or sent.
+	whole   *wire.NewPlan   // The whole plan that was last saved or sent.
 	usedAt  unit.Mono
 }
 
@@ -110,7 +110,8 @@ func replay(frames []disk.Frame) (*Log, error) {
 // Start readies the log for changes. Unless the plan's memory is shared with other nodes, as in the simulator,
 // a large plan is written out now, when no request waits, and then cut down to an outline.
 func (l *Log) Start(c Config, shared bool) {
-	if l.Config = c; shared || l.damaged {
+	l.Config = c
+	if shared || l.damaged {
 		return // A damaged log must stay so until a newer plan comes, since the node may have known one.
 	}
 	var whole *wire.NewPlan
@@ -211,7 +212,8 @@ func (l *Log) note(m *wire.NewPlan) {
 // Saved takes the news that more frames are synced, and reports whether Current has changed.
 func (l *Log) Saved(frames int) bool {
 	p := l.saving[frames-1]
-	if l.saving = slices.Delete(l.saving, 0, frames); p != nil {
+	l.saving = slices.Delete(l.saving, 0, frames)
+	if p != nil {
 		l.current = p
 	}
 	return p != nil

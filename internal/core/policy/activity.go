@@ -14,7 +14,7 @@ type Activity struct {
 	count          float64   // requests, each at its weight
 	last           unit.Mono // The last request came then.
 	window         float64   // So many requests have come since windowAt.
-	windowAt       unit.Mono // It is zero before the first request.
+	windowAt       unit.Mono // Zero before the first request.
 	requests, span float64   // These sum up the windows that are remembered. The span is in seconds.
 	noted          float64   // This was the rate when a change was last reported.
 	lulls          int       // Review has reported the present silence so many times.
@@ -30,7 +30,8 @@ func (a *Activity) Request(now unit.Mono) (changed bool) {
 	}
 	a.count, a.last, a.lulls = a.count+a.weight(), now, 0
 	took := now.Sub(a.windowAt)
-	if a.window++; a.window < windowRequests || took < windowLength {
+	a.window++
+	if a.window < windowRequests || took < windowLength {
 		return false
 	}
 	keep := 1 - 1.0/windowsKept
@@ -39,7 +40,8 @@ func (a *Activity) Request(now unit.Mono) (changed bool) {
 	}
 	a.requests, a.span = keep*a.requests+a.window, keep*a.span+seconds(took)
 	a.window, a.windowAt, a.woken = 0, now, false
-	if changed = differs(a.requests/a.span, a.noted, activityNews); changed {
+	changed = differs(a.requests/a.span, a.noted, activityNews)
+	if changed {
 		a.noted = a.requests / a.span
 	}
 	return changed
@@ -53,7 +55,8 @@ func (a *Activity) Review(now unit.Mono) (changed bool, next unit.Mono) {
 	}
 	lull := max(shortestLull, duration(lullRequests*a.span/a.requests))
 	for _, length := range []time.Duration{lull, longLull * lull}[a.lulls:] {
-		if next = a.last.Add(length); now < next {
+		next = a.last.Add(length)
+		if now < next {
 			return changed, next
 		}
 		changed, a.noted, a.lulls = true, 0, a.lulls+1

@@ -140,7 +140,8 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 	if least <= free {
 		need += min(sane(sig.Need), max(least, free/2, s.slack()-s.wanted))
 	}
-	if s.refused = least > 0 && least > a.roomFor(s)-s.wanted; s.refused {
+	s.refused = least > 0 && least > a.roomFor(s)-s.wanted
+	if s.refused {
 		// Edges keep quiet about what they free within their bands, so there may be room after all.
 		a.audit = a.audit || s.answer && a.link.toll == 0 && now.Sub(a.auditedAt) > stale
 	}
@@ -181,7 +182,8 @@ func (a *Allocator) serve() (short unit.Kbps) {
 	}
 	waiting := a.queue[:0]
 	for _, s := range a.queue {
-		if s.queued = false; !s.live {
+		s.queued = false
+		if !s.live {
 			continue
 		}
 		advice := a.advise(s)

@@ -172,7 +172,8 @@ func (u *curve) stock(at price) unit.Kbps {
 // gradeAt is what more slack is worth to an edge that has so much.
 func (u *curve) gradeAt(slack unit.Kbps) grade {
 	for _, s := range u.segments {
-		if slack -= s.size; slack < 0 {
+		slack -= s.size
+		if slack < 0 {
 			return s.grade
 		}
 	}

@@ -45,9 +45,10 @@ type Estimator struct {
 }
 
 // Decide says whether a request may be taken from slack. Call it once for each request and link.
-func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Verdict {
+func (e *Estimator) Decide(now unit.Mono, r Request, slack unit.Kbps) Fit {
 	share := 1 / float64(min(e.sizes.seen+1, contestMemory))
-	if e.contested *= 1 - share; r.Contested {
+	e.contested *= 1 - share
+	if r.Contested {
 		e.contested += share
 	}
 	fits, takesTurn := r.Rate <= slack-e.guarded(now, r, slack), e.takesTurn(now, r)
@@ -116,7 +117,7 @@ func (e *Estimator) Admitted(now unit.Mono, r Request) {
 
 // Rejected notes a rejected request. Call it for every link of the path, with this link's verdict,
 // the worst of them all, and when the caller was told to try again.
-func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Verdict, retryAfter time.Duration) {
+func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Fit, retryAfter time.Duration) {
 	if worst.Full() && !own.Full() {
 		return // quota here would only lie idle
 	}

@@ -15,7 +15,7 @@ type persisted struct {
 
 func (l *link) offerPersistently(d, hold time.Duration, perSecond float64) (p persisted) {
 	p.leastUsed = l.capacity
-	try := func(e *edge, r Request) Verdict {
+	try := func(e *edge, r Request) Fit {
 		v := l.reserve(e, r)
 		if v == Fits {
 			l.after(time.Duration(l.rand.ExpFloat64()*float64(hold)), func() { l.release(e, r.Rate) })

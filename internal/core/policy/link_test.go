@@ -67,7 +67,7 @@ func (l *link) used() (sum unit.Kbps) {
 	return sum
 }
 
-func (l *link) reserve(e *edge, r Request) Verdict {
+func (l *link) reserve(e *edge, r Request) Fit {
 	v := e.Decide(l.now, r, e.slack())
 	e.asked += r.Rate
 	if v != Fits {
@@ -86,7 +86,7 @@ func (l *link) reserve(e *edge, r Request) Verdict {
 }
 
 // reserveTwice tries once more if it has to, and returns the last verdict.
-func (l *link) reserveTwice(e *edge, rate unit.Kbps) Verdict {
+func (l *link) reserveTwice(e *edge, rate unit.Kbps) Fit {
 	r := Request{ID: l.rand.Uint64(), Rate: rate}
 	if l.reserve(e, r) == Fits {
 		return Fits

@@ -107,19 +107,19 @@ type Request struct {
 	Contested bool
 }
 
-// Verdict is one link's answer to a request. Later ones are worse.
-type Verdict uint8
+// Fit is one link's answer to a request. Later ones are worse.
+type Fit uint8
 
-// The verdicts.
+// The fits.
 const (
-	Fits   Verdict = iota
-	Short          // the link has room, and quota is being fetched
-	NoRoom         // the link has no room, as far as the edge knows
-	Shed           // demand exceeds the link, and this request is among those turned away
+	Fits   Fit = iota
+	Short      // the link has room, and quota is being fetched
+	NoRoom     // the link has no room, as far as the edge knows
+	Shed       // demand exceeds the link, and this request is among those turned away
 )
 
 // Full reports whether a caller is to be told that the link is full.
-func (v Verdict) Full() bool { return v >= NoRoom }
+func (v Fit) Full() bool { return v >= NoRoom }
 
 // Urgency is whether and how a link's line is to be sent.
 type Urgency uint8

@@ -27,7 +27,8 @@ func (p *eventRate) tick(now unit.Mono, refill time.Duration) {
 	p.count++
 	p.span += seconds(now.Sub(p.last))
 	p.last = now
-	if p.sinceMark++; p.sinceMark < stretch || float64(p.sinceMark)*p.span <= lag*p.count {
+	p.sinceMark++
+	if p.sinceMark < stretch || float64(p.sinceMark)*p.span <= lag*p.count {
 		return // a clump within one refill is no surprise, so the stretch goes on
 	}
 	took, expected := seconds(now.Sub(p.mark)), float64(p.sinceMark)*p.span/p.count

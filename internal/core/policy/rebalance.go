@@ -56,7 +56,8 @@ func (a *Allocator) rebalanceIfDue(now unit.Mono, short unit.Kbps, due bool) uni
 	a.lowPool = min(a.lowPool, l.pool)
 	low := short > 0 || l.pool < l.reserve/4
 	grown := l.pool > l.reserve && l.pool-a.lowPool > max(l.free/8, a.common.Mean/2)
-	if a.due = a.due || due || low || grown || a.audit; a.due && now >= a.nextPass {
+	a.due = a.due || due || low || grown || a.audit
+	if a.due && now >= a.nextPass {
 		a.unasked = 0
 		if low {
 			a.recall(short + l.reserve - l.pool)
@@ -81,7 +82,8 @@ func (a *Allocator) rebalanceIfDue(now unit.Mono, short unit.Kbps, due bool) uni
 
 // volunteer is tell for a line that the edge has not asked for. It leaves what is past the burst to the next pass.
 func (a *Allocator) volunteer(s *edgeState, grant unit.Kbps, send Urgency) {
-	if a.unasked++; a.unasked <= mostUnasked {
+	a.unasked++
+	if a.unasked <= mostUnasked {
 		a.tell(s, grant, send)
 	}
 }

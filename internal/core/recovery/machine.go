@@ -51,7 +51,8 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 	case m.verdict.Proof == SameBoot:
 	case m.verdict.Proof == NoProof:
 		born := r.Born
-		if m.beginIncarnation(); f.OnlyUntrusted() {
+		m.beginIncarnation()
+		if f.OnlyUntrusted() {
 			r.Born = born
 		}
 	case f.Record == nil:
@@ -279,7 +280,8 @@ func (m *Machine) Date(reach time.Duration) {
 		// This is the latest that a sound clock may now read. A disk that seemed older than a
 		// steward which the last disk founded would found it again.
 		latest := m.clock.Now().Add(m.clock.Lag() + clock.Accuracy)
-		if r.Born = cmp.Or(r.Born, latest); r.Lost && r.LostAt == 0 {
+		r.Born = cmp.Or(r.Born, latest)
+		if r.Lost && r.LostAt == 0 {
 			r.LostAt = latest
 		}
 		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))

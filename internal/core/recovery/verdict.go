@@ -14,7 +14,7 @@ const (
 
 // Facts is all that a start knows before it hears from any other node.
 type Facts struct {
-	Record  *Record   // It is nil if the log is empty or unreadable.
+	Record  *Record   // Nil if the log is empty or unreadable.
 	Reached unit.Time // The log's last frame was written then.
 	Founder bool      // The folder is as init made it, and its log is not damaged.
 	Copied  bool      // The folder is not the one that this node last wrote to.

@@ -24,7 +24,7 @@ type Group struct {
 	generation unit.Generation
 	id         wire.ReplicaID
 	state      State
-	machine    Machine     // It is nil while the replica is Blank.
+	machine    Machine     // Nil while the replica is Blank.
 	applied    uint64      // The machine holds the entries up to this index.
 	roster     wire.Roster // These are the members as of applied.
 	arrivals   arrivals
@@ -37,9 +37,9 @@ type Group struct {
 
 	store      store
 	election   election
-	probe      *probe // It is set while Recovering, and at times while Following without a leader.
+	probe      *probe // Set while Recovering, and at times while Following without a leader.
 	rollCall   rollCall
-	leadership *leadership // It is set just while Leading.
+	leadership *leadership // Set just while Leading.
 
 	succeedsUntil unit.Mono // It was handed the leadership, and one stuck sync does not move that on before then.
 }
@@ -122,7 +122,8 @@ func (g *Group) route(to wire.ReplicaID) wire.Route {
 func (g *Group) since(t unit.Mono) time.Duration { return g.host.now.Sub(t) }
 
 func (g *Group) receive(m wire.RaftMessage) {
-	if g.absorb(); g.state == Discarded {
+	g.absorb()
+	if g.state == Discarded {
 		return
 	}
 	from := m.Routing().From
@@ -216,7 +217,8 @@ func (g *Group) hungUp(node unit.NodeID) {
 
 // flush does all that is due, and returns when there will be more.
 func (g *Group) flush() unit.Mono {
-	if g.release(); g.stirred { // A flush follows every request, so it must cost next to nothing.
+	g.release()
+	if g.stirred { // A flush follows every request, so it must cost next to nothing.
 		g.absorb()
 	}
 	if g.host.now >= g.due() {

@@ -97,7 +97,7 @@ type Host struct {
 	hosts   []unit.NodeID // The plan lets these nodes hold replicas.
 	fitness Fitness
 	leaving bool
-	slots   []*slot     // They are sorted by steward.
+	slots   []*slot     // Sorted by steward.
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
 	ordered []unit.Time // This process was given the order for the one-member stewards with these FoundedAt.
 

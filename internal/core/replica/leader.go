@@ -172,7 +172,8 @@ func (l *leadership) runTimers() {
 	g, now := l.g, l.g.host.now
 	if now >= l.quorumAt {
 		l.quorumAt = now.Add(quorumEvery)
-		if g.stepTimer(pb.MsgCheckQuorum); g.state != Leading {
+		g.stepTimer(pb.MsgCheckQuorum)
+		if g.state != Leading {
 			return
 		}
 	}
@@ -252,11 +253,13 @@ func (l *leadership) send(frame frameCount, m *wire.Raft) {
 func (l *leadership) completeHeartbeat(f *follower, m *wire.Raft) bool {
 	g := l.g
 	progressed := f.acked > f.ackedAtBeat
-	if f.ackedAtBeat = f.acked; progressed && f.streaming && g.since(f.sentAt) < g.election.tempo().beat && g.applied > g.roster.Index+1 {
+	f.ackedAtBeat = f.acked
+	if progressed && f.streaming && g.since(f.sentAt) < g.election.tempo().beat && g.applied > g.roster.Index+1 {
 		return false
 	}
 	var known bool
-	if m.Entry, known = g.store.log.id(f.match); !known {
+	m.Entry, known = g.store.log.id(f.match)
+	if !known {
 		m.Commit = 0
 	}
 	// An append that is on its way will be answered instead.

@@ -82,7 +82,8 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	entries := s.g.store.log.after(lo - 1)[:hi-lo]
 	var size uint64
 	for i, e := range entries {
-		if size += uint64(len(e.GetData())) + entryOverhead; size > maxSize && i > 0 {
+		size += uint64(len(e.GetData())) + entryOverhead
+		if size > maxSize && i > 0 {
 			return slices.Clip(entries[:i]), nil
 		}
 	}

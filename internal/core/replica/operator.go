@@ -16,7 +16,8 @@ func (h *Host) Vouch() (ended []unit.StewardID) {
 			h.Env.Note("an operator has vouched for this replica's disk", "steward", g.ID(), "silent", g.Awaited())
 			// The floor of an earlier probe still holds, since the disk has lost nothing.
 			floor, earlier := g.probe.floor(), g.store.recovery.Floor
-			if floor.Term = max(floor.Term, earlier.Term); compareLogs(earlier.Log, floor.Log) > 0 {
+			floor.Term = max(floor.Term, earlier.Term)
+			if compareLogs(earlier.Log, floor.Log) > 0 {
 				floor.Log = earlier.Log
 			}
 			g.probe.end(floor)

@@ -45,7 +45,7 @@ func (f voteFloor) allows(term unit.Term, log wire.EntryID) bool {
 type probe struct {
 	g              *Group
 	nonce          uint64
-	jump           unit.Term // It is zero in the first round.
+	jump           unit.Term // Zero in the first round.
 	began, heardAt unit.Mono
 	asked          bool
 	askedAt, askAt unit.Mono
@@ -172,7 +172,8 @@ func (p *probe) repliedGone(m *wire.RaftNotice) {
 
 func (p *probe) learn(known wire.Settled) {
 	now := p.g.host.now
-	if p.heardAt = now; p.lastCall() > now {
+	p.heardAt = now
+	if p.lastCall() > now {
 		p.askAt = min(p.askAt, p.lastCall())
 	}
 	if known.Roster.Index > p.settled.Roster.Index {
@@ -243,7 +244,8 @@ func (p *probe) pursue() {
 	if now >= p.began {
 		p.judge()
 	}
-	if p = g.probe; p == nil || g.state == Discarded || now < p.askAt { // The round may have ended, or given way to a second.
+	p = g.probe
+	if p == nil || g.state == Discarded || now < p.askAt { // The round may have ended, or given way to a second.
 		return
 	}
 	p.asked, p.askedAt = true, now

@@ -107,7 +107,8 @@ func (g *Group) follow() {
 
 // install replaces the log and the machine by the leader's snapshot.
 func (g *Group) install(s *wire.RaftSnapshot) {
-	if g.store.install(s); g.state == Blank {
+	g.store.install(s)
+	if g.state == Blank {
 		g.enter(Following) // A new id has nothing to have forgotten.
 	}
 	g.arrivals = nil

@@ -31,7 +31,7 @@ type hardState struct {
 type record struct {
 	_          struct{} `cbor:",toarray"`
 	Generation unit.Generation
-	ID         wire.ReplicaID // It is zero in a tombstone.
+	ID         wire.ReplicaID // Zero in a tombstone.
 	Hard       hardState
 	Snapshot   *wire.RaftSnapshot // If it is set, nothing earlier counts.
 	After      uint64             // Entries replace whatever follows this index.
@@ -52,7 +52,7 @@ type suspicion uint8
 const (
 	unsuspected  suspicion = iota
 	contradicted           // The boot mark has shown it to be old.
-	movedHere              // It is a copy of one that was closed cleanly, or such a copy has run since.
+	movedHere              // A copy of one that was closed cleanly, or such a copy has run since.
 )
 
 // UnmarshalCBOR also reads the flag that earlier releases stored for contradicted.
@@ -69,7 +69,7 @@ func (s *suspicion) UnmarshalCBOR(data []byte) error {
 type frame struct {
 	_        struct{} `cbor:",toarray"`
 	Record   record
-	Recovery *recoveryState // It is nil if nothing has changed.
+	Recovery *recoveryState // Nil if nothing has changed.
 }
 
 func (f *frame) encode() []byte {
@@ -124,7 +124,8 @@ func replay(frames []disk.Frame) (*durable, error) {
 			}
 			d.log.append(fromWireEntries(r.After, r.Entries))
 		}
-		if d.hard = r.Hard; f.Recovery != nil {
+		d.hard = r.Hard
+		if f.Recovery != nil {
 			d.recovery = *f.Recovery
 		}
 	}

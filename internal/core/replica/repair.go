@@ -42,7 +42,7 @@ type repairer struct {
 
 // candidate is a node that could join. The fields are in order of weight, and lower is better.
 type candidate struct {
-	bystander int // It is 0 for an outside witness of an insular roster, which must come first, and else 1.
+	bystander int // 0 for an outside witness of an insular roster, which must come first, and else 1.
 	rating    plan.Rating
 	load      int
 	node      unit.NodeID
@@ -258,7 +258,8 @@ func (r *repairer) recruit(candidates func() []candidate) {
 		r.invited = append(r.invited, node)
 		g.store.sendAfter(g.store.rosterFrame, &wire.RaftInvite{Route: g.route(anyReplicaOn(node)), Settled: g.settled()})
 	}
-	if r.queue = r.queue[n:]; len(r.queue) > 0 {
+	r.queue = r.queue[n:]
+	if len(r.queue) > 0 {
 		r.inviteAt = now.Add(inviteEvery)
 	} else if n > 0 || r.bestIn != g.host.plan {
 		r.inviteAt = now.Add(searchEvery)

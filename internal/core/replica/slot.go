@@ -87,7 +87,8 @@ func (s *slot) bury(planLost bool) {
 	if stewards := s.host.plan.Stewards; int(s.steward) < len(stewards) {
 		s.generation = stewards[s.steward].Generation
 	}
-	if s.used, s.unburied = true, planLost; !planLost {
+	s.used, s.unburied = true, planLost
+	if !planLost {
 		s.discard("its log is damaged", wire.Settled{})
 	}
 }

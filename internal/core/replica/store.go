@@ -111,7 +111,8 @@ func (s *store) install(snapshot *wire.RaftSnapshot) {
 	s.log.reset(snapshot.Last)
 	wasBlank := s.blank
 	s.blank, s.needsSnapshot, s.size = false, true, len(snapshot.State)
-	if s.rosterFrame = s.change(); wasBlank {
+	s.rosterFrame = s.change()
+	if wasBlank {
 		s.recoveryFrame, s.floorFrame = s.rosterFrame, s.rosterFrame
 	}
 }

@@ -53,7 +53,8 @@ func (l *leader) list(s *session) {
 }
 
 func (l *leader) receive(from unit.NodeID, m wire.Message) {
-	if l.adopt(); l.plan == nil || int(from) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog {
+	l.adopt()
+	if l.plan == nil || int(from) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog {
 		return
 	}
 	s := l.session(from)

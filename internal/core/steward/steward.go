@@ -35,7 +35,7 @@ type Site struct {
 	Env   env.Env
 	Clock *clock.Clock
 	Pacer *work.Pacer
-	Plan  *plan.Plan // It is the node's current plan.
+	Plan  *plan.Plan // The node's current plan.
 }
 
 // Steward is one replica's state machine.
@@ -45,7 +45,7 @@ type Steward struct {
 	committed *ledger.Ledger
 	tickedAt  unit.Mono              // The committed stopwatch was last set then, by this node's clock.
 	grantedAt map[unit.NodeID]uint64 // Each edge was last granted anything by the operation with this number.
-	leader    *leader                // It is nil on a follower.
+	leader    *leader                // Nil on a follower.
 }
 
 // New returns a steward with an empty ledger.
@@ -68,7 +68,8 @@ func (s *Steward) Apply(entry []byte) error {
 
 func (s *Steward) apply(ops []ledger.Op) {
 	for _, op := range ops {
-		if s.committed.Apply(op); op.Tick != nil {
+		s.committed.Apply(op)
+		if op.Tick != nil {
 			s.tickedAt = s.group.HeldSince()
 		}
 		if op.Adopt != nil {

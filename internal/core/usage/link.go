@@ -28,7 +28,7 @@ type level struct {
 }
 
 type layer struct {
-	classes []class // They are sorted.
+	classes []class // Sorted.
 	rate    unit.Kbps
 }
 

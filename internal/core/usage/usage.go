@@ -63,7 +63,7 @@ type Member struct {
 type Table struct {
 	span    func(number uint32) *Span
 	classes []string
-	ranks   []int // They are the places of the classes in the plan.
+	ranks   []int // The places of the classes in the plan.
 	rankOf  func(class string) int
 
 	links    map[unit.LinkID]*Link
@@ -77,7 +77,7 @@ type Table struct {
 
 // group is the members of one group. Most groups are uniform, with one span and one rate, and need no more than this.
 type group struct {
-	rate    unit.Kbps // It is zero once the group is mixed.
+	rate    unit.Kbps // Zero once the group is mixed.
 	span    uint32
 	members uint32
 }

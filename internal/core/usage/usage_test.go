@@ -16,7 +16,7 @@ var classes = []string{"a", "b", "c"}
 
 // twin is the same sums, worked out from a plain list.
 type twin struct {
-	links   [][]unit.LinkID // They are by span.
+	links   [][]unit.LinkID // By span.
 	classes []string
 	ranks   map[string]int
 	members []usage.Member

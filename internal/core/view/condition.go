@@ -20,7 +20,7 @@ var Release = func() string {
 // fleet by asking only the stewards' leaders. No decision of the protocol rests on it.
 type Condition struct {
 	Release      string        `cbor:"1,keyasint,omitempty"`
-	Features     plan.Features `cbor:"2,keyasint,omitempty"` // It is the highest version that the edge supports.
+	Features     plan.Features `cbor:"2,keyasint,omitempty"` // The highest version that the edge supports.
 	Rejects      Rejects       `cbor:"3,keyasint"`
 	Refused      []Refusal     `cbor:"4,keyasint,omitempty"` // It lists only links of the steward that is told.
 	DiskStalled  bool          `cbor:"5,keyasint,omitempty"`

@@ -38,8 +38,8 @@ type Edge struct {
 	DoubtUntil   unit.Time // Until then, an unknown id may be one that was lost with a disk.
 	Admits       uint64
 	Rejects      Rejects
-	Admitted     unit.Kbps // It is the sum of all rates that this process has admitted.
-	Moved        unit.Kbps // It is the sum of all quota that this process has received and returned.
+	Admitted     unit.Kbps // The sum of all rates that this process has admitted.
+	Moved        unit.Kbps // The sum of all quota that this process has received and returned.
 	Memory       int64     // The process may use this many bytes. Zero means no limit.
 	Refills      Refills
 	Accounts     []Account
@@ -50,7 +50,7 @@ type Edge struct {
 type Clock struct {
 	Now     unit.Time
 	Trusted bool
-	Offset  time.Duration // It is the peers' median time less Now.
+	Offset  time.Duration // The peers' median time less Now.
 
 	Measured bool
 	GainPPM  int64 // How much the oscillator gains, once Measured.
@@ -59,7 +59,7 @@ type Clock struct {
 // Account is an edge's standing with one steward, as the edge sees it.
 type Account struct {
 	Steward   unit.StewardID
-	Leader    unit.NodeID // It is a guess, unless the account is CheckedIn and not CutOff.
+	Leader    unit.NodeID // A guess, unless the account is CheckedIn and not CutOff.
 	CheckedIn bool
 	CutOff    bool
 	Epoch     unit.Epoch
@@ -100,7 +100,7 @@ type Steward struct {
 	Term       unit.Term
 	Leading    bool
 	Applied    uint64      // The ledger reflects this many operations, which is the same on every replica.
-	Leader     unit.NodeID // It is valid if HasLeader is set.
+	Leader     unit.NodeID // Valid if HasLeader is set.
 	HasLeader  bool
 	Voters     []unit.NodeID
 	Learners   []unit.NodeID
@@ -131,7 +131,7 @@ type Link struct {
 	Reserved unit.Kbps // A leader has heard that this much of Quota is used.
 	Silent   unit.Kbps // A leader finds this much of Quota held by edges that do not answer.
 	Down     bool
-	Holders  []Holder // They are listed only on request.
+	Holders  []Holder // Listed only on request.
 }
 
 // Holder is an edge's quota on a link, or a fence.
@@ -152,7 +152,7 @@ type Standing struct {
 	Epoch     unit.Epoch
 	Heard     unit.Mark
 	Horizon   unit.Time
-	Quota     unit.Kbps // It is the sum over all of the steward's links.
+	Quota     unit.Kbps // The sum over all of the steward's links.
 	Fenced    bool
 	Silent    bool          // Only a leader knows this.
 	Closed    bool          // The edge's last run stopped cleanly.

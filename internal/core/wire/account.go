@@ -105,11 +105,11 @@ type Report struct {
 	Run       unit.RunID
 	Pos       unit.Position
 	Lines     []ReportLine
-	Condition *view.Condition // It is set once in each renewal period.
+	Condition *view.Condition // Set once in each renewal period.
 	Routine   bool            // Only the time for a renewal prompted this report.
 	EndFences *FenceEnd
 	Closing   *Closing    // The run has closed, and offers its slack.
-	States    []LinkState // They are set in a full report.
+	States    []LinkState // Set in a full report.
 }
 
 // Amount is some of one link.
@@ -136,7 +136,7 @@ type Fence struct {
 	_     struct{} `cbor:",toarray"`
 	Name  unit.IncarnationID
 	Until unit.Time
-	Lines []FenceLine // They are set only in a statement that is full, or that answers a FenceEnd.
+	Lines []FenceLine // Set only in a statement that is full, or that answers a FenceEnd.
 }
 
 // FenceLine is a fence's amount on one link.
@@ -178,7 +178,7 @@ type Statement struct {
 	Lines   []StatementLine
 	Fences  []Fence
 	Routine bool        // Only a renewal prompted this statement.
-	States  []LinkState // They are set in a full statement.
+	States  []LinkState // Set in a full statement.
 
 	// NewestLimit is the highest id among the steward's class limits. An edge whose plan is older must
 	// not take quota, since it would spend it outside a limit that it does not know.

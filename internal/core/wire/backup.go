@@ -39,8 +39,8 @@ type Receipt struct {
 	Refused bool
 }
 
-// Holding is a former backup's word that it still has a copy, and where that ends.
-type Holding struct {
+// FormerCopy is a former backup's word that it still has a copy, and where that ends.
+type FormerCopy struct {
 	Has unit.Mark
 }
 
@@ -67,16 +67,16 @@ func init() {
 	register[Receipt]()
 	register[Fetch]()
 	register[Chunk]()
-	register[Holding]()
+	register[FormerCopy]()
 	register[Discard]()
 }
 
-func (*Ship) kind() kind    { return 20 }
-func (*Receipt) kind() kind { return 21 }
-func (*Fetch) kind() kind   { return 22 }
-func (*Chunk) kind() kind   { return 23 }
-func (*Holding) kind() kind { return 24 }
-func (*Discard) kind() kind { return 25 }
+func (*Ship) kind() kind       { return 20 }
+func (*Receipt) kind() kind    { return 21 }
+func (*Fetch) kind() kind      { return 22 }
+func (*Chunk) kind() kind      { return 23 }
+func (*FormerCopy) kind() kind { return 24 }
+func (*Discard) kind() kind    { return 25 }
 
 // Class implements Message.
 func (*Ship) Class() Class { return ClassBackup }
@@ -91,7 +91,7 @@ func (*Fetch) Class() Class { return ClassBackup }
 func (*Chunk) Class() Class { return ClassBackup }
 
 // Class implements Message.
-func (*Holding) Class() Class { return ClassBackup }
+func (*FormerCopy) Class() Class { return ClassBackup }
 
 // Class implements Message.
 func (*Discard) Class() Class { return ClassBackup }

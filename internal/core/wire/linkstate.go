@@ -13,7 +13,7 @@ type LinkState struct {
 	Link   unit.LinkID
 	Down   bool
 	At     unit.Time
-	Reuses uint32 // It is the plan.Link's, and so tells the link from a later one with its id.
+	Reuses uint32 // The plan.Link's, and so tells the link from a later one with its id.
 }
 
 // DownIn reports whether the link that a plan has under the state's id is down.

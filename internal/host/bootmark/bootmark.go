@@ -52,7 +52,7 @@ type Mark struct {
 	path   string
 	header []byte
 	lock   *os.File
-	file   *os.File // It is nil while the mark is lost.
+	file   *os.File // Nil while the mark is lost.
 
 	values      map[disk.LogID][]byte
 	size, limit int

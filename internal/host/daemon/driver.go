@@ -49,7 +49,7 @@ type driver struct {
 	newAddresses  chan struct{} // So is this, for the listeners.
 	unflushed     chan struct{} // The channel is signalled by endSoon.
 	closing       chan struct{}
-	forgetPutBack func() error // It is nil unless an operator has declared the disk put back.
+	forgetPutBack func() error // Nil unless an operator has declared the disk put back.
 	firstSync     sync.Once
 
 	mu      sync.Mutex
@@ -63,7 +63,7 @@ type driver struct {
 	toSelf  []wire.Message
 	delay   *delayLine
 	closed  bool
-	mark    *bootmark.Mark // It is nil if the node has none.
+	mark    *bootmark.Mark // Nil if the node has none.
 	stop    func(error)    // It ends Run with a cause.
 }
 

@@ -100,7 +100,7 @@ type planCopies struct {
 	encoded []byte
 
 	mu    sync.Mutex
-	first string // It is the path that the others link to, once that has been saved.
+	first string // The path that the others link to, once that has been saved.
 }
 
 func (p *planCopies) saveIn(dir string) error {

@@ -71,7 +71,7 @@ type link struct {
 	// may give up the twin as soon as it has that write, and this must not look like the loss of the last connection.
 	adopting sync.RWMutex
 
-	farewellEnds atomic.Pointer[time.Time] // It is set once the node has been sent the plan that retires it.
+	farewellEnds atomic.Pointer[time.Time] // Set once the node has been sent the plan that retires it.
 
 	mu      sync.Mutex
 	conns   []*conn // The last is sent on. It is the one most recently made or heard from.

@@ -64,7 +64,7 @@ type Transport struct {
 	identity *pki.Identity
 	log      *slog.Logger
 	handler  Handler
-	gathered chan Arrival  // It is nil unless this is a steward machine.
+	gathered chan Arrival  // Nil unless this is a steward machine.
 	started  chan struct{} // The channel is closed once handler is set.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -82,7 +82,7 @@ type Transport struct {
 	counts    [classes]counters
 	calls     calls
 
-	lastComplaint atomic.Int64 // It is in Unix seconds.
+	lastComplaint atomic.Int64 // In Unix seconds.
 
 	mu    sync.Mutex
 	links map[unit.NodeID]*link

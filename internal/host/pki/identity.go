@@ -36,7 +36,7 @@ type Identity struct {
 
 	mu        sync.Mutex
 	text      []byte // This is the file as last read, good or bad.
-	refusedBy *trust // It is set if that file was refused, since it may be good under a later plan.
+	refusedBy *trust // Set if that file was refused, since it may be good under a later plan.
 	current   *tls.Certificate
 }
 

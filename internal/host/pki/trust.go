@@ -15,7 +15,7 @@ import (
 
 // trust is whom a node accepts under one plan. It is never modified.
 type trust struct {
-	cluster     string // It is empty until the node has a plan.
+	cluster     string // Empty until the node has a plan.
 	keys        plan.Keys
 	authorities []*x509.Certificate
 	roots       *x509.CertPool

@@ -23,7 +23,7 @@ const (
 type Foreground struct {
 	mu       sync.Mutex
 	active   bool
-	ended    chan struct{} // It is made when a burst first waits.
+	ended    chan struct{} // Made when a burst first waits.
 	runUntil time.Time
 }
 

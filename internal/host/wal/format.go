@@ -85,9 +85,9 @@ type pieceName struct {
 type flags uint16
 
 const (
-	flagBase flags = 1 << iota // It is set on a frame's first piece.
-	flagTrim                   // It is set on a frame's last piece.
-	flagMore                   // It is set on all but a frame's last piece.
+	flagBase flags = 1 << iota // Set on a frame's first piece.
+	flagTrim                   // Set on a frame's last piece.
+	flagMore                   // Set on all but a frame's last piece.
 )
 
 type piece struct {

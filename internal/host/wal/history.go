@@ -11,7 +11,7 @@ import (
 // found is where a piece lies, and what links it to the others. It holds no data: most of what a
 // start reads is never needed, and memory that is touched for the first time is slow.
 type found struct {
-	segment *segment // It is nil if there is no such piece.
+	segment *segment // Nil if there is no such piece.
 	name    pieceName
 	prevRun uint32
 	attempt uint32

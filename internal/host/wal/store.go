@@ -26,7 +26,7 @@ import (
 // Config is what Open needs. The callbacks come from the store's goroutines, in order for each
 // log, and may call Write and Read.
 type Config struct {
-	Dir    string // It is made if it is missing. The caller sees to it that only one process uses it.
+	Dir    string // Made if it is missing. The caller sees to it that only one process uses it.
 	Saved  func(log disk.LogID, frames int)
 	Loaded func(log disk.LogID, c disk.Contents)
 	Synced func(disk.Kind, time.Duration) // If it is set, it is told how long each sync took.

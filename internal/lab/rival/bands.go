@@ -19,7 +19,7 @@ type bandEstimator struct {
 	askAfter  unit.Mono
 }
 
-func (g *bandEstimator) Decide(_ unit.Mono, req policy.Request, slack unit.Kbps) policy.Verdict {
+func (g *bandEstimator) Decide(_ unit.Mono, req policy.Request, slack unit.Kbps) policy.Fit {
 	switch {
 	case req.Rate <= slack:
 		return policy.Fits
@@ -34,7 +34,7 @@ func (g *bandEstimator) PastPromise(unit.Kbps) bool                 { return fal
 func (g *bandEstimator) Freed(unit.Mono, unit.Kbps)                 {}
 func (g *bandEstimator) RetryAfter() time.Duration                  { return 4 * g.refill }
 
-func (g *bandEstimator) Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, _ time.Duration) {
+func (g *bandEstimator) Rejected(now unit.Mono, req policy.Request, own, worst policy.Fit, _ time.Duration) {
 	if worst.Full() && own == policy.Fits {
 		return
 	}

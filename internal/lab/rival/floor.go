@@ -93,12 +93,12 @@ func readAppetites(w *workload.Workload) ([][]appetite, error) {
 	return all, cmp.Or(rows.Err(), rows.Close())
 }
 
-func (f *floor) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+func (f *floor) decide(s *share, req policy.Request) (policy.Fit, time.Duration) {
 	return f.decideWith(f.free[s.link]-f.ahead[s.index], s, req)
 }
 
 // decideWith lets a second try have whatever is free, so that standing reservations get placed.
-func (f *floor) decideWith(slack unit.Kbps, s *share, req policy.Request) (policy.Verdict, time.Duration) {
+func (f *floor) decideWith(slack unit.Kbps, s *share, req policy.Request) (policy.Fit, time.Duration) {
 	switch {
 	case req.Rate > f.free[s.link]:
 		return policy.NoRoom, 0
@@ -108,7 +108,7 @@ func (f *floor) decideWith(slack unit.Kbps, s *share, req policy.Request) (polic
 	return policy.Fits, 0
 }
 
-func (f *floor) rejected(_ *share, req policy.Request, _, worst policy.Verdict, _ time.Duration) {
+func (f *floor) rejected(_ *share, req policy.Request, _, worst policy.Fit, _ time.Duration) {
 	if !worst.Full() {
 		f.promised[req.ID] = true
 	}

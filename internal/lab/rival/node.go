@@ -19,9 +19,9 @@ import (
 type mover interface {
 	// begin is called once for a request, before decide is called for each link of its route.
 	begin(route []*share)
-	decide(s *share, req policy.Request) (v policy.Verdict, retryAfter time.Duration)
+	decide(s *share, req policy.Request) (v policy.Fit, retryAfter time.Duration)
 	// rejected is called for every link of the path, with its verdict and the worst of them all.
-	rejected(s *share, req policy.Request, own, worst policy.Verdict, retryAfter time.Duration)
+	rejected(s *share, req policy.Request, own, worst policy.Fit, retryAfter time.Duration)
 	admitted(s *share, req policy.Request)
 	freed(s *share, rate unit.Kbps)
 	receive(from unit.NodeID, m wire.Message)
@@ -59,7 +59,7 @@ type Node struct {
 	byLink   map[unit.LinkID]*share
 	routes   [][]*share
 	byName   map[string]book.Route
-	verdicts []policy.Verdict
+	verdicts []policy.Fit
 
 	carried, moved unit.Kbps
 }

@@ -76,7 +76,7 @@ func (how temper) newPairwise(n *Node) mover {
 	return p
 }
 
-func (p *pairwise) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+func (p *pairwise) decide(s *share, req policy.Request) (policy.Fit, time.Duration) {
 	switch {
 	case req.Rate <= s.slack():
 		return policy.Fits, 0
@@ -95,7 +95,7 @@ func (p *pairwise) admitted(s *share, req policy.Request) {
 	p.dirty = append(p.dirty, s)
 }
 
-func (p *pairwise) rejected(s *share, req policy.Request, own, _ policy.Verdict, _ time.Duration) {
+func (p *pairwise) rejected(s *share, req policy.Request, own, _ policy.Fit, _ time.Duration) {
 	if own != policy.Fits {
 		p.admitted(s, req)
 		p.traders[s.index].need = req.Rate

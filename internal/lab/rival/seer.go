@@ -91,6 +91,6 @@ func (b *bids) slack(node unit.NodeID, free unit.Kbps) (slack unit.Kbps) {
 	return slack
 }
 
-func (e seer) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+func (e seer) decide(s *share, req policy.Request) (policy.Fit, time.Duration) {
 	return e.decideWith(e.bids[s.link].slack(e.node.self, e.free[s.link]), s, req)
 }

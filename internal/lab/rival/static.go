@@ -16,17 +16,17 @@ func newStatic(n *Node) mover {
 	return static{}
 }
 
-func (static) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+func (static) decide(s *share, req policy.Request) (policy.Fit, time.Duration) {
 	if req.Rate > s.slack() {
 		return policy.NoRoom, 0
 	}
 	return policy.Fits, 0
 }
 
-func (static) rejected(*share, policy.Request, policy.Verdict, policy.Verdict, time.Duration) {}
-func (static) admitted(*share, policy.Request)                                                {}
-func (static) freed(*share, unit.Kbps)                                                        {}
-func (static) receive(unit.NodeID, wire.Message)                                              {}
-func (static) flush() unit.Mono                                                               { return unit.Never }
+func (static) rejected(*share, policy.Request, policy.Fit, policy.Fit, time.Duration) {}
+func (static) admitted(*share, policy.Request)                                        {}
+func (static) freed(*share, unit.Kbps)                                                {}
+func (static) receive(unit.NodeID, wire.Message)                                      {}
+func (static) flush() unit.Mono                                                       { return unit.Never }
 
 func (static) begin([]*share) {}

@@ -10,9 +10,9 @@ import (
 
 // estimator and allocator are the two halves of a steward's policy, as package policy describes them.
 type estimator interface {
-	Decide(now unit.Mono, req policy.Request, slack unit.Kbps) policy.Verdict
+	Decide(now unit.Mono, req policy.Request, slack unit.Kbps) policy.Fit
 	Admitted(now unit.Mono, req policy.Request)
-	Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, retryAfter time.Duration)
+	Rejected(now unit.Mono, req policy.Request, own, worst policy.Fit, retryAfter time.Duration)
 	Freed(now unit.Mono, rate unit.Kbps)
 	Advised(now unit.Mono, a policy.Advice, refill time.Duration)
 	Review(now unit.Mono, used, slack unit.Kbps) policy.Move
@@ -114,13 +114,13 @@ func (c *client) begin(route []*share) {
 	}
 }
 
-func (c *client) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+func (c *client) decide(s *share, req policy.Request) (policy.Fit, time.Duration) {
 	w := &c.watches[s.index]
 	req.Contested = c.past > 1 || c.past == 1 && !w.PastPromise(s.used)
 	return w.Decide(c.node.now.Mono, req, s.slack()), w.RetryAfter()
 }
 
-func (c *client) rejected(s *share, req policy.Request, own, worst policy.Verdict, retryAfter time.Duration) {
+func (c *client) rejected(s *share, req policy.Request, own, worst policy.Fit, retryAfter time.Duration) {
 	c.touch(s).Rejected(c.node.now.Mono, req, own, worst, retryAfter)
 }
 

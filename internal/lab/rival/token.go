@@ -66,14 +66,14 @@ func newToken(n *Node) mover {
 	return r
 }
 
-func (r *ring) decide(s *share, req policy.Request) (policy.Verdict, time.Duration) {
+func (r *ring) decide(s *share, req policy.Request) (policy.Fit, time.Duration) {
 	if req.Rate > s.slack() {
 		return policy.Short, r.lap + time.Millisecond
 	}
 	return policy.Fits, 0
 }
 
-func (r *ring) rejected(s *share, req policy.Request, own, _ policy.Verdict, _ time.Duration) {
+func (r *ring) rejected(s *share, req policy.Request, own, _ policy.Fit, _ time.Duration) {
 	r.admitted(s, req)
 	if own != policy.Fits {
 		r.visits[s.index].need += req.Rate

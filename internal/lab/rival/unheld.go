@@ -11,6 +11,6 @@ import (
 // before it begins. First tries gain the slack that retries lose.
 type unheld struct{ policy.Estimator }
 
-func (u *unheld) Rejected(now unit.Mono, req policy.Request, own, worst policy.Verdict, _ time.Duration) {
+func (u *unheld) Rejected(now unit.Mono, req policy.Request, own, worst policy.Fit, _ time.Duration) {
 	u.Estimator.Rejected(now, req, own, worst, -time.Minute)
 }

@@ -32,7 +32,7 @@ type conn struct {
 	response intake.Holding
 
 	mu      sync.Mutex // It is held to read the connection while a request is served
-	began   time.Time  // It is zero between requests
+	began   time.Time  // Zero between requests
 	looking bool
 }
 

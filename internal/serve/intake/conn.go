@@ -26,7 +26,7 @@ type Conn struct {
 	raw      syscall.RawConn
 	attempt  func(fd uintptr) bool // This is readSocket, bound once.
 
-	unread *bytes.Buffer // It is nil when empty.
+	unread *bytes.Buffer // Nil when empty.
 	served int           // This many bytes were read since the last wait, for data or for a turn.
 	ended  error
 

@@ -59,11 +59,11 @@ type reply struct {
 
 	Rank     plan.Rank
 	Ordered  plan.Rank     // The node's replica of the Arbiter has committed this plan.
-	Features plan.Features // It is the highest feature version that the node supports.
+	Features plan.Features // The highest feature version that the node supports.
 	Release  string        `cbor:",omitempty"`
 	Leading  bool
 	Hints    []unit.NodeID // These nodes may lead, or know who does.
-	Replica  *replica      // It is set by a member that does not lead.
+	Replica  *replica      // Set by a member that does not lead.
 	Books    *view.Steward
 	Edge     *view.Edge
 	Uses     view.Uses `cbor:",omitzero"`

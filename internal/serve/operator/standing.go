@@ -30,7 +30,7 @@ type standing struct {
 	leaderless              bool // One of its stewards has no leader, so the others cannot tell whether it admits.
 
 	asked bool
-	own   *view.Edge // It is set if the edge answered.
+	own   *view.Edge // Set if the edge answered.
 }
 
 func standingsOf(p *plan.Plan, stewards []heard) []standing {

@@ -57,7 +57,7 @@ func TestFoundersThatWereReplacedAreNotCalledLost(t *testing.T) {
 		if c := must(asker.GetCluster(t.Context(), &v1.GetClusterRequest{})); len(c.Stewards[0].Lost) != 5 {
 			t.Errorf("every node answers and none has a replica, but it shows %v", c.Stewards[0])
 		}
-		for _, id := range others[1:6] { // They are the members now.
+		for _, id := range others[1:6] { // The members now.
 			f.nodes[id].dead = true
 		}
 		c := must(asker.GetCluster(t.Context(), &v1.GetClusterRequest{Fresh: true}))

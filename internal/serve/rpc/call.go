@@ -29,7 +29,7 @@ type Call struct {
 	web    bool       // It is not gRPC, and goes to Config.Handler.
 	plain  *plainHead // A call has it if it has a shortcut.
 	zipped bool       // Its messages may be compressed.
-	stream *Stream    // It is nil if the call is quick, or refused.
+	stream *Stream    // Nil if the call is quick, or refused.
 
 	running bool // Its goroutine has not returned, even if the call has been cancelled.
 

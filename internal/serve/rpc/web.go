@@ -112,7 +112,7 @@ type responseWriter struct {
 
 	status int
 	head   []string      // These are the headers as they stood at WriteHeader, until they are sent.
-	data   *bytes.Buffer // It is nil when empty.
+	data   *bytes.Buffer // Nil when empty.
 	err    error
 }
 

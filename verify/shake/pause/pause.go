@@ -32,7 +32,7 @@ type Site struct {
 
 // NewSite draws a statement, or returns nil.
 func NewSite(place string) *Site {
-	oneIn, _ := strconv.Atoi(os.Getenv("SHAKE_ONE_IN")) // It is zero if it is not set.
+	oneIn, _ := strconv.Atoi(os.Getenv("SHAKE_ONE_IN")) // Zero if it is not set.
 	drawn := rand.IntN(cmp.Or(oneIn, 16)) == 0
 	if only := os.Getenv("SHAKE_ONLY"); only != "" {
 		drawn = strings.HasPrefix(place, only)

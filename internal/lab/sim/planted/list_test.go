@@ -65,7 +65,7 @@ var recoveryBugs = []bug{
 	{"a log with no close is inherited", check.UnbackedQuota, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
 		"recovery/machine.go", "theirs.Stage == Closed && m.newest", "func() bool { if BUG { theirs.Stage = Closed }; return theirs.Stage == Closed }() && m.newest"},
 	{"witnesses ignored", check.UnbackedQuota, byChaos,
-		"lineage/lineage.go", "Judge(m unit.Mark) Verdict {", "Judge(m unit.Mark) Verdict {\nif BUG && m.Incarnation == l.Head().Incarnation { return Current }"},
+		"lineage/lineage.go", "Judge(m unit.Mark) Comparison {", "Judge(m unit.Mark) Comparison {\nif BUG && m.Incarnation == l.Head().Incarnation { return Current }"},
 	{"a check-in is no compare-and-swap", check.UnbackedQuota, "TestOfTwoCheckInsThatSawTheSameAccountOnlyOneWins",
 		"ledger/apply.go", "a.Mark != r.SeenMark", "!BUG && a.Mark != r.SeenMark"},
 	{"a release is taken before any check-in", check.Revived, "TestAStartThatNoStewardKnowsOfAcknowledgesNoRelease",
