@@ -96,7 +96,7 @@ func (w *whatIf) hazards() (hazards []string) {
 		total += s.Reservations
 	}
 	if total > 0 {
-		hazards = append(hazards, fmt.Sprintf("It strands about %d live reservations. They cannot be extended while they are stranded, so their sessions end.", total))
+		hazards = append(hazards, fmt.Sprintf("About %d of the live reservations would be stranded, counting any that already are. They cannot be extended meanwhile, so their sessions end.", total))
 	}
 	return hazards
 }
