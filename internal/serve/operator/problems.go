@@ -279,7 +279,7 @@ func linkProblems(links []*v1.Link) (problems []*v1.Problem) {
 	if len(full) > 0 {
 		problems = append(problems, &v1.Problem{
 			Text:   "These links have a class at its limit: " + placement.SomeOf(full) + ". That class and later ones may be rejected although the link has room.",
-			Remedy: "Raise the class's up_to, or add capacity.",
+			Remedy: "Frozen quota counts towards the limit, so free any first. Otherwise raise the class's up_to, or add capacity.",
 		})
 	}
 	return problems
