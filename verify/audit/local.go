@@ -41,10 +41,13 @@ func newLocalCommand() *cobra.Command {
 				return nil
 			}
 			record, err := playApart(cmd.Context(), args[0], filepath.Join(dir, t.Name), seed, mixes)
-			if err != nil {
+			if record == nil {
 				return fmt.Errorf("%s: %w", t.Name, err)
 			}
 			v := verdict.Judge(record, t.Needs...)
+			if err != nil {
+				v.Violations[verdict.Empty] = append(v.Violations[verdict.Empty], "a step of the script failed, as printed above")
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			fmt.Printf("\n== %s\n", t.Name)

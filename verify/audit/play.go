@@ -20,7 +20,7 @@ import (
 const recordFile = "record"
 
 // playApart runs the trial that dir is named for in a process of its own. On a shared heap, one
-// trial's record being gathered and judged stops the loads of all the others.
+// trial's record being gathered and judged stops the loads of all the others. A script that failed gives its record too.
 func playApart(ctx context.Context, binary, dir string, seed, mixes uint64) (*history.Record, error) {
 	self, err := os.Executable()
 	if err != nil {
@@ -29,10 +29,9 @@ func playApart(ctx context.Context, binary, dir string, seed, mixes uint64) (*hi
 	child := exec.CommandContext(ctx, self, "play", "--seed", fmt.Sprint(seed), "--mixes", fmt.Sprint(mixes), "--", binary, dir)
 	child.Stderr = os.Stderr
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) } // it has a cluster to stop
-	if err := child.Run(); err != nil {
-		return nil, err
-	}
-	return history.Load(filepath.Join(dir, recordFile))
+	failed := child.Run()
+	record, err := history.Load(filepath.Join(dir, recordFile))
+	return record, errors.Join(failed, err)
 }
 
 func newPlayCommand() *cobra.Command {
@@ -47,6 +46,9 @@ func newPlayCommand() *cobra.Command {
 			return fmt.Errorf("no trial is named %q", name)
 		}
 		record, err := trials[i].Run(cmd.Context(), args[0], args[1], seed)
+		if err != nil {
+			err = fmt.Errorf("%s: %w", name, err)
+		}
 		if record == nil {
 			return err
 		}

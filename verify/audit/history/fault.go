@@ -24,7 +24,7 @@ const (
 
 	StaleMajority FaultKind = "stale-majority" // the only voters of Link's steward in reach of each other lack commits
 	BareMajority  FaultKind = "bare-majority"  // no fault: just enough members of Link's steward ran
-	Lowered       FaultKind = "lowered"        // Link had only Capacity
+	Lowered       FaultKind = "lowered"        // Link had only Capacity, or else the class Ordinary only UpTo of every link
 	Replanned     FaultKind = "replanned"      // the topology became Plan; any Edges were retired
 	FenceEnded    FaultKind = "fence-ended"    // the traffic of all that Edges admitted before losing a disk stopped at Start
 	FenceKept     FaultKind = "fence-kept"     // the same, but only for what Edges have not restored
@@ -35,35 +35,41 @@ const (
 
 // The labels that a verdict reads. Any other only names its fault.
 const (
-	Kill    = "kill"    // a Crash of the process alone, in the same boot
-	Stop    = "stop"    // a Crash that is a clean stop; so is any label that begins with this
-	Reboot  = "reboot"  // a DiskLoss in which the disk, though doubted, has lost nothing
-	Corrupt = "corrupt" // a DiskLoss that may have hit no record of the edge's own
-	Slow    = "slow"    // a Degrade that delays what its edges send
+	Kill       = "kill"            // a Crash of the process alone, in the same boot
+	Stop       = "stop"            // a Crash that is a clean stop; so is any label that begins with this
+	Reboot     = "reboot"          // a DiskLoss in which the disk, though doubted, has lost nothing
+	Corrupt    = "corrupt"         // a DiskLoss that may have hit no record of the edge's own
+	KeepLatest = "keep the latest" // a FenceKept that ends only the fence of each edge's last start
+	Slow       = "slow"            // a Degrade that delays what its edges send
 )
 
 // Fault took hold between Start and Began, and its repair between Ending and Ended.
 type Fault struct {
 	Kind                        FaultKind
 	Label                       string
-	Edges                       []string
+	Edges, Machines             []string
 	Start, Began, Ending, Ended time.Duration
 
-	Link     string
-	Capacity Kbps
-	Plan     *Network
+	Link           string
+	Capacity, UpTo Kbps
+	Plan           *Network
 }
 
 func (f Fault) String() string {
-	target := cmp.Or(strings.Join(f.Edges, "+"), f.Link, "the network")
-	if len(f.Edges) > 3 {
-		target = fmt.Sprint(len(f.Edges), " edges")
+	target := cmp.Or(strings.Join(f.Nodes(), "+"), f.Link, "the network")
+	if len(f.Nodes()) > 3 {
+		target = fmt.Sprint(len(f.Nodes()), " nodes")
 	}
 	return fmt.Sprintf("%s of %s at %.2f..%.2f", f.Label, target, f.Began.Seconds(), f.Ending.Seconds())
 }
 
-// Hits reports whether the fault was done to the edge.
-func (f Fault) Hits(edge string) bool { return slices.Contains(f.Edges, edge) }
+// Nodes are the fault's edges and steward machines.
+func (f Fault) Nodes() []string { return slices.Concat(f.Edges, f.Machines) }
+
+// Hits reports whether the fault was done to the node.
+func (f Fault) Hits(node string) bool {
+	return slices.Contains(f.Edges, node) || slices.Contains(f.Machines, node)
+}
 
 // Kills reports whether the fault ended its edges' processes.
 func (f Fault) Kills() bool { return f.Kind == Crash || f.Kind == DiskLoss }

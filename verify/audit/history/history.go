@@ -69,6 +69,7 @@ type Reservation struct {
 	Unconfirmed bool
 	Astray      bool   // its links are not those of its path in Record.Network
 	Links       string // if Astray: its links, joined by commas
+	Renamed     bool   // it shows a link by its NewName
 }
 
 // Op is one call on one id, and its answer.
@@ -84,6 +85,8 @@ type Op struct {
 	First    bool          // the first Reserve of an arrival in the open loop
 	Place    int           // from 1, among calls on this id that were sent at once and must apply in order
 	Original bool          // sent to the original of a cloned edge, and not to the clone
+	Repeated bool          // a Reserve that may wait, with a repeat right behind it on the same stream
+	Repeat   bool          // that repeat, which does not wait
 
 	Due, Sent, Done time.Duration
 
@@ -125,6 +128,9 @@ func (r Reservation) String() string {
 	if r.Unconfirmed {
 		text += " unconfirmed"
 	}
+	if r.Renamed {
+		text += " renamed"
+	}
 	if r.Stranded {
 		text += " stranded"
 	}
@@ -152,6 +158,9 @@ const (
 	Admitted    = "ADMITTED"
 	WasReleased = "RELEASED"
 	Expired     = "EXPIRED"
+	Dropped     = "DROPPED"
+	Changed     = "CHANGED"
+	WasMoved    = "MOVED"
 )
 
 // Feed is what one reader got of an edge's events, from one cursor to the next without a gap.
@@ -180,6 +189,8 @@ type LinkStatus struct {
 	Frozen       map[string]time.Duration // by silent or fenced edge: the horizon of its quota
 	FrozenKbps   Kbps
 	Quota        map[string]Kbps // by edge
+	Fenced       []string        // edges with a fence, which a new leader does not confuse with being silent
+	Unknown      []string        // edges whose holdings a refounded steward does not know
 }
 
 // Echo is one request to a process that does nothing but a synced write on the edges' disk.

@@ -21,7 +21,7 @@ func TestFaultsJoinASavedRecord(t *testing.T) {
 	if err := r.ReadFaults(strings.NewReader("\ncrash power region:north 1001 1001.5 1003 1004\r\n")); err != nil {
 		t.Fatal(err)
 	}
-	want := []Fault{{Crash, "power", []string{"a"}, time.Second, 1500 * time.Millisecond, 3 * time.Second, 4 * time.Second, "", 0, nil}}
+	want := []Fault{{Kind: Crash, Label: "power", Edges: []string{"a"}, Start: time.Second, Began: 1500 * time.Millisecond, Ending: 3 * time.Second, Ended: 4 * time.Second}}
 	if !reflect.DeepEqual(r.Faults, want) {
 		t.Errorf("got %v, want %v", r.Faults, want)
 	}

@@ -17,6 +17,24 @@ type Network struct {
 	UpTo Kbps
 	// Protect gives, by name, the links that protect each edge's path of that name.
 	Protect map[string][]string
+	// Stewards are the steward machines. Without any, the edges host the stewards.
+	Stewards []Machine
+	// Wait is the topology's wait, for calls that give none.
+	Wait time.Duration
+	// Renamed is a link that the topology calls by its name and NewName. A record always uses the first name.
+	Renamed string
+}
+
+// ByHand is a link that carries only what a script puts on it, and a path of every edge.
+const ByHand = "baton-by-hand"
+
+// NewName is added to the name of a link that is renamed.
+const NewName = "-renamed"
+
+// Machine is a steward machine.
+type Machine struct {
+	ID     string `json:"id"`
+	Region string `json:"region"`
 }
 
 // The classes of a network that has any.
@@ -49,7 +67,7 @@ type Edge struct {
 	Peer   string              `json:"peer,omitempty"`
 	API    string              `json:"api,omitempty"`
 	Paths  map[string][]string `json:"paths"`
-	// TrustDisk is the topology's trust_disk. Without it, a virtual machine doubts its disk after a reboot.
+	// TrustDisk is the topology's trust_disk. Without it, an edge doubts its disk after a reboot.
 	TrustDisk bool `json:"trust_disk,omitempty"`
 }
 
@@ -66,12 +84,27 @@ func (n Network) Route(edge, path string) []string {
 	return nil
 }
 
-// Members gives the edges of a target: edges joined by "+", "region:NAME" or "all".
+func names(target, id, region string) bool {
+	return target == "all" || target == "region:"+region || slices.Contains(strings.Split(target, "+"), id)
+}
+
+// Members gives the edges of a target: nodes joined by "+", "region:NAME" or "all".
 func (n Network) Members(target string) []string {
 	var ids []string
 	for _, e := range n.Edges {
-		if target == "all" || target == "region:"+e.Region || slices.Contains(strings.Split(target, "+"), e.ID) {
+		if names(target, e.ID, e.Region) {
 			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// Machines gives the steward machines of a target.
+func (n Network) Machines(target string) []string {
+	var ids []string
+	for _, m := range n.Stewards {
+		if names(target, m.ID, m.Region) {
+			ids = append(ids, m.ID)
 		}
 	}
 	return ids
@@ -100,9 +133,20 @@ func (n Network) Uses(target string) []string {
 
 // Topology is the network as a topology file, without the links that no path uses.
 func (n Network) Topology() ([]byte, error) {
+	named := func(route ...string) []string {
+		route = slices.Clone(route)
+		if i := slices.Index(route, n.Renamed); i >= 0 {
+			route[i] += NewName
+		}
+		return route
+	}
 	var links []map[string]string
 	for _, id := range n.Uses("all") {
-		links = append(links, map[string]string{"id": id, "capacity": fmt.Sprint(n.Links[id].Capacity, "kbps")})
+		link := map[string]string{"id": named(id)[0], "capacity": fmt.Sprint(n.Links[id].Capacity, "kbps")}
+		if id == n.Renamed {
+			link["was"] = id
+		}
+		links = append(links, link)
 	}
 	type edge struct {
 		Edge
@@ -112,9 +156,9 @@ func (n Network) Topology() ([]byte, error) {
 	for _, e := range n.Edges {
 		paths := map[string]any{}
 		for name, route := range e.Paths {
-			paths[name] = route
+			paths[name] = named(route...)
 			if protect := n.Protect[name]; protect != nil {
-				paths[name] = map[string][]string{"links": route, "protect": protect}
+				paths[name] = map[string][]string{"links": named(route...), "protect": named(protect...)}
 			}
 		}
 		edges = append(edges, edge{e, paths})
@@ -122,6 +166,12 @@ func (n Network) Topology() ([]byte, error) {
 	file := map[string]any{"max_ttl": n.MaxTTL.String(), "lease": n.Lease.String(), "links": links, "edges": edges}
 	if n.UpTo != 0 {
 		file["classes"] = []map[string]string{{"id": Urgent}, {"id": Ordinary, "up_to": fmt.Sprint(n.UpTo, "%")}}
+	}
+	if n.Stewards != nil {
+		file["stewards"] = n.Stewards
+	}
+	if n.Wait != 0 {
+		file["wait"] = n.Wait.String()
 	}
 	return json.MarshalIndent(file, "", " ")
 }

@@ -56,7 +56,7 @@ func (c caller) request(op history.Op) *pb.Operation {
 		options = []*pb.Option{{Kbps: kbps}, {Kbps: uint32(op.Fallback)}}
 	}
 	var wait *durationpb.Duration
-	if op.Wait != 0 {
+	if op.Wait != c.network.Wait { // which overrides it with zero too
 		wait = durationpb.New(op.Wait)
 	}
 	switch op.Call {
@@ -100,7 +100,7 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 			op.Outcome = outcome
 		}
 	case result.GetRejected() != nil:
-		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), result.GetRejected().GetLink()
+		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), firstName(result.GetRejected().GetLink())
 	case result.GetReleased() != nil:
 		op.Outcome = history.Released
 	case result.GetAdmitted() != nil:
@@ -111,16 +111,22 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 }
 
 func (l *Load) reservation(edge string, r *pb.Reservation) history.Reservation {
+	links := slices.Clone(r.GetLinks())
+	for i, link := range links {
+		links[i] = firstName(link)
+	}
 	got := history.Reservation{
 		ID: r.GetId(), Terms: history.Terms{Path: r.GetPath(), Kbps: history.Kbps(r.GetKbps()), Group: r.GetGroup()},
 		Tags: history.Tags{Class: r.GetClass(), Owner: r.GetOwner()}, Stranded: r.GetStranded(),
 		Expires: l.offset(r.GetExpiresAt()), Unconfirmed: r.GetUnconfirmed(),
-		Astray: !slices.Equal(r.GetLinks(), l.network.Route(edge, r.GetPath())),
+		Astray: !slices.Equal(links, l.network.Route(edge, r.GetPath())), Renamed: !slices.Equal(links, r.GetLinks()),
 	}
 	if got.Astray {
-		got.Links = strings.Join(r.GetLinks(), ",")
+		got.Links = strings.Join(links, ",")
 	}
 	return got
 }
 
 func (l *Load) offset(t *timestamppb.Timestamp) time.Duration { return t.AsTime().Sub(l.start) }
+
+func firstName(link string) string { return strings.TrimSuffix(link, history.NewName) }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -51,6 +52,7 @@ type conn struct {
 	status           pb.StatusServiceClient
 	queue            chan streamed
 	line             *line
+	idle             atomic.Bool
 	original         bool // it reaches the original of an edge that has been cloned
 }
 

@@ -73,6 +73,9 @@ func (l *Load) Shift() {
 	l.NoteFault(history.Fault{Kind: history.Shift, Label: "shift", Start: now, Began: now, Ending: now, Ended: now})
 }
 
+// Idle stops or resumes the arrivals at one edge.
+func (l *Load) Idle(edge string, idle bool) { l.conns[edge].idle.Store(idle) }
+
 // NoteFault adds a fault to the record.
 func (l *Load) NoteFault(f history.Fault) {
 	l.note(func(r *history.Record) { r.Faults = append(r.Faults, f) })
@@ -102,7 +105,9 @@ func (l *Load) arrive(c *conn, rank int, mean float64, random *rand.Rand) {
 	for n := 0; l.sleep(due-l.Now()) && !l.stopping.Load(); n++ {
 		s := l.newSession(c, fmt.Sprint("r", n), random.Uint64())
 		at := due
-		l.workers.Go(func() { s.run(at) })
+		if !c.idle.Load() {
+			l.workers.Go(func() { s.run(at) })
+		}
 		weight := 1.5 - float64(rank)/2
 		if l.shifted.Load() {
 			weight = 2 - weight

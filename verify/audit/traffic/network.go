@@ -73,3 +73,16 @@ func SmallNetwork(edges int) history.Network {
 	}
 	return n
 }
+
+// StewardMachine is the nth steward machine, from 1. The regions get them in turn.
+func StewardMachine(n int) history.Machine {
+	return history.Machine{ID: fmt.Sprint("steward-", n), Region: Regions[(n-1)%len(Regions)]}
+}
+
+// StewardMachines are the first five.
+func StewardMachines() (machines []history.Machine) {
+	for n := range 5 {
+		machines = append(machines, StewardMachine(n+1))
+	}
+	return machines
+}

@@ -16,10 +16,15 @@ import (
 // Working is the link under every edge's protected path. Its protection has room for about two thirds of its load.
 const Working = "working"
 
+// Guarded is that path.
+const Guarded = "guarded"
+
+// UsualWait is the wait of the load's calls that have one. They leave it out if it is the topology's.
+const UsualWait = 200 * time.Millisecond
+
 const (
-	guardedPath = "guarded"
-	channels    = 30
-	callKbps    = 64
+	channels = 30
+	callKbps = 64
 )
 
 var owners = []string{"home 1", "home 10", "Home 1", "häus/2", "home 1 ", ""}
@@ -27,11 +32,11 @@ var owners = []string{"home 1", "home 10", "Home 1", "häus/2", "home 1 ", ""}
 // Enriched adds two classes and a protected path to a network, and makes its full links smaller by what groups save.
 // A load on it uses every optional field, and follows each edge's events.
 func Enriched(n history.Network) history.Network {
-	n.UpTo, n.Protect = 90, map[string][]string{guardedPath: {"protection"}}
+	n.UpTo, n.Protect = 90, map[string][]string{Guarded: {"protection"}}
 	n.Links["tight"] = history.Link{Capacity: 14 * gbps}
 	n.Links[Working], n.Links["protection"] = history.Link{Capacity: 12 * gbps}, history.Link{Capacity: 3 * gbps, Thin: true}
 	for _, edge := range n.Edges {
-		edge.Paths[guardedPath] = []string{Working}
+		edge.Paths[Guarded] = []string{Working}
 	}
 	return n
 }
@@ -40,14 +45,14 @@ func Enriched(n history.Network) history.Network {
 func (s *session) enrich() {
 	s.reserve.Tags.Owner = owners[s.random.IntN(len(owners))]
 	if s.chance(12) {
-		s.reserve.Asked.Path = guardedPath
+		s.reserve.Asked.Path = Guarded
 	}
 	if s.chance(2) && s.reserve.Asked.Path != "thin" {
 		s.reserve.Tags.Class, s.reserve.Asked.Kbps = history.Urgent, callKbps
 		return
 	}
 	if s.chance(5) { // on a stream it would hold up the answers behind it
-		s.send, s.reserve.Wait = s.conn.unary, 200*time.Millisecond
+		s.send, s.reserve.Wait = s.conn.unary, UsualWait
 	}
 	s.vary(&s.reserve)
 }

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "headroom/api/headroomv1"
 	"headroom/verify/audit/history"
 )
@@ -42,7 +45,7 @@ func (l *Load) askEdge(c *conn) {
 	for _, share := range reply.GetShares() {
 		seen.Fenced = seen.Fenced || share.GetFenced()
 		if share.GetHorizon() != nil {
-			seen.Horizons[share.GetLink()] = l.offset(share.GetHorizon())
+			seen.Horizons[firstName(share.GetLink())] = l.offset(share.GetHorizon())
 		}
 	}
 	for _, backup := range reply.GetBackups() {
@@ -66,14 +69,22 @@ func (l *Load) askLink(c *conn, link string) {
 	defer cancel()
 	sent := l.Now()
 	reply, err := c.status.GetLink(ctx, &pb.GetLinkRequest{Id: link})
+	if status.Code(err) == codes.NotFound {
+		reply, err = c.status.GetLink(ctx, &pb.GetLinkRequest{Id: link + history.NewName})
+	}
 	if err != nil {
 		return
 	}
 	seen := history.LinkStatus{Link: link, Leader: reply.GetLeader(), Sent: sent, Done: l.Now(), Frozen: map[string]time.Duration{}}
 	seen.FrozenKbps, seen.Quota = history.Kbps(reply.GetLink().GetFrozenKbps()), map[string]history.Kbps{}
 	for _, holder := range reply.GetHolders() {
-		if holder.GetQuotaKbps() == 0 {
+		if holder.GetUnknown() {
+			seen.Unknown = append(seen.Unknown, holder.GetEdge())
+		} else if holder.GetQuotaKbps() == 0 {
 			continue
+		}
+		if holder.GetHealth() == pb.Health_HEALTH_FENCED || holder.GetUnknown() {
+			seen.Fenced = append(seen.Fenced, holder.GetEdge())
 		}
 		seen.Holders = append(seen.Holders, holder.GetEdge())
 		seen.Quota[holder.GetEdge()] += history.Kbps(holder.GetQuotaKbps())
@@ -85,7 +96,7 @@ func (l *Load) askLink(c *conn, link string) {
 	l.note(func(r *history.Record) { r.Links = append(r.Links, seen) })
 }
 
-// Leader is the edge last seen to lead a link's steward, or empty.
+// Leader is the node last seen to lead a link's steward, or empty.
 func (l *Load) Leader(link string) (leader string) {
 	l.note(func(r *history.Record) {
 		for _, seen := range slices.Backward(r.Links) {
@@ -118,7 +129,7 @@ func (l *Load) Stewards() (stewards []Steward, err error) {
 		steward := Steward{ID: seen.GetId(), Voters: append([]string{leader}, slices.DeleteFunc(seen.GetVoters(), func(id string) bool { return id == leader })...)}
 		for _, link := range reply.GetLinks() {
 			if link.GetSteward() == steward.ID {
-				steward.Links = append(steward.Links, link.GetId())
+				steward.Links = append(steward.Links, firstName(link.GetId()))
 			}
 		}
 		slices.Sort(steward.Links)
@@ -149,4 +160,17 @@ func (l *Load) Backups(edge string) (backups []string) {
 		}
 	})
 	return backups
+}
+
+// EarlierFences are the names of an edge's fences that are ended only by name.
+func (l *Load) EarlierFences(edge string) (names []string, err error) {
+	ctx, cancel := context.WithTimeout(l.ctx, 5*time.Second)
+	defer cancel()
+	reply, err := l.conns[edge].status.GetEdge(ctx, &pb.GetEdgeRequest{})
+	for _, fence := range reply.GetFences() {
+		if fence.GetEarlier() {
+			names = append(names, fence.GetName())
+		}
+	}
+	return names, err
 }

@@ -10,7 +10,7 @@ var richEvidence = []string{verdict.Joins, verdict.UrgentAdmits, verdict.Waits, 
 
 // featured are the trials whose load uses every optional field.
 var featured = []Trial{
-	{Name: "features", rich: true, maxTTL: longTTL, Needs: append(richEvidence, verdict.KeptReads), script: func(s *stage) {
+	{Name: "features", rich: true, maxTTL: longTTL, Needs: append(richEvidence, verdict.KeptReads, verdict.KeepEvents), script: func(s *stage) {
 		s.cut("south-1", 3)
 		s.wait(settle)
 		s.kill("all", 0.2)
@@ -25,7 +25,7 @@ var featured = []Trial{
 		s.keepFence("south-3")
 		s.wait(settle + 2)
 	}},
-	{Name: "fibre-cuts", rich: true, keeps: true, Needs: append(richEvidence, verdict.Moved, verdict.Stranded), script: func(s *stage) {
+	{Name: "fibre-cuts", rich: true, keeps: true, Needs: append(richEvidence, verdict.Moved, verdict.MovesBack, verdict.Stranded), script: func(s *stage) {
 		s.linkDown(func() { s.wait(8) })
 		s.wait(settle + 2)
 		// One edge hears of it late, all forget what they had only in memory, and one loses its disk.
@@ -45,7 +45,7 @@ var featured = []Trial{
 
 func (s *stage) linkDown(meanwhile func()) {
 	declare := func(command string) func() {
-		return func() { s.must(s.cluster.command(command, traffic.Working)) }
+		return func() { s.insist(func() error { return s.cluster.command(command, traffic.Working) }) }
 	}
 	s.record(history.Fault{Kind: history.LinkDown, Label: "link-down", Link: traffic.Working}, declare("link-down"), meanwhile, declare("link-up"))
 }

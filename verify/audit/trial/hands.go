@@ -2,7 +2,6 @@ package trial
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -29,19 +28,12 @@ var handed = []Trial{
 	{Name: "refusals", maxTTL: longTTL, byHand: true, trusted: true, keeps: true, Needs: []string{verdict.FrozenWindows}, script: func(s *stage) {
 		// A release is lost with the disk after another edge has had its bandwidth. To keep what is restored would overbook.
 		const edge = "west-2"
-		take := func(edge string, ttl time.Duration) (time.Duration, func()) {
-			answer, release := s.Take(edge, "by-hand", ttl)
-			if answer.Outcome != history.Live {
-				s.must(fmt.Errorf("%s could not take the link: %v", edge, answer))
-			}
-			return answer.Got.Expires, release
-		}
-		expires, release := take(edge, 12*time.Second)
+		expires, release := s.take(edge, 12*time.Second)
 		s.snapshot(edge)
 		taker := slices.DeleteFunc(s.network.Members("all"), func(id string) bool { return id == edge || slices.Contains(s.Backups(edge), id) })[0]
 		s.withoutBackups(edge, func() {
 			release()
-			take(taker, time.Minute)
+			s.take(taker, time.Minute)
 			s.spoilAcross("rollback", edge, true, func() { s.must(s.cluster.rollBack(edge)) })
 		})
 		s.wait((expires - s.Now()).Seconds() - 3)

@@ -12,7 +12,7 @@ var bare = []Trial{
 	{Name: "pair", edges: 2, keeps: true, Needs: []string{verdict.ReadsAfterDiskLoss, verdict.BareMajorities}, script: func(s *stage) {
 		for _, reboots := range []bool{true, false} {
 			s.putBack(s.Leader("tight"), reboots)
-			s.expectLeader("tight")
+			s.expectLeader()
 			s.wait(pastHorizon - 2)
 		}
 	}},
@@ -30,7 +30,7 @@ var bare = []Trial{
 		s.untilCalled(lit, s.powerOffAround)()
 		s.wait(1.5)
 		s.must(s.cluster.command("attest", "all", "--yes"))
-		s.expectLeader("tight")
+		s.expectLeader()
 		restart()
 		s.wait(settle + 2)
 		// Without that word, a trusted disk that was put back must not make a majority.
@@ -57,12 +57,12 @@ var bare = []Trial{
 		s.wait(1)
 		restart()
 		s.wait(4)
-		s.keepFence("all")
+		s.keepFence("all", "--every-fence")
 		s.wait(settle + 2)
 	}},
 }
 
-// expectLeader watches for three seconds a steward that has just enough members running.
-func (s *stage) expectLeader(link string) {
-	s.record(history.Fault{Kind: history.BareMajority, Label: "bare majority", Link: link}, func() {}, func() { s.wait(3) }, func() {})
+// expectLeader watches for three seconds the steward of the link "tight", which has just enough members running.
+func (s *stage) expectLeader() {
+	s.record(history.Fault{Kind: history.BareMajority, Label: "bare majority", Link: "tight"}, func() {}, func() { s.wait(3) }, func() {})
 }

@@ -88,7 +88,7 @@ var operated = []Trial{
 		s.kill("all", 0.2)
 		s.wait(pastHorizon + 2)
 	}},
-	{Name: "plans", spare: true, Needs: []string{verdict.KeptRoutes, verdict.Departures, verdict.Drains, verdict.OrderedCalls}, script: func(s *stage) {
+	{Name: "plans", spare: true, Needs: []string{verdict.Moved, verdict.MovesBack, verdict.Departures, verdict.Drains, verdict.OrderedCalls}, script: func(s *stage) {
 		s.Chain()
 		detour := s.rerouted("south", "tight", "metro-south", spareLink)
 		s.replan("detour", detour)
@@ -184,8 +184,11 @@ func (s *stage) refuseToRefound() {
 
 func (s *stage) refound(stewards []traffic.Steward) {
 	for _, steward := range stewards {
-		baton := steward.Links[slices.IndexFunc(steward.Links, func(link string) bool { return s.network.Links[link].Baton != nil })]
-		s.operate(history.Fault{Kind: history.Refounded, Label: "refounding", Link: baton}, "refound", steward.ID, "--yes")
+		f := history.Fault{Kind: history.Refounded, Label: "refounding"}
+		if i := slices.IndexFunc(steward.Links, func(link string) bool { return s.network.Links[link].Baton != nil }); i >= 0 {
+			f.Link = steward.Links[i]
+		}
+		s.operate(f, "refound", steward.ID, "--yes")
 	}
 }
 
@@ -205,7 +208,30 @@ func (s *stage) operate(f history.Fault, args ...string) {
 }
 
 func (s *stage) replan(label string, plan history.Network) {
-	s.record(history.Fault{Kind: history.Replanned, Label: label, Plan: &plan}, func() { s.must(s.cluster.apply(plan)) }, func() {}, func() {})
+	s.record(history.Fault{Kind: history.Replanned, Label: label, Plan: &plan}, func() { s.apply(plan) }, func() {}, func() {})
+}
+
+// change applies the last topology with one difference.
+func (s *stage) change(label string, edit func(*history.Network)) {
+	plan := s.plan
+	edit(&plan)
+	s.replan(label, plan)
+}
+
+func (s *stage) apply(plan history.Network) {
+	s.mu.Lock()
+	s.plan = plan
+	s.mu.Unlock()
+	s.insist(func() error { return s.cluster.apply(plan) })
+}
+
+// insist runs a command that is safe to repeat. It must succeed at once, unless random faults may have stopped its steward.
+func (s *stage) insist(command func() error) {
+	err := command()
+	for giveUp := s.Now() + 30*time.Second; err != nil && s.stormy && s.Now() < giveUp && s.ctx.Err() == nil; err = command() {
+		s.wait(0.2)
+	}
+	s.must(err)
 }
 
 func (s *stage) without(edge string) history.Network {
@@ -215,7 +241,7 @@ func (s *stage) without(edge string) history.Network {
 }
 
 func (s *stage) rerouted(region, path string, links ...string) history.Network {
-	plan := s.network
+	plan := s.plan
 	plan.Edges = slices.Clone(plan.Edges)
 	for i, e := range plan.Edges {
 		if e.Region == region {

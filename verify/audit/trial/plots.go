@@ -53,12 +53,30 @@ func (s *stage) untilCalled(edges []string, fault func(edge string, meanwhile fu
 func (s *stage) lower(id string, seconds float64) { s.lowerAround(id, func() { s.wait(seconds) }) }
 
 func (s *stage) lowerAround(id string, meanwhile func()) {
-	link, lowered := s.network.Links[id], s.network
-	link.Capacity /= 2
-	lowered.Links = maps.Clone(lowered.Links)
-	lowered.Links[id] = link
-	f := history.Fault{Kind: history.Lowered, Label: "lowering", Link: id, Capacity: link.Capacity}
-	s.record(f, func() { s.must(s.cluster.apply(lowered)) }, meanwhile, func() { s.must(s.cluster.apply(s.network)) })
+	resize := func(capacity history.Kbps) func() {
+		return func() {
+			plan, link := s.plan, s.plan.Links[id]
+			link.Capacity = capacity
+			plan.Links = maps.Clone(plan.Links)
+			plan.Links[id] = link
+			s.apply(plan)
+		}
+	}
+	whole := s.network.Links[id].Capacity
+	s.record(history.Fault{Kind: history.Lowered, Label: "lowering", Link: id, Capacity: whole / 2}, resize(whole/2), meanwhile, resize(whole))
+}
+
+// limitAround holds the ordinary class to half of every link for the while.
+func (s *stage) limitAround(meanwhile func()) {
+	const half = 50
+	limit := func(upTo history.Kbps) func() {
+		return func() {
+			plan := s.plan
+			plan.UpTo = upTo
+			s.apply(plan)
+		}
+	}
+	s.record(history.Fault{Kind: history.Lowered, Label: "lower class limit", Link: "tight", UpTo: half}, limit(half), meanwhile, limit(s.network.UpTo))
 }
 
 // flood sends an edge more at once than it takes in flight.

@@ -36,9 +36,9 @@ var Quiet = Trial{
 func Together(mixes uint64) []Trial {
 	trials := slices.Clone(scripted)
 	for n := range mixes {
-		trials = append(trials, mixed(n+1))
+		trials = append(trials, mixed(n+1), storm(n+1))
 	}
-	return slices.Concat(trials, operated, started, featured, bare, handed)
+	return slices.Concat(trials, operated, started, featured, bare, handed, seated, combined)
 }
 
 // scripted are the trials of one fault at a time.
@@ -126,26 +126,55 @@ var scripted = []Trial{
 // mixed is a trial of overlapping faults, drawn from the seed and from n.
 func mixed(n uint64) Trial {
 	return Trial{Name: fmt.Sprint("random-", n), script: func(s *stage) {
-		end := s.Now() + 35*time.Second
-		var regions sync.WaitGroup
-		for i, region := range traffic.Regions {
-			// Disks are lost in one region only, a few seconds apart: the guarantees assume
-			// that most of a steward's replicas keep theirs.
-			random, spoils := rand.New(rand.NewPCG(s.seed, n<<8|uint64(i))), i == int(n%3)
-			regions.Go(func() {
-				for s.Now() < end && s.ctx.Err() == nil {
-					s.wait(2 * random.Float64())
-					s.drawFault(random, region, spoils)
-				}
-			})
-		}
-		regions.Wait()
+		s.drawFaults(n, s.Now()+35*time.Second)
 		s.wait(pastHorizon + 2)
 	}}
 }
 
+// storm is the same on steward machines and with every optional field, while an operator changes the paths.
+func storm(n uint64) Trial {
+	return Trial{Name: fmt.Sprint("storm-", n), machines: true, rich: true, waits: true, spare: true, byHand: true, keeps: true,
+		Needs: []string{verdict.Moved, verdict.EventLives, verdict.RejectedRepeats}, script: func(s *stage) {
+			s.stormy = true
+			s.RepeatWaiting()
+			end := s.Now() + 35*time.Second
+			var streams sync.WaitGroup
+			repeat := func(stream uint64, change func(hold func())) {
+				random := rand.New(rand.NewPCG(s.seed, n<<8|stream))
+				hold := func() { s.wait(0.5 + 6*random.Float64()) }
+				streams.Go(func() {
+					for ; s.Now() < end && s.ctx.Err() == nil; hold() {
+						change(hold)
+					}
+				})
+			}
+			repeat(0x10, s.linkDown)
+			repeat(0x11, func(hold func()) { s.detourAround(hold) })
+			s.drawFaults(n+0x100, end)
+			streams.Wait()
+			s.wait(pastHorizon + 2)
+		}}
+}
+
+func (s *stage) drawFaults(n uint64, end time.Duration) {
+	var regions sync.WaitGroup
+	for i, region := range traffic.Regions {
+		// Disks are lost in one region only, a few seconds apart: the guarantees assume
+		// that most of a steward's replicas keep theirs.
+		random, spoils := rand.New(rand.NewPCG(s.seed, n<<8|uint64(i))), i == int(n%3)
+		regions.Go(func() {
+			for s.Now() < end && s.ctx.Err() == nil {
+				s.wait(2 * random.Float64())
+				s.drawFault(random, region, spoils)
+			}
+		})
+	}
+	regions.Wait()
+}
+
 func (s *stage) drawFault(random *rand.Rand, region string, spoils bool) {
-	edge := fmt.Sprint(region, "-", 1+random.IntN(3))
+	nodes := slices.Concat(s.network.Members("region:"+region), s.network.Machines("region:"+region))
+	edge := nodes[random.IntN(len(nodes))]
 	if spoils && random.IntN(2) == 0 {
 		[]func(string){s.wipe, s.restore, s.rollBack, s.corrupt}[random.IntN(4)](edge)
 		s.wait(3)

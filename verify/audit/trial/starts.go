@@ -77,7 +77,7 @@ var started = []Trial{
 		s.wipe("south-2")
 		s.wait(2)
 		s.reboot("south-2")
-		s.keepFence("south-2")
+		s.keepFence("south-2", "--every-fence")
 		s.wait(settle)
 		s.reboot("all")
 		s.wait(3)
@@ -158,10 +158,15 @@ func (s *stage) spoilAcross(label, target string, reboots bool, how func()) {
 }
 
 // keepFence leaves the edges a second and a half to restore and be fenced. It reports whether the command was refused at first.
-func (s *stage) keepFence(target string) (refused bool) {
+func (s *stage) keepFence(target string, flags ...string) (refused bool) {
 	s.wait(1.5)
-	f := history.Fault{Kind: history.FenceKept, Label: "fence end --keep-restored", Edges: s.network.Members(target)}
-	keep := func() error { return s.cluster.command("fence", "end", target, "--keep-restored", "--yes") }
+	f := history.Fault{Kind: history.FenceKept, Label: history.KeepLatest, Edges: s.network.Members(target)}
+	if flags != nil {
+		f.Label = "keep with " + flags[0]
+	}
+	keep := func() error {
+		return s.cluster.command(append([]string{"fence", "end", target, "--keep-restored", "--yes"}, flags...)...)
+	}
 	s.record(f, func() {
 		err := keep()
 		// A baton whose release was lost with the disk is restored, though its quota had been returned.

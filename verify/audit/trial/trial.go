@@ -19,15 +19,17 @@ import (
 type Trial struct {
 	Name string
 	// Needs are the kinds of evidence, beyond the usual, without which a pass would be empty.
-	Needs   []string
-	maxTTL  time.Duration // zero for the network's own
-	edges   int           // zero for nine, or else two or three
-	byHand  bool          // the network has the link traffic.ByHand
-	spare   bool          // the network has a further link, on no path at first
-	trusted bool          // every edge has trust_disk
-	keeps   bool          // the load has long-lived reservations too
-	rich    bool          // the load uses groups, classes, options, wait, owners, events and a protected path
-	script  func(*stage)
+	Needs    []string
+	maxTTL   time.Duration // zero for the network's own
+	edges    int           // zero for nine, or else two or three
+	byHand   bool          // the network has the link history.ByHand
+	spare    bool          // the network has a further link, on no path at first
+	trusted  bool          // every edge has trust_disk
+	keeps    bool          // the load has long-lived reservations too
+	rich     bool          // the load uses groups, classes, options, wait, owners, events and a protected path
+	machines bool          // five steward machines keep the ledgers
+	waits    bool          // the topology has a wait
+	script   func(*stage)
 }
 
 // A collection of the load's heap slows it for a tenth of a second or more, which would count as the
@@ -59,6 +61,12 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	if t.rich {
 		network = traffic.Enriched(network)
 	}
+	if t.machines {
+		network.Stewards = traffic.StewardMachines()
+	}
+	if t.waits {
+		network.Wait = traffic.UsualWait
+	}
 	if t.trusted {
 		network.Trust("all")
 	}
@@ -70,7 +78,7 @@ func (t Trial) Run(ctx context.Context, binary, dir string, seed uint64) (*histo
 	if err != nil {
 		return nil, errors.Join(err, c.stop())
 	}
-	s := &stage{ctx: ctx, cluster: c, Load: load, network: network, seed: seed}
+	s := &stage{ctx: ctx, cluster: c, Load: load, network: network, plan: network, seed: seed}
 	if t.keeps {
 		load.Keep()
 	}
@@ -104,8 +112,10 @@ type stage struct {
 	*traffic.Load
 	ctx     context.Context
 	cluster *cluster
-	network history.Network
+	network history.Network // as it began
+	plan    history.Network // as it was last applied
 	seed    uint64
+	stormy  bool // random faults overlap the commands
 
 	mu  sync.Mutex
 	err error
@@ -129,7 +139,10 @@ func (s *stage) do(args ...string) func() {
 }
 
 func (s *stage) during(kind history.FaultKind, label, target string, harm, meanwhile, repair func()) {
-	s.record(history.Fault{Kind: kind, Label: label, Edges: s.network.Members(target)}, harm, meanwhile, repair)
+	s.mu.Lock()
+	machines := s.plan.Machines(target)
+	s.mu.Unlock()
+	s.record(history.Fault{Kind: kind, Label: label, Edges: s.network.Members(target), Machines: machines}, harm, meanwhile, repair)
 }
 
 // record makes a fault, runs meanwhile, repairs the fault and notes it with its times.

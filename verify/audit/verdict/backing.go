@@ -13,8 +13,7 @@ func (j *judge) checkBacking(link string) {
 		theirs := slices.DeleteFunc(slices.Clone(j.holds[link]), func(h hold) bool { return h.edge != edge.ID })
 		lasting := sum(theirs, func(h hold) span { return span{h.live.from + refillLimit, h.live.to - j.Skew} })
 		for _, seen := range j.Links {
-			// A refounded steward holds one fence, under no name, for all the edges that it awaits.
-			if seen.Link != link || seen.Quota == nil || seen.Quota[""] > 0 || j.mayBeStale(seen) {
+			if seen.Link != link || seen.Quota == nil || slices.Contains(seen.Unknown, edge.ID) || j.mayBeStale(seen) {
 				continue
 			}
 			if live := lasting.peak(span{seen.Done, seen.Done}).kbps; live > seen.Quota[edge.ID] {

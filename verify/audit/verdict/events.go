@@ -14,10 +14,13 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 		if feed.Edge != edge {
 			continue
 		}
-		until := feed.To
+		until, intact := feed.To, feed.To
 		for _, l := range j.losses {
 			if l.edge == edge && l.Ended+recovery > feed.From {
 				until = min(until, l.Start)
+			}
+			if l.edge == edge && l.Began > feed.From {
+				intact = min(intact, l.Start)
 			}
 		}
 		if feed.Broken != 0 && !slices.ContainsFunc(j.losses, func(l loss) bool { return l.edge == edge && l.Overlaps(feed.From-recovery, feed.Broken) }) {
@@ -31,6 +34,9 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 			}
 		}
 		for id, s := range stories {
+			if why := j.checkFenceEvents(s, byID[id], span{feed.From, intact}); why != "" {
+				j.violate(WrongEvents, "%s %s %s%v\n        %v", edge, id, why, s, byID[id])
+			}
 			if s[0].Sent < feed.From || s[0].Sent > until || s[len(s)-1].Sent > s[0].Sent+staysDead {
 				continue
 			}
@@ -46,12 +52,51 @@ func (j *judge) checkFeeds(edge string, stories map[string]story) {
 	}
 }
 
-func ends(e history.Event) bool { return e.Kind == history.WasReleased || e.Kind == history.Expired }
+func ends(e history.Event) bool {
+	return e.Kind == history.WasReleased || e.Kind == history.Expired || e.Kind == history.Dropped
+}
+
+// checkFenceEvents wants an event when the end of a fence drops or keeps a restored reservation, and no other drop.
+func (j *judge) checkFenceEvents(s story, events []history.Event, read span) (why string) {
+	has := func(kinds ...string) bool {
+		return slices.ContainsFunc(events, func(e history.Event) bool {
+			return slices.Contains(kinds, e.Kind) && (e.Kind == history.Dropped || !e.Got.Unconfirmed)
+		})
+	}
+	explained := false
+	for _, f := range j.Faults {
+		if !f.EndsFence() || !f.Hits(s[0].Edge) {
+			continue
+		}
+		explained = explained || f.Kind == history.FenceEnded && s[0].Sent < f.Start
+		restored := slices.ContainsFunc(s, func(op *history.Op) bool {
+			return op.Outcome == history.Live && op.Got.Unconfirmed && read.from < op.Sent && op.Done < f.Start && f.Ended+j.Skew < op.Got.Expires
+		})
+		touched := slices.ContainsFunc(s, func(op *history.Op) bool {
+			return (changes(op) || op.Call == history.Release && op.Reason != dropped) && mayHaveApplied(op) && op.Sent < f.Ended && j.lastLoss(op.Edge, f.Start) < op.Done
+		})
+		switch {
+		case !restored || touched || f.Ended+recovery > read.to || j.lastLoss(s[0].Edge, f.Start) < s[0].Sent:
+		case f.Kind == history.FenceEnded && (!has(history.Dropped) || events[len(events)-1].Kind != history.Dropped):
+			return "was dropped with a fence, and that is not its last event"
+		case f.Kind == history.FenceEnded:
+			j.Evidence[DropEvents]++
+		case !has(history.Changed):
+			return "was kept without an event"
+		default:
+			j.Evidence[KeepEvents]++
+		}
+	}
+	if has(history.Dropped) && !explained {
+		return "was dropped, though no operator ended its fence"
+	}
+	return ""
+}
 
 // checkEvents wants one life, which passes in order through every state that an answer showed.
 func (j *judge) checkEvents(s story, events []history.Event, read span) (why string) {
 	called := func(call history.Call) bool {
-		return slices.ContainsFunc(s, func(op *history.Op) bool { return op.Call == call && mayHaveApplied(op) })
+		return slices.ContainsFunc(s, func(op *history.Op) bool { return op.Call == call && op.Reason != dropped && mayHaveApplied(op) })
 	}
 	for i, e := range events {
 		switch {
@@ -80,7 +125,7 @@ func (j *judge) checkEvents(s story, events []history.Event, read span) (why str
 		}
 		i := slices.IndexFunc(events[from:], func(e history.Event) bool {
 			e.Got.Unconfirmed = op.Got.Unconfirmed
-			if !j.surelyDown(op) { // it may read as stranded for the moment before it moves
+			if _, sure := j.sureEra(op); !sure { // it may read as stranded for the moment before it moves
 				e.Got.Stranded = op.Got.Stranded
 			}
 			return !ends(e) && e.Got == op.Got
@@ -95,7 +140,7 @@ func (j *judge) checkEvents(s story, events []history.Event, read span) (why str
 	}
 	last := events[len(events)-1]
 	released := slices.ContainsFunc(s, func(op *history.Op) bool {
-		return op.Outcome == history.Released && op.Done < min(read.to, last.Got.Expires-j.Skew)
+		return op.Outcome == history.Released && op.Reason != dropped && op.Done < min(read.to, last.Got.Expires-j.Skew)
 	})
 	switch {
 	case released && last.Kind != history.WasReleased:

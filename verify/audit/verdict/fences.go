@@ -14,7 +14,8 @@ const dropped = "by the end of a fence"
 // endOfFence finds the operator's end to the fence that a lost disk began on an edge.
 func (j *judge) endOfFence(lost history.Fault, edge string) (end history.Fault, ok bool) {
 	for _, f := range j.Faults {
-		if f.EndsFence() && f.Start > lost.Ended && f.Hits(edge) {
+		stays := f.Label == history.KeepLatest && j.lastLoss(edge, f.Start) > lost.Began
+		if f.EndsFence() && f.Start > lost.Ended && f.Hits(edge) && !stays {
 			return f, f.Start < lost.Ended+j.Network.Reach()
 		}
 	}
@@ -87,6 +88,9 @@ func (j *judge) withDrops(s story) story {
 
 // checkUnfenced times how long stewards show a fence after an operator has ended it.
 func (j *judge) checkUnfenced(f history.Fault) {
+	if j.checkEarlierStays(f) {
+		return
+	}
 	until, last, fenced := history.Never, f.Ended, false
 	for _, o := range j.Faults {
 		if o.Start > f.Start && o.Silences() {
@@ -94,8 +98,7 @@ func (j *judge) checkUnfenced(f history.Fault) {
 		}
 	}
 	for _, seen := range j.Links {
-		frozen := slices.ContainsFunc(f.Edges, func(edge string) bool { _, ok := seen.Frozen[edge]; return ok })
-		if frozen && seen.Done < until {
+		if slices.ContainsFunc(seen.Fenced, f.Hits) && seen.Done < until {
 			last, fenced = max(last, seen.Sent), fenced || seen.Sent > f.Start-refillLimit
 		}
 	}
@@ -108,7 +111,7 @@ func (j *judge) checkUnfenced(f history.Fault) {
 // checkRefounded wants a baton of the new steward passed on soon after its fence is due to end.
 // If it is refounded again before then, the later fence is the one to time.
 func (j *judge) checkRefounded(f history.Fault) {
-	if slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
+	if j.Network.Links[f.Link].Baton == nil || slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
 		return o.Kind == history.Refounded && o.Link == f.Link && f.Ended < o.Start && o.Start < j.fenceEnds(f)
 	}) {
 		return
@@ -123,4 +126,52 @@ func (j *judge) checkRefounded(f history.Fault) {
 		j.Evidence[Refoundings]++
 	}
 	j.within(QuotaStuck, first-f.Ended, j.Network.Reach()+recovery, fmt.Sprintf("%v: first transfer after it", f))
+}
+
+// checkEarlierStays reports whether the command had to leave a fence of an earlier start, and wants the stewards to go on showing that.
+func (j *judge) checkEarlierStays(f history.Fault) (left bool) {
+	for _, l := range j.losses {
+		stands := span{f.Ended, l.Start + j.Network.MaxTTL}
+		if end, ok := j.endOfFence(l.Fault, l.edge); ok {
+			stands.to = min(stands.to, end.Start)
+		}
+		if !f.Hits(l.edge) || l.Start > f.Start || stands.from >= stands.to {
+			continue
+		}
+		left = true
+		for _, seen := range j.Links {
+			if seen.Link != "wide" || !stands.has(seen.Sent) || !stands.has(seen.Done) {
+				continue
+			}
+			if !slices.Contains(seen.Fenced, l.edge) {
+				j.violate(EarlyReclaim, "%v: the fence of %v was gone at %.2f", f, l.Fault, seen.Sent.Seconds())
+				break
+			}
+			j.Evidence[EarlierFences]++
+		}
+	}
+	return left
+}
+
+// checkUnknown wants a link to grant nothing while its steward does not know what an edge holds. One transfer
+// of a baton may use quota that was granted before, but a second needs a grant.
+func (j *judge) checkUnknown() {
+	for id, link := range j.Network.Links {
+		handovers, since := j.handovers(id), history.Never
+		for _, seen := range j.Links {
+			switch {
+			case seen.Link != id || link.Baton == nil:
+			case seen.Unknown == nil:
+				since = history.Never
+			default:
+				since = min(since, seen.Done)
+				j.Evidence[UnknownWindows]++
+				unknown := span{since, seen.Sent}
+				if i := slices.IndexFunc(handovers, unknown.has); i >= 0 && i+1 < len(handovers) && unknown.has(handovers[i+1]) {
+					j.violate(EarlyReclaim, "%s was granted at %.2f, while the holdings of %v were unknown", id, handovers[i+1].Seconds(), seen.Unknown)
+					since = history.Never
+				}
+			}
+		}
+	}
 }

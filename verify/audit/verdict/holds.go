@@ -57,41 +57,53 @@ func (j *judge) addHolds(s story) {
 			j.holds[on.link] = append(j.holds[on.link], hold{s, first.Edge, held.from, kbps, on.group, l.within(live), h.within(held)})
 		}
 	}
-	if j.Network.Protect[first.Got.Path] != nil {
-		j.addProtected(s, first, add)
-		return
+	// addOn adds a hold for as much of the spans as the path lay on the link.
+	addOn := func(path string, on share, kbps history.Kbps, l, h span) {
+		if j.alwaysOn(first.Edge, path, on.link) {
+			add(on, kbps, l, h)
+			return
+		}
+		sure, possible := j.stays(s, path, on.link)
+		for _, during := range sure {
+			add(on, kbps, l.within(during), span{})
+		}
+		for _, during := range possible {
+			add(on, kbps, span{}, h.within(during))
+		}
 	}
-	rates := func(op *history.Op, terms history.Terms) map[share]history.Kbps {
+	rates := func(terms history.Terms) map[share]history.Kbps {
 		byLink := map[share]history.Kbps{}
-		for _, link := range j.linksOf(op) {
+		for _, link := range slices.Concat(j.routes(first.Edge, terms.Path, history.Never)...) {
 			byLink[share{link, terms.Group}] = terms.Kbps
 		}
 		return byLink
 	}
-	current, since := rates(first, first.Got.Terms), time.Duration(0)
+	current, since := first.Got.Terms, time.Duration(0)
 	for _, op := range s {
 		if op.Call != history.Modify || !mayHaveApplied(op) {
 			continue
 		}
 		choices, changing := chosen(op), span{op.Sent, op.Done}
-		most, next := rates(op, choices[0]), rates(op, choices[len(choices)-1])
+		most, next := choices[0], choices[len(choices)-1]
 		if op.Outcome == history.Uncertain {
 			changing.to = history.Never
 		}
-		for on, kbps := range current {
-			add(on, kbps, span{since, op.Sent}, span{since, changing.to})
-			add(on, min(kbps, next[on]), changing, span{})
-		}
-		for on, kbps := range most {
-			if on.group == "" {
-				kbps -= current[on]
+		for on, kbps := range rates(current) {
+			addOn(current.Path, on, kbps, span{since, op.Sent}, span{since, changing.to})
+			if j.alwaysOn(op.Edge, next.Path, on.link) {
+				addOn(current.Path, on, min(kbps, rates(next)[on]), changing, span{})
 			}
-			add(on, kbps, span{}, changing)
+		}
+		for on, kbps := range rates(most) {
+			if on.group == "" && j.alwaysOn(op.Edge, current.Path, on.link) {
+				kbps -= rates(current)[on]
+			}
+			addOn(most.Path, on, kbps, span{}, changing)
 		}
 		current, since = next, changing.to
 	}
-	for on, kbps := range current {
-		add(on, kbps, span{since, history.Never}, span{since, history.Never})
+	for on, kbps := range rates(current) {
+		addOn(current.Path, on, kbps, span{since, history.Never}, span{since, history.Never})
 	}
 }
 

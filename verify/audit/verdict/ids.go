@@ -50,7 +50,11 @@ func (j *judge) checkIDs(edge string) {
 		stories[id] = s
 	}
 	j.checkFeeds(edge, stories)
-	j.checkStranding(edge, stories)
+	for _, s := range stories {
+		j.checkRoutes(s)
+		j.checkRepeat(s)
+	}
+	j.checkRenewalsFirst(edge, stories)
 }
 
 func (j *judge) checkStory(s story) {
@@ -180,7 +184,7 @@ func (j *judge) know(s story, op *history.Op) known {
 			if o.Call == history.Extend {
 				k.ceiling = max(k.ceiling, o.Until, op.Done+o.TTL+j.Skew)
 			}
-			if o.Call == history.Modify || o.Call == history.Reserve && k.kept == nil {
+			if o.Call == history.Modify || o.Call == history.Reserve && (k.kept == nil || !precedes(k.kept, o)) {
 				k.terms = append(k.terms, o.Choices()...)
 			}
 		case history.Released:
@@ -220,7 +224,7 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 	case history.Uncertain, history.Unsent, history.Shed, history.Released:
 		return "", ""
 	case history.Invalid:
-		if j.mayLackPath(op) {
+		if j.mayLackPath(op) || j.mayFollow(op, func(p plan) bool { return op.TTL > p.MaxTTL }) {
 			return "", ""
 		}
 		return WrongAnswer, "was valid"
@@ -265,14 +269,10 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 	switch {
 	case op.Got.ID != op.ID || !k.asked && op.Call != history.Reserve:
 		return Phantom, "shows a reservation that was never admitted"
-	case op.Got.Astray && !slices.ContainsFunc(j.routes(op.Edge, op.Got.Path, op.Done), sameAs(j.linksOf(op))):
-		return WrongTerms, "shows other links than its path has"
 	case !j.keepsTags(s, op):
 		return WrongTerms, "shows another class or owner than it was given"
 	case reusable:
 		return "", ""
-	case k.kept != nil && j.Network.Protect[op.Got.Path] == nil && moved(s, k.kept, op):
-		return WrongTerms, "shows other links than before"
 	case k.ended != nil:
 		return orStale(Revived, k.ended), "shows it live after it ended"
 	case op.Got.Expires < op.Sent-j.Skew || k.kept != nil && k.ceiling < op.Sent-j.Skew:
@@ -300,9 +300,6 @@ func (j *judge) checkLive(s story, op *history.Op, k known) (Name, string) {
 	}
 	if k.kept != nil {
 		j.Evidence[liveReads]++
-		if !slices.Equal(j.linksOf(op), j.planAt(op.Sent).Route(op.Edge, op.Got.Path)) {
-			j.Evidence[KeptRoutes]++
-		}
 		if j.between(k.kept, op, losesDisk) {
 			j.Evidence[ReadsAfterDiskLoss]++
 		} else if j.between(k.kept, op, history.Fault.Kills) {

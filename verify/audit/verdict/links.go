@@ -137,6 +137,10 @@ func (j *judge) fencedAfter(seen history.LinkStatus, edge string, horizon time.D
 
 // checkDrain holds a link to its lowered capacity, once what was admitted before has had time to end.
 func (j *judge) checkDrain(f history.Fault) {
+	j.checkAdmitsFit(f)
+	if f.UpTo != 0 {
+		return
+	}
 	drained := span{f.Began + recovery + j.Network.MaxTTL, f.Ending}
 	if drained.from >= drained.to {
 		return
@@ -149,10 +153,34 @@ func (j *judge) checkDrain(f history.Fault) {
 	}
 }
 
+// checkAdmitsFit wants nothing new admitted on a lowered link or class limit, by an edge that has heard of it, until use fits.
+func (j *judge) checkAdmitsFit(f history.Fault) {
+	holds, limit := j.holds[f.Link], f.Capacity
+	if f.UpTo != 0 {
+		holds, limit = ordinaryOnes(holds), j.Network.Links[f.Link].Capacity*f.UpTo/100
+	}
+	live := sum(holds, whenLive)
+	for _, edge := range j.Network.Edges {
+		binds := span{j.heardBy(f.Began, edge.ID), f.Ending}
+		for _, op := range j.byEdge[edge.ID] {
+			charged := op.Got.Group == "" && (f.UpTo == 0 || op.Got.Class != history.Urgent) && slices.Contains(j.linksOf(op), f.Link)
+			if !op.First || op.Outcome != history.Live || !charged || !binds.has(op.Sent) || !binds.has(op.Done) {
+				continue
+			}
+			j.Evidence[AdmitsUnderLimit]++
+			if used := live.peak(span{op.Done, op.Done}).kbps; used > limit {
+				j.violate(Overbooked, "%v: %s admitted %s with %d kbps live of %d: %v", f, op.Edge, op.ID, used, limit, op)
+				break
+			}
+		}
+	}
+}
+
 // checkVotes: voters that lack commits can have a leader only by the vote of the one that lost them.
 func (j *judge) checkVotes(f history.Fault) {
 	running := func(edge string) bool {
-		return j.lastStatus(edge, f.Ending).Done > f.Began
+		// A machine is asked nothing, but its restart has returned.
+		return j.Network.Machines(edge) != nil || j.lastStatus(edge, f.Ending).Done > f.Began
 	}
 	if !slices.ContainsFunc(f.Edges, func(edge string) bool { return !running(edge) }) {
 		j.Evidence[StaleMajorities]++
@@ -206,17 +234,20 @@ func (j *judge) checkThaw() {
 // sampling is about the longest gap between two answers about a link.
 const sampling = 500 * time.Millisecond
 
-// outage is how much of the span a steward may have been down with members to restart: three edges
-// were silent, or had been in the last second, and some were dead. Pauses and cuts stop no clock.
+// outage is how much of the span a steward may have been down with members to restart: three of the nodes that
+// may be members were silent, or had been in the last second, and some were dead. Pauses and cuts stop no clock.
 func (j *judge) outage(s span) (total time.Duration) {
 	const tick = 50 * time.Millisecond
 	for at := s.from; at < s.to; at += tick {
 		silent, dead := map[string]bool{}, false
 		for _, f := range j.Faults {
 			if f.Silences() && f.Overlaps(at-refillLimit, at) {
-				dead = dead || f.Kills()
-				for _, edge := range f.Edges {
-					silent[edge] = true
+				members := f.Edges
+				if j.planAt(at).Stewards != nil {
+					members = f.Machines
+				}
+				for _, node := range members {
+					silent[node], dead = true, dead || f.Kills()
 				}
 			}
 		}

@@ -106,3 +106,13 @@ func (j *judge) mayBeUnvouched(s story, op *history.Op) bool {
 		return o.Outcome == history.Live && o.Done < op.Sent && !j.between(o, op, losesDisk)
 	})
 }
+
+// lastLoss is when the edge last lost a disk before the time, or zero.
+func (j *judge) lastLoss(edge string, before time.Duration) (at time.Duration) {
+	for _, l := range j.losses {
+		if l.edge == edge && l.Began < before {
+			at = l.Began
+		}
+	}
+	return at
+}

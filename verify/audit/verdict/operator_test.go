@@ -82,16 +82,25 @@ var operatorCases = []example{
 
 	{"old and new routes side by side", right, func(s *script) {
 		s.detour()
-		s.show(3, history.Get, "a1", 60, 6)
+		s.strandedAt(3)
 		onSpare(s.admit(3, "a2", 50, 8))
 	}},
 	{"the new route is overbooked", Overbooked, func(s *script) { s.detour(); onSpare(s.admit(3, "a2", 51, 8)) }},
-	{"the old route is forgotten", Overbooked, func(s *script) { s.detour(); s.admit(3, "b1", 41, 8) }},
-	{"the new route before it is applied", WrongTerms, func(s *script) { s.detour(); onSpare(s.admit(1.5, "a2", 1, 8)) }},
-	{"a reservation follows its path", WrongTerms, func(s *script) { s.detour(); onSpare(s.show(3, history.Get, "a1", 60, 6)) }},
-	{"no extension on a departed link", right, func(s *script) { s.detour(); s.call(5, history.Extend, "a1", history.Ended) }},
-	{"no extension before it departs", EndedEarly, func(s *script) { s.detour(); s.call(1.5, history.Extend, "a1", history.Ended) }},
-	{"extended on a departed link", SlowPlan, func(s *script) { s.detour(); s.show(5, history.Extend, "a1", 60, 9) }},
+	{"the old route is forgotten", Overbooked, func(s *script) { s.detour(); s.admit(3, "b1", 41, 8); s.strandedAt(3.5) }},
+	{"the old route is free after a move", right, func(s *script) {
+		s.detour()
+		s.Network.Links["spare"] = history.Link{Capacity: 60}
+		s.admit(2.5, "b1", 100, 8)
+		onSpare(s.show(3, history.Get, "a1", 60, 6))
+	}},
+	{"the new route before it is applied", WrongMove, func(s *script) { s.detour(); onSpare(s.admit(1.5, "a2", 1, 8)) }},
+	{"a reservation follows its path without room", Overbooked, func(s *script) { s.detour(); onSpare(s.show(3, history.Get, "a1", 60, 6)) }},
+	{"it neither follows nor is stranded", SlowMove, func(s *script) { s.detour(); s.show(4.1, history.Get, "a1", 60, 6) }},
+	{"a changed path rejects an extension", right, func(s *script) { s.detour(); s.call(5, history.Extend, "a1", history.Rejected).Link = "spare" }},
+	{"a changed path ends a session", EndedEarly, func(s *script) { s.detour(); s.call(5, history.Extend, "a1", history.Ended) }},
+	{"no extension on a removed path", right, func(s *script) { s.removal(2); s.call(5, history.Extend, "a1", history.Ended) }},
+	{"no extension before it is removed", EndedEarly, func(s *script) { s.removal(2); s.call(1.5, history.Extend, "a1", history.Ended) }},
+	{"extended on a removed path", SlowPlan, func(s *script) { s.removal(2); s.show(5, history.Extend, "a1", 60, 9) }},
 
 	{"a removed edge has no paths", right, func(s *script) { s.removal(2); s.refuse(5, "a2", 1, history.Invalid).First = true }},
 	{"a removed edge admits", SlowPlan, func(s *script) { s.removal(2); s.admit(5, "a2", 1, 9).First = true }},

@@ -41,10 +41,24 @@ func (j *judge) checkWait(op *history.Op) (why string) {
 	j.Evidence[Waits]++
 	if took := op.Done - op.Sent; j.settled(op) && took > op.Wait+refillLimit {
 		j.violate(SlowWait, "%s %s waited %v, and had allowed %v", op.Edge, op.ID, took, op.Wait)
-	} else if op.Reason == "REASON_QUOTA_ON_ITS_WAY" && took < op.Wait-j.Skew && j.settled(op) {
+	} else if op.Reason == "REASON_QUOTA_ON_ITS_WAY" && took < op.Wait-j.Skew && j.settled(op) && !op.Repeated {
 		return "did not wait for quota that was on its way"
 	}
 	return ""
+}
+
+// checkRepeat wants a Reserve that waited to take no effect once its repeat has been rejected.
+func (j *judge) checkRepeat(s story) {
+	i := slices.IndexFunc(s, func(op *history.Op) bool {
+		return op.Repeat && op.Outcome == history.Rejected && op.Reason != "REASON_CATCHING_UP"
+	})
+	if i < 0 {
+		return
+	}
+	j.Evidence[RejectedRepeats]++
+	if slices.ContainsFunc(s, func(op *history.Op) bool { return op.Outcome == history.Live }) {
+		j.violate(WrongAnswer, "%s %s was admitted, though its repeat was rejected%v", s[i].Edge, s[i].ID, s)
+	}
 }
 
 // checkSureAdmits finds rejections of what needs no new quota: a member of a group that flows at
@@ -66,7 +80,7 @@ func (j *judge) checkSureAdmits() {
 		evidence := UrgentAdmits
 		if op.Asked.Group != "" {
 			evidence = Joins
-			if slices.ContainsFunc(j.Network.Route(op.Edge, op.Asked.Path), func(link string) bool {
+			if slices.ContainsFunc(j.routeAt(op), func(link string) bool {
 				return !slices.ContainsFunc(flows[stream{link, op.Edge, op.Asked.Group}], func(h hold) bool {
 					return h.kbps >= op.Asked.Kbps && h.live.from < op.Sent && op.Done < h.live.to-j.Skew
 				})

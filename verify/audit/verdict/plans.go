@@ -63,13 +63,6 @@ func (j *judge) linksOf(op *history.Op) []string {
 	})
 }
 
-// moved reports whether two answers show other links, with no Modify that could have changed them.
-func moved(s story, earlier, later *history.Op) bool {
-	return earlier.Got.Links != later.Got.Links && !slices.ContainsFunc(s, func(o *history.Op) bool {
-		return o.Call == history.Modify && mayHaveApplied(o) && !precedes(later, o)
-	})
-}
-
 // mayFollow reports whether an edge may follow, during a call, a plan that matches. It may keep an
 // old one until any fault of that time is over. One that keeps it longer fails in settled time.
 func (j *judge) mayFollow(op *history.Op, matches func(plan) bool) bool {
@@ -82,10 +75,13 @@ func (j *judge) mayLackPath(op *history.Op) bool {
 	return op.Asked.Path != "" && j.mayFollow(op, func(p plan) bool { return p.Route(op.Edge, op.Asked.Path) == nil })
 }
 
-// mayHaveDeparted reports whether a link that the reservation has been shown on may be off the edge's paths.
+// mayHaveDeparted reports whether the reservation's path may have been removed, and one of its links with it.
+// One whose path has only changed must be moved or rejected, and not told that it is over.
 func (j *judge) mayHaveDeparted(s story, op *history.Op) bool {
 	return j.mayFollow(op, func(p plan) bool {
-		return slices.ContainsFunc(s, func(o *history.Op) bool { return o.Outcome == history.Live && !p.allows(op.Edge, j.linksOf(o)) })
+		return slices.ContainsFunc(s, func(o *history.Op) bool {
+			return o.Outcome == history.Live && p.Route(op.Edge, o.Got.Path) == nil && !p.allows(op.Edge, j.linksOf(o))
+		})
 	})
 }
 
@@ -94,13 +90,14 @@ func (p plan) allows(edge string, links []string) bool {
 	return !slices.ContainsFunc(links, func(link string) bool { return !slices.Contains(uses, link) })
 }
 
-// splitAtRetirement parts an id's story where its edge was retired: an edge of that name is then a new one.
+// splitAtRetirement parts an id's story where its edge is added again after it was retired, and so is a new one.
 func (j *judge) splitAtRetirement(s story) (parts []story) {
 	for _, f := range j.Faults {
-		if f.Kind != history.Replanned || !f.Hits(s[0].Edge) {
+		added := slices.IndexFunc(j.plans, func(p plan) bool { return p.from > f.Ended && p.Members(s[0].Edge) != nil })
+		if f.Kind != history.Replanned || !f.Hits(s[0].Edge) || added < 0 {
 			continue
 		}
-		if i := slices.IndexFunc(s, func(op *history.Op) bool { return op.Sent > f.Ended }); i > 0 {
+		if i := slices.IndexFunc(s, func(op *history.Op) bool { return op.Done > j.plans[added].from }); i > 0 {
 			parts, s = append(parts, s[:i]), s[i:]
 		}
 	}

@@ -87,6 +87,33 @@ func (j *judge) checkDoubt() {
 	}
 }
 
+// checkRenewalsFirst wants an edge in doubt to renew its restored reservations on a link that carries nothing
+// else, if it found room there for as much that is new. None of them ends unrenewed, so all the room is to be kept.
+func (j *judge) checkRenewalsFirst(edge string, stories map[string]story) {
+	for _, s := range stories {
+		var last *history.Op
+		for _, op := range s {
+			if op.Call == history.Extend && s[0].Asked.Path == history.ByHand {
+				last = op
+			}
+		}
+		if last == nil || !j.between(s[0], last, losesDisk) {
+			continue
+		}
+		lost := j.lastLoss(edge, last.Sent)
+		overtaken := slices.ContainsFunc(j.byEdge[edge], func(op *history.Op) bool {
+			fresh := op.Call == history.Reserve && op.Outcome == history.Live && !op.Got.Unconfirmed && op.Got.Path == history.ByHand
+			return fresh && lost < op.Sent && op.Done < last.Sent && last.Done < op.Got.Expires && op.Got.Kbps >= s[0].Asked.Kbps
+		})
+		switch {
+		case overtaken && last.Outcome == history.Live:
+			j.Evidence[RenewalsFirst]++
+		case overtaken && last.Outcome == history.Rejected:
+			j.violate(Refused, "%s admitted new ids, and then had no room to renew %s: %v", edge, last.ID, last)
+		}
+	}
+}
+
 // crashedOutOfReach reports whether f is the crash of one process, well within its horizon, while
 // it was cut off or other edges were dead, and with no other trouble about.
 func (j *judge) crashedOutOfReach(f history.Fault) bool {

@@ -13,6 +13,8 @@ const (
 	answerLimit  = 5 * time.Millisecond
 	refillLimit  = time.Second
 	restartLimit = time.Second
+	// On steward machines refills resume within 300 ms. A baton is held for 100 ms, and asked for every 25 ms.
+	machineRefillLimit = (300 + 125) * time.Millisecond
 	// quickSync is the slowest p99 of the disk under which promise 3 is held to apply.
 	quickSync = 2500 * time.Microsecond
 )
@@ -128,7 +130,7 @@ func (j *judge) checkFault(f history.Fault) {
 			}
 		}
 	}
-	if f.Stops() {
+	if f.Stops() && f.Edges != nil {
 		j.checkRest(f)
 	}
 	if outage, ok := j.regionOutageAround(f); ok {
@@ -147,8 +149,14 @@ func (j *judge) checkFault(f history.Fault) {
 	if f.Kind == history.Shift || !j.alone(f) {
 		return
 	}
-	j.checkResumes(f, "wide")
+	if f.Edges != nil {
+		j.checkResumes(f, "wide")
+	}
 	if !f.Silences() {
+		return
+	}
+	if f.Edges == nil {
+		j.checkRefills(f)
 		return
 	}
 	if len(f.Edges) < len(j.Network.Edges) {
@@ -164,18 +172,32 @@ func (j *judge) checkFault(f history.Fault) {
 	}
 }
 
-// resumed is how long after the repair the last of a fault's edges first admitted on a path.
+// resumed is how long after the repair the last of a fault's edges first admitted on a path. Where
+// renewals come first and may need all the room, a renewal counts too.
 func (j *judge) resumed(f history.Fault, path string) (slowest time.Duration) {
+	crowded := j.crowdedByFences(f, path)
 	for _, edge := range f.Edges {
 		first := j.Length
 		for _, op := range j.byEdge[edge] {
-			if op.Outcome == history.Live && op.First && op.Asked.Path == path && op.Sent > f.Ending {
+			renewal := crowded && changes(op) && !op.Got.Unconfirmed
+			if op.Outcome == history.Live && (op.First || renewal) && op.Got.Path == path && op.Sent > f.Ending {
 				first = min(first, op.Done)
 			}
 		}
 		slowest = max(slowest, first-f.Ending)
 	}
 	return slowest
+}
+
+// crowdedByFences reports whether a start in doubt left a link too little beside its fences for all that was live on it.
+func (j *judge) crowdedByFences(f history.Fault, link string) bool {
+	if !losesDisk(f) {
+		return false
+	}
+	live := sum(j.holds[link], whenLive).peak(span{f.Start, f.Start}).kbps
+	return slices.ContainsFunc(j.Links, func(seen history.LinkStatus) bool {
+		return seen.Link == link && span{f.Ended, f.Ended + recovery}.has(seen.Sent) && seen.FrozenKbps+live > j.Network.Links[link].Capacity
+	})
 }
 
 // checkResumes times each edge's first admit on a path after the repair.
@@ -255,7 +277,7 @@ func (j *judge) checkRefills(f history.Fault) {
 				leader = seen.Leader
 			}
 		}
-		if len(f.Edges) != 1 || !f.Hits(leader) || slices.Contains(ends, leader) {
+		if len(f.Nodes()) != 1 || !f.Hits(leader) || slices.Contains(ends, leader) {
 			continue
 		}
 		watched := span{f.Began, f.Began + 2*refillLimit}
@@ -266,6 +288,10 @@ func (j *judge) checkRefills(f history.Fault) {
 			}
 		}
 		j.Evidence[LeaderLosses]++
-		j.within(SlowRefill, longest, refillLimit, fmt.Sprintf("%v: longest gap between transfers on %s", f, id))
+		limit := refillLimit
+		if f.Machines != nil {
+			limit = machineRefillLimit
+		}
+		j.within(SlowRefill, longest, limit, fmt.Sprintf("%v: longest gap between transfers on %s", f, id))
 	}
 }

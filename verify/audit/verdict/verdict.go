@@ -86,7 +86,7 @@ const (
 	Waits              = "calls that could wait"
 	Fallbacks          = "second choices taken"
 	EventLives         = "lives matched with their events"
-	Moved              = "reads on a protection path"
+	Moved              = "moves seen"
 	Stranded           = "reads of stranded ids"
 	RestartsInOutage   = "restarts while a region is down"
 	BigRestarts        = "restarts with 15,000 live"
@@ -98,8 +98,17 @@ const (
 	LatenciesJudged    = "latencies judged"
 	DroppedReads       = "calls on ids dropped with a fence"
 	Refoundings        = "refounded stewards that moved quota"
-	KeptRoutes         = "reads on a route that its path has left"
 	Departures         = "departed links watched"
+	MovesBack          = "moves back to a path's first links"
+	DropEvents         = "drops matched with their events"
+	KeepEvents         = "keeps matched with their events"
+	RenamedReads       = "reads of a renamed link"
+	RejectedRepeats    = "waits ended by a rejected repeat"
+	UnknownWindows     = "unknown fences watched"
+	EarlierFences      = "earlier fences seen to stay"
+	AdmitsUnderLimit   = "admits under a lowered limit"
+	RenewalsFirst      = "renewals after new admits had filled the link"
+	MachineLeaders     = "answers of a steward machine that led"
 	OrderedCalls       = "calls behind others in a batch"
 
 	liveReads    = "reads of live ids"
@@ -125,6 +134,7 @@ type judge struct {
 	holds    map[string][]hold        // by link
 	losses   []loss
 	plans    []plan
+	eras     map[string][]era  // by edge
 	stranded []*history.Op     // the answers that show a stranded reservation
 	missed   []*history.Op     // the false rejects, in settled time or not
 	overdue  map[string][]span // by link: when quota was frozen within LimitLateQuota
@@ -146,12 +156,15 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	}
 	j.findLosses()
 	j.findPlans()
+	j.findEras()
 	for _, edge := range r.Network.Edges {
 		j.checkIDs(edge.ID)
 	}
 	j.checkLinks()
 	j.checkMoves()
 	j.checkThaw()
+	j.checkMachines()
+	j.checkUnknown()
 	j.checkDoubt()
 	j.checkSureAdmits()
 	j.checkRejects()

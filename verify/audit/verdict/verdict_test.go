@@ -80,6 +80,7 @@ func (s *script) rolledBack(snapshot float64) {
 func (s *script) steward(when, frozenUntil float64) {
 	seen := history.LinkStatus{Link: "wide", Leader: "b", Sent: at(when), Done: at(when)}
 	if frozenUntil > 0 {
+		seen.Fenced = []string{"a"}
 		seen.Holders, seen.Frozen = []string{"a"}, map[string]time.Duration{"a": at(frozenUntil)}
 	}
 	s.Links = append(s.Links, seen)
@@ -253,7 +254,7 @@ var cases = []example{
 	}},
 	{"rejected yet live", Phantom, func(s *script) { s.refuse(2, "b1", 10, history.Rejected); s.show(3, history.Get, "b1", 10, 7) }},
 	{"shed yet live", Phantom, func(s *script) { s.refuse(2, "b1", 10, history.Shed); s.show(3, history.Get, "b1", 10, 7) }},
-	{"shown on other links", WrongTerms, func(s *script) { s.show(2, history.Get, "a1", 60, 6).Got.Astray = true }},
+	{"shown on other links", WrongMove, func(s *script) { s.show(2, history.Get, "a1", 60, 6).Got.Astray = true }},
 	{"other terms refused", right, func(s *script) { s.refuse(2, "a1", 61, history.Exists) }},
 	{"the same terms refused", WrongAnswer, func(s *script) { s.refuse(2, "a1", 60, history.Exists) }},
 	{"the terms of an unanswered admit refused", WrongAnswer, func(s *script) {
@@ -333,7 +334,7 @@ var cases = []example{
 }
 
 func TestNamesEachViolation(t *testing.T) {
-	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases) {
+	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases, changeCases) {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()
 			s.admit(1, "a1", 60, 6)
