@@ -35,4 +35,4 @@ My first outline saved nothing. A closure in `node.Open` kept the folder's plan 
    edge's 2 to 3 ms. Memory and cost therefore still grow, memory at a fifth of the old rate. Ending that needs sparse lists in every package, and `status` on an edge would have to ask a steward machine for names.
 2. **The Arbiter's five machines** copy 22 MB through Raft for each change, and in each snapshot. Their longest steps, of 150 ms, are about what starts an election.
 3. **A whole version,** once in 256, and each start, decode everything. The peak of memory at a start is as before, and past 15,000 edges it does not fit in a message.
-4. **Connections.** 250 steward machines would give an edge far more than 20, unless its links keep to a few of them.
+4. **Connections.** 400 steward machines would give an edge far more than 20, unless its links keep to a few of them.

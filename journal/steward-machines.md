@@ -35,7 +35,7 @@ machines, since a small cluster gains nothing, and its peers in its own region a
 
 A step's messages for one node leave as one bundle. I had hoped that this would also join different stewards' Raft messages, but their commits end at different moments, so
 it joins little but renewals, heartbeats and the asks of one request. The count that matters is set by the policy: at 1,000 edges rebalancing alone is 0.33 to 0.66 a request,
-and backups and upkeep add 0.15. **The target of 0.5 in all is met only where few links are thin:** 0.29 on nine real edges, 0.53 on 200 simulated ones, and 0.84 to 1.04 on 975.
+and backups and upkeep add 0.15. **The target of 0.5 in all is met only where few links are thin:** 0.29 on nine real edges, 0.53 on 200 simulated ones, and 0.84 to 1.2 on about 975.
 
 ## Overload fed on itself
 
@@ -53,6 +53,34 @@ Now a steward machine reads without slices, and one step takes all that has arri
 
 The profile had pointed at the policy's passes over all edges, a third of the time. Making a pass that found nothing wait five times as long saved only a quarter of the
 edges scanned in the simulator, so I left that alone.
+
+## Where one machine saturates
+
+The same benchmark, with the real steward machine on one virtual machine and the fleet on another of eight cores. Each cell is the messages that it sent a second, and then the refills' p50 and
+p90 in ms over all the stewards of which it is a member. Each is one run, and four cores were run twice.
+
+| `evening` | Two cores | Four cores |
+| --- | --- | --- |
+| 400 edges, 10 machines, 50,000 a second | 4,760; 5.5, 14 | 4,820; 8.5, 17. 5,280; 5.9, 13 |
+| The same with a hold of 20 s | 5,210; 8.2, 33 | 6,170; 12.7, 23. 6,760; 8.5, 18 |
+| 100,000 a second with a hold of 6 s | 4,910; 15, 59* | 6,230; 39, 144*. 6,770; 35, 316* |
+| 975 edges, 25 machines, 250,000 a second | 4,230; 15, 31 | 4,490; 19, 63*. 4,890; 22, 260* |
+
+\* The fleet's machine fell over 250 ms behind, and there were elections, so these show the benchmark's limit as much as the real machine's.
+
+The rate sent no longer falls under overload. On two cores the process used 0.6 to 0.75 of a core, and the kernel and the tunnel nearly all the rest. On four, 1.5 cores stayed idle, so the limit is
+in the packets' path, at one end or the other. One entry in flight was worse in all four rows, on one pair of machines. **So a refill is at its floor only on a machine with little to do.**
+
+I had guessed one machine for 40 edges. In the simulator at 1,000 nodes and 250,000 a second, for 4 s:
+
+| Machines | Messages a second from the median one; the busiest | The median edge's connections; the most |
+| --- | --- | --- |
+| 25 | 7,019; 11,919 | 19; 23 |
+| **40** | 3,474; 9,915 | 29; 34 |
+| 60 | 2,513; 8,999 | 41; 45 |
+
+No number meets both the 20 connections and the machines' limit. I chose the limit, since slow refills are false rejects, and a quiet connection is only memory. What would meet both is fewer
+rebalancing messages on thin links, or stewards of three members, which halve Raft's.
 
 ## Backups on the steward machines
 

@@ -5,7 +5,7 @@ const (
 	// MostEdgesHosting is the size past which a leading edge no longer answers within 5 ms.
 	MostEdgesHosting = 100
 
-	edgesPerStewardMachine = 40
+	edgesPerStewardMachine = 25
 	leastStewardMachines   = 5 // Each steward then has all of its members.
 )
 
