@@ -29,6 +29,7 @@ type compaction struct {
 	wanted  bool // A compaction must begin at the next chance, even if one is under way.
 	hurried bool
 	base    bool // The next frame is the first of a compaction.
+	last    bool // The run was closing when this one began. A backup that keeps falling behind must not put the close off again.
 	phase   phase
 	cursor  uint64
 	events  uint64    // The events before this one are still to be restated.
@@ -56,7 +57,7 @@ func (s *compaction) recall(f disk.Frame) {
 
 // compactionNeeded reports whether the log or a backup's copy is incomplete until a compaction has ended.
 func (e *Edge) compactionNeeded(now unit.Mono) bool {
-	return e.compaction.wanted || e.compaction.hurried || e.compaction.base || e.shipper.NeedsBase(now)
+	return e.compaction.wanted || e.compaction.hurried || e.compaction.base || !e.compaction.last && e.shipper.NeedsBase(now)
 }
 
 func (s *compaction) count(f disk.Frame) {
@@ -94,12 +95,12 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	case s.wanted:
 	case s.hurried, trimming:
 		return
-	case e.shipper.NeedsBase(now):
+	case !s.last && e.shipper.NeedsBase(now):
 		hurry = true
 	case s.phase != resting, !hurry && (e.closing.begun || s.logBytes < 2*worth+events+slackBytes):
 		return
 	}
-	*s = compaction{base: true, hurried: hurry, phase: restatingLive, events: e.history.next, sliceAt: now, logBytes: s.logBytes}
+	*s = compaction{base: true, hurried: hurry, last: e.closing.begun, phase: restatingLive, events: e.history.next, sliceAt: now, logBytes: s.logBytes}
 	e.saveState()
 	e.beginEra()
 }
