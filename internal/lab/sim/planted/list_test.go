@@ -95,7 +95,7 @@ var recoveryBugs = []bug{
 	{"a forfeit ends no reservations", check.UnbackedQuota, "TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing",
 		"edge/orders.go", "if slices.ContainsFunc(e.routeOf(&entry).shares, onAccount)", "if !BUG && slices.ContainsFunc(e.routeOf(&entry).shares, onAccount)"},
 	{"an idle edge seeds no backup", check.NoBackup, "TestAnIdleEdgeSeedsNewBackups",
-		"edge/compaction.go", "case e.shipper.NeedsBase(now):", "case e.shipper.NeedsBase(now) && (!BUG || e.log.Busy()):"},
+		"edge/compaction.go", "case !s.last && e.shipper.NeedsBase(now):", "case !s.last && e.shipper.NeedsBase(now) && (!BUG || e.log.Busy()):"},
 	{"a slewed wall clock is followed", check.EndedEarly, "TestASlewedClockEndsNothingEarly",
 		"clock/clock.go", "followDrift(back, forward time.Duration) {", "followDrift(back, forward time.Duration) {\nif BUG { back, forward = 150*back, 150*forward }"},
 	{"a replica votes before it has probed", check.LedgersDiffer, byChaos,
