@@ -84,3 +84,21 @@ func TestALargePlanSurvivesTheLossOfEveryStewardMachine(t *testing.T) {
 	s.fillsUp(rival)
 	s.nothingLost()
 }
+
+func TestApplyRefusesWhatANodeHasNoMemoryFor(t *testing.T) {
+	t.Parallel()
+	var links, paths strings.Builder
+	for i := range 3000 {
+		fmt.Fprintf(&links, ", {id: l%d, capacity: 1Gbps}", i)
+		fmt.Fprintf(&paths, ", p%d: [l%[1]d]", i)
+	}
+	small := oneLink("region: a", "region: b", "region: c")
+	large := strings.Replace(strings.Replace(small, "100Gbps}", "100Gbps}"+links.String(), 1), "p: [l]", "p: [l]"+paths.String(), 1)
+	const classes = "classes: [{id: a}, {id: b, up_to: 90%}, {id: c, up_to: 80%}, {id: d, up_to: 70%}, {id: e, up_to: 60%}]\n"
+
+	dir := t.TempDir()
+	b := spawnWith(t, func(b *background) { b.Env = append(b.Environ(), "GOMEMLIMIT=128MiB") }, "up", "--dir", dir, "--topology", writeFile(t, small))
+	eventually(t, func() error { return logHas(b.log, "Live page") })
+	fails(t, "and has 128 MiB", "apply", writeFile(t, classes+large), "--dir", dir, "--yes")
+	succeeds(t, "apply", writeFile(t, large), "--dir", dir)
+}
