@@ -48,6 +48,18 @@ geometric mean of the edges' own p99s, which moves less than the fleet's. Times 
 So the courier is as good as no thread at all. No edge that lost under 1% of its core was over 5 ms in those three runs, against 5 of 35 for f8b4096. But the fleet's p99 is 1.23, 1.32 and 1.43 times the bare
 server's in the same round, where the aim was 1.25. At 1,540 reserves a second an edge it was 1.7 to 1.8, and 1.8 to 2.3 before couriers. A replica's sync took 0.75 and 0.90 ms there, against 0.88 and 0.89.
 
+Kernel AIO had lost at high rates, and a courier's answer also waits for Go's poller, so I checked those. This is `benchmarks/edge top` on a quiet machine, three alternating runs of 3 s, as p99 in ms.
+
+| Reserves a second | Before | With couriers | % of the core: before; after |
+| --- | --- | --- | --- |
+| Stream, 250 | 1.2, 1.4, 1.2 | 1.3, 1.2, 1.3 | 15-17; 12-13 |
+| Stream, 6,000 | 1.7, 2.1, 1.7 | 1.4, 1.4, 1.6 | 72-77; 65 |
+| Stream, 60,000 | 4.5, 4.3, 3.1 | 3.4, 3.4, 3.7 | 89-90; 90-91 |
+| Stream, 120,000, which neither holds there | 287, 22, 40 | 47, 27, 67 | 95-97; 95-96 |
+| Unary gRPC, 2,500 | 1.8, 2.3, 1.7 | 1.6, 1.4, 1.8 | 55-60; 46-50 |
+| Unary gRPC, 12,000 | 3.8, 3.8, 3.5 | 2.6, 2.9, 3.5 | 86-87; 80-85 |
+| JSON, 3,000 | 19, 3.9, 5.1 | 45, 2.1, 2.6 | 78-82; 70-73 |
+
 ## What gained nothing
 
 I was sure that the rest of the tail was background work. These are at 690 reserves a second an edge, three rounds, and all but the first and last have the short slice too.
