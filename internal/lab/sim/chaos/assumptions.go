@@ -119,13 +119,18 @@ func (t *trial) mayVouchFor(m *world.Machine) bool {
 	return !m.Replaced() && !t.nodes[m.ID].cloned
 }
 
-// outvoted reports whether the members that are spoilt would be a minority. A node that runs twice
-// counts as one of them already if the steward is about to take it in.
+// outvoted reports whether the members that are spoilt would be a minority. A node that the steward is
+// about to take in counts as one already, if it runs twice or is among those to be spoilt.
 func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
 	members, more := slices.Clone(t.voters(s)), slices.Clone(more)
 	for _, old := range t.Originals {
-		if old.Booted() && len(members) < plan.Members && !slices.Contains(members, old.ID) && slices.Contains(t.Plan().Hosts(), old.ID) {
-			members, more = append(members, old.ID), append(more, t.Machines[old.ID])
+		if old.Booted() && !slices.Contains(members, old.ID) {
+			more = append(more, t.Machines[old.ID])
+		}
+	}
+	for _, m := range more {
+		if len(members) < plan.Members && !slices.Contains(members, m.ID) && slices.Contains(t.Plan().Hosts(), m.ID) {
+			members = append(members, m.ID)
 		}
 	}
 	return t.spoilt(s, members, more) <= max(1, survivorsAllowed(len(members)))

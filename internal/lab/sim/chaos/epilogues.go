@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
+	"headroom/internal/lab/sim/world"
 )
 
 // These need a cluster that is in order, because they demand more than safety.
@@ -24,11 +25,20 @@ func (t *trial) moveInTurn() {
 		t.admitLittle(id)
 		t.Logf("FAULT n%d is moved", id)
 		t.saw(stoppedCleanly)
-		old.Stop(nil)
-		t.Await(patience, eager, func() bool { return !old.Up() })
-		m := t.Move(id)
-		t.states[m] = t.nodes[id]
-		t.StartOn(m)
+		var m *world.Machine
+		stopped := false
+		old.Stop(func() {
+			stopped = true
+			if !old.Up() { // An earlier fault may have started it again already.
+				m = t.Move(id)
+				t.states[m] = t.nodes[id]
+				t.StartOn(m)
+			}
+		})
+		t.Await(patience, eager, func() bool { return stopped })
+		if m == nil {
+			continue
+		}
 		if len(t.Plan().Hosts()) <= 2 { // No majority can say that the folder is not an old backup.
 			m.Do(func() { rig.NodeOn(m).VouchForReplicas() })
 		}

@@ -63,6 +63,9 @@ func (t *trial) propose(next *plan.Plan) {
 
 func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 	m.Do(func() {
+		if m.Replaced() { // Like a change that was already on its way, it could be committed where no new machine would find it.
+			return
+		}
 		if n := rig.NodeOn(m); next.Version == n.Plan().Version+1 && n.ProposePlan(next) == nil {
 			if next.Rank().After(t.offered) {
 				t.offered = next.Rank()

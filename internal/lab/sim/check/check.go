@@ -95,7 +95,6 @@ type process struct {
 	listing      *listing
 	answered     turn // the latest that has had an answer which rests on the log
 	life         *life
-	restoring    bool       // it has been seen restoring
 	acknowledged *unit.Time // see stamp
 }
 

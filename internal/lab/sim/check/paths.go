@@ -94,6 +94,7 @@ func (c *Checker) linksShown(o *op, r *reservation, got *call.Reservation) []uni
 	switch k := r.claim; {
 	case k != nil && slices.Equal(k.names, got.Links):
 		before = k.route
+	case k == nil && o.Op == call.Reserve && got.Expires >= o.earliest(): // This very request has admitted it.
 	case k == nil && len(r.open) > 0 && !slices.ContainsFunc(got.Links, func(name string) bool { return linkNamed(r.open[0].plan, name) < 0 }):
 		before = c.linksNamed(r.open[0].plan, got.Links)
 	}

@@ -27,13 +27,13 @@ func (p *process) age() {
 		if p.life != nil { // Its log reaches the step in which its proof failed.
 			p.life.last = now
 		}
-		p.life, p.restoring = nil, true
+		p.life = nil
 		return
 	}
 	serving := p.at(recovery.Serving, recovery.InDoubt)
 	if p.life == nil || p.life.serving != nil && (!serving || p.life.serving != p.incarnation) {
 		p.life = &life{first: now}
-		if p.restoring { // Otherwise it may be standing at the time of the log that it started from.
+		if p.view.Clock.Trusted { // Otherwise it may be standing at the time of the log that it started from.
 			p.life.first--
 		}
 		p.edge.lives = append(p.edge.lives, p.life)
