@@ -74,11 +74,19 @@ Three things were not shown:
 | Two runs from one closed log, heard by different stewards, each admitted one Reserve at a different option. | 2 in 200,000 |
 | Both members of a pair were started twice from closed copies, and there were two ledgers. | 1 in 200,000 |
 | An edge that took over a closed log kept a link marked as down, which nobody could then declare up. | 1 in 200,000 |
+| After the monotonic clock was shifted back within one boot, reports were numbered lower than before, and the edge stayed cut off. | 2 in a second 199,010 |
+| An edge that had just restarted showed no fence, and an order that named none then ended one. | 1 in those |
+| An edge that was freed while dark, and then retired, listed its dropped reservations when it booted. | 1 in those |
+| While two fences were being ended, a kept reservation was covered only by the one that ends too soon. | 1 in those |
+| A leader waited for ever to remove a member, because the third was silent. | 2 in those |
+| A steward lost a commit when one member ran twice from a closed copy and another was put back. | 1 in those |
 | With tiny limits, a closing run began one compaction after another, and never sealed its log. | 9 in 3,000 |
 
 About as many failures were the harness's own. Three corrected its operator: it went on refounding a steward that had a leader again, took a leader that had just lost its majority for order,
-and rebooted only the older of an edge's two machines when the newer was the one superseded. One corrected an assumption: two cloned members at once were ruled out only among voters, and so not while
-one of them was being promoted. One exclusion went: a replaced machine now boots even if its edge founds a steward.
+and rebooted only the older of an edge's two machines when the newer was the one superseded. Two assumptions were made exact, which narrows the faults a little. Two cloned members at once were ruled out only among voters, and so not while
+one of them was being promoted. A plan could reach only a replaced machine if the command was still queued there. One exclusion went: a replaced machine now boots even if its edge founds a steward.
+
+Every pair and every triple of the 26 kinds occurred in each of the two large sweeps. In 400 seeds, about 150 of the 2,600 triples do not.
 
 ## Cost
 
