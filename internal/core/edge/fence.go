@@ -72,7 +72,7 @@ func (e *Edge) EndFences(word recovery.FenceEnd) error {
 		return errors.New("the edge is still restoring a backup's copy")
 	case e.dropping():
 		return errors.New("the edge is still ending the restored reservations, as it was last told to")
-	case slices.ContainsFunc(e.accounts, func(a *account) bool { return !a.fences.heard }):
+	case e.fencesUnheard():
 		return errors.New("the edge has yet to hear from every steward what is fenced")
 	}
 	order, err := e.draftOrder(word.Fences)

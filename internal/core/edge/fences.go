@@ -75,6 +75,10 @@ func (e *Edge) hearFences(a *account, told []wire.Fence) {
 	e.setCover(a)
 }
 
+func (e *Edge) fencesUnheard() bool {
+	return slices.ContainsFunc(e.accounts, func(a *account) bool { return !a.fences.heard })
+}
+
 // describeFences lists the fences of all stewards by name, oldest first.
 func (e *Edge) describeFences() (shown []view.Fence) {
 	for _, a := range e.accounts {

@@ -69,7 +69,7 @@ func (e *Edge) View() view.Edge {
 		}
 		v.Accounts = append(v.Accounts, shown)
 	}
-	v.Fences = e.describeFences()
+	v.Fences, v.FencesUnheard = e.describeFences(), e.fencesUnheard()
 	e.describeAdmission(&v)
 	v.Ready = v.Waiting == ""
 	return v

@@ -69,6 +69,7 @@ type Node struct {
 	memory    int64
 	budget    stewardBudget
 	announced bool
+	defunct   bool // The process started after the node was retired.
 	warmAt    unit.Mono
 }
 
@@ -111,6 +112,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
 	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p}
 	n.duty.openedAt = now.Mono
+	n.defunct = p.Nodes[c.Self].State == plan.Retired
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied, Moved: n.edge.FromClosedLog(),
 		Proven:       func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
@@ -134,6 +136,10 @@ func (n *Node) Expect(requests []call.Request) { n.edge.Expect(requests) }
 func (n *Node) Submit(t call.Ticket, r *call.Request) {
 	if self := &n.Plan().Nodes[n.self]; self.StewardMachine {
 		n.env.Answer(t, refusal(self.Name))
+		return
+	}
+	if n.defunct { // It has no steward left to tell it that an operator has dropped its reservations.
+		n.env.Answer(t, &call.Answer{Outcome: call.Unavailable, Cause: "the edge is retired"})
 		return
 	}
 	n.edge.Submit(t, r)

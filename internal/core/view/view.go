@@ -44,6 +44,8 @@ type Edge struct {
 	Refills      Refills
 	Accounts     []Account
 	Backups      []Backup
+
+	FencesUnheard bool // Some steward has yet to tell this process what is fenced, so Fences may lack some.
 }
 
 // Clock is a node's opinion of the time.

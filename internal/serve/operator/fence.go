@@ -19,7 +19,32 @@ import (
 )
 
 // startName is how operators see the incarnation whose fence they end.
-func startName(e *view.Edge) string { return strconv.FormatUint(uint64(e.Saved.Incarnation), 16) }
+func startName(e *view.Edge) string {
+	name := strconv.FormatUint(uint64(e.Saved.Incarnation), 16)
+	if e.FencesUnheard {
+		return name + fencesUnheard
+	}
+	return name
+}
+
+// fencesUnheard marks a start that was shown without all its fences. An order that rests on that
+// would end fences which the operator was never asked about.
+const fencesUnheard = "-partial"
+
+// checkShown refuses an order whose author was shown something other than what it would end.
+func checkShown(start string, e *view.Edge) error {
+	switch {
+	case start == "":
+		return nil
+	case e.FencesUnheard:
+		return errors.New("it has yet to hear from every steward what is fenced")
+	case start == startName(e)+fencesUnheard:
+		return errors.New("it had yet to hear of all its fences when it was shown; run the command again")
+	case start != startName(e):
+		return errors.New("it has started in doubt again since it was shown; run the command again")
+	}
+	return nil
+}
 
 // refoundingFence is the name of the fence for all that an edge admitted before a steward was refounded.
 const refoundingFence = "refounding"
@@ -113,8 +138,7 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 	var err error
 	s.node.Do(func(c Core) {
 		e := c.Edge()
-		if q.Start != "" && q.Start != startName(&e) {
-			err = errors.New("it has started in doubt again since it was shown; run the command again")
+		if err = checkShown(q.Start, &e); err != nil {
 			return
 		}
 		err = c.EndDoubt(recovery.FenceEnd{Start: e.Saved.Incarnation, KeepRestored: q.KeepRestored, Fences: q.Fences})

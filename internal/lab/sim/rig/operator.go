@@ -76,8 +76,7 @@ func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, m
 			then(errors.New("the edge has moved"))
 			return
 		}
-		service, ctx := serviceOn(m)
-		_, err := service.EndFences(ctx, order)
+		err := GiveOrder(m, order)
 		if c.Logf("an operator ends the fences %v of %v's %d, keeping %d: %v", order.Fences, m, len(shown.Fences), len(kept), err); err == nil {
 			unchecked := merePowerLoss && keep && !choice.Every && choice.Named == nil
 			c.Check.Attested(m, check.Word{Every: !keep, Fences: incarnations(order.Fences), Kept: kept, Unchecked: unchecked})
@@ -99,6 +98,13 @@ func (c *Cluster) EndChosenFences(id unit.NodeID, choice operator.FenceChoice, m
 	} else {
 		m.Do(end)
 	}
+}
+
+// GiveOrder hands an order to end fences to a machine's service. It must be called within a step of the machine.
+func GiveOrder(m *world.Machine, order *v1.EndFencesRequest) error {
+	service, ctx := serviceOn(m)
+	_, err := service.EndFences(ctx, order)
+	return err
 }
 
 // incarnations reads the names of fences. That of a refounding is no number, and stands for zero.
