@@ -1,0 +1,26 @@
+# A move while three members shrink to two
+
+## The problem
+
+Chaos seeds 5013006161 and 5005011197 (at e01d531) ended with no leader for a minute. In both, a steward of three had an uncommitted removal in its log, and one of the two who would stay
+had started from a closed copy. The traces show a circle:
+
+- The leader commits a removal only once most of those who stay have saved it, so it needs the copy.
+- The copy is on trial until a majority without it has answered, in every roster that the log leads through. The coming pair has no such majority.
+
+A first reading took the copy's silence for a lost probe. But both others had answered it, so it had nobody left to ask.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Judge the trial by the committed roster alone | The removal may have been committed with an ack that the copy has forgotten. A leaver that never heard of it would then let a pair's two old disks vouch for each other, which [planned moves](planned-moves.md) rules out. |
+| Have the leader not wait for a member on trial | The leaver would discard its log, and the pair would still need an operator, with one copy fewer. |
+| **Treat the three as the pair that they are becoming** (chosen) | The product already does. The copy says that it waits, and `attest` ends that, as a scripted test now shows. |
+
+The first two were judged by reading, and not built. The fault was the simulated operator's, which steps in for a pair with a copied member, but counted two sound members of three here and did nothing.
+It now treats both alike. It refounds rather than attests, since its copies may be old.
+
+For a copy that really is old, `status` names only `attest`, here as for a pair, although that cannot be attested truthfully.
+
+Seed 5005009852 had the same symptom and another cause. The simulated operator's queued command ran on a machine that had been replaced meanwhile, so no new machine could find that plan.
