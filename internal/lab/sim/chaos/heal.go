@@ -159,5 +159,20 @@ func (t *trial) hasMajority(s unit.StewardID) bool {
 			known = v
 		}
 	}
-	return holds(t.voters(s)) && holds(known.Voters)
+	return holds(t.voters(s)) && holds(known.Voters) && !t.awaitsOnlyAnOperator(s)
+}
+
+// awaitsOnlyAnOperator reports whether a copied member of three is still on trial although the other two have elected a leader.
+// They are then shrinking to a pair, which has no majority without the copy. See journal/moves-while-shrinking.md.
+func (t *trial) awaitsOnlyAnOperator(s unit.StewardID) bool {
+	onTrial, led := 0, 0
+	for _, id := range t.voters(s) {
+		switch v, _ := t.replica(id, s); {
+		case slices.Contains(v.WaitsFor, id):
+			onTrial++
+		case v.HasLeader:
+			led++
+		}
+	}
+	return len(t.voters(s)) == 3 && onTrial == 1 && led == 2
 }
