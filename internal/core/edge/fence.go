@@ -243,7 +243,8 @@ func (e *Edge) dropping() bool {
 	return e.state.Ending != nil && e.state.Ending.Drop && e.restored.count > 0
 }
 
-// setCover notes on an account's shares what the fences that are being ended hold.
+// setCover notes on an account's shares what the fences that are being ended hold. One that may lapse
+// before the kept reservations expire is no cover for them, so another's credit must stay set aside.
 func (e *Edge) setCover(a *account) {
 	for _, s := range a.shares {
 		s.fence = fencePart{need: s.fence.need, granted: math.MaxInt64}
@@ -253,6 +254,9 @@ func (e *Edge) setCover(a *account) {
 		return
 	}
 	for _, f := range a.fences.covered(e.state.Ending) {
+		if f.Until < e.state.Ending.Until {
+			continue
+		}
 		for _, line := range f.Lines {
 			if s := e.shares[line.Link]; s != nil && s.account == a {
 				s.fence.held, s.fence.granted = s.fence.held+line.Kbps, min(s.fence.granted, line.Granted)
