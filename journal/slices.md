@@ -52,7 +52,13 @@ for the answer to the last. I had paced pages by the sender's slices, but a lead
 - The benchmark caused a stall itself. It asked for the edge's status ten times a second, which lists every link and takes 25 ms for 12,000 shares. That cost is still there for whoever asks.
 - Longer slices for a node without requests speed up a restore, but a leader's slices are its followers' work, so a leader keeps short ones.
 - I expected the change of a large plan to be slow because of the plan. In the benchmark 997 of the 1,000 edges never start, and the profile shows the leader dialling them in bursts.
-  [Spacing those dials](../experiments/slices/spaced-dials.patch) is not shipped: SPACED
+  [Spacing those dials](../experiments/slices/spaced-dials.patch) is not shipped: it gave a p99 of 79 and 39 ms at 250 a second against 28 and 110, and 45 and 27 at 6,000 against 8 and 35.
+  So the dials are at most part of the cause, and I did not find the rest.
+
+## What it costs
+
+A Reserve and its Release in bulk took 2.6 µs of the core against 2.1 at f8b4096, as medians of three runs whose ranges overlap (2.1 to 2.8, and 1.9 to 3.3). That is for all changes since, and I did not separate
+counting and the sums by link from the rest. Long events take longer: a cut of a million 5 s in place of 1.8, and keeping 1.5 million 5 s in place of 0.5.
 
 ## Left as it is
 
