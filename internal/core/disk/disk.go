@@ -17,6 +17,7 @@ const (
 	Account // It holds the edge's standing with steward N.
 	Clock   // It holds the node's agreed time. N is zero.
 	Shares  // It holds a page of the edge's quota with one steward.
+	Resumed // How many processes have continued another's run. N is zero.
 )
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.

@@ -1,13 +1,15 @@
 package edge
 
 import (
+	"slices"
+
 	"headroom/internal/core/clock"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/exchange"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
-	"slices"
 )
 
 // This file keeps what a later start judges the log by, and what lets a crashed process go on.
@@ -17,8 +19,9 @@ import (
 // committed, and a return before it is sent.
 
 var (
-	clockKey = disk.LogID{Kind: disk.Clock}
-	tipLog   = disk.LogID{Kind: disk.Tip} // It also names the boot mark's copy of the position.
+	resumedKey = disk.LogID{Kind: disk.Resumed}
+	clockKey   = disk.LogID{Kind: disk.Clock}
+	tipLog     = disk.LogID{Kind: disk.Tip} // It also names the boot mark's copy of the position.
 )
 
 // diskTrust is the state of proving the disk to later starts.
@@ -171,8 +174,10 @@ func (e *Edge) resume(b disk.Boot) {
 		return
 	}
 	e.shipper.Vouch(e.recovery.Head().Incarnation)
+	nth := recall[exchange.Resumption](b, resumedKey) + 1
+	e.env.Remember(resumedKey, wire.Marshal(nth))
 	for _, a := range e.accounts {
-		a.end.Resume(e.clock.Mono())
+		a.end.Resume(nth)
 		m := recall[markedAccount](b, a.markKey())
 		if !m.CheckedIn || m.Of.Group != a.group || m.Of.Run != e.recovery.Head().Run || int(m.Leader) >= len(e.plan.Nodes) {
 			continue
