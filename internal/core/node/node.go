@@ -229,7 +229,7 @@ func (n *Node) Flush() unit.Mono {
 	n.followEdge()
 	wake := n.stop()
 	// Once the edge has saved a frame, the folder stops counting as a copy. The copy's replicas
-	// must be discarded on disk by then, or a crash would bring them back as current.
+	// must be discarded or on trial on disk by then, or a crash would bring them back as current.
 	n.copied = n.copied && n.host.Opening()
 	if !n.copied {
 		wake = min(wake, n.edge.Flush())

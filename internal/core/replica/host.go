@@ -212,8 +212,11 @@ func (h *Host) Recovered(id unit.StewardID) bool {
 }
 
 // Opening reports whether some log has yet to save its first frame of this run.
+// A moved replica counts from the start, although it writes that it is on trial only in Flush.
 func (h *Host) Opening() bool {
-	return slices.ContainsFunc(h.slots, func(s *slot) bool { return s.saved == 0 && s.written > 0 })
+	return slices.ContainsFunc(h.slots, func(s *slot) bool {
+		return s.saved == 0 && (s.written > 0 || s.group != nil && s.group.moved())
+	})
 }
 
 // Flush runs timers, applies what is committed, and emits writes and messages.
