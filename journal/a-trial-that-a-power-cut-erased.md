@@ -13,17 +13,6 @@ since a tombstone is written as the node opens. A moved replica writes only in i
 
 A moved replica now holds the edge back from the start. A move takes one more sync. `TestAMovedReplicaIsStillOnTrialAfterAPowerCutAtItsFirstStart` fails without that.
 
-## Seed 9403001142: members that forget together
+## Seed 9403001142
 
-No move is involved in the failure, and nothing was changed for it.
-
-1. All three nodes of a cluster had been given to new machines. The old ones were powered off for a refounding, and booted again as it was ordered.
-2. Both machines of node 0 founded the steward under the same replica id. So did the new machine of node 1 and the old one of node 2.
-3. The other machines of nodes 1 and 2 answered that they had no replica, just as an emptied member does.
-4. Each machine of node 0 heard from one founder and one empty machine, and formed a majority with that founder. There were then two ledgers, and each could have granted the whole capacity.
-
-That is the documented case in which one member is cloned and a second is emptied. Chaos refuses a refounding while most founders run twice, but here the old machines booted after that check.
-Nobody cloned a disk, though, and the operator attested nothing false, since `refound` allows a replaced machine to have been rebooted.
-The rules for founding and for probes that allow this are the same in release f8b4096, by reading; the story was not run on it.
-
-A steward of one is safe from this, because only the process that took the order founds it. Doing the same for larger stewards would need the order to name each founder's process. That was not built.
+No move is involved. [founding-once.md](founding-once.md) has it.

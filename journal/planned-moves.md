@@ -1,4 +1,4 @@
-# A planned move keeps its replicas
+# A planned move puts its replicas on trial
 
 ## The problem
 
@@ -14,7 +14,8 @@ down until `refound`. In a cluster of one or two, a single move did. Fresh simul
 | Move the replicas away before stopping | Five edges have nowhere to put them, and a plain restart would pay for it too. |
 | Treat a closed copy as a rebooted disk | A whole cluster restored from a cold backup would then grant its capacity twice with no warning. Today that is caught. |
 | Hand each member a token at the stop, and believe a copy that matches it | Cold backups of most members, taken together, match each other's tokens. |
-| **Keep the replica on trial, and let a stop wait until it can be spared** (chosen) | Only this was built. |
+| Keep the replica on trial under its id, and let a stop wait until it can be spared | Built first, and described next. It [lost commits](a-move-that-becomes-a-clone.md) where discarding had not. |
+| **The same, but a replica that passes its trial is discarded** (chosen) | Built second. That entry has its figures. |
 
 A replica on trial recovers in one round trip, from a majority that has a leader without it. That is just when it could have rejoined before. To the others' probes it counts
 as lost, so nothing rests on a copy that did not before.

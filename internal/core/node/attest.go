@@ -25,7 +25,7 @@ func (n *Node) Forfeit(steward unit.StewardID, edge unit.NodeID, seen unit.Epoch
 	return stewardOf(g).Forfeit(edge, seen)
 }
 
-// TakeOrder lets this process found the stewards that a plan refounds on this node alone, once that plan is adopted.
+// TakeOrder lets this process found the stewards that a plan refounds on this node, once that plan is adopted.
 func (n *Node) TakeOrder(next *plan.Plan) { n.host.TakeOrder(next) }
 
 // VouchForReplicas lets this node's replicas stop waiting for other members, and returns their

@@ -48,22 +48,23 @@ type Config struct {
 
 // Node is the state machine.
 type Node struct {
-	self   unit.NodeID
-	env    env.Env
-	trail  *recovery.Trail
-	marked bool // The boot mark is being kept.
-	clock  *clock.Clock
-	pacer  *work.Pacer
-	site   *steward.Site
-	edge   *edge.Edge
-	host   *replica.Host
-	keeper *backup.Keeper
-	post   *bundler
-	plans  *planlog.Log
-	duty   duty
-	alone  bool      // The whole cluster is stopping.
-	stopAt unit.Mono // A stopping node closes its run by then, whether or not it still leads.
-	copied bool      // The folder is a copy, and its replicas are still on disk.
+	self    unit.NodeID
+	env     env.Env
+	trail   *recovery.Trail
+	marked  bool // The boot mark is being kept.
+	clock   *clock.Clock
+	pacer   *work.Pacer
+	site    *steward.Site
+	edge    *edge.Edge
+	host    *replica.Host
+	keeper  *backup.Keeper
+	post    *bundler
+	plans   *planlog.Log
+	duty    duty
+	alone   bool      // The whole cluster is stopping.
+	closing bool      // The stop has waited for the stewards.
+	stopAt  unit.Mono // A stopping node closes its run by then, whether or not it still leads.
+	copied  bool      // The folder is a copy, and its replicas are still on disk.
 
 	spreading spreading
 	memory    int64

@@ -13,11 +13,10 @@ import (
 
 // Why a proposed plan was not taken.
 var (
-	ErrNotLeader  = errors.New("this node does not lead the steward that orders changes")
-	ErrNotFounder = errors.New("the steward that orders changes is to be refounded on one node, which must take the order itself")
-	ErrStalePlan  = errors.New("another change came first")
-	ErrBusy       = errors.New("the steward that orders changes has not finished with an earlier proposal; it needs most of its members, with working disks")
-	ErrNoTime     = errors.New("the steward that orders changes has been refounded, and takes none until a peer confirms its leader's clock; start more edges, or mend their clocks")
+	ErrNotLeader = errors.New("this node does not lead the steward that orders changes")
+	ErrStalePlan = errors.New("another change came first")
+	ErrBusy      = errors.New("the steward that orders changes has not finished with an earlier proposal; it needs most of its members, with working disks")
+	ErrNoTime    = errors.New("the steward that orders changes has been refounded, and takes none until a peer confirms its leader's clock; start more edges, or mend their clocks")
 )
 
 const (
@@ -66,11 +65,7 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 	if p.Old.Rank() != current.Rank() {
 		return ErrStalePlan
 	}
-	n.TakeOrder(next)
 	if next.Rank().Arbiter > current.Rank().Arbiter {
-		if founder, alone := next.Stewards[plan.Arbiter].SoleFounder(); alone && founder != n.self {
-			return ErrNotFounder
-		}
 		n.savePlan(p.Order)
 		return nil
 	}

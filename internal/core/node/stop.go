@@ -16,9 +16,6 @@ func (n *Node) Stop() {
 	if !n.duty.stopping {
 		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
 		n.host.Leave()
-		if needing := n.host.Indispensable(); len(needing) > 0 {
-			n.env.Note("a steward has no majority without this node; if its folder is moved or copied, 'headroom attest all' must follow the next start", "steward", n.Plan().Stewards[needing[0]].Name)
-		}
 	}
 }
 
@@ -40,6 +37,16 @@ func (n *Node) stop() unit.Mono {
 	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared()) {
 		return n.stopAt
 	}
+	if !n.closing && !n.alone {
+		n.warnOfMove()
+	}
+	n.closing = true
 	n.edge.Close()
 	return unit.Never
+}
+
+func (n *Node) warnOfMove() {
+	if needing := n.host.Indispensable(); len(needing) > 0 {
+		n.env.Note("a steward has no majority without this node; if its folder is moved or copied, 'headroom attest all' must follow the next start", "steward", n.Plan().Stewards[needing[0]].Name)
+	}
 }

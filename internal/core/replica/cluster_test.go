@@ -179,7 +179,7 @@ func (c *cluster) changePlan(change func(p *plan.Plan)) {
 	change(&p)
 	c.plan = &p
 	for _, n := range c.nodes {
-		n.handle(func() { n.host.SetPlan(c.plan) })
+		n.handle(func() { n.host.TakeOrder(c.plan); n.host.SetPlan(c.plan) })
 	}
 }
 

@@ -9,10 +9,11 @@
 //   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
 //   - canvass.go finds a group that has left an old roster behind.
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
-//   - moved.go keeps a replica through a planned move.
+//   - moved.go sees a steward through a planned move.
 //   - incarnation.go silences the original of a clone.
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
+//   - order.go lets only one machine of a node found a refounded steward.
 //   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good.
 package replica
 
@@ -99,7 +100,7 @@ type Host struct {
 	leaving bool
 	slots   []*slot     // Sorted by steward.
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
-	ordered []unit.Time // This process was given the order for the one-member stewards with these FoundedAt.
+	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.

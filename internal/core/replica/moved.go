@@ -7,12 +7,12 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// A copy of a folder that was closed cleanly is, as a rule, a planned move. But it may be an old backup, and
-// so may the folders of all the other members. So a moved replica keeps its id and its data, and is on trial.
+// A copy of a folder that was closed cleanly is, as a rule, a planned move. But it may be an old backup, or its original may
+// run again. So a moved replica is on trial, and takes no part. If a majority has a leader without it, it is discarded, and its node
+// joins afresh. If not, its data may be the only way back, and it goes on when an operator vouches for it.
 //
-// The invariant is that no replica's recovery rests on a moved one. A moved one recovers only from a majority that has
-// a leader without it, or on an operator's word. The folder that it left is on trial too, once it hears of the move.
-// See journal/planned-moves.md.
+// The invariant is that nothing rests on a moved replica without an operator's word. The folder that it left is on trial too,
+// once it hears of the move. See journal/planned-moves.md.
 
 // moveLeap is what a move adds to a replica's incarnation. No number of mere restarts comes near it.
 const moveLeap = 1 << 48
@@ -25,9 +25,12 @@ func (g *Group) answerAsMoved(m *wire.RaftProbe) {
 	g.store.sendAfter(g.store.recoveryFrame, reply)
 }
 
-// vouchesForMove reports whether an answer can end a moved replica's trial. The second round of
-// a probe deposes the leader, but follows a first that found one.
-func (p *probe) vouchesForMove(m *wire.RaftProbeReply) bool { return m.Led || p.jump != 0 }
+// judgeMove discards a moved replica once the others have shown that they can replace it.
+func (p *probe) judgeMove() {
+	if p.tally().majority {
+		p.g.slot.discard("its folder was moved, and the group runs without it", p.settled)
+	}
+}
 
 // noticeMove puts a replica on trial that has been moved away from this disk. Otherwise the old machines
 // of a cluster that was moved one by one would, if they were all started again, form a second group.
@@ -38,32 +41,43 @@ func (g *Group) noticeMove(latest wire.Incarnation) {
 	}
 }
 
-// rollCall asks the other voters of a stopping node's group whether they could do without it. If one is still on
-// trial, it needs this node's answer first.
+// rollCall asks the other voters of a stopping node's group whether they could do without it. If one was moved
+// just before, the group needs this node until it has replaced that one.
 type rollCall struct {
 	nonce   uint64
-	present []wire.ReplicaID
+	answers map[wire.ReplicaID]uint64 // Each member that has recovered has applied the roster with this index.
 	askAt   unit.Mono
 }
 
 // Leave begins a clean stop. The node goes on as a member until Spared.
-func (h *Host) Leave() { h.leaving = true }
+func (h *Host) Leave() {
+	h.leaving = true
+	for _, s := range h.slots {
+		if !s.holdsData() {
+			s.group = nil // It withdraws an offer to join.
+		}
+	}
+}
 
-// Spared reports whether each group that can have a majority without this node has shown that it does, since Leave.
+// Spared reports whether each group that could do without this node has shown that it can, since Leave.
 // A node that then comes back on another machine needs no operator, however soon the next one stops.
 func (h *Host) Spared() bool {
 	return !slices.ContainsFunc(h.groups, func(g *Group) bool { return !g.spared() })
 }
 
 func (g *Group) spared() bool {
-	voters, present := g.roster.Voters, 0
-	if !slices.Contains(voters, g.id) || majority(len(voters)) == len(voters) {
-		return true
-	}
-	for _, id := range g.rollCall.present {
-		present += one(slices.Contains(voters, id))
-	}
-	return g.state != Recovering && present >= majority(len(voters))
+	return g.host.wantedSize() <= 2 && len(g.roster.Voters) <= 2 || !g.indispensable()
+}
+
+// indispensable reports whether too few have answered the roll call, in some roster in which this replica votes or is about to.
+func (g *Group) indispensable() bool {
+	return slices.ContainsFunc(append(g.pendingRosters(), g.roster), func(r wire.Roster) bool {
+		others, present := without(r.Voters, g.id), 0
+		for _, id := range others {
+			present += one(g.present(id))
+		}
+		return isMember(r, g.id) && present < majority(len(others)+1)
+	})
 }
 
 // callRoll asks the voters that have not answered, and returns when to ask again.
@@ -76,10 +90,10 @@ func (g *Group) callRoll() unit.Mono {
 		return r.askAt
 	}
 	if r.nonce == 0 {
-		r.nonce = h.Rand.Uint64() | 1
+		r.nonce, r.answers = h.Rand.Uint64()|1, map[wire.ReplicaID]uint64{}
 	}
 	for _, id := range without(g.roster.Voters, g.id) {
-		if !slices.Contains(r.present, id) {
+		if !g.present(id) {
 			h.Env.Send(id.Node(), &wire.RaftProbe{Route: g.route(id), Incarnation: g.incarnation(), Nonce: r.nonce, Roster: g.roster.Index})
 		}
 	}
@@ -88,10 +102,13 @@ func (g *Group) callRoll() unit.Mono {
 }
 
 func (r *rollCall) hear(m *wire.RaftProbeReply) {
-	if m.Nonce == r.nonce && m.Recovered && !slices.Contains(r.present, m.Route.From) {
-		r.present = append(r.present, m.Route.From)
+	if r.nonce != 0 && m.Nonce == r.nonce && m.Recovered {
+		r.answers[m.Route.From] = max(r.answers[m.Route.From], m.Settled.Roster.Index)
 	}
 }
+
+// present reports whether a member has answered, and knows the same roster. Otherwise it would go by another majority.
+func (g *Group) present(id wire.ReplicaID) bool { return g.rollCall.answers[id] == g.roster.Index }
 
 // OnTrial lists the stewards whose replicas were moved here, and have yet to recover.
 func (h *Host) OnTrial() (ids []unit.StewardID) {
@@ -103,10 +120,11 @@ func (h *Host) OnTrial() (ids []unit.StewardID) {
 	return ids
 }
 
-// Indispensable lists the stewards that have no majority without this node, and so none to vouch for its folder after a move.
+// Indispensable lists the stewards that have not shown a majority without this node, since Leave.
+// If its folder is moved, they may need an operator.
 func (h *Host) Indispensable() (ids []unit.StewardID) {
 	for _, g := range h.groups {
-		if voters := g.roster.Voters; slices.Contains(voters, g.id) && majority(len(voters)) == len(voters) {
+		if g.indispensable() {
 			ids = append(ids, g.ID())
 		}
 	}

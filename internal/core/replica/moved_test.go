@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -31,6 +33,15 @@ func (c *cluster) wantNoDiscards() {
 	}
 }
 
+// wantAllBack demands a full group in which no replica is on trial.
+func (c *cluster) wantAllBack() {
+	c.t.Helper()
+	onTrial := func(n *testNode) bool { return len(n.host.OnTrial()) > 0 }
+	c.awaitVoters(3*time.Second, func(v []unit.NodeID) bool {
+		return len(v) == min(len(c.nodes), plan.Members) && !slices.ContainsFunc(c.nodes, onTrial)
+	})
+}
+
 func (c *cluster) wantNoCommit(d time.Duration) {
 	c.t.Helper()
 	c.run(time.Second)
@@ -52,7 +63,7 @@ func TestMovesInTurnNeedNoOperatorHoweverQuickTheyAre(t *testing.T) {
 				}
 			}
 			c.awaitCommit(2 * time.Second)
-			c.wantNoDiscards()
+			c.wantAllBack()
 		}
 	}
 }
@@ -138,8 +149,44 @@ func TestAMoveBesideARebootNeedsNoOperator(t *testing.T) {
 	c.nodes[1].crash()
 	c.nodes[0].startMoved()
 	c.nodes[1].start()
-	c.awaitVoters(3*time.Second, exactly(0, 1, 2))
-	c.wantNoDiscards()
+	c.wantAllBack()
+}
+
+// The old machine runs again for a while, and acknowledges what the new one never sees. Then the leader's disk is put back.
+func TestAMovedFolderWhoseOriginalRunsAgainCountsOnlyAsEmptied(t *testing.T) {
+	for seed := range uint64(5) {
+		c := running(t, seed, "aabbc")
+		leader := c.leader()
+		moved := c.nodes[(leader.id+1)%5]
+		moved.stopCleanly()
+		original := slices.Clone(moved.frames)
+		moved.startMoved()
+		c.run(time.Second)
+		moved.crash()
+		leader.crashInBoot() // The next leader does not know what the copy has acknowledged.
+		leader.start()
+		c.run(2 * time.Second)
+		leader = c.leader()
+		witness := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n != leader && n != moved })]
+		copied, snapshot := slices.Clone(moved.frames), slices.Clone(leader.frames)
+
+		moved.frames = original
+		moved.start()
+		c.run(time.Second)
+		c.isolate(leader.id, moved.id, witness.id)
+		c.awaitCommit(time.Second)
+		c.run(100 * ms)
+
+		leader.crash()
+		moved.crash()
+		leader.frames, moved.frames = snapshot, copied
+		c.isolate(witness.id)
+		leader.start()
+		moved.start()
+		c.run(5 * time.Second) // The cluster fails the test if a committed entry is replaced.
+		c.blocked = nil
+		c.awaitCommit(3 * time.Second)
+	}
 }
 
 func TestTheFlagOfEarlierReleasesReadsAsContradicted(t *testing.T) {

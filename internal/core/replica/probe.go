@@ -139,7 +139,7 @@ func (p *probe) replied(m *wire.RaftProbeReply) {
 		p.gone = append(p.gone, from)
 		p.learn(m.Settled)
 		return
-	case m.Term < p.jump, p.foundEmpty(m.Settled), p.g.moved() && !p.vouchesForMove(m):
+	case m.Term < p.jump, p.foundEmpty(m.Settled), p.g.moved() && !m.Led:
 		return
 	}
 	p.live = append(p.live, from)
@@ -310,12 +310,13 @@ func (p *probe) tally() answers {
 
 // judge ends the round if it has heard enough.
 func (p *probe) judge() {
+	if p.g.moved() {
+		p.judgeMove()
+		return
+	}
 	g, following, count := p.g, p.g.state != Recovering, p.tally()
 	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
 	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0
-	if g.moved() {
-		conclusive = count.majority
-	}
 	switch {
 	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
 	case conclusive && (count.allLive || p.jump != 0):

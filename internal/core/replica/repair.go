@@ -17,7 +17,7 @@ const (
 	learnerPatience = 3 * time.Second  // A silent learner goes sooner, since it is in the way of the next one.
 	inviteAtOnce    = 4
 	inviteEvery     = 300 * time.Millisecond
-	searchEvery     = time.Second // A search begins again this long after every candidate has failed to answer.
+	searchEvery     = time.Second // A search for better members begins again this long after every candidate has failed to answer.
 )
 
 // repairer is the part of a leader that keeps the group full, healthy and well placed.
@@ -83,9 +83,9 @@ func (r *repairer) repair() {
 		}
 	case len(g.roster.Learners) > 0:
 	case len(sound) < size:
-		r.recruit(func() []candidate { return r.additions(sound) })
+		r.recruit(func() []candidate { return r.additions(sound) }, inviteEvery) // A node that is stopping may be waiting for this.
 	case r.bestIn != g.host.plan && !slices.ContainsFunc(l.followers, func(f *follower) bool { return !l.live(f) }):
-		r.recruit(r.improvements)
+		r.recruit(r.improvements, searchEvery)
 	default:
 		r.queue, r.invited = nil, nil
 	}
@@ -243,7 +243,7 @@ func (r *repairer) candidates(rate func(unit.NodeID) (rating plan.Rating, eligib
 }
 
 // recruit invites the next few equally placed candidates. The very best one has a head start.
-func (r *repairer) recruit(candidates func() []candidate) {
+func (r *repairer) recruit(candidates func() []candidate, againAfter time.Duration) {
 	g, now := r.g, r.g.host.now
 	if now < r.inviteAt {
 		return
@@ -262,7 +262,7 @@ func (r *repairer) recruit(candidates func() []candidate) {
 	if len(r.queue) > 0 {
 		r.inviteAt = now.Add(inviteEvery)
 	} else if n > 0 || r.bestIn != g.host.plan {
-		r.inviteAt = now.Add(searchEvery)
+		r.inviteAt = now.Add(againAfter)
 	}
 }
 

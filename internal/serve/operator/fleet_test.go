@@ -27,6 +27,7 @@ type fleet struct {
 }
 
 type fakeNode struct {
+	ordered atomic.Bool
 	*Service
 	fleet    *fleet
 	id       unit.NodeID
@@ -75,7 +76,6 @@ type unscripted interface {
 	VouchForReplicas() []unit.StewardID
 	VouchForEdge() bool
 	DeclarePutBack()
-	TakeOrder(*plan.Plan)
 	SetLinkDown(unit.LinkID, bool) error
 }
 
@@ -84,6 +84,8 @@ func (c fakeCore) Steward(id unit.StewardID, _ bool) (view.Steward, bool) {
 	s.Links = append([]view.Link(nil), s.Links...)
 	return s, ok
 }
+
+func (c fakeCore) TakeOrder(*plan.Plan) { c.ordered.Store(true) }
 
 func (c fakeCore) Propose(p *planlog.Proposal) error {
 	next := p.Next

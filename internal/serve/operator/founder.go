@@ -1,7 +1,10 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,18 +13,23 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// orderSoleFounders shows a plan to each node on which it refounds a steward alone, before the plan is proposed.
-func (s *Service) orderSoleFounders(ctx context.Context, current, next *plan.Plan) error {
-	for i := range next.Stewards {
-		founder, alone := next.Stewards[i].SoleFounder()
-		if !alone || !next.Refounds(current, unit.StewardID(i)) {
-			continue
-		}
-		if int(founder) >= len(current.Nodes) {
+// orderFounders shows a plan to the founders of each steward that it refounds, before the plan is proposed.
+// Most of them must take the order. The steward replaces the others once it has a leader.
+func (s *Service) orderFounders(ctx context.Context, current, next *plan.Plan) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for _, st := range next.Refounded(current) {
+		if slices.ContainsFunc(st.Founders, func(id unit.NodeID) bool { return int(id) >= len(current.Nodes) }) {
 			return status.Error(codes.InvalidArgument, "the plan refounds a steward on a node that the cluster does not have")
 		}
-		if _, err := s.ask(ctx, founder, question{Topic: topicFound, Plan: next, Token: tokenOf(ctx)}); err != nil {
-			return err
+		failures := make([]error, len(st.Founders))
+		var group sync.WaitGroup
+		for i, id := range st.Founders {
+			group.Go(func() { _, failures[i] = s.ask(ctx, id, question{Topic: topicFound, Plan: next, Token: tokenOf(ctx)}) })
+		}
+		group.Wait()
+		if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); 2*len(failures) >= len(st.Founders) {
+			return cmp.Or(failures...)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -182,6 +183,32 @@ func TestRefoundingBuildsOnTheNewestPlanAndNeedsNoLeader(t *testing.T) {
 			t.Errorf("the informed node has %+v", informed.Plan().Rank())
 		}
 	})
+}
+
+func TestARefoundingIsProposedOnlyOnceMostFoundersHaveItsOrder(t *testing.T) {
+	for dark, want := range map[int]codes.Code{0: codes.OK, 2: codes.OK, 3: codes.Unavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			f, p := newFleet(t)
+			for _, id := range p.Stewards[plan.Arbiter].Founders {
+				f.nodes[id].dead = true
+			}
+			next := must(placement.Refound(p, plan.Arbiter, p.Stewards[plan.Arbiter].Founders, 3))
+			founders := next.Stewards[plan.Arbiter].Founders
+			for _, id := range founders[:dark] {
+				f.nodes[id].dead = true
+			}
+			via := f.nodes[founders[4]]
+			propose(t, via, "admin", next, want, "")
+			if adopted := slices.ContainsFunc(f.nodes, func(n *fakeNode) bool { return n.Plan().Rank() == next.Rank() }); adopted != (want == codes.OK) {
+				t.Errorf("with %d founders dark, adopted is %v", dark, adopted)
+			}
+			for _, id := range founders[dark:] {
+				if !f.nodes[id].ordered.Load() {
+					t.Errorf("with %d founders dark, node %d has no order", dark, id)
+				}
+			}
+		})
+	}
 }
 
 func TestEndingFencesNeedsTheAdminTokenAtTheEdge(t *testing.T) {

@@ -127,15 +127,12 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	var err error
 	if next.Refounds(own, plan.Arbiter) {
 		to.from = s.newest(s.survey(ctx, plan.Arbiter))
-		if founder, alone := next.Stewards[plan.Arbiter].SoleFounder(); alone {
-			to.from = founder
-		}
 	} else if to, err = s.arbiter(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
-	if err := s.orderSoleFounders(ctx, own, next); err != nil {
+	if err := s.orderFounders(ctx, own, next); err != nil {
 		return nil, err
 	}
 	if _, err := s.ask(ctx, to.from, question{Topic: topicPropose, Plan: next, Token: tokenOf(ctx)}); err != nil {

@@ -25,7 +25,7 @@ const (
 	topicUse                        // What has your edge booked, from Cursor on?
 	topicPlan                       // Send your plan, once it has at least Rank.
 	topicPropose                    // Commit Plan.
-	topicFound                      // Found what Plan refounds on you alone.
+	topicFound                      // Found what Plan refounds on you.
 	topicEndFences                  // End your edge's fences.
 	topicForfeit                    // Free what Steward holds for Node.
 	topicIntact                     // Your disk has lost nothing.

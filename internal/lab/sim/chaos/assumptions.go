@@ -79,7 +79,6 @@ func (t *trial) arbiterSurvives(lost ...*world.Machine) bool {
 //
 //   - Of a steward's replicas, only one at a time has gone back. If others have lost their data
 //     too, they and it are a minority.
-//     A moved replica counts as one that has gone back once the machine that it left runs again.
 //   - It is not the steward's only voter, and is not from a cluster of one.
 //   - It brings back no replica that an operator has attested is gone.
 func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {

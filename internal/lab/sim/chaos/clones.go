@@ -88,7 +88,6 @@ func (t *trial) replace(old *world.Machine, im *image) bool {
 	n := &machineState{recent: slices.Clone(was.recent), cursor: was.cursor, diskState: was.diskState}
 	n.stepped, n.suspended = was.stepped, was.suspended
 	n.images, n.cloned = slices.Clone(n.images), true
-	n.moved = im != nil && !old.Up()
 	t.nodes[m.ID], t.states[m] = n, n
 	switch lost = append(lost, edgeLog); {
 	case exact:

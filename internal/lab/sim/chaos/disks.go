@@ -33,7 +33,6 @@ type diskState struct {
 	refuter     refuter   // until the node has noticed an older edge log that it would otherwise trust
 	aloneIn     plan.Rank // the last plan that was offered with this node as a new steward's only founder
 	cloned      bool
-	moved       bool // It was given a copy of a stopped node's folder, whose replicas keep their ids.
 }
 
 // service is an incarnation, and how often the edge log had been lost when it began to serve.

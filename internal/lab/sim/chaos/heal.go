@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
@@ -134,6 +135,7 @@ func (t *trial) repeatRefounding() {
 	if slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.plan.Arbiter == p.Rank().Arbiter }) {
 		return
 	}
+	t.Order(p, p.Stewards[plan.Arbiter].Founders)
 	for _, id := range t.Active() {
 		t.proposeTo(t.Machines[id], p)
 	}

@@ -157,10 +157,10 @@ func (t *trial) keepRefounding(s unit.StewardID, generation unit.Generation) {
 	switch {
 	case err != nil:
 	case s == plan.Arbiter:
-		if m := t.anyMachine(); t.mayRefoundArbiter() && !t.outvotedByClones(next) && m.Running() && p.Nodes[m.ID].State != plan.Retired {
+		if m := t.anyMachine(); t.mayRefoundArbiter() && m.Running() && p.Nodes[m.ID].State != plan.Retired && t.OrderFounders(next) {
 			t.proposeTo(m, next)
 		}
-	default:
+	case t.OrderFounders(next):
 		t.propose(next)
 	}
 }

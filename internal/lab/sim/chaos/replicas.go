@@ -96,14 +96,13 @@ func (t *trial) replicaOn(m *world.Machine, s unit.StewardID) (view.Steward, boo
 }
 
 // watchOriginal follows a machine that has been replaced. Whatever its replicas go on to commit,
-// the new machine lacks. If that one has the same replicas from a move, it is now their clone.
+// the new machine lacks.
 func (t *trial) watchOriginal(m *world.Machine) {
 	t.states[m].saved = t.Check.View(m).Saved
 	for _, s := range rig.NodeOn(m).Hosted() {
 		r, v := replica{s, m.ID}, t.Check.Ledger(s)
 		h := t.harmed[r]
 		h.generation, h.index = v.Generation, v.Applied
-		h.rolledBack = h.rolledBack || t.nodes[m.ID].moved
 		t.harmed[r], t.emptied[r] = h, true
 	}
 	if rig.NodeOn(m).Superseded() != nil && t.chance(0.8) {

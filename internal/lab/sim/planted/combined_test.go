@@ -24,10 +24,10 @@ var combinedBugs = []bug{
 		"clock/rate.go", "return likely + wander", "if BUG { return wander }; return likely + wander"},
 	{"a Reserve goes on waiting after its repeat is rejected", check.RepeatDiffers, byChaos,
 		"edge/wait.go", "endWaits(id string) {", "endWaits(id string) {\nif BUG { return }"},
-	{"a planned move discards its replicas", check.Stuck, byChaos,
+	{"a planned move discards its replicas without a trial", check.Stuck, byChaos,
 		"replica/slot.go", "case s.host.Copied && s.host.Moved &&", "case !BUG && s.host.Copied && s.host.Moved &&"},
-	{"any machine of a sole founder founds its steward", check.LedgersDiffer, "TestOnlyOneMachineOfAnEdgeFoundsAStewardOfOne",
-		"replica/alone.go", "(!alone ||", "(BUG || !alone ||"},
+	{"any machine of a founder founds a refounded steward", check.LedgersDiffer, "TestOnlyOneMachineOfAnEdgeFoundsARefoundedSteward",
+		"replica/order.go", "(st.Generation == 0 ||", "(BUG || st.Generation == 0 ||"},
 	{"an edge with no steward goes on with its events", check.BadEvents, "TestAnEdgeWithNoStewardBeginsANewStreamOfEvents",
 		"edge/start.go", "e.breakStream() // No steward", "if !BUG { e.breakStream() } // No steward"},
 }

@@ -116,6 +116,7 @@ func TestASlowClockDoesNotLetANewDiskFoundAStewardAgain(t *testing.T) {
 			s.fatalf("%v", err)
 		}
 		arbiter := s.leaderOf(core)
+		s.OrderFounders(next)
 		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
 		s.within(100*time.Millisecond, "it founds the steward", func() bool {
 			v, hosted := s.Node(founder.ID).Steward(id, false)

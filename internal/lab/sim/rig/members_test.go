@@ -199,7 +199,10 @@ func TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward(t *testing
 				if err != nil {
 					s.fatalf("%v", err)
 				}
-				founders := next.Stewards[id].Founders
+				// A refounding is not proposed while its founders are dark, so this is a steward that 'apply' adds.
+				added, founders := next.Stewards[id], next.Stewards[id].Founders
+				added.Name, added.Generation, id = "added", 0, unit.StewardID(len(next.Stewards))
+				next.Stewards = append(slices.Clone(s.Plan().Stewards), added)
 				for _, founder := range founders {
 					m := s.Machines[founder]
 					if m.Crash(powerLoss); killed {
@@ -213,7 +216,7 @@ func TestFoundersThatLosePowerBeforeTheirFirstElectionFoundTheSteward(t *testing
 				s.propose(next)
 				s.Run(time.Second)
 				s.startAll(founders...)
-				if !s.Await(5*time.Second, tick, func() bool { return s.Check.Ledger(id).Generation > 0 }) {
+				if !s.Await(5*time.Second, tick, func() bool { _, v, led := s.Leader(id); return led && v.Applied > 0 }) {
 					s.Check.Fail(check.Stuck, "the steward has no leader, although no founder has lost anything")
 				}
 			})

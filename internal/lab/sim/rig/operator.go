@@ -116,6 +116,28 @@ func incarnations(fences []string) (names []unit.IncarnationID) {
 	return names
 }
 
+// OrderFounders shows a plan to the founders of each steward that it refounds, as the service does before it proposes one.
+// It reports whether most of them are running.
+func (c *Cluster) OrderFounders(next *plan.Plan) bool {
+	for _, st := range next.Refounded(c.Plan()) {
+		if 2*c.Order(next, st.Founders) <= len(st.Founders) {
+			return false
+		}
+	}
+	return true
+}
+
+// Order shows a plan to those of some nodes that are running, and counts them.
+func (c *Cluster) Order(next *plan.Plan, nodes []unit.NodeID) (reached int) {
+	for _, id := range nodes {
+		if m := c.Machines[id]; m.Running() {
+			m.Do(func() { NodeOn(m).TakeOrder(next) })
+			reached++
+		}
+	}
+	return reached
+}
+
 // Forfeit has every steward's leader free the quota of an edge, for as long as all its machines are dark.
 func (c *Cluster) Forfeit(id unit.NodeID, done func()) {
 	c.PowerOffOriginals(id)

@@ -225,6 +225,7 @@ func TestARefoundedStewardIsNotToldOfExpiredUse(t *testing.T) {
 		if err != nil {
 			s.fatalf("%v", err)
 		}
+		s.OrderFounders(next)
 		s.Machines[others[2]].Do(func() { _ = s.Node(others[2]).ProposePlan(next) })
 		s.within(2*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
 
@@ -258,6 +259,7 @@ func TestAFreedReservationIsNotClaimedAgain(t *testing.T) {
 			s.fatalf("%v", err)
 		}
 		arbiter := s.leaderOf(core)
+		s.OrderFounders(next)
 		s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
 		s.within(2*time.Second, "it is freed", func() bool { return s.Share(edge, north).Used == 0 })
 		s.Run(2 * tick)

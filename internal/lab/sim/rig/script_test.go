@@ -202,6 +202,7 @@ func (s *stage) propose(next *plan.Plan) {
 		arbiter, _, led = s.Leader(plan.Arbiter)
 		return led || next.Rank().Arbiter > s.Plan().Rank().Arbiter
 	})
+	s.OrderFounders(next)
 	s.Machines[arbiter].Do(func() { _ = s.Node(arbiter).ProposePlan(next) })
 }
 
