@@ -89,6 +89,15 @@ func (h *history) lower(capacity unit.Kbps) {
 	h.plan = &next
 }
 
+// passOnName renames the link to "m" and gives its name to a new one, and then sends a Modify to the path that is never answered.
+func (h *history) passOnName() {
+	next, renamed := *h.plan, h.plan.Links[0]
+	renamed.Name = "m"
+	next.Version, next.Links = 2, []plan.Link{renamed, {Name: "l", Capacity: 100, Sharers: renamed.Sharers}}
+	h.plan = &next
+	h.send(0, call.Request{Op: call.Modify, ID: "r", Path: "p"})
+}
+
 func (h *history) send(id unit.NodeID, r call.Request) call.Ticket {
 	return h.checker.Submitted(h.Machines[id], h, r)
 }
@@ -282,6 +291,23 @@ var histories = []struct {
 	{"a rejected change that was made", check.Altered, func(h *history) {
 		h.call(0, call.Request{Op: call.Modify, ID: "r", Rate: 55}, call.Answer{Outcome: call.Rejected})
 		h.get(shown(55, h.expires))
+	}},
+	{"a link's old name, which another link has taken", "", func(h *history) { h.passOnName(); h.get(shown(50, h.expires)) }},
+	{"that name on the path of an unanswered change", check.Altered, func(h *history) {
+		h.passOnName()
+		a := shown(50, h.expires)
+		a.Reservation.Path = "p"
+		h.get(a)
+	}},
+	{"that name in the answer to a change of route", check.Altered, func(h *history) {
+		h.passOnName()
+		h.call(0, call.Request{Op: call.Modify, ID: "r", Links: []string{"m"}}, shown(50, h.expires))
+	}},
+	{"that name beside the link's new one", check.Altered, func(h *history) {
+		h.passOnName()
+		a := shown(50, h.expires)
+		a.Reservation.Links = []string{"m", "l"}
+		h.get(a)
 	}},
 	{"a repeat taken for other terms", check.RepeatDiffers, func(h *history) { h.call(0, reserve(50), call.Answer{Outcome: call.Exists}) }},
 	{"a group that counts once", "", func(h *history) { h.join("a", 10); h.join("b", 10); h.join("c", 5) }},

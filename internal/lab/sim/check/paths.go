@@ -98,8 +98,11 @@ func (c *Checker) linksShown(o *op, r *reservation, got *call.Reservation) []uni
 	case k == nil && len(r.open) > 0 && !slices.ContainsFunc(got.Links, func(name string) bool { return linkNamed(r.open[0].plan, name) < 0 }):
 		before = c.linksNamed(r.open[0].plan, got.Links)
 	}
+	// An unanswered Modify decides what the names mean only if it could have put the reservation where they now point.
 	reroutes := func(change *op) bool {
-		return change.Op == call.Modify && slices.ContainsFunc(change.choices, func(to choice) bool { return to.routes != nil })
+		return change.Op == call.Modify && slices.ContainsFunc(change.choices, func(to choice) bool {
+			return to.routes != nil && (change == o || to.allows(now) || to.path != "" && to.path == got.Path)
+		})
 	}
 	if before == nil || sameLinks(before, now) || slices.ContainsFunc(r.open, reroutes) {
 		return now

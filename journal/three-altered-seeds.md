@@ -1,0 +1,41 @@
+# Three seeds that read as altered
+
+Chaos seeds 9000000372, 9187000067 and 9221000455 failed on 12264e8 with "which no request made it". Printing the checker's
+claim, its open requests and the process's plans at the violation showed three unrelated causes. One is fixed, and two are open.
+
+## 9187000067: the checker took a name for the wrong link
+
+A plan renamed `link1` and gave that name to a new link. The edge had just restarted, and records a renaming only once its run
+is confirmed, so it showed the reservation exactly as acknowledged, on `link1`. The checker allows for that, but gave up the allowance
+whenever any Modify with a route was unanswered. One was, although it could not have put the reservation on the new link alone.
+
+An unanswered Modify now decides what the names mean only if one of its choices leads to the links that bear them now, or names
+the path that is shown. The answer to a Modify itself is still read by the present names. Accepting either reading everywhere would
+have been shorter, but would pass an edge that answers a change of route with a stale name.
+
+The first guess was the class, which the answer shows as `tv` although none was given. That is right: it is the plan's last.
+
+## 9000000372: an older plan takes a class away (open)
+
+Plan 7 added classes, and the edge admitted one reservation as `call`. It stopped cleanly, its disk was put back, and it took over its
+closed log from a backup while it had only plan 6. `compareNames` cannot tell a class that a plan does not have yet from one that
+was removed, so the edge recorded a change and showed the reservation with no class. The given class stays in the route, so the newer plan brings it back.
+A link's renaming can be undone in the same way, since `route.named` notices an older plan only by a missing link.
+
+| Option | Verdict |
+| --- | --- |
+| Let the checker accept it | No. Nobody removed the class. |
+| Show the given class if the plan has none | It passes this seed, but not one in which a class is added to others. |
+| Always show the given class | It removes the cause for classes, but changes what the API says of a removed one. |
+| Record the plan's rank in the log, and treat routes as not `named` under an older plan | Preferred, since it covers links too. It changes the log, and is not built. |
+
+## 9221000455: the clock has no room for drift (open)
+
+The edge's wall clock was slewed, and at a restart it was nearly 250 ms ahead. Peers whose own clocks were ahead confirmed it within
+`Tolerance`. The time then gained 1,200 ppm, which is the oscillator's drift plus what `followDrift` follows: three admits show
+249.68, 249.96 and 250.34 ms. `Lead` counts that drift, so no capacity is freed early. But `Tolerance` plus `Accuracy` is the whole of the
+250 ms within which a ttl is said to be counted, and trust lasts until peers dispute the time by `Tolerance` plus half a round trip.
+
+Adopting a wall clock only with some room to spare would pass this seed, but drift uses that room up. Either `Tolerance` falls and an edge
+refuses a ttl while its bound exceeds 250 ms, or the promise adds the drift since peers last agreed. The second weakens a promise, and the first costs
+availability when cut off, so neither is a small change.
