@@ -1,7 +1,7 @@
 # Three seeds that read as altered
 
 Chaos seeds 9000000372, 9187000067 and 9221000455 failed on 12264e8 with "which no request made it". Printing the checker's
-claim, its open requests and the process's plans at the violation showed three unrelated causes. One is fixed, and two are open.
+claim, its open requests and the process's plans at the violation showed three unrelated causes. Two are fixed, and one is open.
 
 ## 9187000067: the checker took a name for the wrong link
 
@@ -15,19 +15,19 @@ have been shorter, but would pass an edge that answers a change of route with a 
 
 The first guess was the class, which the answer shows as `tv` although none was given. That is right: it is the plan's last.
 
-## 9000000372: an older plan takes a class away (open)
+## 9000000372: an older plan took a class away
 
 Plan 7 added classes, and the edge admitted one reservation as `call`. It stopped cleanly, its disk was put back, and it took over its
-closed log from a backup while it had only plan 6. `compareNames` cannot tell a class that a plan does not have yet from one that
+closed log from a backup while it had only plan 6. `compareNames` could not tell a class that a plan does not have yet from one that
 was removed, so the edge recorded a change and showed the reservation with no class. The given class stays in the route, so the newer plan brings it back.
-A link's renaming can be undone in the same way, since `route.named` notices an older plan only by a missing link.
+A link's renaming could be undone in the same way, since `route.named` noticed an older plan only by a missing link.
 
 | Option | Verdict |
 | --- | --- |
 | Let the checker accept it | No. Nobody removed the class. |
 | Show the given class if the plan has none | It passes this seed, but not one in which a class is added to others. |
 | Always show the given class | It removes the cause for classes, but changes what the API says of a removed one. |
-| Record the plan's rank in the log, and treat routes as not `named` under an older plan | Preferred, since it covers links too. It changes the log, and is not built. |
+| Record the plan's rank in the log, and treat routes as not `named` under an older plan | Chosen, since it covers links too. Only the routes that the older plan would rename give `unavailable`, until the newer one arrives. It adds one optional key to the logged state. |
 
 ## 9221000455: the clock has no room for drift (open)
 

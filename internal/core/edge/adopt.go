@@ -51,6 +51,7 @@ func (e *Edge) Adopt() *plan.Plan {
 			e.adoption = nil
 			e.shipper.SetBackups(a.plan.Nodes[e.self].Backups)
 			e.switchTo(a)
+			e.saveState()
 			e.saveTip()
 		}
 	}

@@ -221,6 +221,9 @@ func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.En
 	if !e.recovery.Confirms(old.Stamp) {
 		return e.catchingUp() // Another run may have released it.
 	}
+	if e.router.outdated && !e.routeOf(&old).named {
+		return &planBehind // A new route would have the older plan's names.
+	}
 	e.replaced = e.holdingOf(e.book.Text(k), &old)
 	for i := range choices {
 		choices[i].followPath(&e.replaced, old)

@@ -205,7 +205,7 @@ func (e *Edge) forgetCounts() {
 		r.live, r.stranded, r.move, r.span = 0, 0, nil, nil
 	}
 	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer}
-	e.router.rebind(e.plan)
+	e.router.rebind(e.plan, e.state.Plan)
 }
 
 // recharge works out the shares' use from the sums of their links.

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -28,6 +29,7 @@ type state struct {
 	Leaders  []lastLeader `cbor:",omitempty"` // They are only a hint.
 	Ending   *fenceEnd    `cbor:",omitempty"`
 	Forfeits []forfeit    `cbor:",omitempty"`
+	Plan     plan.Rank    `cbor:",omitzero"` // The newest that the log was written under. The log can outlast the disk that held that plan.
 }
 
 type loggedState struct {
@@ -126,6 +128,9 @@ func (e *Edge) markPosition(head unit.Mark) {
 }
 
 func (e *Edge) saveState() {
+	if rank := e.plan.Rank(); rank.After(e.state.Plan) {
+		e.state.Plan = rank
+	}
 	body := wire.Marshal(loggedState{e.recovery.Record(), e.state})
 	e.log.Append(book.AppendNote(e.log.Spare(), noteState, body))
 }

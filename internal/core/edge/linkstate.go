@@ -55,5 +55,5 @@ func (e *Edge) bindLinkStates() {
 			s.down = state.DownIn(e.plan)
 		}
 	}
-	e.router.rebind(e.plan)
+	e.router.rebind(e.plan, e.state.Plan)
 }

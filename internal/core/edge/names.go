@@ -62,7 +62,8 @@ func shownClass(p *plan.Plan, class string) string {
 }
 
 // compareNames sets whether the plan knows a route's links, and whether it calls anything otherwise.
-func (r *route) compareNames(p *plan.Plan) {
+// An outdated plan renames nothing: where it differs, the route's names may be the newer ones.
+func (r *route) compareNames(p *plan.Plan, outdated bool) {
 	if slices.Contains(r.linkNames, "") { // A log of format 1 has no names, so these are the first that anyone sees.
 		filled := &routeNames{path: r.path, class: r.class, links: r.links, shownClass: r.shownClass}
 		for i, l := range r.links {
@@ -75,5 +76,6 @@ func (r *route) compareNames(p *plan.Plan) {
 		r.named = r.named && plannedName(p, l) != ""
 		r.renamed = r.renamed || plannedName(p, l) != r.linkNames[i]
 	}
+	r.named = r.named && !(outdated && r.renamed)
 	r.renamed = r.renamed && r.named
 }

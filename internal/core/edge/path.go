@@ -28,6 +28,7 @@ type router struct {
 	pacer  *work.Pacer
 
 	plan     *plan.Plan
+	outdated bool             // The log was written under a later plan.
 	paths    map[string]*path // Those that have been looked up in the present binding.
 	swept    int              // The routes below this number are bound.
 	sweeping bool
@@ -46,9 +47,10 @@ func (e *Edge) routeOf(entry *book.Entry) *route {
 	return e.router.bound(e.routes.byNumber[entry.Route])
 }
 
-// rebind begins a new binding.
-func (rt *router) rebind(p *plan.Plan) {
+// rebind begins a new binding, given the newest plan that the log was written under.
+func (rt *router) rebind(p *plan.Plan, logged plan.Rank) {
 	rt.routes.binding++
+	rt.outdated = logged.After(p.Rank())
 	rt.plan, rt.paths, rt.swept, rt.sweeping = p, map[string]*path{}, 0, true
 	rt.mover.pause()
 }
@@ -126,7 +128,7 @@ func (rt *router) bind(r *route) {
 	if r.span == nil {
 		r.span = rt.usage.NewSpan(r.links, r.class)
 	}
-	r.compareNames(rt.plan)
+	r.compareNames(rt.plan, rt.outdated)
 	rt.bindShares(r)
 
 	if r.astray {

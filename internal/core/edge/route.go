@@ -24,7 +24,7 @@ type route struct {
 	boundIn binding
 	shares  []*share // The links' shares come first, and then those of the limits that bind the class, the narrowest first.
 	rank    int      // The class's place in the plan.
-	named   bool     // The plan knows all of its links.
+	named   bool     // The plan knows all of its links, and is not too old to know their names and its class.
 	renamed bool     // The plan has other names for it.
 	down    bool
 	astray  bool   // Its reservations read as stranded: a link is down, or the path does not lie here.

@@ -14,7 +14,7 @@ import (
 
 // planMoves has the mover look at the whole book afresh, after entries were put or confirmed in bulk.
 func (e *Edge) planMoves() {
-	e.router.rebind(e.plan)
+	e.router.rebind(e.plan, e.state.Plan)
 	e.mover.unfound = true
 }
 

@@ -122,6 +122,7 @@ func (e *Edge) adopt(theirs *image) (own state) {
 	// Whatever the closed run saw expire must not be live here, since it may have returned that quota.
 	e.clock.NotBefore(theirs.watermark)
 	own, theirs.state = theirs.state, e.state
+	theirs.state.Plan = own.Plan
 	e.image, e.orders = theirs, orderWork{}
 	e.openAdmission()
 	e.log.SkipPast(theirs.replayed.Lineage.Head().Pos)
