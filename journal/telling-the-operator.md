@@ -29,3 +29,17 @@ reservation from going to the wrong edge when two machines swap addresses. Five 
 
 **The feature version** has only one value so far, and already does one job: the released command decodes a plan, drops the fields that it does not know, and
 would have proposed it without its tokens and classes. It drops the version too, and that is refused.
+
+**Advice that works as printed.** A steward's summary says only that an edge has some fence. Whether `--keep-restored` alone would leave one depends on the edge's
+ancestry, so `status` asks up to 64 fenced edges, and adds `--every-fence` with its risk if any has an earlier fence. Past 64 it says that the flag may be needed. Silence
+here does not make an edge silent, since its stewards still hear it. The tests take the command out of the output and run it.
+
+A refounded steward's fences belong to no account, so edges in doubt read as ok, and the only advice was a bare `fence end`. An edge that is awaited or in doubt
+now has the health `FENCED`. And when no replica is left, the founders stand in for the members, which is how a retired edge came to be listed as lost.
+
+**Cut off from the machines.** Counting nodes misjudges a partition between many edges and a few steward machines: the edges are the majority, and hold no ledger. So the
+machines are counted by themselves, with the same rule of half. That applies only while a steward has no leader in reach, or a network that has listed its first machines and
+not started them would be called cut off. The price is that machines which are dark for good look the same, so the message names the stewards and points to the runbook.
+
+**An edge named `all`.** The parser cannot refuse the name, since a cluster that has it must still apply its own topology. The commands that add a node refuse it. For such
+an edge, the advice `fence end all` would have dropped every edge's restored reservations, so advice says `edge:all`.

@@ -80,6 +80,11 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	if p.next != nil {
 		p.drained = nil
 	}
+	if id, has := placement.NodeNamed(old, topology.AllEdges); !has || old.Nodes[id].State == plan.Retired {
+		if err := p.wanted.CheckNewIDs(); err != nil {
+			return nil, err
+		}
+	}
 	next, _, err := placement.Change(old, p.wanted, unit.TimeOf(time.Now()), p.drained...)
 	if err != nil || next == old {
 		return next, err

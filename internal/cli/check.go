@@ -84,6 +84,7 @@ type checkSummary struct {
 	Thin     []checkThin    `json:"thin_links"` // The thinnest comes first.
 
 	spread string
+	naming error
 }
 
 type checkWorkload struct {
@@ -113,6 +114,7 @@ func checkInput(path string, largest unit.Kbps, memory int64) (checkResult, erro
 	s := &checkSummary{Edges: len(t.Edges), Regions: len(t.Regions()), Links: len(t.Links), Thin: []checkThin{}}
 	s.Stewards, s.Advised = len(t.Stewards), topology.StewardMachinesFor(len(t.Edges))
 	s.Neediest, s.Memory, s.spread = neediest.Name, placement.MiB(needs), spreadAdvice(t)
+	s.naming = t.CheckNewIDs()
 	for _, e := range t.Edges {
 		s.Paths += len(e.Paths)
 	}
@@ -163,6 +165,9 @@ func (s *checkSummary) print(out io.Writer, path string) error {
 	fmt.Fprintf(out, "%s is valid. Edges: %d, regions: %d, links: %d, paths: %d.\n", path, s.Edges, s.Regions, s.Links, s.Paths)
 	if w := s.Workload; w != nil {
 		fmt.Fprintf(out, "Standing rows: %d, timed rows: %d over %.1f s, events: %d.\n", w.Standing, w.Timed, w.Seconds, w.Events)
+	}
+	if s.naming != nil {
+		fmt.Fprintf(out, "Warning: %v.\n", s.naming)
 	}
 	s.printStewards(out)
 	largest := topology.FormatCapacity(s.Largest)

@@ -16,6 +16,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/serve/operator"
@@ -169,7 +170,7 @@ func withFencesLeft(found []frozen) (names []string) {
 func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, err error) {
 	// One running edge needs no look at the whole cluster, which dead machines can make slow.
 	if isOneEdge(target) {
-		edge, err := a.getReadyEdge(target)
+		edge, err := a.getReadyEdge(strings.TrimPrefix(target, topology.EdgePrefix))
 		if status.Code(err) != codes.Unavailable {
 			f, err := inDoubt(edge, err)
 			return f, nil, err

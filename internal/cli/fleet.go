@@ -12,12 +12,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
 )
 
 // This file is for the commands whose TARGET is an edge, region:NAME or all.
 
 const (
-	everyEdge    = "all"
+	everyEdge    = topology.AllEdges
 	regionPrefix = "region:"
 	// atOnce is how many edges a command deals with at a time.
 	atOnce = 64
@@ -73,7 +74,7 @@ func selectEdges(cluster *v1.GetClusterResponse, target string) ([]*v1.EdgeSumma
 	var edges []*v1.EdgeSummary
 	var regions []string
 	for _, e := range cluster.Edges {
-		if target == everyEdge || isRegion && e.Region == region || e.Id == target {
+		if target == everyEdge || isRegion && e.Region == region || e.Id == strings.TrimPrefix(target, topology.EdgePrefix) {
 			edges = append(edges, e)
 		}
 		if !slices.Contains(regions, e.Region) {

@@ -34,6 +34,9 @@ If the topology does not set trust_disk, this asks about it on a terminal. Other
 			if err != nil {
 				return err
 			}
+			if err := t.CheckNewIDs(); err != nil {
+				return err
+			}
 			if err := settleTrust(cmd, t, file, atTerminal(cmd)); err != nil {
 				return err
 			}

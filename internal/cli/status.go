@@ -115,10 +115,13 @@ func printCutOff(w io.Writer, c *v1.GetClusterResponse) error {
 	return t.end()
 }
 
-// healthOf keeps the word "silent" for a node that does not answer at all.
+// healthOf keeps the word "silent" for a node that does not answer at all, and "fenced" for one that has a fence.
 func healthOf(n *v1.EdgeSummary) string {
 	if n.Health == v1.Health_HEALTH_SILENT && n.Answers {
 		return "out of touch"
+	}
+	if n.Health == v1.Health_HEALTH_FENCED && !n.Fenced && !n.Awaited {
+		return "in doubt"
 	}
 	return healthInWords[n.Health]
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/topology"
 )
 
 // edgeStatus goes to the edge itself unless told otherwise, since one that is cut off from its
@@ -88,12 +90,20 @@ func printMachine(w io.Writer, e *v1.GetEdgeResponse) error {
 
 func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	fmt.Fprintf(w, "Its start: %s.\n", e.Verdict)
+	command := "headroom fence end " + topology.TargetOf(e.Id) + " --keep-restored"
+	earlier := slices.ContainsFunc(e.Fences, (*v1.Fence).GetEarlier)
+	if earlier {
+		command += " --every-fence"
+	}
 	if e.DoubtUntil != nil {
-		fmt.Fprintf(w, "It is in doubt. Until %s an unknown id may be one that was lost, unless 'headroom fence end %s --keep-restored' ends that.\n", moment(e.DoubtUntil), e.Id)
+		fmt.Fprintf(w, "It is in doubt. Until %s an unknown id may be one that was lost, unless '%s' ends that.\n", moment(e.DoubtUntil), command)
 	}
 	if e.FencedUntil != nil {
-		fmt.Fprintf(w, "Its old quota is fenced until %s; 'headroom fence end %s --keep-restored' frees it sooner.\n", moment(e.FencedUntil), e.Id)
+		fmt.Fprintf(w, "Its old quota is fenced until %s; '%s' frees it sooner.\n", moment(e.FencedUntil), command)
 		fmt.Fprintf(w, "Its restored log reaches %s. Before this start it was last heard at about %s.\n", pastMoment(e.RestoredTo), pastMoment(e.LastHeard))
+	}
+	if earlier {
+		fmt.Fprintln(w, "It has a fence of an earlier start, which may hold admits that are missing if a disk was lost then.")
 	}
 	if e.PowerLoss == v1.PowerLoss_POWER_LOSS_FREE {
 		fmt.Fprintln(w, "A power loss would cost nothing, because its disk is trusted.")

@@ -31,6 +31,12 @@ are written to cluster.json in the folder. Each edge logs to nodes/EDGE/edge.log
 				if config.Topology, err = topology.Load(file); err != nil {
 					return err
 				}
+				// A folder that has a cluster is resumed, whatever its edges are called.
+				if _, missing := nodedir.OpenCluster(config.Dir); missing != nil {
+					if err := config.Topology.CheckNewIDs(); err != nil {
+						return err
+					}
+				}
 			}
 			ctx := cmd.Context()
 			config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -16,6 +17,29 @@ var (
 	edgeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 	hostPattern   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 )
+
+// A command's TARGET is an edge's id, with or without EdgePrefix, or a region, or AllEdges.
+const (
+	AllEdges   = "all"
+	EdgePrefix = "edge:"
+)
+
+// TargetOf is the TARGET that means one edge and no other.
+func TargetOf(id string) string {
+	if id == AllEdges {
+		return EdgePrefix + id
+	}
+	return id
+}
+
+// CheckNewIDs refuses an id that commands would misread. Parse lets it pass, because a cluster that has
+// such a node must still be able to apply its topology.
+func (t *Topology) CheckNewIDs() error {
+	if slices.ContainsFunc(slices.Concat(t.Edges, t.Stewards), func(e Edge) bool { return e.ID == AllEdges }) {
+		return fmt.Errorf("a new edge or steward machine cannot have the id %q, which commands take to mean every edge", AllEdges)
+	}
+	return nil
+}
 
 // checkEdgeID is stricter than CheckName, because an edge's id names its folder and its certificate.
 func checkEdgeID(id string) error {

@@ -38,7 +38,8 @@ func (s *Service) GetCluster(ctx context.Context, r *v1.GetClusterRequest) (*v1.
 // overview is one look at the cluster, which any number of callers share.
 type overview struct {
 	*v1.GetClusterResponse
-	reach reach
+	reach    reach
+	machines reach // Of the steward machines alone. It is measured only if a steward has no leader in reach.
 }
 
 func (s *Service) look(ctx context.Context) overview {
@@ -48,10 +49,15 @@ func (s *Service) look(ctx context.Context) overview {
 	edges := standingsOf(p, stewards)
 	var o overview
 	var beside sync.WaitGroup
-	if slices.ContainsFunc(edges, func(e standing) bool { return e.silent }) || slices.ContainsFunc(stewards, func(h heard) bool { return h.Books == nil }) {
-		beside.Go(func() { o.reach = s.measureReach(ctx, p) })
+	leaderless := slices.ContainsFunc(stewards, func(h heard) bool { return h.Books == nil })
+	if leaderless || slices.ContainsFunc(edges, func(e standing) bool { return e.silent }) {
+		beside.Go(func() { o.reach = s.measureReach(ctx, p, p.Unretired()) })
+	}
+	if leaderless && p.HasStewardMachines() {
+		beside.Go(func() { o.machines = s.measureReach(ctx, p, p.Hosts()) })
 	}
 	s.askUnheard(ctx, p, edges)
+	s.askDoubters(ctx, edges)
 	beside.Wait()
 	s.Pause()
 	o.GetClusterResponse = describeCluster(p, s.node.Self(), stewards, edges)
@@ -72,8 +78,8 @@ func (all overview) answer(r *v1.GetClusterRequest) *v1.GetClusterResponse {
 	if r.Links > 0 && r.Links < out.MatchingLinks {
 		out.Links = links[:r.Links]
 	}
-	if all.reach.isCutOff() && !r.UnreachedAreDown {
-		out.CutOff, out.Unreached, out.Problems = true, all.reach.unreached, []*v1.Problem{all.reach.problem(all.SeenFrom)}
+	if (all.reach.isCutOff() || all.machines.isCutOff()) && !r.UnreachedAreDown {
+		out.CutOff, out.Unreached, out.Problems = true, all.elsewhere(), []*v1.Problem{all.cutOffProblem()}
 	}
 	return out
 }
@@ -136,7 +142,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 		}
 	}
 	out.Rejects = describeRejects(total)
-	out.Problems = append(findProblems(out), doubtProblems(p, edges)...)
+	out.Problems = findProblems(out, doubtProblems(p, edges)...)
 	return out
 }
 
@@ -148,7 +154,9 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 		out.Voters, out.Learners = nodeNames(p, h.Books.Voters), nodeNames(p, h.Books.Learners)
 		return out
 	}
-	voters, newest := p.Stewards[id].Founders, replica{}
+	retired := func(id unit.NodeID) bool { return int(id) < len(p.Nodes) && p.Nodes[id].State == plan.Retired }
+	// A node is retired only once its replicas have moved, so such a founder is no member.
+	voters, newest := slices.DeleteFunc(slices.Clone(p.Stewards[id].Founders), retired), replica{}
 	replicas := map[unit.NodeID]*replica{}
 	for _, other := range h.others {
 		r := other.Replica
@@ -166,7 +174,7 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 	var dark, waiting, lost []unit.NodeID
 	for _, member := range voters {
 		switch r, answered := replicas[member]; {
-		case !answered && int(member) < len(p.Nodes) && p.Nodes[member].State == plan.Retired:
+		case !answered && retired(member):
 			lost = append(lost, member)
 		case !answered:
 			dark = append(dark, member)

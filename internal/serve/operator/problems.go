@@ -8,12 +8,13 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 )
 
 // findProblems turns a cluster's state into what an operator should do, most urgent first. The
 // command line and the live page both show these sentences.
-func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
+func findProblems(c *v1.GetClusterResponse, doubts ...edgeProblem) (problems []*v1.Problem) {
 	for _, s := range c.Stewards {
 		if s.Leader == "" {
 			problems = append(problems, leaderless(s, c.SeenFrom, silentHosts(c.Edges)))
@@ -24,14 +25,14 @@ func findProblems(c *v1.GetClusterResponse) (problems []*v1.Problem) {
 			problems = append(problems, &v1.Problem{
 				Text: e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
 				Remedy: fmt.Sprintf("Power up or reconnect one of its backups: %s. Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned.",
-					placement.SomeOf(e.AwaitedBackups), e.Id),
+					placement.SomeOf(e.AwaitedBackups), topology.TargetOf(e.Id)),
 				Critical: true,
 			})
 		}
 	}
 	// A steward without a leader may hold quota for any edge.
 	unsure := slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Leader == "" })
-	for _, kind := range slices.Concat(silentProblems(unsure), edgeProblems, machineProblems) {
+	for _, kind := range slices.Concat(silentProblems(unsure), doubts, edgeProblems, machineProblems) {
 		var names []string
 		var horizon time.Time
 		for _, e := range c.Edges {
@@ -93,6 +94,8 @@ func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
 	// The replica that named the members may itself have been replaced while it was down.
 	others := slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(s.Voters, name) })
 	switch dark := placement.SomeOf(s.Dark); {
+	case len(s.Voters) == 0 && len(others) == 0:
+		p.Remedy = "No replica is left. " + refound
 	case len(s.Voters) == 0:
 		p.Text += " No node that answers holds a replica of it."
 		p.Remedy = fmt.Sprintf("Power up or reconnect the nodes that may: %s. If their disks are lost, %s", placement.SomeOf(others), refound)
@@ -127,6 +130,14 @@ func target(names []string, many string) string {
 	return many
 }
 
+// edgeTarget is target for the commands that take a TARGET.
+func edgeTarget(names []string, many string) string {
+	if len(names) == 1 {
+		return topology.TargetOf(names[0])
+	}
+	return many
+}
+
 func is(health v1.Health) func(*v1.EdgeSummary) bool {
 	return func(e *v1.EdgeSummary) bool { return e.Health == health }
 }
@@ -149,7 +160,7 @@ func silentProblems(unsure bool) []edgeProblem {
 		text: "These edges are silent", cost: "Their quota is frozen.", critical: true, freezes: true,
 		remedy: func(names []string) string {
 			return fmt.Sprintf("Power up or reconnect them. For one that stays dark, 'headroom fence end %s' attests that its machine is off and that "+
-				"none of its reservations carries traffic, and frees its quota.", target(names, "EDGE"))
+				"none of its reservations carries traffic, and frees its quota.", edgeTarget(names, "EDGE"))
 		},
 	}, {
 		has:  func(e *v1.EdgeSummary) bool { return dark(e) && !holds(e) },
@@ -159,18 +170,9 @@ func silentProblems(unsure bool) []edgeProblem {
 }
 
 var edgeProblems = []edgeProblem{{
-	has: func(e *v1.EdgeSummary) bool {
-		return e.Fenced && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
-	},
-	text: "These edges started without proof that their disks are current", cost: "Their old quota is fenced.", critical: true,
-	remedy: func(names []string) string {
-		return fmt.Sprintf("'headroom fence end %s --keep-restored' frees it and stops no traffic. It attests that the machine that ran before has been "+
-			"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so.", target(names, "all"))
-	},
-}, {
 	has:  (*v1.EdgeSummary).GetAwaited,
 	text: "A refounded steward does not know what these edges hold", cost: "Their links grant nothing, and may be above a lowered capacity.", critical: true,
-	remedy: fixed("Start those that are down, and use 'headroom fence end' for those in doubt or dead. Otherwise it ends max_ttl plus lease after the refounding."),
+	remedy: fixed("Start those that are down, and end the fences of those in doubt or dead with the commands given for them. Otherwise it ends max_ttl plus lease after the refounding."),
 }, {
 	has: is(v1.Health_HEALTH_DISK_STALLED), text: "These edges' disks are not saving", cost: "They confirm nothing.", critical: true,
 	remedy: fixed("Free space or mend the disk. To replace it, stop the edge cleanly first, and nothing is fenced."),
@@ -221,21 +223,39 @@ func finishRemoval(names []string) string {
 	return fmt.Sprintf("'headroom retire %s' finishes the removal.", target(names, "EDGE"))
 }
 
-// doubtProblems names the edges that are in doubt although nothing is fenced for them, as after a forfeit.
-func doubtProblems(p *plan.Plan, edges []standing) []*v1.Problem {
-	var names []string
+// doubtProblems are about the running edges that are in doubt. They need more than an edge's summary has.
+func doubtProblems(p *plan.Plan, edges []standing) []edgeProblem {
+	named := map[string]*standing{}
 	for _, id := range p.Unretired() {
-		if e := &edges[id]; e.InDoubt && !e.fenced && !e.awaited && !e.silent {
-			names = append(names, p.Nodes[id].Name)
-		}
+		named[p.Nodes[id].Name] = &edges[id]
 	}
-	if len(names) == 0 {
-		return nil
-	}
-	return []*v1.Problem{{
-		Text: "These edges are in doubt, with nothing fenced: " + placement.SomeOf(names) + ". They answer data_loss for unknown ids, and every rejection reads CATCHING_UP.",
-		Remedy: fmt.Sprintf("'headroom fence end %s --keep-restored' attests that nothing is in use but what the edge lists, and ends the doubt.",
-			target(names, "EDGE")),
+	return []edgeProblem{{
+		has: func(e *v1.EdgeSummary) bool {
+			fenced := e.Fenced || e.Awaited && named[e.Id].InDoubt
+			return fenced && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
+		},
+		text: "These edges started without proof that their disks are current", cost: "Their old quota is fenced.", critical: true,
+		remedy: func(names []string) string {
+			flag, caveat := "", ""
+			switch {
+			case slices.ContainsFunc(names, func(name string) bool { return named[name].earlierFence }):
+				flag, caveat = " --every-fence", " This ends the fences of earlier starts too, which may hold admits that are missing if a disk was lost then."
+			case slices.ContainsFunc(names, func(name string) bool { return !named[name].fencesKnown }):
+				caveat = " Not every edge has told its fences. One that was in doubt already needs --every-fence too."
+			}
+			return fmt.Sprintf("'headroom fence end %s --keep-restored%s' frees it and stops no traffic. It attests that the machine that ran before has been "+
+				"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so.%s",
+				edgeTarget(names, topology.AllEdges), flag, caveat)
+		},
+	}, {
+		// A forfeit leaves an edge so.
+		has: func(e *v1.EdgeSummary) bool {
+			return named[e.Id].InDoubt && !e.Fenced && !e.Awaited && e.Health == v1.Health_HEALTH_FENCED
+		},
+		text: "These edges are in doubt, with nothing fenced", cost: "They answer data_loss for unknown ids, and every rejection reads CATCHING_UP.",
+		remedy: func(names []string) string {
+			return fmt.Sprintf("'headroom fence end %s --keep-restored' attests that nothing is in use but what the edge lists, and ends the doubt.", edgeTarget(names, "EDGE"))
+		},
 	}}
 }
 

@@ -31,6 +31,8 @@ type standing struct {
 
 	asked bool
 	own   *view.Edge // Set if the edge answered.
+
+	fencesKnown, earlierFence bool // Only the edge can tell whether --keep-restored alone would leave a fence.
 }
 
 func standingsOf(p *plan.Plan, stewards []heard) []standing {
@@ -108,12 +110,44 @@ func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing
 					e.own = r.Edge
 					e.Release, e.Rejects = r.Release, r.Edge.Rejects
 					e.DiskStalled, e.DiskTrusted, e.ClockSuspect = r.Edge.DiskStalled, r.Edge.DiskTrusted, !r.Edge.Clock.Trusted
+					if !p.Nodes[id].StewardMachine {
+						e.hearDoubt(r.Edge)
+					}
 				}
 			})
 		}
 	}
 	group.Wait()
 }
+
+// askDoubters asks some of the edges that are fenced or in doubt, and that askUnheard did not, about their fences.
+func (s *Service) askDoubters(ctx context.Context, edges []standing) {
+	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	asked := 0
+	for id := range edges {
+		e := &edges[id]
+		if asked == maxParallel || e.asked || e.silent || !e.doubted() {
+			continue
+		}
+		asked++
+		group.Go(func() {
+			if r, err := s.ask(ctx, unit.NodeID(id), question{Topic: topicEdge}); err == nil {
+				e.hearDoubt(r.Edge)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func (s *standing) hearDoubt(e *view.Edge) {
+	s.InDoubt, s.fencesKnown = e.DoubtUntil > e.Clock.Now, !e.FencesUnheard
+	s.earlierFence = slices.ContainsFunc(e.Fences, func(f view.Fence) bool { return f.Earlier })
+}
+
+// doubted reports whether the edge has a fence of any kind, or is in doubt without one.
+func (s *standing) doubted() bool { return s.fenced || s.accounts > 0 && (s.awaited || s.InDoubt) }
 
 func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.EdgeSummary {
 	n := &p.Nodes[id]
@@ -152,7 +186,7 @@ func (s *standing) health(n *plan.Node) v1.Health {
 		return v1.Health_HEALTH_STOPPED
 	case s.silent || s.asked && s.own == nil:
 		return v1.Health_HEALTH_SILENT
-	case s.fenced:
+	case s.doubted():
 		return v1.Health_HEALTH_FENCED
 	case s.leaderless && s.own == nil:
 	case s.accounts > 0:

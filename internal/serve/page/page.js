@@ -20,8 +20,11 @@ const wanted = { links: linksAtFirst, linkFilter: "", openLink: null };
 const count = new Intl.NumberFormat("en", { maximumFractionDigits: 1 }).format;
 const counted = (n, thing) => `${count(n)} ${thing}${n === 1 ? "" : "s"}`;
 const time = (stamp) => new Date(stamp).toLocaleTimeString();
-const health = (node) =>
-  node.answers && node.health === "HEALTH_SILENT" ? "out-of-touch" : node.health.replace("HEALTH_", "").replace("UNSPECIFIED", "unknown").replace("_", "-").toLowerCase();
+function health(node) {
+  if (node.answers && node.health === "HEALTH_SILENT") return "out-of-touch";
+  if (node.health === "HEALTH_FENCED" && node.fenced === false && !node.awaited) return "in-doubt"; // a link's holder has no such field
+  return node.health.replace("HEALTH_", "").replace("UNSPECIFIED", "unknown").replace("_", "-").toLowerCase();
+}
 const labelled = (text, { labels }) => [text, ...Object.entries(labels).map(([key, value]) => `${key}: ${value}`)].join("\n");
 
 const cell = (...children) => element("td", {}, ...children);
@@ -89,7 +92,7 @@ const withCommands = (text) => text.split(/'(headroom [^']*)'/).map((part, i) =>
 
 function stateOf({ cutOff, seenFrom, problems, edges }) {
   const critical = problems.filter((problem) => problem.critical).length;
-  if (cutOff) return ["critical", `This node, ${seenFrom}, is cut off. Open the page on another.`];
+  if (cutOff) return ["critical", `This node, ${seenFrom}, is cut off. Open the page on one that it does not reach.`];
   if (critical) return ["critical", `${counted(critical, "problem")} to mend.`];
   if (problems.length) return ["", `Nothing is critical, but see ${problems.length === 1 ? "this note" : "these notes"}.`];
   if (edges.some((edge) => health(edge) !== "ok")) return ["", "No problem is known, but some nodes have not been heard yet."];

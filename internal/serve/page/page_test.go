@@ -119,6 +119,7 @@ func bigCluster() *v1.GetClusterResponse {
 	}
 	c.Edges[7].Id, c.Edges[7].Region, c.Edges[7].Rejects = markup, markup, c.Rejects
 	c.Edges[7].Health, c.Edges[250].Health, c.Edges[600].Health = v1.Health_HEALTH_SILENT, v1.Health_HEALTH_FENCED, v1.Health_HEALTH_DRAINING
+	c.Edges[250].Fenced = true
 	for i := range 30 {
 		reserved, slack := float64(380-5*i)*1e6, float64(random.IntN(8+2*i))*1e6
 		c.Links = append(c.Links, &v1.Link{
