@@ -26,7 +26,7 @@ The runs' own files were lost afterwards. The figures here are from notes that w
 - **The fleet keeps promise 3 for the first time, and not every edge does.** The bare server has one edge over 5 ms on the same machines, and Headroom has 8 to 10. Which work those edges waited for was not traced.
   A request still costs [seven context switches, where the floor is three](one-wake-up.md).
 - **Real false rejects are now below the simulator's**, at 2,600 against 2,977 a million. The simulator assumes a refill of 10 ms, and the real one takes 5.5. The old release had 1.5 times the simulator's.
-- **A refill came out below its "floor"**, at 0.7 of two round trips and a sync. So that sum is no floor. The round trip is measured from the judge, and presumably overstates the path between two four-core machines. That was not checked.
+- **A refill came out below its "floor"**, at 0.7 of two round trips and a sync. So that sum is no floor. The round trip is timed from the judge to a sample of the machines, and may overstate the one between two four-core steward machines. That was not checked.
 - **Messages hardly fell.** Most are rebalancing on thin links, which [no variant of the policy](thin-links.md) brought near the aim.
 - **The largest edge uses more memory than before**, 83 MiB against 66, although the median is the same. The cause was not traced.
 
