@@ -87,32 +87,53 @@ func (a *account) enter(epoch unit.Epoch) {
 	}
 }
 
+// flush serves the accounts that are due, and returns when the next will be.
+func (q *quota) flush(now unit.Mono) unit.Mono {
+	wake := unit.Never
+	for _, a := range q.accounts {
+		if now >= a.wake || a.lines.Owed() {
+			q.serve(now, a)
+		}
+		wake = min(wake, a.wake)
+	}
+	return wake
+}
+
+// saved wakes the accounts whose messages wait for the log.
+func (q *quota) saved() {
+	for _, a := range q.accounts {
+		if len(a.outbox) > 0 {
+			a.wake = 0
+		}
+	}
+}
+
 // serve sends what the account has to send.
-func (e *Edge) serve(now unit.Mono, a *account) {
+func (q *quota) serve(now unit.Mono, a *account) {
 	switch {
 	case len(a.outbox) >= maxOutbox:
 		a.wake = unit.Never
 	case !a.checkedIn:
-		a.wake = e.checkIn(now, a)
+		a.wake = q.checkIn(now, a)
 	default:
 		if a.news || a.end.Due(now) || now >= a.renewAt {
-			e.report(now, a, false)
+			q.report(now, a, false)
 		}
 		owes := func() bool { return a.lines.Owed() && a.end.MayPage() && len(a.outbox) < maxOutbox && !a.offering }
-		for turn := e.pacer.RareTurn(); owes() && turn.Lasts(); {
-			e.report(now, a, true)
+		for turn := q.pacer.RareTurn(); owes() && turn.Lasts(); {
+			q.report(now, a, true)
 		}
 		a.wake = min(a.end.Wake(), a.renewAt)
 	}
 	n := 0
-	for ; n < len(a.outbox) && a.outbox[n].after <= e.log.Synced(); n++ {
-		e.noteSent(a, a.outbox[n].message)
+	for ; n < len(a.outbox) && a.outbox[n].after <= q.log.Synced(); n++ {
+		q.noteSent(a, a.outbox[n].message)
 	}
 	if a.epoch != 0 {
-		e.markAccount(a)
+		q.markAccount(a)
 	}
 	for _, o := range a.outbox[:n] {
-		e.env.Send(o.to, o.message)
+		q.env.Send(o.to, o.message)
 	}
 	if n > 0 && len(a.outbox) >= maxOutbox {
 		a.wake = now
@@ -121,13 +142,13 @@ func (e *Edge) serve(now unit.Mono, a *account) {
 }
 
 // noteSent notes the returns in a message that is about to leave.
-func (e *Edge) noteSent(a *account, m wire.Message) {
+func (q *quota) noteSent(a *account, m wire.Message) {
 	r, ok := m.(*wire.Report)
 	if !ok || r.Epoch != a.epoch {
 		return
 	}
 	for i := range r.Lines {
-		if s := e.shares[r.Lines[i].Link]; s != nil && r.Lines[i].Returned > s.sent {
+		if s := q.shares[r.Lines[i].Link]; s != nil && r.Lines[i].Returned > s.sent {
 			s.sent = r.Lines[i].Returned
 			a.mark.note(s)
 		}
@@ -139,23 +160,23 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 }
 
 // report sends the account's news. A further page also goes on with a restatement.
-func (e *Edge) report(now unit.Mono, a *account, further bool) {
-	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: e.recovery.Head().Run, EndFences: e.fenceOrder(a)}
+func (q *quota) report(now unit.Mono, a *account, further bool) {
+	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: q.recovery.Head().Run, EndFences: q.fencing.fenceOrder(a)}
 	if a.offering {
-		r.Closing = e.offer(a)
+		r.Closing = q.edge.offer(a)
 	}
-	r.Pos = max(e.log.Synced(), a.gate) // Synced by the time the report leaves, and is past the releases behind its returns.
+	r.Pos = max(q.log.Synced(), a.gate) // Synced by the time the report leaves, and is past the releases behind its returns.
 	// A renewal that is nearly due rides on an urgent report, which is answered anyway.
 	urgent := a.urgent || further
-	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-e.plan.Renewal()/4), a.leader
+	renew, to := now >= a.renewAt || urgent && now >= a.renewAt.Add(-q.plan.Renewal()/4), a.leader
 	if renew {
 		// The spread keeps edges that started together from renewing together.
-		period := e.plan.Renewal()
-		a.renewAt = now.Add(period - time.Duration(e.rand.Int64N(int64(period/4))))
-		r.Condition, r.Routine = e.condition(a), !a.news && !a.end.Due(now)
+		period := q.plan.Renewal()
+		a.renewAt = now.Add(period - time.Duration(q.rand.Int64N(int64(period/4))))
+		r.Condition, r.Routine = q.edge.condition(a), !a.news && !a.end.Due(now)
 	}
 	if a.end.Overdue(now) {
-		to = e.nextContact(a, a.end.Tries())
+		to = q.nextContact(a, a.end.Tries())
 	}
 	if further {
 		r.Header = a.end.NextPage(now)
@@ -164,10 +185,10 @@ func (e *Edge) report(now unit.Mono, a *account, further bool) {
 	}
 	switch {
 	case r.Header.Full:
-		r.States = e.linkStates(a)
+		r.States = q.edge.linkStates(a)
 		a.lines.Restate(len(a.shares))
 	case renew:
-		e.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
+		q.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
 		for _, s := range a.shares {
 			if s.used != s.told {
 				s.queueLine()
@@ -175,9 +196,9 @@ func (e *Edge) report(now unit.Mono, a *account, further bool) {
 		}
 	}
 	r.Lines = a.takeLines(now, r.Header.Full || further)
-	e.pacer.Spend(work.Cost(1+len(r.Lines)) * exchange.LineCost)
+	q.pacer.Spend(work.Cost(1+len(r.Lines)) * exchange.LineCost)
 	if renew && len(r.Lines) == 0 {
-		a.renewAt = e.commonRenewal(a)
+		a.renewAt = q.commonRenewal(a)
 	}
 	a.news, a.urgent = false, false
 	a.refill.sent(now, r)
@@ -201,21 +222,21 @@ func (a *account) takeLines(now unit.Mono, restating bool) (lines []wire.ReportL
 
 // commonRenewal brings an idle account's next renewal forward to one of a few instants that all
 // of its steward's edges share. Their renewals then share Raft entries and wake-ups.
-func (e *Edge) commonRenewal(a *account) unit.Mono {
+func (q *quota) commonRenewal(a *account) unit.Mono {
 	const instants, phases = 10, 61
-	step := e.plan.Renewal() / instants
+	step := q.plan.Renewal() / instants
 	phase := step * time.Duration(a.group.Steward%phases) / phases
-	at := e.clock.Now().Add(a.renewAt.Sub(e.clock.Mono()) + phase)
+	at := q.clock.Now().Add(a.renewAt.Sub(q.clock.Mono()) + phase)
 	return a.renewAt.Add(-time.Duration(at) % step)
 }
 
-func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
-	a := e.account(m.Group)
-	if a == nil || m.Run != e.recovery.Head().Run || m.Epoch < a.epoch || m.Term < a.term {
+func (q *quota) hearStatement(from unit.NodeID, m *wire.Statement) {
+	a := q.account(m.Group)
+	if a == nil || m.Run != q.recovery.Head().Run || m.Epoch < a.epoch || m.Term < a.term {
 		return
 	}
-	e.hearLinkStates(m.States)
-	if !e.knowsLimit(m.NewestLimit) {
+	q.edge.hearLinkStates(m.States)
+	if !q.knowsLimit(m.NewestLimit) {
 		return
 	}
 	if m.Epoch > a.epoch {
@@ -224,7 +245,7 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if !a.checkedIn && !m.Header.Full {
 		return
 	}
-	now := e.clock.Mono()
+	now := q.clock.Mono()
 	if a.follow(from, m.Term) || !a.checkedIn {
 		a.end.Restart()
 	}
@@ -234,31 +255,31 @@ func (e *Edge) hearStatement(from unit.NodeID, m *wire.Statement) {
 		refill, a.stocked = a.end.Trip(), true
 	}
 	a.horizon, a.wake = max(a.horizon, m.Horizon), 0
-	e.pacer.Spend(work.Cost(len(m.Lines)) * work.Change)
-	e.hearFences(a, m.Fences)
-	moved := e.moved
+	q.pacer.Spend(work.Cost(len(m.Lines)) * work.Change)
+	q.hearFences(a, m.Fences)
+	moved := q.moved
 	for i := range m.Lines {
 		l := &m.Lines[i]
-		s := e.shares[l.Link]
+		s := q.shares[l.Link]
 		if s == nil || s.account != a || l.Returned < 0 || l.Granted < l.Returned {
 			continue
 		}
 		if a.checkedIn {
-			e.moved += max(0, l.Granted-s.granted)
+			q.moved += max(0, l.Granted-s.granted)
 		}
 		s.granted, s.returned, s.sent = max(s.granted, l.Granted), max(s.returned, l.Returned), max(s.sent, l.Returned)
 		a.mark.note(s)
-		e.touch(s)
+		q.touch(s)
 		if fresh {
 			s.fitted = s.capacity
-			e.advise(now, s, l, refill)
+			q.advise(now, s, l, refill)
 		}
 	}
-	a.refill.heard(now, m, e.moved > moved, &e.refills)
+	a.refill.heard(now, m, q.moved > moved, &q.refills)
 	if m.Header.Full {
-		e.rememberLeaders()
+		q.edge.rememberLeaders()
 	}
 	if !a.checkedIn {
-		e.welcome(a)
+		q.welcome(a)
 	}
 }

@@ -18,8 +18,6 @@ type admission struct {
 
 	router  router
 	linkIDs map[string]unit.LinkID // These are the links of its paths.
-	shares  map[unit.LinkID]*share
-	reviews reviews
 
 	adoption *adoption
 	dropped  work.Queue[*share] // The plan no longer has these limits.
@@ -45,7 +43,6 @@ type admission struct {
 	admits   uint64
 	rejects  view.Rejects
 	admitted unit.Kbps
-	moved    unit.Kbps
 }
 
 // Pacer returns the pacer that the whole node shares.
@@ -64,11 +61,11 @@ func (e *Edge) openAdmission() {
 	e.book.CountIn(&e.pacer)
 	e.readers.pacer, e.readers.answer = &e.pacer, func(t call.Ticket, r *call.Request) { e.conclude(t, r, e.decide(r, false)) }
 	e.setBudget()
-	e.beginEra()
+	e.records.beginEra()
 	if e.history.stream == 0 {
-		e.breakStream()
+		e.records.breakStream()
 	}
-	for _, s := range e.shares {
+	for _, s := range e.quota.shares {
 		s.down = false // An inherited image brings its own word on the links, which may be none.
 	}
 	e.forgetCounts()
@@ -93,7 +90,7 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 		wake = min(wake, e.mover.flush(now, bound))
 	}
 	if len(e.waits.kept) > 0 {
-		wake = min(wake, e.repeatKept(now))
+		wake = min(wake, e.waits.repeatKept(now))
 	}
 	return min(wake, e.readers.answerDue(now, e.eventCursor(e.history.next)))
 }
@@ -106,7 +103,7 @@ func (e *Edge) describeAdmission(v *view.Edge) {
 		all := a.Links
 		a.Links = all[:0]
 		for _, shown := range all {
-			shown.Down = e.shares[shown.Link].down
+			shown.Down = e.quota.shares[shown.Link].down
 			if plan.IsLimit(shown.Link) {
 				a.Limits = append(a.Limits, shown)
 			} else {
@@ -114,15 +111,4 @@ func (e *Edge) describeAdmission(v *view.Edge) {
 			}
 		}
 	}
-}
-
-// refusals lists the demand that the edge has lately refused on an account's links.
-func (e *Edge) refusals(a *account) (list []view.Refusal) {
-	e.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
-	for _, s := range a.shares {
-		if rate := s.refused.Sum(e.clock.Mono()); rate > 0 {
-			list = append(list, view.Refusal{Link: s.link, Rate: rate})
-		}
-	}
-	return list
 }

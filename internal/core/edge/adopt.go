@@ -51,14 +51,14 @@ func (e *Edge) Adopt() *plan.Plan {
 			e.adoption = nil
 			e.shipper.SetBackups(a.plan.Nodes[e.self].Backups)
 			e.switchTo(a)
-			e.saveState()
+			e.records.saveState()
 			e.saveTip()
 		}
 	}
 	for turn := e.pacer.Turn(); e.dropped.Len() > 0 && turn.Lasts(); {
 		e.pacer.Spend(work.Lookup)
-		if s := e.dropped.Pop(); e.shares[s.link] == s {
-			delete(e.shares, s.link)
+		if s := e.dropped.Pop(); e.quota.shares[s.link] == s {
+			delete(e.quota.shares, s.link)
 		}
 	}
 	return e.plan
@@ -76,7 +76,7 @@ func (e *Edge) bindPlan() {
 }
 
 func (e *Edge) newAdoption(p *plan.Plan) *adoption {
-	a := &adoption{plan: p, self: e.self, shares: e.shares, share: e.share, pacer: &e.pacer, limitsOn: map[unit.LinkID][]*plan.Limit{}}
+	a := &adoption{plan: p, self: e.self, shares: e.quota.shares, share: e.quota.share, pacer: &e.pacer, limitsOn: map[unit.LinkID][]*plan.Limit{}}
 	a.prepare = work.InOrder(
 		work.Count(len(p.Limits), func(i int) {
 			a.pacer.Spend(work.Lookup)
@@ -138,7 +138,7 @@ func (s *share) limits() []*share { return s.nest[min(1, len(s.nest)):] }
 
 // switchTo makes a plan the present one.
 func (e *Edge) switchTo(a *adoption) {
-	e.plan = a.plan
+	e.plan, e.quota.plan, e.records.plan = a.plan, a.plan, a.plan.Rank()
 	e.usage.Rerank()
 	e.restored.table.Rerank()
 	for i := range a.changes { // Links may swap their names, so all the old ones go first.
@@ -150,7 +150,7 @@ func (e *Edge) switchTo(a *adoption) {
 	for i := range a.changes {
 		e.changeLink(&a.changes[i])
 	}
-	for _, account := range e.accounts {
+	for _, account := range e.quota.accounts {
 		if e.dropped.Len() > dropped {
 			account.shares = slices.DeleteFunc(account.shares, func(s *share) bool { return s.account == nil })
 		}
@@ -161,9 +161,9 @@ func (e *Edge) switchTo(a *adoption) {
 		account.wake = 0
 	}
 	if e.state.Ending != nil {
-		e.setNeeds()
+		e.fencing.setNeeds()
 	}
-	e.touchAll()
+	e.quota.touchAll()
 	e.bindLinkStates()
 }
 
@@ -180,7 +180,7 @@ func (e *Edge) changeLink(c *linkChange) {
 	}
 	s.leaving, s.name, s.capacity, s.sharers = c.leaving, c.planned.Name, c.planned.Capacity, len(c.planned.Sharers)
 	if s.account == nil {
-		e.openAccount(c.planned.Steward).add(s)
+		e.quota.openAccount(c.planned.Steward).add(s)
 	}
 	for _, old := range s.limits() {
 		if !slices.Contains(c.nest, old) {
@@ -202,13 +202,3 @@ func (e *Edge) changeLink(c *linkChange) {
 }
 
 func (a *account) add(s *share) { s.account, a.shares = a, append(a.shares, s) }
-
-// openAccount returns the account with a steward, which it opens if need be.
-func (e *Edge) openAccount(steward unit.StewardID) *account {
-	at, ok := e.findAccount(steward)
-	if !ok {
-		e.accounts = slices.Insert(e.accounts, at, &account{})
-		e.accounts[at].reset(e.plan, steward)
-	}
-	return e.accounts[at]
-}

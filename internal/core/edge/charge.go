@@ -68,16 +68,16 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 		more := c.more(s, was)
 		if kind == call.Moved && more > 0 {
 			s.used += more // The policy must not take a move for a surge of requests.
-			e.touch(s)
+			e.quota.touch(s)
 		} else {
-			e.use(s, k, more)
+			e.quota.use(s, k, more)
 		}
 		invariant.Check(more <= 0 || s.used <= s.quota(), "an edge uses no more than its quota")
 	}
 	if was.route != nil && was.route != c.route {
 		for _, s := range was.route.shares {
 			if !c.route.crosses(s) {
-				e.use(s, k, -was.frees(s))
+				e.quota.use(s, k, -was.frees(s))
 			}
 		}
 	}
@@ -98,7 +98,7 @@ func (e *Edge) rewrite(k book.Key, c *choice, was *holding, old book.Entry, kind
 		e.delist(k, was, &old)
 	}
 	e.book.PutBytes(k, c.text, c.entry)
-	e.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.routeNames)
+	e.records.recordEvent(k, book.Event{Kind: kind}, c.text, c.entry, c.route.routeNames)
 }
 
 // end frees what a live entry takes, and leaves its id dead until the given time.
@@ -112,15 +112,15 @@ func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit
 		}
 	case !was.group.exists():
 		for _, s := range r.shares {
-			e.vacate(s, entry.Rate)
+			e.quota.vacate(s, entry.Rate)
 		}
 	default:
 		for _, s := range r.shares {
-			e.use(s, k, -was.frees(s))
+			e.quota.use(s, k, -was.frees(s))
 		}
 	}
 	v := book.Event{Kind: kind, Until: until}
-	e.recordEvent(k, v, text, entry, r.routeNames)
+	e.records.recordEvent(k, v, text, entry, r.routeNames)
 	e.delist(k, &was, &entry)
 	e.bury(k, entry, v)
 }
@@ -130,7 +130,7 @@ func (e *Edge) confirm(k book.Key, entry book.Entry) {
 	c := e.choiceFrom(k, entry)
 	for _, s := range c.route.shares {
 		s.used += c.more(s, &holding{}) // The policy must not take this for a surge of requests.
-		e.touch(s)
+		e.quota.touch(s)
 	}
 	e.store(k, c, &holding{}, entry, call.Changed)
 }
@@ -156,7 +156,7 @@ func (e *Edge) delist(k book.Key, was *holding, entry *book.Entry) {
 	if entry.Restored {
 		_, name, _ := book.Split(e.book.Text(k), entry)
 		e.restored.remove(r, groupKey(name), entry)
-		e.lowerNeeds(r.shares)
+		e.fencing.lowerNeeds(r.shares)
 	} else {
 		e.usage.Remove(was.member())
 	}
@@ -199,18 +199,19 @@ func (e *Edge) recount() {
 func (e *Edge) forgetCounts() {
 	rank := func(class string) int { return rankOf(e.plan, class) }
 	e.restored = newRestoredSums(rank)
+	e.fencing.restored = e.restored
 	e.usage = usage.New(func(number uint32) *usage.Span { return e.routes.byNumber[number].span }, rank)
-	e.mover.reset(e, &e.pacer)
+	e.mover.reset()
 	for r := range e.routes.all {
 		r.live, r.stranded, r.move, r.span = 0, 0, nil, nil
 	}
-	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer}
+	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.quota.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer}
 	e.router.rebind(e.plan, e.state.Plan)
 }
 
 // recharge works out the shares' use from the sums of their links.
 func (e *Edge) recharge() {
-	for _, s := range e.shares {
+	for _, s := range e.quota.shares {
 		e.pacer.Spend(work.Lookup)
 		s.used = e.usage.Use(e.usage.Link(s.of.link), s.rank)
 	}

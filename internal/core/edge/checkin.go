@@ -42,25 +42,25 @@ func (c *contact) repeats(now unit.Mono, m *wire.Standing) bool {
 	return old != nil && now.Sub(c.heardAt) < firstHello && old.Term == m.Term && old.Epoch == m.Epoch && old.Mark == m.Mark && old.Open == m.Open && old.Forfeited == m.Forfeited
 }
 
-func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
-	a := e.account(m.Group)
+func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
+	a := q.account(m.Group)
 	if a == nil {
 		return
 	}
-	finding, stands := e.recoverer.hear(unit.Mark{Incarnation: m.Mark.Incarnation, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
+	finding, stands := q.recoverer.hear(unit.Mark{Incarnation: m.Mark.Incarnation, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
 	if !stands {
 		return
 	}
 	if finding != recovery.Consistent && m.Open && !a.checkedIn {
-		e.recovery.DoubtUntil(m.Horizon)
+		q.recovery.DoubtUntil(m.Horizon)
 	}
 	if m.Term < a.term || m.Epoch < a.epoch {
 		return
 	}
-	if m.Unconfirmable == e.recovery.Head().Run {
-		e.recoverer.loseWitness()
+	if m.Unconfirmable == q.recovery.Head().Run {
+		q.recoverer.loseWitness()
 	}
-	now := e.clock.Mono()
+	now := q.clock.Mono()
 	if a.repeats(now, m) {
 		return
 	}
@@ -81,35 +81,35 @@ func (e *Edge) hearStanding(from unit.NodeID, m *wire.Standing) {
 }
 
 // checkIn takes the next step toward being the account's current run, and returns when to take another.
-func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
+func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 	switch {
-	case a.standing != nil && !e.rules().Show:
+	case a.standing != nil && !q.recovery.Stage().Rules().Show:
 		return unit.Never // The account is woken when a backup has vouched.
-	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !e.caughtUpOnExpiry():
+	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !q.edge.caughtUpOnExpiry():
 		// What has expired may be another's by now, and would turn into slack if it were declared.
 		return now.Add(expiryGrain)
-	case a.standing != nil && e.owesForfeit(a):
-		return e.beginForfeit(now, a)
+	case a.standing != nil && q.fencing.owesForfeit(a):
+		return q.edge.beginForfeit(now, a)
 	case a.standing != nil:
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-			Mark: e.recovery.Head(), Forfeited: a.standing.Forfeited,
-			Unconfirmed: e.recovery.Record().Unconfirmed && a.carriedUntil == 0, // The last generation confirmed a run to which it gave a horizon.
+			Mark: q.recovery.Head(), Forfeited: a.standing.Forfeited,
+			Unconfirmed: q.recovery.Record().Unconfirmed && a.carriedUntil == 0, // The last generation confirmed a run to which it gave a horizon.
 		}
 		if c.SeenEpoch == 0 {
-			e.declare(a, c)
+			q.declare(a, c)
 		}
 		// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
 		// The position is past the frame that unsealed the log, so a copy from before it is found out.
-		a.gate, a.standing = e.log.Latest(), nil
+		a.gate, a.standing = q.log.Latest(), nil
 		c.Mark.Pos = a.gate
 		a.post(a.leader, c)
 		a.helloAt = now.Add(slowHello / 2)
 	case now >= a.helloAt:
 		if a.hellos == 0 {
-			e.askPeers(a)
+			q.askPeers(a)
 		}
-		a.post(e.nextContact(a, a.hellos), &wire.Hello{Group: a.group})
+		a.post(q.nextContact(a, a.hellos), &wire.Hello{Group: a.group})
 		a.helloAt = now.Add(min(firstHello<<min(a.hellos/2, 3), slowHello))
 		a.hellos++
 	}
@@ -118,8 +118,8 @@ func (e *Edge) checkIn(now unit.Mono, a *account) unit.Mono {
 
 // declare tells a steward that may have been refounded what the edge holds. The edge has stopped
 // hearing the previous generation, so that is all that it can ever spend of the old quota.
-func (e *Edge) declare(a *account, c *wire.CheckIn) {
-	c.InDoubt, c.OldHorizon = e.mayBeFenced(a), a.carriedUntil
+func (q *quota) declare(a *account, c *wire.CheckIn) {
+	c.InDoubt, c.OldHorizon = q.mayBeFenced(a), a.carriedUntil
 	for _, s := range a.shares {
 		if max(s.used, s.carried) > 0 || plan.IsLimit(s.link) {
 			c.Claims = append(c.Claims, wire.Claim{Link: s.link, Used: s.used, Quota: s.carried})
@@ -131,21 +131,21 @@ func (e *Edge) declare(a *account, c *wire.CheckIn) {
 }
 
 // mayBeFenced reports whether the previous generation may have held more for this edge than it can declare.
-func (e *Edge) mayBeFenced(a *account) bool {
-	stage := e.recovery.Stage()
+func (q *quota) mayBeFenced(a *account) bool {
+	stage := q.recovery.Stage()
 	switch {
-	case e.recovery.Doubtful(), e.clock.Earliest() < a.carriedFence:
+	case q.recovery.Doubtful(), q.clock.Earliest() < a.carriedFence:
 		return true
-	case e.state.Ending != nil:
+	case q.fencing.order() != nil:
 		return true // What is being kept is not yet in use.
 	}
 	// Until this incarnation has checked in, a replaced machine may go on renewing its horizon.
-	return e.recovery.Record().Lost && a.carriedUntil == 0 && (stage == recovery.Vouched || stage == recovery.CheckingIn)
+	return q.recovery.Record().Lost && a.carriedUntil == 0 && (stage == recovery.Vouched || stage == recovery.CheckingIn)
 }
 
 // welcome completes a check-in.
-func (e *Edge) welcome(a *account) {
+func (q *quota) welcome(a *account) {
 	a.checkedIn, a.standing, a.hellos, a.renewAt, a.carriedFence = true, nil, 0, 0, 0
-	e.touchAll()
-	e.recovery.CheckedIn(e.unchecked() == nil)
+	q.touchAll()
+	q.recovery.CheckedIn(q.unchecked() == nil)
 }

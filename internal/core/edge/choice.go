@@ -112,14 +112,14 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 			c.refusal = c.behindMoves(c.listNeeds(was))
 			if c.refusal == nil {
 				e.putRenewalsFirst(c)
-				e.weigh(k, &c.weighing)
+				e.quota.weigh(k, &c.weighing)
 			}
 		}
 		switch {
 		case c.refusal != nil:
 		case c.verdict == policy.Fits:
 			if coming != nil {
-				coming.miss(e.clock.Mono(), k, e.touch)
+				coming.miss(e.clock.Mono(), k, e.quota.touch)
 			}
 			return c, nil
 		case c.verdict == policy.Short && coming == nil && !c.cutOff(e.clock.Mono()):
@@ -262,7 +262,7 @@ func (e *Edge) rejectChoice(k book.Key, c *choice) *call.Answer {
 		return c.refusal
 	}
 	e.waits.lacking = c.needs
-	return c.refuse(e.clock.Mono(), k, e.touch)
+	return c.refuse(e.clock.Mono(), k, e.quota.touch)
 }
 
 func (s *share) rejection(reason call.Reason, retry time.Duration) *call.Answer {

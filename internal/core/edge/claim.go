@@ -119,7 +119,7 @@ func (w *mover) restake(now unit.Mono, m *move) {
 		if c.least != noRate { // A group may flow on the link already, and still be new to a limit.
 			c.mostStreams = max(c.mostStreams, c.least)
 		}
-		w.books.touch(s)
+		w.quota.touch(s)
 		if c.moves == 0 {
 			s.claims = nil
 		}

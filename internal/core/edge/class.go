@@ -35,8 +35,8 @@ func (s *share) sizeBands() {
 }
 
 // knowsLimit reports whether the plan is new enough to have had a limit. The zero id stands for no limit.
-func (e *Edge) knowsLimit(id unit.LinkID) bool {
-	return id < plan.FirstLimit+unit.LinkID(e.plan.LimitsMade)
+func (q *quota) knowsLimit(id unit.LinkID) bool {
+	return id < plan.FirstLimit+unit.LinkID(q.plan.LimitsMade)
 }
 
 // keepStandby sets the standbys of a link's shares from their present quota and use. The standby of
@@ -71,12 +71,12 @@ func (s *share) standbyFor(rank int) unit.Kbps {
 
 // restock brings the standbys of a share's link up to date, and asks for the quota that the share's standby
 // and the moves lack, ahead of any edge's band. It runs before the policy reviews the share.
-func (e *Edge) restock(s *share) {
+func (q *quota) restock(s *share) {
 	if s.of.nest != nil {
 		s.of.keepStandby()
 		for _, sibling := range s.of.nest {
 			if sibling.standby != sibling.standbyShown && sibling != s {
-				e.touch(sibling)
+				q.touch(sibling)
 			}
 			sibling.standbyShown = sibling.standby
 		}

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"headroom/internal/core/book"
@@ -58,12 +57,8 @@ func (e *Edge) seal(now unit.Mono) {
 	e.shipper.Finish()
 	e.closing.sealedAt, e.closing.from, e.closing.until = now, e.clock.Earliest(), e.clock.Now()
 	e.each(func(_ book.Key, _ []byte, entry book.Entry) { e.closing.until = max(e.closing.until, entry.Expires) })
-	for _, a := range e.accounts {
-		a.offering = a.checkedIn && e.state.Ending == nil
-		if a.offering {
-			a.gate, a.wake = e.log.Latest(), 0
-			a.end.Restart()
-		}
+	if e.state.Ending == nil {
+		e.quota.beginOffers()
 	}
 }
 
@@ -83,15 +78,9 @@ func (e *Edge) hearClosed(from unit.NodeID, m wire.Message) {
 			e.shipper.Clear(from)
 		}
 	case *wire.Redirect:
-		e.hearRedirect(m)
+		e.quota.hearRedirect(m)
 	case *wire.Standing:
-		if a := e.account(m.Group); a != nil && m.Term >= a.term && m.Epoch >= a.epoch {
-			a.offering = a.offering && !m.Closed && m.Epoch == a.epoch
-			if a.follow(from, m.Term) {
-				a.end.Restart()
-				a.wake = 0
-			}
-		}
+		e.quota.hearOfferTaken(from, m)
 	}
 }
 
@@ -99,16 +88,7 @@ func (e *Edge) flushClosed(now unit.Mono) unit.Mono {
 	if !e.closing.begun {
 		return unit.Never
 	}
-	wake := e.shipper.Flush(now)
-	for _, a := range e.accounts {
-		if a.offering && now >= a.wake {
-			e.serve(now, a)
-		}
-		if a.offering {
-			wake = min(wake, a.wake)
-		}
-	}
-	return wake
+	return min(e.shipper.Flush(now), e.quota.flushOffers(now))
 }
 
 // Sealed reports whether the run has written its last frame.
@@ -124,8 +104,7 @@ func (e *Edge) Closed() bool {
 	case e.log.Busy():
 		return e.Stalled() && e.shipper.Complete()
 	}
-	offering := slices.ContainsFunc(e.accounts, func(a *account) bool { return a.offering })
-	return e.shipper.Complete() && !offering || e.clock.Mono().Sub(e.closing.sealedAt) >= closePatience
+	return e.shipper.Complete() && !e.quota.offering() || e.clock.Mono().Sub(e.closing.sealedAt) >= closePatience
 }
 
 // standDown ends a run that has been superseded. Its disk is no longer the edge's, so the next

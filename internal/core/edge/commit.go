@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/commitlog"
@@ -47,11 +48,7 @@ func (e *Edge) Saved(frames int) {
 	e.log.Saved(frames)
 	e.ship()
 	e.saveTip()
-	for _, a := range e.accounts {
-		if len(a.outbox) > 0 {
-			a.wake = 0
-		}
-	}
+	e.quota.saved()
 }
 
 // ship passes the last frame written to the backups.
@@ -127,14 +124,6 @@ func (e *Edge) markPosition(head unit.Mark) {
 	}
 }
 
-func (e *Edge) saveState() {
-	if rank := e.plan.Rank(); rank.After(e.state.Plan) {
-		e.state.Plan = rank
-	}
-	body := wire.Marshal(loggedState{e.recovery.Record(), e.state})
-	e.log.Append(book.AppendNote(e.log.Spare(), noteState, body))
-}
-
 func appendFrameEnd(buf []byte, pos unit.Position, watermark unit.Time) []byte {
 	var body [16]byte
 	binary.LittleEndian.PutUint64(body[:], uint64(pos))
@@ -193,4 +182,14 @@ func (m *image) stamped(e book.Entry) book.Entry {
 		e.Stamp = m.nextStamp()
 	}
 	return e
+}
+
+// gatherUntil is how long the records of sliced work may wait for a request's frame. With a sync for each slice
+// the disk would never rest, and every admit would wait for the end of one before its own.
+func (e *Edge) gatherUntil() unit.Mono {
+	const longest, largest = 5 * time.Millisecond, 64 << 10
+	if !e.pacer.Behind() || e.AnswersWait() || e.closing.begun || e.compaction.hurried || e.log.Pending() > largest {
+		return 0
+	}
+	return e.wroteAt.Add(longest)
 }

@@ -101,8 +101,8 @@ func (e *Edge) planCompaction(now unit.Mono) {
 		return
 	}
 	*s = compaction{base: true, hurried: hurry, last: e.closing.begun, phase: restatingLive, events: e.history.next, sliceAt: now, logBytes: s.logBytes}
-	e.saveState()
-	e.beginEra()
+	e.records.saveState()
+	e.records.beginEra()
 }
 
 // advanceCompaction restates the next slice, and reports whether it was the last.
@@ -117,20 +117,20 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 		room, s.sliceAt = max(room, compactionSlice), now.Add(compactionRest)
 	}
 	if s.phase == restatingLive {
-		s.cursor = e.book.Restate(s.cursor, room*e.book.Live()/(live+1)+1, e.restateEntry)
+		s.cursor = e.book.Restate(s.cursor, room*e.book.Live()/(live+1)+1, e.records.restateEntry)
 		if s.cursor != 0 {
 			return false
 		}
 		s.phase = restatingDead
 	}
 	if s.phase == restatingDead {
-		s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.restateTombstone)
+		s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.records.restateTombstone)
 		if s.cursor != 0 {
 			return false
 		}
 		s.phase = restatingEvents
 	}
-	s.events = e.restateEvents(s.events, room)
+	s.events = e.records.restateEvents(s.events, room)
 	if s.events > e.history.first {
 		return false
 	}
@@ -141,23 +141,23 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 	return true
 }
 
-func (e *Edge) restateEntry(text []byte, entry book.Entry) {
-	entry.Route = e.logged(e.routes.byNumber[entry.Route].routeNames)
-	e.log.Append(book.AppendPut(e.log.Spare(), text, entry))
+func (rec *recorder) restateEntry(text []byte, entry book.Entry) {
+	entry.Route = rec.logged(rec.routes.byNumber[entry.Route].routeNames)
+	rec.log.Append(book.AppendPut(rec.log.Spare(), text, entry))
 }
 
-func (e *Edge) restateTombstone(k book.Key, until unit.Time) {
-	e.log.Append(book.AppendEnd(e.log.Spare(), k, until))
+func (rec *recorder) restateTombstone(k book.Key, until unit.Time) {
+	rec.log.Append(book.AppendEnd(rec.log.Spare(), k, until))
 }
 
 // restateEvents restates some of the events before one, the newest first, and returns the oldest that it reached.
-func (e *Edge) restateEvents(before uint64, room int) uint64 {
-	before = min(before, e.history.next)
-	for end := e.log.Pending() + room; before > e.history.first && e.log.Pending() <= end; {
+func (rec *recorder) restateEvents(before uint64, room int) uint64 {
+	before = min(before, rec.history.next)
+	for end := rec.log.Pending() + room; before > rec.history.first && rec.log.Pending() <= end; {
 		before--
-		v, r, text, entry := e.history.at(before)
-		entry.Route = e.logged(r)
-		e.log.Append(book.AppendEvent(e.log.Spare(), text, &entry, book.Event{Kind: v.kind, At: v.at, Number: before}))
+		v, r, text, entry := rec.history.at(before)
+		entry.Route = rec.logged(r)
+		rec.log.Append(book.AppendEvent(rec.log.Spare(), text, &entry, book.Event{Kind: v.kind, At: v.at, Number: before}))
 	}
 	return before
 }

@@ -35,8 +35,8 @@ func (e *Edge) doubtJob() work.Job {
 }
 
 func (e *Edge) noteDoubt() {
-	e.note(noteDoubt, nil)
-	e.breakStream()
+	e.records.note(noteDoubt, nil)
+	e.records.breakStream()
 	e.compaction.wanted = true
 }
 

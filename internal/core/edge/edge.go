@@ -2,10 +2,10 @@
 // quota that it holds, and from nothing else. In the background it trades quota with stewards
 // and ships its log to backups.
 //
-// It has three parts. Admission (request.go and the files that it uses) decides requests against
-// the book. The log (package commitlog, commit.go, compaction.go) makes the book durable. Recovery
-// (package recovery, recoverer.go and the files that it uses) decides what the log is worth.
-// Admission sees recovery only through the row of rules that Edge.rules returns.
+// It has four parts. Admission (request.go and the files that it uses) decides requests against the book.
+// Quota (quota.go, account.go, checkin.go) deals with the stewards. The log (package commitlog, record.go,
+// commit.go, compaction.go) makes the book durable. Recovery (package recovery, recoverer.go, fence.go) decides
+// what the log is worth. Admission sees recovery only through the row of rules that Edge.rules returns.
 package edge
 
 import (
@@ -16,10 +16,8 @@ import (
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/env"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/policy"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 )
 
@@ -35,6 +33,7 @@ type Edge struct {
 	clock *clock.Clock
 
 	log        *commitlog.Log
+	records    recorder
 	synced     unit.Mark   // The log is synced up to here, as far as this process has seen.
 	inFlight   []unit.Mark // The frames that are not yet synced end at these marks.
 	unshipped  wire.Part   // This frame goes to the backups once it is synced.
@@ -48,9 +47,8 @@ type Edge struct {
 	orders    orderWork
 	closing   closing
 
-	activity policy.Activity
-	refills  view.Refills
-	accounts []*account // Sorted by steward.
+	quota   quota
+	fencing fencing
 }
 
 // Clock returns the node's clock, which starts from this edge's log.
@@ -58,6 +56,12 @@ func (e *Edge) Clock() *clock.Clock { return e.clock }
 
 // Born is when this disk's history began, or zero while that is not known.
 func (e *Edge) Born() unit.Time { return e.recovery.Record().Born }
+
+// Standbys lists the nodes that are next in line to lead this edge's stewards.
+func (e *Edge) Standbys() []unit.NodeID { return e.quota.standbys() }
+
+// Leader returns a steward's leader, if this edge is in touch with it.
+func (e *Edge) Leader(g wire.Group) (unit.NodeID, bool) { return e.quota.leader(g) }
 
 // rules says what requests may be answered just now.
 func (e *Edge) rules() recovery.Rules { return e.recovery.Stage().Rules() }
@@ -70,11 +74,11 @@ func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Statement:
-		e.hearStatement(from, m)
+		e.quota.hearStatement(from, m)
 	case *wire.Standing:
-		e.hearStanding(from, m)
+		e.quota.hearStanding(from, m)
 	case *wire.Redirect:
-		e.hearRedirect(m)
+		e.quota.hearRedirect(m)
 	case *wire.Receipt:
 		e.recoverer.hearReceipt(from, m)
 	case *wire.FormerCopy:
@@ -90,13 +94,7 @@ func (e *Edge) Flush() unit.Mono {
 	if e.log.Sealed() {
 		return e.flushClosed(now)
 	}
-	wake := min(e.recover(now), e.work(now), e.review(now))
-	for _, a := range e.accounts {
-		if now >= a.wake || a.lines.Owed() {
-			e.serve(now, a)
-		}
-		wake = min(wake, a.wake)
-	}
+	wake := min(e.recover(now), e.work(now), e.quota.review(now), e.quota.flush(now))
 	wake = min(wake, e.shipper.Flush(now))
 	return min(wake, e.commit(now))
 }

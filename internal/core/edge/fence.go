@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"headroom/internal/core/commitlog"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
@@ -20,6 +21,18 @@ import (
 // Restored reservations that are kept move from the fences to the edge's own quota, one steward at a
 // time. Throughout, whatever they need of a link is covered by a fence or set aside from the quota,
 // so the steward's credit is never mistaken for slack. They become ordinary only once all is quota.
+
+// fencing carries an operator's order to the stewards, and sets quota aside meanwhile.
+type fencing struct {
+	quota    *quota
+	records  *recorder
+	restored *restoredSums
+	recovery *recovery.Machine
+	log      *commitlog.Log
+}
+
+// order returns the order that stands, or nil.
+func (fc *fencing) order() *fenceEnd { return fc.records.state.Ending }
 
 // fenceEnd is an operator's order that some steward has yet to carry out.
 type fenceEnd struct {
@@ -59,50 +72,36 @@ type forfeit struct {
 	Epoch unit.Epoch
 }
 
-// EndFences gives some fences' quota back, less what the restored reservations need if they are kept.
-// The operator attests that those incarnations' machines have been powered off or rebooted since, and
-// that nothing which they admitted is in use but what is kept. The doubt ends with the last fence.
-func (e *Edge) EndFences(word recovery.FenceEnd) error {
-	switch waiting := e.waiting(); {
-	case waiting != "":
-		return errors.New("the edge is waiting for " + waiting)
-	case word.Start != e.recovery.Head().Incarnation:
-		return errors.New("the edge has started in doubt again since it was shown; look at it again")
-	case e.recoverer.copies.busy(e.clock.Mono()):
-		return errors.New("the edge is still restoring a backup's copy")
-	case e.dropping():
-		return errors.New("the edge is still ending the restored reservations, as it was last told to")
-	case e.fencesUnheard():
-		return errors.New("the edge has yet to hear from every steward what is fenced")
-	}
-	order, err := e.draftOrder(word.Fences)
+// begin logs the order that an operator's word calls for.
+func (fc *fencing) begin(word recovery.FenceEnd) error {
+	order, err := fc.draftOrder(word.Fences)
 	if err != nil {
 		return err
 	}
 	if word.KeepRestored {
-		e.measureKept(order)
-		if err := e.checkRoom(order); err != nil {
+		fc.measureKept(order)
+		if err := fc.checkRoom(order); err != nil {
 			return err
 		}
 	} else {
 		order.Drop = true
 	}
-	if e.state.Ending == nil {
-		e.noteNothingCredited()
+	if fc.order() == nil {
+		fc.noteNothingCredited()
 	}
-	e.recovery.StopRestoring()
+	fc.recovery.StopRestoring()
 	if len(order.Only) == 0 {
-		e.recovery.EndDoubt()
+		fc.recovery.EndDoubt()
 	}
-	e.setOrder(order)
+	fc.setOrder(order)
 	return nil
 }
 
 // draftOrder chooses the fences: those that are named, and those that a standing order ends already.
-func (e *Edge) draftOrder(named []unit.IncarnationID) (*fenceEnd, error) {
-	order, fences := &fenceEnd{Plan: e.plan.Rank()}, e.describeFences()
+func (fc *fencing) draftOrder(named []unit.IncarnationID) (*fenceEnd, error) {
+	order, fences := &fenceEnd{Plan: fc.quota.plan.Rank()}, fc.quota.describeFences()
 	chosen := func(f view.Fence) bool {
-		if standing := e.state.Ending; standing != nil && standing.ends(f.Name) {
+		if standing := fc.order(); standing != nil && standing.ends(f.Name) {
 			return true
 		}
 		return slices.Contains(named, f.Name) || len(named) == 0 && !f.Earlier
@@ -118,7 +117,7 @@ func (e *Edge) draftOrder(named []unit.IncarnationID) (*fenceEnd, error) {
 	case 0:
 		return nil, errors.New("none of the edge's fences was named, and each is older than its last doubt; look at it again")
 	}
-	if n := e.restoredUnder(slices.DeleteFunc(fences, chosen)); n > 0 {
+	if n := fc.restoredUnder(slices.DeleteFunc(fences, chosen)); n > 0 {
 		return nil, fmt.Errorf("%d of the restored reservations may belong to a fence that would stay; end that too, or wait until they have been renewed or released", n)
 	}
 	return order, nil
@@ -126,9 +125,9 @@ func (e *Edge) draftOrder(named []unit.IncarnationID) (*fenceEnd, error) {
 
 // restoredUnder counts the restored reservations that the incarnations behind some fences may have changed
 // last. An order that leaves those fences says nothing of their true terms, so it can neither keep nor drop them.
-func (e *Edge) restoredUnder(fences []view.Fence) (count int) {
-	runs := e.recovery.Record().Lineage.Index()
-	for run, entries := range e.restored.byRun {
+func (fc *fencing) restoredUnder(fences []view.Fence) (count int) {
+	runs := fc.recovery.Record().Lineage.Index()
+	for run, entries := range fc.restored.byRun {
 		known := runs.Mark(run).Incarnation
 		mayHaveChanged := func(f view.Fence) bool {
 			return known == 0 || f.Name == wire.BeforeRefounding || !lineage.Precedes(f.Name, known)
@@ -141,14 +140,14 @@ func (e *Edge) restoredUnder(fences []view.Fence) (count int) {
 }
 
 // measureKept works out what the restored reservations need, and for how long.
-func (e *Edge) measureKept(order *fenceEnd) {
-	order.Keep, order.Until, order.Plan = nil, 0, e.plan.Rank()
+func (fc *fencing) measureKept(order *fenceEnd) {
+	order.Keep, order.Until, order.Plan = nil, 0, fc.quota.plan.Rank()
 	if order.Drop {
 		return
 	}
-	order.Until = e.restored.until
-	for _, s := range e.shares {
-		if need := e.restored.on(s); need > 0 {
+	order.Until = fc.restored.until
+	for _, s := range fc.quota.shares {
+		if need := fc.restored.on(s); need > 0 {
 			order.Keep = append(order.Keep, wire.Amount{Link: s.link, Kbps: need})
 		}
 	}
@@ -157,9 +156,9 @@ func (e *Edge) measureKept(order *fenceEnd) {
 
 // checkRoom refuses an order that keeps more than its fences hold. That is no rarity, because releases
 // can be lost with a disk, so the edge's own slack may make up for it.
-func (e *Edge) checkRoom(order *fenceEnd) error {
+func (fc *fencing) checkRoom(order *fenceEnd) error {
 	held := map[unit.LinkID]unit.Kbps{}
-	for _, a := range e.accounts {
+	for _, a := range fc.quota.accounts {
 		for _, f := range a.fences.covered(order) {
 			for _, line := range f.Lines {
 				held[line.Link] += line.Kbps
@@ -167,13 +166,13 @@ func (e *Edge) checkRoom(order *fenceEnd) error {
 		}
 	}
 	for _, need := range order.Keep {
-		s := e.shares[need.Link]
+		s := fc.quota.shares[need.Link]
 		if s == nil || s.account == nil {
 			return errors.New("some restored reservations are on links that this edge has no account for; release them first")
 		}
 		excess := need.Kbps - held[s.link] - max(0, s.slack()+s.setAside())
 		if excess > 0 {
-			return fmt.Errorf("the restored reservations exceed the fence on %s by %d kbps; release some of them, or end the fence without keeping them", e.linkName(s.link), excess)
+			return fmt.Errorf("the restored reservations exceed the fence on %s by %d kbps; release some of them, or end the fence without keeping them", fc.linkName(s.link), excess)
 		}
 	}
 	return nil
@@ -181,12 +180,12 @@ func (e *Edge) checkRoom(order *fenceEnd) error {
 
 // noteNothingCredited spares the edge from setting its slack aside while it waits to hear of its fences
 // again. With no order standing, no grant so far has come out of them.
-func (e *Edge) noteNothingCredited() {
-	for _, a := range e.accounts {
+func (fc *fencing) noteNothingCredited() {
+	for _, a := range fc.quota.accounts {
 		for i := range a.fences.list {
 			lines := slices.Clone(a.fences.list[i].Lines)
 			for j := range lines {
-				if s := e.shares[lines[j].Link]; s != nil {
+				if s := fc.quota.shares[lines[j].Link]; s != nil {
 					lines[j].Granted = s.granted
 				}
 			}
@@ -196,69 +195,69 @@ func (e *Edge) noteNothingCredited() {
 }
 
 // setOrder logs an order, and passes it on once that is synced.
-func (e *Edge) setOrder(order *fenceEnd) {
-	e.state.Ending = order
-	e.saveState()
-	e.setNeeds()
-	for _, a := range e.accounts {
-		a.gate, a.renewAt, a.wake = e.log.Latest(), 0, 0
+func (fc *fencing) setOrder(order *fenceEnd) {
+	fc.records.state.Ending = order
+	fc.records.saveState()
+	fc.setNeeds()
+	for _, a := range fc.quota.accounts {
+		a.gate, a.renewAt, a.wake = fc.log.Latest(), 0, 0
 	}
 }
 
 // setNeeds brings the shares in line with the logged order.
-func (e *Edge) setNeeds() {
-	for _, s := range e.shares {
+func (fc *fencing) setNeeds() {
+	for _, s := range fc.quota.shares {
 		s.fence.need = 0
 	}
-	if order := e.state.Ending; order != nil {
+	if order := fc.order(); order != nil {
 		for _, k := range order.Keep {
-			if s := e.shares[k.Link]; s != nil {
+			if s := fc.quota.shares[k.Link]; s != nil {
 				s.fence.need = k.Kbps
 			}
 		}
-		for _, s := range e.shares {
-			if s.fence.need == 0 && order.Plan != e.plan.Rank() {
+		for _, s := range fc.quota.shares {
+			if s.fence.need == 0 && order.Plan != fc.quota.plan.Rank() {
 				s.fence.need = s.of.fence.need // The limit may be new, and the reservations of any class.
 			}
 		}
 	}
-	for _, a := range e.accounts {
-		e.lowerNeeds(a.shares)
-		e.setCover(a)
+	for _, a := range fc.quota.accounts {
+		fc.lowerNeeds(a.shares)
+		fc.setCover(a)
 	}
 }
 
 // lowerNeeds stops setting quota aside for restored reservations that have ended or become ordinary.
-func (e *Edge) lowerNeeds(shares []*share) {
+func (fc *fencing) lowerNeeds(shares []*share) {
 	for _, s := range shares {
 		if s.fence.need > 0 {
-			s.fence.need = min(s.fence.need, e.restored.on(s))
-			e.log.NoteFreed() // Until this is synced, neither a fence nor a return may give up the difference.
-			e.touch(s)
+			s.fence.need = min(s.fence.need, fc.restored.on(s))
+			fc.log.NoteFreed() // Until this is synced, neither a fence nor a return may give up the difference.
+			fc.quota.touch(s)
 		}
 	}
 }
 
-func (e *Edge) dropping() bool {
-	return e.state.Ending != nil && e.state.Ending.Drop && e.restored.count > 0
+func (fc *fencing) dropping() bool {
+	return fc.order() != nil && fc.order().Drop && fc.restored.count > 0
 }
 
 // setCover notes on an account's shares what the fences that are being ended hold. One that may lapse
 // before the kept reservations expire is no cover for them, so another's credit must stay set aside.
-func (e *Edge) setCover(a *account) {
+func (fc *fencing) setCover(a *account) {
 	for _, s := range a.shares {
 		s.fence = fencePart{need: s.fence.need, granted: math.MaxInt64}
 	}
-	e.touchAll()
-	if e.state.Ending == nil {
+	fc.quota.touchAll()
+	if fc.order() == nil {
 		return
 	}
-	for _, f := range a.fences.covered(e.state.Ending) {
-		if f.Until < e.state.Ending.Until {
+	for _, f := range a.fences.covered(fc.order()) {
+		if f.Until < fc.order().Until {
 			continue
 		}
 		for _, line := range f.Lines {
-			if s := e.shares[line.Link]; s != nil && s.account == a {
+			if s := fc.quota.shares[line.Link]; s != nil && s.account == a {
 				s.fence.held, s.fence.granted = s.fence.held+line.Kbps, min(s.fence.granted, line.Granted)
 			}
 		}
@@ -266,12 +265,12 @@ func (e *Edge) setCover(a *account) {
 }
 
 // fenceOrder is what a report must ask of the account's steward, or nil.
-func (e *Edge) fenceOrder(a *account) *wire.FenceEnd {
-	order := e.state.Ending
+func (fc *fencing) fenceOrder(a *account) *wire.FenceEnd {
+	order := fc.order()
 	if order == nil || a.carriedOut(order) {
 		return nil
 	}
-	a.gate = max(a.gate, e.log.LastFree())
+	a.gate = max(a.gate, fc.log.LastFree())
 	m := &wire.FenceEnd{Keep: *a.keep(func(s *share) unit.Kbps { return s.fence.need })}
 	if a.keepsAny() {
 		m.Until = order.Until
@@ -300,44 +299,14 @@ func (a *account) carriedOut(order *fenceEnd) bool {
 	return a.fences.heard && !slices.ContainsFunc(a.fences.list, stands) && (a.horizon >= order.Until || !a.keepsAny())
 }
 
-// finishFenceEnd drops the restored reservations at once, or keeps them once every steward has carried
-// the order out. The order is complete when both are done.
-func (e *Edge) finishFenceEnd() {
-	order := e.state.Ending
-	if e.dropping() {
-		e.passOver(order, e.drop)
-	}
-	if order == nil || !e.clock.Trusted() || e.dropping() {
-		return
-	}
-	if order.Plan != e.plan.Rank() {
-		e.measureKept(order)
-		e.setOrder(order)
-	}
-	short := func(s *share) bool { return s.fence.need > 0 && s.used+s.fence.need > s.quota() }
-	pending := func(a *account) bool {
-		passFailed := e.orders.lacked && e.orders.ending == nil
-		return !a.carriedOut(order) || passFailed && slices.ContainsFunc(a.shares, short)
-	}
-	if slices.ContainsFunc(e.accounts, pending) {
-		return
-	}
-	if finished := e.passOver(order, e.keepOne); !finished {
-		return
-	}
-	e.state.Ending = nil
-	e.saveState()
-	e.setNeeds()
-}
-
 // owesForfeit reports whether an operator freed this edge's quota while it was dead, and its reservations have yet to end.
-func (e *Edge) owesForfeit(a *account) bool {
-	return a.standing.Forfeited && !slices.Contains(e.state.Forfeits, forfeit{Group: a.group, Epoch: a.standing.Epoch})
+func (fc *fencing) owesForfeit(a *account) bool {
+	return a.standing.Forfeited && !slices.Contains(fc.records.state.Forfeits, forfeit{Group: a.group, Epoch: a.standing.Epoch})
 }
 
-func (e *Edge) linkName(id unit.LinkID) string {
-	if limit := e.plan.Limit(id); limit != nil {
+func (fc *fencing) linkName(id unit.LinkID) string {
+	if limit := fc.quota.plan.Limit(id); limit != nil {
 		id = limit.Link
 	}
-	return e.plan.Links[id].Name
+	return fc.quota.plan.Links[id].Name
 }

@@ -67,21 +67,21 @@ func (l *fenceList) covered(order *fenceEnd) []wire.Fence {
 	return slices.DeleteFunc(slices.Clone(l.list), func(f wire.Fence) bool { return !order.ends(f.Name) })
 }
 
-func (e *Edge) hearFences(a *account, told []wire.Fence) {
+func (q *quota) hearFences(a *account, told []wire.Fence) {
 	if !a.fences.hear(told) {
 		return
 	}
-	e.recovery.DoubtUntil(a.fences.until())
-	e.setCover(a)
+	q.recovery.DoubtUntil(a.fences.until())
+	q.fencing.setCover(a)
 }
 
-func (e *Edge) fencesUnheard() bool {
-	return slices.ContainsFunc(e.accounts, func(a *account) bool { return !a.fences.heard })
+func (q *quota) fencesUnheard() bool {
+	return slices.ContainsFunc(q.accounts, func(a *account) bool { return !a.fences.heard })
 }
 
 // describeFences lists the fences of all stewards by name, oldest first.
-func (e *Edge) describeFences() (shown []view.Fence) {
-	for _, a := range e.accounts {
+func (q *quota) describeFences() (shown []view.Fence) {
+	for _, a := range q.accounts {
 		for _, f := range a.fences.list {
 			i := slices.IndexFunc(shown, func(v view.Fence) bool { return v.Name == f.Name })
 			if i < 0 {
@@ -93,13 +93,13 @@ func (e *Edge) describeFences() (shown []view.Fence) {
 	if len(shown) == 0 {
 		return nil
 	}
-	last := e.lastDoubt(shown)
+	last := q.lastDoubt(shown)
 	for i := range shown {
 		f := &shown[i]
 		// A refounding's fence stands for every incarnation, so also for the one before that doubt.
 		f.Earlier = last != 0 && (f.Name == wire.BeforeRefounding || lineage.Precedes(f.Name, last))
 		if f.Name != wire.BeforeRefounding {
-			f.LastHeard = f.Until.Add(-e.plan.MaxTTL - e.plan.Lease)
+			f.LastHeard = f.Until.Add(-q.plan.MaxTTL - q.plan.Lease)
 		}
 	}
 	slices.SortFunc(shown, func(a, b view.Fence) int {
@@ -110,10 +110,10 @@ func (e *Edge) describeFences() (shown []view.Fence) {
 
 // lastDoubt returns the latest incarnation before this one that itself began in doubt, or zero
 // if none is fenced or recent enough for what it had lost to be live.
-func (e *Edge) lastDoubt(fences []view.Fence) (last unit.IncarnationID) {
-	self := e.recovery.Head().Incarnation
-	recently := e.clock.Earliest().Add(-max(e.plan.Reach, e.plan.MaxTTL+e.plan.Lease))
-	for _, run := range e.recovery.Record().Lineage {
+func (q *quota) lastDoubt(fences []view.Fence) (last unit.IncarnationID) {
+	self := q.recovery.Head().Incarnation
+	recently := q.clock.Earliest().Add(-max(q.plan.Reach, q.plan.MaxTTL+q.plan.Lease))
+	for _, run := range q.recovery.Record().Lineage {
 		if run.Incarnation != self && lineage.DatedAfter(run.Incarnation, recently) {
 			last = max(last, run.Incarnation)
 		}

@@ -54,7 +54,7 @@ func (m *merger) announcing(job work.Job) work.Job {
 		done := job()
 		if m.unannounced {
 			m.unannounced = false
-			m.e.breakStream()
+			m.e.records.breakStream()
 		}
 		return done
 	}
@@ -102,7 +102,7 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 		e.delist(k, &holding{}, &own)
 	}
 	e.book.PutBytes(k, text, entry)
-	e.restateEntry(text, entry)
+	e.records.restateEntry(text, entry)
 	m.unannounced = true
 }
 

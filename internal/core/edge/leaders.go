@@ -18,21 +18,21 @@ type lastLeader struct {
 // rememberLeaders logs the leaders that are not where a new account would look for them.
 func (e *Edge) rememberLeaders() {
 	var moved []lastLeader
-	for _, a := range e.accounts {
+	for _, a := range e.quota.accounts {
 		if a.leader != e.plan.Stewards[a.group.Steward].Likely()[0] {
 			moved = append(moved, lastLeader{Group: a.group, Node: a.leader})
 		}
 	}
 	if !slices.Equal(moved, e.state.Leaders) {
 		e.state.Leaders = moved
-		e.saveState()
+		e.records.saveState()
 	}
 }
 
 // recallLeaders sets whom a new run calls first.
 func (e *Edge) recallLeaders() {
 	for _, l := range e.state.Leaders {
-		if a := e.account(l.Group); a != nil && int(l.Node) < len(e.plan.Nodes) {
+		if a := e.quota.account(l.Group); a != nil && int(l.Node) < len(e.plan.Nodes) {
 			a.leader = l.Node
 		}
 	}

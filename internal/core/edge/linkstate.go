@@ -29,7 +29,7 @@ func (e *Edge) hearLinkStates(states []wire.LinkState) {
 	news := false
 	for _, state := range states {
 		if e.links.take(state) {
-			e.noteLinkState(state)
+			e.records.noteLinkState(state)
 			news = true
 		}
 	}
@@ -41,7 +41,7 @@ func (e *Edge) hearLinkStates(states []wire.LinkState) {
 // linkStates returns what the edge knows of an account's links, for a steward that may have forgotten.
 func (e *Edge) linkStates(a *account) (states []wire.LinkState) {
 	for _, state := range e.links {
-		if s := e.shares[state.Link]; s != nil && s.account == a {
+		if s := e.quota.shares[state.Link]; s != nil && s.account == a {
 			states = append(states, state)
 		}
 	}
@@ -51,7 +51,7 @@ func (e *Edge) linkStates(a *account) (states []wire.LinkState) {
 // bindLinkStates marks the shares that are down, and has the routes follow.
 func (e *Edge) bindLinkStates() {
 	for _, state := range e.links {
-		if s := e.shares[state.Link]; s != nil {
+		if s := e.quota.shares[state.Link]; s != nil {
 			s.down = state.DownIn(e.plan)
 		}
 	}

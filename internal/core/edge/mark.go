@@ -31,8 +31,8 @@ type diskTrust struct {
 }
 
 // distrust says why a start after a power loss would not believe the disk, or nothing if it would.
-func (e *Edge) distrust() string {
-	switch e.plan.Nodes[e.self].TrustDisk {
+func distrust(p *plan.Plan, self unit.NodeID) string {
+	switch p.Nodes[self].TrustDisk {
 	case plan.TrustAlways:
 		return ""
 	case plan.TrustNever:
@@ -44,7 +44,7 @@ func (e *Edge) distrust() string {
 // saveTip copies the synced position to a second file, where it shows if the log's end is ever
 // lost. Only a trusted disk needs that, since any other is in doubt after a reboot anyway.
 func (e *Edge) saveTip() {
-	if e.distrust() == "" && e.disk.tip < e.synced.Pos && e.synced.Run == e.recovery.Record().Vouched {
+	if distrust(e.plan, e.self) == "" && e.disk.tip < e.synced.Pos && e.synced.Run == e.recovery.Record().Vouched {
 		e.disk.tip = e.synced.Pos
 		e.env.Write(tipLog, disk.Frame{Base: true, Trim: true, Data: wire.Marshal(e.synced)})
 	}
@@ -137,23 +137,23 @@ func (m *accountMark) note(s *share) {
 }
 
 // markAccount writes what has changed of an account.
-func (e *Edge) markAccount(a *account) {
-	of := markedEpoch{Group: a.group, Run: e.recovery.Head().Run, Epoch: a.epoch}
+func (q *quota) markAccount(a *account) {
+	of := markedEpoch{Group: a.group, Run: q.recovery.Head().Run, Epoch: a.epoch}
 	for _, p := range a.mark.pages {
-		page := markedPage{Of: of, Shares: e.markedShares(a, p)}
-		e.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
-		e.env.Remember(a.pageKey(p), wire.Marshal(&page))
+		page := markedPage{Of: of, Shares: q.markedShares(a, p)}
+		q.pacer.Spend(linksPerPage*work.Glance + work.Cost(len(page.Shares))*work.Lookup)
+		q.env.Remember(a.pageKey(p), wire.Marshal(&page))
 	}
 	a.mark.pages = a.mark.pages[:0]
 	if m := (markedAccount{Of: of, CheckedIn: a.checkedIn, Horizon: a.horizon, Leader: a.leader}); m != a.mark.written {
 		a.mark.written = m
-		e.env.Remember(a.markKey(), wire.Marshal(&a.mark.written))
+		q.env.Remember(a.markKey(), wire.Marshal(&a.mark.written))
 	}
 }
 
-func (e *Edge) markedShares(a *account, p sharePage) (marked []markedShare) {
+func (q *quota) markedShares(a *account, p sharePage) (marked []markedShare) {
 	for i := range unit.LinkID(linksPerPage) {
-		link := e.shares[unit.LinkID(p)*linksPerPage+i]
+		link := q.shares[unit.LinkID(p)*linksPerPage+i]
 		if link == nil || link.account != a {
 			continue
 		}
@@ -174,27 +174,31 @@ func (e *Edge) resume(b disk.Boot) {
 		return
 	}
 	e.shipper.Vouch(e.recovery.Head().Incarnation)
+	e.quota.resumeAccounts(b)
+}
+
+func (q *quota) resumeAccounts(b disk.Boot) {
 	nth := recall[exchange.Resumption](b, resumedKey) + 1
-	e.env.Remember(resumedKey, wire.Marshal(nth))
-	for _, a := range e.accounts {
+	q.env.Remember(resumedKey, wire.Marshal(nth))
+	for _, a := range q.accounts {
 		a.end.Resume(nth)
 		m := recall[markedAccount](b, a.markKey())
-		if !m.CheckedIn || m.Of.Group != a.group || m.Of.Run != e.recovery.Head().Run || int(m.Leader) >= len(e.plan.Nodes) {
+		if !m.CheckedIn || m.Of.Group != a.group || m.Of.Run != q.recovery.Head().Run || int(m.Leader) >= len(q.plan.Nodes) {
 			continue
 		}
 		a.epoch, a.horizon, a.leader, a.stocked = m.Of.Epoch, m.Horizon, m.Leader, true
-		for p := range sharePage(len(e.plan.Links)/linksPerPage + 1) {
+		for p := range sharePage(len(q.plan.Links)/linksPerPage + 1) {
 			if page := recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
-				e.resumeShares(a, page.Shares)
+				q.resumeShares(a, page.Shares)
 			}
 		}
-		e.welcome(a)
+		q.welcome(a)
 	}
 }
 
-func (e *Edge) resumeShares(a *account, shares []markedShare) {
+func (q *quota) resumeShares(a *account, shares []markedShare) {
 	for _, marked := range shares {
-		if s := e.shares[marked.Link]; s != nil && s.account == a {
+		if s := q.shares[marked.Link]; s != nil && s.account == a {
 			s.granted, s.returned, s.sent, s.draining = marked.Granted, marked.Returned, marked.Returned, marked.Draining
 		}
 	}

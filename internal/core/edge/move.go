@@ -46,14 +46,15 @@ type books interface {
 	// settle tries to move reservations, and puts those that must wait back into the move's queue.
 	settle(m *move, keys []book.Key)
 	notFlowing(s *share) unit.Kbps
-	touch(s *share)
-	backlogged() bool
 }
 
 // mover is the work that changes to paths, links' states and names have made.
 type mover struct {
-	books books
-	pacer *work.Pacer
+	books   books
+	quota   *quota
+	records *recorder
+	pacer   *work.Pacer
+
 	moves []*move
 	byKey map[string]*move
 	key   []byte
@@ -261,7 +262,7 @@ func (m *move) due() unit.Mono {
 func (w *mover) pass(now unit.Mono) unit.Mono {
 	wake, turn := unit.Never, w.pacer.Turn()
 	for rank := range w.passing {
-		for len(w.passing[rank]) > 0 && !w.books.backlogged() && turn.Lasts() {
+		for len(w.passing[rank]) > 0 && !w.records.backlogged() && turn.Lasts() {
 			m := w.passing[rank][0]
 			keys := m.waiting.pop(min(m.left, settlePiece))
 			w.books.settle(m, keys)
@@ -277,14 +278,14 @@ func (w *mover) pass(now unit.Mono) unit.Mono {
 }
 
 // reset forgets every move, with its claims.
-func (w *mover) reset(b books, pacer *work.Pacer) {
+func (w *mover) reset() {
 	for _, m := range w.moves {
 		for _, s := range m.gains {
 			s.claims = nil
-			b.touch(s)
+			w.quota.touch(s)
 		}
 	}
-	*w = mover{books: b, pacer: pacer, byKey: map[string]*move{}}
+	*w = mover{books: w.books, quota: w.quota, records: w.records, pacer: w.pacer, byKey: map[string]*move{}}
 }
 
 // keyQueue is a queue in short pieces, so that a million keys need no large allocation.

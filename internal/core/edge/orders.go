@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"errors"
 	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -26,7 +28,7 @@ func (e *Edge) advance(job *work.Job) (done bool) {
 		return false
 	}
 	congested := e.shipper.Congested(e.clock.Mono())
-	for turn := e.pacer.Turn(); !done && !congested && !e.backlogged() && turn.Lasts(); {
+	for turn := e.pacer.Turn(); !done && !congested && !e.records.backlogged() && turn.Lasts(); {
 		e.pacer.Spend(work.Glance)
 		done = (*job)()
 	}
@@ -89,10 +91,59 @@ func (e *Edge) beginForfeit(now unit.Mono, a *account) unit.Mono {
 		}),
 		func() bool {
 			e.state.Forfeits = append(e.state.Forfeits, f)
-			e.saveState()
-			e.wakeAccounts()
+			e.records.saveState()
+			e.quota.wakeAccounts()
 			return true
 		},
 	)
 	return now
+}
+
+// EndFences gives some fences' quota back, less what the restored reservations need if they are kept.
+// The operator attests that those incarnations' machines have been powered off or rebooted since, and
+// that nothing which they admitted is in use but what is kept. The doubt ends with the last fence.
+func (e *Edge) EndFences(word recovery.FenceEnd) error {
+	switch waiting := e.waiting(); {
+	case waiting != "":
+		return errors.New("the edge is waiting for " + waiting)
+	case word.Start != e.recovery.Head().Incarnation:
+		return errors.New("the edge has started in doubt again since it was shown; look at it again")
+	case e.recoverer.copies.busy(e.clock.Mono()):
+		return errors.New("the edge is still restoring a backup's copy")
+	case e.fencing.dropping():
+		return errors.New("the edge is still ending the restored reservations, as it was last told to")
+	case e.quota.fencesUnheard():
+		return errors.New("the edge has yet to hear from every steward what is fenced")
+	}
+	return e.fencing.begin(word)
+}
+
+// finishFenceEnd drops the restored reservations at once, or keeps them once every steward has carried
+// the order out. The order is complete when both are done.
+func (e *Edge) finishFenceEnd() {
+	order := e.state.Ending
+	if e.fencing.dropping() {
+		e.passOver(order, e.drop)
+	}
+	if order == nil || !e.clock.Trusted() || e.fencing.dropping() {
+		return
+	}
+	if order.Plan != e.plan.Rank() {
+		e.fencing.measureKept(order)
+		e.fencing.setOrder(order)
+	}
+	short := func(s *share) bool { return s.fence.need > 0 && s.used+s.fence.need > s.quota() }
+	pending := func(a *account) bool {
+		passFailed := e.orders.lacked && e.orders.ending == nil
+		return !a.carriedOut(order) || passFailed && slices.ContainsFunc(a.shares, short)
+	}
+	if slices.ContainsFunc(e.quota.accounts, pending) {
+		return
+	}
+	if finished := e.passOver(order, e.keepOne); !finished {
+		return
+	}
+	e.state.Ending = nil
+	e.records.saveState()
+	e.fencing.setNeeds()
 }

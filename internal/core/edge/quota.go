@@ -1,101 +1,115 @@
 package edge
 
 import (
-	"time"
+	"cmp"
+	"math/rand/v2"
+	"slices"
 
-	"headroom/internal/core/book"
+	"headroom/internal/core/clock"
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
 )
 
-// This file keeps each share's policy up to date, and acts for it. Safety rests on two lines of it: a return
-// never exceeds slack, and it waits for the sync of the releases and expiries that made it slack.
+// quotaHolder is what the accounts need of the rest of the edge.
+type quotaHolder interface {
+	// These fill in a report.
+	condition(a *account) *view.Condition
+	linkStates(a *account) []wire.LinkState
+	offer(a *account) *wire.Closing
 
-// weigh counts a request in the edge's activity, and decides it.
-func (e *Edge) weigh(k book.Key, w *weighing) {
-	now := e.clock.Mono()
-	if changed := e.activity.Request(now); changed {
-		e.touchAll()
-	}
-	w.weigh(now, k)
+	// These log what a statement says.
+	hearLinkStates(states []wire.LinkState)
+	rememberLeaders()
+
+	// A check-in waits for these.
+	caughtUpOnExpiry() bool
+	beginForfeit(now unit.Mono, a *account) unit.Mono
 }
 
-// hopeless reports whether the link is known to have no room for the rate, whoever held its quota.
-func (s *share) hopeless(now unit.Mono, rate unit.Kbps) bool {
-	return s.draining || s.gauge.NoRoom(now, rate)
+// quota is the edge's accounts with its stewards, and its share of each link. It checks in, asks for quota
+// and hands it back. It never sees a reservation: admission tells it only how much of a share is in use.
+type quota struct {
+	edge      quotaHolder
+	fencing   *fencing
+	recoverer *recoverer
+	recovery  *recovery.Machine
+
+	self  unit.NodeID
+	plan  *plan.Plan
+	env   env.Env
+	rand  *rand.Rand
+	clock *clock.Clock
+	log   *commitlog.Log
+	pacer *work.Pacer
+
+	accounts []*account // Sorted by steward.
+	shares   map[unit.LinkID]*share
+	reviews  reviews
+	activity policy.Activity
+
+	refills view.Refills
+	moved   unit.Kbps
 }
 
-func (s *share) full() bool { return s.draining || s.gauge.Full() }
+func (q *quota) share(link unit.LinkID) *share {
+	s := q.shares[link]
+	if s == nil {
+		s = &share{link: link, leaving: true}
+		s.of, q.shares[link] = s, s
+	}
+	return s
+}
 
-// use changes what a reservation takes of a link.
-func (e *Edge) use(s *share, k book.Key, more unit.Kbps) {
-	switch {
-	case more > 0:
-		s.used += more
-		s.gauge.Admitted(e.clock.Mono(), policy.Request{ID: k[0], Rate: more})
-		e.touch(s)
-	case more < 0:
-		e.vacate(s, -more)
+func (q *quota) findAccount(id unit.StewardID) (int, bool) {
+	return slices.BinarySearchFunc(q.accounts, id, func(a *account, id unit.StewardID) int { return cmp.Compare(a.group.Steward, id) })
+}
+
+// account returns the account with this generation of a steward, or nil.
+func (q *quota) account(g wire.Group) *account {
+	if i, ok := q.findAccount(g.Steward); ok && q.accounts[i].group == g {
+		return q.accounts[i]
+	}
+	return nil
+}
+
+// openAccount returns the account with a steward, which it opens if need be.
+func (q *quota) openAccount(steward unit.StewardID) *account {
+	at, ok := q.findAccount(steward)
+	if !ok {
+		q.accounts = slices.Insert(q.accounts, at, &account{})
+		q.accounts[at].reset(q.plan, steward)
+	}
+	return q.accounts[at]
+}
+
+func (q *quota) wakeAccounts() {
+	for _, a := range q.accounts {
+		a.wake = 0
 	}
 }
 
-func (e *Edge) vacate(s *share, less unit.Kbps) {
-	s.used -= less
-	s.gauge.Freed(e.clock.Mono(), less)
-	e.log.NoteFreed()
-	e.touch(s)
+// unchecked returns an account that has not checked in, or nil.
+func (q *quota) unchecked() *account {
+	if i := slices.IndexFunc(q.accounts, func(a *account) bool { return !a.checkedIn }); i >= 0 {
+		return q.accounts[i]
+	}
+	return nil
 }
 
-// reviewShare returns when the share wants its next review.
-func (e *Edge) reviewShare(now unit.Mono, s *share) unit.Mono {
-	move := policy.Move{Return: s.slack(), Next: unit.Never}
-	if !s.leaving && !s.draining {
-		move = s.gauge.Review(now, s.taken(), s.slack())
-	} else if move.Return > 0 {
-		move.Send = policy.Urgent // nobody is going to recall it if the message is lost
+// refusals lists the demand that the edge has lately refused on an account's links.
+func (q *quota) refusals(a *account) (list []view.Refusal) {
+	q.pacer.Spend(work.Cost(len(a.shares)) * work.Glance)
+	for _, s := range a.shares {
+		if rate := s.refused.Sum(q.clock.Mono()); rate > 0 {
+			list = append(list, view.Refusal{Link: s.link, Rate: rate})
+		}
 	}
-	if back := min(move.Return, s.slack()); back > 0 {
-		s.returned += back
-		e.moved += back
-		s.account.gate = max(s.account.gate, e.log.LastFree())
-		move.Send = max(move.Send, policy.Quiet)
-	}
-	if move.Send != policy.Silent {
-		s.mention(move.Send == policy.Urgent)
-	}
-	return move.Next
-}
-
-// mention puts the share in its account's next report.
-func (s *share) mention(urgent bool) {
-	a := s.account
-	s.queueLine()
-	s.urgent, a.urgent, a.news, a.wake = s.urgent || urgent, a.urgent || urgent, true, 0
-}
-
-func (s *share) queueLine() {
-	if !s.pending {
-		s.pending = true
-		s.account.lines.Add(s)
-	}
-}
-
-// line is the share's part of a report.
-func (s *share) line(now unit.Mono) wire.ReportLine {
-	l := wire.ReportLine{
-		Link: s.link, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.leaving, Urgent: s.urgent,
-		Signal: s.gauge.Signal(now, s.taken()),
-	}
-	s.pending, s.urgent, s.told = false, false, s.used
-	return l
-}
-
-// advise takes the soft part of a statement's line. refill is the round trip, if this answers an urgent report.
-func (e *Edge) advise(now unit.Mono, s *share, l *wire.StatementLine, refill time.Duration) {
-	s.draining = l.Draining
-	s.gauge.Advised(now, l.Advice, refill)
-	if l.Urgent {
-		s.mention(false)
-	}
+	return list
 }

@@ -40,22 +40,28 @@ func (e *Edge) Expect(requests []call.Request) {
 // Submit decides a request. The answer follows once all that it rests on is synced.
 func (e *Edge) Submit(t call.Ticket, r *call.Request) {
 	defer e.pacer.Served(e.pacer.Spent())
-	if r.Follows && e.keepBehind(t, r) {
+	if r.Follows && e.waits.keepBehind(t, r) {
 		return
 	}
 	if r.Op == call.Reserve || r.Op == call.Modify {
-		e.endWaits(r.ID)
+		e.waits.endWaits(r.ID)
 	}
 	patient := r.Wait > 0 && len(e.waits.kept) < maxKept
 	switch a := e.decide(r, patient); {
 	case patient && worthWaiting(a):
-		e.keep(t, r, a)
+		e.waits.keep(t, r, a)
 	case !e.readers.keep(e.clock.Mono(), t, r, a):
 		e.conclude(t, r, a)
 	}
 	if r.Op == call.Release {
-		e.endWaits(r.ID) // Coming second, they find the id ended and take nothing.
+		e.waits.endWaits(r.ID) // Coming second, they find the id ended and take nothing.
 	}
+}
+
+// dismissWaiting gives every waiting request and reader its last answer.
+func (e *Edge) dismissWaiting() {
+	e.waits.dismiss()
+	e.readers.dismiss()
 }
 
 func (e *Edge) decide(r *call.Request, patient bool) *call.Answer {
@@ -99,7 +105,7 @@ func (e *Edge) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 
 func (e *Edge) countRejection(r *call.Request, a *call.Answer) *call.Answer {
 	if link, ok := e.linkIDs[a.Link]; ok && a.Reason != call.CatchingUp && a.Reason != call.ClockSuspect && !neverFits(a) {
-		s := e.shares[link]
+		s := e.quota.shares[link]
 		s.refused.Add(e.clock.Mono(), max(0, e.choices[0].rate-e.replaced.rateOn(s)))
 	}
 	if r.Op == call.Reserve && e.rules().Absent != recovery.NotFound {

@@ -18,21 +18,21 @@ const (
 	promptReviews = 128
 )
 
-func (e *Edge) touch(s *share) {
+func (q *quota) touch(s *share) {
 	if !s.touched {
 		s.touched = true
-		e.reviews.touched.Push(s)
+		q.reviews.touched.Push(s)
 	}
 }
 
-func (e *Edge) touchAll() {
+func (q *quota) touchAll() {
 	account, next := 0, 0
-	e.reviews.all = func() bool {
+	q.reviews.all = func() bool {
 		switch {
-		case account == len(e.accounts):
+		case account == len(q.accounts):
 			return true
-		case next < len(e.accounts[account].shares):
-			e.reviewOne(e.accounts[account].shares[next])
+		case next < len(q.accounts[account].shares):
+			q.reviewOne(q.accounts[account].shares[next])
 			next++
 		default:
 			account, next = account+1, 0
@@ -42,13 +42,13 @@ func (e *Edge) touchAll() {
 }
 
 // review asks the estimators that have news, or whose time has come, what to do.
-func (e *Edge) review(now unit.Mono) unit.Mono {
-	changed, lullAt := e.activity.Review(now)
+func (q *quota) review(now unit.Mono) unit.Mono {
+	changed, lullAt := q.activity.Review(now)
 	if changed {
-		e.touchAll()
+		q.touchAll()
 	}
-	r := &e.reviews
-	for turn := e.pacer.LongTurn(promptReviews * reviewCost); ; {
+	r := &q.reviews
+	for turn := q.pacer.LongTurn(promptReviews * reviewCost); ; {
 		switch {
 		case r.touched.Len() == 0 && r.timed.Next() > now && r.all == nil:
 			return min(r.timed.Next(), lullAt)
@@ -56,28 +56,28 @@ func (e *Edge) review(now unit.Mono) unit.Mono {
 			return lullAt
 		case r.touched.Len() > 0:
 			s := r.touched.Pop()
-			e.reviewOne(s)
+			q.reviewOne(s)
 			s.touched = false
 		case r.all != nil:
 			if r.all() {
 				r.all = nil
 			}
 		default:
-			e.pacer.Spend(work.Lookup)
+			q.pacer.Spend(work.Lookup)
 			if s, due := r.timed.Take(now); due {
-				e.touch(s)
+				q.touch(s)
 			}
 		}
 	}
 }
 
-func (e *Edge) reviewOne(s *share) {
-	e.pacer.Spend(reviewCost)
-	e.restock(s)
-	s.gauge.Edge, s.gauge.Trusted = &e.activity, e.distrust() == ""
-	next, now := unit.Never, e.clock.Mono()
+func (q *quota) reviewOne(s *share) {
+	q.pacer.Spend(reviewCost)
+	q.restock(s)
+	s.gauge.Edge, s.gauge.Trusted = &q.activity, distrust(q.plan, q.self) == ""
+	next, now := unit.Never, q.clock.Mono()
 	if s.checkedIn() {
-		next = max(e.reviewShare(now, s), now+1)
+		next = max(q.reviewShare(now, s), now+1)
 	}
-	e.reviews.timed.Set(&s.alarm, s, next)
+	q.reviews.timed.Set(&s.alarm, s, next)
 }

@@ -27,18 +27,18 @@ type search struct {
 
 // nextContact picks whom to try after some tries that went unanswered: by turns the last known
 // leader, and anyone who may know of a new one.
-func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
+func (q *quota) nextContact(a *account, tries int) unit.NodeID {
 	if a.redirected {
 		a.redirected = false
 		return a.leader
 	}
 	a.deaf = false
-	others := e.plan.Nodes[e.self].Peers
+	others := q.plan.Nodes[q.self].Peers
 	switch {
 	case tries == secondTry && a.checkedIn && a.term > 0:
-		return e.secondChoice(a)
+		return q.secondChoice(a)
 	case tries >= voterTries:
-		others = slices.Concat(a.voters, e.plan.Stewards[a.group.Steward].Seats, others)
+		others = slices.Concat(a.voters, q.plan.Stewards[a.group.Steward].Seats, others)
 	}
 	if tries%2 == 0 || len(others) == 0 {
 		return a.leader
@@ -49,8 +49,8 @@ func (e *Edge) nextContact(a *account, tries int) unit.NodeID {
 
 // secondChoice is the member to try in place of the present contact: the next in the order of
 // leading, or without such an order one that spreads the edges over the members.
-func (e *Edge) secondChoice(a *account) unit.NodeID {
-	seats := e.plan.Stewards[a.group.Steward].Seats
+func (q *quota) secondChoice(a *account) unit.NodeID {
+	seats := q.plan.Stewards[a.group.Steward].Seats
 	if i := slices.IndexFunc(seats, func(id unit.NodeID) bool { return id != a.leader }); i >= 0 {
 		return seats[i]
 	}
@@ -58,37 +58,37 @@ func (e *Edge) secondChoice(a *account) unit.NodeID {
 	if len(others) == 0 {
 		return a.leader
 	}
-	return others[int(e.self)%len(others)]
+	return others[int(q.self)%len(others)]
 }
 
-// Standbys lists the nodes that are next in line to lead this edge's stewards and lead none of them now.
+// standbys lists the nodes that are next in line to lead this edge's stewards and lead none of them now.
 // If there is none, it lists one leader.
-func (e *Edge) Standbys() []unit.NodeID {
+func (q *quota) standbys() []unit.NodeID {
 	var next []unit.NodeID
-	for _, a := range e.accounts {
-		id := e.secondChoice(a)
-		if !slices.Contains(next, id) && !slices.ContainsFunc(e.accounts, func(other *account) bool { return other.leader == id }) {
+	for _, a := range q.accounts {
+		id := q.secondChoice(a)
+		if !slices.Contains(next, id) && !slices.ContainsFunc(q.accounts, func(other *account) bool { return other.leader == id }) {
 			next = append(next, id)
 		}
 	}
-	if len(next) == 0 && len(e.accounts) > 0 {
-		return []unit.NodeID{e.accounts[0].leader}
+	if len(next) == 0 && len(q.accounts) > 0 {
+		return []unit.NodeID{q.accounts[0].leader}
 	}
 	return next
 }
 
-// Leader returns a steward's leader, if this edge is in touch with it.
-func (e *Edge) Leader(g wire.Group) (unit.NodeID, bool) {
-	a := e.account(g)
+// leader returns a steward's leader, if this edge is in touch with it.
+func (q *quota) leader(g wire.Group) (unit.NodeID, bool) {
+	a := q.account(g)
 	if a == nil || !a.checkedIn || a.term == 0 || a.end.Tries() > 0 {
 		return 0, false
 	}
 	return a.leader, true
 }
 
-func (e *Edge) hearRedirect(m *wire.Redirect) {
-	a := e.account(m.Group)
-	if a == nil || a.deaf || int(m.Leader) >= len(e.plan.Nodes) {
+func (q *quota) hearRedirect(m *wire.Redirect) {
+	a := q.account(m.Group)
+	if a == nil || a.deaf || int(m.Leader) >= len(q.plan.Nodes) {
 		return
 	}
 	if a.hellos == 1 && m.Leader == a.leader {
@@ -96,13 +96,13 @@ func (e *Edge) hearRedirect(m *wire.Redirect) {
 	}
 	a.leader, a.redirected, a.deaf = m.Leader, true, true
 	a.helloAt, a.wake = 0, 0
-	a.end.Hurry(e.clock.Mono())
+	a.end.Hurry(q.clock.Mono())
 }
 
 // askPeers asks them where the leader is, in case the edge's own guess is down. That takes no new
 // connection, and usually one of them deals with the same steward.
-func (e *Edge) askPeers(a *account) {
-	for _, peer := range e.plan.Nodes[e.self].Peers {
+func (q *quota) askPeers(a *account) {
+	for _, peer := range q.plan.Nodes[q.self].Peers {
 		if peer != a.leader {
 			a.post(peer, &wire.Hello{Group: a.group})
 		}

@@ -1,13 +1,9 @@
 package edge
 
 import (
-	"cmp"
-	"slices"
-
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
-	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
@@ -54,26 +50,5 @@ func (s *share) quota() unit.Kbps { return s.granted - s.returned }
 func (s *share) taken() unit.Kbps { return s.used + s.standby + s.setAside() }
 
 func (s *share) slack() unit.Kbps { return s.quota() - s.taken() }
-
-func (e *Edge) share(link unit.LinkID) *share {
-	s := e.shares[link]
-	if s == nil {
-		s = &share{link: link, leaving: true}
-		s.of, e.shares[link] = s, s
-	}
-	return s
-}
-
-func (e *Edge) findAccount(id unit.StewardID) (int, bool) {
-	return slices.BinarySearchFunc(e.accounts, id, func(a *account, id unit.StewardID) int { return cmp.Compare(a.group.Steward, id) })
-}
-
-// account returns the account with this generation of a steward, or nil.
-func (e *Edge) account(g wire.Group) *account {
-	if i, ok := e.findAccount(g.Steward); ok && e.accounts[i].group == g {
-		return e.accounts[i]
-	}
-	return nil
-}
 
 func (s *share) checkedIn() bool { return s.account != nil && s.account.checkedIn }

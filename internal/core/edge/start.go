@@ -3,7 +3,6 @@ package edge
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/clock"
@@ -35,7 +34,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	e := &Edge{
 		image: newImage(), self: c.Self, plan: c.Plan, env: c.Trail, trail: c.Trail, rand: c.Rand,
 		shipper:   backup.NewShipper(c.Trail),
-		admission: admission{memory: c.Memory, shares: map[unit.LinkID]*share{}},
+		admission: admission{memory: c.Memory},
 	}
 	stored := logs[commitlog.ID]
 	for _, f := range stored.Frames {
@@ -49,13 +48,13 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	e.clock = clock.Resume(now, e.watermark, e.disk.memo, c.Rand)
 	marked := recall[unit.Mark](c.Boot, tipLog)
 	facts := recovery.Facts{
-		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, PutBack: c.PutBack, Trusted: e.distrust() == "",
+		Record: e.replayed, Reached: e.watermark, Founder: c.Founder && !stored.Damaged, Copied: c.Copied, PutBack: c.PutBack, Trusted: distrust(e.plan, e.self) == "",
 		Contested: c.Boot.Contested, EdgeLog: c.Trail.Found(commitlog.ID), PlanLog: c.Trail.Found(disk.LogID{Kind: disk.Plan}),
 		Marked: marked, Tip: readTip(logs[tipLog]),
 	}
-	e.recovery = recovery.Start(facts, e.clock, c.Rand, e.saveState)
+	e.recovery = recovery.Start(facts, e.clock, c.Rand, e.records.saveState)
 	e.log = commitlog.New(e.env, e.recovery.Head().Pos)
-	e.recoverer = newRecoverer(&runParts{edge: e, machine: e.recovery, shipper: e.shipper, log: e.log, clock: e.clock, pacer: &e.pacer, env: e.env}, marked)
+	e.connectParts(marked)
 	if e.recovery.Verdict().Proof == recovery.NoProof && !facts.OnlyUntrusted() {
 		e.trail.Void(commitlog.ID) // Whatever spoke against this log may be gone by the next start.
 	}
@@ -74,7 +73,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		e.beginRun()
 	}
 	e.openAdmission()
-	e.setNeeds()
+	e.fencing.setNeeds()
 	e.recallLeaders()
 	if verdict.Proof == recovery.SameBoot {
 		e.resume(c.Boot)
@@ -82,9 +81,22 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	return e, nil
 }
 
+// connectParts gives each part what it works with.
+func (e *Edge) connectParts(marked unit.Mark) {
+	e.records = recorder{image: e.image, plan: e.plan.Rank(), log: e.log, recovery: e.recovery, clock: e.clock, pacer: &e.pacer, rand: e.rand}
+	e.recoverer = newRecoverer(&runParts{edge: e, machine: e.recovery, shipper: e.shipper, log: e.log, clock: e.clock, pacer: &e.pacer, env: e.env}, marked)
+	e.quota = quota{
+		edge: e, fencing: &e.fencing, recoverer: &e.recoverer, recovery: e.recovery, shares: map[unit.LinkID]*share{},
+		self: e.self, plan: e.plan, env: e.env, rand: e.rand, clock: e.clock, log: e.log, pacer: &e.pacer,
+	}
+	e.fencing = fencing{quota: &e.quota, records: &e.records, recovery: e.recovery, log: e.log}
+	e.mover = mover{books: e, quota: &e.quota, records: &e.records, pacer: &e.pacer}
+	e.waits = waits{clock: e.clock, pacer: &e.pacer, decide: e.decide, conclude: e.conclude}
+}
+
 // beginRun logs the run, and has every backup asked about it.
 func (e *Edge) beginRun() {
-	e.saveState()
+	e.records.saveState()
 	e.shipper.Begin(e.recovery.Head(), e.backups())
 }
 
@@ -97,11 +109,11 @@ func (e *Edge) enterDoubt() {
 }
 
 func (e *Edge) resetAccounts() {
-	for _, a := range e.accounts {
+	for _, a := range e.quota.accounts {
 		a.reset(e.plan, a.group.Steward)
 	}
 	e.recallLeaders()
-	e.setNeeds()
+	e.fencing.setNeeds()
 }
 
 func (e *Edge) backups() []unit.NodeID { return e.plan.Nodes[e.self].Backups }
@@ -123,7 +135,7 @@ func (e *Edge) adopt(theirs *image) (own state) {
 	e.clock.NotBefore(theirs.watermark)
 	own, theirs.state = theirs.state, e.state
 	theirs.state.Plan = own.Plan
-	e.image, e.orders = theirs, orderWork{}
+	e.image, e.records.image, e.orders = theirs, theirs, orderWork{}
 	e.openAdmission()
 	e.log.SkipPast(theirs.replayed.Lineage.Head().Pos)
 	e.compaction.wanted = true
@@ -140,25 +152,11 @@ func (e *Edge) vouched(newIncarnation bool) {
 	if newIncarnation {
 		e.compaction.wanted = true // The backups need a base under its final name.
 	}
-	e.wakeAccounts()
-	if len(e.accounts) == 0 {
-		e.breakStream() // No steward can say that another run has not shown other events after this log.
+	e.quota.wakeAccounts()
+	if len(e.quota.accounts) == 0 {
+		e.records.breakStream() // No steward can say that another run has not shown other events after this log.
 		e.recovery.CheckedIn(true)
 	}
-}
-
-func (e *Edge) wakeAccounts() {
-	for _, a := range e.accounts {
-		a.wake = 0
-	}
-}
-
-// unchecked returns an account that has not checked in, or nil.
-func (e *Edge) unchecked() *account {
-	if i := slices.IndexFunc(e.accounts, func(a *account) bool { return !a.checkedIn }); i >= 0 {
-		return e.accounts[i]
-	}
-	return nil
 }
 
 // FromClosedLog reports whether this start believes its log because the last run stopped cleanly.

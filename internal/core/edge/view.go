@@ -21,7 +21,7 @@ func (e *Edge) unavailable() string {
 
 // waiting says what keeps the edge from admitting on every path, or nothing.
 func (e *Edge) waiting() string {
-	switch a, stage := e.unchecked(), e.recovery.Stage(); {
+	switch a, stage := e.quota.unchecked(), e.recovery.Stage(); {
 	case stage == recovery.Closed, stage == recovery.Superseded:
 		return "its process to end"
 	case e.Stalled():
@@ -46,16 +46,16 @@ func (e *Edge) View() view.Edge {
 	v := view.Edge{
 		Node: e.self, Plan: e.plan.Version, Waiting: e.waiting(), Clock: e.clock.View(),
 		Saved: e.recovery.Head(), DiskStalled: e.Stalled(), Live: e.book.Live(), Restored: e.restored.count,
-		Admits: e.admits, Rejects: e.rejects, Admitted: e.admitted, Moved: e.moved, Refills: e.refills, Backups: e.shipper.View(now),
+		Admits: e.admits, Rejects: e.rejects, Admitted: e.admitted, Moved: e.quota.moved, Refills: e.quota.refills, Backups: e.shipper.View(now),
 	}
 	verdict := e.recovery.Verdict()
 	v.Stage, v.Proof, v.Start = e.recovery.Stage().String(), verdict.Proof.String(), verdict.Why
-	v.Saved.Pos, v.DiskTrustWhy = e.log.Synced(), e.distrust()
+	v.Saved.Pos, v.DiskTrustWhy = e.log.Synced(), distrust(e.plan, e.self)
 	v.DiskTrusted, v.EndingFences = v.DiskTrustWhy == "", e.state.Ending != nil
 	if record := e.recovery.Record(); e.recovery.Doubtful() {
 		v.DoubtUntil, v.RestoredTo = record.DoubtUntil, record.RestoredTo
 	}
-	for _, a := range e.accounts {
+	for _, a := range e.quota.accounts {
 		if v.Waiting == "" && !a.stocked {
 			v.Waiting = fmt.Sprintf("its first quota from steward %s", e.plan.Stewards[a.group.Steward].Name)
 		}
@@ -69,7 +69,7 @@ func (e *Edge) View() view.Edge {
 		}
 		v.Accounts = append(v.Accounts, shown)
 	}
-	v.Fences, v.FencesUnheard = e.describeFences(), e.fencesUnheard()
+	v.Fences, v.FencesUnheard = e.quota.describeFences(), e.quota.fencesUnheard()
 	e.describeAdmission(&v)
 	v.Ready = v.Waiting == ""
 	return v
@@ -78,7 +78,7 @@ func (e *Edge) View() view.Edge {
 // condition is what the edge says of itself to an account's steward.
 func (e *Edge) condition(a *account) *view.Condition {
 	return &view.Condition{
-		Release: view.Release, Features: plan.SupportedFeatures, Rejects: e.rejects, Refused: e.refusals(a),
-		DiskStalled: e.Stalled(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: e.distrust() == "", InDoubt: e.recovery.Doubtful(),
+		Release: view.Release, Features: plan.SupportedFeatures, Rejects: e.rejects, Refused: e.quota.refusals(a),
+		DiskStalled: e.Stalled(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: distrust(e.plan, e.self) == "", InDoubt: e.recovery.Doubtful(),
 	}
 }

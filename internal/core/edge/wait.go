@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/clock"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
@@ -18,6 +19,11 @@ const maxKept = 4096
 
 // waits is the requests that wait.
 type waits struct {
+	clock    *clock.Clock
+	pacer    *work.Pacer
+	decide   func(r *call.Request, patient bool) *call.Answer
+	conclude func(call.Ticket, *call.Request, *call.Answer)
+
 	kept    []*keptRequest // in the order of arrival
 	byID    map[string]int // how many of them name each id
 	lacking []need         // of the latest rejection
@@ -48,17 +54,19 @@ func worthWaiting(a *call.Answer) bool {
 }
 
 // keep makes a request wait.
-func (e *Edge) keep(t call.Ticket, r *call.Request, a *call.Answer) { e.noteLack(e.addKept(t, r), a) }
+func (ws *waits) keep(t call.Ticket, r *call.Request, a *call.Answer) {
+	ws.noteLack(ws.addKept(t, r), a)
+}
 
 // keepBehind makes a request wait for the last one with its id, if there is any. Past maxKept, those
 // get their last decisions instead.
-func (e *Edge) keepBehind(t call.Ticket, r *call.Request) bool {
-	if len(e.waits.kept) >= maxKept {
-		e.endWaits(r.ID)
+func (ws *waits) keepBehind(t call.Ticket, r *call.Request) bool {
+	if len(ws.kept) >= maxKept {
+		ws.endWaits(r.ID)
 	}
-	for _, earlier := range slices.Backward(e.waits.kept) {
+	for _, earlier := range slices.Backward(ws.kept) {
 		if earlier.request.ID == r.ID {
-			w := e.addKept(t, r)
+			w := ws.addKept(t, r)
 			w.behind, w.retryAt = earlier, unit.Never
 			return true
 		}
@@ -66,26 +74,26 @@ func (e *Edge) keepBehind(t call.Ticket, r *call.Request) bool {
 	return false
 }
 
-func (e *Edge) addKept(t call.Ticket, r *call.Request) *keptRequest {
-	w := &keptRequest{ticket: t, request: r.Clone(), deadline: e.clock.Mono().Add(r.Wait)}
-	if e.waits.byID == nil {
-		e.waits.byID = map[string]int{}
+func (ws *waits) addKept(t call.Ticket, r *call.Request) *keptRequest {
+	w := &keptRequest{ticket: t, request: r.Clone(), deadline: ws.clock.Mono().Add(r.Wait)}
+	if ws.byID == nil {
+		ws.byID = map[string]int{}
 	}
-	e.waits.byID[w.request.ID]++
-	e.waits.kept = append(e.waits.kept, w)
+	ws.byID[w.request.ID]++
+	ws.kept = append(ws.kept, w)
 	return w
 }
 
-func (e *Edge) noteLack(w *keptRequest, a *call.Answer) {
-	w.retryAt, w.lacking = min(w.deadline, e.clock.Mono().Add(a.RetryAfter)), w.lacking[:0]
-	for _, n := range e.waits.lacking {
+func (ws *waits) noteLack(w *keptRequest, a *call.Answer) {
+	w.retryAt, w.lacking = min(w.deadline, ws.clock.Mono().Add(a.RetryAfter)), w.lacking[:0]
+	for _, n := range ws.lacking {
 		if n.verdict != policy.Fits {
 			w.lacking = append(w.lacking, lack{n.share, n.more, n.share.slack() + max(n.more-n.spare, 1)})
 		}
 	}
 }
 
-func (e *Edge) due(now unit.Mono, w *keptRequest) bool {
+func (ws *waits) due(now unit.Mono, w *keptRequest) bool {
 	switch {
 	case w.behind != nil:
 		return w.behind.answered
@@ -107,12 +115,12 @@ func (e *Edge) due(now unit.Mono, w *keptRequest) bool {
 }
 
 // repeatKept decides again the requests that are due, and returns when to look again.
-func (e *Edge) repeatKept(now unit.Mono) unit.Mono {
+func (ws *waits) repeatKept(now unit.Mono) unit.Mono {
 	const prompt = 256 * work.Change // Callers wait for these, so many are decided even in a step without a slice.
-	wake, turn := unit.Never, e.pacer.LongTurn(prompt)
-	e.pacer.Spend(work.Cost(len(e.waits.kept)) * work.Glance / 4)
-	e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
-		if e.due(now, w) && turn.Lasts() && e.repeat(w, now < w.deadline) {
+	wake, turn := unit.Never, ws.pacer.LongTurn(prompt)
+	ws.pacer.Spend(work.Cost(len(ws.kept)) * work.Glance / 4)
+	ws.kept = slices.DeleteFunc(ws.kept, func(w *keptRequest) bool {
+		if ws.due(now, w) && turn.Lasts() && ws.repeat(w, now < w.deadline) {
 			return true
 		}
 		wake = min(wake, w.retryAt)
@@ -122,40 +130,39 @@ func (e *Edge) repeatKept(now unit.Mono) unit.Mono {
 }
 
 // repeat decides a kept request again, and reports whether that answered it.
-func (e *Edge) repeat(w *keptRequest, patient bool) bool {
+func (ws *waits) repeat(w *keptRequest, patient bool) bool {
 	r := &w.request
-	e.pacer.Spend(work.Change)
-	a := *e.decide(r, patient)
+	ws.pacer.Spend(work.Change)
+	a := *ws.decide(r, patient)
 	w.behind = nil
 	if patient && worthWaiting(&a) {
-		e.noteLack(w, &a)
+		ws.noteLack(w, &a)
 		return false
 	}
-	e.waits.byID[r.ID]--
-	if e.waits.byID[r.ID] == 0 {
-		delete(e.waits.byID, r.ID)
+	ws.byID[r.ID]--
+	if ws.byID[r.ID] == 0 {
+		delete(ws.byID, r.ID)
 	}
 	w.answered, a.Waited = true, true
-	e.conclude(w.ticket, r, &a)
+	ws.conclude(w.ticket, r, &a)
 	return true
 }
 
 // endWaits gives all that waits with an id its last decision, in order. An answer to a later change
 // speaks for the earlier attempts too, so none of them may take effect after it.
-func (e *Edge) endWaits(id string) {
-	if e.waits.byID[id] == 0 {
+func (ws *waits) endWaits(id string) {
+	if ws.byID[id] == 0 {
 		return
 	}
-	e.waits.kept = slices.DeleteFunc(e.waits.kept, func(w *keptRequest) bool {
-		return w.request.ID == id && e.repeat(w, false)
+	ws.kept = slices.DeleteFunc(ws.kept, func(w *keptRequest) bool {
+		return w.request.ID == id && ws.repeat(w, false)
 	})
 }
 
-// dismissWaiting gives every waiting request its last decision.
-func (e *Edge) dismissWaiting() {
-	for _, w := range e.waits.kept {
-		e.repeat(w, false)
+// dismiss gives every waiting request its last decision.
+func (ws *waits) dismiss() {
+	for _, w := range ws.kept {
+		ws.repeat(w, false)
 	}
-	e.waits.kept = nil
-	e.readers.dismiss()
+	ws.kept = nil
 }

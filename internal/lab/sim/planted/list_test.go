@@ -21,7 +21,7 @@ var escrowBugs = []bug{
 	{"no fence on refounding", check.EarlyReclaim, byChaos,
 		"ledger/fence.go", "l.addFence(wire.BeforeRefounding, &anything)", "if !BUG { l.addFence(wire.BeforeRefounding, &anything) }"},
 	{"no epoch or run check at the edge", check.UnbackedQuota, byChaos,
-		"edge/account.go", "m.Run != e.recovery.Head().Run || m.Epoch < a.epoch", "!BUG && (m.Run != e.recovery.Head().Run || m.Epoch < a.epoch)"},
+		"edge/account.go", "m.Run != q.recovery.Head().Run || m.Epoch < a.epoch", "!BUG && (m.Run != q.recovery.Head().Run || m.Epoch < a.epoch)"},
 	{"no epoch or run check in the ledger", check.EarlyReclaim, "TestAReturnThatOutlivesItsRunTakesNothingBack",
 		"ledger/apply.go", "a.Epoch != c.Epoch || a.Mark.Run != c.Run", "!BUG && (a.Epoch != c.Epoch || a.Mark.Run != c.Run)"},
 	{"totals outlive their epoch", check.UnbackedQuota, byChaos,
@@ -35,7 +35,7 @@ var escrowBugs = []bug{
 	{"a ttl is cut to fit", check.Shortened, byChaos,
 		"edge/change.go", "Expires: e.clock.Now().Add(r.TTL), Terms", "Expires: func() unit.Time { if BUG { return e.clock.Now().Add(min(r.TTL, e.plan.Lease)) }; return e.clock.Now().Add(r.TTL) }(), Terms"},
 	{"expiry frees nothing", check.Leaked, byChaos,
-		"edge/charge.go", "e.vacate(s, entry.Rate)", "if !BUG || kind != call.Expired { e.vacate(s, entry.Rate) }"},
+		"edge/charge.go", "e.quota.vacate(s, entry.Rate)", "if !BUG || kind != call.Expired { e.quota.vacate(s, entry.Rate) }"},
 }
 
 // These break the rules by which a start decides what to believe.
@@ -57,7 +57,7 @@ var recoveryBugs = []bug{
 	{"a return is not marked", check.EarlyReclaim, "TestAResumedProcessDoesNotSpendWhatItHadReturned",
 		"edge/account.go", "s.sent = r.Lines[i].Returned", "if !BUG { s.sent = r.Lines[i].Returned }"},
 	{"a new run spends the marked quota", check.UnbackedQuota, "TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota",
-		"edge/mark.go", "m.Of.Run != e.recovery.Head().Run", "!BUG && m.Of.Run != e.recovery.Head().Run"},
+		"edge/mark.go", "m.Of.Run != q.recovery.Head().Run", "!BUG && m.Of.Run != q.recovery.Head().Run"},
 	{"a close leaves the mark as it was", check.UnbackedQuota, "TestARunThatClosedFromMemoryDoesNotResumeWhenItsDiskComesBack",
 		"edge/close.go", "e.trail.Insist(commitlog.ID)", "if !BUG { e.trail.Insist(commitlog.ID) }"},
 	{"a run leaves its log sealed", check.UnbackedQuota, "TestACloneFencesItsOriginal",
@@ -115,5 +115,5 @@ var trafficBugs = []bug{
 	{"a link that is down admits", check.AdmittedOnCut, byChaos,
 		"edge/choice.go", "case s.down &&", "case !BUG && s.down &&"},
 	{"a release has no event", check.BadEvents, byChaos,
-		"edge/record.go", "e.history.add(v.Kind, text, &entry, r)", "if !BUG || v.Kind != 5 { e.history.add(v.Kind, text, &entry, r) }"},
+		"edge/record.go", "rec.history.add(v.Kind, text, &entry, r)", "if !BUG || v.Kind != 5 { rec.history.add(v.Kind, text, &entry, r) }"},
 }

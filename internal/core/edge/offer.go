@@ -1,0 +1,49 @@
+package edge
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// A run that has closed offers its slack to each steward, until that one has taken the offer.
+
+func (q *quota) beginOffers() {
+	for _, a := range q.accounts {
+		a.offering = a.checkedIn
+		if a.offering {
+			a.gate, a.wake = q.log.Latest(), 0
+			a.end.Restart()
+		}
+	}
+}
+
+func (q *quota) offering() bool {
+	return slices.ContainsFunc(q.accounts, func(a *account) bool { return a.offering })
+}
+
+func (q *quota) hearOfferTaken(from unit.NodeID, m *wire.Standing) {
+	a := q.account(m.Group)
+	if a == nil || m.Term < a.term || m.Epoch < a.epoch {
+		return
+	}
+	a.offering = a.offering && !m.Closed && m.Epoch == a.epoch
+	if a.follow(from, m.Term) {
+		a.end.Restart()
+		a.wake = 0
+	}
+}
+
+func (q *quota) flushOffers(now unit.Mono) unit.Mono {
+	wake := unit.Never
+	for _, a := range q.accounts {
+		if a.offering && now >= a.wake {
+			q.serve(now, a)
+		}
+		if a.offering {
+			wake = min(wake, a.wake)
+		}
+	}
+	return wake
+}
