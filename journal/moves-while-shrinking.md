@@ -24,3 +24,13 @@ It now treats both alike. It refounds rather than attests, since its copies may 
 For a copy that really is old, `status` names only `attest`, here as for a pair, although that cannot be attested truthfully.
 
 Seed 5005009852 had the same symptom and another cause. The simulated operator's queued command ran on a machine that had been replaced meanwhile, so no new machine could find that plan.
+
+## A leader that never commits
+
+Seeds 6000002801 and 12000097502 had the same circle, with a leader that had been elected before it began. That leader heard from a majority, so it stayed, and it committed nothing for good.
+`status` showed a leader, and `refound` refuses a steward that has one. With an old copy, which cannot be attested, the operator had no way out.
+
+Two things changed, and each has a test that fails without it:
+
+- A leader does not propose a removal that would rest on a member which is stopping. The move then comes first, and needs no operator.
+- A leader resigns if a change of members is not committed within about 2 s. Its successor cannot commit either, so it never counts as a leader, and `status` says what is so.

@@ -1,7 +1,7 @@
 # Three seeds that read as altered
 
 Chaos seeds 9000000372, 9187000067 and 9221000455 failed on 12264e8 with "which no request made it". Printing the checker's
-claim, its open requests and the process's plans at the violation showed three unrelated causes. Two are fixed, and one is open.
+claim, its open requests and the process's plans at the violation showed three unrelated causes. All three are fixed.
 
 ## 9187000067: the checker took a name for the wrong link
 
@@ -29,13 +29,19 @@ A link's renaming could be undone in the same way, since `route.named` noticed a
 | Always show the given class | It removes the cause for classes, but changes what the API says of a removed one. |
 | Record the plan's rank in the log, and treat routes as not `named` under an older plan | Chosen, since it covers links too. Only the routes that the older plan would rename give `unavailable`, until the newer one arrives. It adds one optional key to the logged state. |
 
-## 9221000455: the clock has no room for drift (open)
+## 9221000455: the clock had no room for drift
 
 The edge's wall clock was slewed, and at a restart it was nearly 250 ms ahead. Peers whose own clocks were ahead confirmed it within
 `Tolerance`. The time then gained 1,200 ppm, which is the oscillator's drift plus what `followDrift` follows: three admits show
 249.68, 249.96 and 250.34 ms. `Lead` counts that drift, so no capacity is freed early. But `Tolerance` plus `Accuracy` is the whole of the
 250 ms within which a ttl is said to be counted, and trust lasts until peers dispute the time by `Tolerance` plus half a round trip.
 
-Adopting a wall clock only with some room to spare would pass this seed, but drift uses that room up. Either `Tolerance` falls and an edge
-refuses a ttl while its bound exceeds 250 ms, or the promise adds the drift since peers last agreed. The second weakens a promise, and the first costs
-availability when cut off, so neither is a small change.
+| Option | Verdict |
+| --- | --- |
+| Add the drift to the promise and to the checker | No. It weakens both. |
+| Refuse a ttl while the clock's bound is over 250 ms | Not built. A sound edge that is cut off has such a bound within seconds, and would stop admitting. |
+| Steer toward the peers when they no longer confirm the wall clock | Not built. One faulty peer could then drag a sound clock along without limit. |
+| **A peer confirms a time only with 13 ms to spare** | Chosen. That is all that the time can stray in the 10 s for which a reply counts. |
+
+Two sound clocks at opposite ends of their 50 ms now need a round trip under 174 ms to confirm each other, where 200 did. Past the 10 s, an edge with a faulty wall clock may stray as one that is cut off always could.
+The guarantees now say that of any edge that no peer confirms, since a peer that is heard can fail both to confirm a time and to dispute it. The checker is unchanged.

@@ -14,6 +14,9 @@ import (
 const (
 	sampleLife  = 10 * time.Second
 	sampleDrift = sampleLife * time.Duration(maxDrift) / 1e6
+	// driftRoom is how far a time can stray in a sample's life, by its oscillator and by following a faulty wall clock.
+	// A peer confirms a time only with this to spare, so that it is within MaxLead for that long.
+	driftRoom = sampleLife*time.Duration(2*maxDrift+wander)/1e6 + time.Millisecond
 )
 
 // sample is what one peer said.
@@ -103,7 +106,7 @@ func (c *Clock) forgetSupport() {
 func (c *Clock) fresh(s sample) bool { return s.taken && c.mono.Sub(s.at) < sampleLife }
 
 func (s sample) confirms(o origin) bool {
-	return !s.doubted && s.origin.Sub(o).Abs() <= Tolerance-s.margin
+	return !s.doubted && s.origin.Sub(o).Abs() <= Tolerance-driftRoom-s.margin
 }
 
 func (s sample) disputes(o origin) bool { return s.origin.Sub(o).Abs() > Tolerance+s.margin }

@@ -89,3 +89,25 @@ func TestAnUntrustedClockLeavesNoMemo(t *testing.T) {
 		t.Errorf("after a leap, the memo is %+v", b.Memo())
 	}
 }
+
+// The peers are as far ahead as sound clocks may be, the oscillator is as fast, and the faulty wall clock runs away.
+func TestAConfirmedTimeStaysWithinMaxLeadForASamplesLife(t *testing.T) {
+	trusted := 0
+	for off := Tolerance; off <= MaxLead; off += time.Millisecond {
+		b := newBench(off)
+		b.answer(1, Accuracy)
+		if b.Trusted() {
+			trusted++
+		}
+		for range sampleLife / time.Second {
+			gained := time.Second + maxDrift.of(time.Second)
+			b.truth, b.reading = b.truth.Add(time.Second), unit.Instant{Wall: b.reading.Wall.Add(gained + time.Millisecond), Mono: b.reading.Mono.Add(gained)}
+			if b.Advance(b.reading); b.Trusted() && b.Now().Sub(b.truth) > MaxLead {
+				t.Fatalf("a clock that began %v ahead is trusted at %v ahead", off, b.Now().Sub(b.truth))
+			}
+		}
+	}
+	if trusted == 0 {
+		t.Fatal("none of these clocks was confirmed")
+	}
+}

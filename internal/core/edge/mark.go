@@ -183,10 +183,14 @@ func (q *quota) resumeAccounts(b disk.Boot) {
 	for _, a := range q.accounts {
 		a.end.Resume(nth)
 		m := recall[markedAccount](b, a.markKey())
-		if !m.CheckedIn || m.Of.Group != a.group || m.Of.Run != q.recovery.Head().Run || int(m.Leader) >= len(q.plan.Nodes) {
+		if !m.CheckedIn || m.Of.Group != a.group || m.Of.Run != q.recovery.Head().Run {
 			continue
 		}
-		a.epoch, a.horizon, a.leader, a.stocked = m.Of.Epoch, m.Horizon, m.Leader, true
+		// A check-in would fetch the ledger's totals, which lack the returns that are still on their way under this run.
+		a.epoch, a.horizon, a.stocked = m.Of.Epoch, m.Horizon, true
+		if int(m.Leader) < len(q.plan.Nodes) { // Otherwise it joined in a plan that has yet to arrive.
+			a.leader = m.Leader
+		}
 		for p := range sharePage(len(q.plan.Links)/linksPerPage + 1) {
 			if page := recall[markedPage](b, a.pageKey(p)); page.Of == m.Of {
 				q.resumeShares(a, page.Shares)

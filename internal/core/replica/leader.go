@@ -19,6 +19,7 @@ const (
 	calmAfter       = 2 * time.Second        // It takes this much excess to end calm, and this much rest to regain it.
 	liveWithin      = 700 * time.Millisecond // A member that was heard this lately can be counted on.
 	quorumEvery     = time.Second            // A leader that hears no majority in one such period resigns.
+	changeTimeout   = 2 * time.Second        // So does one that cannot commit a change of members, since nothing can follow that.
 	snapshotTimeout = time.Second
 
 	// proposal starts every proposed entry, so that an empty one differs from the library's own.
@@ -173,6 +174,9 @@ func (l *leadership) runTimers() {
 	if now >= l.quorumAt {
 		l.quorumAt = now.Add(quorumEvery)
 		g.stepTimer(pb.MsgCheckQuorum)
+		if g.state == Leading && l.repairer.blocked() {
+			g.reachTerm(g.Term() + 1)
+		}
 		if g.state != Leading {
 			return
 		}

@@ -30,9 +30,10 @@ const (
 //  4. A removal is committed only once a majority of the voters who stay have saved it.
 //  5. A group shrinks to one voter only in a cluster of one, since nobody would witness its commits.
 type repairer struct {
-	g        *Group
-	l        *leadership
-	changing bool
+	g          *Group
+	l          *leadership
+	changing   bool
+	proposedAt unit.Mono
 
 	queue    []candidate   // These nodes are yet to be invited in this search.
 	invited  []unit.NodeID // These have been.
@@ -91,6 +92,9 @@ func (r *repairer) repair() {
 	}
 }
 
+// blocked reports whether a change has been waiting for too long, as for a member who stays and takes no part.
+func (r *repairer) blocked() bool { return r.changing && r.g.since(r.proposedAt) > changeTimeout }
+
 // wantedSize is how many voters a steward should have.
 func (h *Host) wantedSize() int { return min(max(len(h.hosts), 1), plan.Members) }
 
@@ -147,11 +151,12 @@ func one(b bool) int {
 	return 0
 }
 
-// holdsWithout tells whether a majority of the other voters is answering.
+// holdsWithout tells whether a majority of the other voters is answering, and is not about to stop.
 func (r *repairer) holdsWithout(id wire.ReplicaID) bool {
 	voters, live := r.g.roster.Voters, 1
 	for _, f := range r.l.followers {
-		if f.id != id && r.l.live(f) && slices.Contains(voters, f.id) {
+		stopping := f.fitness == Unfit && r.g.host.mayHost(f.id.Node()) // One that is draining is Unfit too, but goes on.
+		if f.id != id && r.l.live(f) && !stopping && slices.Contains(voters, f.id) {
 			live++
 		}
 	}
@@ -274,7 +279,7 @@ func (r *repairer) offered(id wire.ReplicaID) {
 }
 
 func (r *repairer) propose(what pb.ConfChangeType, id wire.ReplicaID) {
-	*r = repairer{g: r.g, l: r.l}
+	*r = repairer{g: r.g, l: r.l, proposedAt: r.g.host.now}
 	r.changing = r.g.raft.ProposeConfChange(&pb.ConfChange{Type: what.Enum(), NodeId: new(uint64(id))}) == nil
 	r.g.stirred = true
 }

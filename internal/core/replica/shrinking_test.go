@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -27,4 +28,34 @@ func TestAMoveWhileThreeShrinkToTwoWaitsForAnOperator(t *testing.T) {
 	}
 	moved.handle(func() { moved.host.Vouch() })
 	c.awaitCommit(3 * time.Second)
+}
+
+func TestALeaderThatCannotCommitARemovalResigns(t *testing.T) {
+	c := running(t, 1, "abc")
+	leader := c.leader()
+	stayer, leaver := c.nodes[(leader.id+1)%3], c.nodes[(leader.id+2)%3]
+	stayer.crash()
+	leader.handle(func() {
+		leader.group().leadership.repairer.propose(pb.ConfChangeRemoveNode, leaver.group().id)
+	})
+	c.run(changeTimeout + 2*quorumEvery)
+	if leader.machine().leading || leaver.machine().leading {
+		t.Fatalf("a member still says that it leads\n%s", c)
+	}
+	stayer.start()
+	c.awaitCommit(3 * time.Second)
+}
+
+func TestThreeDoNotShrinkOntoAMemberThatIsStopping(t *testing.T) {
+	c := running(t, 1, "abc")
+	leader := c.leader()
+	moved, leaver := c.nodes[(leader.id+1)%3], c.nodes[(leader.id+2)%3]
+	moved.handle(func() { moved.host.SetFitness(Unfit) })
+	c.run(100 * ms)
+	c.changePlan(func(p *plan.Plan) { p.Nodes[leaver.id].State = plan.Draining })
+	c.run(300 * ms)
+	moved.stopCleanly()
+	moved.startMoved()
+	c.awaitVoters(5*time.Second, exactly(min(leader.id, moved.id), max(leader.id, moved.id)))
+	c.awaitCommit(time.Second)
 }

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
@@ -99,6 +101,37 @@ func TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota(t *testing.T) {
 		s.Start(edge)
 		if a := s.ask(edge, s.request("out", unit.Mbps, time.Hour)); a.Reason != call.CatchingUp {
 			s.fatalf("it answers %+v", a)
+		}
+	})
+}
+
+// A process that checked in again would be given back the returns that its predecessor had sent, if those were late.
+func TestAProcessResumesAlthoughItsPlanLacksItsLeader(t *testing.T) {
+	script(t, func(s *stage) {
+		edge := s.bystander()
+		s.Net.Blocked = func(_, to unit.NodeID, sent wire.Message) bool { return to == edge && is[*wire.NewPlan](sent) }
+		known := len(s.Plan().Nodes)
+		next, _, err := placement.Change(s.Plan(), withMachines(1, 2, 3)(), s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(next)
+		s.within(5*time.Second, "the plan is adopted", func() bool { return s.Plan().Version == next.Version })
+		for _, m := range s.Grow() {
+			s.Start(m.ID)
+		}
+		ledByANewcomer := func(a view.Account) bool { return int(a.Leader) >= known && a.CheckedIn }
+		s.within(time.Minute, "the edge deals with a machine", func() bool { return slices.ContainsFunc(s.Check.Edge(edge).Accounts, ledByANewcomer) })
+		if s.Run(time.Second); len(s.Node(edge).Plan().Nodes) > known {
+			s.fatalf("the plan has reached the edge")
+		}
+
+		s.Isolate([]unit.NodeID{edge})
+		s.Machines[edge].Kill()
+		s.Start(edge)
+		s.Run(100 * time.Millisecond)
+		if accounts := s.Check.Edge(edge).Accounts; slices.ContainsFunc(accounts, func(a view.Account) bool { return !a.CheckedIn }) {
+			s.fatalf("it has not resumed every account: %+v", accounts)
 		}
 	})
 }
