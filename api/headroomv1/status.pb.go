@@ -32,7 +32,7 @@ const (
 	Health_HEALTH_OK          Health = 1
 	// At least one steward does not hear from it, or it does not answer. Its quota is frozen.
 	Health_HEALTH_SILENT Health = 2
-	// It started without proof that its disk is current. Its earlier quota is frozen.
+	// It started without proof that its disk is current, or a refounded steward awaits it. Any earlier quota is frozen.
 	Health_HEALTH_FENCED Health = 3
 	// It was removed from the topology and waits to be retired.
 	Health_HEALTH_DRAINING Health = 4
@@ -251,7 +251,8 @@ type GetClusterResponse struct {
 	FeatureVersion uint32 `protobuf:"varint,12,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The longest that quota stays frozen while its steward runs: max_ttl plus lease.
 	LongestFreeze *durationpb.Duration `protobuf:"bytes,13,opt,name=longest_freeze,json=longestFreeze,proto3" json:"longest_freeze,omitempty"`
-	// The edge that answered reaches at most half of the cluster, so the rest may be healthy. The only problem says so.
+	// The edge that answered reaches at most half of the cluster, or finds a steward without a leader and reaches at most
+	// half of the steward machines. So the rest may be healthy, and the only problem says so.
 	CutOff bool `protobuf:"varint,14,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// If it is cut off: some of the nodes that it does not reach, from which to look instead.
 	Unreached []*Address `protobuf:"bytes,15,rep,name=unreached,proto3" json:"unreached,omitempty"`
