@@ -31,9 +31,6 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		return
 	case a.Waited:
 		c.Counts.Waits++
-		if slices.ContainsFunc(a.Reservation.Links, func(name string) bool { return linkNamed(o.plan, name) < 0 }) {
-			o.plan = o.process.readPlan() // It was decided under a later plan, in which an old name may be another link's.
-		}
 	}
 	switch a.Outcome {
 	case call.OK:
@@ -75,7 +72,7 @@ func (c *Checker) rejected(o *op, a *call.Answer) {
 // doubted checks an answer that is rightly given only in doubt, or for a link that has left the edge's paths.
 func (c *Checker) doubted(o *op, a *call.Answer) {
 	r := o.about
-	if a.Outcome == call.Frozen && slices.ContainsFunc(o.decidedUnder(a), r.mayBeFrozen) {
+	if a.Outcome == call.Frozen && slices.ContainsFunc(o.decidedUnder(), r.mayBeFrozen) {
 		return
 	}
 	c.Counts.Doubts++
@@ -91,13 +88,12 @@ func (c *Checker) doubted(o *op, a *call.Answer) {
 }
 
 // decidedUnder lists the plans under which a request may have been decided.
-func (o *op) decidedUnder(a *call.Answer) []*plan.Plan {
-	o.process.readPlan()
-	plans := o.process.plans[slices.Index(o.process.plans, o.plan):]
-	if !a.Waited {
-		return plans[:1]
+func (o *op) decidedUnder() []*plan.Plan {
+	if !o.waited {
+		return []*plan.Plan{o.plan}
 	}
-	return plans
+	o.process.readPlan()
+	return o.process.plans[slices.Index(o.process.plans, o.plan):]
 }
 
 // mayBeFrozen is onFormerLink for a reservation that may have been restored from another incarnation.
@@ -117,7 +113,7 @@ func (r *reservation) onFormerLink(p *plan.Plan) bool {
 			return true
 		}
 	}
-	return r.tornDown || r.claim != nil && (former(r.claim.route) || slices.ContainsFunc(r.in.edge.everyRoute(r.claim.path), former))
+	return r.tornDown || r.claim != nil && (slices.ContainsFunc(r.claim.routes, former) || slices.ContainsFunc(r.in.edge.everyRoute(r.claim.path), former))
 }
 
 func sameTerms(a, b *op) bool {
@@ -236,21 +232,24 @@ func (c *Checker) takeOver(o *op, r *reservation, got *call.Reservation) {
 	default:
 		c.Counts.Renewed++
 	}
-	c.record(o, r, c.linksNamed(o.plan, got.Links), got)
+	c.record(o, r, c.linksShown(o, got, append(r.namesakes(), r)...), got)
 }
 
 // restate checks a reservation against the changes that may have been made, and records it.
 func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
-	shown := charge{c.linksShown(o, r, got), got.Rate, got.Class, got.Group}
+	routes := c.linksShown(o, got, r)
+	possible := func(route []unit.LinkID) bool {
+		return c.possible(o, r, &charge{route, got.Rate, got.Class, got.Group}, got)
+	}
 	earliest, latest := c.expiryRange(o, r)
 	switch {
-	case got.Expires > latest || !c.possible(o, r, &shown, got):
+	case got.Expires > latest || !slices.ContainsFunc(routes, possible):
 		c.Fail(Altered, "%s on n%d reads as %+v, which no request made it", r.id, o.edge.id, *got)
 	case got.Expires < earliest:
 		c.Fail(Shortened, "%s on n%d expires %v too soon", r.id, o.edge.id, earliest.Sub(got.Expires))
 	}
-	c.checkCuts(o, r, &shown, got)
-	c.record(o, r, shown.route, got)
+	c.checkCuts(o, r, routes, got)
+	c.record(o, r, routes, got)
 }
 
 func (c *Checker) expiryRange(o *op, r *reservation) (earliest, latest unit.Time) {
@@ -281,7 +280,7 @@ func (c *Checker) expiryRange(o *op, r *reservation) (earliest, latest unit.Time
 func (c *Checker) possible(o *op, r *reservation, shown *charge, got *call.Reservation) bool {
 	var rate, route, group, rest bool
 	if k := r.claim; k != nil {
-		rate, route, group = k.rate == shown.rate, sameLinks(k.route, shown.route), k.group == shown.group
+		rate, route, group = k.rate == shown.rate, choice{routes: k.routes}.allows(shown.route), k.group == shown.group
 		rest = c.sameClass(k.class, shown.class) && k.owner == got.Owner
 	}
 	for _, change := range r.open {
@@ -312,13 +311,16 @@ func (ch choice) allows(route []unit.LinkID) bool {
 }
 
 // checkCuts fails if a request was given anything new on a link that the edge knew to be down.
-func (c *Checker) checkCuts(o *op, r *reservation, shown *charge, got *call.Reservation) {
-	i := slices.IndexFunc(shown.route, func(l unit.LinkID) bool { return slices.Contains(o.down, l) })
-	if i < 0 || o.Wait > 0 || len(r.open) != 1 || r.open[0] != o {
+func (c *Checker) checkCuts(o *op, r *reservation, routes [][]unit.LinkID, got *call.Reservation) {
+	firstDown := func(route []unit.LinkID) int {
+		return slices.IndexFunc(route, func(l unit.LinkID) bool { return slices.Contains(o.down, l) })
+	}
+	up := func(route []unit.LinkID) bool { return firstDown(route) < 0 }
+	if slices.ContainsFunc(routes, up) || o.Wait > 0 || len(r.open) != 1 || r.open[0] != o {
 		return
 	}
 	if k := r.claim; k == nil || got.Expires > k.expires || got.Rate > k.rate {
-		c.Fail(AdmittedOnCut, "n%d knows that %s is down, but grants %s on it", o.edge.id, got.Links[i], r.id)
+		c.Fail(AdmittedOnCut, "n%d knows that %s is down, but grants %s on it", o.edge.id, got.Links[firstDown(routes[0])], r.id)
 	}
 }
 
@@ -336,7 +338,8 @@ func sameLinks(a, b []unit.LinkID) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(l unit.LinkID) bool { return !slices.Contains(b, l) })
 }
 
-func (c *Checker) record(o *op, r *reservation, route []unit.LinkID, got *call.Reservation) {
+func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *call.Reservation) {
+	route := sharedLinks(routes)
 	if r.claim == nil {
 		c.tallyAdmit(o, route, got)
 		r.claim, r.touched, r.tornDown = &claim{first: o.order, crashes: o.edge.crashes}, true, false
@@ -350,7 +353,7 @@ func (c *Checker) record(o *op, r *reservation, route []unit.LinkID, got *call.R
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
-	k.names = slices.Clone(got.Links)
+	k.routes, k.names = routes, slices.Clone(got.Links)
 	k.expires, k.latest, k.plan = got.Expires, o.order, o.takenUnder
 	// The answer settles what came of every change before it, a Release that a crash lost too.
 	r.open = slices.DeleteFunc(r.open, func(change *op) bool { return change.order < o.order && change.decided != 0 })

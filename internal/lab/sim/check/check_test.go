@@ -98,6 +98,47 @@ func (h *history) passOnName() {
 	h.send(0, call.Request{Op: call.Modify, ID: "r", Path: "p"})
 }
 
+// rename shows a later plan, in which the links have these names and the path lies on one of them.
+func (h *history) rename(path unit.LinkID, names ...string) {
+	next, edge := *h.plan, plan.Node{Paths: []plan.Path{{Name: "p", Links: []unit.LinkID{path}}}}
+	next.Version, next.Nodes, next.Links = next.Version+1, []plan.Node{edge, edge}, nil
+	for _, name := range names {
+		next.Links = append(next.Links, plan.Link{Name: name, Capacity: 100, Sharers: []unit.NodeID{0, 1}})
+	}
+	h.plan = &next
+	h.checker.Stepped(h.Machines[0], h)
+}
+
+// on shows the first admit on a path, which may be none, and on links with these names.
+func (h *history) on(path string, links ...string) call.Answer {
+	a := shown(50, h.expires)
+	a.Reservation.Path, a.Reservation.Links = path, links
+	return a
+}
+
+// loseModify has edge 0 crash with a change of route unanswered.
+func (h *history) loseModify(path string, links ...string) {
+	h.send(0, call.Request{Op: call.Modify, ID: "r", Path: path, Links: links})
+	h.checker.Crashed(h.Machines[0])
+}
+
+// twoLinks gives the plan a second link, "x", on which edge 0 holds as much as on the first.
+func (h *history) twoLinks() {
+	h.rename(0, "l", "x")
+	second := h.ledger.Links[0]
+	second.Link = 1
+	h.ledger.Applied, h.ledger.Plan, h.ledger.Links = h.ledger.Applied+1, h.plan.Version, []view.Link{h.ledger.Links[0], second}
+	h.checker.Stepped(h.Machines[0], h)
+}
+
+// eitherLink leaves it open whether "l" is the first link by its old name, or the second after an unanswered change.
+func (h *history) eitherLink() {
+	h.twoLinks()
+	h.rename(0, "m", "l", "n")
+	h.loseModify("", "l")
+	h.get(h.on("", "l"))
+}
+
 func (h *history) send(id unit.NodeID, r call.Request) call.Ticket {
 	return h.checker.Submitted(h.Machines[id], h, r)
 }
@@ -308,6 +349,100 @@ var histories = []struct {
 		a := shown(50, h.expires)
 		a.Reservation.Links = []string{"m", "l"}
 		h.get(a)
+	}},
+	{"that name on its own path, to which a change is unanswered", "", func(h *history) {
+		h.get(h.on("p", "l"))
+		h.loseModify("p")
+		h.rename(0, "m", "l")
+		h.get(h.on("p", "l"))
+		h.get(h.on("p", "m"))
+	}},
+	{"that name, which still counts on its own link", check.EarlyReclaim, func(h *history) {
+		h.get(h.on("p", "l"))
+		h.loseModify("p")
+		h.rename(0, "m", "l")
+		h.get(h.on("p", "l"))
+		h.commit(49, 40)
+	}},
+	{"that name once the new one has been shown", check.Altered, func(h *history) {
+		h.rename(0, "m", "l")
+		h.get(h.on("p", "m"))
+		h.loseModify("p")
+		h.get(h.on("p", "l"))
+	}},
+	{"that name in the answer to a change to its own path", check.Altered, func(h *history) {
+		h.get(h.on("p", "l"))
+		h.rename(0, "m", "l")
+		h.call(0, call.Request{Op: call.Modify, ID: "r", Path: "p"}, h.on("p", "l"))
+	}},
+	{"that name, not stranded on a path that has gone to a third link", check.Altered, func(h *history) {
+		h.get(h.on("p", "l"))
+		h.rename(2, "m", "l", "n")
+		h.get(h.on("p", "l"))
+	}},
+	{"that name on a path that has been removed", "", func(h *history) {
+		h.get(h.on("p", "l"))
+		h.rename(0, "m", "l")
+		h.plan.Nodes[0].Paths = nil
+		h.get(h.on("p", "l"))
+	}},
+	{"that name in the renewal of a restored reservation", "", func(h *history) {
+		h.commit(100)
+		h.loseDisk()
+		h.rename(0, "m", "l")
+		h.call(0, call.Request{Op: call.Extend, ID: "r", Until: h.expires}, h.on("", "l"))
+		h.get(h.on("", "m"))
+	}},
+	{"a name that was taken before anyone saw it", "", func(h *history) {
+		h.rename(0, "m")
+		h.rename(0, "n", "m")
+		h.get(h.on("", "m"))
+	}},
+	{"a name that only another link has had", check.Altered, func(h *history) {
+		h.rename(0, "l", "m")
+		h.rename(0, "n", "m")
+		h.get(h.on("", "m"))
+	}},
+	{"the old name of the link to which an unanswered change led", "", func(h *history) {
+		h.twoLinks()
+		h.loseModify("", "x")
+		h.rename(0, "l", "y", "x")
+		h.get(h.on("", "x"))
+	}},
+	{"a name which that link had lost before the change", check.Altered, func(h *history) {
+		h.twoLinks()
+		h.rename(0, "l", "y", "x")
+		h.loseModify("", "y")
+		h.get(h.on("", "x"))
+	}},
+	{"a name that fits two links, and was the first", "", func(h *history) { h.eitherLink(); h.get(h.on("", "m")) }},
+	{"a name that fits two links, and was the second", "", func(h *history) {
+		h.eitherLink()
+		h.rename(0, "m", "y", "n")
+		h.get(h.on("", "y"))
+	}},
+	{"a name that fits two links, and then a third link", check.Altered, func(h *history) { h.eitherLink(); h.get(h.on("", "n")) }},
+	{"a name that fits two links, and then each in turn", check.Altered, func(h *history) {
+		h.eitherLink()
+		h.get(h.on("", "m"))
+		h.get(h.on("", "l"))
+	}},
+	{"a name that passes to another link during a wait", "", func(h *history) {
+		h.twoLinks()
+		ticket, a := h.send(0, call.Request{Op: call.Modify, ID: "r", Links: []string{"l"}, Wait: time.Second}), h.on("", "l")
+		h.rename(0, "m", "l")
+		a.Waited = true
+		h.checker.Answered(ticket, &a)
+		h.rename(0, "m", "y")
+		h.get(h.on("", "y"))
+	}},
+	{"the same for a change that did not wait", check.Altered, func(h *history) {
+		h.twoLinks()
+		ticket, a := h.send(0, call.Request{Op: call.Modify, ID: "r", Links: []string{"l"}, Wait: time.Second}), h.on("", "l")
+		h.rename(0, "m", "l")
+		h.checker.Answered(ticket, &a)
+		h.rename(0, "m", "y")
+		h.get(h.on("", "y"))
 	}},
 	{"a repeat taken for other terms", check.RepeatDiffers, func(h *history) { h.call(0, reserve(50), call.Answer{Outcome: call.Exists}) }},
 	{"a group that counts once", "", func(h *history) { h.join("a", 10); h.join("b", 10); h.join("c", 5) }},

@@ -36,6 +36,7 @@ type op struct {
 	takenUnder plan.Version  // that of its first plan, if it waits for another
 	restoredTo unit.Time     // the process said that its restored log reaches this time
 	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
+	waited     bool          // it may have been decided under a later plan than its first
 	checkingIn bool          // some steward had yet to check the run in
 	down       []unit.LinkID // the links that the edge knew to be down
 	about      *reservation  // nil for List and ListEvents
@@ -67,7 +68,8 @@ func (o *op) latest(now unit.Time) unit.Time {
 
 // claim is an acknowledged admit, as last stated.
 type claim struct {
-	charge
+	charge                      // with the links that lie on all of its routes
+	routes      [][]unit.LinkID // more than one if its links' names could be read in several ways
 	path, owner string
 	names       []string // of its links
 	expires     unit.Time
@@ -155,6 +157,7 @@ func (c *Checker) settle(o *op, waited bool) {
 		return
 	}
 	p := o.process
+	o.waited = waited
 	o.decided, o.unsure, o.choices = c.world.Time(), o.unsure || p.unsure(), c.choicesOf(o)
 	if o.in != p.incarnation && o.about != nil && p.at(recovery.CheckingIn, recovery.Serving, recovery.InDoubt) {
 		o.in, o.about = p.incarnation, p.incarnation.reservation(o.ID)
@@ -202,7 +205,13 @@ func (c *Checker) choicesOf(o *op) (choices []choice) {
 func (c *Checker) routesOf(o *op, option call.Option) [][]unit.LinkID {
 	switch {
 	case option.Links != nil:
-		return [][]unit.LinkID{c.linksNamed(o.plan, option.Links)}
+		routes := [][]unit.LinkID{c.linksNamed(o.plan, option.Links)}
+		for _, p := range o.decidedUnder()[1:] { // The edge reads the names again after a wait.
+			if route, whole := routeNamed(p, option.Links); whole {
+				routes = append(routes, route)
+			}
+		}
+		return routes
 	case option.Path == "":
 		return nil
 	case o.Wait > 0: // The edge may have another plan by the time that it decides.
@@ -218,6 +227,18 @@ func (c *Checker) routesOf(o *op, option call.Option) [][]unit.LinkID {
 
 func linkNamed(p *plan.Plan, name string) int {
 	return slices.IndexFunc(p.Links, func(l plan.Link) bool { return l.Name == name })
+}
+
+// routeNamed reads names by one plan, and reports whether that has them all.
+func routeNamed(p *plan.Plan, names []string) (route []unit.LinkID, whole bool) {
+	for _, name := range names {
+		i := linkNamed(p, name)
+		if i < 0 {
+			return nil, false
+		}
+		route = append(route, unit.LinkID(i))
+	}
+	return route, true
 }
 
 // linksNamed goes by the given plan where it can, since a link may have been renamed.

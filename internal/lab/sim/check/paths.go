@@ -47,9 +47,7 @@ func (c *Checker) routesSince(e *edge, path string, version plan.Version) (route
 	if e.wentBack {
 		version = 0
 	}
-	wasCut := func(r pastRoute) bool {
-		return !r.protection && slices.ContainsFunc(r.links, func(l unit.LinkID) bool { return c.links[l].cut })
-	}
+	wasCut := func(r pastRoute) bool { return !r.protection && c.anyCut(r.links) }
 	protected := slices.ContainsFunc(e.routes[path], wasCut)
 	for _, r := range e.routes[path] {
 		if r.until >= version && (!r.protection || protected) {
@@ -86,29 +84,99 @@ func (c *Checker) LinkCut(id unit.LinkID) {
 	c.recountAll()
 }
 
-// linksShown allows for a reservation that shows its links' old names until the edge has recorded their renaming.
-// By then another link may have such a name. But only one that has moved is on other links and not stranded.
-func (c *Checker) linksShown(o *op, r *reservation, got *call.Reservation) []unit.LinkID {
-	now := c.linksNamed(o.plan, got.Links)
-	var before []unit.LinkID
-	switch k := r.claim; {
-	case k != nil && slices.Equal(k.names, got.Links):
-		before = k.route
-	case k == nil && o.Op == call.Reserve && got.Expires >= o.earliest(): // This very request has admitted it.
-	case k == nil && len(r.open) > 0 && !slices.ContainsFunc(got.Links, func(name string) bool { return linkNamed(r.open[0].plan, name) < 0 }):
-		before = c.linksNamed(r.open[0].plan, got.Links)
+// A reservation keeps its links' old names until the edge has recorded their renaming, and by then other links may
+// have those names. So the names in an answer are all of one plan, but the answer does not say which.
+
+// linksShown lists the routes that an answer may mean: those to which the records can have come under the names shown.
+// If there is none, the names are read by the present plan. There are several only if nothing in the answer tells them apart.
+func (c *Checker) linksShown(o *op, got *call.Reservation, records ...*reservation) (routes [][]unit.LinkID) {
+	add := func(route []unit.LinkID) {
+		if !(choice{routes: routes}).allows(route) && c.fitsPath(o, got, route) {
+			routes = append(routes, route)
+		}
 	}
-	// An unanswered Modify decides what the names mean only if it could have put the reservation where they now point.
-	reroutes := func(change *op) bool {
-		return change.Op == call.Modify && slices.ContainsFunc(change.choices, func(to choice) bool {
-			return to.routes != nil && (change == o || to.allows(now) || to.path != "" && to.path == got.Path)
-		})
+	for _, p := range o.namingPlans() {
+		route, whole := routeNamed(p, got.Links)
+		if whole && o.grants(p, got, route) && slices.ContainsFunc(records, func(r *reservation) bool { return c.leadsTo(o, r, p, got, route) }) {
+			add(route)
+		}
 	}
-	if before == nil || sameLinks(before, now) || slices.ContainsFunc(r.open, reroutes) {
-		return now
+	for _, r := range records {
+		if k := r.claim; k != nil && k.path == got.Path && slices.Equal(k.names, got.Links) && o.mayKeepRoute() {
+			for _, route := range k.routes {
+				add(route)
+			}
+		}
 	}
-	if got.Stranded || got.Path == "" || (choice{routes: c.routesSince(o.edge, got.Path, o.plan.Version)}).allows(before) {
-		return before
+	if routes == nil {
+		return [][]unit.LinkID{c.linksNamed(o.plan, got.Links)}
 	}
-	return now
+	return routes
+}
+
+// namingPlans lists the plans that the edge had before it decided a request.
+func (o *op) namingPlans() []*plan.Plan {
+	plans := slices.Clone(o.decidedUnder())
+	for _, l := range o.edge.lives {
+		for _, p := range l.process.plans {
+			if (p.Version < o.plan.Version || o.edge.wentBack) && !slices.Contains(plans, p) {
+				plans = append(plans, p)
+			}
+		}
+	}
+	return plans
+}
+
+// mayKeepRoute is false for a Modify that gives a route, whose answer has the names of the plan that decided it.
+func (o *op) mayKeepRoute() bool {
+	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return to.routes == nil })
+}
+
+// grants reports whether a request may be answered with a route under the names of a plan.
+func (o *op) grants(p *plan.Plan, got *call.Reservation, route []unit.LinkID) bool {
+	return o.mayKeepRoute() ||
+		p.Version >= o.takenUnder && slices.ContainsFunc(o.choices, func(to choice) bool { return to.path == got.Path && to.allows(route) })
+}
+
+// leadsTo reports whether a reservation can have been on a route, and on the path shown, while its edge had a plan.
+func (c *Checker) leadsTo(o *op, r *reservation, p *plan.Plan, got *call.Reservation, route []unit.LinkID) bool {
+	from := func(start choice, since plan.Version) bool {
+		return start.path == got.Path && (p.Version >= since || o.edge.wentBack) &&
+			(start.allows(route) || choice{routes: c.routesSince(o.edge, start.path, since)}.allows(route))
+	}
+	if k := r.claim; k != nil && from(choice{routes: k.routes, path: k.path}, k.plan) {
+		return true
+	}
+	return slices.ContainsFunc(r.open, func(change *op) bool {
+		made := change.Op == call.Reserve && r.claim == nil && got.Expires >= change.earliest()
+		return change.order <= o.order && (made || change.Op == call.Modify) &&
+			slices.ContainsFunc(change.choices, func(to choice) bool { return from(to, change.takenUnder) })
+	})
+}
+
+// fitsPath reports whether a reservation on a route would be stranded, or not, as an answer says.
+func (c *Checker) fitsPath(o *op, got *call.Reservation, route []unit.LinkID) bool {
+	return slices.ContainsFunc(o.decidedUnder(), func(p *plan.Plan) bool {
+		paths := p.Nodes[o.edge.id].Paths
+		switch i := slices.IndexFunc(paths, func(path plan.Path) bool { return path.Name == got.Path }); {
+		case i < 0:
+			return true
+		case got.Stranded:
+			return !slices.Equal(paths[i].Links, route) || c.anyCut(route)
+		default:
+			return sameLinks(paths[i].Links, route) || sameLinks(paths[i].Protect, route) && c.anyCut(paths[i].Links)
+		}
+	})
+}
+
+// anyCut reports whether one of the links has ever been declared down.
+func (c *Checker) anyCut(links []unit.LinkID) bool {
+	return slices.ContainsFunc(links, func(l unit.LinkID) bool { return c.links[l].cut })
+}
+
+// sharedLinks lists the links that lie on every one of some routes.
+func sharedLinks(routes [][]unit.LinkID) []unit.LinkID {
+	sure := charge{route: routes[0]}
+	sure.within(routes[1:])
+	return sure.route
 }

@@ -11,6 +11,7 @@ import (
 
 // life is when one process ran.
 type life struct {
+	process     *process
 	first, last unit.Time
 	// It was serving throughout the last part of that, so its log then held all that its incarnation had acknowledged.
 	serving     *incarnation
@@ -32,7 +33,7 @@ func (p *process) age() {
 	}
 	serving := p.at(recovery.Serving, recovery.InDoubt)
 	if p.life == nil || p.life.serving != nil && (!serving || p.life.serving != p.incarnation) {
-		p.life = &life{first: now}
+		p.life = &life{process: p, first: now}
 		if p.view.Clock.Trusted { // Otherwise it may be standing at the time of the log that it started from.
 			p.life.first--
 		}
