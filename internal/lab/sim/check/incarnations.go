@@ -210,7 +210,8 @@ func (r *reservation) changedLater() bool {
 }
 
 func (c *Checker) shows(k *claim, got *call.Reservation) bool {
-	return k.rate == got.Rate && k.group == got.Group && c.sameClass(k.class, got.Class) && k.expires == got.Expires && sameLinks(k.route, c.linksNamed(c.plan, got.Links))
+	sameRoute := slices.Equal(k.names, got.Links) || sameLinks(k.route, c.linksNamed(c.plan, got.Links))
+	return sameRoute && k.rate == got.Rate && k.group == got.Group && c.sameClass(k.class, got.Class) && k.expires == got.Expires
 }
 
 // Forfeited notes that an operator has had the quota of a dark edge freed. None of its reservations
