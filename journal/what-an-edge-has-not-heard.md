@@ -22,3 +22,14 @@ The daemon already exits when it starts retired, so only the simulator could get
 A node that starts retired now answers every request with `unavailable`. One that is retired while it runs is left as it was, since it keeps its accounts.
 
 Each has a story in `internal/lab/sim/rig/unheard_test.go` that fails without its fix, and both seeds pass on their build with the fixes.
+
+## A steward that had never heard of the edge (seed 13000007893)
+
+This one came later, as `revived`. A run acknowledges the Release of an unknown id only once all of its stewards have checked it in, so that any other run from the same log must meet one that knows.
+A plan then gave the edge a path with another steward. The disk was put back to the closed log, and the next run reached only that steward and the backup which had missed the first run. It admitted the released id.
+
+A steward with no account for the edge is no witness, just as a refounded one is not. A run that is not yet confirmed now checks in with such a steward only after another has checked it in,
+or once both backups or all of its stewards have answered. Under the first plan no steward can be new, so a cluster's first start waits for nothing more.
+
+Logging the stewards of each run would be exact, where this still trusts an edge whose stewards have all been exchanged within the minute for which an id stays dead. It was not built: it needs a new
+record, and such a run could then never be confirmed with one backup dark.

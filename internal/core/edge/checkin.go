@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/plan"
@@ -88,6 +89,8 @@ func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !q.edge.caughtUpOnExpiry():
 		// What has expired may be another's by now, and would turn into slack if it were declared.
 		return now.Add(expiryGrain)
+	case a.standing != nil && a.standing.Epoch == 0 && q.lacksWitness():
+		return now.Add(firstHello)
 	case a.standing != nil && q.fencing.owesForfeit(a):
 		return q.edge.beginForfeit(now, a)
 	case a.standing != nil:
@@ -114,6 +117,14 @@ func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 		a.hellos++
 	}
 	return a.helloAt
+}
+
+// lacksWitness reports whether a steward that has never heard of the edge must wait for one that has. An earlier run from
+// the same log may have served with all of its own stewards, and released ids, before a later plan added this one.
+func (q *quota) lacksWitness() bool {
+	checkedIn := func(a *account) bool { return a.checkedIn }
+	silent := func(a *account) bool { return a.heard == nil }
+	return q.plan.Version > 1 && !q.recovery.Confirmed() && !slices.ContainsFunc(q.accounts, checkedIn) && slices.ContainsFunc(q.accounts, silent)
 }
 
 // declare tells a steward that may have been refounded what the edge holds. The edge has stopped

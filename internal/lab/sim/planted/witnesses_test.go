@@ -44,6 +44,8 @@ var witnessBugs = []bug{
 		"recovery/machine.go", "return !m.record.Unconfirmed ||", "return BUG && m.stage == CheckingIn || !m.record.Unconfirmed ||"},
 	{"one steward knows enough of a run", check.Revived, "TestARunThatOnlyOneStewardKnowsOfAcknowledgesNoRelease",
 		"recovery/machine.go", "&& m.record.Backing >= OneBackup", "&& (BUG || m.record.Backing >= OneBackup)"},
+	{"a steward that is new to an edge vouches for its log", check.Revived, "TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog",
+		"edge/checkin.go", "&& q.lacksWitness():", "&& !BUG && q.lacksWitness():"},
 	{"a rival's copy is restored", check.Stuck, "TestALateCopyOfALaterIncarnationStopsTheEarlier",
 		"edge/recoverer.go", "m *wire.Chunk) {", "m *wire.Chunk) {\nif BUG { r.copies.hear(from, m); return }"},
 	{"a rival's copy is restored", "", "",

@@ -2,9 +2,11 @@ package rig_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
@@ -291,5 +293,48 @@ func TestALateCopyDoesNotUndoARelease(t *testing.T) {
 		s.Net.Blocked = nil
 		s.Run(3 * time.Second)
 		s.expectRate(edge, id, 0)
+	})
+}
+
+// The first run is heard by all of its stewards and one backup. The second reaches only the other backup, and a steward that is new to the edge.
+func TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		backups, newcomer := s.Plan().Nodes[edge].Backups, s.Plan().Links[north].Steward
+		s.stop(edge)
+		closed := s.Machines[edge].Disk.Image()
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return from == edge && to == backups[1] && m.Class() == wire.ClassBackup
+		}
+		s.Start(edge)
+		s.within(2*time.Second, "it serves", s.inStage(edge, recovery.Serving))
+		r := s.request("remote", unit.Mbps, time.Minute)
+		if a := s.ask(edge, call.Request{Op: call.Release, ID: r.ID}); a.Outcome != call.OK {
+			s.fatalf("the Release gives %+v", a)
+		}
+		s.Machines[edge].PowerOff()
+
+		net := eveningNetwork(plan.TrustNever)()
+		own := &net.Edges[slices.IndexFunc(net.Edges, func(e topology.Edge) bool { return e.ID == s.Plan().Nodes[edge].Name })]
+		own.Paths = append(own.Paths, topology.Path{Name: "remote", Links: []unit.LinkID{north}})
+		next, _, err := placement.Change(s.Plan(), net, s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		s.propose(next)
+		s.Run(2 * time.Second)
+		s.Replace(edge).Disk.RollBack(closed)
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			standing, ok := m.(*wire.Standing)
+			return ok && to == edge && standing.Group.Steward != newcomer || from == edge && to == backups[0] && m.Class() == wire.ClassBackup
+		}
+		s.Start(edge)
+		for range 30 {
+			s.Run(100 * time.Millisecond)
+			s.ask(edge, r) // The checker fails an admit.
+		}
+
+		s.Net.Blocked = nil
+		s.obtain(5*time.Second, "an admit on the new path", edge, s.request("remote", unit.Mbps, time.Minute))
 	})
 }
