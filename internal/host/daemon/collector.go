@@ -3,8 +3,10 @@ package daemon
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,8 +34,10 @@ func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
+	var scanned atomic.Uint64
+	watchScans(ctx, &scanned)
 	var made uint64
 	for tick, percent := time.Tick(paceEvery), 100; ; {
 		allocated, madeBefore := samples[0].Value.Uint64(), made
@@ -45,11 +49,24 @@ func paceCollector(ctx context.Context) {
 		metrics.Read(samples)
 		made = samples[0].Value.Uint64() - allocated
 		// A single burst, such as a new leader's handshakes, must not raise the allowance.
-		if next := gcPercent(samples[1].Value.Uint64(), samples[2].Value.Uint64(), min(made, madeBefore)); next != percent {
+		if next := gcPercent(samples[1].Value.Uint64(), scanned.Load(), min(made, madeBefore)); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+// watchScans notes after each collection how much of the live heap holds pointers. At any other time the runtime's
+// figure also counts the garbage since then, which would raise its own allowance.
+func watchScans(ctx context.Context, scanned *atomic.Uint64) {
+	runtime.AddCleanup(new(*byte), func(ctx context.Context) {
+		sample := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}}
+		metrics.Read(sample)
+		scanned.Store(sample[0].Value.Uint64())
+		if ctx.Err() == nil {
+			watchScans(ctx, scanned)
+		}
+	}, ctx)
 }
 
 // gcPercent takes the live heap, the part of it that holds pointers, and the bytes that are allocated in each period.

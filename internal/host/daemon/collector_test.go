@@ -1,6 +1,11 @@
 package daemon
 
-import "testing"
+import (
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+)
 
 func TestTheHeapsPeakFollowsItsSizeAndItsLoad(t *testing.T) {
 	const mebi = 1 << 20
@@ -19,4 +24,22 @@ func TestTheHeapsPeakFollowsItsSizeAndItsLoad(t *testing.T) {
 			t.Errorf("the heap of %s peaks at %d MiB", c.name, peak)
 		}
 	}
+}
+
+func TestWhatIsScannedFollowsEachCollection(t *testing.T) {
+	const held = 32 << 20
+	var scanned atomic.Uint64
+	watchScans(t.Context(), &scanned)
+	collectUntil := func(what string, done func() bool) {
+		t.Helper()
+		for deadline := time.Now().Add(time.Minute); !done(); runtime.GC() {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s, %d bytes count as scanned", what, scanned.Load())
+			}
+		}
+	}
+	pointers := make([]*byte, held/8)
+	collectUntil("with the pointers live", func() bool { return scanned.Load() >= held })
+	runtime.KeepAlive(pointers)
+	collectUntil("with the pointers dead", func() bool { return scanned.Load() < held })
 }
