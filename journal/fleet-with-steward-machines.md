@@ -28,7 +28,7 @@ The runs' own files were lost afterwards. The figures here are from notes that w
 - **Real false rejects are now below the simulator's**, at 2,600 against 2,977 a million. The simulator assumes a refill of 10 ms, and the real one takes 5.5. The old release had 1.5 times the simulator's.
 - **A refill came out below its "floor"**, at 0.7 of two round trips and a sync. So that sum is no floor. The round trip is timed from the judge to a sample of the machines, and may overstate the one between two four-core steward machines. That was not checked.
 - **Messages hardly fell.** Most are rebalancing on thin links, which [no variant of the policy](thin-links.md) brought near the aim.
-- **The largest edge uses more memory than before**, 83 MiB against 66, although the median is the same. The cause was not traced.
+- **The largest edge uses more memory than before**, 83 MiB against 66, although the median is the same. [A later comparison on one core](edge-against-f8b4096.md#why-memory-grew) found a likely cause in the collector's pacing, which is mended. The fleet was not run again.
 
 ## The run on 1,000 machines
 

@@ -33,4 +33,4 @@ The service now refuses such a refounding, so those two cases use a steward that
 A steward that `apply` adds is still founded without an order, since `apply` must work while nodes are dark. To split one, most of its founders would have to run on two machines at once,
 which is the limit on cloned members.
 
-Chaos used to hold back a refounding of the steward that orders changes while most founders ran twice. It no longer does.
+Chaos used to hold back a refounding while most founders ran twice. It no longer does.

@@ -32,5 +32,11 @@ Seeds 6000002801 and 12000097502 had the same circle, with a leader that had bee
 
 Two things changed, and each has a test that fails without it:
 
-- A leader does not propose a removal that would rest on a member which is stopping. The move then comes first, and needs no operator.
-- A leader resigns if a change of members is not committed within about 2 s. Its successor cannot commit either, so it never counts as a leader, and `status` says what is so.
+- A leader does not propose a removal that would rest on a member which is stopping. The move then comes first, and needs no operator. A leader cannot tell that from a wrong clock or a stalled disk, so it waits for 5 s at most.
+- A leader resigns if a change of members is not committed within about 10 s. Its successor cannot commit either, so it never counts as a leader, and `status` says what is so.
+
+A second reader found a fault in the first version of each. Waiting without limit kept `retire` waiting for as long as a clock was wrong. Resigning after 2 s replaced a dead member in only 26 of 60 runs with
+syncs of 1.8 s, where 10 s does in all.
+
+The reader also found that discarding a moved replica had made this corner worse. The leader still counted the member as live when it discarded itself, removed the draining one, and left one voter of two,
+in 9 of 1,800 runs. Chaos hid that, since its operator simply refounds. A leader now stops counting on a member that probes it after a restart. Of the same 1,800 runs, 265 need `attest`, and none a refounding.

@@ -29,6 +29,8 @@ A link's renaming could be undone in the same way, since `route.named` noticed a
 | Always show the given class | It removes the cause for classes, but changes what the API says of a removed one. |
 | Record the plan's rank in the log, and treat routes as not `named` under an older plan | Chosen, since it covers links too. Only the routes that the older plan would rename give `unavailable`, until the newer one arrives. It adds one optional key to the logged state. |
 
+The first fix covered only a closed log. A second reader tried a power cut in its place, and the merge still gave the restored reservation the older names. It now keeps the copy's names, and its plan's rank.
+
 ## 9221000455: the clock had no room for drift
 
 The edge's wall clock was slewed, and at a restart it was nearly 250 ms ahead. Peers whose own clocks were ahead confirmed it within

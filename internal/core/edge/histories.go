@@ -40,6 +40,11 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 		m.their = theirs.replayed.Lineage.Index()
 	}
 	e.recovery.Learn(theirs.replayed)
+	if theirs.state.Plan.After(e.state.Plan) {
+		e.state.Plan = theirs.state.Plan
+		e.records.saveState()
+		e.router.rebind(e.plan, e.state.Plan)
+	}
 	return work.InOrder(
 		scanning(e.book.Scan, m.weighOurs),
 		m.announcing(scanning(theirs.book.Scan, m.weighTheirs)),
@@ -95,8 +100,7 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 	case state == book.Dead && (m.answering || !lineage.Before(m.ourLatest, changed)):
 		return
 	}
-	r := m.theirs.routes.byNumber[entry.Route]
-	entry.Route, entry.Restored = e.routes.file(e.router.route(r.path, r.class, r.links)).number, true
+	entry.Route, entry.Restored = e.routes.file(e.router.restoredRoute(m.theirs.routes.byNumber[entry.Route])).number, true
 	e.enlist(text, &entry)
 	if state == book.Live {
 		e.delist(k, &holding{}, &own)

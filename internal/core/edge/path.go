@@ -114,6 +114,14 @@ func (rt *router) route(path, class string, links []unit.LinkID) *route {
 	return rt.bound(rt.routes.find(&names))
 }
 
+// restoredRoute is route for one of another log's. It keeps that log's names if they may be newer than the plan's.
+func (rt *router) restoredRoute(r *route) *route {
+	if rt.outdated {
+		return rt.bound(rt.routes.find(r.routeNames))
+	}
+	return rt.route(r.path, r.class, r.links)
+}
+
 func (rt *router) bound(r *route) *route {
 	if r.boundIn != rt.routes.binding {
 		rt.bind(r)

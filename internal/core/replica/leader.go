@@ -19,7 +19,8 @@ const (
 	calmAfter       = 2 * time.Second        // It takes this much excess to end calm, and this much rest to regain it.
 	liveWithin      = 700 * time.Millisecond // A member that was heard this lately can be counted on.
 	quorumEvery     = time.Second            // A leader that hears no majority in one such period resigns.
-	changeTimeout   = 2 * time.Second        // So does one that cannot commit a change of members, since nothing can follow that.
+	changeTimeout   = replaceAfter           // So does one that cannot commit a change of members, since nothing can follow that.
+	longestStop     = 5 * time.Second        // A member that has been Unfit for longer is not merely stopping.
 	snapshotTimeout = time.Second
 
 	// proposal starts every proposed entry, so that an empty one differs from the library's own.
@@ -60,6 +61,7 @@ type follower struct {
 	mayTest     bool      // It has just answered, so the library may test with an empty append where its log ends.
 	gone        bool
 	fitness     Fitness
+	fitAt       unit.Mono     // It was last not Unfit then.
 	sync        time.Duration // The slowest of its last few syncs.
 	sentAt      unit.Mono     // The last entries were sent to it then.
 }
@@ -82,7 +84,7 @@ func (l *leadership) listFollowers() {
 	for _, id := range without(members(l.g.roster), l.g.id) {
 		f := l.follower(id)
 		if f == nil {
-			f = &follower{id: id, heardAt: now, keptUpAt: now, snapshotAt: now}
+			f = &follower{id: id, heardAt: now, keptUpAt: now, snapshotAt: now, fitAt: now}
 		}
 		followers = append(followers, f)
 	}
@@ -134,6 +136,9 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 		return false
 	}
 	f.heardAt, f.answered, f.gone, f.fitness, f.sync = now, true, false, min(Fitness(m.Fitness), Unfit), m.Sync
+	if f.fitness != Unfit {
+		f.fitAt = now
+	}
 	switch {
 	case pb.MessageType(m.Type) != pb.MsgAppResp:
 	case !m.Reject:
@@ -148,6 +153,13 @@ func (l *leadership) fromFollower(m *wire.Raft) bool {
 	}
 	f.mayTest = pb.MessageType(m.Type) == pb.MsgHeartbeatResp || m.Reject
 	return true
+}
+
+// restarted stops counting on a member, which may be about to give up its data.
+func (l *leadership) restarted(id wire.ReplicaID) {
+	if f := l.follower(id); f != nil {
+		f.answered = false
+	}
 }
 
 func (l *leadership) memberGone(id wire.ReplicaID) {

@@ -84,6 +84,9 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 		return
 	}
 	wasLeading := g.state == Leading
+	if wasLeading && m.Recovering {
+		g.leadership.restarted(m.Route.From)
+	}
 	g.reachTerm(m.Jump)
 	frame := max(g.store.rosterFrame, g.store.recoveryFrame)
 	if m.Jump != 0 {

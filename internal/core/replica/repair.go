@@ -155,7 +155,7 @@ func one(b bool) int {
 func (r *repairer) holdsWithout(id wire.ReplicaID) bool {
 	voters, live := r.g.roster.Voters, 1
 	for _, f := range r.l.followers {
-		stopping := f.fitness == Unfit && r.g.host.mayHost(f.id.Node()) // One that is draining is Unfit too, but goes on.
+		stopping := f.fitness == Unfit && r.g.since(f.fitAt) < longestStop && r.g.host.mayHost(f.id.Node()) // One that is draining is Unfit too, but goes on.
 		if f.id != id && r.l.live(f) && !stopping && slices.Contains(voters, f.id) {
 			live++
 		}

@@ -59,3 +59,31 @@ func TestThreeDoNotShrinkOntoAMemberThatIsStopping(t *testing.T) {
 	c.awaitVoters(5*time.Second, exactly(min(leader.id, moved.id), max(leader.id, moved.id)))
 	c.awaitCommit(time.Second)
 }
+
+// A member with a disputed clock or a stalled edge log is Unfit, but its replica works.
+func TestThreeShrinkOntoAMemberThatStaysUnfit(t *testing.T) {
+	c := running(t, 1, "abc")
+	leader := c.leader()
+	unfit, leaver := c.nodes[(leader.id+1)%3], c.nodes[(leader.id+2)%3]
+	unfit.handle(func() { unfit.host.SetFitness(Unfit) })
+	c.run(time.Second)
+	c.changePlan(func(p *plan.Plan) { p.Nodes[leaver.id].State = plan.Draining })
+	c.awaitVoters(longestStop+time.Second, exactly(min(leader.id, unfit.id), max(leader.id, unfit.id)))
+}
+
+// No disk is lost, so at worst the operator has to vouch for one.
+func TestAMoveBesideADrainNeedsNoRefounding(t *testing.T) {
+	for seed := range uint64(300) {
+		c := running(t, seed, "abc")
+		order := c.rand.Perm(3)
+		moved, leaver := c.nodes[order[0]], c.nodes[order[1]]
+		down := c.upTo(20 * ms)
+		c.after(c.upTo(down+60*ms), func() { c.changePlan(func(p *plan.Plan) { p.Nodes[leaver.id].State = plan.Draining }) })
+		moved.stopCleanly()
+		c.run(down)
+		moved.startMoved()
+		c.run(2 * time.Second)
+		moved.handle(func() { moved.host.Vouch() })
+		c.awaitCommit(5 * time.Second)
+	}
+}

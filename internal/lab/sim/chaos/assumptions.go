@@ -119,21 +119,16 @@ func (t *trial) mayVouchFor(m *world.Machine) bool {
 	return !m.Replaced() && !t.nodes[m.ID].cloned
 }
 
-// outvoted reports whether the members that are spoilt would be a minority. A node that the steward is
-// about to take in counts as one already, if it runs twice or is among those to be spoilt.
+// outvoted reports whether the members that are spoilt would be a minority, also once the steward's learners are promoted.
 func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
-	members, more := slices.Clone(t.voters(s)), slices.Clone(more)
+	roster, more := t.roster(s), slices.Clone(more)
+	holds := func(members []unit.NodeID) bool { return t.spoilt(s, members, more) <= max(1, survivorsAllowed(len(members))) }
 	for _, old := range t.Originals {
-		if old.Booted() && !slices.Contains(members, old.ID) {
+		if old.Booted() && slices.Contains(roster.Learners, old.ID) {
 			more = append(more, t.Machines[old.ID])
 		}
 	}
-	for _, m := range more {
-		if len(members) < plan.Members && !slices.Contains(members, m.ID) && slices.Contains(t.Plan().Hosts(), m.ID) {
-			members = append(members, m.ID)
-		}
-	}
-	return t.spoilt(s, members, more) <= max(1, survivorsAllowed(len(members)))
+	return holds(roster.Voters) && holds(slices.Concat(roster.Voters, roster.Learners))
 }
 
 func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
@@ -173,7 +168,8 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 
 // mayPropose keeps the backups and peers that those rules count on.
 func (t *trial) mayPropose(next *plan.Plan) bool {
-	return !t.outvotedByClones(next) && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
+	refounds := len(next.Refounded(t.Plan())) > 0 // Only one machine of each founder takes that order.
+	return (refounds || !t.outvotedByClones(next)) && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
 }
 
 // outvotedByClones reports whether the nodes that may be running twice could become a majority of a

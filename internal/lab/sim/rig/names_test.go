@@ -12,10 +12,23 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
 )
 
-// An edge whose disk is put back takes its closed log over from a backup, and may do so before it has the plan that the log was written under.
+// An edge whose disk is put back takes its log over from a backup, closed or not, and may do so before it has the plan that the log was written under.
 func TestAnOlderPlanRenamesNothing(t *testing.T) {
+	t.Run("after a clean stop", func(t *testing.T) {
+		renameNothing(t, recovery.Serving, func(_ *stage, m *world.Machine) { m.Stop(func() {}) })
+	})
+	t.Run("in doubt", func(t *testing.T) {
+		renameNothing(t, recovery.InDoubt, func(s *stage, m *world.Machine) {
+			s.Run(2 * time.Second)
+			m.Crash(powerLoss)
+		})
+	})
+}
+
+func renameNothing(t *testing.T, reached recovery.Stage, end func(*stage, *world.Machine)) {
 	type story struct {
 		class, link string
 		change      func(net *topology.Topology)
@@ -43,7 +56,7 @@ func TestAnOlderPlanRenamesNothing(t *testing.T) {
 				r.Class = c.class
 				s.obtain(time.Second, "it admits", edge, r)
 
-				m.Stop(func() {})
+				end(s, m)
 				s.within(3*time.Second, "it stops", func() bool { return !m.Up() })
 				m.Disk.RollBack(before)
 				s.Check.Excuse(edge)
@@ -51,7 +64,7 @@ func TestAnOlderPlanRenamesNothing(t *testing.T) {
 					return to == edge && (is[*wire.NewPlan](sent) || is[*wire.RaftProbe](sent))
 				}
 				s.Start(edge)
-				s.within(2*time.Second, "it serves", s.inStage(edge, recovery.Serving))
+				s.within(2*time.Second, "it serves", s.inStage(edge, reached))
 				s.Run(100 * time.Millisecond)
 				if adopted() {
 					s.fatalf("the plan has reached the edge too soon")
