@@ -237,14 +237,14 @@ func (c *Checker) takeOver(o *op, r *reservation, got *call.Reservation) {
 
 // restate checks a reservation against the changes that may have been made, and records it.
 func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
-	routes := c.linksShown(o, got, r)
-	possible := func(route []unit.LinkID) bool {
-		return c.possible(o, r, &charge{route, got.Rate, got.Class, got.Group}, got)
-	}
+	routes := slices.DeleteFunc(c.linksShown(o, got, r), func(route []unit.LinkID) bool {
+		return !c.possible(o, r, &charge{route, got.Rate, got.Class, got.Group}, got)
+	})
 	earliest, latest := c.expiryRange(o, r)
 	switch {
-	case got.Expires > latest || !slices.ContainsFunc(routes, possible):
+	case got.Expires > latest || len(routes) == 0:
 		c.Fail(Altered, "%s on n%d reads as %+v, which no request made it", r.id, o.edge.id, *got)
+		return
 	case got.Expires < earliest:
 		c.Fail(Shortened, "%s on n%d expires %v too soon", r.id, o.edge.id, earliest.Sub(got.Expires))
 	}
@@ -300,10 +300,14 @@ func (c *Checker) possible(o *op, r *reservation, shown *charge, got *call.Reser
 		}
 	}
 	granted := o.Op != call.Modify || slices.ContainsFunc(o.choices, func(ch choice) bool {
-		return (ch.rate == 0 || ch.rate == shown.rate) && (ch.routes == nil || ch.allows(shown.route)) &&
-			(ch.group == shown.group || ch.group == "" && !o.LeaveGroup)
+		return o.fits(ch, got) && (ch.routes == nil || ch.allows(shown.route))
 	})
 	return rate && route && group && rest && granted
+}
+
+// fits reports whether a choice of a Modify gives the rate and the group of an answer.
+func (o *op) fits(ch choice, got *call.Reservation) bool {
+	return (ch.rate == 0 || ch.rate == got.Rate) && (ch.group == got.Group || ch.group == "" && !o.LeaveGroup)
 }
 
 func (ch choice) allows(route []unit.LinkID) bool {
@@ -354,7 +358,10 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	}
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
 	k.routes, k.names = routes, slices.Clone(got.Links)
-	k.expires, k.latest, k.plan = got.Expires, o.order, o.takenUnder
+	k.expires, k.latest, k.ticket, k.plan = got.Expires, o.order, o.ticket, o.takenUnder
+	if len(routes) > 1 && !slices.Contains(c.unclear, r) {
+		c.unclear = append(c.unclear, r)
+	}
 	// The answer settles what came of every change before it, a Release that a crash lost too.
 	r.open = slices.DeleteFunc(r.open, func(change *op) bool { return change.order < o.order && change.decided != 0 })
 	c.recount(r)

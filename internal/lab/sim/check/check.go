@@ -59,6 +59,8 @@ type Checker struct {
 	proposed    []*plan.Plan
 	refoundedAt unit.Time // a refounded steward last committed its first entry then
 	dormant     map[*world.Machine]*process
+	unclear     []*reservation // those whose claims have several routes
+	trial       bool           // this is a copy that tries one of them, and halts nothing
 }
 
 // edge is what the checker knows of one node.
@@ -67,9 +69,11 @@ type edge struct {
 	processes    []*process // more than one while a clone runs beside its original
 	incarnations []*incarnation
 	lives        []*life
-	routes       map[string][]pastRoute // by path
-	planned      plan.Version           // the highest that any of its processes has had
-	wentBack     bool                   // one has had a lower since
+	routes       map[string][]pastRoute     // by path
+	planned      plan.Version               // the highest that any of its processes has had
+	wentBack     bool                       // one has had a lower since
+	taken        call.Ticket                // its latest request
+	held         map[*plan.Plan]call.Ticket // what that was when each plan was last seen
 	streams      map[uint64]*eventRecord
 	closed       map[unit.RunID]*incarnation // the runs that have begun a clean stop
 	crashes      int
@@ -113,8 +117,11 @@ func (c *Checker) Plan() *plan.Plan { return c.plan }
 
 // Fail records a violation and halts the world.
 func (c *Checker) Fail(name Name, format string, args ...any) {
-	if c.violation == nil {
-		c.violation = &Violation{Name: name, At: c.world.Now(), Detail: fmt.Sprintf(format, args...)}
+	if c.violation != nil {
+		return
+	}
+	c.violation = &Violation{Name: name, At: c.world.Now(), Detail: fmt.Sprintf(format, args...)}
+	if !c.trial {
 		c.world.Logf("VIOLATION %v", c.violation)
 		c.world.Halt()
 	}
@@ -122,7 +129,10 @@ func (c *Checker) Fail(name Name, format string, args ...any) {
 
 func (c *Checker) edge(id unit.NodeID) *edge {
 	for int(id) >= len(c.edges) {
-		e := &edge{id: unit.NodeID(len(c.edges)), routes: map[string][]pastRoute{}, streams: map[uint64]*eventRecord{}, closed: map[unit.RunID]*incarnation{}}
+		e := &edge{
+			id: unit.NodeID(len(c.edges)), routes: map[string][]pastRoute{}, held: map[*plan.Plan]call.Ticket{},
+			streams: map[uint64]*eventRecord{}, closed: map[unit.RunID]*incarnation{},
+		}
 		e.begin(0)
 		c.edges = append(c.edges, e)
 	}
@@ -170,6 +180,7 @@ func (p *process) readPlan() *plan.Plan {
 	if len(p.plans) == 0 || p.plans[len(p.plans)-1] != now {
 		p.plans = append(p.plans, now)
 	}
+	p.edge.held[now] = p.edge.taken
 	return now
 }
 

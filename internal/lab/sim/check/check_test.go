@@ -139,6 +139,51 @@ func (h *history) eitherLink() {
 	h.get(h.on("", "l"))
 }
 
+// fresh shows another id as just admitted.
+func (h *history) fresh(id string, rate unit.Kbps, path string, links ...string) call.Answer {
+	return call.Answer{Outcome: call.OK, Reservation: call.Reservation{ID: id, Path: path, Links: links, Rate: rate, Expires: h.Time().Add(ttl)}}
+}
+
+// loseReserve has edge 0 crash with a Reserve unanswered, and the first link's name pass on.
+// So much time then passes that the expiry tells that attempt from a repeat.
+func (h *history) loseReserve(r call.Request) {
+	h.send(0, r)
+	h.checker.Crashed(h.Machines[0])
+	h.rename(0, "m", "l")
+	h.Run(3 * time.Second)
+}
+
+// moveOrShrink has a Modify granted its first option, a rate on the link that has taken the first one's name.
+func (h *history) moveOrShrink(rate unit.Kbps) call.Answer {
+	h.twoLinks()
+	h.rename(0, "m", "l")
+	a := h.on("", "l")
+	a.Reservation.Rate = rate
+	h.call(0, call.Request{Op: call.Modify, ID: "r", Options: []call.Option{{Links: []string{"l"}, Rate: rate}, {Rate: 40}}}, a)
+	return a
+}
+
+// take has edge 0 admit another id on some links.
+func (h *history) take(id string, rate unit.Kbps, links ...string) {
+	h.call(0, call.Request{Op: call.Reserve, ID: id, Links: links, Rate: rate, TTL: ttl}, h.fresh(id, rate, "", links...))
+}
+
+// eitherLinkThrice is eitherLink for three admits of 20 kbps, in place of the first.
+func (h *history) eitherLinkThrice() {
+	h.call(0, release, ok)
+	ids := []string{"a", "b", "c"}
+	for _, id := range ids {
+		h.take(id, 20, "l")
+	}
+	h.twoLinks()
+	h.rename(0, "m", "l")
+	for _, id := range ids {
+		h.send(0, call.Request{Op: call.Modify, ID: id, Links: []string{"l"}})
+		h.checker.Crashed(h.Machines[0])
+		h.call(0, call.Request{Op: call.Get, ID: id}, h.fresh(id, 20, "", "l"))
+	}
+}
+
 func (h *history) send(id unit.NodeID, r call.Request) call.Ticket {
 	return h.checker.Submitted(h.Machines[id], h, r)
 }
@@ -425,6 +470,66 @@ var histories = []struct {
 	{"a name that fits two links, and then each in turn", check.Altered, func(h *history) {
 		h.eitherLink()
 		h.get(h.on("", "m"))
+		h.get(h.on("", "l"))
+	}},
+	{"a name that fits two links, and both are then overbooked", check.Overbooked, func(h *history) { h.eitherLink(); h.take("q", 55, "m", "l") }},
+	{"a name that fits two links, of which one is then filled", "", func(h *history) { h.eitherLink(); h.take("q", 55, "m") }},
+	{"a name that fits two links, and was the one that is filled", check.Altered, func(h *history) {
+		h.eitherLink()
+		h.take("q", 55, "m")
+		h.get(h.on("", "m"))
+	}},
+	{"three such names, with room for two on each link", "", func(h *history) { h.eitherLinkThrice(); h.take("q", 20, "m", "l") }},
+	{"three such names, with room for one on each link", check.UnbackedQuota, func(h *history) { h.eitherLinkThrice(); h.take("q", 21, "m", "l") }},
+	{"a repeat that admits afresh under a stale name", check.Altered, func(h *history) {
+		r := call.Request{Op: call.Reserve, ID: "q", Path: "p", Rate: 5, TTL: ttl}
+		h.loseReserve(r)
+		h.call(0, r, h.fresh("q", 5, "p", "l"))
+	}},
+	{"a repeat that admits afresh, over the capacity of the link that has the name now", check.Overbooked, func(h *history) {
+		h.twoLinks()
+		r := call.Request{Op: call.Reserve, ID: "q", Links: []string{"l"}, Rate: 500, TTL: ttl}
+		h.loseReserve(r)
+		h.call(0, r, h.fresh("q", 500, "", "l"))
+	}},
+	{"an unanswered admit that is extended under its old name", "", func(h *history) {
+		h.loseReserve(call.Request{Op: call.Reserve, ID: "q", Path: "p", Rate: 5, TTL: ttl})
+		h.call(0, call.Request{Op: call.Extend, ID: "q", TTL: ttl}, h.fresh("q", 5, "p", "l"))
+	}},
+	{"a change whose rate shows its option, over that link's capacity", check.Overbooked, func(h *history) { h.moveOrShrink(500) }},
+	{"such a change, then shown on the link that it left", check.Altered, func(h *history) {
+		a := h.moveOrShrink(55)
+		a.Reservation.Links = []string{"m"}
+		h.get(a)
+	}},
+	{"such a change to its own path, under a stale name", check.Altered, func(h *history) {
+		h.get(h.on("p", "l"))
+		h.rename(0, "m", "l")
+		a := h.on("p", "l")
+		a.Reservation.Rate = 55
+		h.call(0, call.Request{Op: call.Modify, ID: "r", Options: []call.Option{{Path: "p", Rate: 55}, {Rate: 40}}}, a)
+	}},
+	{"a name that goes backwards long after the edge had an older plan", check.Altered, func(h *history) {
+		first := h.plan
+		h.rename(0, "l")
+		second := h.plan
+		h.checker.Crashed(h.Machines[0])
+		h.plan = first
+		h.checker.Stepped(h.Machines[0], h)
+		h.plan = second
+		h.rename(0, "m", "l")
+		h.get(h.on("", "m"))
+		h.get(h.on("", "l"))
+	}},
+	{"a name that goes backwards with the edge's plan", "", func(h *history) {
+		first := h.plan
+		h.rename(0, "m", "l")
+		second := h.plan
+		h.get(h.on("", "m"))
+		h.checker.Crashed(h.Machines[0])
+		h.plan = first
+		h.checker.Stepped(h.Machines[0], h)
+		h.plan = second
 		h.get(h.on("", "l"))
 	}},
 	{"a name that passes to another link during a wait", "", func(h *history) {

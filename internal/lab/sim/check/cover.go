@@ -189,6 +189,11 @@ func (s *stake) liveAfter(after unit.Time, class int) (live unit.Kbps) {
 }
 
 func (c *Checker) checkLinks() {
+	c.checkChanged()
+	c.ruleOutRoutes()
+}
+
+func (c *Checker) checkChanged() {
 	for _, l := range c.links {
 		if l.changed {
 			c.checkFit(l)

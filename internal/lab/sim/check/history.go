@@ -75,6 +75,7 @@ type claim struct {
 	expires     unit.Time
 	first       turn // of the earliest request whose answer showed it
 	latest      turn
+	ticket      call.Ticket  // of the latest
 	plan        plan.Version // under which the latest was taken
 	crashes     int          // of its edge, when it was first shown
 
@@ -110,7 +111,9 @@ func (r *reservation) mayBe(kind call.Op, before turn) bool {
 
 // Submitted notes that a process is taking a request, and returns its ticket.
 func (c *Checker) Submitted(m *world.Machine, n Node, req call.Request) call.Ticket {
-	p, ticket := c.observe(m, n), call.Ticket(len(c.ops))
+	ticket := call.Ticket(len(c.ops))
+	c.edge(m.ID).taken = ticket
+	p := c.observe(m, n)
 	o := &op{
 		Request: req, ticket: ticket, order: turn(ticket), at: c.world.Time(),
 		edge: p.edge, process: p, in: p.incarnation, plan: n.Plan(), unsure: p.unsure(), down: p.linksDown(),

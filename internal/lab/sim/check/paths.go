@@ -102,7 +102,7 @@ func (c *Checker) linksShown(o *op, got *call.Reservation, records ...*reservati
 		}
 	}
 	for _, r := range records {
-		if k := r.claim; k != nil && k.path == got.Path && slices.Equal(k.names, got.Links) && o.mayKeepRoute() {
+		if k := r.claim; k != nil && k.path == got.Path && slices.Equal(k.names, got.Links) && o.mayKeepRoute(got) {
 			for _, route := range k.routes {
 				add(route)
 			}
@@ -127,30 +127,33 @@ func (o *op) namingPlans() []*plan.Plan {
 	return plans
 }
 
-// mayKeepRoute is false for a Modify that gives a route, whose answer has the names of the plan that decided it.
-func (o *op) mayKeepRoute() bool {
-	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return to.routes == nil })
+// mayKeepRoute is false for a Modify that was granted a route, whose answer has the names of the plan that decided it.
+func (o *op) mayKeepRoute(got *call.Reservation) bool {
+	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return to.routes == nil && o.fits(to, got) })
 }
 
 // grants reports whether a request may be answered with a route under the names of a plan.
 func (o *op) grants(p *plan.Plan, got *call.Reservation, route []unit.LinkID) bool {
-	return o.mayKeepRoute() ||
-		p.Version >= o.takenUnder && slices.ContainsFunc(o.choices, func(to choice) bool { return to.path == got.Path && to.allows(route) })
+	return o.mayKeepRoute(got) ||
+		p.Version >= o.takenUnder && slices.ContainsFunc(o.choices, func(to choice) bool { return to.path == got.Path && to.allows(route) && o.fits(to, got) })
 }
 
 // leadsTo reports whether a reservation can have been on a route, and on the path shown, while its edge had a plan.
 func (c *Checker) leadsTo(o *op, r *reservation, p *plan.Plan, got *call.Reservation, route []unit.LinkID) bool {
-	from := func(start choice, since plan.Version) bool {
-		return start.path == got.Path && (p.Version >= since || o.edge.wentBack) &&
+	oldLog := r.in != o.in && o.edge.wentBack // It may have been restored under any names.
+	from := func(start choice, taken call.Ticket, since plan.Version) bool {
+		return start.path == got.Path && (o.edge.held[p] >= taken || oldLog) &&
 			(start.allows(route) || choice{routes: c.routesSince(o.edge, start.path, since)}.allows(route))
 	}
-	if k := r.claim; k != nil && from(choice{routes: k.routes, path: k.path}, k.plan) {
+	if k := r.claim; k != nil && from(choice{routes: k.routes, path: k.path}, k.ticket, k.plan) {
 		return true
 	}
+	reaches := func(change *op) bool { return got.Expires <= change.latest(c.world.Time()) }
+	extended := slices.ContainsFunc(r.open, func(change *op) bool { return change.Op == call.Extend && change.order <= o.order && reaches(change) })
 	return slices.ContainsFunc(r.open, func(change *op) bool {
-		made := change.Op == call.Reserve && r.claim == nil && got.Expires >= change.earliest()
+		made := change.Op == call.Reserve && r.claim == nil && got.Expires >= change.earliest() && (reaches(change) || extended)
 		return change.order <= o.order && (made || change.Op == call.Modify) &&
-			slices.ContainsFunc(change.choices, func(to choice) bool { return from(to, change.takenUnder) })
+			slices.ContainsFunc(change.choices, func(to choice) bool { return from(to, change.ticket, change.takenUnder) })
 	})
 }
 
@@ -179,4 +182,39 @@ func sharedLinks(routes [][]unit.LinkID) []unit.LinkID {
 	sure := charge{route: routes[0]}
 	sure.within(routes[1:])
 	return sure.route
+}
+
+// place has a claim lie on one of some routes, and so count on the links that they share.
+func (c *Checker) place(r *reservation, routes ...[]unit.LinkID) {
+	r.claim.routes, r.claim.route = routes, sharedLinks(routes)
+	c.recount(r)
+}
+
+// ruleOutRoutes takes from each unclear claim the routes on which it would break the invariant.
+// If that is all of them it keeps one, which then fails.
+func (c *Checker) ruleOutRoutes() {
+	c.unclear = slices.DeleteFunc(c.unclear, func(r *reservation) bool {
+		return r.claim == nil || len(r.claim.routes) == 1 || r.released || c.world.Time() >= r.claim.expires
+	})
+	for i, r := range c.unclear {
+		left := slices.DeleteFunc(slices.Clone(r.claim.routes), func(route []unit.LinkID) bool { return !c.hasRoom(r, route, c.unclear[i+1:]) })
+		if len(left) == 0 {
+			left = r.claim.routes[:1]
+		}
+		c.place(r, left...)
+		c.checkChanged()
+	}
+}
+
+// hasRoom reports whether the invariant can hold with a claim on a route, and each of some others on one of its own.
+func (c *Checker) hasRoom(r *reservation, route []unit.LinkID, others []*reservation) bool {
+	defer c.place(r, r.claim.routes...)
+	c.place(r, route)
+	trial := *c
+	trial.trial = true
+	if trial.checkChanged(); trial.violation != nil {
+		return false
+	}
+	return len(others) == 0 ||
+		slices.ContainsFunc(others[0].claim.routes, func(next []unit.LinkID) bool { return c.hasRoom(others[0], next, others[1:]) })
 }
