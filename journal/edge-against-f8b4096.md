@@ -1,7 +1,7 @@
 # One edge on one core, against the release f8b4096
 
 "Now" is 2ee41af. A plain Reserve costs less than in the release, and unary gRPC and JSON reach about the same rates. Two things are worse:
-the stream's p99 at 75,000 reserves a second, and a busy edge's memory, which is 92 MiB where it was 61.
+the stream's p99 at 75,000 reserves a second, and a busy edge's memory, which is 92 MiB where it was 61. The second has since been mended.
 
 ## Method
 
@@ -107,6 +107,20 @@ But the runtime adds each allocation with pointers to it until the next collecti
 
 With `GODEBUG=gctrace=1` at 3,500 a second and 15 MB live, the release's goal stayed at 25 MB. Today's jumped from 24 to 55 MB after 13 s. A trial build without that term had 62 MiB after 80 s.
 Those are single runs on a busy machine. The trial was not run with thousands of links, which is what the term is for.
+
+The pacer now reads that metric just after each collection, when it holds only what was scanned. These are three alternating runs of that change alone (9a1106e and f0aab04) on a quiet machine:
+
+| | Before it | With it |
+| --- | --- | --- |
+| MiB after 35 s at 3,500 a second | 88, 88, 87 | 60, 60, 60 |
+| p99 there | 1.67, 1.72, 1.57 | 1.70, 2.02, 1.73 |
+| The stream's p99 at 75,000 a second | 10.1, 9.2, 4.1 | 4.4, 6.5, 6.6 |
+| A cut over 9,000 paths: p99 at 250 a second | 4.5, 4.5, 5.3 | 3.4, 5.9, 12.8 |
+| At 6,000 | 7.8, 9.1, 8.3 | 7.0, 8.6, 3.5 |
+| Classes are added: p99 at 250 | 10.6, 12.2, 10.2 | 5.8, 5.4, 6.2 |
+| At 6,000 | 13.5, 15.3, 21.1 | 8.6, 9.6, 10.8 |
+
+The fear was that edges with thousands of links would lose their allowance. One run of the cut was worse, and adding classes was better in all three, which I cannot explain.
 
 ## Why the stream's tail grew
 
