@@ -91,3 +91,23 @@ Every pair and every triple of the 26 kinds occurred in each of the two large sw
 ## Cost
 
 A seed cost 0.12 core-seconds before, and costs 0.17 to 0.19 now. The checker is about 30% of that, and half of its share is building the edge's view after every step.
+
+## Later sweeps
+
+Each row is fresh seeds on the build of that moment. No rate has reached zero, and the failures seldom share a cause.
+
+| Build | Seeds | Failures | What they were |
+| --- | --- | --- | --- |
+| 12264e8 | 245,366 | 6 | [A trial that a power cut erased](a-trial-that-a-power-cut-erased.md), [two foundings](founding-once.md), [a stop that did not wait](a-move-that-becomes-a-clone.md), and [three that read as altered](three-altered-seeds.md), of which one was the checker's. |
+| 2ee41af | 120,000 | 1 | The checker's [reading of link names](reading-link-names.md). |
+| 2db1e0f | 100,000 | 4 | Two more of those, [a check-in within a run](a-check-in-within-a-run.md), and [a leader that never commits](moves-while-shrinking.md#a-leader-that-never-commits). |
+| 4814c7d | 100,000 | 3 | One more each of the first and the last, and [a steward that had never heard of the edge](what-an-edge-has-not-heard.md). |
+| 4bab8cc | 100,000 | 2 | Two that went past a documented limit, as follows. |
+
+Those two were answered by holding chaos back, and not by a change to the product. Neither changes a count of faults in 600 seeds.
+
+- Seed 14000040216 cloned a network's only steward machine while the stewards were moving onto it. A steward of one has no witness, which is a documented limit, but chaos tested for that before the last edge had left.
+  Keeping edges as members beside a lone machine would remove the limit. It was not built, and the manual says that one machine is only for trials.
+- Seed 14000010417 replaced the only machine that had the newest plan. Chaos allows that only if the steward which orders changes survives, but it counted two dark founders that had never held an entry.
+
+Two earlier restraints went or shrank. A moved folder no longer counts as a clone. And of the nodes that a steward might take in, only its learners now count toward the limit on cloned members.

@@ -72,14 +72,14 @@ func (t *trial) mayReplace(m *world.Machine) bool {
 
 func (t *trial) arbiterSurvives(lost ...*world.Machine) bool {
 	voters := t.voters(plan.Arbiter)
-	return t.spoilt(plan.Arbiter, voters, slices.Concat(lost, t.unhosted(plan.Arbiter))) <= survivorsAllowed(len(voters))
+	return t.spoilt(plan.Arbiter, voters, slices.Concat(lost, t.emptyArbiters())) <= survivorsAllowed(len(voters))
 }
 
 // mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.
 //
 //   - Of a steward's replicas, only one at a time has gone back. If others have lost their data
 //     too, they and it are a minority.
-//   - It is not the steward's only voter, and is not from a cluster of one.
+//   - It is not the steward's only voter, nor is the steward shrinking to one, and it is not from a cluster of one.
 //   - It brings back no replica that an operator has attested is gone.
 func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
 	if t.aboutToFoundAlone(m) {
@@ -101,7 +101,7 @@ func (t *trial) mayPutBackTogether(all []*world.Machine, images map[*world.Machi
 			return false
 		}
 		for _, s := range replicasIn(t.touchedBy(m, im)) {
-			if len(t.voters(s)) == 1 || im.lonely || !t.outvoted(s, all...) {
+			if len(t.voters(s)) == 1 || len(t.Plan().Hosts()) == 1 || im.lonely || !t.outvoted(s, all...) {
 				return false
 			}
 		}
@@ -122,7 +122,9 @@ func (t *trial) mayVouchFor(m *world.Machine) bool {
 // outvoted reports whether the members that are spoilt would be a minority, also once the steward's learners are promoted.
 func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
 	roster, more := t.roster(s), slices.Clone(more)
-	holds := func(members []unit.NodeID) bool { return t.spoilt(s, members, more) <= max(1, survivorsAllowed(len(members))) }
+	holds := func(members []unit.NodeID) bool {
+		return t.spoilt(s, members, more) <= max(1, survivorsAllowed(len(members)))
+	}
 	for _, old := range t.Originals {
 		if old.Booted() && slices.Contains(roster.Learners, old.ID) {
 			more = append(more, t.Machines[old.ID])

@@ -167,6 +167,7 @@ func (t *trial) watch(m *world.Machine) {
 	}
 	t.watchDisk(m)
 	t.watchReplicas(m)
+	t.watchArbiter(m)
 	t.watchClock(m)
 	if rig.NodeOn(m).Superseded() != nil {
 		t.counts[superseded]++

@@ -33,6 +33,7 @@ type diskState struct {
 	refuter     refuter   // until the node has noticed an older edge log that it would otherwise trust
 	aloneIn     plan.Rank // the last plan that was offered with this node as a new steward's only founder
 	cloned      bool
+	arbiter     unit.Generation // the latest of which its replica has applied an entry
 }
 
 // service is an incarnation, and how often the edge log had been lost when it began to serve.

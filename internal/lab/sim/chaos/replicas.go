@@ -132,15 +132,22 @@ func (t *trial) watchReplicas(m *world.Machine) {
 	})
 }
 
-// unhosted lists the running voters that have no replica of a steward. A founder that loses power
-// before its first sync is one, although no fault has emptied it.
-func (t *trial) unhosted(s unit.StewardID) (machines []*world.Machine) {
-	for _, id := range t.voters(s) {
-		if _, hosted := t.replica(id, s); !hosted && t.Machines[id].Up() {
+// emptyArbiters lists the Arbiter's voters that hold none of its entries, although no fault has emptied them.
+// A founder that loses power before its first sync is one, and so is one that has missed a refounding.
+func (t *trial) emptyArbiters() (machines []*world.Machine) {
+	for _, id := range t.voters(plan.Arbiter) {
+		_, hosted := t.replica(id, plan.Arbiter)
+		if !hosted && t.Machines[id].Up() || t.nodes[id].arbiter < t.Plan().Rank().Arbiter {
 			machines = append(machines, t.Machines[id])
 		}
 	}
 	return machines
+}
+
+func (t *trial) watchArbiter(m *world.Machine) {
+	if generation, index := t.Node(m.ID).Applied(plan.Arbiter); index > 0 {
+		t.nodes[m.ID].arbiter = generation
+	}
 }
 
 // spoilt counts those among some voters of a steward that have lost data, or would have if more nodes lost their disks.
