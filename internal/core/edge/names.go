@@ -76,6 +76,8 @@ func (r *route) compareNames(p *plan.Plan, outdated bool) {
 		r.named = r.named && plannedName(p, l) != ""
 		r.renamed = r.renamed || plannedName(p, l) != r.linkNames[i]
 	}
-	r.named = r.named && !(outdated && r.renamed)
+	if outdated && r.renamed {
+		r.named = false
+	}
 	r.renamed = r.renamed && r.named
 }
