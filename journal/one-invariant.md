@@ -103,8 +103,9 @@ Each row is fresh seeds on the build of that moment. No rate has reached zero, a
 | 2db1e0f | 100,000 | 4 | Two more of those, [a check-in within a run](a-check-in-within-a-run.md), and [a leader that never commits](moves-while-shrinking.md#a-leader-that-never-commits). |
 | 4814c7d | 100,000 | 3 | One more each of the first and the last, and [a steward that had never heard of the edge](what-an-edge-has-not-heard.md). |
 | 4bab8cc | 100,000 | 2 | Two that went past a documented limit, as follows. |
+| 99a38f7 | 80,000 | 2 | An order to keep what a late plan hid, which an earlier fix had caused, and a false alarm: the simulated operator left a superseded edge stopped for longer than its backups were given. |
 
-Those two were answered by holding chaos back, and not by a change to the product. Neither changes a count of faults in 600 seeds.
+The two of 4bab8cc were answered by holding chaos back, and not by a change to the product. Neither changes a count of faults in 600 seeds.
 
 - Seed 14000040216 cloned a network's only steward machine while the stewards were moving onto it. A steward of one has no witness, which is a documented limit, but chaos tested for that before the last edge had left.
   Keeping edges as members beside a lone machine would remove the limit. It was not built, and the manual says that one machine is only for trials.

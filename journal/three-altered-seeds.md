@@ -30,6 +30,7 @@ A link's renaming could be undone in the same way, since `route.named` noticed a
 | Record the plan's rank in the log, and treat routes as not `named` under an older plan | Chosen, since it covers links too. Only the routes that the older plan would rename give `unavailable`, until the newer one arrives. It adds one optional key to the logged state. |
 
 The first fix covered only a closed log. A second reader tried a power cut in its place, and the merge still gave the restored reservation the older names. It now keeps the copy's names, and its plan's rank.
+That in turn let `fence end --keep-restored` keep reservations which the edge could not list yet, as seed 16000018070 showed. The order is now refused until the plan has arrived.
 
 ## 9221000455: the clock had no room for drift
 

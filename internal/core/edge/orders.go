@@ -110,6 +110,8 @@ func (e *Edge) EndFences(word recovery.FenceEnd) error {
 		return errors.New("the edge has started in doubt again since it was shown; look at it again")
 	case e.recoverer.copies.busy(e.clock.Mono()):
 		return errors.New("the edge is still restoring a backup's copy")
+	case e.router.outdated:
+		return errors.New("the edge is waiting for the cluster's current plan, without which it cannot list every restored reservation")
 	case e.fencing.dropping():
 		return errors.New("the edge is still ending the restored reservations, as it was last told to")
 	case e.quota.fencesUnheard():

@@ -171,7 +171,11 @@ func (t *trial) watch(m *world.Machine) {
 	t.watchClock(m)
 	if rig.NodeOn(m).Superseded() != nil {
 		t.counts[superseded]++
-		t.startAfter(m, t.spell()) // An operator finds it stopped.
+		down := t.spell() // An operator finds it stopped.
+		if t.calm {
+			down = min(down, operatorWait) // Otherwise a fault would outlast the faults, while the cluster is being timed.
+		}
+		t.startAfter(m, down)
 	}
 }
 

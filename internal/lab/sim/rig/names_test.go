@@ -2,6 +2,7 @@ package rig_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,6 +74,14 @@ func renameNothing(t *testing.T, reached recovery.Stage, end func(*stage, *world
 				for _, r := range []call.Request{get, {Op: call.Modify, ID: r.ID, Path: "out"}} {
 					if a := s.ask(edge, r); a.Outcome != call.Unavailable {
 						s.fatalf("under the older plan it answers %+v", a)
+					}
+				}
+
+				if reached == recovery.InDoubt {
+					var refusal error
+					s.EndFences(edge, true, func(err error) { refusal = err })
+					if s.Run(100 * time.Millisecond); refusal == nil || !strings.Contains(refusal.Error(), "current plan") {
+						s.fatalf("an order to keep what it cannot list gives %v", refusal)
 					}
 				}
 
