@@ -183,6 +183,7 @@ func (a *admin) findFrozen(target string, keep bool) (found []frozen, skipped, e
 	if err != nil {
 		return nil, nil, err
 	}
+	edges = slices.DeleteFunc(edges, (*v1.EdgeSummary).GetStewardMachine)
 	var p *plan.Plan
 	if !keep { // The plan says where to look for an edge that seems dead. The folder may be old, or not at hand.
 		if p, _, err = a.newestPlan(); err != nil {
@@ -244,6 +245,8 @@ func inDoubt(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case edge.StewardMachine: // It holds no quota, however it started.
+		return nil, nil
 	case !edge.Ready:
 		return nil, fmt.Errorf("%s cannot tell yet what is fenced: it is waiting for %s", edge.Id, edge.Waiting)
 	case edge.Restored == 0 && edge.DoubtUntil == nil && len(edge.Fences) == 0:

@@ -94,6 +94,16 @@ func TestEdgesThatReachNoStewardMachineSayWhereToLook(t *testing.T) {
 	c.advises("refound core-s1") // Nothing listens at their addresses now.
 }
 
+func TestAStewardMachineHasNoFenceToEnd(t *testing.T) {
+	c := startConsoleOf(t, edgesOnOneLink(3, "10Gbps")+"stewards: [{id: m1}, {id: m2}, {id: m3}]\n")
+	c.do(workload.PowerOff, "m1")
+	c.do(workload.Restart, "m1")
+	check(t, c.awaitReady())
+	for _, target := range []string{"m1", "all"} {
+		check(t, c.prints("There is no fence for "+target, "fence end --keep-restored --yes", target))
+	}
+}
+
 func TestNoNewNodeIsNamedAll(t *testing.T) {
 	const refusal = `cannot have the id "all"`
 	c, network := startConsole(t, 3), edgesOnOneLink(3, "10Gbps")
