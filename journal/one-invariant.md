@@ -104,6 +104,7 @@ Each row is fresh seeds on the build of that moment. No rate has reached zero, a
 | 4814c7d | 100,000 | 3 | One more each of the first and the last, and [a steward that had never heard of the edge](what-an-edge-has-not-heard.md). |
 | 4bab8cc | 100,000 | 2 | Two that went past a documented limit, as follows. |
 | 99a38f7 | 80,000 | 2 | An order to keep what a late plan hid, which an earlier fix had caused, and a false alarm: the simulated operator left a superseded edge stopped for longer than its backups were given. |
+| f2e9653 | 80,558 | 1 | Two ledgers, after one of three members was cloned and a second was wiped, which is a documented limit. Chaos had forgotten a clone that still ran, because its node lost a further disk. It now remembers that. |
 
 The two of 4bab8cc were answered by holding chaos back, and not by a change to the product. Neither changes a count of faults in 600 seeds.
 

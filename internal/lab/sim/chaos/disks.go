@@ -273,7 +273,8 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	}
 	for _, s := range replicasIn(logs) {
 		v := t.Check.Ledger(s)
-		h := harm{generation: v.Generation, index: v.Applied, rolledBack: inPlace != nil}
+		stillCloned := t.harmed[replica{s, m.ID}].rolledBack && t.runsTwice(m.ID) // This loss does nothing to the other machine.
+		h := harm{generation: v.Generation, index: v.Applied, rolledBack: inPlace != nil || stillCloned}
 		t.harmed[replica{s, m.ID}], t.emptied[replica{s, m.ID}] = h, true
 	}
 }

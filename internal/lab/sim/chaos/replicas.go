@@ -110,9 +110,13 @@ func (t *trial) watchOriginal(m *world.Machine) {
 	}
 }
 
+func (t *trial) runsTwice(id unit.NodeID) bool {
+	return slices.ContainsFunc(t.Originals, func(old *world.Machine) bool { return old.ID == id && old.Booted() })
+}
+
 // watchReplicas sees when a node's replicas have got over a loss. They cannot while an old machine may still run.
 func (t *trial) watchReplicas(m *world.Machine) {
-	if slices.ContainsFunc(t.Originals, func(old *world.Machine) bool { return old.ID == m.ID && old.Booted() }) {
+	if t.runsTwice(m.ID) {
 		return
 	}
 	maps.DeleteFunc(t.harmed, func(r replica, h harm) bool {
