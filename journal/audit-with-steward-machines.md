@@ -1,0 +1,97 @@
+# The audit of the release with steward machines
+
+A model that had written none of the product or of the check ran each of these once. No limit, seed or workload was changed.
+
+| | One machine | Separate machines, long ttls | Separate machines, short ttls |
+| --- | --- | --- | --- |
+| Commit | 53a4218 | f2e9653 | f2e9653 |
+| Trials | 43 | One of 130 s | One of 70 s |
+| Calls | 11,644,528 | 790,018 | 405,615 |
+| **Exit code** | **1** | **3** | **3** |
+| Overbooked, lost or stale | None | None | None |
+| Highest fill | 99.93% | 88.84%, with a class limit of 90% | 98.62% |
+| Early reclaims | **One reported**, in 1,203 frozen quotas | None in 41 | None in 12 |
+| Settled false rejects | 0 of 619,852 | **5 of 56,388** | 0 of 22,488 |
+| The same, counting only what was live | 353 | 349 | 184 |
+| p99 in settled time | 2.8 ms in `quiet` | **22.4 ms** | **108.5 ms** |
+| p99 while cut off | 2.6 ms in `quiet` | **14.2 ms** | **196.7 ms** |
+
+## One machine
+
+`audit local --parallel 6` took eight minutes on an otherwise idle machine with 32 cores. Forty trials had no violation.
+
+Only `quiet` judged promise 3. With six trials on one disk, its own p99 was 3.4 to 10.7 ms, so the other 42 were **not judged**.
+Their settled p99 was 7.5 to 19.7 ms, and that of their four lone cuts 6.4 to 12.9 ms.
+
+| Trial | Miss |
+| --- | --- |
+| `latecomers` | `early-reclaim`, which caused the exit code. See below. |
+| `machines` | `slow-refill`, over 425 ms: 471, 501 and 546 ms after a steward machine was paused, and 468 and 833 ms after it was cut off. |
+| `repeats` | `slow-refill`: 519, 542 and 565 ms after a pause. |
+| `outages` | The documented `limit:late-quota`: 12.2 s past a horizon, with 251 false rejects meanwhile. |
+| `trusted`, `blackouts` | The documented `limit:rejects-live`: 38 and 2 repeats. |
+
+The limit on refills is 300 ms and 125 ms for the baton. Since f44ed02 the guarantees give 300 ms only for a process that dies, which held, with gaps of at most 289 ms.
+They give about half a second for a silent machine, and the check was not told. Seven of the eight gaps would fit 500 ms and the baton's share. **The 833 ms would not**, and was not traced.
+
+### The reclaim in `latecomers`
+
+north-3 has a trusted disk. It lost power, and started again after `core-s1` had been refounded. The link `baton-north`, of 1,000 Mbps, belongs to `north-s1`, which was not refounded.
+
+| Second | What happened |
+| --- | --- |
+| 9.368 | north-3 admits `baton-north-63`, of 600 Mbps, until 12.366. The steward shows 920 Mbps of quota for it. |
+| 9.43 | It loses power. |
+| 15.586 | It opens its log with the proof `trusted-disk`, and at 15.618 adopts the plan with the refounding. |
+| 15.677 | `north-s1` has a leader again. The horizon of the later fence shows that it checked the new run in at 15.68. |
+| 15.725 | **north-3 admits `baton-north-65`, of 600 Mbps.** |
+| 15.732 | It logs that a refounded steward cannot confirm its proof, and is in doubt. |
+| 15.946 | `north-s1` shows a fence of 907 Mbps for it, which covers that admit and stands until the operator ends it. |
+
+The "others" of the verdict are thus north-3 itself. It spent its own quota after it had reported, on a disk that had lost nothing, and nothing else was live on the link.
+The guarantees allow an admit once a backup and *the path's* stewards have answered. So we hold the trial to be wrong: it records the reboot as a `disk-loss`, which dates the doubt from the start of the process.
+The guarantees invite that reading, as they do not say that such a run is in doubt only once it hears from the refounded steward. The backup's answer is not in the logs.
+
+The trial was left as it is, and can fail again whenever a baton falls into that window. This would be as strict: on the links of a steward that was not refounded, count what such an edge admits before it first shows doubt
+as part of its old quota, which must then stay fenced. Any use by another edge, any later use by this one, and any use of a refounded steward's links would still be a violation.
+
+## Separate machines
+
+Nine one-core virtual machines ran the edges, in three regions 10 ms apart. The load ran at full scale on a tenth with four cores, at least 2 ms away.
+A power loss dropped unsynced writes, and the boot mark was then removed. Fault times are good to 0.1 s. The edges hosted the stewards, since `audit topology` has no option for steward machines.
+
+| Load | Faults | First admit after the repair |
+| --- | --- | --- |
+| `--max-ttl 10m --lease 1m --rich`, with two regions' disks trusted | A leader loses power. | 0.30 s |
+| | An edge loses power while it is cut off. | About 0.6 s after the heal |
+| | A region is cut off for 10 s, and admits 579 of 579 on a link with room. | 0.07 s |
+| | A region is paused for 5 s. | 0.35 s |
+| | An edge stops, and starts on a copy of its folder. Another starts on an empty one. Neither changed machines, and nothing was fenced. | 0.36 and 0.89 s |
+| | An untrusted disk loses power, and its restored reservations are kept. | 0.53 s |
+| | All nine lose power, and the untrusted region's are kept. | 0.97 s |
+| The default ttls, with every disk trusted | A region is cut off, an edge loses power, and an edge is paused, each for 14 s. Their quota was back 1.2 to 1.3 s after its horizon. | 0.37 to 0.48 s |
+
+- **Promise 3 was missed** in both loads, with medians of 4.2 and 4.3 ms that include the network. At the end the median machine was 73% busy and one edge's 99%, tunnels included.
+  The load's own delay in sending was 4.1 and 2.8 ms at p99. No disk probe or control ran there, so the tail is not traced.
+- The five false rejects all came in the load's fourth second, before any fault: three `QUOTA_ON_ITS_WAY` and two second choices. The check allows 2 s to settle, where promise 5 allows 15 s.
+
+## What neither run covers
+
+Besides the list in the [check's README](../verify/audit/README.md#the-checks):
+
+- Steward machines under a real power loss or partition, a real reboot, and a move to another machine.
+- Promise 3 beyond one trial with one cut of 3 s, for any call but a first Reserve, or above 1,080 new ids a second on nine edges.
+- Promise 5 on thin links. A reservation counts for it until 65 ms and the skew after its expiry, and the skew is 100 ms on separate machines.
+- Horizons and leaders, other than as the product reports them.
+- This release's fixes for clocks, for two machines that found one steward, for proxies and for the Go client's sessions.
+
+## A second reading of the limits on chaos
+
+The counts are from 2,000 fresh seeds of f2e9653, all of which passed, with each rule's old and new answers compared. None of these changes touches the checker or a time limit.
+
+| Change | Did f8b4096 have the limit? | Effect |
+| --- | --- | --- |
+| A founder with no entries does not keep the newest plan (99a34bd) | Yes: a topology that was only on lost disks is not covered. | It changed none of 4,144 answers. |
+| Nothing is cloned or put back while the plan has one host (99a34bd) | In part. It excluded a steward that *has* one member, and promised safety with two or more. One that is shrinking to a lone steward machine is new, and the guarantees do not name it. | **Wider than its reason.** It barred 13 of 8,252 faults, all on nodes other than that host, in stewards of two to six voters. Testing for `m` being the host would be enough for the seed's cause. |
+| `outvoted` counts learners too (99a38f7) | In substance: two members cloned at once. Neither release's guarantees say that a learner is a member. | It barred 39 of 19,807 cases that the old rule allowed. The old rule still applies. |
+| A superseded edge is restarted within 4 s once the faults are over (f2e9653) | It is no limit on the promises. Every other stopped node is started at once then. | As strict. It shortened none of 348 waits. |
