@@ -79,7 +79,7 @@ func (t *trial) arbiterSurvives(lost ...*world.Machine) bool {
 //
 //   - Of a steward's replicas, only one at a time has gone back. If others have lost their data
 //     too, they and it are a minority.
-//   - It is not the steward's only voter, nor is the steward shrinking to one, and it is not from a cluster of one.
+//   - It is not the steward's only voter, nor the one that the steward is shrinking to, and it is not from a cluster of one.
 //   - It brings back no replica that an operator has attested is gone.
 func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
 	if t.aboutToFoundAlone(m) {
@@ -101,7 +101,7 @@ func (t *trial) mayPutBackTogether(all []*world.Machine, images map[*world.Machi
 			return false
 		}
 		for _, s := range replicasIn(t.touchedBy(m, im)) {
-			if len(t.voters(s)) == 1 || len(t.Plan().Hosts()) == 1 || im.lonely || !t.outvoted(s, all...) {
+			if len(t.voters(s)) == 1 || slices.Equal(t.Plan().Hosts(), []unit.NodeID{m.ID}) || im.lonely || !t.outvoted(s, all...) {
 				return false
 			}
 		}
