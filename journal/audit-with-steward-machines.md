@@ -32,7 +32,7 @@ Their settled p99 was 7.5 to 19.7 ms, and that of their four lone cuts 6.4 to 12
 | `trusted`, `blackouts` | The documented `limit:rejects-live`: 38 and 2 repeats. |
 
 The limit on refills is 300 ms and 125 ms for the baton. Since f44ed02 the guarantees give 300 ms only for a process that dies, which held, with gaps of at most 289 ms.
-They give about half a second for a silent machine, and the check was not told. Seven of the eight gaps would fit 500 ms and the baton's share. **The 833 ms would not**, and was not traced.
+They give about half a second for a silent machine, and the check was not told. Seven of the eight gaps would fit 500 ms and the baton's share. **The 833 ms would not**, and is [traced below](#the-gap-of-833-ms).
 
 ### The reclaim in `latecomers`
 
@@ -50,10 +50,34 @@ north-3 has a trusted disk. It lost power, and started again after `core-s1` had
 
 The "others" of the verdict are thus north-3 itself. It spent its own quota after it had reported, on a disk that had lost nothing, and nothing else was live on the link.
 The guarantees allow an admit once a backup and *the path's* stewards have answered. So we hold the trial to be wrong: it records the reboot as a `disk-loss`, which dates the doubt from the start of the process.
-The guarantees invite that reading, as they do not say that such a run is in doubt only once it hears from the refounded steward. The backup's answer is not in the logs.
+The guarantees invited that reading, as they did not say until d708d56 that such a run is in doubt only once it hears from the refounded steward. The backup's answer is not in the logs.
 
-The trial was left as it is, and can fail again whenever a baton falls into that window. This would be as strict: on the links of a steward that was not refounded, count what such an edge admits before it first shows doubt
-as part of its old quota, which must then stay fenced. Any use by another edge, any later use by this one, and any use of a refounded steward's links would still be a violation.
+A second reading of the record agreed, and the rule was changed afterwards. The table above gives the run's own verdict. What an edge admits before it first shows doubt may now count as its old quota,
+which must then stay fenced. That holds only for a reboot on a trusted disk that missed a refounding, on the links of other stewards, and if the doubt shows within 2 s.
+Any use by another edge, any later use by this one, and any use of a refounded steward's links is still a violation. The tests have eleven such wrong records beside the right one.
+Doubt is seen by polling, here at 15.882, so a wrong admit by that edge in the 150 ms before would pass unless it overbooked the link or others used the fence.
+
+Judged again, the saved record has no violation, and every figure is the same. Alone it exits 3, as its latency is not judged. The trial was not run again.
+The verdicts on `refounds`, `unknowns`, `trusted` and `blackouts` are unchanged.
+
+### The gap of 833 ms
+
+It was not the election, which took 0.15 s. It came three transfers later on `baton-core-2`, of 1,000 Mbps, and the edge turned requests away while the steward had room.
+
+| Second | What happened |
+| --- | --- |
+| 19.25 | The leader, steward-1, is cut off. |
+| 19.404 | steward-5 leads, and no other election follows until 24.46. The baton passes at 19.435, 19.567 and 19.698. |
+| 19.723 | south-1 asks for 600 Mbps, and is rightly rejected with `LINK_FULL`. It holds 320 Mbps. |
+| 19.801 | west-2 has released the baton. By 19.878 its quota is back, and the pool has 663 Mbps. |
+| Until 20.505 | **south-1 answers `LINK_FULL` every 25 ms on an empty link.** The leader answers five status calls in under 4 ms each, and shows the same quotas. |
+| 20.531 | south-1 admits. |
+
+The same happened on its next turn, for 414 ms, and to north-1 on `baton-core-1`, which is the gap of 468 ms. No bare synced write took over 20 ms meanwhile.
+The six gaps after a pause also began once the new leader led, and hold 17 to 20 answers of `LINK_FULL` each. So none of the eight is the time of an election, which took under 0.2 s each time.
+
+The logs do not show why. The code suggests that an edge which was refused waits a multiple of its measured refill time before it asks again (`turns.plead` in `internal/core/policy`), and that a refill
+which spans an election inflates that time. That was not tested. It costs time and no safety, and the limit was left as it is, so `machines` and `repeats` can miss it again.
 
 ## Separate machines
 

@@ -54,6 +54,16 @@ func (s *script) fencedAt(when float64) {
 	s.Edges = append(s.Edges, history.EdgeStatus{Edge: "a", Done: at(when), Fenced: true, Horizons: map[string]time.Duration{}})
 }
 
+// latecomer reboots a on a trusted disk at 7 s, after another link's steward was refounded. It admits
+// 70 kbps for a moment, and shows doubt at 7.3 s.
+func (s *script) latecomer() {
+	s.Network.Edges[0].TrustDisk = true
+	s.fault(history.DiskLoss, history.Reboot, 2, 7)
+	s.event(history.Fault{Kind: history.Refounded}, 4)
+	s.admit(7.1, "a2", 70, 7.4)
+	s.fencedAt(7.3)
+}
+
 var startCases = []example{
 	{"reserved a minute after its last release", right, func(s *script) {
 		s.call(2, history.Release, "b1", history.Uncertain)
@@ -120,6 +130,22 @@ var startCases = []example{
 		s.unfenced("a")
 		s.show(3.7, history.Modify, "a1", 39, 6)
 		s.call(4.1, history.Get, "a1", history.NotFound)
+	}},
+
+	{"a latecomer spends its old quota before its doubt", right, func(s *script) { s.latecomer(); s.admit(8, "b1", 30, 9) }},
+	{"what a latecomer spent is not fenced", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(8, "b1", 31, 9) }},
+	{"a latecomer spends its old quota in doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(8, "a3", 31, 9) }},
+	{"a latecomer renews from its old quota in doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.show(7.35, history.Extend, "a2", 70, 7.45) }},
+	{"a latecomer's quota is used before its doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(7.02, "b1", 41, 7.05) }},
+	{"a latecomer showed doubt before it admitted", EarlyReclaim, func(s *script) { s.latecomer(); s.fencedAt(7.09) }},
+	{"a latecomer never shows doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.Edges = s.Edges[:1] }},
+	{"a latecomer's disk is not trusted", EarlyReclaim, func(s *script) { s.latecomer(); s.Network.Edges[0].TrustDisk = false }},
+	{"a latecomer's disk was put back", EarlyReclaim, func(s *script) { s.latecomer(); s.Faults[0].Label = "restore" }},
+	{"a latecomer missed no refounding", EarlyReclaim, func(s *script) { s.latecomer(); s.Faults = s.Faults[:1] }},
+	{"a latecomer spends on the refounded link", EarlyReclaim, func(s *script) { s.latecomer(); s.Faults[1].Link = "wide" }},
+	{"a latecomer spends on another link of that steward", EarlyReclaim, func(s *script) {
+		s.latecomer()
+		s.Links = append(s.Links, history.LinkStatus{Link: "wide", Sent: at(5), Done: at(5), Unknown: []string{"a"}})
 	}},
 
 	{"fenced after a wipe", right, func(s *script) { s.wiped(); s.fencedAt(4) }},
