@@ -79,6 +79,11 @@ The six gaps after a pause also began once the new leader led, and hold 17 to 20
 The logs do not show why. The code suggests that an edge which was refused waits a multiple of its measured refill time before it asks again (`turns.plead` in `internal/core/policy`), and that a refill
 which spans an election inflates that time. That was not tested. It costs time and no safety, and the limit was left as it is, so `machines` and `repeats` can miss it again.
 
+### A second reading of the new rule
+
+Its first version was not as strict. It excused a call by when that was first sent, while the fence counted only what was live when the doubt showed, so a call in between counted as neither.
+A second reader built four wrong records that passed. Only what was answered before the doubt showed is now excused, those records are tests, and the saved records get the same verdicts.
+
 ## Separate machines
 
 Nine one-core virtual machines ran the edges, in three regions 10 ms apart. The load ran at full scale on a tenth with four cores, at least 2 ms away.

@@ -91,8 +91,6 @@ func (j *judge) lateDoubt(link string, f history.Fault) (doubt time.Duration, ok
 // reclaimed finds a use of the quota that a fault froze. If it made a fence, all that its edges admitted
 // until they were in doubt is old quota too.
 func (j *judge) reclaimed(link string, f history.Fault, doubt time.Duration) (watched bool, wrong string) {
-	doubted := f
-	doubted.Ending = doubt
 	frozen := span{f.Began, f.Ending}
 	old := func(h hold) bool { return f.Hits(h.edge) }
 	if fences(f) { // the fence outlasts the restart
@@ -102,7 +100,10 @@ func (j *judge) reclaimed(link string, f history.Fault, doubt time.Duration) (wa
 				frozen.to = min(frozen.to, end.Start)
 			}
 		}
-		old = func(h hold) bool { return f.Hits(h.edge) && (h.asked < doubt || h.story[0].Original) }
+		early := func(op *history.Op) bool { return op.Outcome == history.Live && op.Done <= doubt }
+		old = func(h hold) bool {
+			return f.Hits(h.edge) && (h.asked < f.Ending || h.story[0].Original || slices.ContainsFunc(h.story, early))
+		}
 	}
 	var theirs, spent, rest []hold
 	holders := map[string]bool{}
@@ -115,7 +116,8 @@ func (j *judge) reclaimed(link string, f history.Fault, doubt time.Duration) (wa
 			}
 		}
 		if old(h) { // it takes new quota from when it is renewed
-			h.live.from = max(h.live.from, h.story.renewed(doubted))
+			since := slices.DeleteFunc(slices.Clone(h.story), func(op *history.Op) bool { return op.Done <= doubt })
+			h.live.from = max(h.live.from, since.renewed(f))
 		}
 		rest = append(rest, h)
 	}

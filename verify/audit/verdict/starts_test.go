@@ -56,12 +56,21 @@ func (s *script) fencedAt(when float64) {
 
 // latecomer reboots a on a trusted disk at 7 s, after another link's steward was refounded. It admits
 // 70 kbps for a moment, and shows doubt at 7.3 s.
-func (s *script) latecomer() {
+func (s *script) latecomer() { s.lateWith(70) }
+
+func (s *script) lateWith(kbps history.Kbps) {
 	s.Network.Edges[0].TrustDisk = true
 	s.fault(history.DiskLoss, history.Reboot, 2, 7)
 	s.event(history.Fault{Kind: history.Refounded}, 4)
-	s.admit(7.1, "a2", 70, 7.4)
+	s.admit(7.1, "a2", kbps, 7.4)
 	s.fencedAt(7.3)
+}
+
+// lateRepeat has a latecomer leave a Reserve unanswered before its doubt, and admit the repeat in doubt.
+func (s *script) lateRepeat(kbps history.Kbps) {
+	s.lateWith(10)
+	s.refuse(7.05, "a3", kbps, history.Uncertain)
+	s.admit(8, "a3", kbps, 9)
 }
 
 var startCases = []example{
@@ -136,6 +145,19 @@ var startCases = []example{
 	{"what a latecomer spent is not fenced", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(8, "b1", 31, 9) }},
 	{"a latecomer spends its old quota in doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(8, "a3", 31, 9) }},
 	{"a latecomer renews from its old quota in doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.show(7.35, history.Extend, "a2", 70, 7.45) }},
+	{"a latecomer's repeat fits beside its fence", right, func(s *script) { s.lateRepeat(40) }},
+	{"a latecomer admits a repeat from its fence", EarlyReclaim, func(s *script) { s.lateRepeat(41) }},
+	{"a latecomer's repeat hides a use of its fence", EarlyReclaim, func(s *script) { s.lateRepeat(40); s.admit(8.5, "b1", 40, 9) }},
+	{"a latecomer admits across its doubt, unfenced", EarlyReclaim, func(s *script) {
+		s.lateWith(10)
+		s.admit(7.29, "a3", 80, 7.45).Done = at(7.31)
+		s.admit(8, "b1", 40, 9)
+	}},
+	{"a latecomer raises across its doubt, unfenced", EarlyReclaim, func(s *script) {
+		s.lateWith(10)
+		s.show(7.29, history.Modify, "a2", 90, 7.4).Done = at(7.31)
+		s.admit(8, "b1", 40, 9)
+	}},
 	{"a latecomer's quota is used before its doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.admit(7.02, "b1", 41, 7.05) }},
 	{"a latecomer showed doubt before it admitted", EarlyReclaim, func(s *script) { s.latecomer(); s.fencedAt(7.09) }},
 	{"a latecomer never shows doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.Edges = s.Edges[:1] }},
