@@ -27,8 +27,11 @@ func (g *Group) answerAsMoved(m *wire.RaftProbe) {
 
 // judgeMove discards a moved replica once the others have shown that they can replace it.
 func (p *probe) judgeMove() {
-	if p.tally().majority {
-		p.g.slot.discard("its folder was moved, and the group runs without it", p.settled)
+	switch g := p.g; {
+	case p.tally().majority:
+		g.slot.discard("its folder was moved, and the group runs without it", p.settled)
+	case p.tally().allAnswered && g.since(p.heardAt) > waitForLast:
+		p.live = nil // They are asked again, since the members may have changed.
 	}
 }
 
