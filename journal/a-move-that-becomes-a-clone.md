@@ -39,6 +39,8 @@ A move now changes the members three times, so the next stop meets rosters in mo
 | A learner stops at once, and is then promoted. | The scripted test of quick moves | A learner calls the roll as the voter that it will be, and a stopping node withdraws an offer to join. |
 | The leader has committed a removal that the others have not heard of, so they need one vote more than it thinks. | 1 of 300 seeds with nine nodes | An answer counts only if it shows the same roster. |
 
+The trial had a gap of its own, which chaos seed 19000090512 found. It asked each member once, so a copy that asked while three were two went on waiting after the third had joined. It now asks again.
+
 ## Cost
 
 This is how long a stop lingers, in simulated ms, when every node is moved twice in random order and each stop begins as the last node starts. Each row is 300 seeds of the replica package's cluster.

@@ -105,6 +105,8 @@ Each row is fresh seeds on the build of that moment. No rate has reached zero, a
 | 4bab8cc | 100,000 | 2 | Two that went past a documented limit, as follows. |
 | 99a38f7 | 80,000 | 2 | An order to keep what a late plan hid, which an earlier fix had caused, and a false alarm: the simulated operator left a superseded edge stopped for longer than its backups were given. |
 | f2e9653 | 80,558 | 1 | Two ledgers, after one of three members was cloned and a second was wiped, which is a documented limit. Chaos had forgotten a clone that still ran, because its node lost a further disk. It now remembers that. |
+| 53a4218 | 20,147 | 0 | It was ended early, to narrow a restraint. |
+| d708d56 | 96,529 | 1 | [A trial that never asked again](a-move-that-becomes-a-clone.md#what-the-roll-call-had-to-learn). It cost time, and no answer was wrong. |
 
 The two of 4bab8cc were answered by holding chaos back, and not by a change to the product. Neither changes a count of faults in 600 seeds.
 

@@ -197,3 +197,26 @@ func TestTheFlagOfEarlierReleasesReadsAsContradicted(t *testing.T) {
 		}
 	}
 }
+
+// The first answers show a pair, which has no majority without the copy. The promotion of a third is committed just after.
+func TestATrialAsksAgainOnceEveryoneHasAnswered(t *testing.T) {
+	c := running(t, 1, "abc")
+	leader := c.leader()
+	moved, third := c.nodes[(leader.id+1)%3], c.nodes[(leader.id+2)%3]
+	third.wipe()
+	third.start()
+	if !c.runUntil(5*time.Second, func() bool { return len(third.host.Groups()) > 0 && len(leader.group().Learners()) > 0 }) {
+		t.Fatalf("the third has not joined\n%s", c)
+	}
+	leader.stalledUntil = c.now.Add(300 * ms)
+	acknowledged := func() bool {
+		pending := leader.group().pendingRosters()
+		return len(pending) > 0 && leader.group().leadership.follower(moved.group().id).acked >= pending[0].Index
+	}
+	if !c.runUntil(250*ms, acknowledged) {
+		t.Fatalf("the third is not being promoted\n%s", c)
+	}
+	moved.kill()
+	moved.startMoved()
+	c.wantAllBack()
+}
