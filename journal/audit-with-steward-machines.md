@@ -124,3 +124,41 @@ The counts are from 2,000 fresh seeds of f2e9653, all of which passed, with each
 | Nothing is cloned or put back while the plan has one host (99a34bd) | In part. It excluded a steward that *has* one member, and promised safety with two or more. One that is shrinking to a lone steward machine is new, and the guarantees do not name it. | **Wider than its reason.** It barred 13 of 8,252 faults, all on nodes other than that host, in stewards of two to six voters. Testing for `m` being the host would be enough for the seed's cause. |
 | `outvoted` counts learners too (99a38f7) | In substance: two members cloned at once. Neither release's guarantees say that a learner is a member. | It barred 39 of 19,807 cases that the old rule allowed. The old rule still applies. |
 | A superseded edge is restarted within 4 s once the faults are over (f2e9653) | It is no limit on the promises. Every other stopped node is started at once then. | As strict. It shortened none of 348 waits. |
+
+## A later run, at 6ce2a44
+
+`audit local --parallel 6` ran once, with no limit, seed or workload changed: 43 trials, 11,661,801 calls and **exit code 1**, for one `stale-answer`.
+Nothing was overbooked, lost or reclaimed early, and the highest fill was 99.87%. Twenty-seven trials had no miss.
+
+In `quiet` the p99 was **3.1 ms settled and 3.1 ms cut off**, with no false reject in 22,177. From 75 s in, after `quiet`, a sweep at the lowest priority shared the machine, and the five-minute load average was 114 at the end.
+The other 42 trials were **not judged** for promise 3: the disk's own p99 was 16 to 47 ms, and their settled p99 23 to 152 ms. That load may explain the slow refills and false rejects, but no control was run.
+
+| Trial | Miss |
+| --- | --- |
+| `trusted` | **`stale-answer`**, once. See below. |
+| `machines` | `slow-refill`, over 425 ms: 480, 531 and 660 ms after a kill, 662, 810 and 1,005 ms after a pause, 475 and 1,027 ms after a cut, and 650, 691 and 957 ms after a wipe. |
+| `repeats` | `slow-refill`, over 425 ms: 669, 810 and 829 ms after a pause. |
+| `machine-votes` | `slow-refill`, over 425 ms: 1,154 ms after a snapshot. |
+| `pauses`, `trusted` | `slow-refill`, over 1 s: 1,079 ms after a pause, and 1,036 and 1,229 ms after a power loss. |
+| `moves` | `false-rejects`: 9 of 13,697, all `LINK_FULL` on `tight`. |
+| Eleven others | `false-rejects`, all `QUOTA_ON_ITS_WAY` on `tight`: `features` 3 of 15,042, `retirements` 2 of 15,711, `machines` 2 of 21,477, `machine-votes` 2 of 32,170, and one each in `strains` (of 15,826), `refounds` (15,156), `storm-1` (21,956), `fences` (15,742), `snapshots` (13,960), `latecomers` (5,000) and `trio` (6,849). |
+| `outages` | The documented `limit:late-quota`: 12.2 s past a horizon, with 222 false rejects meanwhile. |
+| `trusted` | The documented `limit:rejects-live`: 35 repeats. |
+
+Over all trials, 25 of 632,164 settled requests were falsely rejected. That is 40 in a million, where the limit is 10, and 3,307 counting only what was live.
+The gaps after a kill, and those of a second, are also beyond what the guarantees say of steward machines.
+
+### The stale answer in `trusted`
+
+| Second | What happened to `r5893` on west-2 |
+| --- | --- |
+| 49.663 | Its first Reserve is rejected with `LINK_FULL`. |
+| 49.83 | A snapshot is taken of the trusted disk. |
+| 50.532 | Its second Reserve is admitted, until 56.260. A List and a Get show it. |
+| 52.42 | west-2 is cut off until 54.74. At 52.51 it reboots on the snapshot. |
+| 53.375 | **A repeat of the Reserve is rejected with `CATCHING_UP`.** |
+| 55.384 | Its Release succeeds, after five tries that were unavailable. |
+
+We read this as a 36th case of `limit:rejects-live`, which the check filed wrongly. `checkDenial` asks `rolledBackPast` whether the snapshot came before the id's *first call*, and here that was a rejection, which took nothing.
+The admit came after the snapshot, so the old disk never saw it. `r5915`, admitted at 49.875 on its first try, got the same answer from the same edge at 53.037 and counts as the documented limit.
+This comes from reading the rule. It was not changed, the record was not judged again, and the run's verdict stands. Without this answer the run would still miss its targets.
