@@ -162,3 +162,10 @@ The gaps after a kill, and those of a second, are also beyond what the guarantee
 We read this as a 36th case of `limit:rejects-live`, which the check filed wrongly. `checkDenial` asks `rolledBackPast` whether the snapshot came before the id's *first call*, and here that was a rejection, which took nothing.
 The admit came after the snapshot, so the old disk never saw it. `r5915`, admitted at 49.875 on its first try, got the same answer from the same edge at 53.037 and counts as the documented limit.
 This comes from reading the rule. It was not changed, the record was not judged again, and the run's verdict stands. Without this answer the run would still miss its targets.
+
+### The rule behind that exit code
+
+The documented limit is about a snapshot from before the admit, and the rule compared it with the id's first call, which here was a rejection. It now uses the first Reserve that may have been admitted.
+With that, the saved record of `trusted` has 36 of `limit:rejects-live` and no wrong answer. The misses of time stand, so the run would exit with 3. No trial was run again.
+
+Sharing the machine with a sweep was a mistake, made to save time. It leaves this run unable to say whether the slow refills and the false rejects are the product's.

@@ -317,10 +317,14 @@ func (j *judge) expiryAsked(s story, op *history.Op) (least, most time.Duration)
 	case op.Call == history.Extend:
 		return op.Sent + op.TTL - j.Skew, op.Done + op.TTL + j.Skew
 	case op.Call == history.Reserve:
-		first := s[slices.IndexFunc(s, func(o *history.Op) bool { return o.Call == history.Reserve && mayHaveApplied(o) })]
-		return first.Sent + op.TTL - j.Skew, op.Done + op.TTL + j.Skew
+		return s.firstTry().Sent + op.TTL - j.Skew, op.Done + op.TTL + j.Skew
 	}
 	return 0, history.Never
+}
+
+// firstTry is the first Reserve that may have been admitted, or else the first call.
+func (s story) firstTry() *history.Op {
+	return s[max(0, slices.IndexFunc(s, func(o *history.Op) bool { return o.Call == history.Reserve && mayHaveApplied(o) }))]
 }
 
 // checkDenial judges a rejection or a definite error.
@@ -343,7 +347,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case diskLost && (!live(k.kept) || s[0].Original):
 		j.Evidence[forgotten]++
 		return "", ""
-	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s[0], op) && j.mayBeUnvouched(s, op):
+	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s.firstTry(), op) && j.mayBeUnvouched(s, op):
 		return LimitRejectsLive, "rejects a live id that its old disk never saw"
 	case diskLost && op.Outcome == history.Rejected:
 		return StaleAnswer, "rejects a live id, as if nothing were reserved"

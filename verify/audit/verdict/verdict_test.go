@@ -77,6 +77,12 @@ func (s *script) rolledBack(snapshot float64) {
 	s.refuse(3.1, "a1", 60, history.Rejected).Reason = "REASON_CATCHING_UP"
 }
 
+// firstTry puts a Reserve of a1 before all the other calls.
+func (s *script) firstTry(outcome history.Outcome) {
+	try := *s.refuse(0.2, "a1", 60, outcome)
+	s.Ops = append([]history.Op{try}, s.Ops[:len(s.Ops)-1]...)
+}
+
 func (s *script) steward(when, frozenUntil float64) {
 	seen := history.LinkStatus{Link: "wide", Leader: "b", Sent: at(when), Done: at(when)}
 	if frozenUntil > 0 {
@@ -172,6 +178,9 @@ var cases = []example{
 	}},
 	{"repeat rejected after a wipe", StaleAnswer, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.refuse(3.1, "a1", 60, history.Rejected) }},
 	{"repeat rejected by an old disk that never saw it", LimitRejectsLive, func(s *script) { s.rolledBack(0.5) }},
+	{"repeat rejected by an old disk that saw only a rejection", LimitRejectsLive, func(s *script) { s.firstTry(history.Rejected); s.rolledBack(0.5) }},
+	{"repeat rejected by an old disk that may have an unanswered try", StaleAnswer, func(s *script) { s.firstTry(history.Uncertain); s.rolledBack(0.5) }},
+	{"repeat rejected by an old disk that has the second try", StaleAnswer, func(s *script) { s.firstTry(history.Rejected); s.rolledBack(1.5) }},
 	{"repeat rejected by an old disk that has it", StaleAnswer, func(s *script) { s.rolledBack(1.5) }},
 	{"repeat rejected after a rollback within one boot", StaleAnswer, func(s *script) { s.rolledBack(0.5); s.Faults[1].Label = "rollback" }},
 	{"repeat rejected long after a rollback", StaleAnswer, func(s *script) {
