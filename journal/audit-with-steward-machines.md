@@ -165,7 +165,7 @@ This comes from reading the rule. It was not changed, the record was not judged 
 
 ### The rule behind that exit code
 
-The documented limit is about a snapshot from before the admit, and the rule compared it with the id's first call, which here was a rejection. It now uses the first Reserve that may have been admitted.
+The documented limit is about a snapshot from before the admit, and the rule compared it with the id's first call, which here was a rejection. It now uses the first Reserve that may have been admitted, or an earlier answer that showed the id live, which a second reader found to be needed.
 With that, the saved record of `trusted` has 36 of `limit:rejects-live` and no wrong answer. The misses of time stand, so the run would exit with 3. No trial was run again.
 
 Sharing the machine with a sweep was a mistake, made to save time. It leaves this run unable to say whether the slow refills and the false rejects are the product's.

@@ -327,6 +327,17 @@ func (s story) firstTry() *history.Op {
 	return s[max(0, slices.IndexFunc(s, func(o *history.Op) bool { return o.Call == history.Reserve && mayHaveApplied(o) }))]
 }
 
+// firstSign is the first try, or an answer that showed the id live before that try had ended.
+func (s story) firstSign() *history.Op {
+	first := s.firstTry()
+	for _, o := range s {
+		if o.Outcome == history.Live && o.Done < first.Done {
+			first = o
+		}
+	}
+	return first
+}
+
 // checkDenial judges a rejection or a definite error.
 func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	live := func(answer *history.Op) bool {
@@ -347,7 +358,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case diskLost && (!live(k.kept) || s[0].Original):
 		j.Evidence[forgotten]++
 		return "", ""
-	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s.firstTry(), op) && j.mayBeUnvouched(s, op):
+	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s.firstSign(), op) && j.mayBeUnvouched(s, op):
 		return LimitRejectsLive, "rejects a live id that its old disk never saw"
 	case diskLost && op.Outcome == history.Rejected:
 		return StaleAnswer, "rejects a live id, as if nothing were reserved"

@@ -83,6 +83,13 @@ func (s *script) firstTry(outcome history.Outcome) {
 	s.Ops = append([]history.Op{try}, s.Ops[:len(s.Ops)-1]...)
 }
 
+// hungTry puts a rejection before a1's admit, and then a Reserve that is given up at 1.8 s.
+func (s *script) hungTry() {
+	s.firstTry(history.Uncertain)
+	s.Ops[0].Sent, s.Ops[0].Done = at(0.3), at(1.8)
+	s.firstTry(history.Rejected)
+}
+
 func (s *script) steward(when, frozenUntil float64) {
 	seen := history.LinkStatus{Link: "wide", Leader: "b", Sent: at(when), Done: at(when)}
 	if frozenUntil > 0 {
@@ -181,6 +188,14 @@ var cases = []example{
 	{"repeat rejected by an old disk that saw only a rejection", LimitRejectsLive, func(s *script) { s.firstTry(history.Rejected); s.rolledBack(0.5) }},
 	{"repeat rejected by an old disk that may have an unanswered try", StaleAnswer, func(s *script) { s.firstTry(history.Uncertain); s.rolledBack(0.5) }},
 	{"repeat rejected by an old disk that has the second try", StaleAnswer, func(s *script) { s.firstTry(history.Rejected); s.rolledBack(1.5) }},
+	{"repeat rejected by an old disk that has it, while an earlier try hung", StaleAnswer, func(s *script) { s.hungTry(); s.rolledBack(1.5) }},
+	{"repeat rejected by an old disk that never saw it, while an earlier try hung", LimitRejectsLive, func(s *script) { s.hungTry(); s.rolledBack(0.5) }},
+	{"repeat rejected by an old disk that had shown it before the admit was answered", StaleAnswer, func(s *script) {
+		s.Ops[0].Done = at(1.8)
+		s.show(1.2, history.Get, "a1", 60, 6)
+		s.firstTry(history.Rejected)
+		s.rolledBack(1.5)
+	}},
 	{"repeat rejected by an old disk that has it", StaleAnswer, func(s *script) { s.rolledBack(1.5) }},
 	{"repeat rejected after a rollback within one boot", StaleAnswer, func(s *script) { s.rolledBack(0.5); s.Faults[1].Label = "rollback" }},
 	{"repeat rejected long after a rollback", StaleAnswer, func(s *script) {
