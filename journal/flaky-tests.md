@@ -67,3 +67,9 @@ others, whose simulations take every core for a minute. It also resumes stopped 
 - The two tests of turns fail when they are shaken, since a pause gives the processor away. That is not a fault.
 - Two runs of `verify/e2e` on one machine can meet. `init` claims no ports, so a cluster that `bench --nodes` runs can
   share its block with a new one. This was seen once.
+
+## A change that lost a race with itself
+
+`TestCommandsGoPastAnEdgeThatIsCutOff` failed once on a loaded machine, after 11 s, with "another change came first". By reading, the command had taken an old plan from a leader that was cut off and did not know it yet.
+That leader held the proposal for 10 s, which was all of the command's patience, so the next edge's refusal was final. A change that is refused in that way is now derived once more, whatever time is left.
+The test is unchanged. The race was not reproduced, so the fix rests on that reading.

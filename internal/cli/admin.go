@@ -173,7 +173,7 @@ func (a *admin) change(survey bool, derive func(old *plan.Plan, unreachable []st
 	var next *plan.Plan
 	shown, proposed := a.shown, false
 	a.shown = nil
-	err := persist(a.cmd.Context(), a.patience, func() error {
+	attempt := func() error {
 		old, unreachable, err := a.getPlan(survey)
 		if err != nil {
 			return err
@@ -190,7 +190,12 @@ func (a *admin) change(survey bool, derive func(old *plan.Plan, unreachable []st
 		proposed = true
 		_, err = adminCall[v1.ProposePlanResponse](a, v1.AdminService_ProposePlan_FullMethodName, &v1.ProposePlanRequest{Plan: wire.Marshal(next)})
 		return err
-	}, codes.Unavailable, codes.Aborted)
+	}
+	err := persist(a.cmd.Context(), a.patience, attempt, codes.Unavailable, codes.Aborted)
+	if status.Code(err) == codes.Aborted {
+		// A leader that has been cut off gives an old plan, and can then use up all the patience over the proposal.
+		err = attempt()
+	}
 	if err != nil {
 		return nil, err
 	}
