@@ -14,7 +14,7 @@ import (
 // The number rises with any change, here or in package wire, that an earlier release would misread.
 const (
 	protocolFamily = "headroom-peer/"
-	protocol       = protocolFamily + "3"
+	protocol       = protocolFamily + "4"
 )
 
 // A connection is a sequence of frames: a shape byte, a two-byte length, and that many bytes.
