@@ -27,7 +27,7 @@ import (
 // they listed last.
 //
 // Never write one again: a later release gets a file of its own.
-var releases = []string{"7ac18fb", "791aa89", "14e712e"}
+var releases = []string{"7ac18fb", "791aa89", "14e712e", "cadb773"}
 
 func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	for _, release := range releases {
@@ -37,6 +37,7 @@ func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 
 type listed struct {
 	ID, Path, Class string
+	Group, Owner    string
 	Links           []string
 	Kbps            unit.Kbps
 	ExpiresAt       time.Time
@@ -83,13 +84,21 @@ func unpack(t *testing.T, release string) *cluster {
 		Answered: func(_ *world.Machine, _ call.Ticket, a *call.Answer) { c.answer = new(*a) },
 	})
 	c.Net.Hop = quick
+	kinds := map[disk.Kind]bool{}
 	for i := range len(last.Edges) {
 		folder, err := nodedir.OpenNode(filepath.Join(dir, fmt.Sprint("e", i)))
 		check(t, err)
 		c.folders = append(c.folders, folder)
 		m := c.Add()
 		m.Clock.Step = unit.TimeOf(last.Killed.Add(time.Second)).Sub(world.Origin)
-		m.Disk.Install(readLogs(t, folder))
+		logs := readLogs(t, folder)
+		for id := range logs {
+			kinds[id.Kind] = true
+		}
+		m.Disk.Install(logs)
+	}
+	if len(kinds) < 4 { // A trusted disk has a fifth.
+		t.Fatalf("the folders have only these kinds of log: %v", kinds)
 	}
 	return c
 }
@@ -102,14 +111,10 @@ func readLogs(t *testing.T, folder *nodedir.Node) map[disk.LogID]disk.Contents {
 	store, logs, err := wal.Open(wal.Config{Dir: data.LogDir()})
 	check(t, err)
 	check(t, store.Close())
-	kinds := map[disk.Kind]bool{}
 	for id, contents := range logs {
-		if kinds[id.Kind] = true; contents.Damaged {
+		if contents.Damaged {
 			t.Fatalf("%s: %s is damaged", folder.Name(), world.LogName(id))
 		}
-	}
-	if len(kinds) != 4 {
-		t.Fatalf("%s has only these kinds of log: %v", folder.Name(), kinds)
 	}
 	return logs
 }
@@ -173,7 +178,8 @@ func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
 	}
 	for _, l := range c.listed[c.folders[id].Name()] {
 		want = append(want, fmt.Sprintf("%+v", call.Reservation{
-			ID: l.ID, Path: l.Path, Class: l.Class, Links: l.Links, Rate: l.Kbps, Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed,
+			ID: l.ID, Path: l.Path, Class: l.Class, Group: l.Group, Owner: l.Owner, Links: l.Links, Rate: l.Kbps,
+			Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed,
 		}))
 	}
 	slices.Sort(got)
