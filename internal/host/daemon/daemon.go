@@ -181,13 +181,14 @@ func (d *driver) serve(folder *nodedir.Node, ports *ports) (err error) {
 	if !nodedir.IsLoopback(clients.Addr().String()) || !nodedir.IsLoopback(self.APIAddr) {
 		config.TLS = identity.APIConfig()
 	}
+	clients.plain = config.TLS == nil
 	if d.api, err = server.New(config); err != nil {
 		return err
 	}
 	d.transport.Start(peers, d)
 	d.wake()
 	go d.flushWhenAsked()
-	go d.followAddresses(peers, clients, config.TLS != nil)
+	go d.followAddresses(peers, clients)
 	go func() {
 		if err := d.api.Serve(clients); err != nil {
 			d.stop(fmt.Errorf("the API port: %w", err))
@@ -195,26 +196,6 @@ func (d *driver) serve(folder *nodedir.Node, ports *ports) (err error) {
 	}()
 	d.log.Info("listening", "peer", peers.Addr().String(), "api", clients.Addr().String(), "tls", config.TLS != nil)
 	return nil
-}
-
-// followAddresses listens at the addresses that later plans give this node. An API without TLS
-// must stay on loopback, so it moves elsewhere only at a restart.
-func (d *driver) followAddresses(peers, clients *listener, secure bool) {
-	for {
-		select {
-		case <-d.newAddresses:
-		case <-d.closing:
-			return
-		}
-		self := &d.Plan().Nodes[d.self]
-		err := peers.follow(self.PeerAddr)
-		if secure != nodedir.IsLoopback(self.APIAddr) {
-			err = errors.Join(err, clients.follow(self.APIAddr))
-		}
-		if err != nil {
-			d.log.Warn("cannot listen at a new address until the next restart", "error", err)
-		}
-	}
 }
 
 // stamp lets the data folder forget its past, now that the node has saved what it made of it.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 // so that a new address takes effect at once and clients of the old one are not cut off.
 type listener struct {
 	first    net.Addr
+	plain    bool // What is served here has no TLS, so every socket must be on loopback.
 	arrivals chan arrival
 	closing  chan struct{}
 
@@ -54,10 +56,11 @@ func listen(flag, advertised string, log *slog.Logger) (*listener, error) {
 }
 
 // listenAs listens on every interface if the machine does not have the address. It may have
-// moved, and must be reachable to hear of the plan that says so.
+// moved, and must be reachable to hear of the plan that says so. A loopback address asks for
+// this machine alone, and is never widened.
 func listenAs(advertised string) (net.Listener, error) {
 	socket, err := net.Listen("tcp", listenAddress(advertised))
-	if _, port, _ := net.SplitHostPort(advertised); errors.Is(err, syscall.EADDRNOTAVAIL) {
+	if _, port, _ := net.SplitHostPort(advertised); errors.Is(err, syscall.EADDRNOTAVAIL) && !nodedir.IsLoopback(advertised) {
 		if everywhere, err := net.Listen("tcp", ":"+port); err == nil {
 			return everywhere, nil
 		}
@@ -85,10 +88,15 @@ func (l *listener) follow(advertised string) error {
 		return nil
 	}
 	socket, err := listenAs(advertised)
-	if err == nil {
-		l.run(socket)
+	if err != nil {
+		return err
 	}
-	return err
+	// Only the socket says where a name such as localhost has led.
+	if bound := socket.Addr().String(); l.plain && !nodedir.IsLoopback(bound) {
+		return errors.Join(fmt.Errorf("refusing to serve the API on %s without TLS", bound), socket.Close())
+	}
+	l.run(socket)
+	return nil
 }
 
 func (l *listener) covers(port uint16) bool {
@@ -146,5 +154,25 @@ func (l *listener) close() {
 	close(l.closing)
 	for _, socket := range l.sockets {
 		_ = socket.Close() // Nothing is lost with a listening socket.
+	}
+}
+
+// followAddresses listens at the addresses that later plans give this node. An API without TLS
+// must stay on loopback, so it moves elsewhere only at a restart.
+func (d *driver) followAddresses(peers, clients *listener) {
+	for {
+		select {
+		case <-d.newAddresses:
+		case <-d.closing:
+			return
+		}
+		self := &d.Plan().Nodes[d.self]
+		err := peers.follow(self.PeerAddr)
+		if clients.plain == nodedir.IsLoopback(self.APIAddr) {
+			err = errors.Join(err, clients.follow(self.APIAddr))
+		}
+		if err != nil {
+			d.log.Warn("cannot listen at a new address until the next restart", "error", err)
+		}
 	}
 }
