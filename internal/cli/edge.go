@@ -23,13 +23,14 @@ It then hands over the stewards that it leads, closes its log, and exits. SIGHUP
 It exits with 3 if it is started after it was retired, or if a later start of the same edge has taken its place.
 
 It listens at its addresses in the topology, or on every interface if they are host names or not this
-machine's.
+machine's. A loopback address always stays on loopback.
 Off loopback the API uses TLS and asks clients for a token. Logs go to standard error.`,
 		Example: "  headroom edge --dir /var/lib/headroom",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Operators send SIGHUP to make a daemon read its certificate again. An edge does that by itself.
-			signal.Ignore(syscall.SIGHUP)
+			// SIGPIPE would end the edge, with its log unclosed, when the reader of its standard error goes away.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			logs := daemon.NewLogQueue(cmd.ErrOrStderr())
 			defer logs.Flush()
 			switch format {
