@@ -66,6 +66,7 @@ func ParseAddress(address string) (*url.URL, error) {
 	if err != nil || u.Port() == "" || u.Path != "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, fmt.Errorf("%q is not an edge's address, such as http://127.0.0.1:7101", address)
 	}
+	u.Host = strings.ToLower(u.Host) // Go sends "Localhost" through a proxy, and only "localhost" directly.
 	if bare && api.IsLoopback(u.Hostname()) {
 		u.Scheme = "http"
 	}

@@ -211,6 +211,7 @@ func TestAddresses(t *testing.T) {
 	for address, want := range map[string]string{
 		"127.0.0.1:7101":         "http://127.0.0.1:7101",
 		"HTTP://localhost:7101/": "http://localhost:7101",
+		"http://Localhost:7101":  "http://localhost:7101", // Only this spelling is never sent through a proxy.
 		"[::1]:7101":             "http://[::1]:7101",
 		"edge.test:7101":         "https://edge.test:7101",
 		"edge.test":              "",
