@@ -105,13 +105,9 @@ func unstatedRenames(old, next *plan.Plan) (hazards []string) {
 func heirs(old, next *plan.Plan) map[unit.LinkID]unit.LinkID {
 	successors := map[unit.LinkID][]unit.LinkID{}
 	for id, n := range old.Nodes {
-		for _, was := range n.Paths {
-			i, stays := plan.FindPath(next.Nodes[id].Paths, was.Name)
-			if !stays || len(next.Nodes[id].Paths[i].Links) != len(was.Links) {
-				continue
-			}
-			for hop, l := range was.Links {
-				if s := next.Nodes[id].Paths[i].Links[hop]; len(successors[l]) < 2 && !slices.Contains(successors[l], s) {
+		for _, p := range next.Nodes[id].Paths {
+			for l, s := range hopsAgainst(n.Paths, p.Name, p.Links, p.Protect) {
+				if len(successors[l]) < 2 && !slices.Contains(successors[l], s) {
 					successors[l] = append(successors[l], s)
 				}
 			}

@@ -16,7 +16,7 @@ import (
 // followLinks returns the id of each of the topology's links.
 func (d *draft) followLinks(t *topology.Topology) ([]unit.LinkID, error) {
 	links := t.Links
-	matches, err := matchLinks(d.old.Links, links, places(d.old, t))
+	matches, err := matchLinks(d.old, t)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func (d *draft) followLinks(t *topology.Topology) ([]unit.LinkID, error) {
 		l := &d.next.Links[id]
 		l.Capacity, l.UpTo, l.Labels = 0, nil, nil
 		if _, stays := matches.byOld[unit.LinkID(id)]; !stays && named[l.Name] {
-			rename(l, "(removed "+l.Name+")") // No file can give a link this name.
+			rename(l, removedName(l.Name, matches.known))
 		}
 	}
 	ids := make([]unit.LinkID, len(links))
@@ -48,94 +48,19 @@ func (d *draft) followLinks(t *topology.Topology) ([]unit.LinkID, error) {
 	return ids, nil
 }
 
+// removedName is for a removed link whose own name goes to another. No file can give a link such a name.
+func removedName(name string, taken map[string]unit.LinkID) string {
+	removed := "(removed " + name + ")"
+	for n := 2; ; n++ {
+		if _, twin := taken[removed]; !twin {
+			return removed
+		}
+		removed = fmt.Sprintf("(removed %s) %d", name, n)
+	}
+}
+
 func rename(l *plan.Link, name string) {
 	l.FirstName, l.Was, l.Name = cmp.Or(l.FirstName, l.Name), l.Name, name
-}
-
-// matching pairs the links of a file with those of a plan.
-type matching struct {
-	byNew map[string]unit.LinkID
-	byOld map[unit.LinkID]string
-}
-
-// pair does nothing if either side has its partner already.
-func (m matching) pair(name string, id unit.LinkID) {
-	_, named := m.byNew[name]
-	if _, taken := m.byOld[id]; !named && !taken {
-		m.byNew[name], m.byOld[id] = id, name
-	}
-}
-
-// places returns, for each link of a file that has a `was`, the plan's links that stand in its places
-// in the paths of the same names.
-func places(old *plan.Plan, t *topology.Topology) map[string][]unit.LinkID {
-	places := map[string][]unit.LinkID{}
-	paths := map[string][]plan.Path{}
-	for _, n := range old.Nodes {
-		paths[n.Name] = n.Paths
-	}
-	for _, e := range t.Edges {
-		for _, p := range e.Paths {
-			i, ok := plan.FindPath(paths[e.ID], p.Name)
-			if !ok || len(paths[e.ID][i].Links) != len(p.Links) {
-				continue
-			}
-			for hop, was := range paths[e.ID][i].Links {
-				if l := &t.Links[p.Links[hop]]; l.Was != "" && !slices.Contains(places[l.ID], was) {
-					places[l.ID] = append(places[l.ID], was)
-				}
-			}
-		}
-	}
-	return places
-}
-
-// matchLinks finds the plan's link for each link of a file, by four rules in order of strength.
-func matchLinks(old []plan.Link, links []topology.Link, places map[string][]unit.LinkID) (matching, error) {
-	m := matching{map[string]unit.LinkID{}, map[unit.LinkID]string{}}
-	known, formerly := map[string]unit.LinkID{}, map[string]unit.LinkID{}
-	for id, l := range old {
-		known[l.Name], formerly[l.Was] = unit.LinkID(id), unit.LinkID(id)
-	}
-	// A rename that has been made is not made again, or each repeat of a swap would undo it.
-	// A swap back has the same `was` as a repeat, and only its paths tell the two apart.
-	for _, l := range links {
-		other, exists := known[l.Was]
-		back := exists && old[other].Was == l.ID && slices.Equal(places[l.ID], []unit.LinkID{other})
-		if id, ok := known[l.ID]; ok && l.Was != "" && old[id].Was == l.Was && !back {
-			m.pair(l.ID, id)
-		}
-	}
-	for _, l := range links {
-		if id, ok := known[l.Was]; ok && l.Was != "" {
-			m.pair(l.ID, id)
-		}
-	}
-	for _, l := range links {
-		if id, ok := known[l.ID]; ok {
-			m.pair(l.ID, id)
-		}
-	}
-	// A file from before a rename, as after a rollback, means the same fibre by its old name.
-	for _, l := range links {
-		if id, ok := formerly[cmp.Or(l.Was, l.ID)]; ok {
-			m.pair(l.ID, id)
-		}
-	}
-
-	for _, l := range links {
-		_, matched := m.byNew[l.ID]
-		namesake, exists := known[l.ID]
-		_, namesakeStays := m.byOld[namesake]
-		switch {
-		case !matched && l.Was != "" && len(old) > 0:
-			return m, fmt.Errorf("link %s says that it was %s, but the cluster has no such link left to rename; correct `was`, or leave it out if %[1]s is a new link", l.ID, l.Was)
-		case exists && !namesakeStays && (old[namesake].Capacity > 0 || old[m.byNew[l.ID]].Capacity == 0):
-			return m, fmt.Errorf("link %s cannot become %s, because the cluster has a link %[2]s already and two links' books cannot be merged; remove or rename %[2]s first, or leave `was` out",
-				old[m.byNew[l.ID]].Name, l.ID)
-		}
-	}
-	return m, nil
 }
 
 // forget drops all that the plan knows of the removed links on which nothing is or can be held.

@@ -42,7 +42,9 @@ func TestAFibreKeepsItsNumberThroughRenames(t *testing.T) {
 	for name, files := range map[string][][]string{
 		"a rename":                  {{"x, was: a", "b"}},
 		"a swap":                    {{"b, was: a", "a, was: b"}},
-		"a swap back":               {{"b, was: a", "a, was: b"}, {"a, was: b", "b, was: a"}},
+		"a swap back in two steps":  {{"b, was: a", "a, was: b"}, {"x, was: b", "b, was: a"}, {"a, was: x", "b, was: a"}},
+		"a rollback of two renames": {{"x, was: a", "b"}, {"y, was: x", "b"}, {"a", "b"}},
+		"a chain renamed back":      {{"b, was: a", "c, was: b"}, {"a", "b, was: c"}},
 		"a chain":                   {{"b, was: a", "c, was: b"}},
 		"two renames":               {{"x, was: a", "b"}, {"y, was: x", "b"}},
 		"a rename that was changed": {{"x, was: a", "b"}, {"y, was: a", "b"}},

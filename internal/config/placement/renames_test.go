@@ -1,0 +1,82 @@
+package placement_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+)
+
+// applyEach founds a cluster of one edge on the first file, and applies the others. A file is its links, a bar, and the edge's paths.
+func applyEach(t *testing.T, files ...string) (p *plan.Plan, err error) {
+	t.Helper()
+	for i, file := range files {
+		links, paths, _ := strings.Cut(strings.ReplaceAll(file, "G}", "Gbps}"), "|")
+		topo := must(topology.Parse("test", fmt.Appendf(nil, "max_ttl: 1h\nlinks: [%s]\nedges: [{id: e, paths: {%s}}]", links, paths)))(t)
+		switch i {
+		case 0:
+			p = placement.Found(topo, "c")
+		case len(files) - 1:
+			p, _, err = placement.Change(p, topo, 2)
+		default:
+			p = change(t, p, topo)
+		}
+	}
+	return p, err
+}
+
+const (
+	unequal        = "{id: a, capacity: 1G}, {id: b, capacity: 2G} | p: {links: [a], protect: [b]}"
+	unequalSwapped = "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 2G} | p: {links: [b], protect: [a]}"
+	equal          = "{id: a, capacity: 1G}, {id: b, capacity: 1G} | p: [a], q: [b]"
+	equalSwapped   = "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 1G} | p: [b], q: [a]"
+)
+
+func TestARenameIsMadeAlthoughOneLikeItWasMadeBefore(t *testing.T) {
+	replace := []string{"{id: core, capacity: 1G}, {id: next, capacity: 1G} | p: [next]", "{id: next, capacity: 1G} | p: [next]", "{id: core, was: next, capacity: 1G} | p: [core]"}
+	for name, c := range map[string]struct {
+		files []string
+		want  string // The links' names, in the order in which their fibres came.
+	}{
+		"a link and its protection swap back": {[]string{unequal, unequalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 2G} | p: {links: [a], protect: [b]}"}, "a b"},
+		"a circuit is replaced twice":         {append(append([]string{"{id: core, capacity: 1G} | p: [core]"}, replace...), replace...), "(removed core) (removed core) 2 core"},
+		"a swap follows two others": {[]string{
+			"{id: a, capacity: 1G}, {id: b, capacity: 1G}, {id: c, capacity: 1G} | p: [a], q: [b], r: [c]",
+			"{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 1G}, {id: c, capacity: 1G} | p: [b], q: [a], r: [c]",
+			"{id: b, capacity: 1G}, {id: c, was: a, capacity: 1G}, {id: a, was: c, capacity: 1G} | p: [b], q: [c], r: [a]",
+			"{id: a, was: b, capacity: 1G}, {id: c, capacity: 1G}, {id: b, was: a, capacity: 1G} | p: [a], q: [c], r: [b]",
+		}, "a c b"},
+	} {
+		p, err := applyEach(t, c.files...)
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+			continue
+		}
+		var names []string
+		for _, l := range p.Links {
+			names = append(names, l.Name)
+		}
+		if got := strings.Join(names, " "); got != c.want {
+			t.Errorf("%s: the links are %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAFileWithTwoReadingsIsRefused(t *testing.T) {
+	for name, files := range map[string][]string{
+		"a swap back, or an exchange of paths": {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | p: [a], q: [b]"},
+		"the paths swap, but no capacity does": {unequal, unequalSwapped, "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 2G} | p: {links: [a], protect: [b]}"},
+		"no path is left to compare":           {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | x: [a], y: [b]"},
+		"the file from before a chain":         {equal, "{id: b, was: a, capacity: 1G}, {id: c, was: b, capacity: 1G} | p: [b], q: [c]", equal},
+		"the file from before a name was used again": {
+			"{id: a, capacity: 1G} | p: [a]", "{id: b, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [b], q: [a]", "{id: a, capacity: 1G} | p: [a]",
+		},
+	} {
+		if _, err := applyEach(t, files...); err == nil || !strings.Contains(err.Error(), "may mean either") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
