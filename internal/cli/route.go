@@ -54,7 +54,7 @@ INVENTORY may be - for standard input.`,
 			return err
 		},
 	}
-	cmd.Flags().StringArrayVar(&down, "down", nil, "leave the circuit, duct or node `NAME` out of service; may be repeated")
+	cmd.Flags().StringArrayVar(&down, "down", nil, "leave the circuit, duct or node `NAME` out of service; may be repeated, and may begin with circuit:, duct: or node:")
 	cmd.Flags().StringVar(&capacity, "capacity", "", "the `RATE` of a GraphML map's circuits that state no speed")
 	return cmd
 }

@@ -28,37 +28,48 @@ type graphML struct {
 		Name    string `xml:"attr.name,attr"`
 		Default string `xml:"default"`
 	} `xml:"key"`
-	Nodes []element `xml:"graph>node"`
-	Edges []element `xml:"graph>edge"`
+	Graph graph `xml:"graph"`
+}
+
+type graph struct {
+	EdgeDefault string    `xml:"edgedefault,attr"`
+	Nodes       []element `xml:"node"`
+	Edges       []element `xml:"edge"`
+}
+
+func (g *graph) isOneWay(e element) bool {
+	return e.Directed == "true" || e.Directed == "1" || e.Directed == "" && g.EdgeDefault == "directed"
 }
 
 // element is a node or an edge of a GraphML file.
 type element struct {
-	ID     string `xml:"id,attr"`
-	Source string `xml:"source,attr"`
-	Target string `xml:"target,attr"`
-	Data   []struct {
+	ID       string `xml:"id,attr"`
+	Source   string `xml:"source,attr"`
+	Target   string `xml:"target,attr"`
+	Directed string `xml:"directed,attr"`
+	Data     []struct {
 		Key   string `xml:"key,attr"`
 		Value string `xml:",chardata"`
 	} `xml:"data"`
 }
 
-// attribute returns an element's value for the first key of this name, in any letter case.
+// attribute returns an element's value under a name, in any letter case. A name may have several keys, since
+// a key has one type and some writers declare one for each type that they meet.
 func (g *graphML) attribute(kind, name string) func(element) string {
+	keys, otherwise := map[string]bool{}, ""
 	for _, k := range g.Keys {
-		if !strings.EqualFold(k.Name, name) || k.For != kind && k.For != "all" && k.For != "" {
-			continue
-		}
-		return func(e element) string {
-			for _, d := range e.Data {
-				if d.Key == k.ID {
-					return strings.TrimSpace(d.Value)
-				}
-			}
-			return strings.TrimSpace(k.Default)
+		if strings.EqualFold(k.Name, name) && (k.For == kind || k.For == "all" || k.For == "") {
+			keys[k.ID], otherwise = true, cmp.Or(otherwise, strings.TrimSpace(k.Default))
 		}
 	}
-	return func(element) string { return "" }
+	return func(e element) string {
+		for _, d := range e.Data {
+			if keys[d.Key] {
+				return strings.TrimSpace(d.Value)
+			}
+		}
+		return otherwise
+	}
 }
 
 // ParseGraphML reads a map in which every node is an edge, with a path to each other node. Circuits that
@@ -83,20 +94,20 @@ func (g *graphML) decode(data []byte) error {
 	if err := xml.NewDecoder(bytes.NewReader(data)).Decode(g); err != nil {
 		return fmt.Errorf("not GraphML in UTF-8: %w", err)
 	}
-	switch n := len(g.Nodes); {
+	switch n := len(g.Graph.Nodes); {
 	case n == 0:
 		return errors.New("the map has no nodes")
 	case n*(n-1) > topology.MaxHops:
 		return fmt.Errorf("a path between every two of %d nodes is more than the limit of %d links in all; write an inventory with the services that you need", n, topology.MaxHops)
-	case len(g.Edges) > topology.MaxCircuits:
-		return fmt.Errorf("the map has %d circuits; the limit is %d", len(g.Edges), topology.MaxCircuits)
+	case len(g.Graph.Edges) > topology.MaxCircuits:
+		return fmt.Errorf("the map has %d circuits; the limit is %d", len(g.Graph.Edges), topology.MaxCircuits)
 	}
 	return nil
 }
 
 func (g *graphML) addTo(inv *topology.Inventory, capacity unit.Kbps) error {
 	sites, taken, label := map[string]topology.SiteID{}, names{}, g.attribute("node", "label")
-	for i, n := range g.Nodes {
+	for i, n := range g.Graph.Nodes {
 		if _, twice := sites[n.ID]; twice {
 			return fmt.Errorf("two nodes have the id %.70q", n.ID)
 		}
@@ -108,7 +119,7 @@ func (g *graphML) addTo(inv *topology.Inventory, capacity unit.Kbps) error {
 	}
 	var unstated []string
 	speed, metric := g.speeds(), g.attribute("edge", "metric")
-	for _, e := range g.Edges {
+	for _, e := range g.Graph.Edges {
 		var c topology.Circuit
 		for i, end := range []string{e.Source, e.Target} {
 			var known bool
@@ -120,6 +131,9 @@ func (g *graphML) addTo(inv *topology.Inventory, capacity unit.Kbps) error {
 			continue // No path crosses a loop.
 		}
 		c.ID = taken.unused(inv.Sites[c.Ends[0]].ID + "--" + inv.Sites[c.Ends[1]].ID)
+		if g.Graph.isOneWay(e) {
+			return fmt.Errorf("circuit %s is directed, and a circuit has one speed and metric for both directions; export the map as undirected, or write a topology with a link for each direction", c.ID)
+		}
 		stated, err := speed(e)
 		if err != nil {
 			return fmt.Errorf("the speed of circuit %s: %w", c.ID, err)
@@ -150,14 +164,16 @@ func (g *graphML) speeds() func(element) (unit.Kbps, error) {
 		switch {
 		case raw(e) != "":
 			bps, err := strconv.ParseFloat(raw(e), 64)
-			if kbps := bps / 1000; err == nil && kbps >= 0 && kbps <= float64(topology.MaxCapacity) {
+			if kbps := bps / 1000; err == nil && kbps >= 1 && kbps <= float64(topology.MaxCapacity) {
 				return unit.Kbps(kbps), nil
 			}
-			return 0, fmt.Errorf("%.40q is not a number of bits a second up to %s", raw(e), topology.FormatCapacity(topology.MaxCapacity))
+			return 0, fmt.Errorf("%.40q is not a number of bits a second from 1000 up to %s", raw(e), topology.FormatCapacity(topology.MaxCapacity))
 		case number(e) != "" && units(e) != "":
 			return topology.ParseCapacity(number(e) + units(e))
 		case typed(e) != "":
 			return topology.ParseCapacity(typed(e))
+		case number(e) != "":
+			return 0, fmt.Errorf("LinkSpeed is %.40q, but there is no LinkSpeedUnits", number(e))
 		}
 		return 0, nil
 	}

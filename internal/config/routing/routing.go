@@ -77,19 +77,29 @@ type outage struct{ sites, circuits []bool }
 func outOfService(inv *topology.Inventory, down []string) (outage, error) {
 	cut := outage{make([]bool, len(inv.Sites)), make([]bool, len(inv.Circuits))}
 	for _, name := range down {
-		known := false
-		for i, s := range inv.Sites {
-			if s.ID == name {
-				cut.sites[i], known = true, true
+		var meanings []string
+		names := func(kind, id string) bool {
+			full := kind + ":" + id
+			named := name == id || name == full
+			if named && !slices.Contains(meanings, full) {
+				meanings = append(meanings, full)
 			}
+			return named
+		}
+		for i, s := range inv.Sites {
+			cut.sites[i] = names("node", s.ID) || cut.sites[i]
 		}
 		for i, c := range inv.Circuits {
-			if c.ID == name || slices.Contains(c.Ducts, name) {
-				cut.circuits[i], known = true, true
+			cut.circuits[i] = names("circuit", c.ID) || cut.circuits[i]
+			for _, duct := range c.Ducts {
+				cut.circuits[i] = names("duct", duct) || cut.circuits[i]
 			}
 		}
-		if !known {
+		switch {
+		case len(meanings) == 0:
 			return cut, fmt.Errorf("no circuit, duct or node is named %q; letter case matters", name)
+		case len(meanings) > 1:
+			return cut, fmt.Errorf("%q names more than one thing; say which is down by giving one of %q", name, meanings)
 		}
 	}
 	for i, c := range inv.Circuits {

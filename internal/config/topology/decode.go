@@ -47,16 +47,24 @@ func decode(data []byte) (*node, Problem) {
 	return root, b.problem
 }
 
-// tagDirective would have the library copy a prefix of any length into every value.
-var tagDirective = regexp.MustCompile(`%TAG[ \t]+!`)
+// tagDirective would have the library copy a prefix of any length into every value. It begins a line.
+var tagDirective = regexp.MustCompile(`(?:^|[\r\n\x{85}\x{2028}\x{2029}\x{FEFF}])%TAG[ \t]+!`)
 
 // marks counts the characters that can begin a key, a value or a comment, so that a file with too many
-// can be refused before memory is spent on them.
+// can be refused before memory is spent on them. A sound file has a separator for each quoted text, and for
+// each alias, anchor or tag, but one that lacks its commas does not.
 func marks(data []byte) (n int) {
+	var quotes, sigils int
 	for i, c := range data {
 		switch c {
 		case ',', ':', '[', '{':
 			n++
+		case '"', '\'':
+			quotes++
+		case '*', '&', '!':
+			if i == 0 || data[i-1] != c { // A row of them is an ornament.
+				sigils++
+			}
 		case '-', '?':
 			if i+1 == len(data) || !isWordByte(data[i+1]) {
 				n++
@@ -67,7 +75,7 @@ func marks(data []byte) (n int) {
 			}
 		}
 	}
-	return n
+	return max(n, quotes/2, sigils)
 }
 
 // fromPieces reads YAML, in pieces of about the given size.

@@ -140,6 +140,9 @@ func (p *inventoryParser) circuit(n *node) {
 	}
 	for _, duct := range p.oneOrList(f["ducts"], "ducts", MaxDucts) {
 		name, _ := p.checked(duct, "duct", CheckName)
+		if duct == f["ducts"] && strings.Contains(name, ",") {
+			p.fail(duct, "ducts %.70q may be one duct or several; put several in brackets, and one that has a comma in quotes and brackets", name)
+		}
 		c.Ducts = append(c.Ducts, name)
 	}
 	p.result.Circuits = append(p.result.Circuits, c)

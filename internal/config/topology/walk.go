@@ -91,14 +91,17 @@ func (w *walker) entries(n *node, what, shape string) (all []entry, ok bool) {
 		return nil, false
 	}
 	var merged []*node
+	var merge *node
 	for pair := range slices.Chunk(n.items(), 2) {
 		switch key, value := &pair[0], &pair[1]; {
 		case key.kind != mergeKey:
 			all = append(all, entry{key, value})
+		case merge != nil:
+			w.fail(key, "key \"<<\" is repeated; it is first on line %d; to merge several, write <<: [*first, *second], where the first wins", merge.Line())
 		case value.kind != sequence:
-			merged = append(merged, value)
+			merge, merged = key, append(merged, value)
 		case w.visit(value, len(value.items())):
-			merged = appendEach(merged, value.items())
+			merge, merged = key, appendEach(merged, value.items())
 		}
 	}
 	if len(merged) == 0 {
@@ -121,12 +124,12 @@ func (w *walker) entries(n *node, what, shape string) (all []entry, ok bool) {
 		if !w.visit(m, len(more)) {
 			break
 		}
+		// A key that the merged mapping itself repeats stays repeated, for the caller to report.
+		more = slices.DeleteFunc(more, func(e entry) bool { return seen[e.key.text] })
 		for _, e := range more {
-			if !seen[e.key.text] {
-				seen[e.key.text] = true
-				all = append(all, e)
-			}
+			seen[e.key.text] = true
 		}
+		all = append(all, more...)
 	}
 	return all, true
 }

@@ -1,7 +1,9 @@
 package topology
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"slices"
 
@@ -11,20 +13,30 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// Write writes the topology as YAML that Parse reads back unchanged.
+// Write writes the topology as YAML that Parse reads back unchanged. If one link or edge is too large
+// for Parse to take in YAML, it writes JSON, without the indents that would put it past the limit on size.
 func (t *Topology) Write(w io.Writer) error {
-	encoder := yaml.NewEncoder(w)
+	var text bytes.Buffer
+	encoder := yaml.NewEncoder(&text)
 	encoder.SetIndent(2)
-	if err := encoder.Encode(t.tree()); err != nil {
+	if err := errors.Join(encoder.Encode(t.tree()), encoder.Close()); err != nil {
 		return err
 	}
-	return encoder.Close()
+	for p := range pieces(text.Bytes(), pieceBytes) {
+		if marks(p.text) > MaxEntryValues {
+			return t.writeJSON(w, "")
+		}
+	}
+	_, err := text.WriteTo(w)
+	return err
 }
 
 // WriteJSON is Write in JSON.
-func (t *Topology) WriteJSON(w io.Writer) error {
+func (t *Topology) WriteJSON(w io.Writer) error { return t.writeJSON(w, "  ") }
+
+func (t *Topology) writeJSON(w io.Writer, indent string) error {
 	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
+	encoder.SetIndent("", indent)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(plainValue(t.tree()))
 }

@@ -1,0 +1,63 @@
+package topology
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+func TestARepeatedKeyIsReportedInAMergeToo(t *testing.T) {
+	for _, link := range []string{"<<: {capacity: 100G}\n    <<: {capacity: 1G}", "<<: {capacity: 100G, capacity: 1G}"} {
+		_, err := Parse("t.yaml", []byte("max_ttl: 1h\nedges: [{id: e}]\nlinks:\n  - id: a\n    "+link))
+		if err == nil || !strings.Contains(err.Error(), "is repeated") {
+			t.Errorf("%q gives %v", link, err)
+		}
+	}
+}
+
+func TestAListWithoutCommasIsRefusedCheaply(t *testing.T) {
+	for _, entry := range []string{`"a" `, `'a'`, "*a ", "!a ", "&a "} {
+		data := []byte("edges:\n- [" + strings.Repeat(entry, 1<<20) + "]")
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Parse("t.yaml", data)
+		runtime.ReadMemStats(&after)
+		if spent := (after.TotalAlloc - before.TotalAlloc) >> 20; err == nil || spent > 100 {
+			t.Errorf("%s gives %.200v for %d MiB", entry, err, spent)
+		}
+	}
+}
+
+func TestWhatIsWrittenCanBeRead(t *testing.T) {
+	for name, change := range map[string]func(*Topology){
+		"a label like a directive": func(net *Topology) { net.Links[0].Labels = []plan.Label{{Key: "note", Value: "%TAG ! x"}} },
+		"an edge past YAML's limit": func(net *Topology) {
+			var route []unit.LinkID
+			for i := range MaxPathLinks - 1 {
+				net.Links, route = append(net.Links, Link{ID: fmt.Sprint("l", i), Capacity: unit.Gbps}), append(route, unit.LinkID(i+1))
+			}
+			for i := range MaxEntryValues / len(route) {
+				net.Edges[0].Paths = append(net.Edges[0].Paths, Path{Name: fmt.Sprintf("p%05d", i), Links: route})
+			}
+		},
+	} {
+		net, err := Parse("t.yaml", []byte("max_ttl: 1h\nlinks: [{id: a, capacity: 1G}]\nedges: [{id: e}]"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		change(net)
+		var text bytes.Buffer
+		if err := net.Write(&text); err != nil {
+			t.Fatal(err)
+		}
+		if back, err := Parse("printed", text.Bytes()); err != nil || !reflect.DeepEqual(back.Links, net.Links) || len(back.Edges[0].Paths) != len(net.Edges[0].Paths) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
