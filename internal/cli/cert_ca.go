@@ -253,14 +253,17 @@ func (a *admin) dropOldCA(folder *nodedir.Cluster, force bool) error {
 		return err
 	}
 	a.reportStragglers("may still trust the old CA")
-	a.say("Give callers the new ca.crt or client.json in %s, which trust only the new CA.\n", folder.Dir)
-	return nil
+	a.say("Give callers the new ca.crt or client.json in %s, which no longer name the old CA.\n", folder.Dir)
+	text, err := folder.TrustedPEM()
+	if pki.StillVouchesFor(text, trusted[:len(trusted)-1]) {
+		a.say("The old CA is under the same root as the new one, so callers that trust that root, as those built on OpenSSL do with these files, still accept " +
+			"the old certificates until they expire. To shut out a leaked key, revoke the old CA at your root, or replace the CA with one under another root.\n")
+	}
+	return err
 }
 
 // requireCertificatesFrom names the edges that do not show a certificate from an authority.
 func requireCertificatesFrom(ctx context.Context, p *plan.Plan, ca *x509.Certificate) error {
-	roots := x509.NewCertPool()
-	roots.AddCert(ca)
 	ids, failures := p.Unretired(), make([]error, len(p.Nodes))
 	_ = nodedir.EachNode(ids, func(id unit.NodeID) error { // Each failure is kept apart.
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -269,7 +272,7 @@ func requireCertificatesFrom(ctx context.Context, p *plan.Plan, ca *x509.Certifi
 		if isLocal(&p.Nodes[id]) { // Such an API has no TLS.
 			address = p.Nodes[id].PeerAddr
 		}
-		dialer := tls.Dialer{Config: &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: pki.NodeName(id)}}
+		dialer := tls.Dialer{Config: pki.SignedBy(ca, id)}
 		c, err := dialer.DialContext(ctx, "tcp", address)
 		if failures[id] = err; err == nil {
 			_ = c.Close() // The handshake has shown all that is needed.

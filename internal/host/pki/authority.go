@@ -195,10 +195,15 @@ func (a *Authority) Issue(s Subject, validity time.Duration) ([]byte, error) {
 	return leaf.KeyPEM()
 }
 
-// checkIssued finds an authority that has run out, or whose constraints forbid what a node needs.
+// checkIssued finds an authority that has run out or has yet to begin, or whose constraints forbid what a node needs.
 func (a *Authority) checkIssued(leaf *x509.Certificate) error {
 	if expiry := a.Expires(); time.Now().After(expiry) {
 		return fmt.Errorf("the CA expired on %s; 'headroom cert new-ca' replaces a cluster's CA", expiry.Format(time.DateOnly))
+	}
+	for _, ca := range a.chain {
+		if time.Now().Before(ca.NotBefore) {
+			return fmt.Errorf("the CA %q is not valid until %s, and nobody would accept its certificates before then", ca.Subject.CommonName, ca.NotBefore.Format(time.RFC3339))
+		}
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(a.Certificate())

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 )
 
 // trust is whom a node accepts under one plan. It is never modified.
@@ -109,6 +111,29 @@ func EncodeTrust(trusted, known []*x509.Certificate) (text []byte) {
 		}
 	}
 	return text
+}
+
+// StillVouchesFor reports whether a caller that trusts every certificate in a ca.crt accepts what one of the dropped
+// authorities has signed. A node presents its chain, so it is enough that one of those certificates signed that authority.
+func StillVouchesFor(text []byte, dropped []*x509.Certificate) bool {
+	return slices.ContainsFunc(AllCertificates(text), func(above *x509.Certificate) bool {
+		return slices.ContainsFunc(dropped, func(ca *x509.Certificate) bool { return ca.CheckSignatureFrom(above) == nil })
+	})
+}
+
+// SignedBy reaches a node only if one authority itself has signed its certificate, as the node's peers demand.
+// Any other certificate gives a *tls.CertificateVerificationError.
+func SignedBy(ca *x509.Certificate, node unit.NodeID) *tls.Config {
+	t := newTrust([]*x509.Certificate{ca}, "", plan.Keys{})
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: t.roots, ServerName: NodeName(node),
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := t.verify(state.PeerCertificates[0], time.Now()); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
+		},
+	}
 }
 
 // ChainEnd returns when an authority stops being valid, as far as the known certificates show its chain.

@@ -1,0 +1,45 @@
+package pki
+
+import (
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"strings"
+	"testing"
+	"time"
+)
+
+func authorityUnder(parent *Authority, name string) *Authority {
+	return must(sign(&x509.Certificate{Subject: pkix.Name{CommonName: name}, KeyUsage: x509.KeyUsageCertSign, IsCA: true, BasicConstraintsValid: true}, 100*day, parent))
+}
+
+func TestACAThatHasNotBegunSignsNothing(t *testing.T) {
+	root := authorityUnder(nil, "root")
+	early := authorityUnder(root, "issuing")
+	template := *early.Certificate()
+	template.NotBefore = time.Now().Add(day)
+	early.chain[0] = must(x509.ParseCertificate(must(x509.CreateCertificate(rand.Reader, &template, root.Certificate(), template.PublicKey, root.key))))
+	if _, err := early.Issue(Subject{Name: "e"}, DefaultValidity); err == nil || !strings.Contains(err.Error(), "not valid until") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestACertificateFromBelowACAIsNotThatCAsOwn(t *testing.T) {
+	upper := authorityUnder(authorityUnder(nil, "root"), "upper")
+	for signer, want := range map[*Authority]bool{upper: true, authorityUnder(upper, "lower"): false} {
+		if got := shake(t, SignedBy(upper.Certificate(), 1), identity(t, signer, 1, day).APIConfig()); got != want {
+			t.Errorf("a certificate from %s is accepted: %t", signer.Certificate().Subject.CommonName, got)
+		}
+	}
+}
+
+func TestARootVouchesForADroppedCAUnderIt(t *testing.T) {
+	root := authorityUnder(nil, "root")
+	dropped := []*x509.Certificate{authorityUnder(root, "first").Certificate()}
+	for above, want := range map[*Authority]bool{root: true, authorityUnder(nil, "other"): false} {
+		text := EncodeTrust(authorityUnder(above, "second").chain, above.chain)
+		if got := StillVouchesFor(text, dropped); got != want {
+			t.Errorf("under %s: %t", above.Certificate().Subject.CommonName, got)
+		}
+	}
+}
