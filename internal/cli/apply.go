@@ -226,6 +226,6 @@ func (a *admin) reportSpread(version plan.Version) {
 			excess = "more than its new limit for " + someOf(l.DrainingClasses)
 		}
 		a.result.Draining = append(a.result.Draining, l.Id)
-		a.say("%s is still draining: edges hold %s. Renewals go on, so it drains only as sessions end. 'headroom link %[1]s' follows it.\n", l.Id, excess)
+		a.say("%s is still draining: edges hold %s. Renewals go on, so it drains only as sessions end. 'headroom link %s' follows it.\n", l.Id, excess, topology.ShellWord(l.Id))
 	}
 }

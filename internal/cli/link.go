@@ -133,7 +133,7 @@ func linkOutlook(l *v1.Link) string {
 	}
 	switch {
 	case l.Down:
-		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + l.Id + "'. What is reserved on it is stranded."
+		return frozen + "It is down, and admits and extends nothing until 'headroom link-up " + topology.ShellWord(l.Id) + "'. What is reserved on it is stranded."
 	case l.Unknown:
 		return frozen + "Its steward was refounded, and does not know what some edges hold. Until it does, the link grants nothing, and may be above a lowered capacity.\n" +
 			"Start those edges, and use 'headroom fence end' for any that is in doubt or dead."

@@ -6,6 +6,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/host/nodedir"
 )
 
@@ -41,7 +42,7 @@ func linkStateCommand(down bool, state, short, effect string) *cobra.Command {
 				a.result.Applied = true
 				for _, link := range args {
 					a.result.Changes = append(a.result.Changes, placement.Step{Verb: placement.Alter, Kind: "link", Name: link, Detail: state})
-					a.say("%s is %s. 'headroom link %[1]s' shows what lies on it.\n", link, state)
+					a.say("%s is %s. 'headroom link %s' shows what lies on it.\n", link, state, topology.ShellWord(link))
 				}
 				return nil
 			})

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
@@ -41,7 +42,7 @@ then run 'headroom rescue finish'. No edge needs a restart.`,
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s into each edge's folder, beside its node.pem. Then run:\n  headroom rescue finish --dir %s\n",
-				filepath.Join(dir, nodedir.RescueFile), dir)
+				filepath.Join(dir, nodedir.RescueFile), topology.ShellWord(dir))
 			return nil
 		},
 	}
@@ -110,6 +111,11 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 		{Name: plan.FoundingAdminToken, Role: plan.RoleAdmin, Digest: string(pki.DigestOf(adminToken))},
 		{Name: fmt.Sprintf("client-%.6s", digest), Role: plan.RoleReserve, Digest: string(digest)},
 	}
+	rescue, err := pki.LoadCredential(filepath.Join(folder.Dir, nodedir.RescueCredential))
+	if err != nil {
+		return err
+	}
+	tokens = append(tokens, plan.SpentToken(string(pki.DigestOf(rescue.Token))))
 	// The tokens come last, since the credential in use may be the admin token that they replace.
 	if err := a.newCA(folder, own); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"headroom/client"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/pki"
 )
@@ -115,7 +116,30 @@ func (t *target) oneEdge() (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.dialWithSpare(n.Name, n.APIAddr)
+	c, err := t.dialWithSpare(n.Name, n.APIAddr)
+	if err != nil || !isLocal(n) {
+		return c, err
+	}
+	if err := checkLocalEdge(c, folder.Plan, n); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// checkLocalEdge asks who answers at a loopback address. It leads to whichever node runs on this machine, and
+// no certificate says which that is.
+func checkLocalEdge(c *connection, p *plan.Plan, n *plan.Node) error {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	e, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
+	shared := slices.ContainsFunc(p.Unretired(), func(id unit.NodeID) bool { return p.Nodes[id].Name != n.Name && p.Nodes[id].APIAddr == n.APIAddr })
+	switch {
+	case err != nil && shared:
+		return plainError(err)
+	case err == nil && e.Id != n.Name:
+		return fmt.Errorf("%s serves its API only on its own machine, and here %s answers at %s; run the command on %[1]s's machine", n.Name, printable(e.Id), n.APIAddr)
+	}
+	return nil // The command's own call may wait for an edge that is starting, and explains any failure.
 }
 
 // hasSpare reports whether the command would use the folder's client.json, and admin.json lies beside it. The

@@ -110,7 +110,7 @@ func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration
 		if !rejected.NeverFits() {
 			advice, rejection.RetryAfter = fmt.Sprint("Try again after ", rejected.RetryAfter.Round(time.Millisecond)), durationpb.New(rejected.RetryAfter)
 		}
-		err = fmt.Errorf("rejected at link %s: %s. %s; 'headroom link %[1]s' shows who holds it", printable(rejected.Link), why, advice)
+		err = fmt.Errorf("rejected at link %s: %s. %s; 'headroom link %s' shows who holds it", printable(rejected.Link), why, advice, topology.ShellWord(printable(rejected.Link)))
 		if to.json {
 			err = errors.Join(err, printMessage(out, &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection}}))
 		}

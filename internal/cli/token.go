@@ -18,9 +18,9 @@ import (
 )
 
 const rolesHelp = `A token with the role "read" may read reservations, events, status and metrics. One with "reserve" may
-also reserve, modify, extend and release. One with "operate" may read, and answer faults with link-down,
-link-up, fence end, attest, put-back and refound. One with "admin" may do all of this, and change the
-topology and the credentials.`
+also reserve, modify, extend and release. One with "operate" may read, and run link-down and link-up.
+One with "admin" may do all of this, change the topology and the credentials, and give the orders that rest
+on an operator's word: fence end, attest, put-back and refound.`
 
 func newTokenCommand() *cobra.Command {
 	return commandGroup("token", "Add, list and revoke named tokens", newTokenAddCommand(), newTokenListCommand(), newTokenRevokeCommand())
@@ -131,7 +131,8 @@ func newTokenRevokeCommand() *cobra.Command {
 		Long: `Make every edge refuse a token. The reservations that were made with it stand.
 An edge that is cut off or down takes the token until it hears of the change, and is named.
 
-The tokens named admin and client can be revoked too, but the last admin token cannot.`,
+The tokens named admin and client can be revoked too, but not the token that the command itself uses,
+which it needs in order to see who has heard. Give another admin's --credential for that.`,
 		Example: "  headroom token revoke prometheus",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -150,12 +151,26 @@ func (a *admin) revokeToken(name string) error {
 		if seen = seen || slices.Contains(tokenNames(old), name); !seen {
 			return nil, fmt.Errorf("the cluster has no token %q; it has %s", name, someOf(tokenNames(old)))
 		}
-		return placement.RevokeToken(old, name)
+		next, err := placement.RevokeToken(old, name)
+		if err == nil && next != old && a.tokenName(old) == name {
+			return nil, fmt.Errorf("this command uses the token %q itself, and without it could not tell which edges still take it; give another admin token's file with --credential", name)
+		}
+		return next, err
 	})
 	if err == nil {
 		a.reportStragglers("may still take the token")
 	}
 	return err
+}
+
+// tokenName names the admin token that the command uses. The founding one is the only one that a plan has no digest of.
+func (a *admin) tokenName(p *plan.Plan) string {
+	for _, t := range placement.Tokens(p) {
+		if pki.Digest(t.Digest).Matches(a.options.Token) {
+			return t.Name
+		}
+	}
+	return plan.FoundingAdminToken
 }
 
 func tokenNames(p *plan.Plan) (names []string) {

@@ -148,7 +148,15 @@ func TestALostFolderIsRescued(t *testing.T) {
 	for _, edge := range m.names {
 		m.copy(m.operator, m.folderOf(edge), nodedir.RescueFile)
 	}
+	copied := t.TempDir()
+	m.copy(m.operator, copied, nodedir.RescueCredential)
 	m.run("rescue", "finish")
+	for _, edge := range m.names {
+		eventually(t, func() error {
+			_, err := headroom("token", "list", "--edge", edge, "--dir", m.operator, "--credential", filepath.Join(copied, nodedir.RescueCredential))
+			return unless(err != nil, "%s still takes the rescue token", edge)
+		})
+	}
 	if tokens := m.run("token", "list"); !strings.Contains(tokens, "caller") {
 		t.Errorf("a caller's token was lost:\n%s", tokens)
 	}

@@ -110,16 +110,22 @@ func TestTheOperatorsCommandsOutlastTheClientToken(t *testing.T) {
 	}
 }
 
-func TestTheRoleOperateAnswersFaultsAndNoMore(t *testing.T) {
+func TestTheRoleOperateDeclaresLinksAndNoMore(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	up(t, dir)
 	file := filepath.Join(t.TempDir(), "alarm.json")
 	succeeds(t, "token", "add", "alarm", "--role", "operate", "--out", file, "--dir", dir)
 	as := func(args ...string) []string { return append(args, "--dir", dir, "--credential", file) }
-	for _, command := range [][]string{{"link-down", "core-1"}, {"link-up", "core-1"}, {"status"}, {"fence", "end", "all", "--keep-restored", "--yes"}, {"attest", "all", "--yes"}} {
+	for _, command := range [][]string{{"link-down", "core-1"}, {"link-up", "core-1"}, {"status"}} {
 		succeeds(t, as(command...)...)
 	}
+	fails(t, "needs the role admin", as("put-back", "edge-001", "--yes")...)
+	succeeds(t, "put-back", "edge-001", "--yes", "--dir", dir)
+	eventually(t, func() error {
+		said, err := headroom(as("fence", "end", "edge-001", "--yes")...)
+		return unless(err != nil && strings.Contains(said+err.Error(), "needs the role admin"), "fence end gives %v: %s", err, said)
+	})
 	fails(t, "needs the role admin", as("token", "add", "other", "--role", "admin")...)
 	fails(t, "needs the role admin", as("cert", "revoke", "edge-001")...)
 	fails(t, "needs the role reserve", as("reserve", "--edge", "edge-001", "--path", "iptv", "--rate", "1Mbps", "--ttl", "1m")...)

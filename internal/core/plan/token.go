@@ -1,6 +1,9 @@
 package plan
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // Role is what a token may do. Plans store its number.
 type Role uint8
@@ -11,7 +14,7 @@ const (
 	RoleRead                // May read reservations, events, status and metrics.
 	RoleReserve             // May read, and reserve, modify, extend and release.
 	RoleAdmin               // May do anything.
-	RoleOperate             // May read, and answer faults, but not change the topology or credentials.
+	RoleOperate             // May read, and declare links down and up.
 )
 
 var roleNames = []string{"none", "read", "reserve", "admin", "operate"}
@@ -51,8 +54,14 @@ const (
 // Token is a named credential for the API.
 type Token struct {
 	Name   string
-	Role   Role   // A revoked founding token stays listed with RoleNone. Others are dropped.
+	Role   Role   // A revoked founding token stays listed with RoleNone, as does a spent rescue token. Others are dropped.
 	Digest string // The SHA-256 of the token, in hexadecimal.
+}
+
+// SpentToken is the entry that ends a rescue token, which edges take on the word of a file in their own folders.
+// No operator can give a token such a name.
+func SpentToken(digest string) Token {
+	return Token{Name: fmt.Sprintf("(rescue %.8s)", digest), Digest: digest}
 }
 
 // Keyring returns the tokens that are valid, given the digests of the two founding ones.

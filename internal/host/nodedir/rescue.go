@@ -71,7 +71,7 @@ func (c *Cluster) newToken(credentialFile, tokenFile string) (string, error) {
 	return credential.Token, save(c.Dir, file{tokenFile, private, []byte(credential.Token + "\n")}, file{credentialFile, private, jsonOf(credential)})
 }
 
-// EndRescue destroys the rescue token, which makes the copies of RescueFile useless.
+// EndRescue removes the rescue token from the folder, once the plan lists it as spent.
 func (c *Cluster) EndRescue() error {
 	return errors.Join(os.Remove(filepath.Join(c.Dir, RescueCredential)), os.RemoveAll(filepath.Join(c.Dir, RescueFile)), syncDir(c.Dir))
 }

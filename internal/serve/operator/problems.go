@@ -89,8 +89,8 @@ func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
 		}
 	}
 	missing := len(s.Voters)/2 + 1 - (len(s.Voters) - len(s.Dark) - len(s.Lost))
-	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", s.Id)
-	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", s.Id)
+	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", topology.ShellWord(s.Id))
+	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", topology.ShellWord(s.Id))
 	// The replica that named the members may itself have been replaced while it was down.
 	others := slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(s.Voters, name) })
 	switch dark := placement.SomeOf(s.Dark); {
@@ -125,7 +125,7 @@ func fixed(remedy string) func([]string) string { return func([]string) string {
 // target is what to type for a command that takes one edge, or many.
 func target(names []string, many string) string {
 	if len(names) == 1 {
-		return names[0]
+		return topology.ShellWord(names[0])
 	}
 	return many
 }

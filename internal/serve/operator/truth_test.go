@@ -105,13 +105,13 @@ func TestASilentStewardMachineIsNotTakenForAnEdge(t *testing.T) {
 	}
 }
 
-func TestTheRoleOperateMayRefoundAndChangeNothingElse(t *testing.T) {
+func TestTheRoleOperateChangesNoPlan(t *testing.T) {
 	for name, c := range map[string]struct {
 		refound bool
 		also    func(*plan.Plan)
 		want    codes.Code
 	}{
-		"a refounding":      {true, func(*plan.Plan) {}, codes.OK},
+		"a refounding":      {true, func(*plan.Plan) {}, codes.PermissionDenied},
 		"nothing":           {false, func(*plan.Plan) {}, codes.PermissionDenied},
 		"a capacity":        {false, func(p *plan.Plan) { p.Links[0].Capacity++ }, codes.PermissionDenied},
 		"and a capacity":    {true, func(p *plan.Plan) { p.Links[0].Capacity++ }, codes.PermissionDenied},

@@ -88,7 +88,7 @@ function showLinks(cluster, open) {
 }
 
 // Odd parts are the commands that a remedy quotes, which one click then selects whole.
-const withCommands = (text) => text.split(/'(headroom [^']*)'/).map((part, i) => (i % 2 ? element("code", {}, part) : part));
+const withCommands = (text) => text.split(/'(headroom (?:\\.|[^'\\])*)'/).map((part, i) => (i % 2 ? element("code", {}, part) : part));
 
 function stateOf({ cutOff, seenFrom, problems, edges }) {
   const critical = problems.filter((problem) => problem.critical).length;

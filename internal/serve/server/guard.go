@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -36,9 +37,7 @@ func roleFor(path string) plan.Role {
 	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
 		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName:
 		return plan.RoleRead
-	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_EndFences_FullMethodName, v1.AdminService_Forfeit_FullMethodName,
-		v1.AdminService_Attest_FullMethodName, v1.AdminService_GetPlan_FullMethodName,
-		v1.AdminService_ProposePlan_FullMethodName: // The node that commits a plan asks for more, unless it only refounds.
+	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetPlan_FullMethodName:
 		return plan.RoleOperate
 	}
 	switch service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); service {
@@ -100,10 +99,11 @@ func (g *guard) identify(token string, need plan.Role) *holder {
 		}
 		g.keyring.Store(k)
 	}
-	if h := k.holders[pki.DigestOf(token)]; h != nil {
+	digest := pki.DigestOf(token)
+	if h := k.holders[digest]; h != nil {
 		return h
 	}
-	if isForOperators(need) && g.isRescue != nil && g.isRescue(token) {
+	if isForOperators(need) && g.isRescue != nil && g.isRescue(token) && !slices.Contains(k.plan.Tokens, plan.SpentToken(string(digest))) {
 		return rescuer
 	}
 	return &g.stranger
