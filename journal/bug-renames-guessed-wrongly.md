@@ -1,0 +1,24 @@
+# A rename was guessed wrongly, and the books lay on another fibre
+
+**Found by** model testers: `swap-back-ignored`, `second-rename-ignored` and `rollback-of-renames` in ../shared/bugs/plans, and `metrics-fail-on-twin-names` in ../shared/bugs/guards.
+
+**How it showed.** Each of the first three ended with 1,800 Mbps on a fibre of 1,000. In the fourth, two removed links were both named `(removed A)`, and `/metrics` failed.
+
+**Cause.** A `was` line may stay in the file, so each one is either a new rename or the trace of an old one. The matcher always picked a reading, on weak evidence:
+
+- It took a rename as made whenever the link of that name had the same `was`, even if that link had been removed, or was being renamed away by the same file.
+- It told a swap back from a repeated swap by the paths alone, and left out protection routes. The paths cannot decide: "swap the names back" and "keep the names, and exchange the two fibres in the paths" are
+  the same file, byte for byte, when the capacities are equal. [Renaming links](renaming-links.md) kept that rule in the belief that they could.
+- A name that matched beat a former name, so the file from before `c1 -> c2, c2 -> c3` removed `c3` and moved its paths onto the wrong books.
+
+**Fix** (`placement/renames.go`). A `was` counts as made only if its link is in service and nothing else in the file renames it away. What then stays ambiguous is a ring of made renames. It is a repeat if nothing
+points the other way, and a swap back if both the paths and the capacities say so. Otherwise the file is refused, with both readings and the way to state each. A file that removes a renamed link in favour of the present holder of its former name is refused likewise.
+A link's first name now counts for a rollback too, and a removed link's name is numbered if it is taken.
+
+Asking for confirmation was rejected: `--yes` answers every question, and neither answer says which reading is meant. Clearing a link's former name when a file leaves `was` out would have made a swap back unambiguous, but it loses the rollback.
+
+**Cost.** Two links of equal capacity swap back in two changes, by way of a third name. `TestAFibreKeepsItsNumberThroughRenames` expected that in one change, which was the guess itself. That row now takes two, and the one-step file must be refused.
+
+**Left.** A file from between two renames of three, whose name is neither the link's first nor its last, still reads as a new link. `apply` asks about it, and says that the fibre can be overbooked.
+
+**Tests.** `TestARenameIsMadeAlthoughOneLikeItWasMadeBefore` and `TestAFileWithTwoReadingsIsRefused`, in `internal/config/placement`.
