@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -16,8 +17,15 @@ type restorer struct {
 	*runParts
 	fetchers []*backup.Fetcher
 	intake   *intake
-	taken    []unit.Mark // These copies have been read. The lineage does not say so of one that was not whole.
-	marked   unit.Mark   // A run on this machine got this far in this boot.
+	taken    []takenCopy
+	marked   unit.Mark // A run on this machine got this far in this boot.
+}
+
+// takenCopy is a copy that has been read. The lineage says so only of a whole one. Any other stands for no copy
+// but itself, since two that end at one mark may begin at different bases.
+type takenCopy struct {
+	from unit.NodeID
+	end  unit.Mark
 }
 
 // intake is a copy on its way into the book and the log. Until it is saved, the backup must keep it.
@@ -48,15 +56,15 @@ func (r *restorer) fetcher(node unit.NodeID) *backup.Fetcher {
 	return nil
 }
 
-func (r *restorer) wants(end unit.Mark) bool {
-	return r.machine.Wants(end) && !slices.Contains(r.taken, end)
+func (r *restorer) wants(node unit.NodeID, end unit.Mark) bool {
+	return r.machine.Wants(end) && !slices.Contains(r.taken, takenCopy{node, end})
 }
 
 // fetch begins to restore a node's copy if it has anything to restore, and reports whether the copy is still needed.
 func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
 	switch {
 	case r.intake != nil && r.intake.from == node, r.fetcher(node) != nil:
-	case r.wants(has):
+	case r.wants(node, has):
 		r.fetchers = append(r.fetchers, backup.NewFetcher(r.clock.Mono(), node))
 	default:
 		return false
@@ -84,7 +92,7 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 		case !f.Done || r.intake != nil || !r.clock.Trusted():
 			wake = min(wake, f.Flush(now, r.env))
 			return f.Stuck(now) && !slices.Contains(r.edge.backups(), f.Node)
-		case r.wants(f.Copy):
+		case r.wants(f.Node, f.Copy):
 			r.read(f)
 		default:
 			r.shipper.Clear(f.Node)
@@ -129,7 +137,7 @@ func (r *restorer) read(f *backup.Fetcher) {
 			in.theirs = nil
 		}
 	})
-	r.intake, r.taken = in, append(r.taken, f.Copy)
+	r.intake, r.taken = in, append(r.taken, takenCopy{f.Node, f.Copy})
 }
 
 // choose decides what to do with a copy that has been read.
@@ -137,12 +145,22 @@ func (r *restorer) choose(in *intake) {
 	switch theirs := in.theirs; {
 	case theirs == nil || theirs.replayed == nil:
 		r.release(in.from)
-	case r.machine.MayInherit(theirs.replayed, r.marked):
+	case r.mayInherit(theirs):
 		in.heir = &inheritance{theirs.replayed, r.edge.adopt(theirs)}
 		r.env.Note("took over the log of a run that stopped cleanly", "backup", in.from, "reservations", theirs.book.Live())
 	default:
 		in.job, in.merging = r.edge.mergeJob(theirs), true
 	}
+}
+
+// mayInherit reports whether a copy may replace the book, and with it all that other copies have added. A close record
+// says that the log was complete, and nothing of whether this copy of it is.
+func (r *restorer) mayInherit(theirs *image) bool {
+	runs := theirs.replayed.Lineage
+	outruns := func(c takenCopy) bool {
+		return !runs.Includes(c.end) && !lineage.Precedes(c.end.Incarnation, runs.Head().Incarnation)
+	}
+	return theirs.whole && !slices.ContainsFunc(r.taken, outruns) && r.machine.MayInherit(theirs.replayed, r.marked)
 }
 
 func (r *restorer) finishMerge(in *intake) {

@@ -1,0 +1,70 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// In these stories one backup's copy ends where the log does, but lacks most of it.
+
+// hollowOut leaves a backup with the first and the last frame of its copy, as if it had begun at a base that no trim followed.
+func (s *stage) hollowOut(keeper, edge unit.NodeID) {
+	s.stop(keeper)
+	d, logs := &s.Machines[keeper].Disk, map[disk.LogID]disk.Contents{}
+	for _, id := range d.Logs() {
+		frames := d.Synced(id)
+		if id == (disk.LogID{Kind: disk.Backup, N: uint32(edge)}) {
+			frames = []disk.Frame{frames[0], frames[len(frames)-1]}
+			frames[0].Trim = false
+		}
+		logs[id] = disk.Contents{Frames: frames}
+	}
+	d.Install(logs)
+	s.Start(keeper)
+	s.within(5*time.Second, "the backup is ready", s.ready(keeper))
+}
+
+// startBefore starts an edge, which gets one backup's copy only after a while.
+func (s *stage) startBefore(edge, late unit.NodeID, wait time.Duration) {
+	s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == late && is[*wire.Chunk](m) }
+	s.Start(edge)
+	s.Run(wait)
+	s.Net.Blocked = nil
+}
+
+func TestOnlyAWholeCopyIsInherited(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		ids, keepers := s.viewers(edge, 3), s.Plan().Nodes[edge].Backups
+		s.AwaitBackups(backupLimit) // A shipment joins frames, and the last must hold none of the admits.
+		s.stop(edge)
+		s.hollowOut(keepers[0], edge)
+		s.Replace(edge)
+		s.startBefore(edge, keepers[1], time.Second)
+		s.within(5*time.Second, "it inherits the whole copy", s.inStage(edge, recovery.Serving))
+		s.expectOrdinary(edge, ids)
+	})
+}
+
+func TestACopyThatIsNotWholeHidesNoOtherWithTheSameEnd(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		ids, keepers := s.viewers(edge, 3), s.Plan().Nodes[edge].Backups
+		s.AwaitBackups(backupLimit) // A shipment joins frames, and the last must hold none of the admits.
+		s.ask(edge, call.Request{Op: call.Release, ID: "unknown"})
+		s.AwaitBackups(backupLimit)
+		s.Machines[edge].PowerOff()
+		s.hollowOut(keepers[0], edge)
+		s.Replace(edge)
+		s.startBefore(edge, keepers[1], time.Second)
+		s.within(5*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		s.expectLive(edge, ids)
+	})
+}
