@@ -93,8 +93,12 @@ func (w *weighing) refuse(now unit.Mono, k book.Key, touch func(*share)) *call.A
 		}
 	}
 	for _, n := range w.needs {
+		worst := w.verdict
+		if reason == call.CutOff && !n.share.account.end.Silent(now) {
+			worst = max(worst, policy.NoRoom) // A link whose steward is silent stops the retry as surely as a full one.
+		}
 		if n.more > 0 {
-			n.share.gauge.Rejected(now, n.request(k), n.verdict, w.verdict, retry)
+			n.share.gauge.Rejected(now, n.request(k), n.verdict, worst, retry)
 			touch(n.share)
 		}
 	}

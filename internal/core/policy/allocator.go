@@ -19,6 +19,7 @@ type Allocator struct {
 	edges  []*edgeState
 	byNode map[unit.NodeID]*edgeState
 	queue  []*edgeState // heard since the last Allocate, or waiting for the pool
+	senior *edgeState   // its retry is served first; nil unless one has waited too long
 	traffic
 	sums
 
@@ -37,6 +38,9 @@ func (a *Allocator) Assume(node unit.NodeID, quota unit.Kbps) {
 	a.count(s, -1)
 	*s = edgeState{node: node, index: s.index, quota: quota, used: quota, queued: s.queued}
 	a.count(s, 1)
+	if s == a.senior {
+		a.senior = nil
+	}
 	a.stirred = true
 }
 
@@ -84,6 +88,9 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	for _, s := range a.queue {
 		a.weighWant(s)
 	}
+	if a.senior != nil {
+		a.weighNeed(now, a.senior)
+	}
 	for _, s := range a.queue {
 		if !s.live {
 			continue
@@ -108,49 +115,6 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	}
 	orders, a.orders, a.ordered = a.orders, nil, a.ordered[:0]
 	return orders, next
-}
-
-// weighWant decides how much of an edge's want to fetch. Wants come before all retries, and each
-// has what the others leave, if that is of use to it.
-func (a *Allocator) weighWant(s *edgeState) {
-	var wanted unit.Kbps
-	if room := a.roomFor(s); s.signal.WantLeast <= room {
-		wanted = min(sane(s.signal.Want), room)
-	}
-	more := wanted - s.wanted
-	a.stirred = a.stirred || more > 0 // The room may have come with a line that asked for nothing.
-	a.wants, a.needs, s.need, s.wanted = a.wants+more, a.needs+more, s.need+more, wanted
-}
-
-// roomFor is the free capacity that other edges' wants leave to an edge.
-func (a *Allocator) roomFor(s *edgeState) unit.Kbps {
-	return max(a.link.free-(a.wants-s.wanted), s.slack())
-}
-
-// weighNeed decides how much to fetch for an edge's retries. A request that would not fit gets
-// nothing, since it would only strip the other edges. One that would not fit beside the retries
-// already being served waits its turn, or each might hold a part for ever.
-func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
-	sig := &s.signal
-	if now.Sub(s.heardAt) > 2*retryAfter(a.trip, a.trip)+longestGrace {
-		sig.Need, sig.Least = 0, 0
-	}
-	free, least := max(a.link.free-(a.needs-s.need), s.slack())-s.wanted, sane(sig.Least)
-	need := s.wanted
-	if least <= free {
-		need += min(sane(sig.Need), max(least, free/2, s.slack()-s.wanted))
-	}
-	s.refused = least > 0 && least > a.roomFor(s)-s.wanted
-	if s.refused {
-		// Edges keep quiet about what they free within their bands, so there may be room after all.
-		a.audit = a.audit || s.answer && a.link.toll == 0 && now.Sub(a.auditedAt) > stale
-	}
-	var boosted unit.Kbps
-	if s.idle(now) < s.boost.linger {
-		boosted = s.boost.size
-	}
-	a.needs, a.boosts = a.needs+need-s.need, a.boosts+boosted-s.boosted
-	s.need, s.boosted = need, boosted
 }
 
 func (a *Allocator) reappraise(s *edgeState, fade float64) {

@@ -29,6 +29,9 @@ type edgeState struct {
 	boosted unit.Kbps // its boost, while that lasts
 	refused bool      // its retries do not fit
 
+	waiting      bool // it lacks the slack for a retry that would fit
+	waitingSince unit.Mono
+
 	told     Advice
 	recalled bool // it has been recalled, and has not answered yet
 	queued   bool

@@ -137,7 +137,7 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Fit, retryAfte
 		e.late, e.lateAt, e.news = waited, now, true
 	}
 	due := now.Add(retryAfter)
-	if e.holds.add(hold{r, due, due.Add(e.grace(r.Rate))}) && own != Fits {
+	if e.holds.add(hold{r, due, due.Add(e.grace(r.Rate)), own == NoRoom}) && own != Fits {
 		e.news = e.news || !e.asking || len(e.holds.list) <= pipelined
 	}
 }
@@ -204,10 +204,7 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	e.start(now)
 	m := Move{Next: e.holds.expire(now)}
-	a, spare, unreported := &e.advice, slack-e.holds.total-e.want, used-e.toldUsed
-	if a.Trim && slack < e.wantLeast {
-		spare += e.want // The steward recalls such parts so that one of the edges that want them has enough.
-	}
+	a, spare, unreported := &e.advice, slack-e.kept(), used-e.toldUsed
 	if until := e.gaps.last.Add(a.Linger.duration()); a.Boost > 0 && now < until {
 		spare, m.Next = spare-a.Boost, min(m.Next, until)
 	}
@@ -247,6 +244,16 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	return m
 }
 
+// kept is the slack that is set aside for retries and the want. A recall leaves only what the steward is serving,
+// or edges could each keep a part of what one of them needs. A need that it has yet to hear of is in the answer.
+func (e *Estimator) kept() unit.Kbps {
+	kept := e.holds.need() + e.want
+	if a := &e.advice; a.Trim && a.Declined {
+		return min(kept, sane(a.Served))
+	}
+	return kept
+}
+
 // Signal is what to put in the link's line. Call it whenever a line is sent, for any reason,
 // with the use that the line carries.
 func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
@@ -261,7 +268,7 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		Contested: uint8(100 * e.contested),
 		Sizes:     e.sizes.summary(),
 		Timing:    e.gaps.take(),
-		Need:      e.holds.total,
+		Need:      e.holds.need(),
 		Least:     e.holds.least(),
 		Trusted:   e.Trusted,
 		Want:      e.want,

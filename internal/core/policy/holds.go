@@ -10,6 +10,7 @@ import (
 type hold struct {
 	Request
 	due, until unit.Mono
+	plea       bool // the caller was told that the link is full
 }
 
 // holds are the retries that an edge expects on one link.
@@ -55,6 +56,17 @@ func (h *holds) dueBy(at unit.Mono, slack unit.Kbps) (sum unit.Kbps) {
 		}
 	}
 	return sum
+}
+
+// need is the slack to ask for. A plea only asks whether there is room after all, so it adds nothing to a smaller hold.
+func (h *holds) need() unit.Kbps {
+	var promised unit.Kbps
+	for _, x := range h.list {
+		if !x.plea {
+			promised += x.Rate
+		}
+	}
+	return max(promised, h.least())
 }
 
 func (h *holds) least() unit.Kbps {

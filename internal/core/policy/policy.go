@@ -79,6 +79,10 @@ type Advice struct {
 	AskFirst bool      // hand nothing back without fresh advice
 	Trim     bool      // hand back what is above Keep now
 
+	// These say which needs stand. A recall takes the slack that the edge keeps for any others.
+	Declined bool      // the steward is not serving all of the Need and Want that it has heard
+	Served   unit.Kbps // it is serving this much of them
+
 	// These give the state of the link.
 	TooLarge unit.Kbps // so much would not fit beside the other edges' wants; never zero
 	Promised unit.Kbps // the link is past the promised fill once this much more is used; may be negative

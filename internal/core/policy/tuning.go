@@ -60,6 +60,7 @@ const (
 	longestGrace = 200 * time.Millisecond // A retry may be so late and still find its slack.
 	mostHolds    = 64                     // This bounds the memory and time spent on a flood of rejections.
 	mostGuarded  = 3                      // With more holds than this, first tries may use their slack.
+	turnPatience = 4                      // An edge that has waited so many times RetryAfter is served out of turn.
 	pipelined    = 4                      // With more, the next ask waits for an answer.
 )
 

@@ -20,8 +20,10 @@ const (
 	operatorWait = 4 * time.Second
 	// backupPatience covers a message that straggles, and a lazy sync.
 	backupPatience = maxStraggle + 5*time.Second
-	poll           = 100 * time.Millisecond
-	leastAdmits    = 3
+	// retryPatience covers a wait for a turn and two refills, on the slowest network and disks.
+	retryPatience = 10 * time.Second
+	poll          = 100 * time.Millisecond
+	leastAdmits   = 3
 )
 
 // heal ends every fault, and demands that the cluster comes back whole.
@@ -75,6 +77,7 @@ func (t *trial) heal() {
 		}
 		t.awaitOrder()
 	}
+	t.ServeRetries(retryPatience, t.DrawCallers(2+t.rand.IntN(5)))
 	t.FillEveryLink(patience)
 	t.await("every answer", func() string {
 		if id, r, owed := t.Check.Unanswered(); owed {
