@@ -87,6 +87,7 @@ func Run(ctx context.Context, c Config) error {
 	if d.mark != nil {
 		go d.watchMark(running)
 	}
+	go d.watchRetirement(running)
 	go paceCollector(running)
 	go watchCertificate(running, identity, log)
 	if orders != nil {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 
@@ -39,6 +40,15 @@ func (p *ports) open(newest *plan.Plan) (err error) {
 		return fmt.Errorf("the API port: %w", err)
 	}
 	return nil
+}
+
+// watchRetirement ends a node that was retired while it was away, and whose own plan cannot tell it so.
+func (d *driver) watchRetirement(running context.Context) {
+	select {
+	case <-d.transport.Retired():
+		d.stop(fmt.Errorf("%s %w", d.Plan().Nodes[d.self].Name, ErrRetired))
+	case <-running.Done():
+	}
 }
 
 func (p *ports) close() {

@@ -94,6 +94,7 @@ func (t *Transport) welcome(raw net.Conn, config *tls.Config) error {
 		return err
 	}
 	if t.isRetired(id) {
+		turnAway(c)
 		return fmt.Errorf("%s is retired", t.plan.Load().Nodes[id].Name)
 	}
 	t.link(id).adopt(c)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"io"
 	"time"
 
 	"headroom/internal/core/wire"
@@ -36,3 +37,26 @@ func (l *link) dismiss() {
 		l.disconnect()
 	}
 }
+
+// turnAway tells a retired caller why it is refused, since one that was down missed its farewell. It reads until the
+// caller has had time to hear, because closing on unread data would reset the connection, and lose the word.
+func turnAway(c *conn) {
+	_, _ = c.tls.Write(appendFrame(nil, shapeWhole, []byte{byte(kindRetired)})) // It hears when it calls again.
+	_ = c.tls.CloseWrite()
+	defer time.AfterFunc(farewellTime, c.close).Stop()
+	_, _ = io.Copy(io.Discard, c.tls)
+}
+
+// hearRetired takes a peer's word that this node is retired. The plan that says so may be on its way too.
+func (t *Transport) hearRetired() {
+	t.toldRetired.Do(func() {
+		time.AfterFunc(farewellTime, func() {
+			if !t.isRetired(t.identity.Node()) {
+				close(t.retired)
+			}
+		})
+	})
+}
+
+// Retired is closed once a peer has said that this node is retired, and no plan has come that says so.
+func (t *Transport) Retired() <-chan struct{} { return t.retired }

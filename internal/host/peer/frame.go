@@ -37,6 +37,9 @@ const (
 	kindReply                     // That number and the reply follow.
 	kindFailure                   // That number and an error's text follow.
 	kindAddresses                 // A table of suggested addresses follows.
+	kindAsk                       // It asks for a sign of life.
+	kindAlive                     // This is that sign.
+	kindRetired                   // The node that reads this is retired.
 )
 
 const (

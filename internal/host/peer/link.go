@@ -35,7 +35,8 @@ type conn struct {
 	socket  *socket.Conn
 	dialled bool        // This end dialled.
 	used    atomic.Bool // Something has passed since the idle reaper last looked.
-	writing sync.Mutex  // The pump holds this from picking the connection until its write is done.
+	pulse   pulse
+	writing sync.Mutex // The pump holds this from picking the connection until its write is done.
 
 	// Only its reader uses these.
 	in    *inbox
@@ -130,6 +131,7 @@ func (l *link) pump() {
 		l.mu.Unlock()
 
 		c.used.Store(true)
+		c.pulse.wrote.Store(true)
 		_, err := c.tls.Write(*data)
 		writeBuffers.Put(data)
 		if c.writing.Unlock(); err != nil {
@@ -257,7 +259,14 @@ func (l *link) read(c *conn) {
 		var body []byte
 		body, err = c.in.next()
 		c.used.Store(true)
-		if body != nil && l.t.canReach(l.peer) {
+		if err == nil {
+			c.pulse.heard.Store(true)
+		}
+		switch {
+		case body == nil, kind(body[0]) == kindAlive:
+		case kind(body[0]) == kindAsk: // It is no reason to prefer this connection.
+			c.signal(kindAlive)
+		case l.t.canReach(l.peer):
 			l.prefer(c)
 			c.batch, err = l.open(body, c.batch)
 		}
@@ -301,6 +310,9 @@ func (l *link) reportHangUp() {
 func (l *link) open(body []byte, batch []wire.Message) ([]wire.Message, error) {
 	switch kind(body[0]) {
 	case kindMessage:
+	case kindRetired:
+		l.t.hearRetired()
+		return batch, nil
 	case kindAddresses:
 		return batch, l.t.receiveAddresses(body[1:])
 	default:

@@ -82,6 +82,9 @@ type Transport struct {
 	counts    [classes]counters
 	calls     calls
 
+	toldRetired sync.Once
+	retired     chan struct{}
+
 	lastComplaint atomic.Int64 // In Unix seconds.
 
 	mu    sync.Mutex
@@ -90,7 +93,7 @@ type Transport struct {
 
 // New makes a transport. It can send at once, and receives from Start on.
 func New(c Config) (*Transport, error) {
-	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), links: map[unit.NodeID]*link{}}
+	t := &Transport{identity: c.Identity, log: c.Log, started: make(chan struct{}), retired: make(chan struct{}), links: map[unit.NodeID]*link{}}
 	traffic := trafficAtOnce
 	if t.isStewardMachine(c.Plan) {
 		traffic = math.MaxInt // No client waits behind it.
@@ -131,6 +134,7 @@ func (t *Transport) Start(l net.Listener, h Handler) {
 	context.AfterFunc(t.ctx, func() { _ = l.Close() })
 	go t.accept(l)
 	go t.reapIdle()
+	go t.reapStalled()
 }
 
 // Close ends every connection. What is still queued is lost.
