@@ -67,6 +67,7 @@ at the file's addresses too.`,
 
 // proposal is a change of topology as the operator is shown it.
 type proposal struct {
+	admin     *admin
 	wanted    *topology.Topology
 	old, next *plan.Plan
 	drained   []unit.LinkID // These are true only of old.
@@ -85,7 +86,10 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 			return nil, err
 		}
 	}
-	next, _, err := placement.Change(old, p.wanted, unit.TimeOf(time.Now()), p.drained...)
+	next, err := p.admin.placeOnRunning(old, placement.Survey{Drained: p.drained}, func(s placement.Survey) (*plan.Plan, error) {
+		next, _, err := s.Change(old, p.wanted, unit.TimeOf(time.Now()))
+		return next, err
+	})
 	if err != nil || next == old {
 		return next, err
 	}
@@ -99,7 +103,7 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 }
 
 func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
-	p := &proposal{wanted: wanted}
+	p := &proposal{admin: a, wanted: wanted}
 	err := persist(a.cmd.Context(), a.patience, func() error {
 		old, answer, err := a.fetchPlan(&v1.GetPlanRequest{Drained: true})
 		p.old = old

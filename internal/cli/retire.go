@@ -52,7 +52,7 @@ func (a *admin) retire(name string, wait time.Duration) error {
 		if id, ok = placement.NodeNamed(old, name); !ok {
 			return nil, fmt.Errorf("the cluster has no edge %q", name)
 		}
-		return placement.Drain(old, id, unit.TimeOf(time.Now()))
+		return a.placeOnRunning(old, placement.Survey{}, func(s placement.Survey) (*plan.Plan, error) { return s.Drain(old, id, unit.TimeOf(time.Now())) })
 	})
 	if err != nil {
 		return err

@@ -45,8 +45,8 @@ func (d Diff) String() string {
 	return b.String()
 }
 
-// Compare lists how a later version of a plan differs from old. It leaves out backups and peers,
-// which move only when edges come and go.
+// Compare lists how a later version of a plan differs from old. It leaves out peers and backups,
+// but for a node's first backup outside its region, which is worth a change by itself.
 func Compare(old, next *plan.Plan) Diff {
 	var d Diff
 	d.altered("setting", "max_ttl", "", topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL))
@@ -61,6 +61,11 @@ func Compare(old, next *plan.Plan) Diff {
 	}
 	for id, n := range next.Nodes {
 		d.node(old, next, at(old.Nodes, id), n)
+	}
+	for id, was := range old.Nodes {
+		if is := next.Nodes[id]; was.State == plan.Active && is.State == plan.Active && !hasBackupOutside(old, was) && hasBackupOutside(next, is) {
+			d.add(Alter, is.Kind(), is.Name, "its log gets a backup in another region")
+		}
 	}
 	for id, s := range next.Stewards {
 		founders := joined(s.Founders, func(id unit.NodeID) string { return next.Nodes[id].Name })

@@ -15,6 +15,7 @@ import (
 // the slices inside them are still old's: they are replaced, never written to.
 type draft struct {
 	old, next *plan.Plan
+	survey    Survey
 }
 
 func newDraft(old *plan.Plan) *draft {

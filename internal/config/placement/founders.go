@@ -11,12 +11,15 @@ import (
 // foundStewards picks the founders of the stewards that are new. Regional ones pick first, since
 // they have the least choice.
 func (d *draft) foundStewards(now unit.Time) {
-	// A node that joins a running cluster starts with an empty disk, which can found nothing.
-	candidates := d.next.Hosts()
-	if len(d.old.Nodes) > 0 {
-		candidates = keep(candidates, func(id unit.NodeID) bool { return int(id) < len(d.old.Nodes) })
+	// A steward has no leader until most of its founders run, and a node that joins a running cluster starts with
+	// an empty disk, which can found nothing. If no host runs, other nodes found it, and hand it over later.
+	var candidates []unit.NodeID
+	for _, nodes := range [][]unit.NodeID{d.next.Hosts(), d.old.Hosts(), activeNodes(d.next)} {
+		if len(candidates) == 0 {
+			candidates = keep(nodes, d.runs)
+		}
 	}
-	if len(candidates) == 0 { // Every host is new. The old ones found it, and hand it over with the others.
+	if len(candidates) == 0 {
 		candidates = d.old.Hosts()
 	}
 	h := newHosts(d.next, candidates)
@@ -87,7 +90,7 @@ type cost struct {
 	ties   ties
 }
 
-type ties [7]int
+type ties [9]int
 
 func (c cost) less(other cost) bool {
 	return cmp.Or(c.rating.Compare(other.rating), slices.Compare(c.ties[:], other.ties[:])) < 0

@@ -29,6 +29,7 @@ func (d *draft) assignNeighbours() {
 		nodes[id].Backups = keep(nodes[id].Backups, isActive)
 	}
 	d.complete(active, Backups, 0, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
+	d.moveBackupsOut(active)
 
 	// A ring through all nodes makes the peer graph connected. The other peers, being scattered,
 	// make its diameter logarithmic.
@@ -49,6 +50,46 @@ func (d *draft) assignNeighbours() {
 		n.Peers = list
 	}
 	d.complete(active, peers, peers/2, func(n *plan.Node) *[]unit.NodeID { return &n.Peers })
+}
+
+// moveBackupsOut replaces backups in a node's own region, which it was given when there was no other. A former backup
+// gets no new records, so the node keeps one that runs. The second then moves at a later change.
+func (d *draft) moveBackupsOut(active []unit.NodeID) {
+	nodes := d.next.Nodes
+	chosen := make([]int, len(nodes))
+	for _, n := range nodes {
+		for _, id := range n.Backups {
+			chosen[id]++
+		}
+	}
+	for _, self := range active {
+		n := &nodes[self]
+		// A silent backup goes first, or the one that runs could not go at all.
+		for _, old := range slices.SortedStableFunc(slices.Values(n.Backups), func(a, b unit.NodeID) int { return one(d.runs(a)) - one(d.runs(b)) }) {
+			if nodes[old].Region != n.Region {
+				continue
+			}
+			rest := keep(n.Backups, func(id unit.NodeID) bool { return id != old })
+			served := slices.ContainsFunc(rest, d.runs)
+			fit := keep(active, func(id unit.NodeID) bool {
+				return nodes[id].Region != n.Region && chosen[id] < mostChosen && (d.runs(id) || served && !d.isSilent(id))
+			})
+			id, found := cheapest(fit, rest, func(id unit.NodeID) cost {
+				repeated := slices.ContainsFunc(rest, func(other unit.NodeID) bool { return nodes[other].Region == nodes[id].Region })
+				return cost{ties: ties{one(!d.runs(id)), one(repeated), chosen[id], mix(self, id)}}
+			})
+			if found {
+				n.Backups = append(rest, id)
+				chosen[old]--
+				chosen[id]++
+			}
+		}
+	}
+}
+
+// hasBackupOutside reports whether a node's log would outlive its region.
+func hasBackupOutside(p *plan.Plan, n plan.Node) bool {
+	return slices.ContainsFunc(n.Backups, func(id unit.NodeID) bool { return p.Nodes[id].Region != n.Region })
 }
 
 // complete fills a list of every node that is not retired, with so many from its own region and the
@@ -75,12 +116,14 @@ func (d *draft) complete(active []unit.NodeID, size, fromOwnRegion int, listOf f
 			}
 			inside := len(keep(*list, func(id unit.NodeID) bool { return region[id] == region[self] }))
 			wantInside := inside < fromOwnRegion
+			unserved := !slices.ContainsFunc(*list, d.runs) // A node admits nothing until a backup has answered.
 			id, found := cheapest(active, append([]unit.NodeID{self}, *list...), func(id unit.NodeID) cost {
 				misplaced := (region[id] == region[self]) != wantInside
 				repeated := slices.ContainsFunc(*list, func(other unit.NodeID) bool { return region[other] == region[id] })
 				stranger := mutual && !slices.Contains(*listOf(&nodes[id]), self)
 				cannotReturn := stranger && len(*listOf(&nodes[id])) > length
-				return cost{ties: ties{one(chosen[id] >= mostChosen), one(misplaced), one(repeated), one(stranger), one(cannotReturn), chosen[id], mix(self, id)}}
+				return cost{ties: ties{one(chosen[id] >= mostChosen), one(d.isSilent(id)), one(unserved && !d.runs(id)),
+					one(misplaced), one(repeated), one(stranger), one(cannotReturn), chosen[id], mix(self, id)}}
 			})
 			if found {
 				*list = append(*list, id)

@@ -24,15 +24,20 @@ func Found(t *topology.Topology, cluster string) *plan.Plan {
 	return d.next
 }
 
+// Change is Survey.Change for a cluster whose every node runs.
+func Change(old *plan.Plan, t *topology.Topology, now unit.Time, drained ...unit.LinkID) (*plan.Plan, Diff, error) {
+	return Survey{Drained: drained}.Change(old, t, now)
+}
+
 // Change returns the plan that follows old when the topology becomes t, and what differs.
 // If nothing does, it returns old itself. An edge to which t gives no address keeps the one it has.
-// The drained links are removed ones of which their steward, following old, says that nothing is held.
-func Change(old *plan.Plan, t *topology.Topology, now unit.Time, drained ...unit.LinkID) (*plan.Plan, Diff, error) {
+func (s Survey) Change(old *plan.Plan, t *topology.Topology, now unit.Time) (*plan.Plan, Diff, error) {
 	d := newDraft(old)
+	d.survey = s
 	if err := d.follow(t); err != nil {
 		return nil, nil, err
 	}
-	d.forget(drained)
+	d.forget(s.Drained)
 	if stay := activeNodes(d.next); int(stay[0]) >= len(old.Nodes) {
 		return nil, nil, errors.New("no present edge is in the new topology; add the new edges first, and remove the old ones once those run")
 	}
@@ -65,7 +70,7 @@ func CheckSize(p *plan.Plan) error {
 
 // Drain returns the plan that Change gives when an edge is taken out of the topology.
 // If the edge is already leaving, it returns old itself.
-func Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Plan, error) {
+func (s Survey) Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Plan, error) {
 	n := old.Nodes[node]
 	if n.State != plan.Active {
 		return old, nil
@@ -76,7 +81,7 @@ func Drain(old *plan.Plan, node unit.NodeID, now unit.Time) (*plan.Plan, error) 
 	if len(t.Edges) == 0 {
 		return nil, fmt.Errorf("%s is the cluster's last edge", n.Name)
 	}
-	next, _, err := Change(old, t, now)
+	next, _, err := s.Change(old, t, now)
 	return next, err
 }
 

@@ -217,8 +217,8 @@ func TestRetiring(t *testing.T) {
 	if _, err := placement.Retire(first, 2); err == nil {
 		t.Error("an active edge was retired")
 	}
-	draining := must(placement.Drain(first, 2, 2))(t)
-	if must(placement.Drain(draining, 2, 3))(t) != draining || len(draining.Nodes[2].Backups) != 2 {
+	draining := must((placement.Survey{}).Drain(first, 2, 2))(t)
+	if must((placement.Survey{}).Drain(draining, 2, 3))(t) != draining || len(draining.Nodes[2].Backups) != 2 {
 		t.Error("draining twice made a new plan, or a draining edge lost its backups")
 	}
 	if back, _, err := placement.Change(draining, topo, 3); err != nil || len(back.Nodes) != 3 || !reflect.DeepEqual(back.Links, first.Links) {
@@ -241,7 +241,7 @@ func TestRetiring(t *testing.T) {
 		t.Errorf("using the name again gave %+v, %v", again, err)
 	}
 
-	if _, err := placement.Drain(placement.Found(regions(1), "c"), 0, 2); err == nil {
+	if _, err := (placement.Survey{}).Drain(placement.Found(regions(1), "c"), 0, 2); err == nil {
 		t.Error("the last edge was drained")
 	}
 	topo.Edges = []topology.Edge{{ID: "other", Region: "r0"}}
@@ -347,7 +347,8 @@ func checkSuccessor(t *testing.T, old, next *plan.Plan) {
 			t.Fatalf("node %+v became %+v", was, is)
 		}
 		for _, b := range was.Backups {
-			if (next.Nodes[b].State == plan.Active) != slices.Contains(is.Backups, b) {
+			movedOut := next.Nodes[b].Region == is.Region && !slices.Contains(is.Backups, b) && countIn(next, is.Backups, is.Region) < countIn(next, was.Backups, is.Region)
+			if (next.Nodes[b].State == plan.Active && !movedOut) != slices.Contains(is.Backups, b) {
 				t.Fatalf("the backups of %s went from %v to %v", is.Name, was.Backups, is.Backups)
 			}
 		}

@@ -117,7 +117,7 @@ func TestProposalsAreCheckedWhereTheyTakeEffect(t *testing.T) {
 		f.seatAll(p)
 		others := outsiders(p)
 		via := f.nodes[others[0]]
-		first, rival := must(placement.Drain(p, others[1], 2)), must(placement.Drain(p, others[2], 2))
+		first, rival := must(placement.Survey{}.Drain(p, others[1], 2)), must(placement.Survey{}.Drain(p, others[2], 2))
 		malformed := *first
 		malformed.Nodes = malformed.Nodes[:1]
 
@@ -134,7 +134,7 @@ func TestRetiringWaitsForQuotaAndReplicas(t *testing.T) {
 		f, p := newFleet(t)
 		others := outsiders(p)
 		via, leaving := f.nodes[others[0]], others[1]
-		p = must(placement.Drain(p, leaving, 2))
+		p = must(placement.Survey{}.Drain(p, leaving, 2))
 		for _, n := range f.nodes {
 			n.plan.Store(p)
 		}
@@ -163,7 +163,7 @@ func TestRefoundingBuildsOnTheNewestPlanAndNeedsNoLeader(t *testing.T) {
 		f, p := newFleet(t)
 		others := outsiders(p)
 		via, informed, hidden := f.nodes[others[0]], f.nodes[others[1]], f.nodes[others[2]]
-		informed.plan.Store(must(placement.Drain(p, others[3], 2)))
+		informed.plan.Store(must(placement.Survey{}.Drain(p, others[3], 2)))
 		for _, id := range p.Stewards[plan.Arbiter].Founders {
 			f.nodes[id].dead = true
 		}

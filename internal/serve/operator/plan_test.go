@@ -19,7 +19,7 @@ func TestANewLeaderGivesNoPlanOlderThanTheOneCommitted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, p := newFleet(t)
 		others := outsiders(p)
-		via, leader, next := f.nodes[others[0]], f.nodes[p.Stewards[plan.Arbiter].Founders[0]], must(placement.Drain(p, others[1], 2))
+		via, leader, next := f.nodes[others[0]], f.nodes[p.Stewards[plan.Arbiter].Founders[0]], must(placement.Survey{}.Drain(p, others[1], 2))
 		f.seat(leader.id, view.Steward{Steward: plan.Arbiter, Ordered: next.Rank()})
 		if _, err := via.GetPlan(t.Context(), &v1.GetPlanRequest{}); status.Code(err) != codes.Unavailable {
 			t.Errorf("while the leader's disk is stalled, got %v", err)

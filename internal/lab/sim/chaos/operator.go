@@ -80,7 +80,7 @@ func (t *trial) proposeTo(m *world.Machine, next *plan.Plan) {
 // retire starts an edge draining, and keeps trying to take it out.
 func (t *trial) retire() bool {
 	p := t.Plan()
-	next, err := placement.Drain(p, t.victim().ID, t.Time())
+	next, err := placement.Survey{}.Drain(p, t.victim().ID, t.Time())
 	if err != nil || next == p || t.chance(0.5) {
 		return false
 	}

@@ -85,7 +85,7 @@ func TestAnEdgeThatIsRetiredWhileFrozenDoesNotTrustItsOldTime(t *testing.T) {
 		edge, r := s.bystander(), s.request("out", unit.Mbps, maxTTL)
 		s.obtain(time.Second, "an admit", edge, r)
 		s.Machines[edge].Suspend()
-		draining, err := placement.Drain(s.Plan(), edge, s.Time())
+		draining, err := placement.Survey{}.Drain(s.Plan(), edge, s.Time())
 		if err != nil {
 			s.fatalf("%v", err)
 		}

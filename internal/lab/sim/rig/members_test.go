@@ -127,7 +127,7 @@ func TestARemovalLeavesNoCommitOnOneDiskAlone(t *testing.T) {
 		image := s.Machines[leader].Disk.Image()
 		s.withholdEntries(slow)
 		s.viewers(slow, 100)
-		next, err := placement.Drain(s.Plan(), leaving, s.Time())
+		next, err := placement.Survey{}.Drain(s.Plan(), leaving, s.Time())
 		if err != nil {
 			s.fatalf("%v", err)
 		}

@@ -55,7 +55,7 @@ func TestAnEdgeThatStartsRetiredVouchesForNothing(t *testing.T) {
 		edge := s.outsider()
 		m, ids := s.Machines[edge], s.viewers(edge, 3)
 		m.PowerOff()
-		draining, err := placement.Drain(s.Plan(), edge, s.Time())
+		draining, err := placement.Survey{}.Drain(s.Plan(), edge, s.Time())
 		if err != nil {
 			s.fatalf("%v", err)
 		}

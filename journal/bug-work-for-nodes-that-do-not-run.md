@@ -1,0 +1,16 @@
+# Founders and backups were chosen among nodes that did not run
+
+**Found by** model testers: `steward-founded-on-unstarted-nodes` and `first-of-a-batch-cannot-start` in ../shared/bugs/plans, and `retire-picks-dead-backup` in ../shared/bugs/fences.
+
+**How it showed.** A new steward was founded on five edges that were not installed yet, so a running edge rejected everything. The first of six added edges admitted nothing, since its backups were others of the six. And `retire` never ended, because the new backup was dead.
+
+**Cause.** Placement saw only the plan, and preferred the nodes with the least work. Those are exactly the ones that have never run.
+
+**Fix.** `apply` and `retire` ask which nodes run, if the change gives any node new work, and pass that to placement as a `Survey`. Founders are nodes that run, and are edges if no steward machine does. A silent node is the last choice as a backup or clock peer,
+and each node gets one backup that runs before regions are considered. The limit of six edges to a backup still comes first, or 400 edges added to three would all lean on those three.
+
+**Left.** Of a batch that is several times the running cluster, some edges therefore still wait for another of the batch. And a backup that dies after it was chosen is not replaced until it is retired.
+
+**Cost.** Such a change takes one more survey of the cluster, which is up to 1.5 s longer when nodes are dark.
+
+**Tests.** `TestSilentNodesAreGivenNoWork` and `TestEachEdgeOfABatchHasABackupThatRuns`, in `internal/config/placement`.
