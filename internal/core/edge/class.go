@@ -14,11 +14,11 @@ import (
 // whether or not it has had such a request. The policy sees the standby as used, and never takes it back.
 // Safety does not rest on the standby.
 
-// The standbys of all edges together are at most standbyShare of a link, because they count against
-// the last 5% that may lie idle. But an edge's standby is enough for two calls if its band allows.
+// The standbys of all edges together are standbyShare of a link, because they count against the last 5% that
+// may lie idle. An edge's standby is raised to two calls if its band allows, as far as they all stay within mostStandby.
 const (
-	standbyShare           = 2 * plan.Percent
-	leastStandby unit.Kbps = 128
+	standbyShare, mostStandby           = 2 * plan.Percent, 4 * plan.Percent
+	twoCalls                  unit.Kbps = 128
 )
 
 // sizeBands works out this edge's part of each of a link's bands.
@@ -27,9 +27,10 @@ func (s *share) sizeBands() {
 		return
 	}
 	edges, bands := unit.Kbps(s.sharers), unit.Kbps(len(s.nest)-1)
+	each := min(max(standbyShare.Of(s.capacity)/bands/edges, twoCalls), mostStandby.Of(s.capacity)/bands/edges)
 	for i, inner := range s.nest[1:] {
 		if outer := s.nest[i]; inner.rank > outer.rank {
-			outer.band = min((outer.capacity-inner.capacity)/edges, max(standbyShare.Of(s.capacity)/bands/edges, leastStandby))
+			outer.band = min((outer.capacity-inner.capacity)/edges, each)
 		}
 	}
 }
