@@ -122,6 +122,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		self:         folder.ID,
 		log:          log,
 		transport:    transport,
+		identity:     ports.identity,
 		newPlan:      make(chan struct{}, 1),
 		newAddresses: make(chan struct{}, 1),
 		stop:         stop,

@@ -20,6 +20,7 @@ import (
 	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
 	"headroom/internal/host/peer"
+	"headroom/internal/host/pki"
 	"headroom/internal/host/wal"
 	"headroom/internal/serve/metrics"
 	"headroom/internal/serve/server"
@@ -41,6 +42,7 @@ type driver struct {
 	data      *nodedir.Data
 	store     *wal.Store
 	transport *peer.Transport
+	identity  *pki.Identity
 	api       *server.Server
 	timings   *metrics.Timings
 
@@ -99,6 +101,7 @@ func (d *driver) end() {
 		d.toSelf = d.toSelf[:0]
 		due = d.node.Flush()
 	}
+	d.identity.CorrectClock(d.node.WallBehind(d.now.Wall))
 	if due != d.due && !d.closed {
 		d.due = due
 		d.timer.Reset(due.Sub(d.now.Mono))

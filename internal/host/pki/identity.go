@@ -30,6 +30,8 @@ type Identity struct {
 	trust atomic.Pointer[trust]
 	log   *slog.Logger
 
+	behind atomic.Int64 // This is the duration that CorrectClock was given.
+
 	// trusting orders the changes of trust. No file is read under it, because a plan must not wait for the disk.
 	trusting sync.Mutex
 	inFolder []*x509.Certificate // These are the authorities that the node's folder has named.
@@ -169,7 +171,7 @@ func (i *Identity) AcceptConfig() *tls.Config {
 	// The library's own check would go by a fixed set of authorities.
 	c.ClientAuth = tls.RequireAnyClientCert
 	c.VerifyConnection = func(state tls.ConnectionState) error {
-		return i.trust.Load().verify(state.PeerCertificates[0], time.Now())
+		return i.trust.Load().verify(state.PeerCertificates[0], i.now())
 	}
 	return c
 }
@@ -183,6 +185,7 @@ func (i *Identity) DialConfig(to unit.NodeID) *tls.Config {
 		MinVersion:       tls.VersionTLS13,
 		RootCAs:          t.roots,
 		ServerName:       NodeName(to),
+		Time:             i.now,
 		VerifyConnection: func(state tls.ConnectionState) error { return t.refusal(state.PeerCertificates[0]) },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return own, nil
