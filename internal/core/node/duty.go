@@ -27,8 +27,11 @@ func (n *Node) handedOver() bool {
 
 func (n *Node) updateDuty() {
 	d, fitness := &n.duty, replica.Fit
-	if d.stopping || n.edge.Stalled() || n.clock.Disputed() {
+	switch {
+	case d.stopping || n.edge.Stalled() || n.clock.Disputed():
 		fitness = replica.Unfit
+	case !n.clock.Trusted(): // It could check nobody in, renew no horizon and reclaim nothing.
+		fitness = replica.Unready
 	}
 	if fitness != d.fitness {
 		d.fitness = fitness

@@ -61,6 +61,7 @@ type Node struct {
 	post    *bundler
 	plans   *planlog.Log
 	duty    duty
+	reach   reach
 	alone   bool      // The whole cluster is stopping.
 	closing bool      // The stop has waited for the stewards.
 	stopAt  unit.Mono // A stopping node closes its run by then, whether or not it still leads.
@@ -118,6 +119,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied, Moved: n.edge.FromClosedLog(),
 		Proven:       func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
 		Contradicted: func(id unit.StewardID) bool { return trail.Found(replicaLog(id)) == recovery.Contradicts },
+		MissedBy:     n.reach.missedBy,
 		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
 	return n, err
@@ -155,6 +157,11 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.forSteward(from, m.Group, m)
 	case *wire.Report:
 		n.forSteward(from, m.Group, m)
+	case *wire.Redirect:
+		n.suspectLeader(m)
+		n.edge.Receive(from, m)
+	case *wire.Unreached:
+		n.hearUnreached(from, m)
 	case *wire.Bundle:
 		for _, part := range m.Parts {
 			n.Receive(from, part)
@@ -170,6 +177,7 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.comparePlans(from, m.Plan)
 	case *wire.Pong:
 		n.clock.Hear(from, m)
+		n.reach.answered(from)
 		n.comparePlans(from, m.Plan)
 		n.plans.Tidy()
 	case *wire.HungUp:
@@ -238,7 +246,7 @@ func (n *Node) Flush() unit.Mono {
 	if !n.announced {
 		n.announce()
 	}
-	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keepWarm(), n.keeper.Flush(n.clock.Mono()))
+	wake = min(wake, n.clock.Poll(n.ping), n.remind(), n.keepWarm(), n.watchReach(), n.keeper.Flush(n.clock.Mono()))
 	n.updateDuty()
 	n.budgetStewards()
 	raftWake := n.host.Flush()

@@ -138,7 +138,7 @@ func (c *cluster) randomFault() {
 		cuts := c.rand.Uint64() & c.rand.Uint64()
 		c.blocked = func(from, to unit.NodeID, _ wire.Message) bool { return cuts>>(from*8+to)&1 == 1 }
 	case 6:
-		n.handle(func() { n.host.SetFitness(Fitness(c.rand.IntN(3))) })
+		n.handle(func() { n.host.SetFitness(Fitness(c.rand.IntN(int(Unfit) + 1))) })
 	case 7:
 		for _, n := range c.nodes {
 			c.stop(n)

@@ -12,6 +12,9 @@ const (
 	handoverTimeout = 300 * time.Millisecond // Nothing can be proposed meanwhile.
 	handoverRetry   = time.Second
 	minTenure       = 5 * time.Second // A leader that is only misplaced stays this long, so that leadership does not bounce.
+	// A leader that cannot serve stays only as long as it takes to learn who can. The time of a node that has just
+	// started is confirmed within a round trip. Edges need longer to tell a new leader whom else they cannot reach.
+	unreadyTenure, missedTenure = 300 * time.Millisecond, 3 * time.Second
 
 	// No commit is quicker than the leader's own sync. A disk is slow beside another if it takes
 	// slowFactor times as long, and long enough to matter beside a round trip.
@@ -54,6 +57,35 @@ func (l *leadership) diskDue() unit.Mono {
 	return unit.Never
 }
 
+// service is how well a member could serve the edges.
+type service struct {
+	unready  bool
+	missedBy int // So many edges cannot reach it.
+}
+
+func (g *Group) service(node unit.NodeID, f Fitness) service {
+	s := service{unready: f >= Unready}
+	if g.host.MissedBy != nil {
+		s.missedBy = g.host.MissedBy(g.ID(), node)
+	}
+	return s
+}
+
+// compare puts the better first.
+func (s service) compare(other service) int {
+	return cmp.Or(cmp.Compare(one(s.unready), one(other.unready)), cmp.Compare(s.missedBy, other.missedBy))
+}
+
+// tenure is how long a leader stays although another would serve better.
+func (s service) tenure() time.Duration {
+	if s.unready {
+		return unreadyTenure
+	}
+	return missedTenure
+}
+
+func (l *leadership) service(f *follower) service { return l.g.service(f.id.Node(), f.fitness) }
+
 // considerHandover passes the leadership on if another voter would lead better.
 func (l *leadership) considerHandover() {
 	g, disk := l.g, &l.g.slot.syncs
@@ -61,9 +93,14 @@ func (l *leadership) considerHandover() {
 	l.consideredAt = g.host.now
 	// Where every disk stalls in turn, a successor that passed the leadership on as quickly would send it round and round.
 	stuck := g.host.now >= max(g.slot.stuckAt(), g.succeedsUntil)
+	own := g.service(g.host.Self, fitness)
 	l.handOver(func(f *follower) bool {
-		switch {
-		case fitness == Unfit, slower(disk.best(), f.sync):
+		switch order := l.service(f).compare(own); {
+		case fitness == Unfit:
+			return true
+		case order != 0:
+			return order < 0 && g.since(l.began) >= own.tenure()
+		case slower(disk.best(), f.sync):
 			return true
 		case stuck && f.acked > g.applied && slower(g.slot.slowestSync(), f.sync): // It has saved what this disk has not.
 			return true
@@ -92,6 +129,7 @@ func (l *leadership) handOver(wanted func(*follower) bool) {
 	g.host.Rand.Shuffle(len(able), func(i, j int) { able[i], able[j] = able[j], able[i] })
 	successor := slices.MinFunc(able, func(a, b *follower) int {
 		return cmp.Or(
+			l.service(a).compare(l.service(b)),
 			cmp.Compare(one(slower(a.sync, b.sync)), one(slower(b.sync, a.sync))),
 			cmp.Compare(a.fitness, b.fitness),
 			cmp.Compare(g.steward().Seat(a.id.Node()), g.steward().Seat(b.id.Node())),

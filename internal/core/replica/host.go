@@ -75,7 +75,9 @@ type Config struct {
 	// Contradicted reports that a steward's log lacks something that a process of this boot had saved.
 	// Nil contradicts nothing.
 	Contradicted func(unit.StewardID) bool
-	NewMachine   func(g *Group) Machine // It returns an empty machine. All state comes through Apply and Restore.
+	// MissedBy is how many of a steward's edges cannot reach a member. Nil means none.
+	MissedBy   func(unit.StewardID, unit.NodeID) int
+	NewMachine func(g *Group) Machine // It returns an empty machine. All state comes through Apply and Restore.
 }
 
 // Fitness is how suitable a node is to lead. Lower is better.
@@ -83,9 +85,10 @@ type Fitness uint8
 
 // The degrees of fitness.
 const (
-	Fit   Fitness = iota
-	Busy          // A Busy node hands leadership to a Fit member, if there is one.
-	Unfit         // An Unfit node hands it to any other member, and campaigns only as a last resort.
+	Fit     Fitness = iota
+	Busy            // A Busy node hands leadership to a Fit member, if there is one.
+	Unready         // An Unready node cannot serve edges, and hands it to any member that can. Every node starts so, so it campaigns as promptly as a Fit one.
+	Unfit           // An Unfit node hands it to any other member, and campaigns only as a last resort.
 )
 
 // lateness is how long after its wake-up time a process may run before it counts as having been paused.

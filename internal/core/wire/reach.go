@@ -1,0 +1,18 @@
+package wire
+
+import "headroom/internal/core/unit"
+
+// Unreached tells a steward which of its members have left an edge's pings unanswered since they were named as
+// its leader. The edge repeats it for as long as that lasts, and a member that does not lead passes it on.
+type Unreached struct {
+	Group   Group
+	Edge    unit.NodeID
+	Members []unit.NodeID
+}
+
+func init() { register[Unreached]() }
+
+func (*Unreached) kind() kind { return 70 }
+
+// Class implements Message.
+func (*Unreached) Class() Class { return ClassUpkeep }

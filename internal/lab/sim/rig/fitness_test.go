@@ -1,0 +1,114 @@
+package rig_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// keepsLead demands that for a while the core's steward stays in one term, and returns its leader.
+func (s *stage) keepsLead(d time.Duration) unit.NodeID {
+	s.t.Helper()
+	steward := s.Plan().Links[core].Steward
+	leader, before, _ := s.Leader(steward)
+	s.Run(d)
+	if now, after, _ := s.Leader(steward); after.Term != before.Term {
+		s.fatalf("the lead went from n%d in term %d to n%d in term %d", leader, before.Term, now, after.Term)
+	}
+	return leader
+}
+
+func (s *stage) coreVoters() []unit.NodeID {
+	_, v, _ := s.Leader(s.Plan().Links[core].Steward)
+	return v.Voters
+}
+
+// sever cuts some nodes from some others, both ways.
+func (s *stage) sever(some, others []unit.NodeID) (heal func()) {
+	out, in := s.Cut(some, others), s.Cut(others, some)
+	return func() { out(); in() }
+}
+
+func (s *stage) refillOfCore(limit time.Duration, edge unit.NodeID) {
+	s.t.Helper()
+	r := s.request("", 6*unit.Gbps, 100*tick)
+	r.Links = []string{"core"}
+	s.obtain(limit, "a refill", edge, r)
+}
+
+func TestALeaderThatEdgesCannotReachGivesWayUntilTheyCan(t *testing.T) {
+	for name, cut := range map[string]func(s *stage, leader, edges []unit.NodeID) (heal func()){
+		"all edges":       func(s *stage, leader, edges []unit.NodeID) func() { return s.sever(leader, edges) },
+		"one edge":        func(s *stage, leader, edges []unit.NodeID) func() { return s.sever(leader, edges[:1]) },
+		"it hears nobody": func(s *stage, leader, edges []unit.NodeID) func() { return s.Cut(edges, leader) },
+		"nobody hears it": func(s *stage, leader, edges []unit.NodeID) func() { return s.Cut(leader, edges) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, withMachines(1, 2, 3, 4, 5), 3, func(s *stage) {
+				s.Run(5 * time.Second)
+				first := s.leaderOf(core)
+				heal := cut(s, []unit.NodeID{first}, s.Others(s.coreVoters()...))
+				s.refillOfCore(6*time.Second, 0)
+				s.Run(2 * time.Second)
+				s.Machines[first].Kill()
+				s.Start(first)
+				if s.keepsLead(30*time.Second) == first {
+					s.fatalf("n%d still leads", first)
+				}
+				heal()
+				s.within(10*time.Second, "the first seat leads again", func() bool { return s.unseated() == "" })
+			})
+		})
+	}
+}
+
+func TestTheLeadComesToRestAtTheOnlyMemberThatEdgesReach(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3, 4, 5), 3, func(s *stage) {
+		seats := s.Plan().Stewards[s.Plan().Links[core].Steward].Seats
+		s.sever(seats[:4], northEdges)
+		s.refillOfCore(30*time.Second, 0)
+		s.Run(20 * time.Second)
+		if leader := s.keepsLead(30 * time.Second); leader != seats[4] {
+			s.fatalf("n%d leads, of the seats %v", leader, seats)
+		}
+	})
+}
+
+func TestAnEdgeThatLeadsGivesWayIfTheOtherEdgesCannotReachIt(t *testing.T) {
+	script(t, func(s *stage) {
+		outsiders := s.Others(s.coreVoters()...)
+		s.sever([]unit.NodeID{s.leaderOf(core)}, outsiders)
+		s.refillOfCore(8*time.Second, outsiders[0])
+	})
+}
+
+func TestAnEdgeThatIsCutOffMovesNoLead(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3, 4, 5), 5, func(s *stage) {
+		s.Run(6 * time.Second)
+		s.After(10*time.Second, s.sever([]unit.NodeID{0}, s.coreVoters())) // Its peers go on naming the leader.
+		s.Cut(s.Others(1), []unit.NodeID{1})
+		s.keepsLead(20 * time.Second)
+	})
+}
+
+func TestAMemberWhoseTimeNobodyConfirmsDoesNotTakeTheLead(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3, 4, 5), 3, func(s *stage) {
+		first := s.leaderOf(core)
+		peers := s.Plan().Nodes[first].Peers
+		s.Machines[first].PowerOff()
+		s.Run(6 * time.Second)
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			isPong := func(m wire.Message) bool { _, ok := m.(*wire.Pong); return ok }
+			return to == first && slices.Contains(peers, from) && slices.ContainsFunc(wire.Parts(m), isPong)
+		}
+		s.Start(first)
+		if s.keepsLead(20*time.Second) == first {
+			s.fatalf("n%d leads", first)
+		}
+		s.Net.Blocked = nil
+		s.within(10*time.Second, "the first seat leads again", func() bool { return s.unseated() == "" })
+	})
+}
