@@ -79,7 +79,7 @@ func (d *draft) moveBackupsOut(active []unit.NodeID) {
 				return cost{ties: ties{one(!d.runs(id)), one(repeated), chosen[id], mix(self, id)}}
 			})
 			if found {
-				n.Backups = append(rest, id)
+				n.Backups = slices.Concat(rest, []unit.NodeID{id})
 				chosen[old]--
 				chosen[id]++
 			}
