@@ -30,7 +30,7 @@ Things that were not obvious:
   entry for such a copy. A replay now notices gaps, and a copy that is not whole can add entries but ends none by its silence.
 - **An operator's word is a change too.** After `fence end`, an old disk must not bring back what was torn down. The ancestry then claims all of every earlier run.
 - **A tombstone has no stamp.** It counts as made at the last point of its history. A key cannot be told from its "lapsed" twin, so this incarnation's own tombstones cannot be told from
-  restored ones. Once the edge answers, every tombstone therefore wins. That can only make an id read as lost.
+  restored ones. Once the edge answers, every tombstone therefore won. That lost confirmed admits, and [endings](endings.md) replaced it.
 
 ## Witnesses must intersect
 

@@ -259,6 +259,14 @@ func (b *Book) Drop(k Key) {
 	}
 }
 
+// Unend removes k's tombstone, if it has one.
+func (b *Book) Unend(k Key) {
+	if p, r := b.locate(k); r.dead() {
+		b.dead.cancel(r.number())
+		b.index.remove(p)
+	}
+}
+
 // Forget drops up to most tombstones whose time is not after now, and reports whether a
 // further call may find more. One that was made after a later one may have to wait for it.
 func (b *Book) Forget(now unit.Time, most int) (more bool) {

@@ -140,6 +140,15 @@ func AppendNote(buf []byte, tag byte, body []byte) []byte {
 	return append(buf, body...)
 }
 
+// FirstNote returns the note that some records begin with, or zeros if they begin with none.
+func FirstNote(data []byte) (tag byte, body []byte) {
+	var first record
+	if d := (decoder{rest: data}); !d.record(&first) || first.kind != recordNote {
+		return 0, nil
+	}
+	return first.tag, first.text
+}
+
 // Reader receives records. The slices point into the data being read.
 type Reader interface {
 	Put(k Key, text []byte, e Entry) error

@@ -115,12 +115,14 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 		if !entry.Restored && e.expired(entry) {
 			kind = call.Expired // Clients have seen it end already, although its bandwidth was not yet freed.
 		}
+		e.records.recordEnd(k, &entry)
 		e.end(k, entry, kind, e.deadUntil())
 		return &done
 	}
 	if refusal := e.countUnknown(); refusal != nil {
 		return refusal
 	}
+	e.records.recordEnd(k, &book.Entry{})
 	e.endID(k) // Even an id that is dead already stays so for a minute from this answer.
 	return &done
 }
@@ -137,11 +139,7 @@ func (e *Edge) deadUntil() unit.Time {
 	if !e.clock.Trusted() {
 		return undated
 	}
-	until := e.clock.Now().Add(call.DeadTime)
-	if _, unheard := e.shipper.Cleared(); unheard > 0 {
-		until = max(until, e.recovery.MergeUntil()) // Otherwise a backup that comes back late would revive it.
-	}
-	return until
+	return e.clock.Now().Add(call.DeadTime)
 }
 
 // dateTombstone gives a time to one that was made while the clock was not trusted.

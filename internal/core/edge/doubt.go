@@ -24,7 +24,12 @@ func (e *Edge) doubtJob() work.Job {
 				e.book.PutBytes(k, text, restored)
 			}
 		}),
-		scanning(e.book.ScanDead, e.doubtTombstone),
+		scanning(e.book.ScanDead, func(k book.Key, until unit.Time) {
+			if !isLapsedKey(k) { // A compaction that is under way restates neither of the two keys now.
+				e.doubtTombstone(k, until, e.recovery.Record().Basis)
+				e.records.restateTombstone(lapsedKey(k), until)
+			}
+		}),
 		func() bool {
 			e.book.Unstate() // Entries have been put that the log does not hold.
 			e.recharge()
@@ -40,19 +45,26 @@ func (e *Edge) noteDoubt() {
 	e.compaction.wanted = true
 }
 
-// doubtAll is doubtJob for a start or a replay, when nothing has been counted yet.
-func (m *image) doubtAll() {
+// doubtAll is doubtJob for a start or a replay, when nothing has been counted yet. The book's history ends at the mark.
+func (m *image) doubtAll(end unit.Mark) {
 	m.markRestored()
-	for cursor := m.book.ScanDead(0, math.MaxInt32, m.doubtTombstone); cursor != 0; {
-		cursor = m.book.ScanDead(cursor, math.MaxInt32, m.doubtTombstone)
+	visit := func(k book.Key, until unit.Time) {
+		if !isLapsedKey(k) {
+			m.doubtTombstone(k, until, end)
+		}
+	}
+	for cursor := m.book.ScanDead(0, math.MaxInt32, visit); cursor != 0; {
+		cursor = m.book.ScanDead(cursor, math.MaxInt32, visit)
 	}
 }
 
-// doubtTombstone marks an ended id as lapsed too. It stays dead, but cannot be called so for
+// doubtTombstone makes an ended id a lapsed one. It stays dead, but cannot be called so for
 // certain: an incarnation that lacked this image may have admitted it again.
-func (m *image) doubtTombstone(k book.Key, until unit.Time) {
-	if _, state := m.book.Find(lapsedKey(k)); state == book.Unknown {
-		m.End(lapsedKey(k), until)
+func (m *image) doubtTombstone(k book.Key, until unit.Time, end unit.Mark) {
+	m.book.Unend(k)
+	m.End(lapsedKey(k), until)
+	if id := endedIDOf(k); m.endings.fits(id, endedBefore) {
+		m.endings.put(ending{id, lineage.StampAt(end)})
 	}
 }
 

@@ -37,6 +37,11 @@ func (e *Edge) expire() unit.Mono {
 }
 
 func (e *Edge) lapse(k book.Key, entry book.Entry) {
+	if entry.Restored { // A later change may yet turn up.
+		e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
+	} else {
+		e.records.recordEnd(k, &entry)
+	}
 	e.end(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 }
 
@@ -47,14 +52,18 @@ func (e *Edge) caughtUpOnExpiry() bool {
 	return !ok || e.clock.Trusted() && next > e.replayedTo && next.Add(e.clock.Lead()) > e.clock.Now()
 }
 
-// lapsedKey is where a restored reservation leaves its tombstone when it expires. A delayed
-// Reserve must not bring it back, yet the id stays unknown: it may have been extended.
-func lapsedKey(k book.Key) book.Key { return book.Key{k[0], ^k[1]} }
+// lapsedKey is where an id has its tombstone if it may not have ended at all: a restored reservation that expires
+// may have been extended. A delayed Reserve must not bring it back, yet the id stays unknown.
+// So a tombstone under an id's own key is always one that the book's own incarnation made.
+func lapsedKey(k book.Key) book.Key { return book.Key{k[0], 0} }
+
+func isLapsedKey(k book.Key) bool { return k == lapsedKey(k) }
 
 func (e *Edge) lapsed(k book.Key) bool {
-	if !e.recovery.EverRestored() {
-		return false
+	dead := func(k book.Key) bool {
+		_, state := e.book.Find(k)
+		return state == book.Dead
 	}
-	_, state := e.book.Find(lapsedKey(k))
-	return state == book.Dead
+	inFormat3 := book.Key{k[0], ^k[1]}
+	return e.recovery.EverRestored() && (dead(lapsedKey(k)) || dead(inFormat3))
 }

@@ -89,12 +89,32 @@ func (fc *fencing) begin(word recovery.FenceEnd) error {
 	if fc.order() == nil {
 		fc.noteNothingCredited()
 	}
-	fc.recovery.StopRestoring()
 	if len(order.Only) == 0 {
 		fc.recovery.EndDoubt()
+	} else {
+		fc.recovery.TakeWord(fc.wordOf(order))
 	}
 	fc.setOrder(order)
 	return nil
+}
+
+// wordOf says which incarnations an order settles that leaves some fences. What belongs to those is still restored.
+func (fc *fencing) wordOf(order *fenceEnd) (word lineage.Word) {
+	for _, name := range order.Only {
+		if name != wire.BeforeRefounding {
+			word.Named = append(word.Named, name)
+		}
+	}
+	if order.ends(wire.BeforeRefounding) { // That fence stands for every incarnation before the first that has its own.
+		staying := slices.DeleteFunc(fc.quota.describeFences(), func(f view.Fence) bool { return order.ends(f.Name) })
+		word.Before = fc.recovery.Head().Incarnation
+		for _, f := range staying {
+			if lineage.Precedes(f.Name, word.Before) {
+				word.Before = f.Name
+			}
+		}
+	}
+	return word
 }
 
 // draftOrder chooses the fences: those that are named, and those that a standing order ends already.

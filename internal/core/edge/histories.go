@@ -6,7 +6,6 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/lineage"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -15,29 +14,26 @@ import (
 // parted, and for each id the later change decides:
 //
 //   - Of two live entries, the one with the later stamp stands.
-//   - An entry that only one history holds has ended, if the other reflects its stamp.
-//   - An id that has ended counts as changed at the last point of its history.
+//   - An entry has ended if the other history has the id ended at or after its stamp.
+//   - So has one that the other history lacks, if that reflects its stamp or has an operator's word about it.
 //
+// Everything that a merge takes keeps its stamp, so the book is the same in whichever order copies come, and however late.
 // No id depends on another, so requests may be decided between any two. See journal/ordered-histories.md.
 type merger struct {
 	e      *Edge
 	theirs *image
 
 	ours, their, both lineage.Index // A copy that is not whole reflects nothing, since any id may be missing from it.
-	ourLatest         unit.Mark
+	theirWord         lineage.Word
 	unannounced       bool // An entry has been taken since the stream of events was last broken.
-	answering         bool // This incarnation may have ended ids itself, and no copy is later than that.
 }
 
 // mergeJob returns the work of a merge.
 func (e *Edge) mergeJob(theirs *image) work.Job {
 	own := e.recovery.Record().Lineage
-	m := &merger{
-		e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index(),
-		ourLatest: own.Latest(), answering: e.recovery.Stage() != recovery.Restoring,
-	}
+	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index()}
 	if theirs.whole {
-		m.their = theirs.replayed.Lineage.Index()
+		m.their, m.theirWord = theirs.replayed.Lineage.Index(), theirs.replayed.Word
 	}
 	e.recovery.Learn(theirs.replayed)
 	if theirs.state.Plan.After(e.state.Plan) {
@@ -48,7 +44,8 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 	return work.InOrder(
 		scanning(e.book.Scan, m.weighOurs),
 		m.announcing(scanning(theirs.book.Scan, m.weighTheirs)),
-		scanning(theirs.book.ScanDead, func(k book.Key, _ unit.Time) { m.doubtEnded(k) }),
+		work.Count(theirs.endings.count(), func(i int) { m.takeEnding(*theirs.endings.list.At(uint32(i)), endedSurely) }),
+		scanning(theirs.book.ScanDead, m.takeTombstone),
 		func() bool { e.planMoves(); return true },
 	)
 }
@@ -75,32 +72,68 @@ func scanning[V any](scan func(cursor uint64, most int, visit V) uint64, visit V
 	}
 }
 
+// endedSince reports whether a history has an id ended at or after a change.
+func (m *merger) endedSince(history *image, id endedID, change lineage.Stamp) bool {
+	m.e.pacer.Spend(work.Lookup)
+	at, found := history.endings.find(id)
+	return found && !m.before(at, change)
+}
+
+func (m *merger) before(a, b lineage.Stamp) bool {
+	return lineage.Before(m.both.Mark(a), m.both.Mark(b))
+}
+
+// theirEnd is the last point of the copy, at which all its tombstones hold.
+func (m *merger) theirEnd() lineage.Stamp { return lineage.StampAt(m.theirs.replayed.Lineage.Head()) }
+
+// forfeited reports whether an operator has freed the quota that a change was made from.
+func (m *merger) forfeited(r *route, change lineage.Stamp) bool {
+	word, links := m.e.recovery.Record().Word, m.e.plan.Links
+	return len(word.Forfeits) > 0 && slices.ContainsFunc(r.links, func(l unit.LinkID) bool {
+		return int(l) < len(links) && word.Forfeited(links[l].Steward, m.both.Mark(change))
+	})
+}
+
 // weighOurs ends an entry of the book that the copy has seen end.
 func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
-	_, state := m.theirs.book.Find(k)
-	if !entry.Restored || state == book.Live {
-		return
-	}
-	endedLater := state == book.Dead && !lineage.Before(m.theirs.replayed.Lineage.Head(), m.both.Mark(entry.Stamp))
-	if endedLater || m.their.Reflects(entry.Stamp) {
+	if entry.Restored && m.overruled(k, &entry) {
 		m.e.end(k, entry, call.Dropped, m.e.deadUntil())
-		m.doubtEnded(k)
 	}
+}
+
+func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
+	switch _, state := m.theirs.book.Find(k); {
+	case state == book.Live:
+		return false
+	case state == book.Dead && !m.before(m.theirEnd(), ours.Stamp), m.endedSince(m.theirs, endedIDOf(k), ours.Stamp):
+		return true
+	}
+	return m.their.Reflects(ours.Stamp) || m.theirWord.Settles(m.both.Mark(ours.Stamp).Incarnation) || m.forfeited(m.e.routeOf(ours), ours.Stamp)
 }
 
 // weighTheirs takes an entry of the copy, unless the book knows of a later change.
 func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
-	e, changed := m.e, m.both.Mark(entry.Stamp)
+	e, theirRoute := m.e, m.theirs.routes.byNumber[entry.Route]
 	own, state := e.book.Find(k)
 	switch {
 	case m.ours.Reflects(entry.Stamp):
 		return
-	case state == book.Live && (!own.Restored || !lineage.Before(m.both.Mark(own.Stamp), changed)):
+	case state == book.Live && (!own.Restored || !m.before(own.Stamp, entry.Stamp)):
 		return
-	case state == book.Dead && (m.answering || !lineage.Before(m.ourLatest, changed)):
+	case state == book.Dead, m.endedSince(e.image, endedIDOf(k), entry.Stamp): // The tombstone is this incarnation's own.
+		return
+	case e.recovery.Record().Word.Settles(m.both.Mark(entry.Stamp).Incarnation):
+		m.keepDead(k, e.deadUntil())
+		return
+	case m.forfeited(theirRoute, entry.Stamp):
+		if state == book.Live { // Its older terms were elsewhere, but it had moved onto the steward's links.
+			e.end(k, own, call.Dropped, e.deadUntil())
+		}
+		m.keepDead(k, e.deadUntil())
+		m.takeEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
 		return
 	}
-	entry.Route, entry.Restored = e.routes.file(e.router.restoredRoute(m.theirs.routes.byNumber[entry.Route])).number, true
+	entry.Route, entry.Restored = e.routes.file(e.router.restoredRoute(theirRoute)).number, true
 	e.enlist(text, &entry)
 	if state == book.Live {
 		e.delist(k, &holding{}, &own)
@@ -110,12 +143,33 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 	m.unannounced = true
 }
 
-// doubtEnded keeps an id dead that another history has ended, and marks it as lapsed too. It cannot be called
-// dead for certain, since an incarnation that lacked that history may have admitted it again.
-func (m *merger) doubtEnded(k book.Key) {
-	for _, key := range [...]book.Key{k, lapsedKey(k)} {
-		if _, state := m.e.book.Find(key); state != book.Live {
-			m.e.endID(key)
-		}
+func (m *merger) takeEnding(end ending, c claim) {
+	if !m.endedSince(m.e.image, end.id, end.at) {
+		m.e.records.recordEnding(end, c)
+	}
+}
+
+// takeTombstone takes an id that the copy has ended, for what is left of its minute.
+func (m *merger) takeTombstone(k book.Key, until unit.Time) {
+	switch {
+	case isLapsedKey(k):
+	case m.theirs.whole:
+		m.takeEnding(ending{endedIDOf(k), m.theirEnd()}, endedBefore)
+	default:
+		m.takeEnding(ending{endedIDOf(k), m.theirEnd()}, endedSurely)
+	}
+	if until == undated {
+		until = m.e.deadUntil()
+	}
+	m.keepDead(k, until)
+}
+
+// keepDead keeps an id from a delayed Reserve, but only as a lapsed one: an incarnation that lacked the
+// copy's history may have admitted it again.
+func (m *merger) keepDead(k book.Key, until unit.Time) {
+	e := m.e
+	if _, state := e.book.Find(k); state != book.Live && (until == undated || until > e.clock.Earliest()) {
+		e.End(lapsedKey(k), until)
+		e.records.restateTombstone(lapsedKey(k), until)
 	}
 }

@@ -21,6 +21,7 @@ const (
 	noteLinkState                   // It holds a wire.LinkState.
 	noteTime                        // The events that follow happened at this time.
 	noteLinkName                    // A linkNameNote names a link in the routes that are noted after it.
+	noteEndings                     // It holds some endings.
 )
 
 // undated is the time of a tombstone that was made while the clock was not trusted.
@@ -49,6 +50,7 @@ type linkNameNote struct {
 // image is everything that a log rebuilds, be it this disk's or a backup's copy.
 type image struct {
 	book      *book.Book
+	endings   endings
 	routes    routeTable
 	history   history
 	links     linkStates
@@ -84,6 +86,16 @@ func (m *image) replay(f disk.Frame) error {
 		m.book.Forget(m.watermark, math.MaxInt)
 	}
 	return nil
+}
+
+// partsAt reports whether a frame of a copy begins afresh: its backup missed some of the log before it, or it is another history's.
+func (m *image) partsAt(f disk.Frame) bool {
+	if !f.Base || m.replayed == nil {
+		return false
+	}
+	var s loggedState
+	tag, body := book.FirstNote(f.Data)
+	return tag != noteState || wire.Unmarshal(body, &s) != nil || s.Check() != nil || !s.Lineage.Continues(m.replayed.Lineage.Head())
 }
 
 func (m *image) loggedRoute(number book.Route) (*route, error) {
@@ -137,9 +149,9 @@ func (m *image) EndEvent(k book.Key, v book.Event) {
 	m.bury(k, e, v)
 }
 
-// bury replaces an entry that an event has ended with its tombstone.
+// bury replaces an entry that an event has ended with its tombstone. Only a release ends a restored one for certain.
 func (m *image) bury(k book.Key, e book.Entry, v book.Event) {
-	if e.Restored && v.Kind == call.Expired {
+	if e.Restored && v.Kind != call.Released {
 		m.book.Drop(k)
 		k = lapsedKey(k)
 	}
@@ -173,8 +185,10 @@ func (m *image) Note(tag byte, body []byte) error {
 		m.history.replayNote(body)
 	case tag == noteTime && len(body) == 8:
 		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))
-	case tag == noteDoubt:
-		m.doubtAll()
+	case tag == noteEndings && len(body)%endingBytes == 0:
+		m.endings.replayNote(body)
+	case tag == noteDoubt && m.replayed != nil:
+		m.doubtAll(m.replayed.Basis)
 	case tag == noteKeep:
 		m.keepAll(m.nextStamp())
 	case tag == noteClear && len(body) == 8:

@@ -39,6 +39,7 @@ type budget struct {
 func (e *Edge) setBudget() {
 	limit := int(cmp.Or(e.memory, 1<<50))
 	e.budget.bytes = min(max(limit/8*budgetEighths-programMemory-e.budget.stewards, min(limit/4, programMemory)), largestBudget)
+	e.endings.room = e.budget.bytes / (2*endingMemory + 2*longestLog*endingBytes)
 	e.history.room = min(limit/64, call.KeptEventBytes)
 }
 
@@ -49,13 +50,13 @@ func (e *Edge) SetStewardMemory(bytes int) {
 }
 
 func (e *Edge) tableMemory() int {
-	return e.book.Memory() + e.usage.Memory() + e.restored.table.Memory() + e.routes.memory + 32*len(e.undated)
+	return e.book.Memory() + e.usage.Memory() + e.restored.table.Memory() + e.routes.memory + 32*len(e.undated) + endingMemory*e.endings.count()
 }
 
 // tableWorth is how many bytes it takes to restate the tables.
 func (e *Edge) tableWorth() int {
 	live, dead := e.book.RecordBytes()
-	return live + dead + e.routes.memory/8
+	return live + dead + endingBytes*e.endings.count() + e.routes.memory/8
 }
 
 // footprint is what the edge's holdings count as.

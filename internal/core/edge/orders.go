@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
@@ -56,7 +57,10 @@ func (e *Edge) passOver(order *fenceEnd, visit func(book.Key, book.Entry)) (fini
 	return e.advance(&w.ending) && !w.lacked
 }
 
-func (e *Edge) drop(k book.Key, entry book.Entry) { e.end(k, entry, call.Dropped, e.deadUntil()) }
+func (e *Edge) drop(k book.Key, entry book.Entry) {
+	e.records.recordEnd(k, &entry)
+	e.end(k, entry, call.Dropped, e.deadUntil())
+}
 
 // keepOne makes a restored reservation ordinary, if it is still live and the quota covers it.
 func (e *Edge) keepOne(k book.Key, entry book.Entry) {
@@ -82,6 +86,9 @@ func (e *Edge) beginForfeit(now unit.Mono, a *account) unit.Mono {
 	}
 	f := forfeit{Group: a.group, Epoch: a.standing.Epoch}
 	e.env.Note("an operator freed this edge's quota while it was dead, so its reservations on that steward's links end", "steward", e.plan.Stewards[a.group.Steward].Name)
+	next := e.recovery.Head()
+	next.Pos++
+	e.recovery.TakeWord(lineage.Word{Forfeits: []lineage.Forfeit{{Steward: a.group.Steward, Before: next}}})
 	onAccount := func(s *share) bool { return s.account == a }
 	e.orders.forfeit = work.InOrder(
 		scanning(e.book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
@@ -108,7 +115,7 @@ func (e *Edge) EndFences(word recovery.FenceEnd) error {
 		return errors.New("the edge is waiting for " + waiting)
 	case word.Start != e.recovery.Head().Incarnation:
 		return errors.New("the edge has started in doubt again since it was shown; look at it again")
-	case e.recoverer.copies.busy(e.clock.Mono()):
+	case e.recoverer.copies.busy(e.clock.Mono()) && e.state.Ending == nil: // A copy waits for an order that stands.
 		return errors.New("the edge is still restoring a backup's copy")
 	case e.router.outdated:
 		return errors.New("the edge is waiting for the cluster's current plan, without which it cannot list every restored reservation")

@@ -18,7 +18,8 @@ type restorer struct {
 	fetchers []*backup.Fetcher
 	intake   *intake
 	taken    []takenCopy
-	marked   unit.Mark // A run on this machine got this far in this boot.
+	ordered  func() bool // An operator's order about the restored reservations stands, and must not meet any more of them.
+	marked   unit.Mark   // A run on this machine got this far in this boot.
 }
 
 // takenCopy is a copy that has been read. The lineage says so only of a whole one. Any other stands for no copy
@@ -31,7 +32,8 @@ type takenCopy struct {
 // intake is a copy on its way into the book and the log. Until it is saved, the backup must keep it.
 type intake struct {
 	from    unit.NodeID
-	theirs  *image
+	unread  []disk.Frame
+	theirs  *image        // It is one unbroken stretch of the copy, which most copies are in full.
 	job     work.Job      // What is left of reading and merging it, or nil.
 	merging bool          // The job is changing the book.
 	heir    *inheritance  // Set if the copy was closed, and its image has replaced this edge's.
@@ -92,10 +94,13 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 		case !f.Done || r.intake != nil || !r.clock.Trusted():
 			wake = min(wake, f.Flush(now, r.env))
 			return f.Stuck(now) && !slices.Contains(r.edge.backups(), f.Node)
-		case r.wants(f.Node, f.Copy):
-			r.read(f)
-		default:
+		case !r.wants(f.Node, f.Copy):
 			r.shipper.Clear(f.Node)
+		case r.ordered():
+			return false
+		default:
+			r.intake, r.taken = &intake{from: f.Node, unread: f.Frames}, append(r.taken, takenCopy{f.Node, f.Copy})
+			r.read(r.intake)
 		}
 		return true
 	})
@@ -124,28 +129,35 @@ func (r *restorer) work(now unit.Mono, in *intake) unit.Mono {
 	return now
 }
 
-// read begins an intake by replaying the copy.
-func (r *restorer) read(f *backup.Fetcher) {
-	in := &intake{from: f.Node, theirs: newImage()}
-	in.theirs.book.CountIn(r.pacer)
-	in.job = work.Each(f.Frames, func(frame disk.Frame) {
-		if in.theirs == nil {
-			return
+// read begins to replay a copy's next stretch. A backup that fell behind has an old one and the start of a new one, and
+// each is a history by itself: what had ended before the gap may have been admitted again within it.
+func (r *restorer) read(in *intake) {
+	theirs := newImage()
+	theirs.book.CountIn(r.pacer)
+	in.theirs, in.merging = theirs, false
+	in.job = func() bool {
+		if len(in.unread) == 0 || theirs.partsAt(in.unread[0]) {
+			return true
 		}
-		if err := in.theirs.replay(frame); err != nil {
-			r.env.Note("a backup's copy is unreadable", "backup", f.Node, "error", err)
-			in.theirs = nil
+		err := theirs.replay(in.unread[0])
+		in.unread = in.unread[1:]
+		if err != nil {
+			r.env.Note("a backup's copy is unreadable in part", "backup", in.from, "error", err)
+			theirs.whole = false
+			for len(in.unread) > 0 && !in.unread[0].Base {
+				in.unread = in.unread[1:]
+			}
 		}
-	})
-	r.intake, r.taken = in, append(r.taken, takenCopy{f.Node, f.Copy})
+		return err != nil
+	}
 }
 
-// choose decides what to do with a copy that has been read.
+// choose decides what to do with a stretch that has been read.
 func (r *restorer) choose(in *intake) {
 	switch theirs := in.theirs; {
-	case theirs == nil || theirs.replayed == nil:
-		r.release(in.from)
-	case r.mayInherit(theirs):
+	case theirs.replayed == nil:
+		r.goOn(in)
+	case len(in.unread) == 0 && r.mayInherit(theirs):
 		in.heir = &inheritance{theirs.replayed, r.edge.adopt(theirs)}
 		r.env.Note("took over the log of a run that stopped cleanly", "backup", in.from, "reservations", theirs.book.Live())
 	default:
@@ -168,7 +180,16 @@ func (r *restorer) finishMerge(in *intake) {
 		r.machine.Merged(in.theirs.replayed, in.theirs.watermark)
 	}
 	r.env.Note("restored reservations from a backup", "backup", in.from, "reservations", in.theirs.book.Live())
-	in.theirs, in.savedAt = nil, r.log.Latest()
+	r.goOn(in)
+}
+
+// goOn reads the next stretch, or else waits for the log to save what it has taken.
+func (r *restorer) goOn(in *intake) {
+	if len(in.unread) > 0 {
+		r.read(in)
+		return
+	}
+	in.theirs, in.unread, in.savedAt = nil, nil, r.log.Latest()
 }
 
 // compacted is called as a compaction ends, when the log is about to hold the whole book and nothing else.

@@ -36,6 +36,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		shipper:   backup.NewShipper(c.Trail),
 		admission: admission{memory: c.Memory},
 	}
+	e.setBudget()
 	stored := logs[commitlog.ID]
 	for _, f := range stored.Frames {
 		if err := e.replay(f); err != nil {
@@ -67,7 +68,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	verdict := e.recovery.Verdict()
 	if verdict.Proof == recovery.NoProof {
 		e.enterDoubt()
-		e.doubtAll()
+		e.doubtAll(e.recovery.Record().Basis)
 		e.noteDoubt()
 	} else {
 		e.beginRun()
@@ -85,6 +86,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 func (e *Edge) connectParts(marked unit.Mark) {
 	e.records = recorder{image: e.image, plan: e.plan.Rank(), log: e.log, recovery: e.recovery, clock: e.clock, pacer: &e.pacer, rand: e.rand}
 	e.recoverer = newRecoverer(&runParts{edge: e, machine: e.recovery, shipper: e.shipper, log: e.log, clock: e.clock, pacer: &e.pacer, env: e.env}, marked)
+	e.recoverer.copies.ordered = func() bool { return e.state.Ending != nil }
 	e.quota = quota{
 		edge: e, fencing: &e.fencing, recoverer: &e.recoverer, recovery: e.recovery, shares: map[unit.LinkID]*share{},
 		self: e.self, plan: e.plan, env: e.env, rand: e.rand, clock: e.clock, log: e.log, pacer: &e.pacer,
@@ -125,6 +127,9 @@ func (e *Edge) Retry(node unit.NodeID) { e.shipper.Retry(node) }
 func (e *Edge) recover(now unit.Mono) unit.Mono {
 	e.markClock()
 	e.recovery.Date(max(e.plan.MaxTTL, e.plan.Reach))
+	if e.endings.count() > 0 && !e.recovery.TakesCopies() {
+		e.endings.forget()
+	}
 	e.advance(&e.orders.forfeit)
 	e.finishFenceEnd()
 	return e.recoverer.flush(now)

@@ -90,6 +90,9 @@ func (l Lineage) Includes(m unit.Mark) bool {
 	return m.Pos == 0 || slices.ContainsFunc(l, func(r unit.Mark) bool { return r.Run == m.Run && r.Pos >= m.Pos })
 }
 
+// Continues reports whether the ancestry stands at the very position at which a log ended, with none of its records missing.
+func (l Lineage) Continues(end unit.Mark) bool { return l.Head().Pos == end.Pos && l.Includes(end) }
+
 // Acknowledge records that the mark's incarnation existed, without claiming any of its records.
 func (l Lineage) Acknowledge(m unit.Mark) Lineage {
 	return l.Absorb(Lineage{{Incarnation: m.Incarnation, Run: m.Run}})

@@ -102,13 +102,3 @@ func Before(a, b unit.Mark) bool {
 	}
 	return Precedes(a.Incarnation, b.Incarnation)
 }
-
-// Latest returns the last point that the ancestry has reached before the run now writing.
-func (l Lineage) Latest() (latest unit.Mark) {
-	for _, run := range l[:len(l)-1] {
-		if run.Pos != 0 && Before(latest, run) {
-			latest = run
-		}
-	}
-	return latest
-}

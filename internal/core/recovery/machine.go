@@ -17,9 +17,6 @@ const (
 	// witnessWait is how long a start waits for the other backups once one has answered.
 	witnessWait = 250 * time.Millisecond
 
-	// mergeWindow is how long into an incarnation a backup's copy is still restored.
-	mergeWindow = 10 * time.Minute
-
 	// ancient is the birth time of a disk that init made, which is before any steward was founded.
 	ancient = plan.FirstFounding - 1
 )
@@ -156,7 +153,7 @@ func (m *Machine) beginIncarnation() {
 		r.RestoredTo = m.reached
 	}
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
-	r.Lost, r.LostAt, r.Settled = true, 0, false
+	r.Lost, r.LostAt = true, 0
 	m.beginRun(lineage.Undated(m.rand.Uint64()))
 	m.startedAt, m.vouchAt, m.attested = m.clock.Mono(), 0, false
 }
@@ -314,36 +311,32 @@ type FenceEnd struct {
 func (m *Machine) EndDoubt() {
 	m.record.Lost, m.record.LostAt, m.record.DoubtUntil = false, 0, 0
 	m.record.Lineage.Settle()
+	m.TakeWord(lineage.Word{Before: m.Head().Incarnation})
+}
+
+// TakeWord notes what an operator has said of earlier incarnations, which no copy of their logs may undo.
+func (m *Machine) TakeWord(w lineage.Word) {
+	m.record.Word = m.record.Word.Join(w)
 	m.save()
 }
 
-// StopRestoring takes an operator's word about the reservations that have been restored so far, which a further copy would outdate.
-func (m *Machine) StopRestoring() {
-	m.record.Settled = true
-	m.save()
-}
-
-// MergeUntil returns the time until which a backup's copy may still be restored, or zero if none may.
-func (m *Machine) MergeUntil() unit.Time {
-	if !m.record.Lost {
-		return 0
-	}
-	return m.record.LostAt.Add(mergeWindow)
-}
+// TakesCopies reports whether a copy of an earlier log may hold something live that this log lacks. Until
+// every steward has checked the run in, it cannot know for how long that may be so.
+func (m *Machine) TakesCopies() bool { return m.record.Lost && (m.stage != Serving || m.Doubtful()) }
 
 // Wants reports whether a copy that ends at the mark has records to restore.
 func (m *Machine) Wants(end unit.Mark) bool {
-	r := &m.record
-	return r.Lost && !r.Settled && !r.Lineage.Includes(end) && (r.LostAt == 0 || m.clock.Now() < m.MergeUntil())
+	return m.TakesCopies() && !m.record.Lineage.Includes(end)
 }
 
 // newest reports whether a copy includes all that has been restored so far.
 func (m *Machine) newest(theirs *Record) bool { return theirs.Lineage.Includes(m.record.Basis) }
 
-// Learn adds a copy's runs to the ancestry before any of its reservations, whose stamps name them.
+// Learn adds a copy's runs to the ancestry before any of its reservations, whose stamps name them. Its forfeits
+// hold whatever it lacks. The rest of its word makes an exception of its whole book, so that waits for Merged.
 func (m *Machine) Learn(theirs *Record) {
 	m.record.Lineage = m.record.Lineage.Absorb(theirs.Lineage.Unread())
-	m.save()
+	m.TakeWord(lineage.Word{Forfeits: theirs.Word.Forfeits})
 }
 
 // Merged notes that the log now holds a whole copy's reservations, which reach a time.
@@ -353,7 +346,7 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 		r.Basis = theirs.Lineage.Head()
 	}
 	r.Lineage, r.RestoredTo = r.Lineage.Absorb(theirs.Lineage), max(r.RestoredTo, reaches)
-	m.save()
+	m.TakeWord(theirs.Word)
 }
 
 // MayInherit reports whether a copy is a closed log that nothing on this machine is later than.
@@ -365,7 +358,7 @@ func (m *Machine) MayInherit(theirs *Record, marked unit.Mark) bool {
 func (m *Machine) Inherit(theirs *Record) {
 	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
 	born, pos := m.record.Born, m.Head().Pos
-	m.record = *theirs
+	m.record = theirs.migrated(false)
 	m.record.Born, m.record.Unconfirmed = born, true
 	m.beginRun(theirs.Lineage.Head().Incarnation)
 	m.Reach(pos)

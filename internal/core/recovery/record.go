@@ -8,7 +8,7 @@ import (
 )
 
 // Format versions an edge's log.
-const Format = 3
+const Format = 4
 
 // Record is what an edge's log says of its own history.
 type Record struct {
@@ -32,11 +32,13 @@ type Record struct {
 	VouchedAt unit.Time  // An incarnation with a later date has superseded that run.
 
 	Lost       bool      // An earlier incarnation may have admitted what this log lacks.
-	Settled    bool      `cbor:",omitempty"` // No further copy is restored in this doubt.
+	Settled    bool      `cbor:",omitempty"` // An operator has ended fences in this incarnation. Format 3 wrote it in place of Word.
 	LostAt     unit.Time `cbor:",omitempty"` // This incarnation began then. It is zero until the clock is trusted.
 	DoubtUntil unit.Time // All that the log may lack has expired by then.
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
 	RestoredTo unit.Time `cbor:",omitempty"` // The restored log reaches this time.
+
+	Word lineage.Word `cbor:",omitzero"`
 }
 
 // Backing is how many of an edge's backups have synced a record of a run.
@@ -61,7 +63,10 @@ func (r *Record) Check() error {
 // believed any disk that was not a copy, so such a log counts as sealed this once.
 func (r Record) migrated(copied bool) Record {
 	first := r.Format == 1
-	r.Format = Format
+	if r.Settled && !r.Lost {
+		r.Word = r.Word.Join(lineage.Word{Before: r.Lineage.Head().Incarnation})
+	}
+	r.Format, r.Settled = Format, false
 	if !first {
 		return r
 	}

@@ -1,0 +1,124 @@
+package edge
+
+import (
+	"encoding/binary"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/chunk"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/work"
+)
+
+// A tombstone keeps an id from a delayed Reserve for a minute. An ending keeps it from an old copy of the log, for as
+// long as such a copy may be restored: it says at which point of the edge's history the id was not live. So it
+// overrules a change from before that point and no other, and callers may use the id again meanwhile.
+//
+// Only an edge in doubt needs endings. Any other has read all that came before it, and its ancestry says so.
+
+// endings is the table of them. It only grows, until the doubt is over.
+type endings struct {
+	list   chunk.Array[ending]
+	places map[endedID]uint32
+	room   int // The edge's whole budget would hold so many.
+}
+
+// endedID is half of a key. Two ids are taken never to share one: if they did, a late copy's reservation could read as lost.
+type endedID uint64
+
+func endedIDOf(k book.Key) endedID { return endedID(k[1]) }
+
+type ending struct {
+	id endedID
+	at lineage.Stamp
+}
+
+const (
+	endingBytes  = 16 // in a record
+	endingMemory = 48
+)
+
+// claim is how much of the edge's budget endings may have taken, if one of some kind is still to be kept. Ids end
+// without limit and a doubt lasts for hours, so the likelier it is that a copy has the id live, the greater the claim.
+type claim float64
+
+const (
+	endedBefore  claim = 1.0 / 32 // A whole log has the id's tombstone. Only a rival run from the same log can contradict that.
+	endedAnew    claim = 1.0 / 8  // This incarnation admitted the id, which may have been a lost one.
+	endedUnknown claim = 1.0 / 4  // A caller released an id that the edge does not know.
+	endedSurely  claim = 1        // The ending takes the place of something larger.
+)
+
+func (t *endings) count() int { return int(t.list.Len()) }
+
+func (t *endings) find(id endedID) (at lineage.Stamp, found bool) {
+	place, found := t.places[id]
+	if found {
+		at = t.list.At(place).at
+	}
+	return at, found
+}
+
+// fits reports whether an id has an ending already, or may have one.
+func (t *endings) fits(id endedID, c claim) bool {
+	_, found := t.places[id]
+	return found || float64(t.count()) < float64(c)*float64(t.room)
+}
+
+func (t *endings) put(end ending) {
+	place, found := t.places[end.id]
+	if !found {
+		if t.places == nil {
+			t.places = map[endedID]uint32{}
+		}
+		place = t.list.Len()
+		t.places[end.id] = place
+		t.list.Extend(place + 1)
+	}
+	*t.list.At(place) = end
+}
+
+func (t *endings) forget() { *t = endings{room: t.room} }
+
+func (t *endings) replayNote(body []byte) {
+	for ; len(body) > 0; body = body[endingBytes:] {
+		t.put(ending{endedID(binary.LittleEndian.Uint64(body)), lineage.Stamp(binary.LittleEndian.Uint64(body[8:]))})
+	}
+}
+
+func (end ending) appendTo(body []byte) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body, uint64(end.id)), uint64(end.at))
+}
+
+// recordEnding keeps and logs an ending if its claim allows. It must be later than any that the id has.
+func (rec *recorder) recordEnding(end ending, c claim) {
+	if !rec.recovery.TakesCopies() || !rec.endings.fits(end.id, c) {
+		return
+	}
+	rec.pacer.Spend(work.Lookup)
+	rec.endings.put(end)
+	var body [endingBytes]byte
+	rec.note(noteEndings, end.appendTo(body[:0]))
+}
+
+// recordEnd is recordEnding for an id that this incarnation ends now.
+func (rec *recorder) recordEnd(k book.Key, was *book.Entry) {
+	c := endedAnew
+	if was.Restored {
+		c = endedSurely
+	} else if was.Rate == 0 {
+		c = endedUnknown
+	}
+	rec.recordEnding(ending{endedIDOf(k), rec.recovery.Stamp()}, c)
+}
+
+// restateEndings restates some of the first so many endings, from the last, and returns how many are left.
+func (rec *recorder) restateEndings(left, room int) int {
+	var body []byte
+	for left = min(left, rec.endings.count()); left > 0 && len(body) <= room; left-- {
+		body = rec.endings.list.At(uint32(left - 1)).appendTo(body)
+	}
+	if len(body) > 0 {
+		rec.note(noteEndings, body)
+	}
+	return left
+}

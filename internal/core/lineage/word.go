@@ -1,0 +1,57 @@
+package lineage
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+)
+
+// Word is what operators have said of an edge's earlier incarnations. It names incarnations and not runs or
+// reservations, so it also holds for a copy of the log that nobody had seen when it was given. It only ever grows.
+type Word struct {
+	// Nothing that some incarnations changed is in use, except what this log holds. They are all
+	// those before one, and those that are named.
+	Before unit.IncarnationID   `cbor:",omitempty"`
+	Named  []unit.IncarnationID `cbor:",omitempty"`
+
+	Forfeits []Forfeit `cbor:",omitempty"`
+}
+
+// Forfeit says that every reservation on a steward's links has ended, if it was last changed before a point.
+type Forfeit struct {
+	_       struct{} `cbor:",toarray"`
+	Steward unit.StewardID
+	Before  unit.Mark
+}
+
+// Settles reports whether the word covers an incarnation.
+func (w Word) Settles(incarnation unit.IncarnationID) bool {
+	return w.Before != 0 && Precedes(incarnation, w.Before) || slices.Contains(w.Named, incarnation)
+}
+
+// Forfeited reports whether a change on a steward's links has been ended by a forfeit.
+func (w Word) Forfeited(steward unit.StewardID, change unit.Mark) bool {
+	return slices.ContainsFunc(w.Forfeits, func(f Forfeit) bool { return f.Steward == steward && Before(change, f.Before) })
+}
+
+// Join returns all that two words say.
+func (w Word) Join(other Word) Word {
+	both := Word{Before: w.Before}
+	if dated(other.Before) {
+		both.Before = max(w.Before, other.Before)
+	}
+	for _, incarnation := range slices.Concat(w.Named, other.Named) {
+		if !both.Settles(incarnation) {
+			both.Named = append(both.Named, incarnation)
+		}
+	}
+	for _, f := range slices.Concat(w.Forfeits, other.Forfeits) {
+		switch i := slices.IndexFunc(both.Forfeits, func(g Forfeit) bool { return g.Steward == f.Steward }); {
+		case i < 0:
+			both.Forfeits = append(both.Forfeits, f)
+		case Before(both.Forfeits[i].Before, f.Before):
+			both.Forfeits[i] = f
+		}
+	}
+	return both
+}
