@@ -154,7 +154,7 @@ func (m *image) replayState(body []byte) error {
 	}
 	if m.replayed != nil {
 		was, is := m.replayed.Lineage.Head(), s.Lineage.Head()
-		m.whole = m.whole && is.Pos == was.Pos && s.Lineage.Includes(was)
+		m.whole = m.whole && s.Lineage.Continues(was)
 		if s.Format == 1 && was.Incarnation != is.Incarnation { // Format 1 has no noteDoubt.
 			m.markRestored()
 		}

@@ -32,6 +32,7 @@ type compaction struct {
 	last    bool // The run was closing when this one began. A backup that keeps falling behind must not put the close off again.
 	phase   phase
 	cursor  uint64
+	endings int       // So many endings are still to be restated.
 	events  uint64    // The events before this one are still to be restated.
 	sliceAt unit.Mono // A hurried compaction takes its next slice then.
 
@@ -45,6 +46,7 @@ const (
 	resting phase = iota
 	restatingLive
 	restatingDead
+	restatingEndings
 	restatingEvents
 )
 
@@ -126,6 +128,13 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 	if s.phase == restatingDead {
 		s.cursor = e.book.ScanDead(s.cursor, room*e.book.Dead()/(dead+1)+1, e.records.restateTombstone)
 		if s.cursor != 0 {
+			return false
+		}
+		s.phase, s.endings = restatingEndings, e.endings.count()
+	}
+	if s.phase == restatingEndings {
+		s.endings = e.records.restateEndings(s.endings, room)
+		if s.endings != 0 {
 			return false
 		}
 		s.phase = restatingEvents
