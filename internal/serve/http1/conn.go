@@ -13,8 +13,6 @@ const (
 	// lookEvery is how often a request that waits checks on its client. Without that, callers who give up
 	// on a stalled disk would keep their places among the connections.
 	lookEvery = 250 * time.Millisecond
-	// renewEvery spares a busy connection the three deadlines that fasthttp would set for each request.
-	renewEvery = time.Second
 )
 
 // conn is a connection, and the context of its requests.
@@ -26,9 +24,9 @@ type conn struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	exchange Exchange
-	renewed  time.Time // This is when its deadline was last set.
+	idle     bool // No byte of the next request has been read.
 
-	sending  bool // The Handler's response is on its way out.
+	sending  bool // A response is on its way out.
 	response intake.Holding
 
 	mu      sync.Mutex // It is held to read the connection while a request is served
@@ -42,7 +40,7 @@ func newConn(s *Server, inner net.Conn) *conn {
 	c.ctx, c.socket = s.config.Connect(s.closing, inner)
 	c.ctx, c.cancel = context.WithCancel(c.ctx)
 	context.AfterFunc(c.ctx, func() { _ = inner.Close() })
-	c.renew(time.Now())
+	c.sending = true // The first read begins the idle time.
 	return c
 }
 
@@ -55,30 +53,32 @@ func (c *conn) Close() error {
 // Read is how the connection learns that a response has gone, as fasthttp then turns to the next request.
 func (c *conn) Read(b []byte) (int, error) {
 	if c.sending {
-		c.renew(time.Now())
+		c.sent()
 	}
-	return c.in.Read(b)
+	n, err := c.in.Read(b)
+	if c.idle && n > 0 {
+		c.arrive()
+	}
+	return n, err
 }
 
-// renew forgets the last response, and gives the connection its idle time again.
-func (c *conn) renew(now time.Time) {
-	if c.sending || now.Sub(c.renewed) >= renewEvery {
-		c.sending, c.renewed = false, now
-		c.response.Clear()
-		_ = c.SetDeadline(now.Add(c.server.config.IdleTimeout)) // It fails only once the connection is closed.
-	}
+// sent forgets the last response, and gives the connection its idle time.
+func (c *conn) sent() {
+	c.sending, c.idle = false, true
+	c.response.Clear()
+	_ = c.SetDeadline(time.Now().Add(c.server.config.IdleTimeout)) // It fails only once the connection is closed.
 }
 
-// hurry gives the client a short time for what comes next, as the edge holds memory for it meanwhile.
-func (c *conn) hurry() {
+// arrive gives the client a short time for the rest of its request. The edge holds memory for it meanwhile, and
+// a Reserve that was begun before its id's release must not end after the id has been forgotten.
+func (c *conn) arrive() {
+	c.idle = false
 	_ = c.SetDeadline(time.Now().Add(c.server.config.Patience)) // It fails only once the connection is closed.
 }
 
 // send counts a response until it has gone. If too many are not being read, the connection is closed
 // instead, as the request has had its effect and can no longer be refused.
 func (c *conn) send(size int) {
-	c.sending = true
-	c.hurry()
 	if c.response.Add(size); c.response.FarTooMuch() {
 		c.response.Memory.Refusals.Warn("closed a connection, because too many responses are not being read")
 		_ = c.Close() // fasthttp finds out when it writes.
@@ -86,7 +86,10 @@ func (c *conn) send(size int) {
 }
 
 func (c *conn) begin(now time.Time) {
-	c.renew(now)
+	if c.sending { // The request came behind the last one.
+		c.sent()
+		c.arrive()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.began = now; !c.looking {
@@ -96,6 +99,7 @@ func (c *conn) begin(now time.Time) {
 }
 
 func (c *conn) end() {
+	c.sending = true
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.began = time.Time{}

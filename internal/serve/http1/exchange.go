@@ -83,7 +83,6 @@ func (x *Exchange) serve() {
 		return
 	}
 	c := x.conn
-	c.hurry()
 	if c.server.config.Streams(r.URL.Path) {
 		x.serveStream(r)
 		return

@@ -28,8 +28,8 @@ type Config struct {
 	Connect func(ctx context.Context, conn net.Conn) (context.Context, Socket)
 
 	MaxHeaderBytes int
-	IdleTimeout    time.Duration  // This long may pass between two requests, to within a second.
-	Patience       time.Duration  // The Handler's request has this long to arrive, and its response to be read.
+	IdleTimeout    time.Duration  // This long may pass between two requests.
+	Patience       time.Duration  // A request has this long to arrive from its first byte, and its response to be read.
 	Memory         *intake.Memory // It counts the Handler's responses until they have been sent.
 	Log            *slog.Logger
 }
@@ -94,6 +94,9 @@ func (s *Server) serve(call *fasthttp.RequestCtx) {
 	if !s.config.Shortcut(x) {
 		x.serve()
 	}
+	// A deadline that is set in this way also has fasthttp send the response at once. It would otherwise keep it
+	// until the requests behind it have been served, and they may wait.
+	_ = call.SetWriteDeadline(time.Now().Add(s.config.Patience)) // It fails only once the connection is closed.
 	if c.socket.Crowded() {
 		call.SetConnectionClose()
 	}

@@ -192,13 +192,13 @@ func TestRequestsPutOffTheTimeout(t *testing.T) {
 		c := newConn(testServer(nil, new(fakeSocket)), far)
 		defer c.Close()
 		for range 1000 {
-			time.Sleep(renewEvery / 3)
+			time.Sleep(testTimeout / 100)
 			c.begin(time.Now())
 			c.end()
 		}
 		last := time.Now()
 		_, err := c.Read(make([]byte, 1))
-		if idle := time.Since(last); err == nil || idle > testTimeout || idle < testTimeout-renewEvery {
+		if idle := time.Since(last); err == nil || idle != testTimeout {
 			t.Errorf("after %v: %v", idle, err)
 		}
 	})

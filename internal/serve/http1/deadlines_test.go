@@ -1,0 +1,69 @@
+package http1
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// inBubble first makes fasthttp start its one goroutine for the Date header, which never ends.
+func inBubble(t *testing.T, test func(*testing.T)) {
+	new(fasthttp.ResponseHeader).Header()
+	synctest.Test(t, test)
+}
+
+func TestARequestsTimeCountsFromItsFirstByte(t *testing.T) {
+	const whole = "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\nab"
+	for _, sent := range []int{1, len(whole) - 1} {
+		inBubble(t, func(t *testing.T) {
+			s := testServer(func(http.ResponseWriter, *http.Request) {}, new(fakeSocket))
+			s.config.Shortcut = func(x *Exchange) bool {
+				if _, ok := x.SmallBody(); ok {
+					t.Errorf("a request that stalled after %d bytes was served", sent)
+				}
+				return false
+			}
+			conn := pipeTo(t, s)
+			go func() { _, _ = io.Copy(io.Discard, conn) }()
+			time.Sleep(testTimeout / 2)
+			must(io.WriteString(conn, whole[:sent]))
+			time.Sleep(s.config.Patience + time.Second)
+			_, _ = io.WriteString(conn, whole[sent:]) // The connection should be closed by now.
+			time.Sleep(2 * testTimeout)
+		})
+	}
+}
+
+func TestAConnectionIsClosedOnceIdleAfterAResponse(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		conn := pipeTo(t, testServer(echo, new(fakeSocket)))
+		must(io.WriteString(conn, "GET / HTTP/1.1\r\nHost: h\r\n\r\n"))
+		began := time.Now()
+		must(io.Copy(io.Discard, conn))
+		if idle := time.Since(began); idle != testTimeout {
+			t.Errorf("it was closed after %v", idle)
+		}
+	})
+}
+
+func TestAnAnswerDoesNotWaitForTheRequestBehindIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		conn := pipeTo(t, testServer(func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/wait" {
+				time.Sleep(time.Second)
+			}
+		}, new(fakeSocket)))
+		began := time.Now()
+		must(io.WriteString(conn, "GET / HTTP/1.1\r\nHost: h\r\n\r\nGET /wait HTTP/1.1\r\nHost: h\r\n\r\n"))
+		in := bufio.NewReader(conn)
+		if must(in.Peek(1)); time.Since(began) > 0 {
+			t.Errorf("the first answer took %v", time.Since(began))
+		}
+		must(io.Copy(io.Discard, in))
+	})
+}
