@@ -17,7 +17,8 @@ const (
 
 // feed lets watchers share their pages of events, so that each is read and encoded once. A watcher is still
 // only a cursor. One whose cursor begins no known page reads a page of its own, which ends where a known one
-// begins or ends, and so it falls into step with the others.
+// begins or ends, and so it falls into step with the others. Only watchers with one page size share: each
+// page waits for a sync, so another's small pages would hold a watcher back until it lost events.
 type feed struct {
 	mu       sync.Mutex
 	pages    []*eventPage // The oldest is first.
@@ -27,7 +28,8 @@ type feed struct {
 // eventPage is one read of events. Its other fields are set before ready is closed.
 type eventPage struct {
 	from  call.EventCursor
-	limit int
+	size  int  // Its watchers ask for this many events.
+	limit int  // It may be cut shorter.
 	waits bool // The node holds the read until there are events.
 	ready chan struct{}
 
@@ -45,10 +47,8 @@ func (p *eventPage) answers(r call.Request) bool {
 		return false
 	case p.from == call.EventCursor{}: // The oldest event is another one from moment to moment.
 		return false
-	case p.events > 0:
-		return p.events <= r.Limit
 	}
-	return p.limit <= r.Limit && (r.Wait > 0 || !p.waits) // A first page is owed at once.
+	return p.events > 0 || r.Wait > 0 || !p.waits // A first page is owed at once.
 }
 
 // join counts a watcher until leave is called. No page is kept without one.
@@ -68,10 +68,13 @@ func (f *feed) join() (leave func()) {
 
 // find returns the page that answers a request, and whether it is new, so that the caller must read it.
 func (f *feed) find(r call.Request) (_ *eventPage, isNew bool) {
-	own := &eventPage{from: r.After, limit: r.Limit, waits: r.Wait > 0, ready: make(chan struct{})}
+	own := &eventPage{from: r.After, size: r.Limit, limit: r.Limit, waits: r.Wait > 0, ready: make(chan struct{})}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, p := range f.pages {
+		if p.size != r.Limit {
+			continue
+		}
 		if p.answers(r) {
 			return p, false
 		}

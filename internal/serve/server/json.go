@@ -7,6 +7,10 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"headroom/api"
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
 // jsonCodec replaces Connect's own, which ignores unknown fields: a mistyped "kpbs" in a Modify
@@ -29,9 +33,48 @@ func (jsonCodec) Unmarshal(b []byte, m any) error {
 	if len(b) == 0 {
 		return nil
 	}
+	if err := checkShape(b, m.(proto.Message)); err != nil {
+		return err
+	}
 	err := protojson.Unmarshal(b, m.(proto.Message))
 	if err != nil && badDuration.Match(b) {
 		return fmt.Errorf(`%w; a ttl or a wait is seconds in a string, such as "3600s" or "0.2s"`, err)
 	}
 	return err
+}
+
+// An operation has a few values of its own, and each of its options has a few and a list of links. The bounds
+// are twice that, so that a request a little past a limit is told which.
+const (
+	mostObjects = 2 * (2 + call.MaxOptions)
+	mostValues  = 2 * (1 + call.MaxOptions) * (call.MaxLinks + 10)
+)
+
+// checkShape refuses a client's message that has more in it than a valid one can, at a hundredth of the cost of
+// decoding it. A few hundred bytes of gzip would otherwise take the core for 50 ms.
+func checkShape(b []byte, m proto.Message) error {
+	objects, values := mostObjects, mostValues
+	switch _, batch := m.(*v1.BatchRequest); {
+	case batch:
+		objects, values = objects/2*api.MaxBatch+1, values*api.MaxBatch
+	case m.ProtoReflect().Descriptor().ParentFile() == v1.File_headroom_v1_admin_proto:
+		return nil
+	}
+	for i, quoted := 0, false; i < len(b) && objects >= 0 && values >= 0; i++ {
+		switch c := b[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+		case c == '{':
+			objects--
+		case c == ',':
+			values--
+		}
+	}
+	if objects < 0 || values < 0 {
+		return fmt.Errorf("the message has too much in it; the limits are %d operations, %d options in each, and %d links in a list", api.MaxBatch, call.MaxOptions, call.MaxLinks)
+	}
+	return nil
 }
