@@ -30,7 +30,7 @@ func TestTheFullestValidMessagesAreDecoded(t *testing.T) {
 	links, syntax := repeated(call.MaxLinks, `"l"`), `\"`+strings.Repeat("{,", 60)
 	option := fmt.Sprintf(`{"links":%s,"kbps":1,"group":"%s"}`, links, syntax)
 	for text, m := range map[string]proto.Message{
-		fmt.Sprintf(`{"id":"%s","links":%s,"options":%s}`, syntax, links, repeated(call.MaxOptions, option)):         new(v1.ReserveRequest),
+		fmt.Sprintf(`{"id":"%s","links":%s,"options":%s}`, syntax, links, repeated(call.MaxOptions, option)):           new(v1.ReserveRequest),
 		`{"operations":` + repeated(api.MaxBatch, `{"reserve":{"options":`+repeated(call.MaxOptions, "{}")+"}}") + "}": new(v1.BatchRequest),
 	} {
 		if err := jsonCodec("").Unmarshal([]byte(text), m); err != nil {
