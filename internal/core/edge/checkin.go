@@ -89,6 +89,9 @@ func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 	case a.standing != nil && a.standing.Epoch == 0 && a.group.Generation > 0 && !q.edge.caughtUpOnExpiry():
 		// What has expired may be another's by now, and would turn into slack if it were declared.
 		return now.Add(expiryGrain)
+	case a.standing != nil && q.edge.holdsExpired(q.givenAway(a)):
+		// The edge may be behind the time, and would pass such a reservation off under its new horizon.
+		return now.Add(expiryGrain)
 	case a.standing != nil && a.standing.Epoch == 0 && q.lacksWitness():
 		return now.Add(firstHello)
 	case a.standing != nil && q.fencing.owesForfeit(a):

@@ -183,6 +183,11 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 			return s.rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
+	if was.route != nil { // A change is charged only for what it adds, so the rest must be covered already.
+		if s := was.route.uncovered(&old); s != nil {
+			return s.rejection(call.CatchingUp, retryCatchingUp)
+		}
+	}
 	return nil
 }
 

@@ -30,6 +30,7 @@ type quotaHolder interface {
 
 	// A check-in waits for these.
 	caughtUpOnExpiry() bool
+	holdsExpired(by unit.Time) bool
 	beginForfeit(now unit.Mono, a *account) unit.Mono
 }
 

@@ -88,7 +88,7 @@ func (e *Edge) present(to *call.Reservation, text string, entry *book.Entry) {
 	r := e.routeOf(entry)
 	r.present(to, text, entry)
 	to.Stranded = r.astray
-	to.Unconfirmed = entry.Restored || !e.clock.Trusted() || !e.recovery.Confirms(entry.Stamp)
+	to.Unconfirmed = !e.vouchesFor(entry)
 }
 
 // pageTexts lets the texts of a page share an allocation.

@@ -169,7 +169,9 @@ func TestARunThatOnlyOneStewardKnowsOfAcknowledgesNoRelease(t *testing.T) {
 		}
 		s.Start(edge)
 		s.Run(2 * time.Second)
-		s.ask(edge, call.Request{Op: call.Release, ID: id})
+		if a := s.ask(edge, call.Request{Op: call.Release, ID: id}); a.Outcome == call.OK {
+			s.failf(check.Revived, "it acknowledges a release that the next run will not hear of")
+		}
 
 		s.Machines[edge].PowerOff()
 		s.Replace(edge).Disk.RollBack(closed)
@@ -179,7 +181,9 @@ func TestARunThatOnlyOneStewardKnowsOfAcknowledgesNoRelease(t *testing.T) {
 		}
 		s.Start(edge)
 		s.Run(2 * time.Second)
-		s.expectOrdinary(edge, []string{id})
+		if a := s.ask(edge, call.Request{Op: call.Get, ID: id}); a.Outcome != call.OK || !a.Reservation.Unconfirmed {
+			s.fatalf("before one of its stewards has answered, it reads %+v", a)
+		}
 	})
 }
 
