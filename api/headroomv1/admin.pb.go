@@ -138,7 +138,9 @@ type GetPlanResponse struct {
 	// With survey: the highest feature version that all of the nodes that answered support.
 	SupportedFeatures uint32 `protobuf:"varint,4,opt,name=supported_features,json=supportedFeatures,proto3" json:"supported_features,omitempty"`
 	// With drained: the numbers of the removed links of which nothing is held any more.
-	DrainedLinks  []uint32 `protobuf:"varint,5,rep,packed,name=drained_links,json=drainedLinks,proto3" json:"drained_links,omitempty"`
+	DrainedLinks []uint32 `protobuf:"varint,5,rep,packed,name=drained_links,json=drainedLinks,proto3" json:"drained_links,omitempty"`
+	// Without survey: the basis for proposing the next plan.
+	Basis         []byte `protobuf:"bytes,6,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,140 @@ func (x *GetPlanResponse) GetDrainedLinks() []uint32 {
 	return nil
 }
 
+func (x *GetPlanResponse) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+// GetBasisRequest has one of its fields set.
+type GetBasisRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For SetLinkState of these links.
+	Links []string `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	// For Forfeit of this edge.
+	Forfeit string `protobuf:"bytes,2,opt,name=forfeit,proto3" json:"forfeit,omitempty"`
+	// For Attest of this edge.
+	Attest        string `protobuf:"bytes,3,opt,name=attest,proto3" json:"attest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBasisRequest) Reset() {
+	*x = GetBasisRequest{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBasisRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBasisRequest) ProtoMessage() {}
+
+func (x *GetBasisRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBasisRequest.ProtoReflect.Descriptor instead.
+func (*GetBasisRequest) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetBasisRequest) GetLinks() []string {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *GetBasisRequest) GetForfeit() string {
+	if x != nil {
+		return x.Forfeit
+	}
+	return ""
+}
+
+func (x *GetBasisRequest) GetAttest() string {
+	if x != nil {
+		return x.Attest
+	}
+	return ""
+}
+
+type GetBasisResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque, like a plan.
+	Basis []byte `protobuf:"bytes,1,opt,name=basis,proto3" json:"basis,omitempty"`
+	// In place of a basis, if the links have several stewards. Ask for each part, so that none waits for another's steward.
+	Parts []*GetBasisRequest `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// For Forfeit: some steward holds quota or a fence for the edge.
+	Held          bool `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBasisResponse) Reset() {
+	*x = GetBasisResponse{}
+	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBasisResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBasisResponse) ProtoMessage() {}
+
+func (x *GetBasisResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBasisResponse.ProtoReflect.Descriptor instead.
+func (*GetBasisResponse) Descriptor() ([]byte, []int) {
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetBasisResponse) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
+func (x *GetBasisResponse) GetParts() []*GetBasisRequest {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *GetBasisResponse) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 type GetUseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
@@ -219,7 +355,7 @@ type GetUseRequest struct {
 
 func (x *GetUseRequest) Reset() {
 	*x = GetUseRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	mi := &file_headroom_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +367,7 @@ func (x *GetUseRequest) String() string {
 func (*GetUseRequest) ProtoMessage() {}
 
 func (x *GetUseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[2]
+	mi := &file_headroom_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +380,7 @@ func (x *GetUseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUseRequest.ProtoReflect.Descriptor instead.
 func (*GetUseRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetUseRequest) GetEdge() string {
@@ -271,7 +407,7 @@ type GetUseResponse struct {
 
 func (x *GetUseResponse) Reset() {
 	*x = GetUseResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	mi := &file_headroom_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +419,7 @@ func (x *GetUseResponse) String() string {
 func (*GetUseResponse) ProtoMessage() {}
 
 func (x *GetUseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[3]
+	mi := &file_headroom_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +432,7 @@ func (x *GetUseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUseResponse.ProtoReflect.Descriptor instead.
 func (*GetUseResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetUseResponse) GetPage() []byte {
@@ -316,7 +452,7 @@ type SuggestAddressesRequest struct {
 
 func (x *SuggestAddressesRequest) Reset() {
 	*x = SuggestAddressesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[4]
+	mi := &file_headroom_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +464,7 @@ func (x *SuggestAddressesRequest) String() string {
 func (*SuggestAddressesRequest) ProtoMessage() {}
 
 func (x *SuggestAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[4]
+	mi := &file_headroom_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +477,7 @@ func (x *SuggestAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestAddressesRequest.ProtoReflect.Descriptor instead.
 func (*SuggestAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SuggestAddressesRequest) GetPeers() map[string]string {
@@ -361,7 +497,7 @@ type SuggestAddressesResponse struct {
 
 func (x *SuggestAddressesResponse) Reset() {
 	*x = SuggestAddressesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[5]
+	mi := &file_headroom_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +509,7 @@ func (x *SuggestAddressesResponse) String() string {
 func (*SuggestAddressesResponse) ProtoMessage() {}
 
 func (x *SuggestAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[5]
+	mi := &file_headroom_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +522,7 @@ func (x *SuggestAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestAddressesResponse.ProtoReflect.Descriptor instead.
 func (*SuggestAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SuggestAddressesResponse) GetMoved() uint32 {
@@ -397,15 +533,17 @@ func (x *SuggestAddressesResponse) GetMoved() uint32 {
 }
 
 type ProposePlanRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plan          []byte                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Proposing the plan in force voids every basis that GetPlan has given so far.
+	Plan          []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Basis         []byte `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposePlanRequest) Reset() {
 	*x = ProposePlanRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[6]
+	mi := &file_headroom_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +555,7 @@ func (x *ProposePlanRequest) String() string {
 func (*ProposePlanRequest) ProtoMessage() {}
 
 func (x *ProposePlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[6]
+	mi := &file_headroom_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,12 +568,19 @@ func (x *ProposePlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposePlanRequest.ProtoReflect.Descriptor instead.
 func (*ProposePlanRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProposePlanRequest) GetPlan() []byte {
 	if x != nil {
 		return x.Plan
+	}
+	return nil
+}
+
+func (x *ProposePlanRequest) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
 	}
 	return nil
 }
@@ -448,7 +593,7 @@ type ProposePlanResponse struct {
 
 func (x *ProposePlanResponse) Reset() {
 	*x = ProposePlanResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[7]
+	mi := &file_headroom_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +605,7 @@ func (x *ProposePlanResponse) String() string {
 func (*ProposePlanResponse) ProtoMessage() {}
 
 func (x *ProposePlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[7]
+	mi := &file_headroom_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +618,7 @@ func (x *ProposePlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposePlanResponse.ProtoReflect.Descriptor instead.
 func (*ProposePlanResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type EndFencesRequest struct {
@@ -494,7 +639,7 @@ type EndFencesRequest struct {
 
 func (x *EndFencesRequest) Reset() {
 	*x = EndFencesRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[8]
+	mi := &file_headroom_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +651,7 @@ func (x *EndFencesRequest) String() string {
 func (*EndFencesRequest) ProtoMessage() {}
 
 func (x *EndFencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[8]
+	mi := &file_headroom_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +664,7 @@ func (x *EndFencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFencesRequest.ProtoReflect.Descriptor instead.
 func (*EndFencesRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EndFencesRequest) GetEdge() string {
@@ -565,7 +710,7 @@ type EndFencesResponse struct {
 
 func (x *EndFencesResponse) Reset() {
 	*x = EndFencesResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[9]
+	mi := &file_headroom_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +722,7 @@ func (x *EndFencesResponse) String() string {
 func (*EndFencesResponse) ProtoMessage() {}
 
 func (x *EndFencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[9]
+	mi := &file_headroom_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +735,7 @@ func (x *EndFencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndFencesResponse.ProtoReflect.Descriptor instead.
 func (*EndFencesResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ForfeitRequest struct {
@@ -598,13 +743,14 @@ type ForfeitRequest struct {
 	Edge  string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	// If set, the call fails if a steward has heard from the edge after this time.
 	SilentSince   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
+	Basis         []byte                 `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForfeitRequest) Reset() {
 	*x = ForfeitRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[10]
+	mi := &file_headroom_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +762,7 @@ func (x *ForfeitRequest) String() string {
 func (*ForfeitRequest) ProtoMessage() {}
 
 func (x *ForfeitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[10]
+	mi := &file_headroom_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +775,7 @@ func (x *ForfeitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForfeitRequest.ProtoReflect.Descriptor instead.
 func (*ForfeitRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForfeitRequest) GetEdge() string {
@@ -646,6 +792,13 @@ func (x *ForfeitRequest) GetSilentSince() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ForfeitRequest) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
 type ForfeitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -654,7 +807,7 @@ type ForfeitResponse struct {
 
 func (x *ForfeitResponse) Reset() {
 	*x = ForfeitResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[11]
+	mi := &file_headroom_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +819,7 @@ func (x *ForfeitResponse) String() string {
 func (*ForfeitResponse) ProtoMessage() {}
 
 func (x *ForfeitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[11]
+	mi := &file_headroom_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,20 +832,21 @@ func (x *ForfeitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForfeitResponse.ProtoReflect.Descriptor instead.
 func (*ForfeitResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type AttestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edge          string                 `protobuf:"bytes,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	Disk          Disk                   `protobuf:"varint,2,opt,name=disk,proto3,enum=headroom.v1.Disk" json:"disk,omitempty"`
+	Basis         []byte                 `protobuf:"bytes,3,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[12]
+	mi := &file_headroom_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +858,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[12]
+	mi := &file_headroom_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +871,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AttestRequest) GetEdge() string {
@@ -734,6 +888,13 @@ func (x *AttestRequest) GetDisk() Disk {
 	return Disk_DISK_UNSPECIFIED
 }
 
+func (x *AttestRequest) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
 type AttestResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -742,7 +903,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[13]
+	mi := &file_headroom_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +915,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[13]
+	mi := &file_headroom_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +928,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type SetLinkStateRequest struct {
@@ -776,13 +937,14 @@ type SetLinkStateRequest struct {
 	Down  bool                   `protobuf:"varint,2,opt,name=down,proto3" json:"down,omitempty"`
 	// Further links, or all of them.
 	Links         []string `protobuf:"bytes,3,rep,name=links,proto3" json:"links,omitempty"`
+	Basis         []byte   `protobuf:"bytes,4,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetLinkStateRequest) Reset() {
 	*x = SetLinkStateRequest{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[14]
+	mi := &file_headroom_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +956,7 @@ func (x *SetLinkStateRequest) String() string {
 func (*SetLinkStateRequest) ProtoMessage() {}
 
 func (x *SetLinkStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[14]
+	mi := &file_headroom_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +969,7 @@ func (x *SetLinkStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLinkStateRequest.ProtoReflect.Descriptor instead.
 func (*SetLinkStateRequest) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetLinkStateRequest) GetLink() string {
@@ -831,6 +993,13 @@ func (x *SetLinkStateRequest) GetLinks() []string {
 	return nil
 }
 
+func (x *SetLinkStateRequest) GetBasis() []byte {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
+}
+
 type SetLinkStateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -839,7 +1008,7 @@ type SetLinkStateResponse struct {
 
 func (x *SetLinkStateResponse) Reset() {
 	*x = SetLinkStateResponse{}
-	mi := &file_headroom_v1_admin_proto_msgTypes[15]
+	mi := &file_headroom_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1020,7 @@ func (x *SetLinkStateResponse) String() string {
 func (*SetLinkStateResponse) ProtoMessage() {}
 
 func (x *SetLinkStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_headroom_v1_admin_proto_msgTypes[15]
+	mi := &file_headroom_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1033,7 @@ func (x *SetLinkStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLinkStateResponse.ProtoReflect.Descriptor instead.
 func (*SetLinkStateResponse) Descriptor() ([]byte, []int) {
-	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_headroom_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 var File_headroom_v1_admin_proto protoreflect.FileDescriptor
@@ -874,13 +1043,22 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"B\n" +
 	"\x0eGetPlanRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\bR\x06survey\x12\x18\n" +
-	"\adrained\x18\x02 \x01(\bR\adrained\"\xb3\x01\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\"\xc9\x01\n" +
 	"\x0fGetPlanResponse\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12 \n" +
 	"\vunreachable\x18\x02 \x03(\tR\vunreachable\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\tR\x06behind\x12-\n" +
 	"\x12supported_features\x18\x04 \x01(\rR\x11supportedFeatures\x12#\n" +
-	"\rdrained_links\x18\x05 \x03(\rR\fdrainedLinks\";\n" +
+	"\rdrained_links\x18\x05 \x03(\rR\fdrainedLinks\x12\x14\n" +
+	"\x05basis\x18\x06 \x01(\fR\x05basis\"Y\n" +
+	"\x0fGetBasisRequest\x12\x14\n" +
+	"\x05links\x18\x01 \x03(\tR\x05links\x12\x18\n" +
+	"\aforfeit\x18\x02 \x01(\tR\aforfeit\x12\x16\n" +
+	"\x06attest\x18\x03 \x01(\tR\x06attest\"p\n" +
+	"\x10GetBasisResponse\x12\x14\n" +
+	"\x05basis\x18\x01 \x01(\fR\x05basis\x122\n" +
+	"\x05parts\x18\x02 \x03(\v2\x1c.headroom.v1.GetBasisRequestR\x05parts\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\bR\x04held\";\n" +
 	"\rGetUseRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\rR\x06cursor\"$\n" +
@@ -893,9 +1071,10 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
 	"\x18SuggestAddressesResponse\x12\x14\n" +
-	"\x05moved\x18\x01 \x01(\rR\x05moved\"(\n" +
+	"\x05moved\x18\x01 \x01(\rR\x05moved\">\n" +
 	"\x12ProposePlanRequest\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\fR\x04plan\"\x15\n" +
+	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x14\n" +
+	"\x05basis\x18\x02 \x01(\fR\x05basis\"\x15\n" +
 	"\x13ProposePlanResponse\"\x92\x01\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12#\n" +
@@ -903,26 +1082,30 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\tR\x05start\x12\x17\n" +
 	"\ano_wait\x18\x04 \x01(\bR\x06noWait\x12\x16\n" +
 	"\x06fences\x18\x05 \x03(\tR\x06fences\"\x13\n" +
-	"\x11EndFencesResponse\"c\n" +
+	"\x11EndFencesResponse\"y\n" +
 	"\x0eForfeitRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12=\n" +
-	"\fsilent_since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\"\x11\n" +
-	"\x0fForfeitResponse\"J\n" +
+	"\fsilent_since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vsilentSince\x12\x14\n" +
+	"\x05basis\x18\x03 \x01(\fR\x05basis\"\x11\n" +
+	"\x0fForfeitResponse\"`\n" +
 	"\rAttestRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12%\n" +
-	"\x04disk\x18\x02 \x01(\x0e2\x11.headroom.v1.DiskR\x04disk\"\x10\n" +
-	"\x0eAttestResponse\"S\n" +
+	"\x04disk\x18\x02 \x01(\x0e2\x11.headroom.v1.DiskR\x04disk\x12\x14\n" +
+	"\x05basis\x18\x03 \x01(\fR\x05basis\"\x10\n" +
+	"\x0eAttestResponse\"i\n" +
 	"\x13SetLinkStateRequest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x12\n" +
 	"\x04down\x18\x02 \x01(\bR\x04down\x12\x14\n" +
-	"\x05links\x18\x03 \x03(\tR\x05links\"\x16\n" +
+	"\x05links\x18\x03 \x03(\tR\x05links\x12\x14\n" +
+	"\x05basis\x18\x04 \x01(\fR\x05basis\"\x16\n" +
 	"\x14SetLinkStateResponse*@\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x10DISK_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vDISK_INTACT\x10\x01\x12\x11\n" +
-	"\rDISK_PUT_BACK\x10\x022\xf4\x04\n" +
+	"\rDISK_PUT_BACK\x10\x022\xbd\x05\n" +
 	"\fAdminService\x12D\n" +
-	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12A\n" +
+	"\aGetPlan\x12\x1b.headroom.v1.GetPlanRequest\x1a\x1c.headroom.v1.GetPlanResponse\x12G\n" +
+	"\bGetBasis\x12\x1c.headroom.v1.GetBasisRequest\x1a\x1d.headroom.v1.GetBasisResponse\x12A\n" +
 	"\x06GetUse\x12\x1a.headroom.v1.GetUseRequest\x1a\x1b.headroom.v1.GetUseResponse\x12P\n" +
 	"\vProposePlan\x12\x1f.headroom.v1.ProposePlanRequest\x1a .headroom.v1.ProposePlanResponse\x12_\n" +
 	"\x10SuggestAddresses\x12$.headroom.v1.SuggestAddressesRequest\x1a%.headroom.v1.SuggestAddressesResponse\x12J\n" +
@@ -944,53 +1127,58 @@ func file_headroom_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_headroom_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_headroom_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_headroom_v1_admin_proto_goTypes = []any{
 	(Disk)(0),                        // 0: headroom.v1.Disk
 	(*GetPlanRequest)(nil),           // 1: headroom.v1.GetPlanRequest
 	(*GetPlanResponse)(nil),          // 2: headroom.v1.GetPlanResponse
-	(*GetUseRequest)(nil),            // 3: headroom.v1.GetUseRequest
-	(*GetUseResponse)(nil),           // 4: headroom.v1.GetUseResponse
-	(*SuggestAddressesRequest)(nil),  // 5: headroom.v1.SuggestAddressesRequest
-	(*SuggestAddressesResponse)(nil), // 6: headroom.v1.SuggestAddressesResponse
-	(*ProposePlanRequest)(nil),       // 7: headroom.v1.ProposePlanRequest
-	(*ProposePlanResponse)(nil),      // 8: headroom.v1.ProposePlanResponse
-	(*EndFencesRequest)(nil),         // 9: headroom.v1.EndFencesRequest
-	(*EndFencesResponse)(nil),        // 10: headroom.v1.EndFencesResponse
-	(*ForfeitRequest)(nil),           // 11: headroom.v1.ForfeitRequest
-	(*ForfeitResponse)(nil),          // 12: headroom.v1.ForfeitResponse
-	(*AttestRequest)(nil),            // 13: headroom.v1.AttestRequest
-	(*AttestResponse)(nil),           // 14: headroom.v1.AttestResponse
-	(*SetLinkStateRequest)(nil),      // 15: headroom.v1.SetLinkStateRequest
-	(*SetLinkStateResponse)(nil),     // 16: headroom.v1.SetLinkStateResponse
-	nil,                              // 17: headroom.v1.SuggestAddressesRequest.PeersEntry
-	(*timestamppb.Timestamp)(nil),    // 18: google.protobuf.Timestamp
+	(*GetBasisRequest)(nil),          // 3: headroom.v1.GetBasisRequest
+	(*GetBasisResponse)(nil),         // 4: headroom.v1.GetBasisResponse
+	(*GetUseRequest)(nil),            // 5: headroom.v1.GetUseRequest
+	(*GetUseResponse)(nil),           // 6: headroom.v1.GetUseResponse
+	(*SuggestAddressesRequest)(nil),  // 7: headroom.v1.SuggestAddressesRequest
+	(*SuggestAddressesResponse)(nil), // 8: headroom.v1.SuggestAddressesResponse
+	(*ProposePlanRequest)(nil),       // 9: headroom.v1.ProposePlanRequest
+	(*ProposePlanResponse)(nil),      // 10: headroom.v1.ProposePlanResponse
+	(*EndFencesRequest)(nil),         // 11: headroom.v1.EndFencesRequest
+	(*EndFencesResponse)(nil),        // 12: headroom.v1.EndFencesResponse
+	(*ForfeitRequest)(nil),           // 13: headroom.v1.ForfeitRequest
+	(*ForfeitResponse)(nil),          // 14: headroom.v1.ForfeitResponse
+	(*AttestRequest)(nil),            // 15: headroom.v1.AttestRequest
+	(*AttestResponse)(nil),           // 16: headroom.v1.AttestResponse
+	(*SetLinkStateRequest)(nil),      // 17: headroom.v1.SetLinkStateRequest
+	(*SetLinkStateResponse)(nil),     // 18: headroom.v1.SetLinkStateResponse
+	nil,                              // 19: headroom.v1.SuggestAddressesRequest.PeersEntry
+	(*timestamppb.Timestamp)(nil),    // 20: google.protobuf.Timestamp
 }
 var file_headroom_v1_admin_proto_depIdxs = []int32{
-	17, // 0: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
-	18, // 1: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
-	0,  // 2: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
-	1,  // 3: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
-	3,  // 4: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
-	7,  // 5: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
-	5,  // 6: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
-	9,  // 7: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
-	11, // 8: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
-	13, // 9: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
-	15, // 10: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
-	2,  // 11: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
-	4,  // 12: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
-	8,  // 13: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
-	6,  // 14: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
-	10, // 15: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
-	12, // 16: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
-	14, // 17: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
-	16, // 18: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
-	11, // [11:19] is the sub-list for method output_type
-	3,  // [3:11] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	3,  // 0: headroom.v1.GetBasisResponse.parts:type_name -> headroom.v1.GetBasisRequest
+	19, // 1: headroom.v1.SuggestAddressesRequest.peers:type_name -> headroom.v1.SuggestAddressesRequest.PeersEntry
+	20, // 2: headroom.v1.ForfeitRequest.silent_since:type_name -> google.protobuf.Timestamp
+	0,  // 3: headroom.v1.AttestRequest.disk:type_name -> headroom.v1.Disk
+	1,  // 4: headroom.v1.AdminService.GetPlan:input_type -> headroom.v1.GetPlanRequest
+	3,  // 5: headroom.v1.AdminService.GetBasis:input_type -> headroom.v1.GetBasisRequest
+	5,  // 6: headroom.v1.AdminService.GetUse:input_type -> headroom.v1.GetUseRequest
+	9,  // 7: headroom.v1.AdminService.ProposePlan:input_type -> headroom.v1.ProposePlanRequest
+	7,  // 8: headroom.v1.AdminService.SuggestAddresses:input_type -> headroom.v1.SuggestAddressesRequest
+	11, // 9: headroom.v1.AdminService.EndFences:input_type -> headroom.v1.EndFencesRequest
+	13, // 10: headroom.v1.AdminService.Forfeit:input_type -> headroom.v1.ForfeitRequest
+	15, // 11: headroom.v1.AdminService.Attest:input_type -> headroom.v1.AttestRequest
+	17, // 12: headroom.v1.AdminService.SetLinkState:input_type -> headroom.v1.SetLinkStateRequest
+	2,  // 13: headroom.v1.AdminService.GetPlan:output_type -> headroom.v1.GetPlanResponse
+	4,  // 14: headroom.v1.AdminService.GetBasis:output_type -> headroom.v1.GetBasisResponse
+	6,  // 15: headroom.v1.AdminService.GetUse:output_type -> headroom.v1.GetUseResponse
+	10, // 16: headroom.v1.AdminService.ProposePlan:output_type -> headroom.v1.ProposePlanResponse
+	8,  // 17: headroom.v1.AdminService.SuggestAddresses:output_type -> headroom.v1.SuggestAddressesResponse
+	12, // 18: headroom.v1.AdminService.EndFences:output_type -> headroom.v1.EndFencesResponse
+	14, // 19: headroom.v1.AdminService.Forfeit:output_type -> headroom.v1.ForfeitResponse
+	16, // 20: headroom.v1.AdminService.Attest:output_type -> headroom.v1.AttestResponse
+	18, // 21: headroom.v1.AdminService.SetLinkState:output_type -> headroom.v1.SetLinkStateResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admin_proto_init() }
@@ -1004,7 +1192,7 @@ func file_headroom_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_headroom_v1_admin_proto_rawDesc), len(file_headroom_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

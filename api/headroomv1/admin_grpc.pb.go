@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	AdminService_GetPlan_FullMethodName          = "/headroom.v1.AdminService/GetPlan"
+	AdminService_GetBasis_FullMethodName         = "/headroom.v1.AdminService/GetBasis"
 	AdminService_GetUse_FullMethodName           = "/headroom.v1.AdminService/GetUse"
 	AdminService_ProposePlan_FullMethodName      = "/headroom.v1.AdminService/ProposePlan"
 	AdminService_SuggestAddresses_FullMethodName = "/headroom.v1.AdminService/SuggestAddresses"
@@ -36,9 +37,15 @@ const (
 // AdminService is what the commands that change a cluster call. It always needs a token with
 // the admin role, or the role operate to answer a fault. It is served over HTTP POST only, because a plan can be far larger than
 // the gRPC server lets a message be. Plans are opaque: use the commands.
+//
+// An order that times out may still be on its way. So each takes a basis, which names the state that it
+// was made against. With one, it takes effect at most once, and never after a later order for the same thing.
+// Without one, it is made against whatever the edge that is asked finds when the call reaches it.
 type AdminServiceClient interface {
 	// GetPlan returns the cluster's description of itself.
 	GetPlan(ctx context.Context, in *GetPlanRequest, opts ...grpc.CallOption) (*GetPlanResponse, error)
+	// GetBasis returns the basis for one order. It changes nothing.
+	GetBasis(ctx context.Context, in *GetBasisRequest, opts ...grpc.CallOption) (*GetBasisResponse, error)
 	// GetUse returns a page of what an edge has booked on each route, for rehearsing a change.
 	GetUse(ctx context.Context, in *GetUseRequest, opts ...grpc.CallOption) (*GetUseResponse, error)
 	// ProposePlan commits the next version of the plan, and succeeds if that very plan is already
@@ -56,7 +63,7 @@ type AdminServiceClient interface {
 	// Attest passes on an operator's word about one running edge's disk.
 	Attest(ctx context.Context, in *AttestRequest, opts ...grpc.CallOption) (*AttestResponse, error)
 	// SetLinkState declares links cut or mended, and answers once their stewards have committed that.
-	// If a name is unknown, nothing changes.
+	// If a name is unknown, nothing changes. It fails with aborted if a link was declared otherwise since the basis.
 	SetLinkState(ctx context.Context, in *SetLinkStateRequest, opts ...grpc.CallOption) (*SetLinkStateResponse, error)
 }
 
@@ -72,6 +79,16 @@ func (c *adminServiceClient) GetPlan(ctx context.Context, in *GetPlanRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetPlanResponse)
 	err := c.cc.Invoke(ctx, AdminService_GetPlan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) GetBasis(ctx context.Context, in *GetBasisRequest, opts ...grpc.CallOption) (*GetBasisResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetBasisResponse)
+	err := c.cc.Invoke(ctx, AdminService_GetBasis_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -155,9 +172,15 @@ func (c *adminServiceClient) SetLinkState(ctx context.Context, in *SetLinkStateR
 // AdminService is what the commands that change a cluster call. It always needs a token with
 // the admin role, or the role operate to answer a fault. It is served over HTTP POST only, because a plan can be far larger than
 // the gRPC server lets a message be. Plans are opaque: use the commands.
+//
+// An order that times out may still be on its way. So each takes a basis, which names the state that it
+// was made against. With one, it takes effect at most once, and never after a later order for the same thing.
+// Without one, it is made against whatever the edge that is asked finds when the call reaches it.
 type AdminServiceServer interface {
 	// GetPlan returns the cluster's description of itself.
 	GetPlan(context.Context, *GetPlanRequest) (*GetPlanResponse, error)
+	// GetBasis returns the basis for one order. It changes nothing.
+	GetBasis(context.Context, *GetBasisRequest) (*GetBasisResponse, error)
 	// GetUse returns a page of what an edge has booked on each route, for rehearsing a change.
 	GetUse(context.Context, *GetUseRequest) (*GetUseResponse, error)
 	// ProposePlan commits the next version of the plan, and succeeds if that very plan is already
@@ -175,7 +198,7 @@ type AdminServiceServer interface {
 	// Attest passes on an operator's word about one running edge's disk.
 	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
 	// SetLinkState declares links cut or mended, and answers once their stewards have committed that.
-	// If a name is unknown, nothing changes.
+	// If a name is unknown, nothing changes. It fails with aborted if a link was declared otherwise since the basis.
 	SetLinkState(context.Context, *SetLinkStateRequest) (*SetLinkStateResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
@@ -189,6 +212,9 @@ type UnimplementedAdminServiceServer struct{}
 
 func (UnimplementedAdminServiceServer) GetPlan(context.Context, *GetPlanRequest) (*GetPlanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPlan not implemented")
+}
+func (UnimplementedAdminServiceServer) GetBasis(context.Context, *GetBasisRequest) (*GetBasisResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBasis not implemented")
 }
 func (UnimplementedAdminServiceServer) GetUse(context.Context, *GetUseRequest) (*GetUseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetUse not implemented")
@@ -246,6 +272,24 @@ func _AdminService_GetPlan_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).GetPlan(ctx, req.(*GetPlanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_GetBasis_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBasisRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).GetBasis(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_GetBasis_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).GetBasis(ctx, req.(*GetBasisRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -386,6 +430,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetPlan",
 			Handler:    _AdminService_GetPlan_Handler,
+		},
+		{
+			MethodName: "GetBasis",
+			Handler:    _AdminService_GetBasis_Handler,
 		},
 		{
 			MethodName: "GetUse",

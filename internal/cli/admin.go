@@ -25,8 +25,6 @@ import (
 
 const (
 	adminTimeout = time.Minute
-	// linkStateTimeout gives up sooner on one edge, which may be a leader that has just been cut off.
-	linkStateTimeout = 3 * time.Second
 	// adminPatience rides out an election.
 	adminPatience = 10 * time.Second
 	adminPause    = 250 * time.Millisecond
@@ -41,6 +39,7 @@ type admin struct {
 	talk        io.Writer // Standard error when standard output is for a result.
 	patience    time.Duration
 	shown       placement.Diff // The difference that the next change must make, if the operator has seen one.
+	unsure      bool           // The last change has failed, but may have been made, or may still be.
 	result      changeResult
 }
 
@@ -113,25 +112,40 @@ func (a *admin) say(format string, args ...any) { fmt.Fprintf(a.talk, format, ar
 
 // adminCall makes a call of AdminService, all of which are safe to repeat, and returns gRPC status errors as other calls do.
 func adminCall[A, Q any](a *admin, method string, request *Q) (*A, error) {
-	timeout := adminTimeout
-	if method == v1.AdminService_SetLinkState_FullMethodName {
-		timeout = linkStateTimeout
-	}
+	return adminCallWithin[A](a, adminTimeout, method, request)
+}
+
+// adminCallWithin is adminCall with a limit on the time for each edge that it tries.
+func adminCallWithin[A, Q any](a *admin, timeout time.Duration, method string, request *Q) (*A, error) {
 	return throughAny(a.cmd.Context(), a.lines, timeout, func(ctx context.Context, l *line) (*A, error) {
-		r := connect.NewRequest(request)
-		r.Header().Set("Authorization", "Bearer "+a.options.Token)
-		answer, err := connect.NewClient[Q, A](l.http, l.url+method).CallUnary(ctx, r)
-		if failure, ok := errors.AsType[*connect.Error](err); ok {
-			message := failure.Message()
-			if host, secure := strings.CutPrefix(l.url, "https://"); secure && !connect.IsWireError(err) {
-				message += client.ProxyNote(host)
-			}
-			return nil, status.Error(codes.Code(failure.Code()), message)
-		} else if err != nil {
-			return nil, err
-		}
-		return answer.Msg, nil
+		return callOn[A](ctx, l, a.options.Token, method, request)
 	})
+}
+
+func callOn[A, Q any](ctx context.Context, l *line, token, method string, request *Q) (*A, error) {
+	r := connect.NewRequest(request)
+	r.Header().Set("Authorization", "Bearer "+token)
+	answer, err := connect.NewClient[Q, A](l.http, l.url+method).CallUnary(ctx, r)
+	if failure, ok := errors.AsType[*connect.Error](err); ok {
+		message := failure.Message()
+		if host, secure := strings.CutPrefix(l.url, "https://"); secure && !connect.IsWireError(err) {
+			message += client.ProxyNote(host)
+		}
+		return nil, status.Error(codes.Code(failure.Code()), message)
+	} else if err != nil {
+		return nil, err
+	}
+	return answer.Msg, nil
+}
+
+// getBasis asks for the state that an order is to be made against. An edge of an earlier release gives none. It does
+// not know the call, and so refuses it to all but admins. A token that is truly refused is refused the order too.
+func (a *admin) getBasis(timeout time.Duration, request *v1.GetBasisRequest) (*v1.GetBasisResponse, error) {
+	answer, err := adminCallWithin[v1.GetBasisResponse](a, timeout, v1.AdminService_GetBasis_FullMethodName, request)
+	if code := status.Code(err); code == codes.Unimplemented || code == codes.PermissionDenied {
+		return &v1.GetBasisResponse{}, nil
+	}
+	return answer, err
 }
 
 // persist repeats attempt for a while, as long as it fails with one of the given codes.
@@ -164,47 +178,6 @@ func (a *admin) fetchPlan(request *v1.GetPlanRequest) (*plan.Plan, *v1.GetPlanRe
 func (a *admin) getPlan(survey bool) (p *plan.Plan, unreachable []string, err error) {
 	p, answer, err := a.fetchPlan(&v1.GetPlanRequest{Survey: survey})
 	return p, answer.GetUnreachable(), err
-}
-
-// change commits the plan that derive makes of the current one, and returns the plan then in
-// force. derive returns its argument if there is nothing to do. It is called again after a lost
-// race or an unknown outcome, so a change is never made twice, nor on top of a plan it did not see.
-func (a *admin) change(survey bool, derive func(old *plan.Plan, unreachable []string) (*plan.Plan, error)) (*plan.Plan, error) {
-	var next *plan.Plan
-	shown, proposed := a.shown, false
-	a.shown = nil
-	attempt := func() error {
-		old, unreachable, err := a.getPlan(survey)
-		if err != nil {
-			return err
-		}
-		if next, err = derive(old, unreachable); err != nil || next == old {
-			return err
-		}
-		diff := placement.Compare(old, next)
-		if shown == nil {
-			shown = diff
-		} else if !slices.Equal(shown, diff) {
-			return fmt.Errorf("another change came first, or has replaced this one (version %d, by token %q); run the command again to see the difference now", old.Version, old.Author)
-		}
-		proposed = true
-		_, err = adminCall[v1.ProposePlanResponse](a, v1.AdminService_ProposePlan_FullMethodName, &v1.ProposePlanRequest{Plan: wire.Marshal(next)})
-		return err
-	}
-	err := persist(a.cmd.Context(), a.patience, attempt, codes.Unavailable, codes.Aborted)
-	if status.Code(err) == codes.Aborted {
-		// A leader that has been cut off gives an old plan, and can then use up all the patience over the proposal.
-		err = attempt()
-	}
-	if err != nil {
-		return nil, err
-	}
-	if proposed {
-		a.result.Changes = append(a.result.Changes, shown...)
-		a.say("%s", shown)
-	}
-	a.result.Applied, a.result.Version = len(a.result.Changes) > 0, next.Version
-	return next, a.record(next)
 }
 
 // reportStragglers waits a moment for the newest plan to reach every edge, and names those that lack it.

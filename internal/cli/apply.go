@@ -128,13 +128,14 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 	if err != nil {
 		return err
 	}
-	if p.next == p.old {
+	switch {
+	case p.next != p.old:
+	case dryRun:
 		a.result.Version = p.old.Version
-		a.say("The cluster already has this topology (version %d).\n", p.old.Version)
-		if dryRun {
-			return nil
-		}
-		return a.finish(p.old, p.old, a.record(p.old))
+		a.say(alreadyApplied, p.old.Version)
+		return nil
+	default:
+		return a.commit(p, placement.Diff{})
 	}
 	diff := placement.Compare(p.old, p.next)
 	a.result.Hazards = placement.Hazards(p.old, p.next, wanted)
@@ -161,12 +162,19 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 	default:
 		a.cmd.PrintErr(warning)
 	}
+	return a.commit(p, diff)
+}
+
+const alreadyApplied = "The cluster already has this topology (version %d).\n"
+
+// commit makes the difference that the operator has seen, which may be none.
+func (a *admin) commit(p *proposal, diff placement.Diff) error {
 	a.shown = diff
 	now, err := a.change(false, p.derive)
 	if err == nil && a.result.Applied {
 		a.say("The topology is now version %d.\n", now.Version)
 	} else if err == nil {
-		a.say("The cluster already has this topology (version %d).\n", now.Version)
+		a.say(alreadyApplied, now.Version)
 	}
 	return a.finish(p.old, now, err)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -53,6 +54,7 @@ func (a *admin) attestIntact(target string, yes bool) error {
 		a.say("No edge of the target %s is waiting. 'headroom status' says what a steward without a leader needs.\n", target)
 		return nil
 	}
+	orders, unheard := a.draftAttestations(waiting, v1.Disk_DISK_INTACT)
 	err = a.attest(yes, target, fmt.Sprintf(`These edges have rebooted or been moved, and too few others can vouch for them: %s.
 You attest that each of their disks:
   - has lost nothing that it had synced, and was not put back to a snapshot or restored from a backup;
@@ -61,11 +63,11 @@ After a mere power loss, both are so. After a move, they are if the old folder i
 	if err != nil {
 		return err
 	}
-	done, err := a.attestDisks(waiting, v1.Disk_DISK_INTACT, "its disk is intact")
+	done, err := a.attestDisks(orders, "its disk is intact")
 	if len(done) > 0 {
 		a.say("%s go on. 'headroom status' shows when they are ready.\n", someOf(done))
 	}
-	return err
+	return errors.Join(unheard, err)
 }
 
 func waitingEdges(cluster *v1.GetClusterResponse, target string) (waiting []string, err error) {
@@ -84,10 +86,24 @@ func waitingEdges(cluster *v1.GetClusterResponse, target string) (waiting []stri
 	return waiting, nil
 }
 
+// draftAttestations ties an order to each edge's present process. It comes before the operator's word, which says
+// nothing of a later start. The error is about the edges that get no order.
+func (a *admin) draftAttestations(edges []string, disk v1.Disk) (orders []*v1.AttestRequest, _ error) {
+	for _, name := range edges {
+		orders = append(orders, &v1.AttestRequest{Edge: name, Disk: disk})
+	}
+	heard, err := forEach(orders, (*v1.AttestRequest).GetEdge, func(order *v1.AttestRequest) error {
+		seen, err := a.getBasis(adminTimeout, &v1.GetBasisRequest{Attest: order.Edge})
+		order.Basis = seen.GetBasis()
+		return err
+	})
+	return slices.DeleteFunc(orders, func(order *v1.AttestRequest) bool { return !slices.Contains(heard, order.Edge) }), err
+}
+
 // attestDisks returns the edges that have taken the operator's word.
-func (a *admin) attestDisks(edges []string, disk v1.Disk, detail string) ([]string, error) {
-	done, err := forEach(edges, func(name string) string { return name }, func(name string) error {
-		_, err := adminCall[v1.AttestResponse](a, v1.AdminService_Attest_FullMethodName, &v1.AttestRequest{Edge: name, Disk: disk})
+func (a *admin) attestDisks(orders []*v1.AttestRequest, detail string) ([]string, error) {
+	done, err := forEach(orders, (*v1.AttestRequest).GetEdge, func(order *v1.AttestRequest) error {
+		_, err := adminCall[v1.AttestResponse](a, v1.AdminService_Attest_FullMethodName, order)
 		return err
 	})
 	for _, name := range done {

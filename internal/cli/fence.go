@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
@@ -81,7 +80,7 @@ type frozen struct {
 	running *v1.GetEdgeResponse
 	order   *v1.EndFencesRequest // Set for an edge that runs.
 	dead    *v1.EdgeSummary
-	seenAt  *timestamppb.Timestamp
+	forfeit *v1.ForfeitRequest // Set for one that is dead.
 }
 
 func (a *admin) endFences(target string, choice operator.FenceChoice, yes bool) error {
@@ -220,10 +219,16 @@ func (a *admin) lookAt(p *plan.Plan, cluster *v1.GetClusterResponse, e *v1.EdgeS
 		return nil, nil
 	case a.answersDirectly(p, e.Id):
 		return nil, errors.New("it is cut off from its peers, but running, so its quota may be in use")
-	case e.QuotaKbps == 0 && !e.Fenced && !e.Awaited && !unsure:
-		return nil, nil
 	}
-	return []frozen{{name: e.Id, dead: e, seenAt: cluster.GatheredAt}}, nil
+	var seen *v1.GetBasisResponse
+	err = persist(a.cmd.Context(), silencePatience, func() (err error) {
+		seen, err = a.getBasis(adminTimeout, &v1.GetBasisRequest{Forfeit: e.Id})
+		return err
+	}, codes.Unavailable)
+	if err != nil || !seen.Held && e.QuotaKbps == 0 && !e.Fenced && !e.Awaited && !unsure {
+		return nil, err
+	}
+	return []frozen{{name: e.Id, dead: e, forfeit: &v1.ForfeitRequest{Edge: e.Id, SilentSince: cluster.GatheredAt, Basis: seen.Basis}}}, nil
 }
 
 func needsItRunning(err error) error {
@@ -302,19 +307,17 @@ func (a *admin) endFence(f frozen) error {
 		return err
 	}
 	return persist(a.cmd.Context(), silencePatience, func() error {
-		_, err := adminCall[v1.ForfeitResponse](a, v1.AdminService_Forfeit_FullMethodName, &v1.ForfeitRequest{Edge: f.name, SilentSince: f.seenAt})
+		_, err := adminCall[v1.ForfeitResponse](a, v1.AdminService_Forfeit_FullMethodName, f.forfeit)
 		return err
 	}, codes.Unavailable)
 }
 
 func (a *admin) awaitFenceEnd(order *v1.EndFencesRequest, deadline time.Time) error {
-	ordered := func(f *v1.Fence) bool { return slices.Contains(order.Fences, f.Name) }
 	return persist(a.cmd.Context(), time.Until(deadline), func() error {
 		edge, err := a.getEdge(order.Edge)
-		if err == nil && (edge.Restored > 0 || slices.ContainsFunc(edge.Fences, ordered)) {
-			return status.Error(codes.Unavailable, "the order stands, but a steward has not carried it out yet. It needs a leader. After a refounding it also needs "+
-				"an order for every edge that it awaits, which 'headroom status' names, and all that they keep must fit")
+		if err != nil {
+			return err
 		}
-		return err
+		return operator.CheckEnded(order, edge)
 	}, codes.Unavailable)
 }

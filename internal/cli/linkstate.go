@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 
 	v1 "headroom/api/headroomv1"
@@ -9,6 +12,9 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/host/nodedir"
 )
+
+// linkStateTimeout gives up soon on one edge, which may be a leader that has just been cut off.
+const linkStateTimeout = 3 * time.Second
 
 func newLinkDownCommand() *cobra.Command {
 	return linkStateCommand(true, "down", "Declare links cut", `The links then admit and extend nothing. Edges move the reservations on them to their paths' protection,
@@ -32,11 +38,7 @@ func linkStateCommand(down bool, state, short, effect string) *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return withAdmin(cmd, &to, func(a *admin) error {
-				err := persist(cmd.Context(), adminPatience, func() error {
-					_, err := adminCall[v1.SetLinkStateResponse](a, v1.AdminService_SetLinkState_FullMethodName, &v1.SetLinkStateRequest{Links: args, Down: down})
-					return err
-				}, codes.Unavailable, codes.DeadlineExceeded)
-				if err != nil {
+				if err := a.declareLinks(args, down); err != nil {
 					return err
 				}
 				a.result.Applied = true
@@ -51,4 +53,31 @@ func linkStateCommand(down bool, state, short, effect string) *cobra.Command {
 	cmd.ValidArgsFunction = complete(&to.dir, linkNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	return cmd
+}
+
+// declareLinks repeats an order with the basis that it first had, so that it cannot undo one that has come since.
+func (a *admin) declareLinks(links []string, down bool) error {
+	insist := func(call func() error) error {
+		return persist(a.cmd.Context(), adminPatience, call, codes.Unavailable, codes.DeadlineExceeded)
+	}
+	var seen *v1.GetBasisResponse
+	err := insist(func() (err error) {
+		seen, err = a.getBasis(linkStateTimeout, &v1.GetBasisRequest{Links: links})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if len(seen.Parts) > 0 {
+		var orders errgroup.Group
+		for _, part := range seen.Parts {
+			orders.Go(func() error { return a.declareLinks(part.Links, down) })
+		}
+		return orders.Wait()
+	}
+	return insist(func() error {
+		order := &v1.SetLinkStateRequest{Links: links, Down: down, Basis: seen.Basis}
+		_, err := adminCallWithin[v1.SetLinkStateResponse](a, linkStateTimeout, v1.AdminService_SetLinkState_FullMethodName, order)
+		return err
+	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -63,15 +64,16 @@ func (a *admin) putBack(target string, yes bool) error {
 	for _, e := range edges {
 		names = append(names, e.Id)
 	}
+	orders, unheard := a.draftAttestations(names, v1.Disk_DISK_PUT_BACK)
 	err = a.attest(yes, target, fmt.Sprintf(`This cannot overbook a link, but it stops service, and cannot be undone. On %s:
   - all quota is fenced, until you end the fences or max_ttl plus the lease has passed;
   - every replica is discarded, and a steward that loses most of its members must be refounded.`, someOf(names)))
 	if err != nil {
 		return err
 	}
-	done, err := a.attestDisks(names, v1.Disk_DISK_PUT_BACK, "its disk was put back")
+	done, err := a.attestDisks(orders, "its disk was put back")
 	if len(done) > 0 {
 		a.say("These edges no longer believe their disks: %s.\n%s\n", someOf(done), afterPutBack)
 	}
-	return err
+	return errors.Join(unheard, err)
 }

@@ -69,6 +69,9 @@ func (a *admin) addToken(name string, role plan.Role, out string) error {
 	}
 	token := plan.Token{Name: name, Role: role, Digest: string(pki.DigestOf(credential.Token))}
 	p, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.AddToken(old, token) })
+	if a.unsure && out != "" {
+		return fmt.Errorf("%w; the token may have been added, or may still be, so %s is kept: see 'headroom token list'", plainError(err), out)
+	}
 	if p == nil {
 		if out != "" {
 			err = errors.Join(plainError(err), os.Remove(out))
@@ -146,10 +149,9 @@ which it needs in order to see who has heard. Give another admin's --credential 
 
 func (a *admin) revokeToken(name string) error {
 	seen := false
-	_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
-		// A mistyped name must not pass for a token that is gone.
+	now, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
 		if seen = seen || slices.Contains(tokenNames(old), name); !seen {
-			return nil, fmt.Errorf("the cluster has no token %q; it has %s", name, someOf(tokenNames(old)))
+			return old, nil // That also stops a 'token add' which is still on its way.
 		}
 		next, err := placement.RevokeToken(old, name)
 		if err == nil && next != old && a.tokenName(old) == name {
@@ -157,6 +159,9 @@ func (a *admin) revokeToken(name string) error {
 		}
 		return next, err
 	})
+	if err == nil && !seen { // A mistyped name must not pass for a token that is gone.
+		return fmt.Errorf("the cluster has no token %q; it has %s", name, someOf(tokenNames(now)))
+	}
 	if err == nil {
 		a.reportStragglers("may still take the token")
 	}

@@ -3,19 +3,50 @@ package node
 import (
 	"errors"
 
+	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 // ErrNotLinkLeader means that another node must be asked, or this one a little later.
 var ErrNotLinkLeader = errors.New("this node does not lead the link's steward")
 
-// SetLinkDown declares a link cut, or mended. Only the leader of the link's steward can be asked.
-// The change is committed once that steward's view shows it.
-func (n *Node) SetLinkDown(link unit.LinkID, down bool) error {
+// led returns a steward if this node leads it, or else nil.
+func (n *Node) led(id unit.StewardID) *steward.Steward {
+	if g := n.host.Group(id); g != nil && stewardOf(g).Leading() {
+		return stewardOf(g)
+	}
+	return nil
+}
+
+func (n *Node) ledFor(link unit.LinkID) *steward.Steward {
 	if links := n.Plan().Links; int(link) < len(links) {
-		if g := n.host.Group(links[link].Steward); g != nil && stewardOf(g).Leading() && stewardOf(g).SetLinkDown(link, down) {
-			return nil
-		}
+		return n.led(links[link].Steward)
+	}
+	return nil
+}
+
+// Confirm proposes an entry whose commit shows that this node still leads a steward.
+func (n *Node) Confirm(id unit.StewardID) (steward.Confirmation, error) {
+	if s := n.led(id); s != nil {
+		return s.Confirm(), nil
+	}
+	return nil, ErrNotStewardLeader
+}
+
+// LinkState returns the latest word on a link, committed or not. Only the leader of the link's steward can be asked.
+func (n *Node) LinkState(link unit.LinkID) (wire.LinkState, error) {
+	if s := n.ledFor(link); s != nil {
+		return s.LinkState(link), nil
+	}
+	return wire.LinkState{}, ErrNotLinkLeader
+}
+
+// SetLinkDown declares a link cut, or mended. Only the leader of the link's steward can be asked.
+// The change is committed once a later Confirm is.
+func (n *Node) SetLinkDown(link unit.LinkID, down bool) error {
+	if s := n.ledFor(link); s != nil && s.SetLinkDown(link, down) {
+		return nil
 	}
 	return ErrNotLinkLeader
 }

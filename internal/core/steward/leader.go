@@ -44,6 +44,7 @@ type leader struct {
 	opsDue   unit.Mono     // They should be proposed by then.
 	inFlight [][]ledger.Op
 	done     uint64 // So many operations are committed, counted as ahead.Applied is.
+	declared uint64 // A link's state last changed by the operation with this number.
 	held     []heldMessage
 
 	sessions map[unit.NodeID]*session
@@ -136,9 +137,11 @@ func (l *leader) committed() []ledger.Op {
 	return ops
 }
 
-// send passes a message to an edge once all that the ledger says of that edge is committed.
+// send passes a message to an edge once all that the ledger says of that edge and of links' states is committed.
 // Every message to an edge goes this way, and the ledger itself notes which edges an operation changes.
-func (l *leader) send(s *session, m wire.Message) { l.sendAfter(l.ahead.ChangedAt(s.node), s, m) }
+func (l *leader) send(s *session, m wire.Message) {
+	l.sendAfter(max(l.ahead.ChangedAt(s.node), l.declared), s, m)
+}
 
 func (l *leader) sendAfter(applied uint64, s *session, m wire.Message) {
 	if applied <= l.done {

@@ -15,12 +15,16 @@ func (s *Steward) SetLinkDown(link unit.LinkID, down bool) bool {
 	return l.setState(wire.LinkState{Link: link, Down: down, At: at, Reuses: l.site.Plan.Links[link].Reuses})
 }
 
-// setState records a link's state if it is news, and tells the link's edges at once. They need not
-// wait for the commit: if this leader falls first, they tell the next.
+// LinkState returns the latest word on a link, committed or not. Only a leader may be asked.
+func (s *Steward) LinkState(link unit.LinkID) wire.LinkState { return s.leader.ahead.State(link) }
+
+// setState records a link's state if it is news, and tells the link's edges once that is committed. They would
+// pass it on to the next leader, where a deposed leader's word could undo a later one.
 func (l *leader) setState(state wire.LinkState) bool {
 	if l.plan == nil || int(state.Link) >= len(l.plan.Links) || !l.do(ledger.Op{SetState: &state}) {
 		return false
 	}
+	l.declared = l.ahead.Applied
 	l.site.Env.Note("a link's state changed", "link", l.plan.Links[state.Link].Name, "down", state.Down)
 	for _, node := range l.plan.Links[state.Link].Holders() {
 		if s := l.session(node); s.inTouch {

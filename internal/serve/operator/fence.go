@@ -5,9 +5,8 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"time"
+	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -121,23 +120,13 @@ func (s *Service) EndFences(ctx context.Context, r *v1.EndFencesRequest) (*v1.En
 	return &v1.EndFencesResponse{}, s.order(ctx, r.Edge, q)
 }
 
-// order has one edge act on an admin's word.
-func (s *Service) order(ctx context.Context, edge string, q question) error {
-	id, err := findNode(s.node.Plan(), edge)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*changeTimeout)
-	defer cancel()
-	q.Token = tokenOf(ctx)
-	_, err = s.ask(ctx, id, q)
-	return err
-}
-
 func (s *Service) endOwnFences(ctx context.Context, q question, author string) error {
-	var err error
+	var (
+		e   view.Edge
+		err error
+	)
 	s.node.Do(func(c Core) {
-		e := c.Edge()
+		e = c.Edge()
 		if err = checkShown(q.Start, &e); err != nil {
 			return
 		}
@@ -151,110 +140,37 @@ func (s *Service) endOwnFences(ctx context.Context, q question, author string) e
 	} else {
 		s.logChange(author, "end this edge's fence, and drop its restored reservations")
 	}
-	ended := q.NoWait || await(ctx, func() bool { return !s.edge().EndingFences })
-	if !ended {
+	if q.NoWait {
+		return nil
+	}
+	ordered := e.Saved.Incarnation
+	ended := await(ctx, func() bool {
+		e = s.edge()
+		return !e.EndingFences
+	})
+	switch {
+	case e.Saved.Incarnation != ordered:
+		return errOrderVoid
+	case !ended:
 		return status.Error(codes.Unavailable, "some stewards have not ended their fences yet; the edge keeps asking them")
 	}
 	return nil
 }
 
-// Forfeit implements AdminService. It frees nothing unless every steward that may hold something for
-// the edge has a leader that does not hear from it.
-func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.ForfeitResponse, error) {
-	p, err := s.wholePlan(ctx)
-	if err != nil {
-		return nil, err
-	}
-	id, err := findNode(p, r.Edge)
-	if err != nil {
-		return nil, err
-	}
-	probe, cancel := context.WithTimeout(ctx, unheardTimeout)
-	defer cancel()
-	if _, err := s.ask(probe, id, question{Topic: topicEdge}); err == nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "edge %q is running", r.Edge)
-	}
-	var stewards []unit.StewardID
-	for _, l := range p.Links {
-		if slices.Contains(l.Holders(), id) && !slices.Contains(stewards, l.Steward) {
-			stewards = append(stewards, l.Steward)
-		}
-	}
-	var orders []question
-	for _, steward := range stewards {
-		h, err := s.askLeader(ctx, question{Topic: topicBooks, Steward: steward})
-		if err != nil {
-			return nil, err
-		}
-		e := view.Standing{Silent: true} // A refounded steward may await an edge that has no account.
-		if i := slices.IndexFunc(h.Books.Edges, func(e view.Standing) bool { return e.Node == id }); i >= 0 {
-			e = h.Books.Edges[i]
-		}
-		switch name := p.Stewards[steward].Name; {
-		case r.SilentSince != nil && e.SilentFor > 0 && time.Since(r.SilentSince.AsTime()) > e.SilentFor:
-			return nil, status.Errorf(codes.FailedPrecondition, "steward %q has just heard from edge %q, so it is running", name, r.Edge)
-		case !h.Books.HoldsFor(id):
-			continue
-		case !e.Silent:
-			return nil, status.Errorf(codes.Unavailable, "steward %q does not count edge %q as silent yet", name, r.Edge)
-		}
-		orders = append(orders, question{Topic: topicForfeit, Steward: steward, Node: id, Epoch: e.Epoch})
-	}
-	var group errgroup.Group
-	for _, q := range orders {
-		group.Go(func() error { return s.orderLeader(ctx, q) })
-	}
-	return &v1.ForfeitResponse{}, group.Wait()
-}
+var errOrderVoid = status.Error(codes.FailedPrecondition, "it has started in doubt again, which voids the order; run the command again")
 
-// orderLeader has a steward's leader act on an admin's word.
-func (s *Service) orderLeader(ctx context.Context, q question) error {
-	h, err := s.askLeader(ctx, question{Topic: topicLeader, Steward: q.Steward})
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*changeTimeout)
-	defer cancel()
-	q.Token = tokenOf(ctx)
-	_, err = s.ask(ctx, h.from, q)
-	return err
-}
-
-// actAsLeader proposes something to a steward that this node leads, and waits for its books to show it.
-func (s *Service) actAsLeader(ctx context.Context, id unit.StewardID, propose func(Core) error, done func(*view.Steward) bool) error {
-	var err error
-	s.node.Do(func(c Core) { err = propose(c) })
-	if err != nil {
-		return status.Error(codes.Unavailable, err.Error())
-	}
-	committed := await(ctx, func() (ok bool) {
-		s.node.Do(func(c Core) {
-			books, hosted := c.Steward(id, false)
-			ok = hosted && done(&books)
-		})
-		return ok
-	})
-	if !committed {
-		return status.Error(codes.Unavailable, "the steward has not committed it yet, but may still")
+// CheckEnded returns nil if an edge shows that it has carried out an order, and codes.Unavailable if it may yet.
+func CheckEnded(order *v1.EndFencesRequest, edge *v1.GetEdgeResponse) error {
+	start, unheard := strings.CutSuffix(edge.Start, fencesUnheard)
+	ordered := func(f *v1.Fence) bool { return slices.Contains(order.Fences, f.Name) }
+	switch {
+	case start != order.Start:
+		return errOrderVoid
+	case unheard:
+		return status.Error(codes.Unavailable, "it has yet to hear from every steward whether the fences have ended")
+	case edge.Restored > 0 || slices.ContainsFunc(edge.Fences, ordered):
+		return status.Error(codes.Unavailable, "the order stands, but a steward has not carried it out yet. It needs a leader. After a refounding it also needs "+
+			"an order for every edge that it awaits, which 'headroom status' names, and all that they keep must fit")
 	}
 	return nil
-}
-
-func (s *Service) forfeit(ctx context.Context, q question, author string) error {
-	err := s.actAsLeader(ctx, q.Steward, func(c Core) error { return c.Forfeit(q.Steward, q.Node, q.Epoch) }, func(books *view.Steward) bool {
-		return !books.HoldsFor(q.Node)
-	})
-	if err == nil {
-		s.logChange(author, "free the quota of dead edge "+nodeName(s.node.Plan(), q.Node))
-	}
-	return err
-}
-
-// Attest implements AdminService.
-func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestResponse, error) {
-	topic, ok := map[v1.Disk]topic{v1.Disk_DISK_INTACT: topicIntact, v1.Disk_DISK_PUT_BACK: topicPutBack}[r.Disk]
-	if !ok {
-		return nil, status.Error(codes.InvalidArgument, "say what is attested of the disk")
-	}
-	return &v1.AttestResponse{}, s.order(ctx, r.Edge, question{Topic: topic})
 }

@@ -15,8 +15,10 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/recovery"
+	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 )
 
 // fleet is nodes with scripted views, joined by function calls. Tests run it in a synctest
@@ -29,13 +31,16 @@ type fleet struct {
 type fakeNode struct {
 	ordered atomic.Bool
 	*Service
-	fleet    *fleet
-	id       unit.NodeID
-	mu       sync.Mutex
-	plan     atomic.Pointer[plan.Plan]
-	dead     bool // it never answers
-	edge     view.Edge
-	stewards map[unit.StewardID]view.Steward
+	fleet             *fleet
+	id                unit.NodeID
+	mu                sync.Mutex
+	plan              atomic.Pointer[plan.Plan]
+	dead              bool // it never answers
+	edge              view.Edge
+	stewards          map[unit.StewardID]view.Steward
+	deposed           bool // It takes itself for a leader, but commits nothing.
+	states            map[unit.LinkID]wire.LinkState
+	vouches, putBacks int
 }
 
 func (n *fakeNode) Self() unit.NodeID        { return n.id }
@@ -68,15 +73,24 @@ func (n *fakeNode) Do(f func(Core)) {
 // fakeCore keeps Core's methods apart from the Service's of the same names.
 type fakeCore struct {
 	*fakeNode
-	unscripted
 }
 
-// unscripted stands in for the methods of Core that no test here reaches.
-type unscripted interface {
-	VouchForReplicas() []unit.StewardID
-	VouchForEdge() bool
-	DeclarePutBack()
-	SetLinkDown(unit.LinkID, bool) error
+func (c fakeCore) VouchForReplicas() []unit.StewardID { return nil }
+func (c fakeCore) VouchForEdge() bool                 { c.vouches++; return true }
+func (c fakeCore) DeclarePutBack()                    { c.putBacks++ }
+
+func (c fakeCore) Confirm(id unit.StewardID) (steward.Confirmation, error) {
+	if !c.stewards[id].Leading {
+		return nil, errors.New("it does not lead")
+	}
+	return func() (committed, deposed bool) { return !c.deposed, false }, nil
+}
+
+func (c fakeCore) LinkState(link unit.LinkID) (wire.LinkState, error) { return c.states[link], nil }
+
+func (c fakeCore) SetLinkDown(link unit.LinkID, down bool) error {
+	c.states[link] = wire.LinkState{Link: link, Down: down, At: c.states[link].At + 1}
+	return nil
 }
 
 func (c fakeCore) Steward(id unit.StewardID, _ bool) (view.Steward, bool) {
@@ -120,7 +134,7 @@ func newFleet(t *testing.T) (*fleet, *plan.Plan) {
 	}
 	p, f := placement.Found(topo, "test"), &fleet{}
 	for i := range p.Nodes {
-		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}}
+		n := &fakeNode{fleet: f, id: unit.NodeID(i), stewards: map[unit.StewardID]view.Steward{}, states: map[unit.LinkID]wire.LinkState{}}
 		n.plan.Store(p)
 		n.Service = NewService(n, func(token string) plan.Token {
 			role, _ := plan.RoleNamed(token)

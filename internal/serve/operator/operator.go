@@ -5,8 +5,10 @@ package operator
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,8 +18,10 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/recovery"
+	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 )
 
 // Node is the running node. Its methods are safe for concurrent use.
@@ -52,6 +56,8 @@ type Core interface {
 	VouchForReplicas() []unit.StewardID
 	VouchForEdge() bool
 	DeclarePutBack()
+	Confirm(steward unit.StewardID) (steward.Confirmation, error)
+	LinkState(link unit.LinkID) (wire.LinkState, error)
 	SetLinkDown(link unit.LinkID, down bool) error
 }
 
@@ -73,6 +79,8 @@ type Service struct {
 
 	leaders    sync.Map // It maps a unit.StewardID to the unit.NodeID that last answered as its leader.
 	committing sync.Mutex
+	settled    atomic.Uint64 // It counts the times that this node has confirmed the plan in force to a command.
+	attested   attestations
 	cluster    cache[overview]
 }
 
@@ -81,7 +89,7 @@ type Tokens = func(token string) plan.Token
 
 // NewService makes the service for a node.
 func NewService(node Node, tokens Tokens) *Service {
-	return &Service{Log: slog.New(slog.DiscardHandler), Pause: func() {}, node: node, tokens: tokens}
+	return &Service{Log: slog.New(slog.DiscardHandler), Pause: func() {}, node: node, tokens: tokens, attested: attestations{process: rand.Uint64()}}
 }
 
 type tokenKey struct{}

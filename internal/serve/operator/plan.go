@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,10 +19,13 @@ import (
 	"headroom/internal/core/wire"
 )
 
-const (
-	changeTimeout = 10 * time.Second
-	pollInterval  = 20 * time.Millisecond
-)
+// planBasis names the Arbiter's leader, and how often it had confirmed the plan in force. A change moves the plan's
+// version, and this moves when a command finds nothing to do, so that no abandoned proposal lands after either.
+type planBasis struct {
+	Generation unit.Generation
+	Term       unit.Term
+	Settled    uint64
+}
 
 // GetPlan implements AdminService.
 func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
@@ -33,7 +35,7 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 	if r.Survey {
 		all = s.survey(ctx, plan.Arbiter)
 		source.from = s.newest(all)
-	} else if source, err = s.arbiter(ctx); err != nil {
+	} else if source, err = s.sureArbiter(ctx); err != nil {
 		return nil, err
 	}
 	p, err := s.planOf(ctx, source.from, source.Ordered)
@@ -41,6 +43,9 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 		return nil, err
 	}
 	out := &v1.GetPlanResponse{Plan: wire.Marshal(p)}
+	if !r.Survey {
+		out.Basis = wire.Marshal(source.Basis)
+	}
 	for _, h := range all {
 		if h.err != nil {
 			out.Unreachable = append(out.Unreachable, nodeName(p, h.from))
@@ -88,6 +93,15 @@ func (s *Service) arbiter(ctx context.Context) (heard, error) {
 	return heard{}, status.Errorf(codes.Unavailable, "%s, and every change to the cluster needs it", status.Convert(err).Message())
 }
 
+// sureArbiter is arbiter for a caller that must not take the word of a deposed leader.
+func (s *Service) sureArbiter(ctx context.Context) (heard, error) {
+	h, err := s.arbiter(ctx)
+	if err == nil {
+		h.reply, err = s.askPatiently(ctx, h.from, question{Topic: topicSure, Steward: plan.Arbiter})
+	}
+	return h, err
+}
+
 // newest picks the first node that has the newest plan. Operators who race to refound the
 // Arbiter therefore meet at one node, which takes only one of their plans.
 func (s *Service) newest(all []heard) unit.NodeID {
@@ -123,8 +137,11 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 		return nil, status.Error(codes.InvalidArgument, "the plan is not one of this cluster's")
 	}
 
+	b, err := parseBasis(r.Basis)
+	if err != nil {
+		return nil, err
+	}
 	var to heard
-	var err error
 	if next.Refounds(own, plan.Arbiter) {
 		to.from = s.newest(s.survey(ctx, plan.Arbiter))
 	} else if to, err = s.arbiter(ctx); err != nil {
@@ -135,47 +152,84 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	if err := s.orderFounders(ctx, own, next); err != nil {
 		return nil, err
 	}
-	if _, err := s.ask(ctx, to.from, question{Topic: topicPropose, Plan: next, Token: tokenOf(ctx)}); err != nil {
+	if _, err := s.ask(ctx, to.from, question{Topic: topicPropose, Plan: next, Basis: b, Token: tokenOf(ctx)}); err != nil {
 		return nil, err
 	}
 	return &v1.ProposePlanResponse{}, nil
 }
 
-// commit runs on the node that can adopt the plan. The node's ProposePlan is the
-// compare-and-swap; this adds the checks that need other nodes' word, and waits for the outcome.
-func (s *Service) commit(ctx context.Context, next *plan.Plan, author string) error {
+// commit runs on the node that can adopt the plan. The node's ProposePlan is the compare-and-swap; this adds the checks
+// that need other nodes' word, and waits for the outcome. Only codes.Unavailable leaves that open.
+func (s *Service) commit(ctx context.Context, q question, author string) error {
+	next := q.Plan
 	if next == nil {
 		return status.Error(codes.InvalidArgument, "no plan was given")
 	}
 	// One at a time, or the next change could replace this one before it is seen to have won.
 	s.committing.Lock()
 	defer s.committing.Unlock()
-	next.Author = author
 	current := s.node.Plan()
-	if next.Version > current.Version {
-		if err := s.vet(ctx, current, next); err != nil {
-			return err
-		}
-		proposal, err := planlog.Propose(current, next)
-		if err == nil {
-			s.node.Do(func(c Core) { err = c.Propose(proposal) })
-		}
-		if err != nil && s.node.Plan().Version < next.Version {
-			return status.Errorf(codes.Unavailable, "the change was not taken: %v", err)
-		}
+	if next.Version <= current.Version {
+		return s.settle(ctx, next)
+	}
+	next.Author = author
+	if err := s.vet(ctx, current, next); err != nil {
+		return err
+	}
+	if err := s.propose(current, next, q.Basis.Plan); err != nil {
+		return err
 	}
 	if !await(ctx, func() bool { return s.node.Plan().Version >= next.Version }) {
 		return status.Error(codes.Unavailable, "the change is not committed yet, but may still be")
 	}
+	if err := s.checkInForce(ctx, next); err != nil {
+		if s.node.Plan().Version > next.Version {
+			return status.Error(codes.Unavailable, "a later change hides whether this one was made")
+		}
+		return err
+	}
+	s.logPlan(current, next)
+	return nil
+}
+
+func (s *Service) propose(current, next *plan.Plan, seen *planBasis) error {
+	proposal, err := planlog.Propose(current, next)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	s.node.Do(func(c Core) {
+		if books, _ := c.Steward(plan.Arbiter, false); seen != nil && *seen != (planBasis{books.Generation, books.Term, s.settled.Load()}) {
+			err = status.Error(codes.Aborted, "another command, or a change of leader, came first")
+		} else if err = c.Propose(proposal); err != nil {
+			err = status.Errorf(codes.Unavailable, "the change was not taken: %v", err)
+		}
+	})
+	return err
+}
+
+// settle succeeds if a plan is in force, and no proposal that was made before can still replace it.
+func (s *Service) settle(ctx context.Context, p *plan.Plan) error {
+	if err := s.checkInForce(ctx, p); err != nil {
+		return err
+	}
+	s.settled.Add(1)
+	r, err := s.aboutStewardSurely(ctx, question{Topic: topicSure, Steward: plan.Arbiter})
+	if err == nil && r.Ordered.After(p.Rank()) {
+		return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d", r.Ordered.Version)
+	}
+	return err
+}
+
+// checkInForce fails unless this node has the plan, whoever made it.
+func (s *Service) checkInForce(ctx context.Context, p *plan.Plan) error {
 	now, err := s.wholePlan(ctx)
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(wire.Marshal(now), wire.Marshal(next)) {
+	wanted := *p
+	wanted.Author = now.Author
+	if !bytes.Equal(wire.Marshal(now), wire.Marshal(&wanted)) {
 		return status.Errorf(codes.Aborted, "another change to the cluster came first: version %d, by token %q", now.Version, now.Author)
-	}
-	if next.Version > current.Version {
-		s.logPlan(current, next)
 	}
 	return nil
 }
@@ -283,18 +337,4 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 		}
 	}
 	return nil
-}
-
-// await polls until done, for at most changeTimeout.
-func await(ctx context.Context, done func() bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	for !done() {
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
 }

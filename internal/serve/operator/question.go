@@ -24,13 +24,17 @@ const (
 	topicEdge                       // How is your edge?
 	topicUse                        // What has your edge booked, from Cursor on?
 	topicPlan                       // Send your plan, once it has at least Rank.
+	topicSure                       // Show by a commit that you lead Steward, and then answer as to topicLeader.
+	topicSureBooks                  // The same, with the ledger.
+	topicLinkBasis                  // What was last declared of the links in Basis?
+	topicDiskBasis                  // Which process are you, and what have you been told of your disk?
 	topicPropose                    // Commit Plan.
 	topicFound                      // Found what Plan refounds on you.
 	topicEndFences                  // End your edge's fences.
-	topicForfeit                    // Free what Steward holds for Node.
+	topicForfeit                    // Free what Steward holds for the edge in Basis.
 	topicIntact                     // Your disk has lost nothing.
 	topicPutBack                    // Your disk was put back.
-	topicLinkState                  // Links are Down, or are up.
+	topicLinkState                  // The links in Basis are Down, or are up.
 )
 
 // question is what one node asks another on an operator's behalf.
@@ -46,9 +50,7 @@ type question struct {
 	Fences       []unit.IncarnationID `cbor:",omitempty"`
 	KeepRestored bool                 `cbor:",omitempty"`
 	NoWait       bool                 `cbor:",omitempty"`
-	Node         unit.NodeID          `cbor:",omitempty"`
-	Epoch        unit.Epoch           `cbor:",omitempty"`
-	Links        []unit.LinkID        `cbor:",omitempty"`
+	Basis        basis                `cbor:",omitzero"`
 	Down         bool                 `cbor:",omitempty"`
 	Cursor       int                  `cbor:",omitempty"`
 }
@@ -68,6 +70,7 @@ type reply struct {
 	Edge     *view.Edge
 	Uses     view.Uses `cbor:",omitzero"`
 	Plan     *plan.Plan
+	Basis    basis `cbor:",omitzero"`
 }
 
 // replica is what a member that does not lead says of itself.
@@ -109,6 +112,8 @@ func (r *reply) answers(q question) bool {
 	switch q.Topic {
 	case topicBooks, topicLink:
 		return !r.Leading || r.Books != nil
+	case topicSureBooks:
+		return r.Books != nil
 	case topicEdge:
 		return r.Edge != nil
 	case topicPlan:
@@ -136,6 +141,12 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	switch q.Topic {
 	case topicLeader, topicBooks, topicLink:
 		return s.aboutSteward(q), nil
+	case topicSure, topicSureBooks:
+		return s.aboutStewardSurely(ctx, q)
+	case topicLinkBasis:
+		return s.ownLinkBasis(ctx, q)
+	case topicDiskBasis:
+		return reply{Basis: s.ownDiskBasis()}, nil
 	case topicEdge:
 		edge := s.edge()
 		return reply{Edge: &edge, Release: view.Release}, nil
@@ -162,7 +173,7 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 func (s *Service) obey(ctx context.Context, q question, author string) error {
 	switch q.Topic {
 	case topicPropose:
-		return s.commit(ctx, q.Plan, author)
+		return s.commit(ctx, q, author)
 	case topicFound:
 		return s.takeOrder(q.Plan)
 	case topicEndFences:
@@ -171,24 +182,32 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 		return s.forfeit(ctx, q, author)
 	case topicLinkState:
 		return s.setLinkState(ctx, q, author)
-	case topicIntact:
-		s.node.Do(func(c Core) {
-			c.VouchForReplicas()
-			c.VouchForEdge()
-		})
-		s.logChange(author, "attest that this edge's disk has lost nothing")
-	case topicPutBack:
-		s.node.Do(func(c Core) { c.DeclarePutBack() })
-		s.logChange(author, "declare that this edge's disk was put back")
+	case topicIntact, topicPutBack:
+		return s.attestOwnDisk(q, author)
 	default:
 		return status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)
 	}
-	return nil
 }
 
 func (s *Service) edge() (edge view.Edge) {
 	s.node.Do(func(c Core) { edge = c.Edge() })
 	return edge
+}
+
+func (s *Service) aboutStewardSurely(ctx context.Context, q question) (reply, error) {
+	settled := s.settled.Load()
+	if err := s.confirmLead(ctx, q.Steward); err != nil {
+		return reply{}, err
+	}
+	r := s.aboutSteward(question{Topic: topicBooks, Steward: q.Steward})
+	if !r.Leading {
+		return reply{}, s.noLeader(q.Steward)
+	}
+	r.Basis.Plan = &planBasis{r.Books.Generation, r.Books.Term, settled}
+	if q.Topic == topicSure {
+		r.Books = nil
+	}
+	return r, nil
 }
 
 func (s *Service) aboutSteward(q question) reply {

@@ -37,7 +37,7 @@ func roleFor(path string) plan.Role {
 	case v1.AdmissionService_Get_FullMethodName, v1.AdmissionService_List_FullMethodName,
 		v1.AdmissionService_ListEvents_FullMethodName, v1.AdmissionService_WatchEvents_FullMethodName:
 		return plan.RoleRead
-	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetPlan_FullMethodName:
+	case v1.AdminService_SetLinkState_FullMethodName, v1.AdminService_GetBasis_FullMethodName, v1.AdminService_GetPlan_FullMethodName:
 		return plan.RoleOperate
 	}
 	switch service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); service {

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/wire"
+)
+
+// derivation makes the next plan of the current one. It returns its argument if there is nothing to do.
+type derivation func(old *plan.Plan, unreachable []string) (*plan.Plan, error)
+
+// planChange is one change of the plan, over all the attempts that it takes.
+type planChange struct {
+	*admin
+	survey bool
+	derive derivation
+
+	diff     placement.Diff // Every attempt must make this difference, once it is set.
+	next     *plan.Plan
+	proposed bool
+	open     *plan.Rank // A proposal of this rank may have been committed, or may still be.
+}
+
+// change commits the plan that derive makes of the current one, and returns the plan then in force. derive is called
+// again after a lost race or an unknown outcome. A change is never made twice, nor on top of a plan that it did not see.
+func (a *admin) change(survey bool, derive derivation) (*plan.Plan, error) {
+	c := &planChange{admin: a, survey: survey, derive: derive, diff: a.shown}
+	a.shown = nil
+	err := persist(a.cmd.Context(), a.patience, c.attempt, codes.Unavailable, codes.Aborted)
+	if status.Code(err) == codes.Aborted {
+		// A leader that is cut off in the middle of a proposal can use up all the patience.
+		err = c.attempt()
+	}
+	if a.unsure = err != nil && c.open != nil; err != nil {
+		return nil, err
+	}
+	if c.proposed {
+		a.result.Changes = append(a.result.Changes, c.diff...)
+		a.say("%s", c.diff)
+	}
+	a.result.Applied, a.result.Version = len(a.result.Changes) > 0, c.next.Version
+	return c.next, a.record(c.next)
+}
+
+func (c *planChange) attempt() error {
+	old, answer, err := c.fetchPlan(&v1.GetPlanRequest{Survey: c.survey})
+	if err != nil {
+		return err
+	}
+	if c.next, err = c.derive(old, answer.Unreachable); err != nil {
+		return err
+	}
+	request := &v1.ProposePlanRequest{Plan: wire.Marshal(c.next), Basis: answer.Basis}
+	if c.next == old {
+		if len(answer.Basis) > 0 { // This voids any proposal that an earlier command has given up on.
+			_, err = adminCall[v1.ProposePlanResponse](c.admin, v1.AdminService_ProposePlan_FullMethodName, request)
+		}
+		return err
+	}
+	if err := c.checkStillDue(old); err != nil {
+		return err
+	}
+	c.proposed = true
+	_, err = throughAny(c.cmd.Context(), c.lines, adminTimeout, func(ctx context.Context, l *line) (*v1.ProposePlanResponse, error) {
+		answer, err := callOn[v1.ProposePlanResponse](ctx, l, c.options.Token, v1.AdminService_ProposePlan_FullMethodName, request)
+		if !slices.Contains(refusals, status.Code(err)) {
+			c.open = new(c.next.Rank())
+		}
+		return answer, err
+	})
+	return err
+}
+
+// refusals are the answers that say for certain that a call has changed nothing.
+var refusals = []codes.Code{codes.Aborted, codes.FailedPrecondition, codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated}
+
+// checkStillDue fails unless making next of old is the change that was meant, and has certainly not been made yet.
+func (c *planChange) checkStillDue(old *plan.Plan) error {
+	if c.open != nil && old.Rank() == *c.open {
+		c.open = nil // Another change has taken its place.
+	}
+	diff := placement.Compare(old, c.next)
+	if c.diff == nil {
+		c.diff = diff
+	}
+	if !slices.Equal(c.diff, diff) || c.open != nil && old.Rank().After(*c.open) {
+		return fmt.Errorf("another change came first, or has replaced this one (version %d, by token %q); run the command again to see the difference now", old.Version, old.Author)
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package operator
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/wire"
+)
+
+// diskBasis names one process, and how many words about its disk it has taken. A later process may run from another disk.
+type diskBasis struct {
+	Process uint64
+	Taken   int
+}
+
+// attestations is what this process has been told of its disk. It is used only within Node.Do.
+type attestations struct {
+	process uint64
+	taken   int
+	last    topic
+}
+
+func (a *attestations) basis() diskBasis { return diskBasis{a.process, a.taken} }
+
+// take reports whether an order is to be carried out. A repeat of the last one succeeds without that.
+func (a *attestations) take(word topic, seen *diskBasis) (due bool, _ error) {
+	switch {
+	case seen == nil || *seen == a.basis():
+		a.taken, a.last = a.taken+1, word
+		return true, nil
+	case seen.Process != a.process:
+		return false, status.Error(codes.FailedPrecondition, "it has restarted since the order was made; give it again if it still holds")
+	case seen.Taken == a.taken-1 && word == a.last:
+		return false, nil
+	}
+	return false, status.Error(codes.FailedPrecondition, "it has been given another word about its disk since the order was made; give it again if it still holds")
+}
+
+func (s *Service) basisToAttest(ctx context.Context, edge string) (*v1.GetBasisResponse, error) {
+	id, err := findNode(s.node.Plan(), edge)
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.askPatiently(ctx, id, question{Topic: topicDiskBasis})
+	return &v1.GetBasisResponse{Basis: wire.Marshal(r.Basis)}, err
+}
+
+func (s *Service) ownDiskBasis() (b basis) {
+	s.node.Do(func(Core) { b.Disk = new(s.attested.basis()) })
+	return b
+}
+
+// Attest implements AdminService.
+func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestResponse, error) {
+	topic, ok := map[v1.Disk]topic{v1.Disk_DISK_INTACT: topicIntact, v1.Disk_DISK_PUT_BACK: topicPutBack}[r.Disk]
+	if !ok {
+		return nil, status.Error(codes.InvalidArgument, "say what is attested of the disk")
+	}
+	b, err := parseBasis(r.Basis)
+	if err != nil || len(r.Basis) > 0 && b.Disk == nil {
+		return nil, errWrongBasis
+	}
+	return &v1.AttestResponse{}, s.order(ctx, r.Edge, question{Topic: topic, Basis: b})
+}
+
+func (s *Service) attestOwnDisk(q question, author string) (err error) {
+	var change string
+	s.node.Do(func(c Core) {
+		var due bool
+		switch due, err = s.attested.take(q.Topic, q.Basis.Disk); {
+		case !due:
+		case q.Topic == topicPutBack:
+			c.DeclarePutBack()
+			change = "declare that this edge's disk was put back"
+		default:
+			c.VouchForReplicas()
+			c.VouchForEdge()
+			change = "attest that this edge's disk has lost nothing"
+		}
+	})
+	if change != "" {
+		s.logChange(author, change)
+	}
+	return err
+}

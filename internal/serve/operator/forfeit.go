@@ -1,0 +1,181 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
+)
+
+// accountBasis is an edge's account as one steward has committed it. When the edge was last heard is only in a
+// leader's memory, but it cannot come back and admit without moving one of these.
+type accountBasis struct {
+	Steward    unit.StewardID
+	Generation unit.Generation
+	Node       unit.NodeID
+	Epoch      unit.Epoch
+	Run        unit.RunID
+	Horizon    unit.Time
+}
+
+// account is what a leader says of one edge.
+type account struct {
+	accountBasis
+	standing view.Standing
+	held     bool
+}
+
+func accountIn(books *view.Steward, id unit.NodeID) account {
+	e := view.Standing{Silent: true} // A refounded steward may await an edge that has no account.
+	if i := slices.IndexFunc(books.Edges, func(e view.Standing) bool { return e.Node == id }); i >= 0 {
+		e = books.Edges[i]
+	}
+	return account{accountBasis{books.Steward, books.Generation, id, e.Epoch, e.Heard.Run, e.Horizon}, e, books.HoldsFor(id)}
+}
+
+// checkAgainst fails if the edge may have run since an operator saw its account. A steward itself only lowers
+// a horizon, and ends an epoch only by emptying the account.
+func (a account) checkAgainst(p *plan.Plan, seen accountBasis) error {
+	if a.Run != seen.Run || a.held && (a.Generation != seen.Generation || a.Epoch != seen.Epoch || a.Horizon > seen.Horizon) {
+		return status.Errorf(codes.FailedPrecondition, "the account of edge %q with steward %q has changed since it was shown, so it may be running",
+			nodeName(p, a.Node), p.Stewards[a.Steward].Name)
+	}
+	return nil
+}
+
+// accountsOf returns an edge's account with each steward that may hold something for it.
+func (s *Service) accountsOf(ctx context.Context, p *plan.Plan, id unit.NodeID) ([]account, error) {
+	var stewards []unit.StewardID
+	for _, l := range p.Links {
+		if slices.Contains(l.Holders(), id) && !slices.Contains(stewards, l.Steward) {
+			stewards = append(stewards, l.Steward)
+		}
+	}
+	accounts, errs := make([]account, len(stewards)), make([]error, len(stewards))
+	var group sync.WaitGroup
+	for i, steward := range stewards {
+		group.Go(func() {
+			var h heard
+			if h, errs[i] = s.orderLeader(ctx, question{Topic: topicSureBooks, Steward: steward}); errs[i] == nil {
+				accounts[i] = accountIn(h.Books, id)
+			}
+		})
+	}
+	group.Wait()
+	return accounts, cmp.Or(errs...)
+}
+
+func (s *Service) findHolder(ctx context.Context, edge string) (*plan.Plan, unit.NodeID, error) {
+	p, err := s.wholePlan(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	id, err := findNode(p, edge)
+	return p, id, err
+}
+
+func (s *Service) basisToForfeit(ctx context.Context, edge string) (*v1.GetBasisResponse, error) {
+	p, id, err := s.findHolder(ctx, edge)
+	if err != nil {
+		return nil, err
+	}
+	accounts, err := s.accountsOf(ctx, p, id)
+	if err != nil {
+		return nil, err
+	}
+	var b basis
+	for _, a := range accounts {
+		b.Accounts = append(b.Accounts, a.accountBasis)
+	}
+	return &v1.GetBasisResponse{Basis: wire.Marshal(b), Held: slices.ContainsFunc(accounts, func(a account) bool { return a.held })}, nil
+}
+
+// Forfeit implements AdminService. It frees nothing unless every steward that may hold something for
+// the edge has a leader that does not hear from it.
+func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.ForfeitResponse, error) {
+	p, id, err := s.findHolder(ctx, r.Edge)
+	if err != nil {
+		return nil, err
+	}
+	probe, cancel := context.WithTimeout(ctx, unheardTimeout)
+	defer cancel()
+	if _, err := s.ask(probe, id, question{Topic: topicEdge}); err == nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "edge %q is running", r.Edge)
+	}
+	accounts, err := s.accountsOf(ctx, p, id)
+	if err != nil {
+		return nil, err
+	}
+	for _, a := range accounts {
+		if err := a.checkSilent(p, r); err != nil {
+			return nil, err
+		}
+	}
+	var group errgroup.Group
+	for _, a := range slices.DeleteFunc(accounts, func(a account) bool { return !a.held }) {
+		group.Go(func() error {
+			_, err := s.orderLeader(ctx, question{Topic: topicForfeit, Steward: a.Steward, Basis: basis{Accounts: []accountBasis{a.accountBasis}}})
+			return err
+		})
+	}
+	return &v1.ForfeitResponse{}, group.Wait()
+}
+
+func (a account) checkSilent(p *plan.Plan, r *v1.ForfeitRequest) error {
+	shown, err := parseBasis(r.Basis)
+	if err != nil {
+		return err
+	}
+	name, e := p.Stewards[a.Steward].Name, a.standing
+	heard := r.SilentSince != nil && e.SilentFor > 0 && time.Since(r.SilentSince.AsTime()) > e.SilentFor
+	if len(r.Basis) > 0 {
+		var seen accountBasis
+		if i := slices.IndexFunc(shown.Accounts, func(b accountBasis) bool { return b.Steward == a.Steward && b.Node == a.Node }); i >= 0 {
+			seen = shown.Accounts[i]
+		}
+		err = a.checkAgainst(p, seen)
+	} else if r.SilentSince != nil && e.SilentFor == 0 { // A new leader has only the horizon to go by.
+		heard = e.Horizon.Add(-max(p.Reach, p.MaxTTL+p.Lease)) > unit.TimeOf(r.SilentSince.AsTime())
+	}
+	switch {
+	case heard:
+		return status.Errorf(codes.FailedPrecondition, "steward %q has just heard from edge %q, so it is running", name, r.Edge)
+	case err == nil && a.held && !e.Silent:
+		return status.Errorf(codes.Unavailable, "steward %q does not count edge %q as silent yet", name, r.Edge)
+	}
+	return err
+}
+
+func (s *Service) forfeit(ctx context.Context, q question, author string) error {
+	if len(q.Basis.Accounts) != 1 {
+		return errWrongBasis
+	}
+	seen, due := q.Basis.Accounts[0], false
+	err := s.actAsLeader(ctx, q.Steward, func(c Core) error {
+		books, _ := c.Steward(q.Steward, false)
+		if !books.Leading {
+			return s.noLeader(q.Steward)
+		}
+		a := accountIn(&books, seen.Node)
+		if err := a.checkAgainst(c.Plan(), seen); err != nil || !a.held {
+			return err
+		}
+		due = true
+		return c.Forfeit(q.Steward, seen.Node, seen.Epoch)
+	})
+	if err == nil && due {
+		s.logChange(author, "free the quota of dead edge "+nodeName(s.node.Plan(), seen.Node))
+	}
+	return err
+}
