@@ -1405,7 +1405,7 @@ type GetEdgeResponse struct {
 	Proof string `protobuf:"bytes,19,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Names the start whose fence `headroom fence end` ends.
 	Start string `protobuf:"bytes,20,opt,name=start,proto3" json:"start,omitempty"`
-	// If it restored its reservations: the time of the last record that it has of its earlier disk.
+	// If it restored its reservations: the time of the last record that it has of its earlier disk, for its oldest fence.
 	RestoredTo *timestamppb.Timestamp `protobuf:"bytes,21,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
 	// If it is fenced: about when a steward last heard from it before this start.
 	LastHeard *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
@@ -1422,7 +1422,9 @@ type GetEdgeResponse struct {
 	// It keeps ledgers, and takes no requests.
 	StewardMachine bool `protobuf:"varint,27,opt,name=steward_machine,json=stewardMachine,proto3" json:"steward_machine,omitempty"`
 	// What its stewards hold for its earlier starts, oldest first.
-	Fences        []*Fence `protobuf:"bytes,50,rep,name=fences,proto3" json:"fences,omitempty"`
+	Fences []*Fence `protobuf:"bytes,50,rep,name=fences,proto3" json:"fences,omitempty"`
+	// In doubt: the backups whose copies it has yet to read. They may hold reservations that it does not list.
+	UnreadBackups []string `protobuf:"bytes,51,rep,name=unread_backups,json=unreadBackups,proto3" json:"unread_backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1660,6 +1662,13 @@ func (x *GetEdgeResponse) GetFences() []*Fence {
 	return nil
 }
 
+func (x *GetEdgeResponse) GetUnreadBackups() []string {
+	if x != nil {
+		return x.UnreadBackups
+	}
+	return nil
+}
+
 // Fence is the quota of an edge from one start in doubt to the next.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1670,7 +1679,9 @@ type Fence struct {
 	// When it ends by itself.
 	Until *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
 	// It may hold admits that an earlier doubt lost, so it is ended only by name.
-	Earlier       bool `protobuf:"varint,4,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier bool `protobuf:"varint,4,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// The time of the last record that the edge has of that start, or of one before it.
+	RestoredTo    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1731,6 +1742,13 @@ func (x *Fence) GetEarlier() bool {
 		return x.Earlier
 	}
 	return false
+}
+
+func (x *Fence) GetRestoredTo() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestoredTo
+	}
+	return nil
 }
 
 // Share is an edge's part of one link, as the edge sees it.
@@ -2123,7 +2141,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xe9\t\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x90\n" +
+	"\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fplan_version\x18\x02 \x01(\rR\vplanVersion\x12\x14\n" +
@@ -2159,17 +2178,20 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x15why_power_loss_fences\x18\x1a \x01(\tR\x12whyPowerLossFences\x12+\n" +
 	"\x0fclock_drift_ppm\x18( \x01(\x11H\x00R\rclockDriftPpm\x88\x01\x01\x12'\n" +
 	"\x0fsteward_machine\x18\x1b \x01(\bR\x0estewardMachine\x12*\n" +
-	"\x06fences\x182 \x03(\v2\x12.headroom.v1.FenceR\x06fences\x1a9\n" +
+	"\x06fences\x182 \x03(\v2\x12.headroom.v1.FenceR\x06fences\x12%\n" +
+	"\x0eunread_backups\x183 \x03(\tR\runreadBackups\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
-	"\x10_clock_drift_ppm\"\xa2\x01\n" +
+	"\x10_clock_drift_ppm\"\xdf\x01\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\n" +
 	"last_heard\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tlastHeard\x120\n" +
 	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x18\n" +
-	"\aearlier\x18\x04 \x01(\bR\aearlier\"\xf9\x02\n" +
+	"\aearlier\x18\x04 \x01(\bR\aearlier\x12;\n" +
+	"\vrestored_to\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"restoredTo\"\xf9\x02\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x18\n" +
 	"\asteward\x18\x02 \x01(\tR\asteward\x12\x1d\n" +
@@ -2293,19 +2315,20 @@ var file_headroom_v1_status_proto_depIdxs = []int32{
 	16, // 31: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
 	23, // 32: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
 	23, // 33: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	23, // 34: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	18, // 35: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	2,  // 36: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	10, // 37: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	14, // 38: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	3,  // 39: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	11, // 40: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	15, // 41: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	39, // [39:42] is the sub-list for method output_type
-	36, // [36:39] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	23, // 34: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	23, // 35: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	18, // 36: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	2,  // 37: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	10, // 38: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	14, // 39: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	3,  // 40: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	11, // 41: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	15, // 42: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	40, // [40:43] is the sub-list for method output_type
+	37, // [37:40] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }

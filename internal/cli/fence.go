@@ -293,10 +293,13 @@ func printFrozen(a *admin, found []frozen) error {
 			if slices.Contains(f.order.Fences, fence.Name) {
 				fate = "ends"
 			}
-			t.row(f.name, "in doubt", fmt.Sprint(e.Restored), pastMoment(e.RestoredTo), fence.Name, pastMoment(fence.LastHeard), moment(fence.Until), fate)
+			t.row(f.name, "in doubt", fmt.Sprint(e.Restored), pastMoment(fence.RestoredTo), fence.Name, pastMoment(fence.LastHeard), moment(fence.Until), fate)
 		}
 	}
 	err := t.end()
+	for _, f := range found {
+		printUnread(a.cmd.ErrOrStderr(), f.running)
+	}
 	a.cmd.PrintErrln()
 	return err
 }

@@ -102,6 +102,7 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 		fmt.Fprintf(w, "Its old quota is fenced until %s; '%s' frees it sooner.\n", moment(e.FencedUntil), command)
 		fmt.Fprintf(w, "Its restored log reaches %s. Before this start it was last heard at about %s.\n", pastMoment(e.RestoredTo), pastMoment(e.LastHeard))
 	}
+	printUnread(w, e)
 	if earlier {
 		fmt.Fprintln(w, "It has a fence of an earlier start, which may hold admits that are missing if a disk was lost then.")
 	}
@@ -131,4 +132,12 @@ func shareState(s *v1.Share) string {
 		state += "; " + roundedRate(s.FencedKbps) + " of old quota is fenced"
 	}
 	return state
+}
+
+// printUnread warns that an edge in doubt may not list all that its backups hold.
+func printUnread(w io.Writer, e *v1.GetEdgeResponse) {
+	if unread := e.GetUnreadBackups(); len(unread) > 0 {
+		fmt.Fprintf(w, "%s has an unread copy of its log on %s. If its disk was lost or put back, that may hold admits which it does not list, and ending its fence gives those up.\n",
+			e.Id, strings.Join(unread, " and "))
+	}
 }

@@ -54,16 +54,13 @@ func (e *Edge) AnswersWait() bool { return e.log.Waiting() > 0 }
 // openAdmission readies admission for an image that was replayed or inherited.
 func (e *Edge) openAdmission() {
 	e.replayedTo, e.listing = e.watermark, e.rand.Uint64()
-	e.numbers, e.linkNames, e.commonEvents = nil, nil, 0
-	if e.replayed != nil && !e.replayed.Unconfirmed {
-		e.commonEvents = e.history.next
-	}
+	e.numbers, e.linkNames, e.commonEvents = nil, nil, e.commonEnd()
 	e.book.CountIn(&e.pacer)
 	e.readers.pacer, e.readers.answer = &e.pacer, func(t call.Ticket, r *call.Request) { e.conclude(t, r, e.decide(r, false)) }
 	e.setBudget()
 	e.records.beginEra()
 	if e.history.stream == 0 {
-		e.records.breakStream()
+		e.records.breakStream(0)
 	}
 	for _, s := range e.quota.shares {
 		s.down = false // An inherited image brings its own word on the links, which may be none.

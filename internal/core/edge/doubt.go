@@ -33,15 +33,15 @@ func (e *Edge) doubtJob() work.Job {
 		func() bool {
 			e.book.Unstate() // Entries have been put that the log does not hold.
 			e.recharge()
-			e.noteDoubt()
+			e.noteDoubt(e.commonEvents)
 			return true
 		},
 	)
 }
 
-func (e *Edge) noteDoubt() {
+func (e *Edge) noteDoubt(commonEvents uint64) {
 	e.records.note(noteDoubt, nil)
-	e.records.breakStream()
+	e.records.breakStream(commonEvents)
 	e.compaction.wanted = true
 }
 

@@ -80,7 +80,7 @@ func (fc *fencing) begin(word recovery.FenceEnd) error {
 	}
 	if word.KeepRestored {
 		fc.measureKept(order)
-		if err := fc.checkRoom(order); err != nil {
+		if err := cmp.Or(fc.checkCopies(order), fc.checkRoom(order)); err != nil {
 			return err
 		}
 	} else {
@@ -174,14 +174,28 @@ func (fc *fencing) measureKept(order *fenceEnd) {
 	slices.SortFunc(order.Keep, func(a, b wire.Amount) int { return cmp.Compare(a.Link, b.Link) })
 }
 
+// checkCopies refuses to take the restored reservations for all that there are, while the log is known to lack
+// records and a backup may yet give them.
+func (fc *fencing) checkCopies(order *fenceEnd) error {
+	record, unread := fc.recovery.Record(), fc.quota.recoverer.copies.unread()
+	settles := func(incarnation unit.IncarnationID) bool {
+		return len(order.Only) == 0 || fc.wordOf(order).Settles(incarnation)
+	}
+	if len(unread) == 0 || !slices.ContainsFunc(record.Lacks(), settles) {
+		return nil
+	}
+	return fmt.Errorf("the restored log is incomplete, and backup %s may hold the rest; start that node, or give it a new folder or remove it if its disk is lost", fc.quota.plan.Nodes[unread[0]].Name)
+}
+
 // checkRoom refuses an order that keeps more than its fences hold. That is no rarity, because releases
 // can be lost with a disk, so the edge's own slack may make up for it.
 func (fc *fencing) checkRoom(order *fenceEnd) error {
-	held := map[unit.LinkID]unit.Kbps{}
+	held, refounded := map[unit.LinkID]unit.Kbps{}, map[unit.LinkID]bool{}
 	for _, a := range fc.quota.accounts {
 		for _, f := range a.fences.covered(order) {
 			for _, line := range f.Lines {
 				held[line.Link] += line.Kbps
+				refounded[line.Link] = refounded[line.Link] || f.Name == wire.BeforeRefounding
 			}
 		}
 	}
@@ -191,6 +205,9 @@ func (fc *fencing) checkRoom(order *fenceEnd) error {
 			return errors.New("some restored reservations are on links that this edge has no account for; release them first")
 		}
 		excess := need.Kbps - held[s.link] - max(0, s.slack()+s.setAside())
+		if over := need.Kbps + s.used - s.capacity; refounded[s.link] && over > 0 { // Such a fence becomes quota only once the link fits.
+			return fmt.Errorf("with the restored reservations, this edge exceeds the capacity of %s by %d kbps; release some of them, or end the fence without keeping them", fc.linkName(s.link), over)
+		}
 		if excess > 0 {
 			return fmt.Errorf("the restored reservations exceed the fence on %s by %d kbps; release some of them, or end the fence without keeping them", fc.linkName(s.link), excess)
 		}

@@ -87,19 +87,20 @@ func (q *quota) describeFences() (shown []view.Fence) {
 			if i < 0 {
 				i, shown = len(shown), append(shown, view.Fence{Name: f.Name})
 			}
-			shown[i].Until = max(shown[i].Until, f.Until)
+			shown[i].Until, shown[i].LastHeard = max(shown[i].Until, f.Until), max(shown[i].LastHeard, f.Renewed)
 		}
 	}
 	if len(shown) == 0 {
 		return nil
 	}
-	last := q.lastDoubt(shown)
+	last, record := q.lastDoubt(shown), q.recovery.Record()
 	for i := range shown {
 		f := &shown[i]
 		// A refounding's fence stands for every incarnation, so also for the one before that doubt.
 		f.Earlier = last != 0 && (f.Name == wire.BeforeRefounding || lineage.Precedes(f.Name, last))
-		if f.Name != wire.BeforeRefounding {
-			f.LastHeard = f.Until.Add(-q.plan.MaxTTL - q.plan.Lease)
+		f.RestoredTo = record.Reaches(f.Name)
+		if f.Name == wire.BeforeRefounding {
+			f.RestoredTo = record.ReachesForAll()
 		}
 	}
 	slices.SortFunc(shown, func(a, b view.Fence) int {
@@ -109,7 +110,7 @@ func (q *quota) describeFences() (shown []view.Fence) {
 }
 
 // lastDoubt returns the latest incarnation before this one that itself began in doubt, or zero
-// if none is fenced or recent enough for what it had lost to be live.
+// if none is fenced or recent enough for what it had lost to be live. A doubt that an operator has ended does not count.
 func (q *quota) lastDoubt(fences []view.Fence) (last unit.IncarnationID) {
 	self := q.recovery.Head().Incarnation
 	recently := q.clock.Earliest().Add(-max(q.plan.Reach, q.plan.MaxTTL+q.plan.Lease))
@@ -122,6 +123,9 @@ func (q *quota) lastDoubt(fences []view.Fence) (last unit.IncarnationID) {
 		if lineage.DatedAfter(f.Name, 0) {
 			last = max(last, f.Name)
 		}
+	}
+	if last <= q.recovery.Record().Word.Before {
+		return 0
 	}
 	return last
 }

@@ -56,7 +56,7 @@ func (m *merger) announcing(job work.Job) work.Job {
 		done := job()
 		if m.unannounced {
 			m.unannounced = false
-			m.e.records.breakStream()
+			m.e.records.breakStream(m.e.history.next)
 		}
 		return done
 	}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
@@ -18,7 +19,8 @@ type history struct {
 	stream uint64 // Random, and changes whenever reservations change without events.
 	first  uint64 // The number of the oldest event that is kept.
 	next   uint64
-	now    unit.Time // The log gives this as the time of the next event.
+	now    unit.Time      // The log gives this as the time of the next event.
+	former []formerStream // Oldest first.
 
 	pages   []*eventPage // The first holds the event numbered first.
 	spare   *eventPage
@@ -27,7 +29,13 @@ type history struct {
 	room    int // The most memory that they may take.
 }
 
+// formerStream is a stream that has been broken. The events before the break are as true as they were, so its readers still get those.
+type formerStream struct{ stream, end uint64 }
+
 const (
+	formerStreams = 16 // At most so many are kept.
+	streamBytes   = 16 // A noteHistory has so many for each stream.
+
 	eventsPerPage = 128
 	eventMemory   = 44 // An event takes this many bytes, apart from its text.
 )
@@ -130,9 +138,29 @@ func (h *history) trim() {
 	}
 }
 
-// note returns the body of a noteHistory, which says where the events stand.
-func (h *history) note() []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, h.stream), h.next)
+// beginStream gives the events a new name. Those before end stay readable under the old one too.
+func (h *history) beginStream(stream, end uint64) {
+	// A stream with no events of its own must not push out one that has readers.
+	if last := len(h.former) - 1; end > h.first && (last < 0 || end > h.former[last].end) {
+		h.former = append(h.former[max(0, len(h.former)+1-formerStreams):], formerStream{h.stream, end})
+	}
+	h.stream = stream
+}
+
+// formerEnd returns where a former stream was broken, or zero if it is unknown.
+func (h *history) formerEnd(stream uint64) uint64 {
+	if i := slices.IndexFunc(h.former, func(f formerStream) bool { return f.stream == stream }); i >= 0 {
+		return h.former[i].end
+	}
+	return 0
+}
+
+// note returns the body of a noteHistory, which says where the events stand, and then where the former streams end.
+func (h *history) note() (body []byte) {
+	for _, f := range slices.Concat([]formerStream{{h.stream, h.next}}, h.former) {
+		body = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body, f.stream), f.end)
+	}
+	return body
 }
 
 // skipTo forgets every event, and gives the next one a number.
@@ -144,5 +172,8 @@ func (h *history) replayNote(body []byte) {
 	if next := binary.LittleEndian.Uint64(body[8:]); next != h.next {
 		h.skipTo(next)
 	}
-	h.stream = binary.LittleEndian.Uint64(body)
+	h.stream, h.former = binary.LittleEndian.Uint64(body), nil
+	for f := range slices.Chunk(body[streamBytes:], streamBytes) {
+		h.former = append(h.former, formerStream{binary.LittleEndian.Uint64(f), binary.LittleEndian.Uint64(f[8:])})
+	}
 }

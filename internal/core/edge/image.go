@@ -88,6 +88,14 @@ func (m *image) replay(f disk.Frame) error {
 	return nil
 }
 
+// commonEnd is the first event that another run from the replayed log may have shown otherwise, or zero if that is not known.
+func (m *image) commonEnd() uint64 {
+	if m.replayed == nil || m.replayed.Unconfirmed {
+		return 0
+	}
+	return m.history.next
+}
+
 // partsAt reports whether a frame of a copy begins afresh: its backup missed some of the log before it, or it is another history's.
 func (m *image) partsAt(f disk.Frame) bool {
 	if !f.Base || m.replayed == nil {
@@ -181,7 +189,7 @@ func (m *image) Note(tag byte, body []byte) error {
 		err := wire.Unmarshal(body, &state)
 		m.links.take(state)
 		return err
-	case tag == noteHistory && len(body) == 16:
+	case tag == noteHistory && len(body) > 0 && len(body)%streamBytes == 0:
 		m.history.replayNote(body)
 	case tag == noteTime && len(body) == 8:
 		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))

@@ -152,7 +152,11 @@ func (e *Edge) listEvents(r *call.Request) *call.Answer {
 	if !e.recovery.Confirmed() {
 		end = e.commonEvents
 	}
-	switch foreign := from.Stream != h.stream || from.Next > h.next; {
+	foreign := from.Stream != h.stream || from.Next > h.next
+	if broken := h.formerEnd(from.Stream); from.Next < broken {
+		foreign, end = false, min(end, broken)
+	}
+	switch {
 	case !e.rules().Release, foreign && e.rules().Absent == recovery.CannotKnow:
 		return e.catchingUp()
 	case !e.recovery.Confirmed() && from.Next >= end:
@@ -171,6 +175,6 @@ func (e *Edge) listEvents(r *call.Request) *call.Answer {
 		names.present(&to.Reservation, texts.add(text, len(page.Events)), &entry)
 		to.Kind, to.At, to.Reservation.Stranded, to.Reservation.Unconfirmed = v.kind, v.at, entry.Stranded, entry.Restored
 	}
-	page.After = e.eventCursor(from.Next + uint64(len(page.Events)))
+	page.After = call.EventCursor{Stream: from.Stream, Next: from.Next + uint64(len(page.Events))}
 	return &call.Answer{Outcome: call.OK, Page: page}
 }

@@ -44,10 +44,10 @@ func (rec *recorder) noteLinkState(state wire.LinkState) {
 	rec.note(noteLinkState, wire.Marshal(state))
 }
 
-// breakStream puts every cursor that has been given out of range. It goes with any change to the
-// reservations that events do not describe.
-func (rec *recorder) breakStream() {
-	rec.history.stream = rec.rand.Uint64() | 1
+// breakStream puts every cursor that has been given out of range, once it has reached the event numbered end.
+// It goes with any change to the reservations that events do not describe.
+func (rec *recorder) breakStream(end uint64) {
+	rec.history.beginStream(rec.rand.Uint64()|1, end)
 	rec.note(noteHistory, rec.history.note())
 }
 

@@ -18,8 +18,9 @@ type restorer struct {
 	fetchers []*backup.Fetcher
 	intake   *intake
 	taken    []takenCopy
-	ordered  func() bool // An operator's order about the restored reservations stands, and must not meet any more of them.
-	marked   unit.Mark   // A run on this machine got this far in this boot.
+	spent    []unit.NodeID // These backups have nothing more for this doubt.
+	ordered  func() bool   // An operator's order about the restored reservations stands, and must not meet any more of them.
+	marked   unit.Mark     // A run on this machine got this far in this boot.
 }
 
 // takenCopy is a copy that has been read. The lineage says so only of a whole one. Any other stands for no copy
@@ -69,9 +70,21 @@ func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
 	case r.wants(node, has):
 		r.fetchers = append(r.fetchers, backup.NewFetcher(r.clock.Mono(), node))
 	default:
+		r.spend(node)
 		return false
 	}
 	return true
+}
+
+func (r *restorer) spend(node unit.NodeID) {
+	if !slices.Contains(r.spent, node) {
+		r.spent = append(r.spent, node)
+	}
+}
+
+// unread lists the backups whose copies may hold what the log lacks.
+func (r *restorer) unread() []unit.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.edge.backups()), func(node unit.NodeID) bool { return slices.Contains(r.spent, node) })
 }
 
 func (r *restorer) hear(from unit.NodeID, c *wire.Chunk) {
@@ -95,7 +108,7 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 			wake = min(wake, f.Flush(now, r.env))
 			return f.Stuck(now) && !slices.Contains(r.edge.backups(), f.Node)
 		case !r.wants(f.Node, f.Copy):
-			r.shipper.Clear(f.Node)
+			r.release(f.Node)
 		case r.ordered():
 			return false
 		default:
@@ -112,6 +125,7 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 
 // release lets the backup's copy be written over.
 func (r *restorer) release(backup unit.NodeID) {
+	r.spend(backup)
 	r.shipper.Clear(backup)
 	r.intake = nil
 }

@@ -69,7 +69,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	if verdict.Proof == recovery.NoProof {
 		e.enterDoubt()
 		e.doubtAll(e.recovery.Record().Basis)
-		e.noteDoubt()
+		e.noteDoubt(e.commonEnd())
 	} else {
 		e.beginRun()
 	}
@@ -105,7 +105,7 @@ func (e *Edge) beginRun() {
 // enterDoubt follows the machine into a new incarnation. Checking in under it fences the old quota.
 func (e *Edge) enterDoubt() {
 	e.env.Note("this start has no proof; unless a backup holds a closed log, the old quota is fenced and the reservations are restored", "because", e.recovery.Verdict().Why)
-	e.state.Ending, e.orders = nil, orderWork{}
+	e.state.Ending, e.orders, e.recoverer.copies.spent = nil, orderWork{}, nil
 	e.beginRun()
 	e.resetAccounts()
 }
@@ -159,7 +159,7 @@ func (e *Edge) vouched(newIncarnation bool) {
 	}
 	e.quota.wakeAccounts()
 	if len(e.quota.accounts) == 0 {
-		e.records.breakStream() // No steward can say that another run has not shown other events after this log.
+		e.records.breakStream(e.commonEvents) // No steward can say that another run has not shown other events after this log.
 		e.recovery.CheckedIn(true)
 	}
 }

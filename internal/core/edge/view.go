@@ -53,7 +53,8 @@ func (e *Edge) View() view.Edge {
 	v.Saved.Pos, v.DiskTrustWhy = e.log.Synced(), distrust(e.plan, e.self)
 	v.DiskTrusted, v.EndingFences = v.DiskTrustWhy == "", e.state.Ending != nil
 	if record := e.recovery.Record(); e.recovery.Doubtful() {
-		v.DoubtUntil, v.RestoredTo = record.DoubtUntil, record.RestoredTo
+		v.DoubtUntil, v.RestoredTo = record.DoubtUntil, record.ReachesForAll()
+		v.Unread = e.recoverer.copies.unread()
 	}
 	for _, a := range e.quota.accounts {
 		if v.Waiting == "" && !a.stocked {
@@ -70,6 +71,9 @@ func (e *Edge) View() view.Edge {
 		v.Accounts = append(v.Accounts, shown)
 	}
 	v.Fences, v.FencesUnheard = e.quota.describeFences(), e.quota.fencesUnheard()
+	if len(v.Fences) > 0 && v.DoubtUntil != 0 {
+		v.RestoredTo = v.Fences[0].RestoredTo
+	}
 	e.describeAdmission(&v)
 	v.Ready = v.Waiting == ""
 	return v

@@ -17,6 +17,7 @@ func (l *Ledger) Apply(op Op) (ok bool) {
 	}
 	l.check()
 	if ok {
+		l.date(op)
 		l.Applied++
 	}
 	return ok
@@ -97,6 +98,17 @@ func (l *Ledger) renew(r *Renew) bool {
 	}
 	a.Mark.Pos = max(a.Mark.Pos, r.Caller.Pos)
 	return l.raise(&a.Charge, nil, l.deadline(r.Term), fromPool)
+}
+
+// date notes when an operation that has been applied renewed a horizon.
+func (l *Ledger) date(op Op) {
+	switch {
+	case op.undated:
+	case op.Renew != nil:
+		l.Account(op.Renew.Caller.Node).Renewed = op.Renew.Term.Now
+	case op.CheckIn != nil:
+		l.Account(op.CheckIn.Node).Renewed = op.CheckIn.Term.Now
+	}
 }
 
 func (l *Ledger) deadline(t Term) Deadline {

@@ -25,6 +25,9 @@ type Charge struct {
 	Fence    bool
 	Deadline Deadline
 	Totals   []Total // Sorted by link.
+
+	// Renewed is when the incarnation last asked for a horizon, or zero. It is only shown to operators.
+	Renewed unit.Time `cbor:"-"`
 }
 
 // Total is the running totals of one charge on one link.

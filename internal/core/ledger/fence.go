@@ -37,7 +37,7 @@ func (l *Ledger) RefoundingFence(node unit.NodeID) *Fence {
 // addFence makes a fence of all that a charge holds, unless that is nothing.
 func (l *Ledger) addFence(name unit.IncarnationID, of *Charge) {
 	if held := of.amounts(whole); len(held) > 0 {
-		f := &Fence{Charge: Charge{Node: of.Node, Fence: true}, Name: name}
+		f := &Fence{Charge: Charge{Node: of.Node, Fence: true, Renewed: of.Renewed}, Name: name}
 		l.raise(&f.Charge, held, of.Deadline, of)
 		_, end := l.findFences(f.Node)
 		l.Fences = slices.Insert(l.Fences, end, f)

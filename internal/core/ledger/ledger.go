@@ -18,7 +18,7 @@ import (
 const Allowance = time.Second
 
 // format versions snapshots and entries.
-const format = 2
+const format = 3
 
 // Ledger is the whole replicated state. Only Apply changes it.
 type Ledger struct {
@@ -113,8 +113,34 @@ type Fence struct {
 // New returns the ledger of a steward that has just been founded.
 func New() *Ledger { return &Ledger{Format: format, changedAt: map[unit.NodeID]uint64{}} }
 
+// image is a snapshot. A charge is stored as an array of fixed length, so what it has gained since stands beside it.
+type image struct {
+	*Ledger
+	Renewed []unit.Time `cbor:",omitempty"` // It has one for each charge, or none.
+}
+
 // Snapshot encodes the ledger.
-func (l *Ledger) Snapshot() []byte { return wire.Marshal(l) }
+func (l *Ledger) Snapshot() []byte {
+	s := image{Ledger: l}
+	for c := range l.charges {
+		s.Renewed = append(s.Renewed, c.Renewed)
+	}
+	return wire.Marshal(s)
+}
+
+func (l *Ledger) restore(snapshot []byte) error {
+	s := image{Ledger: l}
+	if err := wire.Unmarshal(snapshot, &s); err != nil {
+		return err
+	}
+	l.Format = format
+	for c := range l.charges {
+		if len(s.Renewed) > 0 {
+			c.Renewed, s.Renewed = s.Renewed[0], s.Renewed[1:]
+		}
+	}
+	return nil
+}
 
 // Restore decodes a snapshot.
 func Restore(snapshot []byte) (*Ledger, error) {
@@ -122,8 +148,8 @@ func Restore(snapshot []byte) (*Ledger, error) {
 	l, err := New(), wire.Unmarshal(snapshot, &stored)
 	switch {
 	case err != nil:
-	case stored.Format == format:
-		err = wire.Unmarshal(snapshot, l)
+	case stored.Format == format, stored.Format == 2:
+		err = l.restore(snapshot)
 	case stored.Format == 1:
 		err = l.restoreFormat1(snapshot)
 	default:

@@ -30,6 +30,7 @@ type Op struct {
 	Lapse    *Lapse          `cbor:"23,keyasint,omitempty"`
 
 	format1 *format1Op
+	undated bool // Its release kept no Charge.Renewed, so a replica that began from one of its snapshots has none either.
 }
 
 // Caller is the run that an operation is for. Operations for any but an account's current
@@ -140,7 +141,7 @@ func Encode(ops []Op) []byte { return append([]byte{format}, wire.Marshal(ops)..
 // Decode unpacks a Raft entry.
 func Decode(entry []byte) (ops []Op, err error) {
 	switch {
-	case len(entry) > 0 && entry[0] == format:
+	case len(entry) > 0 && (entry[0] == format || entry[0] == 2):
 		err = wire.Unmarshal(entry[1:], &ops)
 	case len(entry) > 0 && entry[0] == 1:
 		ops, err = decodeFormat1(entry[1:])
@@ -153,6 +154,9 @@ func Decode(entry []byte) (ops []Op, err error) {
 	// Decoding drops the fields that it does not know, and a replica that skipped one would differ from the others.
 	if slices.Contains(ops, Op{}) {
 		return nil, errors.New("ledger entry holds an operation that this release does not know; upgrade this node")
+	}
+	for i := range ops {
+		ops[i].undated = entry[0] < 3
 	}
 	return ops, nil
 }

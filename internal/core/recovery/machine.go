@@ -57,6 +57,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 		m.beginRun(lineage.Undated(rng.Uint64()))
 	default:
 		r.Stage, r.Unconfirmed = Unvouched, true
+		r.Sealed = true // Until the run is vouched for, its proof goes with the folder, whichever proof it was.
 		if f.Copied {
 			r.Born = 0 // The original disk may have founded stewards since the copy was made.
 		}
@@ -149,8 +150,8 @@ func (m *Machine) beginIncarnation() {
 	if i := slices.IndexFunc(r.Lineage, func(run unit.Mark) bool { return run.Run == r.Vouched }); i >= 0 {
 		r.Basis = r.Lineage[i]
 	}
-	if r.Stage != Restoring {
-		r.RestoredTo = m.reached
+	if r.Stage != Restoring && len(r.Lineage) > 0 {
+		r.extend(Extent{Incarnation: m.Head().Incarnation, Reaches: m.reached})
 	}
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
 	r.Lost, r.LostAt = true, 0
@@ -176,6 +177,7 @@ func (m *Machine) Hear(mark unit.Mark) Finding {
 	case lineage.Current:
 		return Consistent
 	case lineage.Former:
+		m.noteMissing(mark)
 		return Earlier
 	}
 	if m.stage.leadsTo(Superseded) && lineage.DatedAfter(mark.Incarnation, r.VouchedAt) {
@@ -188,7 +190,17 @@ func (m *Machine) Hear(mark unit.Mark) Finding {
 	}
 	r.Lineage = r.Lineage.Acknowledge(mark)
 	m.save()
+	m.noteMissing(mark)
 	return finding
+}
+
+func (m *Machine) noteMissing(heard unit.Mark) {
+	if !m.Wants(heard) {
+		return
+	}
+	if news := m.record.extend(Extent{Incarnation: heard.Incarnation, Heard: heard}); news {
+		m.save()
+	}
 }
 
 // Disprove begins a new incarnation in doubt, and reports whether the run had a proof to lose.
@@ -287,6 +299,9 @@ func (m *Machine) Date(reach time.Duration) {
 	if m.stage != Serving || m.Doubtful() {
 		// A wiped node may learn only later that max_ttl was once higher.
 		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
+	} else if r.Extents != nil {
+		r.Extents = nil
+		m.save()
 	}
 }
 
@@ -345,7 +360,11 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 	if m.newest(theirs) {
 		r.Basis = theirs.Lineage.Head()
 	}
-	r.Lineage, r.RestoredTo = r.Lineage.Absorb(theirs.Lineage), max(r.RestoredTo, reaches)
+	r.Lineage = r.Lineage.Absorb(theirs.Lineage)
+	r.extend(Extent{Incarnation: theirs.Lineage.Head().Incarnation, Reaches: reaches})
+	for _, x := range theirs.migrated(false).Extents {
+		r.extend(x)
+	}
 	m.TakeWord(theirs.Word)
 }
 

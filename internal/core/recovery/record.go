@@ -36,9 +36,10 @@ type Record struct {
 	LostAt     unit.Time `cbor:",omitempty"` // This incarnation began then. It is zero until the clock is trusted.
 	DoubtUntil unit.Time // All that the log may lack has expired by then.
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
-	RestoredTo unit.Time `cbor:",omitempty"` // The restored log reaches this time.
+	RestoredTo unit.Time `cbor:",omitempty"` // Format 3 wrote it in place of Extents.
 
-	Word lineage.Word `cbor:",omitzero"`
+	Extents []Extent     `cbor:",omitempty"` // They are kept for as long as the doubt lasts.
+	Word    lineage.Word `cbor:",omitzero"`
 }
 
 // Backing is how many of an edge's backups have synced a record of a run.
@@ -66,7 +67,10 @@ func (r Record) migrated(copied bool) Record {
 	if r.Settled && !r.Lost {
 		r.Word = r.Word.Join(lineage.Word{Before: r.Lineage.Head().Incarnation})
 	}
-	r.Format, r.Settled = Format, false
+	if r.RestoredTo != 0 && r.Lost {
+		r.extend(Extent{Incarnation: r.Basis.Incarnation, Reaches: r.RestoredTo})
+	}
+	r.Format, r.Settled, r.RestoredTo = Format, false, 0
 	if !first {
 		return r
 	}

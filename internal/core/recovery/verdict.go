@@ -93,6 +93,8 @@ func Judge(f Facts) Verdict {
 		return Verdict{NoProof, "the last start had not finished restoring"}
 	case f.EdgeLog == Matches && f.PlanLog != Contradicts && !f.Copied && r.Stage != Closed:
 		return Verdict{SameBoot, "the process was restarted within one boot of the machine"}
+	case r.Sealed && r.Stage != Closed:
+		return Verdict{SealedLog, "the last start had a proof, and admitted nothing"}
 	case r.Sealed:
 		return Verdict{SealedLog, "the last run stopped cleanly"}
 	case f.Copied:

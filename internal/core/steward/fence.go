@@ -49,7 +49,7 @@ func (l *leader) lapseFences(s *session) {
 // describeFences lists an account's fences for a statement.
 func (l *leader) describeFences(a *ledger.Account, withAmounts bool) (list []wire.Fence) {
 	for _, f := range l.ahead.FencesOf(a.Node) {
-		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon}
+		told := wire.Fence{Name: f.Name, Until: f.Deadline.Horizon, Renewed: f.Renewed}
 		if withAmounts {
 			for _, t := range f.Totals {
 				told.Lines = append(told.Lines, wire.FenceLine{Link: t.Link, Kbps: t.Quota(), Granted: a.Total(t.Link).Granted})

@@ -25,7 +25,8 @@ type Edge struct {
 	DiskTrusted  bool          // A start after a power loss would believe the disk.
 	DiskTrustWhy string        // This says why it would not.
 	BootMark     bool          // A start after a crash of the process would go on at once.
-	RestoredTo   unit.Time     // In doubt, the restored log reaches this time.
+	RestoredTo   unit.Time     // In doubt, the restored log reaches this time for every fence.
+	Unread       []unit.NodeID // In doubt, these backups have not given their copies, which may hold more.
 	EndingFences bool          // An operator's order to end the fences is under way.
 	Fences       []Fence       // The stewards hold these for its earlier incarnations, oldest first.
 	FormerCopies []unit.NodeID // This node keeps copies of their logs until their new backups are complete.
@@ -73,10 +74,11 @@ type Account struct {
 
 // Fence is what an edge's stewards hold for one of its earlier incarnations.
 type Fence struct {
-	Name      unit.IncarnationID // Zero stands for all that it admitted before a steward was refounded.
-	Until     unit.Time
-	LastHeard unit.Time // The incarnation last renewed its horizon at about this time. It is zero if nobody knows.
-	Earlier   bool      // It may hold admits that were lost before the start which caused the present doubt.
+	Name       unit.IncarnationID // Zero stands for all that it admitted before a steward was refounded.
+	Until      unit.Time
+	LastHeard  unit.Time // The incarnation last renewed its horizon at about this time. It is zero if nobody knows.
+	RestoredTo unit.Time // The log has the incarnation's records up to this time. It is zero if nobody knows.
+	Earlier    bool      // It may hold admits that were lost before the start which caused the present doubt.
 }
 
 // Share is an edge's part of one link.

@@ -133,10 +133,11 @@ type FenceEnd struct {
 
 // Fence is what a steward holds for one of an edge's earlier incarnations.
 type Fence struct {
-	_     struct{} `cbor:",toarray"`
-	Name  unit.IncarnationID
-	Until unit.Time
-	Lines []FenceLine // Set only in a statement that is full, or that answers a FenceEnd.
+	_       struct{} `cbor:",toarray"`
+	Name    unit.IncarnationID
+	Until   unit.Time
+	Renewed unit.Time   // The incarnation last renewed its horizon then. It is zero if that is not known.
+	Lines   []FenceLine // Set only in a statement that is full, or that answers a FenceEnd.
 }
 
 // FenceLine is a fence's amount on one link.

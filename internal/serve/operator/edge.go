@@ -54,6 +54,7 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 		Verdict:            e.Start,
 		Start:              startName(e),
 		RestoredTo:         timestamp(e.RestoredTo),
+		UnreadBackups:      nodeNames(p, e.Unread),
 		Stranded:           uint32(e.Stranded),
 	}
 	if e.Clock.Measured {

@@ -70,7 +70,7 @@ func describeFences(out *v1.GetEdgeResponse, fences []view.Fence) {
 	var lastHeard, until unit.Time
 	for _, f := range fences {
 		lastHeard, until = max(lastHeard, f.LastHeard), max(until, f.Until)
-		out.Fences = append(out.Fences, &v1.Fence{Name: fenceName(f.Name), LastHeard: timestamp(f.LastHeard), Until: timestamp(f.Until), Earlier: f.Earlier})
+		out.Fences = append(out.Fences, &v1.Fence{Name: fenceName(f.Name), LastHeard: timestamp(f.LastHeard), Until: timestamp(f.Until), Earlier: f.Earlier, RestoredTo: timestamp(f.RestoredTo)})
 	}
 	out.LastHeard, out.FencedUntil = timestamp(lastHeard), timestamp(until)
 }

@@ -232,7 +232,7 @@ func doubtProblems(p *plan.Plan, edges []standing) []edgeProblem {
 	return []edgeProblem{{
 		has: func(e *v1.EdgeSummary) bool {
 			fenced := e.Fenced || e.Awaited && named[e.Id].InDoubt
-			return fenced && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
+			return fenced && !named[e.Id].ordered && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
 		},
 		text: "These edges started without proof that their disks are current", cost: "Their old quota is fenced.", critical: true,
 		remedy: func(names []string) string {
@@ -243,9 +243,19 @@ func doubtProblems(p *plan.Plan, edges []standing) []edgeProblem {
 			case slices.ContainsFunc(names, func(name string) bool { return !named[name].fencesKnown }):
 				caveat = " Not every edge has told its fences. One that was in doubt already needs --every-fence too."
 			}
+			if slices.ContainsFunc(names, func(name string) bool { return named[name].unreadCopy }) {
+				caveat += " A backup's copy is still unread. If a disk was lost, start that backup first: 'headroom status EDGE' names it."
+			}
 			return fmt.Sprintf("'headroom fence end %s --keep-restored%s' frees it and stops no traffic. It attests that the machine that ran before has been "+
 				"powered off or rebooted since, and that nothing is in use but what the edge lists. After a mere power loss that is so.%s",
 				edgeTarget(names, topology.AllEdges), flag, caveat)
+		},
+	}, {
+		has:  func(e *v1.EdgeSummary) bool { return named[e.Id].ordered },
+		text: "These edges have an order to end their fences that is not carried out", critical: true,
+		cost: "A steward has no leader, or what they are to keep does not fit a link. Until then those reservations may not be renewed.",
+		remedy: func(names []string) string {
+			return fmt.Sprintf("'headroom link LINK' shows by how much it is over. Release that much or raise its capacity, or drop the restored reservations with 'headroom fence end %s'.", edgeTarget(names, "EDGE"))
 		},
 	}, {
 		// A forfeit leaves an edge so.

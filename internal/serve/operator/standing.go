@@ -33,6 +33,7 @@ type standing struct {
 	own   *view.Edge // Set if the edge answered.
 
 	fencesKnown, earlierFence bool // Only the edge can tell whether --keep-restored alone would leave a fence.
+	unreadCopy, ordered       bool // It has a backup yet to read, and an order to end fences that is not carried out.
 }
 
 func standingsOf(p *plan.Plan, stewards []heard) []standing {
@@ -143,6 +144,7 @@ func (s *Service) askDoubters(ctx context.Context, edges []standing) {
 
 func (s *standing) hearDoubt(e *view.Edge) {
 	s.InDoubt, s.fencesKnown = e.DoubtUntil > e.Clock.Now, !e.FencesUnheard
+	s.unreadCopy, s.ordered = len(e.Unread) > 0, e.EndingFences && len(e.Fences) > 0
 	s.earlierFence = slices.ContainsFunc(e.Fences, func(f view.Fence) bool { return f.Earlier })
 }
 

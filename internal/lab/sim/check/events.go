@@ -9,6 +9,7 @@ import (
 // eventRecord is what an edge has shown of one stream of events. A new stream begins whenever
 // reservations change without events, as they do in and after a doubt.
 type eventRecord struct {
+	in    *incarnation          // It was first read from this one.
 	shown map[uint64]call.Event // by number
 	// The events up to next have been played in order, and live is what they leave.
 	next  uint64
@@ -32,7 +33,7 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 	stream := page.After.Stream
 	v := o.edge.streams[stream]
 	if v == nil {
-		v = &eventRecord{shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}}
+		v = &eventRecord{in: o.in, shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}}
 		v.whole = !o.edge.excused && !c.FewEvents && o.After == call.EventCursor{}
 		o.edge.streams[stream] = v
 	}
@@ -56,6 +57,8 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 		}
 	}
 	withheld := len(page.Events) > 0 && o.checkingIn // The run's own events wait for every steward.
+	// A later incarnation ends an earlier one's stream with a short page, and must then say out_of_range.
+	withheld = withheld || len(page.Events) > 0 && v.in != o.in
 	if caughtUp := len(page.Events) < o.Limit && page.After.Next == v.next && !withheld; caughtUp && v.whole && !o.edge.forfeited {
 		c.compareEvents(o, v)
 	}

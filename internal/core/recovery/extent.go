@@ -1,0 +1,66 @@
+package recovery
+
+import (
+	"slices"
+
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+)
+
+// maxExtents bounds them through a loop of reboots. A fence whose extent is forgotten reads as having none.
+const maxExtents = 256
+
+// Extent is how much the log holds of an earlier incarnation's records. An operator decides by it whether admits are missing.
+type Extent struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation unit.IncarnationID
+	Reaches     unit.Time // The log has them all up to this time, which is zero if it has no whole part of them.
+	Heard       unit.Mark // Some other node has heard of them up to here.
+}
+
+// extend adds to what is known of an incarnation, and reports whether that was news.
+func (r *Record) extend(news Extent) bool {
+	i := slices.IndexFunc(r.Extents, func(x Extent) bool { return x.Incarnation == news.Incarnation })
+	r.Extents = slices.Clone(r.Extents)
+	if i < 0 {
+		r.Extents = append(r.Extents[max(0, len(r.Extents)+1-maxExtents):], news)
+		return true
+	}
+	x, was := &r.Extents[i], r.Extents[i]
+	x.Reaches = max(x.Reaches, news.Reaches)
+	if news.Heard.Pos > x.Heard.Pos {
+		x.Heard = news.Heard
+	}
+	return *x != was
+}
+
+// Reaches returns the time up to which the log has the records behind a fence, or zero. A later incarnation's say nothing of them.
+func (r *Record) Reaches(fence unit.IncarnationID) (t unit.Time) {
+	for _, x := range r.Extents {
+		if x.Incarnation == fence || lineage.Precedes(x.Incarnation, fence) {
+			t = max(t, x.Reaches)
+		}
+	}
+	return t
+}
+
+// ReachesForAll is Reaches for the earliest incarnation of which anything is known.
+func (r *Record) ReachesForAll() unit.Time {
+	var first Extent
+	for i, x := range r.Extents {
+		if i == 0 || lineage.Precedes(x.Incarnation, first.Incarnation) {
+			first = x
+		}
+	}
+	return first.Reaches
+}
+
+// Lacks lists the incarnations that are known to have written more than the log holds, and that no operator has settled.
+func (r *Record) Lacks() (incarnations []unit.IncarnationID) {
+	for _, x := range r.Extents {
+		if !r.Lineage.Includes(x.Heard) && !r.Word.Settles(x.Incarnation) {
+			incarnations = append(incarnations, x.Incarnation)
+		}
+	}
+	return incarnations
+}
