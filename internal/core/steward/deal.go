@@ -35,6 +35,7 @@ type holder struct {
 	advice     policy.Advice
 	pending    bool // it is in the session's next statement
 	urgent     bool
+	recalled   bool // it has not answered an urgent line, so every restatement repeats that
 }
 
 // dealing is the schedule of deals.
@@ -167,6 +168,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 	}
 	holder, quota := t.holder(s), a.Total(line.Link).Quota()
 	taken := min(max(line.Used, 0), quota)
+	holder.recalled = holder.recalled && !fresh
 	holder.used = taken - min(max(line.Standby, 0), taken)
 	switch {
 	case t.link.Unknown > 0: // Nothing can be granted, so the allocator has nothing to recall slack for.
@@ -259,8 +261,8 @@ func (s *holder) line(a *ledger.Account) wire.StatementLine {
 	total := a.Total(link.ID)
 	l := wire.StatementLine{
 		Link: total.Link, Granted: total.Granted, Returned: total.Returned,
-		Draining: link.Draining(), Urgent: s.urgent, Advice: s.advice,
+		Draining: link.Draining(), Urgent: s.urgent || s.recalled, Advice: s.advice,
 	}
-	s.pending, s.urgent = false, false
+	s.pending, s.urgent, s.recalled = false, false, l.Urgent
 	return l
 }
