@@ -205,7 +205,7 @@ func (e *Edge) forgetCounts() {
 	for r := range e.routes.all {
 		r.live, r.stranded, r.move, r.span = 0, 0, nil, nil
 	}
-	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.quota.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer}
+	e.router = router{self: e.self, routes: &e.routes, usage: e.usage, share: e.quota.share, mover: &e.mover, clock: e.clock, pacer: &e.pacer, restored: e.restored}
 	e.router.rebind(e.plan, e.state.Plan)
 }
 

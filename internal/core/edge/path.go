@@ -27,6 +27,8 @@ type router struct {
 	clock  *clock.Clock
 	pacer  *work.Pacer
 
+	restored *restoredSums
+
 	plan     *plan.Plan
 	outdated bool             // The log was written under a later plan.
 	paths    map[string]*path // Those that have been looked up in the present binding.
@@ -155,6 +157,7 @@ func (rt *router) bind(r *route) {
 		rt.stranded += r.live
 	}
 	rt.mover.assign(r, rt.clock.Mono())
+	rt.restored.follow(r)
 }
 
 func (rt *router) bindShares(r *route) {
