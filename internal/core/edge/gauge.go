@@ -51,6 +51,7 @@ func (q *quota) vacate(s *share, less unit.Kbps) {
 func (q *quota) reviewShare(now unit.Mono, s *share) unit.Mono {
 	move := policy.Move{Return: s.slack(), Next: unit.Never}
 	if !s.leaving && !s.draining {
+		s.gauge.Timed(now, s.account.end.Trip())
 		move = s.gauge.Review(now, s.taken(), s.slack())
 	} else if move.Return > 0 {
 		move.Send = policy.Urgent // nobody is going to recall it if the message is lost

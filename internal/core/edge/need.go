@@ -34,6 +34,7 @@ func (n *need) decide(now unit.Mono, k book.Key) policy.Fit {
 		return policy.Fits
 	}
 	v := policy.NoRoom
+	n.share.gauge.Timed(now, n.share.account.end.Trip())
 	if !n.share.draining {
 		v = n.share.gauge.Decide(now, n.request(k), n.spare)
 	}

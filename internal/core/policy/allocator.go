@@ -51,7 +51,7 @@ func (a *Allocator) Hear(now unit.Mono, node unit.NodeID, sig Signal, used, quot
 	s := a.edge(node)
 	a.bias.learn(now, sig.Timing.AfterRequest.Count, a.claimed)
 	a.count(s, -1)
-	a.learn(&sig)
+	a.learn(now, &sig)
 	s.answer = s.answer || urgent || !s.live
 	a.stirred = a.stirred || s.answer || s.recalled
 	s.live, s.recalled, s.heardAt, s.fade = true, false, now, 1
@@ -82,6 +82,7 @@ func (a *Allocator) Allocate(now unit.Mono, b Books, sharers int, orders []Order
 	wasFull := l.full
 	a.stirred = a.stirred || max(b.Pool, 0) != l.pool || b.Capacity != l.capacity
 	l.capacity, l.pool, l.free = b.Capacity, max(b.Pool, 0), max(b.Capacity-b.Fenced-a.taken, 0)
+	l.unfenced = max(b.Capacity-b.Fenced, 0)
 	l.sharers = max(sharers, len(a.edges), 1)
 	l.setFloor(a.common)
 	a.bias.prompt = l.free < promptRequests*a.common.Large*unit.Kbps(l.sharers)
@@ -155,7 +156,7 @@ func (a *Allocator) serve() (short unit.Kbps) {
 		switch {
 		case s.answer || s.ordered || a.starved(s, advice) && l.pool >= min(lack, kbps(s.demand.mean/2)):
 			a.tell(s, min(lack, l.pool), Quiet)
-		case s.misled(advice):
+		case s.misled(advice), l.sharers == 1 && s.spare() > advice.High: // Nobody else would recall it.
 			a.tell(s, 0, Quiet)
 		}
 		wanting := s.lacks() > 0 || a.starved(s, advice)

@@ -30,7 +30,7 @@ type Estimator struct {
 	advice          Advice
 	advisedAt       unit.Mono
 	refusedUntil    unit.Mono // how long a refusal stands; a caller that persists has the edge ask again sooner
-	mayReturn       unit.Kbps // before it must hear from the steward again
+	unreviewed      bool      // the advice has had no Review yet
 	turns           turns
 	holds           holds
 	want, wantLeast unit.Kbps
@@ -110,7 +110,11 @@ func (e *Estimator) PastPromise(used unit.Kbps) bool {
 
 // Admitted notes that a request was taken from slack.
 func (e *Estimator) Admitted(now unit.Mono, r Request) {
-	if retry := e.note(now, r); retry && e.advice.Shed > 0 {
+	retry := e.note(now, r)
+	if !retry || e.sizes.outsized(r.Rate) {
+		e.sizes.add(now, r.Rate)
+	}
+	if retry && e.advice.Shed > 0 {
 		e.turns.owed++ // Its first rejection no longer stands in for one by shedding.
 	}
 }
@@ -121,7 +125,7 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Fit, retryAfte
 	if worst.Full() && !own.Full() {
 		return // quota here would only lie idle
 	}
-	retry := e.note(now, r)
+	retry := e.noteRejected(now, r)
 	switch {
 	case own == Shed:
 		e.news = e.news || now.Sub(e.advisedAt) > stale && !e.asking
@@ -144,7 +148,7 @@ func (e *Estimator) Rejected(now unit.Mono, r Request, own, worst Fit, retryAfte
 
 // Missed notes a request that lacked slack and will not be repeated.
 func (e *Estimator) Missed(now unit.Mono, r Request) {
-	e.note(now, r)
+	e.noteRejected(now, r)
 	e.news = e.news || !e.asking
 }
 
@@ -184,26 +188,28 @@ func (e *Estimator) Advised(now unit.Mono, a Advice, refill time.Duration) {
 	if e.advice.Shed == 0 {
 		e.turns.owed = -mostCredit / 2 // so that shedding which soon ends turns nobody away
 	}
-	e.advice, e.advisedAt, e.asking = a, now, false
-	// What an edge hands back while cut off is lost to it. So without a fresh answer it risks only
-	// its boost and two requests, and a few returns more if it frees so much that asking first would add many messages.
-	large := e.told.Sizes.Large
-	e.mayReturn = a.Boost + min(2*large, a.TooLarge/16) + min(4*(a.High-a.Keep+large), 10*e.told.Freed)
-	if a.AskFirst {
-		e.mayReturn = 0
-	}
+	e.advice, e.advisedAt, e.asking, e.unreviewed = a, now, false, true
+	e.sizes.prove(now, a.TooLarge)
 	if a.Refused {
 		e.refusedUntil = now.Add(5 * e.RetryAfter())
 	}
+	e.Timed(now, refill)
+}
+
+// Timed takes the time from an urgent report to its answer as the account last measured it, on any link,
+// or zero if that is not known. A link whose slack stays in its band would otherwise remember a slow spell for ever.
+func (e *Estimator) Timed(now unit.Mono, refill time.Duration) {
+	age := now.Sub(e.advisedAt)
 	if refill > 0 {
-		e.refill = likelyRefill(refill)
+		e.refill = aged(likelyRefill(refill), age)
 	}
+	e.advice.Trip = micros(aged(e.advice.Trip.duration(), age))
 }
 
 // Review says what to do, given the link's figures. slack is quota less used.
 func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 	e.start(now)
-	m := Move{Next: e.holds.expire(now)}
+	m := Move{Next: min(e.holds.expire(now), e.sizes.age(now))}
 	a, spare, unreported := &e.advice, slack-e.kept(), used-e.toldUsed
 	if until := e.gaps.last.Add(a.Linger.duration()); a.Boost > 0 && now < until {
 		spare, m.Next = spare-a.Boost, min(m.Next, until)
@@ -212,21 +218,21 @@ func (e *Estimator) Review(now unit.Mono, used, slack unit.Kbps) Move {
 		spare, m.Next = max(spare-e.lastFreed, a.Keep), min(m.Next, until)
 	}
 	if a.TooLarge > 0 && spare > a.High || a.Trim && spare > a.Keep {
-		if back := spare - a.Keep; now.Sub(e.advisedAt) < e.refillTime() || back <= e.mayReturn {
-			m.Return, m.Send = back, Quiet
-			e.mayReturn = max(e.mayReturn-back, 0)
-		} else if !e.asking {
+		switch {
+		case e.unreviewed || now.Sub(e.advisedAt) < e.refillTime(): // Any later, it might be cut off, and lose this to nobody's gain.
+			m.Return, m.Send = spare-a.Keep, Quiet
+		case !e.asking:
 			e.news = true
-		} else if -unreported > spare/4*3 {
+		case -unreported > spare/4*3:
 			m.Send = Quiet // much more has been freed since it asked, which may end the shedding
 		}
 	}
-	a.Trim = false
+	a.Trim, e.unreviewed = false, false
 
 	if e.told.Need > 0 && e.holds.total == 0 && unreported > a.High+e.told.Sizes.Mean/2 {
 		m.Send = Quiet // a retry has taken what the steward still thinks is free
 	}
-	e.news = e.news || e.told.Trusted && !e.Trusted // its band may now be too high
+	e.news = e.news || e.told.Trusted && !e.Trusted || e.told.Sizes.Peak > 2*e.sizes.peak // its band may now be too high
 	// Where slack is scarce it goes by rate, so the steward should hear of a new one before the next request.
 	if m.Send == Silent && a.TooLarge > 0 && (a.Scarce || a.Low <= 2*e.told.Sizes.Large) && e.Edge.known() {
 		if rate, told := e.perSecond(now)+negligible, float64(e.told.Requests)/1000+negligible; differs(rate, told, newsworthy) {
@@ -264,6 +270,7 @@ func (e *Estimator) Signal(now unit.Mono, used unit.Kbps) Signal {
 		Requests:  perThousandSeconds(e.perSecond(now)),
 		Freed:     kbps(e.frees.perSecond(now, refill) * e.freedSize),
 		Refill:    micros(e.lag(now)),
+		Trip:      micros(refill),
 		Idle:      micros(now.Sub(e.gaps.last)),
 		Contested: uint8(100 * e.contested),
 		Sizes:     e.sizes.summary(),
@@ -313,7 +320,14 @@ func (e *Estimator) lag(now unit.Mono) time.Duration {
 	return e.refillTime()
 }
 
-// note counts a request as demand, unless it is a retry.
+func (e *Estimator) noteRejected(now unit.Mono, r Request) (retry bool) {
+	if retry = e.note(now, r); !retry {
+		e.sizes.addRejected(now, r.Rate)
+	}
+	return retry
+}
+
+// note counts a request as demand, unless it is a retry. It leaves the size to its caller.
 func (e *Estimator) note(now unit.Mono, r Request) (retry bool) {
 	if e.holds.total > 0 && e.holds.claim(now, r) {
 		return true
@@ -321,7 +335,6 @@ func (e *Estimator) note(now unit.Mono, r Request) (retry bool) {
 	e.start(now)
 	e.requests.tick(now, e.refillTime())
 	e.turns.count()
-	e.sizes.add(r.Rate)
 	e.portion.add(e.Edge)
 	e.gaps.request(now, e.refillTime(), e.Edge.typical())
 	return false

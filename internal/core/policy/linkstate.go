@@ -9,6 +9,7 @@ import (
 // linkState is what a link's figures mean for every edge.
 type linkState struct {
 	capacity, free, pool unit.Kbps
+	unfenced             unit.Kbps // the capacity less the fences
 	sharers              int
 	reserve              unit.Kbps // what the pool should hold
 	floor                unit.Kbps // the slack that every edge gets, however quiet
@@ -81,7 +82,7 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	}
 	if l.sharers == 1 {
 		advice.Low, advice.Keep, advice.High = l.soleBand(s)
-		advice.Boost, advice.AskFirst = 0, true
+		advice.Boost = 0
 		return advice
 	}
 	limit := l.limit(&s.demand)
@@ -97,30 +98,6 @@ func (a *Allocator) advise(s *edgeState) Advice {
 	advice.Low, advice.Keep = stock+kbps(below), stock+kbps(half+buffer)
 	advice.High = 2*advice.Keep - advice.Low
 	return advice
-}
-
-// soleBand is the band of a link's only sharer, whose slack no other edge could use. The pool keeps
-// a quarter of what is free, with which the edge starts again if a lost disk fences the rest. It
-// gives that up too when the edge's requests are so large that they could need it.
-func (l *linkState) soleBand(s *edgeState) (low, keep, high unit.Kbps) {
-	free, peak := max(l.free-s.need, 0), kbps(s.demand.peak)
-	keep = free - free/4
-	most, step := l.leanSlack(s.used), kbps(leanStep*float64(l.capacity))
-	if lean := max(most-step, 2*peak); lean < keep && !s.signal.Trusted {
-		return lean - lean/3, lean, lean + step
-	}
-	if 2*peak > keep {
-		return 0, free, free + l.capacity/16
-	}
-	return max(free/2, peak), keep, free + max(free/2, l.capacity/16)
-}
-
-// leanSlack is the most that a sole sharer holds if a reboot would put it in doubt. Its quota is then
-// fenced, and its sessions renew out of the rest. Up to the survivable fill they all fit, if that
-// quota was no more than what such a fill leaves free.
-func (l *linkState) leanSlack(used unit.Kbps) unit.Kbps {
-	survivable := kbps(survivableFill * float64(l.capacity))
-	return l.capacity - survivable - min(used, survivable)
 }
 
 // worthSending reports whether raising an edge's slack between two figures prevents enough rejects,

@@ -25,10 +25,11 @@ type Signal struct {
 	_         struct{}  `cbor:",toarray"`
 	Requests  uint32    // in a thousand seconds, rejected ones included
 	Freed     unit.Kbps // by releases and expiries, in a second
-	Refill    Micros
-	Idle      Micros // since the last request
-	Contested uint8  // the percentage of recent requests that were Contested
-	Trusted   bool   // the edge's disk is believed after a reboot
+	Refill    Micros    // how long its slack must last; longer than Trip while an answer is late
+	Trip      Micros    // what a refill usually takes
+	Idle      Micros    // since the last request
+	Contested uint8     // the percentage of recent requests that were Contested
+	Trusted   bool      // the edge's disk is believed after a reboot
 	Sizes     Sizes
 	Timing    Timing
 	Need      unit.Kbps // slack that rejected requests will come back for
@@ -70,14 +71,13 @@ type Advice struct {
 	_ struct{} `cbor:",toarray"`
 
 	// These give the band for the edge's slack.
-	Low      unit.Kbps // ask below this
-	Keep     unit.Kbps // what an ask or a return brings it to
-	High     unit.Kbps // hand back above this
-	Boost    unit.Kbps // the whole band lies this much higher after a request
-	Linger   Micros    // for this long
-	Retain   Micros    // keep what a release has freed for this long
-	AskFirst bool      // hand nothing back without fresh advice
-	Trim     bool      // hand back what is above Keep now
+	Low    unit.Kbps // ask below this
+	Keep   unit.Kbps // what an ask or a return brings it to
+	High   unit.Kbps // hand back above this
+	Boost  unit.Kbps // the whole band lies this much higher after a request
+	Linger Micros    // for this long
+	Retain Micros    // keep what a release has freed for this long
+	Trim   bool      // hand back what is above Keep now
 
 	// These say which needs stand. A recall takes the slack that the edge keeps for any others.
 	Declined bool      // the steward is not serving all of the Need and Want that it has heard
@@ -166,6 +166,15 @@ func sane(k unit.Kbps) unit.Kbps { return min(max(k, 0), most) }
 func kbps(f float64) unit.Kbps { return unit.Kbps(min(max(f, 0), float64(most))) }
 
 func likelyRefill(d time.Duration) time.Duration { return min(max(d, shortestRefill), longestRefill) }
+
+// aged is what to believe of a refill's time that was measured a while ago. A very slow one has probably passed,
+// and costs a caller less if it is tried too soon than if it is waited for in vain.
+func aged(refill, age time.Duration) time.Duration {
+	if age > slowSpell {
+		return min(refill, slowestLasting)
+	}
+	return refill
+}
 
 // retryAfter allows for an ask, a recall from other edges and a grant, with as much again to spare.
 func retryAfter(own, others time.Duration) time.Duration {

@@ -107,7 +107,12 @@ func TestASoleSharerHoldsMostOfItsLink(t *testing.T) {
 			l.drain(e, used, tick)
 		}
 		l.run(time.Second)
-		if free := l.capacity - e.used; e.slack() < free*3/5 || e.wrongly > 0 {
+		free := l.capacity - e.used
+		least := free * 3 / 5
+		if e.used < l.capacity*45/100 { // Its sessions must be able to renew if its disk is lost.
+			least = (l.capacity*52/100 - e.used) * 2 / 3
+		}
+		if e.slack() < least || e.wrongly > 0 {
 			t.Errorf("it holds %d of %d free kbps, after %d false rejects", e.slack(), free, e.wrongly)
 		}
 	}

@@ -16,20 +16,56 @@ type sizes struct {
 	seen   uint64
 	shown  uint64 // as samples
 	peak   unit.Kbps
+	nearAt unit.Mono // when a request last came near it
+	// unproven is a rejected request far above the peak, which counts once the steward says that it would fit.
+	// A rate that was asked for by mistake would otherwise have the edge hold slack for more like it.
+	unproven unit.Kbps
 	// Requests since the first and since the last that came near the peak, and how many did.
 	sinceFirst, sinceLast, near uint32
 }
 
-func (s *sizes) add(rate unit.Kbps) {
+// outsized reports whether a request is far above the peak.
+func (s *sizes) outsized(rate unit.Kbps) bool { return rate > 2*s.peak }
+
+func (s *sizes) addRejected(now unit.Mono, rate unit.Kbps) {
+	if s.outsized(rate) {
+		s.unproven = rate
+	} else {
+		s.add(now, rate)
+	}
+}
+
+// prove takes the steward's word on what would not fit.
+func (s *sizes) prove(now unit.Mono, tooLarge unit.Kbps) {
+	if s.unproven > 0 && s.unproven < tooLarge {
+		s.add(now, s.unproven)
+	}
+	s.unproven = 0
+}
+
+// age lowers a peak that has outlived its time to the largest of the recent requests, and returns when that will be.
+func (s *sizes) age(now unit.Mono) unit.Mono {
+	if s.sinceLast < remembered {
+		return unit.Never // it is among them
+	}
+	if ends := s.nearAt.Add(peakLife); now < ends {
+		return ends
+	}
+	s.peak, s.nearAt = unit.Kbps(slices.Max(s.recent[:])), now
+	s.sinceFirst, s.sinceLast, s.near = remembered, 0, 1
+	return unit.Never
+}
+
+func (s *sizes) add(now unit.Mono, rate unit.Kbps) {
 	s.recent[s.seen%remembered] = float32(rate)
 	s.seen++
 	s.sinceFirst++
 	s.sinceLast++
 	switch {
-	case rate > 2*s.peak || s.sinceLast > era:
-		s.peak, s.sinceFirst, s.sinceLast, s.near = rate, uint32(min(s.seen, era)), 0, 1
+	case s.outsized(rate) || s.sinceLast > era:
+		s.peak, s.nearAt, s.sinceFirst, s.sinceLast, s.near = rate, now, uint32(min(s.seen, era)), 0, 1
 	case 2*rate > s.peak:
-		s.peak, s.sinceLast = max(s.peak, rate), 0
+		s.peak, s.nearAt, s.sinceLast = max(s.peak, rate), now, 0
 		s.near++
 	}
 	if s.sinceFirst > 2*era {

@@ -13,7 +13,7 @@ func tops(pattern []unit.Kbps, thrift float64) (tops []unit.Kbps) {
 	var s sizes
 	for range 100 {
 		for _, size := range pattern {
-			s.add(size)
+			s.add(0, size)
 		}
 		c.take(s.summary().Sample)
 	}

@@ -13,16 +13,18 @@ type traffic struct {
 	clumps clumping
 	bias   bias
 	trip   time.Duration
+	tripAt unit.Mono // it last had a sample then
 }
 
 // learn takes an edge's Signal.
-func (a *Allocator) learn(sig *Signal) {
+func (a *Allocator) learn(now unit.Mono, sig *Signal) {
 	z, refill := sig.Sizes, likelyRefill(sig.Refill.duration())
 	if c := &a.common; z.Samples >= min(c.Samples, remembered) {
 		c.Samples, c.Mean, c.Large = z.Samples, sane(z.Mean), sane(z.Large)
 	}
 	a.learnPeak(z)
-	a.learnTrip(refill)
+	a.trip, a.tripAt = aged(a.trip, now.Sub(a.tripAt)), now
+	a.learnTrip(likelyRefill(sig.Trip.duration()))
 	a.census.take(sane(z.Sample))
 	a.clumps.learn(&sig.Timing, float64(sig.Requests)/1000*a.bias.scale(), refill)
 }

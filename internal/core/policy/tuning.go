@@ -49,10 +49,10 @@ const (
 	pleaGap         = 4    // times RetryAfter, between an edge's asks that may be refused
 )
 
-// A link's only sharer, if its disk is not trusted.
+// A link's only sharer. These are shares of what the link's fences leave.
 const (
-	survivableFill = 0.45 // Up to this, all of its sessions can renew after a power loss.
-	leanStep       = 0.03 // It hands back this share of the link at a time.
+	survivableFill = 0.45 // Up to this, all of its sessions can renew after a start in doubt.
+	leanStep       = 0.03 // It hands back this much at a time.
 )
 
 // Retries.
@@ -69,7 +69,9 @@ const (
 	firstRefill    = 10 * time.Millisecond // This stands in until one has been measured.
 	shortestRefill = 4 * time.Millisecond  // This allows for a scheduler's hiccup.
 	longestRefill  = 2 * time.Second
-	stale          = time.Second // Older word of how full a link is must be confirmed.
+	// A refill's time that is older than slowSpell is taken to be at most slowestLasting.
+	slowSpell, slowestLasting = 3 * time.Second, 200 * time.Millisecond
+	stale                     = time.Second // Older word of how full a link is must be confirmed.
 )
 
 // A link's rate at one edge.
@@ -109,10 +111,11 @@ const (
 
 // Sizes.
 const (
-	remembered   = 32     // An edge sums up so many of the latest.
-	fewSamples   = 8      // With fewer, the link's mean stands in for its own.
-	era          = 60_000 // After so many smaller requests a peak is forgotten. It counts for less and less until then.
-	censusMemory = 1024   // samples
+	remembered   = 32               // An edge sums up so many of the latest.
+	fewSamples   = 8                // With fewer, the link's mean stands in for its own.
+	era          = 60_000           // After so many smaller requests a peak is forgotten. It counts for less and less until then.
+	peakLife     = 10 * time.Minute // It is forgotten after this time too.
+	censusMemory = 1024             // samples
 )
 
 // Clumps.

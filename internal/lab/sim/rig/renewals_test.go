@@ -1,0 +1,171 @@
+package rig_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// These stories are about the room that sessions need to renew on an edge's own link of 1 Gbps, after a start in doubt.
+
+const sessionRate = 10 * unit.Mbps
+
+type sessions struct {
+	*stage
+	edge unit.NodeID
+	ids  []string
+}
+
+// openSessions fills so many percent of an edge's uplink.
+func (s *stage) openSessions(percent int) *sessions {
+	open := &sessions{stage: s, edge: s.bystander()}
+	for range percent {
+		r := s.request("out", sessionRate, time.Minute)
+		s.obtain(time.Second, "an admit", open.edge, r)
+		open.ids = append(open.ids, r.ID)
+	}
+	s.Run(2 * time.Second)
+	return open
+}
+
+func (s *sessions) losePower() {
+	s.Machines[s.edge].PowerOff()
+	s.restore()
+}
+
+func (s *sessions) restore() {
+	s.Start(s.edge)
+	s.within(5*time.Second, "the sessions are restored", func() bool { return s.ready(s.edge)() && s.Check.Edge(s.edge).Restored == len(s.ids) })
+}
+
+// renew returns how many of the sessions cannot.
+func (s *sessions) renew() (lapsed int) {
+	for _, id := range s.ids {
+		r := call.Request{Op: call.Extend, ID: id, TTL: time.Hour}
+		if !s.Await(200*tick, 10*tick, func() bool { return s.ask(s.edge, r).Outcome == call.OK }) {
+			lapsed++
+		}
+	}
+	s.Run(2 * time.Second)
+	return lapsed
+}
+
+func (s *sessions) renewAll() {
+	s.t.Helper()
+	if lapsed := s.renew(); lapsed > 0 {
+		s.fatalf("%d of %d sessions cannot renew", lapsed, len(s.ids))
+	}
+}
+
+// expectLapses marks a known issue: the test fails once all of the sessions renew.
+func (s *sessions) expectLapses() {
+	s.t.Helper()
+	lapsed := s.renew()
+	if lapsed == 0 {
+		s.fatalf("every session renews, so this is no longer a known issue")
+	}
+	s.t.Logf("expected to fail: %d of %d sessions cannot renew", lapsed, len(s.ids))
+}
+
+func TestSessionsRenewAfterASecondPowerLoss(t *testing.T) {
+	scriptOn(t, withUplinks, 2, func(s *stage) {
+		open := s.openSessions(20)
+		for range 2 {
+			open.losePower()
+			open.renewAll()
+		}
+	})
+}
+
+func TestSessionsRenewAfterATrustedDiskIsLost(t *testing.T) {
+	trusted := func() *topology.Topology {
+		net := withUplinks()
+		net.TrustDisk = plan.TrustAlways
+		return net
+	}
+	for _, before := range []int{0, 30} { // The link may have been fuller, and the band wider.
+		t.Run(fmt.Sprint(before), func(t *testing.T) {
+			scriptOn(t, trusted, 2, func(s *stage) {
+				open := s.openSessions(44 + before)
+				for _, id := range open.ids[44:] {
+					s.ask(open.edge, call.Request{Op: call.Release, ID: id})
+				}
+				open.ids = open.ids[:44]
+				s.Run(2 * time.Second)
+				s.Replace(open.edge)
+				s.PowerOffOriginals(open.edge)
+				open.restore()
+				open.renewAll()
+			})
+		})
+	}
+}
+
+func TestSessionsRenewWhateverWasAskedForBefore(t *testing.T) {
+	for name, rate := range map[string]unit.Kbps{"refused": 900 * unit.Mbps, "admitted and released": 700 * unit.Mbps} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, withUplinks, 2, func(s *stage) {
+				open := s.openSessions(20)
+				large := s.request("out", rate, time.Second)
+				large.Wait = 500 * tick
+				s.ask(open.edge, large)
+				s.Run(3 * time.Second)
+				open.losePower()
+				open.renewAll()
+			})
+		})
+	}
+}
+
+func TestRenewalsComeFirstOnTheLinksThatTheirPathHasMovedTo(t *testing.T) {
+	protected := func() *topology.Topology {
+		net := withUplinks()
+		for i := range net.Edges {
+			spare := unit.LinkID(len(net.Links))
+			net.Links = append(net.Links, topology.Link{ID: fmt.Sprint("spare-", i), Capacity: unit.Gbps})
+			net.Edges[i].Paths[1].Protect = []unit.LinkID{spare}
+		}
+		return net
+	}
+	scriptOn(t, protected, 2, func(s *stage) {
+		open := s.openSessions(40)
+		open.losePower()
+		s.SetLinkDown(core, true)
+		s.Run(2 * time.Second)
+		for range 200 {
+			s.ask(open.edge, s.request("out", sessionRate, time.Hour))
+			s.Run(10 * tick)
+		}
+		open.renewAll()
+	})
+}
+
+// A fence and the renewals each count in full, so these have no room. See journal/bug-no-room-to-renew.md.
+
+func TestKnownIssueSessionsLapseAtHalfOfTheirClassLimit(t *testing.T) {
+	limited := func() *topology.Topology {
+		net := withUplinks()
+		net.Classes = []plan.Class{{Name: "call", UpTo: plan.Whole}, {Name: "tv", UpTo: 80 * plan.Percent}}
+		return net
+	}
+	scriptOn(t, limited, 1, func(s *stage) {
+		open := s.openSessions(44)
+		open.losePower()
+		open.expectLapses()
+	})
+}
+
+func TestKnownIssueSessionsLapseAfterASecondPowerLossOnAFullerLink(t *testing.T) {
+	scriptOn(t, withUplinks, 1, func(s *stage) {
+		open := s.openSessions(40)
+		open.losePower()
+		open.renewAll()
+		open.losePower()
+		open.expectLapses()
+	})
+}
