@@ -119,6 +119,7 @@ func (t *trial) script() {
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
 	if t.focus == vigil {
 		t.keepVigil()
+		t.bringCopyLate()
 		t.heal()
 		return
 	}

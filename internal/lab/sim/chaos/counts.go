@@ -23,6 +23,7 @@ const (
 	forfeits    = "quotas forfeited"
 	movedInTurn = "edges moved in turn"
 	vigils      = "edges left alone for many minutes"
+	lateCopies  = "copies that came minutes late"
 	regionBack  = faultPrefix + "region put back"
 	proofPrefix = "starts with proof: "
 )
@@ -58,7 +59,7 @@ func (t *trial) tally() {
 		"restored and compared":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, lateCopies} {
 		t.counts[name] += 0
 	}
 	for proof := range recovery.TrustedDisk + 1 {

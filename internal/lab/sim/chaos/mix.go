@@ -18,7 +18,7 @@ const (
 	members                       // replicas and plans
 	refoundings                   // all that may befall one edge while its steward forgets it
 	medleys                       // see medley.go
-	vigil                         // one edge is alone for many minutes, and nothing else happens
+	vigil                         // one edge is alone for many minutes, and then gets a copy of its log as late
 )
 
 // oneEdge reports whether the seed keeps to one edge, which holds no replica if that can be helped.
