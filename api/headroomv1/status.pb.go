@@ -555,7 +555,9 @@ type Steward struct {
 	// Without a leader: the voters that have rebooted, and wait to hear from more of the others.
 	Waiting []string `protobuf:"bytes,7,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	// Without a leader: the voters that answer, but have lost their replica.
-	Lost          []string `protobuf:"bytes,8,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []string `protobuf:"bytes,8,rep,name=lost,proto3" json:"lost,omitempty"`
+	// Without a leader: no replica that answers holds all that the steward is known to have decided, as after disks were put back.
+	Forgetful     bool `protobuf:"varint,12,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,13 @@ func (x *Steward) GetLost() []string {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Steward) GetForgetful() bool {
+	if x != nil {
+		return x.Forgetful
+	}
+	return false
 }
 
 type EdgeSummary struct {
@@ -2054,7 +2063,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\aProblem\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12\x1a\n" +
-	"\bcritical\x18\x03 \x01(\bR\bcritical\"\xca\x01\n" +
+	"\bcritical\x18\x03 \x01(\bR\bcritical\"\xe8\x01\n" +
 	"\aSteward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
@@ -2063,7 +2072,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\fplan_version\x18\x05 \x01(\rR\vplanVersion\x12\x12\n" +
 	"\x04dark\x18\x06 \x03(\tR\x04dark\x12\x18\n" +
 	"\awaiting\x18\a \x03(\tR\awaiting\x12\x12\n" +
-	"\x04lost\x18\b \x03(\tR\x04lost\"\xa4\x05\n" +
+	"\x04lost\x18\b \x03(\tR\x04lost\x12\x1c\n" +
+	"\tforgetful\x18\f \x01(\bR\tforgetful\"\xa4\x05\n" +
 	"\vEdgeSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12+\n" +

@@ -18,6 +18,7 @@ const (
 	Clock   // It holds the node's agreed time. N is zero.
 	Shares  // It holds a page of the edge's quota with one steward.
 	Resumed // How many processes have continued another's run. N is zero.
+	Witness // It holds the last promise that steward N has made the edge.
 )
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.

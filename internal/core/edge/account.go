@@ -162,6 +162,7 @@ func (a *account) post(to unit.NodeID, m wire.Message) {
 // report sends the account's news. A further page also goes on with a restatement.
 func (q *quota) report(now unit.Mono, a *account, further bool) {
 	r := &wire.Report{Group: a.group, Epoch: a.epoch, Run: q.recovery.Head().Run, EndFences: q.fencing.fenceOrder(a)}
+	r.Promise = q.edge.Witnessed(a.group).Promise
 	if a.offering {
 		r.Closing = q.edge.offer(a)
 	}
@@ -235,6 +236,7 @@ func (q *quota) hearStatement(from unit.NodeID, m *wire.Statement) {
 	if a == nil || m.Run != q.recovery.Head().Run || m.Epoch < a.epoch || m.Term < a.term {
 		return
 	}
+	q.edge.bearWitness(witness{Group: a.group, Last: m.Witness})
 	q.edge.hearLinkStates(m.States)
 	if !q.knowsLimit(m.NewestLimit) {
 		return

@@ -48,6 +48,10 @@ func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if a == nil {
 		return
 	}
+	if m.Void {
+		q.drain(a)
+		return
+	}
 	finding, stands := q.recoverer.hear(unit.Mark{Incarnation: m.Mark.Incarnation, Run: m.Mark.Run, Pos: max(m.Mark.Pos, m.Heard)})
 	if !stands {
 		return
@@ -99,7 +103,7 @@ func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 	case a.standing != nil:
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-			Mark: q.recovery.Head(), Forfeited: a.standing.Forfeited,
+			Mark: q.recovery.Head(), Forfeited: a.standing.Forfeited, Promise: q.edge.Witnessed(a.group).Promise,
 			Unconfirmed: q.recovery.Record().Unconfirmed && a.carriedUntil == 0, // The last generation confirmed a run to which it gave a horizon.
 		}
 		if c.SeenEpoch == 0 {
@@ -115,11 +119,15 @@ func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 		if a.hellos == 0 {
 			q.askPeers(a)
 		}
-		a.post(q.nextContact(a, a.hellos), &wire.Hello{Group: a.group})
+		a.post(q.nextContact(a, a.hellos), q.hello(a))
 		a.helloAt = now.Add(min(firstHello<<min(a.hellos/2, 3), slowHello))
 		a.hellos++
 	}
 	return a.helloAt
+}
+
+func (q *quota) hello(a *account) *wire.Hello {
+	return &wire.Hello{Group: a.group, Promise: q.edge.Witnessed(a.group).Promise}
 }
 
 // lacksWitness reports whether a steward that has never heard of the edge must wait for one that has. An earlier run from

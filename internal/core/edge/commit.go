@@ -31,6 +31,8 @@ type state struct {
 	Ending   *fenceEnd    `cbor:",omitempty"`
 	Forfeits []forfeit    `cbor:",omitempty"`
 	Plan     plan.Rank    `cbor:",omitzero"` // The newest that the log was written under. The log can outlast the disk that held that plan.
+
+	Witnessed witnesses `cbor:",omitempty"`
 }
 
 type loggedState struct {
@@ -102,6 +104,7 @@ func (e *Edge) writeFrame(now unit.Mono, compacting bool) {
 	e.compaction.base = false
 	trim := compacting && e.advanceCompaction(now)
 
+	e.logWitnesses()
 	e.recovery.Reach(e.log.Next())
 	head := e.recovery.Head()
 	e.watermark = e.clock.Now()
@@ -136,6 +139,8 @@ func (m *image) replayNote(tag byte, body []byte) error {
 	switch {
 	case tag == noteState:
 		return m.replayState(body)
+	case tag == noteWitness:
+		return m.state.Witnessed.replayNote(body)
 	case tag == noteFrameEnd && len(body) == 16 && m.replayed != nil:
 		m.replayed.Lineage.Reach(unit.Position(binary.LittleEndian.Uint64(body)))
 		m.watermark = max(m.watermark, unit.Time(binary.LittleEndian.Uint64(body[8:])))

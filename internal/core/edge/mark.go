@@ -182,6 +182,7 @@ func (q *quota) resumeAccounts(b disk.Boot) {
 	q.env.Remember(resumedKey, wire.Marshal(nth))
 	for _, a := range q.accounts {
 		a.end.Resume(nth)
+		q.edge.bearWitness(recall[witness](b, witnessKey(a.group)))
 		m := recall[markedAccount](b, a.markKey())
 		if !m.CheckedIn || m.Of.Group != a.group || m.Of.Run != q.recovery.Head().Run {
 			continue

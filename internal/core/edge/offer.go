@@ -25,7 +25,7 @@ func (q *quota) offering() bool {
 
 func (q *quota) hearOfferTaken(from unit.NodeID, m *wire.Standing) {
 	a := q.account(m.Group)
-	if a == nil || m.Term < a.term || m.Epoch < a.epoch {
+	if a == nil || m.Void || m.Term < a.term || m.Epoch < a.epoch {
 		return
 	}
 	a.offering = a.offering && !m.Closed && m.Epoch == a.epoch

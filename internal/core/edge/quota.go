@@ -27,6 +27,10 @@ type quotaHolder interface {
 	// These log what a statement says.
 	hearLinkStates(states []wire.LinkState)
 	rememberLeaders()
+	bearWitness(all ...witness)
+
+	// Every message to a steward says this.
+	Witnessed(g wire.Group) wire.Witness
 
 	// A check-in waits for these.
 	caughtUpOnExpiry() bool
@@ -52,6 +56,7 @@ type quota struct {
 
 	accounts []*account // Sorted by steward.
 	shares   map[unit.LinkID]*share
+	unlogged witnesses
 	reviews  reviews
 	activity policy.Activity
 

@@ -104,7 +104,7 @@ func (q *quota) hearRedirect(m *wire.Redirect) {
 func (q *quota) askPeers(a *account) {
 	for _, peer := range q.plan.Nodes[q.self].Peers {
 		if peer != a.leader {
-			a.post(peer, &wire.Hello{Group: a.group})
+			a.post(peer, q.hello(a))
 		}
 	}
 }

@@ -19,12 +19,18 @@ func (l *Ledger) Apply(op Op) (ok bool) {
 	if ok {
 		l.date(op)
 		l.Applied++
+		l.number(&op)
 	}
 	return ok
 }
 
 func (l *Ledger) perform(op Op) bool {
 	switch {
+	case l.Void:
+	case op.Refute != nil:
+		return l.refute(op.Refute)
+	case op.Disown != nil:
+		return l.disown(op.Disown)
 	case op.Grant != nil:
 		return l.grant(op.Grant)
 	case op.Return != nil:

@@ -40,6 +40,10 @@ type Ledger struct {
 	// Ordered is the newest plan, on the Arbiter only.
 	Ordered *wire.Order
 
+	Promises []wire.Promise `cbor:",omitempty"` // The last to each edge, by node.
+	Doubt    Doubt          `cbor:",omitzero"`
+	Void     bool           `cbor:",omitempty"` // The ledger has forgotten something, and takes no more operations.
+
 	changedAt map[unit.NodeID]uint64
 	effect    effect
 }
@@ -167,7 +171,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 // Clone returns a copy that shares nothing that Apply changes.
 func (l *Ledger) Clone() *Ledger {
 	c := *l
-	c.Offers, c.Forfeited = slices.Clone(l.Offers), slices.Clone(l.Forfeited)
+	c.Offers, c.Forfeited, c.Promises = slices.Clone(l.Offers), slices.Clone(l.Forfeited), slices.Clone(l.Promises)
 	c.Links, c.Accounts, c.Fences = cloneEach(l.Links), cloneEach(l.Accounts), cloneEach(l.Fences)
 	c.changedAt, c.effect = map[unit.NodeID]uint64{}, effect{}
 	for charge := range c.charges {

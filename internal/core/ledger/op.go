@@ -11,7 +11,7 @@ import (
 	"headroom/internal/core/wire"
 )
 
-// Op is one change to the ledger. Exactly one field is set.
+// Op is one change to the ledger. Exactly one pointer is set.
 type Op struct {
 	Grant    *Transfer       `cbor:"1,keyasint,omitempty"`
 	Return   *Transfer       `cbor:"2,keyasint,omitempty"`
@@ -28,6 +28,10 @@ type Op struct {
 	Attest   *Attestation    `cbor:"21,keyasint,omitempty"`
 	Keep     *Caller         `cbor:"22,keyasint,omitempty"` // Make quota of what an Attestation left of a refounding's fence.
 	Lapse    *Lapse          `cbor:"23,keyasint,omitempty"`
+	Refute   *Testimony      `cbor:"60,keyasint,omitempty"` // Void the ledger if it lacks this promise.
+	Disown   *Disowning      `cbor:"61,keyasint,omitempty"`
+
+	Numbered bool `cbor:"62,keyasint,omitempty"` // It goes with one of the others. See Number.
 
 	format1 *format1Op
 	undated bool // Its release kept no Charge.Renewed, so a replica that began from one of its snapshots has none either.

@@ -119,6 +119,8 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied, Moved: n.edge.FromClosedLog(),
 		Proven:       func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
 		Contradicted: func(id unit.StewardID) bool { return trail.Found(replicaLog(id)) == recovery.Contradicts },
+		PutBack:      c.PutBack,
+		Witnessed:    n.edge.Witnessed,
 		MissedBy:     n.reach.missedBy,
 		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
@@ -322,5 +324,6 @@ func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
 	v.Term, v.Voters, v.Learners = g.Term(), append(v.Voters, g.Voters()...), append(v.Learners, g.Learners()...)
 	v.Leader, v.HasLeader = g.Leader()
 	v.WaitsFor = g.Awaited()
+	v.Needs, v.Holds = g.Needs()
 	return v, true
 }

@@ -486,6 +486,8 @@ func (m *testMachine) Lead(term unit.Term) {
 	c.leaders[office], m.leading, m.proposed = m.n.id, true, nil
 }
 
+func (*testMachine) Disown(unit.NodeID) bool { return true }
+
 func (m *testMachine) Follow() {
 	if !m.leading {
 		m.n.c.t.Fatalf("node %d was told to follow twice", m.n.id)

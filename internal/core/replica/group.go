@@ -28,6 +28,7 @@ type Group struct {
 	applied    uint64      // The machine holds the entries up to this index.
 	roster     wire.Roster // These are the members as of applied.
 	arrivals   arrivals
+	heardOf    wire.EntryID // A probe has shown this entry to be committed.
 
 	raft      *raft.RawNode
 	role      raft.StateType
@@ -197,7 +198,7 @@ func (g *Group) noticed(m *wire.RaftNotice) {
 		g.superseded(m.Latest)
 	}
 	if m.Gone && g.state == Leading {
-		g.leadership.memberGone(m.Route.From)
+		g.leadership.memberGone(m.Route.From, m.PutBack)
 	}
 	if m.Gone && g.probe != nil {
 		g.probe.repliedGone(m)

@@ -48,6 +48,8 @@ type Machine interface {
 	Lead(term unit.Term)
 	// Follow ends what Lead began. It also comes before a leading replica is dropped.
 	Follow()
+	// Disown tells a leader that an operator has declared a voter's disk put back. It is repeated until that is committed.
+	Disown(member unit.NodeID) (committed bool)
 }
 
 // Unborn is the Born of a disk whose age is not known yet. It founds nothing.
@@ -75,6 +77,10 @@ type Config struct {
 	// Contradicted reports that a steward's log lacks something that a process of this boot had saved.
 	// Nil contradicts nothing.
 	Contradicted func(unit.StewardID) bool
+	// PutBack means that the disk is Copied because an operator has declared that it was put back.
+	PutBack bool
+	// Witnessed returns what this node's edge remembers of a steward. Nil remembers nothing.
+	Witnessed func(wire.Group) wire.Witness
 	// MissedBy is how many of a steward's edges cannot reach a member. Nil means none.
 	MissedBy   func(unit.StewardID, unit.NodeID) int
 	NewMachine func(g *Group) Machine // It returns an empty machine. All state comes through Apply and Restore.

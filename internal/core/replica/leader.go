@@ -60,6 +60,7 @@ type follower struct {
 	answered    bool      // It has answered in this term.
 	mayTest     bool      // It has just answered, so the library may test with an empty append where its log ends.
 	gone        bool
+	putBack     bool // It is gone because an operator has declared its disk put back.
 	fitness     Fitness
 	fitAt       unit.Mono     // It was last not Unfit then.
 	sync        time.Duration // The slowest of its last few syncs.
@@ -162,9 +163,9 @@ func (l *leadership) restarted(id wire.ReplicaID) {
 	}
 }
 
-func (l *leadership) memberGone(id wire.ReplicaID) {
+func (l *leadership) memberGone(id wire.ReplicaID, putBack bool) {
 	if f := l.follower(id); f != nil {
-		f.gone, l.repairAt = true, l.g.host.now
+		f.gone, f.putBack, l.repairAt = true, f.putBack || putBack, l.g.host.now
 	}
 }
 

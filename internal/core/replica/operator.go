@@ -29,11 +29,10 @@ func (h *Host) Vouch() (ended []unit.StewardID) {
 // Disown discards every replica, on an operator's word that this disk was put back to an earlier state.
 func (h *Host) Disown() {
 	for _, s := range h.slots {
-		const why = "an operator has declared that its disk was put back"
 		if s.dormant != nil {
-			s.discard(why, wire.Settled{})
+			s.disown(wire.Settled{})
 		} else if s.holdsData() {
-			s.discard(why, s.group.settled())
+			s.disown(s.group.settled())
 		}
 	}
 }

@@ -51,9 +51,11 @@ type probe struct {
 	askedAt, askAt unit.Mono
 
 	live, gone []wire.ReplicaID // These have answered, with their data or without.
+	recovered  []wire.ReplicaID // These of the live ones were not recovering themselves.
 	down       []unit.NodeID    // These have hung up, and not spoken since.
 	outside    outsideWitnesses
 	canvass    canvass
+	witnesses  witnesses
 
 	term    unit.Term
 	log     wire.EntryID
@@ -65,7 +67,7 @@ type probe struct {
 
 func newProbe(g *Group, jump unit.Term) *probe {
 	now := g.host.now
-	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.settled(), canvass: canvass{}}
+	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.slot.testify(g.settled()), canvass: canvass{}}
 	if g.state == Recovering && jump == 0 {
 		p.outside = newOutsideWitnesses(g.host, g.roster.Voters)
 	}
@@ -94,7 +96,7 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 	}
 	reply := &wire.RaftProbeReply{
 		Route: g.route(m.Route.From), Incarnation: g.incarnation(), Known: g.store.recovery.Incarnations,
-		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering, Settled: g.settled(),
+		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering, Settled: g.slot.testify(g.settled()),
 	}
 	if g.votes() { // Otherwise the others could wait for ever on a log whose holder cannot campaign.
 		reply.Last, reply.Pending = g.store.log.last(), g.pendingRosters()
@@ -131,7 +133,9 @@ func (p *probe) answered(id wire.ReplicaID) bool {
 }
 
 // discount forgets that a member has answered, so that its later incarnation is asked.
-func (p *probe) discount(id wire.ReplicaID) { p.live = without(p.live, id) }
+func (p *probe) discount(id wire.ReplicaID) {
+	p.live, p.recovered = without(p.live, id), without(p.recovered, id)
+}
 
 func (p *probe) replied(m *wire.RaftProbeReply) {
 	from := m.Route.From
@@ -146,6 +150,9 @@ func (p *probe) replied(m *wire.RaftProbeReply) {
 		return
 	}
 	p.live = append(p.live, from)
+	if m.Recovered {
+		p.recovered = append(p.recovered, from)
+	}
 	p.outside.memberReplied(from.Node(), m.Recovered)
 	p.term, p.led = max(p.term, m.Term), p.led || m.Led
 	if compareLogs(m.Last, p.log) > 0 {
@@ -169,6 +176,7 @@ func (p *probe) repliedGone(m *wire.RaftNotice) {
 	if m.Nonce == p.nonce {
 		p.outside.replied(from.Node())
 		p.canvass.replied(p.g.host, m)
+		p.witnesses.replied(from.Node())
 	}
 	p.learn(m.Settled)
 }
@@ -183,7 +191,7 @@ func (p *probe) learn(known wire.Settled) {
 		p.settled.Roster, p.askAt = known.Roster, now
 	}
 	if known.Entry.Index > p.settled.Entry.Index {
-		p.settled.Entry = known.Entry
+		p.settled.Entry, p.g.heardOf = known.Entry, known.Entry
 	}
 	p.judge()
 }
@@ -235,7 +243,7 @@ func (p *probe) unanswered() (ids []wire.ReplicaID) {
 			}
 		}
 	}
-	for _, node := range slices.Concat(p.outside.awaited(), p.uncanvassed()) {
+	for _, node := range slices.Concat(p.outside.awaited(), p.uncanvassed(), p.witnesses.awaited(p.g.host.now)) {
 		ids = append(ids, anyReplicaOn(node))
 	}
 	return ids
@@ -274,6 +282,8 @@ func (p *probe) lastCall() unit.Mono {
 		return id != g.id && !p.answered(id) && !slices.Contains(p.down, id.Node())
 	}
 	switch {
+	case p.witnesses.until != 0: // They are called only after it.
+		return p.began
 	case g.state == Recovering && g.store.log.last().Index == foundingIndex:
 		return p.began.Add(waitForFounder)
 	case g.state != Recovering || p.led:
@@ -293,20 +303,23 @@ type answers struct {
 	allAnswered bool // All have answered, with their data or without.
 	majority    bool // Those with data are a majority by themselves.
 	blocking    bool // Those with data are more than a minority, and so share a member with every majority.
+	vouched     bool // So are those that need no recovery, by themselves.
 }
 
 func (p *probe) tally() answers {
-	a := answers{allLive: true, allAnswered: true, majority: true, blocking: true}
+	a := answers{allLive: true, allAnswered: true, majority: true, blocking: true, vouched: true}
 	for _, r := range p.electorates() {
-		others, live, answered := without(r.Voters, p.g.id), 0, 0
+		others, live, recovered, answered := without(r.Voters, p.g.id), 0, 0, 0
 		for _, id := range others {
 			live += one(slices.Contains(p.live, id))
+			recovered += one(slices.Contains(p.recovered, id))
 			answered += one(p.answered(id))
 		}
 		a.allLive = a.allLive && live == len(others)
 		a.allAnswered = a.allAnswered && answered == len(others)
 		a.majority = a.majority && live >= majority(len(r.Voters))
-		a.blocking = a.blocking && live > len(r.Voters)-majority(len(r.Voters))
+		minority := len(r.Voters) - majority(len(r.Voters))
+		a.blocking, a.vouched = a.blocking && live > minority, a.vouched && recovered > minority
 	}
 	return a
 }
@@ -320,8 +333,13 @@ func (p *probe) judge() {
 	g, following, count := p.g, p.g.state != Recovering, p.tally()
 	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
 	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0
+	needsWitnesses := p.needsWitnesses(count)
+	if needsWitnesses && (count.allAnswered || g.host.now >= p.lastCall()) {
+		p.callWitnesses()
+	}
 	switch {
 	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
+	case needsWitnesses && len(p.witnesses.awaited(g.host.now)) > 0:
 	case conclusive && (count.allLive || p.jump != 0):
 		p.end(p.floor())
 	case !count.allAnswered && g.host.now < p.lastCall():

@@ -53,6 +53,7 @@ const (
 	unsuspected  suspicion = iota
 	contradicted           // The boot mark has shown it to be old.
 	movedHere              // A copy of one that was closed cleanly, or such a copy has run since.
+	declared               // An operator has said that the disk was put back. Only a tombstone has this.
 )
 
 // UnmarshalCBOR also reads the flag that earlier releases stored for contradicted.

@@ -56,6 +56,9 @@ func (c candidate) compareSite(other candidate) int {
 // repair makes at most one change.
 func (r *repairer) repair() {
 	g, l := r.g, r.l
+	if !r.passOnDeclarations() {
+		return // Once such a member is removed, no later leader would hear of its declaration.
+	}
 	for _, f := range l.followers {
 		learner := slices.Contains(g.roster.Learners, f.id)
 		switch {
@@ -90,6 +93,18 @@ func (r *repairer) repair() {
 	default:
 		r.queue, r.invited = nil, nil
 	}
+}
+
+// passOnDeclarations tells the machine of the voters whose disks were declared put back, and reports whether it has committed them all.
+func (r *repairer) passOnDeclarations() (committed bool) {
+	for _, f := range r.l.followers {
+		if f.putBack && slices.Contains(r.g.roster.Voters, f.id) {
+			if committed := r.g.machine.Disown(f.id.Node()); !committed {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // blocked reports whether a change has been waiting for too long, as for a member who stays and takes no part.

@@ -33,6 +33,7 @@ type slot struct {
 	used       bool // The log holds a replica or a tombstone of this generation.
 	arrived    bool // This process found the replica in a folder that had been moved.
 	founded    bool // This process has founded the replica of this generation.
+	putBack    bool // The tombstone is that of a replica whose disk an operator has declared put back.
 	unburied   bool // The log is damaged, and has no tombstone yet.
 	generation unit.Generation
 	tombstone  wire.Settled // This is what a discarded replica last knew.
@@ -58,7 +59,9 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 	s.used, s.generation = true, d.generation
 	switch {
 	case d.id == 0:
-		s.tombstone = settledIn(&d.snapshot)
+		s.tombstone, s.putBack = settledIn(&d.snapshot), d.recovery.Suspicion == declared
+	case s.host.PutBack:
+		s.disown(settledIn(&d.snapshot))
 	case s.host.Copied && s.host.Moved && s.current() && d.recovery.Suspicion != contradicted:
 		s.dormant, s.arrived, d.recovery.Suspicion = d, true, movedHere
 	case s.host.Copied:
@@ -99,7 +102,7 @@ func (s *slot) obey(st *plan.Steward) {
 		if s.dormant != nil || s.holdsData() {
 			s.discard("the steward was refounded", wire.Settled{})
 		}
-		s.group, s.used, s.founded, s.generation, s.tombstone = nil, false, false, st.Generation, wire.Settled{}
+		s.group, s.used, s.founded, s.putBack, s.generation, s.tombstone = nil, false, false, false, st.Generation, wire.Settled{}
 	}
 	switch {
 	case s.generation > st.Generation:
@@ -152,13 +155,20 @@ func (s *slot) holdsData() bool { return s.group != nil && s.group.state != Blan
 
 // discard gives up the replica's id and data for good. The tombstone keeps the node from founding
 // the group again, and lets it point replicas that are further behind to the later members.
-func (s *slot) discard(why string, last wire.Settled) {
+func (s *slot) discard(why string, last wire.Settled) { s.entomb(why, last, nil) }
+
+// disown is discard on an operator's word. The tombstone keeps that word for the group's leader.
+func (s *slot) disown(last wire.Settled) {
+	s.entomb("an operator has declared that its disk was put back", last, &recoveryState{Suspicion: declared})
+}
+
+func (s *slot) entomb(why string, last wire.Settled, declaration *recoveryState) {
 	if s.group != nil {
 		s.group.follow()
 		s.group.enter(Discarded)
 	}
-	s.group, s.dormant, s.founded, s.tombstone = nil, nil, false, last
-	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}}})
+	s.group, s.dormant, s.founded, s.tombstone, s.putBack = nil, nil, false, last, declaration != nil
+	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}}, Recovery: declaration})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)
 }
@@ -202,12 +212,12 @@ func (s *slot) receive(m wire.RaftMessage) {
 		return
 	}
 	r.From, r.To = r.To, r.From
-	notice := &wire.RaftNotice{Route: r, Gone: true, Settled: s.tombstone, Plan: s.host.plan.Rank()}
+	notice := &wire.RaftNotice{Route: r, Gone: true, Settled: s.testify(s.tombstone), Plan: s.host.plan.Rank(), PutBack: s.putBack}
 	if probe, ok := m.(*wire.RaftProbe); ok {
 		notice.Nonce = probe.Nonce
 	}
 	if s.holdsData() {
-		notice.Settled = s.group.settled()
+		notice.Settled = s.testify(s.group.settled())
 		s.group.store.sendAfter(s.group.store.rosterFrame, notice)
 	} else {
 		s.host.Env.Send(r.To.Node(), notice)

@@ -47,6 +47,8 @@ type leader struct {
 	declared uint64 // A link's state last changed by the operation with this number.
 	held     []heldMessage
 
+	disownedAt uint64 // The last declaration about a member's disk is committed with so many operations.
+
 	sessions map[unit.NodeID]*session
 	roster   []*session           // The roster has the sessions in a fixed order.
 	due      work.Queue[*session] // These sessions have something to send.
@@ -88,6 +90,7 @@ func (l *leader) do(op ledger.Op) bool {
 
 // doWithin is do for an operation that may wait so long before it is proposed.
 func (l *leader) doWithin(op ledger.Op, wait time.Duration) bool {
+	op = op.Number()
 	if !l.ahead.Apply(op) {
 		return false
 	}
@@ -131,7 +134,7 @@ func (l *leader) committed() []ledger.Op {
 		if h.after > l.done {
 			return false
 		}
-		l.site.Env.Send(h.to, h.message)
+		l.post(h.to, h.message)
 		return true
 	})
 	return ops
@@ -145,7 +148,7 @@ func (l *leader) send(s *session, m wire.Message) {
 
 func (l *leader) sendAfter(applied uint64, s *session, m wire.Message) {
 	if applied <= l.done {
-		l.site.Env.Send(s.node, m)
+		l.post(s.node, m)
 	} else if len(l.held) < maxBacklog {
 		l.held = append(l.held, heldMessage{after: applied, since: l.site.Clock.Mono(), to: s.node, message: m})
 	}
@@ -154,8 +157,11 @@ func (l *leader) sendAfter(applied uint64, s *session, m wire.Message) {
 func (l *leader) flush() unit.Mono {
 	l.site.Pacer.KeepShort()
 	now := l.site.Clock.Mono()
-	l.adopt()
-	wake := min(l.patrol(now), l.deal(now), l.answer(now))
+	wake := unit.Never
+	if !l.ahead.Void {
+		l.adopt()
+		wake = min(l.patrol(now), l.deal(now), l.answer(now))
+	}
 	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight {
 		if now < l.opsDue {
 			return min(wake, l.opsDue)

@@ -58,6 +58,11 @@ func (*office) Voters() []unit.NodeID         { return []unit.NodeID{0} }
 func (o *office) HeldSince() unit.Mono        { return o.now.Mono }
 func (*office) Note(string, ...any)           {}
 
+func (o *office) Committed() wire.EntryID {
+	return wire.EntryID{Term: 1, Index: uint64(o.entries - len(o.proposed))}
+}
+func (o *office) Disband(string) { o.steward.Follow() }
+
 func (o *office) Propose(entry []byte) bool {
 	o.proposed, o.entries = append(o.proposed, entry), o.entries+1
 	return true

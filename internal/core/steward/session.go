@@ -57,6 +57,10 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 	if l.plan == nil || int(from) >= len(l.plan.Nodes) || len(l.ops) >= maxBacklog {
 		return
 	}
+	l.crossExamine(from, m)
+	if l.ahead.Void {
+		return
+	}
 	s := l.session(from)
 	switch m := m.(type) {
 	case *wire.Hello:
@@ -221,7 +225,7 @@ func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 	a := l.ahead.Account(s.node)
 	m := &wire.Statement{
 		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
-		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(),
+		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(), Witness: wire.Witness{Promise: l.ahead.Promised(s.node)},
 	}
 	if further {
 		m.Header = s.end.NextPage(now)

@@ -27,7 +27,9 @@ type Group interface {
 	Generation() unit.Generation
 	Voters() []unit.NodeID
 	HeldSince() unit.Mono
+	Committed() wire.EntryID
 	Propose(entry []byte) bool
+	Disband(why string)
 }
 
 // Site is what all the stewards on one node share.
@@ -129,6 +131,9 @@ func (s *Steward) Receive(from unit.NodeID, m wire.Message) { s.leader.receive(f
 
 // Flush does a leader's work, and returns when to call it again.
 func (s *Steward) Flush() unit.Mono {
+	if s.committed.Void {
+		s.disband()
+	}
 	if s.leader == nil {
 		return unit.Never
 	}

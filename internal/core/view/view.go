@@ -109,6 +109,8 @@ type Steward struct {
 	Voters     []unit.NodeID
 	Learners   []unit.NodeID
 	WaitsFor   []unit.NodeID // This replica takes no part until it has heard from enough of these members.
+	Needs      uint64        // This replica has heard that so many entries were committed,
+	Holds      uint64        // and it has so many.
 	Plan       plan.Version
 	Ordered    plan.Rank     // The Arbiter has committed this plan, which its node may still be saving.
 	Stopwatch  time.Duration // This is the last reading of ledger.Ledger's stopwatch.

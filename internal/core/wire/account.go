@@ -16,9 +16,20 @@ type Group struct {
 	Generation unit.Generation
 }
 
+// Promise numbers a check-in, a grant or a renewal. The later ones of a steward's generation have higher numbers.
+type Promise uint64
+
+// Witness is what an edge remembers of a steward, so that the steward cannot forget unnoticed.
+type Witness struct {
+	_       struct{} `cbor:",toarray"`
+	Promise Promise  // This is the last that the edge was made.
+	Entry   EntryID  // It was committed by this entry.
+}
+
 // Hello is an edge asking a steward's leader for its Standing.
 type Hello struct {
-	Group Group
+	Group   Group
+	Promise Promise // The edge remembers this one.
 }
 
 // Redirect tells an edge which node to try instead.
@@ -40,6 +51,9 @@ type Standing struct {
 	Closed    bool // The run has offered its slack.
 	Forfeited bool // An operator has freed the quota, so the edge must end its reservations.
 	Horizon   unit.Time
+
+	// Void means that the ledger has been shown to have forgotten something, so what it granted may be another's. No other field is then set.
+	Void bool `cbor:",omitempty"`
 
 	// Unconfirmable is a run whose proof the steward cannot confirm, because it has been refounded and
 	// has lost what it knew of this edge. It is set only in the answer to that run's CheckIn.
@@ -63,6 +77,8 @@ type CheckIn struct {
 
 	// Unconfirmed means that the run's proof holds only if this steward remembers no later run.
 	Unconfirmed bool `cbor:",omitempty"`
+
+	Promise Promise `cbor:",omitempty"` // The edge remembers this one.
 }
 
 // Claim is what an edge used and held of a link under a steward's previous generation.
@@ -110,6 +126,7 @@ type Report struct {
 	EndFences *FenceEnd
 	Closing   *Closing    // The run has closed, and offers its slack.
 	States    []LinkState // Set in a full report.
+	Promise   Promise     // The edge remembers this one.
 }
 
 // Amount is some of one link.
@@ -184,6 +201,8 @@ type Statement struct {
 	// NewestLimit is the highest id among the steward's class limits. An edge whose plan is older must
 	// not take quota, since it would spend it outside a limit that it does not know.
 	NewestLimit unit.LinkID
+
+	Witness Witness
 }
 
 // StatementLine is a steward's news of one link.

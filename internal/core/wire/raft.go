@@ -168,6 +168,7 @@ type RaftNotice struct {
 	Nonce   uint64      // This is the nonce of the RaftProbe that the notice answers, if any.
 	Latest  Incarnation // This is the highest that the sender knows of the replica Route.To.
 	Plan    plan.Rank   // With Gone, this is the sending node's.
+	PutBack bool        // With Gone, an operator has declared that the replica's disk was put back.
 }
 
 // RaftInvite asks the node of Route.To for a new replica.

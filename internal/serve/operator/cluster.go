@@ -158,10 +158,14 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 	// A node is retired only once its replicas have moved, so such a founder is no member.
 	voters, newest := slices.DeleteFunc(slices.Clone(p.Stewards[id].Founders), retired), replica{}
 	replicas := map[unit.NodeID]*replica{}
+	var needed, held uint64
 	for _, other := range h.others {
 		r := other.Replica
 		if r != nil && r.Generation != p.Stewards[id].Generation {
 			r = nil
+		}
+		if r != nil {
+			needed, held = max(needed, r.Needs), max(held, r.Holds)
 		}
 		if replicas[other.from] = r; r != nil && len(r.Voters) > 0 && (newest.Voters == nil || r.after(&newest)) {
 			voters, newest = r.Voters, *r
@@ -185,6 +189,7 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 		}
 	}
 	out.Voters, out.Dark, out.Waiting, out.Lost = nodeNames(p, voters), nodeNames(p, dark), nodeNames(p, waiting), nodeNames(p, lost)
+	out.Forgetful = held < needed
 	return out
 }
 

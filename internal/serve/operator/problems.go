@@ -99,6 +99,12 @@ func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
 	case len(s.Voters) == 0:
 		p.Text += " No node that answers holds a replica of it."
 		p.Remedy = fmt.Sprintf("Power up or reconnect the nodes that may: %s. If their disks are lost, %s", placement.SomeOf(others), refound)
+	case s.Forgetful && missing <= 0:
+		p.Text += " Other nodes remember decisions that none of its replicas has, as when disks are put back or cloned."
+		p.Remedy = refound
+		if away := slices.Concat(s.Dark, others); len(away) > 0 {
+			p.Remedy = fmt.Sprintf("Power up or reconnect %s, which may have them. If that does not help, %s", placement.SomeOf(away), refound)
+		}
 	case missing > len(s.Dark) && len(others) > 0:
 		p.Remedy = fmt.Sprintf("Power up or reconnect %s, which may have replaced those members. If too few replicas are left even then, %s",
 			placement.SomeOf(slices.Concat(others, s.Dark)), refound)

@@ -75,11 +75,12 @@ type reply struct {
 
 // replica is what a member that does not lead says of itself.
 type replica struct {
-	Generation unit.Generation
-	Term       unit.Term
-	Applied    uint64
-	Voters     []unit.NodeID
-	Waiting    bool // It has rebooted, and takes no part until it has heard from more members.
+	Generation   unit.Generation
+	Term         unit.Term
+	Applied      uint64
+	Voters       []unit.NodeID
+	Waiting      bool   // It has rebooted, and takes no part until it has heard from more members.
+	Needs, Holds uint64 // As in view.Steward.
 }
 
 // after reports whether r knows the members as of a later time than other does.
@@ -222,7 +223,7 @@ func (s *Service) aboutSteward(q question) reply {
 	})
 	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
 	if hosted && !r.Leading {
-		r.Replica = &replica{books.Generation, books.Term, books.Applied, slices.Clone(books.Voters), len(books.WaitsFor) > 0}
+		r.Replica = &replica{books.Generation, books.Term, books.Applied, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds}
 	}
 	switch {
 	case r.Leading && q.Topic == topicBooks:

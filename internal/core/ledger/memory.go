@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// This file lets a ledger be shown to have forgotten what it once held, as when its members' disks were put back.
+// It is then void for good, since nobody can say what else it has forgotten. Only a refounding goes on from there.
+
+// promisee returns the edge that an operation gives a run, quota or time.
+func (op *Op) promisee() (edge unit.NodeID, promises bool) {
+	switch {
+	case op.Grant != nil:
+		return op.Grant.Caller.Node, true
+	case op.Renew != nil:
+		return op.Renew.Caller.Node, true
+	case op.CheckIn != nil:
+		return op.CheckIn.Node, true
+	}
+	return 0, false
+}
+
+// Number returns the operation, marked so that the ledger numbers it if it is a promise. The operations of earlier releases lack the mark
+// and are never numbered, or a replica that replayed them would differ from one that has them in a snapshot.
+func (op Op) Number() Op {
+	_, op.Numbered = op.promisee()
+	return op
+}
+
+// Promised returns the number of the last promise to an edge. Each follows a request from that edge, so a ledger that
+// has lost some cannot catch up with an edge's number before it hears from that edge, however much else it commits.
+func (l *Ledger) Promised(edge unit.NodeID) wire.Promise {
+	if int(edge) >= len(l.Promises) {
+		return 0
+	}
+	return l.Promises[edge]
+}
+
+func (l *Ledger) number(op *Op) {
+	if edge, promises := op.promisee(); promises && op.Numbered {
+		l.Promises = append(l.Promises, make([]wire.Promise, max(0, int(edge)+1-len(l.Promises)))...)
+		l.Promises[edge] = wire.Promise(l.Applied)
+	}
+}
+
+// Testimony is an edge's word for the last promise that it was made.
+type Testimony struct {
+	Node    unit.NodeID
+	Promise wire.Promise
+}
+
+func (l *Ledger) refute(t *Testimony) bool {
+	l.Void = t.Promise > l.Promised(t.Node)
+	return l.Void
+}
+
+// Disowning is an operator's word that a member's disk was put back.
+type Disowning struct {
+	Node   unit.NodeID
+	Voters []unit.NodeID
+	Lasts  time.Duration // Whatever was forgotten with the disk has expired after this long.
+}
+
+// Doubt follows a steward some of whose members have been disowned. The others may have been put back too, and not be declared yet.
+// Whoever has joined since has only their word. So members that are disowned in turn count as if they had been at once.
+type Doubt struct {
+	Believed []unit.NodeID // These were voters at the first declaration, and have not been declared.
+	Needed   int           // So many were a majority.
+	Until    time.Duration // The doubt ends when the stopwatch reads this.
+}
+
+func (l *Ledger) disown(d *Disowning) bool {
+	doubt := l.Doubt
+	if doubt.Until <= l.Stopwatch {
+		doubt = Doubt{Believed: d.Voters, Needed: len(d.Voters)/2 + 1, Until: l.Stopwatch + d.Lasts}
+	}
+	i := slices.Index(doubt.Believed, d.Node)
+	if i < 0 {
+		return false
+	}
+	doubt.Believed = slices.Concat(doubt.Believed[:i], doubt.Believed[i+1:]) // A clone shares the old list.
+	l.Doubt, l.Void = doubt, len(doubt.Believed) < doubt.Needed
+	return true
+}
