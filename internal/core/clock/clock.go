@@ -128,6 +128,9 @@ func (c *Clock) tick() {
 	if !c.trusted {
 		c.meter.interrupt()
 	}
+	if c.alone && c.trusted { // It may be given a peer at any time, and its error then counts from here.
+		c.agreed = agreement{c.mono, c.origin}
+	}
 	c.updateMemo()
 }
 

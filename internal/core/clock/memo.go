@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -42,7 +43,8 @@ func Resume(now unit.Instant, floor unit.Time, m Memo, rng *rand.Rand) *Clock {
 	if m == (Memo{}) || m.At > now.Mono {
 		return c
 	}
-	c.agreed, c.adopted, c.trusted = agreement{m.AgreedAt, m.AgreedOrigin}, true, c.plausible(m.Origin)
+	// An earlier release noted no agreement in a cluster of one, whose drift then counts from the boot.
+	c.agreed, c.adopted, c.trusted = agreement{m.AgreedAt, cmp.Or(m.AgreedOrigin, m.Origin)}, true, c.plausible(m.Origin)
 	c.mono, c.origin, c.settled, c.lowest = m.At, m.Origin, m.Wall, m.Lowest
 	c.meter.rate = m.Rate
 	c.Advance(now)
