@@ -26,6 +26,7 @@ type sample struct {
 	at      unit.Mono
 	origin  origin
 	least   origin        // This is the origin as stated, or as first stated if the peer has only repeated itself.
+	wall    origin        // This is its wall clock's, or zero if the reply may be of any age.
 	margin  time.Duration // This is half the round trip.
 	trusted bool
 	doubted bool // This node may have been frozen since, so the sample supports nothing.
@@ -50,7 +51,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 	switch {
 	case timed:
 		s.margin = c.mono.Sub(p.Sent) / 2
-		s.origin = s.origin.Add(s.margin)
+		s.origin, s.wall = s.origin.Add(s.margin), (p.Wall - unit.Time(c.mono)).Add(s.margin)
 	case !was || s.origin.Sub(c.origin) <= Tolerance:
 		return // the reply to an earlier question may be of any age, so it can show only that this clock is behind
 	}
@@ -72,6 +73,7 @@ func (c *Clock) Hear(from unit.NodeID, p *wire.Pong) {
 		c.forgiveGain(p.Sent)
 		c.meter.take(comparison{c.mono, c.wall, c.now.Add(c.offset()) - unit.Time(c.mono)})
 	}
+	c.followWalls()
 	c.tick()
 }
 

@@ -64,9 +64,9 @@ func (c *Clock) Retry(peer unit.NodeID) {
 // cluster in which every node has just started could never agree. So does one whose wall clock is a
 // little ahead, or nodes that were suspended together would talk each other into staying behind.
 func (c *Clock) Answer(p *wire.Ping) *wire.Pong {
-	pong := &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: c.now, Trusted: c.trusted}
+	pong := &wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: c.now, Trusted: c.trusted, Wall: c.wall + unit.Time(c.mono)}
 	if lead := c.wall.Sub(c.origin); !c.trusted || lead > 0 && lead <= maxSlip {
-		pong.Time = c.wall + unit.Time(c.mono)
+		pong.Time = pong.Wall
 	}
 	return pong
 }

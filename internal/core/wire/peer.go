@@ -21,7 +21,8 @@ type Pong struct {
 	Sent    unit.Mono
 	Plan    plan.Rank
 	Time    unit.Time
-	Trusted bool // The sender's own peers have confirmed Time.
+	Trusted bool      // The sender's own peers have confirmed Time.
+	Wall    unit.Time // This is its wall clock, whatever it thinks of that.
 }
 
 // HungUp is not sent by a node. The transport delivers it in a node's name when the last connection with that
