@@ -22,3 +22,8 @@ One cause: an end had no place in the edge's history. [Endings](endings.md) has 
 and an operator's drop now and then. It plays each seed with either copy first, and compares the book with the last answer about each id. All were seen to fail before.
 
 Two stories first passed on the old code. In one the edge was already answering, when every tombstone won. In the other a steward named the missing run early enough to get it listed. Each now sets that order itself.
+
+## Why chaos saw none of it
+
+Its terms are seconds and its runs under two minutes, so no copy was ever late while anything in it lived. Its checker also lets an edge in doubt say `data_loss` of any id.
+The 1% of seeds with 30-minute terms now go on to bring a copy up to 15 minutes late, and demand the exact book. With that forced on, 13 of 100 seeds fail on the old code.

@@ -65,6 +65,9 @@ func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
 	if m.Unconfirmable == q.recovery.Head().Run {
 		q.recoverer.loseWitness()
 	}
+	if m.DistrustedIn.After(q.plan.Rank()) {
+		q.edge.loseTrust()
+	}
 	now := q.clock.Mono()
 	if a.repeats(now, m) {
 		return

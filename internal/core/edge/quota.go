@@ -35,6 +35,7 @@ type quotaHolder interface {
 	// A check-in waits for these.
 	caughtUpOnExpiry() bool
 	holdsExpired(by unit.Time) bool
+	loseTrust()
 	beginForfeit(now unit.Mono, a *account) unit.Mono
 }
 

@@ -126,6 +126,9 @@ func (e *Edge) Retry(node unit.NodeID) { e.shipper.Retry(node) }
 // recover does recovery's share of a Flush, and returns when there is more.
 func (e *Edge) recover(now unit.Mono) unit.Mono {
 	e.markClock()
+	if distrust(e.plan, e.self) != "" {
+		e.loseTrust()
+	}
 	e.recovery.Date(max(e.plan.MaxTTL, e.plan.Reach))
 	if e.endings.count() > 0 && !e.recovery.TakesCopies() {
 		e.endings.forget()
@@ -161,6 +164,13 @@ func (e *Edge) vouched(newIncarnation bool) {
 	if len(e.quota.accounts) == 0 {
 		e.records.breakStream(e.commonEvents) // No steward can say that another run has not shown other events after this log.
 		e.recovery.CheckedIn(true)
+	}
+}
+
+// loseTrust takes the news that the topology does not trust the disk, whatever the plan on that disk said at the start.
+func (e *Edge) loseTrust() {
+	if e.recovery.Record().OnTrust {
+		e.recoverer.disprove("the last run did not stop cleanly, and the topology no longer trusts the disk")
 	}
 }
 

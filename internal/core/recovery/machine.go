@@ -58,6 +58,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 	default:
 		r.Stage, r.Unconfirmed = Unvouched, true
 		r.Sealed = true // Until the run is vouched for, its proof goes with the folder, whichever proof it was.
+		r.OnTrust = r.OnTrust || m.verdict.Proof == TrustedDisk
 		if f.Copied {
 			r.Born = 0 // The original disk may have founded stewards since the copy was made.
 		}
@@ -120,7 +121,9 @@ func (m *Machine) Doubtful() bool {
 }
 
 // EverRestored reports whether the book may hold traces of an earlier incarnation.
-func (m *Machine) EverRestored() bool { return m.record.Lost || m.record.Basis != unit.Mark{} }
+func (m *Machine) EverRestored() bool {
+	return m.record.Lost || m.record.Basis != unit.Mark{} || lineage.DatedAfter(m.Head().Incarnation, 0)
+}
 
 func (m *Machine) enter(next Stage) {
 	invariant.Check(m.stage.leadsTo(next), "a run follows the table of stages")
@@ -154,7 +157,7 @@ func (m *Machine) beginIncarnation() {
 		r.extend(Extent{Incarnation: m.Head().Incarnation, Reaches: m.reached})
 	}
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
-	r.Lost, r.LostAt = true, 0
+	r.Lost, r.LostAt, r.RanOut, r.OnTrust = true, 0, false, false
 	m.beginRun(lineage.Undated(m.rand.Uint64()))
 	m.startedAt, m.vouchAt, m.attested = m.clock.Mono(), 0, false
 }
@@ -271,7 +274,7 @@ func (m *Machine) Vouch() {
 func (m *Machine) CheckedIn(all bool) {
 	switch {
 	case all && m.stage.leadsTo(Serving):
-		m.record.Unconfirmed = false
+		m.record.Unconfirmed, m.record.OnTrust = false, false
 		m.advance(Serving)
 	case m.stage == Vouched:
 		m.advance(CheckingIn)
@@ -296,11 +299,13 @@ func (m *Machine) Date(reach time.Duration) {
 		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
 		m.save()
 	}
-	if m.stage != Serving || m.Doubtful() {
+	switch {
+	case r.RanOut:
+	case m.TakesCopies():
 		// A wiped node may learn only later that max_ttl was once higher.
 		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
-	} else if r.Extents != nil {
-		r.Extents = nil
+	case r.Lost || r.Extents != nil:
+		r.RanOut, r.Extents = r.Lost, nil
 		m.save()
 	}
 }
@@ -308,7 +313,7 @@ func (m *Machine) Date(reach time.Duration) {
 // DoubtUntil takes the news that an earlier incarnation's reservations may last until a time.
 func (m *Machine) DoubtUntil(t unit.Time) {
 	if r := &m.record; r.Lost && t > r.DoubtUntil {
-		r.DoubtUntil = t
+		r.DoubtUntil, r.RanOut = t, r.RanOut && t <= m.clock.Now()
 		m.save()
 	}
 }
@@ -337,7 +342,9 @@ func (m *Machine) TakeWord(w lineage.Word) {
 
 // TakesCopies reports whether a copy of an earlier log may hold something live that this log lacks. Until
 // every steward has checked the run in, it cannot know for how long that may be so.
-func (m *Machine) TakesCopies() bool { return m.record.Lost && (m.stage != Serving || m.Doubtful()) }
+func (m *Machine) TakesCopies() bool {
+	return m.Doubtful() || m.record.Lost && !m.record.RanOut && m.stage != Serving
+}
 
 // Wants reports whether a copy that ends at the mark has records to restore.
 func (m *Machine) Wants(end unit.Mark) bool {

@@ -24,6 +24,9 @@ type Record struct {
 	// no other run followed its log.
 	Unconfirmed bool `cbor:",omitempty"`
 
+	// OnTrust means that an unconfirmed proof rests on a plan that trusted the disk, which may not have been the newest.
+	OnTrust bool `cbor:",omitempty"`
+
 	// Backing says which backups have synced this run. It is kept up only until every steward has checked the run in.
 	Backing Backing `cbor:",omitempty"`
 
@@ -35,6 +38,7 @@ type Record struct {
 	Settled    bool      `cbor:",omitempty"` // An operator has ended fences in this incarnation. Format 3 wrote it in place of Word.
 	LostAt     unit.Time `cbor:",omitempty"` // This incarnation began then. It is zero until the clock is trusted.
 	DoubtUntil unit.Time // All that the log may lack has expired by then.
+	RanOut     bool      `cbor:",omitempty"` // That time has passed for a run that every steward had checked in.
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
 	RestoredTo unit.Time `cbor:",omitempty"` // Format 3 wrote it in place of Extents.
 

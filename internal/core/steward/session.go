@@ -6,6 +6,7 @@ import (
 	"headroom/internal/core/exchange"
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -83,6 +84,9 @@ func (l *leader) standing(s *session) *wire.Standing {
 		}
 	}
 	m.Closed, m.Forfeited = l.ahead.OfferOf(s.node) != nil, slices.Contains(l.ahead.Forfeited, s.node)
+	if p := l.site.Plan; int(s.node) < len(p.Nodes) && p.Nodes[s.node].TrustDisk != plan.TrustAlways {
+		m.DistrustedIn = p.Rank()
+	}
 	return m
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/exchange"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/policy"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -54,6 +55,9 @@ type Standing struct {
 
 	// Void means that the ledger has been shown to have forgotten something, so what it granted may be another's. No other field is then set.
 	Void bool `cbor:",omitempty"`
+
+	// DistrustedIn is the leader's plan, if that does not trust the edge's disk.
+	DistrustedIn plan.Rank `cbor:",omitzero"`
 
 	// Unconfirmable is a run whose proof the steward cannot confirm, because it has been refounded and
 	// has lost what it knew of this edge. It is set only in the answer to that run's CheckIn.

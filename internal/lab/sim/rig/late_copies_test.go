@@ -262,3 +262,20 @@ func TestALateCopyRevivesNothingOfAForfeitedEdge(t *testing.T) {
 		}
 	})
 }
+
+func TestAnIDThatIsDroppedFromACopyThatWasNotWholeStaysDead(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.settle()
+		r := e.request("out", unit.Mbps, time.Hour)
+		e.obtain(time.Second, "an admit", e.id, r)
+		e.settle()
+		e.Machines[e.id].PowerOff()
+		e.hollowOut(e.keepers[0], e.id)
+		e.loseDisk(0)
+		e.expectLive(e.id, []string{r.ID})
+		e.endFences(operator.FenceChoice{Every: true})
+		if a := e.ask(e.id, r); a.Outcome != call.Ended {
+			e.failf(check.Revived, "a repeat of a dropped id's Reserve is answered %+v", a)
+		}
+	})
+}
