@@ -46,6 +46,7 @@ type Edge struct {
 	recoverer recoverer
 	orders    orderWork
 	closing   closing
+	leap      leap
 
 	quota   quota
 	fencing fencing

@@ -17,8 +17,8 @@ const (
 // expire frees what has expired, and returns when to look again. Clients see a reservation end
 // without it, by the watermark of any later frame.
 func (e *Edge) expire() unit.Mono {
-	now := e.clock.Now()
-	for turn := e.pacer.Turn(); len(e.undated) == 0 && e.book.Forget(now, 0) && turn.Lasts(); {
+	now, mayForget := e.clock.Now(), e.outlastLeap()
+	for turn := e.pacer.Turn(); mayForget && len(e.undated) == 0 && e.book.Forget(now, 0) && turn.Lasts(); {
 		e.book.Forget(now, forgetPiece)
 	}
 	allowance := e.clock.Lead() // Capacity stays held for this long, in case the clock is ahead.
