@@ -1,0 +1,16 @@
+# What the fixes to the policy cost
+
+These are the six scenarios with `--edges 400 --seed 11`, one run each, on cadb773 and after the fixes for [retries](bug-retries-deadlock.md), [estimates](bug-spoiled-estimates.md),
+[renewals](bug-no-room-to-renew.md) and [returns](bug-cut-off-edge-returns-slack.md). Nothing was tuned for them.
+
+| Scenario | False rejects a million | Of those, on links that are not thin, in all | After one retry, in all | Rebalancing messages a request | All messages a request |
+| --- | --- | --- | --- | --- | --- |
+| `evening` | 1,792 to 1,721 | 0 to 1 | 0 to 0 | 0.42 to 0.57 | 1.30 to 1.43 |
+| `kickoff` | 2,703 to 2,679 | 3 to 2 | 0 to 0 | 0.56 to 0.73 | 1.62 to 1.78 |
+| `backbone` | 10,334 to 10,440 | 2 to 0 | 8 to 8 | 0.64 to 0.89 | 1.67 to 1.91 |
+| `rings` | 10,170 to 10,018 | 0 to 1 | 0 to 1 | 0.95 to 1.28 | 2.17 to 2.49 |
+| `longtail` | 6,963 to 6,859 | 0 to 0 | 0 to 0 | 0.50 to 0.70 | 1.44 to 1.63 |
+| `calls` | 714 to 681 | 4 to 2 | 0 to 0 | 0.34 to 0.44 | 1.17 to 1.25 |
+
+False rejects move by -4.6% to +1.0%, which one seed cannot tell from no change. Messages rise by 7% to 14%, nearly all because an edge now asks before it returns slack.
+The scenarios did not show the bugs: their callers retry only once, and none asks for most of a link. The grid was not run again.
