@@ -1434,8 +1434,10 @@ type GetEdgeResponse struct {
 	Fences []*Fence `protobuf:"bytes,50,rep,name=fences,proto3" json:"fences,omitempty"`
 	// In doubt: the backups whose copies it has yet to read. They may hold reservations that it does not list.
 	UnreadBackups []string `protobuf:"bytes,51,rep,name=unread_backups,json=unreadBackups,proto3" json:"unread_backups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its backups, if it admits nothing until one of them answers.
+	AwaitedBackups []string `protobuf:"bytes,80,rep,name=awaited_backups,json=awaitedBackups,proto3" json:"awaited_backups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
@@ -1674,6 +1676,13 @@ func (x *GetEdgeResponse) GetFences() []*Fence {
 func (x *GetEdgeResponse) GetUnreadBackups() []string {
 	if x != nil {
 		return x.UnreadBackups
+	}
+	return nil
+}
+
+func (x *GetEdgeResponse) GetAwaitedBackups() []string {
+	if x != nil {
+		return x.AwaitedBackups
 	}
 	return nil
 }
@@ -2151,7 +2160,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x90\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xb9\n" +
 	"\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
@@ -2189,7 +2198,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x0fclock_drift_ppm\x18( \x01(\x11H\x00R\rclockDriftPpm\x88\x01\x01\x12'\n" +
 	"\x0fsteward_machine\x18\x1b \x01(\bR\x0estewardMachine\x12*\n" +
 	"\x06fences\x182 \x03(\v2\x12.headroom.v1.FenceR\x06fences\x12%\n" +
-	"\x0eunread_backups\x183 \x03(\tR\runreadBackups\x1a9\n" +
+	"\x0eunread_backups\x183 \x03(\tR\runreadBackups\x12'\n" +
+	"\x0fawaited_backups\x18P \x03(\tR\x0eawaitedBackups\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +

@@ -28,7 +28,8 @@ attest that the waiting edges' disks are intact.
 It also finishes a planned move in a cluster of one or two, or of most of a steward's members at once. No majority is
 then left to say that their folders are not old backups. Nothing is fenced.
 
-TARGET is a steward, an edge, region:NAME or all. Only edges that are waiting are affected.`,
+TARGET is a steward, an edge, region:NAME or all. Only edges that are waiting are affected.
+For a name that both a node and a steward have, write edge:NAME or steward:NAME.`,
 		Example: "  headroom attest north-s1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -46,7 +47,7 @@ func (a *admin) attestIntact(target string, yes bool) error {
 	if err != nil {
 		return err
 	}
-	waiting, err := waitingEdges(cluster, target)
+	waiting, err := a.waitingEdges(cluster, target)
 	if err != nil {
 		return err
 	}
@@ -68,22 +69,6 @@ After a mere power loss, both are so. After a move, they are if the old folder i
 		a.say("%s go on. 'headroom status' shows when they are ready.\n", someOf(done))
 	}
 	return errors.Join(unheard, err)
-}
-
-func waitingEdges(cluster *v1.GetClusterResponse, target string) (waiting []string, err error) {
-	if i := slices.IndexFunc(cluster.Stewards, func(s *v1.Steward) bool { return s.Id == target }); i >= 0 {
-		return cluster.Stewards[i].Waiting, nil
-	}
-	edges, err := selectEdges(cluster, target)
-	if err != nil {
-		return nil, fmt.Errorf("%w, or a steward", err)
-	}
-	for _, e := range edges {
-		if len(e.AwaitedBackups) > 0 || slices.ContainsFunc(cluster.Stewards, func(s *v1.Steward) bool { return slices.Contains(s.Waiting, e.Id) }) {
-			waiting = append(waiting, e.Id)
-		}
-	}
-	return waiting, nil
 }
 
 // draftAttestations ties an order to each edge's present process. It comes before the operator's word, which says

@@ -86,6 +86,8 @@ func printLink(w io.Writer, l *v1.GetLinkResponse, all bool) error {
 		fmt.Fprintf(w, "Class %s and those after it hold %s, and may hold %s.\n", limit.Class, partOf(l.Link, limit.ReservedKbps), partOf(l.Link, limit.LimitKbps))
 		if excess := limit.ReservedKbps - limit.LimitKbps; excess > 0 {
 			fmt.Fprintf(w, "They are rejected until %s has been freed. %s\n", roundedRate(excess), renewalsStand)
+		} else if slices.Contains(l.Link.DrainingClasses, limit.Class) {
+			fmt.Fprintf(w, "That counts only what edges in touch report. With the rest of their quota they may hold more than the limit, so they are still draining.\n")
 		}
 	}
 	if l.Link.RefusedKbps > 0 {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
@@ -64,6 +65,7 @@ func (a *admin) retire(name string, wait time.Duration) error {
 		if s := status.Convert(err); s.Code() == codes.FailedPrecondition && s.Message() != said {
 			said = s.Message()
 			a.cmd.PrintErrf("Waiting: %s.\n", said)
+			a.noteIfDark(name)
 		}
 		return err
 	}, codes.FailedPrecondition, codes.Unavailable)
@@ -72,4 +74,12 @@ func (a *admin) retire(name string, wait time.Duration) error {
 	}
 	a.say("%s is retired, and its process can be stopped.\n", name)
 	return nil
+}
+
+// noteIfDark names the way out for an edge that cannot return its quota itself.
+func (a *admin) noteIfDark(name string) {
+	if _, err := a.getEdge(name); status.Code(err) == codes.Unavailable {
+		a.cmd.PrintErrf("%s does not answer. If its machine is off and none of its reservations carries traffic, 'headroom fence end %s' frees any quota that it holds.\n",
+			name, topology.TargetOf(name))
+	}
 }

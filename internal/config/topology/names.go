@@ -22,6 +22,8 @@ var (
 const (
 	AllEdges   = "all"
 	EdgePrefix = "edge:"
+	// StewardPrefix tells a steward from a node of the same name, for a command that takes either.
+	StewardPrefix = "steward:"
 )
 
 // TargetOf is the TARGET that means one edge and no other.

@@ -123,7 +123,7 @@ func collectSteward(out chan<- prometheus.Metric, p *plan.Plan, s *view.Steward)
 		return
 	}
 	silent := 0
-	for _, e := range s.Edges {
+	for _, e := range operator.OpenAccounts(p, s) {
 		silent += bit(e.Silent)
 	}
 	emit(out, voters, len(s.Voters), steward)

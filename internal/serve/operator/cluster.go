@@ -142,7 +142,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 		}
 	}
 	out.Rejects = describeRejects(total)
-	out.Problems = findProblems(out, doubtProblems(p, edges)...)
+	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), doubtProblems(p, edges)...)
 	return out
 }
 
@@ -174,6 +174,12 @@ func describeSteward(p *plan.Plan, id unit.StewardID, h heard, silent []unit.Nod
 	// The founders may have been replaced long ago. Only if no other node could hold a replica are they known to have lost theirs.
 	if newest.Voters == nil && slices.ContainsFunc(silent, func(id unit.NodeID) bool { return !slices.Contains(voters, id) }) {
 		return out
+	}
+	if newest.Voters == nil && len(p.Stewards[id].Seats) > 0 { // An edge that founded it has handed its replica over, and not lost it.
+		voters = slices.DeleteFunc(voters, func(founder unit.NodeID) bool {
+			_, answered := replicas[founder]
+			return answered && !p.Nodes[founder].StewardMachine
+		})
 	}
 	var dark, waiting, lost []unit.NodeID
 	for _, member := range voters {

@@ -17,15 +17,15 @@ import (
 func findProblems(c *v1.GetClusterResponse, doubts ...edgeProblem) (problems []*v1.Problem) {
 	for _, s := range c.Stewards {
 		if s.Leader == "" {
-			problems = append(problems, leaderless(s, c.SeenFrom, silentHosts(c.Edges)))
+			problems = append(problems, leaderless(s, c))
 		}
 	}
 	for _, e := range c.Edges {
-		if len(e.AwaitedBackups) > 0 && !e.StewardMachine {
+		if len(e.AwaitedBackups) > 0 && !e.StewardMachine && e.Health != v1.Health_HEALTH_DRAINING {
 			problems = append(problems, &v1.Problem{
 				Text: e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
 				Remedy: fmt.Sprintf("Power up or reconnect one of its backups: %s. Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned.",
-					placement.SomeOf(e.AwaitedBackups), topology.TargetOf(e.Id)),
+					placement.SomeOf(e.AwaitedBackups), attestTarget(c, topology.EdgePrefix, topology.TargetOf(e.Id))),
 				Critical: true,
 			})
 		}
@@ -47,6 +47,7 @@ func findProblems(c *v1.GetClusterResponse, doubts ...edgeProblem) (problems []*
 		if len(names) == 0 {
 			continue
 		}
+		names = slices.Compact(names) // A draining node may be listed twice.
 		problem := &v1.Problem{Text: kind.text + ": " + placement.SomeOf(names) + ". " + kind.cost, Remedy: kind.remedy(names), Critical: kind.critical}
 		if kind.freezes && !horizon.IsZero() {
 			problem.Text += " It returns by itself soon after " + horizon.Format(time.RFC3339) + "."
@@ -78,7 +79,7 @@ func silentHosts(nodes []*v1.EdgeSummary) (names []string) {
 }
 
 // leaderless says what would give a steward its leader back.
-func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
+func leaderless(s *v1.Steward, c *v1.GetClusterResponse) *v1.Problem {
 	p := &v1.Problem{Text: "Steward " + s.Id + " has no leader, so no quota moves on its links and they are not shown.", Critical: true}
 	for _, part := range []struct {
 		members []string
@@ -90,9 +91,9 @@ func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
 	}
 	missing := len(s.Voters)/2 + 1 - (len(s.Voters) - len(s.Dark) - len(s.Lost))
 	refound := fmt.Sprintf("'headroom refound %s' attests that most of its members are gone for good, and starts it afresh.", topology.ShellWord(s.Id))
-	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", topology.ShellWord(s.Id))
+	attest := fmt.Sprintf("'headroom attest %s' attests that the waiting members' disks lost nothing and were not cloned, and lets them go on.", attestTarget(c, topology.StewardPrefix, topology.ShellWord(s.Id)))
 	// The replica that named the members may itself have been replaced while it was down.
-	others := slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(s.Voters, name) })
+	others := slices.DeleteFunc(silentHosts(c.Edges), func(name string) bool { return slices.Contains(s.Voters, name) })
 	switch dark := placement.SomeOf(s.Dark); {
 	case len(s.Voters) == 0 && len(others) == 0:
 		p.Remedy = "No replica is left. " + refound
@@ -112,7 +113,7 @@ func leaderless(s *v1.Steward, seenFrom string, silent []string) *v1.Problem {
 		p.Remedy = "Too few replicas are left. " + refound
 	case missing > 0:
 		p.Remedy = fmt.Sprintf("Power up at least %d of %s, or reconnect %s to them. If they run, see whether its log says that they are on another release. "+
-			"If their disks are lost, %s", missing, dark, seenFrom, refound)
+			"If their disks are lost, %s", missing, dark, c.SeenFrom, refound)
 	case len(s.Waiting) > 0 && len(s.Dark) > 0:
 		p.Remedy = fmt.Sprintf("Power up %s; one may be enough. Otherwise %s", dark, attest)
 	case len(s.Waiting) > 0:
@@ -134,6 +135,14 @@ func target(names []string, many string) string {
 		return topology.ShellWord(names[0])
 	}
 	return many
+}
+
+// attestTarget puts a prefix before a name that both a node and a steward have.
+func attestTarget(c *v1.GetClusterResponse, prefix, name string) string {
+	if slices.ContainsFunc(c.Stewards, func(s *v1.Steward) bool { return s.Id == name }) && slices.ContainsFunc(c.Edges, func(e *v1.EdgeSummary) bool { return e.Id == name }) {
+		return prefix + name
+	}
+	return name
 }
 
 // edgeTarget is target for the commands that take a TARGET.

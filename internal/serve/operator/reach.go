@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -14,8 +15,12 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// reachSample nodes stand for a larger cluster.
-const reachSample = 25
+const (
+	// reachSample nodes stand for a larger cluster.
+	reachSample = 25
+	// A sample that is split more evenly than this many against the rest cannot tell which side is the larger.
+	clearMinority = 9
+)
 
 // reach is how much of the cluster one node hears. From the smaller side of a partition the rest looks
 // dead, and the remedies for dead machines would then overbook links.
@@ -26,14 +31,34 @@ type reach struct {
 
 func (r reach) isCutOff() bool { return r.asked > 0 && 2*len(r.unreached) >= r.asked }
 
-// measureReach asks nodes at even steps, since neighbours in the plan tend to be neighbours in the network.
+// measureReach asks a sample of the nodes, and all of them if that leaves the answer open.
 func (s *Service) measureReach(ctx context.Context, p *plan.Plan, nodes []unit.NodeID) reach {
-	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
+	r := s.reachOf(ctx, p, crossSection(p, nodes))
+	if r.asked < len(nodes) && min(len(r.unreached), r.asked-len(r.unreached)) > clearMinority {
+		return s.reachOf(ctx, p, nodes)
+	}
+	return r
+}
+
+// crossSection takes one node from each of reachSample equal stretches, so that each region has its share. The place
+// within a stretch varies, because a topology may list racks or sites in turn.
+func crossSection(p *plan.Plan, nodes []unit.NodeID) []unit.NodeID {
+	nodes = slices.Clone(nodes)
+	slices.SortStableFunc(nodes, func(a, b unit.NodeID) int { return cmp.Compare(p.Nodes[a].Region, p.Nodes[b].Region) })
+	picked := make([]unit.NodeID, min(len(nodes), reachSample))
+	for i := range picked {
+		stretch := nodes[i*len(nodes)/len(picked) : (i+1)*len(nodes)/len(picked)]
+		picked[i] = stretch[i%len(stretch)]
+	}
+	return picked
+}
+
+func (s *Service) reachOf(ctx context.Context, p *plan.Plan, nodes []unit.NodeID) reach {
+	ctx, cancel := context.WithTimeout(ctx, timeToAsk(len(nodes)))
 	defer cancel()
-	missing := make([]*v1.Address, min(len(nodes), reachSample))
+	missing := make([]*v1.Address, len(nodes))
 	var group sync.WaitGroup
-	for i := range missing {
-		id := nodes[i*len(nodes)/len(missing)]
+	for i, id := range nodes {
 		group.Go(func() {
 			if _, err := s.ask(ctx, id, question{Topic: topicLeader, Steward: plan.Arbiter}); err != nil {
 				missing[i] = addressOf(p, id)

@@ -61,18 +61,30 @@ func (s *Service) askLeader(ctx context.Context, q question) (heard, error) {
 			return nil
 		},
 		func() []unit.NodeID { return []unit.NodeID{s.node.Self()} },
-		func() []unit.NodeID { return p.Stewards[q.Steward].Founders },
+		func() []unit.NodeID { return p.Stewards[q.Steward].Likely() },
 		func() (members []unit.NodeID) {
 			for _, h := range others {
 				if h.Replica != nil {
 					members = append(members, h.Replica.Voters...)
 				}
 			}
-			return members
+			return append(members, p.Stewards[q.Steward].Founders...)
 		},
 		// Members move, but the edges that share the steward's links keep up with them.
 		func() []unit.NodeID { return sample(sharers(p, q.Steward)) },
-		func() []unit.NodeID { return sample(p.Unretired()) },
+		func() []unit.NodeID {
+			if p.HasStewardMachines() {
+				return p.Hosts()
+			}
+			return sample(p.Unretired())
+		},
+		// A replica leads to the others. That there is none can be said only once every node has been asked.
+		func() []unit.NodeID {
+			if slices.ContainsFunc(others, func(h heard) bool { return h.Replica != nil && h.Replica.Generation == p.Stewards[q.Steward].Generation }) {
+				return nil
+			}
+			return p.Unretired()
+		},
 	}
 	nextWave := func() {
 		if len(waves) > 0 {

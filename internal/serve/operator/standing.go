@@ -19,6 +19,12 @@ import (
 // unheardTimeout is short, because every look at a cluster with a dead edge waits for it.
 const unheardTimeout = askTimeout / 2
 
+// timeToAsk allows for a first connection to each of many nodes, since handshakes take turns.
+func timeToAsk(nodes int) time.Duration {
+	const each, most = 2 * time.Millisecond, 2 * askTimeout
+	return min(unheardTimeout+time.Duration(max(nodes-maxParallel, 0))*each, most)
+}
+
 // standing is all that is known of one edge: its accounts taken together, and its own word if it was asked.
 type standing struct {
 	view.Condition
@@ -42,7 +48,7 @@ func standingsOf(p *plan.Plan, stewards []heard) []standing {
 		if h.Books == nil {
 			continue
 		}
-		for _, e := range h.Books.Edges {
+		for _, e := range OpenAccounts(p, h.Books) {
 			if int(e.Node) < len(edges) {
 				edges[e.Node].add(e)
 			}
@@ -88,35 +94,34 @@ func (s *standing) add(e view.Standing) {
 // answers reports whether the node is known to run.
 func (s *standing) answers() bool { return s.own != nil || s.accounts > 0 && !s.silent && !s.asked }
 
-// askUnheard asks some of the edges that some steward does not hear from, to tell the dark from the stuck.
+// askUnheard asks the nodes that some steward does not hear from, to tell the dark from the stuck.
 func (s *Service) askUnheard(ctx context.Context, p *plan.Plan, edges []standing) {
-	ctx, cancel := context.WithTimeout(ctx, unheardTimeout)
+	var nodes, others []unit.NodeID
+	for _, id := range p.Unretired() {
+		if e := &edges[id]; e.accounts == 0 || e.silent {
+			nodes = append(nodes, id)
+		} else if e.leaderless {
+			others = append(others, id)
+		}
+	}
+	// Some steward hears from these, so they are known to run. The health of those that are not asked is shown as unknown.
+	nodes = append(nodes, others[:min(len(others), maxParallel)]...)
+	ctx, cancel := context.WithTimeout(ctx, timeToAsk(len(nodes)))
 	defer cancel()
 	var group sync.WaitGroup
-	asked := 0
-	// Edges of which nothing is known come first, and before them the steward machines, of which no account ever tells.
-	nodes := p.Unretired()
-	slices.SortStableFunc(nodes, func(a, b unit.NodeID) int {
-		return falseLast(p.Nodes[a].StewardMachine) - falseLast(p.Nodes[b].StewardMachine)
-	})
-	for _, unknown := range []bool{true, false} {
-		for _, id := range nodes {
-			e := &edges[id]
-			if asked == maxParallel || unknown != (e.accounts == 0) || !unknown && !e.silent && !e.leaderless {
-				continue
-			}
-			e.asked, asked = true, asked+1
-			group.Go(func() {
-				if r, err := s.ask(ctx, id, question{Topic: topicEdge}); err == nil {
-					e.own = r.Edge
-					e.Release, e.Rejects = r.Release, r.Edge.Rejects
-					e.DiskStalled, e.DiskTrusted, e.ClockSuspect = r.Edge.DiskStalled, r.Edge.DiskTrusted, !r.Edge.Clock.Trusted
-					if !p.Nodes[id].StewardMachine {
-						e.hearDoubt(r.Edge)
-					}
+	for _, id := range nodes {
+		e := &edges[id]
+		e.asked = true
+		group.Go(func() {
+			if r, err := s.ask(ctx, id, question{Topic: topicEdge}); err == nil {
+				e.own = r.Edge
+				e.Release, e.Rejects = r.Release, r.Edge.Rejects
+				e.DiskStalled, e.DiskTrusted, e.ClockSuspect = r.Edge.DiskStalled, r.Edge.DiskTrusted, !r.Edge.Clock.Trusted
+				if !p.Nodes[id].StewardMachine {
+					e.hearDoubt(r.Edge)
 				}
-			})
-		}
+			}
+		})
 	}
 	group.Wait()
 }
@@ -162,10 +167,7 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 		out.PowerLoss = describePowerLoss(s.DiskTrusted)
 	}
 	if s.own != nil {
-		out.Answers, out.Waiting = true, s.own.Waiting
-		if s.own.Clock.Trusted && (s.own.Stage == recovery.Restoring.String() || s.own.Stage == recovery.Unvouched.String()) {
-			out.AwaitedBackups = nodeNames(p, n.Backups)
-		}
+		out.Answers, out.Waiting, out.AwaitedBackups = true, s.own.Waiting, awaitedBackups(p, id, s.own)
 	}
 	if s.silent && s.silentFor > 0 {
 		out.LastHeard = timestamppb.New(now.Add(-s.silentFor))
@@ -173,11 +175,25 @@ func (s *standing) describe(p *plan.Plan, id unit.NodeID, now time.Time) *v1.Edg
 	return out
 }
 
+// awaitedBackups names the backups of a node that waits for one of them.
+func awaitedBackups(p *plan.Plan, id unit.NodeID, e *view.Edge) []string {
+	if e.Clock.Trusted && (e.Stage == recovery.Restoring.String() || e.Stage == recovery.Unvouched.String()) {
+		return nodeNames(p, p.Nodes[id].Backups)
+	}
+	return nil
+}
+
 func (s *standing) health(n *plan.Node) v1.Health {
+	if n.State == plan.Draining {
+		return v1.Health_HEALTH_DRAINING
+	}
+	return s.condition()
+}
+
+// condition is the health of a node, whether or not it is draining.
+func (s *standing) condition() v1.Health {
 	current := s.own != nil || !s.silent // What a silent edge last said may no longer be so.
 	switch {
-	case n.State == plan.Draining:
-		return v1.Health_HEALTH_DRAINING
 	case current && s.DiskStalled:
 		return v1.Health_HEALTH_DISK_STALLED
 	case s.own != nil && !s.own.Ready:
