@@ -140,9 +140,13 @@ type GetPlanResponse struct {
 	// With drained: the numbers of the removed links of which nothing is held any more.
 	DrainedLinks []uint32 `protobuf:"varint,5,rep,packed,name=drained_links,json=drainedLinks,proto3" json:"drained_links,omitempty"`
 	// Without survey: the basis for proposing the next plan.
-	Basis         []byte `protobuf:"bytes,6,opt,name=basis,proto3" json:"basis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Basis []byte `protobuf:"bytes,6,opt,name=basis,proto3" json:"basis,omitempty"`
+	// With drained: the numbers of the links that are down, removed ones too.
+	DownLinks []uint32 `protobuf:"varint,7,rep,packed,name=down_links,json=downLinks,proto3" json:"down_links,omitempty"`
+	// With drained: the numbers of the stewards that have no leader in reach, so that their links may be down too.
+	UnheardStewards []uint32 `protobuf:"varint,8,rep,packed,name=unheard_stewards,json=unheardStewards,proto3" json:"unheard_stewards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetPlanResponse) Reset() {
@@ -213,6 +217,20 @@ func (x *GetPlanResponse) GetDrainedLinks() []uint32 {
 func (x *GetPlanResponse) GetBasis() []byte {
 	if x != nil {
 		return x.Basis
+	}
+	return nil
+}
+
+func (x *GetPlanResponse) GetDownLinks() []uint32 {
+	if x != nil {
+		return x.DownLinks
+	}
+	return nil
+}
+
+func (x *GetPlanResponse) GetUnheardStewards() []uint32 {
+	if x != nil {
+		return x.UnheardStewards
 	}
 	return nil
 }
@@ -535,10 +553,12 @@ func (x *SuggestAddressesResponse) GetMoved() uint32 {
 type ProposePlanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Proposing the plan in force voids every basis that GetPlan has given so far.
-	Plan          []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
-	Basis         []byte `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Plan  []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Basis []byte `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
+	// The highest feature version that the program which made the plan supports. It drops what it does not know.
+	SupportedFeatures uint32 `protobuf:"varint,3,opt,name=supported_features,json=supportedFeatures,proto3" json:"supported_features,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProposePlanRequest) Reset() {
@@ -583,6 +603,13 @@ func (x *ProposePlanRequest) GetBasis() []byte {
 		return x.Basis
 	}
 	return nil
+}
+
+func (x *ProposePlanRequest) GetSupportedFeatures() uint32 {
+	if x != nil {
+		return x.SupportedFeatures
+	}
+	return 0
 }
 
 type ProposePlanResponse struct {
@@ -1043,14 +1070,17 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x17headroom/v1/admin.proto\x12\vheadroom.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"B\n" +
 	"\x0eGetPlanRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\bR\x06survey\x12\x18\n" +
-	"\adrained\x18\x02 \x01(\bR\adrained\"\xc9\x01\n" +
+	"\adrained\x18\x02 \x01(\bR\adrained\"\x93\x02\n" +
 	"\x0fGetPlanResponse\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12 \n" +
 	"\vunreachable\x18\x02 \x03(\tR\vunreachable\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\tR\x06behind\x12-\n" +
 	"\x12supported_features\x18\x04 \x01(\rR\x11supportedFeatures\x12#\n" +
 	"\rdrained_links\x18\x05 \x03(\rR\fdrainedLinks\x12\x14\n" +
-	"\x05basis\x18\x06 \x01(\fR\x05basis\"Y\n" +
+	"\x05basis\x18\x06 \x01(\fR\x05basis\x12\x1d\n" +
+	"\n" +
+	"down_links\x18\a \x03(\rR\tdownLinks\x12)\n" +
+	"\x10unheard_stewards\x18\b \x03(\rR\x0funheardStewards\"Y\n" +
 	"\x0fGetBasisRequest\x12\x14\n" +
 	"\x05links\x18\x01 \x03(\tR\x05links\x12\x18\n" +
 	"\aforfeit\x18\x02 \x01(\tR\aforfeit\x12\x16\n" +
@@ -1071,10 +1101,11 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
 	"\x18SuggestAddressesResponse\x12\x14\n" +
-	"\x05moved\x18\x01 \x01(\rR\x05moved\">\n" +
+	"\x05moved\x18\x01 \x01(\rR\x05moved\"m\n" +
 	"\x12ProposePlanRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x14\n" +
-	"\x05basis\x18\x02 \x01(\fR\x05basis\"\x15\n" +
+	"\x05basis\x18\x02 \x01(\fR\x05basis\x12-\n" +
+	"\x12supported_features\x18\x03 \x01(\rR\x11supportedFeatures\"\x15\n" +
 	"\x13ProposePlanResponse\"\x92\x01\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12#\n" +

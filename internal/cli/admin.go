@@ -180,15 +180,21 @@ func (a *admin) getPlan(survey bool) (p *plan.Plan, unreachable []string, err er
 	return p, answer.GetUnreachable(), err
 }
 
-// reportStragglers waits a moment for the newest plan to reach every edge, and names those that lack it.
-func (a *admin) reportStragglers(consequence string) {
-	err := persist(a.cmd.Context(), spreadPatience, func() error {
-		_, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true})
-		if a.result.Stragglers = slices.Concat(fleet.GetBehind(), fleet.GetUnreachable()); len(fleet.GetBehind()) > 0 {
+// awaitSpread waits a moment for the newest plan to reach every edge that answers, and returns the last survey.
+func (a *admin) awaitSpread() (fleet *v1.GetPlanResponse, _ error) {
+	err := persist(a.cmd.Context(), spreadPatience, func() (err error) {
+		if _, fleet, err = a.fetchPlan(&v1.GetPlanRequest{Survey: true}); len(fleet.GetBehind()) > 0 {
 			return status.Error(codes.Aborted, "the change is still spreading")
 		}
 		return err
 	}, codes.Aborted)
+	return fleet, err
+}
+
+// reportStragglers names the edges that the newest plan has not reached after a moment.
+func (a *admin) reportStragglers(consequence string) {
+	fleet, err := a.awaitSpread()
+	a.result.Stragglers = slices.Concat(fleet.GetBehind(), fleet.GetUnreachable())
 	if len(a.result.Stragglers) > 0 {
 		a.say("These edges have not confirmed the change, and %s: %s.\n", consequence, someOf(a.result.Stragglers))
 	} else if err != nil {

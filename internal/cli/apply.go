@@ -71,6 +71,8 @@ type proposal struct {
 	wanted    *topology.Topology
 	old, next *plan.Plan
 	drained   []unit.LinkID // These are true only of old.
+	down      []unit.LinkID
+	unheard   []unit.StewardID // Their links may be down too.
 }
 
 // derive returns old itself if it already describes the topology.
@@ -99,7 +101,7 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	if len(placement.Compare(old, next)) == 0 {
 		return old, nil // Only addresses differed, which a local cluster ignores.
 	}
-	return next, placement.CheckSize(next)
+	return next, errors.Join(old.CheckAllowed(next), placement.CheckSize(next))
 }
 
 func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
@@ -107,15 +109,21 @@ func (a *admin) propose(wanted *topology.Topology) (*proposal, error) {
 	err := persist(a.cmd.Context(), a.patience, func() error {
 		old, answer, err := a.fetchPlan(&v1.GetPlanRequest{Drained: true})
 		p.old = old
-		for _, link := range answer.GetDrainedLinks() {
-			p.drained = append(p.drained, unit.LinkID(link))
-		}
+		p.drained, p.down = numbered[unit.LinkID](answer.GetDrainedLinks()), numbered[unit.LinkID](answer.GetDownLinks())
+		p.unheard = numbered[unit.StewardID](answer.GetUnheardStewards())
 		return err
 	}, codes.Unavailable)
 	if err == nil {
 		p.next, err = p.derive(p.old, nil)
 	}
 	return p, err
+}
+
+func numbered[ID ~uint32](numbers []uint32) (ids []ID) {
+	for _, n := range numbers {
+		ids = append(ids, ID(n))
+	}
+	return ids
 }
 
 func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
@@ -140,8 +148,9 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 	diff := placement.Compare(p.old, p.next)
 	a.result.Hazards = placement.Hazards(p.old, p.next, wanted)
 	effect := ""
-	if dryRun || !yes && reroutes(p.old, p.next) {
-		if a.result.WhatIf, err = a.rehearse(p.old, p.next); err != nil {
+	a.result.Hazards = append(a.result.Hazards, p.returningDown()...)
+	if dryRun || !yes && p.changesPaths() {
+		if a.result.WhatIf, err = a.rehearse(p); err != nil {
 			return err
 		}
 		effect, a.result.Hazards = a.result.WhatIf.String(), append(a.result.Hazards, a.result.WhatIf.hazards()...)
@@ -197,6 +206,10 @@ func (a *admin) finish(old, now *plan.Plan, err error) error {
 		a.say("Callers that check the host's name need new certificates for %s: see 'headroom cert renew'.\n", someOf(moved))
 	}
 	a.reportSpread(now.Version)
+	if fleet, _ := a.awaitSpread(); len(fleet.GetBehind()) > 0 { // reportSpread has said so if the cluster cannot be asked.
+		a.result.Stragglers = fleet.Behind
+		a.say("These nodes run, but have not saved the change: %s. 'headroom status' shows whether their disks are stalled.\n", someOf(fleet.Behind))
+	}
 	return nil
 }
 

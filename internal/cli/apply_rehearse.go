@@ -10,6 +10,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/rehearsal"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -20,32 +21,47 @@ import (
 type whatIf struct {
 	rehearsal.Outcome
 	Unheard []string `json:"edgesNotCounted,omitempty"`
+
+	moves     bool     // The change takes away a path, alters one, or gives one to reservations that have none.
+	uncounted []string // These edges are among the Unheard, and would lose a path or have one altered.
+	unsure    []string // These links would carry a path that is altered, and may be down.
 }
 
-// reroutes reports whether a change could strand a reservation.
-func reroutes(old, next *plan.Plan) bool {
-	return !slices.EqualFunc(old.Nodes, next.Nodes[:len(old.Nodes)], func(was, is plan.Node) bool {
-		return !slices.ContainsFunc(was.Paths, func(p plan.Path) bool { return !keepsPath(is.Paths, p) })
+// changesPaths reports whether a change could strand a reservation. A new path can, if it has the name of one that was removed.
+func (p *proposal) changesPaths() bool {
+	return !slices.EqualFunc(p.old.Nodes, p.next.Nodes[:len(p.old.Nodes)], func(was, is plan.Node) bool {
+		return len(pathsBeyond(was.Paths, is.Paths))+len(pathsBeyond(is.Paths, was.Paths)) == 0
 	})
 }
 
-func keepsPath(paths []plan.Path, was plan.Path) bool {
-	i, ok := plan.FindPath(paths, was.Name)
-	return ok && slices.Equal(paths[i].Links, was.Links) && slices.Equal(paths[i].Protect, was.Protect)
+// pathsBeyond lists the paths that others lack, or have with different links.
+func pathsBeyond(paths, others []plan.Path) []plan.Path {
+	return slices.DeleteFunc(slices.Clone(paths), func(p plan.Path) bool {
+		i, ok := plan.FindPath(others, p.Name)
+		return ok && slices.Equal(others[i].Links, p.Links) && slices.Equal(others[i].Protect, p.Protect)
+	})
 }
 
-// rehearse asks every edge what it uses, and works out what would not fit under next.
-func (a *admin) rehearse(old, next *plan.Plan) (*whatIf, error) {
-	cluster, err := widestView(a.cmd.Context(), a.lines, &v1.GetClusterRequest{Fresh: true})
-	if err != nil {
-		return nil, err
+// isDown reports whether a link of the next plan is down. One that has taken a forgotten link's number is not.
+func (p *proposal) isDown(l unit.LinkID) bool {
+	return slices.Contains(p.down, l) && int(l) < len(p.old.Links) && p.old.Links[l].Reuses == p.next.Links[l].Reuses
+}
+
+// returningDown warns of the removed links that a change brings back as they were left, and so down.
+func (p *proposal) returningDown() (hazards []string) {
+	for _, l := range p.down {
+		if p.isDown(l) && p.old.Links[l].Capacity == 0 && p.next.Links[l].Capacity > 0 {
+			name := p.next.Links[l].Name
+			hazards = append(hazards, fmt.Sprintf("Link %s was down when it was removed, and comes back down. If it is mended, run 'headroom link-up %s' first.", name, topology.ShellWord(name)))
+		}
 	}
-	down := map[string]bool{}
-	for _, l := range cluster.Links {
-		down[l.Id] = l.Down
-	}
+	return hazards
+}
+
+// rehearse asks every edge what it uses, and works out what would not fit under the next plan.
+func (a *admin) rehearse(p *proposal) (*whatIf, error) {
 	var mutex sync.Mutex
-	uses := map[unit.NodeID]view.Uses{}
+	old, uses := p.old, map[unit.NodeID]view.Uses{}
 	edges := slices.DeleteFunc(old.Unretired(), func(id unit.NodeID) bool { return old.Nodes[id].StewardMachine })
 	// An edge that does not answer is named in the result, since a cut is rehearsed most when something is wrong.
 	_, _ = forEach(edges, func(id unit.NodeID) string { return old.Nodes[id].Name }, func(id unit.NodeID) error {
@@ -57,13 +73,38 @@ func (a *admin) rehearse(old, next *plan.Plan) (*whatIf, error) {
 		}
 		return err
 	})
-	w := &whatIf{Outcome: rehearsal.Rehearse(next, uses, func(l unit.LinkID) bool { return int(l) < len(old.Links) && down[old.Links[l].Name] })}
+	w := &whatIf{Outcome: rehearsal.Rehearse(p.next, uses, p.isDown)}
 	for _, id := range edges {
-		if _, heard := uses[id]; !heard {
-			w.Unheard = append(w.Unheard, old.Nodes[id].Name)
+		use, heard := uses[id]
+		w.weigh(p, id, use, heard)
+	}
+	slices.Sort(w.unsure)
+	w.unsure = slices.Compact(w.unsure)
+	return w, a.cmd.Context().Err()
+}
+
+// weigh notes what the rehearsal could not tell of one edge.
+func (w *whatIf) weigh(p *proposal, id unit.NodeID, use view.Uses, heard bool) {
+	was, is := &p.old.Nodes[id], &p.next.Nodes[id]
+	loses := len(pathsBeyond(was.Paths, is.Paths)) > 0
+	w.moves = w.moves || loses
+	if !heard {
+		w.Unheard = append(w.Unheard, was.Name)
+	}
+	if !heard && loses {
+		w.uncounted = append(w.uncounted, was.Name)
+	}
+	for _, path := range pathsBeyond(is.Paths, was.Paths) {
+		if !slices.ContainsFunc(use.Routes, func(u view.Use) bool { return u.Path == path.Name }) {
+			continue
+		}
+		w.moves = true
+		for _, l := range path.Links {
+			if slices.Contains(p.unheard, p.next.Links[l].Steward) {
+				w.unsure = append(w.unsure, p.next.Links[l].Name)
+			}
 		}
 	}
-	return w, a.cmd.Context().Err()
 }
 
 func (a *admin) useOf(p *plan.Plan, edge unit.NodeID) (all view.Uses, _ error) {
@@ -95,8 +136,14 @@ func (w *whatIf) hazards() (hazards []string) {
 	for _, s := range w.Stranded {
 		total += s.Reservations
 	}
-	if total > 0 {
+	if total > 0 && w.moves {
 		hazards = append(hazards, fmt.Sprintf("About %d of the live reservations would be stranded, counting any that already are. They cannot be extended meanwhile, so their sessions end.", total))
+	}
+	if len(w.uncounted) > 0 {
+		hazards = append(hazards, fmt.Sprintf("It changes paths of %s, which did not answer, so their reservations may be stranded and their sessions end.", someOf(w.uncounted)))
+	}
+	if len(w.unsure) > 0 {
+		hazards = append(hazards, fmt.Sprintf("It moves reservations to %s, whose steward has no leader, so they may be stranded and their sessions end.", someOf(w.unsure)))
 	}
 	return hazards
 }

@@ -39,6 +39,9 @@ func (a *admin) change(survey bool, derive derivation) (*plan.Plan, error) {
 		// A leader that is cut off in the middle of a proposal can use up all the patience.
 		err = c.attempt()
 	}
+	if err != nil && c.open != nil && c.hasSpread() {
+		err = nil
+	}
 	if a.unsure = err != nil && c.open != nil; err != nil {
 		return nil, err
 	}
@@ -58,7 +61,7 @@ func (c *planChange) attempt() error {
 	if c.next, err = c.derive(old, answer.Unreachable); err != nil {
 		return err
 	}
-	request := &v1.ProposePlanRequest{Plan: wire.Marshal(c.next), Basis: answer.Basis}
+	request := &v1.ProposePlanRequest{Plan: wire.Marshal(c.next), Basis: answer.Basis, SupportedFeatures: uint32(plan.SupportedFeatures)}
 	if c.next == old {
 		if len(answer.Basis) > 0 { // This voids any proposal that an earlier command has given up on.
 			_, err = adminCall[v1.ProposePlanResponse](c.admin, v1.AdminService_ProposePlan_FullMethodName, request)
@@ -66,6 +69,9 @@ func (c *planChange) attempt() error {
 		return err
 	}
 	if err := c.checkStillDue(old); err != nil {
+		return err
+	}
+	if err := old.CheckAllowed(c.next); err != nil && c.next.Version == old.Version+1 { // What a refounding carries was allowed once.
 		return err
 	}
 	c.proposed = true
@@ -77,6 +83,17 @@ func (c *planChange) attempt() error {
 		return answer, err
 	})
 	return err
+}
+
+// hasSpread reports whether the nodes in reach have the proposal, which they save only once it is committed. That
+// settles a change that has itself cost the Arbiter its leader, as revoking a member's key can.
+func (c *planChange) hasSpread() bool {
+	newest, unreachable, err := c.getPlan(true)
+	if err != nil || newest.Rank() != *c.open {
+		return false
+	}
+	c.next, err = c.derive(newest, unreachable)
+	return err == nil && c.next == newest
 }
 
 // refusals are the answers that say for certain that a call has changed nothing.

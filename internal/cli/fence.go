@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -258,23 +257,6 @@ func inDoubt(edge *v1.GetEdgeResponse, err error) ([]frozen, error) {
 		return nil, nil
 	}
 	return []frozen{{name: edge.Id, running: edge}}, nil
-}
-
-// answersDirectly reports whether an edge that its peers cannot reach still serves callers.
-func (a *admin) answersDirectly(p *plan.Plan, name string) bool {
-	id, ok := placement.NodeNamed(p, name)
-	if !ok {
-		return false
-	}
-	edge, err := a.to.dial(name, p.Nodes[id].APIAddr)
-	if err != nil {
-		return false
-	}
-	defer edge.Close()
-	ctx, cancel := context.WithTimeout(a.cmd.Context(), probeTimeout)
-	defer cancel()
-	answer, err := edge.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
-	return err == nil && answer.Id == name
 }
 
 func printFrozen(a *admin, found []frozen) error {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/plan"
@@ -20,6 +21,9 @@ import (
 // newDiskWait outlasts the clocks' errors. A disk founds a steward only if it is surely the older of
 // the two, and the founders' may have been replaced a moment ago.
 const newDiskWait = 2 * (clock.MaxLead + clock.Accuracy)
+
+// mostFoundings bounds how often one command refounds a steward whose founders keep restarting.
+const mostFoundings = 3
 
 func newRefoundCommand() *cobra.Command {
 	var (
@@ -35,7 +39,8 @@ more while any of its edges is silent or in doubt, until all that edge could hav
 or 'headroom fence end' ends its fence. The other edges keep what they hold meanwhile.
 
 It is refused while the steward has a leader. The first steward in 'headroom status' orders all
-changes, so if that one is lost too, refound it first.`,
+changes, so if that one is lost too, refound it first. If the cluster's folder has a newer topology than any
+edge that answers, refounding that one keeps it, with its tokens. To drop it, give --api and no --dir.`,
 		Example: "  headroom refound north-s1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -46,6 +51,14 @@ changes, so if that one is lost too, refound it first.`,
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().BoolVar(&yes, "yes", false, "attest without being asked")
 	return cmd
+}
+
+// refounding is one run of the command.
+type refounding struct {
+	*admin
+	id      unit.StewardID
+	name    string
+	carried *plan.Plan // The cluster's folder has this plan, which is newer than any that the nodes in reach have.
 }
 
 func (a *admin) refound(name string, yes bool) error {
@@ -64,6 +77,10 @@ func (a *admin) refound(name string, yes bool) error {
 	if err != nil {
 		return err
 	}
+	r := &refounding{admin: a, id: unit.StewardID(id), name: name}
+	if err := r.consultFolder(seen); err != nil {
+		return err
+	}
 	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
 Edges that do not answer: %s.
 A link that one of them shares, or that an edge in doubt does, grants nothing more until
@@ -74,35 +91,100 @@ You attest that:
     machines of an edge that ran on two at once;
   - nobody is refounding it from the other side of a partition;
   - no edge that does not answer, and no lost or replaced disk, had a newer topology than version %d.
-If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), seen.Version))
+If the old steward is still granting somewhere, links can be overbooked.`, name, cmp.Or(someOf(unreachable), "none"), cmp.Or(r.carried, seen).Version))
 	if err != nil {
 		return err
 	}
+	for tries := 1; ; tries++ {
+		if seen, err = r.replace(seen.Stewards[id].Generation); err != nil {
+			return err
+		}
+		steward, err := r.awaitLeader()
+		switch {
+		case err != nil:
+			return fmt.Errorf("steward %s is refounded, but whether it has a leader is unknown: %w", name, plainError(err))
+		case steward.Leader != "":
+			a.say("Steward %s is refounded, and %s leads it.\n", name, steward.Leader)
+			return nil
+		case 2*(len(steward.Dark)+len(steward.Lost)) < len(steward.Voters):
+			a.say("Steward %s is refounded. Its members wait for other nodes before they elect a leader, and 'headroom status' says which.\n", name)
+			return nil
+		case tries == mostFoundings || !neverFounded(steward):
+			return fmt.Errorf("steward %s has been ordered, but most of its founders have not founded it; 'headroom status' says what it needs", name)
+		}
+		a.say("Some of its founders have restarted before they could found it, so it is refounded again.\n")
+	}
+}
 
+// neverFounded reports whether a refounded steward's members all answer, and too few have a replica for it to be granting anywhere.
+// The operator's word about the old members would not cover a new one that is merely cut off.
+func neverFounded(s *v1.Steward) bool {
+	return len(s.Voters) > 0 && len(s.Dark) == 0 && 2*len(s.Lost) >= len(s.Voters)
+}
+
+// consultFolder has a refounding of the Arbiter keep the changes that only the cluster's folder still knows of.
+func (r *refounding) consultFolder(seen *plan.Plan) error {
+	if r.id != plan.Arbiter || !r.hasFolder() {
+		return nil
+	}
+	folder, err := nodedir.OpenCluster(r.to.dir)
+	if err != nil || !folder.Plan.Supersedes(seen) {
+		return err
+	}
+	newer := fmt.Sprintf("%s has version %d of the topology, and the nodes in reach only version %d", r.to.dir, folder.Plan.Version, seen.Version)
+	if err := folder.Plan.Follows(seen); err != nil {
+		return fmt.Errorf("%s, which it cannot replace: %w; to go on from theirs, give --api and no --dir", newer, err)
+	}
+	r.carried = folder.Plan
+	r.cmd.PrintErrf("%s. The refounding keeps these changes:\n%s\n", newer, placement.Compare(seen, r.carried))
+	return nil
+}
+
+// replace commits a plan with a later generation of the steward, unless there is one, and returns the plan then in force.
+func (r *refounding) replace(lost unit.Generation) (*plan.Plan, error) {
 	select {
 	case <-time.After(newDiskWait):
-	case <-a.cmd.Context().Done():
-		return a.cmd.Context().Err()
+	case <-r.cmd.Context().Done():
+		return nil, r.cmd.Context().Err()
 	}
-	_, err = a.change(true, func(old *plan.Plan, unreachable []string) (*plan.Plan, error) {
-		if id >= len(old.Stewards) {
-			return nil, fmt.Errorf("the edges that know of steward %s no longer answer", name)
+	return r.change(true, func(old *plan.Plan, unreachable []string) (*plan.Plan, error) {
+		if int(r.id) >= len(old.Stewards) {
+			return nil, fmt.Errorf("the edges that know of steward %s no longer answer", r.name)
 		}
-		if old.Stewards[id].Generation > seen.Stewards[id].Generation {
+		if old.Stewards[r.id].Generation > lost {
 			return old, nil
 		}
-		var dead []unit.NodeID
-		for _, name := range unreachable {
-			if node, ok := placement.NodeNamed(old, name); ok {
-				dead = append(dead, node)
-			}
+		from := old
+		if r.carried != nil && r.carried.Supersedes(old) {
+			from = new(*r.carried)
+			from.Version = max(from.Version, old.Version+1) // Its history may have begun from an older version.
 		}
-		return placement.Refound(old, unit.StewardID(id), dead, unit.TimeOf(time.Now()))
+		answers := func(id unit.NodeID) bool {
+			return int(id) < len(old.Nodes) && !slices.Contains(unreachable, old.Nodes[id].Name)
+		}
+		return placement.Refound(from, r.id, slices.DeleteFunc(from.Unretired(), answers), unit.TimeOf(time.Now()))
 	})
-	if err == nil {
-		a.say("Steward %s is refounded. 'headroom status' shows when it has a leader.\n", name)
+}
+
+// awaitLeader returns the steward once it has a leader, or as it is after the time for a few elections.
+func (r *refounding) awaitLeader() (steward *v1.Steward, _ error) {
+	err := persist(r.cmd.Context(), r.patience, func() error {
+		cluster, err := r.getCluster()
+		if err != nil {
+			return err
+		}
+		if int(r.id) >= len(cluster.Stewards) {
+			return status.Error(codes.Unavailable, "the edge that was asked does not know of it")
+		}
+		if steward = cluster.Stewards[r.id]; steward.Leader == "" {
+			return status.Error(codes.Aborted, "it has no leader")
+		}
+		return nil
+	}, codes.Aborted, codes.Unavailable)
+	if status.Code(err) == codes.Aborted {
+		return steward, nil
 	}
-	return err
+	return steward, err
 }
 
 // checkRefoundable fails with codes.Aborted if all that is missing is the Arbiter's leader.

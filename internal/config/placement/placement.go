@@ -113,8 +113,9 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 		return nil, errors.New("no node that may host the steward is left to found it on; add one with headroom apply")
 	}
 	s.Founders = newHosts(next, alive).founders(s)
-	s.Generation++
 	s.FoundedAt = max(now, s.FoundedAt+1)
+	// A count would repeat one that lost or put-back disks have taken with them, and an old copy of that history could outrank this one.
+	s.Generation = max(s.Generation+1, unit.Generation(s.FoundedAt.Std().Unix()))
 	return next, nil
 }
 

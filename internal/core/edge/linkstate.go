@@ -38,10 +38,10 @@ func (e *Edge) hearLinkStates(states []wire.LinkState) {
 	}
 }
 
-// linkStates returns what the edge knows of an account's links, for a steward that may have forgotten.
+// linkStates returns what the edge knows of a steward's links, shared or not, in case that has forgotten.
 func (e *Edge) linkStates(a *account) (states []wire.LinkState) {
 	for _, state := range e.links {
-		if s := e.quota.shares[state.Link]; s != nil && s.account == a {
+		if int(state.Link) < len(e.plan.Links) && e.plan.Links[state.Link].Steward == a.group.Steward {
 			states = append(states, state)
 		}
 	}

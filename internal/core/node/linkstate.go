@@ -50,3 +50,19 @@ func (n *Node) SetLinkDown(link unit.LinkID, down bool) error {
 	}
 	return ErrNotLinkLeader
 }
+
+// LinkStates returns what this node's replica of a steward, if it has one, has committed of its links' states.
+func (n *Node) LinkStates(id unit.StewardID) []wire.LinkState {
+	if g := n.host.Group(id); g != nil {
+		return stewardOf(g).LinkStates()
+	}
+	return nil
+}
+
+// InheritLinkStates gives a steward that is about to be refounded on this node what its old replicas knew.
+func (n *Node) InheritLinkStates(id unit.StewardID, states []wire.LinkState) {
+	if n.site.Inherited == nil {
+		n.site.Inherited = map[unit.StewardID][]wire.LinkState{}
+	}
+	n.site.Inherited[id] = states
+}

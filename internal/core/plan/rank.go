@@ -25,6 +25,16 @@ func (r Rank) After(o Rank) bool {
 	return r.Arbiter > o.Arbiter || r.Arbiter == o.Arbiter && r.Version > o.Version
 }
 
+// Supersedes is Rank.After for an operator's folder, which can hold a plan of a history that was put back.
+// Earlier releases counted generations, so two such histories can have the same one.
+func (p *Plan) Supersedes(o *Plan) bool {
+	is, was := &p.Stewards[Arbiter], &o.Stewards[Arbiter]
+	if is.FoundedAt != was.FoundedAt {
+		return is.FoundedAt > was.FoundedAt
+	}
+	return p.Version > o.Version
+}
+
 // Renewal is how often an edge renews its horizons.
 func (p *Plan) Renewal() time.Duration {
 	return min(max(p.Lease/8, 250*time.Millisecond), 10*time.Second)
@@ -59,6 +69,11 @@ func (p *Plan) followsIn(old *Plan, nodes, links []int) error {
 	}
 	if len(p.Nodes) < len(old.Nodes) || len(p.Links) < len(old.Links) || len(p.Stewards) < len(old.Stewards) {
 		return errors.New("the plan drops nodes, links or stewards")
+	}
+	for i := range old.Stewards {
+		if p.Stewards[i].Generation < old.Stewards[i].Generation {
+			return fmt.Errorf("the plan undoes a refounding of steward %q", old.Stewards[i].Name)
+		}
 	}
 	for _, i := range links {
 		if i < len(old.Links) && !p.Links[i].follows(&old.Links[i]) {

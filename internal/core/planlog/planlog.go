@@ -160,6 +160,9 @@ func (l *Log) Hear(m *wire.NewPlan) bool {
 		if next == nil || len(next.Stewards) == 0 || !l.wants(next.Rank()) || !l.accepts(next.Rank(), next.Follows(old)) {
 			return false
 		}
+		if next.Version <= old.Version {
+			l.Env.Note("a refounding has undone this node's newest topology", "had", old.Version, "version", next.Version)
+		}
 		l.save(next, m)
 		return true
 	}

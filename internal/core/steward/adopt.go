@@ -52,6 +52,9 @@ func (l *leader) refound() {
 		}
 	}
 	l.do(ledger.Op{Adopt: op})
+	for _, state := range l.site.Inherited[l.name.Steward] {
+		l.setState(state)
+	}
 }
 
 func limitOf(m plan.Limit) ledger.Limit {

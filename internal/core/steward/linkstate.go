@@ -18,6 +18,9 @@ func (s *Steward) SetLinkDown(link unit.LinkID, down bool) bool {
 // LinkState returns the latest word on a link, committed or not. Only a leader may be asked.
 func (s *Steward) LinkState(link unit.LinkID) wire.LinkState { return s.leader.ahead.State(link) }
 
+// LinkStates returns the committed word on each link that has had one. The list is never written to.
+func (s *Steward) LinkStates() []wire.LinkState { return s.committed.States }
+
 // setState records a link's state if it is news, and tells the link's edges once that is committed. They would
 // pass it on to the next leader, where a deposed leader's word could undo a later one.
 func (l *leader) setState(state wire.LinkState) bool {

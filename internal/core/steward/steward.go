@@ -38,6 +38,9 @@ type Site struct {
 	Clock *clock.Clock
 	Pacer *work.Pacer
 	Plan  *plan.Plan // The node's current plan.
+
+	// Inherited is what the replicas that outlived each steward's last generation knew of its links, for the next one's first leader.
+	Inherited map[unit.StewardID][]wire.LinkState
 }
 
 // Steward is one replica's state machine.

@@ -60,7 +60,7 @@ type LinkID uint32
 // StewardID is an index into the plan's stewards.
 type StewardID uint32
 
-// Generation counts how often a steward has been refounded.
+// Generation orders a steward's foundings. The first is zero.
 type Generation uint32
 
 // Term is a Raft term: one leader's time in office.

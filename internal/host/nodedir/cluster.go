@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -115,22 +116,30 @@ func (c *Cluster) NodeDir(id unit.NodeID) string {
 }
 
 // Adopt records a plan that the cluster has committed, and makes the folders of the nodes that
-// it adds. It returns those folders, and does nothing for a plan that is not newer.
+// it adds. It returns those folders, and does nothing for a plan that is not newer. After a refounding,
+// a newer plan may have a lower version, and other nodes under the same numbers.
 func (c *Cluster) Adopt(p *plan.Plan) ([]string, error) {
 	if p.Cluster != c.identity.Cluster {
 		return nil, fmt.Errorf("%s belongs to another cluster", c.Dir)
 	}
-	if p.Version <= c.Plan.Version {
+	if !p.Supersedes(c.Plan) {
 		return nil, nil
+	}
+	kept := func(id unit.NodeID) bool {
+		return int(id) < min(len(p.Nodes), len(c.Plan.Nodes)) && p.Nodes[id].Name == c.Plan.Nodes[id].Name
+	}
+	for _, id := range slices.DeleteFunc(c.Plan.Unretired(), kept) {
+		// Its folder has a plan that the cluster has left, and must not pass for that of a later node with its name.
+		dir := c.NodeDir(id)
+		if err := os.Rename(dir, fmt.Sprintf("%s+undone-%d", dir, p.Rank().Arbiter)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	next := *c
 	next.Plan = p
 	var made []string
 	copies := &planCopies{encoded: encodePlan(p)}
-	for _, id := range p.Unretired() {
-		if int(id) < len(c.Plan.Nodes) {
-			continue
-		}
+	for _, id := range slices.DeleteFunc(p.Unretired(), kept) {
 		if err := next.enroll(id, copies); err != nil {
 			return nil, err
 		}

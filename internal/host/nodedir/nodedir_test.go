@@ -37,7 +37,7 @@ func named(name string) plan.Node {
 }
 
 func found(t *testing.T) *Cluster {
-	p := &plan.Plan{Cluster: NewClusterID(), Version: 1, Nodes: []plan.Node{named("a"), named("b")}}
+	p := &plan.Plan{Cluster: NewClusterID(), Version: 1, Nodes: []plan.Node{named("a"), named("b")}, Stewards: make([]plan.Steward, 1)}
 	return must(Found(t.TempDir(), p, time.Hour))
 }
 

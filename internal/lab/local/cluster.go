@@ -170,7 +170,7 @@ func (c *Cluster) exited(p *process) {
 func (c *Cluster) follow(p *plan.Plan) {
 	c.changing.Lock()
 	defer c.changing.Unlock()
-	if c.stopped || p.Version <= c.folder.Plan.Version {
+	if c.stopped || !p.Supersedes(c.folder.Plan) {
 		return
 	}
 	next := c.folder

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -11,17 +12,21 @@ import (
 
 func removed(l plan.Link) bool { return l.Capacity == 0 && !l.Forgotten() }
 
-// drained lists the removed links whose numbers may go to other links.
-func (s *Service) drained(ctx context.Context, p *plan.Plan) (links []uint32) {
-	if !slices.ContainsFunc(p.Links, removed) {
-		return nil
-	}
+// describeBooks adds what a change of topology needs to know of the stewards' books: the removed links whose
+// numbers may go to other links, and the links that are down.
+func (s *Service) describeBooks(ctx context.Context, p *plan.Plan, out *v1.GetPlanResponse) {
 	for id, h := range s.gather(ctx, p) {
-		if h.err == nil && h.Books.Generation == p.Stewards[id].Generation {
-			links = append(links, drainedIn(p, h.Books)...)
+		if h.err != nil || h.Books.Generation != p.Stewards[id].Generation {
+			out.UnheardStewards = append(out.UnheardStewards, uint32(id))
+			continue
+		}
+		out.DrainedLinks = append(out.DrainedLinks, drainedIn(p, h.Books)...)
+		for _, l := range h.Books.Links {
+			if l.Down {
+				out.DownLinks = append(out.DownLinks, uint32(l.Link))
+			}
 		}
 	}
-	return links
 }
 
 // drainedIn lists the removed links of which a leader's books hold nothing. The leader follows p, in

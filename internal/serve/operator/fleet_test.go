@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,7 @@ type fakeNode struct {
 	dead              bool // it never answers
 	edge              view.Edge
 	stewards          map[unit.StewardID]view.Steward
+	mayFound          []string
 	deposed           bool // It takes itself for a leader, but commits nothing.
 	states            map[unit.LinkID]wire.LinkState
 	vouches, putBacks int
@@ -88,6 +90,16 @@ func (c fakeCore) Confirm(id unit.StewardID) (steward.Confirmation, error) {
 
 func (c fakeCore) LinkState(link unit.LinkID) (wire.LinkState, error) { return c.states[link], nil }
 
+func (c fakeCore) LinkStates(unit.StewardID) []wire.LinkState {
+	return slices.Collect(maps.Values(c.states))
+}
+
+func (c fakeCore) InheritLinkStates(_ unit.StewardID, states []wire.LinkState) {
+	for _, state := range states {
+		c.states[state.Link] = state
+	}
+}
+
 func (c fakeCore) SetLinkDown(link unit.LinkID, down bool) error {
 	c.states[link] = wire.LinkState{Link: link, Down: down, At: c.states[link].At + 1}
 	return nil
@@ -99,11 +111,16 @@ func (c fakeCore) Steward(id unit.StewardID, _ bool) (view.Steward, bool) {
 	return s, ok
 }
 
-func (c fakeCore) TakeOrder(*plan.Plan) { c.ordered.Store(true) }
+func (c fakeCore) TakeOrder(next *plan.Plan) {
+	c.ordered.Store(true)
+	for _, st := range next.Refounded(c.Plan()) {
+		c.mayFound = append(c.mayFound, st.Name)
+	}
+}
 
 func (c fakeCore) Propose(p *planlog.Proposal) error {
 	next := p.Next
-	if next.Version != c.Plan().Version+1 {
+	if p.Old.Rank() != c.Plan().Rank() {
 		return errors.New("stale")
 	}
 	c.plan.Store(next)

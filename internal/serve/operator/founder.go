@@ -11,34 +11,75 @@ import (
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
-// orderFounders shows a plan to the founders of each steward that it refounds, before the plan is proposed.
-// Most of them must take the order. The steward replaces the others once it has a leader.
-func (s *Service) orderFounders(ctx context.Context, current, next *plan.Plan) error {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	for _, st := range next.Refounded(current) {
-		if slices.ContainsFunc(st.Founders, func(id unit.NodeID) bool { return int(id) >= len(current.Nodes) }) {
-			return status.Error(codes.InvalidArgument, "the plan refounds a steward on a node that the cluster does not have")
+// carries reports whether next refounds the Arbiter from a plan that was committed, but that no node in reach has.
+// All that it changes besides was vetted then.
+func carries(current, next *plan.Plan) bool {
+	return next.Version > current.Version+1 && next.Refounds(current, plan.Arbiter)
+}
+
+// prepareRefoundings refuses to refound a steward that has a leader, and orders the founders of each other. It is the last
+// step before a plan is proposed, since a founder forgets its order if its process ends.
+func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Plan) error {
+	for id := range unit.StewardID(len(current.Stewards)) {
+		// A generation that is only carried has been founded once already.
+		if !next.Refounds(current, id) || id != plan.Arbiter && carries(current, next) {
+			continue
 		}
-		failures := make([]error, len(st.Founders))
-		var group sync.WaitGroup
-		for i, id := range st.Founders {
-			group.Go(func() { _, failures[i] = s.ask(ctx, id, question{Topic: topicFound, Plan: next, Token: tokenOf(ctx)}) })
+		all := s.survey(ctx, id)
+		if leader, ok := leaderAmong(all); ok {
+			return status.Errorf(codes.FailedPrecondition, "steward %q has a leader, %q, so it needs no refounding",
+				current.Stewards[id].Name, nodeName(current, leader.from))
 		}
-		group.Wait()
-		if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); 2*len(failures) >= len(st.Founders) {
-			return cmp.Or(failures...)
+		only := &plan.Plan{Stewards: make([]plan.Steward, id+1)}
+		only.Stewards[id] = next.Stewards[id]
+		order := question{Topic: topicFound, Steward: id, Plan: only, States: survivingStates(all), Token: tokenOf(ctx)}
+		if err := s.orderFounders(ctx, current, order); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *Service) takeOrder(next *plan.Plan) error {
-	if next == nil {
+// survivingStates lists what the replicas that answer know of their links. The ledger takes the latest for each.
+func survivingStates(all []heard) (states []wire.LinkState) {
+	for _, h := range all {
+		if h.err == nil && h.Replica != nil {
+			states = append(states, h.Replica.States...)
+		}
+	}
+	return states
+}
+
+// orderFounders needs most of a steward's founders to take an order. The steward replaces the others once it has a leader.
+func (s *Service) orderFounders(ctx context.Context, current *plan.Plan, order question) error {
+	founders := order.Plan.Stewards[order.Steward].Founders
+	if slices.ContainsFunc(founders, func(id unit.NodeID) bool { return int(id) >= len(current.Nodes) }) {
+		return status.Error(codes.InvalidArgument, "the plan refounds a steward on a node that the cluster does not have")
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	failures := make([]error, len(founders))
+	var group sync.WaitGroup
+	for i, id := range founders {
+		group.Go(func() { _, failures[i] = s.ask(ctx, id, order) })
+	}
+	group.Wait()
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); 2*len(failures) >= len(founders) {
+		return cmp.Or(failures...)
+	}
+	return nil
+}
+
+func (s *Service) takeOrder(q question) error {
+	if q.Plan == nil {
 		return status.Error(codes.InvalidArgument, "no plan was given")
 	}
-	s.node.Do(func(c Core) { c.TakeOrder(next) })
+	s.node.Do(func(c Core) {
+		c.TakeOrder(q.Plan)
+		c.InheritLinkStates(q.Steward, q.States)
+	})
 	return nil
 }

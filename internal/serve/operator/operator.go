@@ -58,6 +58,8 @@ type Core interface {
 	DeclarePutBack()
 	Confirm(steward unit.StewardID) (steward.Confirmation, error)
 	LinkState(link unit.LinkID) (wire.LinkState, error)
+	LinkStates(steward unit.StewardID) []wire.LinkState
+	InheritLinkStates(steward unit.StewardID, states []wire.LinkState)
 	SetLinkDown(link unit.LinkID, down bool) error
 }
 

@@ -59,7 +59,7 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 		}
 	}
 	if r.Drained {
-		out.DrainedLinks = s.drained(ctx, p)
+		s.describeBooks(ctx, p, out)
 	}
 	return out, nil
 }
@@ -149,10 +149,8 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
-	if err := s.orderFounders(ctx, own, next); err != nil {
-		return nil, err
-	}
-	if _, err := s.ask(ctx, to.from, question{Topic: topicPropose, Plan: next, Basis: b, Token: tokenOf(ctx)}); err != nil {
+	order := question{Topic: topicPropose, Plan: next, Features: plan.Features(r.SupportedFeatures), Basis: b, Token: tokenOf(ctx)}
+	if _, err := s.ask(ctx, to.from, order); err != nil {
 		return nil, err
 	}
 	return &v1.ProposePlanResponse{}, nil
@@ -173,7 +171,10 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 		return s.settle(ctx, next)
 	}
 	next.Author = author
-	if err := s.vet(ctx, current, next); err != nil {
+	if err := s.vet(ctx, current, next, q.Features); err != nil {
+		return err
+	}
+	if err := s.prepareRefoundings(WithToken(ctx, q.Token), current, next); err != nil {
 		return err
 	}
 	if err := s.propose(current, next, q.Basis.Plan); err != nil {
@@ -247,26 +248,27 @@ func (s *Service) logPlan(old, next *plan.Plan) {
 }
 
 // vet refuses the changes that would harm a healthy cluster.
-func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
-	if next.Version != current.Version+1 {
+func (s *Service) vet(ctx context.Context, current, next *plan.Plan, author plan.Features) error {
+	if next.Version != current.Version+1 && !carries(current, next) {
 		return status.Errorf(codes.Unavailable, "version %d of the plan cannot follow version %d", next.Version, current.Version)
 	}
 	if err := next.Follows(current); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	sameKind := func(was, is plan.Node) bool { return was.StewardMachine == is.StewardMachine }
+	switch {
+	case current.StrippedIn(next, author):
+		return status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
+	case !slices.EqualFunc(current.Nodes, next.Nodes[:len(current.Nodes)], sameKind):
+		return status.Error(codes.InvalidArgument, "the plan moves a node between edges and stewards")
+	case carries(current, next):
+		return nil
 	}
 	if err := s.vetFeatures(ctx, current, next); err != nil {
 		return err
 	}
 	if err := s.vetMemory(ctx, current, next); err != nil {
 		return err
-	}
-	for i := range current.Stewards {
-		if id := unit.StewardID(i); next.Refounds(current, id) {
-			if leader, ok := leaderAmong(s.survey(ctx, id)); ok {
-				return status.Errorf(codes.FailedPrecondition, "steward %q has a leader, %q, so it needs no refounding",
-					current.Stewards[i].Name, nodeName(current, leader.from))
-			}
-		}
 	}
 	for i := range current.Nodes {
 		if next.Nodes[i].State == plan.Retired && current.Nodes[i].State != plan.Retired {
@@ -279,11 +281,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan) error {
 }
 
 // vetFeatures lets the feature version rise only when every node says that it supports the new one.
-// A plan with a lower version comes from a program that drops the fields it does not know.
 func (s *Service) vetFeatures(ctx context.Context, current, next *plan.Plan) error {
-	if next.Features < current.FeatureVersion() {
-		return status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
-	}
 	if next.Features == current.FeatureVersion() {
 		return nil
 	}

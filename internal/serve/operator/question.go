@@ -29,7 +29,7 @@ const (
 	topicLinkBasis                  // What was last declared of the links in Basis?
 	topicDiskBasis                  // Which process are you, and what have you been told of your disk?
 	topicPropose                    // Commit Plan.
-	topicFound                      // Found what Plan refounds on you.
+	topicFound                      // Found what Plan refounds on you, with States.
 	topicEndFences                  // End your edge's fences.
 	topicForfeit                    // Free what Steward holds for the edge in Basis.
 	topicIntact                     // Your disk has lost nothing.
@@ -51,6 +51,8 @@ type question struct {
 	KeepRestored bool                 `cbor:",omitempty"`
 	NoWait       bool                 `cbor:",omitempty"`
 	Basis        basis                `cbor:",omitzero"`
+	States       []wire.LinkState     `cbor:",omitempty"`
+	Features     plan.Features        `cbor:",omitempty"` // The program that made Plan supports these.
 	Down         bool                 `cbor:",omitempty"`
 	Cursor       int                  `cbor:",omitempty"`
 }
@@ -79,8 +81,9 @@ type replica struct {
 	Term         unit.Term
 	Applied      uint64
 	Voters       []unit.NodeID
-	Waiting      bool   // It has rebooted, and takes no part until it has heard from more members.
-	Needs, Holds uint64 // As in view.Steward.
+	Waiting      bool             // It has rebooted, and takes no part until it has heard from more members.
+	Needs, Holds uint64           // As in view.Steward.
+	States       []wire.LinkState `cbor:",omitempty"`
 }
 
 // after reports whether r knows the members as of a later time than other does.
@@ -176,7 +179,7 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 	case topicPropose:
 		return s.commit(ctx, q, author)
 	case topicFound:
-		return s.takeOrder(q.Plan)
+		return s.takeOrder(q)
 	case topicEndFences:
 		return s.endOwnFences(ctx, q, author)
 	case topicForfeit:
@@ -216,14 +219,16 @@ func (s *Service) aboutSteward(q question) reply {
 		r      reply
 		books  view.Steward
 		hosted bool
+		states []wire.LinkState
 	)
 	s.node.Do(func(c Core) {
 		r.Rank, r.Features = c.Plan().Rank(), plan.SupportedFeatures
 		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
+		states = c.LinkStates(q.Steward)
 	})
 	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
 	if hosted && !r.Leading {
-		r.Replica = &replica{books.Generation, books.Term, books.Applied, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds}
+		r.Replica = &replica{books.Generation, books.Term, books.Applied, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states}
 	}
 	switch {
 	case r.Leading && q.Topic == topicBooks:
