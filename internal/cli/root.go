@@ -20,6 +20,8 @@ const (
 	exitUsage  = 2
 	// exitForGood tells a supervisor not to start an edge again: deploy/headroom.service names it.
 	exitForGood = 3
+	// exitUnbacked says that an edge has stopped, and that its folder must be kept.
+	exitUnbacked = 4
 )
 
 // addCommands lists the subcommands under the headings that help shows.
@@ -97,6 +99,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	}
 	if errors.Is(err, daemon.ErrSuperseded) || errors.Is(err, daemon.ErrRetired) {
 		return exitForGood
+	}
+	if errors.Is(err, daemon.ErrUnbacked) {
+		return exitUnbacked
 	}
 	return exitFailed
 }

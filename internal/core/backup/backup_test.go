@@ -32,7 +32,7 @@ func (p *pair) Send(_ unit.NodeID, m wire.Message) { p.queue = append(p.queue, m
 func (p *pair) Write(_ disk.LogID, f disk.Frame)   { p.copied = append(p.copied, f) }
 
 func planWith(backups ...unit.NodeID) *plan.Plan {
-	return &plan.Plan{Nodes: []plan.Node{{Backups: backups}, {}}}
+	return &plan.Plan{Stewards: make([]plan.Steward, 1), Nodes: []plan.Node{{Backups: backups}, {}}}
 }
 
 func newPair(t *testing.T) *pair {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/disk"
@@ -9,47 +10,93 @@ import (
 	"headroom/internal/core/wire"
 )
 
-const fetchRetry = 200 * time.Millisecond
+const (
+	fetchPoll = 200 * time.Millisecond
+
+	// Chunks are sized to spend about this long on the line, so that a slow backup does not seem to be stuck.
+	chunkTime  = 250 * time.Millisecond
+	leastChunk = chunkBytes / 8
+)
 
 // Fetcher gets an edge's log back from one backup.
+//
+// It asks for each chunk once, and then only polls. The answer to a poll travels behind the chunk, so if it
+// comes first the chunk is lost. However slow the line, it never carries a chunk twice.
 type Fetcher struct {
 	Node   unit.NodeID
 	Copy   unit.Mark // The copy ends here.
 	Frames []disk.Frame
 	Done   bool
 
-	askAt   unit.Mono
-	heardAt unit.Mono
+	next     wire.Place
+	bytes    int
+	request  uint32
+	asked    bool // The chunk at next has been asked for.
+	askedAt  unit.Mono
+	pollAt   unit.Mono
+	heardAt  unit.Mono
+	quickest time.Duration
 }
 
 // NewFetcher starts a fetch.
-func NewFetcher(now unit.Mono, node unit.NodeID) *Fetcher { return &Fetcher{Node: node, heardAt: now} }
+func NewFetcher(now unit.Mono, node unit.NodeID) *Fetcher {
+	return &Fetcher{Node: node, heardAt: now, bytes: leastChunk, quickest: absentAfter}
+}
 
-// Hear takes a chunk.
+// Hear takes a backup's answer.
 func (f *Fetcher) Hear(now unit.Mono, c *wire.Chunk) {
-	if f.Done {
-		return
+	switch {
+	case f.Done:
+	case c.Note == wire.ChunkComing:
+		f.heardAt = now
+	case c.Note == wire.ChunkSent:
+		f.asked = f.asked && c.Request != f.request
+	case c.Copy == f.Copy && c.From == f.next:
+		f.take(now, c)
+	case c.Copy != f.Copy && c.From == wire.Place{}:
+		f.Copy, f.Frames, f.next = c.Copy, nil, wire.Place{}
+		f.take(now, c)
 	}
-	if c.Copy != f.Copy {
-		f.Copy, f.Frames = c.Copy, nil
+}
+
+func (f *Fetcher) take(now unit.Mono, c *wire.Chunk) {
+	frames := c.Frames
+	if f.next.Byte > 0 && len(frames) > 0 {
+		last := &f.Frames[f.next.Frame]
+		last.Data, frames = slices.Concat(last.Data, frames[0].Data), frames[1:]
 	}
-	if c.From == len(f.Frames) {
-		f.Frames, f.Done = append(f.Frames, c.Frames...), c.Last
-		f.askAt, f.heardAt = now, now
+	f.Frames = append(f.Frames, frames...)
+	f.next = wire.Place{Frame: len(f.Frames)}
+	if last := len(f.Frames) - 1; c.Cut && last >= 0 {
+		f.next = wire.Place{Frame: last, Byte: len(f.Frames[last].Data)}
 	}
+	took := now.Sub(f.askedAt)
+	f.quickest = min(f.quickest, took)
+	if took < f.quickest+chunkTime {
+		f.bytes = min(2*f.bytes, chunkBytes)
+	} else {
+		f.bytes = max(f.bytes/2, leastChunk)
+	}
+	f.Done, f.asked, f.heardAt = c.Last, false, now
 }
 
 // Stuck reports whether the backup has stopped answering.
 func (f *Fetcher) Stuck(now unit.Mono) bool { return !f.Done && now.Sub(f.heardAt) > absentAfter }
 
-// Flush asks for the next chunk when that is due, and returns when to ask again.
+// Flush asks for the next chunk or polls when that is due, and returns when to call it again.
 func (f *Fetcher) Flush(now unit.Mono, e env.Env) unit.Mono {
 	if f.Done {
 		return unit.Never
 	}
-	if now >= f.askAt {
-		e.Send(f.Node, &wire.Fetch{From: len(f.Frames)})
-		f.askAt = now.Add(fetchRetry)
+	if f.asked && now < f.pollAt {
+		return f.pollAt
 	}
-	return f.askAt
+	m := &wire.Fetch{Copy: f.Copy, From: f.next}
+	if !f.asked {
+		f.request++
+		f.asked, f.askedAt, m.Bytes = true, now, f.bytes
+	}
+	m.Request, f.pollAt = f.request, now.Add(fetchPoll)
+	e.Send(f.Node, m)
+	return f.pollAt
 }

@@ -8,10 +8,11 @@
 //     erased until its edge has whole copies elsewhere.
 //  3. A backup hears of a run only once that run is vouched for, or continues what the backup already
 //     holds. Otherwise it would later seem to be a witness for a disk that was old.
+//
+// Whether a copy is whole is stored with it and given in its receipts. No edge goes by what it has sent.
 package backup
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -25,13 +26,10 @@ import (
 )
 
 const (
-	format     = 1
-	headerSize = 1 + 3*8 // A header is the format, and then the mark at which the frame ends.
+	maxUnsaved = 24 << 20 // This many bytes of all copies together may wait for a slow disk.
 
-	maxUnsaved  = 64 << 20               // This many bytes of one copy may wait for a slow disk.
-	offerPeriod = 500 * time.Millisecond // A former backup offers its copy this often.
-	chunkBytes  = 256 << 10
-	loanTime    = 10 * time.Second // A copy stays in memory this long after its last Fetch.
+	// OfferPeriod is how often a former backup offers its copy.
+	OfferPeriod = 500 * time.Millisecond
 )
 
 // Keeper holds this node's copies of other edges' logs.
@@ -46,21 +44,17 @@ type Keeper struct {
 
 // stored is the copy of one edge's log.
 type stored struct {
+	extent
+	lending
 	log          disk.LogID
-	end          unit.Mark
-	synced       unit.Mark
+	synced       extent
 	unsaved      []unsavedFrame
 	unsavedBytes int
 	owed         *wire.Attempt // This stream waits to hear that the whole copy is synced.
-
-	reading bool
-	loan    []disk.Frame // This is the copy in memory, while its edge fetches it.
-	loanEnd unit.Mark
-	loanDue unit.Mono
 }
 
 type unsavedFrame struct {
-	end  unit.Mark
+	extent
 	size int
 }
 
@@ -71,11 +65,11 @@ func NewKeeper(self unit.NodeID, p *plan.Plan, e env.Env, logs map[disk.LogID]di
 		if id.Kind != disk.Backup || len(c.Frames) == 0 {
 			continue
 		}
-		end, err := EndOf(c.Frames[len(c.Frames)-1])
+		x, _, err := unwrap(c.Frames[len(c.Frames)-1].Data)
 		if err != nil {
 			return nil, fmt.Errorf("backup of node %d: %w", id.N, err)
 		}
-		k.copies[unit.NodeID(id.N)] = &stored{log: id, end: end, synced: end}
+		k.copies[unit.NodeID(id.N)] = &stored{log: id, extent: x, synced: x}
 	}
 	return k, nil
 }
@@ -101,7 +95,7 @@ func (k *Keeper) Discard(owner unit.NodeID, m *wire.Discard) {
 	}
 }
 
-func (k *Keeper) erase(s *stored) { k.write(s, wire.Part{Frame: disk.Frame{Base: true, Trim: true}}) }
+func (k *Keeper) erase(s *stored) { k.write(s, extent{}, disk.Frame{Base: true, Trim: true}) }
 
 // Flush offers the former copies to their edges, frees the copies that nobody is fetching any more,
 // and returns when to call it again.
@@ -115,8 +109,8 @@ func (k *Keeper) Flush(now unit.Mono) unit.Mono {
 		if s := k.copies[owner]; k.plan.Nodes[owner].State == plan.Retired {
 			k.erase(s)
 		} else {
-			k.env.Send(owner, &wire.FormerCopy{Has: s.end})
-			k.offerAt = now.Add(offerPeriod)
+			k.env.Send(owner, &wire.FormerCopy{Has: s.end, Plan: k.plan.Rank()})
+			k.offerAt = now.Add(OfferPeriod)
 		}
 	}
 	return k.offerAt
@@ -136,41 +130,35 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 		s = &stored{log: disk.LogID{Kind: disk.Backup, N: uint32(owner)}}
 		k.copies[owner] = s
 	}
-	if len(m.Parts) > 0 && s.unsavedBytes > maxUnsaved {
-		return
-	}
-	refused := m.Prev != s.end
+	refused := m.Prev != s.end || len(m.Parts) > 0 && k.full(s)
 	if !refused {
+		whole := s.whole && !m.Gap
 		for _, part := range m.Parts {
+			whole = whole || part.Frame.Trim
 			part.Frame.Prompt = m.Sync
-			k.write(s, part)
+			k.write(s, extent{part.End, whole}, part.Frame)
 		}
 	}
-	if m.Sync && !refused && s.synced != s.end {
+	if m.Sync && !refused && s.synced != s.extent {
 		s.owed = &m.Attempt
 	}
 	if refused || m.Confirm {
-		k.env.Send(owner, &wire.Receipt{Attempt: m.Attempt, Has: s.end, Synced: s.synced, Refused: refused})
+		r := k.receipt(s, m.Attempt)
+		r.SentAt, r.Refused = m.SentAt, refused
+		k.env.Send(owner, r)
 	}
 }
 
-func (k *Keeper) write(s *stored, p wire.Part) {
-	data := append(make([]byte, 0, headerSize+len(p.Frame.Data)), format)
-	for _, v := range []uint64{uint64(p.End.Incarnation), uint64(p.End.Run), uint64(p.End.Pos)} {
-		data = binary.LittleEndian.AppendUint64(data, v)
-	}
-	p.Frame.Data = append(data, p.Frame.Data...)
-	s.end, s.unsaved, s.unsavedBytes = p.End, append(s.unsaved, unsavedFrame{p.End, len(p.Frame.Data)}), s.unsavedBytes+len(p.Frame.Data)
-	k.env.Write(s.log, p.Frame)
+func (k *Keeper) full(s *stored) bool { return s.unsavedBytes > maxUnsaved/len(k.copies) }
+
+func (k *Keeper) receipt(s *stored, a wire.Attempt) *wire.Receipt {
+	return &wire.Receipt{Attempt: a, Has: s.end, Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole, Full: k.full(s)}
 }
 
-// EndOf returns the point in its edge's history at which a frame of a copy ends.
-func EndOf(f disk.Frame) (unit.Mark, error) {
-	if len(f.Data) < headerSize || f.Data[0] != format {
-		return unit.Mark{}, fmt.Errorf("it is not of format %d", format)
-	}
-	word := func(i int) uint64 { return binary.LittleEndian.Uint64(f.Data[1+8*i:]) }
-	return unit.Mark{Incarnation: unit.IncarnationID(word(0)), Run: unit.RunID(word(1)), Pos: unit.Position(word(2))}, nil
+func (k *Keeper) write(s *stored, x extent, f disk.Frame) {
+	f.Data = x.wrap(f.Data)
+	s.extent, s.unsaved, s.unsavedBytes = x, append(s.unsaved, unsavedFrame{x, len(f.Data)}), s.unsavedBytes+len(f.Data)
+	k.env.Write(s.log, f)
 }
 
 // Saved notes that frames of a copy are synced.
@@ -178,70 +166,11 @@ func (k *Keeper) Saved(log disk.LogID, frames int) {
 	s := k.copies[unit.NodeID(log.N)]
 	invariant.Check(frames <= len(s.unsaved), "only written frames are synced")
 	for _, f := range s.unsaved[:frames] {
-		s.synced, s.unsavedBytes = f.end, s.unsavedBytes-f.size
+		s.synced, s.unsavedBytes = f.extent, s.unsavedBytes-f.size
 	}
 	s.unsaved = s.unsaved[frames:]
 	if s.owed != nil && len(s.unsaved) == 0 {
-		k.env.Send(unit.NodeID(log.N), &wire.Receipt{Attempt: *s.owed, Has: s.end, Synced: s.synced})
+		k.env.Send(unit.NodeID(log.N), k.receipt(s, *s.owed))
 		s.owed = nil
 	}
-}
-
-// Lend answers an edge that wants its log back, reading it from disk first if need be.
-func (k *Keeper) Lend(now unit.Mono, owner unit.NodeID, m *wire.Fetch) {
-	s := k.copies[owner]
-	switch {
-	case s == nil:
-		k.env.Send(owner, &wire.Chunk{Last: true})
-	case slices.Contains(k.lent, s) && s.loanEnd == s.end:
-		k.sendChunk(now, s, m.From)
-	case !s.reading:
-		s.reading = true
-		k.env.Read(s.log)
-	}
-}
-
-// Loaded takes a copy that Lend asked the disk for.
-func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
-	s := k.copies[unit.NodeID(log.N)]
-	s.reading, s.loan, s.loanEnd = false, nil, unit.Mark{}
-	for _, f := range c.Frames {
-		end, err := EndOf(f)
-		if err != nil {
-			c.Damaged = true
-			break
-		}
-		f.Data = f.Data[headerSize:]
-		s.loan, s.loanEnd = append(s.loan, f), end
-	}
-	if c.Damaged {
-		s.loan, s.loanEnd = nil, unit.Mark{}
-		k.erase(s)
-	}
-	if !slices.Contains(k.lent, s) {
-		k.lent = append(k.lent, s)
-	}
-	k.sendChunk(now, s, 0)
-}
-
-func (k *Keeper) sendChunk(now unit.Mono, s *stored, from int) {
-	if from < 0 || from > len(s.loan) {
-		from = 0
-	}
-	to := from
-	for size := 0; to < len(s.loan) && size < chunkBytes; to++ {
-		size += len(s.loan[to].Data)
-	}
-	s.loanDue = now.Add(loanTime)
-	k.env.Send(unit.NodeID(s.log.N), &wire.Chunk{Copy: s.loanEnd, From: from, Frames: s.loan[from:to], Last: to == len(s.loan)})
-}
-
-func (k *Keeper) endLoans(now unit.Mono) {
-	k.lent = slices.DeleteFunc(k.lent, func(s *stored) bool {
-		if now < s.loanDue {
-			return false
-		}
-		s.loan = nil
-		return true
-	})
 }

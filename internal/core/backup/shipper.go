@@ -22,7 +22,7 @@ const (
 	firstProbe    = 50 * time.Millisecond
 	absentAfter   = 2 * time.Second
 
-	// TailBytes is how much of the log's end is kept in memory for backups that lag.
+	// TailBytes is how much of the log's end is kept in memory for backups that are away, and how much may be on its way to one.
 	TailBytes = 4 << 20
 	tailParts = 1 << 13
 	shipBytes = 128 << 10
@@ -41,20 +41,32 @@ type Shipper struct {
 	total   int
 	before  unit.Mark // The log stood here before the tail's first frame.
 
-	unfinished bool // A backup has begun at a base that no trim has followed.
-	finished   bool // The log has its last frame.
+	room    int           // The tail may be this much longer for a backup that is answering.
+	trimmed unit.Position // The last trim is in this frame.
+
+	now      unit.Mono // It is the time of the last Flush.
+	hurrying bool
+	finished bool // The log has its last frame.
 }
 
 // target is the stream to one backup.
 type target struct {
-	node    unit.NodeID
-	attempt uint32
-	heard   bool // The backup has answered this run.
-	knew    bool // It had a copy when it first answered.
-	cleared bool // The edge needs nothing more from the copy, so it may be written to.
-	has     unit.Mark
-	synced  unit.Mark
-	wholeAt unit.Position // Its copy is complete from this frame on. It is zero until that is known.
+	node        unit.NodeID
+	attempt     uint32
+	heard       bool // The backup has answered this run.
+	knew        bool // It had a copy when it first answered.
+	cleared     bool // The edge needs nothing more from the copy, so it may be written to.
+	knewAll     bool // That copy was whole.
+	stale       bool // What it has said may no longer hold, and it has been asked again.
+	full        bool // It takes nothing until its disk has saved more.
+	has         unit.Mark
+	synced      extent
+	savingSince unit.Mono // Its disk has had something to save, and saved nothing, since then.
+	heardAt     unit.Mono
+	pace        pace
+
+	partial bool          // The copy is not whole even if all has arrived.
+	gap     bool          // The next shipment does not follow the copy's end.
 	trip    time.Duration // The last receipt took this long to come. It is zero until one has.
 	sent    unit.Mark     // The copy ends here if all has arrived.
 	next    unit.Position // This frame is sent next. It is zero while the stream waits for a base.
@@ -102,20 +114,43 @@ func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stoppe
 	if t.askedAt != unit.Never {
 		t.trip = max(now.Sub(t.askedAt), t.trip/2, 1)
 	}
-	t.has, t.synced, t.askedAt, t.probe = r.Has, r.Synced, unit.Never, firstProbe
+	if t.has == t.synced.end || r.Synced != t.synced.end {
+		t.savingSince = now
+	}
+	unconfirmed := s.unconfirmed(t)
+	t.has, t.synced, t.full, t.stale = r.Has, extent{r.Synced, r.SyncedWhole}, r.Full, false
+	t.heardAt, t.askedAt, t.probe = now, unit.Never, firstProbe
+	if r.SentAt != 0 {
+		t.pace.confirm(now.Sub(r.SentAt), max(unconfirmed-s.unconfirmed(t), 0), unconfirmed)
+	}
+	if !t.heard {
+		t.knew, t.knewAll = r.Has != unit.Mark{}, r.Whole
+	}
 	if r.Refused || !t.heard {
-		t.knew = t.knew || !t.heard && r.Has != unit.Mark{}
-		t.heard, t.cleared, t.sent, t.next = true, false, r.Has, 0
+		t.heard, t.cleared, t.sent, t.next, t.partial, t.gap = true, false, r.Has, 0, !r.Whole, false
 		t.attempt++
 	}
 	return !t.cleared
 }
 
-// Retry asks a backup again at once, if it has yet to answer this run.
+// Retry asks a backup again at once, and believes nothing that it has said until it answers.
 func (s *Shipper) Retry(node unit.NodeID) {
-	if t := s.target(node); t != nil && !t.heard {
-		t.askAt = 0
+	if t := s.target(node); t != nil {
+		t.askAt, t.probe, t.stale = 0, firstProbe, true
+		if t.heard {
+			t.attempt++
+		}
 	}
+}
+
+// Unanswered counts the backups that have not answered since Retry, and might yet.
+func (s *Shipper) Unanswered(now unit.Mono) (count int) {
+	for _, t := range s.targets {
+		if t.stale && !t.absent(now) {
+			count++
+		}
+	}
+	return count
 }
 
 // Clear lets the stream to a backup go on, writing over whatever else its copy holds.
@@ -150,10 +185,15 @@ func (s *Shipper) Witnessed() bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.cleared && t.knew })
 }
 
+// WitnessedWhole reports whether a backup had a whole copy when it first answered.
+func (s *Shipper) WitnessedWhole() bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.knewAll })
+}
+
 // Synced counts the backups that have synced a frame of a run, those of them that remembered the edge from before, and all.
 func (s *Shipper) Synced(run unit.RunID) (synced, witnesses, all int) {
 	for _, t := range s.targets {
-		if t.synced.Run != run {
+		if t.synced.end.Run != run {
 			continue
 		}
 		synced++
@@ -166,35 +206,61 @@ func (s *Shipper) Synced(run unit.RunID) (synced, witnesses, all int) {
 
 func (t *target) absent(now unit.Mono) bool { return now.Sub(t.askedAt) > absentAfter }
 
-// NeedsBase reports whether a backup that is answering can be served only by restating the log.
+// taking reports whether frames that are sent to the backup are likely to be stored.
+func (t *target) taking(now unit.Mono) bool { return !t.absent(now) && !t.full }
+
+// NeedsBase reports whether a backup that takes frames can be served only by restating the log.
 func (s *Shipper) NeedsBase(now unit.Mono) bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.feeds(t) && t.next == 0 && !t.absent(now) })
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.feeds(t) && t.next == 0 && t.taking(now) })
 }
 
-// NeedsTrim reports whether a backup's copy is incomplete until the log has been restated to the end.
-func (s *Shipper) NeedsTrim() bool { return s.unfinished }
+// NeedsTrim reports whether such a backup's copy is incomplete until the log has been restated to the end.
+func (s *Shipper) NeedsTrim() bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.partial && t.next > s.trimmed && t.taking(s.now) })
+}
 
 // Finish says that the log has its last frame, which the backups are to sync at once.
 func (s *Shipper) Finish() { s.finished = true }
 
-// Complete reports whether every backup has synced a whole copy of this run's log. After Finish,
-// each must have its last frame too.
-func (s *Shipper) Complete() bool {
-	return s.vouched && !slices.ContainsFunc(s.targets, func(t *target) bool {
-		whole := t.next != 0 && t.wholeAt != 0 && t.synced.Incarnation == s.incarnation && t.synced.Pos >= t.wholeAt
-		return !whole || s.finished && t.synced != s.tail[len(s.tail)-1].End
+// holds reports whether a backup has said that it has synced a whole copy of this incarnation's log, up to a position at least.
+func (s *Shipper) holds(t *target, pos unit.Position) bool {
+	return s.vouched && t.cleared && !t.stale && t.synced.whole && t.synced.end.Incarnation == s.incarnation && t.synced.end.Pos >= pos
+}
+
+// Covers reports whether every backup has synced a whole copy that reaches a position.
+func (s *Shipper) Covers(pos unit.Position) bool {
+	return s.vouched && !slices.ContainsFunc(s.targets, func(t *target) bool { return !s.holds(t, pos) })
+}
+
+// Complete reports whether every backup has synced a whole copy. After Finish, each must have the last frame too.
+func (s *Shipper) Complete() bool { return s.Covers(s.last()) }
+
+// Secured is Complete for one backup at least.
+func (s *Shipper) Secured() bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.holds(t, s.last()) })
+}
+
+// Securing reports whether a backup that has answered since a time is on its way to a whole copy.
+func (s *Shipper) Securing(now, since unit.Mono) bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool {
+		return t.heardAt > since && t.next != 0 && t.taking(now) && t.saving() && (!t.partial || t.next <= s.trimmed)
 	})
 }
 
-// Congested reports whether a backup that is answering is in danger of falling off the tail.
-func (s *Shipper) Congested(now unit.Mono) bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool {
-		return t.next != 0 && !t.absent(now) && s.bytesFrom(t.confirmed()+1) > TailBytes/4
-	})
+// last is the position of the log's last frame, or zero while it has none.
+func (s *Shipper) last() unit.Position {
+	if !s.finished {
+		return 0
+	}
+	return s.tail[len(s.tail)-1].End.Pos
 }
+
+// saving reports whether the backup's disk syncs what it is given.
+func (t *target) saving() bool { return t.heardAt.Sub(t.savingSince) <= absentAfter }
 
 // Flush sends what is due, and returns when more will be.
 func (s *Shipper) Flush(now unit.Mono) unit.Mono {
+	s.now = now
 	wake := unit.Never
 	for _, t := range s.targets {
 		if s.feeds(t) && len(s.tail) > 0 {
@@ -212,8 +278,8 @@ func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
 	if t.next == 0 || s.index(t.next) < 0 {
 		s.resume(t)
 	}
-	for t.next != 0 && !t.absent(now) && s.index(t.next) < len(s.tail) {
-		bulk := s.bytesFrom(t.next) >= shipBytes
+	for t.next != 0 && t.taking(now) && s.index(t.next) < len(s.tail) && s.unconfirmed(t)-s.bytesFrom(t.next) < TailBytes {
+		bulk := s.bytesFrom(t.next) >= shipBytes || s.hurrying && s.unconfirmed(t) >= t.pace.window()/2
 		if now < t.shipAt && !bulk && !s.finished {
 			return t.shipAt
 		}
@@ -242,33 +308,41 @@ func (s *Shipper) resume(t *target) {
 	t.next = 0
 	i := s.index(t.sent.Pos)
 	if t.sent.Incarnation == s.incarnation && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
-		t.next, t.wholeAt = t.sent.Pos+1, 0
-		if !s.unfinished {
-			t.wholeAt = t.sent.Pos
-		}
-	} else if i := slices.IndexFunc(s.tail, func(p wire.Part) bool { return p.Frame.Base && p.End.Incarnation == s.incarnation }); i >= 0 {
-		t.next, t.wholeAt = s.tail[i].End.Pos, 0
-		if trim := slices.IndexFunc(s.tail[i:], func(p wire.Part) bool { return p.Frame.Trim }); trim >= 0 {
-			t.wholeAt = s.tail[i+trim].End.Pos
-		} else if s.unfinished = true; s.finished {
-			t.next = 0 // The copy would end in a close record although it is incomplete.
-		}
+		t.next = t.sent.Pos + 1
+	} else if base, trimmed := s.bestBase(); base != 0 && (trimmed || !s.finished) {
+		t.next, t.partial, t.gap = base, true, true
 	}
 	t.start = t.next
 }
 
+// bestBase finds the incarnation's last base in the tail that a trim has followed, or else its last of all, or else zero.
+func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
+	for _, p := range slices.Backward(s.tail) {
+		switch {
+		case !p.Frame.Base || p.End.Incarnation != s.incarnation:
+		case p.End.Pos <= s.trimmed:
+			return p.End.Pos, true
+		case base == 0:
+			base = p.End.Pos
+		}
+	}
+	return base, false
+}
+
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
-	s.env.Send(t.node, &wire.Ship{Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, Confirm: confirm, Sync: s.finished})
-	if len(parts) > 0 {
-		t.sent = parts[len(parts)-1].End
+	s.env.Send(t.node, &wire.Ship{
+		Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
+	})
+	for _, p := range parts {
+		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim
 	}
 	if !confirm {
 		return
 	}
 	switch {
-	case !t.heard:
+	case !t.heard, t.stale:
 		t.askAt, t.probe = now.Add(t.probe), min(2*t.probe, confirmPeriod)
-	case t.synced == t.sent && t.cleared && t.askedAt == unit.Never:
+	case t.synced.end == t.sent && t.cleared && t.askedAt == unit.Never:
 		t.askAt = now.Add(idlePeriod)
 	default:
 		t.askAt = now.Add(confirmPeriod)
@@ -279,7 +353,8 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 // View describes the backups.
 func (s *Shipper) View(now unit.Mono) (backups []view.Backup) {
 	for _, t := range s.targets {
-		caughtUp := t.next != 0 && !t.absent(now) && t.has.Incarnation == t.sent.Incarnation && s.bytesFrom(t.next) < shipBytes
+		caughtUp := s.holds(t, 0) && !t.partial && t.next != 0 && t.taking(now) && t.saving() &&
+			s.bytesFrom(t.next) < shipBytes && s.unconfirmed(t) < widestWindow
 		backups = append(backups, view.Backup{Node: t.node, Has: t.has, CaughtUp: caughtUp})
 	}
 	return backups

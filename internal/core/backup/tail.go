@@ -12,23 +12,36 @@ import (
 // Append takes the log's next synced frame. If its data lies in the spare capacity of the frame
 // before, right behind it, the two are shipped as one.
 func (s *Shipper) Append(p wire.Part) {
-	if n := len(s.tail); n > 0 && p.End.Pos != s.tail[n-1].End.Pos+1 { // An inherited log goes on from a later position.
+	// No stream runs on across either: an inherited log goes on from a later position, by way of a provisional incarnation.
+	if n := len(s.tail); n > 0 && (p.End.Pos != s.tail[n-1].End.Pos+1 || p.End.Incarnation != s.tail[n-1].End.Incarnation) {
 		s.tail, s.offsets, s.before = nil, nil, unit.Mark{}
 	}
 	if p.Frame.Trim {
-		s.unfinished = false
-		for _, t := range s.targets {
-			if t.next != 0 && t.wholeAt == 0 {
-				t.wholeAt = p.End.Pos
-			}
-		}
+		s.trimmed = p.End.Pos
 	}
 	s.tail, s.offsets = append(s.tail, p), append(s.offsets, s.total)
 	s.total += len(p.Frame.Data)
-	for len(s.tail) > 1 && (s.total-s.offsets[1] > TailBytes || len(s.tail) > tailParts || s.everywhere(s.tail[0].End.Pos)) {
+	for len(s.tail) > 1 && !s.keepsFirst() {
 		s.before, s.tail[0] = s.tail[0].End, wire.Part{}
 		s.tail, s.offsets = s.tail[1:], s.offsets[1:]
 	}
+}
+
+// SetRoom lets the tail grow by so many bytes for a backup that is answering. With room for a restatement
+// of the log, a slow backup gets all of one, and the edge need not wait for it.
+func (s *Shipper) SetRoom(bytes int) { s.room = bytes }
+
+// keepsFirst reports whether the tail's first frame stays.
+func (s *Shipper) keepsFirst() bool {
+	const partBytes = 80
+	pos, bytes := s.tail[0].End.Pos, s.total-s.offsets[1]
+	if bytes <= TailBytes && len(s.tail) <= tailParts {
+		return !s.everywhere(pos)
+	}
+	return bytes+partBytes*len(s.tail) <= TailBytes+s.room && slices.ContainsFunc(s.targets, func(t *target) bool {
+		resuming := t.next == 0 && t.sent.Incarnation == s.incarnation && t.sent.Pos+1 == pos
+		return !t.absent(s.now) && (resuming || t.next >= pos && t.confirmed() < pos)
+	})
 }
 
 func (s *Shipper) everywhere(pos unit.Position) bool {

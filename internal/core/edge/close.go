@@ -14,12 +14,19 @@ import (
 
 // This file ends a run, either cleanly or because a later incarnation has taken over.
 //
-// A close record says that the log is complete, so it is written only when no backup is partway
-// through a base, and nothing is written after it. From the moment that a run begins to close, its
+// A close record says that the log is complete, so nothing is written after it, and no backup can be
+// refilled after it. It waits a little for the backups' word, and for the refills that this calls for.
+// From the moment that a run begins to close, its
 // frames go to the backups without waiting for the disk, which may be dead.
 
-// closePatience is how long a run whose close record is on its own disk waits for the other nodes.
-const closePatience = time.Second
+const (
+	hearPatience  = 500 * time.Millisecond // A close waits this long for a backup's word, or twice that if none has a whole copy.
+	sealPatience  = 4 * time.Second        // It waits this long for a refill.
+	closePatience = time.Second            // Once its record is on its own disk, it waits this long for the other nodes.
+)
+
+// ErrUnbacked says that a run has stopped, and that its disk must be kept.
+var ErrUnbacked = errors.New("no backup has confirmed a whole copy of the closed log; keep this folder, since a new one would be fenced and may lack reservations")
 
 // ErrSuperseded says why a run has stopped for good.
 var ErrSuperseded = errors.New("a later start of this edge, on another disk or machine, has taken over; starting this one again would fence that one in turn")
@@ -27,7 +34,9 @@ var ErrSuperseded = errors.New("a later start of this edge, on another disk or m
 var superseded = call.Answer{Outcome: call.Unavailable, Cause: "another machine has taken over this edge"}
 
 type closing struct {
-	begun    bool      // The run is on its way to a close record.
+	begun    bool // The run is on its way to a close record.
+	begunAt  unit.Mono
+	hasty    bool      // It waits for no backup.
 	sealedAt unit.Mono // The record was written then.
 	from     unit.Time // The true time was no earlier then.
 	until    unit.Time // The last reservation expires then.
@@ -44,9 +53,35 @@ func (e *Edge) Close() {
 		e.log.Seal()
 		return
 	}
+	e.closing.begunAt = e.clock.Mono()
+	for _, node := range e.backups() {
+		e.shipper.Retry(node)
+	}
 	e.recoverer.copies.abandon()
 	e.trail.Insist(commitlog.ID)
 	e.ship()
+}
+
+// CloseAlone is Close for when the backups are stopping too.
+func (e *Edge) CloseAlone() {
+	e.closing.hasty = true
+	e.Close()
+}
+
+// sealAt is when to write the close record, unless the backups answer first.
+func (e *Edge) sealAt(now unit.Mono) unit.Mono {
+	var patience time.Duration
+	switch {
+	case e.closing.hasty:
+	case e.compactionNeeded(now):
+		patience = sealPatience
+	case e.shipper.Unanswered(now) == 0:
+	case e.shipper.Secured():
+		patience = hearPatience
+	default:
+		patience = 2 * hearPatience
+	}
+	return e.closing.begunAt.Add(patience)
 }
 
 // seal writes the close record, and offers the slack to the stewards once that is synced.
@@ -74,8 +109,8 @@ func (e *Edge) offer(a *account) *wire.Closing {
 func (e *Edge) hearClosed(from unit.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Receipt:
-		if e.shipper.Hear(e.clock.Mono(), from, m) && e.recovery.Record().Lineage.Includes(m.Has) {
-			e.shipper.Clear(from)
+		if e.closing.begun {
+			e.recoverer.hearReceipt(from, m)
 		}
 	case *wire.Redirect:
 		e.quota.hearRedirect(m)
@@ -104,7 +139,19 @@ func (e *Edge) Closed() bool {
 	case e.log.Busy():
 		return e.Stalled() && e.shipper.Complete()
 	}
-	return e.shipper.Complete() && !e.quota.offering() || e.clock.Mono().Sub(e.closing.sealedAt) >= closePatience
+	now := e.clock.Mono()
+	if now.Sub(e.closing.sealedAt) >= closePatience {
+		return e.shipper.Secured() || !e.shipper.Securing(now, e.closing.sealedAt)
+	}
+	return e.shipper.Complete() && !e.quota.offering()
+}
+
+// Unbacked returns ErrUnbacked if the run is closing, and a new folder could not take over from it.
+func (e *Edge) Unbacked() error {
+	if e.closing.begun && len(e.quota.accounts) > 0 && len(e.backups()) > 0 && (!e.log.Sealed() || !e.shipper.Secured()) {
+		return ErrUnbacked
+	}
+	return nil
 }
 
 // standDown ends a run that has been superseded. Its disk is no longer the edge's, so the next

@@ -75,23 +75,23 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 		return wake
 	}
 	e.planCompaction(now)
-	if e.closing.begun && !e.compactionNeeded(now) {
-		e.seal(now)
-		return now
-	}
-	compacting := e.compaction.phase != resting && !e.shipper.Congested(now)
-	if !e.log.Due() {
-		if !compacting {
-			return wake
-		} else if due := e.compaction.ownFrameAt(); now < due {
-			return min(wake, due)
+	e.shipper.Hurry(e.compaction.hurried)
+	if e.closing.begun {
+		at := e.sealAt(now)
+		if now >= at {
+			e.seal(now)
+			return now
 		}
+		wake = min(wake, at)
+	}
+	if due := e.ownFrameAt(now); !e.log.Due() && now < due {
+		return min(wake, due)
 	}
 	if at := e.gatherUntil(); now < at {
 		return min(wake, at)
 	}
 	e.wroteAt = now
-	e.writeFrame(now, compacting)
+	e.writeFrame(now, e.compaction.phase != resting)
 	e.planCompaction(now)
 	if e.closing.begun {
 		return now

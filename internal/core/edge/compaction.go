@@ -74,8 +74,9 @@ func (s *compaction) count(f disk.Frame) {
 }
 
 // ownFrameAt is when a compaction that is under way needs a frame, even if nothing else does.
-func (s *compaction) ownFrameAt() unit.Mono {
-	if s.hurried || s.base {
+// The backups pace only these frames, so none of them can keep the log from being shortened as it grows.
+func (e *Edge) ownFrameAt(now unit.Mono) unit.Mono {
+	if s := &e.compaction; s.base || s.hurried && !e.shipper.Congested(now) {
 		return s.sliceAt
 	}
 	return unit.Never
@@ -86,6 +87,7 @@ func (s *compaction) ownFrameAt() unit.Mono {
 func (e *Edge) planCompaction(now unit.Mono) {
 	s := &e.compaction
 	worth, events := e.tableWorth(), e.history.records
+	e.shipper.SetRoom(longestLog*worth + events)
 	// An unhurried compaction ends with the log at four or five times its worth.
 	tooLong := func() bool { return s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes }
 	hurry := s.wanted || e.shipper.NeedsTrim() || !e.closing.begun && tooLong() // A close waits for whatever is hurried.
@@ -115,7 +117,7 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 	if s.phase != restatingLive || dead > tombstoneShare*live {
 		room /= tombstoneShare
 	}
-	if s.hurried && now >= s.sliceAt {
+	if s.hurried && now >= e.ownFrameAt(now) {
 		room, s.sliceAt = max(room, compactionSlice), now.Add(compactionRest)
 	}
 	if s.phase == restatingLive {

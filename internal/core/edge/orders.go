@@ -23,13 +23,12 @@ type orderWork struct {
 	forfeit work.Job
 }
 
-// advance gives a job a turn, and forgets it once it is done. The log and the backups wake the edge when they have caught up.
+// advance gives a job a turn, and forgets it once it is done. The log wakes the edge when it has caught up.
 func (e *Edge) advance(job *work.Job) (done bool) {
 	if *job == nil {
 		return false
 	}
-	congested := e.shipper.Congested(e.clock.Mono())
-	for turn := e.pacer.Turn(); !done && !congested && !e.records.backlogged() && turn.Lasts(); {
+	for turn := e.pacer.Turn(); !done && !e.records.backlogged() && turn.Lasts(); {
 		e.pacer.Spend(work.Glance)
 		done = (*job)()
 	}

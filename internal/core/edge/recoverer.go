@@ -1,12 +1,14 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/clock"
 	"headroom/internal/core/commitlog"
 	"headroom/internal/core/env"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -16,6 +18,7 @@ import (
 // recoverable is what recovery needs of the edge's book and accounts.
 type recoverable interface {
 	backups() []unit.NodeID
+	planRank() plan.Rank
 	advance(job *work.Job) (done bool)
 
 	// enterDoubt gives up the quota, and doubtJob hands the reservations over to its fence.
@@ -30,6 +33,8 @@ type recoverable interface {
 	vouched(newIncarnation bool)
 	standDown()
 }
+
+func (e *Edge) planRank() plan.Rank { return e.plan.Rank() }
 
 // runParts is what recovery works with.
 type runParts struct {
@@ -47,10 +52,18 @@ type recoverer struct {
 	*runParts
 	doubting work.Job // Nothing else goes on until it is done.
 	copies   restorer
+	formers  map[unit.NodeID]formerCopy
+	offersBy unit.Mono // Every former backup that runs has offered its copy by then. It is zero until a backup has answered.
+}
+
+// formerCopy is a former backup's copy that the edge needs nothing from.
+type formerCopy struct {
+	end        unit.Mark
+	replacedAt unit.Position // The edge's own log has all of it by this frame.
 }
 
 func newRecoverer(parts *runParts, marked unit.Mark) recoverer {
-	return recoverer{runParts: parts, copies: restorer{runParts: parts, marked: marked}}
+	return recoverer{runParts: parts, copies: restorer{runParts: parts, marked: marked}, formers: map[unit.NodeID]formerCopy{}}
 }
 
 // hear acts on what another node remembers of this edge, and reports whether the run goes on.
@@ -70,7 +83,7 @@ func (r *recoverer) hear(mark unit.Mark) (finding recovery.Finding, stands bool)
 
 func (r *recoverer) enterDoubt() {
 	r.edge.enterDoubt()
-	r.doubting = r.edge.doubtJob()
+	r.doubting, r.offersBy = r.edge.doubtJob(), 0
 }
 
 func (r *recoverer) disprove(why string) {
@@ -94,20 +107,41 @@ func (r *recoverer) hearReceipt(from unit.NodeID, m *wire.Receipt) {
 	if _, stands := r.hear(m.Has); !stands {
 		return
 	}
+	if r.machine.Stage() == recovery.Restoring && m.Refused && slices.Contains(r.copies.spent, from) {
+		return // The copy grows until the check-in stops its writer. The backup refuses this run's frames until the rest is read.
+	}
 	if stopped := r.shipper.Hear(r.clock.Mono(), from, m); !stopped {
 		return
 	}
-	if needed := r.copies.fetch(from, m.Has); !needed {
+	if needed := r.restore(from, m.Has); !needed {
 		r.shipper.Clear(from)
 	}
 }
 
-// hearFormerCopy answers a former backup, which keeps its copy until the present ones have the whole log.
+// restore begins to read a node's copy if that is called for, and reports whether the copy must be kept.
+func (r *recoverer) restore(from unit.NodeID, has unit.Mark) (needed bool) {
+	if r.machine.Stage() == recovery.Closed {
+		return !r.machine.Record().Lineage.Includes(has)
+	}
+	return r.copies.fetch(from, has)
+}
+
+// hearFormerCopy answers a former backup, which keeps its copy until the present ones have synced all that is in it.
 func (r *recoverer) hearFormerCopy(from unit.NodeID, m *wire.FormerCopy) {
 	if _, stands := r.hear(m.Has); !stands {
 		return
 	}
-	if needed := r.copies.fetch(from, m.Has); !needed && r.shipper.Complete() {
+	// An edge that lags the sender's plan does not know who its present backups are.
+	if needed := r.restore(from, m.Has); needed || m.Plan.After(r.edge.planRank()) || slices.Contains(r.edge.backups(), from) {
+		delete(r.formers, from)
+		return
+	}
+	o := r.formers[from]
+	if o.end != m.Has {
+		o = formerCopy{m.Has, r.log.Latest()}
+		r.formers[from] = o
+	}
+	if r.shipper.Covers(o.replacedAt) {
 		r.env.Send(from, &wire.Discard{Has: m.Has})
 	}
 }
@@ -135,6 +169,12 @@ func (r *recoverer) flush(now unit.Mono) unit.Mono {
 		return min(wake, at)
 	}
 	newIncarnation := r.machine.Stage() == recovery.Restoring
+	if newIncarnation && heard > 0 && !r.shipper.WitnessedWhole() { // A former backup may have a closed log, which only this stage inherits.
+		r.offersBy = cmp.Or(r.offersBy, now.Add(2*backup.OfferPeriod))
+		if now < r.offersBy {
+			return min(wake, r.offersBy)
+		}
+	}
 	r.machine.Vouch()
 	r.shipper.Vouch(r.machine.Head().Incarnation)
 	r.edge.vouched(newIncarnation)

@@ -65,6 +65,9 @@ func (r *restorer) wants(node unit.NodeID, end unit.Mark) bool {
 
 // fetch begins to restore a node's copy if it has anything to restore, and reports whether the copy is still needed.
 func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
+	if !r.machine.TakesCopies() { // A copy that cannot be read does not keep its backup from serving for ever.
+		r.fetchers = nil
+	}
 	switch {
 	case r.intake != nil && r.intake.from == node, r.fetcher(node) != nil:
 	case r.wants(node, has):

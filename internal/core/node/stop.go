@@ -26,6 +26,9 @@ func (n *Node) StopAlone() { n.duty.stopping, n.stopAt, n.alone = true, 0, true 
 // Stopped reports whether a clean stop has nothing more to wait for.
 func (n *Node) Stopped() bool { return n.edge.Closed() || n.alone && n.edge.Sealed() }
 
+// Unbacked returns an error if a stop leaves this node's disk with the only closed log.
+func (n *Node) Unbacked() error { return n.edge.Unbacked() }
+
 // Superseded returns an error once a later start has taken over this edge. The process must then end.
 func (n *Node) Superseded() error { return n.edge.Superseded() }
 
@@ -41,7 +44,11 @@ func (n *Node) stop() unit.Mono {
 		n.warnOfMove()
 	}
 	n.closing = true
-	n.edge.Close()
+	if n.alone {
+		n.edge.CloseAlone()
+	} else {
+		n.edge.Close()
+	}
 	return unit.Never
 }
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -12,8 +13,10 @@ type Ship struct {
 	Attempt Attempt
 	Prev    unit.Mark
 	Parts   []Part
-	Confirm bool // The backup sends a Receipt even if all is well.
-	Sync    bool // The backup syncs the parts at once, and sends a Receipt when it has.
+	SentAt  unit.Mono // The Receipt gives it back.
+	Gap     bool      // The parts begin at a base, and the log has frames between Prev and that.
+	Confirm bool      // The backup sends a Receipt even if all is well.
+	Sync    bool      // The backup syncs the parts at once, and sends a Receipt when it has.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.
@@ -36,12 +39,18 @@ type Receipt struct {
 	Attempt Attempt
 	Has     unit.Mark
 	Synced  unit.Mark // This much of the copy would outlast a power loss.
-	Refused bool
+	SentAt  unit.Mono // That of the Ship, or zero if the receipt has waited for the disk.
+
+	Whole       bool // The copy has all of the log up to Has.
+	SyncedWhole bool // What is synced has all of it up to Synced.
+	Refused     bool
+	Full        bool // The backup takes no parts until its disk has saved more.
 }
 
 // FormerCopy is a former backup's word that it still has a copy, and where that ends.
 type FormerCopy struct {
-	Has unit.Mark
+	Has  unit.Mark
+	Plan plan.Rank // It is no backup in this plan.
 }
 
 // Discard lets a former backup erase its copy, if that still ends where it said.
@@ -49,17 +58,39 @@ type Discard struct {
 	Has unit.Mark
 }
 
-// Fetch is an edge that lost its disk asking a backup for its copy, from a given frame on.
-type Fetch struct {
-	From int
+// Place is a byte in one of a copy's frames.
+type Place struct {
+	_           struct{} `cbor:",toarray"`
+	Frame, Byte int
 }
+
+// Fetch is an edge that lost its disk asking a backup for a piece of its copy.
+type Fetch struct {
+	Copy    unit.Mark // The pieces so far were of the copy that ends here.
+	From    Place
+	Bytes   int // Zero only polls for what has become of the request.
+	Request uint32
+}
+
+// ChunkNote is what a backup says in place of frames.
+type ChunkNote uint8
+
+// The notes.
+const (
+	ChunkComing ChunkNote = iota + 1 // The copy is being read from the disk.
+	ChunkSent                        // Whatever answer the request gets has been sent.
+)
 
 // Chunk answers a Fetch.
 type Chunk struct {
 	Copy   unit.Mark // The whole copy ends here. Chunks of different copies do not combine.
-	From   int
+	From   Place
 	Frames []disk.Frame
+	Cut    bool // The last of the frames goes on in the next chunk.
 	Last   bool
+
+	Note    ChunkNote
+	Request uint32 // The note is about this one.
 }
 
 func init() {

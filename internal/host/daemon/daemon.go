@@ -31,6 +31,9 @@ const (
 // ErrSuperseded ends a run that must not be restarted.
 var ErrSuperseded = edge.ErrSuperseded
 
+// ErrUnbacked ends a run whose folder holds the only closed log.
+var ErrUnbacked = edge.ErrUnbacked
+
 // ErrRetired refuses the start of a node that has left its cluster.
 var ErrRetired = errors.New("has been retired from its cluster")
 
@@ -98,8 +101,12 @@ func Run(ctx context.Context, c Config) error {
 
 	// If the tether closed, the whole cluster is going, and there is nobody to hand over to.
 	log.Info("stopping")
+	var unbacked error
 	if running.Err() != nil {
 		d.closeRun((*node.Node).Stop)
+		if d.with(func(n *node.Node) { unbacked = n.Unbacked() }); unbacked != nil {
+			log.Warn("the close has reached no backup, so this folder must be kept")
+		}
 	} else {
 		d.closeRun((*node.Node).StopAlone)
 	}
@@ -110,7 +117,7 @@ func Run(ctx context.Context, c Config) error {
 		err = errors.Join(context.Cause(running), err)
 	}
 	log.Info("stopped")
-	return err
+	return cmp.Or(err, unbacked)
 }
 
 func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.Order, stop func(error), log *slog.Logger) (*driver, error) {

@@ -225,7 +225,7 @@ func (w *writer) read(unsaved int) (disk.Contents, error) {
 	for _, s := range w.live[:w.savedLive] {
 		content, err := r.read(s.path)
 		if err != nil {
-			return disk.Contents{Damaged: true}, err
+			return disk.Contents{Damaged: true, Unread: true}, err
 		}
 		h.add(s, content)
 	}
@@ -235,7 +235,7 @@ func (w *writer) read(unsaved int) (disk.Contents, error) {
 	}
 	frames, err := r.frames(chain)
 	if err != nil {
-		return disk.Contents{Damaged: true}, err
+		return disk.Contents{Damaged: true, Unread: true}, err
 	}
 	return disk.Contents{Frames: afterTrim(append(frames, w.unsaved[:unsaved]...))}, nil
 }

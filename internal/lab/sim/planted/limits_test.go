@@ -29,7 +29,7 @@ var limits = []struct {
 	{"edge/account.go", "maxOutbox", 2},
 	{"backup/shipper.go", "TailBytes", 4000},
 	{"backup/shipper.go", "shipBytes", 300},
-	{"backup/keeper.go", "chunkBytes", 300},
+	{"backup/loan.go", "chunkBytes", 300},
 	{"backup/keeper.go", "maxUnsaved", 20000},
 	{"steward/leader.go", "maxEntryOps", 4},
 	{"planlog/planlog.go", "OutlineFrom", 1},

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// This file paces a hurried compaction. Its slices share each stream with new admits, which must not queue behind them.
+
+const (
+	queueTime    = 20 * time.Millisecond // A shipment may wait this long behind others.
+	leastWindow  = TailBytes / 128
+	widestWindow = TailBytes / 4
+)
+
+// pace is how many unconfirmed bytes a backup's line takes without making a queue.
+type pace struct {
+	quickest time.Duration // It is the shortest round trip, or zero before the first.
+	widened  int
+}
+
+func (p *pace) window() int { return leastWindow + p.widened }
+
+// confirm takes a receipt for some of the bytes that were unconfirmed. Only a window that was used says anything of the line.
+func (p *pace) confirm(trip time.Duration, bytes, of int) {
+	if p.quickest == 0 || trip < p.quickest {
+		p.quickest = max(trip, 1)
+	}
+	switch {
+	case trip > p.quickest+queueTime:
+		p.widened = max(p.widened-bytes/2, 0)
+	case of >= p.window()/2:
+		p.widened = min(p.widened+bytes/2, widestWindow)
+	}
+}
+
+// Hurry says whether the edge is writing frames only to restate its log.
+func (s *Shipper) Hurry(hurrying bool) {
+	if hurrying && !s.hurrying {
+		for _, t := range s.targets {
+			t.pace.widened = 0
+			if t.next != 0 && s.unconfirmed(t) >= leastWindow {
+				t.askAt = 0
+			}
+		}
+	}
+	s.hurrying = hurrying
+}
+
+// Congested reports whether one more slice of a hurried compaction would keep new admits from every backup.
+// The best line sets the pace. A slower backup falls behind, and is served from the tail.
+func (s *Shipper) Congested(now unit.Mono) bool {
+	streams := func(t *target) bool { return t.next != 0 && t.taking(now) }
+	return s.hurrying && slices.ContainsFunc(s.targets, streams) &&
+		!slices.ContainsFunc(s.targets, func(t *target) bool { return streams(t) && s.unconfirmed(t) < t.pace.window() })
+}
+
+func (s *Shipper) unconfirmed(t *target) int {
+	if t.next == 0 {
+		return 0
+	}
+	return s.bytesFrom(t.confirmed() + 1)
+}
