@@ -97,7 +97,8 @@ type Book struct {
 	textBytes int     // The sum of the lengths of the live entries' texts.
 	expiry    dueHeap // It orders the blocks by their bounds.
 	dead      tombstones
-	era       uint64 // It counts the calls of Unstate.
+	latest    unit.Time // No entry has ever had a later expiry.
+	era       uint64    // It counts the calls of Unstate.
 	pacer     *work.Pacer
 
 	visited [maxTextBytes]byte // This is Scan's copy of a text, which outlasts the entry.

@@ -36,8 +36,12 @@ func (b *Book) addBlock() {
 	b.expiry.add(n, noExpiry)
 }
 
+// Latest is a time after which no entry expires.
+func (b *Book) Latest() unit.Time { return b.latest }
+
 // schedule makes a slot's block come up no later than the given time.
 func (b *Book) schedule(slot uint32, expires unit.Time) {
+	b.latest = max(b.latest, expires)
 	if bound := min(expires, noExpiry-1); bound < b.blocks.At(slot/blockSize).bound {
 		b.setBound(slot/blockSize, bound)
 	}

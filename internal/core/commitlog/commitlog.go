@@ -17,8 +17,8 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// stallAfter is how long a write may take before the disk counts as not saving.
-const stallAfter = 2 * time.Second
+// StallAfter is how long a write may take before the disk counts as not saving.
+const StallAfter = 2 * time.Second
 
 // Frames are built end to end in blocks, so that they can be shipped to backups without copying.
 const (
@@ -124,7 +124,7 @@ func (l *Log) StallsAt() unit.Mono {
 	if len(l.flights) == 0 {
 		return unit.Never
 	}
-	return l.flights[0].at.Add(stallAfter)
+	return l.flights[0].at.Add(StallAfter)
 }
 
 // AnswerSaved gives an answer once every change so far is synced.

@@ -60,7 +60,7 @@ func TestAStalledDiskAcknowledgesNothing(t *testing.T) {
 	l := New(r, 0)
 	l.Touch()
 	l.Write(0, false, false)
-	if l.AnswerSaved(unit.Mono(stallAfter), 1, ok); r.last != call.Unavailable {
+	if l.AnswerSaved(unit.Mono(StallAfter), 1, ok); r.last != call.Unavailable {
 		t.Errorf("the outcome is %d", r.last)
 	}
 }

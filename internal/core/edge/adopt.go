@@ -129,7 +129,7 @@ func (c *linkChange) changesNothing(p *plan.Plan) bool {
 	sameLimit := func(s *share, l *plan.Limit) bool {
 		return s.link == l.ID && s.capacity == l.Capacity && s.rank == l.Class && s.class == p.Classes[l.Class].Name
 	}
-	return s.account != nil && s.leaving == c.leaving && s.name == c.planned.Name && s.capacity == c.planned.Capacity &&
+	return s.account != nil && s.reuses == c.planned.Reuses && s.leaving == c.leaving && s.name == c.planned.Name && s.capacity == c.planned.Capacity &&
 		s.sharers == len(c.planned.Sharers) && slices.EqualFunc(s.limits(), c.limits, sameLimit)
 }
 
@@ -158,7 +158,7 @@ func (e *Edge) switchTo(a *adoption) {
 			account.refound(e.plan)
 		}
 		account.end.Restart()
-		account.wake = 0
+		account.wake, account.renewAt = 0, 0 // A renewal says which plan the edge follows.
 	}
 	if e.state.Ending != nil {
 		e.fencing.setNeeds()
@@ -179,6 +179,7 @@ func (e *Edge) changeLink(c *linkChange) {
 		e.linkIDs[c.planned.Name] = s.link
 	}
 	s.leaving, s.name, s.capacity, s.sharers = c.leaving, c.planned.Name, c.planned.Capacity, len(c.planned.Sharers)
+	s.reuses = c.planned.Reuses
 	if s.account == nil {
 		e.quota.openAccount(c.planned.Steward).add(s)
 	}

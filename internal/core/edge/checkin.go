@@ -106,7 +106,7 @@ func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 	case a.standing != nil:
 		c := &wire.CheckIn{
 			Group: a.group, SeenEpoch: a.standing.Epoch, SeenMark: a.standing.Mark,
-			Mark: q.recovery.Head(), Forfeited: a.standing.Forfeited, Promise: q.edge.Witnessed(a.group).Promise,
+			Mark: q.recovery.Head(), Forfeited: a.standing.Forfeited, Until: q.edge.lastExpiry(), Promise: q.edge.Witnessed(a.group).Promise,
 			Unconfirmed: q.recovery.Record().Unconfirmed && a.carriedUntil == 0, // The last generation confirmed a run to which it gave a horizon.
 		}
 		if c.SeenEpoch == 0 {

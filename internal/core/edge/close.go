@@ -137,7 +137,7 @@ func (e *Edge) Closed() bool {
 	case !e.closing.begun:
 		return true
 	case e.log.Busy():
-		return e.Stalled() && e.shipper.Complete()
+		return e.logStalled() && e.shipper.Complete()
 	}
 	now := e.clock.Mono()
 	if now.Sub(e.closing.sealedAt) >= closePatience {

@@ -72,6 +72,7 @@ type cluster struct {
 	t       testing.TB
 	memory  int64
 	cutOff  map[unit.NodeID]bool
+	unsaved map[unit.NodeID][]func() // The disks of these nodes have no room for a plan, and these writes wait.
 	answers map[call.Ticket]func(*call.Answer)
 	ticket  call.Ticket
 	ids     int
@@ -91,7 +92,7 @@ func foundCluster(t testing.TB, network *topology.Topology, memory int64, seed u
 		Open: func(b world.Boot) (world.Process, error) {
 			config := b.Config(first)
 			config.Memory = c.memory
-			return node.Open(config, b.Env, b.Logs, b.Now)
+			return node.Open(config, planSaver{b.Env, c, b.Self}, b.Logs, b.Now)
 		},
 		Answered: func(_ *world.Machine, t call.Ticket, a *call.Answer) {
 			c.answers[t](a)

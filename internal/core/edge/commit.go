@@ -40,9 +40,6 @@ type loggedState struct {
 	state
 }
 
-// Stalled reports whether the disk has stopped saving.
-func (e *Edge) Stalled() bool { return e.clock.Mono() >= e.log.StallsAt() }
-
 // Saved takes the news that more frames are synced.
 func (e *Edge) Saved(frames int) {
 	e.synced = e.inFlight[frames-1]
@@ -64,7 +61,7 @@ func (e *Edge) ship() {
 // commit writes the next frame if there is anything to write. One frame is in flight at a time,
 // except while the run closes, when the backups must not have to wait for the disk.
 func (e *Edge) commit(now unit.Mono) unit.Mono {
-	if e.Stalled() {
+	if e.logStalled() {
 		e.log.Abandon(&commitlog.NotSaving)
 	}
 	wake := e.log.StallsAt()

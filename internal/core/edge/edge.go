@@ -32,6 +32,8 @@ type Edge struct {
 	rand  *rand.Rand
 	clock *clock.Clock
 
+	unsavedPlan func() (since unit.Mono, unsaved bool) // It may be nil.
+
 	log        *commitlog.Log
 	records    recorder
 	synced     unit.Mark   // The log is synced up to here, as far as this process has seen.

@@ -67,3 +67,6 @@ func (e *Edge) lapsed(k book.Key) bool {
 	inFormat3 := book.Key{k[0], ^k[1]}
 	return e.recovery.EverRestored() && (dead(lapsedKey(k)) || dead(inFormat3))
 }
+
+// lastExpiry is a time after which none of the edge's reservations is live.
+func (e *Edge) lastExpiry() unit.Time { return e.book.Latest() }

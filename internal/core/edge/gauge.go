@@ -85,7 +85,7 @@ func (s *share) queueLine() {
 // line is the share's part of a report.
 func (s *share) line(now unit.Mono) wire.ReportLine {
 	l := wire.ReportLine{
-		Link: s.link, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.leaving, Urgent: s.urgent,
+		Link: s.link, Reuses: s.reuses, Returned: s.returned, Used: s.taken(), Standby: s.standby, Leaving: s.leaving, Urgent: s.urgent,
 		Signal: s.gauge.Signal(now, s.taken()),
 	}
 	s.pending, s.urgent, s.told = false, false, s.used

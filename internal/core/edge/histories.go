@@ -36,6 +36,7 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 		m.their, m.theirWord = theirs.replayed.Lineage.Index(), theirs.replayed.Word
 	}
 	e.recovery.Learn(theirs.replayed)
+	e.hearLinkStates(theirs.links)
 	e.bearWitness(theirs.state.Witnessed...)
 	if theirs.state.Plan.After(e.state.Plan) {
 		e.state.Plan = theirs.state.Plan

@@ -33,6 +33,7 @@ type quotaHolder interface {
 	Witnessed(g wire.Group) wire.Witness
 
 	// A check-in waits for these.
+	lastExpiry() unit.Time
 	caughtUpOnExpiry() bool
 	holdsExpired(by unit.Time) bool
 	loseTrust()

@@ -10,6 +10,7 @@ import (
 // share is this edge's part of one link, or of one class's limit on a link.
 type share struct {
 	link     unit.LinkID
+	reuses   uint32   // The plan.Link's.
 	account  *account // Nil while the plan does not list this edge on the link.
 	granted  unit.Kbps
 	returned unit.Kbps

@@ -82,7 +82,7 @@ func (e *Edge) View() view.Edge {
 // condition is what the edge says of itself to an account's steward.
 func (e *Edge) condition(a *account) *view.Condition {
 	return &view.Condition{
-		Release: view.Release, Features: plan.SupportedFeatures, Rejects: e.rejects, Refused: e.quota.refusals(a),
+		Release: view.Release, Features: plan.SupportedFeatures, Plan: e.plan.Rank(), Rejects: e.rejects, Refused: e.quota.refusals(a),
 		DiskStalled: e.Stalled(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: distrust(e.plan, e.self) == "", InDoubt: e.recovery.Doubtful(),
 	}
 }

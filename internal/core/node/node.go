@@ -109,6 +109,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	if n.keeper, err = backup.NewKeeper(c.Self, p, e, logs); err != nil {
 		return nil, err
 	}
+	n.edge.WatchPlans(plans.Unsaved)
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)

@@ -48,6 +48,9 @@ func (n *Node) Plan() *plan.Plan { return n.site.Plan }
 // returns nil until the rest has been read from disk, which then takes one long step.
 func (n *Node) WholePlan() *plan.Plan { return n.plans.Whole() }
 
+// Stalled reports whether the disk has stopped saving, so that a newer plan may not become current for long.
+func (n *Node) Stalled() bool { return n.edge.Stalled() }
+
 // ProposePlan asks that next follow the current plan. It has, once Plan returns it; a racing
 // proposal may win instead. Only the Arbiter's leader can be asked, except for a plan that
 // refounds the Arbiter, which has nobody left to order it.

@@ -51,6 +51,7 @@ type Log struct {
 	Config
 	current *plan.Plan
 	saving  []*plan.Plan // One for each frame in flight.
+	since   unit.Mono    // The oldest of those has waited for the disk since then.
 	refused plan.Rank    // The node has said why it refuses this plan, and need not say so each second.
 	reading bool
 
@@ -198,6 +199,9 @@ func (l *Log) save(next *plan.Plan, m *wire.NewPlan) {
 	}
 	base := logged.Change == nil
 	l.Env.Write(ID, disk.Frame{Base: base, Trim: base, Data: logged.Encoded()})
+	if _, unsaved := l.Unsaved(); !unsaved {
+		l.since = l.Now()
+	}
 	l.note(m)
 	l.inLog, l.usedAt = true, l.Now()
 	l.saving = append(l.saving, l.reduced(next))
@@ -217,10 +221,13 @@ func (l *Log) Saved(frames int) bool {
 	p := l.saving[frames-1]
 	l.saving = slices.Delete(l.saving, 0, frames)
 	if p != nil {
-		l.current = p
+		l.current, l.since = p, l.Now()
 	}
 	return p != nil
 }
+
+// Unsaved reports whether a newer plan than the current one waits for the disk, and since when none has been saved.
+func (l *Log) Unsaved() (since unit.Mono, unsaved bool) { return l.since, l.Newest() != l.current }
 
 // ChangesFrom returns the changes that lead from a rank to the newest plan, or nil if they are not all at hand.
 func (l *Log) ChangesFrom(r plan.Rank) []*wire.NewPlan {

@@ -94,6 +94,7 @@ func (a *adoption) openLink(id unit.LinkID, link *plan.Link) {
 	for _, node := range holders {
 		a.session(node)
 	}
+	a.forgetDemand(id, link)
 	if a.ahead.Link(id) == nil {
 		a.setLink(id, link)
 	}

@@ -18,6 +18,7 @@ type allocation struct {
 	link      *ledger.Link
 	allocator policy.Allocator
 	sharers   int
+	reuses    uint32 // the plan.Link's, as of when the allocator last began afresh
 	holders   map[unit.NodeID]*holder
 	draining  bool
 	toldEarly bool // a line has shown a change of draining ahead of the deal, which may find it undone
@@ -178,7 +179,7 @@ func (l *leader) hearLine(now unit.Mono, s *session, a *ledger.Account, line *wi
 			holder.advice = policy.StandStill
 			l.mention(holder, false)
 		}
-	case line.Leaving:
+	case line.Leaving, !l.meansSameLink(line):
 		t.allocator.Assume(s.node, quota)
 	default:
 		t.allocator.Hear(now, s.node, line.Signal, taken, quota, line.Urgent)

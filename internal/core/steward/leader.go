@@ -190,3 +190,10 @@ func (l *leader) noteDeferral(until unit.Mono) {
 func (l *leader) horizon() ledger.Term {
 	return ledger.Term{Now: l.site.Clock.Now(), Length: l.plan.MaxTTL + l.plan.Lease}
 }
+
+// horizonCovering is horizon for an edge whose reservations may have been made under a longer max_ttl.
+func (l *leader) horizonCovering(expiry unit.Time) ledger.Term {
+	term := l.horizon()
+	term.Length = max(term.Length, min(expiry.Sub(term.Now), l.reach()))
+	return term
+}

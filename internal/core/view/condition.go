@@ -17,7 +17,7 @@ var Release = func() string {
 }()
 
 // Condition is what an edge says of itself with each renewal, so that operators can see a whole
-// fleet by asking only the stewards' leaders. No decision of the protocol rests on it.
+// fleet by asking only the stewards' leaders. No grant rests on it.
 type Condition struct {
 	Release      string        `cbor:"1,keyasint,omitempty"`
 	Features     plan.Features `cbor:"2,keyasint,omitempty"` // The highest version that the edge supports.
@@ -27,6 +27,7 @@ type Condition struct {
 	ClockSuspect bool          `cbor:"6,keyasint,omitempty"`
 	InDoubt      bool          `cbor:"8,keyasint,omitempty"` // An unknown id may be one that was lost.
 	DiskTrusted  bool          `cbor:"7,keyasint,omitempty"` // A start after a power loss would believe the disk.
+	Plan         plan.Rank     `cbor:"20,keyasint"`          // The edge has saved this plan, and follows it.
 }
 
 // Refusal is the sum of the rates that an edge has refused on one link in the last minute.

@@ -76,6 +76,8 @@ type CheckIn struct {
 	InDoubt    bool      // The edge may have admitted more than it knows.
 	Forfeited  bool      `cbor:",omitempty"` // The edge has ended its reservations, as a Standing told it to.
 
+	Until unit.Time `cbor:",omitempty"` // No reservation expires later, and any may move to this steward's links.
+
 	// Draining lists the links that the previous generation was draining, or that have been lowered since it was last heard.
 	Draining []unit.LinkID `cbor:",omitempty"`
 
@@ -180,6 +182,7 @@ type Closing struct {
 type ReportLine struct {
 	_        struct{} `cbor:",toarray"`
 	Link     unit.LinkID
+	Reuses   uint32 // The plan.Link's, and so tells the link from another with its id.
 	Returned unit.Kbps
 	Used     unit.Kbps
 	Standby  unit.Kbps // This part of Used is only kept ready for important classes.

@@ -37,9 +37,10 @@ func drainedIn(p *plan.Plan, books *view.Steward) (links []uint32) {
 		return nil
 	}
 	// An edge that is down has yet to record what expired on the link, and would give those events the next link's name.
+	// One with an older plan would book the next link as this one.
 	inTouch := map[unit.NodeID]bool{}
 	for _, e := range books.Edges {
-		inTouch[e.Node] = !e.Silent
+		inTouch[e.Node] = !e.Silent && e.Condition.Plan == p.Rank()
 	}
 	away := func(id unit.NodeID) bool { return !inTouch[id] && p.Nodes[id].State != plan.Retired }
 	for _, l := range books.Links {

@@ -52,6 +52,8 @@ func (n *fakeNode) Hosted() []unit.StewardID { return nil }
 
 func (n *fakeNode) SuggestAddresses(map[unit.NodeID]string) {}
 
+func (c fakeCore) Stalled() bool { return c.edge.DiskStalled }
+
 func (c fakeCore) WholePlan() *plan.Plan { return c.Plan() }
 
 func (c fakeCore) EndDoubt(recovery.FenceEnd) error {

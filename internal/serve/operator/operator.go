@@ -45,6 +45,7 @@ type Node interface {
 type Core interface {
 	Plan() *plan.Plan
 	WholePlan() *plan.Plan
+	Stalled() bool
 	Edge() view.Edge
 	Uses(cursor int) view.Uses
 	Hosted() []unit.StewardID

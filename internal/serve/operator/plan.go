@@ -123,6 +123,15 @@ func (s *Service) planOf(ctx context.Context, node unit.NodeID, least plan.Rank)
 	return r.Plan, err
 }
 
+// awaitPlan waits for this node to adopt a plan. It gives up if the disk stalls, since another node then leads.
+func (s *Service) awaitPlan(ctx context.Context, wanted func(*plan.Plan) bool) bool {
+	await(ctx, func() (stalled bool) {
+		s.node.Do(func(c Core) { stalled = c.Stalled() })
+		return stalled || wanted(s.node.Plan())
+	})
+	return wanted(s.node.Plan())
+}
+
 // ProposePlan implements AdminService.
 func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v1.ProposePlanResponse, error) {
 	next := new(plan.Plan)
@@ -180,7 +189,7 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 	if err := s.propose(current, next, q.Basis.Plan); err != nil {
 		return err
 	}
-	if !await(ctx, func() bool { return s.node.Plan().Version >= next.Version }) {
+	if !s.awaitPlan(ctx, func(p *plan.Plan) bool { return p.Version >= next.Version }) {
 		return status.Error(codes.Unavailable, "the change is not committed yet, but may still be")
 	}
 	if err := s.checkInForce(ctx, next); err != nil {

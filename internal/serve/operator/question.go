@@ -157,7 +157,7 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 	case topicUse:
 		return reply{Uses: s.uses(q.Cursor)}, nil
 	case topicPlan:
-		if !await(ctx, func() bool { return !q.Rank.After(s.node.Plan().Rank()) }) {
+		if !s.awaitPlan(ctx, func(p *plan.Plan) bool { return !q.Rank.After(p.Rank()) }) {
 			return reply{}, status.Errorf(codes.Unavailable, "edge %q has not saved version %d of the plan yet", nodeName(s.node.Plan(), s.node.Self()), q.Rank.Version)
 		}
 		p, err := s.wholePlan(ctx)

@@ -1,0 +1,30 @@
+package steward
+
+import (
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/core/work"
+)
+
+// A forgotten link's number goes to a new link. An edge with an older plan would spend a grant of the new one on the old.
+
+// meansSameLink reports whether an edge's plan and the leader's have one link under a line's number. A limit's is never reused.
+func (l *leader) meansSameLink(line *wire.ReportLine) bool {
+	return int(line.Link) >= len(l.plan.Links) || l.plan.Links[line.Link].Reuses == line.Reuses
+}
+
+// forgetDemand drops what edges have asked of the link that had a number before.
+func (l *leader) forgetDemand(id unit.LinkID, link *plan.Link) {
+	t := l.allocations[id]
+	if t == nil || t.reuses == link.Reuses {
+		return
+	}
+	t.reuses = link.Reuses
+	l.site.Pacer.Spend(work.Cost(len(l.ahead.Accounts)) * work.Lookup)
+	for _, a := range l.ahead.Accounts {
+		if t.holders[a.Node] != nil {
+			t.allocator.Assume(a.Node, a.Total(id).Quota())
+		}
+	}
+}
