@@ -23,8 +23,8 @@ func newPutBackCommand() *cobra.Command {
 		Use:   "put-back TARGET | --node-dir DIR",
 		Short: "Declare that edges' disks were put back to a snapshot",
 		Long: `Edges notice when some disks are put back to an earlier state, because the others remember more. If a whole
-fleet is put back together, or several members of one steward are, nobody is left to notice. This says so.
-Each such edge then doubts its disk and discards its stewards' replicas.
+fleet is put back together, nobody is left to notice. This says so. Each such edge then doubts its disk and
+discards its stewards' replicas. Declare all of them before you refound a steward.
 
 Use --node-dir on each machine before its edge starts, so that nothing is ever admitted from the old state.
 For edges that run already, give a TARGET: an edge, region:NAME or all.`,

@@ -208,3 +208,10 @@ func (q *quota) resumeShares(a *account, shares []markedShare) {
 		}
 	}
 }
+
+// OutdatesMark reports whether a run has served from this folder since the boot mark was last kept, as with another folder for
+// the mark. The logs then differ from the mark because they are newer. It holds only until the start has written anything.
+func (e *Edge) OutdatesMark(b disk.Boot) bool {
+	marked, r := recall[unit.Mark](b, tipLog), e.replayed
+	return r != nil && marked.Pos > 0 && r.Lineage.Includes(marked) && r.Vouched != 0 && r.Vouched != marked.Run
+}

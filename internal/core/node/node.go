@@ -116,10 +116,11 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p}
 	n.duty.openedAt = now.Mono
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
+	outdated := n.edge.OutdatesMark(c.Boot)
 	n.host, err = replica.Open(replica.Config{
 		Self: c.Self, Env: e, Rand: c.Rand, Past: n.past(), Copied: c.Copied, Moved: n.edge.FromClosedLog(),
 		Proven:       func(id unit.StewardID) bool { return !c.Copied && trail.Found(replicaLog(id)) == recovery.Matches },
-		Contradicted: func(id unit.StewardID) bool { return trail.Found(replicaLog(id)) == recovery.Contradicts },
+		Contradicted: func(id unit.StewardID) bool { return !outdated && trail.Found(replicaLog(id)) == recovery.Contradicts },
 		PutBack:      c.PutBack,
 		Witnessed:    n.edge.Witnessed,
 		MissedBy:     n.reach.missedBy,
@@ -326,5 +327,6 @@ func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
 	v.Leader, v.HasLeader = g.Leader()
 	v.WaitsFor = g.Awaited()
 	v.Needs, v.Holds = g.Needs()
+	v.Roster = g.RosterIndex()
 	return v, true
 }

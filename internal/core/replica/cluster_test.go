@@ -42,6 +42,7 @@ type cluster struct {
 	proposeEvery            time.Duration
 	unreadable              bool // No machine understands the entries.
 	padding                 int
+	snapshotPadding         int
 
 	history   map[unit.Generation][]uint64 // a running digest of the committed entries
 	leaders   map[[2]uint64]unit.NodeID
@@ -466,14 +467,16 @@ func (m *testMachine) Apply(entry []byte) error {
 	return nil
 }
 
-func (m *testMachine) Snapshot() []byte { return wire.Marshal([2]uint64{m.count, m.sum}) }
+func (m *testMachine) Snapshot() []byte {
+	return append(wire.Marshal([2]uint64{m.count, m.sum}), make([]byte, m.n.c.snapshotPadding)...)
+}
 
 func (m *testMachine) Restore(snapshot []byte) error {
 	if m.leading {
 		m.n.c.t.Fatalf("leader %d was restored", m.n.id)
 	}
 	var state [2]uint64
-	err := wire.Unmarshal(snapshot, &state)
+	err := wire.Unmarshal(snapshot[:len(snapshot)-m.n.c.snapshotPadding], &state)
 	m.count, m.sum = state[0], state[1]
 	return err
 }

@@ -93,6 +93,9 @@ func (g *Group) Voters() []unit.NodeID { return nodesOf(g.roster.Voters) }
 // Learners lists the nodes of the members that are still catching up.
 func (g *Group) Learners() []unit.NodeID { return nodesOf(g.roster.Learners) }
 
+// RosterIndex orders the memberships that replicas know of.
+func (g *Group) RosterIndex() uint64 { return g.roster.Index }
+
 // HeldSince is when the entry being applied reached this replica, or was found on its disk. That
 // may be long ago, if there was no leader meanwhile to say that it is committed.
 func (g *Group) HeldSince() unit.Mono { return g.arrivals[0].at }
@@ -198,7 +201,7 @@ func (g *Group) noticed(m *wire.RaftNotice) {
 		g.superseded(m.Latest)
 	}
 	if m.Gone && g.state == Leading {
-		g.leadership.memberGone(m.Route.From, m.PutBack)
+		g.leadership.memberGone(m)
 	}
 	if m.Gone && g.probe != nil {
 		g.probe.repliedGone(m)

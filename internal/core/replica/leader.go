@@ -21,7 +21,9 @@ const (
 	quorumEvery     = time.Second            // A leader that hears no majority in one such period resigns.
 	changeTimeout   = replaceAfter           // So does one that cannot commit a change of members, since nothing can follow that.
 	longestStop     = 5 * time.Second        // A member that has been Unfit for longer is not merely stopping.
-	snapshotTimeout = time.Second
+	snapshotTimeout = time.Second            // A follower that still answers this long after a snapshot was sent has missed it.
+	slowestLine     = 16 << 10               // A snapshot gets the time that it takes at so many bytes a second,
+	longestSnapshot = 2 * time.Minute        // but no more than this.
 
 	// proposal starts every proposed entry, so that an empty one differs from the library's own.
 	proposal = 1
@@ -49,22 +51,23 @@ type leadership struct {
 
 // follower is another member, as the leader sees it.
 type follower struct {
-	id          wire.ReplicaID
-	heardAt     unit.Mono
-	keptUpAt    unit.Mono // It last had the whole log then, or acknowledged more of it.
-	snapshotAt  unit.Mono // It was last not waiting for a snapshot then.
-	match       uint64    // Its log matched up to here at the last heartbeat.
-	acked       uint64    // It has acknowledged the log up to here.
-	ackedAtBeat uint64    // It had acknowledged this much at the last heartbeat.
-	streaming   bool      // It takes entries as they come.
-	answered    bool      // It has answered in this term.
-	mayTest     bool      // It has just answered, so the library may test with an empty append where its log ends.
-	gone        bool
-	putBack     bool // It is gone because an operator has declared its disk put back.
-	fitness     Fitness
-	fitAt       unit.Mono     // It was last not Unfit then.
-	sync        time.Duration // The slowest of its last few syncs.
-	sentAt      unit.Mono     // The last entries were sent to it then.
+	id           wire.ReplicaID
+	heardAt      unit.Mono
+	keptUpAt     unit.Mono // It last had the whole log then, or acknowledged more of it.
+	snapshotAt   unit.Mono // It was last not waiting for a snapshot then.
+	excusedUntil unit.Mono // Its first snapshot may be on its way until then, with every heartbeat behind it.
+	match        uint64    // Its log matched up to here at the last heartbeat.
+	acked        uint64    // It has acknowledged the log up to here.
+	ackedAtBeat  uint64    // It had acknowledged this much at the last heartbeat.
+	streaming    bool      // It takes entries as they come.
+	answered     bool      // It has answered in this term.
+	mayTest      bool      // It has just answered, so the library may test with an empty append where its log ends.
+	gone         bool
+	putBack      bool // It is gone because an operator has declared its disk put back.
+	fitness      Fitness
+	fitAt        unit.Mono     // It was last not Unfit then.
+	sync         time.Duration // The slowest of its last few syncs.
+	sentAt       unit.Mono     // The last entries were sent to it then.
 }
 
 func newLeadership(g *Group) *leadership {
@@ -163,9 +166,12 @@ func (l *leadership) restarted(id wire.ReplicaID) {
 	}
 }
 
-func (l *leadership) memberGone(id wire.ReplicaID, putBack bool) {
-	if f := l.follower(id); f != nil {
-		f.gone, f.putBack, l.repairAt = true, f.putBack || putBack, l.g.host.now
+// memberGone takes a node's word that it has no such replica. If it never had that one, it may be a machine that
+// has been replaced, while the member runs on the new one. So that word counts only once the member has fallen silent.
+func (l *leadership) memberGone(m *wire.RaftNotice) {
+	f := l.follower(m.Route.From)
+	if f != nil && (isMember(m.Settled.Roster, f.id) || l.g.since(f.heardAt) >= liveWithin) {
+		f.gone, f.putBack, l.repairAt = true, f.putBack || m.PutBack, l.g.host.now
 	}
 }
 
@@ -235,9 +241,12 @@ func (l *leadership) observeProgress() {
 			f.snapshotAt = now
 		}
 		f.match, f.streaming = pr.Match, pr.State == tracker.StateReplicate
+		if f.streaming {
+			f.excusedUntil = 0
+		}
 	})
 	for _, f := range l.followers {
-		if g.since(f.snapshotAt) > snapshotTimeout {
+		if f.heardAt.Sub(f.snapshotAt) > snapshotTimeout {
 			f.snapshotAt = now
 			g.raft.ReportSnapshot(uint64(f.id), raft.SnapshotFailure)
 		}
@@ -250,6 +259,8 @@ func (l *leadership) send(frame frameCount, m *wire.Raft) {
 	switch kind := pb.MessageType(m.Type); {
 	case f == nil:
 		return
+	case kind == pb.MsgSnap && f.excusedUntil == 0:
+		f.excusedUntil = l.g.host.now.Add(min(time.Duration(len(m.Snapshot.State))*time.Second/slowestLine, longestSnapshot))
 	case kind == pb.MsgApp && len(m.Entries) > 0:
 		f.sentAt = l.g.host.now
 	case kind == pb.MsgApp:

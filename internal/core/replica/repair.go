@@ -62,7 +62,7 @@ func (r *repairer) repair() {
 	for _, f := range l.followers {
 		learner := slices.Contains(g.roster.Learners, f.id)
 		switch {
-		case f.gone && (learner || len(g.roster.Voters) > 2 || g.host.wantedSize() == 1), learner && (r.failing(f.id) || g.since(f.heardAt) > learnerPatience):
+		case f.gone && (learner || len(g.roster.Voters) > 2 || g.host.wantedSize() == 1), learner && (r.failing(f.id) || g.since(max(f.heardAt, f.excusedUntil)) > learnerPatience):
 			r.propose(pb.ConfChangeRemoveNode, f.id)
 			return
 		case learner && l.caughtUp(f):
@@ -129,7 +129,7 @@ func (r *repairer) failing(id wire.ReplicaID) bool {
 
 func (r *repairer) stuck(id wire.ReplicaID) bool {
 	f := r.l.follower(id)
-	return f != nil && r.g.since(min(f.heardAt, f.keptUpAt)) > replaceAfter
+	return f != nil && r.g.since(max(min(f.heardAt, f.keptUpAt), f.excusedUntil)) > replaceAfter
 }
 
 // standsIn tells whether a voter is a working edge that steward machines are to replace. Those stay until the machines have joined.

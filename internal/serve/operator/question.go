@@ -78,8 +78,7 @@ type reply struct {
 // replica is what a member that does not lead says of itself.
 type replica struct {
 	Generation   unit.Generation
-	Term         unit.Term
-	Applied      uint64
+	Roster       uint64
 	Voters       []unit.NodeID
 	Waiting      bool             // It has rebooted, and takes no part until it has heard from more members.
 	Needs, Holds uint64           // As in view.Steward.
@@ -87,9 +86,7 @@ type replica struct {
 }
 
 // after reports whether r knows the members as of a later time than other does.
-func (r *replica) after(other *replica) bool {
-	return r.Applied > other.Applied || r.Applied == other.Applied && r.Term > other.Term
-}
+func (r *replica) after(other *replica) bool { return r.Roster > other.Roster }
 
 // ask returns gRPC status errors.
 func (s *Service) ask(ctx context.Context, to unit.NodeID, q question) (reply, error) {
@@ -228,7 +225,7 @@ func (s *Service) aboutSteward(q question) reply {
 	})
 	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
 	if hosted && !r.Leading {
-		r.Replica = &replica{books.Generation, books.Term, books.Applied, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states}
+		r.Replica = &replica{books.Generation, books.Roster, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states}
 	}
 	switch {
 	case r.Leading && q.Topic == topicBooks:

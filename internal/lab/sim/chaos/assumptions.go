@@ -75,7 +75,7 @@ func (t *trial) arbiterSurvives(lost ...*world.Machine) bool {
 	return t.spoilt(plan.Arbiter, voters, slices.Concat(lost, t.emptyArbiters())) <= survivorsAllowed(len(voters))
 }
 
-// mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent.
+// mayPutBackReplicas limits the replicas that go back in place or are cloned, while others may be silent, and so may every edge that would know.
 //
 //   - Of a steward's replicas, only one at a time has gone back. If others have lost their data
 //     too, they and it are a minority.
@@ -90,18 +90,20 @@ func (t *trial) mayPutBackReplicas(m *world.Machine, im *image) bool {
 			return false
 		}
 	}
-	return t.mayPutBackTogether([]*world.Machine{m}, map[*world.Machine]*image{m: im})
+	return t.mayPutBackTogether([]*world.Machine{m}, map[*world.Machine]*image{m: im}, func(unit.StewardID) bool { return false })
 }
 
-// mayPutBackTogether allows any minority of a steward to go back, provided that the rest answer.
-func (t *trial) mayPutBackTogether(all []*world.Machine, images map[*world.Machine]*image) bool {
+// mayPutBackTogether allows any minority of a steward to go back, provided that the rest answer. It allows all of
+// its members, or its only one, if an edge that remembers more than their disks is sure to answer.
+func (t *trial) mayPutBackTogether(all []*world.Machine, images map[*world.Machine]*image, witnessed func(unit.StewardID) bool) bool {
 	for _, m := range all {
 		im := images[m]
 		if im.attested {
 			return false
 		}
 		for _, s := range replicasIn(t.touchedBy(m, im)) {
-			if len(t.voters(s)) == 1 || slices.Equal(t.Plan().Hosts(), []unit.NodeID{m.ID}) || im.lonely || !t.outvoted(s, all...) {
+			alone := len(t.voters(s)) == 1 || slices.Equal(t.Plan().Hosts(), []unit.NodeID{m.ID})
+			if im.lonely || (alone || !t.outvoted(s, all...)) && !witnessed(s) {
 				return false
 			}
 		}

@@ -103,33 +103,3 @@ func (t *trial) replace(old *world.Machine, im *image) bool {
 	}
 	return true
 }
-
-// putRegionBack reverts every disk of one region to a snapshot or to how init made it, under load.
-// It follows the other faults, because two of a steward's members may go back only while the rest answer.
-func (t *trial) putRegionBack() bool {
-	t.Run(maxStraggle)
-	region, images := t.Plan().Nodes[t.anyMachine().ID].Region, map[*world.Machine]*image{}
-	var members []*world.Machine
-	for _, id := range t.Active() {
-		if m := t.Machines[id]; t.Plan().Nodes[id].Region == region {
-			members, images[m] = append(members, m), t.imageOf(m)
-		}
-	}
-	if t.chance(0.5) {
-		for _, m := range members {
-			images[m] = t.nodes[m.ID].asMade
-		}
-	}
-	t.quiet = false
-	t.startClients()
-	defer func() { t.Run(time.Second); t.quiet = true }()
-	t.Run(2 * time.Second)
-	if t.Disorder() != "" || !t.mayPutBackTogether(members, images) {
-		return false
-	}
-	t.Logf("FAULT the region %s is put back", region)
-	for _, m := range members {
-		t.putBack(m, images[m], t.moment())
-	}
-	return true
-}

@@ -160,7 +160,7 @@ func (t *trial) hasMajority(s unit.StewardID) bool {
 	}
 	var known view.Steward // by the survivor that is furthest on
 	for _, id := range t.voters(s) {
-		if v, hosted := t.replica(id, s); hosted && (known.Voters == nil || v.Applied > known.Applied) {
+		if v, hosted := t.replica(id, s); hosted && (known.Voters == nil || v.Roster > known.Roster) {
 			known = v
 		}
 	}

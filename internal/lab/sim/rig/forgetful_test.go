@@ -192,3 +192,18 @@ func TestMembersThatAreDeclaredPutBackInTurnLeaveNoLedger(t *testing.T) {
 		s.expectRefoundingMends(booked)
 	})
 }
+
+// The logs have not gone back here. They are newer than the boot mark.
+func TestAnOutdatedBootMarkCostsNoReplica(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		machine := s.Plan().Hosts()[0]
+		s.stop(machine)
+		putBack := s.Machines[machine].SetMarkAside()
+		s.Start(machine)
+		s.bookMost()
+		s.stop(machine)
+		putBack()
+		s.Start(machine)
+		s.obtain(2*time.Second, "the rest of the link is granted", rival, s.request("out", (capacity-most)/2, time.Hour))
+	})
+}

@@ -89,6 +89,13 @@ func (m *Machine) ShiftClock(by time.Duration) {
 	delete(m.marks, disk.LogID{Kind: disk.Clock})
 }
 
+// SetMarkAside has the next processes keep their boot mark in another folder, until putBack is called.
+func (m *Machine) SetMarkAside() (putBack func()) {
+	marks := m.marks
+	m.marks = map[disk.LogID][]byte{}
+	return func() { m.marks = marks }
+}
+
 // Booted reports whether the machine has a boot mark from an earlier start.
 func (m *Machine) Booted() bool { return m.marks != nil }
 
