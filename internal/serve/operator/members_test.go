@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -16,7 +17,7 @@ func adviceFor(replicas ...*replica) string {
 	for id, r := range replicas {
 		h.others = append(h.others, heard{from: unit.NodeID(id), reply: reply{Replica: r}})
 	}
-	return leaderless(describeSteward(p, 0, h, nil), "", nil).Remedy
+	return leaderless(describeSteward(p, 0, h, nil), &v1.GetClusterResponse{}).Remedy
 }
 
 func TestStatusGoesByTheLatestMembers(t *testing.T) {
