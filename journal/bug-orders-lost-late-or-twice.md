@@ -22,11 +22,11 @@ Going through the other commands found four more of the kind:
 
 - A leader told edges of a link's state before the commit, and they told the next leader. So a deposed leader could undo a later order even with a compare-and-swap. It now waits for the commit.
 - An abandoned `apply` could land after a later one that found nothing to do, and an abandoned `token add` after a `token revoke` that found no such token.
-- A delayed `attest` could vouch for a later start, and a repeated `put-back` was carried out twice.
+- A delayed `attest` could vouch for a later start, and a repeated `put-back` was carried out twice. A `put-back` was also confirmed before the disk had saved it.
 - `token add --out` removed the credential of a token that might still be added. It now keeps the file unless the cluster has refused for certain.
 
 A first design compared a link's state and not its date. That lets the late `link-up` through whenever the link is down again.
 
 ## Tests
 
-`serve/operator/order_test.go`, `cli/change_test.go`, and `TestADeposedLeadersWordOnALinkIsNeitherConfirmedNorSpread` in the rig. The costs are with the design.
+`serve/operator/order_test.go`, `cli/change_test.go`, and `deposed_test.go` and `put_back_saved_test.go` in the rig. The costs are with the design.

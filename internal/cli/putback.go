@@ -10,8 +10,8 @@ import (
 	"headroom/internal/host/nodedir"
 )
 
-const afterPutBack = `Next, 'headroom status' names the stewards that need 'headroom refound'. Apply the topology and revoke tokens
-again if they changed after the snapshot.`
+const afterPutBack = `Next, 'headroom status' names the stewards that need 'headroom refound'. That brings back the changes
+that the cluster's folder knows of. Repeat any others that were made after the snapshot.`
 
 func newPutBackCommand() *cobra.Command {
 	var (

@@ -20,3 +20,9 @@ func (e *Edge) Stalled() bool {
 }
 
 func (e *Edge) logStalled() bool { return e.clock.Mono() >= e.log.StallsAt() }
+
+// WatchSaves returns a function that reports whether every change so far is synced.
+func (e *Edge) WatchSaves() func() bool {
+	latest := e.log.Latest()
+	return func() bool { return e.log.Synced() >= latest }
+}

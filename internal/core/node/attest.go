@@ -41,3 +41,9 @@ func (n *Node) DeclarePutBack() {
 	n.edge.Distrust()
 	n.host.Disown()
 }
+
+// WatchSaves returns a function that reports whether all that the edge and the replicas have done so far would outlast a crash.
+func (n *Node) WatchSaves() func() bool {
+	edge, replicas := n.edge.WatchSaves(), n.host.WatchSaves()
+	return func() bool { return edge() && replicas() }
+}

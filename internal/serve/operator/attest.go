@@ -66,8 +66,12 @@ func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestRe
 	return &v1.AttestResponse{}, s.order(ctx, r.Edge, question{Topic: topic, Basis: b})
 }
 
-func (s *Service) attestOwnDisk(q question, author string) (err error) {
-	var change string
+// attestOwnDisk confirms a put-back only once it is saved. A crash would lose it, and the next start would believe the disk.
+func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) (err error) {
+	var (
+		change string
+		saved  func() bool
+	)
 	s.node.Do(func(c Core) {
 		var due bool
 		switch due, err = s.attested.take(q.Topic, q.Basis.Disk); {
@@ -80,9 +84,20 @@ func (s *Service) attestOwnDisk(q question, author string) (err error) {
 			c.VouchForEdge()
 			change = "attest that this edge's disk has lost nothing"
 		}
+		saved = c.WatchSaves()
 	})
 	if change != "" {
 		s.logChange(author, change)
 	}
-	return err
+	if err != nil || q.Topic != topicPutBack {
+		return err
+	}
+	done := await(ctx, func() (done bool) {
+		s.node.Do(func(Core) { done = saved() })
+		return done
+	})
+	if !done {
+		return status.Error(codes.Unavailable, "its disk has not saved the declaration; give it again, or with --node-dir before the next start")
+	}
+	return nil
 }

@@ -83,6 +83,8 @@ func (c fakeCore) VouchForReplicas() []unit.StewardID { return nil }
 func (c fakeCore) VouchForEdge() bool                 { c.vouches++; return true }
 func (c fakeCore) DeclarePutBack()                    { c.putBacks++ }
 
+func (c fakeCore) WatchSaves() func() bool { return func() bool { return !c.edge.DiskStalled } }
+
 func (c fakeCore) Confirm(id unit.StewardID) (steward.Confirmation, error) {
 	if !c.stewards[id].Leading {
 		return nil, errors.New("it does not lead")

@@ -57,6 +57,7 @@ type Core interface {
 	VouchForReplicas() []unit.StewardID
 	VouchForEdge() bool
 	DeclarePutBack()
+	WatchSaves() func() bool
 	Confirm(steward unit.StewardID) (steward.Confirmation, error)
 	LinkState(link unit.LinkID) (wire.LinkState, error)
 	LinkStates(steward unit.StewardID) []wire.LinkState

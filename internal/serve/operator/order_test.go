@@ -151,7 +151,9 @@ func TestAWordAboutADiskReachesOnlyItsProcessAndOnlyOnce(t *testing.T) {
 			return &v1.AttestRequest{Edge: d.edgeName(), Disk: disk, Basis: must(d.via.GetBasis(d.ctx, &v1.GetBasisRequest{Attest: d.edgeName()})).Basis}
 		}
 		intact, putBack := draft(v1.Disk_DISK_INTACT), draft(v1.Disk_DISK_PUT_BACK)
-		d.expect("put-back", codes.OK, failure(d.via.Attest(d.ctx, putBack)))
+		d.edge.edge.DiskStalled = true
+		d.expect("a put-back that is not saved", codes.Unavailable, failure(d.via.Attest(d.ctx, putBack)))
+		d.edge.edge.DiskStalled = false
 		d.expect("its repeat", codes.OK, failure(d.via.Attest(d.ctx, putBack)))
 		d.expect("an attest from before it", codes.FailedPrecondition, failure(d.via.Attest(d.ctx, intact)))
 		d.edge.Service = NewService(d.edge, d.edge.tokens)

@@ -184,7 +184,7 @@ func (s *Service) obey(ctx context.Context, q question, author string) error {
 	case topicLinkState:
 		return s.setLinkState(ctx, q, author)
 	case topicIntact, topicPutBack:
-		return s.attestOwnDisk(q, author)
+		return s.attestOwnDisk(ctx, q, author)
 	default:
 		return status.Errorf(codes.Unimplemented, "unknown question %d", q.Topic)
 	}

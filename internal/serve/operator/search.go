@@ -80,7 +80,9 @@ func (s *Service) askLeader(ctx context.Context, q question) (heard, error) {
 		},
 		// A replica leads to the others. That there is none can be said only once every node has been asked.
 		func() []unit.NodeID {
-			if slices.ContainsFunc(others, func(h heard) bool { return h.Replica != nil && h.Replica.Generation == p.Stewards[q.Steward].Generation }) {
+			if slices.ContainsFunc(others, func(h heard) bool {
+				return h.Replica != nil && h.Replica.Generation == p.Stewards[q.Steward].Generation
+			}) {
 				return nil
 			}
 			return p.Unretired()
