@@ -54,7 +54,7 @@ func (e *Edge) AnswersWait() bool { return e.log.Waiting() > 0 }
 // openAdmission readies admission for an image that was replayed or inherited.
 func (e *Edge) openAdmission() {
 	e.replayedTo, e.listing = e.watermark, e.rand.Uint64()
-	e.numbers, e.linkNames, e.commonEvents = nil, nil, e.commonEnd()
+	e.noted, e.commonEvents = nil, e.commonEnd()
 	e.book.CountIn(&e.pacer)
 	e.readers.pacer, e.readers.answer = &e.pacer, func(t call.Ticket, r *call.Request) { e.conclude(t, r, e.decide(r, false)) }
 	e.setBudget()

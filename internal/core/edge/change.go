@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"headroom/internal/core/book"
@@ -207,8 +205,6 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 		return refusal
 	case state != book.Live || !e.rules().Show:
 		return e.absent(k, state)
-	case e.crowded() && slices.ContainsFunc(choices, func(c choice) bool { return c.takesMemory(&old) }):
-		return e.outOfMemory()
 	}
 	return e.change(r, k, choices, old, patient)
 }

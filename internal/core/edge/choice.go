@@ -188,6 +188,9 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 			return s.rejection(call.CatchingUp, retryCatchingUp)
 		}
 	}
+	if old.Rate != 0 && !e.affords(c, &old) {
+		return e.outOfMemory()
+	}
 	return nil
 }
 
@@ -208,11 +211,6 @@ func (e *Edge) untimely(c *choice) *call.Answer {
 		return c.route.shares[0].rejection(call.ClockSuspect, retryLater)
 	}
 	return c.route.shares[0].rejection(call.CatchingUp, retryCatchingUp)
-}
-
-// takesMemory reports whether the choice would need more memory than the entry that it replaces.
-func (c *choice) takesMemory(old *book.Entry) bool {
-	return !c.route.filed || c.entry.GroupLen > old.GroupLen || c.entry.GroupLen > 0 && !c.group.exists()
 }
 
 // listNeeds says what the choice would take of each share, and how much slack it may use there.

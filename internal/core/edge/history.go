@@ -100,6 +100,7 @@ func (h *history) addPast(v book.Event, text []byte, entry *book.Entry, r *route
 func (h *history) store(p *eventPage, number uint64, kind call.EventKind, at unit.Time, text []byte, entry *book.Entry, r *routeNames) {
 	if int(r.onPage) >= len(p.routes) || p.routes[r.onPage] != r {
 		r.onPage, p.routes = uint8(len(p.routes)), append(p.routes, r)
+		h.hold(r)
 	}
 	p.events[number%eventsPerPage] = event{
 		at: at, expires: entry.Expires, rate: entry.Rate, route: r.onPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
@@ -107,11 +108,29 @@ func (h *history) store(p *eventPage, number uint64, kind call.EventKind, at uni
 	}
 	p.texts = append(p.texts, text...)
 	memory, record := eventMemory+len(text), book.EventBytes+len(text)
-	if r.path == "" { // The event may be all that keeps a caller's list of links in memory.
-		memory += r.memory()
-	}
 	p.memory, p.records = p.memory+memory, p.records+record
 	h.memory, h.records = h.memory+memory, h.records+record
+}
+
+// hold counts a page's use of some names. The events may be all that keeps those in memory, and pay for them once.
+func (h *history) hold(r *routeNames) {
+	r.pages++
+	if r.pages == 1 {
+		memory, record := r.cost()
+		h.memory, h.records = h.memory+memory, h.records+record
+	}
+}
+
+// drop undoes all that a page has counted.
+func (h *history) drop(p *eventPage) {
+	h.memory, h.records = h.memory-p.memory, h.records-p.records
+	for _, r := range p.routes {
+		r.pages--
+		if r.pages == 0 {
+			memory, record := r.cost()
+			h.memory, h.records = h.memory-memory, h.records-record
+		}
+	}
 }
 
 func (h *history) newPage() *eventPage {
@@ -132,8 +151,8 @@ func (h *history) trim() {
 		if h.next-second < call.KeptEvents && h.memory-oldest.memory < h.room {
 			return
 		}
-		h.first, h.memory, h.records = second, h.memory-oldest.memory, h.records-oldest.records
-		h.spare, h.pages[0] = oldest, nil
+		h.drop(oldest)
+		h.first, h.spare, h.pages[0] = second, oldest, nil
 		h.pages = h.pages[1:]
 	}
 }
@@ -165,6 +184,9 @@ func (h *history) note() (body []byte) {
 
 // skipTo forgets every event, and gives the next one a number.
 func (h *history) skipTo(next uint64) {
+	for _, p := range h.pages {
+		h.drop(p)
+	}
 	*h = history{stream: h.stream, first: next, next: next, now: h.now, room: h.room}
 }
 

@@ -3,7 +3,6 @@ package edge
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 
 	"headroom/internal/core/book"
@@ -60,16 +59,13 @@ type image struct {
 	whole     bool             // The book holds all that the record claims. A backup may have missed part of the log.
 	undated   []book.Key       // These tombstones wait for a trusted clock.
 
-	// These are used only while a log is replayed.
-	numbers   map[book.Route]*route
-	linkNames map[unit.LinkID]string
+	noted *notedRoutes // It is used only while a log is replayed.
 }
 
 func newImage() *image {
-	return &image{
-		book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(),
-		numbers: map[book.Route]*route{}, linkNames: map[unit.LinkID]string{},
-	}
+	m := &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory()}
+	m.noted = newNotedRoutes(&m.routes)
+	return m
 }
 
 // replay applies a frame. It forgets ended ids as the edge that wrote the log did, since a long
@@ -106,43 +102,38 @@ func (m *image) partsAt(f disk.Frame) bool {
 	return tag != noteState || wire.Unmarshal(body, &s) != nil || s.Check() != nil || !s.Lineage.Continues(m.replayed.Lineage.Head())
 }
 
-func (m *image) loggedRoute(number book.Route) (*route, error) {
-	if r, ok := m.numbers[number]; ok {
-		return r, nil
-	}
-	return nil, fmt.Errorf("a reservation has unknown route %d", number)
-}
-
-// enter puts an entry on the route.
-func (r *route) enter(e book.Entry) book.Entry {
-	e.Route = r.number
-	return e
+// replayPut puts an entry into the book, on the route of a note.
+func (m *image) replayPut(k book.Key, text []byte, e book.Entry, n *notedRoute) {
+	e.Route = m.noted.join(n)
+	m.noted.leave(m.book.Find(k))
+	m.book.PutBytes(k, text, m.stamped(e))
 }
 
 // Put implements book.Reader.
 func (m *image) Put(k book.Key, text []byte, e book.Entry) error {
-	r, err := m.loggedRoute(e.Route)
+	n, err := m.noted.find(e.Route)
 	if err == nil {
-		m.book.PutBytes(k, text, r.enter(m.stamped(e)))
+		m.replayPut(k, text, e, n)
 	}
 	return err
 }
 
 // Event implements book.Reader.
 func (m *image) Event(k book.Key, text []byte, e book.Entry, v book.Event) error {
-	r, err := m.loggedRoute(e.Route)
+	n, err := m.noted.find(e.Route)
 	switch {
 	case err != nil:
 		return err
 	case v.Number != 0:
-		m.history.addPast(v, text, &e, r.routeNames)
+		m.history.addPast(v, text, &e, n.names)
 		return nil
 	case v.Ends():
+		m.noted.leave(m.book.Find(k))
 		m.bury(k, e, v)
 	default:
-		m.book.PutBytes(k, text, r.enter(m.stamped(e)))
+		m.replayPut(k, text, e, n)
 	}
-	m.history.add(v.Kind, text, &e, r.routeNames)
+	m.history.add(v.Kind, text, &e, n.names)
 	return nil
 }
 
@@ -154,6 +145,7 @@ func (m *image) EndEvent(k book.Key, v book.Event) {
 	} else { // No log should lack the entry. If one does, readers of events are told, and the reservations still open.
 		m.history.skipTo(m.history.next + 1)
 	}
+	m.noted.leave(e, state)
 	m.bury(k, e, v)
 }
 
@@ -178,12 +170,9 @@ func (m *image) End(k book.Key, until unit.Time) {
 func (m *image) Note(tag byte, body []byte) error {
 	switch {
 	case tag == noteRoute, tag == noteClassRoute:
-		return m.replayRoute(tag, body)
+		return m.noted.replayRoute(tag, body)
 	case tag == noteLinkName:
-		var n linkNameNote
-		err := wire.Unmarshal(body, &n)
-		m.linkNames[n.Link] = n.Name
-		return err
+		return m.noted.replayLinkName(body)
 	case tag == noteLinkState:
 		var state wire.LinkState
 		err := wire.Unmarshal(body, &state)
@@ -204,23 +193,6 @@ func (m *image) Note(tag byte, body []byte) error {
 	default:
 		return m.replayNote(tag, body)
 	}
-	return nil
-}
-
-func (m *image) replayRoute(tag byte, body []byte) error {
-	var n classRouteNote
-	into := any(&n)
-	if tag == noteRoute {
-		into = &n.Route
-	}
-	if err := wire.Unmarshal(body, into); err != nil {
-		return err
-	}
-	names := &routeNames{path: n.Route.Path, class: n.Class, links: n.Route.Links, shownClass: n.ShownClass, linkNames: make([]string, len(n.Route.Links))}
-	for i, l := range names.links {
-		names.linkNames[i] = m.linkNames[l] // A log of format 1 has no names, and no events that would need them.
-	}
-	m.numbers[n.Route.Number] = m.routes.file(m.routes.find(names))
 	return nil
 }
 

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"time"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 )
 
 // An edge must never hold more than it could start again with. The start that needs most follows a
 // lost disk: it has both backups' logs in memory at once, and one of their books beside its own.
 // So the edge counts what it holds as twice its tables plus twice the longest that its log can get,
-// and refuses whatever would take that past a budget. Releases, expiries and extensions never do.
+// and refuses whatever would take that past a budget. Releases, expiries and changes of rate never do.
 const (
 	// The log is compacted at once if it is longer than this many times its worth and memory is short.
 	// It grows by its worth again meanwhile.
@@ -22,6 +23,11 @@ const (
 	budgetEighths = 5
 	programMemory = 16 << 20
 	largestBudget = 16 << 30
+
+	// Moves may go past the budget by this part, so that a full edge still follows its paths.
+	movePart = 16
+	// Routes without reservations may take this part, and so count as a twentieth or so.
+	pathPart = 64
 
 	// Releases of ids that are not live may take half the budget, and each minute a sixteenth beyond that.
 	unknownPart = 16
@@ -40,6 +46,7 @@ func (e *Edge) setBudget() {
 	limit := int(cmp.Or(e.memory, 1<<50))
 	e.budget.bytes = min(max(limit/8*budgetEighths-programMemory-e.budget.stewards, min(limit/4, programMemory)), largestBudget)
 	e.endings.room = e.budget.bytes / (2*endingMemory + 2*longestLog*endingBytes)
+	e.routes.pathRoom = e.budget.bytes / pathPart
 	e.history.room = min(limit/64, call.KeptEventBytes)
 }
 
@@ -70,6 +77,22 @@ func (e *Edge) logRoom() int {
 
 // crowded reports whether requests that would take more memory must be refused.
 func (e *Edge) crowded() bool { return e.footprint() >= e.budget.bytes }
+
+// affords reports whether there is memory for a choice to take the place of a live entry. Changes of rate and of
+// expiry are paid for in advance.
+func (e *Edge) affords(c *choice, old *book.Entry) bool {
+	room := e.budget.bytes
+	switch {
+	case c.entry.GroupLen > old.GroupLen:
+	case old.Restored && c.route == e.routes.byNumber[old.Route]: // It only passes from one table to another.
+		return true
+	case c.route.filed && (c.entry.GroupLen == 0 || c.group.exists() && !e.usage.Widens(c.group.key, c.route.span)):
+		return true
+	case c.sentHome:
+		room += room / movePart
+	}
+	return e.footprint() < room
+}
 
 func (e *Edge) outOfMemory() *call.Answer {
 	return &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf(

@@ -27,10 +27,14 @@ type routeNames struct {
 	notedIn uint32 // The routeTable.era in which these names were last noted.
 	notedAs book.Route
 	onPage  uint8 // They were last given this place among the routes of a page of events.
+	pages   int32 // They have so many such places in the events that are kept.
 }
 
-// memory is about how many bytes a route takes, with its names.
-func (n *routeNames) memory() int { return 576 + 80*len(n.links) }
+// cost is about how many bytes the names take in memory, and in the log.
+func (n *routeNames) cost() (memory, record int) {
+	texts := len(n.path) + len(n.class) + len(n.shownClass)
+	return 128 + 24*len(n.links) + texts, 8 + 2*len(n.links) + texts
+}
 
 func (n *routeNames) present(to *call.Reservation, text string, entry *book.Entry) {
 	to.ID, to.Group, to.Owner = book.Split(text, entry)

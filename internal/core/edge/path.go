@@ -32,6 +32,7 @@ type router struct {
 	plan     *plan.Plan
 	outdated bool             // The log was written under a later plan.
 	paths    map[string]*path // Those that have been looked up in the present binding.
+	pinned   int              // Their routes take so many bytes.
 	swept    int              // The routes below this number are bound.
 	sweeping bool
 	stranded int // So many live entries are on routes that are astray.
@@ -41,7 +42,7 @@ type router struct {
 type path struct {
 	name   string
 	links  []unit.LinkID // Its current links.
-	routes []*route      // New reservations take these, one for each class that has been asked for.
+	routes []*route      // New reservations take these, one for each class that was asked for while there was room.
 }
 
 // routeOf returns a live entry's route, bound.
@@ -53,7 +54,7 @@ func (e *Edge) routeOf(entry *book.Entry) *route {
 func (rt *router) rebind(p *plan.Plan, logged plan.Rank) {
 	rt.routes.binding++
 	rt.outdated = logged.After(p.Rank())
-	rt.plan, rt.paths, rt.swept, rt.sweeping = p, map[string]*path{}, 0, true
+	rt.plan, rt.paths, rt.pinned, rt.swept, rt.sweeping = p, map[string]*path{}, 0, 0, true
 	rt.mover.pause()
 }
 
@@ -93,15 +94,18 @@ func (rt *router) path(name string) *path {
 	return p
 }
 
-// pathRoute returns the route that a class now takes on a path.
+// pathRoute returns the route that a class now takes on a path. Keeping it with the path only saves time,
+// so past a small part of the memory a route lasts no longer than its reservations.
 func (rt *router) pathRoute(p *path, class string) *route {
 	for _, r := range p.routes {
 		if r.class == class {
 			return r
 		}
 	}
-	r := rt.routes.file(rt.route(p.name, class, p.links))
-	r.pinnedIn, p.routes = rt.routes.binding, append(p.routes, r)
+	r := rt.route(p.name, class, p.links)
+	if rt.pinned < rt.routes.pathRoom {
+		rt.pinned, p.routes = rt.pinned+r.memory(), append(p.routes, rt.routes.pin(r))
+	}
 	return r
 }
 
@@ -151,7 +155,7 @@ func (rt *router) bind(r *route) {
 	case p == nil: // The path is gone. Its reservations may stay for as long as their links do.
 		r.astray = r.down || slices.ContainsFunc(r.shares, func(s *share) bool { return s.leaving })
 	case !slices.Equal(p.links, r.links):
-		r.home, r.astray = rt.pathRoute(p, r.class), true
+		r.home, r.astray = rt.routes.pin(rt.pathRoute(p, r.class)), true
 	}
 	if r.astray {
 		rt.stranded += r.live

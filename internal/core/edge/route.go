@@ -15,9 +15,10 @@ type route struct {
 	*routeNames
 	key string
 
-	// A route is in the table while it has reservations, or while it is a path's.
+	// A route is in the table while it has reservations or pins. Its path pins it, and so does each route whose home it is.
 	filed    bool
-	pinnedIn binding
+	pins     int
+	pinnedIn binding // The pins count only in this one.
 	number   book.Route
 
 	// These follow the plan and the links' states. Edge.routeOf brings them up to date.
@@ -35,6 +36,9 @@ type route struct {
 	span           *usage.Span
 }
 
+// memory is about how many bytes a route takes, with its names.
+func (r *route) memory() int { return 544 + 72*len(r.links) + len(r.key) }
+
 func (r *route) crosses(s *share) bool { return slices.Contains(r.shares, s) }
 
 // binding counts the changes to the plan and to the links' states.
@@ -46,6 +50,7 @@ type routeTable struct {
 	byKey    map[string]*route
 	free     []book.Route
 	memory   int
+	pathRoom int // Paths may pin routes that take this many bytes.
 	binding  binding
 	scratch  []byte
 
@@ -57,6 +62,18 @@ type routeTable struct {
 // find returns the route in the table, or else a new one that is not filed yet. It keeps nothing of
 // its argument, whose strings may be a caller's.
 func (t *routeTable) find(n *routeNames) *route {
+	r := t.lookUp(n)
+	if !r.filed {
+		r.routeNames = &routeNames{
+			path: strings.Clone(n.path), class: strings.Clone(n.class), shownClass: strings.Clone(n.shownClass),
+			links: slices.Clone(n.links), linkNames: slices.Clone(n.linkNames),
+		}
+	}
+	return r
+}
+
+// lookUp is find, except that a new route has no names yet.
+func (t *routeTable) lookUp(n *routeNames) *route {
 	text := func(key []byte, s string) []byte { return append(binary.AppendUvarint(key, uint64(len(s))), s...) }
 	key := text(text(text(t.scratch[:0], n.path), n.class), n.shownClass)
 	for i, l := range n.links {
@@ -66,11 +83,7 @@ func (t *routeTable) find(n *routeNames) *route {
 	if r := t.byKey[string(key)]; r != nil {
 		return r
 	}
-	names := &routeNames{
-		path: strings.Clone(n.path), class: strings.Clone(n.class), shownClass: strings.Clone(n.shownClass),
-		links: slices.Clone(n.links), linkNames: slices.Clone(n.linkNames),
-	}
-	return &route{routeNames: names, key: string(key)}
+	return &route{key: string(key)}
 }
 
 // file puts a route into the table, unless it is there.
@@ -89,13 +102,28 @@ func (t *routeTable) file(r *route) *route {
 	return r
 }
 
+// pin files a route, and keeps it there for the present binding.
+func (t *routeTable) pin(r *route) *route {
+	if r.pinnedIn != t.binding {
+		r.pinnedIn, r.pins = t.binding, 0
+	}
+	r.pins++
+	return t.file(r)
+}
+
 // forgetUnused takes a route out of the table if nothing needs it there.
 func (t *routeTable) forgetUnused(r *route) {
-	if r.live == 0 && r.pinnedIn != t.binding {
-		delete(t.byKey, r.key)
-		t.byNumber[r.number], t.free = nil, append(t.free, r.number)
-		t.memory -= r.memory()
-		r.filed = false
+	if r.live > 0 || r.pins > 0 && r.pinnedIn == t.binding {
+		return
+	}
+	delete(t.byKey, r.key)
+	t.byNumber[r.number], t.free = nil, append(t.free, r.number)
+	t.memory -= r.memory()
+	r.filed = false
+	if r.home != nil && r.boundIn == t.binding {
+		r.boundIn = 0
+		r.home.pins--
+		t.forgetUnused(r.home)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"headroom/internal/core/chunk"
+	"headroom/internal/core/unit"
 )
 
 // tree is a multiset of levels, as the number of its root plus one.
@@ -16,7 +17,6 @@ const empty tree = 0
 type forest struct {
 	nodes  chunk.Array[node]
 	vacant tree // Each vacant node has the next as its lower child.
-	count  int
 	draws  uint64
 }
 
@@ -55,7 +55,6 @@ func (f *forest) add(t tree, at level, members int32) tree {
 	case n.members+members == 0:
 		rest := f.join(n.lower, n.higher)
 		n.lower, f.vacant = f.vacant, t
-		f.count--
 		return rest
 	default:
 		n.members += members
@@ -71,7 +70,6 @@ func (f *forest) plant(at level, members int32) tree {
 	} else {
 		f.vacant = f.at(t).lower
 	}
-	f.count++
 	f.draws = f.draws*6364136223846793005 + 1442695040888963407 // Knuth's generator: balance needs no better.
 	*f.at(t) = node{level: at, members: members, priority: uint32(f.draws >> 32)}
 	return t
@@ -102,6 +100,18 @@ func (f *forest) before(t tree, bound level) (found *node) {
 		}
 	}
 	return found
+}
+
+// top returns the highest rate of one class, or zero, as if one member at the absent level were not there.
+func (f *forest) top(t tree, of class, absent level) unit.Kbps {
+	n := f.before(t, level{class: of + 1})
+	if n != nil && n.level == absent && n.members == 1 {
+		n = f.before(t, absent)
+	}
+	if n == nil || n.class != of {
+		return 0
+	}
+	return n.rate
 }
 
 // tops appends the highest rate of each class, as if one member at the absent level were not there.

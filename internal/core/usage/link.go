@@ -56,6 +56,14 @@ func (l *Link) addOwn(c class, rate unit.Kbps) {
 	l.own = append(l.own, level{c, rate})
 }
 
+// restream replaces a stream, given its highest rates in each class before and after.
+func (l *Link) restream(before, after []level) {
+	if !slices.Equal(before, after) {
+		l.addStream(before, -1)
+		l.addStream(after, 1)
+	}
+}
+
 // addStream adds or takes away a stream, given its highest rate in each class. It reorders those.
 func (l *Link) addStream(tops []level, sign unit.Kbps) {
 	slices.SortFunc(tops, func(a, b level) int { return cmp.Compare(a.rate, b.rate) })

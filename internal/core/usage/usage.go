@@ -71,24 +71,25 @@ type Table struct {
 	numbered linkNumber
 
 	groups map[Group]group
-	flows  map[flow]tree // Only mixed groups have flows.
+	flows  map[flow]tree // Only wide groups have flows.
 	rates  forest
+
+	members   int // The groups have so many together.
+	crossings int // The wide groups' spans have so many links together.
 }
 
 // group is the members of one group. Most groups are uniform, with one span and one rate, and need no more than this.
 type group struct {
-	rate    unit.Kbps // Zero once the group is mixed.
+	rate    unit.Kbps // Zero while the group is mixed.
 	span    uint32
 	members uint32
+
+	// These are for a mixed group.
+	kinds tree // Its members' rates, with the numbers of their spans in the place of classes.
+	spans uint32
 }
 
 func (g group) uniform() bool { return g.rate != 0 }
-
-// flow is a group on one link.
-type flow struct {
-	group Group
-	link  linkNumber
-}
 
 // New returns an empty table, which finds its spans and the places of their classes with the given functions.
 func New(span func(number uint32) *Span, rankOf func(class string) int) *Table {
@@ -131,10 +132,17 @@ func (t *Table) NewSpan(links []unit.LinkID, className string) *Span {
 // Has reports whether a group has members.
 func (t *Table) Has(g Group) bool { return t.groups[g].members > 0 }
 
-// Memory is about how many bytes the groups take, with their room to grow.
+// Memory is about how many bytes the groups may come to take, with their room to grow. It counts the most that
+// any change of rates could make of them, so only a new member or a change that Widens a group adds to it.
 func (t *Table) Memory() int {
-	const groupMemory, flowMemory, nodeMemory = 80, 64, 32
-	return len(t.groups)*groupMemory + len(t.flows)*flowMemory + t.rates.count*nodeMemory
+	const groupMemory, flowMemory, nodeMemory = 96, 64, 32
+	return len(t.groups)*groupMemory + len(t.flows)*flowMemory + (t.members+t.crossings)*nodeMemory
+}
+
+// Widens reports whether a member on a span would have its group take memory for each of the span's links.
+func (t *Table) Widens(key Group, s *Span) bool {
+	g := t.groups[key]
+	return !g.uniform() && g.spans >= narrow && (t.rates.top(g.kinds, class(s.Number), level{}) == 0 || t.span(s.Number) != s)
 }
 
 // Add counts a reservation.
@@ -150,15 +158,13 @@ func (t *Table) Add(m Member) {
 		m.Span.addStream(m.Rate)
 	case g.rate == m.Rate && g.span == m.Span.Number:
 	case g.uniform():
-		first := Member{m.Group, t.span(g.span), g.rate}
-		first.Span.addStream(-g.rate)
-		t.addToFlows(first, int32(g.members))
-		g.rate = 0
+		g = group{members: g.members, spans: 1, kinds: t.rates.plant(level{class(g.span), g.rate}, int32(g.members))}
 		fallthrough
 	default:
-		t.addToFlows(m, 1)
+		t.mix(&g, m, 1)
 	}
 	g.members++
+	t.members++
 	t.groups[m.Group] = g
 }
 
@@ -170,38 +176,20 @@ func (t *Table) Remove(m Member) {
 	}
 	g := t.groups[m.Group]
 	g.members--
+	t.members--
 	switch {
-	case !g.uniform():
-		t.addToFlows(m, -1)
 	case g.members == 0:
 		m.Span.addStream(-m.Rate)
-	}
-	if g.members == 0 {
 		delete(t.groups, m.Group)
-	} else {
-		t.groups[m.Group] = g
-	}
-}
-
-func (t *Table) addToFlows(m Member, members int32) {
-	var before, after [8]level
-	for _, l := range m.Span.links {
-		f := flow{m.Group, l.number}
-		was := t.flows[f]
-		tops := t.rates.tops(before[:0], was, level{})
-		now := t.rates.add(was, level{m.Span.class, m.Rate}, members)
-		if newTops := t.rates.tops(after[:0], now, level{}); !slices.Equal(tops, newTops) {
-			l.addStream(tops, -1)
-			l.addStream(newTops, 1)
-		}
-		switch now {
-		case was:
-		case empty:
-			delete(t.flows, f)
-		default:
-			t.flows[f] = now
+		return
+	case !g.uniform():
+		t.mix(&g, m, -1)
+		if only := *t.rates.at(g.kinds); only.members == int32(g.members) {
+			t.rates.add(g.kinds, only.level, -only.members)
+			g = group{rate: only.rate, span: uint32(only.class), members: g.members}
 		}
 	}
+	t.groups[m.Group] = g
 }
 
 // Highest is what a group takes of a link in the classes from a rank on. It leaves out one member,
@@ -216,12 +204,11 @@ func (t *Table) Highest(key Group, l *Link, fromRank int, without Member) (rate 
 		}
 		return g.rate
 	}
-	var absent level
-	if without.Group == key && slices.Contains(without.Span.links, l) {
-		absent = level{without.Span.class, without.Rate}
+	if without.Group != key {
+		without = Member{}
 	}
 	var buf [8]level
-	for _, top := range t.rates.tops(buf[:0], t.flows[flow{key, l.number}], absent) {
+	for _, top := range t.topsWithout(buf[:0], key, g, l, without) {
 		if t.ranks[top.class] >= fromRank {
 			rate = max(rate, top.rate)
 		}

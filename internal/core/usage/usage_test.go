@@ -38,7 +38,7 @@ func (w *twin) streams(link unit.LinkID, fromRank, without int) (byGroup map[usa
 }
 
 func TestTheSumsAgreeWithAPlainList(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		spans, w := make([]*usage.Span, 2+seed), &twin{}
 		table := usage.New(func(n uint32) *usage.Span { return spans[n] }, func(class string) int { return w.ranks[class] })
