@@ -18,7 +18,7 @@ One cause: an end had no place in the edge's history. [Endings](endings.md) has 
 
 ## Tests
 
-`rig/late_copies_test.go` has a story for each of the first six. `TestAMergeGivesTheSameBookInAnyOrder` makes random calls about a dozen ids through five losses of disk or power, with one backup or the other away,
+`rig/late_copies_test.go` has a story for each of the first six, and `TestRestoredTombstonesTakeMemoryOnlyForTheirMinute` is for the last. `TestAMergeGivesTheSameBookInAnyOrder` makes random calls about a dozen ids through five losses of disk or power, with one backup or the other away,
 and an operator's drop now and then. It plays each seed with either copy first, and compares the book with the last answer about each id. All were seen to fail before.
 
 Two stories first passed on the old code. In one the edge was already answering, when every tombstone won. In the other a steward named the missing run early enough to get it listed. Each now sets that order itself.

@@ -72,6 +72,9 @@ type forfeit struct {
 	Epoch unit.Epoch
 }
 
+// earlierGeneration is the epoch of a forfeiture that was made before its steward was refounded.
+const earlierGeneration = ^unit.Epoch(0)
+
 // begin logs the order that an operator's word calls for.
 func (fc *fencing) begin(word recovery.FenceEnd) error {
 	order, err := fc.draftOrder(word.Fences)
@@ -338,7 +341,18 @@ func (a *account) carriedOut(order *fenceEnd) bool {
 
 // owesForfeit reports whether an operator freed this edge's quota while it was dead, and its reservations have yet to end.
 func (fc *fencing) owesForfeit(a *account) bool {
-	return a.standing.Forfeited && !slices.Contains(fc.records.state.Forfeits, forfeit{Group: a.group, Epoch: a.standing.Epoch})
+	_, owed := fc.owedForfeit(a)
+	return owed
+}
+
+func (fc *fencing) owedForfeit(a *account) (f forfeit, owed bool) {
+	done := fc.records.state.Forfeits
+	f = forfeit{Group: a.group, Epoch: a.standing.Epoch}
+	if a.standing.Forfeited && !slices.Contains(done, f) {
+		return f, true
+	}
+	f.Epoch = earlierGeneration
+	return f, a.standing.ForfeitedUpTo != unit.Mark{} && !slices.Contains(done, f)
 }
 
 func (fc *fencing) linkName(id unit.LinkID) string {

@@ -95,9 +95,13 @@ func (e *Edge) affords(c *choice, old *book.Entry) bool {
 }
 
 func (e *Edge) outOfMemory() *call.Answer {
+	inDoubt := ""
+	if n := e.endings.count(); n > 0 {
+		inDoubt = fmt.Sprintf("; it also remembers %d ended ids until its doubt or its fence ends", n)
+	}
 	return &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf(
-		"the edge holds as much as its memory allows it to restart with: %d reservations and %d ids that ended in the last minute",
-		e.book.Live(), e.book.Dead())}
+		"the edge holds as much as its memory allows it to restart with: %d reservations and %d ids that ended in the last minute%s",
+		e.book.Live(), e.book.Dead(), inDoubt)}
 }
 
 // countUnknown counts the release of an id that is not live, or returns the answer that refuses it.

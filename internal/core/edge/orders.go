@@ -83,15 +83,23 @@ func (e *Edge) beginForfeit(now unit.Mono, a *account) unit.Mono {
 	if e.orders.forfeit != nil {
 		return unit.Never
 	}
-	f := forfeit{Group: a.group, Epoch: a.standing.Epoch}
+	f, _ := e.fencing.owedForfeit(a)
 	e.env.Note("an operator freed this edge's quota while it was dead, so its reservations on that steward's links end", "steward", e.plan.Stewards[a.group.Steward].Name)
-	next := e.recovery.Head()
-	next.Pos++
-	e.recovery.TakeWord(lineage.Word{Forfeits: []lineage.Forfeit{{Steward: a.group.Steward, Before: next}}})
+	word := lineage.Forfeit{Steward: a.group.Steward, Before: a.standing.ForfeitedUpTo, WholeRun: true}
+	if f.Epoch != earlierGeneration {
+		word.Before, word.WholeRun = e.recovery.Head(), false
+		word.Before.Pos++
+	}
+	e.recovery.TakeWord(lineage.Word{Forfeits: []lineage.Forfeit{word}})
+	record := e.recovery.Record()
+	runs := record.Lineage.Index()
+	ended := func(change lineage.Stamp) bool {
+		return !word.WholeRun || record.Word.Forfeited(word.Steward, runs.Mark(change))
+	}
 	onAccount := func(s *share) bool { return s.account == a }
 	e.orders.forfeit = work.InOrder(
 		scanning(e.book.Scan, func(k book.Key, _ []byte, entry book.Entry) {
-			if slices.ContainsFunc(e.routeOf(&entry).shares, onAccount) {
+			if slices.ContainsFunc(e.routeOf(&entry).shares, onAccount) && ended(entry.Stamp) {
 				e.drop(k, entry)
 			}
 		}),

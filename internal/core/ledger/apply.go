@@ -56,6 +56,8 @@ func (l *Ledger) perform(op Op) bool {
 		return l.accept(op.Accept.Node)
 	case op.Forfeit != nil:
 		return l.forfeit(op.Forfeit)
+	case op.Bequeath != nil:
+		return l.bequeath(*op.Bequeath)
 	case op.Adopt != nil:
 		return l.adopt(op.Adopt)
 	case op.Order != nil:
@@ -142,6 +144,7 @@ func (l *Ledger) checkIn(c *CheckIn) bool {
 	}
 	a.Mark, a.Open = r.Mark, true
 	l.withdrawOffer(c.Node)
+	l.dropBequest(c.Node)
 	l.Forfeited = slices.DeleteFunc(l.Forfeited, func(n unit.NodeID) bool { return n == c.Node })
 	return l.raise(&a.Charge, nil, l.deadline(c.Term), fromPool)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -25,13 +26,14 @@ type Ledger struct {
 	Format    int
 	Applied   uint64 // This many operations have been applied.
 	Plan      plan.Rank
-	Begun     plan.Rank        // Some of this plan has been adopted, which no older one may undo.
-	Links     []*Link          // Sorted by id, so the class limits come last.
-	Accounts  []*Account       // Sorted by node.
-	Fences    []*Fence         // Sorted by node, and then oldest first.
-	Offers    []Offer          `cbor:",omitempty"` // Sorted by node.
-	Forfeited []unit.NodeID    `cbor:",omitempty"` // These edges have yet to hear that their quota was freed.
-	States    []wire.LinkState `cbor:",omitempty"` // Each link that has ever been declared down or up has one.
+	Begun     plan.Rank         // Some of this plan has been adopted, which no older one may undo.
+	Links     []*Link           // Sorted by id, so the class limits come last.
+	Accounts  []*Account        // Sorted by node.
+	Fences    []*Fence          // Sorted by node, and then oldest first.
+	Offers    []Offer           `cbor:",omitempty"` // Sorted by node.
+	Forfeited []unit.NodeID     `cbor:",omitempty"` // These edges have yet to hear that their quota was freed.
+	Bequests  []lineage.LastRun `cbor:",omitempty"` // These have yet to hear that an earlier generation freed it.
+	States    []wire.LinkState  `cbor:",omitempty"` // Each link that has ever been declared down or up has one.
 
 	// Stopwatch is time that leaders have seen pass on their monotonic clocks. It may run
 	// slow, as when every replica is down, but never fast.
@@ -172,6 +174,7 @@ func Restore(snapshot []byte) (*Ledger, error) {
 func (l *Ledger) Clone() *Ledger {
 	c := *l
 	c.Offers, c.Forfeited, c.Promises = slices.Clone(l.Offers), slices.Clone(l.Forfeited), slices.Clone(l.Promises)
+	c.Bequests = slices.Clone(l.Bequests)
 	c.Links, c.Accounts, c.Fences = cloneEach(l.Links), cloneEach(l.Accounts), cloneEach(l.Fences)
 	c.changedAt, c.effect = map[unit.NodeID]uint64{}, effect{}
 	for charge := range c.charges {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -13,23 +14,24 @@ import (
 
 // Op is one change to the ledger. Exactly one pointer is set.
 type Op struct {
-	Grant    *Transfer       `cbor:"1,keyasint,omitempty"`
-	Return   *Transfer       `cbor:"2,keyasint,omitempty"`
-	Tick     *time.Duration  `cbor:"3,keyasint,omitempty"` // Set the stopwatch to this reading.
-	Renew    *Renew          `cbor:"4,keyasint,omitempty"`
-	CheckIn  *CheckIn        `cbor:"5,keyasint,omitempty"`
-	Reclaim  *Reclaim        `cbor:"6,keyasint,omitempty"`
-	Adopt    *Adopt          `cbor:"9,keyasint,omitempty"`
-	Order    *wire.Order     `cbor:"10,keyasint,omitempty"` // Make this the next plan.
-	Offer    *Closing        `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
-	Accept   *Caller         `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
-	Forfeit  *Forfeit        `cbor:"14,keyasint,omitempty"`
-	SetState *wire.LinkState `cbor:"20,keyasint,omitempty"`
-	Attest   *Attestation    `cbor:"21,keyasint,omitempty"`
-	Keep     *Caller         `cbor:"22,keyasint,omitempty"` // Make quota of what an Attestation left of a refounding's fence.
-	Lapse    *Lapse          `cbor:"23,keyasint,omitempty"`
-	Refute   *Testimony      `cbor:"60,keyasint,omitempty"` // Void the ledger if it lacks this promise.
-	Disown   *Disowning      `cbor:"61,keyasint,omitempty"`
+	Grant    *Transfer        `cbor:"1,keyasint,omitempty"`
+	Return   *Transfer        `cbor:"2,keyasint,omitempty"`
+	Tick     *time.Duration   `cbor:"3,keyasint,omitempty"` // Set the stopwatch to this reading.
+	Renew    *Renew           `cbor:"4,keyasint,omitempty"`
+	CheckIn  *CheckIn         `cbor:"5,keyasint,omitempty"`
+	Reclaim  *Reclaim         `cbor:"6,keyasint,omitempty"`
+	Adopt    *Adopt           `cbor:"9,keyasint,omitempty"`
+	Order    *wire.Order      `cbor:"10,keyasint,omitempty"` // Make this the next plan.
+	Offer    *Closing         `cbor:"12,keyasint,omitempty"` // Note that this run has closed.
+	Accept   *Caller          `cbor:"13,keyasint,omitempty"` // Take the slack that this closed run offered.
+	Forfeit  *Forfeit         `cbor:"14,keyasint,omitempty"`
+	SetState *wire.LinkState  `cbor:"20,keyasint,omitempty"`
+	Attest   *Attestation     `cbor:"21,keyasint,omitempty"`
+	Keep     *Caller          `cbor:"22,keyasint,omitempty"` // Make quota of what an Attestation left of a refounding's fence.
+	Lapse    *Lapse           `cbor:"23,keyasint,omitempty"`
+	Bequeath *lineage.LastRun `cbor:"40,keyasint,omitempty"` // Pass an earlier generation's forfeit on to its edge.
+	Refute   *Testimony       `cbor:"60,keyasint,omitempty"` // Void the ledger if it lacks this promise.
+	Disown   *Disowning       `cbor:"61,keyasint,omitempty"`
 
 	Numbered bool `cbor:"62,keyasint,omitempty"` // It goes with one of the others. See Number.
 

@@ -19,9 +19,17 @@ type Word struct {
 
 // Forfeit says that every reservation on a steward's links has ended, if it was last changed before a point.
 type Forfeit struct {
-	_       struct{} `cbor:",toarray"`
-	Steward unit.StewardID
-	Before  unit.Mark
+	_        struct{} `cbor:",toarray"`
+	Steward  unit.StewardID
+	Before   unit.Mark
+	WholeRun bool // Nobody knows how far that point's run went on, and all that it changed has ended too.
+}
+
+// LastRun is the run that an edge's account stood at when an operator freed its quota.
+type LastRun struct {
+	_    struct{} `cbor:",toarray"`
+	Node unit.NodeID
+	Mark unit.Mark
 }
 
 // Settles reports whether the word covers an incarnation.
@@ -31,7 +39,9 @@ func (w Word) Settles(incarnation unit.IncarnationID) bool {
 
 // Forfeited reports whether a change on a steward's links has been ended by a forfeit.
 func (w Word) Forfeited(steward unit.StewardID, change unit.Mark) bool {
-	return slices.ContainsFunc(w.Forfeits, func(f Forfeit) bool { return f.Steward == steward && Before(change, f.Before) })
+	return slices.ContainsFunc(w.Forfeits, func(f Forfeit) bool {
+		return f.Steward == steward && (Before(change, f.Before) || f.WholeRun && change.Run == f.Before.Run)
+	})
 }
 
 // Join returns all that two words say.

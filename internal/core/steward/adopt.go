@@ -55,6 +55,9 @@ func (l *leader) refound() {
 	for _, state := range l.site.Inherited[l.name.Steward] {
 		l.setState(state)
 	}
+	for _, forfeit := range l.site.Bequests[l.name.Steward] {
+		l.do(ledger.Op{Bequeath: &forfeit})
+	}
 }
 
 func limitOf(m plan.Limit) ledger.Limit {

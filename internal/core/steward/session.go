@@ -84,6 +84,7 @@ func (l *leader) standing(s *session) *wire.Standing {
 		}
 	}
 	m.Closed, m.Forfeited = l.ahead.OfferOf(s.node) != nil, slices.Contains(l.ahead.Forfeited, s.node)
+	m.ForfeitedUpTo = l.ahead.BequestFor(s.node)
 	if p := l.site.Plan; int(s.node) < len(p.Nodes) && p.Nodes[s.node].TrustDisk != plan.TrustAlways {
 		m.DistrustedIn = p.Rank()
 	}

@@ -15,6 +15,7 @@ import (
 	"headroom/internal/core/clock"
 	"headroom/internal/core/env"
 	"headroom/internal/core/ledger"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -41,6 +42,7 @@ type Site struct {
 
 	// Inherited is what the replicas that outlived each steward's last generation knew of its links, for the next one's first leader.
 	Inherited map[unit.StewardID][]wire.LinkState
+	Bequests  map[unit.StewardID][]lineage.LastRun // They knew of these forfeits.
 }
 
 // Steward is one replica's state machine.

@@ -28,6 +28,7 @@ func (s *Steward) View(holders bool) view.Steward {
 		}
 		links[k.ID] = &v.Links[i]
 	}
+	v.Forfeits = l.Forfeits()
 	for _, a := range l.Accounts {
 		v.Edges = append(v.Edges, s.viewAccount(a, links, holders))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
@@ -118,7 +119,8 @@ type Steward struct {
 	Links      []Link
 	Limits     []Link // These are the books of class limits, by the limits' ids.
 	Edges      []Standing
-	Awaited    []unit.NodeID // A refounded steward keeps links fenced for these edges. They are sorted.
+	Awaited    []unit.NodeID     // A refounded steward keeps links fenced for these edges. They are sorted.
+	Forfeits   []lineage.LastRun // These edges have yet to hear that their quota was freed.
 }
 
 // HoldsFor reports whether any bandwidth is held for an edge, so that it may have live reservations.

@@ -56,6 +56,9 @@ type Standing struct {
 	// Void means that the ledger has been shown to have forgotten something, so what it granted may be another's. No other field is then set.
 	Void bool `cbor:",omitempty"`
 
+	// ForfeitedUpTo is the edge's run when an earlier generation freed its quota, if it may not have heard of that.
+	ForfeitedUpTo unit.Mark `cbor:",omitzero"`
+
 	// DistrustedIn is the leader's plan, if that does not trust the edge's disk.
 	DistrustedIn plan.Rank `cbor:",omitzero"`
 

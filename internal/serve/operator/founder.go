@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -35,7 +36,8 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 		}
 		only := &plan.Plan{Stewards: make([]plan.Steward, id+1)}
 		only.Stewards[id] = next.Stewards[id]
-		order := question{Topic: topicFound, Steward: id, Plan: only, States: survivingStates(all), Token: tokenOf(ctx)}
+		order := question{Topic: topicFound, Steward: id, Plan: only, Token: tokenOf(ctx)}
+		order.States, order.Forfeits = surviving(all)
 		if err := s.orderFounders(ctx, current, order); err != nil {
 			return err
 		}
@@ -43,14 +45,14 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 	return nil
 }
 
-// survivingStates lists what the replicas that answer know of their links. The ledger takes the latest for each.
-func survivingStates(all []heard) (states []wire.LinkState) {
+// surviving lists what the replicas that answer know of their links, and of forfeits. The ledger takes the latest for each.
+func surviving(all []heard) (states []wire.LinkState, forfeits []lineage.LastRun) {
 	for _, h := range all {
 		if h.err == nil && h.Replica != nil {
-			states = append(states, h.Replica.States...)
+			states, forfeits = append(states, h.Replica.States...), append(forfeits, h.Replica.Forfeits...)
 		}
 	}
-	return states
+	return states, forfeits
 }
 
 // orderFounders needs most of a steward's founders to take an order. The steward replaces the others once it has a leader.
@@ -80,6 +82,7 @@ func (s *Service) takeOrder(q question) error {
 	s.node.Do(func(c Core) {
 		c.TakeOrder(q.Plan)
 		c.InheritLinkStates(q.Steward, q.States)
+		c.InheritForfeits(q.Steward, q.Forfeits)
 	})
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/recovery"
@@ -62,6 +63,7 @@ type Core interface {
 	LinkState(link unit.LinkID) (wire.LinkState, error)
 	LinkStates(steward unit.StewardID) []wire.LinkState
 	InheritLinkStates(steward unit.StewardID, states []wire.LinkState)
+	InheritForfeits(steward unit.StewardID, forfeits []lineage.LastRun)
 	SetLinkDown(link unit.LinkID, down bool) error
 }
 

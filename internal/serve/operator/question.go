@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
@@ -52,6 +53,7 @@ type question struct {
 	NoWait       bool                 `cbor:",omitempty"`
 	Basis        basis                `cbor:",omitzero"`
 	States       []wire.LinkState     `cbor:",omitempty"`
+	Forfeits     []lineage.LastRun    `cbor:",omitempty"`
 	Features     plan.Features        `cbor:",omitempty"` // The program that made Plan supports these.
 	Down         bool                 `cbor:",omitempty"`
 	Cursor       int                  `cbor:",omitempty"`
@@ -80,9 +82,10 @@ type replica struct {
 	Generation   unit.Generation
 	Roster       uint64
 	Voters       []unit.NodeID
-	Waiting      bool             // It has rebooted, and takes no part until it has heard from more members.
-	Needs, Holds uint64           // As in view.Steward.
-	States       []wire.LinkState `cbor:",omitempty"`
+	Waiting      bool              // It has rebooted, and takes no part until it has heard from more members.
+	Needs, Holds uint64            // As in view.Steward.
+	States       []wire.LinkState  `cbor:",omitempty"`
+	Forfeits     []lineage.LastRun `cbor:",omitempty"`
 }
 
 // after reports whether r knows the members as of a later time than other does.
@@ -225,7 +228,7 @@ func (s *Service) aboutSteward(q question) reply {
 	})
 	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
 	if hosted && !r.Leading {
-		r.Replica = &replica{books.Generation, books.Roster, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states}
+		r.Replica = &replica{books.Generation, books.Roster, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states, books.Forfeits}
 	}
 	switch {
 	case r.Leading && q.Topic == topicBooks:

@@ -1,9 +1,15 @@
 package operator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"google.golang.org/grpc/codes"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 )
@@ -22,4 +28,24 @@ func TestStatusTellsOfAnOrderThatStandsAndACopyThatIsUnread(t *testing.T) {
 			t.Errorf("want %q, and it says:\n%s", want, got)
 		}
 	}
+}
+
+func (c fakeCore) InheritForfeits(id unit.StewardID, forfeits []lineage.LastRun) {
+	books := c.stewards[id]
+	books.Forfeits = forfeits
+	c.stewards[id] = books
+}
+
+func TestFoundersAreToldOfTheForfeitsThatASurvivingReplicaKnowsOf(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		known := []lineage.LastRun{{Node: 1, Mark: unit.Mark{Run: 7}}}
+		d.leader.stewards[d.steward] = view.Steward{Forfeits: known}
+		next := must(placement.Refound(d.plan, d.steward, d.plan.Stewards[d.steward].Founders, 3))
+		d.expect("the refounding", codes.OK, d.propose(next, plan.SupportedFeatures))
+		for _, id := range next.Stewards[d.steward].Founders {
+			if told := d.nodes[id].stewards[d.steward].Forfeits; !slices.Equal(told, known) {
+				d.Errorf("founder %d is told of %v", id, told)
+			}
+		}
+	})
 }

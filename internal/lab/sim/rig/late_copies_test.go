@@ -107,6 +107,17 @@ func (e *estranged) expectEnded(ids ...string) {
 	}
 }
 
+// forfeit cuts the power, and has an operator free the quota.
+func (e *estranged) forfeit() {
+	e.Machines[e.id].PowerOff()
+	e.within(time.Minute, "its quota is freed", func() bool {
+		e.Forfeit(e.id, func() {})
+		e.Run(time.Second)
+		quota, _ := e.held(e.id)
+		return quota == 0
+	})
+}
+
 func (e *estranged) endFences(choice operator.FenceChoice) {
 	e.t.Helper()
 	ended := false
@@ -245,13 +256,7 @@ func TestALateCopyRevivesNothingOfAForfeitedEdge(t *testing.T) {
 		e.onlyWith(1)
 		ids := e.viewers(e.id, 3)
 		e.settle()
-		e.Machines[e.id].PowerOff()
-		e.within(time.Minute, "its quota is freed", func() bool {
-			e.Forfeit(e.id, func() {})
-			e.Run(time.Second)
-			quota, _ := e.held(e.id)
-			return quota == 0
-		})
+		e.forfeit()
 		e.loseDisk(0)
 		e.withBoth()
 		e.expectEnded(ids...)

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"slices"
+
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+)
+
+// This file carries an operator's forfeit through a refounding, for an edge that has yet to hear of it. The word comes from a
+// replica that may have been behind, so the edge may have checked in and admitted since. It therefore frees no
+// fence, and ends only what was changed up to the run that it names.
+
+// Forfeits lists the forfeits that edges have yet to hear of, for a later generation.
+func (l *Ledger) Forfeits() []lineage.LastRun {
+	list := slices.Clone(l.Bequests)
+	for _, node := range l.Forfeited {
+		if a := l.Account(node); a != nil {
+			list = append(list, lineage.LastRun{Node: node, Mark: a.Mark})
+		}
+	}
+	return list
+}
+
+// BequestFor returns the run up to which an earlier generation had freed an edge's quota, or the zero Mark.
+func (l *Ledger) BequestFor(node unit.NodeID) unit.Mark {
+	if i := slices.IndexFunc(l.Bequests, func(b lineage.LastRun) bool { return b.Node == node }); i >= 0 {
+		return l.Bequests[i].Mark
+	}
+	return unit.Mark{}
+}
+
+func (l *Ledger) bequeath(b lineage.LastRun) bool {
+	if l.Account(b.Node) != nil || !lineage.Before(l.BequestFor(b.Node), b.Mark) {
+		return false
+	}
+	l.dropBequest(b.Node)
+	l.Bequests = append(l.Bequests, b)
+	l.stamp(b.Node)
+	return true
+}
+
+func (l *Ledger) dropBequest(node unit.NodeID) {
+	l.Bequests = slices.DeleteFunc(l.Bequests, func(b lineage.LastRun) bool { return b.Node == node })
+}

@@ -1,0 +1,107 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/serve/operator"
+)
+
+// These stories are about how long an edge remembers that an id has ended.
+
+// refoundFrom refounds the core's steward with the forfeits that a surviving replica knew of.
+func (e *estranged) refoundFrom(forfeits []lineage.LastRun) {
+	id := e.Plan().Links[core].Steward
+	for _, m := range e.Machines {
+		if m.Running() {
+			m.Do(func() { e.Node(m.ID).InheritForfeits(id, forfeits) })
+		}
+	}
+	e.refound(id, e.id)
+}
+
+func TestAForfeitOutlastsARefoundingAndEndsNothingLater(t *testing.T) {
+	for name, returned := range map[string]bool{"the edge is still off": false, "the survivor is behind": true} {
+		t.Run(name, func(t *testing.T) {
+			inVillage(t, func(e *estranged) {
+				dropped := e.viewers(e.id, 3)
+				e.forfeit()
+				_, books, _ := e.Leader(e.Plan().Links[core].Steward)
+				var later []string
+				if returned {
+					e.restart()
+					later = e.viewers(e.id, 3)
+					e.Machines[e.id].PowerOff()
+				}
+				e.refoundFrom(books.Forfeits)
+				e.restart()
+				e.expectEnded(dropped...)
+				if returned {
+					e.expectLive(e.id, later)
+				}
+			})
+		})
+	}
+}
+
+// inSmallVillage gives each edge room for about a thousand ended ids.
+func inSmallVillage(t *testing.T, story func(e *estranged)) {
+	scriptOn(t, village, 1, func(s *stage) { story(s.estrange()) }, func(s *stage) { s.Memory = 1 << 20 })
+}
+
+func (e *estranged) churn(ids int) {
+	for range ids {
+		r := e.request("out", 1, time.Hour)
+		e.obtain(time.Second, "an admit", e.id, r)
+		e.release(r.ID)
+	}
+}
+
+func TestRestoredTombstonesTakeMemoryOnlyForTheirMinute(t *testing.T) {
+	inSmallVillage(t, func(e *estranged) {
+		e.churn(700)
+		e.loseDisk(0)
+		e.withBoth()
+		e.endFences(operator.FenceChoice{KeepRestored: true})
+		e.Run(pastDead)
+		e.churn(700)
+	})
+}
+
+// knownIssue marks a test that is expected to fail, and fails it once the issue is gone.
+func (s *stage) knownIssue(shows bool, what string) {
+	s.t.Helper()
+	if !shows {
+		s.failf(check.Revived, "this is no longer a known issue: %s", what)
+	}
+	s.t.Logf("expected to fail: %s", what)
+}
+
+func TestKnownIssueAnEdgeInDoubtForgetsEndsPastItsMemory(t *testing.T) {
+	inSmallVillage(t, func(e *estranged) {
+		again := e.request("out", 1, time.Hour)
+		again.ID = e.hideAdmits()[0]
+		e.churn(200)
+		e.obtain(time.Second, "an admit of a lost id", e.id, again)
+		e.release(again.ID)
+		e.Run(pastDead)
+		e.withBoth()
+		e.knownIssue(e.Check.Edge(e.id).Live == 3, "a late copy brings back all three of its ids, of which one was released")
+	})
+}
+
+func TestKnownIssueAReleaseThatNoBackupHadIsLostWithTheDisk(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		r := e.request("out", unit.Mbps, time.Hour)
+		e.away = e.keepers
+		e.obtain(time.Second, "an admit", e.id, r)
+		e.release(r.ID)
+		e.loseDisk(0)
+		admitted := e.Await(time.Second, tick, func() bool { return e.ask(e.id, r).Outcome == call.OK })
+		e.knownIssue(admitted, "a repeated Reserve is admitted within a minute of its Release")
+	})
+}
