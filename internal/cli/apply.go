@@ -95,6 +95,9 @@ func (p *proposal) derive(old *plan.Plan, _ []string) (*plan.Plan, error) {
 	if err != nil || next == old {
 		return next, err
 	}
+	if p.admin.isTrial(old) {
+		local.Confine(old, next)
+	}
 	if err := local.AssignAddresses(old, next); err != nil {
 		return nil, err
 	}
@@ -136,6 +139,7 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 	if err != nil {
 		return err
 	}
+	p.noteIgnoredAddresses()
 	switch {
 	case p.next != p.old:
 	case dryRun:
@@ -146,7 +150,7 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 		return a.commit(p, placement.Diff{})
 	}
 	diff := placement.Compare(p.old, p.next)
-	a.result.Hazards = placement.Hazards(p.old, p.next, wanted)
+	a.result.Hazards = append(placement.Hazards(p.old, p.next, wanted), loopbackHazards(p.old, p.next)...)
 	effect := ""
 	a.result.Hazards = append(a.result.Hazards, p.returningDown()...)
 	if dryRun || !yes && p.changesPaths() {
@@ -156,13 +160,13 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 		effect, a.result.Hazards = a.result.WhatIf.String(), append(a.result.Hazards, a.result.WhatIf.hazards()...)
 	}
 	warning := strings.Join(append(a.result.Hazards, ""), "\n")
-	switch {
+	switch unsigned := a.checkSigner(p.old, p.next); {
 	case dryRun:
 		a.result.Changes, a.result.Version = diff, p.old.Version
 		a.say("%s%s%sDry run: nothing was changed.\n", diff, effect, warning)
 		return nil
-	case len(p.next.Nodes) > len(p.old.Nodes) && !a.hasFolder():
-		return errors.New("adding an edge needs the cluster's folder, to sign its certificate: give --dir")
+	case unsigned != nil:
+		return unsigned
 	case warning != "" && !yes:
 		a.cmd.PrintErrf("%s%s\n%s", diff, effect, warning)
 		if err := a.confirm(); err != nil {

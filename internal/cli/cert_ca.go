@@ -57,8 +57,26 @@ func endsEarly(a *pki.Authority, validity time.Duration) error {
 
 // warnOfSigner is warnOfAuthority for a command that has just signed with the folder's.
 func warnOfSigner(cmd *cobra.Command, folder *nodedir.Cluster, validity time.Duration) {
-	a, _ := folder.Authority() // The signing has reported any failure.
+	a, err := folder.Authority()
+	if err != nil {
+		cmd.PrintErrf("Warning: the new nodes cannot start until 'headroom cert renew' has made their certificates: %v.\n", err)
+	}
 	warnOfAuthority(cmd, a, validity)
+}
+
+// checkSigner fails if a change adds a node for which no certificate can be made.
+func (a *admin) checkSigner(old, next *plan.Plan) error {
+	if len(next.Nodes) == len(old.Nodes) {
+		return nil
+	}
+	if !a.hasFolder() {
+		return errors.New("adding an edge needs the cluster's folder, to sign its certificate: give --dir")
+	}
+	folder, err := a.to.folder()
+	if err == nil {
+		_, err = folder.Authority()
+	}
+	return err
 }
 
 // withFolder is withAdmin for a change that needs the cluster's folder, which it brings up to date first.

@@ -2,13 +2,18 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
+	"headroom/internal/lab/local"
 )
 
 // movePatience allows for edges to find each other at new addresses, and then to elect leaders.
@@ -23,7 +28,7 @@ func (t *target) addressesOf(n *plan.Node) []string {
 	}
 	nodes := t.moving.Nodes()
 	i := slices.IndexFunc(nodes, func(e topology.Edge) bool { return e.ID == n.Name && e.API != "" })
-	if i < 0 || isLocal(n) {
+	if i < 0 || local.RunsIn(t.dir) {
 		return addresses
 	}
 	moved := nodes[i].API
@@ -88,5 +93,35 @@ func (a *admin) suggestAddresses(t *topology.Topology) (stop func(), err error) 
 			}
 		}
 	}()
-	return stop, nil
+	return stop, a.awaitMoved()
+}
+
+// awaitMoved waits for the Arbiter's leader. It gives up early if all members have found each other and still have
+// none, since only an operator's word helps then. The suggestion outlasts this command, so that the word can reach them.
+func (a *admin) awaitMoved() error {
+	start := time.Now()
+	return persist(a.cmd.Context(), movePatience, func() error {
+		_, _, err := a.getPlan(false)
+		if status.Code(err) != codes.Unavailable || time.Since(start) < adminPatience {
+			return err
+		}
+		cluster, viewErr := a.getCluster()
+		if viewErr != nil || cluster.Stewards[plan.Arbiter].Leader != "" {
+			return err
+		}
+		arbiter := cluster.Stewards[plan.Arbiter]
+		advice := fmt.Sprintf("%s. The nodes try the new addresses for ten minutes, but other commands find them only with --api %s beside --dir. %s Then apply the file again",
+			status.Convert(err).Message(), topology.ShellWord(a.url), nextAfterMove(arbiter))
+		if len(arbiter.Dark) == 0 && (len(arbiter.Waiting) > 0 || 2*len(arbiter.Lost) >= len(arbiter.Voters)) && !cluster.CutOff {
+			return status.Error(codes.FailedPrecondition, advice)
+		}
+		return status.Error(codes.Unavailable, advice)
+	}, codes.Unavailable)
+}
+
+func nextAfterMove(arbiter *v1.Steward) string {
+	if len(arbiter.Waiting) > 0 {
+		return fmt.Sprintf("These members wait for your word on their disks: %s. After a planned move, give it with 'headroom attest all'.", someOf(arbiter.Waiting))
+	}
+	return "Do what 'headroom status' says."
 }

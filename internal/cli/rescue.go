@@ -99,7 +99,9 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 		}
 		return folder.CatchUp(running)
 	}, codes.Unavailable)
-	if err != nil {
+	if status.Code(err) == codes.Unavailable {
+		return a.adviseRepair(folder, err)
+	} else if err != nil {
 		return err
 	}
 	adminToken, clientToken, err := folder.NewTokens()
@@ -135,4 +137,18 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 	a.reportStragglers("do not know the new tokens yet")
 	a.say("%s is the cluster's folder now. If the lost one may have been stolen, also revoke the token named %s.\n", folder.Dir, plan.FoundingClientToken)
 	return folder.EndRescue()
+}
+
+// adviseRepair explains a rescue that waits for the Arbiter. The folder takes the newest plan in reach, so that the
+// commands which mend that find the nodes where they are now.
+func (a *admin) adviseRepair(folder *nodedir.Cluster, cause error) error {
+	newest, _, err := a.getPlan(true)
+	if err != nil {
+		return cause
+	}
+	if err := folder.CatchUp(newest); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w. Do what 'headroom status --dir %s --credential %s' says, with the same flags, and then finish the rescue",
+		plainError(cause), topology.ShellWord(folder.Dir), topology.ShellWord(a.to.credential))
 }

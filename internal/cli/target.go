@@ -89,6 +89,8 @@ func (t *target) dial(name, address string) (*connection, error) {
 		c.options = client.Options{TLS: c.credential.TLS(), Token: c.credential.Token}
 		if name = cmp.Or(name, t.edgeAt(u.Hostname())); name != "" {
 			expectEdge(c.options.TLS, name, u.Hostname())
+		} else if u.Scheme == "https" {
+			expectNodeOf(c.options.TLS, t.dir, u.Hostname())
 		}
 	}
 	c.Client, err = client.New(c.url, c.options)
@@ -240,7 +242,7 @@ func (t *target) firstOf(ctx context.Context, nodes []*plan.Node) (*connection, 
 	if isLocal(nodes[0]) {
 		return nil, fmt.Errorf("no edge of the cluster in %s answers; 'headroom up' with the same --dir starts it", t.dir)
 	}
-	return nil, fmt.Errorf("no edge of the cluster in %s can be reached; for example: %w", t.dir, plainError(last))
+	return nil, fmt.Errorf("no edge of the cluster in %s can be reached; for example: %w. If they have moved, apply their new addresses, and until then give --api", t.dir, plainError(last))
 }
 
 func isLocal(n *plan.Node) bool { return nodedir.IsLoopback(n.APIAddr) }

@@ -108,9 +108,13 @@ func Refound(old *plan.Plan, steward unit.StewardID, dead []unit.NodeID, now uni
 	next := newDraft(old).next
 	s := &next.Stewards[steward]
 	s.Founders = nil // so that they do not count as load
-	alive := keep(next.Hosts(), func(id unit.NodeID) bool { return !slices.Contains(dead, id) })
+	runs := func(id unit.NodeID) bool { return !slices.Contains(dead, id) }
+	alive := keep(next.Hosts(), runs)
+	if len(alive) == 0 { // The edges then host it until a steward machine has joined.
+		alive = keep(activeNodes(next), runs)
+	}
 	if len(alive) == 0 {
-		return nil, errors.New("no node that may host the steward is left to found it on; add one with headroom apply")
+		return nil, errors.New("no node is left to found the steward on; start one that is not draining, from a folder that 'headroom cert issue' makes if its disk is lost")
 	}
 	s.Founders = newHosts(next, alive).founders(s)
 	s.FoundedAt = max(now, s.FoundedAt+1)

@@ -68,6 +68,9 @@ type Node struct {
 	Steward   Preference `cbor:",omitempty" json:",omitempty"`
 	Labels    []Label    `cbor:",omitempty" json:",omitempty"` // Sorted by key.
 
+	// FormerPeers are its last few peer addresses, newest first. A node that has missed a change still listens at one of them.
+	FormerPeers []string `cbor:",omitempty" json:",omitempty"`
+
 	// A steward machine keeps ledgers, has no paths and takes no requests. A node never changes its kind.
 	StewardMachine bool `cbor:",omitempty" json:",omitempty"`
 }

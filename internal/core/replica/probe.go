@@ -68,7 +68,7 @@ type probe struct {
 func newProbe(g *Group, jump unit.Term) *probe {
 	now := g.host.now
 	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.slot.testify(g.settled()), canvass: canvass{}}
-	if g.state == Recovering && jump == 0 {
+	if g.state == Recovering && jump == 0 && !g.slot.foundedFirst() {
 		p.outside = newOutsideWitnesses(g.host, g.roster.Voters)
 	}
 	return p

@@ -62,7 +62,7 @@ func (r *repairer) repair() {
 	for _, f := range l.followers {
 		learner := slices.Contains(g.roster.Learners, f.id)
 		switch {
-		case f.gone && (learner || len(g.roster.Voters) > 2 || g.host.wantedSize() == 1), learner && (r.failing(f.id) || g.since(max(f.heardAt, f.excusedUntil)) > learnerPatience):
+		case f.gone && (learner || len(g.roster.Voters) > 2 || g.host.wantedSize() == 1), learner && (r.failing(f.id) && !r.standsIn(f.id) || g.since(max(f.heardAt, f.excusedUntil)) > learnerPatience):
 			r.propose(pb.ConfChangeRemoveNode, f.id)
 			return
 		case learner && l.caughtUp(f):
@@ -87,7 +87,7 @@ func (r *repairer) repair() {
 		}
 	case len(g.roster.Learners) > 0:
 	case len(sound) < size:
-		r.recruit(func() []candidate { return r.additions(sound) }, inviteEvery) // A node that is stopping may be waiting for this.
+		r.recruit(func() []candidate { return append(r.additions(sound, g.host.hosts), r.standIns()...) }, inviteEvery) // A node that is stopping may be waiting for this.
 	case r.bestIn != g.host.plan && !slices.ContainsFunc(l.followers, func(f *follower) bool { return !l.live(f) }):
 		r.recruit(r.improvements, searchEvery)
 	default:
@@ -202,10 +202,20 @@ func (r *repairer) premature(acker *follower) bool {
 	return false
 }
 
-// additions lists the nodes that could join the sound voters.
-func (r *repairer) additions(sound []wire.ReplicaID) []candidate {
+// additions lists those of some nodes that could join the sound voters.
+func (r *repairer) additions(sound []wire.ReplicaID, nodes []unit.NodeID) []candidate {
 	rate := r.g.host.plan.RateJoining(r.g.steward(), nodesOf(sound))
-	return r.candidates(func(node unit.NodeID) (plan.Rating, bool) { return rate(node), true })
+	return r.candidates(nodes, func(node unit.NodeID) (plan.Rating, bool) { return rate(node), true })
+}
+
+// standIns lists the edges that could fill an empty place, while edges still host the steward for machines that have not joined.
+func (r *repairer) standIns() []candidate {
+	h, voters := r.g.host, r.g.roster.Voters
+	working := slices.DeleteFunc(slices.Clone(voters), func(id wire.ReplicaID) bool { return r.failing(id) && !r.standsIn(id) })
+	if len(working) >= plan.Members || !slices.ContainsFunc(voters, r.standsIn) {
+		return nil
+	}
+	return r.additions(working, slices.DeleteFunc(h.plan.Unretired(), func(id unit.NodeID) bool { return h.mayHost(id) || h.node(id).State != plan.Active }))
 }
 
 // improvements lists the nodes that would be better placed than one of the voters.
@@ -216,7 +226,7 @@ func (r *repairer) improvements() []candidate {
 		exchanges = append(exchanges, p.RateJoining(r.g.steward(), nodesOf(without(voters, id))))
 	}
 	present := p.Rate(r.g.steward(), nodesOf(voters))
-	all := r.candidates(func(node unit.NodeID) (plan.Rating, bool) {
+	all := r.candidates(r.g.host.hosts, func(node unit.NodeID) (plan.Rating, bool) {
 		best := present
 		for _, rate := range exchanges {
 			if rating := rate(node); rating.Compare(best) < 0 {
@@ -233,7 +243,7 @@ func (r *repairer) improvements() []candidate {
 
 // candidates puts the best placed first. Of equals, this steward's founders come first, since the
 // plan spread them with care, and then the nodes that founded the fewest others.
-func (r *repairer) candidates(rate func(unit.NodeID) (rating plan.Rating, eligible bool)) (all []candidate) {
+func (r *repairer) candidates(nodes []unit.NodeID, rate func(unit.NodeID) (rating plan.Rating, eligible bool)) (all []candidate) {
 	g, p := r.g, r.g.host.plan
 	load := make([]int, len(p.Nodes))
 	for _, st := range p.Stewards {
@@ -249,8 +259,8 @@ func (r *repairer) candidates(rate func(unit.NodeID) (rating plan.Rating, eligib
 		witnesses = append(witnesses, witnessesOutside(g.host, g.host.node(node).Region, g.roster.Voters)...)
 	}
 	taken := nodesOf(members(g.roster))
-	for _, i := range g.host.Rand.Perm(len(g.host.hosts)) {
-		node := g.host.hosts[i]
+	for _, i := range g.host.Rand.Perm(len(nodes)) {
+		node := nodes[i]
 		if slices.Contains(taken, node) {
 			continue
 		}

@@ -8,9 +8,12 @@ import (
 	"net/netip"
 	"sync"
 	"syscall"
+	"time"
 
 	"headroom/internal/host/nodedir"
 )
+
+const listenAgainAfter = 500 * time.Millisecond
 
 // listener accepts connections at every address that a node has had since its process started,
 // so that a new address takes effect at once and clients of the old one are not cut off.
@@ -83,7 +86,6 @@ func (l *listener) follow(advertised string) error {
 	if l.addresses == nil || l.addresses[advertised] {
 		return nil
 	}
-	l.addresses[advertised] = true
 	if to, _ := netip.ParseAddrPort(advertised); l.covers(to.Port()) {
 		return nil
 	}
@@ -95,6 +97,7 @@ func (l *listener) follow(advertised string) error {
 	if bound := socket.Addr().String(); l.plain && !nodedir.IsLoopback(bound) {
 		return errors.Join(fmt.Errorf("refusing to serve the API on %s without TLS", bound), socket.Close())
 	}
+	l.addresses[advertised] = true
 	l.run(socket)
 	return nil
 }
@@ -160,9 +163,12 @@ func (l *listener) close() {
 // followAddresses listens at the addresses that later plans give this node. An API without TLS
 // must stay on loopback, so it moves elsewhere only at a restart.
 func (d *driver) followAddresses(peers, clients *listener) {
+	var again <-chan time.Time // A machine may get its new address only after the plan has it.
 	for {
 		select {
 		case <-d.newAddresses:
+			again = nil
+		case <-again:
 		case <-d.closing:
 			return
 		}
@@ -171,8 +177,11 @@ func (d *driver) followAddresses(peers, clients *listener) {
 		if clients.plain == nodedir.IsLoopback(self.APIAddr) {
 			err = errors.Join(err, clients.follow(self.APIAddr))
 		}
-		if err != nil {
-			d.log.Warn("cannot listen at a new address until the next restart", "error", err)
+		if err != nil && again == nil {
+			d.log.Warn("cannot listen at a new address yet", "error", err)
+		}
+		if again = nil; err != nil {
+			again = time.After(listenAgainAfter)
 		}
 	}
 }

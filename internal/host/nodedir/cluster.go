@@ -176,6 +176,9 @@ func (c *Cluster) enroll(id unit.NodeID, copies *planCopies) error {
 			return err
 		}
 	}
+	if _, err := c.Authority(); err != nil { // The commands that mend this must get past here. Renew then completes the folder.
+		return errors.Join(c.writeUnsigned(dir, id, copies, true), lock.Sync())
+	}
 	return errors.Join(c.writeNode(dir, id, copies, pki.DefaultValidity, true), lock.Sync())
 }
 
@@ -204,6 +207,11 @@ func (c *Cluster) writeNode(dir string, id unit.NodeID, copies *planCopies, vali
 	if err != nil {
 		return err
 	}
+	return c.writeUnsigned(dir, id, copies, founder, cert, file{caCertFile, public, c.authority.CertPEM()})
+}
+
+// writeUnsigned writes what needs no key, and the given files. The one that says that the folder is there comes last.
+func (c *Cluster) writeUnsigned(dir string, id unit.NodeID, copies *planCopies, founder bool, signed ...file) error {
 	if founder {
 		mark := stamp{versioned: current(), Cluster: c.identity.Cluster, Node: id, Founder: true}
 		if err := save(filepath.Join(dir, dataDir), file{stampFile, private, jsonOf(mark)}); err != nil {
@@ -213,8 +221,5 @@ func (c *Cluster) writeNode(dir string, id unit.NodeID, copies *planCopies, vali
 	if err := copies.saveIn(dir); err != nil {
 		return err
 	}
-	return save(dir, cert,
-		file{caCertFile, public, c.authority.CertPEM()},
-		file{nodeFile, public, jsonOf(nodeIdentity{c.identity, id, c.Plan.Nodes[id].Name})},
-	)
+	return save(dir, append(signed, file{nodeFile, public, jsonOf(nodeIdentity{c.identity, id, c.Plan.Nodes[id].Name})})...)
 }

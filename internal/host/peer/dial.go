@@ -54,6 +54,7 @@ func (l *link) dial() {
 			}
 			if failures = append(failures, err); len(failures) == len(addresses) {
 				l.dialFailed(errors.Join(failures...))
+				l.seek(book)
 				return
 			}
 		}

@@ -80,10 +80,11 @@ type link struct {
 	pumping bool
 
 	// Only the pump uses these.
-	lastConn  *conn
-	lastDial  time.Time
-	dialPause time.Duration
-	loggedAt  slog.Level // A failed dial was last logged at this level.
+	lastConn   *conn
+	lastDial   time.Time
+	lastSought time.Time
+	dialPause  time.Duration
+	loggedAt   slog.Level // A failed dial was last logged at this level.
 }
 
 func (l *link) send(p parcel) bool {

@@ -8,14 +8,11 @@ import (
 	"headroom/internal/host/nodedir"
 )
 
-// AssignAddresses completes the plan that follows old, or a first plan if old is nil. A cluster
-// that is all on loopback stays there, and edges without addresses get free ports. In any other
+// AssignAddresses completes the plan that follows old, or a first plan if old is nil. In a cluster
+// that is all on loopback and stays there, edges without addresses get free ports. In any other
 // cluster every edge must have its addresses already.
 func AssignAddresses(old, next *plan.Plan) error {
-	switch {
-	case old != nil && isLocal(old):
-		confine(old, next)
-	case old != nil || slices.ContainsFunc(addresses(next), func(addr *string) bool { return *addr != "" && !nodedir.IsLoopback(*addr) }):
+	if old != nil && !IsLocal(old) || slices.ContainsFunc(addresses(next), func(addr *string) bool { return *addr != "" && !nodedir.IsLoopback(*addr) }) {
 		return requireAddresses(next)
 	}
 	c := claims{}
@@ -23,9 +20,9 @@ func AssignAddresses(old, next *plan.Plan) error {
 	return c.fill(next)
 }
 
-// confine drops the addresses that are not on loopback, so that a production topology can be
+// Confine drops the addresses that are not on loopback, so that a production topology can be
 // tried on one machine as it is.
-func confine(old, next *plan.Plan) {
+func Confine(old, next *plan.Plan) {
 	for i := range next.Nodes {
 		n, was := &next.Nodes[i], plan.Node{}
 		if old != nil && i < len(old.Nodes) {
@@ -35,7 +32,7 @@ func confine(old, next *plan.Plan) {
 			n.APIAddr = was.APIAddr
 		}
 		if !nodedir.IsLoopback(n.PeerAddr) {
-			n.PeerAddr = was.PeerAddr
+			n.PeerAddr, n.FormerPeers = was.PeerAddr, was.FormerPeers
 		}
 	}
 }
@@ -49,7 +46,14 @@ func requireAddresses(p *plan.Plan) error {
 	return nil
 }
 
-func isLocal(p *plan.Plan) bool {
+// RunsIn reports whether 'headroom up' runs a cluster in dir, or was killed while it did.
+func RunsIn(dir string) bool {
+	_, err := ReadEdges(dir)
+	return err == nil
+}
+
+// IsLocal reports whether every address in a plan is on loopback.
+func IsLocal(p *plan.Plan) bool {
 	return !slices.ContainsFunc(addresses(p), func(addr *string) bool { return !nodedir.IsLoopback(*addr) })
 }
 

@@ -21,7 +21,7 @@ func (c *Cluster) open(dir string, t *topology.Topology) (*nodedir.Cluster, erro
 			t = topology.Builtin()
 		}
 		p := placement.Found(t, nodedir.NewClusterID())
-		confine(nil, p)
+		Confine(nil, p)
 		if err := c.ports.fill(p); err != nil {
 			return nil, err
 		}
@@ -34,7 +34,7 @@ func (c *Cluster) open(dir string, t *topology.Topology) (*nodedir.Cluster, erro
 	if err != nil {
 		return nil, err
 	}
-	if !isLocal(folder.Plan) {
+	if !IsLocal(folder.Plan) {
 		return nil, fmt.Errorf("the cluster in %s has edges on other machines; run 'headroom edge' on each", dir)
 	}
 	if t != nil {
@@ -48,7 +48,7 @@ func (c *Cluster) open(dir string, t *topology.Topology) (*nodedir.Cluster, erro
 func sameNetwork(folder *nodedir.Cluster, t *topology.Topology) error {
 	next, diff, err := placement.Change(folder.Plan, t, unit.TimeOf(time.Now()))
 	if err == nil && len(diff) > 0 {
-		confine(folder.Plan, next)
+		Confine(folder.Plan, next)
 		if diff = placement.Compare(folder.Plan, next); len(diff) > 0 {
 			err = fmt.Errorf("%d differences, such as: %v", len(diff), diff[0])
 		}

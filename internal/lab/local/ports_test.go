@@ -40,6 +40,7 @@ func TestAssignAddresses(t *testing.T) {
 	first := &plan.Plan{Nodes: make([]plan.Node, 1)}
 	next := &plan.Plan{Nodes: []plan.Node{remote, remote, {}}}
 	for _, step := range [][2]*plan.Plan{{nil, first}, {first, next}} {
+		Confine(step[0], step[1])
 		if err := AssignAddresses(step[0], step[1]); err != nil {
 			t.Fatal(err)
 		}
@@ -49,7 +50,7 @@ func TestAssignAddresses(t *testing.T) {
 		all = append(all, *addr)
 	}
 	slices.Sort(all)
-	if !isLocal(next) || next.Nodes[0].APIAddr != first.Nodes[0].APIAddr || len(slices.Compact(all)) != 6 {
+	if !IsLocal(next) || next.Nodes[0].APIAddr != first.Nodes[0].APIAddr || len(slices.Compact(all)) != 6 {
 		t.Errorf("a local cluster must keep its addresses and stay local: %+v", next.Nodes)
 	}
 }

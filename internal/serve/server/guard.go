@@ -103,7 +103,7 @@ func (g *guard) identify(token string, need plan.Role) *holder {
 	if h := k.holders[digest]; h != nil {
 		return h
 	}
-	if isForOperators(need) && g.isRescue != nil && g.isRescue(token) && !slices.Contains(k.plan.Tokens, plan.SpentToken(string(digest))) {
+	if (isForOperators(need) || need == plan.RoleRead) && g.isRescue != nil && g.isRescue(token) && !slices.Contains(k.plan.Tokens, plan.SpentToken(string(digest))) {
 		return rescuer
 	}
 	return &g.stranger

@@ -123,10 +123,10 @@ func TestEveryMethodHoldsEveryTokenToItsRole(t *testing.T) {
 	}
 }
 
-func TestARescueTokenServesOnlyForAdminCalls(t *testing.T) {
+func TestARescueTokenServesOperatorsAndReservesNothing(t *testing.T) {
 	f := startTLS(t)
 	for method, need := range neededRoles() {
-		if got := f.verdicts(method, "rescue"); slices.Contains(got, codes.Unauthenticated) == (need == plan.RoleAdmin) {
+		if got := f.verdicts(method, "rescue"); slices.Contains(got, codes.Unauthenticated) == (need != plan.RoleReserve) {
 			t.Errorf("%s: got %v", method, got)
 		}
 	}

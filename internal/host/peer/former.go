@@ -1,0 +1,42 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// seekEvery is how often a node that does not answer is sought at its former addresses.
+const seekEvery = 2 * time.Second
+
+// formerOf lists where a node listens if it was down while its address changed. If its peers' addresses changed
+// too, it cannot find them, and hears of the change only if they find it.
+func (b *addressBook) formerOf(id unit.NodeID) (addresses []string) {
+	n := &b.nodes[id]
+	host, _, _ := net.SplitHostPort(n.PeerAddr)
+	for _, former := range n.FormerPeers {
+		_, port, _ := net.SplitHostPort(former)
+		addresses = append(addresses, former, net.JoinHostPort(host, port))
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == n.PeerAddr })
+}
+
+// seek dials a node's former addresses in the background. They may drop packets, and a dial that waited
+// for them would be slow to notice that a process has died.
+func (l *link) seek(book *addressBook) {
+	if time.Since(l.lastSought) < seekEvery {
+		return
+	}
+	l.lastSought = time.Now()
+	for _, address := range book.formerOf(l.peer) {
+		go func() {
+			ctx, cancel := context.WithTimeout(l.t.ctx, seekEvery)
+			defer cancel()
+			_ = l.connect(ctx, address) // As a rule nobody is there, and the dial of the present address reports the failure.
+		}()
+	}
+}
