@@ -16,6 +16,7 @@ A link at 99% cost 81 messages a request. And while one steward was down, its ed
 3. **A refused request counted beside the others.** A hold for a request that was told `LINK_FULL` is a plea, which only asks whether there is room after all. The steward sees a sum and the smallest part,
    so one small hold beside a plea for 9 Gbps made all of the edge's slack stand.
 4. **`CUT_OFF` fetched quota on the path's other links**, as if the retry could succeed.
+5. **A boost outranked a need.** It is meant to lapse, but a caller that kept being refused kept it alive. One chaos seed in 10,000 showed this once the others were fixed.
 
 ## The fix
 
@@ -25,6 +26,7 @@ A link at 99% cost 81 messages a request. And while one steward was down, its ed
    so the lowest edge of any cycle gets all of its links.
 3. A plea counts toward the need only if it is the smallest hold.
 4. A link whose steward is silent counts as a full one for the other links of the path.
+5. A boost is cut to what the needs leave.
 
 ## Options
 
@@ -40,7 +42,7 @@ A link at 99% cost 81 messages a request. And while one steward was down, its ed
 ## Tests
 
 `rig.ServeRetries` is the property: while some caller's request fits within 95%, one is admitted within a limit. Every chaos seed ends with it, and 16 of 100 seeds failed it before the fix.
-`internal/lab/sim/rig/retries_test.go` has one story for each of the causes 1, 2 and 4, and random callers. `TestAPleaBesideASmallRetryKeepsNoSlack` in `internal/core/policy` shows the third.
+`internal/lab/sim/rig/retries_test.go` has one story for each of the causes 1, 2 and 4, and random callers. `needs_test.go` in `internal/core/policy` shows 3 and 5.
 
 ## What it costs
 

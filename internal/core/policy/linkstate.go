@@ -74,7 +74,7 @@ func (l *linkState) limit(d *demand) unit.Kbps {
 func (a *Allocator) advise(s *edgeState) Advice {
 	l := &a.link
 	advice := Advice{
-		Boost: s.boost.size, Linger: micros(s.boost.linger), Retain: micros(s.retain),
+		Boost: a.boostFor(s), Linger: micros(s.boost.linger), Retain: micros(s.retain),
 		Declined: s.need < sane(s.signal.Need)+sane(s.signal.Want), Served: s.need,
 		TooLarge: min(a.roomFor(s), l.free) + 1, Promised: l.free - kbps(passed*float64(l.capacity)), Turnover: a.turnover, Trip: micros(a.trip),
 		Scarce:  !l.brimming && l.sharers > 1 && float64(l.free) < scarceRequests*s.demand.large*float64(l.sharers),

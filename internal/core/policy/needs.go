@@ -50,12 +50,25 @@ func (a *Allocator) weighNeed(now unit.Mono, s *edgeState) {
 		// Edges keep quiet about what they free within their bands, so there may be room after all.
 		a.audit = a.audit || s.answer && a.link.toll == 0 && now.Sub(a.auditedAt) > stale
 	}
+	a.needs, s.need = a.needs+need-s.need, need
 	var boosted unit.Kbps
 	if s.idle(now) < s.boost.linger {
-		boosted = s.boost.size
+		boosted = a.boostFor(s)
 	}
-	a.needs, a.boosts = a.needs+need-s.need, a.boosts+boosted-s.boosted
-	s.need, s.boosted = need, boosted
+	a.setBoosted(s, boosted)
+}
+
+// boostFor is as much of an edge's boost as the needs leave. Requests that go on coming keep a boost
+// from lapsing, so a need cannot wait for that.
+func (a *Allocator) boostFor(s *edgeState) unit.Kbps {
+	if a.needs == 0 {
+		return s.boost.size
+	}
+	return min(s.boost.size, max(a.link.free-a.needs-(a.boosts-s.boosted), 0))
+}
+
+func (a *Allocator) setBoosted(s *edgeState, boosted unit.Kbps) {
+	a.boosts, s.boosted = a.boosts+boosted-s.boosted, boosted
 }
 
 // noteWait times an edge's wait for the slack of a retry that would fit, and chooses the senior.

@@ -1,7 +1,9 @@
 package policy
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"headroom/internal/core/unit"
 )
@@ -25,4 +27,24 @@ func TestAPleaBesideASmallRetryKeepsNoSlack(t *testing.T) {
 		l.run(20 * tick)
 	}
 	t.Errorf("the edge that is refused holds %d kbps", pestered.slack())
+}
+
+// Requests that go on coming keep a boost from lapsing.
+func TestARecallForARetryTakesABoostToo(t *testing.T) {
+	l := newLink(t, unit.Gbps, 2)
+	a, now := &l.allocator, l.now
+	a.Hear(now, 1, Signal{}, 0, 200*unit.Mbps, false)
+	a.Hear(now, 0, Signal{}, 0, 800*unit.Mbps, false)
+	a.Allocate(now, Books{Capacity: l.capacity}, 2, nil)
+	boosted := a.byNode[1]
+	boosted.boost, boosted.recalled = boost{size: 200 * unit.Mbps, linger: time.Minute}, false
+	a.weighNeed(now, boosted)
+
+	now = now.Add(tick)
+	a.Hear(now, 0, Signal{Need: 950 * unit.Mbps, Least: 950 * unit.Mbps}, 0, 800*unit.Mbps, true)
+	orders, _ := a.Allocate(now, Books{Capacity: l.capacity}, 2, nil)
+	i := slices.IndexFunc(orders, func(o Order) bool { return o.Node == 1 })
+	if i < 0 || !orders[i].Advice.Trim || orders[i].Advice.Keep+orders[i].Advice.Boost > 50*unit.Mbps {
+		t.Errorf("the orders are %+v", orders)
+	}
 }

@@ -109,6 +109,7 @@ func (a *Allocator) recall(amount unit.Kbps) {
 func (a *Allocator) findDonors(crumbs bool) {
 	a.donors = a.donors[:0]
 	for _, s := range a.edges {
+		a.setBoosted(s, min(s.boosted, a.boostFor(s)))
 		if !s.live || s.spare() <= 0 {
 			continue
 		}
