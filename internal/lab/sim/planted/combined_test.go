@@ -29,5 +29,5 @@ var combinedBugs = []bug{
 	{"any machine of a founder founds a refounded steward", check.LedgersDiffer, "TestOnlyOneMachineOfAnEdgeFoundsARefoundedSteward",
 		"replica/order.go", "(st.Generation == 0 ||", "(BUG || st.Generation == 0 ||"},
 	{"an edge with no steward goes on with its events", check.BadEvents, "TestAnEdgeWithNoStewardBeginsANewStreamOfEvents",
-		"edge/start.go", "e.records.breakStream() // No steward", "if !BUG { e.records.breakStream() } // No steward"},
+		"edge/start.go", "e.records.breakStream(e.commonEvents) // No steward", "if !BUG { e.records.breakStream(e.commonEvents) } // No steward"},
 }

@@ -81,7 +81,7 @@ var recoveryBugs = []bug{
 	{"a link is called full in doubt", check.Lost, byChaos,
 		"edge/request.go", "e.reply.Reason = call.CatchingUp", "if !BUG { e.reply.Reason = call.CatchingUp } else { e.reply.Reason = call.LinkFull };"},
 	{"doubt at one steward leaves the quota of the others", check.UnbackedQuota, byChaos,
-		"edge/start.go", "orderWork{}\n\te.beginRun()\n\te.resetAccounts()", "orderWork{}\ne.beginRun()\nif !BUG { e.resetAccounts() }"},
+		"edge/start.go", "orderWork{}, nil\n\te.beginRun()\n\te.resetAccounts()", "orderWork{}, nil\ne.beginRun()\nif !BUG { e.resetAccounts() }"},
 	{"a declaration that a disk was put back is ignored", check.LedgersDiffer, "TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt",
 		"node/node.go", "c.Copied = c.Copied || c.PutBack", "c.PutBack = c.PutBack && !BUG; c.Copied = c.Copied || c.PutBack"},
 	{"a restored reservation is renewed free of charge", check.UnbackedQuota, byChaos,
