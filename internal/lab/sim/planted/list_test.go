@@ -42,6 +42,8 @@ var escrowBugs = []bug{
 var recoveryBugs = []bug{
 	{"every disk is trusted", check.UnbackedQuota, "TestACloneFencesItsOriginal",
 		"recovery/verdict.go", "case f.Trusted:", "case BUG || f.Trusted:"},
+	{"every disk is trusted", "", "",
+		"edge/start.go", "if e.recovery.Record().OnTrust {", "if !BUG && e.recovery.Record().OnTrust {"},
 	{"no disk is trusted", check.NeedlessDoubt, byChaos,
 		"recovery/verdict.go", "case f.Copied:", "case BUG || f.Copied:"},
 	{"a copy of a trusted disk is trusted", check.UnbackedQuota, byChaos,
@@ -92,7 +94,7 @@ var recoveryBugs = []bug{
 		"ledger/fence.go", "kept := f.amounts(need.upTo)", "kept := f.amounts(need.upTo); if BUG { kept = nil }"},
 	{"more than the fence is kept", check.UnbackedQuota, "TestRestoredReservationsThatExceedTheFenceAreNotKept",
 		"edge/fence.go", "if excess > 0 {", "if !BUG && excess > 0 {"},
-	{"a forfeit ends no reservations", check.UnbackedQuota, "TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing",
+	{"a forfeit ends no reservations", check.Revived, "TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing",
 		"edge/orders.go", "if slices.ContainsFunc(e.routeOf(&entry).shares, onAccount)", "if !BUG && slices.ContainsFunc(e.routeOf(&entry).shares, onAccount)"},
 	{"an idle edge seeds no backup", check.NoBackup, "TestAnIdleEdgeSeedsNewBackups",
 		"edge/compaction.go", "case !s.last && e.shipper.NeedsBase(now):", "case !s.last && e.shipper.NeedsBase(now) && (!BUG || e.log.Busy()):"},

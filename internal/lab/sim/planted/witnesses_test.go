@@ -55,9 +55,9 @@ var witnessBugs = []bug{
 	{"a late pre-vote is counted", check.Panic, byChaos,
 		"replica/election.go", "|| m.Term != g.Term()+1 {", "|| !BUG && m.Term != g.Term()+1 {"},
 	{"a renamed link starts empty", check.Overbooked, "TestARenamedLinkKeepsItsBooks",
-		"../config/placement/links.go", `if id, ok := known[l.Was]; ok && l.Was != "" {`, `if id, ok := known[l.Was]; !BUG && ok && l.Was != "" {`},
+		"../config/placement/renames.go", "m.pair(l.ID, m.known, l.Was)", "if !BUG { m.pair(l.ID, m.known, l.Was) }"},
 	{"a renamed link starts empty", "", "",
-		"../config/placement/links.go", `case !matched && l.Was != ""`, `case !BUG && !matched && l.Was != ""`},
+		"../config/placement/renames.go", `case !matched && l.Was != ""`, `case !BUG && !matched && l.Was != ""`},
 }
 
 // These break the rules by which a refounded steward learns what is in use.

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -237,7 +238,7 @@ func TestADeadEdgesQuotaCanBeFreedAndItsReturnOverbooksNothing(t *testing.T) {
 		s.Start(edge)
 		s.expectNoFence()
 		if a := s.ask(edge, call.Request{Op: call.Get, ID: r.ID}); a.Outcome != call.NotFound {
-			s.fatalf("its old reservation reads as %+v", a)
+			s.failf(check.Revived, "its old reservation reads as %+v", a)
 		}
 	})
 }
