@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,16 +17,25 @@ import (
 
 // hollowOut leaves a backup with the first and the last frame of its copy, as if it had begun at a base that no trim followed.
 func (s *stage) hollowOut(keeper, edge unit.NodeID) {
+	s.editCopy(keeper, edge, func(frames []disk.Frame) []disk.Frame {
+		return []disk.Frame{unfinished(frames[0]), frames[len(frames)-1]}
+	})
+}
+
+func unfinished(base disk.Frame) disk.Frame {
+	base.Trim = false
+	return base
+}
+
+func copyOf(edge unit.NodeID) disk.LogID { return disk.LogID{Kind: disk.Backup, N: uint32(edge)} }
+
+func (s *stage) editCopy(keeper, edge unit.NodeID, edit func([]disk.Frame) []disk.Frame) {
 	s.stop(keeper)
 	d, logs := &s.Machines[keeper].Disk, map[disk.LogID]disk.Contents{}
 	for _, id := range d.Logs() {
-		frames := d.Synced(id)
-		if id == (disk.LogID{Kind: disk.Backup, N: uint32(edge)}) {
-			frames = []disk.Frame{frames[0], frames[len(frames)-1]}
-			frames[0].Trim = false
-		}
-		logs[id] = disk.Contents{Frames: frames}
+		logs[id] = disk.Contents{Frames: d.Synced(id)}
 	}
+	logs[copyOf(edge)] = disk.Contents{Frames: edit(d.Synced(copyOf(edge)))}
 	d.Install(logs)
 	s.Start(keeper)
 	s.within(5*time.Second, "the backup is ready", s.ready(keeper))
@@ -66,5 +76,33 @@ func TestACopyThatIsNotWholeHidesNoOtherWithTheSameEnd(t *testing.T) {
 		s.startBefore(edge, keepers[1], time.Second)
 		s.within(5*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))
 		s.expectLive(edge, ids)
+	})
+}
+
+// Only the part before the gap knows of a release, whose tombstone has long gone.
+func TestThePartOfACopyBeforeAGapIsWhole(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		ids, keeper := e.viewers(e.id, 2), e.keepers[0]
+		e.settle()
+		e.onlyWith(0)
+		e.release(ids[0])
+		for range 2 {
+			e.Run(pastDead)
+			ids = append(ids, e.viewers(e.id, 1)...)
+		}
+		e.settle()
+		before := e.Machines[keeper].Disk.Synced(copyOf(e.id))
+		e.wipe(keeper)
+		ids = append(ids, e.viewers(e.id, 1)...)
+		e.Start(keeper)
+		e.settle()
+		e.Machines[e.id].PowerOff()
+		e.editCopy(keeper, e.id, func(refill []disk.Frame) []disk.Frame {
+			return append(slices.Clip(before), unfinished(refill[0]))
+		})
+		e.loseDisk(0)
+		e.withBoth()
+		e.expectEnded(ids[0])
+		e.expectLive(e.id, ids[1:])
 	})
 }
