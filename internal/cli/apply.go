@@ -210,11 +210,12 @@ func (a *admin) finish(old, now *plan.Plan, err error) error {
 		a.say("Callers that check the host's name need new certificates for %s: see 'headroom cert renew'.\n", someOf(moved))
 	}
 	a.reportSpread(now.Version)
-	if fleet, _ := a.awaitSpread(); len(fleet.GetBehind()) > 0 { // reportSpread has said so if the cluster cannot be asked.
+	fleet, _ := a.awaitSpread()
+	if len(fleet.GetBehind()) > 0 { // reportSpread has said so if the cluster cannot be asked.
 		a.result.Stragglers = fleet.Behind
 		a.say("These nodes run, but have not saved the change: %s. 'headroom status' shows whether their disks are stalled.\n", someOf(fleet.Behind))
 	}
-	return nil
+	return a.dateReach(now, fleet)
 }
 
 // reportSpread says what a committed change still waits for.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"headroom/internal/config/topology"
 	"headroom/internal/core/plan"
@@ -54,6 +55,9 @@ func Compare(old, next *plan.Plan) Diff {
 	d.altered("setting", "wait", "", topology.FormatDuration(old.Wait), topology.FormatDuration(next.Wait))
 	d.altered("setting", "classes", "", classesText(old.Classes), classesText(next.Classes))
 	d.altered("setting", "feature version", "", fmt.Sprint(old.FeatureVersion()), fmt.Sprint(next.FeatureVersion()))
+	if next.ReachEnds != 0 && next.ReachEnds != old.ReachEnds {
+		d.add(Alter, "setting", "earlier max_ttl", "lapses at "+next.ReachEnds.Std().UTC().Format(time.RFC3339))
+	}
 	d.tokens(old.Tokens, next.Tokens)
 	d.keys(old, next)
 	for id, l := range next.Links {

@@ -32,6 +32,9 @@ func newDraft(old *plan.Plan) *draft {
 // follow copies what the operator decides.
 func (d *draft) follow(t *topology.Topology) error {
 	d.next.MaxTTL, d.next.Lease, d.next.Wait = t.MaxTTL, t.Lease, t.Wait
+	if t.MaxTTL+t.Lease != d.old.MaxTTL+d.old.Lease {
+		d.next.ReachEnds = 0
+	}
 	d.next.Classes = t.Classes
 	linkIDs, err := d.followLinks(t)
 	if err != nil {

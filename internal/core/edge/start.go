@@ -129,7 +129,7 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 	if distrust(e.plan, e.self) != "" {
 		e.loseTrust()
 	}
-	e.recovery.Date(max(e.plan.MaxTTL, e.plan.Reach))
+	e.recovery.Date(max(e.plan.MaxTTL, e.plan.EarlierReach(e.clock.Earliest()))) // It does nothing until the clock is trusted.
 	if e.endings.count() > 0 && !e.recovery.TakesCopies() {
 		e.endings.forget()
 	}

@@ -34,6 +34,9 @@ type Plan struct {
 	Keys       Keys     `cbor:",omitzero" json:",omitzero"`   // It says which certificates peers accept.
 	Author     string   `cbor:",omitempty" json:",omitempty"` // It names the token with which this version was made.
 
+	// ReachEnds is when all that a greater Reach allowed is over. It is zero until every node is known to have the present limits.
+	ReachEnds unit.Time `cbor:",omitempty" json:",omitempty"`
+
 	Wait time.Duration `cbor:",omitempty" json:",omitempty"` // For a Reserve or Modify that gives none.
 
 	// Outline marks what OutlineFor returns. It is encoded, so that no node accepts a plan that was made from one.

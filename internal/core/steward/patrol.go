@@ -72,8 +72,14 @@ func (l *leader) passed(d ledger.Deadline) bool {
 	return l.site.Clock.Trusted() && d.Left(l.site.Clock.Earliest(), l.stopwatch()) <= 0
 }
 
-// reach is the longest that any plan has let a horizon lie ahead.
-func (l *leader) reach() time.Duration { return max(l.plan.Reach, l.plan.MaxTTL+l.plan.Lease) }
+// reach is the longest that any plan still lets a horizon lie ahead.
+func (l *leader) reach() time.Duration {
+	var earliest unit.Time
+	if l.site.Clock.Trusted() {
+		earliest = l.site.Clock.Earliest()
+	}
+	return max(l.plan.EarlierReach(earliest), l.plan.MaxTTL+l.plan.Lease)
+}
 
 func (l *leader) reclaim(s *session, a *ledger.Account) {
 	if !l.passed(a.Deadline) {
