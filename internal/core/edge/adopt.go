@@ -52,7 +52,7 @@ func (e *Edge) Adopt() *plan.Plan {
 			e.shipper.SetBackups(a.plan.Nodes[e.self].Backups)
 			e.switchTo(a)
 			e.records.saveState()
-			e.saveTip()
+			e.saveTip(e.synced)
 		}
 	}
 	for turn := e.pacer.Turn(); e.dropped.Len() > 0 && turn.Lasts(); {

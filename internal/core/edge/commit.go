@@ -46,7 +46,6 @@ func (e *Edge) Saved(frames int) {
 	e.inFlight = slices.Delete(e.inFlight, 0, frames)
 	e.log.Saved(frames)
 	e.ship()
-	e.saveTip()
 	e.quota.saved()
 }
 

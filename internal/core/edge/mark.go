@@ -28,6 +28,10 @@ var (
 type diskTrust struct {
 	tip  unit.Position // The tip log has been given this position.
 	memo clock.Memo    // The boot mark holds this.
+
+	// These count the log's frames since the process began: those on disk, those that need no more tips, and those passed to Saved.
+	synced, proven, saved int
+	tips                  []int // So many were on disk when each tip that is in flight was written.
 }
 
 // distrust says why a start after a power loss would not believe the disk, or nothing if it would.
@@ -41,12 +45,31 @@ func distrust(p *plan.Plan, self unit.NodeID) string {
 	return "the topology does not say trust_disk: true"
 }
 
-// saveTip copies the synced position to a second file, where it shows if the log's end is ever
+// Synced takes the news that more frames of the log, or of its tip, are on disk. On a trusted disk a frame counts as saved only
+// once the tip has its position too, so that no answer rests on a frame whose loss would not show.
+func (e *Edge) Synced(log disk.LogID, frames int) {
+	d := &e.disk
+	if log == tipLog {
+		d.proven, d.tips = d.tips[frames-1], slices.Delete(d.tips, 0, frames)
+	} else {
+		d.synced += frames
+		e.saveTip(e.inFlight[d.synced-d.saved-1])
+	}
+	if len(d.tips) == 0 {
+		d.proven = d.synced
+	}
+	if more := d.proven - d.saved; more > 0 {
+		d.saved = d.proven
+		e.Saved(more)
+	}
+}
+
+// saveTip copies a synced position to a second file, where it shows if the log's end is ever
 // lost. Only a trusted disk needs that, since any other is in doubt after a reboot anyway.
-func (e *Edge) saveTip() {
-	if distrust(e.plan, e.self) == "" && e.disk.tip < e.synced.Pos && e.synced.Run == e.recovery.Record().Vouched {
-		e.disk.tip = e.synced.Pos
-		e.env.Write(tipLog, disk.Frame{Base: true, Trim: true, Data: wire.Marshal(e.synced)})
+func (e *Edge) saveTip(synced unit.Mark) {
+	if d := &e.disk; distrust(e.plan, e.self) == "" && d.tip < synced.Pos && synced.Run == e.recovery.Record().Vouched {
+		d.tip, d.tips = synced.Pos, append(d.tips, d.synced)
+		e.env.Write(tipLog, disk.Frame{Base: true, Trim: true, Prompt: true, Data: wire.Marshal(synced)})
 	}
 }
 

@@ -213,8 +213,8 @@ func stewardOf(g *replica.Group) *steward.Steward {
 func (n *Node) Saved(log disk.LogID, frames int) {
 	n.trail.Saved(log, frames)
 	switch log.Kind {
-	case disk.Edge:
-		n.edge.Saved(frames)
+	case disk.Edge, disk.Tip:
+		n.edge.Synced(log, frames)
 	case disk.Plan:
 		if n.plans.Saved(frames) {
 			n.adoptPlan()

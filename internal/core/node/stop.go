@@ -10,6 +10,9 @@ import (
 // and show that they can do without it.
 const handOverPatience = 2 * time.Second
 
+// rejoinPatience is how much longer it serves while a member that was moved just before rejoins. If it were then moved too, the steward would need an operator.
+const rejoinPatience = 4 * time.Second
+
 // Stop begins a clean stop: the node hands over its stewards, and then closes its run. It must be
 // driven as before until Stopped.
 func (n *Node) Stop() {
@@ -39,6 +42,9 @@ func (n *Node) stop() unit.Mono {
 	}
 	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared()) {
 		return n.stopAt
+	}
+	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && n.host.Replacing() {
+		return until
 	}
 	if !n.closing && !n.alone {
 		n.warnOfMove()

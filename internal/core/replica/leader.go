@@ -20,7 +20,7 @@ const (
 	liveWithin      = 700 * time.Millisecond // A member that was heard this lately can be counted on.
 	quorumEvery     = time.Second            // A leader that hears no majority in one such period resigns.
 	changeTimeout   = replaceAfter           // So does one that cannot commit a change of members, since nothing can follow that.
-	longestStop     = 5 * time.Second        // A member that has been Unfit for longer is not merely stopping.
+	longestStop     = 8 * time.Second        // A member that has been Unfit for longer is not merely stopping.
 	snapshotTimeout = time.Second            // A follower that still answers this long after a snapshot was sent has missed it.
 	slowestLine     = 16 << 10               // A snapshot gets the time that it takes at so many bytes a second,
 	longestSnapshot = 2 * time.Minute        // but no more than this.

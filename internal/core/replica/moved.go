@@ -50,6 +50,7 @@ type rollCall struct {
 	nonce   uint64
 	answers map[wire.ReplicaID]uint64 // Each member that has recovered has applied the roster with this index.
 	askAt   unit.Mono
+	moved   bool // Some member has answered that it was moved.
 }
 
 // Leave begins a clean stop. The node goes on as a member until Spared.
@@ -104,7 +105,13 @@ func (g *Group) callRoll() unit.Mono {
 	return r.askAt
 }
 
+// Replacing reports whether a group that cannot yet spare this node is about to, because a member that was moved is rejoining.
+func (h *Host) Replacing() bool {
+	return slices.ContainsFunc(h.groups, func(g *Group) bool { return !g.spared() && (g.rollCall.moved || len(g.roster.Learners) > 0) })
+}
+
 func (r *rollCall) hear(m *wire.RaftProbeReply) {
+	r.moved = r.moved || m.Moved && m.Nonce == r.nonce
 	if r.nonce != 0 && m.Nonce == r.nonce && m.Recovered {
 		r.answers[m.Route.From] = max(r.answers[m.Route.From], m.Settled.Roster.Index)
 	}

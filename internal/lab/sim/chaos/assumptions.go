@@ -51,12 +51,12 @@ func (t *trial) mayReboot(m *world.Machine) bool {
 	return t.states[m].refuter != bootMark
 }
 
-// tipIsCurrent is false for up to a second after each sync. A trusted disk must not lose both its
-// power and its tail within that time.
+// tipIsCurrent is false only before a run can admit, and for one sync after a plan has made a disk trusted.
+// The disk must not lose both its power and its tail just then.
 func (t *trial) tipIsCurrent(m *world.Machine) bool {
 	var tip unit.Mark
-	frames := m.Disk.Synced(disk.LogID{Kind: disk.Tip})
-	return len(frames) > 0 && wire.Unmarshal(frames[len(frames)-1].Data, &tip) == nil && tip == t.nodes[m.ID].saved
+	frames, saved := m.Disk.Synced(disk.LogID{Kind: disk.Tip}), t.nodes[m.ID].saved
+	return len(frames) > 0 && wire.Unmarshal(frames[len(frames)-1].Data, &tip) == nil && tip.Run == saved.Run && tip.Pos >= saved.Pos
 }
 
 // mayReplace allows a few machines to be replaced. A clone of a

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
@@ -46,7 +48,19 @@ func TestAKilledEdgeAdmitsWithinASecondOfStarting(t *testing.T) {
 }
 
 func TestACutOffEdgeKeepsAdmittingAndAHealEndsItsRejects(t *testing.T) {
-	script(t, func(s *stage) {
+	t.Parallel()
+	t.Run("untrusted disk", func(t *testing.T) { cutOffAndHealed(t, plan.TrustNever, 1) })
+	t.Run("trusted disk", func(t *testing.T) { cutOffAndHealed(t, plan.TrustAlways, 2) })
+}
+
+// cutOffAndHealed is for a disk on which a commit takes so many syncs.
+func cutOffAndHealed(t *testing.T, trust plan.Trust, syncs time.Duration) {
+	net := func() *topology.Topology {
+		net := network()
+		net.TrustDisk = trust
+		return net
+	}
+	scriptOn(t, net, 5, func(s *stage) {
 		edge := s.bystander()
 		own := s.demand("out", edge)
 		s.Run(5 * time.Second)
@@ -54,7 +68,7 @@ func TestACutOffEdgeKeepsAdmittingAndAHealEndsItsRejects(t *testing.T) {
 		// For the lease it recycles its quota, and waits for nothing but its own disk.
 		cutAt, heal := s.Now(), s.Isolate([]unit.NodeID{edge})
 		s.Run(lease)
-		if refused := own.refusedSince(cutAt); refused > 0 || own.slowest > 2*s.Sync.Max {
+		if refused := own.refusedSince(cutAt); refused > 0 || own.slowest > 2*syncs*s.Sync.Max {
 			s.fatalf("cut off, it refused %d requests and took up to %v", refused, own.slowest)
 		}
 

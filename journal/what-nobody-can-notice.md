@@ -1,0 +1,20 @@
+# What nobody can notice
+
+Each of these is two histories that are the same to every node that can be heard. Those with a test in `rig/unnoticed_test.go` are expected to fail there.
+
+| Case | The harmless history | The harmful one | The only safe course, and why we do not take it |
+| --- | --- | --- | --- |
+| A cluster of one is put back | It was idle since the snapshot, and lost power. | It admitted more, and was put back. | Fence every link whole after each power loss, so that no session renews until `fence end`. A snapshot from after a clean stop would still pass, unless every clean stop cost the same. |
+| Members are put back out of reach of every witness | See [forgetful-stewards.md](forgetful-stewards.md). | | Freeze each dark edge's links after a blackout. |
+| A trusted disk is put back unheard | It was cut off and idle, and lost power. | It admitted while cut off, and was put back. | Doubt it. That is `trust_disk: false`. |
+| An edge is restarted cleanly while cut off | Nothing happened in between. | In between its closed folder was copied and started elsewhere, or a backup's closed log was, and took the quota over unfenced. Or its offer of slack arrived, and only the answer was lost. | Wait, which is what it does. |
+
+We expected the last to be fixable, since a crash in the same boot costs nothing. But a crash leaves no closed log, so any other start is in doubt and fences the quota. A close hands that quota to whoever next checks in.
+A stop could leave its log open when it finds itself cut off. Then the usual reason for stopping a cut-off machine, to move or reboot it, would end in a fence of hours in place of a wait for the network.
+An operator who wants the process restarted while it is cut off can kill it. After a power loss on a trusted disk the edge must wait too: `fence end` may have freed its quota while it was off.
+
+## An added steward that is founded twice
+
+This one could be narrowed, and we have not. If most founders of a steward that `apply` adds are running twice, on two sides of a partition, each side founds it. Asking for the operator's order, as a refounding does, would stop that.
+But the same clones made a second after the founding give the same two ledgers, and [no rule tells that from a power loss](small-stewards.md). The edges' witness does not help while each side's edges hear only their own.
+Once the sides meet, an edge that was served by one voids the other if that lacks its promise. The order would also make `apply` fail while most founders are dark.
