@@ -26,6 +26,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/host/pki"
 )
 
@@ -79,6 +80,8 @@ func (s *stub) Traffic() Traffic         { return Traffic{} }
 func (s *stub) Do(f func(Core))          { s.locked(func() { f(s) }) }
 
 func (s *stub) Steward(unit.StewardID, bool) (view.Steward, bool) { return view.Steward{}, false }
+
+func (s *stub) LinkStates(unit.StewardID) []wire.LinkState { return nil }
 
 func (s *stub) Call(context.Context, unit.NodeID, []byte) ([]byte, error) {
 	return nil, errors.New("no peers")
