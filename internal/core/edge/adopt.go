@@ -48,6 +48,9 @@ func (e *Edge) Adopt() *plan.Plan {
 	}
 	for turn := e.pacer.LongTurn(promptAdoption); e.adoption != nil && turn.Lasts(); {
 		if a := e.adoption; a.prepare() {
+			if !turn.Fresh() { // The switch and the report that follows it leave no room for a slice.
+				break
+			}
 			e.adoption = nil
 			e.shipper.SetBackups(a.plan.Nodes[e.self].Backups)
 			e.switchTo(a)

@@ -177,6 +177,14 @@ func (t Turn) Lasts() bool {
 	return false
 }
 
+// Fresh reports whether the turn has taken nothing of the step's slice, so that a piece which is longer than a slice
+// may follow. After a refusal the node is woken, as it is by Lasts.
+func (t Turn) Fresh() bool {
+	fresh := t.pacer.spent < t.end
+	t.pacer.behind = t.pacer.behind || !fresh
+	return fresh
+}
+
 // Job does one small piece of a long task, spends what that cost, and reports whether the task is done.
 type Job func() (done bool)
 
