@@ -180,7 +180,11 @@ type Reservation struct {
 	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	// It lies on a link that is down, or has not been moved to its path's current links.
-	Stranded      bool `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Stranded bool `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	// It names these terms of this reservation. Only Reserve and Modify change it, and it rises
+	// with each change. So a lower one than the edge has shown before means that the edge has lost
+	// a change with its disk. Those of two reservations cannot be compared, even if they had one id.
+	Revision      uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +287,13 @@ func (x *Reservation) GetStranded() bool {
 		return x.Stranded
 	}
 	return false
+}
+
+func (x *Reservation) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // Rejection says that this request took nothing, and why. After REASON_CATCHING_UP an earlier
@@ -453,7 +464,11 @@ type ReserveRequest struct {
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	// If quota is on its way, the edge repeats the request for up to this long, at most 10 seconds.
 	// If it is not given, the topology's applies. Without either, no answer waits for the network.
-	Wait          *durationpb.Duration `protobuf:"bytes,10,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,10,opt,name=wait,proto3" json:"wait,omitempty"`
+	// After data_loss, the last revision that was seen of the lost reservation. It is then
+	// admitted as the same reservation, unless the edge knows that it has ended: that gives
+	// not_found. Otherwise leave this out.
+	Revision      uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,13 +573,23 @@ func (x *ReserveRequest) GetWait() *durationpb.Duration {
 	return nil
 }
 
+func (x *ReserveRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type ReserveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*ReserveResponse_Admitted
 	//	*ReserveResponse_Rejected
-	Result        isReserveResponse_Result `protobuf_oneof:"result"`
+	Result isReserveResponse_Result `protobuf_oneof:"result"`
+	// With admitted, how long the reservation had to run when the edge answered. A repeat does not
+	// renew, so this may be less than the ttl. Count it from before the request was sent.
+	ExpiresIn     *durationpb.Duration `protobuf:"bytes,3,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +649,13 @@ func (x *ReserveResponse) GetRejected() *Rejection {
 	return nil
 }
 
+func (x *ReserveResponse) GetExpiresIn() *durationpb.Duration {
+	if x != nil {
+		return x.ExpiresIn
+	}
+	return nil
+}
+
 type isReserveResponse_Result interface {
 	isReserveResponse_Result()
 }
@@ -641,8 +673,10 @@ func (*ReserveResponse_Admitted) isReserveResponse_Result() {}
 func (*ReserveResponse_Rejected) isReserveResponse_Result() {}
 
 type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Any revision of the reservation that is meant. Another that has the id by now is left alone.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -682,6 +716,13 @@ func (x *ReleaseRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *ReleaseRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type ReleaseResponse struct {
@@ -729,7 +770,10 @@ type ExtendRequest struct {
 	//
 	//	*ExtendRequest_Ttl
 	//	*ExtendRequest_ExpiresAt
-	Until         isExtendRequest_Until `protobuf_oneof:"until"`
+	Until isExtendRequest_Until `protobuf_oneof:"until"`
+	// Any revision of the reservation that is meant. If another has the id by now, that is left
+	// alone, and the answer is not_found.
+	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +838,13 @@ func (x *ExtendRequest) GetExpiresAt() *timestamppb.Timestamp {
 		}
 	}
 	return nil
+}
+
+func (x *ExtendRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type isExtendRequest_Until interface {
@@ -907,7 +958,12 @@ type ModifyRequest struct {
 	// As in ReserveRequest.
 	Options []*Option `protobuf:"bytes,6,rep,name=options,proto3" json:"options,omitempty"`
 	// As in ReserveRequest.
-	Wait          *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The revision that the change starts from. Once this Modify is admitted, no other that names
+	// the same revision can be, so a late copy undoes nothing. At a later revision it changes
+	// nothing: it returns the reservation if that has terms which it asks for, and is aborted
+	// otherwise. Without a revision it changes whatever it finds.
+	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +1045,13 @@ func (x *ModifyRequest) GetWait() *durationpb.Duration {
 		return x.Wait
 	}
 	return nil
+}
+
+func (x *ModifyRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type ModifyResponse struct {
@@ -1900,7 +1963,7 @@ var File_headroom_v1_admission_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x96\x02\n" +
+	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb2\x02\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -1913,7 +1976,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05group\x18\b \x01(\tR\x05group\x12\x14\n" +
 	"\x05owner\x18\t \x01(\tR\x05owner\x12\x1a\n" +
 	"\bstranded\x18\n" +
-	" \x01(\bR\bstranded\"\x9e\x01\n" +
+	" \x01(\bR\bstranded\x12\x1a\n" +
+	"\brevision\x18\v \x01(\x04R\brevision\"\x9e\x01\n" +
 	"\tRejection\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.headroom.v1.ReasonR\x06reason\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
@@ -1924,7 +1988,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12\x14\n" +
-	"\x05group\x18\x04 \x01(\tR\x05group\"\xab\x02\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"\xc7\x02\n" +
 	"\x0eReserveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -1936,24 +2000,29 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\aoptions\x18\b \x03(\v2\x13.headroom.v1.OptionR\aoptions\x12\x14\n" +
 	"\x05owner\x18\t \x01(\tR\x05owner\x12-\n" +
 	"\x04wait\x18\n" +
-	" \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\x89\x01\n" +
+	" \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
+	"\brevision\x18\v \x01(\x04R\brevision\"\xc3\x01\n" +
 	"\x0fReserveResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
-	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejectedB\b\n" +
-	"\x06result\" \n" +
+	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x128\n" +
+	"\n" +
+	"expires_in\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\b\n" +
+	"\x06result\"<\n" +
 	"\x0eReleaseRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x11\n" +
-	"\x0fReleaseResponse\"\x94\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x11\n" +
+	"\x0fReleaseResponse\"\xb0\x01\n" +
 	"\rExtendRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationH\x00R\x03ttl\x12;\n" +
 	"\n" +
-	"expires_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\texpiresAtB\a\n" +
+	"expires_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\texpiresAt\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevisionB\a\n" +
 	"\x05until\"\x88\x01\n" +
 	"\x0eExtendResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejectedB\b\n" +
-	"\x06result\"\xee\x01\n" +
+	"\x06result\"\x8a\x02\n" +
 	"\rModifyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -1961,7 +2030,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04kbps\x18\x04 \x01(\rH\x00R\x04kbps\x88\x01\x01\x12\x19\n" +
 	"\x05group\x18\x05 \x01(\tH\x01R\x05group\x88\x01\x01\x12-\n" +
 	"\aoptions\x18\x06 \x03(\v2\x13.headroom.v1.OptionR\aoptions\x12-\n" +
-	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04waitB\a\n" +
+	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x04R\brevisionB\a\n" +
 	"\x05_kbpsB\b\n" +
 	"\x06_group\"\x88\x01\n" +
 	"\x0eModifyResponse\x126\n" +
@@ -2105,57 +2175,58 @@ var file_headroom_v1_admission_proto_depIdxs = []int32{
 	26, // 5: headroom.v1.ReserveRequest.wait:type_name -> google.protobuf.Duration
 	2,  // 6: headroom.v1.ReserveResponse.admitted:type_name -> headroom.v1.Reservation
 	3,  // 7: headroom.v1.ReserveResponse.rejected:type_name -> headroom.v1.Rejection
-	26, // 8: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
-	25, // 9: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
-	2,  // 10: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
-	3,  // 11: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
-	4,  // 12: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
-	26, // 13: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
-	2,  // 14: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
-	3,  // 15: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
-	2,  // 16: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
-	2,  // 17: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
-	19, // 18: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
-	1,  // 19: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
-	25, // 20: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
-	2,  // 21: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
-	22, // 22: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
-	23, // 23: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
-	5,  // 24: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
-	7,  // 25: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
-	9,  // 26: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
-	11, // 27: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
-	13, // 28: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
-	2,  // 29: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
-	3,  // 30: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
-	8,  // 31: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
-	2,  // 32: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
-	24, // 33: headroom.v1.Result.error:type_name -> headroom.v1.Error
-	5,  // 34: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
-	7,  // 35: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
-	9,  // 36: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
-	11, // 37: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
-	13, // 38: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
-	15, // 39: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
-	20, // 40: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
-	20, // 41: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
-	17, // 42: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
-	17, // 43: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
-	6,  // 44: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
-	8,  // 45: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
-	10, // 46: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
-	12, // 47: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
-	14, // 48: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
-	16, // 49: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
-	21, // 50: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
-	21, // 51: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
-	18, // 52: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
-	18, // 53: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
-	44, // [44:54] is the sub-list for method output_type
-	34, // [34:44] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	26, // 8: headroom.v1.ReserveResponse.expires_in:type_name -> google.protobuf.Duration
+	26, // 9: headroom.v1.ExtendRequest.ttl:type_name -> google.protobuf.Duration
+	25, // 10: headroom.v1.ExtendRequest.expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 11: headroom.v1.ExtendResponse.admitted:type_name -> headroom.v1.Reservation
+	3,  // 12: headroom.v1.ExtendResponse.rejected:type_name -> headroom.v1.Rejection
+	4,  // 13: headroom.v1.ModifyRequest.options:type_name -> headroom.v1.Option
+	26, // 14: headroom.v1.ModifyRequest.wait:type_name -> google.protobuf.Duration
+	2,  // 15: headroom.v1.ModifyResponse.admitted:type_name -> headroom.v1.Reservation
+	3,  // 16: headroom.v1.ModifyResponse.rejected:type_name -> headroom.v1.Rejection
+	2,  // 17: headroom.v1.GetResponse.reservation:type_name -> headroom.v1.Reservation
+	2,  // 18: headroom.v1.ListResponse.reservations:type_name -> headroom.v1.Reservation
+	19, // 19: headroom.v1.ListEventsResponse.events:type_name -> headroom.v1.Event
+	1,  // 20: headroom.v1.Event.kind:type_name -> headroom.v1.Kind
+	25, // 21: headroom.v1.Event.at:type_name -> google.protobuf.Timestamp
+	2,  // 22: headroom.v1.Event.reservation:type_name -> headroom.v1.Reservation
+	22, // 23: headroom.v1.BatchRequest.operations:type_name -> headroom.v1.Operation
+	23, // 24: headroom.v1.BatchResponse.results:type_name -> headroom.v1.Result
+	5,  // 25: headroom.v1.Operation.reserve:type_name -> headroom.v1.ReserveRequest
+	7,  // 26: headroom.v1.Operation.release:type_name -> headroom.v1.ReleaseRequest
+	9,  // 27: headroom.v1.Operation.extend:type_name -> headroom.v1.ExtendRequest
+	11, // 28: headroom.v1.Operation.modify:type_name -> headroom.v1.ModifyRequest
+	13, // 29: headroom.v1.Operation.get:type_name -> headroom.v1.GetRequest
+	2,  // 30: headroom.v1.Result.admitted:type_name -> headroom.v1.Reservation
+	3,  // 31: headroom.v1.Result.rejected:type_name -> headroom.v1.Rejection
+	8,  // 32: headroom.v1.Result.released:type_name -> headroom.v1.ReleaseResponse
+	2,  // 33: headroom.v1.Result.reservation:type_name -> headroom.v1.Reservation
+	24, // 34: headroom.v1.Result.error:type_name -> headroom.v1.Error
+	5,  // 35: headroom.v1.AdmissionService.Reserve:input_type -> headroom.v1.ReserveRequest
+	7,  // 36: headroom.v1.AdmissionService.Release:input_type -> headroom.v1.ReleaseRequest
+	9,  // 37: headroom.v1.AdmissionService.Extend:input_type -> headroom.v1.ExtendRequest
+	11, // 38: headroom.v1.AdmissionService.Modify:input_type -> headroom.v1.ModifyRequest
+	13, // 39: headroom.v1.AdmissionService.Get:input_type -> headroom.v1.GetRequest
+	15, // 40: headroom.v1.AdmissionService.List:input_type -> headroom.v1.ListRequest
+	20, // 41: headroom.v1.AdmissionService.Batch:input_type -> headroom.v1.BatchRequest
+	20, // 42: headroom.v1.AdmissionService.BatchStream:input_type -> headroom.v1.BatchRequest
+	17, // 43: headroom.v1.AdmissionService.ListEvents:input_type -> headroom.v1.ListEventsRequest
+	17, // 44: headroom.v1.AdmissionService.WatchEvents:input_type -> headroom.v1.ListEventsRequest
+	6,  // 45: headroom.v1.AdmissionService.Reserve:output_type -> headroom.v1.ReserveResponse
+	8,  // 46: headroom.v1.AdmissionService.Release:output_type -> headroom.v1.ReleaseResponse
+	10, // 47: headroom.v1.AdmissionService.Extend:output_type -> headroom.v1.ExtendResponse
+	12, // 48: headroom.v1.AdmissionService.Modify:output_type -> headroom.v1.ModifyResponse
+	14, // 49: headroom.v1.AdmissionService.Get:output_type -> headroom.v1.GetResponse
+	16, // 50: headroom.v1.AdmissionService.List:output_type -> headroom.v1.ListResponse
+	21, // 51: headroom.v1.AdmissionService.Batch:output_type -> headroom.v1.BatchResponse
+	21, // 52: headroom.v1.AdmissionService.BatchStream:output_type -> headroom.v1.BatchResponse
+	18, // 53: headroom.v1.AdmissionService.ListEvents:output_type -> headroom.v1.ListEventsResponse
+	18, // 54: headroom.v1.AdmissionService.WatchEvents:output_type -> headroom.v1.ListEventsResponse
+	45, // [45:55] is the sub-list for method output_type
+	35, // [35:45] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_admission_proto_init() }

@@ -49,6 +49,7 @@ const (
 //	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: one of
 //	                     the reservation's links has left the edge's paths.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
+//	aborted              Modify: the reservation is not at the revision that the request names.
 //	data_loss            The edge lost its disk and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
@@ -58,7 +59,8 @@ const (
 //	permission_denied    The token's role does not allow the call.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
-// Every call is safe to repeat.
+// Every call is safe to repeat. An attempt that was not answered may also arrive late, so give
+// every Modify a revision.
 type AdmissionServiceClient interface {
 	// Reserve takes the rate on all links of a route, or on none. Repeating an admitted request
 	// returns the reservation as it now stands and takes nothing more. A rejected id may be
@@ -228,6 +230,7 @@ type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsR
 //	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: one of
 //	                     the reservation's links has left the edge's paths.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
+//	aborted              Modify: the reservation is not at the revision that the request names.
 //	data_loss            The edge lost its disk and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
@@ -237,7 +240,8 @@ type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsR
 //	permission_denied    The token's role does not allow the call.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
-// Every call is safe to repeat.
+// Every call is safe to repeat. An attempt that was not answered may also arrive late, so give
+// every Modify a revision.
 type AdmissionServiceServer interface {
 	// Reserve takes the rate on all links of a route, or on none. Repeating an admitted request
 	// returns the reservation as it now stands and takes nothing more. A rejected id may be

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/chunk"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
@@ -41,11 +42,16 @@ type Entry struct {
 	Expires  unit.Time
 	Terms    uint64        // A hash of the first request's terms
 	Stamp    lineage.Stamp // Its last change, which decides between rival histories.
+	Revision call.Revision // Zero if it is from a log that has none. See Revised.
+	Asked    uint16        // A hash of the last Modify, if the edge needs one to know a repeat of it.
 	Restored bool          // It was admitted by an earlier incarnation, and its bandwidth is behind a fence.
 	Stranded bool          // The edge has recorded that it lies on a link that is down.
 	GroupLen uint8         // See Split.
 	OwnerLen uint8
 }
+
+// Revised returns the revision that callers know the entry by.
+func (e *Entry) Revised() call.Revision { return max(e.Revision, call.Unrevised) }
 
 // State is what the book knows of a key.
 type State uint8
@@ -64,9 +70,11 @@ type slot struct {
 	expires  unit.Time
 	terms    uint64
 	stamp    lineage.Stamp
+	revision call.Revision
 	route    Route
 	text     textRef // In a vacant slot it is the next vacant slot's number plus one.
 	textLen  uint16
+	asked    uint16
 	groupLen uint8
 	ownerLen uint8
 	restored bool
@@ -75,7 +83,7 @@ type slot struct {
 
 func (s *slot) entry() Entry {
 	return Entry{
-		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Stamp: s.stamp,
+		Rate: s.rate, Route: s.route, Expires: s.expires, Terms: s.terms, Stamp: s.stamp, Revision: s.revision, Asked: s.asked,
 		Restored: s.restored, Stranded: s.stranded, GroupLen: s.groupLen, OwnerLen: s.ownerLen,
 	}
 }
@@ -83,6 +91,7 @@ func (s *slot) entry() Entry {
 func (s *slot) set(e Entry) {
 	s.rate, s.route, s.expires, s.terms, s.restored = e.Rate, e.Route, e.Expires, e.Terms, e.Restored
 	s.stamp, s.stranded, s.groupLen, s.ownerLen = e.Stamp, e.Stranded, e.GroupLen, e.OwnerLen
+	s.revision, s.asked = e.Revision, e.Asked
 }
 
 // Book is the table. It is not safe for concurrent use.
@@ -121,7 +130,7 @@ func (b *Book) Dead() int { return b.dead.count }
 // What an entry and a tombstone take of memory, apart from the text. Each includes a cell of the
 // index when that is at its emptiest.
 const (
-	entryMemory     = 92
+	entryMemory     = 100
 	tombstoneMemory = 48
 )
 

@@ -28,15 +28,17 @@ const (
 	flagStranded
 	flagLabelled
 	flagStamped // A varint follows the lengths.
+	flagRevised // Then comes a word.
+	flagAsked   // Then comes a varint.
 	allFlags    = 1<<iota - 1
 )
 
 // The usual sizes of records, apart from the text.
 const (
-	putBytes = 31
+	putBytes = 40
 	endBytes = 25
 	// EventBytes is that of a restated event.
-	EventBytes = 32
+	EventBytes = 40
 )
 
 // Event is what a record says of a change, beside the entry that it leaves.
@@ -101,6 +103,12 @@ func (e *Entry) flags() (flags byte) {
 	if e.Stamp != 0 {
 		flags |= flagStamped
 	}
+	if e.Revision != 0 {
+		flags |= flagRevised
+	}
+	if e.Asked != 0 {
+		flags |= flagAsked
+	}
 	return flags
 }
 
@@ -112,6 +120,12 @@ func (e *Entry) appendHead(buf []byte, textLen int) []byte {
 	}
 	if flags&flagStamped != 0 {
 		buf = binary.AppendUvarint(buf, uint64(e.Stamp))
+	}
+	if flags&flagRevised != 0 {
+		buf = binary.LittleEndian.AppendUint64(buf, uint64(e.Revision))
+	}
+	if flags&flagAsked != 0 {
+		buf = binary.AppendUvarint(buf, uint64(e.Asked))
 	}
 	return buf
 }
@@ -247,6 +261,12 @@ func (d *decoder) entry(c *record, flags byte) {
 	}
 	if flags&flagStamped != 0 {
 		e.Stamp = lineage.Stamp(d.varint())
+	}
+	if flags&flagRevised != 0 {
+		e.Revision = call.Revision(d.word())
+	}
+	if flags&flagAsked != 0 {
+		e.Asked = uint16(d.varint())
 	}
 	c.text = d.bytes(uint64(idLen) + uint64(e.GroupLen) + uint64(e.OwnerLen))
 	rate, route := d.varint(), d.varint()

@@ -54,6 +54,7 @@ func samples() [][]byte {
 		AppendEvent(nil, []byte("r5o"), &Entry{Rate: 1, Route: 2, Expires: 3, OwnerLen: 1}, Event{Kind: call.Expired, Until: 6}),
 		AppendEvent(nil, []byte("r6"), &Entry{Rate: 1, Route: 2, Expires: 3, Restored: true}, Event{Kind: call.Released, At: 5, Number: 7}),
 		AppendEndEvent(nil, Key{5, 6}, Event{Kind: call.Released, Until: 7}),
+		AppendPut(nil, "r7", Entry{Rate: 1, Route: 2, Expires: 3, Terms: 4, Revision: 0x0506, Asked: 7}),
 	}
 }
 
@@ -66,7 +67,8 @@ func TestRecordFormatIsStable(t *testing.T) {
 		"060100027234010203000000000000000400000000000000" +
 		"06060402000172356f010203000000000000000600000000000000" +
 		"0705010272360102030000000000000007000000000000000500000000000000" +
-		"0805050000000000000006000000000000000700000000000000"
+		"0805050000000000000006000000000000000700000000000000" +
+		"0530020605000000000000077237010203000000000000000400000000000000"
 	data := bytes.Join(samples(), nil)
 	var w rewriter
 	if err := New().Replay(data, &w); err != nil || hex.EncodeToString(data) != want || !bytes.Equal(w.out, data) {

@@ -61,6 +61,10 @@ type Request struct {
 	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.
 	After      EventCursor
 
+	// Revision, unless it is zero, names the reservation that is meant. Modify needs the current one, and
+	// Extend and Release any that it has had. With one, Reserve asks again for a reservation that the edge has lost.
+	Revision Revision
+
 	// Follows says that an earlier request of the same batch has this id and a Wait. If that one is
 	// still waiting, this one is decided after it.
 	Follows bool
@@ -108,6 +112,7 @@ const (
 	Unavailable         // unavailable: catching up, or the disk is not saving
 	Overloaded          // resource_exhausted
 	OutOfRange          // out_of_range: the events after this cursor are no longer all kept
+	Outdated            // aborted: the Modify names another revision
 )
 
 // Reason is why a request was rejected.
@@ -134,6 +139,7 @@ type Reservation struct {
 	Class       string // The last class if the request gave none, and empty if the plan has none.
 	Group       string
 	Owner       string
+	Revision    Revision
 	Unconfirmed bool // It was read from a disk or backup that may be out of date.
 	Stranded    bool // One of its links is down.
 }
@@ -147,8 +153,9 @@ type Answer struct {
 	Class       string // If a class's limit on Link refused the request, this names the class.
 	RetryAfter  time.Duration
 	Cause       string
-	Reservation Reservation // It comes with OK for Reserve, Extend, Modify and Get.
-	Page        *Page       // It comes with OK for List and ListEvents.
+	Left        time.Duration // The Reservation has this long to run.
+	Reservation Reservation   // It comes with OK for Reserve, Extend, Modify and Get.
+	Page        *Page         // It comes with OK for List and ListEvents.
 }
 
 // Page is part of a listing of reservations or of events. A reservation that is live throughout a

@@ -46,14 +46,14 @@ func hashRoute(path string, links []string) uint64 {
 func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	k, asked := book.KeyOf(r.ID), fingerprint(r)
 	entry, state := e.find(k)
-	if state == book.Live && entry.Terms == asked {
+	if state == book.Live && repeatsReserve(r, asked, &entry) {
 		return e.describe(r.ID, k, &entry)
 	}
 	if _, known := e.plan.ClassNamed(r.Class); !known {
 		return invalid("the topology has no class %.130q", r.Class)
 	}
 	choices, refusal := e.listChoices(r, &defaults{
-		entry: book.Entry{Expires: e.clock.Now().Add(r.TTL), Terms: asked}, class: r.Class, owner: r.Owner,
+		entry: book.Entry{Expires: e.clock.Now().Add(r.TTL), Terms: asked, Revision: admittedAs(r, e.clock.Now())}, class: r.Class, owner: r.Owner,
 	})
 	switch may := e.rules(); {
 	case refusal != nil:
@@ -64,6 +64,10 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		return e.catchingUp() // The disk may be from before the admit, a release or an extension.
 	case state == book.Live:
 		return &exists
+	case r.Revision != 0:
+		if refusal := e.unregainable(k, state); refusal != nil {
+			return refusal
+		}
 	case may.Absent == recovery.MaybeLost && (entry.Restored || e.lapsed(k)):
 		return &maybeLost // It has expired as far as a backup knew, but may have been extended.
 	case state == book.Dead, e.lapsed(k):
@@ -108,6 +112,11 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 		return e.catchingUp()
 	case state == book.Unknown && e.rules().Absent == recovery.CannotKnow:
 		return e.catchingUp() // Another start from this log could admit the id through a steward that has not heard of this one.
+	case state == book.Live && !means(r, &entry) && !outlived(r, &entry):
+		if !e.recovery.Confirms(entry.Stamp) {
+			return e.catchingUp()
+		}
+		return &done
 	case state == book.Live:
 		kind := call.Released
 		if !entry.Restored && e.expired(entry) {
@@ -168,6 +177,9 @@ func (e *Edge) extend(r *call.Request) *call.Answer {
 	if state != book.Live || !e.rules().Show {
 		return e.absent(k, state)
 	}
+	if !means(r, &old) {
+		return e.another(r, &old)
+	}
 	c, until := e.choiceFrom(k, old), r.Until
 	if r.TTL > 0 {
 		if refusal := e.untimely(c); refusal != nil {
@@ -206,6 +218,9 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 	case state != book.Live || !e.rules().Show:
 		return e.absent(k, state)
 	}
+	if choices, refusal = e.order(r, k, choices, old); refusal != nil {
+		return refusal
+	}
 	return e.change(r, k, choices, old, patient)
 }
 
@@ -232,6 +247,9 @@ func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.En
 	kind := call.Changed
 	if c.sentHome {
 		kind = call.Moved
+	}
+	if r.Op == call.Modify {
+		e.revise(r, &c.entry, &old)
 	}
 	e.put(k, c, &e.replaced, old, kind)
 	return e.describe(r.ID, k, &c.entry)

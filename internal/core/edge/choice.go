@@ -152,8 +152,11 @@ func neverFits(a *call.Answer) bool {
 }
 
 func (e *Edge) changesNothing(k book.Key, c *choice, old book.Entry) bool {
-	return !old.Restored && c.rate == old.Rate && c.entry.Expires == old.Expires && c.route == e.routes.byNumber[old.Route] &&
-		c.entry.GroupLen == old.GroupLen && string(c.text) == string(e.book.Text(k))
+	return !old.Restored && c.entry.Expires == old.Expires && c.entry.Revision == old.Revision && e.sameTerms(k, c, &old)
+}
+
+func (e *Edge) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
+	return c.rate == old.Rate && c.route == e.routes.byNumber[old.Route] && c.entry.GroupLen == old.GroupLen && string(c.text) == string(e.book.Text(k))
 }
 
 // barred returns the answer to a choice that no amount of slack would let in, or nil. On every link a

@@ -57,15 +57,34 @@ func (e *Edge) caughtUpOnExpiry() bool {
 // So a tombstone under an id's own key is always one that the book's own incarnation made.
 func lapsedKey(k book.Key) book.Key { return book.Key{k[0], 0} }
 
-func isLapsedKey(k book.Key) bool { return k == lapsedKey(k) }
+// overdueKey is the lapsedKey of a restored reservation of which nothing is known but that its expiry has passed.
+func overdueKey(k book.Key) book.Key { return book.Key{k[0], 1} }
 
-func (e *Edge) lapsed(k book.Key) bool {
-	dead := func(k book.Key) bool {
-		_, state := e.book.Find(k)
-		return state == book.Dead
+// uncertainKey is where the tombstone goes when an event other than a release ends a restored reservation.
+func uncertainKey(k book.Key, kind call.EventKind) book.Key {
+	if kind == call.Expired {
+		return overdueKey(k)
 	}
+	return lapsedKey(k)
+}
+
+func isLapsedKey(k book.Key) bool { return k == lapsedKey(k) || k == overdueKey(k) }
+
+func (e *Edge) lapsed(k book.Key) bool { return e.endedBeforeLoss(k) || e.buried(overdueKey(k)) }
+
+// endedBeforeLoss reports whether an earlier incarnation or an operator has ended an id lately.
+func (e *Edge) endedBeforeLoss(k book.Key) bool {
 	inFormat3 := book.Key{k[0], ^k[1]}
-	return e.recovery.EverRestored() && (dead(lapsedKey(k)) || dead(inFormat3))
+	return e.buried(lapsedKey(k)) || e.buried(inFormat3)
+}
+
+// buried reports whether one of an id's lapsed keys has a tombstone.
+func (e *Edge) buried(k book.Key) bool {
+	if !e.recovery.EverRestored() {
+		return false
+	}
+	_, state := e.book.Find(k)
+	return state == book.Dead
 }
 
 // lastExpiry is a time after which none of the edge's reservations is live.

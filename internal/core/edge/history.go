@@ -37,7 +37,7 @@ const (
 	streamBytes   = 16 // A noteHistory has so many for each stream.
 
 	eventsPerPage = 128
-	eventMemory   = 44 // An event takes this many bytes, apart from its text.
+	eventMemory   = 52 // An event takes this many bytes, apart from its text.
 )
 
 // eventPage holds the events whose numbers have one quotient by eventsPerPage.
@@ -53,6 +53,7 @@ type eventPage struct {
 type event struct {
 	at, expires        unit.Time
 	rate               unit.Kbps
+	revision           call.Revision
 	textAt, textLen    uint16
 	groupLen, ownerLen uint8
 	route              uint8
@@ -71,7 +72,7 @@ func (h *history) at(number uint64) (*event, *routeNames, []byte, book.Entry) {
 	p := h.page(number)
 	v := &p.events[number%eventsPerPage]
 	return v, p.routes[v.route], p.texts[v.textAt:][:v.textLen], book.Entry{
-		Rate: v.rate, Expires: v.expires, Restored: v.restored, Stranded: v.stranded, GroupLen: v.groupLen, OwnerLen: v.ownerLen,
+		Rate: v.rate, Expires: v.expires, Revision: v.revision, Restored: v.restored, Stranded: v.stranded, GroupLen: v.groupLen, OwnerLen: v.ownerLen,
 	}
 }
 
@@ -103,7 +104,7 @@ func (h *history) store(p *eventPage, number uint64, kind call.EventKind, at uni
 		h.hold(r)
 	}
 	p.events[number%eventsPerPage] = event{
-		at: at, expires: entry.Expires, rate: entry.Rate, route: r.onPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
+		at: at, expires: entry.Expires, rate: entry.Rate, revision: entry.Revision, route: r.onPage, textAt: uint16(len(p.texts)), textLen: uint16(len(text)),
 		groupLen: entry.GroupLen, ownerLen: entry.OwnerLen, kind: kind, restored: entry.Restored, stranded: entry.Stranded,
 	}
 	p.texts = append(p.texts, text...)

@@ -153,7 +153,7 @@ func (m *image) EndEvent(k book.Key, v book.Event) {
 func (m *image) bury(k book.Key, e book.Entry, v book.Event) {
 	if e.Restored && v.Kind != call.Released {
 		m.book.Drop(k)
-		k = lapsedKey(k)
+		k = uncertainKey(k, v.Kind)
 	}
 	m.End(k, v.Until)
 }

@@ -39,6 +39,7 @@ func (n *routeNames) cost() (memory, record int) {
 func (n *routeNames) present(to *call.Reservation, text string, entry *book.Entry) {
 	to.ID, to.Group, to.Owner = book.Split(text, entry)
 	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.path, n.linkNames, n.shownClass, entry.Rate, entry.Expires
+	to.Revision = entry.Revised()
 }
 
 // plannedName is empty for a link that the plan does not know, as after the plan's log was lost.

@@ -48,7 +48,7 @@ func (e *Edge) absent(k book.Key, state book.State) *call.Answer {
 		return e.catchingUp()
 	}
 	// A restored entry that has expired may have been extended in what was lost.
-	if entry, _ := e.book.Find(k); absence == recovery.MaybeLost && (state == book.Unknown || entry.Restored || e.lapsed(k)) {
+	if entry, _ := e.book.Find(k); absence == recovery.MaybeLost && (entry.Restored || (state == book.Unknown || e.lapsed(k)) && !e.endedHere(k)) {
 		return &maybeLost
 	}
 	return &notFound
@@ -78,7 +78,7 @@ func (e *Edge) describe(id string, k book.Key, entry *book.Entry) *call.Answer {
 	if entry.GroupLen|entry.OwnerLen != 0 {
 		id = string(e.book.Text(k))
 	}
-	e.reply = call.Answer{Outcome: call.OK}
+	e.reply = call.Answer{Outcome: call.OK, Left: entry.Expires.Sub(e.clock.Latest())}
 	e.present(&e.reply.Reservation, id, entry)
 	return &e.reply
 }

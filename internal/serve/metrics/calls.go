@@ -19,7 +19,7 @@ var outcomeNames = [...]string{
 	call.OK: "ok", call.Rejected: "rejected", call.Invalid: "invalid", call.Exists: "exists",
 	call.Ended: "ended", call.Frozen: "frozen", call.NotFound: "not_found", call.MaybeLost: "maybe_lost",
 	call.Unavailable: "unavailable", call.Overloaded: "overloaded",
-	call.OutOfRange: "out_of_range",
+	call.OutOfRange: "out_of_range", call.Outdated: "outdated",
 }
 
 var (

@@ -25,6 +25,7 @@ var errorCodes = [...]codes.Code{
 	call.Unavailable: codes.Unavailable,
 	call.Overloaded:  codes.ResourceExhausted,
 	call.OutOfRange:  codes.OutOfRange,
+	call.Outdated:    codes.Aborted,
 }
 
 var reasons = [call.Reasons]v1.Reason{
@@ -79,6 +80,7 @@ func (s *shown) show(r *call.Reservation) *shown {
 	m := &s.reservation
 	m.Id, m.Path, m.Links, m.Kbps, m.ExpiresAt = r.ID, r.Path, r.Links, uint32(r.Rate), &s.expiry
 	m.Class, m.Group, m.Owner, m.Unconfirmed, m.Stranded = r.Class, r.Group, r.Owner, r.Unconfirmed, r.Stranded
+	m.Revision = uint64(r.Revision)
 	s.admitted.Admitted, s.result.Result = m, &s.admitted
 	return s
 }
@@ -97,7 +99,7 @@ func reserveResponse(a *call.Answer) *v1.ReserveResponse {
 	if a.Outcome == call.Rejected {
 		return &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection(a)}}
 	}
-	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reservation(&a.Reservation)}}
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reservation(&a.Reservation)}, ExpiresIn: durationpb.New(a.Left)}
 }
 
 func extendResponse(a *call.Answer) *v1.ExtendResponse {

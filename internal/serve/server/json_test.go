@@ -50,8 +50,8 @@ func TestJSONShapes(t *testing.T) {
 
 func TestAnAnswerShowsEveryField(t *testing.T) {
 	f := start(t, Config{})
-	r := call.Reservation{ID: "a", Path: "p", Links: []string{"x"}, Rate: 5, Expires: unit.TimeOf(expiry) + 1, Class: "c", Group: "g", Owner: "o", Unconfirmed: true, Stranded: true}
-	const shown = `{"id":"a","path":"p","links":["x"],"kbps":5,"expiresAt":"2030-05-01T12:00:00.000000001Z","class":"c","group":"g","owner":"o","unconfirmed":true,"stranded":true}`
+	r := call.Reservation{ID: "a", Path: "p", Links: []string{"x"}, Rate: 5, Expires: unit.TimeOf(expiry) + 1, Class: "c", Group: "g", Owner: "o", Revision: 9, Unconfirmed: true, Stranded: true}
+	const shown = `{"id":"a","path":"p","links":["x"],"kbps":5,"expiresAt":"2030-05-01T12:00:00.000000001Z","class":"c","group":"g","owner":"o","unconfirmed":true,"stranded":true,"revision":"9"}`
 	cursor := call.EventCursor{Stream: 1, Next: 2}
 	f.node.answerWith(func(q call.Request) call.Answer {
 		if q.Op == call.Reserve {
@@ -79,6 +79,10 @@ func TestRequestsReachTheEdgeAsGiven(t *testing.T) {
 		{"Reserve", `{"id":"é","links":["a","b"],"kbps":"7","ttl":"0.5s"}`, call.Request{Op: call.Reserve, ID: "é", Links: []string{"a", "b"}, Rate: 7, TTL: time.Second / 2}},
 		{"Extend", `{"id":"r1","ttl":"60s"}`, call.Request{Op: call.Extend, ID: "r1", TTL: time.Minute}},
 		{"Extend", `{"id":"r1","expiresAt":"2030-05-01T14:00:00+02:00"}`, call.Request{Op: call.Extend, ID: "r1", Until: unit.TimeOf(expiry)}},
+		{"Extend", `{"id":"r1","ttl":"60s","revision":"9"}`, call.Request{Op: call.Extend, ID: "r1", TTL: time.Minute, Revision: 9}},
+		{"Modify", `{"id":"r1","kbps":1,"revision":"9"}`, call.Request{Op: call.Modify, ID: "r1", Rate: 1, Revision: 9}},
+		{"Release", `{"id":"r1","revision":"9"}`, call.Request{Op: call.Release, ID: "r1", Revision: 9}},
+		{"Reserve", `{"id":"r1","path":"p","kbps":1,"ttl":"1s","revision":"9"}`, call.Request{Op: call.Reserve, ID: "r1", Path: "p", Rate: 1, TTL: time.Second, Revision: 9}},
 		{"Modify", `{"id":"r1","path":"call"}`, call.Request{Op: call.Modify, ID: "r1", Path: "call"}},
 		{"Reserve", `{"id":"\ud83d\udcfa","path":"iptv","ttl":"1s","class":"tv","group":"g","owner":"o","wait":"0.2s",
 			"options":[{"kbps":9},{"path":"alt","group":"h"},{"links":["a"]}]}`, call.Request{

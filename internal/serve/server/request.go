@@ -66,7 +66,7 @@ func withChoices(r *call.Request, options []*v1.Option, wait *durationpb.Duratio
 func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
 	r := call.Request{
 		Op: call.Reserve, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()),
-		Class: m.GetClass(), Group: m.GetGroup(), Owner: m.GetOwner(),
+		Class: m.GetClass(), Group: m.GetGroup(), Owner: m.GetOwner(), Revision: call.Revision(m.GetRevision()),
 	}
 	if m.GetTtl() == nil {
 		return r, `ttl is missing; give one such as "3600s"`
@@ -77,7 +77,7 @@ func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
 }
 
 func releaseRequest(m *v1.ReleaseRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.Release, ID: m.GetId()}
+	r := call.Request{Op: call.Release, ID: m.GetId(), Revision: call.Revision(m.GetRevision())}
 	found := sized(&r)
 	return r, found
 }
@@ -89,7 +89,7 @@ func getRequest(m *v1.GetRequest) (call.Request, flaw) {
 }
 
 func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.Extend, ID: m.GetId()}
+	r := call.Request{Op: call.Extend, ID: m.GetId(), Revision: call.Revision(m.GetRevision())}
 	switch until := m.GetUntil().(type) {
 	case *v1.ExtendRequest_Ttl:
 		if r.TTL = until.Ttl.AsDuration(); r.TTL <= 0 {
@@ -110,6 +110,7 @@ func extendRequest(m *v1.ExtendRequest) (call.Request, flaw) {
 
 func modifyRequest(m *v1.ModifyRequest) (call.Request, flaw) {
 	r := call.Request{Op: call.Modify, ID: m.GetId(), Path: m.GetPath(), Links: m.GetLinks(), Rate: unit.Kbps(m.GetKbps()), Group: m.GetGroup()}
+	r.Revision = call.Revision(m.GetRevision())
 	if m != nil && m.Kbps != nil && r.Rate == 0 {
 		return r, "kbps must be above zero; leave it out to keep the rate"
 	}

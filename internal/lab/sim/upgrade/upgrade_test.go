@@ -179,7 +179,7 @@ func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
 	for _, l := range c.listed[c.folders[id].Name()] {
 		want = append(want, fmt.Sprintf("%+v", call.Reservation{
 			ID: l.ID, Path: l.Path, Class: l.Class, Group: l.Group, Owner: l.Owner, Links: l.Links, Rate: l.Kbps,
-			Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed,
+			Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed, Revision: call.Unrevised,
 		}))
 	}
 	slices.Sort(got)

@@ -1,0 +1,35 @@
+package call
+
+import "headroom/internal/core/unit"
+
+// Revision names the terms of one reservation. Only Reserve and Modify move it. Logs store revisions.
+//
+// Its high bits tell the reservation from others that have had its id, and never change. Its low bits rise, and keep up
+// with the clock, so that an edge which has lost a change with its disk does not give the same revision to another.
+type Revision uint64
+
+// Unrevised is the revision of a reservation from a log that has none, until it is modified.
+const Unrevised Revision = 1
+
+const (
+	tickBits  = 40
+	tickMask  = 1<<tickBits - 1
+	tickShift = 22 // A tick is about 4 ms, so they last until the year 2116.
+	lifeShift = 20 // Two reservations of one id are confused once in 16 million times.
+)
+
+// FirstRevision is that of a reservation which is admitted now.
+func FirstRevision(now unit.Time) Revision {
+	return (Revision(now>>lifeShift) << tickBits).Next(now)
+}
+
+// Next is the revision of a change that is made now.
+func (r Revision) Next(now unit.Time) Revision {
+	return r&^tickMask | max(r&tickMask+1, Revision(now>>tickShift))&tickMask
+}
+
+// SameLife reports whether two revisions are of one reservation.
+func (r Revision) SameLife(other Revision) bool { return r>>tickBits == other>>tickBits }
+
+// Before orders revisions by when they were made.
+func (r Revision) Before(other Revision) bool { return r&tickMask < other&tickMask }

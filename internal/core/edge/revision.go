@@ -1,0 +1,119 @@
+package edge
+
+import (
+	"math"
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// This file keeps a request that is repeated, late or meant for an earlier holder of its id from changing what it did not mean to.
+// See journal/revisions.md.
+
+var (
+	outdated = call.Answer{Outcome: call.Outdated, Cause: "the reservation is not at this revision; Get shows how it stands"}
+	reused   = call.Answer{Outcome: call.NotFound, Cause: "the reservation with this revision has ended, and another has its id"}
+)
+
+// means reports whether a request is about a live entry of its id.
+func means(r *call.Request, entry *book.Entry) bool {
+	return r.Revision == 0 || r.Revision.SameLife(entry.Revised())
+}
+
+// outlived reports whether a request names a later reservation than a restored entry, whose end was then lost with the disk.
+func outlived(r *call.Request, entry *book.Entry) bool {
+	return entry.Restored && entry.Revised().Before(r.Revision)
+}
+
+// another answers a request whose id is live, but not as the reservation that it names.
+func (e *Edge) another(r *call.Request, entry *book.Entry) *call.Answer {
+	switch {
+	case !e.recovery.Confirms(entry.Stamp):
+		return e.catchingUp()
+	case outlived(r, entry):
+		return &maybeLost
+	}
+	return &reused
+}
+
+// repeatsReserve reports whether a live entry is what a Reserve with some fingerprint asks for.
+func repeatsReserve(r *call.Request, asked uint64, entry *book.Entry) bool {
+	if r.Revision != 0 {
+		return means(r, entry)
+	}
+	return entry.Terms == asked
+}
+
+// admittedAs is the revision that a Reserve gives. One that names a lost reservation carries it on.
+func admittedAs(r *call.Request, now unit.Time) call.Revision {
+	if r.Revision != 0 {
+		return r.Revision.Next(now)
+	}
+	return call.FirstRevision(now)
+}
+
+// unregainable refuses a Reserve that names a reservation which is not live, unless the edge may have lost that.
+// Such a request is no delayed copy of the first, so an expiry that the edge is not sure of does not keep it out.
+func (e *Edge) unregainable(k book.Key, state book.State) *call.Answer {
+	switch absence := e.absent(k, state); {
+	case absence.Outcome != call.MaybeLost, state == book.Dead, e.endedBeforeLoss(k):
+		return absence
+	case e.crowded():
+		return e.outOfMemory()
+	}
+	return nil
+}
+
+// endedHere reports whether this incarnation, which is in doubt, has ended an id that is not in the book.
+func (e *Edge) endedHere(k book.Key) bool {
+	at, found := e.endings.find(endedIDOf(k))
+	runs := e.recovery.Record().Lineage
+	return found && slices.ContainsFunc(runs, func(m unit.Mark) bool { return m.Incarnation == runs.Head().Incarnation && at.Of(m.Run) })
+}
+
+// order returns the choices that a Modify is left with, or the answer that refuses it. A repeat is left with the entry as it is.
+func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Entry) ([]choice, *call.Answer) {
+	met := func() bool {
+		return slices.ContainsFunc(choices, func(c choice) bool { return e.sameTerms(k, &c, &old) })
+	}
+	switch current := old.Revised(); {
+	case !means(r, &old):
+		return nil, e.another(r, &old)
+	case r.Revision == current:
+		for i := range choices { // It moves the revision even if the terms stay, to shut out any earlier Modify that is still on its way.
+			choices[i].entry.Revision = current.Next(e.clock.Now())
+		}
+	case r.Revision != 0 && !e.recovery.Confirms(old.Stamp):
+		return nil, e.catchingUp()
+	case r.Revision != 0 && (current.Before(r.Revision) || !met()):
+		return nil, &outdated
+	case r.Revision != 0, old.Asked != 0 && old.Asked == driftMark(r) && met():
+		e.choiceFrom(k, old)
+		return e.choices[:1], nil
+	}
+	return choices, nil
+}
+
+// revise marks an entry that a Modify is about to put in place of old.
+func (e *Edge) revise(r *call.Request, entry, old *book.Entry) {
+	entry.Revision, entry.Asked = old.Revised().Next(e.clock.Now()), driftMark(r)
+}
+
+// driftMark is a short fingerprint of a Modify that would mean something else once it has been applied, or zero for any other.
+// That is one which names no revision, and has an option that keeps what another changes.
+func driftMark(r *call.Request) uint16 {
+	type given struct{ route, rate, group bool }
+	gives := func(o call.Option) given {
+		return given{o.Path != "" || r.Path != "" || len(o.Links)+len(r.Links) > 0, o.Rate != 0 || r.Rate != 0, o.Group != "" || r.Group != "" || r.LeaveGroup}
+	}
+	if r.Revision != 0 || !slices.ContainsFunc(r.Options, func(o call.Option) bool { return gives(o) != gives(r.Options[0]) }) {
+		return 0
+	}
+	sum := fingerprint(r)
+	if r.LeaveGroup {
+		sum++
+	}
+	return uint16(sum%math.MaxUint16) + 1
+}
