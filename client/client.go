@@ -50,6 +50,9 @@ type Client struct {
 	Status    v1.StatusServiceClient
 
 	conn     *grpc.ClientConn
+	connect  func() (*grpc.ClientConn, error) // It makes another connection like conn.
+	open     context.Context                  // It ends at Close.
+	close    context.CancelFunc
 	patience time.Duration
 	renewer  *renewer
 }
@@ -101,6 +104,8 @@ func New(address string, o Options) (*Client, error) {
 	dial := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{}), grpc.MaxCallRecvMsgSize(64<<20)),
+		// With nothing kept, gRPC sends nothing again by itself. It would after REFUSED_STREAM, which HAProxy also says of a call that the edge has applied.
+		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
 		// Fixed windows turn off gRPC's bandwidth probes, which double the cost of sparse calls.
 		grpc.WithStaticStreamWindowSize(1 << 20),
 		grpc.WithStaticConnWindowSize(4 << 20),
@@ -120,7 +125,10 @@ func New(address string, o Options) (*Client, error) {
 	} else {
 		dial = append(dial, nameProxy(u.Host)...)
 	}
-	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), u.Port()), dial...)
+	connect := func() (*grpc.ClientConn, error) {
+		return grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), u.Port()), dial...)
+	}
+	conn, err := connect()
 	if err != nil {
 		return nil, err
 	}
@@ -128,17 +136,24 @@ func New(address string, o Options) (*Client, error) {
 		o.Patience = DefaultPatience
 	}
 	admission := v1.NewAdmissionServiceClient(conn)
+	open, closeAll := context.WithCancel(context.Background())
 	return &Client{
 		Admission: admission,
 		Status:    v1.NewStatusServiceClient(conn),
 		conn:      conn,
+		connect:   connect,
+		open:      open,
+		close:     closeAll,
 		patience:  o.Patience,
 		renewer:   newRenewer(admission),
 	}, nil
 }
 
-// Close ends the connection, and the calls and streams on it.
-func (c *Client) Close() error { return c.conn.Close() }
+// Close ends the client's connections, and the calls and streams on them.
+func (c *Client) Close() error {
+	c.close()
+	return c.conn.Close()
+}
 
 type bearer map[string]string
 
@@ -151,30 +166,27 @@ func (bearer) RequireTransportSecurity() bool { return false } // New has checke
 // Reserve returns the reservation, a *RejectedError, or a gRPC status error. After the last kind, or a
 // rejection for REASON_CATCHING_UP, the reservation may exist: repeat the call, or release the id.
 func (c *Client) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.Reservation, error) {
-	return decide(ctx, c, c.Admission.Reserve, r)
+	return decide(ctx, c, new(attempts), c.Admission.Reserve, r)
 }
 
 // Extend returns the reservation with its new expiry, or an error as Reserve does.
 func (c *Client) Extend(ctx context.Context, r *v1.ExtendRequest) (*v1.Reservation, error) {
-	return decide(ctx, c, c.Admission.Extend, r)
-}
-
-// Modify returns the changed reservation, or an error as Reserve does.
-func (c *Client) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservation, error) {
-	return decide(ctx, c, c.Admission.Modify, r)
+	return decide(ctx, c, new(attempts), c.Admission.Extend, r)
 }
 
 // Release ends a reservation. An unknown id is no error.
 func (c *Client) Release(ctx context.Context, id string) error {
-	_, err := retry(ctx, c.patience, func() (*v1.ReleaseResponse, error) {
-		return c.Admission.Release(ctx, &v1.ReleaseRequest{Id: id})
-	})
+	return c.release(ctx, &v1.ReleaseRequest{Id: id})
+}
+
+func (c *Client) release(ctx context.Context, r *v1.ReleaseRequest) error {
+	_, err := retry(ctx, c, func() (*v1.ReleaseResponse, error) { return c.Admission.Release(ctx, r) })
 	return err
 }
 
 // Get reads a live reservation. The error has codes.NotFound if the edge knows of none.
 func (c *Client) Get(ctx context.Context, id string) (*v1.Reservation, error) {
-	answer, err := retry(ctx, c.patience, func() (*v1.GetResponse, error) {
+	answer, err := retry(ctx, c, func() (*v1.GetResponse, error) {
 		return c.Admission.Get(ctx, &v1.GetRequest{Id: id})
 	})
 	return answer.GetReservation(), err

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -30,7 +30,7 @@ func (c *Client) ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Rese
 		request := &v1.ListRequest{PageSize: pageSize, Owner: owner}
 		incomplete := false
 		for {
-			page, err := retry(ctx, c.patience, func() (*v1.ListResponse, error) { return c.Admission.List(ctx, request) })
+			page, err := retry(ctx, c, func() (*v1.ListResponse, error) { return c.Admission.List(ctx, request) })
 			if err != nil {
 				yield(nil, err)
 				return
@@ -54,7 +54,7 @@ func (c *Client) ListOwner(ctx context.Context, owner string) iter.Seq2[*v1.Rese
 // ListEvents reads one page of the events after a cursor. The empty cursor means the oldest event
 // that the edge keeps. The error has codes.OutOfRange if events after the cursor are gone.
 func (c *Client) ListEvents(ctx context.Context, after string) (*v1.ListEventsResponse, error) {
-	return retry(ctx, c.patience, func() (*v1.ListEventsResponse, error) {
+	return retry(ctx, c, func() (*v1.ListEventsResponse, error) {
 		return c.Admission.ListEvents(ctx, &v1.ListEventsRequest{After: after, PageSize: pageSize})
 	})
 }
@@ -63,19 +63,32 @@ func (c *Client) ListEvents(ctx context.Context, after string) (*v1.ListEventsRe
 // A page may be empty. Save its Next once its events are handled, to go on from there later.
 //
 // If the edge restarts or cannot be reached, WatchEvents keeps trying, and goes on without a gap or a
-// repeat. It ends with an error: that of ctx, or one that waiting cannot cure, such as codes.OutOfRange.
+// repeat. It ends with an error: that of ctx, or one that waiting cannot cure, such as codes.OutOfRange or a
+// certificate that does not verify.
+//
+// Each watch has a connection of its own, since a proxy may stop a whole connection while one reader is slow.
 func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.ListEventsResponse, error] {
 	return func(yield func(*v1.ListEventsResponse, error) bool) {
-		request := &v1.ListEventsRequest{After: after, PageSize: pageSize}
+		conn, err := c.connect()
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer func() { _ = conn.Close() }()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(c.open, cancel)()
+
+		edge, request := v1.NewAdmissionServiceClient(conn), &v1.ListEventsRequest{After: after, PageSize: pageSize}
 		for pause := firstPause; ; pause = min(2*pause, lastPause) {
 			after := request.After
-			stopped, err := c.watch(ctx, request, yield)
+			stopped, err := watch(ctx, edge, request, yield)
 			if request.After != after {
 				pause = firstPause
 			}
 			switch {
 			case stopped:
-			case !slices.Contains(passing, status.Code(err)) && ctx.Err() == nil:
+			case (!passing(err) || untrusted(err)) && ctx.Err() == nil:
 				yield(nil, err)
 			case !sleep(ctx, jitter(pause)):
 				yield(nil, status.FromContextError(ctx.Err()).Err())
@@ -87,15 +100,16 @@ func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.Li
 	}
 }
 
-// passing are the codes after which a watch goes on. A proxy that loses its edge or tires of a stream
-// resets it, which gRPC reports as codes.Internal, or ends it with codes.DeadlineExceeded.
-var passing = []codes.Code{codes.Unavailable, codes.ResourceExhausted, codes.Internal, codes.DeadlineExceeded}
+// untrusted reports whether the edge's certificate did not verify. gRPC keeps only the text of that error.
+func untrusted(err error) bool {
+	return strings.Contains(status.Convert(err).Message(), "tls: failed to verify certificate")
+}
 
 // watch reads one stream, and moves the request's cursor along. It reports whether yield stopped it.
-func (c *Client) watch(ctx context.Context, request *v1.ListEventsRequest, yield func(*v1.ListEventsResponse, error) bool) (stopped bool, _ error) {
+func watch(ctx context.Context, edge v1.AdmissionServiceClient, request *v1.ListEventsRequest, yield func(*v1.ListEventsResponse, error) bool) (stopped bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.Admission.WatchEvents(ctx, request)
+	stream, err := edge.WatchEvents(ctx, request)
 	for err == nil {
 		var page *v1.ListEventsResponse
 		if page, err = stream.Recv(); err == nil {

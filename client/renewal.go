@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -36,72 +35,89 @@ type renewal struct {
 	expiry  *time.Timer // A timer of its own reports the loss, whatever a call is doing.
 	failure error       // Why the last step failed, if it did.
 
+	terms terms
+	clock edgeClock
+
 	step     step
-	ttl      time.Duration   // What the next extend asks for. A cut-off edge may grant less than the session's.
-	was      *v1.Reservation // The terms that the owner had when the last extend was sent.
-	back     *v1.ModifyRequest
-	extended time.Time // What until becomes after putBack.
+	ttl      time.Duration // What the next extend asks for. A cut-off edge may grant less than the session's.
+	named    uint64        // The latest revision when the last step was sent.
+	extended time.Time     // What until becomes after putBack.
 
 	queue *queue // Nil while a step is under way, and after the end.
 	index int
 }
 
-// operation returns the next step, or nil if that must wait for the owner's own Modify.
-// Unless the step is extend, it fills s.changing until settle.
+// operation returns the next step. Each names a revision, so it may cross the owner's own Modify or Release.
 func (s *Session) operation() *v1.Operation {
 	r := &s.renewal
-	if r.step != extend {
-		select {
-		case s.changing <- struct{}{}:
-		default:
-			return nil
-		}
-		// Without a wait of their own these would take the topology's, and hold up the batch.
-		switch {
-		case s.Reservation() != r.was: // The owner has set the terms meanwhile, so there may be nothing to mend.
-			r.step = extend
-			<-s.changing
-		case r.step == reserveAgain:
-			request := s.latestTerms()
-			request.Wait = new(durationpb.Duration)
-			return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: request}}
-		default:
-			r.back.Wait = new(durationpb.Duration)
-			return &v1.Operation{Call: &v1.Operation_Modify{Modify: r.back}}
-		}
+	if r.named != r.terms.Revision { // The owner has set the terms meanwhile, so there may be nothing to mend.
+		r.step, r.named = extend, r.terms.Revision
 	}
-	r.was = s.Reservation()
-	return &v1.Operation{Call: &v1.Operation_Extend{Extend: &v1.ExtendRequest{Id: r.was.Id, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(r.ttl)}}}}
+	noWait := new(durationpb.Duration) // The topology's would hold up the batch.
+	switch r.step {
+	case reserveAgain:
+		request := r.terms.reserveAgain(s.ttl)
+		request.Wait = noWait
+		return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: request}}
+	case putBack:
+		return &v1.Operation{Call: &v1.Operation_Modify{Modify: r.terms.change(s.Reservation(), &v1.ModifyRequest{Wait: noWait})}}
+	}
+	return &v1.Operation{Call: &v1.Operation_Extend{Extend: s.extension(r.ttl)}}
+}
+
+func (s *Session) extension(ttl time.Duration) *v1.ExtendRequest {
+	own := s.renewal.terms
+	return &v1.ExtendRequest{Id: own.Id, Revision: own.Revision, Until: &v1.ExtendRequest_Ttl{Ttl: durationpb.New(ttl)}}
 }
 
 // settle takes the outcome of a step that was sent at some time, and says how long to wait before the next.
 func (s *Session) settle(sent time.Time, shown *v1.Reservation, err error) time.Duration {
 	r := &s.renewal
-	if r.step != extend {
-		defer func() { <-s.changing }()
-	}
-	r.failure = err
-	switch {
-	case err != nil:
+	if r.failure = err; err != nil {
 		return s.afterFailure(err)
-	case r.step == reserveAgain:
-		s.latest.Store(shown)
-		return s.renewed(s.heldUntil(sent, shown))
-	case r.step == putBack:
-		s.latest.Store(shown)
-		return s.renewed(r.extended)
 	}
-	if r.back = changeBack(r.was, shown); r.back != nil {
-		r.step, r.extended = putBack, sent.Add(r.ttl)
+	switch r.step {
+	case extend:
+		r.extended = s.extendedUntil(sent, r.ttl, shown)
+	case reserveAgain:
+		r.extended = s.heldUntil(sent, s.ttl, shown)
+	case putBack: // It keeps the expiry, unless the edge has lost that too.
+		s.see(shown, r.named)
+		return s.renewed(earlier(r.extended, s.heldUntil(sent, s.ttl, shown)))
+	}
+	if shown.Revision < r.named && r.named == r.terms.Revision {
+		s.shown.Store(shown)
+		r.step = putBack
 		return 0
 	}
-	s.latest.CompareAndSwap(r.was, shown) // If a Modify was answered meanwhile, its terms may be the newer.
-	return s.renewed(sent.Add(r.ttl))
+	s.see(shown, 0)
+	return s.renewed(r.extended)
+}
+
+// see takes a reservation from an answer. Answers may overtake each other, so a lower revision is left out, unless it
+// comes from a Modify that replaces the latest: an edge that has lost many quick changes may count on from below them.
+func (s *Session) see(shown *v1.Reservation, replaces uint64) {
+	if t := &s.renewal.terms; shown.Revision >= t.Revision || replaces == t.Revision {
+		t.take(shown)
+		s.shown.Store(shown)
+	}
+}
+
+// heldUntil is the earliest that a reservation may expire, if the request that shows it asked for a ttl.
+func (s *Session) heldUntil(sent time.Time, ttl time.Duration, shown *v1.Reservation) time.Time {
+	stated, _ := s.renewal.clock.when(shown.ExpiresAt.AsTime())
+	return earlier(stated, sent.Add(ttl))
+}
+
+// extendedUntil is heldUntil for an Extend that has just been answered, which also tells the edge's time.
+func (s *Session) extendedUntil(sent time.Time, ttl time.Duration, shown *v1.Reservation) time.Time {
+	s.renewal.clock.observe(shown.ExpiresAt.AsTime().Add(-ttl), sent, time.Now())
+	return s.heldUntil(sent, ttl, shown)
 }
 
 func (s *Session) renewed(until time.Time) time.Duration {
 	r := &s.renewal
-	r.until, r.step, r.ttl, r.was, r.back = until, extend, s.ttl, nil, nil
+	r.until, r.step, r.ttl = until, extend, s.ttl
 	r.expiry.Reset(time.Until(until))
 	return jitter(time.Until(until) / 3)
 }
@@ -122,25 +138,11 @@ func (s *Session) afterFailure(err error) time.Duration {
 	}
 	r.ttl = s.ttl
 	pause := min(max(left/4, shortestPause), longestPause)
-	if wait, passing := retryWait(err, lastPause); passing {
+	if wait, soon := retryWait(err, lastPause); soon {
 		return min(wait, pause)
 	}
 	r.step = extend // What the edge holds may change during a long refusal, and an extend finds that out.
 	return jitter(pause)
-}
-
-// changeBack returns the request that turns a reservation's terms back into what they were, or nil if they are the same.
-func changeBack(was, now *v1.Reservation) *v1.ModifyRequest {
-	back := &v1.ModifyRequest{Id: was.Id, Kbps: &was.Kbps, Group: &was.Group}
-	switch {
-	case was.Path == "" && (now.Path != "" || !slices.Equal(was.Links, now.Links)):
-		back.Links = was.Links
-	case was.Path != now.Path: // The links of one path differ once the edge has moved the reservation.
-		back.Path = was.Path
-	case was.Kbps == now.Kbps && was.Group == now.Group:
-		return nil
-	}
-	return back
 }
 
 // jitter spreads out the sessions that began, or began to fail, together.

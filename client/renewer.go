@@ -38,20 +38,24 @@ type renewer struct {
 	mu      sync.Mutex
 	resting queue // By when each is due.
 	ready   queue // Those that are due, by when each expires.
+	refused queue // Those that the edge has turned away since it began to fail, by when it last did.
 	calls   int
 	alarm   *time.Timer
 
 	failure error // Why the last call failed as a whole, if it did.
+	answers bool  // The edge answered that call, so a full batch that it has not seen need not wait.
 	pause   time.Duration
 	resume  time.Time
 }
 
 func newRenewer(edge v1.AdmissionServiceClient) *renewer {
+	byDue := func(r *renewal) time.Time { return r.due }
 	return &renewer{
 		edge:    edge,
 		epoch:   time.Now(),
-		resting: queue{key: func(r *renewal) time.Time { return r.due }},
+		resting: queue{key: byDue},
 		ready:   queue{key: func(r *renewal) time.Time { return r.until }},
+		refused: queue{key: byDue},
 	}
 }
 
@@ -69,6 +73,29 @@ func (n *renewer) remove(s *Session, cause error) {
 	s.finish(cause)
 }
 
+func (n *renewer) termsOf(s *Session) terms {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return s.renewal.terms
+}
+
+// modified takes the outcome of the owner's Modify. The session renews at once if it cannot be sure of the
+// terms, or if the edge has lost an extension.
+func (n *renewer) modified(s *Session, replaces uint64, shown *v1.Reservation, err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound
+	if err == nil {
+		unsure = shown.ExpiresAt.AsTime().Before(s.renewal.terms.ExpiresAt.AsTime())
+		s.see(shown, replaces)
+	}
+	if unsure && s.renewal.queue == &n.resting {
+		heap.Remove(&n.resting, s.renewal.index)
+		n.rest(s, 0)
+		n.send()
+	}
+}
+
 func (n *renewer) expire(s *Session) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -77,7 +104,9 @@ func (n *renewer) expire(s *Session) {
 	}
 }
 
-func (s *Session) lose(why error) { s.finish(fmt.Errorf("%w: %w", ErrLost, why)) }
+func lost(why error) error { return fmt.Errorf("%w: %w", ErrLost, why) }
+
+func (s *Session) lose(why error) { s.finish(lost(why)) }
 
 func (s *Session) finish(cause error) {
 	s.end(cause)
@@ -105,19 +134,29 @@ func (n *renewer) send() {
 	if n.failure != nil {
 		most = 1
 	}
-	for n.ready.Len() > 0 && n.calls < most && !now.Before(n.resume) {
-		if sessions, batch := n.nextBatch(); len(sessions) > 0 {
-			n.calls++
-			go n.call(sessions, batch)
-		}
+	for n.line() != nil && n.calls < most && (!now.Before(n.resume) || n.answers && n.ready.Len() >= streamBatch) {
+		n.calls++
+		go n.call(n.nextBatch())
 	}
 	switch {
 	case n.calls >= most: // An answer comes first.
-	case n.ready.Len() > 0:
+	case n.line() != nil:
 		n.wakeAt(n.resume)
 	case n.resting.Len() > 0:
 		n.wakeAt(n.resting.first())
 	}
+}
+
+// line returns the queue whose first session goes next, or nil. An edge that refuses some sessions may renew others,
+// so those that it has not seen go first.
+func (n *renewer) line() *queue {
+	switch {
+	case n.ready.Len() > 0:
+		return &n.ready
+	case n.refused.Len() > 0:
+		return &n.refused
+	}
+	return nil
 }
 
 func (n *renewer) wakeAt(at time.Time) {
@@ -134,13 +173,9 @@ func (n *renewer) wakeAt(at time.Time) {
 
 func (n *renewer) nextBatch() (sessions []*Session, _ *v1.BatchRequest) {
 	batch := new(v1.BatchRequest)
-	for size := 0; n.ready.Len() > 0 && len(sessions) < streamBatch && size < batchBytes; {
-		s := heap.Pop(&n.ready).(*Session)
+	for size := 0; n.line() != nil && len(sessions) < streamBatch && size < batchBytes; {
+		s := heap.Pop(n.line()).(*Session)
 		op := s.operation()
-		if op == nil {
-			n.rest(s, shortestPause)
-			continue
-		}
 		sessions, batch.Operations, size = append(sessions, s), append(batch.Operations, op), size+op.SizeVT()
 	}
 	return sessions, batch
@@ -158,14 +193,19 @@ func (n *renewer) call(sessions []*Session, batch *v1.BatchRequest) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.calls--
-	if err == nil {
+	if n.answers = err == nil; n.answers {
 		err = edgeFailure(batch, response)
 	}
 	n.note(err)
 	for i, s := range sessions {
-		if err != nil {
-			n.putOff(s)
-		} else {
+		switch {
+		case s.Err() != nil:
+		case !n.answers: // That says nothing of the session, which keeps its place.
+			heap.Push(&n.ready, s)
+		case err != nil:
+			s.renewal.due = sent
+			heap.Push(&n.refused, s)
+		default:
 			n.take(s, sent, response.Results[i])
 		}
 	}
@@ -189,27 +229,16 @@ func (n *renewer) note(failure error) {
 	n.failure = failure
 	if failure == nil {
 		n.pause, n.resume = 0, time.Time{}
+		for n.refused.Len() > 0 {
+			heap.Push(&n.ready, heap.Pop(&n.refused))
+		}
 		return
 	}
 	n.pause = min(max(2*n.pause, firstPause), lastPause)
 	n.resume = time.Now().Add(jitter(n.pause))
 }
 
-// putOff returns a session to its place in line, since the failure was not its own.
-func (n *renewer) putOff(s *Session) {
-	if s.renewal.step != extend {
-		<-s.changing
-	}
-	if s.Err() == nil {
-		heap.Push(&n.ready, s)
-	}
-}
-
 func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
-	if s.Err() != nil {
-		n.putOff(s)
-		return
-	}
 	shown, err := result.GetAdmitted(), ResultError(result)
 	switch {
 	case result.GetRejected() != nil:

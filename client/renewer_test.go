@@ -79,14 +79,14 @@ func (e *crowded) hold(id string, ttl *durationpb.Duration) *v1.Reservation {
 func (e *crowded) Reserve(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: e.hold(r.Id, r.Ttl)}}, nil
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: e.hold(r.Id, r.Ttl)}, ExpiresIn: r.Ttl}, nil
 }
 
 func (e *crowded) Extend(_ context.Context, r *v1.ExtendRequest) (*v1.ExtendResponse, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	switch expiry, known := e.expiries[r.Id]; {
-	case e.starting:
+	case e.starting && r.Id != "newcomer":
 		return nil, status.Error(codes.Unavailable, "catching up")
 	case !known:
 		return nil, status.Error(codes.DataLoss, "lost")

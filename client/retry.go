@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
@@ -48,17 +50,51 @@ type decision interface {
 	GetRejected() *v1.Rejection
 }
 
-func decide[Q any, A decision](ctx context.Context, c *Client, call func(context.Context, Q, ...grpc.CallOption) (A, error), request Q) (*v1.Reservation, error) {
-	return retry(ctx, c.patience, func() (*v1.Reservation, error) {
-		answer, err := call(ctx, request)
-		if err != nil {
-			return nil, err
+// MayHaveTakenEffect reports whether a call that failed with this error may have been applied, or may be yet.
+func MayHaveTakenEffect(err error) bool { return cutShort(err) || status.Code(err) == codes.Aborted }
+
+// cutShort reports whether an error may stand for an answer that never came. A proxy that loses its edge or tires of a
+// call ends it with any of these: gRPC reports a reset as Internal or Canceled, and HTTP status 500 as Unknown.
+func cutShort(err error) bool {
+	s, isStatus := status.FromError(err)
+	return isStatus && slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.Internal, codes.Unknown}, s.Code())
+}
+
+// attempts is what became of those of one call.
+type attempts struct {
+	sent       time.Time // The last was sent then.
+	unanswered error     // One ended so after it was sent, and may still be on its way.
+}
+
+type method[Q, A any] func(context.Context, Q, ...grpc.CallOption) (A, error)
+
+// ask repeats a request until it is admitted, or waiting cannot help. A refusal says that nothing was taken,
+// which an attempt that is still on its way could make untrue. So after one of those, the error is codes.Unavailable.
+func ask[Q any, A decision](ctx context.Context, c *Client, tried *attempts, call method[Q, A], request Q) (A, error) {
+	answer, err := retry(ctx, c, func() (A, error) {
+		var reached peer.Peer
+		tried.sent = time.Now()
+		answer, err := call(ctx, request, grpc.Peer(&reached))
+		if cutShort(err) && reached.Addr != nil {
+			tried.unanswered = err
 		}
 		if r := answer.GetRejected(); r != nil {
-			return nil, rejectedError(r)
+			err = rejectedError(r)
 		}
-		return answer.GetAdmitted(), nil
+		return answer, err
 	})
+	_, rejected := errors.AsType[*RejectedError](err)
+	if tried.unanswered != nil && (rejected || status.Code(err) == codes.ResourceExhausted) {
+		err = status.Errorf(codes.Unavailable, "one attempt may yet take effect (%s), although the next was refused (%s)",
+			status.Convert(tried.unanswered).Message(), status.Convert(err).Message())
+	}
+	return answer, err
+}
+
+// decide is ask for the reservation alone.
+func decide[Q any, A decision](ctx context.Context, c *Client, tried *attempts, call method[Q, A], request Q) (*v1.Reservation, error) {
+	answer, err := ask(ctx, c, tried, call, request)
+	return answer.GetAdmitted(), err
 }
 
 // The pause between two attempts doubles from the first of these to the last.
@@ -69,15 +105,15 @@ const (
 
 // retry repeats attempt while waiting can help and the wait fits within both patience and the
 // context. It returns the last attempt's result, which says more than a time-out would.
-func retry[T any](ctx context.Context, patience time.Duration, attempt func() (T, error)) (T, error) {
-	giveUp := time.Now().Add(patience)
+func retry[T any](ctx context.Context, c *Client, attempt func() (T, error)) (T, error) {
+	giveUp := time.Now().Add(c.patience)
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(giveUp) {
 		giveUp = deadline
 	}
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
 		result, err := attempt()
 		wait, again := retryWait(err, pause)
-		if !again || time.Until(giveUp) < wait {
+		if !again || c.open.Err() != nil || time.Until(giveUp) < wait {
 			return result, err
 		}
 		awake := sleep(ctx, wait)
@@ -92,12 +128,14 @@ func retry[T any](ctx context.Context, patience time.Duration, attempt func() (T
 func retryWait(err error, pause time.Duration) (time.Duration, bool) {
 	jittered := pause/2 + rand.N(pause/2)
 	if rejected, ok := errors.AsType[*RejectedError](err); ok {
-		passing := rejected.Reason == v1.Reason_REASON_QUOTA_ON_ITS_WAY || rejected.Reason == v1.Reason_REASON_CATCHING_UP
-		return max(rejected.RetryAfter, jittered), passing
+		soon := rejected.Reason == v1.Reason_REASON_QUOTA_ON_ITS_WAY || rejected.Reason == v1.Reason_REASON_CATCHING_UP
+		return max(rejected.RetryAfter, jittered), soon
 	}
-	code := status.Code(err)
-	return jittered, code == codes.Unavailable || code == codes.ResourceExhausted
+	return jittered, passing(err)
 }
+
+// passing reports whether a call that failed with a status error is worth repeating.
+func passing(err error) bool { return cutShort(err) || status.Code(err) == codes.ResourceExhausted }
 
 func sleep(ctx context.Context, d time.Duration) (awake bool) {
 	select {

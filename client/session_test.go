@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -32,6 +33,7 @@ type keeper struct {
 	mu       sync.Mutex
 	held     *v1.Reservation
 	renewals int
+	revision uint64
 	skew     time.Duration // Its clock is this far ahead of the client's.
 
 	lostDisk, silent bool
@@ -44,6 +46,17 @@ func (k *keeper) with(f func()) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	f()
+}
+
+func (k *keeper) next() uint64 {
+	k.revision++
+	return k.revision
+}
+
+func (k *keeper) Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return &v1.GetResponse{Reservation: proto.CloneOf(k.held)}, nil
 }
 
 func (k *keeper) expiry() (at time.Time) {
@@ -59,10 +72,11 @@ func (k *keeper) Reserve(_ context.Context, r *v1.ReserveRequest) (*v1.ReserveRe
 	}
 	if k.held == nil || k.lostDisk {
 		k.lostDisk = false
-		k.held = &v1.Reservation{Id: r.Id, Path: r.Path, Links: []string{"l"}, Kbps: r.Kbps, Class: r.Class, Group: r.Group, Owner: r.Owner,
+		k.held = &v1.Reservation{Id: r.Id, Path: r.Path, Links: []string{"l"}, Kbps: r.Kbps, Class: r.Class, Group: r.Group, Owner: r.Owner, Revision: k.next(),
 			ExpiresAt: timestamppb.New(time.Now().Add(k.skew + r.Ttl.AsDuration()))}
 	}
-	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: proto.CloneOf(k.held)}}, nil
+	left := durationpb.New(k.held.ExpiresAt.AsTime().Sub(time.Now().Add(k.skew)))
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: proto.CloneOf(k.held)}, ExpiresIn: left}, nil
 }
 
 func (k *keeper) Extend(ctx context.Context, r *v1.ExtendRequest) (*v1.ExtendResponse, error) {
@@ -85,7 +99,9 @@ func (k *keeper) Extend(ctx context.Context, r *v1.ExtendRequest) (*v1.ExtendRes
 		return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: rejection(v1.Reason_REASON_CUT_OFF, time.Second)}}, nil
 	}
 	k.renewals++
-	k.held.ExpiresAt = timestamppb.New(until)
+	if until.After(k.held.ExpiresAt.AsTime()) {
+		k.held.ExpiresAt = timestamppb.New(until)
+	}
 	return &v1.ExtendResponse{Result: &v1.ExtendResponse_Admitted{Admitted: proto.CloneOf(k.held)}}, nil
 }
 
@@ -98,10 +114,18 @@ func (k *keeper) Modify(_ context.Context, r *v1.ModifyRequest) (*v1.ModifyRespo
 		return nil, status.Error(codes.DataLoss, "lost")
 	case r.Id != k.held.Id:
 		return nil, status.Error(codes.NotFound, "gone")
+	case r.Revision != 0 && r.Revision != k.held.Revision:
+		return nil, status.Error(codes.Aborted, "outdated")
 	case k.rejection != 0:
 		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: rejection(k.rejection, time.Second)}}, nil
 	}
-	k.held.Kbps, k.held.Group = r.GetKbps(), r.GetGroup()
+	k.held.Kbps, k.held.Revision = cmp.Or(r.GetKbps(), k.held.Kbps), k.next()
+	if r.Group != nil {
+		k.held.Group = *r.Group
+	}
+	if len(r.Links) > 0 {
+		k.held.Links = r.Links
+	}
 	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: proto.CloneOf(k.held)}}, nil
 }
 
@@ -128,7 +152,7 @@ func connectInBubble(t *testing.T, e v1.AdmissionServiceServer) *client.Client {
 	return c
 }
 
-func startSession(t *testing.T, k *keeper) *client.Session {
+func startSession(t *testing.T, k v1.AdmissionServiceServer) *client.Session {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel() // The session outlives it.
@@ -205,12 +229,12 @@ func TestASessionPutsBackAChangeThatWasLostOrElseReportsTheLoss(t *testing.T) {
 			if _, err := s.Modify(t.Context(), &v1.ModifyRequest{Kbps: new(uint32(25000)), Group: new("channel-7")}); err != nil {
 				t.Fatal(err)
 			}
-			k.with(func() { k.held.Kbps, k.held.Group, k.rejection = 8000, "", rejection })
+			k.with(func() { k.held.Kbps, k.held.Group, k.held.Revision, k.rejection = 8000, "", 1, rejection })
 			time.Sleep(sessionTTL + time.Second)
 			var held *v1.Reservation
 			k.with(func() { held = proto.CloneOf(k.held) })
 			restored := held.Kbps == 25000 && held.Group == "channel-7"
-			if restored != (rejection == 0) || errors.Is(s.Err(), client.ErrLost) == restored || s.Reservation().Kbps != 25000 {
+			if restored != (rejection == 0) || errors.Is(s.Err(), client.ErrLost) == restored || s.Reservation().Kbps != held.Kbps {
 				t.Errorf("with rejection %v the edge holds %v, and the session has %v and %v", rejection, held, s.Reservation(), s.Err())
 			}
 		})
@@ -239,7 +263,7 @@ func TestASessionReservesItsLatestTermsAgainAfterDataLoss(t *testing.T) {
 		k.with(func() { k.lostDisk, k.held = true, nil })
 		time.Sleep(3 * sessionTTL)
 		got := proto.CloneOf(s.Reservation())
-		if got.ExpiresAt = want.ExpiresAt; s.Err() != nil || !proto.Equal(got, want) || k.expiry().Before(time.Now()) {
+		if got.ExpiresAt, got.Revision = want.ExpiresAt, want.Revision; s.Err() != nil || !proto.Equal(got, want) || k.expiry().Before(time.Now()) {
 			t.Errorf("it holds %v, and not %v: %v", got, want, s.Err())
 		}
 	})

@@ -48,7 +48,7 @@ func watchFor(t *testing.T, c *client.Client, each func()) (cursor string, _ err
 
 func TestAWatchEndsOnlyAtWhatWaitingCannotCure(t *testing.T) {
 	for code, want := range map[codes.Code]string{
-		codes.OK: "xxx", codes.Unavailable: "xxx", codes.Internal: "xxx", codes.DeadlineExceeded: "xxx",
+		codes.OK: "xxx", codes.Unavailable: "xxx", codes.Internal: "xxx", codes.DeadlineExceeded: "xxx", codes.Canceled: "xxx", codes.Unknown: "xxx",
 		codes.OutOfRange: "x", codes.Unauthenticated: "x",
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -16,11 +15,6 @@ import (
 
 // proxyNoteStart begins the remark that the client adds to a failure if a proxy is in the way.
 const proxyNoteStart = " (HTTPS_PROXY"
-
-// outcomeUnknown reports whether a call that failed may have taken effect.
-func outcomeUnknown(err error) bool {
-	return slices.Contains([]codes.Code{codes.Canceled, codes.Unavailable, codes.DeadlineExceeded}, status.Code(err))
-}
 
 // plainError drops the "rpc error: code = ..." wrapping from a gRPC status.
 func plainError(err error) error {
@@ -34,6 +28,8 @@ func plainError(err error) error {
 			proxy = proxyNoteStart + proxy
 		}
 		return errors.New("the edge did not answer in time" + proxy)
+	case s.Code() == codes.Canceled && strings.Contains(s.Message(), "RST_STREAM"):
+		return errors.New("a proxy has cut the call off; it is safe to run the command again")
 	case s.Code() == codes.Canceled:
 		return errors.New("interrupted; it is safe to run the command again")
 	case errors.Is(err, operator.ErrNotAdmin):

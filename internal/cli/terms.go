@@ -117,7 +117,7 @@ func decide(cmd *cobra.Command, to *target, id string, wait *durationpb.Duration
 		return err
 	}
 	switch {
-	case outcomeUnknown(err):
+	case client.MayHaveTakenEffect(err):
 		return fmt.Errorf("%w; to be sure of the outcome, repeat the command with the ID %s", plainError(err), printable(id))
 	case err != nil:
 		return plainError(err)

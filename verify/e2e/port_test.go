@@ -79,8 +79,8 @@ func TestThePortPassesH2spec(t *testing.T) {
 }
 
 // Each proxy takes plain HTTP/2 on the socket h2, and HTTP/1.1 on the socket h1. It checks the edge's certificate,
-// and is otherwise left at its defaults. Debian's nginx then offers no TLS above 1.2. HAProxy sends gRPC and JSON
-// down the same connections.
+// has what docs/api.md gives it, and is otherwise left at its defaults. Debian's nginx then offers no TLS above 1.2.
+// HAProxy also shares its connections, so that it sends gRPC and JSON down the same ones.
 var proxies = map[string]struct {
 	args   []string
 	config string
@@ -95,7 +95,7 @@ http {
   client_body_temp_path DIR; proxy_temp_path DIR; fastcgi_temp_path DIR; uwsgi_temp_path DIR; scgi_temp_path DIR;
   server {
     listen unix:DIR/h2 http2;
-    location / { grpc_pass grpcs://EDGE; grpc_ssl_verify on; grpc_ssl_trusted_certificate CA; grpc_ssl_name e0.example; }
+    location / { grpc_pass grpcs://EDGE; client_max_body_size 0; grpc_ssl_verify on; grpc_ssl_trusted_certificate CA; grpc_ssl_name e0.example; }
   }
   server {
     listen unix:DIR/h1;
@@ -155,6 +155,7 @@ func TestCallsPassThroughRealProxies(t *testing.T) {
 			}
 			firstPageComes(ctx, t, web, token)
 			releaseIsWatched(ctx, t, c, name)
+			longStreamPasses(ctx, t, c)
 		})
 	}
 }
@@ -188,6 +189,18 @@ func releaseIsWatched(ctx context.Context, t *testing.T, c *client.Client, id st
 			}
 		}
 	}
+}
+
+// longStreamPasses sends twice the 1 MiB that nginx allows a body by default. It counts a whole stream as one.
+func longStreamPasses(ctx context.Context, t *testing.T, c *client.Client) {
+	t.Helper()
+	stream, err := c.Stream(ctx)
+	check(t, err)
+	get := &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: strings.Repeat("x", 128)}}}
+	for range 2 << 20 / 128 {
+		check(t, stream.Submit(get, func(*v1.Result, error) {}))
+	}
+	check(t, stream.Close())
 }
 
 // startProxy returns a function that connects to one of the proxy's sockets.

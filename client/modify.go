@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
+)
+
+var errReused = status.Error(codes.NotFound, "the reservation has ended, and another has its id")
+
+// Modify returns the changed reservation, or an error as Reserve does. It takes effect once at most, and never after a
+// later Modify that this package has confirmed. For that it names a revision, and reads one first if the request has none.
+//
+// The error has codes.Aborted if the request's own revision is out of date, or if an attempt went unanswered and somebody
+// else has changed the reservation. That attempt may have come before their change.
+func (c *Client) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservation, error) {
+	if r.GetRevision() != 0 {
+		return decide(ctx, c, new(attempts), c.Admission.Modify, r)
+	}
+	from, err := c.Get(ctx, r.GetId())
+	if err != nil {
+		return nil, err
+	}
+	return c.modifyFrom(ctx, from, func(from *v1.Reservation) *v1.ModifyRequest { return startingAt(from, r) })
+}
+
+// modifyFrom makes a change that starts from a reservation as it was last seen, or else from how it turns out to stand.
+func (c *Client) modifyFrom(ctx context.Context, from *v1.Reservation, change func(from *v1.Reservation) *v1.ModifyRequest) (*v1.Reservation, error) {
+	for {
+		var tried attempts
+		r, outcome := decide(ctx, c, &tried, c.Admission.Modify, change(from))
+		if status.Code(outcome) != codes.Aborted {
+			return r, outcome
+		}
+		switch now, err := c.Get(ctx, from.Id); {
+		case err != nil:
+			return nil, err
+		case !call.Revision(now.Revision).SameLife(call.Revision(from.Revision)):
+			return nil, errReused
+		case tried.unanswered != nil && now.Revision > from.Revision:
+			return nil, outcome
+		default:
+			from = now
+		}
+	}
+}
+
+// startingAt returns a copy of a request that names a reservation and its revision.
+func startingAt(from *v1.Reservation, r *v1.ModifyRequest) *v1.ModifyRequest {
+	r = proto.CloneOf(r)
+	r.Id, r.Revision = from.Id, from.Revision
+	return r
+}
