@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Holds one reservation for a while, by renewing it, and then releases it."""
-import argparse, http.client, json, ssl, sys, time, urllib.error, urllib.request
+import argparse, datetime, http.client, json, queue, ssl, sys, threading, time, urllib.error, urllib.request
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("edge", help="the edge's URL, such as http://127.0.0.1:7101")
@@ -22,8 +22,7 @@ if args.credential:
 edge = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
 
 
-def call(method, **fields):
-    """Returns the answer, in which an error is a "code". Every call here is safe to repeat."""
+def post(method, fields):
     url = f"{args.edge}/headroom.v1.AdmissionService/{method}"
     request = urllib.request.Request(url, json.dumps({"id": args.id, **fields}).encode(), headers)
     try:
@@ -35,38 +34,61 @@ def call(method, **fields):
         return {"code": "unavailable", "message": str(error)}
 
 
-def reserve():
-    return call("Reserve", path=args.path, kbps=args.kbps, ttl=f"{args.ttl}s", wait="0.2s")
+def call(method, by=float("inf"), **fields):
+    """Returns the answer, in which an error is a "code", no later than by. Every call here is safe to repeat."""
+    answers = queue.Queue()  # A socket's time-out bounds each read, and not the whole call.
+    threading.Thread(target=lambda: answers.put(post(method, fields)), daemon=True).start()
+    try:
+        return answers.get(timeout=max(0, min(timeout, by - time.monotonic())))
+    except queue.Empty:
+        return {"code": "deadline_exceeded"}
 
 
-def renew():
-    answer = call("Extend", ttl=f"{args.ttl}s")
-    return reserve() if answer.get("code") == "data_loss" else answer  # The edge has lost its disk.
+def expiry(reservation):
+    """Returns the stated expiry in seconds. It is by the edge's clock, so only differences are used."""
+    whole, _, fraction = reservation["expiresAt"].rstrip("Z").partition(".")
+    return datetime.datetime.fromisoformat(whole + "+00:00").timestamp() + float("0." + fraction)
 
 
-def hold():
-    # The ttl counts from before the request is sent, so that this clock runs out before the edge's does.
-    sent = time.monotonic()
-    answer = reserve()
-    if "admitted" not in answer:
-        sys.exit(f"not admitted: {answer}")
-    end, held_until = sent + args.seconds, sent + args.ttl
-    pause = 0  # If the id was live already, Reserve has not renewed it.
-    while time.monotonic() + pause < end:
-        time.sleep(pause)
+class Holder:
+    """Every ttl counts from before its request is sent, so that this clock runs out before the edge's does."""
+    own, until = None, 0
+
+    def reserve(self, **more):
         sent = time.monotonic()
-        answer = renew()
+        answer = call("Reserve", path=args.path, kbps=args.kbps, ttl=f"{args.ttl}s", wait="0.2s", **more)
+        if "admitted" in answer:  # If the id was live already, Reserve has not renewed it.
+            self.own, self.until = answer["admitted"], sent + float(answer["expiresIn"].rstrip("s"))
+        return answer
+
+    def renew(self):
+        # The revision keeps these calls from another reservation that has come to have the id.
+        sent, mine = time.monotonic(), {"revision": self.own["revision"], "by": self.until}
+        answer = call("Extend", ttl=f"{args.ttl}s", **mine)
+        if answer.get("code") == "data_loss":  # The edge has lost its disk.
+            return self.reserve(**mine)
         if "admitted" in answer:
-            held_until, pause = sent + args.ttl, args.ttl / 3
-        # Another attempt must end before the reservation does.
-        elif answer.get("code") == "not_found" or held_until - time.monotonic() < 3 * timeout:
-            sys.exit(f"lost, so stop the traffic: {answer}")
-        else:
-            pause = timeout / 2
-    time.sleep(max(0, end - time.monotonic()))
+            # An edge that was frozen grants less than the ttl. Two clocks may also drift apart by a thousandth.
+            gained = (expiry(answer["admitted"]) - expiry(self.own)) * 1.001
+            self.own, self.until = answer["admitted"], min(sent + args.ttl, self.until + gained) if gained > 0 else sent + args.ttl
+        return answer
+
+    def hold(self, end):
+        answer = {"admitted": self.own}
+        while (left := self.until - time.monotonic()) > timeout / 10 and answer.get("code") != "not_found":
+            pause = (left if "admitted" in answer else min(left, timeout)) / 3
+            if time.monotonic() + pause >= end:
+                return time.sleep(max(0, end - time.monotonic()))
+            time.sleep(pause)
+            answer = self.renew()
+        sys.exit(f"lost, so stop the traffic: {answer}")
 
 
+holder, end = Holder(), time.monotonic() + args.seconds
+first = holder.reserve()
+if not holder.own:  # The id may be somebody else's, so it is not released. If the call took effect unanswered, that expires.
+    sys.exit(f"not admitted: {first}")
 try:
-    hold()
+    holder.hold(end)
 finally:
-    call("Release")  # This also stops a Reserve that is still on its way. If it fails, the reservation expires.
+    call("Release", revision=holder.own["revision"])  # If this fails, the reservation expires.

@@ -1,9 +1,16 @@
 package e2e
 
 import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"headroom/internal/host/nodedir"
@@ -29,5 +36,47 @@ func TestThePythonCallerRenewsAndReleases(t *testing.T) {
 	events := succeeds(t, append([]string{"events", "--json"}, at...)...)
 	if strings.Count(events, "KIND_CHANGED") < 2 || strings.Count(events, "KIND_RELEASED") != 1 {
 		t.Errorf("the edge recorded:\n%s", events)
+	}
+}
+
+// runPythonAgainst runs the example against an edge that gives some answers in turn, and then says not_found.
+// The example must give up, and its calls are returned.
+func runPythonAgainst(t *testing.T, answers ...string) []string {
+	t.Helper()
+	var mu sync.Mutex
+	var calls []string
+	edge := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		mu.Lock()
+		defer mu.Unlock()
+		calls = append(calls, path.Base(r.URL.Path)+" "+string(body))
+		_, _ = io.WriteString(w, append(answers, `{"code":"not_found"}`)[min(len(calls)-1, len(answers))])
+	}))
+	said, err := exec.CommandContext(t.Context(), needProgram(t, "python3"), "../../examples/renew.py", edge.URL, "tv1", "p", "--ttl", "3600", "--seconds", "60").CombinedOutput()
+	if edge.Close(); err == nil || strings.Contains(string(said), "Traceback") {
+		t.Errorf("it ended with %v: %s", err, said)
+	}
+	return calls
+}
+
+func TestThePythonCallerReleasesNothingOfAnothers(t *testing.T) {
+	t.Parallel()
+	if calls := runPythonAgainst(t, `{"code":"already_exists"}`); len(calls) > 1 {
+		t.Errorf("it made the calls %q", calls)
+	}
+}
+
+// A Reserve that is a repeat does not renew, and a frozen edge renews by a clock that has stood still.
+// Either way the example must stop long before its ttl of an hour.
+func TestThePythonCallerStopsByTheStatedExpiry(t *testing.T) {
+	t.Parallel()
+	admitted := func(nanos int) string {
+		return fmt.Sprintf(`{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00.%09dZ"},"expiresIn":"2s"}`, nanos)
+	}
+	for _, answers := range [][]string{{admitted(0)}, {admitted(0), admitted(1000)}} {
+		calls := runPythonAgainst(t, append(answers, slices.Repeat([]string{`{"code":"unavailable"}`}, 1000)...)...)
+		if len(calls) > 1 && slices.ContainsFunc(calls[1:], func(c string) bool { return !strings.Contains(c, `"revision": "7"`) }) {
+			t.Errorf("some of these calls could reach another's reservation: %q", calls)
+		}
 	}
 }
