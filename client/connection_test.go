@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
 	"net/http"
@@ -103,12 +105,15 @@ func TestAWatchEndsAtACertificateThatDoesNotVerify(t *testing.T) {
 	stranger.EnableHTTP2 = true
 	stranger.StartTLS()
 	defer stranger.Close()
-	c, err := client.New(stranger.URL, client.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	if _, err := watchFor(t, c, func() {}); !strings.Contains(status.Convert(err).Message(), "unknown authority") {
-		t.Errorf("it ended with %v", err)
+	byHand := &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(tls.ConnectionState) error { return x509.UnknownAuthorityError{} }}
+	for _, config := range []*tls.Config{nil, byHand} {
+		c, err := client.New(stranger.URL, client.Options{TLS: config})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := watchFor(t, c, func() {}); !strings.Contains(status.Convert(err).Message(), "unknown authority") {
+			t.Errorf("it ended with %v", err)
+		}
+		_ = c.Close()
 	}
 }

@@ -102,7 +102,8 @@ func (c *Client) WatchEvents(ctx context.Context, after string) iter.Seq2[*v1.Li
 
 // untrusted reports whether the edge's certificate did not verify. gRPC keeps only the text of that error.
 func untrusted(err error) bool {
-	return strings.Contains(status.Convert(err).Message(), "tls: failed to verify certificate")
+	_, cause, _ := strings.Cut(status.Convert(err).Message(), "authentication handshake failed")
+	return strings.Contains(cause, "x509: ")
 }
 
 // watch reads one stream, and moves the request's cursor along. It reports whether yield stopped it.

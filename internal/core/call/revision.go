@@ -14,13 +14,14 @@ const Unrevised Revision = 1
 const (
 	tickBits  = 40
 	tickMask  = 1<<tickBits - 1
-	tickShift = 22 // A tick is about 4 ms, so they last until the year 2116.
-	lifeShift = 20 // Two reservations of one id are confused once in 16 million times.
+	lifeMask  = 1<<23 - 1 // A revision fits a signed word, which is all that some callers have.
+	tickShift = 22        // A tick is about 4 ms, so they last until the year 2116.
+	lifeShift = 20        // Two reservations of one id are confused once in 8 million times.
 )
 
 // FirstRevision is that of a reservation which is admitted now.
 func FirstRevision(now unit.Time) Revision {
-	return (Revision(now>>lifeShift) << tickBits).Next(now)
+	return ((Revision(now>>lifeShift) & lifeMask) << tickBits).Next(now)
 }
 
 // Next is the revision of a change that is made now.

@@ -23,11 +23,11 @@ func sameJSON(t *testing.T, got, want string) {
 func TestJSONShapes(t *testing.T) {
 	f := start(t, Config{})
 	const reservation = `{"id":"r1","path":"iptv","links":["core-1"],"kbps":8000,"expiresAt":"2030-05-01T12:00:00Z","unconfirmed":false,
-		"class":"","group":"","owner":"","stranded":false}`
+		"class":"","group":"","owner":"","stranded":false,"revision":"0"}`
 	_, body := f.post("Reserve", goodReserve)
-	sameJSON(t, body, `{"admitted":`+reservation+`}`)
+	sameJSON(t, body, `{"admitted":`+reservation+`,"expiresIn":"0s"}`)
 	_, body = f.post("Reserve", "\uFEFF"+goodReserve+"\r\n", "Content-Type", "application/json; charset=UTF-8")
-	sameJSON(t, body, `{"admitted":`+reservation+`}`)
+	sameJSON(t, body, `{"admitted":`+reservation+`,"expiresIn":"0s"}`)
 	_, body = f.post("Release", `{"id":"r1"}`)
 	sameJSON(t, body, `{}`)
 	_, body = f.post("List", ``)
