@@ -78,20 +78,23 @@ func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 	met := func() bool {
 		return slices.ContainsFunc(choices, func(c choice) bool { return e.sameTerms(k, &c, &old) })
 	}
-	switch current := old.Revised(); {
+	current := old.Revised()
+	stale := r.Revision != 0 && r.Revision != current
+	switch {
 	case !means(r, &old):
 		return nil, e.another(r, &old)
-	case r.Revision == current:
-		for i := range choices { // It moves the revision even if the terms stay, to shut out any earlier Modify that is still on its way.
+	case stale && !e.recovery.Confirms(old.Stamp):
+		return nil, e.catchingUp()
+	case stale && (current.Before(r.Revision) || !met()):
+		return nil, &outdated
+	case stale, old.Asked != 0 && old.Asked == driftMark(r) && met():
+		e.choiceFrom(k, old)
+		choices = e.choices[:1]
+	}
+	if r.Revision == current { // It moves the revision even if the terms stay, to shut out any earlier Modify that is still on its way.
+		for i := range choices {
 			choices[i].entry.Revision = current.Next(e.clock.Now())
 		}
-	case r.Revision != 0 && !e.recovery.Confirms(old.Stamp):
-		return nil, e.catchingUp()
-	case r.Revision != 0 && (current.Before(r.Revision) || !met()):
-		return nil, &outdated
-	case r.Revision != 0, old.Asked != 0 && old.Asked == driftMark(r) && met():
-		e.choiceFrom(k, old)
-		return e.choices[:1], nil
 	}
 	return choices, nil
 }
@@ -102,13 +105,13 @@ func (e *Edge) revise(r *call.Request, entry, old *book.Entry) {
 }
 
 // driftMark is a short fingerprint of a Modify that would mean something else once it has been applied, or zero for any other.
-// That is one which names no revision, and has an option that keeps what another changes.
+// That is one with an option that keeps what another changes.
 func driftMark(r *call.Request) uint16 {
 	type given struct{ route, rate, group bool }
 	gives := func(o call.Option) given {
 		return given{o.Path != "" || r.Path != "" || len(o.Links)+len(r.Links) > 0, o.Rate != 0 || r.Rate != 0, o.Group != "" || r.Group != "" || r.LeaveGroup}
 	}
-	if r.Revision != 0 || !slices.ContainsFunc(r.Options, func(o call.Option) bool { return gives(o) != gives(r.Options[0]) }) {
+	if !slices.ContainsFunc(r.Options, func(o call.Option) bool { return gives(o) != gives(r.Options[0]) }) {
 		return 0
 	}
 	sum := fingerprint(r)

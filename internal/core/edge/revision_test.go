@@ -94,9 +94,13 @@ func TestARepeatedModifyEndsOnTermsThatItOffered(t *testing.T) {
 		c.must(0, r)
 		c.expectStanding(moved)
 
-		r.Revision = moved.Revision
-		if anew := c.must(0, r); moved.Rate != 8*mbps || anew.Rate != 25*mbps {
-			t.Errorf("it gave %+v, and when meant anew %+v", moved, anew)
+		r.Revision = moved.Revision // A command that is run again reads the revision afresh.
+		if again := c.must(0, r); again.Rate != 8*mbps || again.Path != "alt" {
+			t.Errorf("it gave %+v, and then %+v", moved, again)
+		}
+		r.Revision, r.Options[0].Rate = 0, 26*mbps
+		if other := c.must(0, r); other.Rate != 26*mbps {
+			t.Errorf("another Modify gave %+v", other)
 		}
 	}
 }
