@@ -106,6 +106,8 @@ var recoveryBugs = []bug{
 		"replica/slot.go", "case s.host.Contradicted != nil &&", "case !BUG && s.host.Contradicted != nil &&"},
 	{"a cloned replica does not silence its original", check.LedgersDiffer, "TestAClonedMemberCannotJoinTwoMajorities",
 		"replica/incarnation.go", "g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep)))", "if !BUG { g.setIncarnation(g.id, above+1+wire.Incarnation(g.host.Rand.Uint64N(incarnationStep))) }"},
+	{"a cloned replica does not silence its original", "", "",
+		"steward/session.go", "l.crossExamine(from, m)", "if !BUG { l.crossExamine(from, m) }"},
 }
 
 // These break the rules of groups, classes, fibre cuts and events.

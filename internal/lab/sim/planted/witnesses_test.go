@@ -74,6 +74,8 @@ var refoundingBugs = []bug{
 		"recovery/machine.go", "case m.verdict.Proof == SameBoot:", "case m.verdict.Proof == SameBoot:\nr.Unconfirmed = r.Unconfirmed && !BUG"},
 	{"what has expired is claimed", check.EarlyReclaim, "TestAnEdgeThatHasLostTheTimeClaimsNothingFromARefoundedSteward",
 		"edge/checkin.go", "&& !q.edge.caughtUpOnExpiry():", "&& !BUG && !q.edge.caughtUpOnExpiry():"},
+	{"what has expired is claimed", "", "",
+		"edge/checkin.go", "&& q.edge.holdsExpired(", "&& !BUG && q.edge.holdsExpired("},
 	{"an edge in doubt claims all that it holds", check.EarlyReclaim, "TestAnEdgeInDoubtDoesNotLiftARefoundedStewardsFence",
 		"ledger/fence.go", "if !c.Request.InDoubt {", "if BUG || !c.Request.InDoubt {"},
 	{"what is being kept is not claimed", check.EarlyReclaim, "TestReservationsThatAreBeingKeptOutliveARefounding",
@@ -98,6 +100,8 @@ var clockBugs = []bug{
 		"clock/agree.go", "if !s.disputes(c.wall) { //", "if BUG || !s.disputes(c.wall) { //"},
 	{"a retired node is a cluster of one", check.Revived, "TestAnEdgeThatIsRetiredWhileFrozenDoesNotTrustItsOldTime",
 		"node/plans.go", "self.State != plan.Retired {", "BUG || self.State != plan.Retired {"},
+	{"a retired node is a cluster of one", "", "",
+		"edge/cover.go", "if !s.checkedIn() || entry", "if BUG { continue }; if !s.checkedIn() || entry"},
 	{"capacity is freed with no allowance for the clock", check.UnbackedQuota, byChaos,
 		"clock/clock.go", "Lead() time.Duration {", "Lead() time.Duration { if BUG { return 0 };"},
 }
