@@ -54,7 +54,7 @@ func TestACutOffEdgeKeepsAdmittingAndAHealEndsItsRejects(t *testing.T) {
 }
 
 // cutOffAndHealed is for a disk on which a commit takes so many syncs.
-func cutOffAndHealed(t *testing.T, trust plan.Trust, syncs time.Duration) {
+func cutOffAndHealed(t *testing.T, trust plan.Trust, syncs int) {
 	net := func() *topology.Topology {
 		net := network()
 		net.TrustDisk = trust
@@ -68,7 +68,7 @@ func cutOffAndHealed(t *testing.T, trust plan.Trust, syncs time.Duration) {
 		// For the lease it recycles its quota, and waits for nothing but its own disk.
 		cutAt, heal := s.Now(), s.Isolate([]unit.NodeID{edge})
 		s.Run(lease)
-		if refused := own.refusedSince(cutAt); refused > 0 || own.slowest > 2*syncs*s.Sync.Max {
+		if refused := own.refusedSince(cutAt); refused > 0 || own.slowest > time.Duration(2*syncs)*s.Sync.Max {
 			s.fatalf("cut off, it refused %d requests and took up to %v", refused, own.slowest)
 		}
 

@@ -37,22 +37,33 @@ func TestATrustedDiskThatLosesItsLastWriteIsInDoubt(t *testing.T) {
 	})
 }
 
+// moveTwoOfThree moves one edge and then another, while the third is paused for a time. It reports whether the cluster then comes to order.
+func (s *stage) moveTwoOfThree(pause time.Duration) bool {
+	const first, second, third unit.NodeID = 0, 1, 2
+	s.stop(first)
+	s.Run(time.Second)
+	s.Machines[third].Pause()
+	s.After(pause, s.Machines[third].Resume)
+	s.Move(first)
+	s.Start(first)
+	m := s.Machines[second]
+	m.Stop(nil)
+	s.within(8*time.Second, "the second stops", func() bool { return !m.Up() })
+	s.Move(second)
+	s.Start(second)
+	return s.Await(10*time.Second, tick, func() bool { return s.Disorder() == "" })
+}
+
 func TestTwoMovesInAClusterOfThreeOutlastAPauseOfTheThird(t *testing.T) {
 	scriptOn(t, firstEdges(3, plan.TrustNever), 5, func(s *stage) {
-		const first, second, third unit.NodeID = 0, 1, 2
-		s.stop(first)
-		s.Run(time.Second)
-		s.Machines[third].Pause()
-		s.After(3*time.Second, s.Machines[third].Resume)
-		s.Move(first)
-		s.Start(first)
-		m := s.Machines[second]
-		m.Stop(nil)
-		s.within(8*time.Second, "the second stops", func() bool { return !m.Up() })
-		s.Move(second)
-		s.Start(second)
-		s.within(10*time.Second, "the cluster is in order", func() bool { return s.Disorder() == "" })
+		if !s.moveTwoOfThree(3 * time.Second) {
+			s.failf(check.Stuck, "%s", s.Disorder())
+		}
 	})
+}
+
+func TestKnownIssueTwoMovesInAClusterOfThreeNeedAttestIfTheThirdStaysAway(t *testing.T) {
+	knownIssue(t, firstEdges(3, plan.TrustNever)(), func(s *stage) bool { return !s.moveTwoOfThree(9 * time.Second) })
 }
 
 // knownIssue plays a story that is expected to fail, and fails once the story no longer does.
