@@ -78,12 +78,23 @@ func (c *Call) Fail(err error) {
 	c.finish(err)
 }
 
-// queue takes over messages, while none are pending and the call has not ended.
-func (c *Call) queue(messages *bytes.Buffer) {
-	if !c.begun {
+// Begin sends a gRPC response's headers ahead of its messages. If the edge then dies, a proxy cannot take the
+// call for one that it never began, which gRPC libraries send again unasked.
+func (c *Call) Begin() { c.conn.locked(c.begin) }
+
+// Begin is Call.Begin.
+func (s *Stream) Begin() { s.call.Begin() }
+
+func (c *Call) begin() {
+	if !c.begun && !c.gone && !c.finished {
 		c.begun = true
 		c.conn.writeHeaders(c.id, false, ":status", "200", "content-type", contentType)
 	}
+}
+
+// queue takes over messages, while none are pending and the call has not ended.
+func (c *Call) queue(messages *bytes.Buffer) {
+	c.begin()
 	c.pending, c.queued = messages, messages.Len()
 }
 

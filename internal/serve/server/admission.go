@@ -44,19 +44,34 @@ func (a *admission) register(s *rpc.Server, r routes) {
 	servePages(a, s, r, v1.AdmissionService_List_FullMethodName, listRequest, listResponse)
 	servePages(a, s, r, v1.AdmissionService_ListEvents_FullMethodName, listEventsRequest, listEventsResponse)
 
-	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, a.quickBatch)
+	s.RegisterQuick(v1.AdmissionService_Batch_FullMethodName, begun(a.quickBatch))
 	forClients(r, v1.AdmissionService_Batch_FullMethodName, a.blockingBatch, options)
 
-	s.RegisterStream(v1.AdmissionService_BatchStream_FullMethodName, func(s *rpc.Stream) error { return a.serveStream(grpcStream{s}) })
+	s.RegisterStream(v1.AdmissionService_BatchStream_FullMethodName, func(s *rpc.Stream) error {
+		s.Begin()
+		return a.serveStream(grpcStream{s})
+	})
 	r.post(v1.AdmissionService_BatchStream_FullMethodName, connectBatchStream(a))
 
 	s.RegisterFeed(v1.AdmissionService_WatchEvents_FullMethodName, a.grpcWatch)
 	r.post(v1.AdmissionService_WatchEvents_FullMethodName, connectWatch(a))
 }
 
+// begun is for a method whose replay could undo a later call. The others are spared the extra write.
+func begun(serve rpc.Quick) rpc.Quick {
+	return func(c *rpc.Call, request []byte) {
+		c.Begin()
+		serve(c, request)
+	}
+}
+
 // serveOperation serves a method whose messages are small enough for a shortcut.
 func serveOperation[Q, A any](a *admission, s *rpc.Server, r routes, name string, convert func(*Q) (call.Request, flaw), respond func(*call.Answer) *A) {
-	s.RegisterQuick(name, quick(a, convert, respond))
+	serve := quick(a, convert, respond)
+	if name == v1.AdmissionService_Modify_FullMethodName {
+		serve = begun(serve)
+	}
+	s.RegisterQuick(name, serve)
 	forClients(r, name, blocking(a, convert, respond), options)
 	r.shortcuts.methods[name] = newShortcut(a, name, convert, respond)
 }
