@@ -65,10 +65,17 @@ type Request struct {
 	// Extend and Release any that it has had. With one, Reserve asks again for a reservation that the edge has lost.
 	Revision Revision
 
-	// Follows says that an earlier request of the same batch has this id and a Wait. If that one is
+	// Follows says that an earlier request of the same batch or stream may have this id and a Wait. If that one is
 	// still waiting, this one is decided after it.
 	Follows bool
+	Stream  StreamID
 }
+
+// StreamID tells one caller's stream of requests from the others. It is zero for a request that came by itself.
+type StreamID uint64
+
+// MaxUnanswered is the most requests that an edge's API has it hold at a time, those that wait included.
+const MaxUnanswered = 1 << 17
 
 // Clone returns a copy that shares nothing with the request.
 func (r *Request) Clone() Request {

@@ -20,6 +20,10 @@ import (
 // StallAfter is how long a write may take before the disk counts as not saving.
 const StallAfter = 2 * time.Second
 
+// stallGrace is the last part of that. It counts from a step that found the write unfinished, since a process that
+// was paused has yet to hear that it is done.
+const stallGrace = StallAfter / 4
+
 // Frames are built end to end in blocks, so that they can be shipped to backups without copying.
 const (
 	framesPerBlock = 64
@@ -51,8 +55,9 @@ type Log struct {
 }
 
 type flight struct {
-	pos unit.Position
-	at  unit.Mono
+	pos      unit.Position
+	at       unit.Mono
+	stallsAt unit.Mono // It is Never until the write has been found slow.
 }
 
 type waiter struct {
@@ -124,7 +129,20 @@ func (l *Log) StallsAt() unit.Mono {
 	if len(l.flights) == 0 {
 		return unit.Never
 	}
-	return l.flights[0].at.Add(StallAfter)
+	return l.flights[0].stallsAt
+}
+
+// Watch looks at how long the disk is taking, and returns when to do so again.
+func (l *Log) Watch(now unit.Mono) unit.Mono {
+	if now >= l.StallsAt() || len(l.flights) == 0 {
+		return unit.Never
+	}
+	f := &l.flights[0]
+	if slowAt := f.at.Add(StallAfter - stallGrace); now < slowAt {
+		return slowAt
+	}
+	f.stallsAt = min(f.stallsAt, now.Add(stallGrace))
+	return f.stallsAt
 }
 
 // AnswerSaved gives an answer once every change so far is synced.
@@ -162,7 +180,7 @@ func (l *Log) Write(now unit.Mono, base, trim bool) disk.Frame {
 	if l.freed {
 		l.freedAt, l.freed = l.written, false
 	}
-	l.flights = append(l.flights, flight{l.written, now})
+	l.flights = append(l.flights, flight{l.written, now, unit.Never})
 	l.env.Write(ID, disk.Frame{Base: base, Trim: trim, Data: slices.Clip(f.Data)})
 	return f
 }

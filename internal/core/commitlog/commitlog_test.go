@@ -60,6 +60,7 @@ func TestAStalledDiskAcknowledgesNothing(t *testing.T) {
 	l := New(r, 0)
 	l.Touch()
 	l.Write(0, false, false)
+	l.Watch(l.Watch(0))
 	if l.AnswerSaved(unit.Mono(StallAfter), 1, ok); r.last != call.Unavailable {
 		t.Errorf("the outcome is %d", r.last)
 	}

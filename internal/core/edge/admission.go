@@ -25,6 +25,8 @@ type admission struct {
 	wroteAt unit.Mono // The last frame was written then.
 	listing uint64    // Random, and tells page tokens from those of an earlier book.
 
+	heardPlan plan.Rank // This is the newest that a peer has.
+
 	commonEvents uint64 // Every run that began from this log has the events before this one.
 
 	usage   *usage.Table
@@ -34,7 +36,8 @@ type admission struct {
 
 	// These are reused by each request.
 	choices  [call.MaxOptions]choice
-	replaced holding // The reservation that it would change takes this.
+	replaced holding   // The reservation that it would change takes this.
+	refused  unit.Kbps // The choice that its rejection is about has this rate.
 	reply    call.Answer
 
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
@@ -71,6 +74,7 @@ func (e *Edge) openAdmission() {
 	}
 	e.bindPlan()
 	e.recount()
+	e.presumeListed()
 }
 
 // work does admission's share of a Flush, and returns when there is more.
@@ -94,7 +98,7 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 
 // describeAdmission adds what only admission knows to a view whose accounts list every share.
 func (e *Edge) describeAdmission(v *view.Edge) {
-	v.Stranded = e.router.stranded
+	v.Stranded, v.PlanUnsure, v.AdmitsInPart = e.router.stranded, !e.planCurrent(), e.admitsInPart()
 	for i := range v.Accounts {
 		a := &v.Accounts[i]
 		all := a.Links

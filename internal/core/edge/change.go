@@ -50,7 +50,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		return e.describe(r.ID, k, &entry)
 	}
 	if _, known := e.plan.ClassNamed(r.Class); !known {
-		return invalid("the topology has no class %.130q", r.Class)
+		return e.outsidePlan("the topology has no class %.130q", r.Class)
 	}
 	choices, refusal := e.listChoices(r, &defaults{
 		entry: book.Entry{Expires: e.clock.Now().Add(r.TTL), Terms: asked, Revision: admittedAs(r, e.clock.Now())}, class: r.Class, owner: r.Owner,
@@ -59,8 +59,8 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	case refusal != nil:
 		return refusal
 	case r.TTL > e.plan.MaxTTL:
-		return invalid("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
-	case !may.Reserve, state == book.Live && !may.Show, may.Absent == recovery.CannotKnow && (state == book.Dead || state != book.Live && e.lapsed(k)):
+		return e.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
+	case !may.Reserve, state == book.Live && !may.Show, may.Absent == recovery.CannotKnow && !e.surelyEnded(k, state) && (state == book.Dead || state != book.Live && e.lapsed(k)):
 		return e.catchingUp() // The disk may be from before the admit, a release or an extension.
 	case state == book.Live:
 		return &exists
@@ -110,7 +110,7 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 	switch entry, state := e.book.Find(k); {
 	case !e.recovery.Known():
 		return e.catchingUp()
-	case state == book.Unknown && e.rules().Absent == recovery.CannotKnow:
+	case state == book.Unknown && e.rules().Absent == recovery.CannotKnow && !e.fullyBacked():
 		return e.catchingUp() // Another start from this log could admit the id through a steward that has not heard of this one.
 	case state == book.Live && !means(r, &entry) && !outlived(r, &entry):
 		if !e.recovery.Confirms(entry.Stamp) {
@@ -168,9 +168,9 @@ func (e *Edge) extend(r *call.Request) *call.Answer {
 	case (r.TTL == 0) == (r.Until == 0):
 		return invalid("give a ttl or a time to expire at, but not both")
 	case r.TTL > e.plan.MaxTTL:
-		return invalid("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
+		return e.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
 	case e.clock.Trusted() && r.Until > now.Add(e.plan.MaxTTL):
-		return invalid("the time to expire at is more than max_ttl, %v, from now", e.plan.MaxTTL)
+		return e.outsidePlan("the time to expire at is more than max_ttl, %v, from now", e.plan.MaxTTL)
 	}
 	k := book.KeyOf(r.ID)
 	old, state := e.find(k)
@@ -244,13 +244,12 @@ func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.En
 	case e.changesNothing(k, c, old):
 		return e.describe(r.ID, k, &old)
 	}
-	kind := call.Changed
 	if c.sentHome {
-		kind = call.Moved
+		e.announceMove(k, c, old)
 	}
 	if r.Op == call.Modify {
 		e.revise(r, &c.entry, &old)
 	}
-	e.put(k, c, &e.replaced, old, kind)
+	e.put(k, c, &e.replaced, old, call.Changed)
 	return e.describe(r.ID, k, &c.entry)
 }

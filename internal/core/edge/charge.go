@@ -66,7 +66,7 @@ func (h *holding) more(s *share, was *holding) unit.Kbps {
 func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind call.EventKind) {
 	for _, s := range c.route.shares {
 		more := c.more(s, was)
-		if kind == call.Moved && more > 0 {
+		if c.sentHome && c.rate <= old.Rate && more > 0 {
 			s.used += more // The policy must not take a move for a surge of requests.
 			e.quota.touch(s)
 		} else {

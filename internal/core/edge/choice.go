@@ -81,8 +81,8 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (re
 		return invalid("kbps is above the limit of %d", call.MaxRate)
 	case len(o.Group) > call.MaxGroupBytes:
 		return invalid("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
-	case c.route == nil || o.Path != "" || len(o.Links) > 0:
-		c.route, refusal = e.router.resolve(o, d.class, e.linkIDs)
+	case c.route == nil || o.Path != "" && o.Path != c.route.path || len(o.Links) > 0: // Naming its own path changes nothing.
+		c.route, refusal = e.router.resolve(o, d.class, e.linkIDs, e.outsidePlan)
 		if refusal != nil {
 			return refusal
 		}
@@ -264,6 +264,7 @@ func (c *choice) cutOff(now unit.Mono) bool {
 
 // rejectChoice answers with the reason why a choice does not fit, and fetches quota for its retry.
 func (e *Edge) rejectChoice(k book.Key, c *choice) *call.Answer {
+	e.refused = c.rate
 	if c.refusal != nil {
 		return c.refusal
 	}

@@ -123,7 +123,7 @@ func (e *Edge) flushClosed(now unit.Mono) unit.Mono {
 	if !e.closing.begun {
 		return unit.Never
 	}
-	return min(e.shipper.Flush(now), e.quota.flushOffers(now))
+	return min(e.shipper.Flush(now), e.quota.flushOffers(now), e.log.Watch(now))
 }
 
 // Sealed reports whether the run has written its last frame.

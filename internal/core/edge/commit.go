@@ -63,10 +63,7 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 	if e.logStalled() {
 		e.log.Abandon(&commitlog.NotSaving)
 	}
-	wake := e.log.StallsAt()
-	if wake <= now {
-		wake = unit.Never
-	}
+	wake := e.log.Watch(now)
 	if e.log.Busy() && !e.closing.begun {
 		return wake
 	}
@@ -92,7 +89,7 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 	if e.closing.begun {
 		return now
 	}
-	return e.log.StallsAt()
+	return e.log.Watch(now)
 }
 
 func (e *Edge) writeFrame(now unit.Mono, compacting bool) {

@@ -80,6 +80,7 @@ type move struct {
 	stakes  []stake  // There is one for each gain.
 	live    int
 	load    usage.Load
+	dropped bool // Its work is done.
 
 	startAt unit.Mono
 	movedAt unit.Mono // It last moved a reservation then.
@@ -114,7 +115,11 @@ func (r *route) enrol(m *move) {
 // assign gives a route that has just been bound to the move that it needs.
 func (w *mover) assign(r *route, now unit.Mono) {
 	movable := r.home != nil && !r.home.down
-	unrecorded := r.renamed || r.astray && r.stranded < r.live || !r.astray && r.stranded > 0
+	if r.retracting && (r.move == nil || r.move.dropped) {
+		r.listed = false
+	}
+	r.retracting = r.listed && !r.astray
+	unrecorded := r.renamed || r.retracting || r.astray && r.stranded < r.live || !r.astray && r.stranded > 0
 	if r.live == 0 || !movable && !unrecorded {
 		r.enrol(nil)
 		return
@@ -226,6 +231,7 @@ func (w *mover) tend(now unit.Mono, m *move) {
 
 func (w *mover) dropNext() {
 	last := len(w.moves) - 1
+	w.moves[w.next].dropped = true
 	delete(w.byKey, w.moves[w.next].key)
 	w.moves[w.next], w.moves[last] = w.moves[last], nil
 	w.moves = w.moves[:last]

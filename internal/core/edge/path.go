@@ -179,8 +179,9 @@ func (rt *router) bindShares(r *route) {
 	}
 }
 
-// resolve finds the route that a caller names, or else the error to answer with. It is given the links of the edge's paths.
-func (rt *router) resolve(o *call.Option, class string, linkIDs map[string]unit.LinkID) (*route, *call.Answer) {
+// resolve finds the route that a caller names, or else the error to answer with. It is given the links of the edge's paths,
+// and the maker of the error for a name that the plan lacks.
+func (rt *router) resolve(o *call.Option, class string, linkIDs map[string]unit.LinkID, unknown func(string, ...any) *call.Answer) (*route, *call.Answer) {
 	edge := rt.plan.Nodes[rt.self].Name
 	switch {
 	case o.Path != "" && len(o.Links) > 0:
@@ -189,7 +190,7 @@ func (rt *router) resolve(o *call.Option, class string, linkIDs map[string]unit.
 		if p := rt.path(o.Path); p != nil {
 			return rt.pathRoute(p, class), nil
 		}
-		return nil, invalid("edge %s has no path %.130q", edge, o.Path)
+		return nil, unknown("edge %s has no path %.130q", edge, o.Path)
 	case len(o.Links) == 0:
 		return nil, invalid("give a path or links")
 	case len(o.Links) > call.MaxLinks:
@@ -199,7 +200,7 @@ func (rt *router) resolve(o *call.Option, class string, linkIDs map[string]unit.
 	for _, name := range o.Links {
 		id, ok := linkIDs[name]
 		if !ok {
-			return nil, invalid("link %.130q is on none of edge %s's paths", name, edge)
+			return nil, unknown("link %.130q is on none of edge %s's paths", name, edge)
 		}
 		if slices.Contains(links, id) {
 			return nil, invalid("link %q is given twice", name)

@@ -44,7 +44,7 @@ func (e *Edge) expired(entry book.Entry) bool {
 // absent answers for an id that is not live, saying "not found" only if that is certain.
 func (e *Edge) absent(k book.Key, state book.State) *call.Answer {
 	absence := e.rules().Absent
-	if absence == recovery.CannotKnow {
+	if absence == recovery.CannotKnow && !e.surelyEnded(k, state) {
 		return e.catchingUp()
 	}
 	// A restored entry that has expired may have been extended in what was lost.
@@ -118,11 +118,12 @@ func (e *Edge) list(r *call.Request) *call.Answer {
 	}
 	var texts pageTexts
 	visit := func(_ book.Key, text []byte, entry book.Entry) {
-		switch {
+		switch on := e.routeOf(&entry); {
 		case e.expired(entry), entry.Expires <= latest:
-		case !e.routeOf(&entry).named:
+		case !on.named:
 			page.Incomplete = true
 		default:
+			on.listed = on.listed || on.astray && !entry.Stranded
 			e.pacer.Spend(work.Lookup)
 			page.Reservations = append(page.Reservations, call.Reservation{})
 			e.present(&page.Reservations[len(page.Reservations)-1], texts.add(text, cap(page.Reservations)), &entry)

@@ -13,10 +13,11 @@ import (
 // A handler returns an answer that is valid until the next request, and that its caller must not modify.
 
 // Limits on the work that waits for the disk. Releases get more room than the rest, since they relieve the edge.
+// The API has the limits that callers meet, and these lie beyond all that it lets in.
 const (
-	maxWaiting         = 1 << 13
-	maxWaitingReleases = 1 << 16
-	maxUnwritten       = 8 << 20
+	maxWaiting         = call.MaxUnanswered
+	maxWaitingReleases = 2 * call.MaxUnanswered
+	maxUnwritten       = 32 << 20
 )
 
 var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is past its limit; try again shortly"}
@@ -37,11 +38,12 @@ func (e *Edge) Expect(requests []call.Request) {
 	e.book.Warm(keys)
 }
 
-// Submit decides a request. The answer follows once all that it rests on is synced.
-func (e *Edge) Submit(t call.Ticket, r *call.Request) {
+// Submit decides a request. The answer follows once all that it rests on is synced. It reports whether the
+// request has been kept instead, to wait for something other than the disk.
+func (e *Edge) Submit(t call.Ticket, r *call.Request) (kept bool) {
 	defer e.pacer.Served(e.pacer.Spent())
 	if r.Follows && e.waits.keepBehind(t, r) {
-		return
+		return true
 	}
 	if r.Op == call.Reserve || r.Op == call.Modify {
 		e.waits.endWaits(r.ID)
@@ -50,12 +52,16 @@ func (e *Edge) Submit(t call.Ticket, r *call.Request) {
 	switch a := e.decide(r, patient); {
 	case patient && worthWaiting(a):
 		e.waits.keep(t, r, a)
-	case !e.readers.keep(e.clock.Mono(), t, r, a):
+		return true
+	case e.readers.keep(e.clock.Mono(), t, r, a):
+		return true
+	default:
 		e.conclude(t, r, a)
 	}
 	if r.Op == call.Release {
 		e.waits.endWaits(r.ID) // Coming second, they find the id ended and take nothing.
 	}
+	return false
 }
 
 // dismissWaiting gives every waiting request and reader its last answer.
@@ -106,7 +112,7 @@ func (e *Edge) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 func (e *Edge) countRejection(r *call.Request, a *call.Answer) *call.Answer {
 	if link, ok := e.linkIDs[a.Link]; ok && a.Reason != call.CatchingUp && a.Reason != call.ClockSuspect && !neverFits(a) {
 		s := e.quota.shares[link]
-		s.refused.Add(e.clock.Mono(), max(0, e.choices[0].rate-e.replaced.rateOn(s)))
+		s.refused.Add(e.clock.Mono(), max(0, e.refused-e.replaced.rateOn(s)))
 	}
 	if r.Op == call.Reserve && e.rules().Absent != recovery.NotFound {
 		e.reply = *a

@@ -31,6 +31,10 @@ type route struct {
 	astray  bool   // Its reservations read as stranded: a link is down, or the path does not lie here.
 	home    *route // Set if the path lies elsewhere.
 
+	// A listing's events must bring its reader up to date, although a brief cut has none of its own.
+	listed     bool // A listing may have shown a reservation as stranded that is not recorded so.
+	retracting bool // It is no longer astray, so its move gives each reservation an event.
+
 	move           *move // Set while the mover has work on the route.
 	live, stranded int   // They count its reservations, and those recorded as stranded.
 	span           *usage.Span

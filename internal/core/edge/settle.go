@@ -18,6 +18,13 @@ func (e *Edge) planMoves() {
 	e.mover.unfound = true
 }
 
+// presumeListed allows for what an earlier process may have shown.
+func (e *Edge) presumeListed() {
+	for r := range e.routes.all {
+		r.listed = r.astray && r.stranded < r.live
+	}
+}
+
 func (e *Edge) scanMoves(cursor uint64, most int, visit func(book.Key, *move)) (next uint64) {
 	return e.book.Scan(cursor, most, func(k book.Key, _ []byte, entry book.Entry) {
 		if m := e.routeOf(&entry).move; m != nil {
@@ -79,11 +86,11 @@ func (c *choice) weighingCost() work.Cost {
 }
 
 // recordStanding gives an event to a reservation that stays on its links, if it has become stranded, is so
-// no longer, or goes by other names.
+// no longer, may have been listed so, or goes by other names.
 func (e *Edge) recordStanding(m *move, k book.Key, old book.Entry) {
 	r := e.routeOf(&old)
 	stranded := r.astray && (old.Stranded || m.overdue)
-	if stranded == old.Stranded && !r.renamed {
+	if stranded == old.Stranded && !r.renamed && !r.retracting {
 		return
 	}
 	c, kind := e.choiceFrom(k, old), call.Changed
@@ -103,6 +110,13 @@ func (e *Edge) recordStanding(m *move, k book.Key, old book.Entry) {
 
 func (c *choice) goHome() {
 	c.route, c.entry.Stranded, c.sentHome = c.route.home, c.route.home.down, true
+}
+
+// announceMove gives an event of its own to a move that comes with a change of terms, since a move changes only links.
+// The change follows in the same frame.
+func (e *Edge) announceMove(k book.Key, c *choice, old book.Entry) {
+	old.Stranded = c.entry.Stranded
+	e.records.recordEvent(k, book.Event{Kind: call.Moved}, e.book.Text(k), old, c.route.routeNames)
 }
 
 // followPath sends a choice to its path's current links if it would otherwise take more, or for longer, of

@@ -37,7 +37,7 @@ type keptRequest struct {
 	lacking  []lack
 	hopeless bool // It has been repeated once on the news that a link has no room.
 
-	behind   *keptRequest // It is not decided before this one, which its batch has earlier.
+	behind   *keptRequest // It is not decided before this one, which its batch or stream has earlier.
 	answered bool
 }
 
@@ -58,14 +58,19 @@ func (ws *waits) keep(t call.Ticket, r *call.Request, a *call.Answer) {
 	ws.noteLack(ws.addKept(t, r), a)
 }
 
-// keepBehind makes a request wait for the last one with its id, if there is any. Past maxKept, those
+// keepBehind makes a request wait for its sender's last one with its id, if there is any. Past maxKept, those
 // get their last decisions instead.
 func (ws *waits) keepBehind(t call.Ticket, r *call.Request) bool {
-	if len(ws.kept) >= maxKept {
-		ws.endWaits(r.ID)
+	if ws.byID[r.ID] == 0 {
+		return false
 	}
 	for _, earlier := range slices.Backward(ws.kept) {
-		if earlier.request.ID == r.ID {
+		switch {
+		case earlier.request.ID != r.ID, earlier.request.Stream != r.Stream:
+		case len(ws.kept) >= maxKept:
+			ws.endWaits(r.ID)
+			return false
+		default:
 			w := ws.addKept(t, r)
 			w.behind, w.retryAt = earlier, unit.Never
 			return true

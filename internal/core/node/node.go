@@ -140,16 +140,19 @@ func (n *Node) Advance(now unit.Instant) {
 func (n *Node) Expect(requests []call.Request) { n.edge.Expect(requests) }
 
 // Submit decides a request. Its answer comes now, or from a later call.
-func (n *Node) Submit(t call.Ticket, r *call.Request) {
+func (n *Node) Submit(t call.Ticket, r *call.Request) { n.Take(t, r) }
+
+// Take is Submit, and reports whether the request is kept to wait for something other than the disk.
+func (n *Node) Take(t call.Ticket, r *call.Request) (kept bool) {
 	if self := &n.Plan().Nodes[n.self]; self.StewardMachine {
 		n.env.Answer(t, refusal(self.Name))
-		return
+		return false
 	}
 	if n.defunct { // It has no steward left to tell it that an operator has dropped its reservations.
 		n.env.Answer(t, &call.Answer{Outcome: call.Unavailable, Cause: "the edge is retired"})
-		return
+		return false
 	}
-	n.edge.Submit(t, r)
+	return n.edge.Submit(t, r)
 }
 
 // Receive takes a message from another node, or from this one.

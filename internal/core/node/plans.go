@@ -88,6 +88,7 @@ func (n *Node) Propose(p *planlog.Proposal) error {
 }
 
 func (n *Node) comparePlans(peer unit.NodeID, theirs plan.Rank) {
+	n.edge.HearOfPlan(theirs)
 	p, now := n.Plan(), n.clock.Mono()
 	if !p.Rank().After(theirs) {
 		delete(n.spreading.behind, peer)

@@ -14,6 +14,7 @@ import (
 type answers map[int]call.Outcome
 
 func (a answers) Answer(i int, answer *call.Answer) { a[i] += answer.Outcome }
+func (answers) Waits(int)                           {}
 
 func TestEachTicketIsAnsweredOnce(t *testing.T) {
 	var table tickets

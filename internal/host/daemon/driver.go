@@ -228,8 +228,8 @@ func (d *driver) Submit(requests []call.Request, to server.Answerer) {
 		for ; i < last; i++ {
 			if d.closed {
 				to.Answer(i, &stopping)
-			} else {
-				d.node.Submit(d.tickets.issue(to, i), &requests[i])
+			} else if kept := d.node.Take(d.tickets.issue(to, i), &requests[i]); kept {
+				to.Waits(i)
 			}
 		}
 		d.endSoon()

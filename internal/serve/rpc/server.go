@@ -40,7 +40,7 @@ type Config struct {
 	Log             *slog.Logger
 }
 
-// Quick serves a unary method on the connection's own goroutine, so it must not wait. The request is
+// Quick serves a unary method on the connection's own goroutine, so its other calls wait while it does. The request is
 // valid only until it returns. It calls Reply or Fail once, then or later, from any goroutine.
 type Quick func(c *Call, request []byte)
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -23,10 +24,13 @@ type admission struct {
 	calls    *metrics.Calls
 	stopping context.Context
 
-	load, waitingLoad atomic.Int64 // See maxLoad and maxWaitingLoad.
-	waitsDropped      intake.SparseLog
-	streams           atomic.Int32
-	maxStreams        int
+	load, waitingLoad       atomic.Int64 // See maxLoad and maxWaitingLoad.
+	callQueue, releaseQueue *loadQueue
+	streamLoad              *semaphore.Weighted // See maxStreamLoad.
+	streamsEver             atomic.Uint64
+	waitsDropped            intake.SparseLog
+	streams                 atomic.Int32
+	maxStreams              int
 
 	background *background
 	pages      chan struct{} // See pagesAtOnce.

@@ -22,6 +22,8 @@ type Backend interface {
 // answer is valid only during the call.
 type Answerer = interface {
 	Answer(i int, a *call.Answer)
+	// Waits comes before the answer to a request that the node keeps, to wait for something other than the disk.
+	Waits(i int)
 }
 
 // Core is the part of node.Node that operators read and change.

@@ -64,6 +64,7 @@ func (a *admission) blockingBatch(ctx context.Context, m *v1.BatchRequest) (*v1.
 type batchGroup struct {
 	service  *admission
 	conn     *intake.Conn
+	stream   *pipeline // If it is set, it has made room for the batches already.
 	requests *[]call.Request
 	owned    []*v1.BatchRequest // These go to the pool after Submit.
 	slots    []slot             // Each request has one.
@@ -88,7 +89,10 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 	b.pendingCall, b.done = pendingCall{service: a, conn: g.conn}, done
 	b.response.Results, b.response.Tag = slices.Grow(b.response.Results, n)[:n], m.Tag
 	g.slots = slices.Grow(g.slots, n)
-	first, load := len(g.slots), a.load.Load()
+	first, load := len(g.slots), int64(0)
+	if g.stream == nil {
+		load = a.awaitRoom(!slices.ContainsFunc(m.Operations, func(o *v1.Operation) bool { return o.GetRelease() == nil }))
+	}
 	var waiting map[string]bool // An earlier operation on each of these ids may wait.
 	for i, operation := range m.Operations {
 		r, flaw := operationRequest(operation)
@@ -98,6 +102,9 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 				waiting = map[string]bool{}
 			}
 			waiting[r.ID] = true
+		}
+		if g.stream != nil { // Any other operation ends the waits of its id, and so overtakes none.
+			r.Stream, r.Follows = g.stream.id, r.Follows || r.Op == call.Extend || r.Op == call.Get
 		}
 		if refused := refusal(r.Op, flaw, load); refused != nil {
 			a.calls.Answered(r.Op, refused.Outcome)
@@ -122,6 +129,14 @@ func (g *batchGroup) submit() {
 	g.refused = nil
 	g.service.backend.Submit(*g.requests, g)
 	g.recycleRequests()
+}
+
+// Waits implements Answerer.
+func (g *batchGroup) Waits(i int) {
+	b := g.slots[i].batch
+	if aside := b.setAside(); aside && g.stream != nil {
+		g.stream.waits(b)
+	}
 }
 
 // Answer implements Answerer.

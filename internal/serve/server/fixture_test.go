@@ -105,7 +105,10 @@ func (s *stub) Submit(requests []call.Request, to Answerer) {
 		if s.script != nil {
 			a = s.script(r)
 		}
-		if s.stalled || r.Wait > 0 && s.holdsWaits {
+		if waits := r.Wait > 0 && s.holdsWaits; waits || s.stalled {
+			if waits {
+				to.Waits(i)
+			}
 			s.held = append(s.held, func() { to.Answer(i, &a) })
 		} else {
 			to.Answer(i, &a)

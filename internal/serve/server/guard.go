@@ -24,6 +24,7 @@ import (
 var (
 	errNoToken     = status.Error(codes.Unauthenticated, `this edge needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
 	errWrongToken  = status.Error(codes.Unauthenticated, "the token is not one of this cluster's, or it has been revoked")
+	errEarlyToken  = status.Error(codes.Unavailable, "the edge does not know the token, but has yet to hear that its plan is the current one")
 	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
 	errForeignHost = status.Error(codes.PermissionDenied, "this edge asks for no credentials, so it answers only to localhost or a loopback address")
 )
@@ -55,6 +56,7 @@ type guard struct {
 	adminDigest, clientDigest pki.Digest
 	isRescue                  func(token string) bool
 	log                       *slog.Logger
+	planNews                  planNews
 
 	keyring atomic.Pointer[keyring]
 	// stranger stands for every caller without a valid token. Its role is reserve on loopback, and otherwise none.
@@ -76,6 +78,7 @@ type holder struct {
 
 func newGuard(c *Config) *guard {
 	g := &guard{plan: c.Backend.Plan, adminDigest: c.AdminDigest, clientDigest: c.ClientDigest, isRescue: c.IsRescueToken, log: c.Log}
+	g.planNews.backend = c.Backend
 	if c.TLS == nil {
 		g.stranger.Role = plan.RoleReserve
 	}
@@ -131,14 +134,19 @@ func (g *guard) allows(need plan.Role, authorization string) bool {
 // check refuses a call that its token does not allow, and logs that.
 func (g *guard) check(ctx context.Context, path, authorization string) error {
 	token, need := bearerToken(authorization), roleFor(path)
-	h := g.identify(token, need)
-	if h.Role.Allows(need) {
+	if g.identify(token, need).Role.Allows(need) {
 		return nil
 	}
+	early := token != "" && !g.planNews.heard()
+	h := g.identify(token, need) // The news may have brought the token.
 	var err error
 	switch {
+	case h.Role.Allows(need):
+		return nil
 	case h != &g.stranger:
 		err = operator.WrongRole(h.Token, need)
+	case early:
+		err = errEarlyToken
 	case token != "":
 		err = errWrongToken
 	case isForOperators(need):

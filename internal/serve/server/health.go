@@ -26,7 +26,7 @@ const (
 	maxHealthWatchers = 1024
 )
 
-// health says whether the edge can admit. One that is cut off still can. One that is draining counts as
+// health says whether the edge can admit. One that is cut off still can, and so can one with a steward away. One that is draining counts as
 // healthy too, since callers must still reach it to release.
 type health struct {
 	healthpb.UnimplementedHealthServer
@@ -56,7 +56,7 @@ func (h *health) problem() string {
 	switch {
 	case edge.DiskStalled:
 		return "the disk is not saving"
-	case !edge.Ready:
+	case !edge.Ready && !edge.AdmitsInPart:
 		return "not ready: it is waiting for " + edge.Waiting
 	case !edge.Clock.Trusted:
 		return "the clock disagrees with the peers'"

@@ -8,9 +8,9 @@ import (
 	"headroom/internal/serve/intake"
 )
 
-// If an edge's disk is the limit, work piles up in flight. That work is counted here, in operations, and
-// past a limit it is refused. Releases are taken for longer, since they are what makes room. If the core is
-// the limit, nothing piles up in the edge: package intake leaves the excess with whoever sends it.
+// Work piles up in flight when it comes faster than the disk or the core takes it. It is counted here, in operations.
+// At the limit a call waits for room, and is refused only if the edge has stopped answering. Releases are taken
+// for longer, since they are what makes room. Streams have a part of the limit to share, and are never refused.
 //
 // Work is counted until the node answers, and not until its caller leaves. Otherwise callers who give up on
 // a stalled disk would make room for more, without bound.
@@ -20,9 +20,13 @@ const (
 	callLoad       = 7  // A call's own state takes as much memory as this many operations.
 	pageShare      = 16 // This many items of a page take the memory of one operation.
 
-	// Calls that may wait are counted apart, so that they cannot get any other refused. Past this limit
-	// they lose their wait, and count as the others do.
+	// Calls that wait for quota or events are counted apart, so that they cannot get any other refused. Past this
+	// limit they lose their wait.
 	maxWaitingLoad = 8192 * (1 + callLoad)
+
+	maxStreamLoad = maxLoad / 8 * 5
+
+	_ uint = call.MaxUnanswered - maxReleaseLoad - maxStreamLoad - maxWaitingLoad // The node must take them all.
 )
 
 var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded; try again shortly"}
@@ -38,34 +42,42 @@ func refusal(op call.Op, flaw flaw, load int64) *call.Answer {
 	return nil
 }
 
+// awaitRoom returns the load that a call is to be judged by, once there is room for it or no hope of any.
+func (a *admission) awaitRoom(onlyReleases bool) int64 {
+	if onlyReleases {
+		return a.releaseQueue.await(&a.load, maxReleaseLoad)
+	}
+	return a.callQueue.await(&a.load, maxLoad)
+}
+
 // pendingCall is a call or a batch that the node has yet to answer.
 type pendingCall struct {
 	service *admission
 	conn    *intake.Conn
 	load    int64
 	counter *atomic.Int64 // This is the service's count that includes load.
-	decides bool          // Background work makes way for it.
+	mayWait bool
+	decides bool // Background work makes way for it.
 	started time.Time
 	waited  bool // It was not decided at once, so its time says nothing of the edge's speed.
 }
 
 // begin counts requests that are about to be submitted. It may take their waits away.
 func (p *pendingCall) begin(requests []call.Request) {
-	a, mayWait := p.service, false
+	a := p.service
 	p.load = callLoad
 	for i := range requests {
 		p.load += int64(1 + requests[i].Limit/pageShare)
-		mayWait = mayWait || requests[i].Wait > 0
+		p.mayWait = p.mayWait || requests[i].Wait > 0
 	}
-	p.counter = &a.load
-	if mayWait && a.waitingLoad.Load()+p.load <= maxWaitingLoad {
-		p.counter = &a.waitingLoad
-	} else if mayWait {
+	if p.mayWait && !p.roomToWait() {
 		a.waitsDropped.Warn("too many calls are waiting, so one was answered without its wait")
+		p.mayWait = false
 		for i := range requests {
 			requests[i].Wait = 0
 		}
 	}
+	p.counter = &a.load
 	p.counter.Add(p.load)
 	p.decides = requests[0].Op != call.List && requests[0].Op != call.ListEvents
 	if p.decides {
@@ -75,17 +87,36 @@ func (p *pendingCall) begin(requests []call.Request) {
 	p.started = time.Now()
 }
 
-func (p *pendingCall) mayWait() bool { return p.counter == &p.service.waitingLoad }
+func (p *pendingCall) roomToWait() bool { return p.service.waitingLoad.Load()+p.load <= maxWaitingLoad }
+
+// setAside counts the call among those that wait, and reports whether that is news.
+func (p *pendingCall) setAside() bool {
+	if p.counter == &p.service.waitingLoad || !p.roomToWait() {
+		return false
+	}
+	p.uncount()
+	p.counter = &p.service.waitingLoad
+	p.counter.Add(p.load)
+	return true
+}
+
+func (p *pendingCall) uncount() {
+	p.counter.Add(-p.load)
+	if a := p.service; p.counter == &a.load {
+		a.callQueue.relieve()
+		a.releaseQueue.relieve()
+	}
+}
 
 // note counts one of the node's answers.
 func (p *pendingCall) note(op call.Op, a *call.Answer) {
 	p.service.calls.Answered(op, a.Outcome)
-	p.waited = p.waited || a.Waited || op == call.ListEvents && p.mayWait()
+	p.waited = p.waited || a.Waited || op == call.ListEvents && p.mayWait
 }
 
 // end follows the last answer.
 func (p *pendingCall) end() {
-	p.counter.Add(-p.load)
+	p.uncount()
 	if p.decides {
 		p.service.background.endDeciding()
 	}

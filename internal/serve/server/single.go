@@ -19,7 +19,7 @@ type single struct {
 
 // submit calls done once with the request's answer, now or later. The rules of Answerer hold for done.
 func (a *admission) submit(ctx context.Context, r call.Request, flaw flaw, done func(*call.Answer)) {
-	if refused := refusal(r.Op, flaw, a.load.Load()); refused != nil {
+	if refused := refusal(r.Op, flaw, a.awaitRoom(r.Op == call.Release)); refused != nil {
 		a.calls.Answered(r.Op, refused.Outcome)
 		done(refused)
 		return
@@ -36,6 +36,9 @@ func (s *single) Answer(_ int, a *call.Answer) {
 	s.end()
 	s.done(a)
 }
+
+// Waits implements Answerer.
+func (s *single) Waits(int) { s.setAside() }
 
 // await is submit for a caller that has a goroutine of its own. Any outcome after Rejected is an error.
 func (a *admission) await(ctx context.Context, r call.Request, flaw flaw) (*call.Answer, error) {

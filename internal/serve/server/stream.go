@@ -12,6 +12,7 @@ import (
 
 	"headroom/api"
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 	"headroom/internal/serve/intake"
 	"headroom/internal/serve/rpc"
 )
@@ -74,6 +75,7 @@ func (s grpcStream) send(batches []*batch) error {
 // Batches are applied in the order read. Those without a tag are answered in that order too.
 type pipeline struct {
 	service *admission
+	id      call.StreamID
 	stream  batchStream
 	done    func(*batch)  // This is answered, bound once.
 	work    chan struct{} // It tells the sender that there may be something to send, or an end.
@@ -83,12 +85,15 @@ type pipeline struct {
 	ordered []*batch // These have no tag, and are unanswered or behind one that is.
 	ready   []*batch
 	open    int   // This many batches were read, and their responses not yet sent.
-	window  int64 // This is their weight, without those that are tagged and may be waiting.
+	window  int64 // This is their weight, without those that are tagged and waiting.
 	ended   error // This is why reading ended.
 }
 
 // streamPlace is a batch's standing in its pipeline.
-type streamPlace struct{ answered, inWindow bool }
+type streamPlace struct {
+	answered, inWindow bool
+	held               int64 // It has this much of the streams' part of the load.
+}
 
 func weight(operations int) int64 { return int64(operations + callLoad) }
 
@@ -98,7 +103,7 @@ func (a *admission) serveStream(stream batchStream) error {
 		return err
 	}
 	defer end()
-	p := &pipeline{service: a, stream: stream, work: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	p := &pipeline{service: a, id: call.StreamID(a.streamsEver.Add(1)), stream: stream, work: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	p.done = p.answered
 	go p.read() // It ends with the stream's context at the latest, which ends when this returns.
 	if err := p.write(); !errors.Is(err, io.EOF) {
@@ -131,7 +136,7 @@ func (p *pipeline) read() {
 			err = p.stream.receive(take)
 		}
 		if len(messages) > 0 { // Those that came before an error are served.
-			err = cmp.Or(p.submit(messages), err)
+			err = cmp.Or(p.submit(messages, total), err)
 		}
 		if clear(messages); total >= heavyGroup {
 			intake.FromContext(p.stream.Context()).YieldTurn()
@@ -151,12 +156,10 @@ func (p *pipeline) end(cause error) {
 	signal(p.work)
 }
 
-// hasRoom keeps streams from using up the edge's limit between them. Once half of it is in use, each
-// stream has one group in flight at a time.
 func (p *pipeline) hasRoom() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.window == 0 || p.window+weight(api.MaxBatch) <= streamWindow && p.service.load.Load() <= maxLoad/2
+	return p.window+weight(api.MaxBatch) <= streamWindow
 }
 
 func (p *pipeline) awaitRoom() (err error) {
@@ -166,13 +169,19 @@ func (p *pipeline) awaitRoom() (err error) {
 	return err
 }
 
-func (p *pipeline) submit(messages []*v1.BatchRequest) error {
-	ctx := p.stream.Context()
+// submit waits in turn with the other streams for room for a group of some weight.
+func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
+	ctx, room := p.stream.Context(), min(total, maxStreamLoad)
+	if err := p.service.streamLoad.Acquire(ctx, room); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	defer func() { p.service.streamLoad.Release(room) }() // The batches take theirs out of it.
 	// The token may have been revoked since the stream began.
 	if err := p.service.guard.check(ctx, v1.AdmissionService_BatchStream_FullMethodName, p.stream.Authorization()); err != nil {
 		return err
 	}
 	g := p.service.newBatchGroup(ctx)
+	g.stream = p
 	defer g.submit() // The node's answers take the lock.
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -185,9 +194,9 @@ func (p *pipeline) submit(messages []*v1.BatchRequest) error {
 		if m.Tag == nil {
 			p.ordered = append(p.ordered, b)
 		}
-		if m.Tag == nil || !b.mayWait() {
-			p.enterWindow(b)
-		}
+		p.enterWindow(b)
+		b.place.held = min(weight(len(m.Operations)), room)
+		room -= b.place.held
 	}
 	return nil
 }
@@ -199,10 +208,28 @@ func (p *pipeline) enterWindow(b *batch) {
 	}
 }
 
+// waits lets others by a batch that waits for quota. One without a tag holds up its own stream all the same.
+func (p *pipeline) waits(b *batch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.freeLoad(b)
+	if b.response.Tag != nil {
+		b.place.inWindow = false
+		p.window -= weight(len(b.response.Results))
+		signal(p.room)
+	}
+}
+
+func (p *pipeline) freeLoad(b *batch) {
+	p.service.streamLoad.Release(b.place.held)
+	b.place.held = 0
+}
+
 func (p *pipeline) answered(b *batch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	b.place.answered = true
+	p.freeLoad(b)
 	if b.response.Tag != nil {
 		p.enterWindow(b)
 		p.ready = append(p.ready, b)
