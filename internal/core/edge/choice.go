@@ -81,7 +81,8 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (re
 		return invalid("kbps is above the limit of %d", call.MaxRate)
 	case len(o.Group) > call.MaxGroupBytes:
 		return invalid("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
-	case c.route == nil || o.Path != "" && o.Path != c.route.path || len(o.Links) > 0: // Naming its own path changes nothing.
+	case c.route != nil && c.route.astray && o.Path == c.route.path && len(o.Links) == 0: // Naming its own path asks for no move.
+	case c.route == nil || o.Path != "" || len(o.Links) > 0:
 		c.route, refusal = e.router.resolve(o, d.class, e.linkIDs, e.outsidePlan)
 		if refusal != nil {
 			return refusal

@@ -129,17 +129,17 @@ func (o *op) namingPlans() []*plan.Plan {
 
 // mayKeepRoute is false for a Modify that was granted a route, whose answer has the names of the plan that decided it.
 func (o *op) mayKeepRoute(got *call.Reservation) bool {
-	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return o.leavesRoute(to) && o.fits(to, got) })
+	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return o.leavesRoute(to, got) && o.fits(to, got) })
 }
 
 // leavesRoute reports whether a choice of a Modify may say nothing new of the route: it names none, or the path that
-// the reservation may be on already.
-func (o *op) leavesRoute(to choice) bool {
+// a stranded reservation may be on already.
+func (o *op) leavesRoute(to choice, got *call.Reservation) bool {
 	names := func(other *op) bool {
 		return other != o && slices.ContainsFunc(other.choices, func(ch choice) bool { return ch.path == to.path })
 	}
 	r := o.about
-	return to.routes == nil || to.path != "" && (r.claim != nil && r.claim.path == to.path || slices.ContainsFunc(r.open, names))
+	return to.routes == nil || got.Stranded && to.path != "" && (r.claim != nil && r.claim.path == to.path || slices.ContainsFunc(r.open, names))
 }
 
 // grants reports whether a request may be answered with a route under the names of a plan.
