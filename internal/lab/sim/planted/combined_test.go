@@ -8,6 +8,8 @@ var combinedBugs = []bug{
 		"ledger/fence.go", "until = f.Deadline", "if !BUG { until = f.Deadline }"},
 	{"what is kept gets no later deadline", "", "",
 		"edge/fence.go", "order.Until = fc.restored.until", "if !BUG { order.Until = fc.restored.until }"},
+	{"what is kept gets no later deadline", "", "",
+		"steward/session.go", "l.horizonCovering(m.Until)", "l.horizonCovering(func() unit.Time { if BUG { return 0 }; return m.Until }())"},
 	{"an unknown amount shows nothing to drain", check.Overbooked, byChaos,
 		"../serve/operator/link.go", "case l.Unknown > 0:", "case !BUG && l.Unknown > 0:"},
 	{"a ledger that lags the plan shows nothing to drain", check.OverGranted, "TestALinkIsNotDrainedUntilItsStewardHasThePlan",
