@@ -21,6 +21,6 @@ A reservation reads as stranded at once, and is recorded so after a second. If t
 
 The mark is not logged. A start sets it on every route that is astray.
 
-**Still open.** A crash in the milliseconds between the link's return and those events loses them. Closing that needs the mark in the log.
+**Still open.** A crash in the milliseconds between the link's return and those events loses them. Closing that needs the mark in the log, for each route, and a note when its events are done. That was not built. `TestKnownIssueACrashAtTheEndOfABriefCutLeavesAListingStranded` shows it.
 
 **Tests.** `TestAChangeThatAlsoMovesHasAnEventForEach` and `TestEventsTakeBackWhatAListingShowedAsStranded`, in `internal/core/edge/answers_test.go`.

@@ -65,6 +65,27 @@ func TestEventsTakeBackWhatAListingShowedAsStranded(t *testing.T) {
 	}
 }
 
+// This is expected to fail: that a route was listed as stranded is not in the log.
+func TestKnownIssueACrashAtTheEndOfABriefCutLeavesAListingStranded(t *testing.T) {
+	c := newCluster(t, network{spare: "1Mbps"})
+	c.mustAll(10_000, func(int) call.Request { return c.reserve("tv", 10, waiting) })
+	c.cut(true)
+	page := c.ask(0, call.Request{Op: call.List}).Page
+	c.cut(false)
+	c.Run(2 * tick)
+	c.Machines[0].Kill()
+	c.start(0)
+	c.Run(2 * time.Second)
+	events, _ := c.events(page.After)
+	forgotten := func(r call.Reservation) bool {
+		return r.Stranded && !slices.ContainsFunc(events, func(v call.Event) bool { return v.Reservation.ID == r.ID })
+	}
+	if !slices.ContainsFunc(page.Reservations, forgotten) {
+		t.Fatal("this is no longer a known issue")
+	}
+	t.Log("expected to fail: no event takes back what the listing showed")
+}
+
 func TestAStrandedReservationCanRestateItsPath(t *testing.T) {
 	c := newCluster(t, network{spare: "10Mbps"})
 	held := c.must(0, c.reserve("tv", 600*mbps))
