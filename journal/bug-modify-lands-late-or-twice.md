@@ -20,7 +20,8 @@ A caller who wants the mixed terms lists them. Refusing such options was simpler
 
 ## Costs
 
-Early headers are one more write for each Modify and Batch over gRPC. A rejection that follows the edge's own `unavailable` within one call also reads as `unavailable`, since a proxy can say the same.
+Early headers are one more write for each Modify and Batch over gRPC. Behind HAProxy a crash then ends those calls with `internal`, where it was `unavailable` or a silent replay.
+A rejection that follows the edge's own `unavailable` within one call also reads as `unavailable`, since a proxy can say the same.
 A call that meets the GOAWAY of a clean stop fails on the raw stubs, where gRPC used to send it again; the client's methods repeat it themselves.
 
 The longer records moved one step of `TestNoStepIsLongForTheNumberOfPathsAndLinks` from 212,000 to 252,000, past the budget of 250,000. I took that for compaction. It was the switch to a plan of 10,000 links, which shared its step with

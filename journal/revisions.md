@@ -31,6 +31,7 @@ and changes nothing still has none.
 ## What it costs
 
 - A slot of the book grows from 64 bytes to 72, a record by 9 and a kept event by 8. By the edge's own count a reservation with an id as long as a UUID takes 10% more, so a GiB holds about 1.0 million where it held 1.1.
+- `BenchmarkReserve` showed no cost above the noise of a shared machine: 2.5 µs for a plain pair before, and 2.1 after.
 - `Client.Modify` and `headroom modify` read the revision first, which is a round trip. A session and a caller that passes one do not.
 - Format 4 of the log has two more flags for an entry. One without them is at revision 1 until it is modified, so the logs of every release open unchanged.
 
