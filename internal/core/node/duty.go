@@ -30,7 +30,7 @@ func (n *Node) updateDuty() {
 	switch {
 	case d.stopping || n.edge.Stalled() || n.clock.Disputed():
 		fitness = replica.Unfit
-	case !n.clock.Trusted(): // It could check nobody in, renew no horizon and reclaim nothing.
+	case !n.clock.Trusted(), n.Plan().Outline: // It could check nobody in, renew no horizon and reclaim nothing.
 		fitness = replica.Unready
 	}
 	if fitness != d.fitness {

@@ -73,6 +73,7 @@ type Node struct {
 	announced bool
 	defunct   bool // The process started after the node was retired.
 	warmAt    unit.Mono
+	rereadAt  unit.Mono
 }
 
 // Open starts a node on the logs that its disk holds.
@@ -270,7 +271,7 @@ func (n *Node) Flush() unit.Mono {
 		raftWake = n.host.Flush()
 	}
 	n.post.flush()
-	return min(wake, raftWake, n.pacer.Close())
+	return min(wake, raftWake, n.fillOutline(), n.pacer.Close())
 }
 
 // StepCost is the work done since Advance, apart from deciding requests.

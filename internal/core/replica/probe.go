@@ -339,7 +339,7 @@ func (p *probe) judge() {
 	}
 	switch {
 	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
-	case needsWitnesses && len(p.witnesses.awaited(g.host.now)) > 0:
+	case needsWitnesses && p.awaitsWitnesses():
 	case conclusive && (count.allLive || p.jump != 0):
 		p.end(p.floor())
 	case !count.allAnswered && g.host.now < p.lastCall():

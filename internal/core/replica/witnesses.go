@@ -49,9 +49,14 @@ func (p *probe) needsWitnesses(count answers) bool {
 	return !count.vouched && !p.g.slot.foundedFirst()
 }
 
+// awaitsWitnesses reports whether some have yet to answer, or cannot be called because the plan does not list them.
+func (p *probe) awaitsWitnesses() bool {
+	return p.g.host.plan.Outline || len(p.witnesses.awaited(p.g.host.now)) > 0
+}
+
 // callWitnesses puts the question, unless that has been done.
 func (p *probe) callWitnesses() {
-	if p.witnesses.until != 0 {
+	if p.witnesses.until != 0 || p.g.host.plan.Outline {
 		return
 	}
 	h, asked := p.g.host, p.g.Voters() // A member answers for its node.

@@ -10,11 +10,12 @@ import (
 // adoptPiece is about how much one operation may cost while a plan is adopted.
 const adoptPiece work.Cost = 10_000
 
-// adopt takes up the node's plan, and gives the ledger a turn at following it.
+// adopt takes up the node's plan, and gives the ledger a turn at following it. It waits for the rest of
+// an outline, by which a refounding would fence only the links of this node's own edge.
 func (l *leader) adopt() {
 	p := l.site.Plan
 	refounding := l.name.Generation > 0 && l.ahead.Plan.Version == 0
-	if l.plan != p && (!refounding || l.site.Clock.Trusted()) {
+	if l.plan != p && !p.Outline && (!refounding || l.site.Clock.Trusted()) {
 		l.plan = p
 		if refounding {
 			l.refound()

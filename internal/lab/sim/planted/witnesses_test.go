@@ -84,6 +84,12 @@ var refoundingBugs = []bug{
 		"edge/checkin.go", ", q.clock.Earliest() < a.carriedFence:", ", !BUG && q.clock.Earliest() < a.carriedFence:"},
 	{"quota that is set aside is claimed", check.UnbackedQuota, "TestQuotaThatIsSetAsideIsNotSpentAfterARefounding",
 		"edge/account.go", "s.carried = max(0, s.quota()-s.setAside())", "if s.carried = max(0, s.quota()-s.setAside()); BUG { s.carried = s.quota() }"},
+	{"a steward is refounded by an outline", check.EarlyReclaim, "TestAStewardThatIsRefoundedOnEdgesWithOutlinesFencesEveryLink",
+		"node/outline.go", "if !n.Plan().Outline ||", "if BUG || !n.Plan().Outline ||"},
+	{"a steward is refounded by an outline", "", "",
+		"steward/adopt.go", "&& !p.Outline &&", "&& (BUG || !p.Outline) &&"},
+	{"a steward is refounded by an outline", "", "",
+		"replica/witnesses.go", "return p.g.host.plan.Outline ||", "return !BUG && p.g.host.plan.Outline ||"},
 	{"a class's limit is claimed with its link", check.OverLimit, "TestAnEdgeClaimsOnlyWhatItHeldOfAClassLimit",
 		"ledger/fence.go", "!listed && n[limit.Of]", "(BUG || !listed) && n[limit.Of]"},
 }

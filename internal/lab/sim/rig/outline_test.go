@@ -1,0 +1,49 @@
+package rig_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/planlog"
+	"headroom/internal/core/unit"
+)
+
+// outlined is a network whose edges keep only an outline of the plan in memory.
+func outlined() *topology.Topology {
+	t := withMachines(1)()
+	t.Links[core].Labels = []plan.Label{{Key: "padding", Value: strings.Repeat("x", planlog.OutlineFrom)}}
+	return t
+}
+
+// An outline does not say who shares the links that its edge does not use.
+func TestAStewardThatIsRefoundedOnEdgesWithOutlinesFencesEveryLink(t *testing.T) {
+	scriptOn(t, outlined, 1, func(s *stage) {
+		northern, southern := s.Plan().Links[north].Sharers, s.Plan().Links[south].Sharers
+		holder, rival := southern[0], southern[1]
+		s.obtain(2*time.Second, "an admit", holder, s.request("home", 6*unit.Gbps, maxTTL))
+		s.Isolate([]unit.NodeID{holder})
+		machines := s.Plan().Hosts()
+		s.Machines[machines[0]].PowerOff()
+		if !s.Node(northern[0]).Plan().Outline {
+			s.fatalf("the edges keep the whole plan")
+		}
+
+		for id := range unit.StewardID(len(s.Plan().Stewards)) {
+			next, err := placement.Refound(s.Plan(), id, slices.Concat(machines, southern), s.Time())
+			if err != nil {
+				s.fatalf("%v", err)
+			}
+			s.Check.Proposed(next)
+			s.propose(next)
+			s.within(5*time.Second, "the steward is refounded", func() bool { return s.Check.Ledger(id).Generation > 0 })
+		}
+		s.expectRefused(rival, func() call.Request { return s.request("home", 6*unit.Gbps, time.Second) })
+		s.obtain(2*time.Second, "an admit on a link whose edges have all reported", northern[0], s.request("home", 6*unit.Gbps, time.Second))
+	})
+}
