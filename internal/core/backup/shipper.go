@@ -56,6 +56,7 @@ type target struct {
 	heard       bool // The backup has answered this run.
 	knew        bool // It had a copy when it first answered.
 	cleared     bool // The edge needs nothing more from the copy, so it may be written to.
+	shelved     bool // The edge has read the copy, and can take it in only once it has checked in.
 	knewAll     bool // That copy was whole.
 	stale       bool // What it has said may no longer hold, and it has been asked again.
 	full        bool // It takes nothing until its disk has saved more.
@@ -127,7 +128,7 @@ func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stoppe
 		t.knew, t.knewAll = r.Has != unit.Mark{}, r.Whole
 	}
 	if r.Refused || !t.heard {
-		t.heard, t.cleared, t.sent, t.next, t.partial, t.gap = true, false, r.Has, 0, !r.Whole, false
+		t.heard, t.cleared, t.shelved, t.sent, t.next, t.partial, t.gap = true, false, false, r.Has, 0, !r.Whole, false
 		t.attempt++
 	}
 	return !t.cleared
@@ -160,6 +161,13 @@ func (s *Shipper) Clear(node unit.NodeID) {
 	}
 }
 
+// Shelve lets a backup's word count as if it were cleared, while its copy stays as it is.
+func (s *Shipper) Shelve(node unit.NodeID) {
+	if t := s.target(node); t != nil && t.heard {
+		t.shelved = true
+	}
+}
+
 // Vouch lets the streams begin to backups that had no copy of the incarnation, which now has its final name.
 func (s *Shipper) Vouch(incarnation unit.IncarnationID) { s.incarnation, s.vouched = incarnation, true }
 
@@ -170,19 +178,19 @@ func (s *Shipper) feeds(t *target) bool {
 	return t.cleared && (s.vouched || t.knew && t.has.Incarnation == s.incarnation)
 }
 
-// Cleared counts the backups that have answered this run and been cleared, and those that have not.
+// Cleared counts the backups that have answered this run and been cleared or shelved, and those that have not.
 func (s *Shipper) Cleared() (yes, no int) {
 	for _, t := range s.targets {
-		if t.cleared {
+		if t.cleared || t.shelved {
 			yes++
 		}
 	}
 	return yes, len(s.targets) - yes
 }
 
-// Witnessed reports whether a backup that is cleared remembered anything of this edge.
+// Witnessed reports whether a backup that is cleared or shelved remembered anything of this edge.
 func (s *Shipper) Witnessed() bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.cleared && t.knew })
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return (t.cleared || t.shelved) && t.knew })
 }
 
 // WitnessedWhole reports whether a backup had a whole copy when it first answered.

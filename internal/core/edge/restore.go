@@ -47,9 +47,11 @@ type inheritance struct {
 	state  state
 }
 
-// busy reports whether a copy is on its way, which the run must not be vouched for without.
+// busy reports whether a copy is on its way, which the run must not be vouched for without. One that waits
+// for an order does not count, since only a run with a proof has an order, and needs its stewards to carry that out.
 func (r *restorer) busy(now unit.Mono) bool {
-	return r.intake != nil || slices.ContainsFunc(r.fetchers, func(f *backup.Fetcher) bool { return !f.Stuck(now) })
+	coming := func(f *backup.Fetcher) bool { return !f.Stuck(now) && (!f.Done || !r.ordered()) }
+	return r.intake != nil || slices.ContainsFunc(r.fetchers, coming)
 }
 
 func (r *restorer) fetcher(node unit.NodeID) *backup.Fetcher {
@@ -113,6 +115,7 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 		case !r.wants(f.Node, f.Copy):
 			r.release(f.Node)
 		case r.ordered():
+			r.shipper.Shelve(f.Node)
 			return false
 		default:
 			r.intake, r.taken = &intake{from: f.Node, unread: f.Frames}, append(r.taken, takenCopy{f.Node, f.Copy})
