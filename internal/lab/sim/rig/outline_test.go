@@ -1,7 +1,6 @@
 package rig_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,14 +27,14 @@ func TestAStewardThatIsRefoundedOnEdgesWithOutlinesFencesEveryLink(t *testing.T)
 		holder, rival := southern[0], southern[1]
 		s.obtain(2*time.Second, "an admit", holder, s.request("home", 6*unit.Gbps, maxTTL))
 		s.Isolate([]unit.NodeID{holder})
-		machines := s.Plan().Hosts()
-		s.Machines[machines[0]].PowerOff()
+		s.Machines[s.Plan().Hosts()[0]].PowerOff()
 		if !s.Node(northern[0]).Plan().Outline {
 			s.fatalf("the edges keep the whole plan")
 		}
 
-		for id := range unit.StewardID(len(s.Plan().Stewards)) {
-			next, err := placement.Refound(s.Plan(), id, slices.Concat(machines, southern), s.Time())
+		for i, link := range []unit.LinkID{core, north, south} { // Each goes to a northern edge that has no replica yet.
+			id := s.Plan().Links[link].Steward
+			next, err := placement.Refound(s.Plan(), id, s.Others(northern[i]), s.Time())
 			if err != nil {
 				s.fatalf("%v", err)
 			}
