@@ -63,7 +63,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has reservations on a link that is down, and no room to move them."
+          summary: "{{ $labels.instance }} has reservations on a link that is down or off their path, and no room to move them."
 
       - alert: HeadroomNoBackup
         expr: headroom_backups_caught_up == 0 and headroom_backups > 0

@@ -104,7 +104,7 @@ tests:
         eval_time: 19m
         exp_alerts:
           - exp_labels: {job: headroom, instance: b, severity: warning}
-            exp_annotations: {summary: "b has reservations on a link that is down, and no room to move them."}
+            exp_annotations: {summary: "b has reservations on a link that is down or off their path, and no room to move them."}
 
   - name: "HeadroomNoBackup: b is alone, and needs none"
     interval: 1m

@@ -35,7 +35,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // AdminService is what the commands that change a cluster call. It always needs a token with
-// the admin role, or the role operate to answer a fault. It is served over HTTP POST only, because a plan can be far larger than
+// the admin role, or the role operate to read the plan and declare links down or up. It is served over HTTP POST only, because a plan can be far larger than
 // the gRPC server lets a message be. Plans are opaque: use the commands.
 //
 // An order that times out may still be on its way. So each takes a basis, which names the state that it
@@ -170,7 +170,7 @@ func (c *adminServiceClient) SetLinkState(ctx context.Context, in *SetLinkStateR
 // for forward compatibility.
 //
 // AdminService is what the commands that change a cluster call. It always needs a token with
-// the admin role, or the role operate to answer a fault. It is served over HTTP POST only, because a plan can be far larger than
+// the admin role, or the role operate to read the plan and declare links down or up. It is served over HTTP POST only, because a plan can be far larger than
 // the gRPC server lets a message be. Plans are opaque: use the commands.
 //
 // An order that times out may still be on its way. So each takes a basis, which names the state that it

@@ -35,7 +35,7 @@ const (
 	// The edge cannot reach the link's steward, and has run out of quota or may not promise so
 	// late an expiry. A smaller or shorter request may be admitted.
 	Reason_REASON_CUT_OFF Reason = 3
-	// The edge has just started and has not yet checked in with the link's steward.
+	// The edge has just started and has not yet checked in with the link's steward, or is in doubt.
 	Reason_REASON_CATCHING_UP Reason = 4
 	// The edge's clock disagrees with its peers'.
 	Reason_REASON_CLOCK_SUSPECT Reason = 5
@@ -98,7 +98,7 @@ type Kind int32
 const (
 	Kind_KIND_UNSPECIFIED Kind = 0
 	Kind_KIND_ADMITTED    Kind = 1
-	// Extend or Modify changed it, a link or its class was renamed, or it is no longer stranded or unconfirmed.
+	// Extend or Modify changed it, a link was renamed, its class was removed, or it is no longer stranded or unconfirmed.
 	Kind_KIND_CHANGED Kind = 2
 	// The edge moved it to its path's current links.
 	Kind_KIND_MOVED Kind = 3
@@ -175,7 +175,7 @@ type Reservation struct {
 	// It was read from a disk or backup that may be out of date, so it may have been changed or
 	// released since.
 	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	// The next three are as they were given.
+	// The next three are as they were given, but a class that was removed reads as the last one.
 	Class string `protobuf:"bytes,7,opt,name=class,proto3" json:"class,omitempty"`
 	Group string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1293,7 +1293,7 @@ type ListResponse struct {
 	Reservations []*Reservation `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Empty after the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// The edge is catching up or has lost its disk, so some reservations may be missing.
+	// The edge is catching up or in doubt, so some reservations may be missing.
 	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The first page has this cursor for ListEvents and WatchEvents. The events after it cover
 	// every change that the listing may have missed.
@@ -1364,7 +1364,7 @@ type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last response's next, or List's event_cursor. Empty means the oldest event that is kept.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
-	// At most 1,000. Zero means 100.
+	// At most 1,000. Zero means 100 for ListEvents, and 1,000 for WatchEvents.
 	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -45,22 +45,23 @@ const (
 // A rejection is an answer. These are the errors:
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
-//	already_exists       The id is live with other terms.
-//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: one of
-//	                     the reservation's links has left the edge's paths.
+//	already_exists       The id is live, and its first Reserve differed in more than its wait.
+//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: it would
+//	                     lengthen or raise the reservation on a link that has left the edge's paths.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	aborted              Modify: the reservation is not at the revision that the request names.
-//	data_loss            The edge lost its disk and cannot know whether the id is live.
+//	data_loss            The edge is in doubt of its disk, and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
 //	                     message is over 256 KiB.
-//	out_of_range         ListEvents, WatchEvents: the cursor is too old, or from a lost disk.
+//	out_of_range         ListEvents, WatchEvents: some events after the cursor are gone, as
+//	                     it is too old, from another edge, or from before a start in doubt.
 //	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
 // Every call is safe to repeat. An attempt that was not answered may also arrive late, so give
-// every Modify a revision.
+// every Modify a revision, and repeat no Reserve more than a minute after its id has ended.
 type AdmissionServiceClient interface {
 	// Reserve takes the rate on all links of a route, or on none. Repeating an admitted request
 	// returns the reservation as it now stands and takes nothing more. A rejected id may be
@@ -87,7 +88,7 @@ type AdmissionServiceClient interface {
 	BatchStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BatchRequest, BatchResponse], error)
 	// ListEvents reads what has happened to this edge's reservations, in order, a page at a time.
 	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error)
-	// WatchEvents sends the same pages as ListEvents, and then new events as they happen. The
+	// WatchEvents sends the same events as ListEvents, and then new events as they happen. The
 	// first page comes at once, and an empty one follows 20 seconds of silence.
 	WatchEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListEventsResponse], error)
 }
@@ -226,22 +227,23 @@ type AdmissionService_WatchEventsClient = grpc.ServerStreamingClient[ListEventsR
 // A rejection is an answer. These are the errors:
 //
 //	invalid_argument     The request is wrong, as the message says. Nothing changed.
-//	already_exists       The id is live with other terms.
-//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: one of
-//	                     the reservation's links has left the edge's paths.
+//	already_exists       The id is live, and its first Reserve differed in more than its wait.
+//	failed_precondition  Reserve: the id was released or has expired. Extend, Modify: it would
+//	                     lengthen or raise the reservation on a link that has left the edge's paths.
 //	not_found            Get, Extend, Modify: the edge knows that the id is not live.
 //	aborted              Modify: the reservation is not at the revision that the request names.
-//	data_loss            The edge lost its disk and cannot know whether the id is live.
+//	data_loss            The edge is in doubt of its disk, and cannot know whether the id is live.
 //	unavailable          The edge is catching up, stopping, or cannot save. Try again.
 //	resource_exhausted   The edge is overloaded or out of memory (try again later), or the
 //	                     message is over 256 KiB.
-//	out_of_range         ListEvents, WatchEvents: the cursor is too old, or from a lost disk.
+//	out_of_range         ListEvents, WatchEvents: some events after the cursor are gone, as
+//	                     it is too old, from another edge, or from before a start in doubt.
 //	unauthenticated      The token is missing, wrong or revoked.
 //	permission_denied    The token's role does not allow the call.
 //
 // After unavailable, a time-out or a broken connection the call may have taken effect.
 // Every call is safe to repeat. An attempt that was not answered may also arrive late, so give
-// every Modify a revision.
+// every Modify a revision, and repeat no Reserve more than a minute after its id has ended.
 type AdmissionServiceServer interface {
 	// Reserve takes the rate on all links of a route, or on none. Repeating an admitted request
 	// returns the reservation as it now stands and takes nothing more. A rejected id may be
@@ -268,7 +270,7 @@ type AdmissionServiceServer interface {
 	BatchStream(grpc.BidiStreamingServer[BatchRequest, BatchResponse]) error
 	// ListEvents reads what has happened to this edge's reservations, in order, a page at a time.
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
-	// WatchEvents sends the same pages as ListEvents, and then new events as they happen. The
+	// WatchEvents sends the same events as ListEvents, and then new events as they happen. The
 	// first page comes at once, and an empty one follows 20 seconds of silence.
 	WatchEvents(*ListEventsRequest, grpc.ServerStreamingServer[ListEventsResponse]) error
 	mustEmbedUnimplementedAdmissionServiceServer()

@@ -1420,7 +1420,7 @@ type GetEdgeResponse struct {
 	LastHeard *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	// If it is fenced: when the last of its fences ends by itself.
 	FencedUntil *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=fenced_until,json=fencedUntil,proto3" json:"fenced_until,omitempty"`
-	// Its reservations that lie on a link that is down.
+	// Its reservations that lie on a link that is down, or have not been moved to their path's links.
 	Stranded uint32 `protobuf:"varint,24,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	// What it made of its disk when it started, in words.
 	Verdict string `protobuf:"bytes,25,opt,name=verdict,proto3" json:"verdict,omitempty"`

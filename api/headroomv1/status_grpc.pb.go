@@ -34,7 +34,8 @@ const (
 // Bandwidths and counts are whole numbers. They are typed double because they can pass 32 bits,
 // and JSON would show a 64-bit integer as a string.
 type StatusServiceClient interface {
-	// GetCluster gathers the books of every steward that answers. They may be a second old.
+	// GetCluster gathers the books of every steward that answers. They may be a second old,
+	// and the edges' reports in them ten seconds.
 	GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error)
 	// GetLink says who holds one link's capacity. It fails with unavailable if the link's
 	// steward has no leader within this edge's reach.
@@ -91,7 +92,8 @@ func (c *statusServiceClient) GetEdge(ctx context.Context, in *GetEdgeRequest, o
 // Bandwidths and counts are whole numbers. They are typed double because they can pass 32 bits,
 // and JSON would show a 64-bit integer as a string.
 type StatusServiceServer interface {
-	// GetCluster gathers the books of every steward that answers. They may be a second old.
+	// GetCluster gathers the books of every steward that answers. They may be a second old,
+	// and the edges' reports in them ten seconds.
 	GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error)
 	// GetLink says who holds one link's capacity. It fails with unavailable if the link's
 	// steward has no leader within this edge's reach.

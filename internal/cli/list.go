@@ -23,7 +23,7 @@ func newListCommand() *cobra.Command {
 		Long: `List an edge's live reservations, soonest to expire first.
 
 One marked "unconfirmed" was read from a disk or backup that may be out of date.
-One marked "stranded" lies on a link that is down, and has not been moved to a protection path.
+One marked "stranded" lies on a link that is down, or has not been moved to its path's current links.
 With --json, eventCursor is where 'headroom events --after' goes on from this listing.`,
 		Example: "  headroom list --edge edge-001 --owner home-17",
 		Args:    cobra.NoArgs,

@@ -47,7 +47,7 @@ func printEdge(w io.Writer, e *v1.GetEdgeResponse) error {
 		fmt.Fprintf(w, ", of which %d restored and unconfirmed", e.Restored)
 	}
 	if e.Stranded > 0 {
-		fmt.Fprintf(w, ", with %d stranded on a link that is down", e.Stranded)
+		fmt.Fprintf(w, ", with %d stranded on a link that is down or off their path", e.Stranded)
 	}
 	fmt.Fprintf(w, ".\nAdmits since it started: %s. Rejects: %s.\n", wholeNumber(e.Admits), rejectsInWords(e.Rejects))
 	var backups []string

@@ -36,7 +36,7 @@ type Edge struct {
 	DiskStalled  bool
 	Live         int // It has this many reservations, the Restored among them.
 	Restored     int
-	Stranded     int       // This many lie on a link that is down.
+	Stranded     int       // This many lie on a link that is down, or off their path.
 	DoubtUntil   unit.Time // Until then, an unknown id may be one that was lost with a disk.
 	Admits       uint64
 	Rejects      Rejects

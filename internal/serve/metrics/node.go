@@ -20,7 +20,7 @@ var (
 	features     = gauge("feature_version", "The feature version in force at this node.")
 	diskTrusted  = gauge("disk_trusted", "1 if a start after a power loss would believe the disk, and so fence nothing.")
 	keepsMark    = gauge("keeps_mark", "1 if a start after a crash of the process would go on at once.")
-	stranded     = gauge("reservations_stranded", "Live reservations that lie on a link that is down.")
+	stranded     = gauge("reservations_stranded", "Live reservations that lie on a link that is down, or off their path.")
 	planVersion  = gauge("plan_version", "Version of the topology that this node follows.")
 	ready        = gauge("ready", "1 once the edge has checked in with all of its stewards.")
 	diskStalled  = gauge("disk_stalled", "1 while the edge's disk is not saving.")
