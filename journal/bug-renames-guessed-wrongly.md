@@ -17,6 +17,10 @@ A link's first name now counts for a rollback too, and a removed link's name is 
 
 Asking for confirmation was rejected: `--yes` answers every question, and neither answer says which reading is meant. Clearing a link's former name when a file leaves `was` out would have made a swap back unambiguous, but it loses the rollback.
 
+**A second fault, which this fix made.** A model tester of the change broke it (`stale-was-steals-link`). A link `old, was: core` was taken out of the file and put back, while a later circuit had the name `core`. Its `was` no longer counted as made,
+so it took the live `core` and its books: 1,800 Mbps on 1,000, where the release had held. I had assumed that an explicit `was` outranks everything. The same tester found that rolling back a second rename did likewise on the release (`rollback-swaps-two-fibres`).
+Both rename a link away while the file keeps a plain link of that name. That is now refused unless the paths show that the renamed link took all of its places, and it replaces a question that `--yes` answered.
+
 **Cost.** Two links of equal capacity swap back in two changes, by way of a third name. `TestAFibreKeepsItsNumberThroughRenames` expected that in one change, which was the guess itself. That row now takes two, and the one-step file must be refused.
 
 **Left.** A file from between two renames of three, whose name is neither the link's first nor its last, still reads as a new link. `apply` asks about it, and says that the fibre can be overbooked.

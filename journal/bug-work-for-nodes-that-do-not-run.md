@@ -9,8 +9,11 @@
 **Fix.** `apply` and `retire` ask which nodes run, if the change gives any node new work, and pass that to placement as a `Survey`. Founders are nodes that run, and are edges if no steward machine does. A silent node is the last choice as a backup or clock peer,
 and each node gets one backup that runs before regions are considered. The limit of six edges to a backup still comes first, or 400 edges added to three would all lean on those three.
 
+The first form went by the stewards' word alone. A model tester of the change showed that they miss a node only after 19 s, and that a node whose disk is full still answers (`just-dead-nodes-get-work`, `stalled-node-gets-work`).
+Each chosen node is now asked itself, and the choice is made again without those that fail. `TestAStewardIsNotFoundedOnANodeThatHasJustDied`, in `verify/e2e`, shows the first. The full disk has no test of its own.
+
 **Left.** Of a batch that is several times the running cluster, some edges therefore still wait for another of the batch. And a backup that dies after it was chosen is not replaced until it is retired.
 
-**Cost.** Such a change takes one more survey of the cluster, which is up to 1.5 s longer when nodes are dark.
+**Cost.** Such a change takes one more survey of the cluster, and a few seconds more for each round in which a chosen node is dark.
 
 **Tests.** `TestSilentNodesAreGivenNoWork` and `TestEachEdgeOfABatchHasABackupThatRuns`, in `internal/config/placement`.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"slices"
 
 	v1 "headroom/api/headroomv1"
@@ -25,18 +26,53 @@ func (a *admin) silentNodes(p *plan.Plan) (silent []unit.NodeID, _ error) {
 	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool { return answers[p.Nodes[id].Name] }), nil
 }
 
-// placeOnRunning returns what derive makes of a plan. If that gives any node new work, it first asks which nodes run.
+// placeOnRunning returns what derive makes of a plan, once every node that it gives new work has answered or has
+// been found silent. The stewards miss a node only after some time, so their word alone is not enough.
 func (a *admin) placeOnRunning(old *plan.Plan, survey placement.Survey, derive func(placement.Survey) (*plan.Plan, error)) (*plan.Plan, error) {
 	next, err := derive(survey)
-	if err != nil {
-		return nil, err
-	}
-	sameBackups := slices.EqualFunc(old.Nodes, next.Nodes, func(was, is plan.Node) bool { return slices.Equal(was.Backups, is.Backups) })
-	if sameBackups && len(next.Stewards) == len(old.Stewards) {
-		return next, nil
+	if err != nil || len(givenWork(old, next)) == 0 {
+		return next, err
 	}
 	if survey.Silent, err = a.silentNodes(old); err != nil {
 		return nil, err
 	}
-	return derive(survey)
+	known := slices.Clone(survey.Silent)
+	name := func(id unit.NodeID) string { return old.Nodes[id].Name }
+	for {
+		if next, err = derive(survey); err != nil {
+			return nil, err
+		}
+		chosen := slices.DeleteFunc(givenWork(old, next), func(id unit.NodeID) bool { return slices.Contains(known, id) })
+		known = append(known, chosen...)
+		fit, unfit := forEach(chosen, name, func(id unit.NodeID) error { return a.checkSaves(name(id)) })
+		if unfit == nil {
+			return next, nil
+		}
+		survey.Silent = append(survey.Silent, slices.DeleteFunc(chosen, func(id unit.NodeID) bool { return slices.Contains(fit, name(id)) })...)
+		slices.Sort(survey.Silent)
+	}
+}
+
+func (a *admin) checkSaves(node string) error {
+	e, err := a.getEdge(node)
+	if err == nil && e.DiskStalled {
+		return errors.New("its disk is not saving")
+	}
+	return err
+}
+
+// givenWork lists the old plan's nodes that the next makes a founder or a backup.
+func givenWork(old, next *plan.Plan) (ids []unit.NodeID) {
+	for _, s := range next.Stewards[len(old.Stewards):] {
+		ids = append(ids, s.Founders...)
+	}
+	for i, n := range next.Nodes {
+		for _, id := range n.Backups {
+			if i >= len(old.Nodes) || !slices.Contains(old.Nodes[i].Backups, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id unit.NodeID) bool { return int(id) >= len(old.Nodes) })
 }

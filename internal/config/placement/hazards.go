@@ -73,8 +73,8 @@ func demoted(old, next *plan.Plan) (names []string) {
 // sameLink reports whether is carries on the books of was, as a link in service.
 func sameLink(was, is plan.Link) bool { return is.Capacity > 0 && is.Reuses == was.Reuses }
 
-// unstatedRenames finds the links that hand all of their paths to one other link, and then vanish,
-// swap with it, or give it their name.
+// unstatedRenames finds the links that hand all of their paths to one other link, and then vanish or
+// swap with it.
 func unstatedRenames(old, next *plan.Plan) (hazards []string) {
 	heirs := heirs(old, next)
 	for id, was := range old.Links {
@@ -86,8 +86,6 @@ func unstatedRenames(old, next *plan.Plan) (hazards []string) {
 		fresh := !sameLink(other, at(old.Links, int(heir)))
 		back, swaps := heirs[heir]
 		switch {
-		case fresh && other.Name == was.Name:
-			hazards = append(hazards, fmt.Sprintf("The reservations of %s go with it to the name %s, but its paths now go over a new and empty %[1]s.", was.Name, is.Name))
 		case fresh && !sameLink(was, is):
 			hazards = append(hazards, fmt.Sprintf("%s takes the place of %s, and starts empty. If they are one fibre, it can be overbooked: give it `was: %[2]s` instead.", other.Name, was.Name))
 		case swaps && int(back) == id && id < int(heir):

@@ -111,7 +111,6 @@ func TestChangesThatNeedConfirming(t *testing.T) {
 		"give it `was: a`":      {"x", "b"},
 		"removes 1 of 2 links":  {"a", "y"},
 		"change places":         {"b", "a"},
-		"a new and empty a":     {"a", "b", "x, was: a"},
 		"give each a `was`":     {"b", "a", "z"},
 		"x takes the place of ": {"x", "y"},
 	} {

@@ -346,8 +346,11 @@ func checkSuccessor(t *testing.T, old, next *plan.Plan) {
 		if is.Name != was.Name || (was.State == plan.Retired) != (is.State == plan.Retired) || is.State != plan.Active && is.Paths != nil {
 			t.Fatalf("node %+v became %+v", was, is)
 		}
+		stayed := len(slices.DeleteFunc(slices.Clone(was.Backups), func(b unit.NodeID) bool { return !slices.Contains(is.Backups, b) }))
+		left := len(slices.DeleteFunc(slices.Clone(was.Backups), func(b unit.NodeID) bool { return next.Nodes[b].State != plan.Active })) - stayed
+		newOutside := slices.DeleteFunc(slices.Clone(is.Backups), func(b unit.NodeID) bool { return slices.Contains(was.Backups, b) || next.Nodes[b].Region == is.Region })
 		for _, b := range was.Backups {
-			movedOut := next.Nodes[b].Region == is.Region && !slices.Contains(is.Backups, b) && countIn(next, is.Backups, is.Region) < countIn(next, was.Backups, is.Region)
+			movedOut := next.Nodes[b].Region == is.Region && !slices.Contains(is.Backups, b) && left <= len(newOutside)
 			if (next.Nodes[b].State == plan.Active && !movedOut) != slices.Contains(is.Backups, b) {
 				t.Fatalf("the backups of %s went from %v to %v", is.Name, was.Backups, is.Backups)
 			}

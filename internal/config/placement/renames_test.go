@@ -31,6 +31,7 @@ func applyEach(t *testing.T, files ...string) (p *plan.Plan, err error) {
 const (
 	unequal        = "{id: a, capacity: 1G}, {id: b, capacity: 2G} | p: {links: [a], protect: [b]}"
 	unequalSwapped = "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 2G} | p: {links: [b], protect: [a]}"
+	reused         = "{id: x, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [x], q: [a]"
 	equal          = "{id: a, capacity: 1G}, {id: b, capacity: 1G} | p: [a], q: [b]"
 	equalSwapped   = "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 1G} | p: [b], q: [a]"
 )
@@ -67,10 +68,17 @@ func TestARenameIsMadeAlthoughOneLikeItWasMadeBefore(t *testing.T) {
 
 func TestAFileWithTwoReadingsIsRefused(t *testing.T) {
 	for name, files := range map[string][]string{
-		"a swap back, or an exchange of paths": {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | p: [a], q: [b]"},
-		"the paths swap, but no capacity does": {unequal, unequalSwapped, "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 2G} | p: {links: [a], protect: [b]}"},
-		"no path is left to compare":           {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | x: [a], y: [b]"},
-		"the file from before a chain":         {equal, "{id: b, was: a, capacity: 1G}, {id: c, was: b, capacity: 1G} | p: [b], q: [c]", equal},
+		"a swap back, or an exchange of paths":      {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | p: [a], q: [b]"},
+		"the paths swap, but no capacity does":      {unequal, unequalSwapped, "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 2G} | p: {links: [a], protect: [b]}"},
+		"no path is left to compare":                {equal, equalSwapped, "{id: a, was: b, capacity: 1G}, {id: b, was: a, capacity: 1G} | x: [a], y: [b]"},
+		"the file from before a chain":              {equal, "{id: b, was: a, capacity: 1G}, {id: c, was: b, capacity: 1G} | p: [b], q: [c]", equal},
+		"a renamed link's paths stay with its name": {equal, "{id: a, capacity: 1G}, {id: b, capacity: 1G}, {id: x, was: a, capacity: 1G} | p: [a], q: [b]"},
+		"a was from an earlier link of that name": {
+			"{id: a, capacity: 1G} | p: [a], q: [a]", "{id: x, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [x], q: [a]",
+		},
+		"the file from before a second rename": {
+			"{id: a, capacity: 1G} | p: [a]", reused, "{id: y, was: x, capacity: 1G}, {id: a, capacity: 1G} | p: [y], q: [a]", reused,
+		},
 		"the file from before a name was used again": {
 			"{id: a, capacity: 1G} | p: [a]", "{id: b, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [b], q: [a]", "{id: a, capacity: 1G} | p: [a]",
 		},

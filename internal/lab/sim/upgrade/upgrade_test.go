@@ -84,7 +84,6 @@ func unpack(t *testing.T, release string) *cluster {
 		Answered: func(_ *world.Machine, _ call.Ticket, a *call.Answer) { c.answer = new(*a) },
 	})
 	c.Net.Hop = quick
-	kinds := map[disk.Kind]bool{}
 	for i := range len(last.Edges) {
 		folder, err := nodedir.OpenNode(filepath.Join(dir, fmt.Sprint("e", i)))
 		check(t, err)
@@ -92,13 +91,15 @@ func unpack(t *testing.T, release string) *cluster {
 		m := c.Add()
 		m.Clock.Step = unit.TimeOf(last.Killed.Add(time.Second)).Sub(world.Origin)
 		logs := readLogs(t, folder)
+		kinds := map[disk.Kind]bool{}
 		for id := range logs {
 			kinds[id.Kind] = true
 		}
+		// A trusted disk has a fifth kind. Beside steward machines, an edge has no replica.
+		if len(kinds) < 3 || len(kinds) < 4 && !folder.Plan.HasStewardMachines() {
+			t.Fatalf("%s has only these kinds of log: %v", folder.Name(), kinds)
+		}
 		m.Disk.Install(logs)
-	}
-	if len(kinds) < 4 { // A trusted disk has a fifth.
-		t.Fatalf("the folders have only these kinds of log: %v", kinds)
 	}
 	return c
 }
