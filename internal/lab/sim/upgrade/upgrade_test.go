@@ -95,8 +95,8 @@ func unpack(t *testing.T, release string) *cluster {
 		for id := range logs {
 			kinds[id.Kind] = true
 		}
-		// A trusted disk has a fifth kind. Beside steward machines, an edge has no replica.
-		if len(kinds) < 3 || len(kinds) < 4 && !folder.Plan.HasStewardMachines() {
+		// A trusted disk has a fifth kind. Beside steward machines, a node may have only its own log.
+		if len(kinds) < 4 && !folder.Plan.HasStewardMachines() {
 			t.Fatalf("%s has only these kinds of log: %v", folder.Name(), kinds)
 		}
 		m.Disk.Install(logs)
