@@ -81,6 +81,7 @@ func TestThePortPassesH2spec(t *testing.T) {
 // Each proxy takes plain HTTP/2 on the socket h2, and HTTP/1.1 on the socket h1. It checks the edge's certificate,
 // has what docs/api.md gives it, and is otherwise left at its defaults. Debian's nginx then offers no TLS above 1.2.
 // HAProxy also shares its connections, so that it sends gRPC and JSON down the same ones.
+// It gives a health check no longer than its interval to connect, and makes the first at once.
 var proxies = map[string]struct {
 	args   []string
 	config string
@@ -107,6 +108,7 @@ http {
 global
   maxconn 100
   nbthread 1
+  stats socket DIR/stats
 defaults
   mode http
   timeout connect 1m
@@ -117,7 +119,7 @@ listen edge
   bind DIR/h2 proto h2
   bind DIR/h1
   option httpchk GET /healthz
-  server e0 EDGE ssl verify required ca-file CA verifyhost e0.example alpn h2,http/1.1 check inter 50 fall 1
+  server e0 EDGE ssl verify required ca-file CA verifyhost e0.example alpn h2,http/1.1 check inter 1m fall 1
 `},
 }
 
@@ -134,6 +136,9 @@ func TestCallsPassThroughRealProxies(t *testing.T) {
 	for name := range proxies {
 		t.Run(name, func(t *testing.T) {
 			dial := startProxy(t, name, edge)
+			if name == "haproxy" {
+				eventually(t, func() error { return passedHealthCheck(t.Context(), dial) })
+			}
 			c := connect(t, "http://localhost:1", client.Options{Token: token, Dial: func(ctx context.Context, _ string) (net.Conn, error) { return dial(ctx, "h2") }})
 			web := &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx, "h1") }}}
 			defer web.CloseIdleConnections()
@@ -158,6 +163,20 @@ func TestCallsPassThroughRealProxies(t *testing.T) {
 			longStreamPasses(ctx, t, c)
 		})
 	}
+}
+
+// passedHealthCheck asks HAProxy whether the edge has answered its check with success.
+func passedHealthCheck(ctx context.Context, dial func(ctx context.Context, socket string) (net.Conn, error)) error {
+	conn, err := dial(ctx, "stats")
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err := io.WriteString(conn, "show stat\n"); err != nil {
+		return err
+	}
+	table, err := io.ReadAll(conn)
+	return unless(strings.Contains(string(table), ",L7OK,200,"), "HAProxy has %s, %v", table, err)
 }
 
 // firstPageComes fails if a proxy holds back the pages of a Connect stream.
