@@ -40,6 +40,7 @@ type Group struct {
 	election   election
 	probe      *probe // Set while Recovering, and at times while Following without a leader.
 	rollCall   rollCall
+	founding   founding
 	leadership *leadership // Set just while Leading.
 
 	succeedsUntil unit.Mono // It was handed the leadership, and one stuck sync does not move that on before then.

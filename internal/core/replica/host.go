@@ -7,6 +7,7 @@
 //   - state.go names a replica's states, and group.go routes inputs by them.
 //   - ready.go drives the Raft library, and store.go saves its state before anything rests on it.
 //   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
+//   - founding.go tells a founder that is late from one that has lost its disk.
 //   - canvass.go finds a group that has left an old roster behind.
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
 //   - moved.go sees a steward through a planned move.

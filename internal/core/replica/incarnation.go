@@ -60,6 +60,9 @@ func (g *Group) setIncarnation(id wire.ReplicaID, to wire.Incarnation) {
 	}
 	known = append(known, wire.ReplicaIncarnation{Replica: id, Incarnation: to})
 	g.store.recovery.Incarnations = known
+	if g.empty() {
+		g.founding.cofounders = known
+	}
 	g.store.recoveryChanged()
 }
 

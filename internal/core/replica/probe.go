@@ -95,7 +95,7 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 		frame = max(frame, g.store.termFrame)
 	}
 	reply := &wire.RaftProbeReply{
-		Route: g.route(m.Route.From), Incarnation: g.incarnation(), Known: g.store.recovery.Incarnations,
+		Route: g.route(m.Route.From), Incarnation: g.incarnation(), Known: g.store.recovery.Incarnations, Cofounder: g.foundedWith(m),
 		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering, Settled: g.slot.testify(g.settled()),
 	}
 	if g.votes() { // Otherwise the others could wait for ever on a log whose holder cannot campaign.
@@ -146,7 +146,7 @@ func (p *probe) replied(m *wire.RaftProbeReply) {
 		p.gone = append(p.gone, from)
 		p.learn(m.Settled)
 		return
-	case m.Term < p.jump, p.foundEmpty(m.Settled), p.g.moved() && !m.Led:
+	case m.Term < p.jump, p.foundEmpty(m.Settled, m.Cofounder), p.g.moved() && !m.Led:
 		return
 	}
 	p.live = append(p.live, from)
@@ -167,7 +167,7 @@ func (p *probe) replied(m *wire.RaftProbeReply) {
 // repliedGone takes an answer from a node that has no such replica.
 func (p *probe) repliedGone(m *wire.RaftNotice) {
 	from := m.Route.From
-	if p.answered(from) || p.foundEmpty(m.Settled) {
+	if p.answered(from) || p.foundEmpty(m.Settled, false) {
 		return
 	}
 	if from != anyReplicaOn(from.Node()) {
@@ -194,17 +194,6 @@ func (p *probe) learn(known wire.Settled) {
 		p.settled.Entry, p.g.heardOf = known.Entry, known.Entry
 	}
 	p.judge()
-}
-
-// foundEmpty discards a founder that has never held an entry, if the group has committed some.
-// It may only be late, but it looks just the same as a lost disk set up again from init's files.
-func (p *probe) foundEmpty(known wire.Settled) bool {
-	g := p.g
-	if g.state != Recovering || g.store.log.last().Index > foundingIndex || known.Entry.Index <= foundingIndex {
-		return false
-	}
-	g.slot.discard("it is empty, and the group is already running", known)
-	return true
 }
 
 // floor is the vote floor that the answers so far call for.
@@ -284,7 +273,7 @@ func (p *probe) lastCall() unit.Mono {
 	switch {
 	case p.witnesses.until != 0: // They are called only after it.
 		return p.began
-	case g.state == Recovering && g.store.log.last().Index == foundingIndex:
+	case g.state == Recovering && g.empty():
 		return p.began.Add(waitForFounder)
 	case g.state != Recovering || p.led:
 		return p.began.Add(waitForLast)
@@ -326,6 +315,10 @@ func (p *probe) tally() answers {
 
 // judge ends the round if it has heard enough.
 func (p *probe) judge() {
+	if p.unconfirmed() {
+		p.g.discardEmpty(p.settled)
+		return
+	}
 	if p.g.moved() {
 		p.judgeMove()
 		return

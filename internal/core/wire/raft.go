@@ -155,6 +155,7 @@ type RaftProbeReply struct {
 	Led         bool    // The sender has a live leader.
 	Recovered   bool    // The sender is not itself waiting for the end of a recovery probe.
 	Moved       bool    // The sender is on trial after a move, and its log counts as lost.
+	Cofounder   bool    // The sender knew the prober's incarnation before its own log held any entry.
 	Settled     Settled
 	Pending     []Roster // The changes that are still unapplied in the sender's log lead to these.
 }

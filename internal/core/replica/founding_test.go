@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+const lateFounder, witness unit.NodeID = 4, 5
+
+// founded starts five founders, and one edge that bears witness to an entry.
+func founded(t *testing.T, seed uint64, witnessed func(*cluster) wire.EntryID) *cluster {
+	c := newCluster(t, seed, "aabbcc", func(c *cluster) { c.plan.Links = []plan.Link{{Sharers: []unit.NodeID{witness}}} })
+	c.nodes[witness].host.Witnessed = func(wire.Group) wire.Witness { return wire.Witness{Entry: witnessed(c)} }
+	return c
+}
+
+func lastCommitted(c *cluster) (entry wire.EntryID) {
+	if n := c.leader(); n != nil {
+		entry = n.group().Committed()
+	}
+	return entry
+}
+
+func TestAFounderThatHearsLastKeepsItsPlace(t *testing.T) {
+	for name, slow := range map[string]unit.NodeID{"a member answers late": 1, "an edge answers late": witness} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(10) {
+				c := founded(t, seed, lastCommitted)
+				c.blocked = func(from, to unit.NodeID, m wire.Message) bool {
+					_, asks := m.(*wire.RaftProbe)
+					return from == slow && to == lateFounder && !asks
+				}
+				c.awaitCommit(500 * ms)
+				if n := c.nodes[lateFounder]; n.group() == nil || n.group().state != Recovering {
+					t.Fatalf("the founder was not left behind\n%s", c)
+				}
+				c.blocked = nil
+				c.awaitVoters(time.Second, exactly(0, 1, 2, 3, 4))
+				if c.leader().group().RosterIndex() != foundingIndex {
+					t.Fatalf("a founder was replaced\n%s", c)
+				}
+			}
+		})
+	}
+}
+
+func TestFoundersThatLackWhatAnEdgeRemembersAreDiscarded(t *testing.T) {
+	for name, dark := range map[string]bool{"all answer": false, "one is dark": true} {
+		t.Run(name, func(t *testing.T) {
+			c := founded(t, 1, func(*cluster) wire.EntryID { return wire.EntryID{Term: 2, Index: 50} })
+			if dark {
+				c.nodes[lateFounder].crash()
+			}
+			c.run(10 * time.Second)
+			for node := range lateFounder {
+				c.wantDiscard(node, "empty")
+			}
+			c.wantLeaders(0)
+		})
+	}
+}
+
+// A leader waits for silence before it believes a node that never knew the replica as a member.
+func TestAFounderDiscardedOnAnEdgesWordKnowsThatItWasAMember(t *testing.T) {
+	c := founded(t, 1, func(*cluster) wire.EntryID { return wire.EntryID{Term: 2, Index: 50} })
+	c.run(10 * time.Second)
+	for _, n := range c.nodes[:plan.Members] {
+		if tombstone := n.host.slot(0).tombstone; !isMember(tombstone.Roster, wire.NewReplicaID(n.id, founderNumber)) {
+			t.Errorf("node %d has the tombstone %+v", n.id, tombstone)
+		}
+	}
+}
