@@ -8,13 +8,19 @@ A start in doubt fences the edge's quota, and each renewal is charged afresh. So
 | --- | --- | --- |
 | A second power loss at 20% dropped 111 of 200 | The lean bound went by the capacity, and ignored the first fence. | It goes by what the fences leave (`policy/sole.go`). |
 | A lost trusted disk at 40% dropped 213 of 400 | Only an untrusted disk was kept lean. | Every sole sharer is, up to 48%. Above that a trusted one holds three quarters of what is free, as before. |
-| After one large request, all 200 lapsed at 20% | Twice the peak overrode the bound. | Up to 48% nothing does. A larger request is fetched when it comes. |
+| After one large request, all 200 lapsed at 20% | Twice the peak overrode the bound. | Up to 48% one request does not. It is fetched when it comes. |
 | After `link-down` or a reroute, newcomers took the room of all 40 | Room was kept on the links where the sessions lay, and a renewal follows its path. | It is also kept on the links that their path has moved to (`restoredSums.follow`). |
 
 The first try at the trusted disk failed when the link had been fuller. Many releases just after one piece of advice brought the edge back to the wide band's middle, where it stayed silent.
 So the band's top now lies where use would be back at 45%, and the steward tells a sole sharer that holds more than its band.
 
 `internal/lab/sim/rig/renewals_test.go` has a story for each.
+
+## A fault that this fix made
+
+A model tester of the change (`lean-edge-refuses-forever`) asked once a second for 25 Mbps on a link of 100 that was 40% full. None of 25 was admitted, where the release admitted 24. The fetched slack was handed back after 200 ms, so every try was a first try.
+Here the 45% promise and the brief's fifth cannot both hold: 40 in use and 25 in hand fence 65, which leaves no room to renew 40. The brief comes first. Once two requests near the peak have come, the edge holds one, until the peak ages after ten minutes.
+`TestASoleSharerAdmitsLargeRequestsThatKeepComing` shows it. Renewal at 45% is therefore certain only where recurring requests are under 7% of the link.
 
 ## What it costs
 

@@ -47,6 +47,7 @@ type Sizes struct {
 	Large     unit.Kbps // covers nearly all
 	Peak      unit.Kbps
 	PeakEvery uint16 // one request in so many comes near Peak
+	Recurs    bool   // more than one has
 }
 
 // Timing says when an edge's requests have come since its last Signal.

@@ -93,6 +93,7 @@ func (s *sizes) summary() Sizes {
 		Sample:    unit.Kbps(s.recent[s.shown%uint64(n)]),
 		Large:     unit.Kbps(sorted[n-1-n/remembered]),
 		Peak:      s.peak,
+		Recurs:    s.near > 1,
 	}
 }
 

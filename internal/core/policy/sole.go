@@ -6,7 +6,8 @@ import "headroom/internal/core/unit"
 //
 // A start in doubt fences all of the edge's quota, and its sessions must then renew out of the rest. So up to
 // the survivable fill its quota is no more than what such a fill leaves free. That holds for a trusted disk
-// too, which can be lost, and for requests of any size, which are fetched when they come.
+// too, which can be lost. A request that is larger than that slack is fetched when it comes. If such requests keep
+// coming, the edge holds one, since it must not reject them for ever on a link that has room.
 
 // soleBand keeps the quota lean up to a little past the survivable fill, so that a fill which wavers there moves nothing.
 func (l *linkState) soleBand(s *edgeState) (low, keep, high unit.Kbps) {
@@ -14,7 +15,11 @@ func (l *linkState) soleBand(s *edgeState) (low, keep, high unit.Kbps) {
 	taken := s.used + s.need
 	lean := l.unfenced - survivable - min(taken, survivable) - step
 	if taken <= survivable+step {
-		return leanBand(lean, step)
+		low, keep, high = leanBand(lean, step)
+		if peak := s.signal.Sizes.Peak; s.signal.Sizes.Recurs && peak <= l.free-s.need {
+			low, keep, high = max(low, peak), max(keep, peak), max(high, peak+step)
+		}
+		return low, keep, high
 	}
 	low, keep, high = l.fullerBand(s, lean, step)
 	// The edge must speak up by the time that its use is back at the survivable fill.

@@ -122,6 +122,24 @@ func TestSessionsRenewWhateverWasAskedForBefore(t *testing.T) {
 	}
 }
 
+func TestASoleSharerAdmitsLargeRequestsThatKeepComing(t *testing.T) {
+	for fill, rate := range map[int]unit.Kbps{0: 620 * unit.Mbps, 40: 250 * unit.Mbps} {
+		t.Run(fmt.Sprint(fill), func(t *testing.T) {
+			scriptOn(t, withUplinks, 2, func(s *stage) {
+				open := s.openSessions(fill)
+				for second := range 20 {
+					large := s.request("out", rate, time.Minute)
+					if got := s.ask(open.edge, large); got.Outcome != call.OK && second >= 15 {
+						s.fatalf("after %d s it still answers %+v", second, got)
+					}
+					s.ask(open.edge, call.Request{Op: call.Release, ID: large.ID})
+					s.Run(time.Second)
+				}
+			})
+		})
+	}
+}
+
 func TestRenewalsComeFirstOnTheLinksThatTheirPathHasMovedTo(t *testing.T) {
 	protected := func() *topology.Topology {
 		net := withUplinks()
