@@ -161,6 +161,12 @@ func (s *Shipper) Clear(node unit.NodeID) {
 	}
 }
 
+// HasCleared reports whether a backup has answered this run and been cleared.
+func (s *Shipper) HasCleared(node unit.NodeID) bool {
+	t := s.target(node)
+	return t != nil && t.cleared
+}
+
 // Shelve lets a backup's word count as if it were cleared, while its copy stays as it is.
 func (s *Shipper) Shelve(node unit.NodeID) {
 	if t := s.target(node); t != nil && t.heard {

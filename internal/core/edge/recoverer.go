@@ -107,7 +107,7 @@ func (r *recoverer) hearReceipt(from unit.NodeID, m *wire.Receipt) {
 	if _, stands := r.hear(m.Has); !stands {
 		return
 	}
-	if r.machine.Stage() == recovery.Restoring && m.Refused && slices.Contains(r.copies.spent, from) {
+	if r.machine.Stage() == recovery.Restoring && m.Refused && r.shipper.HasCleared(from) {
 		return // The copy grows until the check-in stops its writer. The backup refuses this run's frames until the rest is read.
 	}
 	if stopped := r.shipper.Hear(r.clock.Mono(), from, m); !stopped {
