@@ -41,7 +41,7 @@ func (c *Cluster) Disorder() string {
 			return fmt.Sprintf("s%d has plan %d, not %d", id, v.Plan, p.Version)
 		}
 		for _, l := range v.Links {
-			if l.Fenced > 0 || l.Quota > l.Capacity || l.Down {
+			if l.Fenced > 0 || l.Unknown > 0 || l.Quota > l.Capacity || l.Down {
 				return fmt.Sprintf("%s is fenced, draining or down: %+v", p.Links[l.Link].Name, l)
 			}
 		}
