@@ -32,7 +32,8 @@ func (p *probe) foundEmpty(known wire.Settled, cofounder bool) bool {
 	case known.Roster.Index != 0 && !cofounder:
 		g.discardEmpty(known)
 	case g.founding.rumour.Index == 0:
-		g.founding.rumour, g.heardOf = known.Entry, known.Entry
+		g.founding.rumour = known.Entry
+		g.store.hearOf(known.Entry)
 		g.probe = newProbe(g, 0)
 	default:
 		return false

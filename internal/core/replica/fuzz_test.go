@@ -50,7 +50,7 @@ func FuzzReplay(f *testing.F) {
 	f.Fuzz(func(t *testing.T, at uint8, data []byte) {
 		defer allowViolation()
 		spoilt := append([]disk.Frame(nil), frames...)
-		spoilt[int(at)%len(spoilt)].Data = append([]byte{recordFormat + at%2}, data[min(len(data), 1):]...)
+		spoilt[int(at)%len(spoilt)].Data = append([]byte{recordFormat + at%recoveryFormat}, data[min(len(data), 1):]...)
 		c := newCluster(t, 1, "a", func(c *cluster) { c.nodes[0].frames, c.tolerant = spoilt, true })
 		c.run(100 * ms)
 		if _, err := replay(spoilt); err != nil {

@@ -28,7 +28,6 @@ type Group struct {
 	applied    uint64      // The machine holds the entries up to this index.
 	roster     wire.Roster // These are the members as of applied.
 	arrivals   arrivals
-	heardOf    wire.EntryID // A probe has shown this entry to be committed.
 
 	raft      *raft.RawNode
 	role      raft.StateType

@@ -191,9 +191,10 @@ func TestAMovedFolderWhoseOriginalRunsAgainCountsOnlyAsEmptied(t *testing.T) {
 
 func TestTheFlagOfEarlierReleasesReadsAsContradicted(t *testing.T) {
 	for flag, want := range map[bool]suspicion{false: unsuspected, true: contradicted} {
-		var got recoveryState
-		if err := wire.Unmarshal(wire.Marshal([]any{voteFloor{}, wire.Incarnations{}, flag}), &got); err != nil || got.Suspicion != want {
-			t.Errorf("%v reads as %+v, %v", flag, got, err)
+		floor, known := voteFloor{Term: 3, Log: wire.EntryID{Term: 2, Index: 7}}, wire.Incarnations{{Replica: 1, Incarnation: 5}}
+		got, err := decodeFrame(append([]byte{earlierFormat}, wire.Marshal([]any{record{}, []any{floor, known, flag}})...))
+		if err != nil || got.Recovery.Suspicion != want || got.Recovery.Floor != floor || !slices.Equal(got.Recovery.Incarnations, known) {
+			t.Errorf("%v reads as %+v, %v", flag, got.Recovery, err)
 		}
 	}
 }

@@ -191,7 +191,8 @@ func (p *probe) learn(known wire.Settled) {
 		p.settled.Roster, p.askAt = known.Roster, now
 	}
 	if known.Entry.Index > p.settled.Entry.Index {
-		p.settled.Entry, p.g.heardOf = known.Entry, known.Entry
+		p.settled.Entry = known.Entry
+		p.g.store.hearOf(known.Entry)
 	}
 	p.judge()
 }

@@ -12,7 +12,8 @@ import (
 // The first byte of every frame is its format.
 const (
 	recordFormat   = 1 // The frame is a record.
-	recoveryFormat = 2 // The frame is a record and a recoveryState.
+	earlierFormat  = 2 // The frame is an earlierFrame, which is only read.
+	recoveryFormat = 3 // The frame is a record and a recoveryState.
 )
 
 var (
@@ -43,7 +44,8 @@ type recoveryState struct {
 	_            struct{} `cbor:",toarray"`
 	Floor        voteFloor
 	Incarnations wire.Incarnations
-	Suspicion    suspicion // It lasts until the replica has recovered.
+	Suspicion    suspicion    // It lasts until the replica has recovered.
+	HeardOf      wire.EntryID // A probe has shown this entry to be committed, so the floor is never lowered below it.
 }
 
 // suspicion is a reason why a recovery probe alone will not do for a log.
@@ -73,6 +75,18 @@ type frame struct {
 	Recovery *recoveryState // Nil if nothing has changed.
 }
 
+// earlierFrame is a frame as earlier releases wrote it, without HeardOf.
+type earlierFrame struct {
+	_        struct{} `cbor:",toarray"`
+	Record   record
+	Recovery struct {
+		_            struct{} `cbor:",toarray"`
+		Floor        voteFloor
+		Incarnations wire.Incarnations
+		Suspicion    suspicion
+	}
+}
+
 func (f *frame) encode() []byte {
 	if f.Recovery == nil {
 		return append([]byte{recordFormat}, wire.Marshal(&f.Record)...)
@@ -86,6 +100,10 @@ func decodeFrame(data []byte) (f frame, err error) {
 		return f, errDamaged
 	case data[0] == recordFormat:
 		err = wire.Unmarshal(data[1:], &f.Record)
+	case data[0] == earlierFormat:
+		var old earlierFrame
+		err = wire.Unmarshal(data[1:], &old)
+		f.Record, f.Recovery = old.Record, &recoveryState{Floor: old.Recovery.Floor, Incarnations: old.Recovery.Incarnations, Suspicion: old.Recovery.Suspicion}
 	case data[0] == recoveryFormat:
 		err = wire.Unmarshal(data[1:], &f)
 	default:

@@ -121,6 +121,22 @@ func (s *store) recoveryChanged() {
 	s.needsRecovery, s.recoveryFrame = true, s.change()
 }
 
+// hearOf notes that an entry is committed. If the log lacks it, that must outlast the process, since
+// whoever said so may be the only one who knows, and may not be heard again.
+func (s *store) hearOf(committed wire.EntryID) {
+	r := &s.recovery
+	if committed.Index <= r.HeardOf.Index {
+		return
+	}
+	r.HeardOf = committed
+	if compareLogs(s.log.last(), committed) < 0 {
+		if compareLogs(r.Floor.Log, committed) < 0 {
+			r.Floor.Log = committed
+		}
+		s.recoveryChanged()
+	}
+}
+
 // write puts everything that has changed into one frame.
 func (s *store) write(applied uint64, snapshot func() *wire.RaftSnapshot) {
 	f := frame{Record: record{Generation: s.generation, ID: s.id, Hard: s.hard, After: s.unwritten}}

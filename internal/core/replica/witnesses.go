@@ -87,7 +87,7 @@ func (h *Host) edgesOf(steward unit.StewardID) (edges []unit.NodeID) {
 func (s *slot) testify(known wire.Settled) wire.Settled {
 	var heard [2]wire.EntryID
 	if s.group != nil {
-		heard[0] = s.group.heardOf
+		heard[0] = s.group.store.recovery.HeardOf
 	}
 	if s.host.Witnessed != nil {
 		heard[1] = s.host.Witnessed(wire.Group{Steward: s.steward, Generation: s.generation}).Entry
