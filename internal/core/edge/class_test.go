@@ -49,8 +49,8 @@ func TestALimitAddedUnderLoadDrainsAndCountsAnEdgeThatIsCutOff(t *testing.T) {
 	c.cutOff[away] = true
 	c.apply(network{classes: "[{id: call}, {id: tv, up_to: 70%}]"})
 	c.Run(time.Second)
-	c.release(0, mine[:4]...) // At least 800 Mbps are left.
-	c.Run(time.Second)        // The steward says that the link is no longer full.
+	c.release(0, mine[:4]...)    // At least 800 Mbps are left.
+	c.Run(50 * time.Millisecond) // The steward says that the link is no longer full.
 	rejected(t, c.ask(0, c.reserve("bare", 25*mbps, waiting)), call.LinkFull, "main", "tv")
 	c.must(0, c.reserve("bare", 25*mbps, inClass("call")))
 	c.atOnce(0, call.Request{Op: call.Extend, ID: mine[4].ID, TTL: 90 * time.Minute})

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"strings"
@@ -41,5 +42,16 @@ func TestARootVouchesForADroppedCAUnderIt(t *testing.T) {
 		if got := StillVouchesFor(text, dropped); got != want {
 			t.Errorf("under %s: %t", above.Certificate().Subject.CommonName, got)
 		}
+	}
+}
+
+// This is expected to fail: the test passes for as long as the known issue shows.
+func TestKnownIssueACallerThatTrustsTheRootAcceptsADroppedCA(t *testing.T) {
+	root := authorityUnder(nil, "root")
+	leaked := identity(t, authorityUnder(root, "dropped"), 1, day)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(EncodeTrust(authorityUnder(root, "new").chain, root.chain)) // OpenSSL takes the whole file.
+	if !shake(t, &tls.Config{RootCAs: roots, ServerName: NodeName(1)}, leaked.APIConfig()) {
+		t.Error("it is refused, so this is no longer a known issue")
 	}
 }
