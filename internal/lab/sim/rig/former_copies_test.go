@@ -41,6 +41,7 @@ func TestAnEdgeWithAnOlderPlanLetsNoFormerBackupErase(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
 		edge := s.outsider()
 		ids := s.viewers(edge, 5)
+		s.Run(time.Minute) // It gives its slack back, and its backups then have every frame that it will write.
 		s.awaitCaughtUp(edge)
 		s.Net.Blocked = func(_, to unit.NodeID, m wire.Message) bool { return to == edge && m.Class() != wire.ClassBackup }
 		s.dismissBackups(edge)
