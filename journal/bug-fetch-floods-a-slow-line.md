@@ -1,0 +1,11 @@
+# A restore never ended on a slow line
+
+Found by model testers: `slow-link-restore` in ../shared/bugs/disk, and `slow-line-never-restores` in ../shared/bugs/reports.
+
+The edge repeated its request until a chunk came, and each repeat queued the chunk again. At 10 Mbit/s, 835 MB on the line brought back none of 250,000 reservations.
+
+A chunk is now asked for once. The answer to a poll travels behind it, and so shows a loss. The same book came back in 26 s, with 29 MB on the line. Each figure is from one run.
+
+Set aside, by reasoning: backing off the repeats. That still sends chunks twice, and has to guess the line's speed.
+
+`TestAFetchOnASlowLineCarriesEachCopyOnce`, in `rig/slow_copies_test.go`, allows a line of 1 Mbit/s a tenth more bytes than the copies have. On the commit before the fix the edge is not ready in twice the time that they need.
