@@ -73,7 +73,7 @@ func (a *admin) refound(name string, yes bool) error {
 	}
 	// The cluster checks this too. Doing it here spares the operator a needless attestation.
 	// The Arbiter may have been refounded a moment ago, so it gets the time for an election.
-	err = persist(a.cmd.Context(), adminPatience, func() error { return a.checkRefoundable(name, names[plan.Arbiter]) }, codes.Aborted)
+	err = persist(a.cmd.Context(), adminPatience, func() error { return a.checkRefoundable(name, names[plan.Arbiter], unreachable) }, codes.Aborted)
 	if err != nil {
 		return err
 	}
@@ -187,20 +187,25 @@ func (r *refounding) awaitLeader() (steward *v1.Steward, _ error) {
 	return steward, err
 }
 
-// checkRefoundable fails with codes.Aborted if all that is missing is the Arbiter's leader.
-func (a *admin) checkRefoundable(name, arbiter string) error {
+// checkRefoundable fails with codes.Aborted if all that is missing is the Arbiter's leader, or if the
+// steward's own has lost its majority. That one takes a moment to notice, and then resigns.
+func (a *admin) checkRefoundable(name, arbiter string, unreachable []string) error {
 	cluster, err := a.getCluster()
 	if err != nil {
 		return err
 	}
-	leaders := map[string]string{}
+	stewards := map[string]*v1.Steward{}
 	for _, s := range cluster.Stewards {
-		leaders[s.Id] = s.Leader
+		stewards[s.Id] = s
 	}
+	leader, voters := stewards[name].GetLeader(), stewards[name].GetVoters()
+	answering := slices.DeleteFunc(slices.Clone(voters), func(v string) bool { return slices.Contains(unreachable, v) })
 	switch {
-	case leaders[name] != "":
-		return fmt.Errorf("steward %s has a leader, %s, so it needs no refounding", name, leaders[name])
-	case name != arbiter && leaders[arbiter] == "":
+	case leader != "" && 2*len(answering) <= len(voters):
+		return status.Errorf(codes.Aborted, "steward %s still has a leader, %s, although too few of its members answer here, so it needs no refounding", name, leader)
+	case leader != "":
+		return fmt.Errorf("steward %s has a leader, %s, so it needs no refounding", name, leader)
+	case name != arbiter && stewards[arbiter].GetLeader() == "":
 		return status.Errorf(codes.Aborted, "steward %s orders all changes and has no leader either; bring it back or refound it first", arbiter)
 	}
 	return nil
