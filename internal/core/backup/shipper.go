@@ -161,10 +161,13 @@ func (s *Shipper) Clear(node unit.NodeID) {
 	}
 }
 
-// HasCleared reports whether a backup has answered this run and been cleared.
-func (s *Shipper) HasCleared(node unit.NodeID) bool {
-	t := s.target(node)
-	return t != nil && t.cleared
+// End returns where a stopped stream would go on from, which is where the backup last said that its copy ends.
+// It is zero for a node that has not answered this run, or is no backup.
+func (s *Shipper) End(node unit.NodeID) unit.Mark {
+	if t := s.target(node); t != nil {
+		return t.sent
+	}
+	return unit.Mark{}
 }
 
 // Shelve lets a backup's word count as if it were cleared, while its copy stays as it is.

@@ -63,7 +63,7 @@ type formerCopy struct {
 }
 
 func newRecoverer(parts *runParts, marked unit.Mark) recoverer {
-	return recoverer{runParts: parts, copies: restorer{runParts: parts, marked: marked}, formers: map[unit.NodeID]formerCopy{}}
+	return recoverer{runParts: parts, copies: restorer{runParts: parts, marked: marked, reads: map[unit.NodeID]int{}}, formers: map[unit.NodeID]formerCopy{}}
 }
 
 // hear acts on what another node remembers of this edge, and reports whether the run goes on.
@@ -83,6 +83,7 @@ func (r *recoverer) hear(mark unit.Mark) (finding recovery.Finding, stands bool)
 
 func (r *recoverer) enterDoubt() {
 	r.edge.enterDoubt()
+	clear(r.copies.reads)
 	r.doubting, r.offersBy = r.edge.doubtJob(), 0
 }
 
@@ -106,9 +107,6 @@ func (r *recoverer) hearReceipt(from unit.NodeID, m *wire.Receipt) {
 	}
 	if _, stands := r.hear(m.Has); !stands {
 		return
-	}
-	if r.machine.Stage() == recovery.Restoring && m.Refused && r.shipper.HasCleared(from) {
-		return // The copy grows until the check-in stops its writer. The backup refuses this run's frames until the rest is read.
 	}
 	if stopped := r.shipper.Hear(r.clock.Mono(), from, m); !stopped {
 		return

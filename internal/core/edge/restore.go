@@ -18,9 +18,10 @@ type restorer struct {
 	fetchers []*backup.Fetcher
 	intake   *intake
 	taken    []takenCopy
-	spent    []unit.NodeID // These backups have nothing more for this doubt.
-	ordered  func() bool   // An operator's order about the restored reservations stands, and must not meet any more of them.
-	marked   unit.Mark     // A run on this machine got this far in this boot.
+	reads    map[unit.NodeID]int // Each node's copy has been read so often in this doubt.
+	spent    []unit.NodeID       // These backups have nothing more for this doubt.
+	ordered  func() bool         // An operator's order about the restored reservations stands, and must not meet any more of them.
+	marked   unit.Mark           // A run on this machine got this far in this boot.
 }
 
 // takenCopy is a copy that has been read. The lineage says so only of a whole one. Any other stands for no copy
@@ -65,22 +66,6 @@ func (r *restorer) wants(node unit.NodeID, end unit.Mark) bool {
 	return r.machine.Wants(end) && !slices.Contains(r.taken, takenCopy{node, end})
 }
 
-// fetch begins to restore a node's copy if it has anything to restore, and reports whether the copy is still needed.
-func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
-	if !r.machine.TakesCopies() { // A copy that cannot be read does not keep its backup from serving for ever.
-		r.fetchers = nil
-	}
-	switch {
-	case r.intake != nil && r.intake.from == node, r.fetcher(node) != nil:
-	case r.wants(node, has):
-		r.fetchers = append(r.fetchers, backup.NewFetcher(r.clock.Mono(), node))
-	default:
-		r.spend(node)
-		return false
-	}
-	return true
-}
-
 func (r *restorer) spend(node unit.NodeID) {
 	if !slices.Contains(r.spent, node) {
 		r.spent = append(r.spent, node)
@@ -105,15 +90,17 @@ func (r *restorer) abandon() { r.fetchers, r.intake = nil, nil }
 func (r *restorer) flush(now unit.Mono) unit.Mono {
 	wake := unit.Never
 	if in := r.intake; in != nil && in.savedAt != 0 && in.savedAt <= r.log.Synced() {
+		r.intake = nil
 		r.release(in.from)
 	}
+	var needless []unit.NodeID
 	r.fetchers = slices.DeleteFunc(r.fetchers, func(f *backup.Fetcher) bool {
 		switch {
 		case !f.Done || r.intake != nil || !r.clock.Trusted():
 			wake = min(wake, f.Flush(now, r.env))
 			return f.Stuck(now) && !slices.Contains(r.edge.backups(), f.Node)
 		case !r.wants(f.Node, f.Copy):
-			r.release(f.Node)
+			needless = append(needless, f.Node)
 		case r.ordered():
 			r.shipper.Shelve(f.Node)
 			return false
@@ -123,17 +110,14 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 		}
 		return true
 	})
+	for _, node := range needless {
+		r.release(node)
+		wake = now
+	}
 	if in := r.intake; in != nil && in.job != nil {
 		wake = min(wake, r.work(now, in))
 	}
 	return wake
-}
-
-// release lets the backup's copy be written over.
-func (r *restorer) release(backup unit.NodeID) {
-	r.spend(backup)
-	r.shipper.Clear(backup)
-	r.intake = nil
 }
 
 // work does a slice of an intake, and returns when to go on, unless the pacer says so.

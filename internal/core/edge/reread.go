@@ -1,0 +1,49 @@
+package edge
+
+import (
+	"slices"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/unit"
+)
+
+// This file decides when a backup's copy is read, and when it may be written over. A machine that is being replaced
+// may add to the copy while it is read, so what counts is where the backup last said that it ends.
+
+// readsBeforeVouch is how often a start waits for one copy. The second read finds the close of a machine that stopped
+// during the first. One that writes on is stopped only by the check-in, so the rest of its log is read after that.
+const readsBeforeVouch = 2
+
+// fetch begins to restore a node's copy if it has anything to restore, and reports whether the copy is still needed.
+func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
+	if !r.machine.TakesCopies() { // A copy that cannot be read does not keep its backup from serving for ever.
+		r.fetchers = nil
+	}
+	switch {
+	case r.intake != nil && r.intake.from == node, r.fetcher(node) != nil:
+	case !r.wants(node, has):
+		r.spend(node)
+		return false
+	case r.starting() && r.reads[node] >= readsBeforeVouch:
+		r.shipper.Shelve(node)
+	default:
+		r.fetchers = append(r.fetchers, backup.NewFetcher(r.clock.Mono(), node))
+	}
+	r.spent = slices.DeleteFunc(r.spent, func(n unit.NodeID) bool { return n == node })
+	return true
+}
+
+// starting reports whether the run has yet to be vouched for.
+func (r *restorer) starting() bool { return !r.machine.Stage().Rules().Show }
+
+// release ends a read of a backup's copy, and lets it be written over unless it has grown meanwhile.
+func (r *restorer) release(node unit.NodeID) {
+	r.reads[node]++
+	switch end := r.shipper.End(node); {
+	case !r.wants(node, end):
+		r.spend(node)
+		r.shipper.Clear(node)
+	case r.starting(): // Later there is no hurry, and the backup's next receipt begins the fetch.
+		r.fetch(node, end)
+	}
+}

@@ -1,0 +1,23 @@
+# What reached a backup during a fetch was written over unread
+
+**Found by** a model tester of the core, with `copy-grows-during-fetch.py`. It came with 6db2d2c, and no release has it.
+
+**How it showed.** A replacement was started, and the old machine went on for a moment and stopped with status 0. Its last 200 admits were lost,
+200 released ids were live, and the edge was fenced. Both backups had had it all, and the close.
+
+**Cause.** A loan keeps the end that the copy had when the fetch began. Receipts meanwhile moved the stream to the copy's new end. When the read was done
+the edge cleared the stream, without asking whether it had read up to there. The keeper refuses only a copy that has grown since its last receipt.
+
+**Fix** (`edge/reread.go`). A backup is cleared only if the end that it last reported is not wanted. Otherwise the copy is read again, and inherited if it is now closed.
+A start waits for two reads of one copy at most. Then it shelves the copy, checks in, which stops the old machine, and reads the rest.
+That replaces the rule by which a restoring edge ignored refusals (bug-receipts-ignored-after-an-offer.md).
+
+**Options set aside, by reasoning.**
+- Reading until the copy stands still never ends beside a busy original, which was the bug that froze the loan.
+- Reading again only after the check-in loses nothing, but fences an edge whose old machine stopped cleanly.
+- Reading again only if two receipts agree still has no bound: an original that admits every few seconds is nearly always quiet.
+
+**Tests.** `TestWhatReachesABackupDuringAFetchIsRestored` and `TestACloseThatReachesABackupDuringAFetchIsInherited`. Both fail as `lost` without the fix.
+
+**Cost.** Beside a machine that still writes, a replacement reads each copy twice before it serves. If that machine stops during the second read,
+the edge is fenced, as after any takeover from a live machine, and gets the rest just after its check-in.
