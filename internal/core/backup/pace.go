@@ -24,12 +24,12 @@ type pace struct {
 func (p *pace) window() int { return leastWindow + p.widened }
 
 // confirm takes a receipt for some of the bytes that were unconfirmed. Only a window that was used says anything of the line.
-func (p *pace) confirm(trip time.Duration, bytes, of int) {
+func (p *pace) confirm(trip, queue time.Duration, bytes, of int) {
 	if p.quickest == 0 || trip < p.quickest {
 		p.quickest = max(trip, 1)
 	}
 	switch {
-	case trip > p.quickest+queueTime:
+	case trip > p.quickest+queue:
 		p.widened = max(p.widened-bytes/2, 0)
 	case of >= p.window()/2:
 		p.widened = min(p.widened+bytes/2, widestWindow)
@@ -41,6 +41,9 @@ func (s *Shipper) Hurry(hurrying bool) {
 	if hurrying && !s.hurrying {
 		for _, t := range s.targets {
 			t.pace.widened = 0
+			if !t.backlog.behind {
+				t.backlog = backlog{}
+			}
 			if t.next != 0 && s.unconfirmed(t) >= leastWindow {
 				t.askAt = 0
 			}
@@ -52,7 +55,7 @@ func (s *Shipper) Hurry(hurrying bool) {
 // Congested reports whether one more slice of a hurried compaction would keep new admits from every backup.
 // The best line sets the pace. A slower backup falls behind, and is served from the tail.
 func (s *Shipper) Congested(now unit.Mono) bool {
-	streams := func(t *target) bool { return t.next != 0 && t.taking(now) }
+	streams := func(t *target) bool { return t.streams(now) }
 	return s.hurrying && slices.ContainsFunc(s.targets, streams) &&
 		!slices.ContainsFunc(s.targets, func(t *target) bool { return streams(t) && s.unconfirmed(t) < t.pace.window() })
 }

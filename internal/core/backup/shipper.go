@@ -65,6 +65,7 @@ type target struct {
 	savingSince unit.Mono // Its disk has had something to save, and saved nothing, since then.
 	heardAt     unit.Mono
 	pace        pace
+	backlog     backlog
 
 	partial bool          // The copy is not whole even if all has arrived.
 	gap     bool          // The next shipment does not follow the copy's end.
@@ -122,7 +123,9 @@ func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stoppe
 	t.has, t.synced, t.full, t.stale = r.Has, extent{r.Synced, r.SyncedWhole}, r.Full, false
 	t.heardAt, t.askedAt, t.probe = now, unit.Never, firstProbe
 	if r.SentAt != 0 {
-		t.pace.confirm(now.Sub(r.SentAt), max(unconfirmed-s.unconfirmed(t), 0), unconfirmed)
+		trip, bytes := now.Sub(r.SentAt), max(unconfirmed-s.unconfirmed(t), 0)
+		t.pace.confirm(trip, queueTime, bytes, unconfirmed)
+		t.backlog.confirm(trip, backlogQueueTime, bytes, unconfirmed)
 	}
 	if !t.heard {
 		t.knew, t.knewAll = r.Has != unit.Mark{}, r.Whole
@@ -295,8 +298,10 @@ func (s *Shipper) ship(now unit.Mono, t *target) unit.Mono {
 	if t.next == 0 || s.index(t.next) < 0 {
 		s.resume(t)
 	}
-	for t.next != 0 && t.taking(now) && s.index(t.next) < len(s.tail) && s.unconfirmed(t)-s.bytesFrom(t.next) < TailBytes {
-		bulk := s.bytesFrom(t.next) >= shipBytes || s.hurrying && s.unconfirmed(t) >= t.pace.window()/2
+	s.judgeBacklog(now, t)
+	// A backup that seems absent is sent frames too, since it may be only its receipts that are held up.
+	for t.next != 0 && !t.full && s.index(t.next) < len(s.tail) && s.inFlight(t) < t.backlog.limit() {
+		bulk := s.bytesFrom(t.next) >= shipBytes || s.hurrying && s.unconfirmed(t) >= t.pace.window()/2 || s.unconfirmed(t) >= t.backlog.limit()
 		if now < t.shipAt && !bulk && !s.finished {
 			return t.shipAt
 		}
@@ -329,7 +334,7 @@ func (s *Shipper) resume(t *target) {
 	} else if base, trimmed := s.bestBase(); base != 0 && (trimmed || !s.finished) {
 		t.next, t.partial, t.gap = base, true, true
 	}
-	t.start = t.next
+	t.start, t.backlog = t.next, backlog{behind: true}
 }
 
 // bestBase finds the incarnation's last base in the tail that a trim has followed, or else its last of all, or else zero.

@@ -78,7 +78,7 @@ func (s *Shipper) gather(t *target) (parts []wire.Part) {
 		}
 		t.next++
 		size += len(p.Frame.Data)
-		if size >= shipBytes {
+		if size >= min(shipBytes, t.backlog.limit()/2) {
 			break
 		}
 	}
