@@ -24,13 +24,12 @@ type admission struct {
 	calls    *metrics.Calls
 	stopping context.Context
 
-	load, waitingLoad       atomic.Int64 // See maxLoad and maxWaitingLoad.
-	callQueue, releaseQueue *loadQueue
-	streamLoad              *semaphore.Weighted // See maxStreamLoad.
-	streamsEver             atomic.Uint64
-	waitsDropped            intake.SparseLog
-	streams                 atomic.Int32
-	maxStreams              int
+	load, waitingLoad atomic.Int64        // See maxLoad and maxWaitingLoad.
+	streamLoad        *semaphore.Weighted // See maxStreamLoad.
+	streamsEver       atomic.Uint64
+	waitsDropped      intake.SparseLog
+	streams           atomic.Int32
+	maxStreams        int
 
 	background *background
 	pages      chan struct{} // See pagesAtOnce.

@@ -91,7 +91,7 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 	g.slots = slices.Grow(g.slots, n)
 	first, load := len(g.slots), int64(0)
 	if g.stream == nil {
-		load = a.awaitRoom(!slices.ContainsFunc(m.Operations, func(o *v1.Operation) bool { return o.GetRelease() == nil }))
+		load = a.load.Load()
 	}
 	var waiting map[string]bool // An earlier operation on each of these ids may wait.
 	for i, operation := range m.Operations {

@@ -9,7 +9,7 @@ import (
 )
 
 // Work piles up in flight when it comes faster than the disk or the core takes it. It is counted here, in operations.
-// At the limit a call waits for room, and is refused only if the edge has stopped answering. Releases are taken
+// At the limit a call is refused at once, since a wait would hold up all that is behind it in its connection. Releases are taken
 // for longer, since they are what makes room. Streams have a part of the limit to share, and are never refused.
 //
 // Work is counted until the node answers, and not until its caller leaves. Otherwise callers who give up on
@@ -40,14 +40,6 @@ func refusal(op call.Op, flaw flaw, load int64) *call.Answer {
 		return &overloaded
 	}
 	return nil
-}
-
-// awaitRoom returns the load that a call is to be judged by, once there is room for it or no hope of any.
-func (a *admission) awaitRoom(onlyReleases bool) int64 {
-	if onlyReleases {
-		return a.releaseQueue.await(&a.load, maxReleaseLoad)
-	}
-	return a.callQueue.await(&a.load, maxLoad)
 }
 
 // pendingCall is a call or a batch that the node has yet to answer.
@@ -94,18 +86,10 @@ func (p *pendingCall) setAside() bool {
 	if p.counter == &p.service.waitingLoad || !p.roomToWait() {
 		return false
 	}
-	p.uncount()
+	p.counter.Add(-p.load)
 	p.counter = &p.service.waitingLoad
 	p.counter.Add(p.load)
 	return true
-}
-
-func (p *pendingCall) uncount() {
-	p.counter.Add(-p.load)
-	if a := p.service; p.counter == &a.load {
-		a.callQueue.relieve()
-		a.releaseQueue.relieve()
-	}
 }
 
 // note counts one of the node's answers.
@@ -116,7 +100,7 @@ func (p *pendingCall) note(op call.Op, a *call.Answer) {
 
 // end follows the last answer.
 func (p *pendingCall) end() {
-	p.uncount()
+	p.counter.Add(-p.load)
 	if p.decides {
 		p.service.background.endDeciding()
 	}

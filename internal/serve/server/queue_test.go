@@ -4,18 +4,13 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
-	"headroom/internal/core/call"
-	"headroom/internal/serve/intake"
-	"headroom/internal/serve/metrics"
 )
 
 // sync answers what the stalled disk holds, and leaves it stalled.
@@ -25,41 +20,6 @@ func (s *stub) sync() {
 			answer()
 		}
 		s.held = nil
-	})
-}
-
-func TestACallAtTheLimitIsRefusedOnlyIfNothingIsAnswered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := &stub{stalled: true}
-		node.arrived.L = &node.mu
-		service := &admission{
-			backend: node, background: new(background), callQueue: newLoadQueue(), releaseQueue: newLoadQueue(),
-			calls: metrics.New(node, node.Traffic, time.Now, func() {}).Calls,
-		}
-		var refused atomic.Int32
-		ctx := intake.NewContext(t.Context(), new(intake.Conn))
-		flood := func(calls int) {
-			for range calls {
-				service.submit(ctx, call.Request{Op: call.Reserve}, "", func(a *call.Answer) {
-					if a.Outcome == call.Overloaded {
-						refused.Add(1)
-					}
-				})
-			}
-		}
-		const room = maxLoad / (1 + callLoad)
-		go flood(4 * room)
-		for range 4 {
-			time.Sleep(queuePatience / 2)
-			node.sync()
-		}
-		if flood(room); refused.Load() > 0 {
-			t.Fatalf("%d calls are refused by an edge that answers", refused.Load())
-		}
-		began := time.Now()
-		if flood(10); refused.Load() != 10 || time.Since(began) > queuePatience {
-			t.Fatalf("a stalled edge refuses %d of 10 calls in %v", refused.Load(), time.Since(began))
-		}
 	})
 }
 

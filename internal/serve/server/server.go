@@ -80,7 +80,7 @@ func New(c Config) (*Server, error) {
 	}
 	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, maxStreams: limits.streams}
 	admission.background, admission.pages = background, make(chan struct{}, pagesAtOnce)
-	admission.callQueue, admission.releaseQueue, admission.streamLoad = newLoadQueue(), newLoadQueue(), semaphore.NewWeighted(maxStreamLoad)
+	admission.streamLoad = semaphore.NewWeighted(maxStreamLoad)
 	admission.waitsDropped.Log = c.Log
 	health := &health{backend: c.Backend, stopping: s.stopping}
 	memory := &intake.Memory{Limit: limits.heldBytes, Refusals: intake.SparseLog{Log: c.Log}}

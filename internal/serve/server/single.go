@@ -19,7 +19,7 @@ type single struct {
 
 // submit calls done once with the request's answer, now or later. The rules of Answerer hold for done.
 func (a *admission) submit(ctx context.Context, r call.Request, flaw flaw, done func(*call.Answer)) {
-	if refused := refusal(r.Op, flaw, a.awaitRoom(r.Op == call.Release)); refused != nil {
+	if refused := refusal(r.Op, flaw, a.load.Load()); refused != nil {
 		a.calls.Answered(r.Op, refused.Outcome)
 		done(refused)
 		return
