@@ -42,4 +42,7 @@ Fixers' notes twice proposed a narrower promise: that the 45% for renewals be of
 | D31 | QuotaLagging | The alert is right, since those runs do miss promise 5. The runbook says that thin links fire it with no fault. |
 | D32 | Scale | Still not run on 1,000 machines, and steward machines are still extra. Known issue. |
 
+The table of what a fault costs was measured again. A run just before 7613c8c had 48 false rejects at an edge that was cut off for an hour, where cadb773 and 7613c8c have none.
+The other figures name the release that they were measured on.
+
 **Test.** `TestNoLinkInTheManualIsDead` checks the links. Nothing checks that two sentences agree.
