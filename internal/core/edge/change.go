@@ -248,7 +248,7 @@ func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.En
 		e.announceMove(k, c, old)
 	}
 	if r.Op == call.Modify {
-		e.revise(r, &c.entry, &old)
+		e.revise(r, k, c, &old)
 	}
 	e.put(k, c, &e.replaced, old, call.Changed)
 	return e.describe(r.ID, k, &c.entry)

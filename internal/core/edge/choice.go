@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"headroom/internal/core/book"
@@ -22,7 +23,8 @@ type choice struct {
 	holding
 	entry    book.Entry // Its rate and route are set only when it is admitted.
 	text     []byte
-	sentHome bool // The edge chose its route, to follow the path.
+	sentHome bool   // The edge chose its route, to follow the path.
+	gives    fields // Its option has these. The rest are the reservation's.
 
 	// These say how it was weighed.
 	refusal *call.Answer // Set if something other than quota bars it.
@@ -33,7 +35,7 @@ type choice struct {
 func (e *Edge) choiceFrom(k book.Key, entry book.Entry) *choice {
 	c := &e.choices[0]
 	c.entry, c.text = entry, append(c.text[:0], e.book.Text(k)...)
-	c.holding, c.sentHome = e.termsOf(c.text, &entry), false
+	c.holding, c.sentHome, c.gives = e.termsOf(c.text, &entry), false, 0
 	return c
 }
 
@@ -49,10 +51,12 @@ type defaults struct {
 func (e *Edge) listChoices(r *call.Request, d *defaults) ([]choice, *call.Answer) {
 	own := call.Option{Path: r.Path, Links: r.Links, Rate: r.Rate, Group: r.Group}
 	if len(r.Options) == 0 {
-		return e.choices[:1], e.fillChoice(&e.choices[0], r.ID, &own, d)
+		return e.choices[:1], e.fillChoice(&e.choices[0], r.ID, &own, d, true)
 	}
+	ways := d.waysOut(r)
 	for i, o := range r.Options {
-		if o.Path == "" && len(o.Links) == 0 {
+		e.choices[i].gives = givenBy(r, o)
+		if !namesRoute(o) {
 			o.Path, o.Links = own.Path, own.Links
 		}
 		if o.Rate == 0 {
@@ -61,15 +65,44 @@ func (e *Edge) listChoices(r *call.Request, d *defaults) ([]choice, *call.Answer
 		if o.Group == "" {
 			o.Group = own.Group
 		}
-		if refusal := e.fillChoice(&e.choices[i], r.ID, &o, d); refusal != nil {
+		if refusal := e.fillChoice(&e.choices[i], r.ID, &o, d, i >= ways); refusal != nil {
 			refusal.Cause = fmt.Sprintf("option %d: %s", i+1, refusal.Cause)
 			return nil, refusal
 		}
 	}
+	d.putStayingLast(e.choices[:ways])
 	return e.choices[:len(r.Options)], nil
 }
 
-func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (refusal *call.Answer) {
+// waysOut counts a stranded reservation's options up to the last that names a route other than its path. Otherwise it is zero.
+// Staying always fits, so among these its own path must not stand for that.
+func (d *defaults) waysOut(r *call.Request) int {
+	if d.route == nil || !d.route.astray {
+		return 0
+	}
+	for i, o := range slices.Backward(r.Options) {
+		if !namesRoute(o) {
+			o.Path, o.Links = r.Path, r.Links
+		}
+		if namesRoute(o) && (o.Path != d.route.path || len(o.Links) > 0) {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// putStayingLast deals with a path that has nowhere else to go, and so names the route that the reservation is stranded on.
+func (d *defaults) putStayingLast(choices []choice) {
+	rank := func(c *choice) int {
+		if c.gives&routeField != 0 && c.route == d.route {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(choices, func(a, b choice) int { return rank(&a) - rank(&b) })
+}
+
+func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults, mayStay bool) (refusal *call.Answer) {
 	c.entry, c.holding, c.sentHome = d.entry, holding{route: d.route, rate: d.entry.Rate}, false
 	if o.Rate != 0 {
 		c.rate = o.Rate
@@ -81,7 +114,7 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults) (re
 		return invalid("kbps is above the limit of %d", call.MaxRate)
 	case len(o.Group) > call.MaxGroupBytes:
 		return invalid("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
-	case c.route != nil && c.route.astray && o.Path == c.route.path && len(o.Links) == 0: // Naming its own path asks for no move.
+	case mayStay && c.route != nil && c.route.astray && o.Path == c.route.path && len(o.Links) == 0: // Naming its own path asks for no move.
 	case c.route == nil || o.Path != "" || len(o.Links) > 0:
 		c.route, refusal = e.router.resolve(o, d.class, e.linkIDs, e.outsidePlan)
 		if refusal != nil {

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"math"
 	"slices"
 
 	"headroom/internal/core/book"
@@ -73,7 +72,7 @@ func (e *Edge) endedHere(k book.Key) bool {
 	return found && slices.ContainsFunc(runs, func(m unit.Mark) bool { return m.Incarnation == runs.Head().Incarnation && at.Of(m.Run) })
 }
 
-// order returns the choices that a Modify is left with, or the answer that refuses it. A repeat is left with the entry as it is.
+// order returns the choices that a Modify is left with, or the answer that refuses it. One from an earlier revision is left with the entry as it is.
 func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Entry) ([]choice, *call.Answer) {
 	met := func() bool {
 		return slices.ContainsFunc(choices, func(c choice) bool { return e.sameTerms(k, &c, &old) })
@@ -87,9 +86,11 @@ func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 		return nil, e.catchingUp()
 	case stale && (current.Before(r.Revision) || !met()):
 		return nil, &outdated
-	case stale, old.Asked != 0 && old.Asked == driftMark(r) && met():
+	case stale:
 		e.choiceFrom(k, old)
 		choices = e.choices[:1]
+	case changedBefore(r, &old) != 0 && met():
+		choices = thoseGiving(choices, changedBefore(r, &old))
 	}
 	if r.Revision == current { // It moves the revision even if the terms stay, to shut out any earlier Modify that is still on its way.
 		for i := range choices {
@@ -99,24 +100,7 @@ func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 	return choices, nil
 }
 
-// revise marks an entry that a Modify is about to put in place of old.
-func (e *Edge) revise(r *call.Request, entry, old *book.Entry) {
-	entry.Revision, entry.Asked = old.Revised().Next(e.clock.Now()), driftMark(r)
-}
-
-// driftMark is a short fingerprint of a Modify that would mean something else once it has been applied, or zero for any other.
-// That is one with an option that keeps what another changes.
-func driftMark(r *call.Request) uint16 {
-	type given struct{ route, rate, group bool }
-	gives := func(o call.Option) given {
-		return given{o.Path != "" || r.Path != "" || len(o.Links)+len(r.Links) > 0, o.Rate != 0 || r.Rate != 0, o.Group != "" || r.Group != "" || r.LeaveGroup}
-	}
-	if !slices.ContainsFunc(r.Options, func(o call.Option) bool { return gives(o) != gives(r.Options[0]) }) {
-		return 0
-	}
-	sum := fingerprint(r)
-	if r.LeaveGroup {
-		sum++
-	}
-	return uint16(sum%math.MaxUint16) + 1
+// revise marks a choice that a Modify is about to put in place of old.
+func (e *Edge) revise(r *call.Request, k book.Key, c *choice, old *book.Entry) {
+	c.entry.Revision, c.entry.Asked = old.Revised().Next(e.clock.Now()), driftMark(r, changedBefore(r, old)|e.changedBy(k, c, old))
 }

@@ -133,13 +133,19 @@ func (o *op) mayKeepRoute(got *call.Reservation) bool {
 }
 
 // leavesRoute reports whether a choice of a Modify may say nothing new of the route: it names none, or the path that
-// a stranded reservation may be on already.
+// a stranded reservation may be on already, with no other route after it.
 func (o *op) leavesRoute(to choice, got *call.Reservation) bool {
 	names := func(other *op) bool {
 		return other != o && slices.ContainsFunc(other.choices, func(ch choice) bool { return ch.path == to.path })
 	}
 	r := o.about
-	return to.routes == nil || got.Stranded && to.path != "" && (r.claim != nil && r.claim.path == to.path || slices.ContainsFunc(r.open, names))
+	var last choice
+	for _, ch := range o.choices {
+		if ch.routes != nil {
+			last = ch
+		}
+	}
+	return to.routes == nil || got.Stranded && to.path != "" && to.path == last.path && (r.claim != nil && r.claim.path == to.path || slices.ContainsFunc(r.open, names))
 }
 
 // grants reports whether a request may be answered with a route under the names of a plan.

@@ -1,0 +1,81 @@
+package edge
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+)
+
+// What an option of a Modify leaves out comes from the reservation. Once another option has changed that, the option
+// means terms that its caller never offered. This file lets a repeat of the Modify pass over such options, and only those.
+
+// fields is a set of the terms that a Modify can change.
+type fields uint16
+
+const (
+	routeField fields = 1 << iota
+	rateField
+	groupField
+
+	allFields = routeField | rateField | groupField
+)
+
+func (f fields) when(set bool) fields {
+	if set {
+		return f
+	}
+	return 0
+}
+
+func namesRoute(o call.Option) bool { return o.Path != "" || len(o.Links) > 0 }
+
+// givenBy returns the fields that an option has, or takes from its request.
+func givenBy(r *call.Request, o call.Option) fields {
+	return routeField.when(namesRoute(o) || r.Path != "" || len(r.Links) > 0) |
+		rateField.when(o.Rate != 0 || r.Rate != 0) |
+		groupField.when(o.Group != "" || r.Group != "" || r.LeaveGroup)
+}
+
+// changedBy returns the fields in which a choice differs from a live entry. Following its path is no change of route.
+func (e *Edge) changedBy(k book.Key, c *choice, old *book.Entry) fields {
+	was := e.routeOf(old)
+	return c.gives & (routeField.when(c.route.path != was.path || was.path == "" && c.route != was) |
+		rateField.when(c.rate != old.Rate) |
+		groupField.when(!bytes.Equal(c.text, e.book.Text(k))))
+}
+
+// driftMark is a short fingerprint of a Modify, above the fields that it has changed. It is zero if every option gives those.
+func driftMark(r *call.Request, changed fields) uint16 {
+	if !slices.ContainsFunc(r.Options, func(o call.Option) bool { return changed&^givenBy(r, o) != 0 }) {
+		return 0
+	}
+	sum := fingerprint(r)
+	if r.LeaveGroup {
+		sum++
+	}
+	return uint16(sum%(math.MaxUint16/uint64(allFields+1)))*uint16(allFields+1) | uint16(changed)
+}
+
+// changedBefore returns the fields that a Modify has changed already, if it was the entry's last and some option leaves one out.
+func changedBefore(r *call.Request, old *book.Entry) fields {
+	changed := fields(old.Asked) & allFields
+	return changed.when(old.Asked == driftMark(r, changed))
+}
+
+// thoseGiving keeps the choices that give some fields. If none does, the fingerprint was another Modify's, and all are kept.
+func thoseGiving(choices []choice, wanted fields) []choice {
+	kept := 0
+	for i := range choices {
+		if wanted&^choices[i].gives == 0 {
+			choices[kept], choices[i] = choices[i], choices[kept] // Each keeps buffers of its own.
+			kept++
+		}
+	}
+	if kept == 0 {
+		return choices
+	}
+	return choices[:kept]
+}

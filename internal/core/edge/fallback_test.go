@@ -1,0 +1,47 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+func TestARepeatedModifyStillTriesItsBetterOptions(t *testing.T) {
+	for name, options := range map[string][]call.Option{
+		"the fallback changes nothing":         {{Path: "bare", Rate: 200 * mbps}, {Rate: 8 * mbps}},
+		"the fallback changes the rate":        {{Path: "bare", Rate: 200 * mbps}, {Rate: 4 * mbps}},
+		"the fallback only restates the route": {{Rate: 200 * mbps}, {Path: "alt", Rate: 4 * mbps}},
+	} {
+		c := newCluster(t, network{})
+		others := []call.Reservation{c.must(0, c.reserve("bare", 900*mbps)), c.must(0, c.reserve("alt", 900*mbps))}
+		held := c.must(0, c.reserve("alt", 8*mbps))
+		improve := func(want unit.Kbps) {
+			r := naming(call.Modify, held)
+			r.Options, r.Wait = options, time.Second
+			if held = c.must(0, r); held.Rate != want {
+				t.Errorf("%s: it has %+v, and not %v", name, held, want)
+			}
+		}
+		improve(options[1].Rate)
+		improve(options[1].Rate)
+		for _, other := range others {
+			c.must(0, naming(call.Release, other))
+		}
+		c.Run(5 * time.Second) // A link that has just been full still rations large requests.
+		improve(200 * mbps)
+	}
+}
+
+func TestAStrandedReservationTakesAFallbackOffItsPath(t *testing.T) {
+	for _, tv := range []string{"{links: [main], protect: [up]}", "[main]"} {
+		c := newCluster(t, network{up: "5Mbps", tv: tv})
+		held := c.must(0, c.reserve("tv", 8*mbps))
+		c.cut(true)
+		c.Run(2 * time.Second)
+		if got := c.must(0, call.Request{Op: call.Modify, ID: held.ID, Options: []call.Option{{Path: "tv"}, {Path: "alt"}}, Wait: time.Second}); got.Path != "alt" || got.Stranded {
+			t.Errorf("with tv: %s it has %+v", tv, got)
+		}
+	}
+}
