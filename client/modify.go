@@ -33,9 +33,13 @@ func (c *Client) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservati
 func (c *Client) modifyFrom(ctx context.Context, from *v1.Reservation, change func(from *v1.Reservation) *v1.ModifyRequest) (*v1.Reservation, error) {
 	for {
 		var tried attempts
-		r, outcome := decide(ctx, c, &tried, c.Admission.Modify, change(from))
+		answer, outcome := ask(ctx, c, &tried, c.Admission.Modify, change(from))
+		if answer.GetOutdated() && tried.unanswered == nil { // The terms are somebody else's, so no option was weighed and no late Modify shut out.
+			from = answer.GetAdmitted()
+			continue
+		}
 		if status.Code(outcome) != codes.Aborted {
-			return r, outcome
+			return answer.GetAdmitted(), outcome
 		}
 		switch now, err := c.Get(ctx, from.Id); {
 		case err != nil:

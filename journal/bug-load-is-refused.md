@@ -22,3 +22,5 @@ Telling a busy core from a slow disk was not tried: whether answers come at all 
 **Tests.** `internal/serve/server/queue_test.go`, and `TestAnEdgeTakesAllThatItsAPILetsIn` in `internal/core/edge`. In the three cases nothing is refused now, of 135,000, 240,000 and 391,672 operations.
 
 **Cost.** A flood at a slow disk now waits in its connection, and so does a Release that is behind it on that connection. On a stalled disk the first refusal comes half a second later.
+
+The queue for unary calls and batches has since been [taken out](bug-calls-wait-for-room.md), so `busy-core-refuses` is open again.

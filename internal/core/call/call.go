@@ -156,6 +156,7 @@ type Answer struct {
 	Outcome     Outcome
 	Reason      Reason
 	Waited      bool // The first decision was that quota is on its way, and the edge repeated the request.
+	Stale       bool // With OK, a Modify named an earlier revision, and found terms that it asks for.
 	Link        string
 	Class       string // If a class's limit on Link refused the request, this names the class.
 	RetryAfter  time.Duration

@@ -221,7 +221,11 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 	if choices, refusal = e.order(r, k, choices, old); refusal != nil {
 		return refusal
 	}
-	return e.change(r, k, choices, old, patient)
+	answer := e.change(r, k, choices, old, patient)
+	if answer.Outcome == call.OK {
+		answer.Stale = namesAnother(r, &old)
+	}
+	return answer
 }
 
 // change replaces a live reservation with the first choice that fits, or leaves it as it is.

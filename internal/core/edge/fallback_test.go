@@ -45,3 +45,13 @@ func TestAStrandedReservationTakesAFallbackOffItsPath(t *testing.T) {
 		}
 	}
 }
+
+func TestAModifyFromAnEarlierRevisionIsToldThatItChangedNothing(t *testing.T) {
+	c := newCluster(t, network{})
+	lower := rated(c.must(0, c.reserve("tv", 8*mbps)), 2*mbps)
+	for _, stale := range []bool{false, true} {
+		if a := c.ask(0, lower); a.Outcome != call.OK || a.Stale != stale {
+			t.Errorf("got %+v, where stale is %v", a, stale)
+		}
+	}
+}

@@ -21,6 +21,11 @@ func means(r *call.Request, entry *book.Entry) bool {
 	return r.Revision == 0 || r.Revision.SameLife(entry.Revised())
 }
 
+// namesAnother reports whether a request names a revision that is not an entry's present one.
+func namesAnother(r *call.Request, entry *book.Entry) bool {
+	return r.Revision != 0 && r.Revision != entry.Revised()
+}
+
 // outlived reports whether a request names a later reservation than a restored entry, whose end was then lost with the disk.
 func outlived(r *call.Request, entry *book.Entry) bool {
 	return entry.Restored && entry.Revised().Before(r.Revision)
@@ -78,7 +83,7 @@ func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 		return slices.ContainsFunc(choices, func(c choice) bool { return e.sameTerms(k, &c, &old) })
 	}
 	current := old.Revised()
-	stale := r.Revision != 0 && r.Revision != current
+	stale := namesAnother(r, &old)
 	switch {
 	case !means(r, &old):
 		return nil, e.another(r, &old)

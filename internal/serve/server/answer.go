@@ -113,7 +113,7 @@ func modifyResponse(a *call.Answer) *v1.ModifyResponse {
 	if a.Outcome == call.Rejected {
 		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: rejection(a)}}
 	}
-	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation)}}
+	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation)}, Outdated: a.Stale}
 }
 
 func releaseResponse(*call.Answer) *v1.ReleaseResponse { return released.GetReleased() }

@@ -1,0 +1,83 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+// lenient answers as an edge does to a Modify from an earlier revision whose rate is met.
+type lenient struct {
+	*proxied
+	reserved []uint64 // Its Reserves named these revisions.
+}
+
+func (l *lenient) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	if held := l.holds(); r.Revision != 0 && r.Revision < held.Revision && r.GetKbps() == held.Kbps {
+		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: held}, Outdated: true}, nil
+	}
+	return l.proxied.Modify(ctx, r)
+}
+
+func (l *lenient) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	l.with(func() { l.reserved = append(l.reserved, r.Revision) })
+	return l.proxied.Reserve(ctx, r)
+}
+
+func (l *lenient) session(t *testing.T) *client.Session {
+	t.Helper()
+	s, err := connectInBubble(t, l).StartSession(t.Context(), &v1.ReserveRequest{Id: "r1", Path: "p", Kbps: 8000, Ttl: durationpb.New(sessionTTL)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestSomebodyElsesChangeDoesNotPassForASessionsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &lenient{proxied: &proxied{keeper: new(keeper)}}
+		s := l.session(t)
+		_, _ = l.Modify(t.Context(), toRate(25000))
+		late := toRate(2000)
+		late.Revision = l.holds().Revision
+		mustModify(t, s.Modify, toRate(25000))
+		if _, _ = l.Modify(t.Context(), late); l.holds().Kbps != 25000 {
+			t.Errorf("the edge holds %v", l.holds())
+		}
+	})
+}
+
+func TestAModifyWhoseAnswerWasLostIsMadeOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &lenient{proxied: &proxied{keeper: heldFor(time.Hour)}}
+		var first *v1.ModifyResponse
+		l.meddle = func(r *v1.ModifyRequest) error {
+			first, _ = l.keeper.Modify(t.Context(), r)
+			return errGateway
+		}
+		mustModify(t, connectInBubble(t, l).Modify, toRate(2000))
+		if l.holds().Revision != first.GetAdmitted().Revision {
+			t.Errorf("the edge holds %v after %v", l.holds(), first)
+		}
+	})
+}
+
+func TestASessionRegainsALostReservationByItsRevision(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &lenient{proxied: &proxied{keeper: new(keeper)}}
+		s := l.session(t)
+		want := []uint64{0, s.Reservation().Revision}
+		l.with(func() { l.lostDisk = true })
+		mustModify(t, s.Modify, toRate(2000))
+		if !slices.Equal(l.reserved, want) {
+			t.Errorf("its Reserves named %v, and not %v", l.reserved, want)
+		}
+	})
+}
