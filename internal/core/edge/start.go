@@ -45,6 +45,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		e.shipper.Append(wire.Part{End: e.replayed.Lineage.Head(), Frame: f})
 		e.compaction.recall(f)
 	}
+	migrated := e.migrateDoubt()
 	e.disk.memo = recall[clock.Memo](c.Boot, clockKey)
 	e.clock = clock.Resume(now, e.watermark, e.disk.memo, c.Rand)
 	marked := recall[unit.Mark](c.Boot, tipLog)
@@ -72,6 +73,9 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		e.noteDoubt(e.commonEnd())
 	} else {
 		e.beginRun()
+	}
+	if migrated {
+		e.records.logEndings()
 	}
 	e.openAdmission()
 	e.fencing.setNeeds()
@@ -141,6 +145,7 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 func (e *Edge) adopt(theirs *image) (own state) {
 	// Whatever the closed run saw expire must not be live here, since it may have returned that quota.
 	e.clock.NotBefore(theirs.watermark)
+	theirs.migrateDoubt()
 	own, theirs.state = theirs.state, e.state
 	theirs.state.Plan = own.Plan
 	e.image, e.records.image, e.orders = theirs, theirs, orderWork{}

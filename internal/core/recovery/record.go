@@ -39,6 +39,7 @@ type Record struct {
 	LostAt     unit.Time `cbor:",omitempty"` // This incarnation began then. It is zero until the clock is trusted.
 	DoubtUntil unit.Time // All that the log may lack has expired by then.
 	RanOut     bool      `cbor:",omitempty"` // That time has passed for a run that every steward had checked in.
+	NoCopies   bool      `cbor:",omitempty"` // This doubt has outlasted the tombstones of format 3, so a copy could undo a release.
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
 	RestoredTo unit.Time `cbor:",omitempty"` // Format 3 wrote it in place of Extents.
 

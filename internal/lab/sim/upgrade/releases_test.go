@@ -1,0 +1,40 @@
+package upgrade
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/lab/sim/world"
+)
+
+// In these folders e0 admitted "released" and "kept", which only the copy on e2 has. It lost its disk while e2 was
+// stopped, and confirmed the release of the first in doubt. The others were stopped cleanly, seconds later in
+// cadb773-new-doubt, and in cadb773-old-doubt after the ten minutes for which that release took copies.
+func TestAReleaseInDoubtStandsAfterTheUpgrade(t *testing.T) {
+	const late = 2
+	for folders, kept := range map[string]call.Outcome{"cadb773-new-doubt": call.OK} {
+		t.Run(folders, func(t *testing.T) {
+			c := unpack(t, folders)
+			for range 2 { // The second start reads what the first has migrated.
+				for _, m := range c.Machines {
+					if m.ID != late {
+						m.Kill()
+						check(t, m.Start())
+					}
+				}
+				c.Run(5 * time.Second)
+			}
+			c.Run(12 * time.Minute)
+			check(t, c.Machines[late].Start())
+			c.Run(10 * time.Second)
+			for range 2 {
+				if a := c.ask(0, call.Request{Op: call.Get, ID: "released"}); a.Outcome == call.OK {
+					t.Error("the released id is live again")
+				}
+				c.expect(0, call.Request{Op: call.Get, ID: "kept"}, kept)
+				c.restart((*world.Machine).Kill)
+			}
+		})
+	}
+}
