@@ -30,6 +30,7 @@ func (d *draft) assignNeighbours() {
 	}
 	d.complete(active, Backups, 0, func(n *plan.Node) *[]unit.NodeID { return &n.Backups })
 	d.moveBackupsOut(active)
+	d.noteFormerBackups()
 
 	// A ring through all nodes makes the peer graph connected. The other peers, being scattered,
 	// make its diameter logarithmic.

@@ -96,7 +96,7 @@ func Retire(old *plan.Plan, node unit.NodeID) (*plan.Plan, error) {
 	}
 	next := newDraft(old).next
 	n := &next.Nodes[node]
-	n.State, n.Backups, n.Peers = plan.Retired, nil, nil
+	n.State, n.Backups, n.FormerBackups, n.Peers = plan.Retired, nil, nil, nil
 	for i := range next.Links {
 		next.Links[i].Former = keep(next.Links[i].Former, func(id unit.NodeID) bool { return id != node })
 	}

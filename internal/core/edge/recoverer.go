@@ -18,6 +18,7 @@ import (
 // recoverable is what recovery needs of the edge's book and accounts.
 type recoverable interface {
 	backups() []unit.NodeID
+	formerBackups() []unit.NodeID
 	planRank() plan.Rank
 	advance(job *work.Job) (done bool)
 
@@ -130,7 +131,7 @@ func (r *recoverer) hearFormerCopy(from unit.NodeID, m *wire.FormerCopy) {
 		return
 	}
 	// An edge that lags the sender's plan does not know who its present backups are.
-	if needed := r.restore(from, m.Has); needed || m.Plan.After(r.edge.planRank()) || slices.Contains(r.edge.backups(), from) {
+	if needed := r.restore(from, m.Has); needed || m.Has == (unit.Mark{}) || m.Plan.After(r.edge.planRank()) || slices.Contains(r.edge.backups(), from) {
 		delete(r.formers, from)
 		return
 	}

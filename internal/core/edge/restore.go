@@ -20,6 +20,7 @@ type restorer struct {
 	taken    []takenCopy
 	reads    map[unit.NodeID]int // Each node's copy has been read so often in this doubt.
 	spent    []unit.NodeID       // These backups have nothing more for this doubt.
+	askAt    unit.Mono           // The former backups that are not spent are asked for their copies then.
 	ordered  func() bool         // An operator's order about the restored reservations stands, and must not meet any more of them.
 	marked   unit.Mark           // A run on this machine got this far in this boot.
 }
@@ -72,11 +73,6 @@ func (r *restorer) spend(node unit.NodeID) {
 	}
 }
 
-// unread lists the backups whose copies may hold what the log lacks.
-func (r *restorer) unread() []unit.NodeID {
-	return slices.DeleteFunc(slices.Clone(r.edge.backups()), func(node unit.NodeID) bool { return slices.Contains(r.spent, node) })
-}
-
 func (r *restorer) hear(from unit.NodeID, c *wire.Chunk) {
 	if f := r.fetcher(from); f != nil {
 		f.Hear(r.clock.Mono(), c)
@@ -88,7 +84,7 @@ func (r *restorer) abandon() { r.fetchers, r.intake = nil, nil }
 
 // flush drives the fetches, takes the finished copies in, and returns when to look again.
 func (r *restorer) flush(now unit.Mono) unit.Mono {
-	wake := unit.Never
+	wake := r.askFormers(now)
 	if in := r.intake; in != nil && in.savedAt != 0 && in.savedAt <= r.log.Synced() {
 		r.intake = nil
 		r.release(in.from)

@@ -194,6 +194,8 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.hearPlan(m)
 	case *wire.Ship:
 		n.keeper.Store(from, m)
+	case *wire.AskCopy:
+		n.keeper.Tell(from)
 	case *wire.Discard:
 		n.keeper.Discard(from, m)
 	case *wire.Fetch:

@@ -96,7 +96,7 @@ func (l *Link) follows(old *Link) bool {
 func (p *Plan) closed(nodes, links []int) bool {
 	for _, i := range nodes {
 		n := &p.Nodes[i]
-		if !below(n.Backups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||
+		if !below(n.Backups, len(p.Nodes)) || !below(n.FormerBackups, len(p.Nodes)) || !below(n.Peers, len(p.Nodes)) ||
 			slices.ContainsFunc(n.Paths, func(r Path) bool { return !below(r.Links, len(p.Links)) || !below(r.Protect, len(p.Links)) }) {
 			return false
 		}
