@@ -148,7 +148,11 @@ func (e *Edge) Closed() bool {
 
 // Unbacked returns ErrUnbacked if the run is closing, and a new folder could not take over from it.
 func (e *Edge) Unbacked() error {
-	if e.closing.begun && len(e.quota.accounts) > 0 && len(e.backups()) > 0 && (!e.log.Sealed() || !e.shipper.Secured()) {
+	unbacked := !e.log.Sealed() || !e.shipper.Secured()
+	if !e.closing.begun { // A run that was never vouched for writes no close record, and knows of no backup that has one.
+		unbacked = e.recovery.Stage() == recovery.Closed && e.recovery.HoldsAnswers()
+	}
+	if unbacked && len(e.quota.accounts) > 0 && len(e.backups()) > 0 {
 		return ErrUnbacked
 	}
 	return nil

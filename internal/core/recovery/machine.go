@@ -114,6 +114,9 @@ func (m *Machine) Stage() Stage {
 // CanAdmit reports whether a backup has vouched for the run, so that its frames may hold answers.
 func (m *Machine) CanAdmit() bool { return m.record.Vouched == m.Head().Run }
 
+// HoldsAnswers reports whether the log has anything of a run that could admit.
+func (m *Machine) HoldsAnswers() bool { return m.record.Vouched != 0 || m.record.Basis != unit.Mark{} }
+
 // Doubtful reports whether a reservation that this log knows nothing of may still be live.
 func (m *Machine) Doubtful() bool {
 	r := &m.record
