@@ -21,7 +21,7 @@ type lenient struct {
 
 func (l *lenient) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
 	if held := l.holds(); r.Revision != 0 && r.Revision < held.Revision && r.GetKbps() == held.Kbps {
-		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: held}, Outdated: true}, nil
+		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: held}, Outdated: new(true)}, nil
 	}
 	return l.proxied.Modify(ctx, r)
 }

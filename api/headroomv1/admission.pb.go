@@ -1063,7 +1063,7 @@ type ModifyResponse struct {
 	Result isModifyResponse_Result `protobuf_oneof:"result"`
 	// With admitted, the request named an earlier revision, and the reservation is shown as it stood.
 	// Unless that may be the work of an earlier attempt, send it again with the revision shown.
-	Outdated      bool `protobuf:"varint,3,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Outdated      *bool `protobuf:"varint,3,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,8 +1124,8 @@ func (x *ModifyResponse) GetRejected() *Rejection {
 }
 
 func (x *ModifyResponse) GetOutdated() bool {
-	if x != nil {
-		return x.Outdated
+	if x != nil && x.Outdated != nil {
+		return *x.Outdated
 	}
 	return false
 }
@@ -2043,12 +2043,13 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
 	"\brevision\x18\b \x01(\x04R\brevisionB\a\n" +
 	"\x05_kbpsB\b\n" +
-	"\x06_group\"\xa4\x01\n" +
+	"\x06_group\"\xb6\x01\n" +
 	"\x0eModifyResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
-	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12\x1a\n" +
-	"\boutdated\x18\x03 \x01(\bR\boutdatedB\b\n" +
-	"\x06result\"\x1c\n" +
+	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12\x1f\n" +
+	"\boutdated\x18\x03 \x01(\bH\x01R\boutdated\x88\x01\x01B\b\n" +
+	"\x06resultB\v\n" +
+	"\t_outdated\"\x1c\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"I\n" +

@@ -856,9 +856,9 @@ func (m *ModifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.Outdated {
+	if m.Outdated != nil {
 		i--
-		if m.Outdated {
+		if *m.Outdated {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2172,7 +2172,7 @@ func (m *ModifyResponse) SizeVT() (n int) {
 	if vtmsg, ok := m.Result.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.Outdated {
+	if m.Outdated != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4683,7 +4683,8 @@ func (m *ModifyResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Outdated = bool(v != 0)
+			b := bool(v != 0)
+			m.Outdated = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

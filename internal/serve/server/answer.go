@@ -113,7 +113,11 @@ func modifyResponse(a *call.Answer) *v1.ModifyResponse {
 	if a.Outcome == call.Rejected {
 		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: rejection(a)}}
 	}
-	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation)}, Outdated: a.Stale}
+	r := &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation)}}
+	if a.Stale { // Otherwise it is left out, so a caller who names no revision sees no new field in JSON.
+		r.Outdated = new(true)
+	}
+	return r
 }
 
 func releaseResponse(*call.Answer) *v1.ReleaseResponse { return released.GetReleased() }
