@@ -135,6 +135,7 @@ func TestRetiringWaitsForQuotaAndReplicas(t *testing.T) {
 		others := outsiders(p)
 		via, leaving := f.nodes[others[0]], others[1]
 		p = must(placement.Survey{}.Drain(p, leaving, 2))
+		f.nodes[leaving].edge.Plan = p.Version
 		for _, n := range f.nodes {
 			n.plan.Store(p)
 		}

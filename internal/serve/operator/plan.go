@@ -333,15 +333,5 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 			return needed("%q still holds quota from steward %q, until its reservations end", name, steward)
 		}
 	}
-	// It may be dead, and then has nothing to hand over.
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	if r, err := s.ask(ctx, node, question{Topic: topicEdge}); err == nil {
-		for _, owner := range r.Edge.FormerCopies {
-			if int(owner) < len(p.Nodes) && p.Nodes[owner].State != plan.Retired {
-				return needed("%q keeps a copy of the log of %q, until its new backups are complete or it is retired", name, p.Nodes[owner].Name)
-			}
-		}
-	}
-	return nil
+	return s.checkCopies(ctx, p, node)
 }

@@ -1,0 +1,34 @@
+# `retire` took one unanswered question for a death
+
+Found by model testers, in ../shared/bugs/fences (`retire-forgets-last-copy`).
+
+## How it showed
+
+An edge and one of its backups were lost. `retire` of the other backup rightly waited, since it kept the only copy.
+That backup's process restarted, the command retired it in the half second of silence, and 0 of 50 reservations came back.
+
+## Cause
+
+Only the leaving node was asked which copies it kept, and no answer counted as "none". So did the answer of a node that
+had not yet adopted the plan that drains it, since it lists only the copies that its plan no longer asks for.
+
+## Fix
+
+`operator/copies.go`. An answer counts only under the newest plan. If the node is silent, every other edge is asked whether a
+present backup has its whole log. If all say so, the node is retired at once. If not, it is given up only after a minute
+in which it was asked again and again and never answered. The Arbiter's leader counts that minute, so a new leader begins again.
+
+All edges are asked because the plan does not say whose backup a node once was.
+The first draft skipped draining edges. Their reservations are live too, so they are asked.
+
+Set aside, by reasoning: waiting without limit, since two dead nodes could then never be retired, each waiting for the other's word.
+
+## Cost, and what is left
+
+Retiring a dead node takes a minute longer while any other edge is down or has no backup that has caught up.
+A keeper that stays silent for over a minute, as in a slow reboot, is still retired with its copy. The command says so while it waits.
+
+## Tests
+
+`operator/copies_test.go`: all three fail without the fix. The case restores 50 of 50.
+`TestRetiringWaitsForQuotaAndReplicas` now gives its scripted node the plan's version, as a real node has; its checks are unchanged.
