@@ -138,6 +138,11 @@ func (m *member) Write(log disk.LogID, f disk.Frame) {
 
 func (m *member) Read(log disk.LogID) { m.later(func() { m.node.Loaded(log, m.logs[log]) }) }
 
+// ReadWindow implements env.Env.
+func (m *member) ReadWindow(log disk.LogID, w disk.Window) {
+	m.later(func() { m.node.Loaded(log, disk.Contents{Frames: w.Of(m.logs[log].Frames)}) })
+}
+
 // later gives the node news from its disk, unless it has died since.
 func (m *member) later(tell func()) {
 	asker := m.node

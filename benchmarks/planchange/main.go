@@ -32,6 +32,7 @@ type host struct{}
 func (host) Send(_ unit.NodeID, m wire.Message) { wire.Append(nil, m) }
 func (host) Write(disk.LogID, disk.Frame)       {}
 func (host) Read(disk.LogID)                    {}
+func (host) ReadWindow(disk.LogID, disk.Window) {}
 func (host) Answer(call.Ticket, *call.Answer)   {}
 func (host) Note(string, ...any)                {}
 func (host) Remember(disk.LogID, []byte)        {}

@@ -38,8 +38,9 @@ type Keeper struct {
 	self    unit.NodeID
 	plan    *plan.Plan
 	copies  map[unit.NodeID]*stored
-	lent    []*stored // These copies are in memory.
+	lent    []*stored // These copies are being fetched.
 	offerAt unit.Mono
+	now     unit.Mono // It is the time of the last Flush.
 }
 
 // stored is the copy of one edge's log.
@@ -100,6 +101,7 @@ func (k *Keeper) erase(s *stored) { k.write(s, extent{}, disk.Frame{Base: true, 
 // Flush offers the former copies to their edges, frees the copies that nobody is fetching any more,
 // and returns when to call it again.
 func (k *Keeper) Flush(now unit.Mono) unit.Mono {
+	k.now = now
 	k.endLoans(now)
 	if now < k.offerAt {
 		return k.offerAt
@@ -130,7 +132,8 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 		s = &stored{log: disk.LogID{Kind: disk.Backup, N: uint32(owner)}}
 		k.copies[owner] = s
 	}
-	refused := m.Prev != s.end || len(m.Parts) > 0 && k.full(s)
+	held := s.loan.holds(k.now) && slices.ContainsFunc(m.Parts, func(p wire.Part) bool { return p.Frame.Trim })
+	refused := m.Prev != s.end || held || len(m.Parts) > 0 && k.full(s)
 	if !refused {
 		whole := s.whole && !m.Gap
 		for _, part := range m.Parts {
@@ -144,7 +147,7 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 	}
 	if refused || m.Confirm {
 		r := k.receipt(s, m.Attempt)
-		r.SentAt, r.Refused = m.SentAt, refused
+		r.SentAt, r.Refused, r.Full = m.SentAt, refused, r.Full || held
 		k.env.Send(owner, r)
 	}
 }
@@ -156,6 +159,9 @@ func (k *Keeper) receipt(s *stored, a wire.Attempt) *wire.Receipt {
 }
 
 func (k *Keeper) write(s *stored, x extent, f disk.Frame) {
+	if f.Trim {
+		s.loan = nil
+	}
 	f.Data = x.wrap(f.Data)
 	s.extent, s.unsaved, s.unsavedBytes = x, append(s.unsaved, unsavedFrame{x, len(f.Data)}), s.unsavedBytes+len(f.Data)
 	k.env.Write(s.log, f)

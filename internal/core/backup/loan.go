@@ -12,101 +12,121 @@ import (
 // This file gives a copy back to its edge.
 
 const (
-	chunkBytes = 256 << 10
-	loanTime   = 10 * time.Second // A copy stays in memory this long after its last Fetch.
-	readTime   = time.Minute      // An edge is told to wait for a read of the disk for this long.
+	chunkBytes  = 256 << 10
+	windowBytes = 8 * chunkBytes   // So much of a copy is in memory at a time.
+	loanTime    = 10 * time.Second // A loan lasts this long after its last Fetch.
+	holdTime    = time.Second      // It keeps its copy from being trimmed for this long after one.
+	readTime    = time.Minute      // An edge is told to wait for a read of the disk for this long.
 )
 
 // loan is a copy as it was when its edge began to fetch it. It does not grow with the copy, so a fetch always ends.
 type loan struct {
-	frames []disk.Frame
-	end    unit.Mark
-	due    unit.Mono
+	end     unit.Mark
+	askedAt unit.Mono
+	given   bool // Its last chunk has been sent.
+
+	first  int // The window begins with this frame.
+	window []disk.Frame
+	last   bool // The window reaches the loan's end.
 }
 
 // lending is how far a keeper has got with giving one copy back.
 type lending struct {
-	loan      *loan
+	loan      *loan       // A trim ends it, since frames are counted from the last.
 	waiting   *wire.Fetch // It is answered when the disk has been read.
 	waitUntil unit.Mono
 	failing   bool // The last read failed.
 }
 
-// Lend answers an edge that wants its log back, reading it from disk first if need be.
+// holds reports whether a fetch is under way that a trim would undo.
+func (l *loan) holds(now unit.Mono) bool {
+	return l != nil && !l.given && now.Sub(l.askedAt) < holdTime
+}
+
+// Lend answers an edge that wants its log back, reading from disk first if need be.
 func (k *Keeper) Lend(now unit.Mono, owner unit.NodeID, m *wire.Fetch) {
 	s := k.copies[owner]
-	switch {
-	case s == nil:
+	if s == nil || s.end == (unit.Mark{}) {
 		k.env.Send(owner, &wire.Chunk{Last: true})
+		return
+	}
+	if s.loan != nil {
+		s.loan.askedAt = now
+	}
+	switch {
 	case s.waiting != nil:
 		if now < s.waitUntil && !s.failing {
 			k.env.Send(owner, &wire.Chunk{Note: wire.ChunkComing})
 		}
-	case s.loan == nil || s.loan.end != m.Copy && s.loan.end != s.end && m.Bytes > 0:
-		s.loan, s.waiting, s.waitUntil = nil, m, now.Add(readTime)
-		k.env.Read(s.log)
+	case m.Bytes <= 0:
+		k.env.Send(owner, &wire.Chunk{Note: wire.ChunkSent, Request: m.Request})
 	default:
-		k.answer(now, s, m)
+		k.serve(now, s, *m)
 	}
 }
 
-// Loaded takes a copy that Lend asked the disk for.
+func (k *Keeper) serve(now unit.Mono, s *stored, m wire.Fetch) {
+	if s.loan == nil || s.loan.end != m.Copy && s.loan.end != s.end {
+		s.loan = &loan{end: s.end, askedAt: now}
+		if !slices.Contains(k.lent, s) {
+			k.lent = append(k.lent, s)
+		}
+	}
+	l := s.loan
+	if m.Copy != l.end || m.From.Frame < 0 || m.From.Byte < 0 {
+		m.Copy, m.From = l.end, wire.Place{}
+	}
+	if i := m.From.Frame - l.first; i >= 0 && i < len(l.window) {
+		k.env.Send(unit.NodeID(s.log.N), l.chunk(&m))
+		return
+	}
+	l.first, l.window, l.last = m.From.Frame, nil, false
+	s.waiting, s.waitUntil = &m, now.Add(readTime)
+	k.env.ReadWindow(s.log, disk.Window{From: l.first, Bytes: windowBytes})
+}
+
+// Loaded takes a window that Lend asked the disk for. If it answers nothing, the edge asks again.
 func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
 	s := k.copies[unit.NodeID(log.N)]
-	m := s.waiting
+	l, m := s.loan, s.waiting
 	s.waiting, s.failing = nil, c.Unread
-	if c.Unread {
-		return // The bytes may be sound, and the edge asks again.
+	if l == nil || c.Unread {
+		return
 	}
-	s.loan = &loan{}
+	l.askedAt = now
 	for _, f := range c.Frames {
 		x, data, err := unwrap(f.Data)
-		if err != nil {
-			c.Damaged = true
+		f.Data, c.Damaged = data, err != nil
+		if l.window, l.last = append(l.window, f), x.end == l.end; l.last || c.Damaged {
 			break
 		}
-		f.Data = data
-		s.loan.frames, s.loan.end = append(s.loan.frames, f), x.end
 	}
-	if c.Damaged {
-		s.loan = &loan{}
+	switch {
+	case c.Damaged:
 		k.erase(s)
+	case len(l.window) > 0:
+		k.env.Send(unit.NodeID(log.N), l.chunk(m))
 	}
-	if !slices.Contains(k.lent, s) {
-		k.lent = append(k.lent, s)
-	}
-	k.answer(now, s, m)
 }
 
-func (k *Keeper) answer(now unit.Mono, s *stored, m *wire.Fetch) {
-	s.loan.due = now.Add(loanTime)
-	c := &wire.Chunk{Note: wire.ChunkSent, Request: m.Request}
-	if m.Bytes > 0 {
-		c = s.loan.chunk(m)
-	}
-	k.env.Send(unit.NodeID(s.log.N), c)
-}
-
-// chunk cuts out what was asked for, or the loan's beginning if the edge has been fetching another.
+// chunk cuts what was asked for out of the window.
 func (l *loan) chunk(m *wire.Fetch) *wire.Chunk {
-	at := m.From
-	if m.Copy != l.end || at.Frame < 0 || at.Frame >= len(l.frames) || at.Byte < 0 || at.Byte > len(l.frames[at.Frame].Data) {
-		at = wire.Place{}
-	}
-	c := &wire.Chunk{Copy: l.end, From: at}
-	for room := min(m.Bytes, chunkBytes); room > 0 && at.Frame < len(l.frames); at = (wire.Place{Frame: at.Frame + 1}) {
-		f := l.frames[at.Frame]
-		rest := f.Data[at.Byte:]
+	c := &wire.Chunk{Copy: l.end, From: m.From}
+	i, skip := m.From.Frame-l.first, m.From.Byte
+	for room := min(m.Bytes, chunkBytes); room > 0 && i < len(l.window); i, skip = i+1, 0 {
+		f := l.window[i]
+		rest := f.Data[min(skip, len(f.Data)):]
 		f.Data, c.Cut = slices.Clip(rest[:min(room, len(rest))]), len(rest) > room
 		c.Frames, room = append(c.Frames, f), room-len(f.Data)
 	}
-	c.Last = at.Frame == len(l.frames) && !c.Cut
+	c.Last = l.last && i == len(l.window) && !c.Cut
+	l.given = c.Last
 	return c
 }
 
 func (k *Keeper) endLoans(now unit.Mono) {
 	k.lent = slices.DeleteFunc(k.lent, func(s *stored) bool {
-		if s.loan != nil && now >= s.loan.due {
+		if s.loan != nil && now.Sub(s.loan.askedAt) >= loanTime {
 			s.loan = nil
 		}
 		return s.loan == nil

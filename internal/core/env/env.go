@@ -22,6 +22,9 @@ type Env interface {
 	// Read asks for a log's frames, including all written so far. Node.Loaded delivers them.
 	Read(log disk.LogID)
 
+	// ReadWindow is Read for some of those frames.
+	ReadWindow(log disk.LogID, w disk.Window)
+
 	// Remember sets an entry of the boot mark, which the next process of this boot finds in
 	// disk.Boot. It takes effect whole, and before any later call. The value is valid only during the call.
 	Remember(key disk.LogID, value []byte)

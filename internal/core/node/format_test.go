@@ -69,8 +69,10 @@ func (m member) Write(id disk.LogID, f disk.Frame) {
 	m.queue = append(m.queue, func() { m.nodes[m.id].Saved(id, 1) })
 }
 
-func (m member) Read(id disk.LogID) {
-	frames := m.log(id).Frames
+func (m member) Read(id disk.LogID) { m.ReadWindow(id, disk.Everything) }
+
+func (m member) ReadWindow(id disk.LogID, w disk.Window) {
+	frames := w.Of(m.log(id).Frames)
 	m.queue = append(m.queue, func() { m.nodes[m.id].Loaded(id, disk.Contents{Frames: frames}) })
 }
 

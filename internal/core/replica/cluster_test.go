@@ -422,8 +422,9 @@ func (n *testNode) sync() {
 	})
 }
 
-func (n *testNode) Read(disk.LogID)                  { n.c.t.Fatal("a replica read a log") }
-func (n *testNode) Answer(call.Ticket, *call.Answer) { n.c.t.Fatal("a replica answered a request") }
+func (n *testNode) Read(disk.LogID)                         { n.c.t.Fatal("a replica read a log") }
+func (n *testNode) ReadWindow(id disk.LogID, _ disk.Window) { n.Read(id) }
+func (n *testNode) Answer(call.Ticket, *call.Answer)        { n.c.t.Fatal("a replica answered a request") }
 
 func (n *testNode) Note(event string, args ...any) {
 	if event == "replica discarded" {

@@ -44,7 +44,7 @@ type Receipt struct {
 	Whole       bool // The copy has all of the log up to Has.
 	SyncedWhole bool // What is synced has all of it up to Synced.
 	Refused     bool
-	Full        bool // The backup takes no parts until its disk has saved more.
+	Full        bool // The backup takes no parts for now: its disk is behind, or its copy is being fetched.
 }
 
 // FormerCopy is a former backup's word that it still has a copy, and where that ends.

@@ -284,9 +284,11 @@ func (e effects) Write(log disk.LogID, f disk.Frame) {
 	e.store.Write(log, f)
 }
 
-func (e effects) Read(log disk.LogID) {
+func (e effects) Read(log disk.LogID) { e.ReadWindow(log, disk.Everything) }
+
+func (e effects) ReadWindow(log disk.LogID, w disk.Window) {
 	if !e.closed {
-		e.store.Read(log)
+		e.store.ReadWindow(log, w)
 	}
 }
 

@@ -154,9 +154,12 @@ func (s *Store) Write(log disk.LogID, f disk.Frame) {
 }
 
 // Read asks for a log's frames up to the last one given to Write. Config.Loaded delivers them.
-func (s *Store) Read(log disk.LogID) {
+func (s *Store) Read(log disk.LogID) { s.ReadWindow(log, disk.Everything) }
+
+// ReadWindow is Read for some of those frames.
+func (s *Store) ReadWindow(log disk.LogID, window disk.Window) {
 	if k := s.worker(log); k != nil {
-		k.read()
+		k.read(window)
 	}
 }
 

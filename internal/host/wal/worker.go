@@ -58,9 +58,14 @@ type worker struct {
 
 	mu       sync.Mutex
 	inbox    []disk.Frame
-	reads    []int // This much of the inbox came before each Read.
+	reads    []reading
 	stopping bool
 	failure  error
+}
+
+type reading struct {
+	after  int // This much of the inbox came before it.
+	window disk.Window
 }
 
 func newWorker(id disk.LogID, w *writer, c Config) *worker {
@@ -78,9 +83,9 @@ func (k *worker) write(f disk.Frame) {
 	k.wake.raise()
 }
 
-func (k *worker) read() {
+func (k *worker) read(window disk.Window) {
 	k.mu.Lock()
-	k.reads = append(k.reads, len(k.inbox))
+	k.reads = append(k.reads, reading{len(k.inbox), window})
 	k.mu.Unlock()
 	k.wake.raise()
 }
@@ -125,8 +130,8 @@ func (k *worker) collect() bool {
 	k.inbox, k.reads = k.inbox[:0], nil
 	k.mu.Unlock()
 
-	for _, n := range reads {
-		contents, err := k.writer.read(before + n)
+	for _, r := range reads {
+		contents, err := k.writer.readWindow(before+r.after, r.window)
 		if err != nil {
 			k.config.Log.Error("a log cannot be read back", "log", nameOf(k.id), "cause", err)
 		}

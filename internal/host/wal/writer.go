@@ -46,6 +46,8 @@ type writer struct {
 	savedLive int
 	savedEnd  int
 
+	index *index // It is nil unless a log is being read by windows.
+
 	sealed  bool
 	suspect bool // The last segment has failed, so another is preferred.
 }
@@ -164,6 +166,7 @@ func (w *writer) sync() (int, error) {
 		w.sealIn(w.live[left])
 	}
 	if trimmed {
+		w.index = nil
 		freed := slices.IndexFunc(w.live, func(s *segment) bool { return s.last >= w.start })
 		w.pool.trim(w.live[:freed])
 		w.live = slices.Delete(w.live, 0, freed)
@@ -214,30 +217,6 @@ func (w *writer) syncSeal() error {
 		return nil
 	}
 	return w.current().sync()
-}
-
-// read returns the saved frames and that many unsaved ones. An error says why the result is Damaged.
-func (w *writer) read(unsaved int) (disk.Contents, error) {
-	if w.lost && unsaved == 0 {
-		return disk.Contents{Damaged: true}, nil
-	}
-	h, r := newHistory(), &reader{fs: w.pool.fs}
-	for _, s := range w.live[:w.savedLive] {
-		content, err := r.read(s.path)
-		if err != nil {
-			return disk.Contents{Damaged: true, Unread: true}, err
-		}
-		h.add(s, content)
-	}
-	chain, err := h.chainTo(w.saved.tip)
-	if err != nil {
-		return disk.Contents{Damaged: true}, err
-	}
-	frames, err := r.frames(chain)
-	if err != nil {
-		return disk.Contents{Damaged: true, Unread: true}, err
-	}
-	return disk.Contents{Frames: afterTrim(append(frames, w.unsaved[:unsaved]...))}, nil
 }
 
 func (w *writer) close() {

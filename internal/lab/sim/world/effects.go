@@ -87,12 +87,15 @@ func (e effects) Remember(key disk.LogID, value []byte) {
 	e.marks[key] = append(e.marks[key][:0], value...)
 }
 
-func (e effects) Read(log disk.LogID) {
+func (e effects) Read(log disk.LogID) { e.ReadWindow(log, disk.Everything) }
+
+func (e effects) ReadWindow(log disk.LogID, window disk.Window) {
 	if e.sprung() { // it must see the writes held before it
-		e.held = append(e.held, func() { e.Read(log) })
+		e.held = append(e.held, func() { e.ReadWindow(log, window) })
 		return
 	}
 	w, run, contents := e.world, e.Starts, e.Disk.read(log)
+	contents.Frames = window.Of(contents.Frames)
 	w.After(w.Sync.Draw(w.Rand), func() {
 		if e.Starts == run {
 			e.Do(func() { e.Process.Loaded(log, contents) })
@@ -127,9 +130,10 @@ func (e effects) Note(event string, args ...any) {
 // noEffects is the surroundings of a process that is only looked at.
 type noEffects struct{}
 
-func (noEffects) Send(unit.NodeID, wire.Message)   {}
-func (noEffects) Write(disk.LogID, disk.Frame)     {}
-func (noEffects) Remember(disk.LogID, []byte)      {}
-func (noEffects) Read(disk.LogID)                  {}
-func (noEffects) Answer(call.Ticket, *call.Answer) {}
-func (noEffects) Note(string, ...any)              {}
+func (noEffects) Send(unit.NodeID, wire.Message)     {}
+func (noEffects) Write(disk.LogID, disk.Frame)       {}
+func (noEffects) Remember(disk.LogID, []byte)        {}
+func (noEffects) Read(disk.LogID)                    {}
+func (noEffects) ReadWindow(disk.LogID, disk.Window) {}
+func (noEffects) Answer(call.Ticket, *call.Answer)   {}
+func (noEffects) Note(string, ...any)                {}
