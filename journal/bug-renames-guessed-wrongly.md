@@ -19,7 +19,8 @@ Asking for confirmation was rejected: `--yes` answers every question, and neithe
 
 **A second fault, which this fix made.** A model tester of the change broke it (`stale-was-steals-link`). A link `old, was: core` was taken out of the file and put back, while a later circuit had the name `core`. Its `was` no longer counted as made,
 so it took the live `core` and its books: 1,800 Mbps on 1,000, where the release had held. I had assumed that an explicit `was` outranks everything. The same tester found that rolling back a second rename did likewise on the release (`rollback-swaps-two-fibres`).
-Both rename a link away while the file keeps a plain link of that name. That is now refused unless the paths show that the renamed link took all of its places, and it replaces a question that `--yes` answered.
+Both rename a link away while the file keeps a plain link of that name. My first answer let that pass if the paths showed that the renamed link took all of its places. The next tester broke it (`stale-was-steals-protection`), since the detour of a repair looks just so.
+It is now always refused for a link in use, so renaming a link and reusing its name takes two changes. Twice I trusted the paths to tell two meanings apart, and twice they could not.
 
 **Cost.** Two links of equal capacity swap back in two changes, by way of a third name. `TestAFibreKeepsItsNumberThroughRenames` expected that in one change, which was the guess itself. That row now takes two, and the one-step file must be refused.
 

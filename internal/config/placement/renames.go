@@ -158,16 +158,13 @@ func (m *matching) checkRenames() error {
 	return nil
 }
 
-// checkReusedNames refuses to rename a link that is in use while the file has a plain link of the same name, unless
-// the paths show that the renamed link is the one that stays in them. The `was` may be left from an earlier link of that name.
+// checkReusedNames refuses to rename a link that is in use while the file has a plain link of the same name.
+// The `was` may be left from an earlier link of that name, and the paths cannot tell, since a detour looks the same.
 func (m *matching) checkReusedNames() error {
 	for _, l := range m.file {
 		id, exists := m.known[l.ID]
 		heir, stays := m.byOld[id]
-		if l.Was != "" || !exists || !stays || heir == l.ID || len(m.old[id].Holders()) == 0 {
-			continue
-		}
-		if slices.Contains(m.places[l.ID], id) || !slices.Contains(m.places[heir], id) {
+		if l.Was == "" && exists && stays && heir != l.ID && len(m.old[id].Holders()) > 0 {
 			return fmt.Errorf("link %s says that it was %s, and this file may mean either that %[2]s takes its reservations to that name and a new, empty %[2]s is added, or that %[2]s stays as it is; "+
 				"if it stays, correct `was` or leave it out; otherwise rename it in this change, and add the new link in the next", heir, l.ID)
 		}
@@ -194,13 +191,9 @@ func (m *matching) checkRemovals() error {
 }
 
 // places returns the plan's links that stand where a file's link does, in the paths of the same names. It covers
-// the links that have a `was`, or a name that another link had or says that it had.
+// the links that have a `was`, or another link's former name.
 func places(old *plan.Plan, t *topology.Topology, formerly map[string]unit.LinkID) map[string][]unit.LinkID {
 	places := map[string][]unit.LinkID{}
-	claimed := map[string]bool{}
-	for _, l := range t.Links {
-		claimed[l.Was] = true
-	}
 	paths := map[string][]plan.Path{}
 	for _, n := range old.Nodes {
 		paths[n.Name] = n.Paths
@@ -209,7 +202,7 @@ func places(old *plan.Plan, t *topology.Topology, formerly map[string]unit.LinkI
 		for _, p := range e.Paths {
 			for was, is := range hopsAgainst(paths[e.ID], p.Name, p.Links, p.Protect) {
 				l := &t.Links[is]
-				if _, reused := formerly[l.ID]; (reused || claimed[l.ID] || l.Was != "") && !slices.Contains(places[l.ID], was) {
+				if _, reused := formerly[l.ID]; (reused || l.Was != "") && !slices.Contains(places[l.ID], was) {
 					places[l.ID] = append(places[l.ID], was)
 				}
 			}

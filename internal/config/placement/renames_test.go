@@ -31,6 +31,7 @@ func applyEach(t *testing.T, files ...string) (p *plan.Plan, err error) {
 const (
 	unequal        = "{id: a, capacity: 1G}, {id: b, capacity: 2G} | p: {links: [a], protect: [b]}"
 	unequalSwapped = "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 2G} | p: {links: [b], protect: [a]}"
+	renamed        = "{id: x, was: a, capacity: 1G} | p: [x]"
 	reused         = "{id: x, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [x], q: [a]"
 	equal          = "{id: a, capacity: 1G}, {id: b, capacity: 1G} | p: [a], q: [b]"
 	equalSwapped   = "{id: b, was: a, capacity: 1G}, {id: a, was: b, capacity: 1G} | p: [b], q: [a]"
@@ -76,11 +77,14 @@ func TestAFileWithTwoReadingsIsRefused(t *testing.T) {
 		"a was from an earlier link of that name": {
 			"{id: a, capacity: 1G} | p: [a], q: [a]", "{id: x, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [x], q: [a]",
 		},
+		"a link comes back beside its protection": {
+			"{id: a, capacity: 1G} | p: [a]", "{id: x, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: {links: [x], protect: [a]}",
+		},
 		"the file from before a second rename": {
-			"{id: a, capacity: 1G} | p: [a]", reused, "{id: y, was: x, capacity: 1G}, {id: a, capacity: 1G} | p: [y], q: [a]", reused,
+			"{id: a, capacity: 1G} | p: [a]", renamed, reused, "{id: y, was: x, capacity: 1G}, {id: a, capacity: 1G} | p: [y], q: [a]", reused,
 		},
 		"the file from before a name was used again": {
-			"{id: a, capacity: 1G} | p: [a]", "{id: b, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [b], q: [a]", "{id: a, capacity: 1G} | p: [a]",
+			"{id: a, capacity: 1G} | p: [a]", renamed, reused, "{id: a, capacity: 1G} | p: [a]",
 		},
 	} {
 		if _, err := applyEach(t, files...); err == nil || !strings.Contains(err.Error(), "may mean either") {
