@@ -23,6 +23,7 @@ var open = []string{
 	"known/ka2-cluster-of-one",
 	"known/kb4-released-id-through-new-steward",
 	"record/kb3-released-id-revives",
+	"clients/busy-core-refuses",
 }
 
 func TestKnownIssuesStillShow(t *testing.T) {
