@@ -30,6 +30,9 @@ func TestWindowsAddUpToALogThatGrowsMeanwhile(t *testing.T) {
 				r.mustSave()
 			}
 		}
+		if c, err := r.w.read(len(r.w.unsaved)); err != nil || !sameFrames(c.Frames, afterTrim(r.given)) {
+			t.Fatalf("seed %d: a whole read then gave %d frames, %v", seed, len(c.Frames), err)
+		}
 	}
 }
 
