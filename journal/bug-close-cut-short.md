@@ -29,4 +29,4 @@ Also, `Interrupted` was no objection, so a trusted disk whose plan log is contra
   be in the run's record, so that it survives a second crash, and it needs a way out when a backup is dead.
 - Insist only when a frame is really shipped unsynced. That alone mends a cluster of one, but not the cases with three edges.
 
-No test of the project's own shows this bug yet.
+`TestKnownIssueAStopOnFullDisksIsFenced` shows the bug, and is expected to fail.
