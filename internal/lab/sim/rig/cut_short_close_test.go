@@ -9,8 +9,9 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
+// Evidence against a log outranks trust, so not even a trusted disk is spared.
 func TestKnownIssueAStopOnFullDisksIsFenced(t *testing.T) {
-	knownIssue(t, firstEdges(1, plan.TrustNever)(), func(s *stage) bool {
+	knownIssue(t, firstEdges(1, plan.TrustAlways)(), func(s *stage) bool {
 		const edge = 0
 		s.obtain(time.Second, "an admit", edge, s.request("out", 1, time.Hour))
 		machine := s.Machines[edge]
