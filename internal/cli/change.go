@@ -35,8 +35,9 @@ func (a *admin) change(survey bool, derive derivation) (*plan.Plan, error) {
 	c := &planChange{admin: a, survey: survey, derive: derive, diff: a.shown}
 	a.shown = nil
 	err := persist(a.cmd.Context(), a.patience, c.attempt, codes.Unavailable, codes.Aborted)
-	if status.Code(err) == codes.Aborted {
-		// A leader that is cut off in the middle of a proposal can use up all the patience.
+	// One try can use up all the patience, if the plan is large or the leader is cut off in the middle of it.
+	const lateTries = 8
+	for tries := 0; tries < lateTries && status.Code(err) == codes.Aborted; tries++ {
 		err = c.attempt()
 	}
 	if err != nil && c.open != nil && c.hasSpread() {
