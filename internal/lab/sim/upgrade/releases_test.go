@@ -13,7 +13,7 @@ import (
 // cadb773-new-doubt, and in cadb773-old-doubt after the ten minutes for which that release took copies.
 func TestAReleaseInDoubtStandsAfterTheUpgrade(t *testing.T) {
 	const late = 2
-	for folders, kept := range map[string]call.Outcome{"cadb773-new-doubt": call.OK} {
+	for folders, kept := range map[string]call.Outcome{"cadb773-new-doubt": call.OK, "cadb773-old-doubt": call.MaybeLost} {
 		t.Run(folders, func(t *testing.T) {
 			c := unpack(t, folders)
 			for range 2 { // The second start reads what the first has migrated.
