@@ -2,7 +2,7 @@
 
 The suite's fixed seeds passed on commits that had three bugs, each made by a fix of the same round:
 [a refounding by an outline](bug-refounded-by-an-outline.md), [a copy that waits for an order](bug-copy-waits-for-an-order.md) and [ignored receipts](bug-receipts-ignored-after-an-offer.md).
-The first is unsafe, and only the build with tiny limits reaches it: 17,000 seeds with the shipped limits did not. So sweep both builds:
+The first is unsafe, and only the build with tiny limits reaches it: 9,000 seeds with the shipped limits did not. So sweep both builds:
 
 ```sh
 go test ./internal/lab/sim/planted -run Tiny -census 1 -keep DIR
@@ -16,7 +16,7 @@ Retrying callers were then timed while the fence stood. It now counts such a fen
 
 ## Open: the tiny build misses two deadlines
 
-About one tiny seed in 1,400 ends in `no-backup` or `stuck` although it makes steady progress. Each passes with six times the wait. None came with the shipped limits.
+About one tiny seed in 2,000 ends in `no-backup` or `stuck` although it makes steady progress. Each passes with six times the wait. None came with the shipped limits.
 
 - **`no-backup`.** With `compactionSlice` at 3, a frame restates one record. With syncs of up to 40 ms, in the seeds that I read, 850 records take about 40 s, and the wait is 17.
   A backup that needs a base also waits for a hurried compaction to end before its own begins. The shipped slice takes such a book in a frame or two.
