@@ -9,6 +9,6 @@ With a large plan on a starved machine one try took most of that time, and the s
 
 **Fix.** Once its patience is used up, the command tries up to 8 more times while the answer is this refusal, which says for certain that the try changed nothing.
 
-**Test.** `TestASlowChangeOutlastsAFewChangesOfLeader` in `cli/slow_change_test.go` fails without it. The end-to-end test is unchanged.
+**Test.** `TestASlowChangeOutlastsAFewChangesOfLeader` in `cli/slow_change_test.go` fails without it. The end-to-end test is unchanged. Three at a time on four cores, it failed 1 of 9 runs before and 0 of 51 after, though the load beside it differed.
 
 **Cost.** A command takes longer to give up. It still fails if every try meets an election.
