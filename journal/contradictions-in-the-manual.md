@@ -5,7 +5,8 @@
 **Cause.** Most came about in one of two ways. A limit was written down where it was found, and the stronger sentence elsewhere was left standing. Or a feature changed the manual and not the comments in `proto/`.
 
 **The rule.** Where a page misdescribed the code, the page changed. Where the product falls short of a promise, the promise stays, and the shortfall is a known issue in the README.
-Fixers' notes twice proposed a narrower promise: that the 45% for renewals be of what fences and class limits leave, and that unknown ids wait for every steward. Both stand as known issues beside the old promise.
+Three narrower promises were weighed and not adopted: that the 45% for renewals be of what fences and class limits leave, that unknown ids wait for every steward, and that a busy core may refuse calls.
+Each stands as a known issue beside the old promise.
 
 | | Subject | What became of it |
 | --- | --- | --- |
