@@ -17,7 +17,9 @@ The only way to read a log was to read all of it, although a fetch takes 256 KiB
 where the frames lie (`wal/window.go`), so that it scans the log once for a fetch and not once for each window.
 
 Frames are counted from the last trim, so a trim ends a loan. An original that still runs and compacts could then keep its
-replacement from ever finishing. So a backup refuses a trim for 1 s after each request of an unfinished fetch, and says that it is full.
+replacement from ever finishing. So for 1 s after each request of an unfinished fetch, a whole copy stores such a frame without trimming. A copy with a gap is trimmed, once, since that makes it whole.
+
+The first form refused the frame. A model tester of the change (`fetch-holds-up-the-original`) showed that both backups then stood still while a replacement fetched over a slow line, and 200 of 200 admits at the original were lost.
 
 Set aside, by reasoning: declining a loan that is over the backup's memory, which leaves the edge without its reservations.
 
@@ -25,7 +27,7 @@ Set aside, by reasoning: declining a loan that is over the backup's memory, whic
 
 The case now has 0 deaths, and all 1,300,000 reservations come back (2 runs of 2).
 A copy is read twice, once for the index. The index takes memory for each frame, and a buffer of one segment; after an abandoned
-fetch it stays until the next trim or read. While a replacement fetches, that backup's copy of a running original stops at its next trim.
+fetch it stays until the next trim or read. While a replacement fetches, that backup's copy of a running original grows untrimmed.
 
 ## Tests
 

@@ -132,11 +132,14 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 		s = &stored{log: disk.LogID{Kind: disk.Backup, N: uint32(owner)}}
 		k.copies[owner] = s
 	}
-	held := s.loan.holds(k.now) && slices.ContainsFunc(m.Parts, func(p wire.Part) bool { return p.Frame.Trim })
-	refused := m.Prev != s.end || held || len(m.Parts) > 0 && k.full(s)
+	refused := m.Prev != s.end || len(m.Parts) > 0 && k.full(s)
 	if !refused {
 		whole := s.whole && !m.Gap
 		for _, part := range m.Parts {
+			// A whole copy is as good untrimmed, so a fetch of it goes on, and the next trim frees the space.
+			if whole && s.loan.holds(k.now) {
+				part.Frame.Trim = false
+			}
 			whole = whole || part.Frame.Trim
 			part.Frame.Prompt = m.Sync
 			k.write(s, extent{part.End, whole}, part.Frame)
@@ -147,7 +150,7 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 	}
 	if refused || m.Confirm {
 		r := k.receipt(s, m.Attempt)
-		r.SentAt, r.Refused, r.Full = m.SentAt, refused, r.Full || held
+		r.SentAt, r.Refused = m.SentAt, refused
 		k.env.Send(owner, r)
 	}
 }

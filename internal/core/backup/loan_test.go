@@ -53,7 +53,7 @@ func (l *lender) ship(restates bool) {
 	if l.refused = len(l.copied) == l.synced; l.refused {
 		return
 	}
-	if restates {
+	if l.copied[len(l.copied)-1].Trim {
 		l.shipped = nil
 	}
 	l.pos, l.shipped, l.synced = next.Pos, append(l.shipped, f), len(l.copied)
@@ -102,9 +102,13 @@ func TestALargeCopyIsLentAWindowAtATime(t *testing.T) {
 
 func TestATrimWaitsForAFetchThatIsUnderWay(t *testing.T) {
 	l := newLender(t, 50)
-	l.expectFetched(t, l.shipped, func() { l.ship(true) })
-	if l.ship(true); l.refused {
-		t.Error("a trim is refused after the fetch")
+	l.expectFetched(t, l.shipped, func() {
+		if l.ship(true); l.refused {
+			t.Fatal("the original's frames are refused during the fetch")
+		}
+	})
+	if l.ship(true); len(l.shipped) != 1 {
+		t.Error("the copy is not trimmed after the fetch")
 	}
 }
 
@@ -115,7 +119,7 @@ func TestAFetchThatPausedBeginsAgainAfterATrim(t *testing.T) {
 	}
 	l.now = l.now.Add(2 * time.Second)
 	l.keeper.Flush(l.now)
-	if l.ship(true); l.refused {
+	if l.ship(true); len(l.shipped) != 1 {
 		t.Fatal("a fetch that has paused holds up a trim")
 	}
 	for range 50 {
