@@ -32,3 +32,8 @@ A keeper that stays silent for over a minute, as in a slow reboot, is still reti
 
 `operator/copies_test.go`: all three fail without the fix. The case restores 50 of 50.
 `TestRetiringWaitsForQuotaAndReplicas` now gives its scripted node the plan's version, as a real node has; its checks are unchanged.
+
+## A hole in the fix
+
+A model tester of the change (`retire-trusts-edge-in-doubt`) started the lost edge on a new folder first. Its present backup then caught up with the new, empty log, so `retire` gave the silent keeper up at once, and 0 of 60 reservations came back.
+An edge that lists the keeper as unread now counts as lacking too. `TestASilentKeeperIsRetiredAtOnceOnlyIfEveryLogIsElsewhere` has that row.

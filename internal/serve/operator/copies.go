@@ -87,7 +87,8 @@ func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, node unit.NodeI
 	return nil
 }
 
-// unbacked finds another edge that does not say that one of its present backups has its whole log.
+// unbacked finds another edge that does not say that one of its present backups has its whole log,
+// or that has lost its log and has yet to read the leaving node's copy.
 func (s *Service) unbacked(ctx context.Context, p *plan.Plan, leaving unit.NodeID) (owner unit.NodeID, found bool) {
 	lacking := make([]bool, len(p.Nodes))
 	asking, ctx := errgroup.WithContext(ctx)
@@ -102,7 +103,7 @@ func (s *Service) unbacked(ctx context.Context, p *plan.Plan, leaving unit.NodeI
 				lacking[i] = ctx.Err() == nil
 				return err
 			}
-			lacking[i] = e.Plan < p.Version || !slices.ContainsFunc(e.Backups, func(b view.Backup) bool { return b.CaughtUp })
+			lacking[i] = e.Plan < p.Version || slices.Contains(e.Unread, leaving) || !slices.ContainsFunc(e.Backups, func(b view.Backup) bool { return b.CaughtUp })
 			return nil
 		})
 	}

@@ -45,9 +45,10 @@ func (r retirement) expectWaitFor(d time.Duration) {
 
 func TestASilentKeeperIsRetiredAtOnceOnlyIfEveryLogIsElsewhere(t *testing.T) {
 	for name, spoil := range map[string]func(owner *fakeNode){
-		"the owner is dead":           func(n *fakeNode) { n.dead = true },
-		"its backups are behind":      func(n *fakeNode) { n.edge.Backups = []view.Backup{{}} },
-		"it speaks of former backups": func(n *fakeNode) { n.edge.Plan-- },
+		"the owner is dead":             func(n *fakeNode) { n.dead = true },
+		"its backups are behind":        func(n *fakeNode) { n.edge.Backups = []view.Backup{{}} },
+		"it has yet to read the keeper": func(n *fakeNode) { n.edge.Unread = []unit.NodeID{outsiders(n.plan.Load())[1]} },
+		"it speaks of former backups":   func(n *fakeNode) { n.edge.Plan-- },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
