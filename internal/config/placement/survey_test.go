@@ -90,3 +90,15 @@ func TestSilentNodesAreGivenNoWork(t *testing.T) {
 		t.Errorf("beside a steward machine that has not started, the founders are %v", got)
 	}
 }
+
+func TestAPlanRemembersEveryFormerBackup(t *testing.T) {
+	p := placement.Found(regions(5, 5, 5), "c")
+	var removed []unit.NodeID
+	for range 7 {
+		removed = append(removed, p.Nodes[0].Backups[0])
+		p = must(placement.Survey{}.Drain(p, removed[len(removed)-1], 2))(t)
+	}
+	if former := p.Nodes[0].FormerBackups; slices.ContainsFunc(removed, func(id unit.NodeID) bool { return !slices.Contains(former, id) }) {
+		t.Errorf("the backups %v were removed, and it remembers %v", removed, former)
+	}
+}

@@ -187,7 +187,7 @@ func (fc *fencing) checkCopies(order *fenceEnd) error {
 	if len(unread) == 0 || !slices.ContainsFunc(record.Lacks(), settles) {
 		return nil
 	}
-	return fmt.Errorf("the restored log is incomplete, and backup %s may hold the rest; start that node, or give it a new folder or remove it if its disk is lost", fc.quota.plan.Nodes[unread[0]].Name)
+	return fmt.Errorf("the restored log is incomplete, and backup %s may hold the rest; start that node, or give it a new folder or retire it if its disk is lost", fc.quota.plan.Nodes[unread[0]].Name)
 }
 
 // checkRoom refuses an order that keeps more than its fences hold. That is no rarity, because releases

@@ -74,7 +74,7 @@ type Node struct {
 	// FormerPeers are its last few peer addresses, newest first. A node that has missed a change still listens at one of them.
 	FormerPeers []string `cbor:",omitempty" json:",omitempty"`
 
-	// FormerBackups are its last few, newest first. Each keeps its copy until the present ones have all that is in it.
+	// FormerBackups are those that have not retired, newest first. Each keeps its copy until the present ones have all that is in it.
 	FormerBackups []unit.NodeID `cbor:",omitempty" json:",omitempty"`
 
 	// A steward machine keeps ledgers, has no paths and takes no requests. A node never changes its kind.
