@@ -24,6 +24,7 @@ It is now always refused for a link in use, so renaming a link and reusing its n
 
 **Cost.** Two links of equal capacity swap back in two changes, by way of a third name. `TestAFibreKeepsItsNumberThroughRenames` expected that in one change, which was the guess itself. That row now takes two, and the one-step file must be refused.
 
-**Left.** A file from between two renames of three, whose name is neither the link's first nor its last, still reads as a new link. `apply` asks about it, and says that the fibre can be overbooked.
+**A name from the middle.** At first a plan kept only a link's first and latest former names, so after three renames a file from between two of them read as a new, empty link on the same fibre. `apply` asked about it, but
+`--yes` then allowed the fibre to be booked twice. A link now keeps every former name once (`Link.Between`), at a few bytes for each rename. Names that an earlier release has already dropped cannot come back.
 
-**Tests.** `TestARenameIsMadeAlthoughOneLikeItWasMadeBefore` and `TestAFileWithTwoReadingsIsRefused`, in `internal/config/placement`.
+**Tests.** `TestAFileFromBetweenTwoRenamesMeansTheSameFibre`, `TestARenameIsMadeAlthoughOneLikeItWasMadeBefore` and `TestAFileWithTwoReadingsIsRefused`, in `internal/config/placement`.

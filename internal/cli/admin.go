@@ -180,6 +180,11 @@ func (a *admin) getPlan(survey bool) (p *plan.Plan, unreachable []string, err er
 	return p, answer.GetUnreachable(), err
 }
 
+// hasOlderNodes reports whether a survey found a node of a release that knows less than this one.
+func hasOlderNodes(fleet *v1.GetPlanResponse) bool {
+	return fleet != nil && plan.Features(fleet.SupportedFeatures) < plan.SupportedFeatures
+}
+
 // awaitSpread waits a moment for the newest plan to reach every edge that answers, and returns the last survey.
 func (a *admin) awaitSpread() (fleet *v1.GetPlanResponse, _ error) {
 	err := persist(a.cmd.Context(), spreadPatience, func() (err error) {

@@ -23,7 +23,7 @@ type whatIf struct {
 	Unheard []string `json:"edgesNotCounted,omitempty"`
 
 	moves     bool     // The change takes away a path, alters one, or gives one to reservations that have none.
-	uncounted []string // These edges are among the Unheard, and would lose a path or have one altered.
+	uncounted []string // These edges are among the Unheard, and their paths would change.
 	unsure    []string // These links would carry a path that is altered, and may be down.
 }
 
@@ -86,15 +86,15 @@ func (a *admin) rehearse(p *proposal) (*whatIf, error) {
 // weigh notes what the rehearsal could not tell of one edge.
 func (w *whatIf) weigh(p *proposal, id unit.NodeID, use view.Uses, heard bool) {
 	was, is := &p.old.Nodes[id], &p.next.Nodes[id]
-	loses := len(pathsBeyond(was.Paths, is.Paths)) > 0
+	loses, gains := len(pathsBeyond(was.Paths, is.Paths)) > 0, pathsBeyond(is.Paths, was.Paths)
 	w.moves = w.moves || loses
 	if !heard {
 		w.Unheard = append(w.Unheard, was.Name)
 	}
-	if !heard && loses {
+	if !heard && (loses || len(gains) > 0) { // Only the edge knows whether a new path's name is in use.
 		w.uncounted = append(w.uncounted, was.Name)
 	}
-	for _, path := range pathsBeyond(is.Paths, was.Paths) {
+	for _, path := range gains {
 		if !slices.ContainsFunc(use.Routes, func(u view.Use) bool { return u.Path == path.Name }) {
 			continue
 		}

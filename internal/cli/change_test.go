@@ -25,8 +25,9 @@ import (
 // scriptedEdge serves a plan, and leaves what becomes of each proposal to a test.
 type scriptedEdge struct {
 	*http.ServeMux
-	plan    *plan.Plan
-	propose func(next *plan.Plan) error
+	features plan.Features
+	plan     *plan.Plan
+	propose  func(next *plan.Plan) error
 }
 
 var errAnswerLost = connect.NewError(connect.CodeUnavailable, errors.New("the leader does not answer"))
@@ -47,10 +48,10 @@ func parseTopology(t *testing.T, text string) *topology.Topology {
 const oneEdge = "max_ttl: 1h\nlinks: [{id: a, capacity: 1Gbps}]\nedges: [{id: e0, paths: {p: [a]}}]\n"
 
 func newScriptedEdge(t *testing.T) (*scriptedEdge, *admin) {
-	e := &scriptedEdge{ServeMux: http.NewServeMux(), plan: placement.Found(parseTopology(t, oneEdge), "test")}
+	e := &scriptedEdge{ServeMux: http.NewServeMux(), features: plan.SupportedFeatures, plan: placement.Found(parseTopology(t, oneEdge), "test")}
 	e.propose = func(next *plan.Plan) error { e.plan = next; return nil }
 	serve(e, v1.AdminService_GetPlan_FullMethodName, func(*v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
-		return &v1.GetPlanResponse{Plan: wire.Marshal(e.plan)}, nil
+		return &v1.GetPlanResponse{Plan: wire.Marshal(e.plan), SupportedFeatures: uint32(e.features)}, nil
 	})
 	serve(e, v1.AdminService_ProposePlan_FullMethodName, func(r *v1.ProposePlanRequest) (*v1.ProposePlanResponse, error) {
 		next := new(plan.Plan)

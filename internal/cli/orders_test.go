@@ -120,6 +120,17 @@ func TestARefoundingKeepsWhatOnlyTheFolderKnowsAndEndsWithALeader(t *testing.T) 
 	}
 }
 
+func TestARefoundingOnAnEarlierReleaseSaysThatItCannotKeepTheFoldersPlan(t *testing.T) {
+	e, a := newScriptedEdge(t)
+	folder := sure(nodedir.Found(t.TempDir(), withAddresses(e.plan), time.Hour))
+	sure(folder.Adopt(placement.Amend(e.plan, func(*plan.Plan) {})))
+	a.to.api, a.to.dir = "", folder.Dir
+	err := (&refounding{admin: a}).consultFolder(e.plan, &v1.GetPlanResponse{SupportedFeatures: uint32(plan.BaseFeatures)})
+	if err == nil || !strings.Contains(err.Error(), "upgrade them first") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestApplyAsksBeforeItMayStrandSessions(t *testing.T) {
 	const twoLinks = "max_ttl: 1h\nlinks: [{id: a, capacity: 1Gbps}, {id: b, capacity: 1Mbps}]\nedges: [{id: e0, paths: PATHS}]\n"
 	const onA = "{p: [a], q: [b]}"
@@ -132,6 +143,7 @@ func TestApplyAsksBeforeItMayStrandSessions(t *testing.T) {
 		"a path is added":                {"p", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, ""},
 		"a removed path returns":         {"r", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, "would be stranded"},
 		"the edge does not answer":       {"", "{p: [b], q: [a]}", func(*proposal) {}, "did not answer"},
+		"a path may return to it":        {"", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, "did not answer"},
 		"the link may be down":           {"p", "{p: [b, a], q: [b]}", func(p *proposal) { p.unheard = []unit.StewardID{p.old.Links[1].Steward} }, "has no leader"},
 		"a removed link comes back down": {"p", onA, func(p *proposal) { p.down, p.old.Links[1].Capacity = []unit.LinkID{1}, 0 }, "comes back down"},
 	} {

@@ -18,6 +18,10 @@ func (a *admin) dateReach(now *plan.Plan, fleet *v1.GetPlanResponse) error {
 	if !now.HasUndatedReach() {
 		return nil
 	}
+	if hasOlderNodes(fleet) { // They would drop the date.
+		a.say("Some nodes run an earlier release, so doubts and refoundings last for up to %s. Apply the file again when all are upgraded.\n", topology.FormatDuration(now.Reach))
+		return nil
+	}
 	cluster, err := a.getCluster()
 	ends, known := reachEnds(now, fleet, cluster, time.Now())
 	if err != nil || !known {

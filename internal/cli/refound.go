@@ -62,10 +62,11 @@ type refounding struct {
 }
 
 func (a *admin) refound(name string, yes bool) error {
-	seen, unreachable, err := a.getPlan(true)
+	seen, fleet, err := a.fetchPlan(&v1.GetPlanRequest{Survey: true})
 	if err != nil {
 		return err
 	}
+	unreachable := fleet.Unreachable
 	names := stewardNames(seen)
 	id := slices.Index(names, name)
 	if id < 0 {
@@ -78,7 +79,7 @@ func (a *admin) refound(name string, yes bool) error {
 		return err
 	}
 	r := &refounding{admin: a, id: unit.StewardID(id), name: name}
-	if err := r.consultFolder(seen); err != nil {
+	if err := r.consultFolder(seen, fleet); err != nil {
 		return err
 	}
 	err = a.attest(yes, name, fmt.Sprintf(`This discards the books of steward %s and rebuilds them from its edges' reports.
@@ -123,7 +124,7 @@ func neverFounded(s *v1.Steward) bool {
 }
 
 // consultFolder has a refounding of the Arbiter keep the changes that only the cluster's folder still knows of.
-func (r *refounding) consultFolder(seen *plan.Plan) error {
+func (r *refounding) consultFolder(seen *plan.Plan, fleet *v1.GetPlanResponse) error {
 	if r.id != plan.Arbiter || !r.hasFolder() {
 		return nil
 	}
@@ -134,6 +135,9 @@ func (r *refounding) consultFolder(seen *plan.Plan) error {
 	newer := fmt.Sprintf("%s has version %d of the topology, and the nodes in reach only version %d", r.to.dir, folder.Plan.Version, seen.Version)
 	if err := folder.Plan.Follows(seen); err != nil {
 		return fmt.Errorf("%s, which it cannot replace: %w; to go on from theirs, give --api and no --dir", newer, err)
+	}
+	if hasOlderNodes(fleet) {
+		return fmt.Errorf("%s, and their earlier release cannot take it up in a refounding; upgrade them first, or to go on from theirs, give --api and no --dir", newer)
 	}
 	r.carried = folder.Plan
 	r.cmd.PrintErrf("%s. The refounding keeps these changes:\n%s\n", newer, placement.Compare(seen, r.carried))

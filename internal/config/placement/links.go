@@ -60,6 +60,9 @@ func removedName(name string, taken map[string]unit.LinkID) string {
 }
 
 func rename(l *plan.Link, name string) {
+	if l.FirstName != "" && l.Was != l.FirstName && !slices.Contains(l.Between, l.Was) {
+		l.Between = append(slices.Clip(l.Between), l.Was)
+	}
 	l.FirstName, l.Was, l.Name = cmp.Or(l.FirstName, l.Name), l.Name, name
 }
 

@@ -28,6 +28,11 @@ func matchLinks(old *plan.Plan, t *topology.Topology) (*matching, error) {
 	m := &matching{old: old.Links, file: t.Links, known: map[string]unit.LinkID{}, byNew: map[string]unit.LinkID{}, byOld: map[unit.LinkID]string{}}
 	formerly := map[string]unit.LinkID{}
 	for id, l := range m.old {
+		for _, name := range l.Between {
+			formerly[name] = unit.LinkID(id)
+		}
+	}
+	for id, l := range m.old {
 		m.known[l.Name], formerly[l.FirstName] = unit.LinkID(id), unit.LinkID(id)
 	}
 	for id, l := range m.old {
@@ -179,7 +184,7 @@ func (m *matching) checkRemovals() error {
 		if _, stays := m.byOld[unit.LinkID(id)]; stays || l.Capacity == 0 {
 			continue
 		}
-		for _, former := range []string{l.Was, l.FirstName} {
+		for _, former := range append([]string{l.Was, l.FirstName}, l.Between...) {
 			heir, matched := m.byNew[former]
 			if matched && m.old[heir].Name == former && slices.Contains(m.places[former], unit.LinkID(id)) {
 				return fmt.Errorf("link %s was once called %s, and this file may mean either that it takes that name back, or that it is removed and its paths move to the present %[2]s; "+

@@ -93,11 +93,12 @@ func TestAFileWithTwoReadingsIsRefused(t *testing.T) {
 	}
 }
 
-// This is expected to fail: a plan keeps only a link's first and last former names.
-func TestKnownIssueAFileFromBetweenTwoRenamesStartsAnEmptyLink(t *testing.T) {
+func TestAFileFromBetweenTwoRenamesMeansTheSameFibre(t *testing.T) {
 	named := func(id, was string) string { return fmt.Sprintf("{id: %s, %s capacity: 1G} | p: [%[1]s]", id, was) }
-	p, err := applyEach(t, named("a", ""), named("b", "was: a,"), named("c", "was: b,"), named("d", "was: c,"), named("b", ""))
-	if err != nil || p.Links[0].Name == "b" {
-		t.Errorf("it gives %v, so this is no longer a known issue", err)
+	files := []string{named("a", ""), named("b", "was: a,"), named("c", "was: b,"), named("d", "was: c,"), named("e", "was: d,")}
+	for name, earlier := range map[string]string{"b": named("b", ""), "c": files[2]} {
+		if p, err := applyEach(t, append(files, earlier)...); err != nil || len(p.Links) != 1 || p.Links[0].Name != name {
+			t.Errorf("going back to %s gives %+v, %v", name, p, err)
+		}
 	}
 }

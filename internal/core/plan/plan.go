@@ -134,11 +134,12 @@ type Link struct {
 	Sharers  []unit.NodeID `cbor:",omitempty"` // These edges have a path or a protection path over it. They are sorted.
 	Former   []unit.NodeID `cbor:",omitempty"` // These edges once had one, and are not retired. They are sorted.
 
-	FirstName string  `cbor:",omitempty" json:",omitempty"` // Set once the link has been renamed.
-	Was       string  `cbor:",omitempty" json:",omitempty"` // The name before the latest rename.
-	Reuses    uint32  `cbor:",omitempty" json:",omitempty"` // It counts the links with this number that were forgotten.
-	UpTo      []Class `cbor:",omitempty" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
-	Labels    []Label `cbor:",omitempty" json:",omitempty"` // Sorted by key.
+	FirstName string   `cbor:",omitempty" json:",omitempty"` // Set once the link has been renamed.
+	Was       string   `cbor:",omitempty" json:",omitempty"` // The name before the latest rename.
+	Between   []string `cbor:",omitempty" json:",omitempty"` // Its other former names, each once.
+	Reuses    uint32   `cbor:",omitempty" json:",omitempty"` // It counts the links with this number that were forgotten.
+	UpTo      []Class  `cbor:",omitempty" json:",omitempty"` // These replace the plan's limits. Read them with ClassLimits.
+	Labels    []Label  `cbor:",omitempty" json:",omitempty"` // Sorted by key.
 }
 
 // Forgotten reports whether no link has this number at present.
