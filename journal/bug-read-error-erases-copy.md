@@ -8,3 +8,17 @@ Any failed read counted as damage, and a damaged copy is erased. The log now tel
 
 `TestAFailedReadErasesNoCopy`, in `rig/former_copies_test.go`, fails each machine's first three reads, and fails on the commit before the fix.
 `TestAFailedReadOfAnOpenLogSaysThatAnotherMaySucceed`, in internal/host/wal, fails if the log does not tell the two apart. Both are about a backup that is running, and neither about the reads at its start.
+
+## The reads at a backup's start
+
+That was left as a known issue. Three EIOs in a row as a backup started had its copy set aside as damaged, and the backup then said that it had none. An EIO from listing the copy's folder ended the whole start.
+
+Such a copy is now left as it is (`wal/unread.go`), and tried again each second on its own goroutine. Its keeper answers nothing about it (`backup/unread.go`), so the edge takes the backup for one that is away:
+it restores from the other, lists this one as unread, and merges the copy whenever it comes. The keeper only says that it cannot read. The edge lets it start afresh once the edge is in no doubt, and another backup
+has synced a whole copy as far as the log had got at that word (`edge/unreadable.go`). If no backup can read its copy, the edge's own log is the newer one.
+
+Set aside, by reasoning: failing the start, which stops that node's own edge for another's copy. Also keeping a second copy beside the unreadable one, which needs two logs for one edge in every message.
+
+**Cost.** An edge in doubt has one backup fewer while such a copy stays unreadable, up to the end of the doubt. If neither copy can be read, a start waits for one, or for `attest`.
+
+**Tests.** `wal/unread_start_test.go` and `rig/unreadable_copies_test.go`. `TestAFailedReadErasesNoCopy` had stopped failing any read when copies came to be read by windows, and now does so again.

@@ -34,13 +34,14 @@ const (
 
 // Keeper holds this node's copies of other edges' logs.
 type Keeper struct {
-	env     env.Env
-	self    unit.NodeID
-	plan    *plan.Plan
-	copies  map[unit.NodeID]*stored
-	lent    []*stored // These copies are being fetched.
-	offerAt unit.Mono
-	now     unit.Mono // It is the time of the last Flush.
+	env      env.Env
+	self     unit.NodeID
+	plan     *plan.Plan
+	copies   map[unit.NodeID]*stored
+	lent     []*stored // These copies are being fetched.
+	offerAt  unit.Mono
+	rereadAt unit.Mono
+	now      unit.Mono // It is the time of the last Flush.
 }
 
 // stored is the copy of one edge's log.
@@ -52,6 +53,8 @@ type stored struct {
 	unsaved      []unsavedFrame
 	unsavedBytes int
 	owed         *wire.Attempt // This stream waits to hear that the whole copy is synced.
+
+	unread, rereading bool // The disk has yet to give the copy's end, and has been asked again.
 }
 
 type unsavedFrame struct {
@@ -63,14 +66,17 @@ type unsavedFrame struct {
 func NewKeeper(self unit.NodeID, p *plan.Plan, e env.Env, logs map[disk.LogID]disk.Contents) (*Keeper, error) {
 	k := &Keeper{env: e, self: self, plan: p, copies: map[unit.NodeID]*stored{}}
 	for id, c := range logs {
-		if id.Kind != disk.Backup || len(c.Frames) == 0 {
+		if id.Kind != disk.Backup || len(c.Frames) == 0 && !c.Unread {
 			continue
 		}
-		x, _, err := unwrap(c.Frames[len(c.Frames)-1].Data)
+		x, err := lastExtent(c)
 		if err != nil {
 			return nil, fmt.Errorf("backup of node %d: %w", id.N, err)
 		}
-		k.copies[unit.NodeID(id.N)] = &stored{log: id, extent: x, synced: x}
+		k.copies[unit.NodeID(id.N)] = &stored{log: id, extent: x, synced: x, unread: c.Unread}
+		if c.Unread {
+			e.Note("the disk fails to read a copy of another edge's log; it is kept and tried again until that edge can do without it", "edge", id.N)
+		}
 	}
 	return k, nil
 }
@@ -81,7 +87,7 @@ func (k *Keeper) SetPlan(p *plan.Plan) { k.plan, k.offerAt = p, 0 }
 // Former lists the edges whose copies this node keeps although it is no longer their backup.
 func (k *Keeper) Former() (owners []unit.NodeID) {
 	for owner, s := range k.copies {
-		if int(owner) < len(k.plan.Nodes) && !k.keeps(owner) && s.end != (unit.Mark{}) {
+		if int(owner) < len(k.plan.Nodes) && !k.keeps(owner) && (s.unread || s.end != unit.Mark{}) {
 			owners = append(owners, owner)
 		}
 	}
@@ -89,20 +95,27 @@ func (k *Keeper) Former() (owners []unit.NodeID) {
 	return owners
 }
 
-// Discard erases a former copy that its edge no longer needs.
+// Discard erases a former or an unreadable copy that its edge no longer needs.
 func (k *Keeper) Discard(owner unit.NodeID, m *wire.Discard) {
-	if s := k.copies[owner]; s != nil && !k.keeps(owner) && s.end == m.Has {
+	if s := k.copies[owner]; s != nil && (s.unread || !k.keeps(owner)) && s.end == m.Has {
 		k.erase(s)
 	}
 }
 
-func (k *Keeper) erase(s *stored) { k.write(s, extent{}, disk.Frame{Base: true, Trim: true}) }
+func (k *Keeper) erase(s *stored) {
+	s.unread = false
+	k.write(s, extent{}, disk.Frame{Base: true, Trim: true})
+}
 
 // Flush offers the former copies to their edges, frees the copies that nobody is fetching any more,
 // and returns when to call it again.
 func (k *Keeper) Flush(now unit.Mono) unit.Mono {
 	k.now = now
 	k.endLoans(now)
+	return min(k.offer(now), k.reread(now))
+}
+
+func (k *Keeper) offer(now unit.Mono) unit.Mono {
 	if now < k.offerAt {
 		return k.offerAt
 	}
@@ -110,7 +123,7 @@ func (k *Keeper) Flush(now unit.Mono) unit.Mono {
 	for _, owner := range k.Former() {
 		if s := k.copies[owner]; k.plan.Nodes[owner].State == plan.Retired {
 			k.erase(s)
-		} else {
+		} else if !s.unread {
 			k.env.Send(owner, &wire.FormerCopy{Has: s.end, Plan: k.plan.Rank()})
 			k.offerAt = now.Add(OfferPeriod)
 		}
@@ -131,6 +144,9 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 	if s == nil {
 		s = &stored{log: disk.LogID{Kind: disk.Backup, N: uint32(owner)}}
 		k.copies[owner] = s
+	}
+	if s.unread {
+		return
 	}
 	refused := m.Prev != s.end || len(m.Parts) > 0 && k.full(s)
 	if !refused {

@@ -46,6 +46,9 @@ func (l *loan) holds(now unit.Mono) bool {
 // Lend answers an edge that wants its log back, reading from disk first if need be.
 func (k *Keeper) Lend(now unit.Mono, owner unit.NodeID, m *wire.Fetch) {
 	s := k.copies[owner]
+	if s != nil && (s.unread || s.rereading) {
+		return
+	}
 	if s == nil || s.end == (unit.Mark{}) {
 		k.env.Send(owner, &wire.Chunk{Last: true})
 		return
@@ -88,6 +91,10 @@ func (k *Keeper) serve(now unit.Mono, s *stored, m wire.Fetch) {
 // Loaded takes a window that Lend asked the disk for. If it answers nothing, the edge asks again.
 func (k *Keeper) Loaded(now unit.Mono, log disk.LogID, c disk.Contents) {
 	s := k.copies[unit.NodeID(log.N)]
+	if s.rereading {
+		k.reopened(s, c)
+		return
+	}
 	l, m := s.loan, s.waiting
 	s.waiting, s.failing = nil, c.Unread
 	if l == nil || c.Unread {

@@ -86,6 +86,8 @@ func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 		e.recoverer.hearReceipt(from, m)
 	case *wire.FormerCopy:
 		e.recoverer.hearFormerCopy(from, m)
+	case *wire.Unreadable:
+		e.recoverer.hearUnreadable(from)
 	case *wire.Chunk:
 		e.recoverer.hearChunk(from, m)
 	}

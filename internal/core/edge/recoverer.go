@@ -55,6 +55,8 @@ type recoverer struct {
 	copies   restorer
 	formers  map[unit.NodeID]formerCopy
 	offersBy unit.Mono // Every former backup that runs has offered its copy by then. It is zero until a backup has answered.
+
+	unreadable map[unit.NodeID]unit.Position // These nodes cannot read their copies, which end by these frames.
 }
 
 // formerCopy is a former backup's copy that the edge needs nothing from.
@@ -64,7 +66,10 @@ type formerCopy struct {
 }
 
 func newRecoverer(parts *runParts, marked unit.Mark) recoverer {
-	return recoverer{runParts: parts, copies: restorer{runParts: parts, marked: marked, reads: map[unit.NodeID]int{}}, formers: map[unit.NodeID]formerCopy{}}
+	return recoverer{
+		runParts: parts, copies: restorer{runParts: parts, marked: marked, reads: map[unit.NodeID]int{}},
+		formers: map[unit.NodeID]formerCopy{}, unreadable: map[unit.NodeID]unit.Position{},
+	}
 }
 
 // hear acts on what another node remembers of this edge, and reports whether the run goes on.
@@ -106,6 +111,7 @@ func (r *recoverer) hearReceipt(from unit.NodeID, m *wire.Receipt) {
 	if !slices.Contains(r.edge.backups(), from) {
 		return
 	}
+	delete(r.unreadable, from)
 	if _, stands := r.hear(m.Has); !stands {
 		return
 	}
@@ -127,6 +133,7 @@ func (r *recoverer) restore(from unit.NodeID, has unit.Mark) (needed bool) {
 
 // hearFormerCopy answers a former backup, which keeps its copy until the present ones have synced all that is in it.
 func (r *recoverer) hearFormerCopy(from unit.NodeID, m *wire.FormerCopy) {
+	delete(r.unreadable, from)
 	if _, stands := r.hear(m.Has); !stands {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"headroom/internal/core/disk"
 )
@@ -20,6 +21,11 @@ const damagedSuffix = ".damaged"
 func openLog(fsys fileSystem, dir string, skim bool, log *slog.Logger) (*writer, disk.Contents, error) {
 	w := newWriter(fsys, dir)
 	frames, err := w.recover(skim)
+	if skim && errors.Is(err, syscall.EIO) {
+		w.close()
+		w, contents := unreadLog(fsys, dir)
+		return w, contents, nil
+	}
 	if errors.Is(err, errDamaged) {
 		log.Error("a log is damaged and starts afresh", "cause", err, "moved_to", dir+damagedSuffix)
 		w.close()

@@ -32,6 +32,7 @@ type writer struct {
 	run     uint32
 	attempt uint32
 	lost    bool // The log was damaged, and nothing has been saved since.
+	unread  bool // Its files could not be read, and must not be touched.
 
 	unsaved      []disk.Frame
 	written      int // This many of the unsaved frames are in segments.

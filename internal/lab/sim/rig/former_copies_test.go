@@ -103,9 +103,9 @@ type badReads struct {
 	left int
 }
 
-func (e *badReads) Read(log disk.LogID) {
+func (e *badReads) ReadWindow(log disk.LogID, w disk.Window) {
 	if e.left == 0 {
-		e.Env.Read(log)
+		e.Env.ReadWindow(log, w)
 		return
 	}
 	e.left--
