@@ -26,6 +26,7 @@ func openUnread(t *testing.T, dir string) (*user, *badDevice) {
 	u := openAs(t, osFileSystem{}, dir)
 	u.Write(backupLog, text("first"))
 	u.Write(backupLog, text("last"))
+	u.await(2)
 	u.mustClose(t)
 
 	device := new(badDevice)
