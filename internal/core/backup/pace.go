@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -54,10 +55,20 @@ func (s *Shipper) Hurry(hurrying bool) {
 
 // Congested reports whether one more slice of a hurried compaction would keep new admits from every backup.
 // The best line sets the pace. A slower backup falls behind, and is served from the tail.
-func (s *Shipper) Congested(now unit.Mono) bool {
-	streams := func(t *target) bool { return t.streams(now) }
-	return s.hurrying && slices.ContainsFunc(s.targets, streams) &&
-		!slices.ContainsFunc(s.targets, func(t *target) bool { return streams(t) && s.unconfirmed(t) < t.pace.window() })
+func (s *Shipper) Congested(now unit.Mono) bool { return s.hurrying && s.Room(now) <= 0 }
+
+// Room is how many more bytes the best line takes without making a queue. It has no limit while no backup takes frames.
+func (s *Shipper) Room(now unit.Mono) int {
+	if !slices.ContainsFunc(s.targets, func(t *target) bool { return t.streams(now) }) {
+		return math.MaxInt
+	}
+	room := 0
+	for _, t := range s.targets {
+		if t.streams(now) {
+			room = max(room, t.pace.window()-s.unconfirmed(t))
+		}
+	}
+	return room
 }
 
 func (s *Shipper) unconfirmed(t *target) int {

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	compactionSlice = 32 << 10         // A hurried compaction restates this many bytes in one frame.
-	compactionRest  = time.Millisecond // It rests this long between such frames.
+	compactionSlice = 32 << 10         // A hurried compaction restates this many bytes at a time.
+	compactionRest  = time.Millisecond // It rests this long for each such slice.
+	frameSlices     = 8                // A frame that has waited for a slow disk takes up to so many.
 	frameOverhead   = 48
 	slackBytes      = 1 << 20 // A log is never compacted for less gain than this.
 
@@ -109,17 +110,35 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	e.records.beginEra()
 }
 
-// advanceCompaction restates the next slice, and reports whether it was the last.
+// advanceCompaction restates a frame's share of the book, and reports whether that was the last.
 func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 	s := &e.compaction
+	if !s.hurried || now < e.ownFrameAt(now) {
+		return e.restateSlice(e.usualSlice())
+	}
+	// Only one frame is in flight, so with one slice in each the time of a sync would set the pace.
+	due := min(1+now.Sub(s.sliceAt)/compactionRest, frameSlices)
+	s.sliceAt = now.Add(compactionRest)
+	done = e.restateSlice(max(e.usualSlice(), compactionSlice))
+	for room := e.shipper.Room(now); due > 1 && !done && e.log.Pending()+compactionSlice <= room; due-- {
+		done = e.restateSlice(compactionSlice)
+	}
+	return done
+}
+
+// usualSlice is how many bytes are restated in a frame that is being written anyway.
+func (e *Edge) usualSlice() int {
 	room := e.log.Pending() + frameOverhead
+	if live, dead := e.book.RecordBytes(); e.compaction.phase != restatingLive || dead > tombstoneShare*live {
+		return room / tombstoneShare
+	}
+	return room
+}
+
+// restateSlice restates about so many bytes, and reports whether they were the last.
+func (e *Edge) restateSlice(room int) (done bool) {
+	s := &e.compaction
 	live, dead := e.book.RecordBytes()
-	if s.phase != restatingLive || dead > tombstoneShare*live {
-		room /= tombstoneShare
-	}
-	if s.hurried && now >= e.ownFrameAt(now) {
-		room, s.sliceAt = max(room, compactionSlice), now.Add(compactionRest)
-	}
 	if s.phase == restatingLive {
 		s.cursor = e.book.Restate(s.cursor, room*e.book.Live()/(live+1)+1, e.records.restateEntry)
 		if s.cursor != 0 {

@@ -14,6 +14,7 @@ import (
 
 const (
 	maxInFlight   = 2       // Past so many entries, operations wait, and so share one. See journal/refills.md.
+	fullInFlight  = 16      // A full entry gains nothing by waiting, so it is held back only to bound the memory.
 	maxBacklog    = 1 << 16 // Past so many operations or held messages, edges are ignored.
 	maxEntryOps   = 1 << 12
 	proposeRetry  = 20 * time.Millisecond
@@ -162,7 +163,7 @@ func (l *leader) flush() unit.Mono {
 		l.adopt()
 		wake = min(l.patrol(now), l.deal(now), l.answer(now))
 	}
-	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight {
+	for len(l.ops) > 0 && len(l.inFlight) < maxInFlight || len(l.ops) >= maxEntryOps && len(l.inFlight) < fullInFlight {
 		if now < l.opsDue {
 			return min(wake, l.opsDue)
 		}

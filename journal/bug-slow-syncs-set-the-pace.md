@@ -1,0 +1,29 @@
+# A slow disk set the pace of a refill, and of a steward
+
+Found by chaos with tiny limits, in which about one seed in 2,000 to 6,000 ended in `no-backup` or `stuck`. That failed `TestPromisesHoldWithTinyLimits` on about 7% of the commits that shift seeds.
+Each made steady progress, and [the first look](sweeping-the-fixes.md) blamed the tiny limits. They only made two rules show that bind the shipped build too, at a larger size.
+
+## One slice in each sync
+
+A hurried compaction is meant to restate a slice every millisecond. But only one frame is in flight, and a frame took one slice, so with syncs of 40 ms it restated 32 KiB in 40 ms.
+In the seed that I read, 500 frames in a row were empty, since their slices met only cancelled tombstones, and each still waited for its sync. A backup that needed a base waited behind all that.
+
+A frame now takes a slice for each millisecond that has passed since the last, up to eight. It takes the further ones only while the best backup's line has room for them, so
+[new admits do not queue behind a refill](bug-refill-delays-new-admits.md). `TestARefillIsNotPacedByTheEdgesSyncs` refills a backup of 12,000 long reservations over such a disk: 11.4 s before, 2.1 s now.
+
+**Cost.** Where a sync takes 8 ms or more, a step of a hurried compaction restates up to 256 KiB, and a request waits for a frame of that size. A disk that syncs within 2 ms sees no change.
+
+## Full entries waited for company
+
+A leader keeps two entries in flight, so that operations share the next. It did so also when the next was full, which capped a steward at two full entries for each commit, and let the backlog grow past that.
+A full entry now goes at once, up to 16 in flight, which bounds the memory while nothing commits. `TestFullEntriesDoNotWaitForEarlierOnes` shows it.
+
+## What lost
+
+- **A larger slice, in proportion to the wait.** A slice is turned into a count of records, so it would still have paid a sync for a stretch of cancelled tombstones.
+- **Beginning the compaction again for a backup that needs a base.** A backup that keeps falling behind would keep the log from ever being trimmed.
+- **Longer deadlines.** They would have excused the same slowness in the shipped build.
+
+## Finding more of so rare a thing
+
+Halve the deadlines in an overlay. The same slowness then shows in one seed of 600, and the tail can be measured before and after.
