@@ -43,7 +43,11 @@ func register[T any, P interface {
 	*T
 	Message
 }]() {
-	blank[P(nil).kind()] = func() Message { return P(new(T)) }
+	k := P(nil).kind()
+	if _, taken := blank[k]; taken || k == bundleKind {
+		panic(fmt.Sprintf("%T has message kind %d, which is taken", P(nil), k))
+	}
+	blank[k] = func() Message { return P(new(T)) }
 }
 
 // Append encodes m onto b.
