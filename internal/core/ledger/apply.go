@@ -31,6 +31,8 @@ func (l *Ledger) perform(op Op) bool {
 		return l.refute(op.Refute)
 	case op.Disown != nil:
 		return l.disown(op.Disown)
+	case op.Seat != nil:
+		return l.seat(op.Seat)
 	case op.Grant != nil:
 		return l.grant(op.Grant)
 	case op.Return != nil:

@@ -43,7 +43,8 @@ type Ledger struct {
 	Ordered *wire.Order
 
 	Promises []wire.Promise `cbor:",omitempty"` // The last to each edge, by node.
-	Doubt    Doubt          `cbor:",omitzero"`
+	Voters   []unit.NodeID  `cbor:",omitempty"` // A leader has last noted these.
+	Doubts   []Doubt        `cbor:",omitempty"`
 	Void     bool           `cbor:",omitempty"` // The ledger has forgotten something, and takes no more operations.
 
 	changedAt map[unit.NodeID]uint64
@@ -123,6 +124,7 @@ func New() *Ledger { return &Ledger{Format: format, changedAt: map[unit.NodeID]u
 type image struct {
 	*Ledger
 	Renewed []unit.Time `cbor:",omitempty"` // It has one for each charge, or none.
+	Doubt   *Doubt      `cbor:",omitempty"` // An earlier version kept only this one. It is never written.
 }
 
 // Snapshot encodes the ledger.
@@ -140,6 +142,9 @@ func (l *Ledger) restore(snapshot []byte) error {
 		return err
 	}
 	l.Format = format
+	if s.Doubt != nil {
+		l.Doubts = []Doubt{*s.Doubt}
+	}
 	for c := range l.charges {
 		if len(s.Renewed) > 0 {
 			c.Renewed, s.Renewed = s.Renewed[0], s.Renewed[1:]

@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"slices"
-	"time"
-
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -56,33 +53,4 @@ type Testimony struct {
 func (l *Ledger) refute(t *Testimony) bool {
 	l.Void = t.Promise > l.Promised(t.Node)
 	return l.Void
-}
-
-// Disowning is an operator's word that a member's disk was put back.
-type Disowning struct {
-	Node   unit.NodeID
-	Voters []unit.NodeID
-	Lasts  time.Duration // Whatever was forgotten with the disk has expired after this long.
-}
-
-// Doubt follows a steward some of whose members have been disowned. The others may have been put back too, and not be declared yet.
-// Whoever has joined since has only their word. So members that are disowned in turn count as if they had been at once.
-type Doubt struct {
-	Believed []unit.NodeID // These were voters at the first declaration, and have not been declared.
-	Needed   int           // So many were a majority.
-	Until    time.Duration // The doubt ends when the stopwatch reads this.
-}
-
-func (l *Ledger) disown(d *Disowning) bool {
-	doubt := l.Doubt
-	if doubt.Until <= l.Stopwatch {
-		doubt = Doubt{Believed: d.Voters, Needed: len(d.Voters)/2 + 1, Until: l.Stopwatch + d.Lasts}
-	}
-	i := slices.Index(doubt.Believed, d.Node)
-	if i < 0 {
-		return false
-	}
-	doubt.Believed = slices.Concat(doubt.Believed[:i], doubt.Believed[i+1:]) // A clone shares the old list.
-	l.Doubt, l.Void = doubt, len(doubt.Believed) < doubt.Needed
-	return true
 }

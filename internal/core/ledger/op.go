@@ -32,6 +32,7 @@ type Op struct {
 	Bequeath *lineage.LastRun `cbor:"40,keyasint,omitempty"` // Pass an earlier generation's forfeit on to its edge.
 	Refute   *Testimony       `cbor:"60,keyasint,omitempty"` // Void the ledger if it lacks this promise.
 	Disown   *Disowning       `cbor:"61,keyasint,omitempty"`
+	Seat     *Seating         `cbor:"63,keyasint,omitempty"`
 
 	Numbered bool `cbor:"62,keyasint,omitempty"` // It goes with one of the others. See Number.
 

@@ -153,7 +153,7 @@ func (g *Group) receive(m wire.RaftMessage) {
 		}
 	case *wire.RaftOffer:
 		if g.state == Leading {
-			g.leadership.repairer.offered(from)
+			g.leadership.repairer.offered(m)
 		}
 	}
 }
@@ -202,6 +202,7 @@ func (g *Group) noticed(m *wire.RaftNotice) {
 	}
 	if m.Gone && g.state == Leading {
 		g.leadership.memberGone(m)
+		g.leadership.formerVoterGone(m)
 	}
 	if m.Gone && g.probe != nil {
 		g.probe.repliedGone(m)

@@ -10,6 +10,7 @@
 //   - founding.go tells a founder that is late from one that has lost its disk.
 //   - canvass.go finds a group that has left an old roster behind.
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
+//   - declared.go brings the leader an operator's word that a disk was put back.
 //   - moved.go sees a steward through a planned move.
 //   - incarnation.go silences the original of a clone.
 //   - election.go keeps the timers, because the library's cannot be seeded.
@@ -49,8 +50,10 @@ type Machine interface {
 	Lead(term unit.Term)
 	// Follow ends what Lead began. It also comes before a leading replica is dropped.
 	Follow()
-	// Disown tells a leader that an operator has declared a voter's disk put back. It is repeated until that is committed.
-	Disown(member unit.NodeID) (committed bool)
+	// Disown tells a leader that an operator has declared a node's disk put back. It is repeated until that is committed.
+	Disown(node unit.NodeID) (committed bool)
+	// Believed asks a leader for the recent voters whose declarations would still count.
+	Believed() []unit.NodeID
 }
 
 // Unborn is the Born of a disk whose age is not known yet. It founds nothing.

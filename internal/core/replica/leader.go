@@ -44,6 +44,7 @@ type leadership struct {
 
 	beatAt, quorumAt, repairAt unit.Mono
 	consideredAt               unit.Mono // A handover was last considered then.
+	askFormerAt                unit.Mono
 	handingOver                bool
 	abortAt                    unit.Mono // The handover under way is called off then.
 	handoverAt                 unit.Mono // The next one may begin then.
@@ -209,6 +210,7 @@ func (l *leadership) runTimers() {
 		l.handingOver = false
 		g.raft.TransferLeader(uint64(g.id)) // This is the library's way to call a handover off.
 	}
+	l.askFormerVoters()
 	l.considerHandover()
 	if l.announced && !l.repairer.changing && !l.handingOver {
 		l.repairer.repair()

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // Vouch lets every replica that waits for other members go on without them, on an operator's word
@@ -29,10 +28,11 @@ func (h *Host) Vouch() (ended []unit.StewardID) {
 // Disown discards every replica, on an operator's word that this disk was put back to an earlier state.
 func (h *Host) Disown() {
 	for _, s := range h.slots {
-		if s.dormant != nil {
-			s.disown(wire.Settled{})
-		} else if s.holdsData() {
+		switch {
+		case s.holdsData():
 			s.disown(s.group.settled())
+		case s.used && !s.unburied: // Its successor may have copied what it held.
+			s.disown(s.tombstone)
 		}
 	}
 }

@@ -38,7 +38,8 @@ type repairer struct {
 	queue    []candidate   // These nodes are yet to be invited in this search.
 	invited  []unit.NodeID // These have been.
 	inviteAt unit.Mono
-	bestIn   *plan.Plan // No exchange improves the present voters under this plan.
+	disowned wire.ReplicaID // This one was offered with a declaration, and joins once that is committed.
+	bestIn   *plan.Plan     // No exchange improves the present voters under this plan.
 }
 
 // candidate is a node that could join. The fields are in order of weight, and lower is better.
@@ -58,6 +59,10 @@ func (r *repairer) repair() {
 	g, l := r.g, r.l
 	if !r.passOnDeclarations() {
 		return // Once such a member is removed, no later leader would hear of its declaration.
+	}
+	if r.disowned != 0 {
+		r.propose(pb.ConfChangeAddLearnerNode, r.disowned)
+		return
 	}
 	for _, f := range l.followers {
 		learner := slices.Contains(g.roster.Learners, f.id)
@@ -93,18 +98,6 @@ func (r *repairer) repair() {
 	default:
 		r.queue, r.invited = nil, nil
 	}
-}
-
-// passOnDeclarations tells the machine of the voters whose disks were declared put back, and reports whether it has committed them all.
-func (r *repairer) passOnDeclarations() (committed bool) {
-	for _, f := range r.l.followers {
-		if f.putBack && slices.Contains(r.g.roster.Voters, f.id) {
-			if committed := r.g.machine.Disown(f.id.Node()); !committed {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // blocked reports whether a change has been waiting for too long, as for a member who stays and takes no part.
@@ -293,13 +286,6 @@ func (r *repairer) recruit(candidates func() []candidate, againAfter time.Durati
 		r.inviteAt = now.Add(inviteEvery)
 	} else if n > 0 || r.bestIn != g.host.plan {
 		r.inviteAt = now.Add(againAfter)
-	}
-}
-
-// offered takes the first node that accepts an invitation.
-func (r *repairer) offered(id wire.ReplicaID) {
-	if !r.changing && slices.Contains(r.invited, id.Node()) {
-		r.propose(pb.ConfChangeAddLearnerNode, id)
 	}
 }
 

@@ -33,7 +33,7 @@ type slot struct {
 	used       bool // The log holds a replica or a tombstone of this generation.
 	arrived    bool // This process found the replica in a folder that had been moved.
 	founded    bool // This process has founded the replica of this generation.
-	putBack    bool // The tombstone is that of a replica whose disk an operator has declared put back.
+	putBack    bool // The log holds a tombstone, and an operator has declared the disk put back since its replica last ran.
 	unburied   bool // The log is damaged, and has no tombstone yet.
 	generation unit.Generation
 	tombstone  wire.Settled // This is what a discarded replica last knew.
@@ -58,10 +58,10 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 	}
 	s.used, s.generation = true, d.generation
 	switch {
-	case d.id == 0:
-		s.tombstone, s.putBack = settledIn(&d.snapshot), d.recovery.Suspicion == declared
 	case s.host.PutBack:
 		s.disown(settledIn(&d.snapshot))
+	case d.id == 0:
+		s.tombstone, s.putBack = settledIn(&d.snapshot), d.recovery.Suspicion == declared
 	case s.host.Copied && s.host.Moved && s.current() && d.recovery.Suspicion != contradicted:
 		s.dormant, s.arrived, d.recovery.Suspicion = d, true, movedHere
 	case s.host.Copied:
@@ -91,7 +91,11 @@ func (s *slot) bury(planLost bool) {
 		s.generation = stewards[s.steward].Generation
 	}
 	s.used, s.unburied = true, planLost
-	if !planLost {
+	switch {
+	case planLost:
+	case s.host.PutBack:
+		s.disown(wire.Settled{})
+	default:
 		s.discard("its log is damaged", wire.Settled{})
 	}
 }
@@ -167,7 +171,7 @@ func (s *slot) entomb(why string, last wire.Settled, declaration *recoveryState)
 		s.group.follow()
 		s.group.enter(Discarded)
 	}
-	s.group, s.dormant, s.founded, s.tombstone, s.putBack = nil, nil, false, last, declaration != nil
+	s.group, s.dormant, s.founded, s.tombstone = nil, nil, false, last
 	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}}, Recovery: declaration})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)
@@ -178,7 +182,7 @@ func (s *slot) write(f *frame) {
 	if s.written == s.saved {
 		s.waitingSince = s.host.now
 	}
-	s.used, s.unburied = true, false
+	s.used, s.unburied, s.putBack = true, false, f.Recovery != nil && f.Recovery.Suspicion == declared
 	s.written++
 	whole, data := f.Record.Snapshot != nil, f.encode()
 	s.host.Env.Write(disk.LogID{Kind: disk.Replica, N: uint32(s.steward)}, disk.Frame{Base: whole, Trim: whole, Data: data})
@@ -236,5 +240,5 @@ func (s *slot) invited(m *wire.RaftInvite) {
 		id := wire.NewReplicaID(h.Self, founderNumber+1+h.Rand.Uint64N(numbers))
 		s.group = newGroup(s, &durable{generation: s.generation, id: id})
 	}
-	h.Env.Send(m.Route.From.Node(), &wire.RaftOffer{Route: s.group.route(m.Route.From)})
+	h.Env.Send(m.Route.From.Node(), &wire.RaftOffer{Route: s.group.route(m.Route.From), PutBack: s.putBack})
 }

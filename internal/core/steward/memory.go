@@ -39,19 +39,6 @@ func (l *leader) post(to unit.NodeID, m wire.Message) {
 	l.site.Env.Send(to, m)
 }
 
-// Disown implements replica.Machine.
-func (s *Steward) Disown(member unit.NodeID) (committed bool) {
-	l := s.leader
-	if l.plan == nil {
-		return false
-	}
-	l.tick()
-	if l.do(ledger.Op{Disown: &ledger.Disowning{Node: member, Voters: l.group.Voters(), Lasts: l.reach()}}) {
-		l.disownedAt = l.ahead.Applied
-	}
-	return l.done >= l.disownedAt
-}
-
 // disband gives up a void ledger, and warns its edges. Every replica that learns of it does so, until too few are left for a leader.
 func (s *Steward) disband() {
 	for _, a := range s.committed.Accounts {

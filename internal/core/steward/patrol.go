@@ -21,6 +21,7 @@ func (l *leader) patrol(now unit.Mono) unit.Mono {
 	if l.patrolling == nil && now >= l.patrolAt {
 		l.patrolAt = now.Add(patrolPeriod)
 		if l.plan != nil {
+			l.noteVoters()
 			l.patrolling = l.round()
 		}
 	}

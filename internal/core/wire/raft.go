@@ -181,8 +181,9 @@ type RaftInvite struct {
 
 // RaftOffer answers a RaftInvite: Route.From is an empty replica, ready to be a learner.
 type RaftOffer struct {
-	_     struct{} `cbor:",toarray"`
-	Route Route
+	_       struct{} `cbor:",toarray"`
+	Route   Route
+	PutBack bool // An operator has declared that the disk of the node's last replica was put back.
 }
 
 // Class implements Message.

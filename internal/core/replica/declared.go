@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"headroom/internal/core/plan"
+	"headroom/internal/core/wire"
+)
+
+// A tombstone keeps an operator's word that its disk was put back, and repeats it in every answer to a leader.
+//
+// The invariant is that the word is committed before it is out of every leader's hearing:
+//  1. A voter that has given it is removed only after that.
+//  2. A leader goes on asking the voters that have left, for as long as the machine would count their word.
+//  3. A node that gives it with an offer joins only after that, since its new replica replaces the tombstone.
+
+const askFormerEvery = time.Second
+
+// passOnDeclarations tells the machine of the disks that were declared put back, and reports whether it has committed them all.
+func (r *repairer) passOnDeclarations() (committed bool) {
+	for _, f := range r.l.followers {
+		if f.putBack && slices.Contains(r.g.roster.Voters, f.id) {
+			if committed := r.g.machine.Disown(f.id.Node()); !committed {
+				return false
+			}
+		}
+	}
+	return r.disowned == 0 || r.g.machine.Disown(r.disowned.Node())
+}
+
+// offered takes the first node that accepts an invitation.
+func (r *repairer) offered(m *wire.RaftOffer) {
+	switch id := m.Route.From; {
+	case r.changing || r.disowned != 0 || !slices.Contains(r.invited, id.Node()):
+	case m.PutBack:
+		r.disowned, r.l.repairAt = id, r.g.host.now
+	default:
+		r.propose(pb.ConfChangeAddLearnerNode, id)
+	}
+}
+
+// askFormerVoters asks what has become of their disks.
+func (l *leadership) askFormerVoters() {
+	g, h := l.g, l.g.host
+	if !l.announced || h.now < l.askFormerAt {
+		return
+	}
+	l.askFormerAt = h.now.Add(askFormerEvery)
+	for _, node := range g.machine.Believed() {
+		if !slices.Contains(g.Voters(), node) && h.node(node).State != plan.Retired {
+			h.Env.Send(node, &wire.RaftProbe{Route: g.route(anyReplicaOn(node)), Incarnation: g.incarnation(), Roster: g.roster.Index})
+		}
+	}
+}
+
+// formerVoterGone takes the answer to that. The question is repeated until it has taken effect.
+func (l *leadership) formerVoterGone(m *wire.RaftNotice) {
+	if node := m.Route.From.Node(); m.PutBack && l.announced && !slices.Contains(l.g.Voters(), node) {
+		l.g.machine.Disown(node)
+	}
+}

@@ -1,0 +1,34 @@
+package steward
+
+import (
+	"slices"
+
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// noteVoters keeps the ledger's list of voters up to date. It leaves out the extra one of an exchange.
+func (l *leader) noteVoters() {
+	if voters := l.group.Voters(); len(voters) <= plan.Members && !slices.Equal(voters, l.ahead.Voters) {
+		l.tick()
+		l.do(ledger.Op{Seat: &ledger.Seating{Voters: voters, Lasts: l.reach()}})
+	}
+}
+
+// Disown implements replica.Machine.
+func (s *Steward) Disown(node unit.NodeID) (committed bool) {
+	l := s.leader
+	if l.plan == nil {
+		return false
+	}
+	l.noteVoters()
+	l.tick()
+	if l.do(ledger.Op{Disown: &ledger.Disowning{Node: node, Seating: ledger.Seating{Voters: l.group.Voters(), Lasts: l.reach()}}}) {
+		l.disownedAt = l.ahead.Applied
+	}
+	return l.done >= l.disownedAt
+}
+
+// Believed implements replica.Machine.
+func (s *Steward) Believed() []unit.NodeID { return s.leader.ahead.Believed(s.leader.stopwatch()) }
