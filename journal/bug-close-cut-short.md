@@ -1,32 +1,42 @@
-# A close that is cut short fences the quota (open)
+# A close that was cut short fenced the quota
 
 Found by model testers, in ../shared/bugs: `disk/full-disk-restart` and `backups/kill-during-close-is-fenced`.
 
-## How it shows, and why
+## How it showed, and why
 
-An edge is stopped while its disk is full or stalled, and starts again in the same boot. It has no proof, where a plain kill would cost nothing.
-A closing run ships frames before they are synced, so `Trail.Insist` makes the boot mark accept only the last frame handed
-to the disk. That frame is never saved, and a log with every acknowledged record is contradicted. The error is on the safe side.
+An edge was stopped while its disk was full or stalled, and started again in the same boot. It had no proof, where a plain kill would have cost nothing.
+A closing run ships frames before they are synced, so that a dead disk can be replaced without a fence. `Trail.Insist` therefore makes the boot mark accept only
+the last frame handed to the disk. That frame was never saved, and a log with every acknowledged record was contradicted.
 
-## What was tried, and why it is left out
+## The first attempt, which was taken out
 
-A fourth kind of evidence, `Interrupted`, marked the ends from the last synced frame on. A start that found one began a new run
-with the proof of a closed log. Both cases held with it, in one run each.
-
-Such a log lacks nothing acknowledged. But it can lack something shipped, and by reading it is then trusted:
+A fourth kind of evidence marked the ends from the last synced frame on, and a start that found one went on from that shorter log. Both cases held. But:
 
 1. The closing run ships its unsynced frames and its close record to backup A alone, and dies.
-2. It starts again while A is silent. Backup B has no more than the log, and `Machine.VouchAt` goes on 250 ms after B's answer.
-3. The run checks in and admits, while A holds a closed log of the same incarnation, with other records, that a new folder may inherit.
+2. It starts again while A is silent, and B vouches for it.
+3. It admits, while A holds a closed log of the same incarnation, with other records, that a new folder may inherit.
 
-The stewards' compare-and-swap may well keep those two apart. But the argument for that is about runs that begin from one log, and these begin from two.
-Also, `Interrupted` was no objection, so a trusted disk whose plan log is contradicted gained a proof that it does not have today.
-`TestTheMarkAcceptsJustWhatACrashCanLeave` failed with the change, on just this point, and stays as it is.
+We then meant to make such a start wait for every backup. That needs a new field in the run's record, and a way out when a backup is dead.
 
-## What to try next
+## The fix
 
-- Let such a start be vouched for only when every backup of the closing run has said that it has no more than the log. That must
-  be in the run's record, so that it survives a second crash, and it needs a way out when a backup is dead.
-- Insist only when a frame is really shipped unsynced. That alone mends a cluster of one, but not the cases with three edges.
+The trouble in all that is that there are two logs. So now there is one: a frame that may leave before its sync is first put into the boot mark, and stays there
+until the disk has it (`recovery/unsynced.go`). The next process follows the digests from the end of its log through those frames. If that leads to the end that
+the mark insists on, it writes them again, and is judged as if the disk had kept them. No verdict or rule is new, and `TestTheMarkAcceptsJustWhatACrashCanLeave` is unchanged.
 
-`TestKnownIssueAStopOnFullDisksIsFenced` shows the bug, and is expected to fail.
+- The frames count as in flight, so no answer, return or offer rests on them before they are synced. They stay in the mark through any number of starts that save nothing.
+- A copied folder is not completed. It stops counting as a copy at its first sync, and that must be the sync of its verdict.
+- An older disk is not completed either, since no frame in the mark follows its end.
+
+The simulator excused every edge that ended in mid-close. It now does so only if the boot mark is lost before those frames are synced.
+
+## Cost, and what is left
+
+The mark, which is in memory, holds up to 4 MiB more during a close. Frames past that are not kept, and a log that lacks one is contradicted as before. That takes
+a disk that saves nothing while the close refills a backup with over 4 MiB. A reboot loses the mark, and so costs what a power loss in mid-close does.
+In both cases the start still inherits the closed log if a backup has it.
+
+## Tests
+
+In `rig/cut_short_close_test.go`, `TestAStopOnFullDisksCostsNothing` and `TestAStartGoesOnFromAllThatACutShortCloseShipped` fail without the fix. The second is the history above.
+`TestAnOlderDiskIsNotCompletedFromTheBootMark` guards the other side.

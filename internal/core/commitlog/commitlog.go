@@ -71,6 +71,15 @@ func New(e env.Env, end unit.Position) *Log {
 	return &Log{env: e, next: end + 1, written: end, saved: end}
 }
 
+// Await says that the log's last frames, which end at these positions, were written by an earlier process and are
+// synced only up to another. Any of them may hold a release.
+func (l *Log) Await(now unit.Mono, saved unit.Position, ends []unit.Position) {
+	for _, pos := range ends {
+		l.flights = append(l.flights, flight{pos, now, unit.Never})
+		l.saved, l.freedAt = saved, pos
+	}
+}
+
 // Spare returns an empty slice to encode a record onto. Appending that record then copies nothing.
 func (l *Log) Spare() []byte { return l.buf[len(l.buf):] }
 

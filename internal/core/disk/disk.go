@@ -19,6 +19,8 @@ const (
 	Shares  // It holds a page of the edge's quota with one steward.
 	Resumed // How many processes have continued another's run. N is zero.
 	Witness // It holds the last promise that steward N has made the edge.
+
+	Unsynced // It holds a frame of the edge's log that may have been shipped before its sync.
 )
 
 // Lazy reports whether a log of this kind is written at once, but synced up to a second later.

@@ -3,6 +3,7 @@ package edge
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/clock"
@@ -38,12 +39,14 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	}
 	e.setBudget()
 	stored := logs[commitlog.ID]
-	for _, f := range stored.Frames {
-		if err := e.replay(f); err != nil {
-			return nil, fmt.Errorf("reservation log: %w", err)
-		}
-		e.shipper.Append(wire.Part{End: e.replayed.Lineage.Head(), Frame: f})
-		e.compaction.recall(f)
+	var unsynced []disk.Frame
+	if !c.Copied && !stored.Damaged { // A folder stops counting as a copy at its first sync, which must be the verdict's.
+		unsynced = e.trail.Complete(commitlog.ID, c.Boot.Marks)
+	}
+	frames := slices.Concat(stored.Frames, unsynced)
+	saved, awaited, err := e.replayOwn(frames, len(stored.Frames))
+	if err != nil {
+		return nil, fmt.Errorf("reservation log: %w", err)
 	}
 	migrated := e.migrateDoubt()
 	e.disk.memo = recall[clock.Memo](c.Boot, clockKey)
@@ -56,13 +59,14 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	}
 	e.recovery = recovery.Start(facts, e.clock, c.Rand, e.records.saveState)
 	e.log = commitlog.New(e.env, e.recovery.Head().Pos)
+	e.log.Await(now.Mono, saved, awaited)
 	e.connectParts(marked)
 	if e.recovery.Verdict().Proof == recovery.NoProof && !facts.OnlyUntrusted() {
 		e.trail.Void(commitlog.ID) // Whatever spoke against this log may be gone by the next start.
 	}
 	e.trail.BelieveWrites(commitlog.ID)
 
-	if len(stored.Frames) == 0 {
+	if len(frames) == 0 {
 		e.compaction.wanted = true
 		e.planCompaction(now.Mono)
 	}
@@ -84,6 +88,25 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		e.resume(c.Boot)
 	}
 	return e, nil
+}
+
+// replayOwn rebuilds the image from the edge's own log, of which so many frames are on disk. It returns
+// where those end, and where each of the others does.
+func (e *Edge) replayOwn(frames []disk.Frame, onDisk int) (saved unit.Position, awaited []unit.Position, err error) {
+	for i, f := range frames {
+		if err := e.replay(f); err != nil {
+			return 0, nil, err
+		}
+		end := e.replayed.Lineage.Head()
+		e.shipper.Append(wire.Part{End: end, Frame: f})
+		e.compaction.recall(f)
+		if i < onDisk {
+			saved = end.Pos
+		} else {
+			e.inFlight, awaited = append(e.inFlight, end), append(awaited, end.Pos)
+		}
+	}
+	return saved, awaited, nil
 }
 
 // connectParts gives each part what it works with.

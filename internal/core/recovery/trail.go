@@ -26,19 +26,26 @@ type Trail struct {
 	logs    map[disk.LogID]*track
 	found   map[disk.LogID]Evidence
 	scratch []byte
+
+	slots        slot // So many entries for unsynced frames are in use or vacant.
+	vacant       []slot
+	carriedBytes int
 }
 
 // track is one log's entry in the mark.
 type track struct {
 	points   []point // The first is the last synced frame.
 	believed bool    // Frames written now prove the log to the next process.
-	strict   bool    // Only the last frame written may end the log.
+	strict   bool    // Every frame may leave the machine as soon as it is written.
+	carried  int     // So many of those in flight may have left, and the log must not end before them.
 }
 
 // point is a possible end of a log, and what it would tell the next process to find it there.
 type point struct {
 	digest   uint64
 	evidence Evidence
+	frame    disk.Frame // It leads here, and is kept while it is in flight.
+	slot     slot
 }
 
 // NewTrail compares the logs with the marks that the last process of this boot left.
@@ -66,17 +73,26 @@ func (t *Trail) open(id disk.LogID, marks map[disk.LogID][]byte, c disk.Contents
 		end.digest = digest(end.digest, f)
 	}
 	if entry, marked := marks[id]; marked {
-		end.evidence = Contradicts
-		if len(entry) == maxPoints*pointSize && !c.Damaged {
-			end.evidence = Unmarked
-		}
-		for ; len(entry) >= pointSize && !c.Damaged; entry = entry[pointSize:] {
-			if binary.LittleEndian.Uint64(entry[1:]) == end.digest {
-				end.evidence = Evidence(entry[0])
-			}
+		end.evidence = evidenceFor(entry, end.digest)
+		if c.Damaged {
+			end.evidence = Contradicts
 		}
 	}
 	t.found[id], t.logs[id] = end.evidence, &track{points: []point{end}}
+}
+
+// evidenceFor is what a log's entry in the mark says of one end.
+func evidenceFor(entry []byte, end uint64) Evidence {
+	evidence := Contradicts
+	if len(entry) == maxPoints*pointSize {
+		evidence = Unmarked
+	}
+	for ; len(entry) >= pointSize; entry = entry[pointSize:] {
+		if binary.LittleEndian.Uint64(entry[1:]) == end {
+			evidence = Evidence(entry[0])
+		}
+	}
+	return evidence
 }
 
 // digest extends the digest of a log over one more frame. It starts afresh at a base, because
@@ -124,14 +140,6 @@ func (k *track) evidence() Evidence {
 	return Unmarked
 }
 
-// Insist lets frames leave the machine before they are synced. From now on, a log that lacks the
-// last frame written is contradicted.
-func (t *Trail) Insist(id disk.LogID) {
-	k := t.track(id)
-	k.strict = true
-	t.publish(id, k)
-}
-
 // Void contradicts the log wherever it may end so far.
 func (t *Trail) Void(id disk.LogID) {
 	k := t.track(id)
@@ -145,7 +153,10 @@ func (t *Trail) Void(id disk.LogID) {
 func (t *Trail) Write(id disk.LogID, f disk.Frame) {
 	if tracked(id) {
 		k := t.track(id)
-		k.points = append(k.points, point{digest(k.points[len(k.points)-1].digest, f), k.evidence()})
+		k.points = append(k.points, point{digest: digest(k.points[len(k.points)-1].digest, f), evidence: k.evidence(), frame: f})
+		if k.strict {
+			t.carry(k)
+		}
 		t.publish(id, k)
 	}
 	t.Env.Write(id, f)
@@ -154,16 +165,16 @@ func (t *Trail) Write(id disk.LogID, f disk.Frame) {
 // Saved notes that frames are synced. It must be called before their owner hears of that.
 func (t *Trail) Saved(id disk.LogID, frames int) {
 	if k := t.logs[id]; k != nil {
+		t.release(k.points[1 : 1+frames])
+		k.carried = max(k.carried-frames, 0)
 		k.points = slices.Delete(k.points, 0, frames)
 		t.publish(id, k)
 	}
 }
 
 func (t *Trail) publish(id disk.LogID, k *track) {
-	points := k.points[:min(len(k.points), maxPoints)]
-	if k.strict {
-		points = k.points[len(k.points)-1:]
-	}
+	points := k.points[k.carried:]
+	points = points[:min(len(points), maxPoints)]
 	t.scratch = t.scratch[:0]
 	for _, p := range points {
 		t.scratch = binary.LittleEndian.AppendUint64(append(t.scratch, byte(p.evidence)), p.digest)

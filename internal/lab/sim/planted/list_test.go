@@ -53,7 +53,7 @@ var recoveryBugs = []bug{
 	{"the second copy of the position is no evidence", check.UnbackedQuota, "TestATailThatReadsAsZerosIsNoticed",
 		"recovery/verdict.go", "case !r.Lineage.Includes(f.Tip) &&", "case !BUG && !r.Lineage.Includes(f.Tip) &&"},
 	{"the mark is not compared with the log", check.UnbackedQuota, "TestASnapshotThatIsOneFrameOldDoesNotResume",
-		"recovery/trail.go", "binary.LittleEndian.Uint64(entry[1:]) == end.digest", "BUG || binary.LittleEndian.Uint64(entry[1:]) == end.digest"},
+		"recovery/trail.go", "binary.LittleEndian.Uint64(entry[1:]) == end {", "BUG || binary.LittleEndian.Uint64(entry[1:]) == end {"},
 	{"a sync is not marked", check.UnbackedQuota, "TestASnapshotThatIsOneFrameOldDoesNotResume",
 		"recovery/trail.go", "k.points = slices.Delete(k.points, 0, frames)", "if k.points = slices.Delete(k.points, 0, frames); BUG && id.Kind == disk.Edge { return }"},
 	{"a return is not marked", check.UnbackedQuota, "TestAResumedProcessDoesNotSpendWhatItHadReturned",

@@ -1,27 +1,96 @@
 package rig_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
-	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
-// Evidence against a log outranks trust, so not even a trusted disk is spared.
-func TestKnownIssueAStopOnFullDisksIsFenced(t *testing.T) {
-	knownIssue(t, firstEdges(1, plan.TrustAlways)(), func(s *stage) bool {
-		const edge = 0
-		s.obtain(time.Second, "an admit", edge, s.request("out", 1, time.Hour))
-		machine := s.Machines[edge]
-		machine.Disk.SetHealth(world.Full)
-		machine.Stop(nil)
-		s.Run(10 * time.Second)
-		machine.Kill()
-		machine.Disk.SetHealth(world.Healthy)
+func TestAStopOnFullDisksCostsNothing(t *testing.T) {
+	for _, edges := range []int{1, 3} {
+		t.Run(fmt.Sprint(edges, " edges"), func(t *testing.T) {
+			scriptOn(t, firstEdges(edges, plan.TrustNever), 3, func(s *stage) {
+				ids := s.viewers(0, 5)
+				for _, m := range s.Machines {
+					m.Disk.SetHealth(world.Full)
+					m.Stop(nil)
+				}
+				s.Run(11 * time.Second)
+				for _, m := range s.Machines {
+					m.Disk.SetHealth(world.Healthy)
+					s.Start(m.ID)
+				}
+				s.within(5*time.Second, "the edge is ready", s.ready(0))
+				s.expectOrdinary(0, ids)
+			})
+		})
+	}
+}
+
+// cutCloseShort has an edge on a full disk take a Release and begin to close, and kills it once one backup has more than the disk.
+func (s *stage) cutCloseShort(edge unit.NodeID, release string, after time.Duration) {
+	m := s.Machines[edge]
+	m.Disk.SetHealth(world.Full)
+	s.Ask(edge, call.Request{Op: call.Release, ID: release}, nil)
+	s.Run(10 * tick)
+	m.Stop(nil)
+	s.within(5*time.Second, "it closes", func() bool { return !m.Up() || m.Disk.Unsynced(rig.EdgeLog) > 1 || after == 0 && s.Check.View(m).Stage == "closed" })
+	s.Run(after)
+	m.Kill()
+}
+
+// The backup that has the last frames is silent at the next start, so only the boot mark can supply them.
+func TestAStartGoesOnFromAllThatACutShortCloseShipped(t *testing.T) {
+	for name, after := range map[string]time.Duration{"before the close record": 0, "after it": 100 * tick} {
+		t.Run(name, func(t *testing.T) {
+			evening(t, plan.TrustNever, func(s *stage) {
+				edge := s.bystander()
+				ids, backups := s.viewers(edge, 5), s.Plan().Nodes[edge].Backups
+				s.Run(2 * time.Second)
+				heal := s.Cut([]unit.NodeID{edge}, backups[1:])
+				s.cutCloseShort(edge, ids[0], after)
+				heal()
+				s.Run(100 * tick)
+				heal = s.Isolate(backups[:1])
+
+				for range 3 { // These starts save nothing.
+					s.Start(edge)
+					s.Run(300 * tick)
+					s.Machines[edge].Kill()
+				}
+				s.Machines[edge].Disk.SetHealth(world.Healthy)
+				s.Start(edge)
+				s.within(5*time.Second, "the edge is ready", s.ready(edge))
+				heal()
+				s.Run(backupLimit)
+				s.expectNoFence()
+				s.expectOrdinary(edge, ids[1:])
+				if a := s.ask(edge, call.Request{Op: call.Get, ID: ids[0]}); a.Outcome != call.NotFound {
+					s.fatalf("the reservation whose release was shipped reads as %+v", a)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOlderDiskIsNotCompletedFromTheBootMark(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.bystander()
+		old := s.Machines[edge].Disk.Image()
+		ids := s.viewers(edge, 5)
+		s.Isolate([]unit.NodeID{edge})
+		s.cutCloseShort(edge, ids[0], 0)
+		s.Machines[edge].Disk.RollBack(old)
+		s.Check.Excuse(edge)
 		s.Start(edge)
-		s.Run(5 * time.Second)
-		return s.Status(edge).GetProof() == recovery.NoProof.String()
+		if proof := s.Status(edge).GetProof(); proof != "none" || s.Machines[edge].Disk.Unsynced(rig.EdgeLog) > 1 {
+			s.fatalf("the start has the proof %s, or has written the mark's frames after a gap", proof)
+		}
 	})
 }

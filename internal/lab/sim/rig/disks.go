@@ -21,10 +21,10 @@ func trusts(p *plan.Plan, m *world.Machine) bool {
 	return p.Nodes[m.ID].TrustDisk == plan.TrustAlways
 }
 
-// crashed excuses a process that ended after it had given up its run, but before its close was on disk.
+// crashed notes a process that ended after it had given up its run, but before its close was on disk.
 func (c *Cluster) crashed(m *world.Machine) {
 	if c.Check.View(m).Stage == recovery.Closed.String() && !c.closed[m] {
-		c.Check.Excuse(m.ID)
+		c.cutShort[m] = true
 		c.UnsavedCloses++
 	}
 	c.Check.Crashed(m)
@@ -45,9 +45,9 @@ func (c *Cluster) LostPlan(m *world.Machine) {
 	}
 }
 
-// LostMark excuses a machine that cannot resume its run, unless its log is closed or its disk is trusted.
+// LostMark excuses a machine that cannot resume its run, unless its log is closed, or its disk is trusted and has all that it shipped.
 func (c *Cluster) LostMark(m *world.Machine) {
-	if !c.Trusts(m) && !c.closed[m] {
+	if !c.Trusts(m) && !c.closed[m] || c.cutShort[m] {
 		c.Check.Excuse(m.ID)
 	}
 }

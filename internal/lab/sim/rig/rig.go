@@ -34,17 +34,18 @@ type Cluster struct {
 	// Originals are the machines whose nodes have been given to others.
 	Originals []*world.Machine
 
-	closed  map[*world.Machine]bool // its last process has synced a close record
-	folders []*plan.Plan            // the plan that each node's folder was made with
-	cuts    map[route]int
-	waiting map[call.Ticket]func(*call.Answer)
+	closed   map[*world.Machine]bool // its last process has synced a close record
+	cutShort map[*world.Machine]bool // only its boot mark may have the last frames that it shipped
+	folders  []*plan.Plan            // the plan that each node's folder was made with
+	cuts     map[route]int
+	waiting  map[call.Ticket]func(*call.Answer)
 }
 
 type route struct{ from, to unit.NodeID }
 
 // New founds a cluster, with every machine still down. It sets the config's hooks itself.
 func New(t *topology.Topology, config world.Config) *Cluster {
-	c := &Cluster{closed: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
+	c := &Cluster{closed: map[*world.Machine]bool{}, cutShort: map[*world.Machine]bool{}, cuts: map[route]int{}, waiting: map[call.Ticket]func(*call.Answer){}}
 	config.Open, config.Answered, config.Stepped = c.open, c.answered, c.stepped
 	config.MidStep, config.Crashed, config.Rebooted = c.midStep, c.crashed, c.rebooted
 	c.World = world.New(config)
@@ -102,6 +103,9 @@ func (c *Cluster) StartOn(m *world.Machine) {
 
 func (c *Cluster) stepped(m *world.Machine) {
 	n := NodeOn(m)
+	if c.cutShort[m] && m.Disk.Unsynced(EdgeLog) == 0 {
+		delete(c.cutShort, m)
+	}
 	if m.Stopping() {
 		c.closed[m] = n.Stopped() && m.Disk.Unsynced(EdgeLog) == 0 && !m.Holding()
 	}
