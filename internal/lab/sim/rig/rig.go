@@ -94,6 +94,9 @@ func (c *Cluster) StartOn(m *world.Machine) {
 	if m.Disk.Damaged(disk.LogID{Kind: disk.Plan}) { // It stays so until a newer plan comes.
 		c.LostPlan(m)
 	}
+	if c.cutShort[m] && len(m.Disk.Synced(EdgeLog)) == 0 { // The disk that the mark could complete has been replaced.
+		c.Check.Excuse(m.ID)
+	}
 	delete(c.closed, m)
 	c.Check.Forget(m)
 	if err := m.Start(); err != nil {
