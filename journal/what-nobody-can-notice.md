@@ -12,9 +12,3 @@ Each of these is two histories that are the same to every node that can be heard
 We expected the last to be fixable, since a crash in the same boot costs nothing. But a crash leaves no closed log, so any other start is in doubt and fences the quota. A close hands that quota to whoever next checks in.
 A stop could leave its log open when it finds itself cut off. Then the usual reason for stopping a cut-off machine, to move or reboot it, would end in a fence of hours in place of a wait for the network.
 An operator who wants the process restarted while it is cut off can kill it. After a power loss on a trusted disk the edge must wait too: `fence end` may have freed its quota while it was off.
-
-## An added steward that is founded twice
-
-This one could be narrowed, and we have not. If most founders of a steward that `apply` adds are running twice, on two sides of a partition, each side founds it. Asking for the operator's order, as a refounding does, would stop that.
-But the same clones made a second after the founding give the same two ledgers, and [no rule tells that from a power loss](small-stewards.md). The edges' witness does not help while each side's edges hear only their own.
-Once the sides meet, an edge that was served by one voids the other if that lacks its promise. The order would also make `apply` fail while most founders are dark.

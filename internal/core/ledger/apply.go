@@ -64,6 +64,8 @@ func (l *Ledger) perform(op Op) bool {
 		return l.adopt(op.Adopt)
 	case op.Order != nil:
 		return l.order(op.Order)
+	case op.Choose != nil:
+		return l.choose(*op.Choose)
 	case op.SetState != nil:
 		return l.setState(*op.SetState)
 	}

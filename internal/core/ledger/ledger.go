@@ -41,6 +41,8 @@ type Ledger struct {
 
 	// Ordered is the newest plan, on the Arbiter only.
 	Ordered *wire.Order
+	// Founders are the disks that it has let found the stewards that were added.
+	Founders []wire.Founder `cbor:",omitempty"`
 
 	Promises []wire.Promise `cbor:",omitempty"` // The last to each edge, by node.
 	Voters   []unit.NodeID  `cbor:",omitempty"` // A leader has last noted these.

@@ -33,6 +33,7 @@ type Op struct {
 	Refute   *Testimony       `cbor:"60,keyasint,omitempty"` // Void the ledger if it lacks this promise.
 	Disown   *Disowning       `cbor:"61,keyasint,omitempty"`
 	Seat     *Seating         `cbor:"63,keyasint,omitempty"`
+	Choose   *wire.Founder    `cbor:"64,keyasint,omitempty"` // Give a founder's place to this disk, unless it is taken.
 
 	Numbered bool `cbor:"62,keyasint,omitempty"` // It goes with one of the others. See Number.
 

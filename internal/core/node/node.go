@@ -165,6 +165,10 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.forSteward(from, m.Group, m)
 	case *wire.Report:
 		n.forSteward(from, m.Group, m)
+	case *wire.FounderBid:
+		n.hearBid(from, m)
+	case *wire.FounderChosen:
+		n.host.Chosen(m.Founder)
 	case *wire.Redirect:
 		n.suspectLeader(m)
 		n.edge.Receive(from, m)

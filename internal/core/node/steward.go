@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -20,6 +21,19 @@ func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
 	}
 	if known && leader != n.self {
 		n.env.Send(from, &wire.Redirect{Group: name, Leader: leader})
+	}
+}
+
+// hearBid hands a founder's bid to the Arbiter if it leads here. A member passes it on to its leader, which the founder may not know.
+func (n *Node) hearBid(from unit.NodeID, m *wire.FounderBid) {
+	g := n.host.Group(plan.Arbiter)
+	if g == nil || g.Generation() != m.Arbiter {
+		return
+	}
+	if leader, led := g.Leader(); stewardOf(g).Leading() {
+		stewardOf(g).Receive(from, m)
+	} else if led && leader != n.self && from == m.Founder.Node {
+		n.env.Send(leader, m)
 	}
 }
 

@@ -15,7 +15,7 @@
 //   - incarnation.go silences the original of a clone.
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
-//   - order.go lets only one machine of a node found a refounded steward.
+//   - order.go lets only one machine of a node found a refounded steward, and bid.go one that is added.
 //   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good.
 package replica
 
@@ -240,6 +240,8 @@ func (h *Host) Flush() unit.Mono {
 	for _, s := range h.slots {
 		if s.group != nil {
 			h.wake = min(h.wake, s.group.flush())
+		} else if s.bids() {
+			h.wake = min(h.wake, s.pressBid())
 		}
 	}
 	if h.wake == unit.Never {

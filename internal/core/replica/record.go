@@ -56,6 +56,7 @@ const (
 	contradicted           // The boot mark has shown it to be old.
 	movedHere              // A copy of one that was closed cleanly, or such a copy has run since.
 	declared               // An operator has said that the disk was put back. Only a tombstone has this.
+	unchosen               // A founder has yet to hear that the Arbiter has chosen its disk. Its incarnation is its bid.
 )
 
 // UnmarshalCBOR also reads the flag that earlier releases stored for contradicted.

@@ -27,7 +27,8 @@ type slot struct {
 	host     *Host
 	steward  unit.StewardID
 	group    *Group
-	dormant  *durable       // This replica was found on disk, and waits for the plan to reach its generation.
+	dormant  *durable // This replica was found on disk, and waits for the plan to reach its generation, or for the answer to its bid.
+	bidding  bidding
 	lastVote wire.ReplicaID // The replica had voted for this one when it was started. As a rule, that is the last leader.
 
 	used       bool // The log holds a replica or a tombstone of this generation.
@@ -62,12 +63,12 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 		s.disown(settledIn(&d.snapshot))
 	case d.id == 0:
 		s.tombstone, s.putBack = settledIn(&d.snapshot), d.recovery.Suspicion == declared
-	case s.host.Copied && s.host.Moved && s.current() && d.recovery.Suspicion != contradicted:
+	case s.host.Copied && s.host.Moved && s.current() && d.recovery.Suspicion != contradicted && d.recovery.Suspicion != unchosen:
 		s.dormant, s.arrived, d.recovery.Suspicion = d, true, movedHere
 	case s.host.Copied:
 		s.discard("its data folder is a copy", settledIn(&d.snapshot))
 	case s.host.Contradicted != nil && s.host.Contradicted(s.steward):
-		if !s.host.pair() {
+		if !s.host.pair() || d.recovery.Suspicion == unchosen {
 			s.discard(contradiction, settledIn(&d.snapshot))
 			break
 		}
@@ -109,7 +110,7 @@ func (s *slot) obey(st *plan.Steward) {
 		s.group, s.used, s.founded, s.putBack, s.generation, s.tombstone = nil, false, false, false, st.Generation, wire.Settled{}
 	}
 	switch {
-	case s.generation > st.Generation:
+	case s.generation > st.Generation, s.bids():
 	case s.dormant != nil:
 		d := s.dormant
 		s.dormant = nil
@@ -131,8 +132,14 @@ func (s *slot) found(st *plan.Steward) {
 	id := wire.NewReplicaID(s.host.Self, founderNumber)
 	d := &durable{generation: st.Generation, id: id, hard: hardState{Term: 1, Commit: foundingIndex}, snapshot: first}
 	d.log.reset(first.Last)
-	s.write(&frame{Record: record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first}})
+	f := &frame{Record: record{Generation: d.generation, ID: id, Hard: d.hard, Snapshot: &first}}
 	s.founded = true
+	if s.added(st) {
+		s.dormant, d.recovery, f.Recovery = d, s.drawBid(id), &d.recovery
+		s.write(f)
+		return
+	}
+	s.write(f)
 	s.start(d, false) // The disk may have been put back to how init made it.
 }
 
@@ -211,7 +218,7 @@ func (s *slot) receive(m wire.RaftMessage) {
 		s.group.receive(m)
 	}
 	_, isNotice := m.(*wire.RaftNotice)
-	mayYetFound := s.unfounded(st) && s.host.Past.Born == Unborn && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
+	mayYetFound := (s.bids() || s.unfounded(st) && s.host.Past.Born == Unborn) && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
 	if isNotice || mayYetFound || s.group != nil && s.group.id == r.To {
 		return
 	}
@@ -234,6 +241,9 @@ func (s *slot) invited(m *wire.RaftInvite) {
 	h := s.host
 	if s.holdsData() && !s.group.removedBy(m.Settled) || s.fitness() == Unfit {
 		return
+	}
+	if s.bids() {
+		s.discard("the group runs without it", m.Settled)
 	}
 	if s.group == nil {
 		const numbers = 1<<39 - founderNumber - 1

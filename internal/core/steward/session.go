@@ -62,14 +62,15 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 	if l.ahead.Void {
 		return
 	}
-	s := l.session(from)
 	switch m := m.(type) {
 	case *wire.Hello:
-		l.sendStanding(s)
+		l.sendStanding(l.session(from))
 	case *wire.CheckIn:
-		l.checkIn(s, m)
+		l.checkIn(l.session(from), m)
 	case *wire.Report:
-		l.hear(s, m)
+		l.hear(l.session(from), m)
+	case *wire.FounderBid:
+		l.choose(m.Founder)
 	}
 }
 

@@ -1,0 +1,36 @@
+package wire
+
+import "headroom/internal/core/unit"
+
+// Founder is one disk's bid for its node's place among the founders of a steward that a change of the plan has added.
+type Founder struct {
+	_       struct{} `cbor:",toarray"`
+	Steward unit.StewardID
+	Node    unit.NodeID
+	Disk    Incarnation // The disk drew this when it first saw that plan.
+}
+
+// FounderBid asks the Arbiter for the place.
+type FounderBid struct {
+	Arbiter unit.Generation
+	Founder Founder
+}
+
+// FounderChosen answers a FounderBid with the bid that the Arbiter has committed for that place.
+type FounderChosen struct {
+	Founder Founder
+}
+
+func init() {
+	register[FounderBid]()
+	register[FounderChosen]()
+}
+
+func (*FounderBid) kind() kind    { return 100 }
+func (*FounderChosen) kind() kind { return 101 }
+
+// Class implements Message.
+func (*FounderBid) Class() Class { return ClassUpkeep }
+
+// Class implements Message.
+func (*FounderChosen) Class() Class { return ClassUpkeep }
