@@ -37,3 +37,16 @@ A keeper that stays silent for over a minute, as in a slow reboot, is still reti
 
 A model tester of the change (`retire-trusts-edge-in-doubt`) started the lost edge on a new folder first. Its present backup then caught up with the new, empty log, so `retire` gave the silent keeper up at once, and 0 of 60 reservations came back.
 An edge that lists the keeper as unread now counts as lacking too. `TestASilentKeeperIsRetiredAtOnceOnlyIfEveryLogIsElsewhere` has that row.
+
+## The minute is gone
+
+A keeper that was silent for over a minute was still retired with its copy, which breaks the rule that no timer is a reason to give a copy up. The minute was there for two dead nodes that wait for each other's word.
+
+A silent keeper now waits without limit, but only for edges that can need it: those whose backup the plan says that it is or was, and for which some steward holds quota or a fence. Nothing is live in the log of any other.
+So two dead nodes free each other at their horizons, or when an operator ends their fences. If the plan names the node as nobody's backup, as after a drain by the fifth release, every edge that holds quota is asked.
+
+One wait is left that no machine can end: the keeper's disk is gone, and an edge in doubt has yet to read it. A disk that is lost and one that is switched off look the same to every other node, so that takes the operator's word, `retire --disk-lost`.
+It counts only for a node that does not answer. Taking `fence end` of the keeper for that word was set aside: it says that the keeper's own reservations carry no traffic, and nothing of its disk.
+
+`TestNoSilenceGivesAKeeperUp` replaces the test of the minute, and fails on the old code after 60 s. `TestASilentKeeperWaitsOnlyForOwnersWithSomethingLive` is new.
+The cost is that a script which retires a dead node can now wait for up to `max_ttl + lease`, or for a doubt, where it waited for a minute.

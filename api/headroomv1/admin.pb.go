@@ -557,8 +557,10 @@ type ProposePlanRequest struct {
 	Basis []byte `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
 	// The highest feature version that the program which made the plan supports. It drops what it does not know.
 	SupportedFeatures uint32 `protobuf:"varint,3,opt,name=supported_features,json=supportedFeatures,proto3" json:"supported_features,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The operator's word that the disks of the silent nodes that the plan retires are lost, with any copies of others' logs.
+	DiskLost      bool `protobuf:"varint,4,opt,name=disk_lost,json=diskLost,proto3" json:"disk_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposePlanRequest) Reset() {
@@ -610,6 +612,13 @@ func (x *ProposePlanRequest) GetSupportedFeatures() uint32 {
 		return x.SupportedFeatures
 	}
 	return 0
+}
+
+func (x *ProposePlanRequest) GetDiskLost() bool {
+	if x != nil {
+		return x.DiskLost
+	}
+	return false
 }
 
 type ProposePlanResponse struct {
@@ -1101,11 +1110,12 @@ const file_headroom_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
 	"\x18SuggestAddressesResponse\x12\x14\n" +
-	"\x05moved\x18\x01 \x01(\rR\x05moved\"m\n" +
+	"\x05moved\x18\x01 \x01(\rR\x05moved\"\x8a\x01\n" +
 	"\x12ProposePlanRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x14\n" +
 	"\x05basis\x18\x02 \x01(\fR\x05basis\x12-\n" +
-	"\x12supported_features\x18\x03 \x01(\rR\x11supportedFeatures\"\x15\n" +
+	"\x12supported_features\x18\x03 \x01(\rR\x11supportedFeatures\x12\x1b\n" +
+	"\tdisk_lost\x18\x04 \x01(\bR\bdiskLost\"\x15\n" +
 	"\x13ProposePlanResponse\"\x92\x01\n" +
 	"\x10EndFencesRequest\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\tR\x04edge\x12#\n" +

@@ -23,6 +23,8 @@ type planChange struct {
 	survey bool
 	derive derivation
 
+	diskLost bool // The operator attests that a silent node which is retired has no disk left.
+
 	diff     placement.Diff // Every attempt must make this difference, once it is set.
 	next     *plan.Plan
 	proposed bool
@@ -32,8 +34,12 @@ type planChange struct {
 // change commits the plan that derive makes of the current one, and returns the plan then in force. derive is called
 // again after a lost race or an unknown outcome. A change is never made twice, nor on top of a plan that it did not see.
 func (a *admin) change(survey bool, derive derivation) (*plan.Plan, error) {
-	c := &planChange{admin: a, survey: survey, derive: derive, diff: a.shown}
-	a.shown = nil
+	return (&planChange{admin: a, survey: survey, derive: derive}).commit()
+}
+
+func (c *planChange) commit() (*plan.Plan, error) {
+	a := c.admin
+	c.diff, a.shown = a.shown, nil
 	err := persist(a.cmd.Context(), a.patience, c.attempt, codes.Unavailable, codes.Aborted)
 	// One try can use up all the patience, if the plan is large or the leader is cut off in the middle of it.
 	const lateTries = 8
@@ -62,7 +68,7 @@ func (c *planChange) attempt() error {
 	if c.next, err = c.derive(old, answer.Unreachable); err != nil {
 		return err
 	}
-	request := &v1.ProposePlanRequest{Plan: wire.Marshal(c.next), Basis: answer.Basis, SupportedFeatures: uint32(plan.SupportedFeatures)}
+	request := &v1.ProposePlanRequest{Plan: wire.Marshal(c.next), Basis: answer.Basis, SupportedFeatures: uint32(plan.SupportedFeatures), DiskLost: c.diskLost}
 	if c.next == old {
 		if len(answer.Basis) > 0 { // This voids any proposal that an earlier command has given up on.
 			_, err = adminCall[v1.ProposePlanResponse](c.admin, v1.AdminService_ProposePlan_FullMethodName, request)

@@ -18,8 +18,9 @@ import (
 
 func newRetireCommand() *cobra.Command {
 	var (
-		to   target
-		wait time.Duration
+		to       target
+		wait     time.Duration
+		diskLost bool
 	)
 	cmd := &cobra.Command{
 		Use:   "retire EDGE",
@@ -37,16 +38,17 @@ has the edge brings it back. Afterwards, take the edge out of your topology file
 				wait = math.MaxInt64
 			}
 			to.avoid = args[0]
-			return withAdmin(cmd, &to, func(a *admin) error { return a.retire(args[0], wait) })
+			return withAdmin(cmd, &to, func(a *admin) error { return a.retire(args[0], wait, diskLost) })
 		},
 	}
 	cmd.ValidArgsFunction = complete(&to.dir, edgeNames)
 	to.register(cmd, nodedir.AdminFile, anyEdgeUsage)
 	cmd.Flags().DurationVar(&wait, "wait", 0, "give up waiting after this `DURATION`, and leave the edge draining (default no limit)")
+	cmd.Flags().BoolVar(&diskLost, "disk-lost", false, "attest that the disk of an edge that does not answer is gone for good, with any last copy of another edge's log")
 	return cmd
 }
 
-func (a *admin) retire(name string, wait time.Duration) error {
+func (a *admin) retire(name string, wait time.Duration, diskLost bool) error {
 	var id unit.NodeID
 	_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) {
 		var ok bool
@@ -61,7 +63,8 @@ func (a *admin) retire(name string, wait time.Duration) error {
 
 	var said string
 	err = persist(a.cmd.Context(), wait, func() error {
-		_, err := a.change(false, func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.Retire(old, id) })
+		retired := func(old *plan.Plan, _ []string) (*plan.Plan, error) { return placement.Retire(old, id) }
+		_, err := (&planChange{admin: a, derive: retired, diskLost: diskLost}).commit()
 		if s := status.Convert(err); s.Code() == codes.FailedPrecondition && s.Message() != said {
 			said = s.Message()
 			a.cmd.PrintErrf("Waiting: %s.\n", said)

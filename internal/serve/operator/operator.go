@@ -87,7 +87,6 @@ type Service struct {
 	committing sync.Mutex
 	settled    atomic.Uint64 // It counts the times that this node has confirmed the plan in force to a command.
 	attested   attestations
-	silences   silences
 	cluster    cache[overview]
 }
 

@@ -158,7 +158,7 @@ func (s *Service) ProposePlan(ctx context.Context, r *v1.ProposePlanRequest) (*v
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*changeTimeout)
 	defer cancel()
-	order := question{Topic: topicPropose, Plan: next, Features: plan.Features(r.SupportedFeatures), Basis: b, Token: tokenOf(ctx)}
+	order := question{Topic: topicPropose, Plan: next, Features: plan.Features(r.SupportedFeatures), DiskLost: r.DiskLost, Basis: b, Token: tokenOf(ctx)}
 	if _, err := s.ask(ctx, to.from, order); err != nil {
 		return nil, err
 	}
@@ -180,7 +180,7 @@ func (s *Service) commit(ctx context.Context, q question, author string) error {
 		return s.settle(ctx, next)
 	}
 	next.Author = author
-	if err := s.vet(ctx, current, next, q.Features); err != nil {
+	if err := s.vet(ctx, current, next, q); err != nil {
 		return err
 	}
 	if err := s.prepareRefoundings(WithToken(ctx, q.Token), current, next); err != nil {
@@ -257,7 +257,7 @@ func (s *Service) logPlan(old, next *plan.Plan) {
 }
 
 // vet refuses the changes that would harm a healthy cluster.
-func (s *Service) vet(ctx context.Context, current, next *plan.Plan, author plan.Features) error {
+func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question) error {
 	if next.Version != current.Version+1 && !carries(current, next) {
 		return status.Errorf(codes.Unavailable, "version %d of the plan cannot follow version %d", next.Version, current.Version)
 	}
@@ -266,7 +266,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, author plan
 	}
 	sameKind := func(was, is plan.Node) bool { return was.StewardMachine == is.StewardMachine }
 	switch {
-	case current.StrippedIn(next, author):
+	case current.StrippedIn(next, q.Features):
 		return status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
 	case !slices.EqualFunc(current.Nodes, next.Nodes[:len(current.Nodes)], sameKind):
 		return status.Error(codes.InvalidArgument, "the plan moves a node between edges and stewards")
@@ -281,7 +281,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, author plan
 	}
 	for i := range current.Nodes {
 		if next.Nodes[i].State == plan.Retired && current.Nodes[i].State != plan.Retired {
-			if err := s.checkUnneeded(ctx, current, unit.NodeID(i)); err != nil {
+			if err := s.checkUnneeded(ctx, current, unit.NodeID(i), q.DiskLost); err != nil {
 				return err
 			}
 		}
@@ -312,7 +312,7 @@ func checkSupport(p *plan.Plan, wanted plan.Features, all []heard) error {
 }
 
 // checkUnneeded fails unless every steward's leader says that it has nothing to do with a node.
-func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.NodeID) error {
+func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.NodeID, diskLost bool) error {
 	needed := func(format string, args ...any) error {
 		return status.Errorf(codes.FailedPrecondition, format, args...)
 	}
@@ -320,7 +320,8 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 	if p.Nodes[node].State != plan.Draining {
 		return needed("%q must be drained first", name)
 	}
-	for i, h := range s.gather(ctx, p) {
+	stewards := s.gather(ctx, p)
+	for i, h := range stewards {
 		steward := p.Stewards[i].Name
 		switch {
 		case h.err != nil:
@@ -333,5 +334,5 @@ func (s *Service) checkUnneeded(ctx context.Context, p *plan.Plan, node unit.Nod
 			return needed("%q still holds quota from steward %q, until its reservations end", name, steward)
 		}
 	}
-	return s.checkCopies(ctx, p, node)
+	return s.checkCopies(ctx, p, node, stewards, diskLost)
 }

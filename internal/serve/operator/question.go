@@ -51,6 +51,7 @@ type question struct {
 	Fences       []unit.IncarnationID `cbor:",omitempty"`
 	KeepRestored bool                 `cbor:",omitempty"`
 	NoWait       bool                 `cbor:",omitempty"`
+	DiskLost     bool                 `cbor:",omitempty"`
 	Basis        basis                `cbor:",omitzero"`
 	States       []wire.LinkState     `cbor:",omitempty"`
 	Forfeits     []lineage.LastRun    `cbor:",omitempty"`
