@@ -18,7 +18,7 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// listing holds reservations until they can be sorted. It takes about 60 bytes for each beside its id
+// listing holds reservations until they can be sorted. It takes about 70 bytes for each beside its id
 // and owner, because most of their terms are shared. Its output is written a row at a time.
 type listing struct {
 	rows   []listed
@@ -28,6 +28,7 @@ type listing struct {
 type listed struct {
 	id, owner string
 	expires   unit.Time
+	revision  uint64
 	*sharedTerms
 	kbps uint32
 }
@@ -48,7 +49,7 @@ func (l *listing) add(r *v1.Reservation) {
 		terms = new(key)
 		l.shared[key] = terms
 	}
-	l.rows = append(l.rows, listed{strings.Clone(r.Id), strings.Clone(r.Owner), unit.TimeOf(r.ExpiresAt.AsTime()), terms, r.Kbps})
+	l.rows = append(l.rows, listed{strings.Clone(r.Id), strings.Clone(r.Owner), unit.TimeOf(r.ExpiresAt.AsTime()), r.Revision, terms, r.Kbps})
 }
 
 func (l *listing) sort() {
@@ -70,7 +71,7 @@ func (l *listing) printJSON(out io.Writer, incomplete bool, eventCursor string) 
 		text.Reset()
 		err := indentMessage(&text, "    ", &v1.Reservation{
 			Id: r.id, Path: r.path, Links: strings.Split(r.links, "\n"), Kbps: r.kbps, ExpiresAt: timestamppb.New(r.expires.Std()),
-			Unconfirmed: r.unconfirmed, Class: r.class, Group: r.group, Owner: r.owner, Stranded: r.stranded,
+			Unconfirmed: r.unconfirmed, Class: r.class, Group: r.group, Owner: r.owner, Stranded: r.stranded, Revision: r.revision,
 		})
 		if err != nil {
 			return err

@@ -17,7 +17,7 @@ import (
 func reservationNumber(i int) *v1.Reservation {
 	return &v1.Reservation{
 		Id: fmt.Sprint("viewer-", i), Path: fmt.Sprint("p", i%10), Links: []string{"up-001", "metro-3", fmt.Sprint("core-", i%10)},
-		Kbps: uint32(2000 + i%23000), ExpiresAt: timestamppb.New(time.Unix(2e9-int64(i), 7)),
+		Kbps: uint32(2000 + i%23000), ExpiresAt: timestamppb.New(time.Unix(2e9-int64(i), 7)), Revision: 1<<62 + uint64(i),
 	}
 }
 

@@ -32,5 +32,8 @@ func (r Revision) Next(now unit.Time) Revision {
 // SameLife reports whether two revisions are of one reservation.
 func (r Revision) SameLife(other Revision) bool { return r>>tickBits == other>>tickBits }
 
+// MadeBy reports whether the revision had surely been given out by a time.
+func (r Revision) MadeBy(t unit.Time) bool { return r&tickMask < Revision(t>>tickShift) }
+
 // Before orders revisions by when they were made.
 func (r Revision) Before(other Revision) bool { return r&tickMask < other&tickMask }

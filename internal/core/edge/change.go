@@ -62,10 +62,11 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		return e.outsidePlan("ttl %v is above max_ttl, %v", r.TTL, e.plan.MaxTTL)
 	case !may.Reserve, state == book.Live && !may.Show, may.Absent == recovery.CannotKnow && !e.surelyEnded(k, state) && (state == book.Dead || state != book.Live && e.lapsed(k)):
 		return e.catchingUp() // The disk may be from before the admit, a release or an extension.
+	case state == book.Live && outlived(r, &entry):
 	case state == book.Live:
 		return &exists
 	case r.Revision != 0:
-		if refusal := e.unregainable(k, state); refusal != nil {
+		if refusal := e.unregainable(r, k, state); refusal != nil {
 			return refusal
 		}
 	case may.Absent == recovery.MaybeLost && (entry.Restored || e.lapsed(k)):
@@ -82,6 +83,9 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	c, refusal := e.choose(k, choices, &e.replaced, book.Entry{}, patient)
 	if refusal != nil {
 		return refusal
+	}
+	if state == book.Live {
+		e.evict(k, entry)
 	}
 	e.admits++
 	e.admitted += c.rate
@@ -240,6 +244,9 @@ func (e *Edge) change(r *call.Request, k book.Key, choices []choice, old book.En
 	e.replaced = e.holdingOf(e.book.Text(k), &old)
 	for i := range choices {
 		choices[i].followPath(&e.replaced, old)
+	}
+	if e.routeOf(&old).astray {
+		putStrandedLast(choices)
 	}
 	c, refusal := e.choose(k, choices, &e.replaced, old, patient)
 	switch {

@@ -70,7 +70,6 @@ func (e *Edge) listChoices(r *call.Request, d *defaults) ([]choice, *call.Answer
 			return nil, refusal
 		}
 	}
-	d.putStayingLast(e.choices[:ways])
 	return e.choices[:len(r.Options)], nil
 }
 
@@ -91,10 +90,11 @@ func (d *defaults) waysOut(r *call.Request) int {
 	return 0
 }
 
-// putStayingLast deals with a path that has nowhere else to go, and so names the route that the reservation is stranded on.
-func (d *defaults) putStayingLast(choices []choice) {
+// putStrandedLast has a change prefer any option on which the reservation can be renewed. One that leaves it stranded
+// usually fits, since it takes nothing new of a link that is down.
+func putStrandedLast(choices []choice) {
 	rank := func(c *choice) int {
-		if c.gives&routeField != 0 && c.route == d.route {
+		if c.route.astray {
 			return 1
 		}
 		return 0

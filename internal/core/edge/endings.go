@@ -27,6 +27,9 @@ type endedID uint64
 
 func endedIDOf(k book.Key) endedID { return endedID(k[1]) }
 
+// overdueIDOf has an ending at the same stamp as an id's own, if that says only that a restored expiry has passed.
+func overdueIDOf(k book.Key) endedID { return endedID(k[0]) }
+
 type ending struct {
 	id endedID
 	at lineage.Stamp
@@ -56,6 +59,13 @@ func (t *endings) find(id endedID) (at lineage.Stamp, found bool) {
 		at = t.list.At(place).at
 	}
 	return at, found
+}
+
+// overdue reports whether the last that is known of an id is an expiry, which a lost extension may have moved.
+func (t *endings) overdue(k book.Key) bool {
+	passed, found := t.find(overdueIDOf(k))
+	ended, _ := t.find(endedIDOf(k))
+	return found && passed == ended
 }
 
 // fits reports whether an id has an ending already, or may have one.

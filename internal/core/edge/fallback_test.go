@@ -46,6 +46,18 @@ func TestAStrandedReservationTakesAFallbackOffItsPath(t *testing.T) {
 	}
 }
 
+func TestAFallbackThatIsUpComesBeforeAnyOptionOnACutLink(t *testing.T) {
+	for name, first := range map[string]call.Option{"a rate alone": {Rate: 4 * mbps}, "other links that are cut too": {Links: []string{"main"}, Rate: 8 * mbps}} {
+		c := newCluster(t, network{tv: "[main]"})
+		held := c.must(0, c.reserve("tv", 8*mbps))
+		c.cut(true)
+		c.Run(2 * time.Second)
+		if got := c.must(0, call.Request{Op: call.Modify, ID: held.ID, Options: []call.Option{first, {Path: "alt"}}, Wait: time.Second}); got.Path != "alt" || got.Stranded {
+			t.Errorf("after %s it has %+v", name, got)
+		}
+	}
+}
+
 func TestAModifyFromAnEarlierRevisionIsToldThatItChangedNothing(t *testing.T) {
 	c := newCluster(t, network{})
 	lower := rated(c.must(0, c.reserve("tv", 8*mbps)), 2*mbps)

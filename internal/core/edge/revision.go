@@ -58,25 +58,6 @@ func admittedAs(r *call.Request, now unit.Time) call.Revision {
 	return call.FirstRevision(now)
 }
 
-// unregainable refuses a Reserve that names a reservation which is not live, unless the edge may have lost that.
-// Such a request is no delayed copy of the first, so an expiry that the edge is not sure of does not keep it out.
-func (e *Edge) unregainable(k book.Key, state book.State) *call.Answer {
-	switch absence := e.absent(k, state); {
-	case absence.Outcome != call.MaybeLost, state == book.Dead, e.endedBeforeLoss(k):
-		return absence
-	case e.crowded():
-		return e.outOfMemory()
-	}
-	return nil
-}
-
-// endedHere reports whether this incarnation, which is in doubt, has ended an id that is not in the book.
-func (e *Edge) endedHere(k book.Key) bool {
-	at, found := e.endings.find(endedIDOf(k))
-	runs := e.recovery.Record().Lineage
-	return found && slices.ContainsFunc(runs, func(m unit.Mark) bool { return m.Incarnation == runs.Head().Incarnation && at.Of(m.Run) })
-}
-
 // order returns the choices that a Modify is left with, or the answer that refuses it. One from an earlier revision is left with the entry as it is.
 func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Entry) ([]choice, *call.Answer) {
 	met := func() bool {

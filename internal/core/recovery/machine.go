@@ -53,6 +53,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 			r.Born = born
 		}
 	case f.Record == nil:
+		r.Forked = r.Forked || r.Unconfirmed
 		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
 	default:
@@ -217,6 +218,7 @@ func (m *Machine) Disprove(why string) bool {
 	if m.stage.Rules().Release {
 		m.reached = m.clock.Now()
 	}
+	m.record.Forked = true
 	m.enter(Restoring)
 	m.beginIncarnation()
 	m.verdict = Verdict{NoProof, why}
@@ -308,7 +310,7 @@ func (m *Machine) Date(reach time.Duration) {
 		// A wiped node may learn only later that max_ttl was once higher.
 		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
 	case r.Lost || r.Extents != nil:
-		r.RanOut, r.Extents = r.Lost, nil
+		r.RanOut, r.Extents, r.Forked = r.Lost, nil, false
 		m.save()
 	}
 }
@@ -375,6 +377,7 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 	for _, x := range theirs.migrated(false).Extents {
 		r.extend(x)
 	}
+	r.Forked = r.Forked || theirs.Forked || theirs.Unconfirmed
 	m.TakeWord(theirs.Word)
 }
 

@@ -44,6 +44,7 @@ type Record struct {
 	RestoredTo unit.Time `cbor:",omitempty"` // Format 3 wrote it in place of Extents.
 
 	Extents []Extent     `cbor:",omitempty"` // They are kept for as long as the doubt lasts.
+	Forked  bool         `cbor:",omitempty"` // Some extent may lack a rival run, although that began before the time which it reaches.
 	Word    lineage.Word `cbor:",omitzero"`
 }
 

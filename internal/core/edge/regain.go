@@ -1,0 +1,60 @@
+package edge
+
+import (
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// This file tells a reservation that an edge in doubt has lost from one that has ended. Its caller may regain only the first.
+// See journal/bug-power-loss-revives-a-session.md.
+
+// unregainable refuses a Reserve that names a reservation which is not live, unless the edge may have lost that.
+// Such a request is no delayed copy of the first, so an expiry that the edge is not sure of does not keep it out.
+func (e *Edge) unregainable(r *call.Request, k book.Key, state book.State) *call.Answer {
+	switch absence := e.absent(k, state); {
+	case absence.Outcome != call.MaybeLost, state == book.Dead, e.endedBeforeLoss(k):
+		return absence
+	case e.sawEnd(k, r.Revision):
+		return &notFound
+	case e.crowded():
+		return e.outOfMemory()
+	}
+	return nil
+}
+
+// sawEnd reports whether the log covers the time at which a revision was made. If the book lacks the reservation all the same, it has ended.
+func (e *Edge) sawEnd(k book.Key, revision call.Revision) bool {
+	record := e.recovery.Record()
+	if record.Forked || e.endings.overdue(k) {
+		return false
+	}
+	ender, found := e.enderOf(k)
+	return revision.MadeBy(record.ReachesForAll()) || found && revision.MadeBy(record.Reaches(ender))
+}
+
+// endedHere reports whether this incarnation, which is in doubt, has ended an id that is not in the book.
+func (e *Edge) endedHere(k book.Key) bool {
+	ender, found := e.enderOf(k)
+	return found && ender == e.recovery.Head().Incarnation
+}
+
+// enderOf returns the incarnation of an id's ending.
+func (e *Edge) enderOf(k book.Key) (_ unit.IncarnationID, found bool) {
+	at, found := e.endings.find(endedIDOf(k))
+	runs := e.recovery.Record().Lineage
+	for _, m := range slices.Backward(runs) {
+		if found && at.Of(m.Run) {
+			return m.Incarnation, true
+		}
+	}
+	return 0, false
+}
+
+// evict ends a restored entry whose id a later reservation is regaining. Its own end was lost with the disk.
+func (e *Edge) evict(k book.Key, former book.Entry) {
+	e.records.recordEnd(k, &former)
+	e.end(k, former, call.Dropped, e.deadUntil())
+}

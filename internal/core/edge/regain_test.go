@@ -1,0 +1,74 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+)
+
+func TestAReservationThatEndedBeforeALossIsNotRegained(t *testing.T) {
+	for name, before := range map[string]func(*cluster){"the first loss": func(*cluster) {}, "a loss in doubt": func(c *cluster) { c.wipe(0) }} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			before(c)
+			early, late := c.must(0, c.reserve("tv", 8*mbps)), c.must(0, c.reserve("tv", 8*mbps))
+			c.release(0, early)
+			c.Run(2 * call.DeadTime)
+			c.release(0, late)
+			c.Run(time.Second)
+			lost := c.loseDiskAfter(func() call.Reservation { return c.must(0, c.reserve("tv", mbps)) })
+			c.Run(2 * call.DeadTime)
+
+			c.expectOutcome(regaining(early), call.NotFound)
+			c.expectOutcome(regaining(late), call.NotFound)
+			c.must(0, regaining(lost))
+		})
+	}
+}
+
+// loseDiskAfter wipes the edge just after some calls that no backup hears of.
+func (c *cluster) loseDiskAfter(calls func() call.Reservation) call.Reservation {
+	c.cutOff[0] = true
+	c.Run(10 * time.Millisecond)
+	r := calls()
+	c.Machines[0].PowerOff()
+	c.cutOff[0] = false
+	c.wipe(0)
+	return r
+}
+
+func TestAnOverdueReservationCanBeRegainedLongAfterItsMinute(t *testing.T) {
+	c := newCluster(t, network{})
+	kept := c.must(0, c.reserve("tv", 8*mbps, lasting(5*time.Second)))
+	c.Run(time.Second)
+	c.release(0, c.must(0, c.reserve("tv", mbps))) // The log then reaches past the admit.
+	c.Run(time.Second)
+	c.loseDiskAfter(func() call.Reservation { return c.must(0, extending(kept)) })
+	c.Run(2 * call.DeadTime)
+	c.wipe(0)
+	c.must(0, regaining(kept))
+
+	c.release(0, kept)
+	c.Run(2 * call.DeadTime)
+	c.wipe(0)
+	c.expectOutcome(regaining(kept), call.NotFound)
+}
+
+func TestALostReservationIsRegainedFromAFormerHolderOfItsID(t *testing.T) {
+	c := newCluster(t, network{})
+	request := c.reserve("tv", 8*mbps)
+	former := c.must(0, request)
+	c.Run(time.Second)
+	later := c.loseDiskAfter(func() call.Reservation {
+		c.release(0, former)
+		c.Run(2 * call.DeadTime)
+		request.Rate = 2 * mbps
+		return c.must(0, request)
+	})
+	c.expectOutcome(extending(later), call.MaybeLost)
+	c.expectStanding(c.must(0, regaining(later)))
+	c.expectOutcome(extending(former), call.NotFound)
+	c.wipe(0)
+	c.must(0, extending(later))
+}
