@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -84,6 +85,47 @@ func TestACallThatAProxyCallsRefusedIsNotSentAgain(t *testing.T) {
 			time.Sleep(time.Second)
 		})
 	}
+}
+
+// turnAway is a proxy that has had its last call on this connection, and says so when the next comes.
+func turnAway(conn net.Conn) {
+	_, _ = io.CopyN(io.Discard, conn, int64(len(http2.ClientPreface)))
+	frames := http2.NewFramer(conn, conn)
+	for err := frames.WriteSettings(); err == nil; {
+		var f http2.Frame
+		f, err = frames.ReadFrame()
+		if data, ok := f.(*http2.DataFrame); ok && len(data.Data()) > 0 {
+			time.Sleep(time.Millisecond)
+			err = frames.WriteGoAway(0, http2.ErrCodeNo, nil)
+		}
+	}
+}
+
+type fullEdge struct {
+	v1.UnimplementedAdmissionServiceServer
+}
+
+func (fullEdge) Reserve(context.Context, *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: &v1.Rejection{Reason: v1.Reason_REASON_LINK_FULL}}}, nil
+}
+
+func TestACallThatAGoAwayNeverTookIsSentAgainAndItsRejectionBelieved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, s := bufconn.Listen(1<<16), grpc.NewServer(takesPings)
+		v1.RegisterAdmissionServiceServer(s, fullEdge{})
+		defer s.Stop()
+		go func() {
+			if conn, err := l.Accept(); err == nil {
+				go turnAway(conn)
+				_ = s.Serve(l)
+			}
+		}()
+		c, dials := dialInBubble(t, l)
+		_, err := c.Reserve(t.Context(), &v1.ReserveRequest{Id: "r1"})
+		if _, rejected := errors.AsType[*client.RejectedError](err); !rejected || dials.Load() != 2 {
+			t.Errorf("it gave %v, after %d connections", err, dials.Load())
+		}
+	})
 }
 
 func TestAWatchHasAConnectionOfItsOwnUntilClose(t *testing.T) {

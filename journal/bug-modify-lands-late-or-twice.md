@@ -22,7 +22,7 @@ A caller who wants the mixed terms lists them. Refusing such options was simpler
 
 Early headers are one more write for each Modify and Batch over gRPC. Behind HAProxy a crash then ends those calls with `internal`, where it was `unavailable` or a silent replay.
 A rejection that follows the edge's own `unavailable` within one call also reads as `unavailable`, since a proxy can say the same.
-A call that meets the GOAWAY of a clean stop fails on the raw stubs, where gRPC used to send it again; the client's methods repeat it themselves.
+It also stopped gRPC from sending a call again after a GOAWAY, which was [a bug of its own](bug-goaway-hides-rejections.md).
 
 The longer records moved one step of `TestNoStepIsLongForTheNumberOfPathsAndLinks` from 212,000 to 252,000, past the budget of 250,000. I took that for compaction. It was the switch to a plan of 10,000 links, which shared its step with
 however much of the last slice of preparation chance had left. A large switch now waits for a step of its own (`Turn.Fresh`).

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 	"headroom/internal/config/topology"
@@ -155,6 +156,10 @@ func isFile(path string) bool {
 	return err == nil
 }
 
+func refusesToken(err error) bool {
+	return status.Code(err) == codes.Unauthenticated || errors.Is(err, api.ErrEarlyToken)
+}
+
 func (t *target) dialWithSpare(name, address string) (*connection, error) {
 	c, err := t.dial(name, address)
 	if err != nil || c.options.Token == "" || !t.hasSpare() {
@@ -162,7 +167,7 @@ func (t *target) dialWithSpare(name, address string) (*connection, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	if _, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{}); status.Code(err) != codes.Unauthenticated {
+	if _, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{}); !refusesToken(err) {
 		return c, nil // The command's own call explains any other failure.
 	}
 	_ = c.Close() // It has changed nothing.
@@ -290,7 +295,7 @@ func (t *target) probe(ctx context.Context, nodes []*plan.Node) (probed, error) 
 		go func() {
 			defer c.Close()
 			o.edge, o.err = c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
-			if status.Code(o.err) == codes.Unauthenticated { // The edge is up, and the command's own call may be one that the token is good for.
+			if refusesToken(o.err) { // The edge is up, and the command's own call may be one that the token is good for.
 				o.edge, o.refused, o.err = &v1.GetEdgeResponse{}, true, nil
 			}
 			outcomes <- o

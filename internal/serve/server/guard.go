@@ -24,7 +24,6 @@ import (
 var (
 	errNoToken     = status.Error(codes.Unauthenticated, `this edge needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
 	errWrongToken  = status.Error(codes.Unauthenticated, "the token is not one of this cluster's, or it has been revoked")
-	errEarlyToken  = status.Error(codes.Unavailable, "the edge does not know the token, but has yet to hear that its plan is the current one")
 	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
 	errForeignHost = status.Error(codes.PermissionDenied, "this edge asks for no credentials, so it answers only to localhost or a loopback address")
 )
@@ -146,7 +145,7 @@ func (g *guard) check(ctx context.Context, path, authorization string) error {
 	case h != &g.stranger:
 		err = operator.WrongRole(h.Token, need)
 	case early:
-		err = errEarlyToken
+		err = api.ErrEarlyToken
 	case token != "":
 		err = errWrongToken
 	case isForOperators(need):

@@ -1,0 +1,9 @@
+package api
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// ErrEarlyToken refuses a token at an edge that has just started, and whose topology may be older than the token.
+var ErrEarlyToken = status.Error(codes.Unavailable, "the edge does not know the token, but has yet to hear that its plan is the current one")
