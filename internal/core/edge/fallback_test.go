@@ -67,3 +67,14 @@ func TestAModifyFromAnEarlierRevisionIsToldThatItChangedNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAModifyThatNamesItsPathIsNotLeftOnFormerLinks(t *testing.T) {
+	c := newCluster(t, network{spare: "10Mbps", tv: "[main]"})
+	held := c.must(0, c.reserve("tv", 600*mbps))
+	c.apply(network{spare: "10Mbps", tv: "[spare]"})
+	c.Run(2 * time.Second)
+	rejected(t, c.ask(0, call.Request{Op: call.Modify, ID: held.ID, Path: "tv", Rate: 400 * mbps}), call.LinkFull, "spare", "")
+	if got := c.must(0, call.Request{Op: call.Modify, ID: held.ID, Rate: 400 * mbps}); !got.Stranded {
+		t.Fatalf("it is lowered to %+v", got)
+	}
+}

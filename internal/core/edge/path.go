@@ -40,9 +40,10 @@ type router struct {
 
 // path is one of the plan's paths from this edge, in the present binding.
 type path struct {
-	name   string
-	links  []unit.LinkID // Its current links.
-	routes []*route      // New reservations take these, one for each class that was asked for while there was room.
+	name    string
+	planned *plan.Path
+	links   []unit.LinkID // Its current links.
+	routes  []*route      // New reservations take these, one for each class that was asked for while there was room.
 }
 
 // routeOf returns a live entry's route, bound.
@@ -88,7 +89,7 @@ func (rt *router) path(name string) *path {
 	if !ok {
 		return nil
 	}
-	p := &path{name: planned[i].Name, links: planned[i].Current(func(l unit.LinkID) bool { return rt.share(l).down })}
+	p := &path{name: planned[i].Name, planned: &planned[i], links: planned[i].Current(func(l unit.LinkID) bool { return rt.share(l).down })}
 	rt.pacer.Spend(work.Change)
 	rt.paths[p.name] = p
 	return p
@@ -148,7 +149,7 @@ func (rt *router) bind(r *route) {
 	if r.astray {
 		rt.stranded -= r.live
 	}
-	r.home, r.astray = nil, r.down
+	r.home, r.astray, r.former = nil, r.down, false
 	switch p := rt.path(r.path); {
 	case r.path == "": // The caller chose the links.
 	case !r.named: // The plan is older than the reservations, and so is its idea of the path.
@@ -156,6 +157,7 @@ func (rt *router) bind(r *route) {
 		r.astray = r.down || slices.ContainsFunc(r.shares, func(s *share) bool { return s.leaving })
 	case !slices.Equal(p.links, r.links):
 		r.home, r.astray = rt.routes.pin(rt.pathRoute(p, r.class)), true
+		r.former = !slices.Equal(p.planned.Links, r.links) && !slices.Equal(p.planned.Protect, r.links)
 	}
 	if r.astray {
 		rt.stranded += r.live

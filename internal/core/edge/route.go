@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/usage"
 )
@@ -30,6 +31,7 @@ type route struct {
 	down    bool
 	astray  bool   // Its reservations read as stranded: a link is down, or the path does not lie here.
 	home    *route // Set if the path lies elsewhere.
+	former  bool   // The path has neither these links nor this protection any more.
 
 	// A listing's events must bring its reader up to date, although a brief cut has none of its own.
 	listed     bool // A listing may have shown a reservation as stranded that is not recorded so.
@@ -42,6 +44,12 @@ type route struct {
 
 // memory is about how many bytes a route takes, with its names.
 func (r *route) memory() int { return 544 + 72*len(r.links) + len(r.key) }
+
+// meantBy reports whether an option that names the path of a stranded route means that route. The answer to a Modify
+// which names a path is always on links that the plan gives that path, under their present names.
+func (r *route) meantBy(o *call.Option) bool {
+	return r != nil && r.astray && !r.former && !r.renamed && o.Path == r.path && len(o.Links) == 0
+}
 
 func (r *route) crosses(s *share) bool { return slices.Contains(r.shares, s) }
 

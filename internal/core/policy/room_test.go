@@ -108,11 +108,13 @@ func TestASoleSharerHoldsMostOfItsLink(t *testing.T) {
 		}
 		l.run(time.Second)
 		free := l.capacity - e.used
-		least := free * 3 / 5
-		if e.used < l.capacity*45/100 { // Its sessions must be able to renew if its disk is lost.
-			least = (l.capacity*52/100 - e.used) * 2 / 3
+		least, most := free*3/5, free
+		// Cut off, it can fill up to 45% with the quota that it has. A lost disk then fences all of that, and its sessions need 45% more.
+		if e.used < l.capacity*45/100 {
+			most = l.capacity*55/100 - e.used
+			least = most * 3 / 4
 		}
-		if e.slack() < least || e.wrongly > 0 {
+		if e.slack() < least || e.slack() > most || e.wrongly > 0 {
 			t.Errorf("it holds %d of %d free kbps, after %d false rejects", e.slack(), free, e.wrongly)
 		}
 	}

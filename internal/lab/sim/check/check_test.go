@@ -303,6 +303,20 @@ func (h *history) events(after uint64, events ...call.Event) {
 	h.call(0, r, call.Answer{Outcome: call.OK, Page: &call.Page{Events: events, After: call.EventCursor{Stream: 1, Next: after + uint64(len(events))}}})
 }
 
+// readBeforeLoss has the admit's event read, the rate lowered to 40 at the time 5, and the disk lost.
+func (h *history) readBeforeLoss() {
+	h.events(0, h.event(call.Admitted, 50))
+	h.edge.Clock.Now = 5
+	h.call(0, call.Request{Op: call.Modify, ID: "r", Rate: 40}, shown(40, h.expires))
+	h.loseDisk()
+}
+
+func (h *history) eventAt(at unit.Time, kind call.EventKind, rate unit.Kbps) call.Event {
+	event := h.event(kind, rate)
+	event.At = at
+	return event
+}
+
 func (h *history) event(kind call.EventKind, rate unit.Kbps) call.Event {
 	return call.Event{Kind: kind, Reservation: shown(rate, h.expires).Reservation}
 }
@@ -560,6 +574,26 @@ var histories = []struct {
 	{"an admit with no event", check.BadEvents, func(h *history) { h.events(0) }},
 	{"an event that changes", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50)); h.events(0, h.event(call.Admitted, 49)) }},
 	{"an event told twice", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50), h.event(call.Admitted, 50)) }},
+	{"a lost disk's events that stop early", "", func(h *history) {
+		h.readBeforeLoss()
+		h.events(1, h.eventAt(0, call.Changed, 50))
+		h.call(0, call.Request{Op: call.ListEvents, After: call.EventCursor{Stream: 1, Next: 2}}, call.Answer{Outcome: call.OutOfRange})
+	}},
+	{"a lost disk's events that pass over a change", check.BadEvents, func(h *history) { h.readBeforeLoss(); h.events(1, h.eventAt(9, call.Changed, 50)) }},
+	{"a lost disk's events that hold a change", "", func(h *history) { h.readBeforeLoss(); h.events(1, h.eventAt(9, call.Changed, 40)) }},
+	{"a lost disk's events that seem to be all", check.BadEvents, func(h *history) { h.readBeforeLoss(); h.events(1) }},
+	{"a lost disk's events that go on after their end", check.BadEvents, func(h *history) {
+		h.readBeforeLoss()
+		h.events(1, h.eventAt(9, call.Changed, 40))
+		h.events(2, h.eventAt(9, call.Changed, 40))
+	}},
+	{"a Modify that names its path and stays where that no longer lies", check.Altered, func(h *history) {
+		h.get(h.on("p", "l"))
+		h.rename(1, "l", "x")
+		a := h.on("p", "l")
+		a.Reservation.Rate, a.Reservation.Stranded = 55, true
+		h.call(0, call.Request{Op: call.Modify, ID: "r", Path: "p", Rate: 55}, a)
+	}},
 	{"frozen after a wait under one plan", check.EndedEarly, func(h *history) { h.checker.Answered(h.send(0, patientModify), &frozen) }},
 	{"frozen after a wait in which the link was taken away", "", func(h *history) {
 		ticket := h.send(0, patientModify)

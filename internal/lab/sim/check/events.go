@@ -15,6 +15,14 @@ type eventRecord struct {
 	next  uint64
 	whole bool // they began with the edge's first admit
 	live  map[string]call.Reservation
+
+	ends map[*incarnation]streamEnd // Later incarnations have ended the stream here.
+}
+
+// streamEnd is where a short page stopped, and when it was asked for.
+type streamEnd struct {
+	next  uint64
+	order turn
 }
 
 // oneStream reports whether nothing has happened after which the edge may begin a new stream.
@@ -33,13 +41,16 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 	stream := page.After.Stream
 	v := o.edge.streams[stream]
 	if v == nil {
-		v = &eventRecord{in: o.in, shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}}
+		v = &eventRecord{in: o.in, shown: map[uint64]call.Event{}, next: first, live: map[string]call.Reservation{}, ends: map[*incarnation]streamEnd{}}
 		v.whole = !o.edge.excused && !c.FewEvents && o.After == call.EventCursor{}
 		o.edge.streams[stream] = v
 	}
 	if len(o.edge.streams) > 1 && o.edge.oneStream() || o.After != (call.EventCursor{}) && o.After != (call.EventCursor{Stream: stream, Next: first}) {
 		c.Fail(BadEvents, "n%d answers the cursor %+v with %d events up to %+v", o.edge.id, o.After, len(page.Events), page.After)
 		return
+	}
+	if end, ended := v.ends[o.in]; ended && end.order < o.order && (first >= end.next || page.After.Next > end.next) {
+		c.Fail(BadEvents, "n%d has ended an earlier incarnation's events at %d, but goes on to %+v and does not say out_of_range", o.edge.id, end.next, page.After)
 	}
 	for i, event := range page.Events {
 		number := first + uint64(i)
@@ -57,11 +68,18 @@ func (c *Checker) eventsListed(o *op, a *call.Answer) {
 		}
 	}
 	withheld := len(page.Events) > 0 && o.checkingIn // The run's own events wait for every steward.
-	// A later incarnation ends an earlier one's stream with a short page, and must then say out_of_range.
-	withheld = withheld || len(page.Events) > 0 && v.in != o.in
-	if caughtUp := len(page.Events) < o.Limit && page.After.Next == v.next && !withheld; caughtUp && v.whole && !o.edge.forfeited {
-		c.compareEvents(o, v)
+	if len(page.Events) == o.Limit || page.After.Next != v.next || withheld || !v.whole || o.edge.forfeited {
+		return
 	}
+	if v.in == o.in {
+		c.compareEvents(o, v)
+		return
+	}
+	if len(page.Events) == 0 {
+		c.Fail(BadEvents, "n%d lets a reader of an earlier incarnation's events believe that it has caught up", o.edge.id)
+	}
+	v.ends[o.in] = streamEnd{v.next, o.order}
+	c.compareFormerEvents(o, v)
 }
 
 func (c *Checker) play(o *op, v *eventRecord, event *call.Event) {
@@ -92,6 +110,23 @@ func (c *Checker) compareEvents(o *op, v *eventRecord) {
 		case r.ended != nil || len(r.open) > 0 || o.decided.Add(Allowance) >= k.expires:
 		case !live || got.Rate != k.rate || got.Expires != k.expires || got.Group != k.group:
 			c.Fail(BadEvents, "the events of n%d leave %s as %+v, but it was acknowledged as %+v", o.edge.id, r.id, got, *k)
+		}
+	}
+}
+
+// compareFormerEvents holds what an earlier incarnation's events leave against what that had acknowledged before the last of them.
+// Its later events may be lost with its disk.
+func (c *Checker) compareFormerEvents(o *op, v *eventRecord) {
+	reach := v.shown[v.next-1].At
+	for _, r := range v.in.order {
+		got, live := v.live[r.id]
+		switch k := r.claim; {
+		case k == nil || r.changed == nil || *r.changed >= reach:
+		case r.released && r.ended.Op == call.Release && live && !r.mayBe(call.Reserve, anyTurn):
+			c.Fail(BadEvents, "the earlier events of n%d lack the release of %s", o.edge.id, r.id)
+		case r.released || len(r.open) > 0 || reach.Add(Allowance) >= k.expires:
+		case !live || got.Rate != k.rate || got.Expires != k.expires || got.Group != k.group:
+			c.Fail(BadEvents, "the earlier events of n%d leave %s as %+v, but it was acknowledged as %+v", o.edge.id, r.id, got, *k)
 		}
 	}
 }

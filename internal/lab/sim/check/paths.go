@@ -129,23 +129,7 @@ func (o *op) namingPlans() []*plan.Plan {
 
 // mayKeepRoute is false for a Modify that was granted a route, whose answer has the names of the plan that decided it.
 func (o *op) mayKeepRoute(got *call.Reservation) bool {
-	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return o.leavesRoute(to, got) && o.fits(to, got) })
-}
-
-// leavesRoute reports whether a choice of a Modify may say nothing new of the route: it names none, or the path that
-// a stranded reservation may be on already, with no other route after it.
-func (o *op) leavesRoute(to choice, got *call.Reservation) bool {
-	names := func(other *op) bool {
-		return other != o && slices.ContainsFunc(other.choices, func(ch choice) bool { return ch.path == to.path })
-	}
-	r := o.about
-	var last choice
-	for _, ch := range o.choices {
-		if ch.routes != nil {
-			last = ch
-		}
-	}
-	return to.routes == nil || got.Stranded && to.path != "" && to.path == last.path && (r.claim != nil && r.claim.path == to.path || slices.ContainsFunc(r.open, names))
+	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return to.routes == nil && o.fits(to, got) })
 }
 
 // grants reports whether a request may be answered with a route under the names of a plan.
