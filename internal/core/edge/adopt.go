@@ -160,7 +160,7 @@ func (e *Edge) switchTo(a *adoption) {
 		if account.group.Generation != e.plan.Stewards[account.group.Steward].Generation {
 			account.refound(e.plan)
 		}
-		account.end.Restart()
+		account.end.Resync(e.clock.Mono())
 		account.wake, account.renewAt = 0, 0 // A renewal says which plan the edge follows.
 	}
 	if e.state.Ending != nil {

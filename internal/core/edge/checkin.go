@@ -82,7 +82,7 @@ func (q *quota) hearStanding(from unit.NodeID, m *wire.Standing) {
 	}
 	a.wake = 0
 	if a.checkedIn {
-		a.end.Restart()
+		a.end.Resync(now)
 	} else {
 		a.standing = m
 	}

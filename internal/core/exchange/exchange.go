@@ -48,6 +48,7 @@ type End struct {
 	since    unit.Mono // The awaited message was sent then. Zero means that the time is not known.
 	deadline unit.Mono
 	tries    int
+	unheard  bool // The other side was silent before a Resync, and has not answered since.
 
 	// One urgent message at a time is timed. Its answer is known by an Ack from before any repeat.
 	timed, repeated uint64
@@ -58,6 +59,13 @@ type End struct {
 // Restart forgets the other side, which has been replaced, and begins a full exchange with the new one.
 func (e *End) Restart() {
 	*e = End{sent: e.sent, trip: e.trip, owed: true, full: true, resend: true}
+}
+
+// Resync is Restart on news that does not show that the other side can hear this one.
+func (e *End) Resync(now unit.Mono) {
+	silent := e.Silent(now)
+	e.Restart()
+	e.unheard = silent
 }
 
 // Receive notes a message, and reports whether it is newer than all before it, and
@@ -86,7 +94,7 @@ func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
 }
 
 func (e *End) answered(now unit.Mono, ack uint64) {
-	e.awaited, e.tries = 0, 0
+	e.awaited, e.tries, e.unheard = 0, 0, false
 	if ack < e.latest {
 		// When the next oldest was sent is not known.
 		e.awaited, e.since, e.deadline = e.latest, 0, now.Add(e.patience())
@@ -129,7 +137,9 @@ func (e *End) Due(now unit.Mono) bool { return e.owed || e.resend || e.Overdue(n
 func (e *End) Tries() int { return e.tries }
 
 // Silent reports whether the other side seems unreachable.
-func (e *End) Silent(now unit.Mono) bool { return e.tries > 1 && now.Sub(e.since) >= silence }
+func (e *End) Silent(now unit.Mono) bool {
+	return e.unheard || e.tries > 1 && now.Sub(e.since) >= silence
+}
 
 // Wake is when Overdue will next turn true.
 func (e *End) Wake() unit.Mono {
