@@ -19,8 +19,6 @@ A reservation reads as stranded at once, and is recorded so after a second. If t
 | Record it when it is listed | A dashboard that lists during the 100 ms of a move would cause `KIND_STRANDED`, on which callers tear sessions down. |
 | **The route remembers that it was listed so** (chosen) | When it is sound again, each of its reservations gets a `KIND_CHANGED`. Some of those repeat what a reader knows. |
 
-The mark is not logged. A start sets it on every route that is astray.
-
-**Still open.** A crash in the milliseconds between the link's return and those events loses them. Closing that needs the mark in the log, for each route, and a note when its events are done. That was not built. `TestKnownIssueACrashAtTheEndOfABriefCutLeavesAListingStranded` shows it.
+At first the mark was not logged, so [a crash could lose those events](bug-listing-stranded-after-a-crash.md).
 
 **Tests.** `TestAChangeThatAlsoMovesHasAnEventForEach` and `TestEventsTakeBackWhatAListingShowedAsStranded`, in `internal/core/edge/answers_test.go`.

@@ -72,6 +72,7 @@ func (e *Edge) openAdmission() {
 	if e.linkIDs == nil {
 		e.linkIDs = map[string]unit.LinkID{}
 	}
+	e.recallListed()
 	e.bindPlan()
 	e.recount()
 	e.presumeListed()

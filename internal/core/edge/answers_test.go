@@ -65,8 +65,7 @@ func TestEventsTakeBackWhatAListingShowedAsStranded(t *testing.T) {
 	}
 }
 
-// This is expected to fail: that a route was listed as stranded is not in the log.
-func TestKnownIssueACrashAtTheEndOfABriefCutLeavesAListingStranded(t *testing.T) {
+func TestEventsTakeBackAListingAfterACrashAtTheEndOfABriefCut(t *testing.T) {
 	c := newCluster(t, network{spare: "1Mbps"})
 	c.mustAll(10_000, func(int) call.Request { return c.reserve("tv", 10, waiting) })
 	c.cut(true)
@@ -76,14 +75,19 @@ func TestKnownIssueACrashAtTheEndOfABriefCutLeavesAListingStranded(t *testing.T)
 	c.Machines[0].Kill()
 	c.start(0)
 	c.Run(2 * time.Second)
-	events, _ := c.events(page.After)
+	events, after := c.events(page.After)
 	forgotten := func(r call.Reservation) bool {
 		return r.Stranded && !slices.ContainsFunc(events, func(v call.Event) bool { return v.Reservation.ID == r.ID })
 	}
-	if !slices.ContainsFunc(page.Reservations, forgotten) {
-		t.Fatal("this is no longer a known issue")
+	if !slices.ContainsFunc(page.Reservations, func(r call.Reservation) bool { return r.Stranded }) || slices.ContainsFunc(page.Reservations, forgotten) {
+		t.Fatal("no event takes back what the listing showed")
 	}
-	t.Log("expected to fail: no event takes back what the listing showed")
+	c.Machines[0].Kill()
+	c.start(0)
+	c.Run(2 * time.Second)
+	if more, _ := c.events(after); len(more) > 0 {
+		t.Fatalf("another start gives %d events", len(more))
+	}
 }
 
 func TestAStrandedReservationCanRestateItsPath(t *testing.T) {

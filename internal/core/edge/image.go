@@ -53,6 +53,7 @@ type image struct {
 	routes    routeTable
 	history   history
 	links     linkStates
+	listed    listedRoutes
 	state     state
 	replayed  *recovery.Record // This is the history as the log had it. It is nil for an empty log.
 	watermark unit.Time        // Reservations that expire by this time have ended.
@@ -63,7 +64,7 @@ type image struct {
 }
 
 func newImage() *image {
-	m := &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory()}
+	m := &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(), listed: listedRoutes{}}
 	m.noted = newNotedRoutes(&m.routes)
 	return m
 }
@@ -184,6 +185,8 @@ func (m *image) Note(tag byte, body []byte) error {
 		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))
 	case tag == noteEndings && len(body)%endingBytes == 0:
 		m.endings.replayNote(body)
+	case (tag == noteListed || tag == noteUnlisted) && len(body)%routeMarkBytes == 0:
+		m.listed.replayNote(tag, body)
 	case tag == noteDoubt && m.replayed != nil:
 		m.doubtAll(m.replayed.Basis)
 	case tag == noteKeep:

@@ -64,6 +64,8 @@ type mover struct {
 	scans   uint64
 	cursor  uint64 // Zero unless a scan is under way.
 
+	finished bool // A move has been dropped since the listed routes were last looked at.
+
 	round   uint64
 	next    int // The round has looked at this many moves.
 	roundAt unit.Mono
@@ -115,9 +117,6 @@ func (r *route) enrol(m *move) {
 // assign gives a route that has just been bound to the move that it needs.
 func (w *mover) assign(r *route, now unit.Mono) {
 	movable := r.home != nil && !r.home.down
-	if r.retracting && (r.move == nil || r.move.dropped) {
-		r.listed = false
-	}
 	r.retracting = r.listed && !r.astray
 	unrecorded := r.renamed || r.retracting || r.astray && r.stranded < r.live || !r.astray && r.stranded > 0
 	if r.live == 0 || !movable && !unrecorded {
@@ -176,6 +175,10 @@ func (w *mover) flush(now unit.Mono, bound bool) unit.Mono {
 	if found {
 		wake = min(wake, w.pass(now))
 	}
+	if w.finished && bound && w.next == 0 {
+		w.finished = false
+		w.records.unmarkRetracted()
+	}
 	return wake
 }
 
@@ -210,6 +213,7 @@ func (w *mover) goRound(now unit.Mono, found bool) unit.Mono {
 		w.tend(now, m)
 		if m.live == 0 || found && !m.movable && m.waiting.len == 0 {
 			w.dropNext()
+			w.finished = true
 			continue
 		}
 		if found {

@@ -123,7 +123,9 @@ func (e *Edge) list(r *call.Request) *call.Answer {
 		case !on.named:
 			page.Incomplete = true
 		default:
-			on.listed = on.listed || on.astray && !entry.Stranded
+			if on.astray && !entry.Stranded {
+				e.records.markListed(on)
+			}
 			e.pacer.Spend(work.Lookup)
 			page.Reservations = append(page.Reservations, call.Reservation{})
 			e.present(&page.Reservations[len(page.Reservations)-1], texts.add(text, cap(page.Reservations)), &entry)

@@ -35,6 +35,7 @@ func (rec *recorder) beginEra() {
 	rec.routes.noted, rec.routes.notedNames, rec.history.now = 0, map[unit.LinkID]string{}, 0
 	rec.book.Unstate()
 	rec.note(noteHistory, rec.history.note())
+	rec.restateListed()
 	for _, state := range rec.links {
 		rec.noteLinkState(state)
 	}

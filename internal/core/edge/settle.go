@@ -18,13 +18,6 @@ func (e *Edge) planMoves() {
 	e.mover.unfound = true
 }
 
-// presumeListed allows for what an earlier process may have shown.
-func (e *Edge) presumeListed() {
-	for r := range e.routes.all {
-		r.listed = r.astray && r.stranded < r.live
-	}
-}
-
 func (e *Edge) scanMoves(cursor uint64, most int, visit func(book.Key, *move)) (next uint64) {
 	return e.book.Scan(cursor, most, func(k book.Key, _ []byte, entry book.Entry) {
 		if m := e.routeOf(&entry).move; m != nil {
