@@ -31,10 +31,13 @@ func (c *Client) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservati
 
 // modifyFrom makes a change that starts from a reservation as it was last seen, or else from how it turns out to stand.
 func (c *Client) modifyFrom(ctx context.Context, from *v1.Reservation, change func(from *v1.Reservation) *v1.ModifyRequest) (*v1.Reservation, error) {
+	var tried attempts
 	for {
-		var tried attempts
-		answer, outcome := ask(ctx, c, &tried, c.Admission.Modify, change(from))
-		if answer.GetOutdated() && tried.unanswered == nil { // The terms are somebody else's, so no option was weighed and no late Modify shut out.
+		request := change(from)
+		answer, outcome := ask(ctx, c, &tried, c.Admission.Modify, request)
+		// If every attempt was answered the terms are somebody else's, so no option was weighed and no late Modify shut out.
+		// Otherwise they are the best option's, or the same request set them, maybe long ago. Weighing it again undoes nobody's change.
+		if answer.GetOutdated() && (tried.unanswered == nil || len(request.Options) > 1) {
 			from = answer.GetAdmitted()
 			continue
 		}

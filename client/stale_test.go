@@ -81,3 +81,27 @@ func TestASessionRegainsALostReservationByItsRevision(t *testing.T) {
 		}
 	})
 }
+
+// choosy takes a Modify's first option, and answers one from an earlier revision as an edge does if the same request came last.
+type choosy struct{ *proxied }
+
+func (c choosy) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	if held := c.holds(); r.Revision < held.Revision {
+		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: held}, Outdated: new(true)}, nil
+	}
+	return c.proxied.Modify(ctx, &v1.ModifyRequest{Id: r.Id, Revision: r.Revision, Kbps: &r.Options[0].Kbps})
+}
+
+func TestAModifyThatWentUnansweredStillTriesItsBetterOptions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := choosy{&proxied{keeper: heldFor(time.Hour)}}
+		c.meddle = func(*v1.ModifyRequest) error {
+			_, _ = c.keeper.Modify(t.Context(), toRate(2000))
+			return errGateway
+		}
+		got, err := connectInBubble(t, c).Modify(t.Context(), &v1.ModifyRequest{Id: "r1", Options: []*v1.Option{{Kbps: 25000}, {Kbps: 2000}}})
+		if got.GetKbps() != 25000 {
+			t.Errorf("the caller has %v, %v", got, err)
+		}
+	})
+}

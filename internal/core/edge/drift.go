@@ -47,22 +47,28 @@ func (e *Edge) changedBy(k book.Key, c *choice, old *book.Entry) fields {
 		groupField.when(!bytes.Equal(c.text, e.book.Text(k))))
 }
 
-// driftMark is a short fingerprint of a Modify, above the fields that it has changed. It is zero if every option gives those.
+// driftMark is a short fingerprint of a Modify that has several options, and otherwise zero.
+// Below it are the fields that the Modify has changed, unless every option gives those.
 func driftMark(r *call.Request, changed fields) uint16 {
-	if !slices.ContainsFunc(r.Options, func(o call.Option) bool { return changed&^givenBy(r, o) != 0 }) {
+	if len(r.Options) < 2 {
 		return 0
 	}
+	changed = changed.when(slices.ContainsFunc(r.Options, func(o call.Option) bool { return changed&^givenBy(r, o) != 0 }))
 	sum := fingerprint(r)
 	if r.LeaveGroup {
 		sum++
 	}
-	return uint16(sum%(math.MaxUint16/uint64(allFields+1)))*uint16(allFields+1) | uint16(changed)
+	return max(1, uint16(sum%(math.MaxUint16/uint64(allFields+1))))*uint16(allFields+1) | uint16(changed)
+}
+
+// cameLast reports whether a Modify with several options is the same as the entry's last.
+func cameLast(r *call.Request, old *book.Entry) bool {
+	return old.Asked != 0 && old.Asked == driftMark(r, fields(old.Asked)&allFields)
 }
 
 // changedBefore returns the fields that a Modify has changed already, if it was the entry's last and some option leaves one out.
 func changedBefore(r *call.Request, old *book.Entry) fields {
-	changed := fields(old.Asked) & allFields
-	return changed.when(old.Asked == driftMark(r, changed))
+	return (fields(old.Asked) & allFields).when(cameLast(r, old))
 }
 
 // thoseGiving keeps the choices that give some fields. If none does, the fingerprint was another Modify's, and all are kept.

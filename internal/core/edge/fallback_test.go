@@ -78,3 +78,28 @@ func TestAModifyThatNamesItsPathIsNotLeftOnFormerLinks(t *testing.T) {
 		t.Fatalf("it is lowered to %+v", got)
 	}
 }
+
+func TestSomebodyElsesTermsDoNotPassForAFallback(t *testing.T) {
+	c := newCluster(t, network{})
+	for name, test := range map[string]struct {
+		rate unit.Kbps
+		want call.Outcome
+	}{
+		"another Modify sets the fallback":    {2 * mbps, call.Outdated},
+		"another Modify sets the best option": {5 * mbps, call.OK},
+	} {
+		r := naming(call.Modify, c.must(0, c.reserve("tv", 8*mbps)))
+		r.Options = []call.Option{{Rate: 5 * mbps}, {Rate: 2 * mbps}}
+		c.must(0, call.Request{Op: call.Modify, ID: r.ID, Rate: test.rate})
+		if a := c.ask(0, r); a.Outcome != test.want {
+			t.Errorf("%s: the answer is %+v", name, a)
+		}
+	}
+	own := naming(call.Modify, c.must(0, c.reserve("tv", 8*mbps)))
+	own.Options = []call.Option{{Rate: 5000 * mbps}, {Rate: 2 * mbps}}
+	for range 2 {
+		if got := c.must(0, own); got.Rate != 2*mbps {
+			t.Errorf("its own fallback is %+v", got)
+		}
+	}
+}

@@ -72,6 +72,8 @@ func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 		return nil, e.catchingUp()
 	case stale && (current.Before(r.Revision) || !met()):
 		return nil, &outdated
+	case stale && !e.sameTerms(k, &choices[0], &old) && !cameLast(r, &old):
+		return nil, &outdated // Somebody else chose these terms, and nobody has weighed the better options.
 	case stale:
 		e.choiceFrom(k, old)
 		choices = e.choices[:1]
