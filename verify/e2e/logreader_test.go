@@ -27,5 +27,7 @@ func TestAnEdgeStopsCleanlyAfterItsLogsReaderHasGone(t *testing.T) {
 	allow := noForks() // A child that is being started holds the pipe open too.
 	check(t, reader.Close())
 	allow()
-	check(t, edge.stop(syscall.SIGTERM))
+	if err := edge.stop(syscall.SIGTERM); edge.ProcessState.ExitCode() != 4 { // That is the clean stop of an edge with no backup.
+		t.Errorf("the stop ends with %v", err)
+	}
 }

@@ -53,6 +53,7 @@ type stored struct {
 	unsaved      []unsavedFrame
 	unsavedBytes int
 	owed         *wire.Attempt // This stream waits to hear that the whole copy is synced.
+	runsUntil    unit.Mono     // Its edge counts as running, with a log of its own that has all of this, until then.
 
 	unread, rereading bool // The disk has yet to give the copy's end, and has been asked again.
 }
@@ -161,6 +162,7 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 			k.write(s, extent{part.End, whole}, part.Frame)
 		}
 	}
+	s.noteOwner(k.now, m)
 	if m.Sync && !refused && s.synced != s.extent {
 		s.owed = &m.Attempt
 	}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"headroom/internal/core/book"
@@ -26,7 +27,7 @@ const (
 )
 
 // ErrUnbacked says that a run has stopped, and that its disk must be kept.
-var ErrUnbacked = errors.New("no backup has confirmed a whole copy of the closed log; keep this folder, since a new one would be fenced and may lack reservations")
+var ErrUnbacked = errors.New("keep this folder")
 
 // ErrSuperseded says why a run has stopped for good.
 var ErrSuperseded = errors.New("a later start of this edge, on another disk or machine, has taken over; starting this one again would fence that one in turn")
@@ -152,8 +153,8 @@ func (e *Edge) Unbacked() error {
 	if !e.closing.begun { // A run that was never vouched for writes no close record, and knows of no backup that has one.
 		unbacked = e.recovery.Stage() == recovery.Closed && e.recovery.HoldsAnswers()
 	}
-	if unbacked && len(e.quota.accounts) > 0 && len(e.backups()) > 0 {
-		return ErrUnbacked
+	if unbacked && len(e.quota.accounts) > 0 {
+		return fmt.Errorf("%w: no backup has confirmed a whole copy of the closed log, so a new folder would be fenced and may lack reservations", ErrUnbacked)
 	}
 	return nil
 }

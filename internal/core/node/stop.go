@@ -1,8 +1,11 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
+	"headroom/internal/core/edge"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -29,8 +32,19 @@ func (n *Node) StopAlone() { n.duty.stopping, n.stopAt, n.alone = true, 0, true 
 // Stopped reports whether a clean stop has nothing more to wait for.
 func (n *Node) Stopped() bool { return n.edge.Closed() || n.alone && n.edge.Sealed() }
 
-// Unbacked returns an error if a stop leaves this node's disk with the only closed log.
-func (n *Node) Unbacked() error { return n.edge.Unbacked() }
+// Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log, its own or another's.
+func (n *Node) Unbacked() error {
+	if n.Plan().Nodes[n.self].State == plan.Retired { // Nothing of its own is live, and retiring has waited for its copies.
+		return nil
+	}
+	if err := n.edge.Unbacked(); err != nil {
+		return err
+	}
+	if owner, found := n.keeper.Orphan(n.clock.Mono()); found {
+		return fmt.Errorf("%w: it has a copy of the log of %s, which is not known to run, and that may be the last", edge.ErrUnbacked, n.Plan().Nodes[owner].Name)
+	}
+	return nil
+}
 
 // Superseded returns an error once a later start has taken over this edge. The process must then end.
 func (n *Node) Superseded() error { return n.edge.Superseded() }

@@ -31,7 +31,7 @@ const (
 // ErrSuperseded ends a run that must not be restarted.
 var ErrSuperseded = edge.ErrSuperseded
 
-// ErrUnbacked ends a run whose folder holds the only closed log.
+// ErrUnbacked ends a run whose folder may hold the only copy of a log.
 var ErrUnbacked = edge.ErrUnbacked
 
 // ErrRetired refuses the start of a node that has left its cluster.
@@ -105,7 +105,7 @@ func Run(ctx context.Context, c Config) error {
 	if running.Err() != nil {
 		d.closeRun((*node.Node).Stop)
 		if d.with(func(n *node.Node) { unbacked = n.Unbacked() }); unbacked != nil {
-			log.Warn("the close has reached no backup, so this folder must be kept")
+			log.Warn("this folder must be kept", "cause", unbacked)
 		}
 	} else {
 		d.closeRun((*node.Node).StopAlone)

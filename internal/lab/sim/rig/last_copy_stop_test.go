@@ -1,0 +1,50 @@
+package rig_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"headroom/internal/core/edge"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// stopKeeps stops a node, and reports whether it says to keep its folder.
+func (s *stage) stopKeeps(id unit.NodeID) bool {
+	process := s.Node(id)
+	s.stop(id)
+	return errors.Is(process.Unbacked(), edge.ErrUnbacked)
+}
+
+func TestABackupThatStopsSaysIfItsEdgeIsNotRunning(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(s *stage, id unit.NodeID)
+		keep   bool
+	}{
+		"the edge is idle":    {func(s *stage, _ unit.NodeID) { s.Run(time.Minute) }, false},
+		"it has stopped":      {(*stage).stop, true},
+		"it is dead":          {func(s *stage, id unit.NodeID) { s.Machines[id].PowerOff(); s.Run(15 * time.Second) }, true},
+		"it has a new folder": {func(s *stage, id unit.NodeID) { s.swapDisk(id); s.awaitCaughtUp(id) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			evening(t, plan.TrustNever, func(s *stage) {
+				id := s.outsider()
+				s.viewers(id, 3)
+				s.awaitCaughtUp(id)
+				c.before(s, id)
+				if keep := s.stopKeeps(s.Plan().Nodes[id].Backups[0]); keep != c.keep {
+					s.fatalf("the stop says to keep the folder: %v", keep)
+				}
+			})
+		})
+	}
+}
+
+func TestTheEdgeOfAClusterOfOneSaysToKeepItsFolder(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 1, func(s *stage) {
+		if s.viewers(0, 1); !s.stopKeeps(0) {
+			s.fatalf("it says that a new folder will do")
+		}
+	})
+}
