@@ -1,7 +1,7 @@
 # A slow disk set the pace of a refill, and of a steward
 
 Found by chaos with tiny limits, in which about one seed in 2,000 to 6,000 ended in `no-backup` or `stuck`. That failed `TestPromisesHoldWithTinyLimits` on about 7% of the commits that shift seeds.
-Each made steady progress, and [the first look](sweeping-the-fixes.md) blamed the tiny limits. They only made two rules show that bind the shipped build too, at a larger size.
+Each made steady progress, and [the first look](sweeping-the-fixes.md) blamed the tiny limits. They only made three rules show that bind the shipped build too, at a larger size.
 
 ## One slice in each sync
 
@@ -13,6 +13,12 @@ A frame now takes a slice for each millisecond that has passed since the last, u
 
 **Cost.** Where a sync takes 8 ms or more, a step of a hurried compaction restates up to 256 KiB, and a request waits for a frame of that size. A disk that syncs within 2 ms sees no change.
 
+## Jitter was taken for a queue
+
+With that fixed, the tail was hardly shorter. A refill's window narrowed at every round trip that was 20 ms over the quickest, and on a line whose delay varies by 30 ms most are.
+It stayed at its least, and one compaction took 13 s. A queue delays every shipment, so the window now narrows only after eight slow trips running. It still widens only after a quick one.
+`TestJitterIsNotTakenForAQueue` shows it. The cost is that a line which becomes slower keeps its queue for seven more receipts.
+
 ## Full entries waited for company
 
 A leader keeps two entries in flight, so that operations share the next. It did so also when the next was full, which capped a steward at two full entries for each commit, and let the backlog grow past that.
@@ -22,6 +28,7 @@ A full entry now goes at once, up to 16 in flight, which bounds the memory while
 
 - **A larger slice, in proportion to the wait.** A slice is turned into a count of records, so it would still have paid a sync for a stretch of cancelled tombstones.
 - **Beginning the compaction again for a backup that needs a base.** A backup that keeps falling behind would keep the log from ever being trimmed.
+- **A prompt sync when a keeper is half full.** The simulated keeper stalls for its lazy sync, but the real store already syncs at 256 KiB, so the code would have served only the test.
 - **Longer deadlines.** They would have excused the same slowness in the shipped build.
 
 ## Finding more of so rare a thing

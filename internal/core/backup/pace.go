@@ -14,12 +14,14 @@ const (
 	queueTime    = 20 * time.Millisecond // A shipment may wait this long behind others.
 	leastWindow  = TailBytes / 128
 	widestWindow = TailBytes / 4
+	queueTrips   = 8 // A queue delays every shipment and jitter only some, so it takes this many slow trips running to show one.
 )
 
 // pace is how many unconfirmed bytes a backup's line takes without making a queue.
 type pace struct {
 	quickest time.Duration // It is the shortest round trip, or zero before the first.
 	widened  int
+	slow     int // So many trips running have been slow.
 }
 
 func (p *pace) window() int { return leastWindow + p.widened }
@@ -29,10 +31,13 @@ func (p *pace) confirm(trip, queue time.Duration, bytes, of int) {
 	if p.quickest == 0 || trip < p.quickest {
 		p.quickest = max(trip, 1)
 	}
+	if p.slow++; trip <= p.quickest+queue {
+		p.slow = 0
+	}
 	switch {
-	case trip > p.quickest+queue:
+	case p.slow >= queueTrips:
 		p.widened = max(p.widened-bytes/2, 0)
-	case of >= p.window()/2:
+	case p.slow == 0 && of >= p.window()/2:
 		p.widened = min(p.widened+bytes/2, widestWindow)
 	}
 }
