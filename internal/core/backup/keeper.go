@@ -104,7 +104,10 @@ func (k *Keeper) Discard(owner unit.NodeID, m *wire.Discard) {
 }
 
 func (k *Keeper) erase(s *stored) {
-	s.unread = false
+	s.unread, s.synced.whole = false, false // The erasure is as good as synced, so no edge may count on what comes before it.
+	for i := range s.unsaved {
+		s.unsaved[i].whole = false
+	}
 	k.write(s, extent{}, disk.Frame{Base: true, Trim: true})
 }
 
