@@ -54,7 +54,9 @@ type trial struct {
 
 	unaided    bool // what is going on must need no refounding
 	happenings happenings
+	custody    *custody
 
+	first      *plan.Plan
 	calmAt     time.Duration
 	proposed   plan.Rank // the highest that an operator has sent
 	offered    plan.Rank // the highest that a node has taken as a proposal
@@ -102,6 +104,8 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		Trace:      trace,
 	})
 	t.Watch, t.Check.Blind = t.watch, t.blind
+	t.custody = newCustody(t.Cluster, t.counts)
+	t.Auditor = t.custody
 	if t.uses(littleMemory) {
 		t.Memory, t.Check.FewEvents = 256<<10, true
 	}
@@ -114,7 +118,7 @@ func (t *trial) script() {
 	t.Net.Hop = world.Span{Min: 100 * time.Microsecond, Max: t.millis(1, 3, 3, 10, 30)}
 	t.Net.Ordered, t.Net.Encode = t.chance(0.4), t.chance(0.15)
 	t.brisk = t.chance(0.3) || t.focus != 0 && t.chance(0.6) || t.oneEdge()
-	t.lonely = lonely(t.Plan())
+	t.first, t.lonely = t.Plan(), lonely(t.Plan())
 	t.Logf("plan %+v", *t.Plan())
 	t.enrol(t.Machines, t.millis(1, 100, 1000))
 	if t.focus == vigil {
@@ -162,6 +166,7 @@ func (t *trial) watch(m *world.Machine) {
 		t.noted = false
 		t.watchRosters(m)
 	}
+	t.custody.stepped(m)
 	if t.readClocks(m); m.Replaced() {
 		t.watchOriginal(m)
 		return

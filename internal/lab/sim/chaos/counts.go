@@ -24,6 +24,8 @@ const (
 	movedInTurn = "edges moved in turn"
 	vigils      = "edges left alone for many minutes"
 	lateCopies  = "copies that came minutes late"
+	wholeCopies = "whole copies checked"
+	handedOn    = "live records dropped from a copy and found elsewhere"
 	regionBack  = faultPrefix + "region put back"
 	proofPrefix = "starts with proof: "
 )
@@ -59,7 +61,7 @@ func (t *trial) tally() {
 		"restored and compared":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, lateCopies} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, lateCopies, wholeCopies, handedOn} {
 		t.counts[name] += 0
 	}
 	for proof := range recovery.TrustedDisk + 1 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/rig"
@@ -34,7 +35,11 @@ func (t *trial) putRegionBack() bool {
 	t.startClients()
 	defer func() { t.Run(time.Second); t.quiet = true }()
 	t.Run(2 * time.Second)
-	if t.Disorder() != "" || !t.mayPutBackTogether(members, images, func(s unit.StewardID) bool { return t.remembersMore(s, held[s], nodes) }) {
+	known := t.Plan()
+	if asMade {
+		known = t.first
+	}
+	if t.Disorder() != "" || !t.mayPutBackTogether(members, images, func(s unit.StewardID) bool { return t.remembersMore(s, held[s], nodes, known) }) {
 		return false
 	}
 	t.Logf("FAULT the disks of %v are put back", nodes)
@@ -57,10 +62,11 @@ func (t *trial) longestLogs() map[unit.StewardID]uint64 {
 }
 
 // remembersMore reports whether an edge of a steward, other than some, is witness to an entry past an index.
-func (t *trial) remembersMore(s unit.StewardID, index uint64, but []unit.NodeID) bool {
+// The members can ask only the edges of the plan that they are put back to.
+func (t *trial) remembersMore(s unit.StewardID, index uint64, but []unit.NodeID, known *plan.Plan) bool {
 	group := wire.Group{Steward: s, Generation: t.Plan().Stewards[s].Generation}
 	return slices.ContainsFunc(t.Active(), func(id unit.NodeID) bool {
 		m := t.Machines[id]
-		return !slices.Contains(but, id) && t.serves(s, id) && m.Running() && rig.NodeOn(m).Witnessed(group).Entry.Index > index
+		return !slices.Contains(but, id) && t.serves(s, id) && servesIn(known, s, id) && m.Running() && rig.NodeOn(m).Witnessed(group).Entry.Index > index
 	})
 }

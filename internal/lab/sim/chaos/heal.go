@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -88,8 +89,18 @@ func (t *trial) heal() {
 }
 
 func (t *trial) awaitOrder() {
-	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness()) })
+	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway()) })
 	t.AwaitBackups(backupPatience)
+}
+
+// leaverAway names a leaving edge that has yet to check in, or is empty. Its check-in may still fence what it held.
+func (t *trial) leaverAway() string {
+	for id, n := range t.Plan().Nodes {
+		if e := t.Check.Edge(unit.NodeID(id)); n.State == plan.Draining && !e.Ready {
+			return fmt.Sprintf("n%d is leaving, and is not ready: %s", id, e.Waiting)
+		}
+	}
+	return ""
 }
 
 func (t *trial) mend(m *world.Machine) {

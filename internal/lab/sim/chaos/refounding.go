@@ -51,8 +51,10 @@ func (t *trial) refoundStewardsOf(id unit.NodeID) (struck bool) {
 	return struck
 }
 
-func (t *trial) serves(s unit.StewardID, id unit.NodeID) bool {
-	return slices.ContainsFunc(t.Plan().Links, func(l plan.Link) bool { return l.Steward == s && slices.Contains(l.Sharers, id) })
+func (t *trial) serves(s unit.StewardID, id unit.NodeID) bool { return servesIn(t.Plan(), s, id) }
+
+func servesIn(p *plan.Plan, s unit.StewardID, id unit.NodeID) bool {
+	return slices.ContainsFunc(p.Links, func(l plan.Link) bool { return l.Steward == s && slices.Contains(l.Sharers, id) })
 }
 
 // keepAcrossRefounding has an edge's stewards refounded while it is told to keep its restored reservations.

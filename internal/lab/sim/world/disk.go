@@ -41,6 +41,16 @@ type log struct {
 	retired bool // replaced at a crash, so that a sync still in flight does nothing
 }
 
+func (l *log) last() (f disk.Frame) {
+	if n := len(l.pending); n > 0 {
+		return l.pending[n-1]
+	}
+	if n := len(l.saved); n > 0 {
+		return l.saved[n-1]
+	}
+	return f
+}
+
 func compareIDs(a, b disk.LogID) int {
 	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.N, b.N))
 }
@@ -61,6 +71,9 @@ func (d *Disk) write(id disk.LogID, f disk.Frame) {
 	l := d.open(id)
 	if d.machine.world.Forgetful {
 		f = disk.Frame{Prompt: f.Prompt}
+	}
+	if a := d.machine.world.Auditor; a != nil {
+		a.Wrote(d.machine, id, l.last(), f)
 	}
 	l.pending = append(l.pending, f)
 	if l.prompt = l.prompt || f.Prompt; f.Prompt && l.syncing { // The lazy sync that is pending comes too late.
@@ -109,8 +122,12 @@ func (d *Disk) finishSync(l *log, frames int) {
 }
 
 func (d *Disk) persist(l *log, frames int) {
-	if !d.machine.world.Forgetful {
+	w, held := d.machine.world, l.saved
+	if !w.Forgetful {
 		l.saved = appendFrames(l.saved, l.pending[:frames])
+	}
+	if w.Auditor != nil && frames > 0 {
+		w.Auditor.Synced(d.machine, l.id, held, l.pending[:frames])
 	}
 	l.pending = slices.Delete(l.pending, 0, frames)
 	l.taken -= frames

@@ -52,6 +52,9 @@ func (e effects) Send(to unit.NodeID, m wire.Message) {
 	if e.world.MidStep != nil && holdsStatement(m) {
 		e.world.MidStep(e.Machine)
 	}
+	if e.world.Auditor != nil {
+		e.world.Auditor.Sent(e.Machine, to, m)
+	}
 	e.world.Net.send(e.Machine, to, m)
 }
 

@@ -83,6 +83,17 @@ type Config struct {
 	Crashed  func(m *Machine) // when a process ends, in any way
 	Rebooted func(m *Machine) // when a machine loses its boot mark
 	Trace    io.Writer        // gets a line for everything that happens
+
+	Auditor Auditor
+}
+
+// Auditor sees what reaches the disks and the network. It must not modify what it is given.
+type Auditor interface {
+	// Wrote is given a frame and the one that it follows, which is zero in an empty log.
+	Wrote(m *Machine, log disk.LogID, last, f disk.Frame)
+	// Synced is given what a log held and what has been added to it. The disk has already dropped what those let go.
+	Synced(m *Machine, log disk.LogID, held, added []disk.Frame)
+	Sent(m *Machine, to unit.NodeID, message wire.Message)
 }
 
 // World is a set of machines and the true time.

@@ -1,0 +1,129 @@
+package chaos
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
+)
+
+// This file remembers every frame that an edge has written to its own log, on any disk, and finds those in the
+// bytes of a copy. So what a copy holds is known without the word of its keeper, its header or the edge.
+
+// frame is one frame of an edge's log. Frames form a tree, since disks are cloned and put back.
+type frame struct {
+	disk.Frame
+	parent  *frame // It followed this one on its disk.
+	number  int    // Frames are numbered as they are written.
+	records []record
+}
+
+// record is a reservation as some frame states it.
+type record struct {
+	id       string
+	expires  unit.Time
+	revision call.Revision
+	in       *frame
+}
+
+// reaches reports whether a record of an id has every change that another has.
+func (r record) reaches(other record) bool {
+	return r.expires >= other.expires && !r.revision.Before(other.revision)
+}
+
+// frameEnd is the last bytes of a frame, which hold its position and its time.
+type frameEnd [16]byte
+
+func endOf(data []byte) (end frameEnd) {
+	copy(end[:], data[max(0, len(data)-len(end)):])
+	return end
+}
+
+func (f *frame) position() unit.Position {
+	end := endOf(f.Data)
+	return unit.Position(binary.LittleEndian.Uint64(end[:]))
+}
+
+// follows reports whether a frame is another, or comes after it in one log.
+func (f *frame) follows(earlier *frame) bool {
+	for f != nil && f.number > earlier.number {
+		f = f.parent
+	}
+	return f == earlier
+}
+
+// writings are the frames of one edge.
+type writings struct {
+	written int
+	byData  map[*byte]*frame // Disks and their images share the bytes of a frame.
+	byEnd   map[frameEnd][]*frame
+	synced  map[string][]record // These have been synced to a log of the edge's own, by id.
+}
+
+func newWritings() *writings {
+	return &writings{byData: map[*byte]*frame{}, byEnd: map[frameEnd][]*frame{}, synced: map[string][]record{}}
+}
+
+func (w *writings) of(f disk.Frame) *frame {
+	if len(f.Data) == 0 {
+		return nil
+	}
+	return w.byData[&f.Data[0]]
+}
+
+// add takes a frame that is being written after another. The reader only lends its scratch space.
+func (w *writings) add(last, written disk.Frame, reader *book.Book) error {
+	end, parent := endOf(written.Data), w.of(last)
+	twin := slices.IndexFunc(w.byEnd[end], func(f *frame) bool { return f.parent == parent && bytes.Equal(f.Data, written.Data) })
+	if twin >= 0 {
+		w.byData[&written.Data[0]] = w.byEnd[end][twin]
+		return nil
+	}
+	w.written++
+	f := &frame{Frame: written, parent: parent, number: w.written}
+	w.byData[&f.Data[0]], w.byEnd[end] = f, append(w.byEnd[end], f)
+	return reader.Replay(f.Data, f)
+}
+
+// split finds the frames that a stored part of a copy consists of. Where several fit, it prefers those that follow last.
+func (w *writings) split(stored []byte, last *frame) (best []*frame) {
+	for _, f := range w.byEnd[endOf(stored)] {
+		var found []*frame
+		for rest := stored; f != nil && bytes.HasSuffix(rest, f.Data); f = f.parent {
+			found, rest = append(found, f), rest[:len(rest)-len(f.Data)]
+		}
+		if len(found) > len(best) || len(found) == len(best) && f == last {
+			best = found
+		}
+	}
+	slices.Reverse(best)
+	return best
+}
+
+// Put implements book.Reader.
+func (f *frame) Put(_ book.Key, text []byte, e book.Entry) error {
+	id := text[:len(text)-int(e.GroupLen)-int(e.OwnerLen)]
+	f.records = append(f.records, record{string(id), e.Expires, e.Revised(), f})
+	return nil
+}
+
+// Event implements book.Reader.
+func (f *frame) Event(k book.Key, text []byte, e book.Entry, v book.Event) error {
+	if v.Number != 0 || v.Ends() {
+		return nil
+	}
+	return f.Put(k, text, e)
+}
+
+// EndEvent implements book.Reader. What has ended is for the checker to say, and not for a log.
+func (*frame) EndEvent(book.Key, book.Event) {}
+
+// End implements book.Reader.
+func (*frame) End(book.Key, unit.Time) {}
+
+// Note implements book.Reader.
+func (*frame) Note(byte, []byte) error { return nil }

@@ -1,0 +1,23 @@
+package check
+
+import (
+	"slices"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+)
+
+// What the copies of an edge's log must be.
+const (
+	FalseCopy  Name = "false-copy"  // a copy is said to be whole or synced, and the disk shows that it is not
+	CopyErased Name = "copy-erased" // a copy was erased or written over, and a live reservation in it is nowhere else
+)
+
+// Owed reports whether an edge has acknowledged a reservation that is certainly live, and that no other incarnation may have changed.
+func (c *Checker) Owed(edge unit.NodeID, id string) bool {
+	return slices.ContainsFunc(c.edge(edge).incarnations, func(in *incarnation) bool {
+		r := in.ids[id]
+		return r != nil && r.claim != nil && r.ended == nil && !r.mayBe(call.Release, anyTurn) &&
+			c.world.Time().Add(Allowance) < r.claim.expires && !r.changedLater()
+	})
+}
