@@ -77,7 +77,7 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 		}
 		wake = min(wake, at)
 	}
-	if due := e.ownFrameAt(now); !e.log.Due() && now < due {
+	if due := min(e.ownFrameAt(now), e.witnessFrameAt()); !e.log.Due() && now < due {
 		return min(wake, due)
 	}
 	if at := e.gatherUntil(); now < at {

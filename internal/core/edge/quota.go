@@ -59,6 +59,7 @@ type quota struct {
 	accounts []*account // Sorted by steward.
 	shares   map[unit.LinkID]*share
 	unlogged witnesses
+	logAt    unit.Mono // They need a frame from then on.
 	reviews  reviews
 	activity policy.Activity
 

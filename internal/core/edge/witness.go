@@ -2,15 +2,21 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
 )
 
 // An edge remembers the last promise that each steward has made it, so that a steward whose disks have gone back is found out.
 // Nothing waits for that memory. It goes into the boot mark at once, like the quota, and into the log with the next frame.
-// So it is as durable as anything that was admitted on the strength of the promise. See journal/forgetful-stewards.md.
+// So it is as durable as anything that was admitted on the strength of the promise. An idle edge writes a frame for it, since
+// it may be the only one in reach that can speak for another. See journal/forgetful-stewards.md.
+
+// witnessFrameEvery is the least time between the frames that only witnesses call for.
+const witnessFrameEvery = time.Second
 
 // noteWitness holds a witness.
 const noteWitness byte = 16
@@ -20,23 +26,52 @@ type witness struct {
 	_     struct{} `cbor:",toarray"`
 	Group wire.Group
 	Last  wire.Witness
+	Bar   wire.Bar
+}
+
+// UnmarshalCBOR also reads a witness from before there were bars.
+func (w *witness) UnmarshalCBOR(data []byte) error {
+	var old struct {
+		_     struct{} `cbor:",toarray"`
+		Group wire.Group
+		Last  wire.Witness
+	}
+	if wire.Unmarshal(data, &old) == nil {
+		*w = witness{Group: old.Group, Last: old.Last}
+		return nil
+	}
+	type plain witness
+	return wire.Unmarshal(data, (*plain)(w))
 }
 
 // witnesses has one for each steward, of the latest generation that has promised anything.
 type witnesses []witness
 
-// take keeps a witness if it is later than the one that is known, and reports whether it was.
+// take keeps what is later in a witness than in the one that is known, and reports whether anything was.
 func (list *witnesses) take(w witness) bool {
 	i := slices.IndexFunc(*list, func(old witness) bool { return old.Group.Steward == w.Group.Steward })
 	if i < 0 {
 		i, *list = len(*list), append(*list, witness{Group: w.Group})
 	}
-	old := &(*list)[i]
-	later := w.Group.Generation > old.Group.Generation || w.Group == old.Group && w.Last.Promise > old.Last.Promise
-	if later {
-		*old = w
+	known := &(*list)[i]
+	was := *known
+	if w.Group.Generation > known.Group.Generation {
+		*known = w
 	}
-	return later
+	if w.Group == known.Group && w.Last.Promise > known.Last.Promise {
+		known.Last = w.Last
+	}
+	if w.Group == known.Group && w.Bar.Term > known.Bar.Term {
+		known.Bar = w.Bar
+	}
+	return *known != was
+}
+
+func (list witnesses) of(g wire.Group) witness {
+	if i := slices.IndexFunc(list, func(w witness) bool { return w.Group == g }); i >= 0 {
+		return list[i]
+	}
+	return witness{Group: g}
 }
 
 func (list *witnesses) replayNote(body []byte) error {
@@ -49,11 +84,15 @@ func (list *witnesses) replayNote(body []byte) error {
 }
 
 // Witnessed returns the last promise that a steward is known to have made this edge, or the zero Witness.
-func (e *Edge) Witnessed(g wire.Group) wire.Witness {
-	if i := slices.IndexFunc(e.state.Witnessed, func(w witness) bool { return w.Group == g }); i >= 0 {
-		return e.state.Witnessed[i].Last
+func (e *Edge) Witnessed(g wire.Group) wire.Witness { return e.state.Witnessed.of(g).Last }
+
+// RaiseBar remembers a bar if it is higher than the last for a steward, and returns the one in force.
+func (e *Edge) RaiseBar(g wire.Group, bar wire.Bar) wire.Bar {
+	if bar.Term > e.state.Witnessed.of(g).Bar.Term {
+		e.bearWitness(witness{Group: g, Bar: bar})
+		e.quota.logAt = 0
 	}
-	return wire.Witness{}
+	return e.state.Witnessed.of(g).Bar
 }
 
 func witnessKey(g wire.Group) disk.LogID {
@@ -63,11 +102,20 @@ func witnessKey(g wire.Group) disk.LogID {
 // bearWitness remembers promises that a statement, the boot mark or a backup's copy shows.
 func (e *Edge) bearWitness(all ...witness) {
 	for _, w := range all {
-		if w.Last.Promise > 0 && e.state.Witnessed.take(w) {
-			e.quota.unlogged.take(w)
-			e.env.Remember(witnessKey(w.Group), wire.Marshal(&w))
+		if news := w != (witness{Group: w.Group}) && e.state.Witnessed.take(w); news {
+			whole := e.state.Witnessed.of(w.Group)
+			e.quota.unlogged.take(whole)
+			e.env.Remember(witnessKey(w.Group), wire.Marshal(&whole))
 		}
 	}
+}
+
+// witnessFrameAt is when the new witnesses need a frame, even if nothing else does.
+func (e *Edge) witnessFrameAt() unit.Mono {
+	if len(e.quota.unlogged) == 0 || e.closing.begun {
+		return unit.Never
+	}
+	return e.quota.logAt
 }
 
 // logWitnesses adds the new ones to a frame that is about to be written.
@@ -75,7 +123,9 @@ func (e *Edge) logWitnesses() {
 	for i := range e.quota.unlogged {
 		e.records.note(noteWitness, wire.Marshal(&e.quota.unlogged[i]))
 	}
-	e.quota.unlogged = e.quota.unlogged[:0]
+	if len(e.quota.unlogged) > 0 {
+		e.quota.unlogged, e.quota.logAt = e.quota.unlogged[:0], e.clock.Mono().Add(witnessFrameEvery)
+	}
 }
 
 // drain stops the spending of an account's slack, until a refounded steward has seen that all claims on a link fit.

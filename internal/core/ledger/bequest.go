@@ -14,6 +14,11 @@ import (
 // Forfeits lists the forfeits that edges have yet to hear of, for a later generation.
 func (l *Ledger) Forfeits() []lineage.LastRun {
 	list := slices.Clone(l.Bequests)
+	for _, b := range l.Inherited.Forfeits {
+		if l.Account(b.Node) == nil && !slices.Contains(list, b) {
+			list = append(list, b)
+		}
+	}
 	for _, node := range l.Forfeited {
 		if a := l.Account(node); a != nil {
 			list = append(list, lineage.LastRun{Node: node, Mark: a.Mark})

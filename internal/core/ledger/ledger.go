@@ -44,6 +44,8 @@ type Ledger struct {
 	// Founders are the disks that it has let found the stewards that were added.
 	Founders []wire.Founder `cbor:",omitempty"`
 
+	Inherited Inheritance `cbor:",omitzero"`
+
 	Promises []wire.Promise `cbor:",omitempty"` // The last to each edge, by node.
 	Voters   []unit.NodeID  `cbor:",omitempty"` // A leader has last noted these.
 	Doubts   []Doubt        `cbor:",omitempty"`

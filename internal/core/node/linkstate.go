@@ -58,11 +58,3 @@ func (n *Node) LinkStates(id unit.StewardID) []wire.LinkState {
 	}
 	return nil
 }
-
-// InheritLinkStates gives a steward that is about to be refounded on this node what its old replicas knew.
-func (n *Node) InheritLinkStates(id unit.StewardID, states []wire.LinkState) {
-	if n.site.Inherited == nil {
-		n.site.Inherited = map[unit.StewardID][]wire.LinkState{}
-	}
-	n.site.Inherited[id] = states
-}

@@ -16,6 +16,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge"
 	"headroom/internal/core/env"
+	"headroom/internal/core/ledger"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/planlog"
 	"headroom/internal/core/recovery"
@@ -67,6 +68,7 @@ type Node struct {
 	stopAt  unit.Mono // A stopping node closes its run by then, whether or not it still leads.
 	copied  bool      // The folder is a copy, and its replicas are still on disk.
 
+	inherited map[unit.StewardID]ledger.Inheritance // It lasts as the order to refound does, until the founding saves it.
 	spreading spreading
 	memory    int64
 	budget    stewardBudget
@@ -98,6 +100,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	e = trail
 	n := &Node{self: c.Self, env: e, post: post, trail: trail, marked: !c.NoBootMark && !c.Boot.Contested, copied: c.Copied, plans: plans, memory: c.Memory}
 	n.spreading.behind = map[unit.NodeID]straggler{}
+	n.inherited = map[unit.StewardID]ledger.Inheritance{}
 	hosted := slices.ContainsFunc(slices.Collect(maps.Keys(logs)), func(id disk.LogID) bool { return id.Kind == disk.Replica })
 	hosts := func() bool { return n.host == nil && hosted || n.host != nil && len(n.host.Groups()) > 0 }
 	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
@@ -124,6 +127,8 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		Contradicted: func(id unit.StewardID) bool { return !outdated && trail.Found(replicaLog(id)) == recovery.Contradicts },
 		PutBack:      c.PutBack,
 		Witnessed:    n.edge.Witnessed,
+		RaiseBar:     n.edge.RaiseBar,
+		FirstState:   n.firstState,
 		MissedBy:     n.reach.missedBy,
 		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
@@ -169,6 +174,12 @@ func (n *Node) Receive(from unit.NodeID, m wire.Message) {
 		n.hearBid(from, m)
 	case *wire.FounderChosen:
 		n.host.Chosen(m.Founder)
+	case *wire.Standing:
+		n.fromLeader(from, m.Group, m.Term, m)
+	case *wire.Statement:
+		n.fromLeader(from, m.Group, m.Term, m)
+	case *wire.Barred:
+		n.host.Barred(m)
 	case *wire.Redirect:
 		n.suspectLeader(m)
 		n.edge.Receive(from, m)

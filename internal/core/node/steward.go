@@ -24,6 +24,13 @@ func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
 	}
 }
 
+// fromLeader hands a steward's message to the edge, unless its term is barred. A void ledger's warning has no term.
+func (n *Node) fromLeader(from unit.NodeID, name wire.Group, term unit.Term, m wire.Message) {
+	if barred := term != 0 && n.host.Bars(from, name, term); !barred {
+		n.edge.Receive(from, m)
+	}
+}
+
 // hearBid hands a founder's bid to the Arbiter if it leads here. A member passes it on to its leader, which the founder may not know.
 func (n *Node) hearBid(from unit.NodeID, m *wire.FounderBid) {
 	g := n.host.Group(plan.Arbiter)

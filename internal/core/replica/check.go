@@ -20,13 +20,13 @@ func plausible(m wire.RaftMessage) bool {
 	case *wire.Raft:
 		return validID(m.Route.From) && validIncarnations(m.Incarnation, m.Known) && plausibleRaft(m)
 	case *wire.RaftProbe:
-		return m.Jump < maxCounter && validIncarnations(m.Incarnation, nil)
+		return max(m.Jump, m.Bar) < maxCounter && validIncarnations(m.Incarnation, nil)
 	case *wire.RaftProbeReply:
 		invalid := func(r wire.Roster) bool { return !validRoster(r) }
 		return m.Term < maxCounter && m.Last.Term <= m.Term && validRoster(m.Settled.Roster) && validIncarnations(m.Incarnation, m.Known) &&
 			len(m.Pending) <= maxMembers && !slices.ContainsFunc(m.Pending, invalid)
 	case *wire.RaftNotice:
-		return m.Latest < maxCounter && (m.Settled.Roster.Index == 0 || validRoster(m.Settled.Roster))
+		return m.Latest < maxCounter && m.Bar.Term < maxCounter && (m.Settled.Roster.Index == 0 || validRoster(m.Settled.Roster))
 	case *wire.RaftInvite:
 		return validRoster(m.Settled.Roster)
 	}

@@ -12,7 +12,7 @@
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
 //   - declared.go brings the leader an operator's word that a disk was put back.
 //   - moved.go sees a steward through a planned move.
-//   - incarnation.go silences the original of a clone.
+//   - incarnation.go silences the original of a clone, and bar.go does where there is no other voter.
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
 //   - order.go lets only one machine of a node found a refounded steward, and bid.go one that is added.
@@ -85,6 +85,10 @@ type Config struct {
 	PutBack bool
 	// Witnessed returns what this node's edge remembers of a steward. Nil remembers nothing.
 	Witnessed func(wire.Group) wire.Witness
+	// RaiseBar has this node remember a bar if it is higher than the last, and returns the one in force. Nil remembers nothing.
+	RaiseBar func(wire.Group, wire.Bar) wire.Bar
+	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
+	FirstState func(unit.StewardID) []byte
 	// MissedBy is how many of a steward's edges cannot reach a member. Nil means none.
 	MissedBy   func(unit.StewardID, unit.NodeID) int
 	NewMachine func(g *Group) Machine // It returns an empty machine. All state comes through Apply and Restore.
@@ -198,7 +202,9 @@ func (h *Host) Receive(from unit.NodeID, m wire.Message) {
 		int(r.Steward) >= len(h.plan.Stewards) || r.Generation != h.plan.Stewards[r.Steward].Generation {
 		return
 	}
-	h.slot(r.Steward).receive(routed)
+	if barred := h.barsEntries(routed); !barred {
+		h.slot(r.Steward).receive(routed)
+	}
 }
 
 // HungUp takes the hint that a node has died.

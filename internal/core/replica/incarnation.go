@@ -113,10 +113,14 @@ func (g *Group) superseded(latest wire.Incarnation) {
 		if g.role != raft.StateFollower {
 			g.reachTerm(g.Term() + 1)
 		}
-		g.enter(Recovering)
-		g.probe = newProbe(g, 0)
-		g.probe.postpone(supersededPause)
-		g.host.Env.Note("another process has run this replica; it will recover again", "steward", g.ID())
+		g.recoverAgain()
 	case Blank, Discarded:
 	}
+}
+
+func (g *Group) recoverAgain() {
+	g.enter(Recovering)
+	g.probe = newProbe(g, 0)
+	g.probe.postpone(supersededPause)
+	g.host.Env.Note("another process has run this replica; it will recover again", "steward", g.ID())
 }

@@ -46,6 +46,7 @@ type probe struct {
 	g              *Group
 	nonce          uint64
 	jump           unit.Term // Zero in the first round.
+	bar            unit.Term // Zero unless the replica is the only voter.
 	began, heardAt unit.Mono
 	asked          bool
 	askedAt, askAt unit.Mono
@@ -70,6 +71,10 @@ func newProbe(g *Group, jump unit.Term) *probe {
 	p := &probe{g: g, nonce: g.host.Rand.Uint64(), jump: jump, began: now, heardAt: now, askAt: now, term: g.Term(), settled: g.slot.testify(g.settled()), canvass: canvass{}}
 	if g.state == Recovering && jump == 0 && !g.slot.foundedFirst() {
 		p.outside = newOutsideWitnesses(g.host, g.roster.Voters)
+	}
+	if jump == 0 {
+		p.bar = g.barAbove(g.Term())
+		p.term = max(p.term, p.bar)
 	}
 	return p
 }
@@ -167,7 +172,7 @@ func (p *probe) replied(m *wire.RaftProbeReply) {
 // repliedGone takes an answer from a node that has no such replica.
 func (p *probe) repliedGone(m *wire.RaftNotice) {
 	from := m.Route.From
-	if p.answered(from) || p.foundEmpty(m.Settled, false) {
+	if p.answered(from) || p.foundEmpty(m.Settled, false) || p.outbid(m) {
 		return
 	}
 	if from != anyReplicaOn(from.Node()) {
@@ -190,7 +195,7 @@ func (p *probe) learn(known wire.Settled) {
 	if known.Roster.Index > p.settled.Roster.Index {
 		p.settled.Roster, p.askAt = known.Roster, now
 	}
-	if known.Entry.Index > p.settled.Entry.Index {
+	if compareLogs(known.Entry, p.settled.Entry) > 0 {
 		p.settled.Entry = known.Entry
 		p.g.store.hearOf(known.Entry)
 	}
@@ -260,7 +265,7 @@ func (p *probe) pursue() {
 			continue
 		}
 		g.host.Env.Send(id.Node(), &wire.RaftProbe{
-			Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Recovering: g.state == Recovering,
+			Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Bar: p.bar, Recovering: g.state == Recovering,
 		})
 	}
 }

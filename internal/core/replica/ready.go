@@ -121,7 +121,7 @@ func (g *Group) restore(s *wire.RaftSnapshot) {
 		g.machine = g.host.NewMachine(g)
 		g.host.relist()
 	}
-	if s.Last.Index != foundingIndex {
+	if s.Last.Index != foundingIndex || len(s.State) > 0 {
 		mustUnderstand(g.machine.Restore(s.State))
 	}
 }

@@ -129,6 +129,9 @@ func (s *slot) found(st *plan.Steward) {
 	for _, n := range st.Founders {
 		first.Roster.Voters = append(first.Roster.Voters, wire.NewReplicaID(n, founderNumber))
 	}
+	if s.host.FirstState != nil {
+		first.State = s.host.FirstState(s.steward)
+	}
 	id := wire.NewReplicaID(s.host.Self, founderNumber)
 	d := &durable{generation: st.Generation, id: id, hard: hardState{Term: 1, Commit: foundingIndex}, snapshot: first}
 	d.log.reset(first.Last)
@@ -223,7 +226,7 @@ func (s *slot) receive(m wire.RaftMessage) {
 		return
 	}
 	r.From, r.To = r.To, r.From
-	notice := &wire.RaftNotice{Route: r, Gone: true, Settled: s.testify(s.tombstone), Plan: s.host.plan.Rank(), PutBack: s.putBack}
+	notice := &wire.RaftNotice{Route: r, Gone: true, Settled: s.testify(s.tombstone), Plan: s.host.plan.Rank(), PutBack: s.putBack, Bar: s.raiseBar(m)}
 	if probe, ok := m.(*wire.RaftProbe); ok {
 		notice.Nonce = probe.Nonce
 	}

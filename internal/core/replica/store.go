@@ -125,7 +125,7 @@ func (s *store) recoveryChanged() {
 // whoever said so may be the only one who knows, and may not be heard again.
 func (s *store) hearOf(committed wire.EntryID) {
 	r := &s.recovery
-	if committed.Index <= r.HeardOf.Index {
+	if compareLogs(committed, r.HeardOf) <= 0 {
 		return
 	}
 	r.HeardOf = committed

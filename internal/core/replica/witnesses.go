@@ -93,7 +93,7 @@ func (s *slot) testify(known wire.Settled) wire.Settled {
 		heard[1] = s.host.Witnessed(wire.Group{Steward: s.steward, Generation: s.generation}).Entry
 	}
 	for _, entry := range heard {
-		if entry.Index > known.Entry.Index {
+		if compareLogs(entry, known.Entry) > 0 {
 			known.Entry = entry
 		}
 	}

@@ -20,6 +20,7 @@ func (l *leader) adopt() {
 		if refounding {
 			l.refound()
 		}
+		l.inherit()
 		l.adopting = (&adoption{leader: l, piece: &ledger.Adopt{}}).job()
 	}
 	if l.adopting != nil && l.site.Pacer.Run(l.adopting) {
@@ -53,10 +54,14 @@ func (l *leader) refound() {
 		}
 	}
 	l.do(ledger.Op{Adopt: op})
-	for _, state := range l.site.Inherited[l.name.Steward] {
+}
+
+// inherit proposes what the ledger lacks of the last generation's words. Every leader does, since the first may have died halfway.
+func (l *leader) inherit() {
+	for _, state := range l.ahead.Inherited.States {
 		l.setState(state)
 	}
-	for _, forfeit := range l.site.Bequests[l.name.Steward] {
+	for _, forfeit := range l.ahead.Inherited.Forfeits {
 		l.do(ledger.Op{Bequeath: &forfeit})
 	}
 }

@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"slices"
+
 	"headroom/internal/core/ledger"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -18,8 +20,11 @@ func (s *Steward) SetLinkDown(link unit.LinkID, down bool) bool {
 // LinkState returns the latest word on a link, committed or not. Only a leader may be asked.
 func (s *Steward) LinkState(link unit.LinkID) wire.LinkState { return s.leader.ahead.State(link) }
 
-// LinkStates returns the committed word on each link that has had one. The list is never written to.
-func (s *Steward) LinkStates() []wire.LinkState { return s.committed.States }
+// LinkStates returns the committed word on each link that has had one. Inherited words that are later follow.
+func (s *Steward) LinkStates() []wire.LinkState {
+	taken := func(state wire.LinkState) bool { return state.At <= s.committed.State(state.Link).At }
+	return slices.Concat(s.committed.States, slices.DeleteFunc(slices.Clone(s.committed.Inherited.States), taken))
+}
 
 // setState records a link's state if it is news, and tells the link's edges once that is committed. They would
 // pass it on to the next leader, where a deposed leader's word could undo a later one.

@@ -15,7 +15,6 @@ import (
 	"headroom/internal/core/clock"
 	"headroom/internal/core/env"
 	"headroom/internal/core/ledger"
-	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -39,10 +38,6 @@ type Site struct {
 	Clock *clock.Clock
 	Pacer *work.Pacer
 	Plan  *plan.Plan // The node's current plan.
-
-	// Inherited is what the replicas that outlived each steward's last generation knew of its links, for the next one's first leader.
-	Inherited map[unit.StewardID][]wire.LinkState
-	Bequests  map[unit.StewardID][]lineage.LastRun // They knew of these forfeits.
 }
 
 // Steward is one replica's state machine.

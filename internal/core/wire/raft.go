@@ -141,6 +141,7 @@ type RaftProbe struct {
 	Roster      uint64    // This is the Index of the sender's roster.
 	Jump        unit.Term // The receiver must reach this term, and save it, before it answers.
 	Recovering  bool      // The sender's own log is not proven.
+	Bar         unit.Term // The sender is the only voter, and asks the node to heed no leader of an earlier term.
 }
 
 // RaftProbeReply answers a RaftProbe.
@@ -170,6 +171,7 @@ type RaftNotice struct {
 	Latest  Incarnation // This is the highest that the sender knows of the replica Route.To.
 	Plan    plan.Rank   // With Gone, this is the sending node's.
 	PutBack bool        // With Gone, an operator has declared that the replica's disk was put back.
+	Bar     Bar         // With Gone, this is the sending node's.
 }
 
 // RaftInvite asks the node of Route.To for a new replica.

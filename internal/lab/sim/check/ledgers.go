@@ -38,6 +38,9 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 	p.applied[id] = at
 	v, _ := n.Steward(id, true)
 	s, sum := c.stewards[id], digest(&v)
+	if p.machine.Replaced() && len(v.Voters) == 1 && v.Generation == s.view.Generation && v.Term < s.view.Term {
+		return // It commits alone, beside its clone. An edge that heeded it would hold more than the books show.
+	}
 	if known, ok := s.digests[at]; ok && known != sum {
 		c.Fail(LedgersDiffer, "n%d has another ledger of s%d at index %d than was shown before: %+v", p.edge.id, id, at.index, v)
 	}

@@ -9,7 +9,7 @@ var memberBugs = []bug{
 	{"a pair shrinks to one voter", "", "",
 		"replica/leader.go", "(isMember(m.Settled.Roster, f.id) ||", "(BUG || isMember(m.Settled.Roster, f.id) ||"},
 	{"a pair shrinks to one voter", "", "",
-		"replica/witnesses.go", "if entry.Index > known", "if !BUG && entry.Index > known"},
+		"replica/witnesses.go", "if compareLogs(entry,", "if !BUG && compareLogs(entry,"},
 	{"a pair shrinks to one voter", "", "",
 		"steward/memory.go", "&& !l.ahead.Void {", "&& !BUG && !l.ahead.Void {"},
 	{"one of a pair gives up a replica that was put back", check.Stuck, "TestEitherOfTwoEdgesMayBePutBackOrClonedWithNoCommand",

@@ -1,9 +1,14 @@
 package rig_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
+	"headroom/internal/core/lineage"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
 
@@ -16,5 +21,38 @@ func TestARefoundedStewardTakesUpTheStatesThatItsFoundersWereGiven(t *testing.T)
 		}
 		s.refound(id)
 		s.within(5*time.Second, "the edges hear that the link is down", func() bool { return s.Books(core).Down && s.Share(0, core).Down })
+	})
+}
+
+func TestFoundersThatLosePowerBeforeTheirFirstElectionKeepWhatTheyWereGiven(t *testing.T) {
+	script(t, func(s *stage) {
+		id := s.Plan().Links[north].Steward
+		forfeit := lineage.LastRun{Node: 0, Mark: s.Check.Edge(0).Saved}
+		next, err := placement.Refound(s.Plan(), id, append(s.members(plan.Arbiter), 0), s.Time())
+		if err != nil {
+			s.fatalf("%v", err)
+		}
+		founders := next.Stewards[id].Founders
+		s.Machines[0].PowerOff()
+		s.Check.LinkCut(north)
+		for _, founder := range founders {
+			s.Machines[founder].Do(func() {
+				s.Node(founder).InheritLinkStates(id, []wire.LinkState{{Link: north, Down: true, At: s.Time()}})
+				s.Node(founder).InheritForfeits(id, []lineage.LastRun{forfeit})
+			})
+		}
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.RaftProbe](m) }
+		s.propose(next)
+		s.Run(1500 * time.Millisecond)
+		if s.Check.Ledger(id).Generation > 0 {
+			s.fatalf("the steward has had its first election")
+		}
+		s.cutPower(founders)
+		s.Net.Blocked = nil
+		s.startAll(founders...)
+		s.within(5*time.Second, "the new books have both words", func() bool {
+			books := s.Check.Ledger(id)
+			return books.Generation > 0 && s.Books(north).Down && slices.Contains(books.Forfeits, forfeit)
+		})
 	})
 }

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// A steward's only voter may be a clone whose original still leads, and there is no other member to silence that one.
+// So the nodes that it canvasses do. Each promises to heed no leader below a new term, as it says what it has heeded so far.
+//
+// The invariant is that once such a voter has recovered, its log holds every promise that an edge has taken or will take from an
+// earlier leader. A leader that meets a bar recovers in its turn. See journal/bug-lone-member-cloned.md.
+
+// barStep puts a bar out of reach of the original, which gains a term at each restart that its boot mark proves.
+const barStep = 1000
+
+// barAbove is the term that a probe asks for, given the highest that it knows of. It is zero if it needs none.
+func (g *Group) barAbove(term unit.Term) unit.Term {
+	if g.state != Recovering || len(g.roster.Voters) > 1 || !g.votes() || g.moved() || g.slot.foundedFirst() || len(g.host.plan.Unretired()) == 1 {
+		return 0
+	}
+	return (term/barStep + 2) * barStep
+}
+
+// outbid begins the probe again if a node has promised its term, or a later one, to another process. It reports whether it has.
+func (p *probe) outbid(m *wire.RaftNotice) bool {
+	g := p.g
+	if p.bar == 0 || m.Nonce != p.nonce || m.Bar.Term < p.bar || m.Bar == (wire.Bar{Term: p.bar, For: g.incarnation()}) {
+		return false
+	}
+	g.reachTerm(m.Bar.Term)
+	g.probe = newProbe(g, 0)
+	return true
+}
+
+// raiseBar gives the promise that a message asks for, if it can, and returns the one that is in force.
+func (s *slot) raiseBar(m wire.RaftMessage) wire.Bar {
+	var asked wire.Bar
+	if probe, ok := m.(*wire.RaftProbe); ok {
+		asked = wire.Bar{Term: probe.Bar, For: probe.Incarnation}
+	}
+	return s.host.bar(wire.Group{Steward: s.steward, Generation: s.generation}, asked)
+}
+
+func (h *Host) bar(g wire.Group, asked wire.Bar) wire.Bar {
+	if h.RaiseBar == nil {
+		return asked
+	}
+	return h.RaiseBar(g, asked)
+}
+
+// Bars reports whether this node must ignore a leader, which it then tells so.
+func (h *Host) Bars(leader unit.NodeID, g wire.Group, term unit.Term) bool {
+	bar := h.bar(g, wire.Bar{})
+	if term < bar.Term {
+		h.Env.Send(leader, &wire.Barred{Group: g, Term: bar.Term})
+	}
+	return term < bar.Term
+}
+
+// barsEntries keeps such a leader from growing into a group that needs no canvass.
+func (h *Host) barsEntries(m wire.RaftMessage) bool {
+	raft, ok := m.(*wire.Raft)
+	if !ok || pb.MessageType(raft.Type) != pb.MsgApp && pb.MessageType(raft.Type) != pb.MsgSnap {
+		return false
+	}
+	r := raft.Route
+	return h.Bars(r.From.Node(), wire.Group{Steward: r.Steward, Generation: r.Generation}, raft.Term)
+}
+
+// Barred deposes a leader that a node no longer heeds. If it has other voters, the bar was for a disk from before they joined.
+func (h *Host) Barred(m *wire.Barred) {
+	g := h.Group(m.Group.Steward)
+	if g == nil || g.generation != m.Group.Generation || g.state != Leading || m.Term <= g.Term() || m.Term >= maxCounter {
+		return
+	}
+	if g.reachTerm(m.Term); len(g.roster.Voters) == 1 {
+		g.slot.founded = false
+		g.recoverAgain()
+	}
+}
