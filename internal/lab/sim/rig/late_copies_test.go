@@ -205,9 +205,10 @@ func TestAReleaseInACopyThatIsNotWholeOverrulesAStaleCopy(t *testing.T) {
 		e.settle()
 		e.onlyWith(0)
 		e.release(ids[0])
+		released := e.Check.Edge(e.id).Saved.Pos
 		e.settle()
 		e.Machines[e.id].PowerOff()
-		e.hollowOut(e.keepers[0], e.id)
+		e.hollowOutBefore(released, e.keepers[0], e.id)
 		e.Replace(e.id)
 		e.startBefore(e.id, e.keepers[1], time.Second)
 		e.settle()
@@ -273,9 +274,10 @@ func TestAnIDThatIsDroppedFromACopyThatWasNotWholeStaysDead(t *testing.T) {
 		e.settle()
 		r := e.request("out", unit.Mbps, time.Hour)
 		e.obtain(time.Second, "an admit", e.id, r)
+		admitted := e.Check.Edge(e.id).Saved.Pos
 		e.settle()
 		e.Machines[e.id].PowerOff()
-		e.hollowOut(e.keepers[0], e.id)
+		e.hollowOutBefore(admitted, e.keepers[0], e.id)
 		e.loseDisk(0)
 		e.expectLive(e.id, []string{r.ID})
 		e.endFences(operator.FenceChoice{Every: true})

@@ -1,10 +1,12 @@
 package rig_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"headroom/internal/core/backup"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
@@ -17,8 +19,19 @@ import (
 
 // hollowOut leaves a backup with the first and the last frame of its copy, as if it had begun at a base that no trim followed.
 func (s *stage) hollowOut(keeper, edge unit.NodeID) {
+	s.hollowOutBefore(math.MaxUint64, keeper, edge)
+}
+
+// hollowOutBefore also leaves the frames from a position on. An idle edge goes on writing frames, so the last may hold no request.
+func (s *stage) hollowOutBefore(kept unit.Position, keeper, edge unit.NodeID) {
 	s.editCopy(keeper, edge, func(frames []disk.Frame) []disk.Frame {
-		return []disk.Frame{unfinished(frames[0]), frames[len(frames)-1]}
+		from := len(frames) - 1
+		for ; from > 1; from-- {
+			if end, _ := backup.EndOf(frames[from-1]); end.Pos < kept {
+				break
+			}
+		}
+		return append([]disk.Frame{unfinished(frames[0])}, frames[from:]...)
 	})
 }
 
