@@ -11,7 +11,7 @@ import (
 // run again. So a moved replica is on trial, and takes no part. If a majority has a leader without it, it is discarded, and its node
 // joins afresh. If not, its data may be the only way back, and it goes on when an operator vouches for it.
 //
-// The invariant is that nothing rests on a moved replica without an operator's word. The folder that it left is on trial too,
+// The invariant is that nothing rests on a moved replica without an operator's word, or the proof in second_move.go. The folder that it left is on trial too,
 // once it hears of the move. See journal/planned-moves.md.
 
 // moveLeap is what a move adds to a replica's incarnation. No number of mere restarts comes near it.

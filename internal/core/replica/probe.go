@@ -51,9 +51,10 @@ type probe struct {
 	asked          bool
 	askedAt, askAt unit.Mono
 
-	live, gone []wire.ReplicaID // These have answered, with their data or without.
-	recovered  []wire.ReplicaID // These of the live ones were not recovering themselves.
-	down       []unit.NodeID    // These have hung up, and not spoken since.
+	live, gone []wire.ReplicaID        // These have answered, with their data or without.
+	recovered  []wire.ReplicaID        // These of the live ones were not recovering themselves.
+	down       []unit.NodeID           // These have hung up, and not spoken since.
+	cleared    map[wire.ReplicaID]bool // These speak for a moved replica. Each is true unless it was moved too.
 	outside    outsideWitnesses
 	canvass    canvass
 	witnesses  witnesses
@@ -145,7 +146,7 @@ func (p *probe) discount(id wire.ReplicaID) {
 func (p *probe) replied(m *wire.RaftProbeReply) {
 	from := m.Route.From
 	switch {
-	case p.answered(from):
+	case p.answered(from), p.acquitted(m):
 		return
 	case m.Moved:
 		p.gone = append(p.gone, from)
@@ -371,6 +372,7 @@ func (p *probe) end(floor voteFloor) {
 		return
 	}
 	g.store.recovery.Floor, g.store.recovery.Suspicion = floor, unsuspected
+	g.slot.knewAtClose = nil
 	g.store.recoveryChanged()
 	g.store.floorFrame = g.store.recoveryFrame
 	g.enter(Following)

@@ -39,6 +39,8 @@ type slot struct {
 	generation unit.Generation
 	tombstone  wire.Settled // This is what a discarded replica last knew.
 
+	knewAtClose wire.Incarnations // The replica that has arrived knew these before it was on trial.
+
 	written, saved frameCount
 	waitingSince   unit.Mono
 	syncs          syncTimes
@@ -64,6 +66,9 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 	case d.id == 0:
 		s.tombstone, s.putBack = settledIn(&d.snapshot), d.recovery.Suspicion == declared
 	case s.host.Copied && s.host.Moved && s.current() && d.recovery.Suspicion != contradicted && d.recovery.Suspicion != unchosen:
+		if d.recovery.Suspicion == unsuspected {
+			s.knewAtClose = d.recovery.Incarnations
+		}
 		s.dormant, s.arrived, d.recovery.Suspicion = d, true, movedHere
 	case s.host.Copied:
 		s.discard("its data folder is a copy", settledIn(&d.snapshot))
@@ -181,7 +186,7 @@ func (s *slot) entomb(why string, last wire.Settled, declaration *recoveryState)
 		s.group.follow()
 		s.group.enter(Discarded)
 	}
-	s.group, s.dormant, s.founded, s.tombstone = nil, nil, false, last
+	s.group, s.dormant, s.founded, s.tombstone, s.knewAtClose = nil, nil, false, last, nil
 	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}}, Recovery: declaration})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)

@@ -62,8 +62,24 @@ func TestTwoMovesInAClusterOfThreeOutlastAPauseOfTheThird(t *testing.T) {
 	})
 }
 
-func TestKnownIssueTwoMovesInAClusterOfThreeNeedAttestIfTheThirdStaysAway(t *testing.T) {
-	knownIssue(t, firstEdges(3, plan.TrustNever)(), func(s *stage) bool { return !s.moveTwoOfThree(9 * time.Second) })
+func TestTwoMovesInAClusterOfThreeNeedNoAttestIfTheThirdStaysAwayForBoth(t *testing.T) {
+	scriptOn(t, firstEdges(3, plan.TrustNever), 5, func(s *stage) {
+		if !s.moveTwoOfThree(9 * time.Second) {
+			s.failf(check.Stuck, "%s", s.Disorder())
+		}
+	})
+}
+
+// Neither folder has heard of the other's move, so their originals could be running together.
+func TestKnownIssueTwoOfThreeThatAreMovedAtOnceNeedAttest(t *testing.T) {
+	knownIssue(t, firstEdges(3, plan.TrustNever)(), func(s *stage) bool {
+		s.stop(0)
+		s.stop(1)
+		s.Move(0)
+		s.Move(1)
+		s.startAll(0, 1)
+		return !s.Await(10*time.Second, tick, func() bool { return s.Disorder() == "" })
+	})
 }
 
 // knownIssue plays a story that is expected to fail, and fails once the story no longer does.
