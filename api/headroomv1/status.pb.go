@@ -259,8 +259,10 @@ type GetClusterResponse struct {
 	// How many links have a steward in reach and pass link_filter, before `links` cuts the list short.
 	MatchingLinks uint32 `protobuf:"varint,16,opt,name=matching_links,json=matchingLinks,proto3" json:"matching_links,omitempty"`
 	// The sum over all links that have a steward in reach, and how many of them have any.
-	FrozenKbps    float64 `protobuf:"fixed64,17,opt,name=frozen_kbps,json=frozenKbps,proto3" json:"frozen_kbps,omitempty"`
-	FrozenLinks   uint32  `protobuf:"varint,18,opt,name=frozen_links,json=frozenLinks,proto3" json:"frozen_links,omitempty"`
+	FrozenKbps  float64 `protobuf:"fixed64,17,opt,name=frozen_kbps,json=frozenKbps,proto3" json:"frozen_kbps,omitempty"`
+	FrozenLinks uint32  `protobuf:"varint,18,opt,name=frozen_links,json=frozenLinks,proto3" json:"frozen_links,omitempty"`
+	// gathered_at is a time that the peers of seen_from have confirmed, and not merely its wall clock's.
+	TimeConfirmed bool `protobuf:"varint,19,opt,name=time_confirmed,json=timeConfirmed,proto3" json:"time_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *GetClusterResponse) GetFrozenLinks() uint32 {
 		return x.FrozenLinks
 	}
 	return 0
+}
+
+func (x *GetClusterResponse) GetTimeConfirmed() bool {
+	if x != nil {
+		return x.TimeConfirmed
+	}
+	return false
 }
 
 // Address is where a node serves its API and its live page.
@@ -2042,7 +2051,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1f\n" +
 	"\vlink_filter\x18\x03 \x01(\tR\n" +
 	"linkFilter\x12,\n" +
-	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\"\x90\x06\n" +
+	"\x12unreached_are_down\x18\x04 \x01(\bR\x10unreachedAreDown\"\xb7\x06\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1b\n" +
 	"\tseen_from\x18\x02 \x01(\tR\bseenFrom\x12;\n" +
@@ -2065,7 +2074,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x0ematching_links\x18\x10 \x01(\rR\rmatchingLinks\x12\x1f\n" +
 	"\vfrozen_kbps\x18\x11 \x01(\x01R\n" +
 	"frozenKbps\x12!\n" +
-	"\ffrozen_links\x18\x12 \x01(\rR\vfrozenLinks\"+\n" +
+	"\ffrozen_links\x18\x12 \x01(\rR\vfrozenLinks\x12%\n" +
+	"\x0etime_confirmed\x18\x13 \x01(\bR\rtimeConfirmed\"+\n" +
 	"\aAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"Q\n" +

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,7 @@ func newCertRevokeCommand() *cobra.Command {
 		Short: "Make every edge refuse all of one edge's keys so far, and give it a new one",
 		Long: `Revoke a leaked key, and write a new nodes/EDGE/node.pem in the cluster's folder. Until you have
 copied that to its machine the edge is cut off: it keeps its reservations, and admits from the
-quota that it has.
+quota that it has. It is refused while the first steward needs the edge because other members are away.
 
 Callers do not check for revocation. To keep the key from passing for the edge with them too,
 replace the CA.`,
@@ -48,7 +49,7 @@ func (a *admin) revokeKeys(folder *nodedir.Cluster, edge string) error {
 		if old.Keys.RevocationsOf(id) > before {
 			return old, nil
 		}
-		return placement.RevokeKeys(old, id), nil
+		return placement.RevokeKeys(old, id), a.checkArbiterCanSpare(edge)
 	})
 	if err != nil {
 		return err
@@ -61,4 +62,24 @@ func (a *admin) revokeKeys(folder *nodedir.Cluster, edge string) error {
 	a.say("Copy %s to the machine of %s, which is cut off until then.\n", paths[0], edge)
 	a.reportStragglers("may still take the revoked key")
 	return nil
+}
+
+// checkArbiterCanSpare refuses to cut off a member that the Arbiter needs because others are away. It could not then finish this change, or make another.
+// With every member there, a cluster of one or two has nothing to wait for.
+func (a *admin) checkArbiterCanSpare(edge string) error {
+	cluster, err := a.getCluster()
+	if err != nil {
+		return err
+	}
+	_, unreachable, err := a.getPlan(true)
+	if err != nil {
+		return err
+	}
+	arbiter := cluster.Stewards[plan.Arbiter]
+	away := slices.DeleteFunc(slices.Clone(arbiter.Voters), func(v string) bool { return v == edge || !slices.Contains(unreachable, v) })
+	if left := len(arbiter.Voters) - len(away) - 1; len(away) == 0 || 2*left > len(arbiter.Voters) || !slices.Contains(arbiter.Voters, edge) {
+		return nil
+	}
+	return fmt.Errorf("nothing is revoked: it would cut %s off, and steward %s, which orders all changes, has no majority without it while these members do not answer: %s; "+
+		"bring them back, or give them new folders or retire them if they are lost, and run this again", edge, arbiter.Id, someOf(away))
 }

@@ -25,9 +25,10 @@ import (
 // scriptedEdge serves a plan, and leaves what becomes of each proposal to a test.
 type scriptedEdge struct {
 	*http.ServeMux
-	features plan.Features
-	plan     *plan.Plan
-	propose  func(next *plan.Plan) error
+	unreachable []string
+	features    plan.Features
+	plan        *plan.Plan
+	propose     func(next *plan.Plan) error
 }
 
 var errAnswerLost = connect.NewError(connect.CodeUnavailable, errors.New("the leader does not answer"))
@@ -51,7 +52,7 @@ func newScriptedEdge(t *testing.T) (*scriptedEdge, *admin) {
 	e := &scriptedEdge{ServeMux: http.NewServeMux(), features: plan.SupportedFeatures, plan: placement.Found(parseTopology(t, oneEdge), "test")}
 	e.propose = func(next *plan.Plan) error { e.plan = next; return nil }
 	serve(e, v1.AdminService_GetPlan_FullMethodName, func(*v1.GetPlanRequest) (*v1.GetPlanResponse, error) {
-		return &v1.GetPlanResponse{Plan: wire.Marshal(e.plan), SupportedFeatures: uint32(e.features)}, nil
+		return &v1.GetPlanResponse{Plan: wire.Marshal(e.plan), SupportedFeatures: uint32(e.features), Unreachable: e.unreachable}, nil
 	})
 	serve(e, v1.AdminService_ProposePlan_FullMethodName, func(r *v1.ProposePlanRequest) (*v1.ProposePlanResponse, error) {
 		next := new(plan.Plan)

@@ -151,6 +151,10 @@ func (r *refounding) replace(lost unit.Generation) (*plan.Plan, error) {
 	case <-r.cmd.Context().Done():
 		return nil, r.cmd.Context().Err()
 	}
+	ahead, err := r.clusterAhead()
+	if err != nil {
+		return nil, err
+	}
 	return r.change(true, func(old *plan.Plan, unreachable []string) (*plan.Plan, error) {
 		if int(r.id) >= len(old.Stewards) {
 			return nil, fmt.Errorf("the edges that know of steward %s no longer answer", r.name)
@@ -166,8 +170,24 @@ func (r *refounding) replace(lost unit.Generation) (*plan.Plan, error) {
 		answers := func(id unit.NodeID) bool {
 			return int(id) < len(old.Nodes) && !slices.Contains(unreachable, old.Nodes[id].Name)
 		}
-		return placement.Refound(from, r.id, slices.DeleteFunc(from.Unretired(), answers), unit.TimeOf(time.Now()))
+		return placement.Refound(from, r.id, slices.DeleteFunc(from.Unretired(), answers), unit.TimeOf(time.Now().Add(ahead)))
 	})
+}
+
+// clusterAhead is the least correction that makes this machine's clock fit the cluster's. A generation is named for its date, and must outrank
+// those of histories that were undone. So a time that no peer has confirmed can only move it forward.
+func (r *refounding) clusterAhead() (time.Duration, error) {
+	asked := time.Now()
+	cluster, err := r.getCluster()
+	if err != nil {
+		return 0, err
+	}
+	gathered := cluster.GatheredAt.AsTime()
+	ahead := max(0, time.Until(gathered))
+	if cluster.TimeConfirmed {
+		ahead = min(ahead, gathered.Sub(asked))
+	}
+	return ahead, nil
 }
 
 // awaitLeader returns the steward once it has a leader, or as it is after the time for a few elections.

@@ -61,6 +61,8 @@ func (s *Service) look(ctx context.Context) overview {
 	beside.Wait()
 	s.Pause()
 	o.GetClusterResponse = describeCluster(p, s.node.Self(), stewards, edges)
+	now, confirmed := s.now()
+	o.GatheredAt, o.TimeConfirmed = timestamppb.New(now), confirmed
 	return o
 }
 
@@ -70,7 +72,7 @@ func (all overview) answer(r *v1.GetClusterRequest) *v1.GetClusterResponse {
 		links = slices.DeleteFunc(slices.Clone(links), func(l *v1.Link) bool { return !strings.Contains(strings.ToLower(l.Id), filter) })
 	}
 	out := &v1.GetClusterResponse{
-		Cluster: all.Cluster, SeenFrom: all.SeenFrom, GatheredAt: all.GatheredAt, PlanVersion: all.PlanVersion,
+		Cluster: all.Cluster, SeenFrom: all.SeenFrom, GatheredAt: all.GatheredAt, TimeConfirmed: all.TimeConfirmed, PlanVersion: all.PlanVersion,
 		Stewards: all.Stewards, Edges: all.Edges, Links: links, LinkCount: all.LinkCount, Rejects: all.Rejects,
 		MostRefused: all.MostRefused, Problems: all.Problems, FeatureVersion: all.FeatureVersion, LongestFreeze: all.LongestFreeze,
 		MatchingLinks: uint32(len(links)), FrozenKbps: all.FrozenKbps, FrozenLinks: all.FrozenLinks,

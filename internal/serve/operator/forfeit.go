@@ -117,8 +117,12 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 	if err != nil {
 		return nil, err
 	}
+	now, confirmed := s.now()
+	if !confirmed && r.SilentSince != nil && len(r.Basis) == 0 {
+		return nil, status.Errorf(codes.Unavailable, "no peer confirms this node's clock, so it cannot tell whether edge %q has been silent since that time", r.Edge)
+	}
 	for _, a := range accounts {
-		if err := a.checkSilent(p, r); err != nil {
+		if err := a.checkSilent(p, r, now); err != nil {
 			return nil, err
 		}
 	}
@@ -132,13 +136,13 @@ func (s *Service) Forfeit(ctx context.Context, r *v1.ForfeitRequest) (*v1.Forfei
 	return &v1.ForfeitResponse{}, group.Wait()
 }
 
-func (a account) checkSilent(p *plan.Plan, r *v1.ForfeitRequest) error {
+func (a account) checkSilent(p *plan.Plan, r *v1.ForfeitRequest, now time.Time) error {
 	shown, err := parseBasis(r.Basis)
 	if err != nil {
 		return err
 	}
 	name, e := p.Stewards[a.Steward].Name, a.standing
-	heard := r.SilentSince != nil && e.SilentFor > 0 && time.Since(r.SilentSince.AsTime()) > e.SilentFor
+	heard := r.SilentSince != nil && e.SilentFor > 0 && now.Sub(r.SilentSince.AsTime()) > e.SilentFor
 	if len(r.Basis) > 0 {
 		var seen accountBasis
 		if i := slices.IndexFunc(shown.Accounts, func(b accountBasis) bool { return b.Steward == a.Steward && b.Node == a.Node }); i >= 0 {

@@ -141,6 +141,8 @@ func TestANewLeaderDatesAnEdgeByItsHorizon(t *testing.T) {
 		e := view.Standing{Node: d.edge.id, Quota: 1, Silent: true, Horizon: unit.TimeOf(time.Now()).Add(d.plan.MaxTTL + d.plan.Lease)}
 		d.seat(d.leader.id, view.Steward{Steward: d.steward, Edges: []view.Standing{e}})
 		order := &v1.ForfeitRequest{Edge: d.edgeName(), SilentSince: timestamppb.New(time.Now().Add(-time.Second))}
+		d.expect("a forfeit that no agreed clock can judge", codes.Unavailable, failure(d.via.Forfeit(d.ctx, order)))
+		d.via.edge.Clock = view.Clock{Now: unit.TimeOf(time.Now()), Trusted: true}
 		d.expect("a forfeit from before the renewal", codes.FailedPrecondition, failure(d.via.Forfeit(d.ctx, order)))
 	})
 }

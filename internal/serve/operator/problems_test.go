@@ -114,7 +114,9 @@ func TestOnlyASilentEdgeIsForfeited(t *testing.T) {
 		f.seatAll(p)
 		others, steward := outsiders(p), p.Links[0].Steward
 		via, edge, leader := f.nodes[others[0]], others[1], f.nodes[p.Stewards[steward].Founders[0]]
-		shown := timestamppb.New(time.Now().Add(-time.Minute))
+		agreed := time.Now().Add(24 * time.Hour) // The wall clock of the node that is asked is a day behind.
+		via.edge.Clock = view.Clock{Now: unit.TimeOf(agreed), Trusted: true}
+		shown := timestamppb.New(agreed.Add(-time.Minute))
 		for _, c := range []struct {
 			dead     bool
 			standing view.Standing

@@ -1,0 +1,13 @@
+# `cert revoke` cut off a member that `core-s1` needed
+
+It is what [bug-revocation-leaves-no-key.md](bug-revocation-leaves-no-key.md) left open, from a model tester of the operator's tools (`revoke-leaves-no-new-key.py`).
+
+**How it showed.** With one edge of three down, revoking another's key left `core-s1` without a leader. If only the revoked node had saved the change, no command could make it a valid key.
+
+**Cause.** The command never asked whether the steward that commits it could do without the node.
+
+**Fix.** It refuses while other members do not answer and the rest would be no majority. It names them, and says how to go on. `TestAKeyIsNotRevokedIfTheArbiterNeedsItsEdgeForMembersThatAreAway` in `cli` fails without that.
+
+Refusing whenever the rest are no majority was the first idea. A cluster of one or two could then never revoke a key, so it is still allowed there while every member answers.
+
+**Cost.** Two surveys. A leaked key of a needed member stays valid until the absent ones are back, replaced or retired. A member that fails just after the survey can still leave the steward waiting for the new key.
