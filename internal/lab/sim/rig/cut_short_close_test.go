@@ -40,9 +40,7 @@ func (s *stage) cutCloseShort(edge unit.NodeID, release string, after time.Durat
 	s.Ask(edge, call.Request{Op: call.Release, ID: release}, nil)
 	s.Run(10 * tick)
 	m.Stop(nil)
-	s.within(5*time.Second, "it closes", func() bool {
-		return !m.Up() || m.Disk.Unsynced(rig.EdgeLog) > 1 || after == 0 && s.Check.View(m).Stage == "closed"
-	})
+	s.within(5*time.Second, "it closes", func() bool { return !m.Up() || m.Disk.Unsynced(rig.EdgeLog) > 1 || after == 0 && s.Check.View(m).Stage == "closed" })
 	s.Run(after)
 	m.Kill()
 }
