@@ -141,7 +141,7 @@ func (b *Book) Memory() int {
 
 // RecordBytes is about how many bytes of records it takes to restate the live entries, and the tombstones.
 func (b *Book) RecordBytes() (live, dead int) {
-	return b.live*putBytes + b.textBytes, b.Dead() * endBytes
+	return b.live*putBytes + b.textBytes, b.Dead() * EndBytes
 }
 
 // locate returns k's place in the index, and what that holds: nowhere if k is unknown.

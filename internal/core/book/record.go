@@ -36,7 +36,8 @@ const (
 // The usual sizes of records, apart from the text.
 const (
 	putBytes = 40
-	endBytes = 25
+	// EndBytes is that of a tombstone, and about that of the end of an entry which is Stated.
+	EndBytes = 25
 	// EventBytes is that of a restated event.
 	EventBytes = 40
 )

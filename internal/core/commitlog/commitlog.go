@@ -39,9 +39,10 @@ var NotSaving = call.Answer{Outcome: call.Unavailable, Cause: "the edge's disk i
 
 // Log is the writing end of an edge's log.
 type Log struct {
-	env    env.Env
-	buf    []byte // These are the records of the next frame.
-	sealed bool
+	env     env.Env
+	buf     []byte // These are the records of the next frame.
+	sealed  bool
+	reserve int
 
 	next    unit.Position // The next frame will have this position.
 	written unit.Position // This is the last frame handed to the disk.
@@ -190,9 +191,12 @@ func (l *Log) Write(now unit.Mono, base, trim bool) disk.Frame {
 		l.freedAt, l.freed = l.written, false
 	}
 	l.flights = append(l.flights, flight{l.written, now, unit.Never})
-	l.env.Write(ID, disk.Frame{Base: base, Trim: trim, Data: slices.Clip(f.Data)})
+	l.env.Write(ID, disk.Frame{Base: base, Trim: trim, Data: slices.Clip(f.Data), Reserve: l.reserve})
 	return f
 }
+
+// Reserve has the next frames ask the disk to hold so many bytes ready for the log.
+func (l *Log) Reserve(bytes int) { l.reserve = bytes }
 
 // Seal forbids any more records.
 func (l *Log) Seal() { l.sealed = true }

@@ -44,7 +44,8 @@ type Frame struct {
 	Trim bool
 	Data []byte
 
-	Prompt bool `cbor:"-"` // A lazy log is synced at once after this frame.
+	Prompt  bool `cbor:"-"` // A lazy log is synced at once after this frame.
+	Reserve int  `cbor:"-"` // From here on, the log is to have so much Space.Spare at least, as far as the disk allows.
 }
 
 // Contents is a log as found at start.

@@ -44,6 +44,7 @@ type loggedState struct {
 func (e *Edge) Saved(frames int) {
 	e.synced = e.inFlight[frames-1]
 	e.inFlight = slices.Delete(e.inFlight, 0, frames)
+	e.space.update()
 	e.log.Saved(frames)
 	e.ship()
 	e.quota.saved()
@@ -103,6 +104,7 @@ func (e *Edge) writeFrame(now unit.Mono, compacting bool) {
 	e.watermark = e.clock.Now()
 	e.log.Append(appendFrameEnd(e.log.Spare(), head.Pos, e.watermark))
 	e.markPosition(head)
+	e.log.Reserve(e.spaceWanted())
 	f := e.log.Write(now, base, trim)
 	e.compaction.count(f)
 	e.inFlight, e.unshipped = append(e.inFlight, head), wire.Part{End: head, Frame: f}

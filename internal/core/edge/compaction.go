@@ -37,8 +37,13 @@ type compaction struct {
 	events  uint64    // The events before this one are still to be restated.
 	sliceAt unit.Mono // A hurried compaction takes its next slice then.
 
-	logBytes  int // A restart would read this many bytes.
-	baseBytes int // This many of them follow the latest base.
+	remainder  *remainder // It is set while the compaction of an earlier process is being finished.
+	restated   int        // This one has restated so many bytes.
+	eventBytes int        // So many of them are events.
+
+	unfinished int // So many compactions have begun since the last one ended.
+	logBytes   int // A restart would read this many bytes.
+	baseBytes  int // This many of them follow the latest base.
 }
 
 type phase uint8
@@ -48,12 +53,13 @@ const (
 	restatingLive
 	restatingDead
 	restatingEndings
+	restatingRemainder // It stands for the three phases before it.
 	restatingEvents
 )
 
 // recall counts a frame that an earlier process wrote.
 func (s *compaction) recall(f disk.Frame) {
-	s.logBytes += len(f.Data) + frameOverhead
+	s.count(f)
 	// A backup may have begun at the base of a compaction that was left unfinished.
 	s.wanted = (s.wanted || f.Base) && !f.Trim
 }
@@ -65,12 +71,12 @@ func (e *Edge) compactionNeeded(now unit.Mono) bool {
 
 func (s *compaction) count(f disk.Frame) {
 	if f.Base {
-		s.baseBytes = 0
+		s.baseBytes, s.unfinished = 0, s.unfinished+1
 	}
 	s.logBytes += len(f.Data) + frameOverhead
 	s.baseBytes += len(f.Data) + frameOverhead
 	if f.Trim {
-		s.logBytes = s.baseBytes
+		s.logBytes, s.unfinished = s.baseBytes, 0
 	}
 }
 
@@ -87,15 +93,15 @@ func (e *Edge) ownFrameAt(now unit.Mono) unit.Mono {
 // records ahead of the base would rest on notes that the trim is going to drop.
 func (e *Edge) planCompaction(now unit.Mono) {
 	s := &e.compaction
-	worth, events := e.tableWorth(), e.history.records
+	worth, events := e.worth(), e.history.records
 	e.shipper.SetRoom(longestLog*worth + events)
 	// An unhurried compaction ends with the log at four or five times its worth.
 	tooLong := func() bool { return s.logBytes > min(6*worth, e.logRoom())+4*events+2*slackBytes }
-	hurry := s.wanted || e.shipper.NeedsTrim() || !e.closing.begun && tooLong() // A close waits for whatever is hurried.
+	hurry := s.wanted || e.shipper.NeedsTrim() || !e.closing.begun && (tooLong() || e.pressed()) // A close waits for whatever is hurried.
 	s.hurried = s.phase != resting && (s.hurried || hurry)
 	trimming := e.unshipped.Frame.Trim
 	switch {
-	case e.log.Pending() > 0:
+	case e.log.Pending() > 0, s.resumed(), !e.baseFits():
 		return
 	case s.wanted:
 	case s.hurried, trimming:
@@ -105,7 +111,7 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	case s.phase != resting, !hurry && (e.closing.begun || s.logBytes < 2*worth+events+slackBytes):
 		return
 	}
-	*s = compaction{base: true, hurried: hurry, last: e.closing.begun, phase: restatingLive, events: e.history.next, sliceAt: now, logBytes: s.logBytes}
+	*s = compaction{base: true, hurried: hurry, last: e.closing.begun, phase: restatingLive, events: e.history.next, sliceAt: now, unfinished: s.unfinished, logBytes: s.logBytes}
 	e.records.saveState()
 	e.records.beginEra()
 }
@@ -139,6 +145,13 @@ func (e *Edge) usualSlice() int {
 func (e *Edge) restateSlice(room int) (done bool) {
 	s := &e.compaction
 	live, dead := e.book.RecordBytes()
+	defer func(before int) { s.restated += e.log.Pending() - before }(e.log.Pending())
+	if s.phase == restatingRemainder {
+		if done := e.records.restateRemainder(s.remainder, room); !done {
+			return false
+		}
+		s.phase = restatingEvents
+	}
 	if s.phase == restatingLive {
 		s.cursor = e.book.Restate(s.cursor, room*e.book.Live()/(live+1)+1, e.records.restateEntry)
 		if s.cursor != 0 {
@@ -160,11 +173,16 @@ func (e *Edge) restateSlice(room int) (done bool) {
 		}
 		s.phase = restatingEvents
 	}
-	s.events = e.records.restateEvents(s.events, room)
-	if s.events > e.history.first {
-		return false
+	if before := e.log.Pending(); e.eventsCut() {
+		e.env.Note("the disk is full, so the oldest events will not outlast a restart", "events", s.events-e.history.first)
+	} else {
+		s.events = e.records.restateEvents(s.events, room)
+		s.eventBytes += e.log.Pending() - before
+		if s.events > e.history.first {
+			return false
+		}
 	}
-	s.phase, s.hurried = resting, false
+	s.phase, s.hurried, s.remainder = resting, false, nil
 	if !s.wanted {
 		e.recoverer.copies.compacted()
 	}

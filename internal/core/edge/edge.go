@@ -40,6 +40,7 @@ type Edge struct {
 	inFlight   []unit.Mark // The frames that are not yet synced end at these marks.
 	unshipped  wire.Part   // This frame goes to the backups once it is synced.
 	compaction compaction
+	space      space
 	shipper    *backup.Shipper
 
 	recovery  *recovery.Machine
@@ -75,6 +76,9 @@ func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 		e.hearClosed(from, m)
 		return
 	}
+	if e.compaction.finishingFirst() {
+		return
+	}
 	switch m := m.(type) {
 	case *wire.Statement:
 		e.quota.hearStatement(from, m)
@@ -98,6 +102,9 @@ func (e *Edge) Flush() unit.Mono {
 	now := e.clock.Mono()
 	if e.log.Sealed() {
 		return e.flushClosed(now)
+	}
+	if e.space.update(); e.compaction.finishingFirst() {
+		return e.commit(now)
 	}
 	wake := min(e.recover(now), e.work(now), e.quota.review(now), e.quota.flush(now))
 	wake = min(wake, e.shipper.Flush(now))

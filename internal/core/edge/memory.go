@@ -60,23 +60,23 @@ func (e *Edge) tableMemory() int {
 	return e.book.Memory() + e.usage.Memory() + e.restored.table.Memory() + e.routes.memory + 32*len(e.undated) + endingMemory*e.endings.count()
 }
 
-// tableWorth is how many bytes it takes to restate the tables.
-func (e *Edge) tableWorth() int {
-	live, dead := e.book.RecordBytes()
-	return live + dead + endingBytes*e.endings.count() + e.routes.memory/8
+// worth is how many bytes it takes to restate the tables.
+func (m *image) worth() int {
+	live, dead := m.book.RecordBytes()
+	return live + dead + endingBytes*m.endings.count() + m.routes.memory/8
 }
 
 // footprint is what the edge's holdings count as.
-func (e *Edge) footprint() int { return 2*e.tableMemory() + 2*longestLog*e.tableWorth() }
+func (e *Edge) footprint() int { return 2*e.tableMemory() + 2*longestLog*e.worth() }
 
 // logRoom is the length past which the tables' part of the log must be compacted at once for the sake of memory.
 func (e *Edge) logRoom() int {
-	worth := e.tableWorth()
+	worth := e.worth()
 	return max(e.budget.bytes/2-e.tableMemory()-worth, shortLog*worth)
 }
 
-// crowded reports whether requests that would take more memory must be refused.
-func (e *Edge) crowded() bool { return e.footprint() >= e.budget.bytes }
+// crowded reports whether requests that would take more memory or disk must be refused.
+func (e *Edge) crowded() bool { return e.footprint() >= e.budget.bytes || e.fillsDisk() }
 
 // affords reports whether there is memory for a choice to take the place of a live entry. Changes of rate and of
 // expiry are paid for in advance.
@@ -91,10 +91,13 @@ func (e *Edge) affords(c *choice, old *book.Entry) bool {
 	case c.sentHome:
 		room += room / movePart
 	}
-	return e.footprint() < room
+	return e.footprint() < room && (c.sentHome || !e.fillsDisk())
 }
 
 func (e *Edge) outOfMemory() *call.Answer {
+	if e.fillsDisk() {
+		return &diskCrowded
+	}
 	inDoubt := ""
 	if n := e.endings.count(); n > 0 {
 		inDoubt = fmt.Sprintf("; it also remembers %d ended ids until its doubt or its fence ends", n)
@@ -106,6 +109,9 @@ func (e *Edge) outOfMemory() *call.Answer {
 
 // countUnknown counts the release of an id that is not live, or returns the answer that refuses it.
 func (e *Edge) countUnknown() *call.Answer {
+	if !e.takesTombstones() {
+		return &diskCrowded
+	}
 	b := &e.budget
 	if minute := time.Duration(e.clock.Mono()).Truncate(call.DeadTime); minute != b.minute {
 		b.minute, b.unknown = minute, 0

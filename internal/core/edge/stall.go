@@ -16,7 +16,7 @@ func (e *Edge) Stalled() bool {
 			return true
 		}
 	}
-	return e.logStalled()
+	return e.logStalled() || e.outOfSpace()
 }
 
 func (e *Edge) logStalled() bool { return e.clock.Mono() >= e.log.StallsAt() }

@@ -28,6 +28,8 @@ type Config struct {
 	Copied  bool  // The disk is a copy, and so of unknown age.
 	PutBack bool  // An operator has declared that the disk was put back.
 	Memory  int64 // The process may use this many bytes. Zero means no limit.
+
+	Space func() disk.Space // It says what the log has of the disk. Nil means no limit.
 }
 
 // Open starts or continues a run on what the disk holds.
@@ -36,6 +38,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		image: newImage(), self: c.Self, plan: c.Plan, env: c.Trail, trail: c.Trail, rand: c.Rand,
 		shipper:   backup.NewShipper(c.Trail),
 		admission: admission{memory: c.Memory},
+		space:     space{ask: c.Space},
 	}
 	e.setBudget()
 	stored := logs[commitlog.ID]
@@ -81,6 +84,8 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	if migrated {
 		e.records.logEndings()
 	}
+	e.space.update()
+	e.resumeCompaction(frames, now.Mono)
 	e.openAdmission()
 	e.fencing.setNeeds()
 	e.recallLeaders()
@@ -174,6 +179,7 @@ func (e *Edge) adopt(theirs *image) (own state) {
 	e.image, e.records.image, e.orders = theirs, theirs, orderWork{}
 	e.openAdmission()
 	e.log.SkipPast(theirs.replayed.Lineage.Head().Pos)
+	e.compaction.abandon()
 	e.compaction.wanted = true
 	return own
 }

@@ -45,7 +45,7 @@ func (e *Edge) View() view.Edge {
 	now := e.clock.Mono()
 	v := view.Edge{
 		Node: e.self, Plan: e.plan.Version, Waiting: e.waiting(), Clock: e.clock.View(),
-		Saved: e.recovery.Head(), DiskStalled: e.Stalled(), Live: e.book.Live(), Restored: e.restored.count,
+		Saved: e.recovery.Head(), DiskStalled: e.Stalled() || e.fillsDisk(), Live: e.book.Live(), Restored: e.restored.count,
 		Admits: e.admits, Rejects: e.rejects, Admitted: e.admitted, Moved: e.quota.moved, Refills: e.quota.refills, Backups: e.shipper.View(now),
 	}
 	verdict := e.recovery.Verdict()
@@ -83,6 +83,6 @@ func (e *Edge) View() view.Edge {
 func (e *Edge) condition(a *account) *view.Condition {
 	return &view.Condition{
 		Release: view.Release, Features: plan.SupportedFeatures, Plan: e.plan.Rank(), Rejects: e.rejects, Refused: e.quota.refusals(a),
-		DiskStalled: e.Stalled(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: distrust(e.plan, e.self) == "", InDoubt: e.recovery.Doubtful(),
+		DiskStalled: e.Stalled() || e.fillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: distrust(e.plan, e.self) == "", InDoubt: e.recovery.Doubtful(),
 	}
 }

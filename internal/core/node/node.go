@@ -41,6 +41,8 @@ type Config struct {
 	NoBootMark bool  // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
 	Memory     int64 // The process may use this many bytes. Zero means no limit.
 
+	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
+
 	SharedPlan bool // Many nodes share the memory of Plan, so none gains by encoding it or cutting it down at its start.
 
 	// Planned, if it is set, is given the newest plan before the logs are replayed. Its error ends the start.
@@ -106,7 +108,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	plans.Start(planlog.Config{Self: c.Self, Env: e, Now: func() unit.Mono { return n.clock.Mono() }, Hosts: hosts}, c.SharedPlan)
 	p = plans.Current()
 	post.plan, c.Plan = p, nil // The closures below would keep the folder's plan in memory.
-	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, PutBack: c.PutBack, Memory: c.Memory}
+	config := edge.Config{Self: c.Self, Plan: p, Trail: trail, Boot: c.Boot, Rand: c.Rand, Founder: c.Founder, Copied: c.Copied, PutBack: c.PutBack, Memory: c.Memory, Space: c.Space}
 	if n.edge, err = edge.Open(config, logs, now); err != nil {
 		return nil, err
 	}

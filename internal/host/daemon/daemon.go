@@ -12,6 +12,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"headroom/internal/core/commitlog"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/edge"
 	"headroom/internal/core/node"
 	"headroom/internal/host/nodedir"
@@ -165,6 +167,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		Copied:     data.Copied,
 		Memory:     memory,
 		PutBack:    putBack,
+		Space:      func() disk.Space { return store.Space(commitlog.ID) },
 		Boot:       boot,
 		NoBootMark: mark == nil,
 		Planned:    ports.open,

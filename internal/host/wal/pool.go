@@ -22,7 +22,7 @@ const (
 //
 // It aims to own half as much again as the log needs now, or needed just before its last trim.
 // So a busier log has more in hand, and one whose live data is not growing can go on being
-// written and compacted on a disk with no space left.
+// written and compacted on a disk with no space left. A log that asks for a reserve gets that too.
 type pool struct {
 	fs   fileSystem
 	dir  string
@@ -37,6 +37,8 @@ type pool struct {
 	used    int        // The writer holds this many bytes of segments.
 	peak    int        // It held this many before the last trim. It is zero until there is one.
 	wanted  int        // The writer is waiting for this many bytes.
+	reserve int        // The log's owner wants this many spare.
+	left    int        // The writer's segments had room for this many at the last sync, or have been taken since.
 	failure error
 }
 
@@ -64,6 +66,7 @@ func (p *pool) take(pieces int) []*segment {
 			taken := slices.Clone(p.spares[:i+1])
 			p.spares = slices.Delete(p.spares, 0, i+1)
 			p.used, p.wanted = p.used+sizeOf(taken), 0
+			p.left += capacityOf(taken)
 			p.wake.raise()
 			return taken
 		}
@@ -107,7 +110,8 @@ func (p *pool) pause() time.Duration {
 	if p.wanted > 0 || len(p.spares) == 0 {
 		return 0
 	}
-	return min(time.Duration(1+sizeOf(p.spares)/maxSegment)*fillPause, longestFillPause)
+	ahead := max(sizeOf(p.spares)-p.reserve*2/3, 0)
+	return min(time.Duration(1+ahead/maxSegment)*fillPause, longestFillPause)
 }
 
 // tend makes or deletes one segment, if need be. It calls rest between the steps of a long job.
@@ -134,7 +138,7 @@ func (p *pool) tend(rest func()) (changed bool, err error) {
 func (p *pool) review() (size int, surplus *segment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	goal := max(p.used+p.wanted, p.peak) * 3 / 2
+	goal := max(max(p.used+p.wanted, p.peak)*3/2, p.used+p.reserve)
 	size = min((goal/8/minSegment+1)*minSegment, maxSegment)
 
 	// Large segments from a busier time are replaced, or the log could never shrink below two of them.

@@ -149,6 +149,9 @@ func (s *Store) worker(id disk.LogID) *worker {
 // many tries that takes. The caller must not change the frame's data.
 func (s *Store) Write(log disk.LogID, f disk.Frame) {
 	if k := s.worker(log); k != nil {
+		if f.Reserve > 0 {
+			k.writer.pool.hold(f.Reserve)
+		}
 		k.write(f)
 	}
 }

@@ -79,20 +79,24 @@ func (w *writer) rewindOn(err error) error {
 	return err
 }
 
-// writeFrame starts a frame in a new segment unless all of it fits the current one,
-// so that most frames need only one file synced.
+// writeFrame starts a frame in a new segment unless all of it or a whole piece fits the current one,
+// so that most frames need only one file synced, and little of a segment goes unused.
 func (w *writer) writeFrame(f disk.Frame) (room bool, err error) {
 	pieces := piecesFor(len(f.Data))
 	fits := len(w.live) > 0 && len(f.Data)+pieces*pieceOverhead <= w.current().room()
 	var fresh []*segment
+	here := 0 // So many pieces go before the first fresh segment.
+	if !fits && !w.suspect && len(w.live) > 0 {
+		here = w.current().room() / maxPiece
+	}
 	if !fits || w.suspect {
-		if fresh = w.pool.take(pieces); fresh == nil && !fits {
+		if fresh = w.pool.take(pieces - here); fresh == nil && !fits {
 			return false, nil
 		}
 		w.suspect = false
 	}
 	for i := range pieces {
-		turn := len(fresh) > 0 && (i == 0 || w.current().room() < maxPiece)
+		turn := len(fresh) > 0 && (i == here || w.current().room() < maxPiece)
 		if turn || len(w.buf) >= writeStep {
 			if err := w.flush(); err != nil {
 				w.pool.give(fresh)
@@ -182,6 +186,7 @@ func (w *writer) commit() {
 	w.written, w.writtenBytes, w.dirty = 0, 0, w.dirty[:0]
 	if len(w.live) > 0 {
 		w.savedEnd = w.current().end
+		w.pool.leave(w.current().room())
 	}
 }
 
