@@ -15,8 +15,8 @@ Each frame asks the store to hold enough zeroed segments for that, and the store
 | When | The edge |
 | --- | --- |
 | The log's space would not hold what is owed twice, with a quarter more each time | Refuses new reservations as `unavailable`, and reads as `DiskStalled`. Renewals, changes of rate and releases go on. |
-| What is spare is down to what is owed, and that quarter | Compacts at once. |
-| What is spare is down to what is owed | Stalls, and keeps it for ends and the compaction. |
+| What is spare is down to what is owed, and that quarter | Compacts at once, and restates up to eight bytes for each new one. At one for one, renewals used up the quarter and were refused. |
+| What is spare is down to what is owed | Stalls, and keeps it for ends and the compaction. Moves, restores and other sliced work wait too. |
 | A compaction could not end | Begins none. Ends are short, and each lowers what is owed. |
 | The kept events do not fit as well | Restates only the newest, and logs that. Readers still get all of them until a restart. |
 
@@ -41,5 +41,5 @@ A log that an earlier release has wedged has no reserve, and still needs a large
 
 ## Tests
 
-In `internal/core/edge`, `TestAnEdgeThatFillsItsDiskAdmitsAgainOnceItsReservationsExpire` and `TestAnEdgeThatHasFilledItsDiskGoesOnRenewingAndOutlastsCrashes` fail if the edge ignores its space.
+In `internal/core/edge`, `TestAnEdgeThatFillsItsDiskAdmitsAgainOnceItsReservationsExpire` and `TestAnEdgeThatHasFilledItsDiskGoesOnRenewingAndOutlastsCrashes` fail if the edge ignores its space. `TestMovesOnAFullDiskWaitForTheCompaction` fails if only requests heed it, as in the first version.
 `TestAllTheSpareSpaceOfAFullDiskCanBeWritten`, in `internal/host/wal`, holds the store to its word.

@@ -135,6 +135,9 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 // usualSlice is how many bytes are restated in a frame that is being written anyway.
 func (e *Edge) usualSlice() int {
 	room := e.log.Pending() + frameOverhead
+	if e.space.Full && e.compaction.hurried { // New records must take little of the space that it needs.
+		return max(room, frameSlices*min(room, compactionSlice))
+	}
 	if live, dead := e.book.RecordBytes(); e.compaction.phase != restatingLive || dead > tombstoneShare*live {
 		return room / tombstoneShare
 	}
@@ -176,7 +179,7 @@ func (e *Edge) restateSlice(room int) (done bool) {
 	if before := e.log.Pending(); e.eventsCut() {
 		e.env.Note("the disk is full, so the oldest events will not outlast a restart", "events", s.events-e.history.first)
 	} else {
-		s.events = e.records.restateEvents(s.events, room)
+		s.events = e.records.restateEvents(s.events, e.eventSlice(room))
 		s.eventBytes += e.log.Pending() - before
 		if s.events > e.history.first {
 			return false

@@ -16,7 +16,10 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-func longID(r *call.Request) { r.ID += strings.Repeat("-", 100) }
+func longID(r *call.Request) {
+	r.ID += strings.Repeat("-", 100)
+	r.Owner = strings.Repeat("o", call.MaxOwnerBytes)
+}
 
 // compacting reports whether the first edge's log has a base that no trim has completed.
 func (c *cluster) compacting() bool {
@@ -32,7 +35,7 @@ func (c *cluster) compacting() bool {
 func (c *cluster) batch(edits ...func(*call.Request)) (ids []string) {
 	requests := make([]call.Request, 100)
 	for i := range requests {
-		requests[i] = c.reserve("alt", 1, append(edits, longID, waiting)...)
+		requests[i] = c.reserve("tv", 1, append(edits, longID, waiting)...)
 	}
 	for i, a := range c.askAll(0, requests...) {
 		if a.Outcome == call.OK {
@@ -42,15 +45,15 @@ func (c *cluster) batch(edits ...func(*call.Request)) (ids []string) {
 	return ids
 }
 
-// askEach makes one request for each id, and returns how many are answered with an outcome.
-func (c *cluster) askEach(ids []string, r call.Request, outcome call.Outcome) (count int) {
+// askEach makes one request for each id, and returns how many succeed.
+func (c *cluster) askEach(ids []string, r call.Request) (count int) {
 	for some := range slices.Chunk(ids, 100) {
 		requests := make([]call.Request, len(some))
 		for i, id := range some {
 			requests[i], requests[i].ID = r, id
 		}
 		for _, a := range c.askAll(0, requests...) {
-			if a.Outcome == outcome {
+			if a.Outcome == call.OK {
 				count++
 			}
 		}
@@ -84,9 +87,9 @@ func TestALoopOfCrashesDoesNotLengthenTheLog(t *testing.T) {
 				ids = append(ids, c.batch()...)
 			}
 			released, live := ids[:1000], ids[1000:]
-			c.askEach(released, call.Request{Op: call.Release}, call.OK)
+			c.askEach(released, call.Request{Op: call.Release})
 			for rate := unit.Kbps(2); !c.compacting(); rate++ {
-				c.askEach(live[:100], call.Request{Op: call.Modify, Rate: 1 + rate%2}, call.OK)
+				c.askEach(live[:100], call.Request{Op: call.Modify, Rate: 1 + rate%2})
 			}
 			events, _ := c.events(call.EventCursor{})
 
@@ -99,10 +102,10 @@ func TestALoopOfCrashesDoesNotLengthenTheLog(t *testing.T) {
 			c.start(0)
 			c.ready(0)
 
-			if n := c.askEach(live, call.Request{Op: call.Get}, call.OK); n != len(live) {
+			if n := c.askEach(live, call.Request{Op: call.Get}); n != len(live) {
 				t.Errorf("%d of %d reservations are left", n, len(live))
 			}
-			if n := c.askEach(released, call.Request{Op: call.Reserve, Path: "alt", Rate: 1, TTL: hour, Wait: time.Second}, call.OK); n != 0 {
+			if n := c.askEach(released, call.Request{Op: call.Reserve, Path: "alt", Rate: 1, TTL: hour, Wait: time.Second}); n != 0 {
 				t.Errorf("%d released ids are admitted again within their minute", n)
 			}
 			if kept, _ := c.events(call.EventCursor{}); !slices.EqualFunc(kept, events, sameChange) {
@@ -179,7 +182,7 @@ func TestAnEdgeThatHasFilledItsDiskGoesOnRenewingAndOutlastsCrashes(t *testing.T
 	ids := c.fillDisk(fitted, time.Minute)
 	for range 10 {
 		c.Run(time.Second)
-		if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: time.Minute}, call.OK); n != len(ids) {
+		if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: time.Minute}); n != len(ids) {
 			t.Fatalf("%d of %d reservations are renewed", n, len(ids))
 		}
 		fitted()
@@ -193,10 +196,24 @@ func TestAnEdgeThatHasFilledItsDiskGoesOnRenewingAndOutlastsCrashes(t *testing.T
 	c.Await(time.Second, tick/4, func() bool { return c.logBytes() > began+500<<10 }) // Another compaction would not fit.
 	c.crashLoop(10, (*world.Machine).Kill)
 	fitted()
-	if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: time.Minute}, call.OK); n != len(ids) {
+	if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: time.Minute}); n != len(ids) {
 		t.Fatalf("after the crashes, %d of %d reservations are renewed", n, len(ids))
 	}
-	c.askEach(ids, call.Request{Op: call.Release}, call.OK)
+	c.askEach(ids, call.Request{Op: call.Release})
 	c.must(0, c.reserve("alt", 1))
 	fitted()
+}
+
+func TestMovesOnAFullDiskWaitForTheCompaction(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	fitted := c.limitDisk(24 << 20)
+	ids := c.fillDisk(fitted, hour)
+	for _, down := range []bool{true, false, true, false} {
+		c.setDown(mainLink, down)
+		c.Run(10 * time.Second)
+		fitted()
+		if onMain := c.share(0, mainLink).Used; down && onMain != 0 || !down && onMain != unit.Kbps(len(ids)) {
+			t.Fatalf("with the link down (%t), %d of %d reservations are on it", down, onMain, len(ids))
+		}
+	}
 }

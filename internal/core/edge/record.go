@@ -23,6 +23,8 @@ type recorder struct {
 	clock    *clock.Clock
 	pacer    *work.Pacer
 	rand     *rand.Rand
+
+	outOfSpace func() bool
 }
 
 func (rec *recorder) note(tag byte, body []byte) {
@@ -100,8 +102,11 @@ func (rec *recorder) recordEvent(k book.Key, v book.Event, text []byte, entry bo
 	rec.history.add(v.Kind, text, &entry, r)
 }
 
-// backlogged reports whether so much waits to be written that work which can wait should.
-func (rec *recorder) backlogged() bool {
+// backlogged reports whether work which can wait should, for the disk or for a compaction to make space on it.
+func (rec *recorder) backlogged() bool { return rec.overfull() || rec.outOfSpace() }
+
+// overfull reports whether the next frame is long enough.
+func (rec *recorder) overfull() bool {
 	const backlog = 256 << 10
 	return rec.log.Pending() > backlog
 }

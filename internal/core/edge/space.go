@@ -95,6 +95,14 @@ func (e *Edge) pressed() bool {
 // baseFits reports whether a compaction that began now could end. One that cannot would use up the space that lets reservations end.
 func (e *Edge) baseFits() bool { return !e.space.Full || e.spare() >= e.owed()+spaceMargin/4 }
 
+// eventSlice is how many bytes of events may be restated in a slice that has room for so many.
+func (e *Edge) eventSlice(room int) int {
+	if !e.space.Full {
+		return room
+	}
+	return min(room, compactionSlice)
+}
+
 // eventsCut reports whether the compaction must end without the events that it has yet to restate.
 func (e *Edge) eventsCut() bool {
 	room := e.eventRoom()

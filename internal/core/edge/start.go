@@ -116,7 +116,7 @@ func (e *Edge) replayOwn(frames []disk.Frame, onDisk int) (saved unit.Position, 
 
 // connectParts gives each part what it works with.
 func (e *Edge) connectParts(marked unit.Mark) {
-	e.records = recorder{image: e.image, plan: e.plan.Rank(), log: e.log, recovery: e.recovery, clock: e.clock, pacer: &e.pacer, rand: e.rand}
+	e.records = recorder{image: e.image, plan: e.plan.Rank(), log: e.log, recovery: e.recovery, clock: e.clock, pacer: &e.pacer, rand: e.rand, outOfSpace: e.outOfSpace}
 	e.recoverer = newRecoverer(&runParts{edge: e, machine: e.recovery, shipper: e.shipper, log: e.log, clock: e.clock, pacer: &e.pacer, env: e.env}, marked)
 	e.recoverer.copies.ordered = func() bool { return e.state.Ending != nil }
 	e.quota = quota{

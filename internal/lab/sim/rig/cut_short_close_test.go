@@ -13,9 +13,9 @@ import (
 )
 
 func TestAStopOnFullDisksCostsNothing(t *testing.T) {
-	for _, edges := range []int{1, 3} {
+	for edges, trust := range map[int]plan.Trust{1: plan.TrustAlways, 3: plan.TrustNever} {
 		t.Run(fmt.Sprint(edges, " edges"), func(t *testing.T) {
-			scriptOn(t, firstEdges(edges, plan.TrustNever), 3, func(s *stage) {
+			scriptOn(t, firstEdges(edges, trust), 3, func(s *stage) {
 				ids := s.viewers(0, 5)
 				for _, m := range s.Machines {
 					m.Disk.SetHealth(world.Full)
@@ -40,7 +40,9 @@ func (s *stage) cutCloseShort(edge unit.NodeID, release string, after time.Durat
 	s.Ask(edge, call.Request{Op: call.Release, ID: release}, nil)
 	s.Run(10 * tick)
 	m.Stop(nil)
-	s.within(5*time.Second, "it closes", func() bool { return !m.Up() || m.Disk.Unsynced(rig.EdgeLog) > 1 || after == 0 && s.Check.View(m).Stage == "closed" })
+	s.within(5*time.Second, "it closes", func() bool {
+		return !m.Up() || m.Disk.Unsynced(rig.EdgeLog) > 1 || after == 0 && s.Check.View(m).Stage == "closed"
+	})
 	s.Run(after)
 	m.Kill()
 }
