@@ -12,4 +12,13 @@ endings, which an old log lacks.
 
 **Test.** `TestAReleaseInDoubtStandsAfterTheUpgrade`, on folders that cadb773 wrote in each of the two states. The id is live again without the fix.
 
-**What is left.** A further lost disk, or a start with no proof, begins a new doubt that takes any copy, as in the release. Releases whose tombstones had gone can then be undone.
+## A second doubt
+
+That left a hole. `NoCopies` belonged to one doubt, so a further lost disk, or a start with no proof, took any copy again and undid the same releases.
+
+What the old log knows is that nothing of the earlier incarnations is in use but what it holds. An operator's word (`lineage.Word`) says just that, lasts for ever and travels with every copy, so the migration now gives that word in place of the flag.
+A copy of format 3 gives it too when it is merged. A log that has the flag is migrated.
+
+The old release had already given up what such a late copy holds, and it cannot be had back: its log is the same whether an id was released in that doubt or never named. Such an id reads as `data_loss`, and its bandwidth stays fenced.
+
+`TestAReleaseInAnOldDoubtStandsThroughANewDoubt` has a power loss and a lost disk after the upgrade, and a lost disk during it. The id is live again without the fix.

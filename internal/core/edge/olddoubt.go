@@ -10,14 +10,12 @@ import (
 
 // This file takes over a doubt from a log of format 3, which has no endings.
 
-// migrateDoubt makes endings of such a log's tombstones, and reports whether there are any to log. If some
-// tombstones may have gone, nothing else says what was released, so the doubt goes on refusing copies.
+// migrateDoubt makes endings of such a log's tombstones, and reports whether there are any to log.
 func (m *image) migrateDoubt() bool {
 	if m.replayed == nil || !m.replayed.LacksEndings() {
 		return false
 	}
-	if m.replayed.StoppedRestoring(m.watermark) {
-		m.replayed.NoCopies = true
+	if settled := m.replayed.SettleOldDoubt(m.watermark); settled {
 		return false
 	}
 	end := lineage.StampAt(m.replayed.Lineage.Head())

@@ -161,7 +161,7 @@ func (m *Machine) beginIncarnation() {
 		r.extend(Extent{Incarnation: m.Head().Incarnation, Reaches: m.reached})
 	}
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
-	r.Lost, r.LostAt, r.RanOut, r.NoCopies, r.OnTrust = true, 0, false, false, false
+	r.Lost, r.LostAt, r.RanOut, r.OnTrust = true, 0, false, false
 	m.beginRun(lineage.Undated(m.rand.Uint64()))
 	m.startedAt, m.vouchAt, m.attested = m.clock.Mono(), 0, false
 }
@@ -353,7 +353,7 @@ func (m *Machine) TakesCopies() bool {
 
 // Wants reports whether a copy that ends at the mark has records to restore.
 func (m *Machine) Wants(end unit.Mark) bool {
-	return m.TakesCopies() && !m.record.NoCopies && !m.record.Lineage.Includes(end)
+	return m.TakesCopies() && !m.record.Lineage.Includes(end)
 }
 
 // newest reports whether a copy includes all that has been restored so far.

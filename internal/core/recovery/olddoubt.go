@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
@@ -12,8 +13,17 @@ const oldMergeWindow = 10 * time.Minute
 // LacksEndings reports whether the log is in a doubt that such a release has kept.
 func (r *Record) LacksEndings() bool { return r.Format <= 3 && r.Lost }
 
-// StoppedRestoring reports whether that release refused copies by the time that the log reaches.
-func (r *Record) StoppedRestoring(reached unit.Time) bool {
+// SettleOldDoubt reports whether that release refused copies by the time that the log reaches. Its tombstones may then have
+// gone, and nothing else says what was released, so the log stands for all earlier incarnations, in any later doubt too.
+func (r *Record) SettleOldDoubt(reached unit.Time) (settled bool) {
 	lostAt := r.migrated(false).LostAt
-	return r.Settled || lostAt != 0 && reached >= lostAt.Add(oldMergeWindow)
+	settled = r.LacksEndings() && (r.Settled || lostAt != 0 && reached >= lostAt.Add(oldMergeWindow))
+	if settled {
+		r.settleEarlier()
+	}
+	return settled
+}
+
+func (r *Record) settleEarlier() {
+	r.Word = r.Word.Join(lineage.Word{Before: r.Lineage.Head().Incarnation})
 }

@@ -39,7 +39,7 @@ type Record struct {
 	LostAt     unit.Time `cbor:",omitempty"` // This incarnation began then. It is zero until the clock is trusted.
 	DoubtUntil unit.Time // All that the log may lack has expired by then.
 	RanOut     bool      `cbor:",omitempty"` // That time has passed for a run that every steward had checked in.
-	NoCopies   bool      `cbor:",omitempty"` // This doubt has outlasted the tombstones of format 3, so a copy could undo a release.
+	NoCopies   bool      `cbor:",omitempty"` // The first builds of format 4 wrote it in place of Word, for a doubt that had outlasted the tombstones of format 3.
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
 	RestoredTo unit.Time `cbor:",omitempty"` // Format 3 wrote it in place of Extents.
 
@@ -70,13 +70,13 @@ func (r *Record) Check() error {
 // believed any disk that was not a copy, so such a log counts as sealed this once.
 func (r Record) migrated(copied bool) Record {
 	first := r.Format == 1
-	if r.Settled && !r.Lost {
-		r.Word = r.Word.Join(lineage.Word{Before: r.Lineage.Head().Incarnation})
+	if r.Settled && !r.Lost || r.NoCopies {
+		r.settleEarlier()
 	}
 	if r.RestoredTo != 0 && r.Lost {
 		r.extend(Extent{Incarnation: r.Basis.Incarnation, Reaches: r.RestoredTo})
 	}
-	r.Format, r.Settled, r.RestoredTo = Format, false, 0
+	r.Format, r.Settled, r.NoCopies, r.RestoredTo = Format, false, false, 0
 	if !first {
 		return r
 	}
