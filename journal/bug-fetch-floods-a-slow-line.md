@@ -9,3 +9,10 @@ A chunk is now asked for once. The answer to a poll travels behind it, and so sh
 Set aside, by reasoning: backing off the repeats. That still sends chunks twice, and has to guess the line's speed.
 
 `TestAFetchOnASlowLineCarriesEachCopyOnce`, in `rig/slow_copies_test.go`, allows a line of 1 Mbit/s a tenth more bytes than the copies have. On the commit before the fix the edge is not ready in twice the time that they need.
+
+## Lines under about 0.7 Mbit/s
+
+A model tester of the core saw such a fetch count as stuck, so that an edge which had stopped cleanly was fenced. The least chunk was 32 KiB, the second was always twice the first, two backups share the line, and two seconds without a chunk meant stuck.
+
+Chunks now begin at 2 KiB, and a backup gets four times its last chunk's time on top of the two seconds, up to 18 s in all. That costs four more round trips for each copy, and a slow backup that dies is waited for longer.
+`TestAClosedLogIsInheritedOverAnyLineThatCarriesData` fails without it at 16, 64 and 256 kbit/s.

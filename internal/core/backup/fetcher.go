@@ -15,7 +15,7 @@ const (
 
 	// Chunks are sized to spend about this long on the line, so that a slow backup does not seem to be stuck.
 	chunkTime  = 250 * time.Millisecond
-	leastChunk = chunkBytes / 8
+	leastChunk = chunkBytes / 128
 )
 
 // Fetcher gets an edge's log back from one backup.
@@ -36,6 +36,7 @@ type Fetcher struct {
 	pollAt   unit.Mono
 	heardAt  unit.Mono
 	quickest time.Duration
+	took     time.Duration // The last chunk did.
 }
 
 // NewFetcher starts a fetch.
@@ -70,9 +71,9 @@ func (f *Fetcher) take(now unit.Mono, c *wire.Chunk) {
 	if last := len(f.Frames) - 1; c.Cut && last >= 0 {
 		f.next = wire.Place{Frame: last, Byte: len(f.Frames[last].Data)}
 	}
-	took := now.Sub(f.askedAt)
-	f.quickest = min(f.quickest, took)
-	if took < f.quickest+chunkTime {
+	f.took = now.Sub(f.askedAt)
+	f.quickest = min(f.quickest, f.took)
+	if f.took < f.quickest+chunkTime {
 		f.bytes = min(2*f.bytes, chunkBytes)
 	} else {
 		f.bytes = max(f.bytes/2, leastChunk)
@@ -80,8 +81,10 @@ func (f *Fetcher) take(now unit.Mono, c *wire.Chunk) {
 	f.Done, f.asked, f.heardAt = c.Last, false, now
 }
 
-// Stuck reports whether the backup has stopped answering.
-func (f *Fetcher) Stuck(now unit.Mono) bool { return !f.Done && now.Sub(f.heardAt) > absentAfter }
+// Stuck reports whether the backup has stopped answering. The next chunk may be twice the last, and share its line with another.
+func (f *Fetcher) Stuck(now unit.Mono) bool {
+	return !f.Done && now.Sub(f.heardAt) > absentAfter+4*min(f.took, 2*absentAfter)
+}
 
 // Flush asks for the next chunk or polls when that is due, and returns when to call it again.
 func (f *Fetcher) Flush(now unit.Mono, e env.Env) unit.Mono {

@@ -1,0 +1,28 @@
+package rig_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+func TestAClosedLogIsInheritedOverAnyLineThatCarriesData(t *testing.T) {
+	for _, kbps := range []int{16, 64, 256, 512} {
+		t.Run(fmt.Sprint(kbps, " kbps"), func(t *testing.T) {
+			inVillage(t, func(e *estranged) {
+				e.settle()
+				e.onlyWith(0) // The other copy is short, and is read first.
+				ids := e.audience(e.id, 2000)
+				e.stop(e.id)
+				size := sizeOf(e.Machines[e.keepers[0]].Disk.Synced(copyOf(e.id)))
+				e.narrow(kbps*125, func(_, to unit.NodeID) bool { return to == e.id })
+				e.Replace(e.id)
+				e.Start(e.id)
+				e.within(time.Duration(2*size/(kbps*125)+10)*time.Second, "it is ready", e.ready(e.id))
+				e.expectOrdinary(e.id, ids)
+			})
+		})
+	}
+}
