@@ -12,3 +12,8 @@ A raise *during* a doubt still prolongs it, because the edge cannot tell that fr
 
 Reading this showed a slip in [endings](endings.md). Once the doubt had ended, an edge looked for lapsed ids only if it had merged a whole copy, so an id that was dropped from a partial one could be admitted again at once.
 `TestAnIDThatIsDroppedFromACopyThatWasNotWholeStaysDead` shows it.
+
+## A raise during the doubt
+
+The edge can tell after all. Once it has the newest plan that it has heard of, and has heard the fences of every steward in that plan, it knows all that an earlier incarnation could have promised. It logs that (`Record.Bounded`),
+and from then on only a steward's fence moves the doubt's end. `TestRaisingMaxTTLDuringADoubtDoesNotProlongIt` fails without it. A raise that comes before then, as while a steward is away, still counts, which is safe.

@@ -51,3 +51,7 @@ Endings count in the budget, so an edge that is over about 70% of it can be refu
 - **An order must not meet a merge.** Its pass keeps or drops every restored reservation, and the operator saw only those that were there. A copy waits, unerased, while an order stands.
 - **A word makes an exception of the log's own book**, so it is taken only from a whole copy. A forfeit makes none, and is taken from any.
 - **An id that the word overrules needs its dead minute too.** The first build skipped such entries in silence, and 20 of 80 repeated Reserves were admitted as new.
+
+## Later
+
+The bound above gave wrong answers, and the edge now [refuses instead](bug-ends-forgotten-in-doubt.md) while a copy is to come.

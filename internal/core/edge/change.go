@@ -75,6 +75,8 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		return &ended
 	case e.crowded():
 		return e.outOfMemory()
+	case e.endsFull(k, admitsStop):
+		return e.outOfEndings()
 	}
 	if s := e.unaskedOption(choices); s != nil {
 		return s.rejection(call.CatchingUp, retryCatchingUp)
@@ -126,14 +128,17 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 		if !entry.Restored && e.expired(entry) {
 			kind = call.Expired // Clients have seen it end already, although its bandwidth was not yet freed.
 		}
-		e.records.recordEnd(k, &entry)
+		e.recordEnd(k, &entry)
 		e.end(k, entry, kind, e.deadUntil())
 		return &done
+	}
+	if e.endsFull(k, allStops) {
+		return e.outOfEndings()
 	}
 	if refusal := e.countUnknown(); refusal != nil {
 		return refusal
 	}
-	e.records.recordEnd(k, &book.Entry{})
+	e.recordEnd(k, &book.Entry{})
 	e.endID(k) // Even an id that is dead already stays so for a minute from this answer.
 	return &done
 }

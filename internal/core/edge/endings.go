@@ -2,8 +2,10 @@ package edge
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"headroom/internal/core/book"
+	"headroom/internal/core/call"
 	"headroom/internal/core/chunk"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/work"
@@ -49,6 +51,10 @@ const (
 	endedAnew    claim = 1.0 / 8  // This incarnation admitted the id, which may have been a lost one.
 	endedUnknown claim = 1.0 / 4  // A caller released an id that the edge does not know.
 	endedSurely  claim = 1        // The ending takes the place of something larger.
+
+	// While a copy is to come, requests are refused past these. The rest is for the ends of what is live, and for that copy.
+	admitsStop claim = 1.0 / 2
+	allStops   claim = 3.0 / 4 // Lost sessions and the releases of unknown ids stop too.
 )
 
 func (t *endings) count() int { return int(t.list.Len()) }
@@ -110,15 +116,42 @@ func (rec *recorder) recordEnding(end ending, c claim) {
 	rec.note(noteEndings, end.appendTo(body[:0]))
 }
 
-// recordEnd is recordEnding for an id that this incarnation ends now.
-func (rec *recorder) recordEnd(k book.Key, was *book.Entry) {
-	c := endedAnew
-	if was.Restored {
-		c = endedSurely
-	} else if was.Rate == 0 {
+// recordEnd is recordEnding for an id that this incarnation ends now. While a copy is to come, every end is kept.
+func (e *Edge) recordEnd(k book.Key, was *book.Entry) {
+	if !e.recovery.TakesCopies() {
+		return
+	}
+	id, c := endedIDOf(k), endedAnew
+	if was.Rate == 0 {
 		c = endedUnknown
 	}
-	rec.recordEnding(ending{endedIDOf(k), rec.recovery.Stamp()}, c)
+	switch {
+	case was.Restored, !e.endings.fits(id, c) && e.awaitsCopy():
+		c = endedSurely
+	case !e.endings.fits(id, c):
+		e.recovery.ForgetEnd()
+	}
+	e.records.recordEnding(ending{id, e.recovery.Stamp()}, c)
+}
+
+func (e *Edge) awaitsCopy() bool { return len(e.recoverer.copies.unread()) > 0 }
+
+// endsFull reports whether a request must be refused, since the end of its id might find no room before a copy comes.
+func (e *Edge) endsFull(k book.Key, c claim) bool {
+	return e.endings.count() > 0 && !e.endings.fits(endedIDOf(k), c) && e.awaitsCopy()
+}
+
+func (e *Edge) outOfEndings() *call.Answer {
+	return &call.Answer{Outcome: call.Overloaded, Cause: fmt.Sprintf(
+		"the edge is in doubt, and has no memory for more than the %d ended ids that it keeps for the copy of backup %s; start or retire that node, or end the fence",
+		e.endings.count(), e.plan.Nodes[e.recoverer.copies.unread()[0]].Name)}
+}
+
+// mayHaveEnded reports whether this incarnation may have ended an id and kept no ending. Such an id cannot be regained.
+func (e *Edge) mayHaveEnded(k book.Key) bool {
+	entry, _ := e.book.Find(k)
+	_, kept := e.endings.find(endedIDOf(k))
+	return e.recovery.Record().ForgotEnds && !kept && !entry.Restored
 }
 
 // restateEndings restates some of the first so many endings, from the last, and returns how many are left.

@@ -41,7 +41,7 @@ func (e *Edge) lapse(k book.Key, entry book.Entry) {
 		e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
 		e.records.recordEnding(ending{overdueIDOf(k), entry.Stamp}, endedSurely)
 	} else {
-		e.records.recordEnd(k, &entry)
+		e.recordEnd(k, &entry)
 	}
 	e.end(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
 }

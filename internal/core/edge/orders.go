@@ -57,7 +57,7 @@ func (e *Edge) passOver(order *fenceEnd, visit func(book.Key, book.Entry)) (fini
 }
 
 func (e *Edge) drop(k book.Key, entry book.Entry) {
-	e.records.recordEnd(k, &entry)
+	e.recordEnd(k, &entry)
 	e.end(k, entry, call.Dropped, e.deadUntil())
 }
 

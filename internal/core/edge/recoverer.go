@@ -20,6 +20,7 @@ type recoverable interface {
 	backups() []unit.NodeID
 	formerBackups() []unit.NodeID
 	planRank() plan.Rank
+	heardEveryFence() bool
 	advance(job *work.Job) (done bool)
 
 	// enterDoubt gives up the quota, and doubtJob hands the reservations over to its fence.
@@ -36,6 +37,11 @@ type recoverable interface {
 }
 
 func (e *Edge) planRank() plan.Rank { return e.plan.Rank() }
+
+func (e *Edge) heardEveryFence() bool {
+	unheard := func(a *account) bool { return !a.checkedIn || !a.fences.heard }
+	return e.clock.Trusted() && e.planCurrent() && !slices.ContainsFunc(e.quota.accounts, unheard)
+}
 
 // runParts is what recovery works with.
 type runParts struct {
@@ -162,6 +168,9 @@ func (r *recoverer) hearChunk(from unit.NodeID, m *wire.Chunk) {
 // flush does what waits on the clock and the backups, and returns when to look again.
 func (r *recoverer) flush(now unit.Mono) unit.Mono {
 	r.machine.Back(r.backing())
+	if r.machine.Unbounded() && r.edge.heardEveryFence() {
+		r.machine.Bound()
+	}
 	r.edge.advance(&r.doubting)
 	if r.doubting != nil {
 		return unit.Never

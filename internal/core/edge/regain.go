@@ -19,8 +19,12 @@ func (e *Edge) unregainable(r *call.Request, k book.Key, state book.State) *call
 		return absence
 	case e.sawEnd(k, r.Revision):
 		return &notFound
+	case e.mayHaveEnded(k):
+		return absence
 	case e.crowded():
 		return e.outOfMemory()
+	case e.endsFull(k, allStops):
+		return e.outOfEndings()
 	}
 	return nil
 }
@@ -55,6 +59,6 @@ func (e *Edge) enderOf(k book.Key) (_ unit.IncarnationID, found bool) {
 
 // evict ends a restored entry whose id a later reservation is regaining. Its own end was lost with the disk.
 func (e *Edge) evict(k book.Key, former book.Entry) {
-	e.records.recordEnd(k, &former)
+	e.recordEnd(k, &former)
 	e.end(k, former, call.Dropped, e.deadUntil())
 }

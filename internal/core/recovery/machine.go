@@ -162,6 +162,7 @@ func (m *Machine) beginIncarnation() {
 	}
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
 	r.Lost, r.LostAt, r.RanOut, r.OnTrust = true, 0, false, false
+	r.ForgotEnds, r.Bounded = false, false
 	m.beginRun(lineage.Undated(m.rand.Uint64()))
 	m.startedAt, m.vouchAt, m.attested = m.clock.Mono(), 0, false
 }
@@ -307,10 +308,31 @@ func (m *Machine) Date(reach time.Duration) {
 	switch {
 	case r.RanOut:
 	case m.TakesCopies():
-		// A wiped node may learn only later that max_ttl was once higher.
-		m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
+		if !r.Bounded { // A wiped node may learn only later that max_ttl was once higher.
+			m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
+		}
 	case r.Lost || r.Extents != nil:
 		r.RanOut, r.Extents, r.Forked = r.Lost, nil, false
+		m.save()
+	}
+}
+
+// Bound takes the news that the run has the newest plan, and has heard the fences of all its stewards. A max_ttl that is raised
+// after that was never an earlier incarnation's.
+func (m *Machine) Bound() {
+	m.record.Bounded = true
+	m.save()
+}
+
+// Unbounded reports whether the run is in a doubt that waits for Bound.
+func (m *Machine) Unbounded() bool {
+	return m.Stage() == InDoubt && m.record.LostAt != 0 && !m.record.Bounded
+}
+
+// ForgetEnd notes that an id has ended, of which nothing is kept beyond its dead minute.
+func (m *Machine) ForgetEnd() {
+	if !m.record.ForgotEnds {
+		m.record.ForgotEnds = true
 		m.save()
 	}
 }

@@ -40,6 +40,8 @@ type Record struct {
 	DoubtUntil unit.Time // All that the log may lack has expired by then.
 	RanOut     bool      `cbor:",omitempty"` // That time has passed for a run that every steward had checked in.
 	NoCopies   bool      `cbor:",omitempty"` // The first builds of format 4 wrote it in place of Word, for a doubt that had outlasted the tombstones of format 3.
+	ForgotEnds bool      `cbor:",omitempty"` // This incarnation has ended ids in doubt that it had no room to remember.
+	Bounded    bool      `cbor:",omitempty"` // DoubtUntil allows for every steward and plan that the earlier incarnations can have had.
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
 	RestoredTo unit.Time `cbor:",omitempty"` // Format 3 wrote it in place of Extents.
 

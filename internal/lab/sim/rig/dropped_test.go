@@ -81,19 +81,6 @@ func (s *stage) knownIssue(shows bool, what string) {
 	s.t.Logf("expected to fail: %s", what)
 }
 
-func TestKnownIssueAnEdgeInDoubtForgetsEndsPastItsMemory(t *testing.T) {
-	inSmallVillage(t, func(e *estranged) {
-		again := e.request("out", 1, time.Hour)
-		again.ID = e.hideAdmits()[0]
-		e.churn(200)
-		e.obtain(time.Second, "an admit of a lost id", e.id, again)
-		e.release(again.ID)
-		e.Run(pastDead)
-		e.withBoth()
-		e.knownIssue(e.Check.Edge(e.id).Live == 3, "a late copy brings back all three of its ids, of which one was released")
-	})
-}
-
 func TestKnownIssueAReleaseThatNoBackupHadIsLostWithTheDisk(t *testing.T) {
 	inVillage(t, func(e *estranged) {
 		r := e.request("out", unit.Mbps, time.Hour)
