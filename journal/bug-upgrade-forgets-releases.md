@@ -17,6 +17,7 @@ endings, which an old log lacks.
 That left a hole. `NoCopies` belonged to one doubt, so a further lost disk, or a start with no proof, took any copy again and undid the same releases.
 
 What the old log knows is that nothing of the earlier incarnations is in use but what it holds. An operator's word (`lineage.Word`) says just that, lasts for ever and travels with every copy, so the migration now gives that word in place of the flag.
+The first draft used the operator's own field, and review showed that a later refounding's fence would then have passed for one that an operator had ended. It has a field of its own, `Word.Shut`.
 A copy of format 3 gives it too when it is merged. A log that has the flag is migrated.
 
 The old release had already given up what such a late copy holds, and it cannot be had back: its log is the same whether an id was released in that doubt or never named. Such an id reads as `data_loss`, and its bandwidth stays fenced.

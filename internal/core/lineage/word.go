@@ -14,6 +14,9 @@ type Word struct {
 	Before unit.IncarnationID   `cbor:",omitempty"`
 	Named  []unit.IncarnationID `cbor:",omitempty"`
 
+	// Shut is Before for copies alone. No operator has said it: an earlier release forgot what it had released of those incarnations.
+	Shut unit.IncarnationID `cbor:",omitempty"`
+
 	Forfeits []Forfeit `cbor:",omitempty"`
 }
 
@@ -34,7 +37,8 @@ type LastRun struct {
 
 // Settles reports whether the word covers an incarnation.
 func (w Word) Settles(incarnation unit.IncarnationID) bool {
-	return w.Before != 0 && Precedes(incarnation, w.Before) || slices.Contains(w.Named, incarnation)
+	before := max(w.Before, w.Shut)
+	return before != 0 && Precedes(incarnation, before) || slices.Contains(w.Named, incarnation)
 }
 
 // Forfeited reports whether a change on a steward's links has been ended by a forfeit.
@@ -46,7 +50,10 @@ func (w Word) Forfeited(steward unit.StewardID, change unit.Mark) bool {
 
 // Join returns all that two words say.
 func (w Word) Join(other Word) Word {
-	both := Word{Before: w.Before}
+	both := Word{Before: w.Before, Shut: w.Shut}
+	if dated(other.Shut) {
+		both.Shut = max(w.Shut, other.Shut)
+	}
 	if dated(other.Before) {
 		both.Before = max(w.Before, other.Before)
 	}

@@ -19,11 +19,11 @@ func (r *Record) SettleOldDoubt(reached unit.Time) (settled bool) {
 	lostAt := r.migrated(false).LostAt
 	settled = r.LacksEndings() && (r.Settled || lostAt != 0 && reached >= lostAt.Add(oldMergeWindow))
 	if settled {
-		r.settleEarlier()
+		r.shutEarlier()
 	}
 	return settled
 }
 
-func (r *Record) settleEarlier() {
-	r.Word = r.Word.Join(lineage.Word{Before: r.Lineage.Head().Incarnation})
+func (r *Record) shutEarlier() {
+	r.Word = r.Word.Join(lineage.Word{Shut: r.Lineage.Head().Incarnation})
 }

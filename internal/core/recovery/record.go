@@ -72,8 +72,11 @@ func (r *Record) Check() error {
 // believed any disk that was not a copy, so such a log counts as sealed this once.
 func (r Record) migrated(copied bool) Record {
 	first := r.Format == 1
-	if r.Settled && !r.Lost || r.NoCopies {
-		r.settleEarlier()
+	if r.Settled && !r.Lost {
+		r.Word = r.Word.Join(lineage.Word{Before: r.Lineage.Head().Incarnation})
+	}
+	if r.NoCopies {
+		r.shutEarlier()
 	}
 	if r.RestoredTo != 0 && r.Lost {
 		r.extend(Extent{Incarnation: r.Basis.Incarnation, Reaches: r.RestoredTo})
