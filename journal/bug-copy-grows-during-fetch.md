@@ -21,3 +21,10 @@ That replaces the rule by which a restoring edge ignored refusals (bug-receipts-
 
 **Cost.** Beside a machine that still writes, a replacement reads each copy twice before it serves. If that machine stops during the second read,
 the edge is fenced, as after any takeover from a live machine, and gets the rest just after its check-in.
+
+## The second read kept a takeover waiting
+
+A model tester of the core saw a takeover at 8 Mbit/s, beside a busy original, not end in 65 s. A copy is not trimmed while it is lent, so the second read was of all that the original had written during the first.
+
+That read is there only to find a close. It is now dropped as soon as a receipt shows that the copy has gone on past its end, and the rest is read after the check-in as before. On real processes, with 40,000 reservations
+that are renewed without pause, the original now stops after 16 s, and had not after 90 s; one run of each. `TestATakeoverReadsOnlyOnceBesideAnOriginalThatOutrunsTheLine` fails without it.

@@ -19,6 +19,10 @@ func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
 	if !r.machine.TakesCopies() { // A copy that cannot be read does not keep its backup from serving for ever.
 		r.fetchers = nil
 	}
+	if f := r.fetcher(node); f != nil && r.outgrown(f, has) {
+		r.fetchers = slices.DeleteFunc(r.fetchers, func(other *backup.Fetcher) bool { return other == f })
+		r.reads[node] = readsBeforeVouch
+	}
 	switch {
 	case r.intake != nil && r.intake.from == node, r.fetcher(node) != nil:
 	case !r.wants(node, has):
@@ -31,6 +35,11 @@ func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
 	}
 	r.spent = slices.DeleteFunc(r.spent, func(n unit.NodeID) bool { return n == node })
 	return true
+}
+
+// outgrown reports whether a start's second read will find no close, because the copy has gone on past its end.
+func (r *restorer) outgrown(f *backup.Fetcher, has unit.Mark) bool {
+	return r.starting() && r.reads[f.Node] > 0 && !f.Done && f.Copy.Run == has.Run && f.Copy.Pos < has.Pos
 }
 
 // starting reports whether the run has yet to be vouched for.

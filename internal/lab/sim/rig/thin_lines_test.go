@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 )
 
@@ -25,4 +26,27 @@ func TestAClosedLogIsInheritedOverAnyLineThatCarriesData(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATakeoverReadsOnlyOnceBesideAnOriginalThatOutrunsTheLine(t *testing.T) {
+	const bytesPerSecond = 20_000
+	inVillage(t, func(e *estranged) {
+		ids, original := e.audience(e.id, 1000), e.Machines[e.id]
+		var renew func()
+		renew = func() {
+			for _, id := range ids[:20] {
+				e.AskOn(original, call.Request{Op: call.Extend, ID: id, TTL: eveningTTL}, nil)
+			}
+			if original.Up() {
+				e.After(20*tick, renew)
+			}
+		}
+		e.settle()
+		renew()
+		copies := len(e.keepers) * sizeOf(e.Machines[e.keepers[0]].Disk.Synced(copyOf(e.id)))
+		e.narrow(bytesPerSecond, func(_, to unit.NodeID) bool { return to == e.id })
+		e.Replace(e.id)
+		e.Start(e.id)
+		e.within(time.Duration(2*copies/bytesPerSecond)*time.Second, "the original stops", func() bool { return !original.Up() })
+	})
 }
