@@ -41,7 +41,8 @@ type trial struct {
 	counts Counts
 	nodes  []*machineState // of the machines that have the nodes' addresses
 	states map[*world.Machine]*machineState
-	named  int // for ids and names that must be new
+	seen   map[string][]call.Revision // the revisions that clients have been shown of each id, in order
+	named  int                        // for ids and names that must be new
 
 	hot      unit.NodeID // gets half of the load
 	share    unit.Kbps   // divides the size of requests
@@ -84,7 +85,7 @@ type machineState struct {
 func Run(seed uint64, trace io.Writer) Outcome {
 	r := rand.New(rand.NewPCG(seed, 0x6368616f73))
 	t := &trial{
-		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{},
+		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{}, seen: map[string][]call.Revision{},
 		rosters: map[founding]view.Steward{}, harmed: map[replica]harm{}, emptied: map[replica]bool{},
 		leaderless: map[founding]time.Duration{}, destroyed: map[founding]bool{},
 	}

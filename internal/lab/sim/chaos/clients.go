@@ -65,7 +65,7 @@ func (t *trial) send(m *world.Machine, r request) {
 		t.After(t.between(10*time.Microsecond, 20*time.Millisecond), func() { t.AskOn(m, again, nil) })
 	}
 	t.AskOn(m, r, func(a *call.Answer) {
-		switch {
+		switch t.noteRevision(m, r, a); {
 		case t.quiet:
 		case a.Page != nil && a.Page.Next != 0:
 			r.Cursor = a.Page.Next
@@ -114,6 +114,9 @@ func (t *trial) drawRequest(m *world.Machine) request {
 	default:
 		old.Rate++
 		return old
+	}
+	if change.Op == call.Modify {
+		change.Revision = t.drawRevision(old.ID)
 	}
 	return change
 }

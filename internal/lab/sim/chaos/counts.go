@@ -26,6 +26,7 @@ const (
 	lateCopies  = "copies that came minutes late"
 	wholeCopies = "whole copies checked"
 	handedOn    = "live records dropped from a copy and found elsewhere"
+	outdated    = "modifies from an earlier revision"
 	regionBack  = faultPrefix + "region put back"
 	proofPrefix = "starts with proof: "
 )
@@ -61,7 +62,7 @@ func (t *trial) tally() {
 		"restored and compared":       seen.Restored,
 		"restored and kept":           seen.Kept,
 	})
-	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, lateCopies, wholeCopies, handedOn} {
+	for _, name := range []string{replaced, rescued, tornFrames, superseded, revivals, retirements, fencesEnded, forfeits, regionBack, movedInTurn, vigils, lateCopies, wholeCopies, handedOn, outdated} {
 		t.counts[name] += 0
 	}
 	for proof := range recovery.TrustedDisk + 1 {

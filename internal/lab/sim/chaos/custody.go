@@ -57,6 +57,7 @@ func (p *part) last() *frame {
 type keptCopy struct {
 	on      *world.Machine
 	frames  []disk.Frame
+	givenUp bool               // Its edge has let it go for being unreadable, and had its records on its own disk then.
 	reached map[unit.Mark]bool // It has been synced up to these points, and was whole at those that are true.
 }
 
@@ -163,6 +164,7 @@ func (c *custody) Synced(m *world.Machine, log disk.LogID, held, added []disk.Fr
 	}
 	if dropped := len(held) + len(added) - len(k.frames); dropped > 0 {
 		c.dropped(edge, k, slices.Concat(held, added)[:dropped])
+		k.givenUp = false
 	}
 }
 
@@ -206,7 +208,8 @@ func (c *custody) dropped(edge unit.NodeID, k *keptCopy, frames []disk.Frame) {
 		}
 		c.counts[handedOn]++
 		over := e.part(lastOf(k.frames)).last()
-		if erased := over == nil; !(erased && e.alone) && !e.merged(r, over) && !c.copiedElsewhere(edge, r, k, erased) {
+		erased := over == nil
+		if excused := erased && (e.alone || k.givenUp); !excused && !e.merged(r, over) && !c.copiedElsewhere(edge, r, k, erased) {
 			c.cluster.Check.Fail(check.CopyErased, "%v drops %s from its copy of n%d with %v to run, and that is neither merged nor in another whole copy",
 				k.on, id, edge, r.expires.Sub(c.cluster.Time()))
 		}
@@ -249,17 +252,35 @@ func (c *custody) copiedElsewhere(edge unit.NodeID, r record, but *keptCopy, era
 // Sent implements world.Auditor. It holds each receipt to the disk.
 func (c *custody) Sent(m *world.Machine, to unit.NodeID, message wire.Message) {
 	for _, sent := range wire.Parts(message) {
-		r, ok := sent.(*wire.Receipt)
-		if !ok || r.Synced == (unit.Mark{}) {
-			continue
-		}
-		e := c.of(to)
-		k := e.copyOn(m)
-		e.reach(k, lastOf(m.Disk.Synced(copyLog(to))))
-		if whole, synced := k.reached[r.Synced]; !synced || r.SyncedWhole && !whole {
-			c.cluster.Check.Fail(check.FalseCopy, "%v tells n%d %+v, but its disk has no such copy", m, to, *r)
+		switch sent := sent.(type) {
+		case *wire.Receipt:
+			c.receipted(m, to, sent)
+		case *wire.Discard:
+			if sent.Has == (unit.Mark{}) {
+				c.givenUp(m, c.cluster.Machines[to])
+			}
 		}
 	}
+}
+
+func (c *custody) receipted(m *world.Machine, edge unit.NodeID, r *wire.Receipt) {
+	e := c.of(edge)
+	k := e.copyOn(m)
+	e.reach(k, lastOf(m.Disk.Synced(copyLog(edge))))
+	if whole, synced := k.reached[r.Synced]; !synced && r.Synced != (unit.Mark{}) || r.SyncedWhole && !whole {
+		c.cluster.Check.Fail(check.FalseCopy, "%v tells n%d %+v, but its disk has no such copy", m, edge, *r)
+	}
+}
+
+// givenUp takes an edge's order to erase a copy that cannot be read. Its own log may be all that is left to refill that from.
+func (c *custody) givenUp(edge, keeper *world.Machine) {
+	e := c.of(edge.ID)
+	ids, theirs := c.live(e, keeper.Disk.Synced(copyLog(edge.ID)))
+	end := e.of(lastOf(edge.Disk.Synced(edgeLog)))
+	e.copyOn(keeper).givenUp = !slices.ContainsFunc(ids, func(id string) bool {
+		logged := func(r record) bool { return r.reaches(theirs[id]) && end.follows(r.in) }
+		return c.cluster.Check.Owed(edge.ID, id) && !slices.ContainsFunc(e.synced[id], logged)
+	})
 }
 
 // stepped holds an edge to what it shows of its backups.

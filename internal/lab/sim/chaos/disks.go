@@ -263,7 +263,7 @@ func (t *trial) lose(m *world.Machine, logs []disk.LogID, inPlace *image) {
 	t.lostData = true
 	t.sawIf(inPlace == nil, diskLost)
 	t.sawIf(inPlace != nil, diskPutBack)
-	if slices.Contains(logs, disk.LogID{Kind: disk.Plan}) {
+	if slices.Contains(logs, planLog) {
 		t.nodes[m.ID].plan = plan.Rank{}
 		t.LostPlan(m) // The boot mark proves nothing without the plan, but the other two proofs stand.
 	}

@@ -13,7 +13,7 @@ import (
 
 // features is a set of the things that requests and topologies may use beyond a plain Reserve.
 // Like the faults, each is in only some of the runs.
-type features uint8
+type features uint16
 
 const (
 	groups features = 1 << iota
@@ -22,6 +22,7 @@ const (
 	waits
 	protection
 	events
+	revisions
 	littleMemory
 )
 

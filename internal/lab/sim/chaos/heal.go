@@ -50,6 +50,7 @@ func (t *trial) heal() {
 
 	t.every(5*poll, new(false), t.rescue)
 	t.every(5*poll, new(false), t.mendFibres)
+	t.every(5*poll, new(false), t.mendAwaitedCopies)
 	t.awaitOrder()
 	if t.focus != vigil && t.chance(0.15) && t.putRegionBack() {
 		t.counts[regionBack]++
@@ -89,7 +90,7 @@ func (t *trial) heal() {
 }
 
 func (t *trial) awaitOrder() {
-	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway()) })
+	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.copyUnread()) })
 	t.AwaitBackups(backupPatience)
 }
 
@@ -107,6 +108,8 @@ func (t *trial) mend(m *world.Machine) {
 	m.Clock.Slew(0)
 	m.Clock.Step = 0
 	m.Lag, m.LagIn = 0, 0
+	m.In.BytesPerSecond, m.Out.BytesPerSecond = 0, 0
+	t.mendReads(m, planLog)
 	m.SetTrap(nil)
 	m.Disk.SetHealth(world.Healthy)
 	m.Resume()

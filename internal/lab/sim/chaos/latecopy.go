@@ -37,6 +37,7 @@ func (t *trial) bringCopyLate() {
 	m.PowerOff()
 	t.wipeDisk(m)
 	t.estrange(id, backups[late])
+	m.In.BytesPerSecond = pick(t.rand, 0, 30_000)
 	t.startAndAwait(id)
 	released := admitted[:t.rand.IntN(len(admitted)+1)]
 	for _, name := range released {

@@ -87,6 +87,10 @@ var faults = append([]fault{
 	{"two runs with different witnesses", 3, clones | disks | refoundings, (*trial).splitWitnesses},
 	{"monotonic clock shifted", 2, clocks, (*trial).shiftClock},
 	{"backup that answers late", 2, disks | refoundings, (*trial).fetchLate},
+	{"narrow line", 3, clones | disks | members, (*trial).narrowLine},
+	{"copy over a narrow line", 2, clones | disks, (*trial).copyOverNarrowLine},
+	{"copies that cannot be read", 3, clones | disks, (*trial).failReads},
+	{"plan that cannot be read", 1, members | refoundings, (*trial).failPlanReads},
 }, refoundingPlots...)
 
 // startFaults picks this run's kinds of fault, and lets them strike until the calm.

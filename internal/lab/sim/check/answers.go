@@ -36,7 +36,9 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	case call.OK:
 		c.succeeded(o, a)
 	case call.NotFound, call.Ended:
-		c.absent(o, r)
+		if !o.namesAnother() {
+			c.absent(o, r)
+		}
 	case call.Exists:
 		if r.terms != nil && r.terms.order < o.order && sameTerms(r.terms, o) && !o.unsure {
 			c.Fail(RepeatDiffers, "n%d calls a repeat of %s other terms", o.edge.id, r.id)
@@ -249,6 +251,7 @@ func (c *Checker) restate(o *op, r *reservation, got *call.Reservation) {
 		c.Fail(Shortened, "%s on n%d expires %v too soon", r.id, o.edge.id, earliest.Sub(got.Expires))
 	}
 	c.checkCuts(o, r, routes, got)
+	c.checkRevision(o, r, got)
 	c.record(o, r, routes, got)
 }
 
@@ -357,7 +360,7 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })
 	}
 	k.charge, k.path, k.owner = charge{route, got.Rate, got.Class, got.Group}, got.Path, got.Owner
-	k.routes, k.names = routes, slices.Clone(got.Links)
+	k.routes, k.names, k.revision = routes, slices.Clone(got.Links), got.Revision
 	k.expires, k.latest, k.ticket, k.plan = got.Expires, o.order, o.ticket, o.takenUnder
 	if len(routes) > 1 && !slices.Contains(c.unclear, r) {
 		c.unclear = append(c.unclear, r)

@@ -73,6 +73,7 @@ type claim struct {
 	path, owner string
 	names       []string // of its links
 	expires     unit.Time
+	revision    call.Revision
 	first       turn // of the earliest request whose answer showed it
 	latest      turn
 	ticket      call.Ticket  // of the latest

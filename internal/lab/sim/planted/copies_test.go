@@ -2,7 +2,7 @@ package planted
 
 import "headroom/internal/lab/sim/check"
 
-// These break the rules that chaos holds the copies of a log to.
+// These break the rules that chaos holds the copies of a log, and late copies of a request, to.
 var copyBugs = []bug{
 	{"a receipt does not wait for the disk", check.FalseCopy, byChaos,
 		"backup/keeper.go", "a wire.Attempt) *wire.Receipt {", "a wire.Attempt) *wire.Receipt {\nif BUG { s.synced = s.extent }"},
@@ -12,4 +12,8 @@ var copyBugs = []bug{
 		"recovery/machine.go", "Wants(end unit.Mark) bool {", "Wants(end unit.Mark) bool {\nif BUG { return false }"},
 	{"a former backup erases its copy at once", check.CopyErased, byChaos,
 		"backup/keeper.go", "k.plan.Nodes[owner].State == plan.Retired {", "BUG || k.plan.Nodes[owner].State == plan.Retired {"},
+	{"a failed read erases a copy", check.CopyErased, byChaos,
+		"backup/loan.go", "s.waiting, s.failing = nil, c.Unread", "c.Unread = c.Unread && !BUG; s.waiting, s.failing = nil, c.Unread"},
+	{"a Modify applies at any revision", check.Undone, byChaos,
+		"edge/revision.go", "stale := namesAnother(r, &old)", "stale := !BUG && namesAnother(r, &old)"},
 }

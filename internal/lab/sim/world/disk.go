@@ -38,6 +38,7 @@ type log struct {
 	prompt  bool // a lazy log has a frame that must be synced at once
 	round   int  // counts the lazy syncs that a prompt one has replaced
 	damaged bool
+	unread  bool // reads of it fail, until a trim has replaced what they failed on
 	retired bool // replaced at a crash, so that a sync still in flight does nothing
 }
 
@@ -129,6 +130,7 @@ func (d *Disk) persist(l *log, frames int) {
 	if w.Auditor != nil && frames > 0 {
 		w.Auditor.Synced(d.machine, l.id, held, l.pending[:frames])
 	}
+	l.unread = l.unread && !slices.ContainsFunc(l.pending[:frames], func(f disk.Frame) bool { return f.Trim })
 	l.pending = slices.Delete(l.pending, 0, frames)
 	l.taken -= frames
 	l.damaged = l.damaged && frames == 0
@@ -150,6 +152,9 @@ func appendFrames(to, frames []disk.Frame) []disk.Frame {
 
 func (d *Disk) read(id disk.LogID) disk.Contents {
 	l := d.open(id)
+	if l.unread {
+		return failedRead
+	}
 	return disk.Contents{Frames: appendFrames(slices.Clone(l.saved), l.pending)}
 }
 
@@ -158,7 +163,7 @@ func (d *Disk) crash(keep Keep) {
 	for i, l := range d.logs {
 		d.persist(l, keep(l.id, l.taken))
 		l.retired = true
-		d.logs[i] = &log{id: l.id, saved: l.saved, damaged: l.damaged}
+		d.logs[i] = &log{id: l.id, saved: l.saved, damaged: l.damaged, unread: l.unread}
 	}
 }
 
@@ -166,7 +171,9 @@ func (d *Disk) crash(keep Keep) {
 func (d *Disk) contents() map[disk.LogID]disk.Contents {
 	logs := make(map[disk.LogID]disk.Contents, len(d.logs))
 	for _, l := range d.logs {
-		if l.damaged || len(l.saved) > 0 {
+		if l.unread && len(l.saved) > 0 && l.id.Kind == disk.Backup {
+			logs[l.id] = failedRead
+		} else if l.damaged || len(l.saved) > 0 {
 			logs[l.id] = disk.Contents{Frames: slices.Clone(l.saved), Damaged: l.damaged}
 		}
 	}
@@ -179,6 +186,17 @@ func (d *Disk) SetHealth(h Health) {
 	for _, l := range d.logs {
 		d.startSync(l)
 	}
+}
+
+var failedRead = disk.Contents{Damaged: true, Unread: true}
+
+// SetUnreadable makes the reads of a log fail, or succeed again. Of a start's reads, only those of copies fail.
+func (d *Disk) SetUnreadable(id disk.LogID, fails bool) { d.open(id).unread = fails }
+
+// Unreadable reports whether the reads of a log fail.
+func (d *Disk) Unreadable(id disk.LogID) bool {
+	i, found := d.find(id)
+	return found && d.logs[i].unread
 }
 
 // Logs lists the logs that have synced frames.

@@ -80,7 +80,15 @@ func (n *Network) route(from *Machine, to unit.NodeID) *Machine {
 
 func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
 	w, target := n.world, n.route(from, to)
-	at := w.now + n.Hop.Draw(w.Rand) + from.Lag + target.LagIn
+	at, passed := from.Out.pass(w.now, m)
+	if passed {
+		at, passed = target.In.pass(at, m)
+	}
+	if !passed {
+		n.Lost++
+		return
+	}
+	at += n.Hop.Draw(w.Rand) + from.Lag + target.LagIn
 	if n.Ordered {
 		if missing := int(to) + 1 - len(from.lastArrival); missing > 0 {
 			from.lastArrival = append(from.lastArrival, make([]time.Duration, missing)...)
