@@ -7,6 +7,9 @@ A model tester of the core found it, with `slow-put-back-is-not-counted.py`. cad
 **Cause.** A silent member is replaced after 10 s, and its successor copies the old ledger. A leader heard a declaration only in answer to its own messages, and sent none to a member that it had removed.
 The same mistake was in two more places: a declaration on a disk that held only a tombstone, or a damaged log, was not kept at all.
 
+A model tester of the operator's tools found another form, with `earlier-put-back-hides-later.py`. The ledger kept one doubt, so one that an earlier declaration had begun hid those of voters who had joined since, and a link was booked to 108%.
+`TestAnEarlierDeclarationHidesNoneOfLaterVoters` in `ledger` covers that.
+
 **Fix.** The ledger notes its voters. When one leaves, the old set becomes a `Doubt` that lasts for `max_ttl + lease`, and a declaration counts against every such set. The leader asks the former voters once a second.
 A node that is invited back gives its declaration with its offer, and joins only once that is committed, since the new replica replaces the tombstone.
 
