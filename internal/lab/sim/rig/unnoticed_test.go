@@ -103,6 +103,10 @@ func (s *stage) grantsTwice(taker unit.NodeID, meanwhile func(), disks ...unit.N
 	meanwhile()
 	putBack()
 	s.startAll(disks...)
+	return s.admitsMost(taker)
+}
+
+func (s *stage) admitsMost(taker unit.NodeID) bool {
 	r := s.request("out", most, time.Hour)
 	admitted := false
 	s.Await(10*time.Second, 100*time.Millisecond, func() bool {
@@ -112,8 +116,22 @@ func (s *stage) grantsTwice(taker unit.NodeID, meanwhile func(), disks ...unit.N
 	return admitted
 }
 
-func TestKnownIssueAClusterOfOneThatIsPutBackGrantsTwice(t *testing.T) {
-	knownIssue(t, firstEdges(1, plan.TrustNever)(), func(s *stage) bool { return s.grantsTwice(holder, func() {}, holder) })
+// A closed folder proves itself, and there is no other node to say that it has run since.
+func TestKnownIssueAClusterOfOneThatIsPutBackToACleanStopGrantsTwice(t *testing.T) {
+	knownIssue(t, firstEdges(1, plan.TrustNever)(), func(s *stage) bool {
+		s.stop(holder)
+		putBack := s.snapshot(holder)
+		s.Start(holder)
+		s.within(5*time.Second, "it is ready", s.ready(holder))
+		s.bookMost()
+		putBack()
+		s.Start(holder)
+		return s.admitsMost(holder)
+	})
+}
+
+func TestKnownIssueAClusterOfOneThatIsPutBackOnATrustedDiskGrantsTwice(t *testing.T) {
+	knownIssue(t, firstEdges(1, plan.TrustAlways)(), func(s *stage) bool { return s.grantsTwice(holder, func() {}, holder) })
 }
 
 func TestKnownIssueMembersThatArePutBackOutOfReachOfEveryWitnessGrantTwice(t *testing.T) {
