@@ -14,13 +14,11 @@ const cases = "../../../shared/bugs"
 
 var open = []string{
 	"known/kh8-full-disk-wedges-log",
-	"known/kh4-move-in-three-needs-attest",
 	"admission/restart-with-a-steward-away",
 	"record/restart-with-one-steward-away",
 	"record/kb1-power-loss-ends-sessions",
 	"record/kh6-restart-while-cut-off",
 	"known/ka3-trusted-disk-goes-back",
-	"known/ka2-cluster-of-one",
 	"known/kb4-released-id-through-new-steward",
 	"record/kb3-released-id-revives",
 	"clients/busy-core-refuses",
