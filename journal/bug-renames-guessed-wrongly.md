@@ -22,9 +22,16 @@ so it took the live `core` and its books: 1,800 Mbps on 1,000, where the release
 Both rename a link away while the file keeps a plain link of that name. My first answer let that pass if the paths showed that the renamed link took all of its places. The next tester broke it (`stale-was-steals-protection`), since the detour of a repair looks just so.
 It is now always refused for a link in use, so renaming a link and reusing its name takes two changes. Twice I trusted the paths to tell two meanings apart, and twice they could not.
 
+**A third.** A model tester of the operator's tools found the same shape again (`swapped-link-returns-swapped.py`): of two links that had swapped names, one went out for repair and came back with its old `was`, and took the live one's books.
+The refusal above looked only for a plain link of the old name. It now covers any, if the `was` is the very one that the removed link had.
+
+That tester also wrote a random search over short histories of renames, removals and rollbacks, which showed a family of older files that were misread with no question. In each, a former name of a link in use goes to another link, which starts empty or gets a path that the first loses.
+`apply` now asks then (`placement/formernames.go`), unless the file has the rename's `was` and so is from after it. Refusing was tried first. It broke `second-rename-ignored`, whose operator calls each new circuit `next`, and that is plain use.
+Of 60,000 histories, 3,021 still end with a fibre on another's number if the operator answers yes, mostly rollbacks of a swap. Two of those have no question: both roll back a swap of two links that lie on one path, along with a removal (`TestKnownIssueAFileFromBeforeASwapAndARemovalIsMisreadUnasked`).
+
 **Cost.** Two links of equal capacity swap back in two changes, by way of a third name. `TestAFibreKeepsItsNumberThroughRenames` expected that in one change, which was the guess itself. That row now takes two, and the one-step file must be refused.
 
 **A name from the middle.** At first a plan kept only a link's first and latest former names, so after three renames a file from between two of them read as a new, empty link on the same fibre. `apply` asked about it, but
 `--yes` then allowed the fibre to be booked twice. A link now keeps every former name once (`Link.Between`), at a few bytes for each rename. Names that an earlier release has already dropped cannot come back.
 
-**Tests.** `TestAFileFromBetweenTwoRenamesMeansTheSameFibre`, `TestARenameIsMadeAlthoughOneLikeItWasMadeBefore` and `TestAFileWithTwoReadingsIsRefused`, in `internal/config/placement`.
+**Tests.** `TestApplyAsksAboutAFormerNameUnlessTheFileKnowsOfTheRename`, `TestAFileFromBetweenTwoRenamesMeansTheSameFibre`, `TestARenameIsMadeAlthoughOneLikeItWasMadeBefore` and `TestAFileWithTwoReadingsIsRefused`, in `internal/config/placement`.

@@ -21,7 +21,7 @@ func newEdgeCommand() *cobra.Command {
 		Long: `Run one node from the folder that 'headroom init' made for it, until SIGINT or SIGTERM.
 It then hands over the stewards that it leads, closes its log, and exits. SIGHUP is ignored.
 It exits with 3 if it is started after it was retired, or if a later start of the same edge has taken its place.
-It exits with 4 if it has stopped but no backup has its closed log: keep its folder then.
+It exits with 4 if it has stopped but its folder may hold the only copy of a log: keep it then.
 
 It listens at its addresses in the topology, or on every interface if they are host names or not this
 machine's. A loopback address always stays on loopback.

@@ -52,7 +52,7 @@ func Hazards(old, next *plan.Plan, t *topology.Topology) []string {
 		hazards = append(hazards, fmt.Sprintf("It lowers max_ttl from %s to %s. A session that renews with a longer ttl is refused, and ends.",
 			topology.FormatDuration(old.MaxTTL), topology.FormatDuration(next.MaxTTL)))
 	}
-	return slices.Concat(hazards, unstatedRenames(old, next), cutShort(old, next, t))
+	return slices.Concat(hazards, fewRenames(slices.Concat(unstatedRenames(old, next), returningNames(old, next, t))), cutShort(old, next, t))
 }
 
 // demoted lists the classes that another of the old ones overtakes.
@@ -92,6 +92,10 @@ func unstatedRenames(old, next *plan.Plan) (hazards []string) {
 			hazards = append(hazards, fmt.Sprintf("%s and %s change places in every path, but not their reservations. If only their names are swapped, they can be overbooked: give each a `was` instead.", is.Name, other.Name))
 		}
 	}
+	return hazards
+}
+
+func fewRenames(hazards []string) []string {
 	const shown = 5
 	if len(hazards) > shown {
 		hazards = append(hazards[:shown], fmt.Sprintf("%d more links look renamed.", len(hazards)-shown))

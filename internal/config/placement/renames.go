@@ -87,6 +87,10 @@ func (m *matching) madeRenames() (map[string]*topology.Link, error) {
 		case !exists || m.old[id].Was != l.Was:
 			fresh = append(fresh, l)
 		case !m.inService(l.ID) && m.inService(l.Was): // A link that has since been removed once made the same rename.
+			if slices.ContainsFunc(m.file, func(other topology.Link) bool { return other.ID == l.Was }) {
+				return nil, fmt.Errorf("link %s had said that it was %s before it was removed, and this file may mean either that it comes back, or that the present %[2]s takes its name; "+
+					"to bring it back, leave its `was` out; otherwise rename %[2]s in this change, and use that name again in the next", l.ID, l.Was)
+			}
 			fresh = append(fresh, l)
 		default:
 			made[l.ID] = l
@@ -184,7 +188,7 @@ func (m *matching) checkRemovals() error {
 		if _, stays := m.byOld[unit.LinkID(id)]; stays || l.Capacity == 0 {
 			continue
 		}
-		for _, former := range append([]string{l.Was, l.FirstName}, l.Between...) {
+		for _, former := range formerNames(&l) {
 			heir, matched := m.byNew[former]
 			if matched && m.old[heir].Name == former && slices.Contains(m.places[former], unit.LinkID(id)) {
 				return fmt.Errorf("link %s was once called %s, and this file may mean either that it takes that name back, or that it is removed and its paths move to the present %[2]s; "+

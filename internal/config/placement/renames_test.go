@@ -14,8 +14,7 @@ import (
 func applyEach(t *testing.T, files ...string) (p *plan.Plan, err error) {
 	t.Helper()
 	for i, file := range files {
-		links, paths, _ := strings.Cut(strings.ReplaceAll(file, "G}", "Gbps}"), "|")
-		topo := must(topology.Parse("test", fmt.Appendf(nil, "max_ttl: 1h\nlinks: [%s]\nedges: [{id: e, paths: {%s}}]", links, paths)))(t)
+		topo := parseLinks(t, file)
 		switch i {
 		case 0:
 			p = placement.Found(topo, "c")
@@ -26,6 +25,12 @@ func applyEach(t *testing.T, files ...string) (p *plan.Plan, err error) {
 		}
 	}
 	return p, err
+}
+
+func parseLinks(t *testing.T, file string) *topology.Topology {
+	t.Helper()
+	links, paths, _ := strings.Cut(strings.ReplaceAll(file, "G}", "Gbps}"), "|")
+	return must(topology.Parse("test", fmt.Appendf(nil, "max_ttl: 1h\nlinks: [%s]\nedges: [{id: e, paths: {%s}}]", links, paths)))(t)
 }
 
 const (
@@ -83,6 +88,7 @@ func TestAFileWithTwoReadingsIsRefused(t *testing.T) {
 		"the file from before a second rename": {
 			"{id: a, capacity: 1G} | p: [a]", renamed, reused, "{id: y, was: x, capacity: 1G}, {id: a, capacity: 1G} | p: [y], q: [a]", reused,
 		},
+		"a swapped link returns from repair": {equal, equalSwapped, "{id: b, capacity: 1G}, {id: a, capacity: 1G} | p: [a], q: [a]", "{id: a, capacity: 1G} | p: [a], q: [a]", equalSwapped},
 		"the file from before a name was used again": {
 			"{id: a, capacity: 1G} | p: [a]", renamed, reused, "{id: a, capacity: 1G} | p: [a]",
 		},
@@ -100,5 +106,37 @@ func TestAFileFromBetweenTwoRenamesMeansTheSameFibre(t *testing.T) {
 		if p, err := applyEach(t, append(files, earlier)...); err != nil || len(p.Links) != 1 || p.Links[0].Name != name {
 			t.Errorf("going back to %s gives %+v, %v", name, p, err)
 		}
+	}
+}
+
+func TestApplyAsksAboutAFormerNameUnlessTheFileKnowsOfTheRename(t *testing.T) {
+	const renamedB = "{id: a, was: b, capacity: 1G} | p: [a], q: [a]"
+	old := must(applyEach(t, equal, "{id: b, capacity: 1G} | p: [b], q: [b]", renamedB))(t)
+	for file, asks := range map[string]bool{equal: true, "{id: a, was: b, capacity: 1G}, {id: b, capacity: 1G} | p: [a], q: [b]": false} {
+		topo := parseLinks(t, file)
+		if said := strings.Join(placement.Hazards(old, change(t, old, topo), topo), " "); strings.Contains(said, "was once called") != asks {
+			t.Errorf("of %s it says %q", file, said)
+		}
+	}
+}
+
+func TestApplyAsksAboutAnOldFileWhoseNamesHaveAllGoneToOtherLinks(t *testing.T) {
+	old := must(applyEach(t, equal, "{id: a, capacity: 1G} | p: [a], q: [a]", "{id: b, was: a, capacity: 1G} | p: [b], q: [b]",
+		"{id: b, was: a, capacity: 1G}, {id: a, capacity: 1G} | p: [b, a], q: [b]"))(t)
+	topo := parseLinks(t, equal)
+	if said := strings.Join(placement.Hazards(old, change(t, old, topo), topo), " "); !strings.Contains(said, "b was once called a") {
+		t.Errorf("it says %q", said)
+	}
+}
+
+// This is expected to fail. The file has no `was`, and each of its names is a link in service that keeps its paths.
+func TestKnownIssueAFileFromBeforeASwapAndARemovalIsMisreadUnasked(t *testing.T) {
+	const first = "{id: a, capacity: 1G}, {id: b, capacity: 1G}, {id: d, capacity: 1G} | p: [a, d], q: [b]"
+	old := must(applyEach(t, first, "{id: a, capacity: 1G}, {id: d, capacity: 1G} | p: [a, d], q: [a]",
+		"{id: d, was: a, capacity: 1G}, {id: a, was: d, capacity: 1G} | p: [d, a], q: [d]"))(t)
+	topo := parseLinks(t, first)
+	next := change(t, old, topo)
+	if said := placement.Hazards(old, next, topo); next.Links[0].Name != "d" || len(said) > 0 {
+		t.Errorf("the first fibre is called %s, and it says %q, so this is no longer a known issue", next.Links[0].Name, said)
 	}
 }
