@@ -82,7 +82,7 @@ var reasonsInWords = map[v1.Reason]string{
 	v1.Reason_REASON_LINK_FULL:        "it is full, as far as the edge knows",
 	v1.Reason_REASON_QUOTA_ON_ITS_WAY: "the edge holds too little of it, and has asked for more",
 	v1.Reason_REASON_CUT_OFF:          "the edge is cut off from its steward, and lacks the quota or may not promise so late an expiry",
-	v1.Reason_REASON_CATCHING_UP:      "the edge is catching up after a start or a lost disk, and has no quota for it",
+	v1.Reason_REASON_CATCHING_UP:      "the edge is catching up after a start or a lost disk, and cannot admit this yet",
 	v1.Reason_REASON_CLOCK_SUSPECT:    "the edge's clock disagrees with its peers'",
 	v1.Reason_REASON_LINK_DOWN:        "it has been declared down",
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -48,11 +49,12 @@ func (c console) prints(want, line string, more ...string) error {
 
 func (c console) admits(id, edge, rate string) {
 	c.t.Helper()
-	eventually(c.t, func() error { return c.prints(id, "reserve --path p --ttl 1h --rate "+rate+" --edge "+edge, id) })
+	c.eventuallyAdmits(edge, func() error { return c.prints(id, "reserve --path p --ttl 1h --rate "+rate+" --edge "+edge, id) })
 }
 
 func (c console) rejects(edge, rate string) {
 	c.t.Helper()
+	time.Sleep(c.blindFor(edge))
 	fails(c.t, "rejected at link shared", c.args("reserve --path p --ttl 1h --rate "+rate+" --edge "+edge)...)
 }
 

@@ -101,7 +101,7 @@ func (s *site) ask(edge string) (*v1.ReserveResponse, error) {
 func (s *site) admit(edge string, viewers int) {
 	s.t.Helper()
 	for range viewers {
-		eventually(s.t, func() error { _, err := s.ask(edge); return err })
+		s.eventuallyAdmits(edge, func() error { _, err := s.ask(edge); return err })
 	}
 }
 
@@ -111,7 +111,10 @@ func (s *site) press(edges ...string) int {
 	before := len(s.viewers)
 	for last := time.Now(); time.Since(last) < time.Second; time.Sleep(5 * time.Millisecond) {
 		for _, edge := range edges {
-			if _, err := s.ask(edge); err == nil {
+			if answer, err := s.ask(edge); err == nil {
+				last = time.Now()
+			} else if answer.GetRejected().GetRetryAfter().AsDuration() > time.Second && s.blindFor(edge) > 0 {
+				time.Sleep(s.blindFor(edge))
 				last = time.Now()
 			}
 		}

@@ -19,8 +19,6 @@ var open = []string{
 	"record/kb1-power-loss-ends-sessions",
 	"record/kh6-restart-while-cut-off",
 	"known/ka3-trusted-disk-goes-back",
-	"known/kb4-released-id-through-new-steward",
-	"record/kb3-released-id-revives",
 	"clients/busy-core-refuses",
 }
 

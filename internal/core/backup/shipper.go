@@ -205,6 +205,11 @@ func (s *Shipper) Witnessed() bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return (t.cleared || t.shelved) && t.knew })
 }
 
+// AllWitnessed reports whether every backup has answered, and remembered this edge.
+func (s *Shipper) AllWitnessed() bool {
+	return !slices.ContainsFunc(s.targets, func(t *target) bool { return !t.knew })
+}
+
 // WitnessedWhole reports whether a backup had a whole copy when it first answered.
 func (s *Shipper) WitnessedWhole() bool {
 	return slices.ContainsFunc(s.targets, func(t *target) bool { return t.knewAll })

@@ -178,7 +178,7 @@ func TestAnOldDiskCallsNothingInvalidByItsOldPlan(t *testing.T) {
 		t.Fatalf("the repeat is answered %+v", a)
 	}
 	c.cutOff[0] = false
-	c.within(10*time.Second, "the repeat succeeds", func() bool {
+	c.within(call.DeadTime+10*time.Second, "the repeat succeeds", func() bool {
 		a := c.ask(0, r)
 		if a.Outcome == call.Invalid {
 			t.Fatalf("the repeat is answered %+v", a)

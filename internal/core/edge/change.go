@@ -47,6 +47,9 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	k, asked := book.KeyOf(r.ID), fingerprint(r)
 	entry, state := e.find(k)
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
+		if entry.Restored && e.blindTo(r) {
+			return &mayBeReleased
+		}
 		return e.describe(r.ID, k, &entry)
 	}
 	if _, known := e.plan.ClassNamed(r.Class); !known {
@@ -73,6 +76,8 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		return &maybeLost // It has expired as far as a backup knew, but may have been extended.
 	case state == book.Dead, e.lapsed(k):
 		return &ended
+	case e.blindTo(r):
+		return e.blindRejection(choices[0].route)
 	case e.crowded():
 		return e.outOfMemory()
 	case e.endsFull(k, admitsStop):

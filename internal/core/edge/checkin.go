@@ -111,6 +111,7 @@ func (q *quota) checkIn(now unit.Mono, a *account) unit.Mono {
 		}
 		if c.SeenEpoch == 0 {
 			q.declare(a, c)
+			q.judgeStrangers()
 		}
 		// The run must be on disk before anyone hears of it, and so must the releases behind the claims.
 		// The position is past the frame that unsealed the log, so a copy from before it is found out.

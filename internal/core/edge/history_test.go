@@ -93,6 +93,7 @@ func TestACursorFromALostDiskOrAnotherEdgeIsOutOfRange(t *testing.T) {
 	c.must(1, c.reserve("tv", mbps))
 	_, cursor := c.events(call.EventCursor{})
 	c.wipe(0)
+	c.Run(call.DeadTime)
 	fresh := c.ask(0, call.Request{Op: call.List}).Page.After
 	c.must(0, c.reserve("tv", mbps))
 	if c.ask(0, call.Request{Op: call.ListEvents, After: cursor}).Outcome != call.OutOfRange || c.ask(1, call.Request{Op: call.ListEvents, After: cursor}).Outcome != call.OutOfRange {

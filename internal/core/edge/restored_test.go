@@ -58,6 +58,7 @@ func TestRenewalsComeBeforeNewAdmits(t *testing.T) {
 			ids = append(ids, c.must(0, c.reserve("bare", 2*mbps)).ID)
 		}
 		c.doubt()
+		c.Run(call.DeadTime)
 		room := 1000*mbps - c.share(0, mainLink).Fenced
 		fit := min(sessions, int(room/(2*mbps)))
 
@@ -126,7 +127,7 @@ func TestRestoredReservationsAreDoubtedKeptAndDroppedInSlices(t *testing.T) {
 		c.Machines[0].Process = n
 		c.Machines[0].Do(n.DeclarePutBack)
 		c.within(5*time.Second, "it is ready", func() bool { v := n.Edge(); return v.Ready && v.Restored == manyRestored })
-		c.Run(time.Second)
+		c.Run(call.DeadTime)
 		c.Machines[0].Process = n.Node
 		c.endFences(0, keep)
 		c.Machines[0].Process = n
@@ -219,6 +220,7 @@ func TestNoRoomIsKeptForRenewalsThatDoNotCome(t *testing.T) {
 		held = append(held, c.must(0, c.reserve("bare", 2*mbps)))
 	}
 	c.doubt()
+	c.Run(call.DeadTime)
 	if admitted, last := c.fill(0, "bare", 2*mbps); len(admitted) > 0 || last.RetryAfter < time.Second {
 		t.Fatalf("%d were admitted ahead of the renewals, and the last is answered %+v", len(admitted), last)
 	}

@@ -155,6 +155,7 @@ func TestAnEdgeInDoubtRemembersWhatItHasEnded(t *testing.T) {
 	c := newCluster(t, network{})
 	restored := c.must(0, c.reserve("tv", 8*mbps))
 	c.wipe(0)
+	c.Run(call.DeadTime)
 	own := c.must(0, c.reserve("tv", 8*mbps))
 	c.release(0, restored, own)
 	c.Run(call.DeadTime + 5*time.Second)

@@ -35,15 +35,19 @@ type Machine struct {
 	attested  bool      // An operator has said that the disk lost nothing, which stands in for the backups.
 	startedAt unit.Mono // The run began then, and no other incarnation is known to be later.
 	vouchAt   unit.Mono // The wait for more backups ends then. It is zero until one has answered.
+
+	followsAnswers bool
+	lastUnseen     unit.Mono // A run whose releases the log may lack answered until then at the latest.
 }
 
 // Start begins or continues a run. The caller must log the first Record itself. After that the
 // machine calls save whenever the Record has changed.
 func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
-	m := &Machine{record: Record{Format: Format}, verdict: Judge(f), clock: c, rand: rng, save: func() {}, reached: f.Reached, startedAt: c.Mono()}
+	m := &Machine{record: Record{Format: Format}, verdict: Judge(f), clock: c, rand: rng, save: func() {}, reached: f.Reached, startedAt: c.Mono(), lastUnseen: c.Mono()}
 	if f.Record != nil {
 		m.record = f.Record.migrated(f.Copied)
 	}
+	m.followsAnswers = m.verdict.Proof != SameBoot && m.HoldsAnswers()
 	switch r := &m.record; {
 	case m.verdict.Proof == SameBoot:
 	case m.verdict.Proof == NoProof:
@@ -52,6 +56,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 		if f.OnlyUntrusted() {
 			r.Born = born
 		}
+		r.Blinded = r.Blinded || f.mayLackRecords()
 	case f.Record == nil:
 		r.Forked = r.Forked || r.Unconfirmed
 		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
@@ -195,6 +200,7 @@ func (m *Machine) Hear(mark unit.Mark) Finding {
 	finding := Earlier
 	if m.Disprove("another node has heard from this edge what its log lacks") {
 		finding = Disproved
+		m.blindFrom(m.clock.Mono())
 	}
 	r.Lineage = r.Lineage.Acknowledge(mark)
 	m.save()
@@ -206,13 +212,20 @@ func (m *Machine) noteMissing(heard unit.Mark) {
 	if !m.Wants(heard) {
 		return
 	}
-	if news := m.record.extend(Extent{Incarnation: heard.Incarnation, Heard: heard}); news {
-		m.save()
+	switch news := m.record.extend(Extent{Incarnation: heard.Incarnation, Heard: heard}); {
+	case !news:
+	case m.stage == Serving:
+		m.MayLackReleases()
+	default: // A machine that is being replaced answers until its stewards have checked this run in.
+		m.blindFrom(m.clock.Mono())
 	}
 }
 
 // Disprove begins a new incarnation in doubt, and reports whether the run had a proof to lose.
 func (m *Machine) Disprove(why string) bool {
+	if why == DeclaredPutBack {
+		m.MayLackReleases()
+	}
 	if !m.stage.leadsTo(Restoring) {
 		return false
 	}
@@ -294,6 +307,7 @@ func (m *Machine) Date(reach time.Duration) {
 	if !m.clock.Trusted() {
 		return
 	}
+	m.dateBlindness()
 	if r.Born == 0 || r.Lost && r.LostAt == 0 {
 		// This is the latest that a sound clock may now read. A disk that seemed older than a
 		// steward which the last disk founded would found it again.
@@ -414,6 +428,7 @@ func (m *Machine) Inherit(theirs *Record) {
 	born, pos := m.record.Born, m.Head().Pos
 	m.record = theirs.migrated(false)
 	m.record.Born, m.record.Unconfirmed = born, true
+	m.followsAnswers = true
 	m.beginRun(theirs.Lineage.Head().Incarnation)
 	m.Reach(pos)
 	m.verdict, m.vouchAt = Verdict{SealedLog, "a backup holds the log of a run that stopped cleanly"}, 0

@@ -45,6 +45,9 @@ type Record struct {
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
 	RestoredTo unit.Time `cbor:",omitempty"` // Format 3 wrote it in place of Extents.
 
+	Blinded    bool      `cbor:",omitempty"` // The log may lack releases, and BlindUntil has yet to allow for them.
+	BlindUntil unit.Time `cbor:",omitempty"` // Their ids are dead until then at the latest.
+
 	Extents []Extent     `cbor:",omitempty"` // They are kept for as long as the doubt lasts.
 	Forked  bool         `cbor:",omitempty"` // Some extent may lack a rival run, although that began before the time which it reaches.
 	Word    lineage.Word `cbor:",omitzero"`

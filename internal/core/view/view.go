@@ -36,8 +36,9 @@ type Edge struct {
 	DiskStalled  bool
 	Live         int // It has this many reservations, the Restored among them.
 	Restored     int
-	Stranded     int       // This many lie on a link that is down, or off their path.
-	DoubtUntil   unit.Time // Until then, an unknown id may be one that was lost with a disk.
+	Stranded     int           // This many lie on a link that is down, or off their path.
+	DoubtUntil   unit.Time     // Until then, an unknown id may be one that was lost with a disk.
+	Blind        time.Duration // For so long it admits only sessions that it has lost, since it may have lost releases too.
 	Admits       uint64
 	Rejects      Rejects
 	Admitted     unit.Kbps // The sum of all rates that this process has admitted.

@@ -238,6 +238,7 @@ func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testi
 		s.Run(2 * time.Second)
 		s.refoundAll()
 		s.within(5*time.Second, "every edge is ready", s.ready(s.Others()...))
+		s.OutwaitBlindness(1)
 		for range 20 {
 			if a := s.ask(1, onCore(s, most)); a.Outcome == call.OK {
 				s.fatalf("the same bandwidth is admitted again")

@@ -69,6 +69,7 @@ func TestADestroyedMachinesReservationsRenewAndOneCommandEndsTheDoubt(t *testing
 		}
 		s.expectOrdinary(edge, ids[:20])
 
+		s.OutwaitBlindness(edge)
 		busy := s.demand("out", edge)
 		s.Run(2 * time.Second)
 		began := s.Now() - time.Second // Its traffic must flow from before the command until after it.

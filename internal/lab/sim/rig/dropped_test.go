@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/core/call"
 	"headroom/internal/core/lineage"
-	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/serve/operator"
 )
@@ -79,16 +77,4 @@ func (s *stage) knownIssue(shows bool, what string) {
 		s.failf(check.Revived, "this is no longer a known issue: %s", what)
 	}
 	s.t.Logf("expected to fail: %s", what)
-}
-
-func TestKnownIssueAReleaseThatNoBackupHadIsLostWithTheDisk(t *testing.T) {
-	inVillage(t, func(e *estranged) {
-		r := e.request("out", unit.Mbps, time.Hour)
-		e.away = e.keepers
-		e.obtain(time.Second, "an admit", e.id, r)
-		e.release(r.ID)
-		e.loseDisk(0)
-		admitted := e.Await(time.Second, tick, func() bool { return e.ask(e.id, r).Outcome == call.OK })
-		e.knownIssue(admitted, "a repeated Reserve is admitted within a minute of its Release")
-	})
 }

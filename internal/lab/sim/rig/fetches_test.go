@@ -81,7 +81,7 @@ func TestATombstoneOnAnOldDiskDoesNotDenyALaterAdmit(t *testing.T) {
 		old := m.Disk.Image()
 		s.wipe(edge)
 		s.Start(edge)
-		s.obtain(2*time.Second, "an admit", edge, r)
+		s.obtain(2*time.Second, "an admit", edge, s.regaining(r))
 
 		m.PowerOff()
 		m.Disk.RollBack(old)

@@ -97,7 +97,7 @@ func TestAnEarlierIncarnationsReleaseDoesNotEndALaterAdmit(t *testing.T) {
 		original := s.unshipped(edge, func() { s.ask(edge, call.Request{Op: call.Release, ID: r.ID}) })
 		s.Replace(edge)
 		s.Start(edge)
-		s.obtain(2*time.Second, "an admit", edge, r)
+		s.obtain(2*time.Second, "an admit", edge, s.regaining(r))
 		s.handBack(edge, original)
 		s.expectRate(edge, r.ID, r.Rate)
 	})
@@ -278,7 +278,7 @@ func TestATombstoneInACopyDoesNotDenyALaterAdmit(t *testing.T) {
 		s.Start(h.id)
 		s.within(time.Second, "it is ready", s.ready(h.id))
 		h.deaf = h.backups
-		s.obtain(time.Second, "an admit that no backup hears of", h.id, r)
+		s.obtain(time.Second, "an admit that no backup hears of", h.id, s.regaining(r))
 
 		h.deaf = nil
 		s.wipe(h.id)
@@ -339,6 +339,7 @@ func TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog(t *testing.T) {
 		}
 
 		s.Net.Blocked = nil
-		s.obtain(5*time.Second, "an admit on the new path", edge, s.request("remote", unit.Mbps, time.Minute))
+		s.within(5*time.Second, "it is ready", s.ready(edge))
+		s.obtain(time.Second, "an admit on the new path", edge, s.request("remote", unit.Mbps, time.Minute))
 	})
 }

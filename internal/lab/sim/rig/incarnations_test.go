@@ -146,6 +146,7 @@ func TestAnOlderLifesTombstoneDoesNotDenyALaterAdmit(t *testing.T) {
 		h.deaf = h.backups[:1] // the one that knows of the release
 		s.wipe(h.id)
 		s.Start(h.id)
+		r = s.regaining(r)
 		s.obtain(time.Second, "an admit", h.id, r)
 		s.Run(100 * time.Millisecond)
 

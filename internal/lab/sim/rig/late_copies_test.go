@@ -147,7 +147,7 @@ func TestACopyCountsForAsLongAsAnythingInItIsLive(t *testing.T) {
 		ids := e.hideAdmits()
 		again := e.request("out", unit.Mbps, time.Hour)
 		again.ID = ids[1]
-		e.obtain(time.Second, "an admit of a lost id", e.id, again)
+		e.obtain(time.Second, "an admit of a lost id", e.id, e.regaining(again))
 		e.release(ids[:2]...)
 		e.Run(quarterHour)
 		e.withBoth()

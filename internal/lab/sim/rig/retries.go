@@ -50,6 +50,7 @@ func (c *Cluster) DrawCallers(count int) (callers []Caller) {
 // ServeRetries demands that while some caller's request fits within the promised fill, one is admitted within limit.
 // The cluster must be in order. It returns once no request is left that fits on empty links.
 func (c *Cluster) ServeRetries(limit time.Duration, callers []Caller) {
+	c.OutwaitBlindness(c.Active()...)
 	k := &contest{Cluster: c, since: c.Now()}
 	for i := range callers {
 		k.enter(&callers[i])

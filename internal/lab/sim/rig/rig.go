@@ -34,6 +34,8 @@ type Cluster struct {
 	// Originals are the machines whose nodes have been given to others.
 	Originals []*world.Machine
 
+	lostSessions
+
 	closed   map[*world.Machine]bool // its last process has synced a close record
 	cutShort map[*world.Machine]bool // only its boot mark may have the last frames that it shipped
 	folders  []*plan.Plan            // the plan that each node's folder was made with
@@ -139,6 +141,7 @@ func (c *Cluster) AskOn(m *world.Machine, r call.Request, then func(*call.Answer
 		if then != nil {
 			c.waiting[t] = then
 		}
+		c.asLostSession(m, t, &r)
 		n.Submit(t, &r)
 	})
 }
@@ -148,6 +151,7 @@ func (c *Cluster) answered(m *world.Machine, t call.Ticket, a *call.Answer) {
 		c.Logf("%v answers #%d %s", m, t, describeAnswer(a))
 	}
 	c.Check.Answered(t, a)
+	c.untrace(t, a)
 	if then := c.waiting[t]; then != nil {
 		delete(c.waiting, t)
 		kept := *a
