@@ -8,7 +8,7 @@ import (
 )
 
 func TestAReservationThatEndedBeforeALossIsNotRegained(t *testing.T) {
-	for name, before := range map[string]func(*cluster){"the first loss": func(*cluster) {}, "a loss in doubt": func(c *cluster) { c.wipe(0) }} {
+	for name, before := range map[string]func(*cluster){"the first loss": func(*cluster) {}, "a loss in doubt": func(c *cluster) { c.wipe(0); c.Run(call.DeadTime) }} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, network{})
 			before(c)

@@ -103,8 +103,10 @@ func TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead(t *testing.T) {
 			if a := s.ask(edge, unshipped); a.Outcome == call.Rejected && a.Reason != call.CatchingUp {
 				s.fatalf("a repeat of a live admit is answered %+v", a)
 			}
-			if a := s.ask(edge, released); a.Outcome == call.OK {
-				s.failf(check.Revived, "a released id is admitted again")
+			for _, again := range []call.Request{released, s.regaining(released)} { // Only its tombstone keeps the second out.
+				if a := s.ask(edge, again); a.Outcome == call.OK {
+					s.failf(check.Revived, "a released id is admitted again")
+				}
 			}
 			s.Run(100 * time.Millisecond)
 		}
