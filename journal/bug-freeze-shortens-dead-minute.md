@@ -9,4 +9,17 @@ Only holding off for a minute would be less work, but it is not in the log: a cr
 
 `TestAnIDThatIsReleasedJustAfterAFreezeStaysDeadForAMinute` in `internal/lab/sim/rig` shows it with and without a crash. The cost is one record for each tombstone after a leap, and that ids which ended before it stay dead for up to a minute longer.
 
-One gap is left. If the edge loses power after such a Release, and before it has a trusted time again, the next start cannot tell that the date was old. Closing that would take a fresh minute for every tombstone at every start.
+## If the edge ends before it hears from a peer
+
+That left a gap. After a power loss, the next start could not tell that a date was old. The test showed the same after a kill and after a clean stop, since no process saw the leap.
+We had thought that closing it took a fresh minute for every tombstone at every start. But only a release that no peer's answer has followed can be misdated, and the log can say which those are (`edge/unconfirmed.go`).
+
+A release notes the time in its own frame, unless a note stands. Once a peer has confirmed the clock half a second later, another note takes that back or moves it on. The half second is for a reply that waited in a socket through the freeze.
+A start whose clock does not go on from the last process's, and one that inherits or merges a copy, takes the dates off the tombstones from the noted time on. They get new ones as soon as the time is trusted, as any undated tombstone does.
+
+The cost is a new kind of note, and one more small frame about a second after a quiet edge's last release. Without that frame, an id that was released hours before a power loss would be dead for a minute after it.
+An id that was released in the last two seconds before a reboot, or while cut off, is dead for a minute from the start.
+
+`TestAnIDThatIsReleasedJustAfterAFreezeStaysDeadThoughTheEdgeEndsUnheard` fails without this, in all five of its ways. `TestAPowerLossDoesNotBeginTheMinuteOfAConfirmedReleaseAgain` guards the cost.
+
+One narrower gap is left, by reading. A crash in the milliseconds in which a leap's fresh dates are being written replays the rest against the new time.

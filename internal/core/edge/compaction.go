@@ -114,6 +114,9 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	*s = compaction{base: true, hurried: hurry, last: e.closing.begun, phase: restatingLive, events: e.history.next, sliceAt: now, unfinished: s.unfinished, logBytes: s.logBytes}
 	e.records.saveState()
 	e.records.beginEra()
+	if e.unconfirmed != 0 {
+		e.records.setUnconfirmed(e.unconfirmed)
+	}
 }
 
 // advanceCompaction restates a frame's share of the book, and reports whether that was the last.

@@ -160,7 +160,7 @@ func (m *merger) takeTombstone(k book.Key, until unit.Time) {
 	default:
 		m.takeEnding(ending{endedIDOf(k), m.theirEnd()}, endedSurely)
 	}
-	if until == undated {
+	if until == undated || m.theirs.mayBeMisdated(until) {
 		until = m.e.deadUntil()
 	}
 	m.keepDead(k, until)

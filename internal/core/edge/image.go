@@ -60,6 +60,8 @@ type image struct {
 	whole     bool             // The book holds all that the record claims. A backup may have missed part of the log.
 	undated   []book.Key       // These tombstones wait for a trusted clock.
 
+	unconfirmed unit.Time // No peer has confirmed the time since the releases from then on. It is zero if there are none.
+
 	noted *notedRoutes // It is used only while a log is replayed.
 }
 
@@ -183,6 +185,8 @@ func (m *image) Note(tag byte, body []byte) error {
 		m.history.replayNote(body)
 	case tag == noteTime && len(body) == 8:
 		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))
+	case tag == noteUnconfirmed && len(body) == 8:
+		m.unconfirmed = unit.Time(binary.LittleEndian.Uint64(body))
 	case tag == noteEndings && len(body)%endingBytes == 0:
 		m.endings.replayNote(body)
 	case (tag == noteListed || tag == noteUnlisted) && len(body)%routeMarkBytes == 0:

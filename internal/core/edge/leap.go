@@ -17,11 +17,16 @@ type leap struct {
 	origin   unit.Time // This is the time less the monotonic reading. It is zero until the clock has been trusted.
 	redating bool
 	cursor   uint64
+
+	releasedAt  unit.Mono // The last release was acknowledged then.
+	confirmedAt unit.Mono // The log has been told of the peers' answers up to then.
 }
+
+func (e *Edge) origin() unit.Time { return e.clock.Now().Add(-time.Duration(e.clock.Mono())) }
 
 // outlastLeap does its share of dating the tombstones afresh, and reports whether any may be forgotten.
 func (e *Edge) outlastLeap() (mayForget bool) {
-	l, origin := &e.leap, e.clock.Now().Add(-time.Duration(e.clock.Mono()))
+	l, origin := &e.leap, e.origin()
 	if l.origin != 0 && origin.Sub(l.origin) > clock.Accuracy {
 		l.redating, l.cursor = true, 0
 	}
@@ -31,6 +36,7 @@ func (e *Edge) outlastLeap() (mayForget bool) {
 	if l.redating && e.clock.Trusted() && !e.records.backlogged() {
 		l.redating = !e.pacer.Run(e.redatePiece)
 	}
+	e.confirmReleases()
 	return !l.redating
 }
 

@@ -106,6 +106,9 @@ func (e *Edge) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 			return
 		}
 	}
+	if r.Op == call.Release && a.Outcome == call.OK {
+		e.noteRelease()
+	}
 	e.log.AnswerSaved(e.clock.Mono(), t, *a)
 }
 

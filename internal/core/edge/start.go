@@ -84,6 +84,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	if migrated {
 		e.records.logEndings()
 	}
+	e.watchReleases(e.clock.Trusted())
 	e.space.update()
 	e.resumeCompaction(frames, now.Mono)
 	e.openAdmission()
@@ -177,6 +178,7 @@ func (e *Edge) adopt(theirs *image) (own state) {
 	own, theirs.state = theirs.state, e.state
 	theirs.state.Plan = own.Plan
 	e.image, e.records.image, e.orders = theirs, theirs, orderWork{}
+	e.watchReleases(false)
 	e.openAdmission()
 	e.log.SkipPast(theirs.replayed.Lineage.Head().Pos)
 	e.compaction.abandon()
