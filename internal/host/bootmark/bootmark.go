@@ -86,29 +86,30 @@ func pathOf(cluster string, node unit.NodeID) (string, error) {
 }
 
 // Open locks a node's mark and returns what it holds. If another process has the lock, the
-// Mark is nil and the Boot is Contested.
+// Mark is nil and the Boot is Contested. A Mark that comes with an error is empty, and lost until Restore.
 func Open(cluster string, node unit.NodeID) (*Mark, disk.Boot, error) {
-	path, err := pathOf(cluster, node)
-	if err != nil {
-		return nil, disk.Boot{}, err
-	}
 	id, err := bootID()
 	if err != nil {
 		return nil, disk.Boot{}, err
 	}
+	path, err := pathOf(cluster, node)
 	m := &Mark{path: path, header: []byte(magic + id + "\n"), values: map[disk.LogID][]byte{}}
-	switch err := m.takeLock(); {
+	if err == nil {
+		err = m.takeLock()
+	}
+	switch {
 	case errors.Is(err, errContested):
 		return nil, disk.Boot{Contested: true}, nil
 	case err != nil:
-		return nil, disk.Boot{}, err
+		return m, disk.Boot{}, err
 	}
 	marks, err := m.read()
 	if err == nil {
 		err = m.rewrite()
 	}
 	if err != nil {
-		return nil, disk.Boot{}, errors.Join(err, m.abandon(), m.Close())
+		clear(m.values) // This process has not heeded them, and so must not pass them on.
+		return m, disk.Boot{}, errors.Join(err, m.abandon())
 	}
 	return m, disk.Boot{Marks: marks}, nil
 }
@@ -255,7 +256,7 @@ func (m *Mark) rewrite() error {
 
 // abandon removes the mark, so that the next start is as after a reboot. The lock stays held.
 func (m *Mark) abandon() error {
-	foreign := m.file != nil && !isAt(m.lock, m.path+".lock") && !isAt(m.file, m.path)
+	foreign := m.lock == nil || m.file != nil && !isAt(m.lock, m.path+".lock") && !isAt(m.file, m.path)
 	discard(m.file)
 	m.file = nil
 	if foreign {
@@ -270,6 +271,9 @@ func (m *Mark) abandon() error {
 // Close unlocks the mark, and leaves it for the next process.
 func (m *Mark) Close() error {
 	discard(m.file)
+	if m.lock == nil {
+		return nil
+	}
 	return m.lock.Close()
 }
 

@@ -155,7 +155,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 	}
 	d.store = store
 	mark, boot := openMark(folder, log)
-	d.mark = mark
+	d.mark, d.marked = mark, mark != nil && mark.Intact()
 	d.mu.Lock()
 	d.obey(order)
 	d.now, _ = now()
@@ -169,7 +169,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		PutBack:    putBack,
 		Space:      func() disk.Space { return store.Space(commitlog.ID) },
 		Boot:       boot,
-		NoBootMark: mark == nil,
+		NoBootMark: !d.marked,
 		Planned:    ports.open,
 	}, effects{d}, logs, d.now)
 	if err != nil {

@@ -66,6 +66,7 @@ type driver struct {
 	delay   *delayLine
 	closed  bool
 	mark    *bootmark.Mark // Nil if the node has none.
+	marked  bool           // The mark was intact when it was last looked at.
 	stop    func(error)    // It ends Run with a cause.
 }
 

@@ -18,7 +18,7 @@ const (
 	markCheckPeriod = time.Second
 )
 
-// openMark returns nil if the node must do without a boot mark, which is safe but makes a crash dear.
+// openMark returns a mark that is nil or not intact if the node must do without one, which is safe but makes a crash dear.
 func openMark(folder *nodedir.Node, log *slog.Logger) (*bootmark.Mark, disk.Boot) {
 	mark, boot, err := bootmark.Open(folder.Plan.Cluster, folder.ID)
 	if err != nil {
@@ -40,8 +40,8 @@ func (e effects) Remember(key disk.LogID, value []byte) {
 }
 
 // watchMark writes the mark again if something sweeps it away, as logind does to /dev/shm at a logout.
+// It also keeps trying one that could not be opened at the start.
 func (d *driver) watchMark(ctx context.Context) {
-	var failure error
 	for tick := time.Tick(markCheckPeriod); ; {
 		select {
 		case <-tick:
@@ -56,11 +56,11 @@ func (d *driver) watchMark(ctx context.Context) {
 			switch {
 			case err == nil:
 				d.log.Warn("the boot mark was lost, and has been written again")
-			case failure == nil:
+			case d.marked:
 				d.log.Error(noMark, "cause", err)
 			}
-			failure = err
-			n.SetMarked(err == nil)
+			d.marked = err == nil
+			n.SetMarked(d.marked)
 		})
 	}
 }
