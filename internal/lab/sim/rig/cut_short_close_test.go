@@ -96,3 +96,18 @@ func TestAnOlderDiskIsNotCompletedFromTheBootMark(t *testing.T) {
 		}
 	})
 }
+
+// Only the boot mark has the close. After a reboot, the edge cannot tell its disk from a clone of one that still runs.
+func TestKnownIssueACloseThatNoDiskHasIsLostAtAReboot(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 1, func(s *stage) {
+		s.viewers(0, 1)
+		m := s.Machines[0]
+		m.Disk.SetHealth(world.Full)
+		m.Stop(nil)
+		s.Run(11 * time.Second)
+		m.PowerOff()
+		m.Disk.SetHealth(world.Healthy)
+		s.Start(0)
+		s.knownIssue(s.Status(0).GetProof() == "none", "the start after a clean stop is in doubt")
+	})
+}
