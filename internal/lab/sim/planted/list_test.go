@@ -64,7 +64,7 @@ var recoveryBugs = []bug{
 		"edge/close.go", "e.trail.Insist(commitlog.ID)", "if !BUG { e.trail.Insist(commitlog.ID) }"},
 	{"a run leaves its log sealed", check.UnbackedQuota, "TestACloneFencesItsOriginal",
 		"recovery/machine.go", "r.Sealed, r.Vouched = false, m.Head().Run", "r.Sealed, r.Vouched = BUG && r.Sealed, m.Head().Run"},
-	{"a log with no close is inherited", check.UnbackedQuota, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
+	{"a log with no close is inherited", check.Lost, "TestACopyWithNoCloseIsNotInherited",
 		"recovery/machine.go", "theirs.Stage == Closed && m.newest", "func() bool { if BUG { theirs.Stage = Closed }; return theirs.Stage == Closed }() && m.newest"},
 	{"witnesses ignored", check.UnbackedQuota, byChaos,
 		"lineage/lineage.go", "Judge(m unit.Mark) Comparison {", "Judge(m unit.Mark) Comparison {\nif BUG && m.Incarnation == l.Head().Incarnation { return Current }"},

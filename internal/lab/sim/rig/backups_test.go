@@ -112,3 +112,18 @@ func TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead(t *testing.T) {
 		}
 	})
 }
+
+// No steward has heard more than the copy holds, so only the lack of a close shows that it is not the whole log.
+func TestACopyWithNoCloseIsNotInherited(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		edge := s.outsider()
+		heal := s.stock(edge, 40)
+		lost := s.viewers(edge, 10)
+		s.wipe(edge)
+		heal()
+		s.Start(edge)
+		s.within(5*time.Second, "it is ready", s.ready(edge))
+		s.ask(edge, call.Request{Op: call.Get, ID: lost[0]}) // The checker fails a not_found.
+		s.expectHeld(edge, lost)
+	})
+}
