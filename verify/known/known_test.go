@@ -13,7 +13,6 @@ import (
 const cases = "../../../shared/bugs"
 
 var open = []string{
-	"known/kh8-full-disk-wedges-log",
 	"admission/restart-with-a-steward-away",
 	"record/restart-with-one-steward-away",
 	"record/kb1-power-loss-ends-sessions",
