@@ -43,3 +43,5 @@ A log that an earlier release has wedged has no reserve, and still needs a large
 
 In `internal/core/edge`, `TestAnEdgeThatFillsItsDiskAdmitsAgainOnceItsReservationsExpire` and `TestAnEdgeThatHasFilledItsDiskGoesOnRenewingAndOutlastsCrashes` fail if the edge ignores its space. `TestMovesOnAFullDiskWaitForTheCompaction` fails if only requests heed it, as in the first version.
 `TestAllTheSpareSpaceOfAFullDiskCanBeWritten`, in `internal/host/wal`, holds the store to its word.
+
+On real processes we also filled the 16 MiB disk with 31,854 reservations, renewed all of them nine times through four kills and a power loss, stopped and started it, and released them. No request failed, and the edge then admitted again.
