@@ -12,7 +12,7 @@ const Undone Name = "undone"
 // checkRevision fails if a reservation has changed since it was last shown, and only Modifys that it had already left behind can have done that.
 func (c *Checker) checkRevision(o *op, r *reservation, got *call.Reservation) {
 	k := r.claim
-	if k == nil || got.Revision == k.revision && got.Rate == k.rate && got.Group == k.group {
+	if k == nil || k.revision == 0 || got.Revision == k.revision && got.Rate == k.rate && got.Group == k.group {
 		return
 	}
 	mayApply := func(change *op) bool {
