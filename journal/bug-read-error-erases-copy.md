@@ -22,3 +22,4 @@ Set aside, by reasoning: failing the start, which stops that node's own edge for
 **Cost.** An edge in doubt has one backup fewer while such a copy stays unreadable, up to the end of the doubt. If neither copy can be read, a start waits for one, or for `attest`.
 
 **Tests.** `wal/unread_start_test.go` and `rig/unreadable_copies_test.go`. `TestAFailedReadErasesNoCopy` had stopped failing any read when copies came to be read by windows, and now does so again.
+On real processes, with `strace` failing the first three reads as both backups start, cadb773 restores 0 of 1,000 reservations and this version all of them; one run of each.

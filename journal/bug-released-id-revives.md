@@ -52,3 +52,8 @@ where a rejection within it would pass for proof that nothing is overbooked. The
 - A restored reservation whose Release was lost reads as `unconfirmed`, and an Extend or a Reserve that names its revision carries it on. By the two histories above, refusing those drops live sessions.
 - An old image of an untrusted disk, with nothing since that any other node heard of, passes for a power loss. Declare it with `put-back`.
 - A replaced machine that runs on, cut off, can release an id after the minute has begun.
+
+## What else it showed
+
+The minute hid a planted bug, a copy's tombstones that are not restored, so its story now repeats the Reserve with a revision too.
+In one run of the independent check's `disks` trial every answer was right, and it exits with 3: its targets for false rejects and for the first admit after a lost disk make no allowance for the minute.
