@@ -11,7 +11,10 @@ import (
 	"headroom/internal/core/call"
 )
 
-var errReused = status.Error(codes.NotFound, "the reservation has ended, and another has its id")
+var (
+	errReused   = status.Error(codes.NotFound, "the reservation has ended, and another has its id")
+	errOutdated = status.Error(codes.Aborted, "the reservation is not at this revision, although it has terms that were asked for; Get shows how it stands")
+)
 
 // Modify returns the changed reservation, or an error as Reserve does. It takes effect once at most, and never after a
 // later Modify that this package has confirmed. For that it names a revision, and reads one first if the request has none.
@@ -20,13 +23,23 @@ var errReused = status.Error(codes.NotFound, "the reservation has ended, and ano
 // else has changed the reservation. That attempt may have come before their change.
 func (c *Client) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservation, error) {
 	if r.GetRevision() != 0 {
-		return decide(ctx, c, new(attempts), c.Admission.Modify, r)
+		return c.modifyAt(ctx, r)
 	}
 	from, err := c.Get(ctx, r.GetId())
 	if err != nil {
 		return nil, err
 	}
 	return c.modifyFrom(ctx, from, func(from *v1.Reservation) *v1.ModifyRequest { return startingAt(from, r) })
+}
+
+// modifyAt makes a change only at the revision that it names.
+func (c *Client) modifyAt(ctx context.Context, r *v1.ModifyRequest) (*v1.Reservation, error) {
+	var tried attempts
+	answer, err := ask(ctx, c, &tried, c.Admission.Modify, r)
+	if answer.GetOutdated() && tried.unanswered == nil { // No attempt of this call has set the terms.
+		return nil, errOutdated
+	}
+	return answer.GetAdmitted(), err
 }
 
 // modifyFrom makes a change that starts from a reservation as it was last seen, or else from how it turns out to stand.

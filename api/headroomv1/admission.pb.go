@@ -1062,6 +1062,7 @@ type ModifyResponse struct {
 	//	*ModifyResponse_Rejected
 	Result isModifyResponse_Result `protobuf_oneof:"result"`
 	// With admitted, the request named an earlier revision, and the reservation is shown as it stood.
+	// It has the terms of the best option, or else the same request set them.
 	// Unless that may be the work of an earlier attempt, send it again with the revision shown.
 	Outdated      *bool `protobuf:"varint,3,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1790,7 +1791,9 @@ type Result struct {
 	//	*Result_Released
 	//	*Result_Reservation
 	//	*Result_Error
-	Result        isResult_Result `protobuf_oneof:"result"`
+	Result isResult_Result `protobuf_oneof:"result"`
+	// For modify, as in ModifyResponse.
+	Outdated      *bool `protobuf:"varint,6,opt,name=outdated,proto3,oneof" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1875,6 +1878,13 @@ func (x *Result) GetError() *Error {
 		}
 	}
 	return nil
+}
+
+func (x *Result) GetOutdated() bool {
+	if x != nil && x.Outdated != nil {
+		return *x.Outdated
+	}
+	return false
 }
 
 type isResult_Result interface {
@@ -2093,14 +2103,16 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x06extend\x18\x03 \x01(\v2\x1a.headroom.v1.ExtendRequestH\x00R\x06extend\x124\n" +
 	"\x06modify\x18\x04 \x01(\v2\x1a.headroom.v1.ModifyRequestH\x00R\x06modify\x12+\n" +
 	"\x03get\x18\x05 \x01(\v2\x17.headroom.v1.GetRequestH\x00R\x03getB\x06\n" +
-	"\x04call\"\xa6\x02\n" +
+	"\x04call\"\xd4\x02\n" +
 	"\x06Result\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x12:\n" +
 	"\breleased\x18\x03 \x01(\v2\x1c.headroom.v1.ReleaseResponseH\x00R\breleased\x12<\n" +
 	"\vreservation\x18\x04 \x01(\v2\x18.headroom.v1.ReservationH\x00R\vreservation\x12*\n" +
-	"\x05error\x18\x05 \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05errorB\b\n" +
-	"\x06result\"5\n" +
+	"\x05error\x18\x05 \x01(\v2\x12.headroom.v1.ErrorH\x00R\x05error\x12\x1f\n" +
+	"\boutdated\x18\x06 \x01(\bH\x01R\boutdated\x88\x01\x01B\b\n" +
+	"\x06resultB\v\n" +
+	"\t_outdated\"5\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage*\xaf\x01\n" +

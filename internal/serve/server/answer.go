@@ -81,7 +81,7 @@ func (s *shown) show(r *call.Reservation) *shown {
 	m.Id, m.Path, m.Links, m.Kbps, m.ExpiresAt = r.ID, r.Path, r.Links, uint32(r.Rate), &s.expiry
 	m.Class, m.Group, m.Owner, m.Unconfirmed, m.Stranded = r.Class, r.Group, r.Owner, r.Unconfirmed, r.Stranded
 	m.Revision = uint64(r.Revision)
-	s.admitted.Admitted, s.result.Result = m, &s.admitted
+	s.admitted.Admitted, s.result.Result, s.result.Outdated = m, &s.admitted, nil
 	return s
 }
 
@@ -113,11 +113,15 @@ func modifyResponse(a *call.Answer) *v1.ModifyResponse {
 	if a.Outcome == call.Rejected {
 		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: rejection(a)}}
 	}
-	r := &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation)}}
-	if a.Stale { // Otherwise it is left out, so a caller who names no revision sees no new field in JSON.
-		r.Outdated = new(true)
+	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation)}, Outdated: outdated(a)}
+}
+
+// outdated is nil for false, so a caller who names no revision sees no new field in JSON.
+func outdated(a *call.Answer) *bool {
+	if a.Stale {
+		return new(true)
 	}
-	return r
+	return nil
 }
 
 func releaseResponse(*call.Answer) *v1.ReleaseResponse { return released.GetReleased() }
@@ -155,5 +159,7 @@ func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 	case op == call.Get:
 		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation)}}
 	}
-	return &b.takeShown().show(&a.Reservation).result
+	result := &b.takeShown().show(&a.Reservation).result
+	result.Outdated = outdated(a)
+	return result
 }
