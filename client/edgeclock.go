@@ -5,6 +5,9 @@ import "time"
 // driftPart bounds how far two machines' stopwatches drift apart: by one part in so many.
 const driftPart = 1000
 
+// clocksApart is more than an edge's time and a sound wall clock differ by.
+const clocksApart = 300 * time.Millisecond
+
 // edgeClock relates an edge's time to this machine's stopwatch, so that a stated expiry needs no wall clock.
 // When the edge's clock showed reading, the stopwatch was between earliest and latest.
 type edgeClock struct{ reading, earliest, latest time.Time }
@@ -27,7 +30,8 @@ func (c *edgeClock) observe(reading, sent, answered time.Time) {
 	if sent.After(latest) {
 		return
 	}
-	if answered.After(earliest) { // Otherwise the reading may be too late, as when somebody else has extended further.
+	// Otherwise the reading may be too late: somebody else has extended further, and the expiry stays where that put it.
+	if answered.After(earliest) && !reading.Equal(c.reading) {
 		latest = earlier(latest, answered)
 	}
 	if sent.After(earliest) {

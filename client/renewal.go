@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
 // A renewal that the edge refuses is repeated after a quarter of the time that is left, within these bounds.
@@ -26,6 +27,7 @@ const (
 	extend       step = iota
 	reserveAgain      // The edge has lost the reservation.
 	putBack           // The edge has lost a Modify. The renewal counts only once the terms are back.
+	look              // An extend was refused, maybe for terms that a lost Modify had replaced.
 )
 
 // renewal is where one session stands. The renewer's lock guards it.
@@ -35,6 +37,7 @@ type renewal struct {
 	expiry  *time.Timer // A timer of its own reports the loss, whatever a call is doing.
 	failure error       // Why the last step failed, if it did.
 
+	first uint64 // The session began at this revision.
 	terms terms
 	clock edgeClock
 
@@ -61,6 +64,8 @@ func (s *Session) operation() *v1.Operation {
 		return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: request}}
 	case putBack:
 		return &v1.Operation{Call: &v1.Operation_Modify{Modify: r.terms.change(s.Reservation(), &v1.ModifyRequest{Wait: noWait})}}
+	case look:
+		return &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: r.terms.Id}}}
 	}
 	return &v1.Operation{Call: &v1.Operation_Extend{Extend: s.extension(r.ttl)}}
 }
@@ -73,6 +78,10 @@ func (s *Session) extension(ttl time.Duration) *v1.ExtendRequest {
 // settle takes the outcome of a step that was sent at some time, and says how long to wait before the next.
 func (s *Session) settle(sent time.Time, shown *v1.Reservation, err error) time.Duration {
 	r := &s.renewal
+	if r.step == look && err == nil {
+		s.afterLook(shown)
+		return 0
+	}
 	if r.failure = err; err != nil {
 		return s.afterFailure(err)
 	}
@@ -85,13 +94,28 @@ func (s *Session) settle(sent time.Time, shown *v1.Reservation, err error) time.
 		s.see(shown, r.named)
 		return s.renewed(earlier(r.extended, s.heldUntil(sent, s.ttl, shown)))
 	}
-	if shown.Revision < r.named && r.named == r.terms.Revision {
+	if r.lacksChange(shown) {
 		s.shown.Store(shown)
 		r.step = putBack
 		return 0
 	}
 	s.see(shown, 0)
 	return s.renewed(r.extended)
+}
+
+// lacksChange reports whether the edge shows an earlier revision than it had shown before the step was sent.
+func (r *renewal) lacksChange(shown *v1.Reservation) bool {
+	return shown.Revision < r.named && r.named == r.terms.Revision
+}
+
+// afterLook picks the next step. A Get names no revision, so it may show another holder's reservation, which an extend finds out.
+func (s *Session) afterLook(shown *v1.Reservation) {
+	r := &s.renewal
+	r.step = extend
+	if r.lacksChange(shown) && call.Revision(shown.Revision).SameLife(call.Revision(r.named)) {
+		s.shown.Store(shown)
+		r.step, r.extended = putBack, r.until
+	}
 }
 
 // see takes a reservation from an answer. Answers may overtake each other, so a lower revision is left out, unless it
@@ -138,10 +162,16 @@ func (s *Session) afterFailure(err error) time.Duration {
 	}
 	r.ttl = s.ttl
 	pause := min(max(left/4, shortestPause), longestPause)
-	if wait, soon := retryWait(err, lastPause); soon {
+	wait, soon := retryWait(err, lastPause)
+	switch refused := rejected != nil || status.Code(err) == codes.FailedPrecondition; {
+	case r.step == extend && refused && r.terms.Revision != r.first:
+		r.step = look
+	case !soon:
+		r.step = extend // What the edge holds may change during a long refusal, and an extend finds that out.
+	}
+	if soon {
 		return min(wait, pause)
 	}
-	r.step = extend // What the edge holds may change during a long refusal, and an extend finds that out.
 	return jitter(pause)
 }
 

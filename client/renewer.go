@@ -42,6 +42,9 @@ type renewer struct {
 	calls   int
 	alarm   *time.Timer
 
+	clock      edgeClock // That of the session which is held longest,
+	clockUntil time.Time // and until when it is.
+
 	failure error // Why the last call failed as a whole, if it did.
 	answers bool  // The edge answered that call, so a full batch that it has not seen need not wait.
 	pause   time.Duration
@@ -64,6 +67,7 @@ func (n *renewer) add(s *Session, until time.Time) {
 	defer n.mu.Unlock()
 	s.renewal.expiry = time.AfterFunc(time.Until(until), func() { n.expire(s) })
 	n.rest(s, s.renewed(until))
+	n.learnClock(s)
 	n.send()
 }
 
@@ -239,7 +243,7 @@ func (n *renewer) note(failure error) {
 }
 
 func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
-	shown, err := result.GetAdmitted(), ResultError(result)
+	shown, err := cmp.Or(result.GetAdmitted(), result.GetReservation()), ResultError(result)
 	switch {
 	case result.GetRejected() != nil:
 		err = rejectedError(result.GetRejected())
@@ -252,6 +256,24 @@ func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
 		return
 	}
 	n.rest(s, pause)
+	n.learnClock(s)
+}
+
+func (n *renewer) learnClock(s *Session) {
+	if r := &s.renewal; r.until.After(n.clockUntil) {
+		n.clock, n.clockUntil = r.clock, r.until
+	}
+}
+
+// knownClock is what a new session starts from if the edge seems to have been frozen. It counts for no longer
+// than some session goes by it, since this machine's stopwatch may have been slewed.
+func (n *renewer) knownClock() edgeClock {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if time.Now().Before(n.clockUntil) {
+		return n.clock
+	}
+	return edgeClock{}
 }
 
 // queue is a heap of sessions, the earliest first.

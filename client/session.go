@@ -50,13 +50,17 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 	}
 	r := answer.GetAdmitted()
 	s := &Session{client: c, ttl: request.GetTtl().AsDuration(), changing: make(chan struct{}, 1)}
-	s.renewal.terms.Reservation = r
+	s.renewal.terms.Reservation, s.renewal.first = r, r.Revision
 	s.shown.Store(r)
 
 	var until time.Time
 	left := answer.ExpiresIn.AsDuration()
 	if left > 0 { // An edge of an earlier release does not say.
-		s.renewal.clock.observe(r.ExpiresAt.AsTime().Add(-left), tried.sent, time.Now())
+		reading := r.ExpiresAt.AsTime().Add(-left)
+		if tried.sent.Sub(reading) > clocksApart { // The edge may have been frozen, unless this machine's wall clock is fast.
+			s.renewal.clock = c.renewer.knownClock()
+		}
+		s.renewal.clock.observe(reading, tried.sent, time.Now())
 		until = s.heldUntil(tried.sent, s.ttl, r)
 	}
 	if time.Until(until) <= min(left, s.ttl)/2 { // A slow answer leaves open when in the call the time began to run.

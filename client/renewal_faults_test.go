@@ -1,0 +1,115 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+func TestAModifyAtAnOutdatedRevisionOfTheCallersIsAborted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &lenient{proxied: &proxied{keeper: heldFor(time.Hour)}}
+		own := toRate(2000)
+		own.Revision = l.holds().Revision
+		_, _ = l.Modify(t.Context(), toRate(2000))
+		if got, err := connectInBubble(t, l).Modify(t.Context(), own); status.Code(err) != codes.Aborted {
+			t.Errorf("the caller has %v, %v", got, err)
+		}
+	})
+}
+
+// narrow extends no reservation of over 2,000 kbps.
+type narrow struct{ *keeper }
+
+func (n narrow) Extend(ctx context.Context, r *v1.ExtendRequest) (*v1.ExtendResponse, error) {
+	if n.holds().GetKbps() > 2000 {
+		return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: rejection(v1.Reason_REASON_LINK_FULL, time.Second)}}, nil
+	}
+	return n.keeper.Extend(ctx, r)
+}
+
+func (n narrow) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	if batch.Operations[0].GetGet() != nil {
+		return &v1.BatchResponse{Results: []*v1.Result{{Result: &v1.Result_Reservation{Reservation: n.holds()}}}}, nil
+	}
+	return applyBatch(ctx, n, batch), nil
+}
+
+func TestASessionPutsBackALostChangeWhenTheOldTermsCannotBeRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := narrow{new(keeper)}
+		s := startSession(t, n)
+		old := n.holds()
+		mustModify(t, s.Modify, toRate(2000))
+		n.with(func() { n.held = old })
+		if time.Sleep(3 * sessionTTL); s.Err() != nil || n.holds().Kbps != 2000 {
+			t.Errorf("the edge holds %v, and the session has %v", n.holds(), s.Err())
+		}
+	})
+}
+
+func TestASessionOutlastsTheEndOfAVeryLongExtension(t *testing.T) {
+	for _, ttls := range []time.Duration{500, 1500, 5000} {
+		synctest.Test(t, func(t *testing.T) {
+			k := new(keeper)
+			s := startSession(t, k)
+			k.with(func() { k.held.ExpiresAt = timestamppb.New(time.Now().Add(ttls * sessionTTL)) })
+			if time.Sleep((ttls + 20) * sessionTTL); s.Err() != nil {
+				t.Errorf("after an extension by %d ttls: %v", ttls, s.Err())
+			}
+		})
+	}
+}
+
+// outlastsAFreeze starts a session at an edge whose clock has stood for half a ttl. The edge then hears the time and
+// renews nothing. It returns by how much Done closes after the expiry.
+func outlastsAFreeze(t *testing.T, k *keeper, c *client.Client) time.Duration {
+	t.Helper()
+	k.with(func() { k.held, k.skew = nil, -sessionTTL/2 })
+	s, err := c.StartSession(t.Context(), &v1.ReserveRequest{Id: "r2", Path: "p", Kbps: 8000, Ttl: durationpb.New(sessionTTL)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	k.with(func() { k.skew, k.failure = 0, errGateway })
+	if <-s.Done(); !errors.Is(s.Err(), client.ErrLost) {
+		t.Fatal(s.Err())
+	}
+	return time.Since(k.expiry())
+}
+
+func TestANewSessionKnowsOfAFreezeFromItsClientsOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		c := connectInBubble(t, k)
+		if _, err := c.StartSession(t.Context(), &v1.ReserveRequest{Id: "r1", Path: "p", Kbps: 8000, Ttl: durationpb.New(sessionTTL)}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * sessionTTL)
+		if late := outlastsAFreeze(t, k, c); late > 0 {
+			t.Errorf("Done closed %v after the expiry", late)
+		}
+		time.Sleep(sessionTTL)
+	})
+}
+
+// This is expected to fail: a frozen edge looks to a new client just as a sound one does to a client whose wall clock is fast.
+func TestKnownIssueAClientsOnlySessionOutlastsItsExpiryAfterAFreeze(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		late := outlastsAFreeze(t, k, connectInBubble(t, k))
+		if late <= 0 {
+			t.Fatal("this is no longer a known issue")
+		}
+		t.Logf("expected to fail: Done closed %v after the expiry", late)
+	})
+}
