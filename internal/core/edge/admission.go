@@ -100,6 +100,7 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 // describeAdmission adds what only admission knows to a view whose accounts list every share.
 func (e *Edge) describeAdmission(v *view.Edge) {
 	v.Stranded, v.PlanUnsure, v.AdmitsInPart = e.router.stranded, !e.planCurrent(), e.admitsInPart()
+	v.PlanBehind = e.heardPlan.After(e.plan.Rank())
 	for i := range v.Accounts {
 		a := &v.Accounts[i]
 		all := a.Links

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -26,14 +27,15 @@ type Stream struct {
 
 	authorization string
 
-	inbox   *bytes.Buffer
-	arrived sync.Cond
-	sent    sync.Cond
+	inbox    *bytes.Buffer
+	arrivals arrivals
+	arrived  sync.Cond
+	sent     sync.Cond
 }
 
 func newStream(call *Call, authorization string) *Stream {
 	s := &Stream{call: call, authorization: authorization}
-	s.ctx, s.cancel = context.WithCancel(call.conn.ctx)
+	s.ctx, s.cancel = context.WithCancel(context.WithValue(call.conn.ctx, streamKey{}, s))
 	s.arrived.L, s.sent.L = &call.conn.mu, &call.conn.mu
 	return s
 }
@@ -64,6 +66,7 @@ func (s *Stream) arrive(b []byte) {
 		s.inbox = newBuffer()
 	}
 	s.inbox.Write(b)
+	s.arrivals.add(len(b), time.Now())
 	s.arrived.Signal()
 }
 
@@ -124,6 +127,7 @@ func (s *Stream) read(take func(unread []byte) (int, error)) error {
 		switch n, err := take(b); {
 		case n > 0:
 			s.inbox.Next(n)
+			s.arrivals.read(n)
 			if call.consume(n); n == len(b) {
 				s.dropInbox()
 			}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
@@ -26,6 +27,7 @@ type admission struct {
 
 	load, waitingLoad atomic.Int64        // See maxLoad and maxWaitingLoad.
 	streamLoad        *semaphore.Weighted // See maxStreamLoad.
+	longestHold       time.Duration
 	streamsEver       atomic.Uint64
 	waitsDropped      intake.SparseLog
 	streams           atomic.Int32

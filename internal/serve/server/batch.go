@@ -65,6 +65,7 @@ type batchGroup struct {
 	service  *admission
 	conn     *intake.Conn
 	stream   *pipeline // If it is set, it has made room for the batches already.
+	late     bool      // They have waited at the edge for longer than longestHold.
 	requests *[]call.Request
 	owned    []*v1.BatchRequest // These go to the pool after Submit.
 	slots    []slot             // Each request has one.
@@ -106,7 +107,7 @@ func (g *batchGroup) add(m *v1.BatchRequest, done func(*batch)) *batch {
 		if g.stream != nil { // Any other operation ends the waits of its id, and so overtakes none.
 			r.Stream, r.Follows = g.stream.id, r.Follows || r.Op == call.Extend || r.Op == call.Get
 		}
-		if refused := refusal(r.Op, flaw, load); refused != nil {
+		if refused := cmp.Or(refusal(r.Op, flaw, load), refusalIfLate(r.Op, g.late)); refused != nil {
 			a.calls.Answered(r.Op, refused.Outcome)
 			b.response.Results[i] = b.result(r.Op, refused)
 		} else {

@@ -191,9 +191,15 @@ func start(t *testing.T, c Config) *fixture {
 // startTLS borrows httptest's certificate for 127.0.0.1. Its JSON client offers both versions of HTTP, as curl does.
 func startTLS(t *testing.T) *fixture {
 	t.Helper()
+	return startTLSWith(t, Config{})
+}
+
+func startTLSWith(t *testing.T, c Config) *fixture {
+	t.Helper()
 	lender := httptest.NewTLSServer(nil)
 	lender.Close()
-	f := start(t, Config{TLS: lender.TLS})
+	c.TLS = lender.TLS
+	f := start(t, c)
 	f.url, f.tls = strings.Replace(f.url, "http", "https", 1), lender.Client().Transport.(*http.Transport).TLSClientConfig
 	f.http.Transport = &http.Transport{TLSClientConfig: f.tls.Clone(), ForceAttemptHTTP2: true}
 	return f

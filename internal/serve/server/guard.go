@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -24,6 +26,7 @@ import (
 var (
 	errNoToken     = status.Error(codes.Unauthenticated, `this edge needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
 	errWrongToken  = status.Error(codes.Unauthenticated, "the token is not one of this cluster's, or it has been revoked")
+	errUnsureToken = status.Error(codes.Unavailable, "the edge has yet to hear that its plan is the current one, so it cannot know whether the token has been revoked")
 	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
 	errForeignHost = status.Error(codes.PermissionDenied, "this edge asks for no credentials, so it answers only to localhost or a loopback address")
 )
@@ -77,7 +80,7 @@ type holder struct {
 
 func newGuard(c *Config) *guard {
 	g := &guard{plan: c.Backend.Plan, adminDigest: c.AdminDigest, clientDigest: c.ClientDigest, isRescue: c.IsRescueToken, log: c.Log}
-	g.planNews.backend = c.Backend
+	g.planNews.backend, g.planNews.patience = c.Backend, time.Now().Add(cmp.Or(c.planPatience, planPatience))
 	if c.TLS == nil {
 		g.stranger.Role = plan.RoleReserve
 	}
@@ -125,23 +128,26 @@ func bearerToken(authorization string) string {
 	return strings.TrimSpace(token)
 }
 
-// allows is check without the error and the log.
+// allows reports whether check is sure to pass a call that needs a role.
 func (g *guard) allows(need plan.Role, authorization string) bool {
-	return g.identify(bearerToken(authorization), need).Role.Allows(need)
+	return g.stranger.Role.Allows(need) && authorization == "" || g.planNews.known.Load() && g.identify(bearerToken(authorization), need).Role.Allows(need)
 }
 
 // check refuses a call that its token does not allow, and logs that.
 func (g *guard) check(ctx context.Context, path, authorization string) error {
 	token, need := bearerToken(authorization), roleFor(path)
-	if g.identify(token, need).Role.Allows(need) {
+	if g.allows(need, authorization) {
 		return nil
 	}
 	early := token != "" && !g.planNews.heard()
-	h := g.identify(token, need) // The news may have brought the token.
+	believed := !early || g.planNews.believes(path)
+	h := g.identify(token, need) // This comes last, since the news may have brought the token or revoked it.
 	var err error
 	switch {
-	case h.Role.Allows(need):
+	case h.Role.Allows(need) && (believed || h == rescuer || g.stranger.Role.Allows(need)):
 		return nil
+	case h.Role.Allows(need):
+		err = errUnsureToken
 	case h != &g.stranger:
 		err = operator.WrongRole(h.Token, need)
 	case early:
@@ -162,7 +168,11 @@ func (g *guard) check(ctx context.Context, path, authorization string) error {
 // protect is check for the route at a path.
 func (g *guard) protect(path string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := g.check(r.Context(), path, r.Header.Get("Authorization")); err != nil {
+		authorization := r.Header.Get("Authorization")
+		if authorization != "" && !g.stranger.Role.Allows(roleFor(path)) {
+			g.planNews.await(r.Context(), path)
+		}
+		if err := g.check(r.Context(), path, authorization); err != nil {
 			refuse(w, r, err)
 			return
 		}

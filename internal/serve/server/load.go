@@ -10,7 +10,7 @@ import (
 
 // Work piles up in flight when it comes faster than the disk or the core takes it. It is counted here, in operations.
 // At the limit a call is refused at once, since a wait would hold up all that is behind it in its connection. Releases are taken
-// for longer, since they are what makes room. Streams have a part of the limit to share, and are never refused.
+// for longer, since they are what makes room. Streams have a part of the limit to share, and wait for it.
 //
 // Work is counted until the node answers, and not until its caller leaves. Otherwise callers who give up on
 // a stalled disk would make room for more, without bound.
@@ -38,6 +38,19 @@ func refusal(op call.Op, flaw flaw, load int64) *call.Answer {
 		return &call.Answer{Outcome: call.Invalid, Cause: string(flaw)}
 	case load >= maxReleaseLoad || load >= maxLoad && op != call.Release:
 		return &overloaded
+	}
+	return nil
+}
+
+// longestHold is how long a Reserve may wait for its stream's turn. A Release on another connection can go by it, and keeps its
+// id dead for only a minute. The rest of that is for the request's own wait, and for its way to the edge.
+const longestHold = call.DeadTime / 2
+
+var heldTooLong = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded, and this Reserve has waited too long in its stream; send it again if it is still wanted"}
+
+func refusalIfLate(op call.Op, late bool) *call.Answer {
+	if late && op == call.Reserve {
+		return &heldTooLong
 	}
 	return nil
 }

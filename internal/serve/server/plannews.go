@@ -1,17 +1,59 @@
 package server
 
-import "sync/atomic"
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	v1 "headroom/api/headroomv1"
+)
+
+const (
+	// planPatience is long enough after a start for any peer that is in reach to have named its plan.
+	planPatience = 2 * time.Second
+	planPoll     = 10 * time.Millisecond
+)
 
 // planNews says whether the node has heard, since it started, that its plan is the current one. Before that its disk may
-// be empty or old, and so lack any token that was added since.
+// be empty or old, and so lack any token that was added since, and have any that was revoked.
 type planNews struct {
-	backend Backend
-	known   atomic.Bool
+	backend  Backend
+	patience time.Time // Until then, a peer may be about to speak.
+	known    atomic.Bool
+}
+
+// look also reports whether a peer has named a later plan.
+func (n *planNews) look() (heard, behind bool) {
+	if !n.known.Load() {
+		n.backend.Do(func(c Core) {
+			v := c.Edge()
+			behind = v.PlanBehind
+			n.known.CompareAndSwap(false, !v.PlanUnsure)
+		})
+	}
+	return n.known.Load(), behind
 }
 
 func (n *planNews) heard() bool {
-	if !n.known.Load() {
-		n.backend.Do(func(c Core) { n.known.CompareAndSwap(false, !c.Edge().PlanUnsure) })
+	heard, _ := n.look()
+	return heard
+}
+
+// believes reports whether the plan's tokens count for a call. A node that nobody can tell is mended only through
+// operators' calls, so it takes those, as a node that is cut off does. See journal/bug-old-disk-takes-revoked-token.md.
+func (n *planNews) believes(path string) bool {
+	heard, behind := n.look()
+	return heard || !behind && !isForCallers(path) && time.Now().After(n.patience)
+}
+
+// await holds an operator's call back while a start is young, since most commands would not repeat it.
+func (n *planNews) await(ctx context.Context, path string) {
+	for !n.known.Load() && !isForCallers(path) && time.Now().Before(n.patience) && ctx.Err() == nil && !n.heard() {
+		time.Sleep(planPoll)
 	}
-	return n.known.Load()
+}
+
+func isForCallers(path string) bool {
+	return strings.HasPrefix(path, "/"+v1.AdmissionService_ServiceDesc.ServiceName+"/")
 }

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -43,6 +44,9 @@ type Config struct {
 	CertExpires func() time.Time // This is when the node's certificate expires, for the metrics.
 	Timings     *metrics.Timings // This may be nil.
 	Log         *slog.Logger
+
+	// Tests shorten these two limits.
+	longestHold, planPatience time.Duration
 }
 
 // Server serves one node's API.
@@ -80,7 +84,7 @@ func New(c Config) (*Server, error) {
 	}
 	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, maxStreams: limits.streams}
 	admission.background, admission.pages = background, make(chan struct{}, pagesAtOnce)
-	admission.streamLoad = semaphore.NewWeighted(maxStreamLoad)
+	admission.streamLoad, admission.longestHold = semaphore.NewWeighted(maxStreamLoad), cmp.Or(c.longestHold, longestHold)
 	admission.waitsDropped.Log = c.Log
 	health := &health{backend: c.Backend, stopping: s.stopping}
 	memory := &intake.Memory{Limit: limits.heldBytes, Refusals: intake.SparseLog{Log: c.Log}}

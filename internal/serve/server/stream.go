@@ -181,7 +181,7 @@ func (p *pipeline) submit(messages []*v1.BatchRequest, total int64) error {
 		return err
 	}
 	g := p.service.newBatchGroup(ctx)
-	g.stream = p
+	g.stream, g.late = p, rpc.Held(ctx) > p.service.longestHold
 	defer g.submit() // The node's answers take the lock.
 	p.mu.Lock()
 	defer p.mu.Unlock()
