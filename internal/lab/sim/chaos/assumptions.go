@@ -48,7 +48,7 @@ func (t *trial) refuterOf(m *world.Machine, im *image, reboot bool) (by refuter,
 
 // mayReboot keeps the boot mark while it alone shows that a trusted disk is old.
 func (t *trial) mayReboot(m *world.Machine) bool {
-	return t.states[m].refuter != bootMark
+	return t.states[m].refuter != bootMark && !t.nodesBearWitness()
 }
 
 // tipIsCurrent is false only before a run can admit, and for one sync after a plan has made a disk trusted.
@@ -61,7 +61,7 @@ func (t *trial) tipIsCurrent(m *world.Machine) bool {
 
 // mayReplace allows a few machines to be replaced. A clone of a
 // trusted disk is always one that the node can tell from the original. A cluster of one is left
-// alone, since its two machines would be two clusters. So is a steward of one that is being founded.
+// alone, since its two machines would be two clusters. So is a steward of one that is being refounded.
 // A plan that is on its way might reach only the old machines, so the Arbiter must then survive with the new ones.
 func (t *trial) mayReplace(m *world.Machine) bool {
 	const most = 6
@@ -111,6 +111,28 @@ func (t *trial) mayPutBackTogether(all []*world.Machine, images map[*world.Machi
 	return t.mayLoseDisks(all...)
 }
 
+// lull is how long nothing else goes wrong after that. It covers the members' starts and their wait for the edges.
+const lull = 2 * time.Second
+
+// mayLull reports whether every fault that could keep an edge from answering can be held off for so long.
+func (t *trial) mayLull() bool {
+	hindered := func(m *world.Machine) bool {
+		return m.Stopping() || m.Unplugged || len(m.Shuns) > 0 || t.nodes[m.ID].clockWrong()
+	}
+	return t.settled() && !slices.ContainsFunc(t.Machines, hindered) && !slices.ContainsFunc(t.Originals, (*world.Machine).Booted)
+}
+
+// settled reports whether no change of plan is under way.
+func (t *trial) settled() bool { return !t.proposed.After(t.Plan().Rank()) }
+
+// mayCloneAlone allows a steward's only member to be cloned if it is no edge. The other nodes then stand in for a
+// majority: each must be known to the clone, run on one machine, and keep its disk and its power until the faults end.
+func (t *trial) mayCloneAlone(m *world.Machine) bool {
+	return t.Plan().Nodes[m.ID].StewardMachine && len(t.Originals) == 0 && !t.lostData && t.settled() && t.nodes[m.ID].plan == t.Plan().Rank()
+}
+
+func (t *trial) nodesBearWitness() bool { return t.loneCloned && !t.calm }
+
 // mayVouchFor is what an operator attests of a node's replicas.
 func (t *trial) mayVouchFor(m *world.Machine) bool {
 	for r := range t.emptied {
@@ -143,14 +165,13 @@ func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 		}
 		some = some || has != unit.Mark{}
 	}
-	settled := !t.proposed.After(t.Plan().Rank()) // or a change that is under way may take its backups away
-	return some && settled && slices.Equal(im.backups, t.Plan().Nodes[id].Backups)
+	return some && t.settled() && slices.Equal(im.backups, t.Plan().Nodes[id].Backups) // A change may take its backups away.
 }
 
 // mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.
 // If the Arbiter may have to be refounded, it leaves the newest plan on some node, as the operator attests.
 func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
-	if slices.ContainsFunc(lost, (*world.Machine).Replaced) {
+	if t.nodesBearWitness() || slices.ContainsFunc(lost, (*world.Machine).Replaced) {
 		return false
 	}
 	for r, h := range t.harmed {
@@ -173,11 +194,11 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 // mayPropose keeps the backups and peers that those rules count on.
 func (t *trial) mayPropose(next *plan.Plan) bool {
 	refounds := len(next.Refounded(t.Plan())) > 0 // Only one machine of each founder takes that order.
-	return (refounds || !t.outvotedByClones(next)) && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
+	return !t.nodesBearWitness() && (refounds || !t.outvotedByClones(next)) && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
 }
 
 // outvotedByClones reports whether the nodes that may be running twice could become a majority of a
-// steward. Their old machines and their new ones could then each elect a leader.
+// steward that exists. Their old machines and their new ones could then each elect a leader.
 func (t *trial) outvotedByClones(next *plan.Plan) bool {
 	var twice []unit.NodeID
 	for _, old := range t.Originals {
@@ -185,7 +206,7 @@ func (t *trial) outvotedByClones(next *plan.Plan) bool {
 			twice = append(twice, old.ID)
 		}
 	}
-	return len(twice) > 0 && (lonely(next) || slices.ContainsFunc(next.Stewards, func(s plan.Steward) bool {
+	return len(twice) > 0 && (lonely(next) || slices.ContainsFunc(next.Stewards[:min(len(next.Stewards), len(t.Plan().Stewards))], func(s plan.Steward) bool {
 		once := slices.DeleteFunc(slices.Clone(s.Founders), func(id unit.NodeID) bool { return slices.Contains(twice, id) })
 		return 2*len(once) < len(s.Founders)
 	}))

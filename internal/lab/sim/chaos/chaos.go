@@ -59,11 +59,13 @@ type trial struct {
 
 	first      *plan.Plan
 	calmAt     time.Duration
-	proposed   plan.Rank // the highest that an operator has sent
-	offered    plan.Rank // the highest that a node has taken as a proposal
-	lonely     bool      // some plan has left a node without peers
-	lostData   bool      // some disk has lost something
-	noted      bool      // a node has made a note in the present step
+	lullUntil  time.Duration // No fault strikes before then.
+	loneCloned bool          // A steward's only member has been.
+	proposed   plan.Rank     // the highest that an operator has sent
+	offered    plan.Rank     // the highest that a node has taken as a proposal
+	lonely     bool          // some plan has left a node without peers
+	lostData   bool          // some disk has lost something
+	noted      bool          // a node has made a note in the present step
 	rosters    map[founding]view.Steward
 	destroyed  map[founding]bool
 	harmed     map[replica]harm
@@ -137,7 +139,12 @@ func (t *trial) script() {
 	if t.chance(0.03) {
 		length += time.Minute // long enough for ended ids to be forgotten
 	}
-	t.After(t.millis(0, 1000, 1000, 1000), t.startFaults)
+	first := t.millis(0, 1000, 1000, 1000)
+	if len(t.Plan().Hosts()) == 1 && t.chance(0.5) { // Most other faults would rule it out.
+		first = t.between(500*time.Millisecond, 2*time.Second)
+		t.After(first, func() { t.inflict(fault{name: "clone of a lone member", strike: (*trial).cloneLoneMember}) })
+	}
+	t.After(first, t.startFaults)
 	t.Run(length)
 	t.heal()
 }
@@ -223,10 +230,14 @@ func (t *trial) every(gap time.Duration, stop *bool, f func()) {
 	next()
 }
 
-// later calls f after d, unless the faults are over by then.
+// later calls f after d, or after a lull that has begun, unless the faults are over by then.
 func (t *trial) later(d time.Duration, f func()) {
 	t.After(d, func() {
-		if !t.calm {
+		switch {
+		case t.calm:
+		case t.Now() < t.lullUntil:
+			t.later(t.lullUntil-t.Now(), f)
+		default:
 			f()
 		}
 	})

@@ -26,6 +26,20 @@ func (t *trial) clone() bool {
 	return true
 }
 
+// cloneLoneMember is clone for a steward's only member, which no other member can silence.
+func (t *trial) cloneLoneMember() bool {
+	voters := t.voters(t.anySteward())
+	old := t.Machines[voters[0]]
+	if len(t.Plan().Hosts()) > 1 || len(voters) > 1 || !old.Running() || !t.mayReplace(old) || !t.mayCloneAlone(old) {
+		return false
+	}
+	t.giveNodeAway(old, t.imageOf(old), true)
+	t.loneCloned = true
+	t.startAfter(t.Machines[old.ID], t.moment())
+	t.goOn(old)
+	return true
+}
+
 // goOn lets a machine that has been replaced keep running, through faults of its own.
 func (t *trial) goOn(old *world.Machine) {
 	switch d := t.spell(); t.rand.IntN(4) {
@@ -79,6 +93,12 @@ func (t *trial) replace(old *world.Machine, im *image) bool {
 	if exact && (!t.mayPutBackReplicas(old, im) || t.Trusts(old)) {
 		return false
 	}
+	t.giveNodeAway(old, im, exact)
+	return true
+}
+
+// giveNodeAway is replace with nothing held back. An exact copy is one that the node cannot tell from the original.
+func (t *trial) giveNodeAway(old *world.Machine, im *image, exact bool) {
 	lost, was := old.Disk.Logs(), t.nodes[old.ID]
 	if exact {
 		lost = t.touchedBy(old, im)
@@ -101,5 +121,4 @@ func (t *trial) replace(old *world.Machine, im *image) bool {
 	default:
 		t.lose(m, lost, nil)
 	}
-	return true
 }

@@ -13,48 +13,102 @@ import (
 
 // This file puts many disks back at once, so that only edges remember what a steward has decided.
 
-// putRegionBack reverts every disk of one region, or of every member of one steward, to a snapshot or to how init made it, under load.
-// It follows the other faults, because two of a steward's members may go back only while the rest, or some of its edges, answer.
-func (t *trial) putRegionBack() bool {
-	t.Run(maxStraggle)
+// snapshot is the disks of one region, or of every member of one steward, as they once were or as init made them.
+type snapshot struct {
+	nodes    []unit.NodeID
+	machines []*world.Machine
+	images   map[*world.Machine]*image
+	plan     *plan.Plan                // The disks know of its edges.
+	held     map[unit.StewardID]uint64 // No replica's log was longer.
+}
+
+func (t *trial) takeSnapshot() *snapshot {
 	region := t.Plan().Nodes[t.anyMachine().ID].Region
-	nodes := slices.DeleteFunc(t.Active(), func(id unit.NodeID) bool { return t.Plan().Nodes[id].Region != region })
+	s := &snapshot{images: map[*world.Machine]*image{}, plan: t.Plan(), held: t.longestLogs()}
+	s.nodes = slices.DeleteFunc(t.Active(), func(id unit.NodeID) bool { return t.Plan().Nodes[id].Region != region })
 	if t.chance(0.5) {
-		nodes = t.voters(t.anySteward())
+		s.nodes = t.voters(t.anySteward())
 	}
-	var members []*world.Machine
-	images, asMade := map[*world.Machine]*image{}, t.chance(0.5)
-	for _, id := range nodes {
+	asMade := t.chance(0.5)
+	for _, id := range s.nodes {
 		m := t.Machines[id]
-		if members, images[m] = append(members, m), t.imageOf(m); asMade {
-			images[m] = t.nodes[id].asMade
+		if s.machines, s.images[m] = append(s.machines, m), t.imageOf(m); asMade {
+			s.images[m] = t.nodes[id].asMade
+		}
+		if asMade || t.nodes[id].plan != t.Plan().Rank() {
+			s.plan = t.first
 		}
 	}
-	held := t.longestLogs()
-	t.quiet = false
-	t.startClients()
-	defer func() { t.Run(time.Second); t.quiet = true }()
-	t.Run(2 * time.Second)
-	known := t.Plan()
-	if asMade {
-		known = t.first
-	}
-	if t.Disorder() != "" || !t.mayPutBackTogether(members, images, func(s unit.StewardID) bool { return t.remembersMore(s, held[s], nodes, known) }) {
+	return s
+}
+
+// putSnapshotBack must be followed by a while in which the members hear each other and their stewards' edges.
+func (t *trial) putSnapshotBack(s *snapshot) bool {
+	if !t.mayPutBackTogether(s.machines, s.images, func(id unit.StewardID) bool { return t.remembersMore(id, s.held[id], s.nodes, s.plan) }) {
 		return false
 	}
-	t.Logf("FAULT the disks of %v are put back", nodes)
-	for _, m := range members {
-		t.putBack(m, images[m], t.moment())
+	t.Logf("FAULT the disks of %v are put back", s.nodes)
+	for _, m := range s.machines {
+		t.putBack(m, s.images[m], t.moment())
 	}
 	return true
 }
 
-// longestLogs is how far any replica's log of each steward reaches.
-func (t *trial) longestLogs() map[unit.StewardID]uint64 {
+// putRegionBack strikes a cluster that is in order, under load.
+func (t *trial) putRegionBack() bool {
+	t.Run(maxStraggle)
+	s := t.takeSnapshot()
+	t.quiet = false
+	t.startClients()
+	defer func() { t.Run(time.Second); t.quiet = true }()
+	t.Run(2 * time.Second)
+	return t.Disorder() == "" && t.putSnapshotBack(s)
+}
+
+// putBackAmidFaults strikes among the other faults, which hold off only until the members have had time to ask the edges.
+func (t *trial) putBackAmidFaults() bool {
+	s := t.takeSnapshot()
+	t.later(t.between(300*time.Millisecond, 2*time.Second), func() {
+		if !t.mayLull() {
+			return
+		}
+		t.lullUntil = t.Now() + lull
+		t.mendAll()
+		for id, index := range t.longestLogs(s.nodes...) { // A member that is left may have fallen behind, and would be believed.
+			s.held[id] = max(s.held[id], index)
+		}
+		if t.putSnapshotBack(s) {
+			t.counts[backAmidFaults]++
+		}
+	})
+	return true
+}
+
+// putBackAsDeclared needs no witness and no lull, since an operator says what has happened before the nodes start.
+func (t *trial) putBackAsDeclared() bool {
+	s := t.takeSnapshot()
+	t.later(t.between(300*time.Millisecond, 3*time.Second), func() {
+		if !t.mayLoseDisks(s.machines...) {
+			return
+		}
+		t.Logf("the disks of %v are put back, and an operator says so", s.nodes)
+		t.saw(putBackDeclared)
+		for _, m := range s.machines {
+			t.takeDown(m, t.spell())
+			t.lose(m, append(t.touchedBy(m, s.images[m]), edgeLog), nil)
+			m.Disk.RollBack(s.images[m].Image)
+			m.Disk.PutBack = true
+		}
+	})
+	return true
+}
+
+// longestLogs is how far any replica's log of each steward reaches, other than on some nodes.
+func (t *trial) longestLogs(but ...unit.NodeID) map[unit.StewardID]uint64 {
 	longest := map[unit.StewardID]uint64{}
 	for s := range unit.StewardID(len(t.Plan().Stewards)) {
-		for _, m := range t.Machines {
-			v, _ := t.replicaOn(m, s)
+		for _, id := range t.Others(but...) {
+			v, _ := t.replica(id, s)
 			longest[s] = max(longest[s], v.Holds)
 		}
 	}

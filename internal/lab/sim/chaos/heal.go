@@ -34,14 +34,10 @@ func (t *trial) heal() {
 	}
 	t.calm, t.calmAt = true, t.Now()
 	t.Logf("the faults end")
-	t.HealAll()
-	t.goodNetwork()
 	for _, m := range t.Originals {
 		m.PowerOff()
 	}
-	for _, m := range t.Machines {
-		t.mend(m)
-	}
+	t.mendAll()
 	for _, m := range t.Machines {
 		t.After(t.between(10*time.Millisecond, time.Second), func() { t.audit(m) })
 	}
@@ -102,6 +98,14 @@ func (t *trial) leaverAway() string {
 		}
 	}
 	return ""
+}
+
+func (t *trial) mendAll() {
+	t.HealAll()
+	t.goodNetwork()
+	for _, m := range t.Machines {
+		t.mend(m)
+	}
 }
 
 func (t *trial) mend(m *world.Machine) {

@@ -91,6 +91,8 @@ var faults = append([]fault{
 	{"copy over a narrow line", 2, clones | disks, (*trial).copyOverNarrowLine},
 	{"copies that cannot be read", 3, clones | disks, (*trial).failReads},
 	{"plan that cannot be read", 1, members | refoundings, (*trial).failPlanReads},
+	{"snapshot of many taken", 2, members, (*trial).putBackAmidFaults},
+	{"many put back as declared", 1, members | refoundings, (*trial).putBackAsDeclared},
 }, refoundingPlots...)
 
 // startFaults picks this run's kinds of fault, and lets them strike until the calm.
@@ -126,7 +128,7 @@ func (t *trial) startFaults() {
 }
 
 func (t *trial) inflict(f fault) bool {
-	struck := f.strike(t)
+	struck := t.Now() >= t.lullUntil && f.strike(t)
 	if struck {
 		t.Logf("FAULT %s", f.name)
 		t.counts[faultPrefix+f.name]++

@@ -56,7 +56,7 @@ func (t *trial) voters(s unit.StewardID) []unit.NodeID { return t.roster(s).Vote
 func (t *trial) noteSoleFounders(next *plan.Plan) {
 	old := t.Plan().Stewards
 	for s, st := range next.Stewards {
-		if len(st.Founders) == 1 && (s >= len(old) || st.Generation > old[s].Generation) {
+		if len(st.Founders) == 1 && s < len(old) && st.Generation > old[s].Generation {
 			t.nodes[st.Founders[0]].aloneIn = next.Rank()
 		}
 	}

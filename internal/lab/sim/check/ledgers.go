@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/world"
 )
 
 // driftShare is the part of the time that a monotonic clock may gain, with room for rounding.
@@ -24,6 +25,7 @@ func (p position) after(q position) bool {
 type steward struct {
 	at      position
 	view    view.Steward
+	shownBy *world.Machine
 	digests map[position]uint64
 	opened  map[unit.NodeID]unit.Time // when this generation first had each edge's account
 }
@@ -38,8 +40,16 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 	p.applied[id] = at
 	v, _ := n.Steward(id, true)
 	s, sum := c.stewards[id], digest(&v)
-	if p.machine.Replaced() && len(v.Voters) == 1 && v.Generation == s.view.Generation && v.Term < s.view.Term {
-		return // It commits alone, beside its clone. An edge that heeded it would hold more than the books show.
+	// A lone member and its clone each commit alone, and the later term bars the other's last entries.
+	// An edge that heeded those would hold more than the books show.
+	if rivals := s.shownBy != nil && s.shownBy != p.machine && s.shownBy.ID == p.machine.ID; rivals && len(v.Voters) == 1 && v.Generation == s.view.Generation {
+		if !v.Leading || v.Term < s.view.Term {
+			return
+		}
+		if v.Term > s.view.Term {
+			clear(s.digests)
+			s.at, s.view = position{generation: at.generation}, v
+		}
 	}
 	if known, ok := s.digests[at]; ok && known != sum {
 		c.Fail(LedgersDiffer, "n%d has another ledger of s%d at index %d than was shown before: %+v", p.edge.id, id, at.index, v)
@@ -61,7 +71,7 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 				s.opened[e.Node] = c.world.Time()
 			}
 		}
-		s.at, s.view = at, v
+		s.at, s.view, s.shownBy = at, v, p.machine
 		c.book(&v)
 		c.narrow(&v)
 	}
