@@ -80,7 +80,7 @@ func (t *trial) drawRequest(m *world.Machine) request {
 	r, n, edge := t.rand, t.states[m], m.ID
 	kind := r.IntN(100)
 	if kind < 40 || len(n.recent) == 0 {
-		fresh := request{Op: call.Reserve, ID: t.name("id"), Rate: t.drawRate(), TTL: t.drawTTL()}
+		fresh := request{Op: call.Reserve, ID: t.drawID(), Rate: t.drawRate(), TTL: t.drawTTL()}
 		t.drawRoute(edge, &fresh)
 		t.adorn(edge, &fresh)
 		n.remember(fresh)

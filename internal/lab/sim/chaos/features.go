@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"headroom/internal/config/topology"
@@ -23,6 +24,7 @@ const (
 	protection
 	events
 	revisions
+	longNames // A copy then takes several frames and chunks, as a real one does.
 	littleMemory
 )
 
@@ -68,6 +70,15 @@ func (t *trial) protect(net *topology.Topology, p *topology.Path) {
 	}
 }
 
+func (t *trial) drawID() string { return t.lengthen(t.name("id"), call.MaxIDBytes) }
+
+func (t *trial) lengthen(name string, to int) string {
+	if name == "" || !t.uses(longNames) {
+		return name
+	}
+	return name + strings.Repeat("-", to-len(name))
+}
+
 // adorn adds the run's features to a Reserve or a Modify.
 func (t *trial) adorn(edge unit.NodeID, r *request) {
 	if t.uses(groups) && t.chance(0.6) {
@@ -79,7 +90,7 @@ func (t *trial) adorn(edge unit.NodeID, r *request) {
 	if len(t.Plan().Classes) > 0 && r.Op == call.Reserve {
 		r.Class = pick(t.rand, "", "tv", "call", "emergency")
 	}
-	if t.uses(events) && r.Op == call.Reserve {
+	if t.uses(events|longNames) && r.Op == call.Reserve {
 		r.Owner = t.drawOwner()
 	}
 	r.Wait = t.Plan().Wait // The API gives this to a request that states none.
@@ -95,7 +106,9 @@ func (t *trial) adorn(edge unit.NodeID, r *request) {
 
 func (t *trial) drawGroup() string { return pick(t.rand, "channel-1", "channel-2", "channel-3") }
 
-func (t *trial) drawOwner() string { return pick(t.rand, "", "home-1", "home-2") }
+func (t *trial) drawOwner() string {
+	return t.lengthen(pick(t.rand, "", "home-1", "home-2"), call.MaxOwnerBytes)
+}
 
 func (t *trial) drawOption(edge unit.NodeID) call.Option {
 	var route request

@@ -6,8 +6,8 @@ import "headroom/internal/lab/sim/check"
 var copyBugs = []bug{
 	{"a receipt does not wait for the disk", check.FalseCopy, byChaos,
 		"backup/keeper.go", "a wire.Attempt) *wire.Receipt {", "a wire.Attempt) *wire.Receipt {\nif BUG { s.synced = s.extent }"},
-	{"an erased copy is whole", check.FalseCopy, byChaos,
-		"backup/header.go", "if x.whole {", "if BUG || x.whole {"},
+	{"a copy with a gap is whole", check.FalseCopy, byChaos,
+		"backup/keeper.go", "s.whole && !m.Gap", "s.whole && (BUG || !m.Gap)"},
 	{"a copy is written over unread", check.CopyErased, byChaos,
 		"recovery/machine.go", "Wants(end unit.Mark) bool {", "Wants(end unit.Mark) bool {\nif BUG { return false }"},
 	{"a former backup erases its copy at once", check.CopyErased, byChaos,
