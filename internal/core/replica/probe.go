@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -134,8 +135,9 @@ func (p *probe) hungUp(node unit.NodeID) {
 	}
 }
 
+// answered counts a voter on a retired node as gone. It can never say so, and the canvass finds whoever has taken its place.
 func (p *probe) answered(id wire.ReplicaID) bool {
-	return slices.Contains(p.live, id) || slices.Contains(p.gone, id)
+	return slices.Contains(p.live, id) || slices.Contains(p.gone, id) || p.g.host.node(id.Node()).State == plan.Retired
 }
 
 // discount forgets that a member has answered, so that its later incarnation is asked.
