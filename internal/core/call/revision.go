@@ -30,10 +30,13 @@ func (r Revision) Next(now unit.Time) Revision {
 }
 
 // SameLife reports whether two revisions are of one reservation.
-func (r Revision) SameLife(other Revision) bool { return r>>tickBits == other>>tickBits }
+func (r Revision) SameLife(other Revision) bool { return r.Life() == other.Life() }
 
-// MadeBy reports whether the revision had surely been given out by a time.
-func (r Revision) MadeBy(t unit.Time) bool { return r&tickMask < Revision(t>>tickShift) }
+// Passed returns when the clock overtakes the revision, which has surely been given out by then.
+func (r Revision) Passed() unit.Time { return unit.Time(r&tickMask+1) << tickShift }
+
+// Life returns the bits that tell the reservation from others with its id.
+func (r Revision) Life() uint64 { return uint64(r >> tickBits) }
 
 // Before orders revisions by when they were made.
 func (r Revision) Before(other Revision) bool { return r&tickMask < other&tickMask }

@@ -143,6 +143,10 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 	if refusal := e.countUnknown(); refusal != nil {
 		return refusal
 	}
+	if _, state := e.book.Find(k); state == book.Unknown && e.namesFormerHolder(r, k) {
+		e.endID(overdueKey(k)) // That keeps a delayed Reserve out, and lets a later holder be regained.
+		return &done
+	}
 	e.recordEnd(k, &book.Entry{})
 	e.endID(k) // Even an id that is dead already stays so for a minute from this answer.
 	return &done

@@ -119,6 +119,9 @@ func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit
 			e.quota.use(s, k, -was.frees(s))
 		}
 	}
+	if until != undated { // Quick changes take a revision ahead of the clock, and the id's next holder must begin above it.
+		until = max(until, min(entry.Revised().Passed(), until.Add(e.plan.MaxTTL)))
+	}
 	v := book.Event{Kind: kind, Until: until}
 	e.records.recordEvent(k, v, text, entry, r.routeNames)
 	e.delist(k, &was, &entry)

@@ -29,8 +29,8 @@ type endedID uint64
 
 func endedIDOf(k book.Key) endedID { return endedID(k[1]) }
 
-// overdueIDOf has an ending at the same stamp as an id's own, if that says only that a restored expiry has passed.
-func overdueIDOf(k book.Key) endedID { return endedID(k[0]) }
+// overdueIDOf has an ending at the same stamp as an id's own, if that says only that one reservation's restored expiry has passed.
+func overdueIDOf(k book.Key, r call.Revision) endedID { return endedID(k[0] ^ r.Life()) }
 
 type ending struct {
 	id endedID
@@ -67,9 +67,9 @@ func (t *endings) find(id endedID) (at lineage.Stamp, found bool) {
 	return at, found
 }
 
-// overdue reports whether the last that is known of an id is an expiry, which a lost extension may have moved.
-func (t *endings) overdue(k book.Key) bool {
-	passed, found := t.find(overdueIDOf(k))
+// overdue reports whether the last that is known of an id is one reservation's expiry, which a lost extension may have moved.
+func (t *endings) overdue(k book.Key, r call.Revision) bool {
+	passed, found := t.find(overdueIDOf(k, r))
 	ended, _ := t.find(endedIDOf(k))
 	return found && passed == ended
 }

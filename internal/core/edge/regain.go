@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
 
@@ -32,11 +33,16 @@ func (e *Edge) unregainable(r *call.Request, k book.Key, state book.State) *call
 // sawEnd reports whether the log covers the time at which a revision was made. If the book lacks the reservation all the same, it has ended.
 func (e *Edge) sawEnd(k book.Key, revision call.Revision) bool {
 	record := e.recovery.Record()
-	if record.Forked || e.endings.overdue(k) {
+	if record.Forked || e.endings.overdue(k, revision) {
 		return false
 	}
 	ender, found := e.enderOf(k)
-	return revision.MadeBy(record.ReachesForAll()) || found && revision.MadeBy(record.Reaches(ender))
+	return revision.Passed() <= record.ReachesForAll() || found && revision.Passed() <= record.Reaches(ender)
+}
+
+// namesFormerHolder reports whether a Release of an unknown id is about a reservation that ended before a loss, so that another may be lost.
+func (e *Edge) namesFormerHolder(r *call.Request, k book.Key) bool {
+	return r.Revision != 0 && e.rules().Absent == recovery.MaybeLost && !e.endedHere(k) && e.sawEnd(k, r.Revision)
 }
 
 // endedHere reports whether this incarnation, which is in doubt, has ended an id that is not in the book.

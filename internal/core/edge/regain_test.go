@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 func TestAReservationThatEndedBeforeALossIsNotRegained(t *testing.T) {
@@ -70,5 +71,42 @@ func TestALostReservationIsRegainedFromAFormerHolderOfItsID(t *testing.T) {
 	c.expectStanding(c.must(0, regaining(later)))
 	c.expectOutcome(extending(former), call.NotFound)
 	c.wipe(0)
+	c.must(0, extending(later))
+}
+
+func TestAFormerHoldersReleaseLetsItsSuccessorBeRegained(t *testing.T) {
+	c := newCluster(t, network{})
+	request := c.reserve("tv", 8*mbps, lasting(3*time.Second))
+	former := c.must(0, request)
+	c.release(0, former)
+	c.Run(2 * call.DeadTime)
+	later := c.must(0, request)
+	c.Run(time.Second)
+	c.loseDiskAfter(func() call.Reservation { return c.must(0, extending(later)) })
+	c.Run(2 * call.DeadTime)
+
+	c.must(0, naming(call.Release, former))
+	c.expectOutcome(request, call.MaybeLost)
+	c.expectOutcome(regaining(former), call.NotFound)
+	c.must(0, regaining(later))
+}
+
+func TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor(t *testing.T) {
+	c := newCluster(t, network{})
+	request := c.reserve("tv", 8*mbps)
+	c.must(0, request)
+	c.mustAll(30_000, func(i int) call.Request {
+		return call.Request{Op: call.Modify, ID: request.ID, Rate: 8*mbps - 1 - unit.Kbps(i%2)}
+	})
+	former := c.get(0, request.ID)
+	c.release(0, former)
+	c.Run(call.DeadTime)
+	for c.ask(0, request).Outcome == call.Ended {
+		c.Run(time.Second)
+	}
+	later := c.must(0, request)
+	c.Run(time.Second)
+	c.wipe(0)
+	c.must(0, naming(call.Release, former))
 	c.must(0, extending(later))
 }

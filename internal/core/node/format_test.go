@@ -188,7 +188,7 @@ func TestFormat1OpensWhole(t *testing.T) {
 			t.Fatal(err)
 		}
 		c.run(5 * time.Second)
-		if r := c.expect(t, kept, call.OK); r.Rate != 9000 || r.Path != "" || r.Unconfirmed != wiped {
+		if r := c.expect(t, call.Request{Op: call.Get, ID: kept.ID}, call.OK); r.Rate != 9000 || r.Path != "" || r.Unconfirmed != wiped {
 			t.Errorf("wiped %v: the reservation reads %+v", wiped, r)
 		}
 		refusal := call.Ended
@@ -199,6 +199,12 @@ func TestFormat1OpensWhole(t *testing.T) {
 		books, _ := c.nodes[1].Steward(0, false)
 		if k := books.Links[0]; c.nodes[1].Plan().Version != 2 || k.Capacity != 2*unit.Gbps || k.Quota+k.Fenced < 9000 || (k.Fenced > 0) != wiped {
 			t.Errorf("wiped %v: the ledger reads %+v", wiped, books)
+		}
+		if wiped {
+			c.run(call.DeadTime) // Until then the edge cannot tell that the id was not released.
+		}
+		if r := c.expect(t, kept, call.OK); r.Rate != 9000 || r.Path != "" || r.Unconfirmed != wiped {
+			t.Errorf("wiped %v: a repeat of its Reserve gives %+v", wiped, r)
 		}
 	}
 }

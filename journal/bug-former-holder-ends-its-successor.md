@@ -1,0 +1,14 @@
+# In doubt, a former holder's Release ended the reservation that came after it
+
+**Found by** a model tester of the core: `former-holder-releases-successor.py` and `former-holder-blocks-regain.py`. A Release that names a [revision](revisions.md) must leave the id's next holder alone, and in two cases it did not.
+
+**The successor was restored.** An edge in doubt takes a later revision than its own entry's for a holder that it has lost, and lets its Release end that entry. A revision runs ahead of the clock at over 238 changes a second, with no bound.
+After 30,000 quick changes, the former holder's was two minutes ahead, and so looked later than its successor's. An id now stays dead until the clock has passed its last revision, for at most `max_ttl` more than its minute.
+Refusing changes that run far ahead was the other choice, but it would fail a caller that has done nothing wrong.
+
+**The successor was waiting to be regained.** The Release of an id that is not live ignored its revision, and left an ending for every holder of the id. The successor's regain then gave `not_found`, with 295 s left.
+If [the log has seen that revision end](bug-power-loss-revives-a-session.md), the Release now leaves only the kind of tombstone that a regain may pass. The mark of an overdue reservation names its holder, so the two can be told apart.
+
+**Left.** If both holders were in the lost records, the edge knows neither, and either one's Release ends the id.
+
+**Tests.** `TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor` and `TestAFormerHoldersReleaseLetsItsSuccessorBeRegained`, in `internal/core/edge`.
