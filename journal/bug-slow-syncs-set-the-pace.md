@@ -34,5 +34,5 @@ A full entry now goes at once, up to 16 in flight, which bounds the memory while
 ## Finding more of so rare a thing
 
 Halve the deadlines in an overlay. With 8 s for the backups in place of 17, `no-backup` ended 5 of 3,600 tiny seeds at first, 3 of 4,000 with several slices in a frame, and none of 4,000 once jitter was told from a queue.
-The seeds that were `stuck` after 5 s were of another kind: in the one that I followed to its end, [the checker had not waited for a leaving edge](checking-the-copies.md#two-mistakes-of-the-checker).
+The seeds that were `stuck` after 5 s were of another kind: in the one that I followed to its end, [the checker had not waited for a leaving edge](checking-the-copies.md#mistakes-of-the-checker).
 I met no seed with a steward's backlog, so that fix rests on the earlier trace and its own test.

@@ -48,7 +48,9 @@ It found [one bug](bug-erased-copy-is-vouched-for.md) at once.
 - **A witness must remember more than any member that is left.** Three of four went back, with the only edges that had been served while the fourth was down. The fourth's log was believed, and no surviving node knew better.
 - **After a lone member is cloned, no disk is lost, no machine loses power and the plan stays.** The other nodes' [bars](bug-lone-member-cloned.md) are all that silences the original, and a node that is wiped or added has none.
 
-## Two mistakes of the checker
+## Mistakes of the checker
 
+- A receipt that had been delayed for 9 s put an edge in doubt after the cluster was taken to be in order. Order is now demanded again once every delayed message has arrived.
+- Ending a fence cleared the record of a release, and the copies were then asked for the released reservation.
 - The wait for order left out edges that are leaving. One checked in after it, which rightly fenced its quota for ten seconds while callers were being timed. It is now waited for.
 - The checker took the longest history of a steward for the true one. Between a lone member and its clone, the later term is. Whatever the edges hold must still be covered by that ledger.

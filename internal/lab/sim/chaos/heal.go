@@ -38,6 +38,7 @@ func (t *trial) heal() {
 		m.PowerOff()
 	}
 	t.mendAll()
+	drained := t.Net.LastArrival
 	for _, m := range t.Machines {
 		t.After(t.between(10*time.Millisecond, time.Second), func() { t.audit(m) })
 	}
@@ -48,6 +49,10 @@ func (t *trial) heal() {
 	t.every(5*poll, new(false), t.mendFibres)
 	t.every(5*poll, new(false), t.mendAwaitedCopies)
 	t.awaitOrder()
+	if t.Now() <= drained { // A message that a fault has delayed may yet show an edge that its disk is old.
+		t.RunUntil(drained + poll)
+		t.awaitOrder()
+	}
 	if t.focus != vigil && t.chance(0.15) && t.putRegionBack() {
 		t.counts[regionBack]++
 		t.awaitOrder()
@@ -111,7 +116,7 @@ func (t *trial) mendAll() {
 func (t *trial) mend(m *world.Machine) {
 	m.Clock.Slew(0)
 	m.Clock.Step = 0
-	m.Lag, m.LagIn = 0, 0
+	m.Lag, m.LagIn, m.Shuns = 0, 0, nil
 	m.In.BytesPerSecond, m.Out.BytesPerSecond = 0, 0
 	t.mendReads(m, planLog)
 	m.SetTrap(nil)

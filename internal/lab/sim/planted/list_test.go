@@ -56,7 +56,7 @@ var recoveryBugs = []bug{
 		"recovery/trail.go", "binary.LittleEndian.Uint64(entry[1:]) == end {", "BUG || binary.LittleEndian.Uint64(entry[1:]) == end {"},
 	{"a sync is not marked", check.UnbackedQuota, "TestASnapshotThatIsOneFrameOldDoesNotResume",
 		"recovery/trail.go", "k.points = slices.Delete(k.points, 0, frames)", "if k.points = slices.Delete(k.points, 0, frames); BUG && id.Kind == disk.Edge { return }"},
-	{"a return is not marked", check.UnbackedQuota, "TestAResumedProcessDoesNotSpendWhatItHadReturned",
+	{"a return is not marked", check.EarlyReclaim, "TestAResumedProcessDoesNotSpendWhatItHadReturned",
 		"edge/account.go", "s.sent = r.Lines[i].Returned", "if !BUG { s.sent = r.Lines[i].Returned }"},
 	{"a new run spends the marked quota", check.UnbackedQuota, "TestANewRunThatCrashesDoesNotResumeWithTheLastRunsQuota",
 		"edge/mark.go", "m.Of.Run != q.recovery.Head().Run", "!BUG && m.Of.Run != q.recovery.Head().Run"},

@@ -4,7 +4,7 @@ import "headroom/internal/lab/sim/check"
 
 // These break the rules that let a small steward survive one member being cloned or put back.
 var memberBugs = []bug{
-	{"a pair shrinks to one voter", check.LedgersDiffer, "TestAPairDoesNotShrinkToAMemberThatCanBeCloned",
+	{"a pair shrinks to one voter", check.Outlasts, "TestAPairDoesNotShrinkToAMemberThatCanBeCloned",
 		"replica/repair.go", "case f.gone && (learner ||", "case f.gone && (BUG || learner ||"},
 	{"a pair shrinks to one voter", "", "",
 		"replica/leader.go", "(isMember(m.Settled.Roster, f.id) ||", "(BUG || isMember(m.Settled.Roster, f.id) ||"},

@@ -27,6 +27,8 @@ type Network struct {
 	Blocked func(from, to unit.NodeID, m wire.Message) bool
 
 	Lost, Repeated, Delayed uint64
+	// LastArrival is when every message so far will have arrived.
+	LastArrival time.Duration
 
 	world    *World
 	replaced bool // some node has had two machines
@@ -99,6 +101,7 @@ func (n *Network) carry(from *Machine, to unit.NodeID, m wire.Message) {
 	if n.chance(n.Delay, &n.Delayed) {
 		at += n.Straggle.Draw(w.Rand)
 	}
+	n.LastArrival = max(n.LastArrival, at)
 	w.queue.push(at, event{messageEvent, target, input{from: from, message: m}})
 }
 
