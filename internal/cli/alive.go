@@ -15,26 +15,43 @@ import (
 	"headroom/internal/core/plan"
 )
 
-// answersDirectly reports whether an edge that its peers cannot reach still runs. A refusal is an answer too:
-// an edge that is cut off knows of no token or authority that has come since.
+// answersDirectly reports whether an edge that its peers cannot reach still runs. It knows of no address that has come since.
 func (a *admin) answersDirectly(p *plan.Plan, name string) bool {
 	id, ok := placement.NodeNamed(p, name)
 	if !ok {
 		return false
 	}
-	edge, err := a.to.dial(name, p.Nodes[id].APIAddr)
+	ctx, cancel := context.WithTimeout(a.cmd.Context(), probeTimeout)
+	defer cancel()
+	n := &p.Nodes[id]
+	addresses := append(plan.OtherAddresses(n.APIAddr, n.FormerAPIs), n.APIAddr)
+	found := make(chan bool, len(addresses))
+	for _, address := range addresses {
+		to := *a.to // Dialling may change it.
+		go func() { found <- answersAt(ctx, &to, n, address) }()
+	}
+	for range addresses {
+		if <-found {
+			return true
+		}
+	}
+	return false
+}
+
+// answersAt counts a refusal as an answer too, since an edge that is cut off knows of no new token or authority.
+// Anything may listen at an address that the edge has left, so there it must show its name.
+func answersAt(ctx context.Context, to *target, n *plan.Node, address string) bool {
+	edge, err := to.dial(n.Name, address)
 	if err != nil {
 		return false
 	}
 	defer edge.Close()
-	ctx, cancel := context.WithTimeout(a.cmd.Context(), probeTimeout)
-	defer cancel()
 	answer, err := edge.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
 	switch {
 	case err == nil:
-		return answer.Id == name
-	case slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, status.Code(err)):
-		return certifiedName(ctx, p.Nodes[id].APIAddr) == name
+		return answer.Id == n.Name
+	case address != n.APIAddr, slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, status.Code(err)):
+		return certifiedName(ctx, address) == n.Name
 	}
 	return true
 }

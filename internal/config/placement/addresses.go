@@ -6,13 +6,19 @@ import (
 	"headroom/internal/core/plan"
 )
 
-// mostFormerPeers is how many changes of its address a node may miss and still be found.
-const mostFormerPeers = 4
+// mostFormerAddresses is how many changes of an address a node may miss and still be found.
+const mostFormerAddresses = 4
 
-func movePeer(n *plan.Node, to string) {
-	if n.PeerAddr != "" && n.PeerAddr != to {
-		former := slices.DeleteFunc(slices.Concat([]string{n.PeerAddr}, n.FormerPeers), func(address string) bool { return address == to })
-		n.FormerPeers = former[:min(len(former), mostFormerPeers)]
+func moveNode(n *plan.Node, peer, api string) {
+	n.FormerPeers, n.FormerAPIs = leaving(n.PeerAddr, peer, n.FormerPeers), leaving(n.APIAddr, api, n.FormerAPIs)
+	n.PeerAddr, n.APIAddr = peer, api
+}
+
+// leaving returns a node's former addresses once it has moved from one to another.
+func leaving(from, to string, formers []string) []string {
+	if from == "" || from == to {
+		return formers
 	}
-	n.PeerAddr = to
+	formers = slices.DeleteFunc(slices.Concat([]string{from}, formers), func(address string) bool { return address == to })
+	return formers[:min(len(formers), mostFormerAddresses)]
 }

@@ -77,8 +77,7 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 			return fmt.Errorf("%s %s cannot move between edges and stewards; give the new one another id, or retire the old one first", n.Kind(), n.Name)
 		}
 		n.State, n.Region = plan.Active, e.Region
-		movePeer(n, cmp.Or(e.Peer, n.PeerAddr))
-		n.APIAddr = cmp.Or(e.API, n.APIAddr)
+		moveNode(n, cmp.Or(e.Peer, n.PeerAddr), cmp.Or(e.API, n.APIAddr))
 		n.TrustDisk, n.Steward, n.Labels = cmp.Or(e.TrustDisk, t.TrustDisk), e.Steward, e.Labels
 		for _, p := range e.Paths {
 			n.Paths = append(n.Paths, plan.Path{Name: p.Name, Links: renumber(p.Links, linkIDs), Protect: renumber(p.Protect, linkIDs)})

@@ -73,6 +73,8 @@ type Node struct {
 
 	// FormerPeers are its last few peer addresses, newest first. A node that has missed a change still listens at one of them.
 	FormerPeers []string `cbor:",omitempty" json:",omitempty"`
+	// FormerAPIs are the same for its API.
+	FormerAPIs []string `cbor:",omitempty" json:",omitempty"`
 
 	// FormerBackups are those that have not retired, newest first. Each keeps its copy until the present ones have all that is in it.
 	FormerBackups []unit.NodeID `cbor:",omitempty" json:",omitempty"`

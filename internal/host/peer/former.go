@@ -2,10 +2,9 @@ package peer
 
 import (
 	"context"
-	"net"
-	"slices"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -14,15 +13,8 @@ const seekEvery = 2 * time.Second
 
 // formerOf lists where a node listens if it was down while its address changed. If its peers' addresses changed
 // too, it cannot find them, and hears of the change only if they find it.
-func (b *addressBook) formerOf(id unit.NodeID) (addresses []string) {
-	n := &b.nodes[id]
-	host, _, _ := net.SplitHostPort(n.PeerAddr)
-	for _, former := range n.FormerPeers {
-		_, port, _ := net.SplitHostPort(former)
-		addresses = append(addresses, former, net.JoinHostPort(host, port))
-	}
-	slices.Sort(addresses)
-	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == n.PeerAddr })
+func (b *addressBook) formerOf(id unit.NodeID) []string {
+	return plan.OtherAddresses(b.nodes[id].PeerAddr, b.nodes[id].FormerPeers)
 }
 
 // seek dials a node's former addresses in the background. They may drop packets, and a dial that waited

@@ -29,7 +29,7 @@ func Confine(old, next *plan.Plan) {
 			was = old.Nodes[i]
 		}
 		if !nodedir.IsLoopback(n.APIAddr) {
-			n.APIAddr = was.APIAddr
+			n.APIAddr, n.FormerAPIs = was.APIAddr, was.FormerAPIs
 		}
 		if !nodedir.IsLoopback(n.PeerAddr) {
 			n.PeerAddr, n.FormerPeers = was.PeerAddr, was.FormerPeers
