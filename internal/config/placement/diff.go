@@ -151,6 +151,7 @@ func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 		d.add(Add, kind, is.Name, "stops draining")
 	case is.State == plan.Draining:
 		d.add(Remove, kind, is.Name, leaving)
+		d.trust(was, is)
 		return
 	default:
 		d.add(Remove, kind, is.Name, "retired")
@@ -159,7 +160,7 @@ func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 	d.altered(kind, is.Name, "region", was.Region, is.Region)
 	d.altered(kind, is.Name, "peer address", was.PeerAddr, is.PeerAddr)
 	d.altered(kind, is.Name, "api address", was.APIAddr, is.APIAddr)
-	d.altered(kind, is.Name, "trust_disk", topology.FormatTrust(was.TrustDisk), topology.FormatTrust(is.TrustDisk))
+	d.trust(was, is)
 	d.altered(kind, is.Name, "steward", topology.FormatPreference(was.Steward), topology.FormatPreference(is.Steward))
 	d.altered(kind, is.Name, "labels", labelsText(was.Labels), labelsText(is.Labels))
 
@@ -182,6 +183,10 @@ func (d *Diff) node(old, next *plan.Plan, was, is plan.Node) {
 			d.add(Alter, "path", is.Name+"/"+path.Name, route(old, was.Paths[i])+" -> "+route(next, path))
 		}
 	}
+}
+
+func (d *Diff) trust(was, is plan.Node) {
+	d.altered(is.Kind(), is.Name, "trust_disk", topology.FormatTrust(was.TrustDisk), topology.FormatTrust(is.TrustDisk))
 }
 
 // at returns the zero value for what the older plan does not have yet.

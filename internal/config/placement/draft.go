@@ -43,6 +43,7 @@ func (d *draft) follow(t *topology.Topology) error {
 	if err := d.followNodes(t, linkIDs); err != nil {
 		return err
 	}
+	d.limitDrainingTrust()
 	d.findSharers()
 	return nil
 }
