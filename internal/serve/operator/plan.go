@@ -266,7 +266,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	}
 	sameKind := func(was, is plan.Node) bool { return was.StewardMachine == is.StewardMachine }
 	switch {
-	case current.StrippedIn(next, q.Features):
+	case current.StrippedIn(next, q.Features), q.Features < plan.MachineFeatures && placement.Forgets(current, next):
 		return status.Errorf(codes.InvalidArgument, "this headroom command is older than the cluster; use %s, which the edges run", view.Release)
 	case !slices.EqualFunc(current.Nodes, next.Nodes[:len(current.Nodes)], sameKind):
 		return status.Error(codes.InvalidArgument, "the plan moves a node between edges and stewards")
