@@ -80,8 +80,12 @@ With another admin token's --credential, the edges need no ` + nodedir.RescueFil
 	return cmd
 }
 
+func isRefused(err error) bool {
+	return status.Code(err) == codes.Unauthenticated || status.Code(err) == codes.PermissionDenied
+}
+
 func explainRescue(err error) error {
-	if code := status.Code(err); code == codes.Unauthenticated || code == codes.PermissionDenied {
+	if isRefused(err) {
 		return fmt.Errorf("an edge does not take the rescue token; copy %s into every edge's folder, readable by the edge's user", nodedir.RescueFile)
 	}
 	return err
@@ -92,14 +96,41 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 	if err != nil {
 		return err
 	}
-	err = persist(a.cmd.Context(), a.patience, func() error {
+	err = a.commitRescue(folder, own)
+	if err != nil && !isRefused(err) {
+		return err
+	}
+	// The commit ends the token that made it, so a refusal may mean that it is made. Then the cluster takes the new one.
+	credential, loadErr := pki.LoadCredential(filepath.Join(folder.Dir, nodedir.AdminFile))
+	if loadErr != nil {
+		return cmp.Or(err, loadErr)
+	}
+	a.options.Token = credential.Token
+	if err != nil {
+		if err := a.catchUp(folder); err != nil {
+			return err
+		}
+	}
+	// The edge that is asked may itself take a moment to learn of the token.
+	_ = persist(a.cmd.Context(), spreadPatience, func() error { _, _, err := a.getPlan(false); return err }, codes.Unauthenticated) // The report names any failure.
+	a.reportStragglers("do not know the new tokens yet")
+	a.say("%s is the cluster's folder now. If the lost one may have been stolen, also revoke the token named %s.\n", folder.Dir, plan.FoundingClientToken)
+	return folder.EndRescue()
+}
+
+func (a *admin) catchUp(folder *nodedir.Cluster) error {
+	return persist(a.cmd.Context(), a.patience, func() error {
 		running, _, err := a.getPlan(false)
 		if err != nil {
 			return err
 		}
 		return folder.CatchUp(running)
 	}, codes.Unavailable)
-	if status.Code(err) == codes.Unavailable {
+}
+
+// commitRescue gives the cluster the folder's CA and tokens.
+func (a *admin) commitRescue(folder *nodedir.Cluster, own *pki.Authority) error {
+	if err := a.catchUp(folder); status.Code(err) == codes.Unavailable {
 		return a.adviseRepair(folder, err)
 	} else if err != nil {
 		return err
@@ -122,21 +153,12 @@ func (a *admin) finishRescue(own *pki.Authority) error {
 	if err := a.newCA(folder, own); err != nil {
 		return err
 	}
-	err = a.changeKeys(folder, func(old *plan.Plan) (*plan.Plan, error) {
+	return a.changeKeys(folder, func(old *plan.Plan) (*plan.Plan, error) {
 		if slices.Contains(old.Tokens, tokens[0]) {
 			return old, nil
 		}
 		return placement.ReplaceTokens(old, tokens), nil
 	})
-	if err != nil {
-		return err
-	}
-	// The edge that is asked may itself take a moment to learn of the token.
-	a.options.Token = adminToken
-	_ = persist(a.cmd.Context(), spreadPatience, func() error { _, _, err := a.getPlan(false); return err }, codes.Unauthenticated) // The report names any failure.
-	a.reportStragglers("do not know the new tokens yet")
-	a.say("%s is the cluster's folder now. If the lost one may have been stolen, also revoke the token named %s.\n", folder.Dir, plan.FoundingClientToken)
-	return folder.EndRescue()
 }
 
 // adviseRepair explains a rescue that waits for the Arbiter. The folder takes the newest plan in reach, so that the
