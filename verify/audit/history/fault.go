@@ -35,12 +35,14 @@ const (
 
 // The labels that a verdict reads. Any other only names its fault.
 const (
-	Kill       = "kill"            // a Crash of the process alone, in the same boot
-	Stop       = "stop"            // a Crash that is a clean stop; so is any label that begins with this
-	Reboot     = "reboot"          // a DiskLoss in which the disk, though doubted, has lost nothing
-	Corrupt    = "corrupt"         // a DiskLoss that may have hit no record of the edge's own
-	KeepLatest = "keep the latest" // a FenceKept that ends only the fence of each edge's last start
-	Slow       = "slow"            // a Degrade that delays what its edges send
+	Kill              = "kill"                // a Crash of the process alone, in the same boot
+	Stop              = "stop"                // a Crash that is a clean stop; so is any label that begins with this
+	Reboot            = "reboot"              // a DiskLoss in which the disk, though doubted, has lost nothing
+	RollbackAndReboot = "rollback and reboot" // a DiskLoss that goes back in place to the last Snapshot, with no boot mark to show it
+	Snapshot          = "snapshot"            // a Pause in which the logs are copied
+	Corrupt           = "corrupt"             // a DiskLoss that may have hit no record of the edge's own
+	KeepLatest        = "keep the latest"     // a FenceKept that ends only the fence of each edge's last start
+	Slow              = "slow"                // a Degrade that delays what its edges send
 )
 
 // Fault took hold between Start and Began, and its repair between Ending and Ended.

@@ -83,6 +83,7 @@ type Op struct {
 	TTL      time.Duration
 	Until    time.Duration // an Extend to a fixed time, in place of TTL
 	First    bool          // the first Reserve of an arrival in the open loop
+	Revision uint64        // a Reserve names it to pass for that of a lost session
 	Place    int           // from 1, among calls on this id that were sent at once and must apply in order
 	Original bool          // sent to the original of a cloned edge, and not to the clone
 	Repeated bool          // a Reserve that may wait, with a repeat right behind it on the same stream
@@ -93,7 +94,14 @@ type Op struct {
 	Outcome      Outcome
 	Got          Reservation
 	Reason, Link string // of a rejection; for an error, Reason is its message
+	RetryAfter   time.Duration
 }
+
+// CatchingUp is the reason of every rejection that an edge gives for want of knowledge.
+const CatchingUp = "REASON_CATCHING_UP"
+
+// RefusedForLong reports whether the answer is that of an edge in the minute after a lost disk, with over a second of it left.
+func (o Op) RefusedForLong() bool { return o.Reason == CatchingUp && o.RetryAfter > time.Second }
 
 // Choices are the terms that the call would accept, best first.
 func (o Op) Choices() []Terms {
@@ -110,6 +118,9 @@ func (o Op) String() string {
 	}
 	if o.TTL != 0 {
 		text += fmt.Sprintf(" ttl %.3f", o.TTL.Seconds())
+	}
+	if o.Revision != 0 {
+		text += " as a lost session"
 	}
 	if o.Until != 0 {
 		text += fmt.Sprintf(" until %.3f", o.Until.Seconds())

@@ -63,7 +63,7 @@ func (c caller) request(op history.Op) *pb.Operation {
 	case history.Reserve:
 		return &pb.Operation{Call: &pb.Operation_Reserve{Reserve: &pb.ReserveRequest{
 			Id: op.ID, Path: op.Asked.Path, Kbps: kbps, Ttl: durationpb.New(op.TTL),
-			Group: op.Asked.Group, Options: options, Wait: wait, Class: op.Tags.Class, Owner: op.Tags.Owner,
+			Group: op.Asked.Group, Options: options, Wait: wait, Class: op.Tags.Class, Owner: op.Tags.Owner, Revision: op.Revision,
 		}}}
 	case history.Modify:
 		modify := &pb.ModifyRequest{Id: op.ID, Path: op.Asked.Path, Kbps: &kbps, Options: options, Wait: wait}
@@ -101,10 +101,17 @@ func (c caller) read(op *history.Op, result *pb.Result, err error) {
 		}
 	case result.GetRejected() != nil:
 		op.Outcome, op.Reason, op.Link = history.Rejected, result.GetRejected().GetReason().String(), firstName(result.GetRejected().GetLink())
+		op.RetryAfter = result.GetRejected().GetRetryAfter().AsDuration()
+		if op.RefusedForLong() {
+			c.conn.refusesUntil.Store(int64(op.Done + op.RetryAfter))
+		}
 	case result.GetReleased() != nil:
 		op.Outcome = history.Released
 	case result.GetAdmitted() != nil:
 		op.Outcome, op.Got = history.Live, c.reservation(op.Edge, result.GetAdmitted())
+		if op.First {
+			c.revision.Store(result.GetAdmitted().GetRevision())
+		}
 	default:
 		op.Outcome, op.Got = history.Live, c.reservation(op.Edge, result.GetReservation())
 	}

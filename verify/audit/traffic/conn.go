@@ -53,7 +53,8 @@ type conn struct {
 	queue            chan streamed
 	line             *line
 	idle             atomic.Bool
-	original         bool // it reaches the original of an edge that has been cloned
+	refusesUntil     atomic.Int64 // on the record's clock
+	original         bool         // it reaches the original of an edge that has been cloned
 }
 
 func dial(edge string, access Access) (*conn, error) {

@@ -24,6 +24,7 @@ type Load struct {
 	workers sync.WaitGroup
 
 	stopping, shifted atomic.Bool
+	revision          atomic.Uint64 // of the latest admit of a new id
 
 	mu     sync.Mutex
 	record history.Record

@@ -74,10 +74,10 @@ func (s *session) run(due time.Duration) {
 	}
 	first := s.reserve
 	first.First, first.Due = first.Wait == 0, due
-	answer := s.call(first)
+	answer := s.press(first)
 	unsure := answer.Outcome == history.Uncertain
 	if (unsure || answer.Outcome == history.Rejected && s.chance(20)) && s.sleep(s.between(0, time.Second)) {
-		answer = s.call(s.reserve)
+		answer = s.press(s.reserve)
 	}
 	switch {
 	case answer.Outcome == history.Live:
@@ -191,7 +191,7 @@ func (l *Load) passBaton(id string, link history.Link) {
 		edge := l.conns[link.Baton[n%2]]
 		c := caller{l, edge, edge.unary, fmt.Sprint(id, "-", n), 2 * time.Second}
 		for giveUp := l.Now() + 5*time.Second; l.Now() < giveUp && l.sleep(25*time.Millisecond); {
-			if c.call(reserve).Outcome == history.Live {
+			if c.press(reserve).Outcome == history.Live {
 				break
 			}
 		}

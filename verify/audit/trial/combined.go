@@ -121,10 +121,11 @@ var combined = []Trial{
 		}
 		s.wait(9)
 		for i, lose := range []func(string){s.reboot, s.wipe} {
-			edge := edges[i]
-			restored := s.Place(edge, "old", 15, 9*time.Second)
+			edge, refusing := edges[i], time.Duration(i)*(time.Minute+2*time.Second) // Only the wipe has new ids refused.
+			restored := s.Place(edge, "old", 15, refusing+9*time.Second)
 			s.wait(1)
 			lose(edge)
+			s.wait(refusing.Seconds())
 			s.Idle(edge, false)
 			s.wait(0.3)
 			s.Place(edge, "new", 100, 5*time.Second)
@@ -155,7 +156,9 @@ func (s *stage) detourAround(meanwhile func()) {
 // covet asks for most of the link ByHand, for 3 s at a time. An admit shows as overbooking.
 func (s *stage) covet(edge string, times int) {
 	for n := range times {
-		s.Take(edge, fmt.Sprint("coveted-", n), 2*time.Second)
+		if answer, _ := s.Take(edge, fmt.Sprint("coveted-", n), 2*time.Second); s.Refuses(edge) > 0 {
+			s.must(fmt.Errorf("%s refuses every new id, which proves nothing: %v", edge, answer))
+		}
 	}
 }
 

@@ -14,11 +14,13 @@ var bare = []Trial{
 			s.putBack(s.Leader("tight"), reboots)
 			s.expectLeader()
 			s.wait(pastHorizon - 2)
+			s.outwait()
 		}
 	}},
 	{Name: "trio", edges: 3, Needs: []string{verdict.StaleMajorities, verdict.OriginalAdmits}, script: func(s *stage) {
 		s.staleMajority("rollback")
 		s.wait(pastHorizon + 2)
+		s.outwait()
 		s.clone(s.Leader("tight"), 6)
 		s.wait(pastHorizon)
 	}},

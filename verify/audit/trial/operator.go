@@ -30,6 +30,7 @@ var operated = []Trial{
 		s.record(history.Fault{Kind: history.StaleMajority, Label: "empty majority", Edges: s.network.Members("all"), Link: "tight"}, func() {}, func() { s.wait(2) }, func() {})
 		s.refound(lost)
 		s.wait(pastHorizon + 2)
+		s.outwait()
 
 		// The leader survives, the three stay down, and a holder that is no voter sleeps through it.
 		voters = s.voters()
@@ -185,8 +186,11 @@ func (s *stage) refuseToRefound() {
 func (s *stage) refound(stewards []traffic.Steward) {
 	for _, steward := range stewards {
 		f := history.Fault{Kind: history.Refounded, Label: "refounding"}
-		if i := slices.IndexFunc(steward.Links, func(link string) bool { return s.network.Links[link].Baton != nil }); i >= 0 {
-			f.Link = steward.Links[i]
+		for _, link := range slices.Backward(steward.Links) { // An edge that refuses new ids passes no baton.
+			ends := s.network.Links[link].Baton
+			if ends != nil && (f.Link == "" || !slices.ContainsFunc(ends, func(edge string) bool { return s.Refuses(edge) > 0 })) {
+				f.Link = link
+			}
 		}
 		s.operate(f, "refound", steward.ID, "--yes")
 	}

@@ -94,7 +94,7 @@ var scripted = []Trial{
 		s.rollBackCutOff("south-2", false)
 		s.wait(pastHorizon)
 	}},
-	{Name: "disks", Needs: []string{verdict.ReadsAfterDiskLoss, verdict.FrozenWindows}, script: func(s *stage) {
+	{Name: "disks", keeps: true, Needs: []string{verdict.ReadsAfterDiskLoss, verdict.FrozenWindows, verdict.RenewalsInMinute, verdict.MinutesTimed}, script: func(s *stage) {
 		s.wipe(s.Leader("tight"))
 		s.wait(pastHorizon)
 		s.restore("south-1")

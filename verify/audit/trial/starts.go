@@ -140,7 +140,7 @@ func (s *stage) putBack(target string, reboots bool) {
 			}
 		}
 	}
-	s.during(history.Pause, "snapshot", target, s.do("pause", target), each(s.cluster.snapshot), s.do("resume", target))
+	s.during(history.Pause, history.Snapshot, target, s.do("pause", target), each(s.cluster.snapshot), s.do("resume", target))
 	s.wait(2.5)
 	s.spoilAcross("rollback", target, reboots, each(s.cluster.rollBack))
 }

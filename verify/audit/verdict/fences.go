@@ -108,7 +108,7 @@ func (j *judge) checkUnfenced(f history.Fault) {
 	j.within(QuotaStuck, last-f.Ended, recovery, fmt.Sprintf("%v: quota last seen frozen after it", f))
 }
 
-// checkRefounded wants a baton of the new steward passed on soon after its fence is due to end.
+// checkRefounded wants a baton of the new steward passed on soon after its fence is due to end, and both of its edges take new ids.
 // If it is refounded again before then, the later fence is the one to time.
 func (j *judge) checkRefounded(f history.Fault) {
 	if j.Network.Links[f.Link].Baton == nil || slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
@@ -125,7 +125,8 @@ func (j *judge) checkRefounded(f history.Fault) {
 	if first < j.Length {
 		j.Evidence[Refoundings]++
 	}
-	j.within(QuotaStuck, first-f.Ended, j.Network.Reach()+recovery, fmt.Sprintf("%v: first transfer after it", f))
+	due := max(j.fenceEnds(f), j.refusesUntil(j.Network.Links[f.Link].Baton, span{f.Ended, j.fenceEnds(f)}))
+	j.within(QuotaStuck, first-f.Ended, due-f.Ended+recovery, fmt.Sprintf("%v: first transfer after it", f))
 }
 
 // checkEarlierStays reports whether the command had to leave a fence of an earlier start, and wants the stewards to go on showing that.

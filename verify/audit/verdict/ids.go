@@ -53,6 +53,7 @@ func (j *judge) checkIDs(edge string) {
 	for _, s := range stories {
 		j.checkRoutes(s)
 		j.checkRepeat(s)
+		j.checkRenewalsInMinute(s)
 	}
 	j.checkRenewalsFirst(edge, stories)
 }
@@ -249,10 +250,13 @@ func (j *judge) checkAnswer(s story, op *history.Op) (Name, string) {
 			j.Evidence[CallsBehindWaits]++
 		}
 	}
-	if op.Outcome == history.Live {
-		return j.checkLive(s, op, k)
+	if op.Outcome != history.Live {
+		return j.checkDenial(s, op, k)
 	}
-	return j.checkDenial(s, op, k)
+	if name, why := j.checkLive(s, op, k); name != "" {
+		return name, why
+	}
+	return j.checkAdmitAfterLoss(s, op, k)
 }
 
 // checkLive judges an answer that shows the id live.
@@ -358,7 +362,7 @@ func (j *judge) checkDenial(s story, op *history.Op, k known) (Name, string) {
 	case diskLost && (!live(k.kept) || s[0].Original):
 		j.Evidence[forgotten]++
 		return "", ""
-	case op.Reason == "REASON_CATCHING_UP" && j.rolledBackPast(s.firstSign(), op) && j.mayBeUnvouched(s, op):
+	case op.Reason == history.CatchingUp && j.rolledBackPast(s.firstSign(), op) && j.mayBeUnvouched(s, op):
 		return LimitRejectsLive, "rejects a live id that its old disk never saw"
 	case diskLost && op.Outcome == history.Rejected:
 		return StaleAnswer, "rejects a live id, as if nothing were reserved"

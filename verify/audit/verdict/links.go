@@ -225,7 +225,7 @@ func (j *judge) checkAdmitsFit(f history.Fault) {
 		binds := span{j.heardBy(f.Began, edge.ID), f.Ending}
 		for _, op := range j.byEdge[edge.ID] {
 			charged := op.Got.Group == "" && (f.UpTo == 0 || op.Got.Class != history.Urgent) && slices.Contains(j.linksOf(op), f.Link)
-			if !op.First || op.Outcome != history.Live || !charged || !binds.has(op.Sent) || !binds.has(op.Done) {
+			if !op.First && op.Revision == 0 || op.Outcome != history.Live || !charged || !binds.has(op.Sent) || !binds.has(op.Done) {
 				continue
 			}
 			j.Evidence[AdmitsUnderLimit]++

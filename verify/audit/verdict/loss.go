@@ -85,15 +85,18 @@ func (j *judge) mayForget(answer, later *history.Op) bool {
 // rolledBackPast reports whether, by the later call, the edge had rebooted on a disk rolled back in place
 // to a snapshot from before the earlier one was answered.
 func (j *judge) rolledBackPast(earlier, later *history.Op) bool {
-	var snapshot time.Duration
 	return j.between(earlier, later, func(f history.Fault) bool {
-		for _, o := range j.Faults {
-			if o.Label == "snapshot" && o.Hits(later.Edge) && o.Start < f.Start {
-				snapshot = o.Start
-			}
-		}
-		return f.Label == "rollback and reboot" && snapshot < earlier.Done
+		return f.Label == history.RollbackAndReboot && j.snapshotBefore(f, later.Edge) < earlier.Done
 	})
+}
+
+func (j *judge) snapshotBefore(f history.Fault, edge string) (at time.Duration) {
+	for _, o := range j.Faults {
+		if o.Label == history.Snapshot && o.Hits(edge) && o.Start < f.Start {
+			at = o.Start
+		}
+	}
+	return at
 }
 
 // mayBeUnvouched reports whether an edge may still be waiting to hear that its disk is old: a fault

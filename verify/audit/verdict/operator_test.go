@@ -63,7 +63,7 @@ var operatorCases = []example{
 	{"kept after its fence", Revived, func(s *script) { s.unfenced("a"); s.show(4.1, history.Get, "a1", 60, 6).Got.Unconfirmed = true }},
 	{"a new admit is dropped with the fence", EndedEarly, func(s *script) {
 		s.unfenced("a")
-		s.admit(3.7, "a2", 10, 8)
+		s.regain(3.7, "a2", 10, 8)
 		s.call(4.1, history.Get, "a2", history.NotFound)
 	}},
 	{"an ended fence stays", QuotaStuck, func(s *script) { s.unfenced("a"); s.steward(6.1, 12) }},

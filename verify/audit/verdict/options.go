@@ -50,7 +50,7 @@ func (j *judge) checkWait(op *history.Op) (why string) {
 // checkRepeat wants a Reserve that waited to take no effect once its repeat has been rejected.
 func (j *judge) checkRepeat(s story) {
 	i := slices.IndexFunc(s, func(op *history.Op) bool {
-		return op.Repeat && op.Outcome == history.Rejected && op.Reason != "REASON_CATCHING_UP"
+		return op.Repeat && op.Outcome == history.Rejected && op.Reason != history.CatchingUp
 	})
 	if i < 0 {
 		return
@@ -74,7 +74,7 @@ func (j *judge) checkSureAdmits() {
 		}
 	}
 	for _, op := range j.firsts(func(op *history.Op) bool { return op.Asked.Group != "" || op.Tags.Class == history.Urgent }) {
-		if op.Outcome != history.Live && op.Outcome != history.Rejected || !j.settled(op) && !j.freshlyCutOff(op) {
+		if op.Outcome != history.Live && op.Outcome != history.Rejected || !j.settled(op) && !j.freshlyCutOff(op) || j.refusedInMinute(op) {
 			continue
 		}
 		evidence := UrgentAdmits

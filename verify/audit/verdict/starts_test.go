@@ -116,7 +116,7 @@ var startCases = []example{
 	{"a forgotten id is not live between its lives", right, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 1.05, 3)
 		s.admit(13, "b1", 100, 15)
-		s.admit(20, "a1", 60, 25)
+		s.admit(63.1, "a1", 60, 68.1)
 	}},
 	{"vouched for after a rollback", WrongAnswer, func(s *script) { s.fault(history.DiskLoss, "rollback", 2, 3); s.show(4, history.Get, "a1", 60, 6) }},
 	{"a reboot takes the last 100 ms", NotRestored, func(s *script) {
@@ -162,7 +162,10 @@ var startCases = []example{
 	{"a latecomer showed doubt before it admitted", EarlyReclaim, func(s *script) { s.latecomer(); s.fencedAt(7.09) }},
 	{"a latecomer never shows doubt", EarlyReclaim, func(s *script) { s.latecomer(); s.Edges = s.Edges[:1] }},
 	{"a latecomer's disk is not trusted", EarlyReclaim, func(s *script) { s.latecomer(); s.Network.Edges[0].TrustDisk = false }},
-	{"a latecomer's disk was put back", EarlyReclaim, func(s *script) { s.latecomer(); s.Faults[0].Label = "restore" }},
+	{"a latecomer's disk was put back", EarlyReclaim, func(s *script) {
+		s.latecomer()
+		s.Faults[0].Label, s.Ops[len(s.Ops)-1].Revision = "restore", 1
+	}},
 	{"a latecomer missed no refounding", EarlyReclaim, func(s *script) { s.latecomer(); s.Faults = s.Faults[:1] }},
 	{"a latecomer spends on the refounded link", EarlyReclaim, func(s *script) { s.latecomer(); s.Faults[1].Link = "wide" }},
 	{"a latecomer spends on another link of that steward", EarlyReclaim, func(s *script) {
@@ -189,10 +192,10 @@ var startCases = []example{
 
 	{"the original reuses its quota", right, func(s *script) {
 		s.forked(6.5)
-		s.admit(6.5, "a2", 40, 9)
+		s.regain(6.5, "a2", 40, 9)
 		s.call(6.6, history.Get, "ao", history.DataLoss)
 	}},
-	{"both copies spend one quota", Overbooked, func(s *script) { s.Edges = nil; s.forked(6.5); s.admit(6.5, "a2", 41, 9) }},
+	{"both copies spend one quota", Overbooked, func(s *script) { s.Edges = nil; s.forked(6.5); s.regain(6.5, "a2", 41, 9) }},
 	{"the clone denies the original's admit", WrongNotFound, func(s *script) { s.forked(6.5); s.call(6.6, history.Get, "ao", history.NotFound) }},
 	{"the original goes on once heard", SlowPlan, func(s *script) { s.forked(9.1) }},
 }

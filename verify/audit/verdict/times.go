@@ -173,20 +173,28 @@ func (j *judge) checkFault(f history.Fault) {
 }
 
 // resumed is how long after the repair the last of a fault's edges first admitted on a path. Where
-// renewals come first and may need all the room, a renewal counts too.
+// renewals come first and may need all the room, a renewal counts too. So does a lost session in the minute after a lost
+// disk. Once the doubt is over too, a later fault can be timed only by the refusal of a new id.
 func (j *judge) resumed(f history.Fault, path string) (slowest time.Duration) {
 	crowded := j.crowdedByFences(f, path)
 	for _, edge := range f.Edges {
 		first := j.Length
 		for _, op := range j.byEdge[edge] {
 			renewal := crowded && changes(op) && !op.Got.Unconfirmed
-			if op.Outcome == history.Live && (op.First || renewal) && op.Got.Path == path && op.Sent > f.Ending {
+			admit := op.Outcome == history.Live && (op.First || op.Revision != 0 || renewal) && op.Got.Path == path
+			refusal := op.RefusedForLong() && j.refusedInMinute(op) && op.Asked.Path == path && j.undoubted(edge, op.Sent)
+			if (admit || refusal) && op.Sent > f.Ending {
 				first = min(first, op.Done)
 			}
 		}
 		slowest = max(slowest, first-f.Ending)
 	}
 	return slowest
+}
+
+// undoubted reports whether the fences of all the disks that an edge had lost by a time may have ended.
+func (j *judge) undoubted(edge string, at time.Duration) bool {
+	return !slices.ContainsFunc(j.losses, func(l loss) bool { return l.edge == edge && l.Began < at && at < j.fenceEnds(l.Fault)-recovery })
 }
 
 // crowdedByFences reports whether a start in doubt left a link too little beside its fences for all that was live on it.
@@ -224,7 +232,7 @@ func (j *judge) checkResumes(f history.Fault, path string) {
 func (j *judge) checkCutOff(f history.Fault) {
 	until := min(f.Ending, f.Began+j.Network.Lease/2)
 	asked := func(op *history.Op) bool {
-		return f.Hits(op.Edge) && op.Asked.Path == "wide" && f.Began < op.Sent && op.Sent < until
+		return f.Hits(op.Edge) && op.Asked.Path == "wide" && f.Began < op.Sent && op.Sent < until && !j.refusedInMinute(op)
 	}
 	tries := len(j.latencies(asked))
 	admits := j.latencies(func(op *history.Op) bool { return asked(op) && op.Outcome == history.Live })
@@ -281,6 +289,9 @@ func (j *judge) checkRefills(f history.Fault) {
 			continue
 		}
 		watched := span{f.Began, f.Began + 2*refillLimit}
+		if j.refusesUntil(ends, watched) != 0 {
+			continue
+		}
 		longest, last := time.Duration(0), watched.from
 		for _, at := range append(j.handovers(id), j.Length) {
 			if at > last && last < watched.to {

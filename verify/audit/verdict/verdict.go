@@ -57,6 +57,7 @@ const (
 // Misses that the guarantees own up to. Each is drawn as narrowly as they draw it.
 const (
 	LimitRejectsLive Name = "limit:rejects-live"
+	LimitLostRelease Name = "limit:lost-release"
 	LimitLateQuota   Name = "limit:late-quota"
 )
 
@@ -75,6 +76,8 @@ const (
 	CutOffAdmits       = "admits while cut off"
 	CrashesOutOfReach  = "crashes out of reach timed"
 	Renewals           = "restored reservations renewed"
+	RenewalsInMinute   = "renewals while new ids were refused"
+	MinutesTimed       = "minutes after a lost disk timed"
 	KeptReads          = "reads of what a fence's end kept"
 	CleanStops         = "clean stops whose slack was watched"
 	OriginalAdmits     = "admits by a cloned edge's original"
@@ -133,6 +136,7 @@ type judge struct {
 	byEdge   map[string][]*history.Op // in the order sent
 	holds    map[string][]hold        // by link
 	losses   []loss
+	minutes  []minute
 	plans    []plan
 	eras     map[string][]era  // by edge
 	stranded []*history.Op     // the answers that show a stranded reservation
@@ -155,6 +159,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 		j.Evidence[fmt.Sprint(op.Call, " ", op.Outcome)]++
 	}
 	j.findLosses()
+	j.findMinutes()
 	j.findPlans()
 	j.findEras()
 	for _, edge := range r.Network.Edges {
@@ -166,6 +171,7 @@ func Judge(r *history.Record, needs ...string) Verdict {
 	j.checkMachines()
 	j.checkUnknown()
 	j.checkDoubt()
+	j.checkMinutes()
 	j.checkSureAdmits()
 	j.checkRejects()
 	j.checkLatency()

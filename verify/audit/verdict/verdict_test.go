@@ -62,6 +62,18 @@ func (s *script) refuse(when float64, id string, kbps history.Kbps, outcome hist
 func (s *script) fault(kind history.FaultKind, label string, from, to float64) {
 	s.Faults = append(s.Faults, history.Fault{Kind: kind, Label: label, Edges: []string{"a"}, Start: at(from), Began: at(from + 0.01), Ending: at(to), Ended: at(to + 0.01)})
 	s.admit(to+0.5, fmt.Sprint("a-after-", to), 1, to+0.6).First = true
+	if slices.ContainsFunc(s.Faults, losesDisk) {
+		for i := range s.Ops {
+			if op := &s.Ops[i]; strings.HasPrefix(op.ID, "a-after-") {
+				op.First, op.Revision = false, 1
+			}
+		}
+	}
+}
+
+// regain admits a lost session, which is all that an edge takes in the minute after a lost disk.
+func (s *script) regain(when float64, id string, kbps history.Kbps, expires float64) {
+	s.admit(when, id, kbps, expires).Revision = 1
 }
 
 func (s *script) outage(from, to float64) {
@@ -235,7 +247,7 @@ var cases = []example{
 	}},
 	{"a forgotten id is used with other terms", right, func(s *script) {
 		s.fault(history.DiskLoss, "wipe", 1.05, 2)
-		s.admit(3, "a1", 30, 8)
+		s.regain(3, "a1", 30, 8)
 		s.show(4, history.Get, "a1", 30, 8)
 	}},
 
@@ -295,7 +307,7 @@ var cases = []example{
 
 	{"quota used after the horizon", right, func(s *script) { s.fault(history.Pause, "pause", 2, 20); s.admit(12.1, "b1", 60, 15) }},
 	{"quota used before it", EarlyReclaim, func(s *script) { s.fault(history.Pause, "pause", 2, 20); s.admit(11.9, "b1", 60, 15) }},
-	{"fenced quota used by the new life", EarlyReclaim, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.admit(8, "a2", 60, 11) }},
+	{"fenced quota used by the new life", EarlyReclaim, func(s *script) { s.fault(history.DiskLoss, "wipe", 2, 3); s.regain(8, "a2", 60, 11) }},
 	{"shown back in time", right, func(s *script) {
 		s.fault(history.Crash, "kill", 2, 20)
 		s.steward(13, 12)
@@ -358,7 +370,7 @@ var cases = []example{
 }
 
 func TestNamesEachViolation(t *testing.T) {
-	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases, changeCases) {
+	for _, c := range slices.Concat(cases, operatorCases, startCases, featureCases, changeCases, minuteCases) {
 		t.Run(c.name, func(t *testing.T) {
 			s := newScript()
 			s.admit(1, "a1", 60, 6)
