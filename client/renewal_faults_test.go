@@ -59,13 +59,13 @@ func TestASessionPutsBackALostChangeWhenTheOldTermsCannotBeRenewed(t *testing.T)
 }
 
 func TestASessionOutlastsTheEndOfAVeryLongExtension(t *testing.T) {
-	for _, ttls := range []time.Duration{500, 1500, 5000} {
+	for _, far := range []time.Duration{500 * sessionTTL, 1500 * sessionTTL, 5000 * sessionTTL} {
 		synctest.Test(t, func(t *testing.T) {
 			k := new(keeper)
 			s := startSession(t, k)
-			k.with(func() { k.held.ExpiresAt = timestamppb.New(time.Now().Add(ttls * sessionTTL)) })
-			if time.Sleep((ttls + 20) * sessionTTL); s.Err() != nil {
-				t.Errorf("after an extension by %d ttls: %v", ttls, s.Err())
+			k.with(func() { k.held.ExpiresAt = timestamppb.New(time.Now().Add(far)) })
+			if time.Sleep(far + 20*sessionTTL); s.Err() != nil {
+				t.Errorf("after an extension by %v: %v", far, s.Err())
 			}
 		})
 	}

@@ -311,8 +311,8 @@ func (h *history) readBeforeLoss() {
 	h.loseDisk()
 }
 
-func (h *history) eventAt(at unit.Time, kind call.EventKind, rate unit.Kbps) call.Event {
-	event := h.event(kind, rate)
+func (h *history) changeAt(at unit.Time, rate unit.Kbps) call.Event {
+	event := h.event(call.Changed, rate)
 	event.At = at
 	return event
 }
@@ -576,16 +576,16 @@ var histories = []struct {
 	{"an event told twice", check.BadEvents, func(h *history) { h.events(0, h.event(call.Admitted, 50), h.event(call.Admitted, 50)) }},
 	{"a lost disk's events that stop early", "", func(h *history) {
 		h.readBeforeLoss()
-		h.events(1, h.eventAt(0, call.Changed, 50))
+		h.events(1, h.changeAt(0, 50))
 		h.call(0, call.Request{Op: call.ListEvents, After: call.EventCursor{Stream: 1, Next: 2}}, call.Answer{Outcome: call.OutOfRange})
 	}},
-	{"a lost disk's events that pass over a change", check.BadEvents, func(h *history) { h.readBeforeLoss(); h.events(1, h.eventAt(9, call.Changed, 50)) }},
-	{"a lost disk's events that hold a change", "", func(h *history) { h.readBeforeLoss(); h.events(1, h.eventAt(9, call.Changed, 40)) }},
+	{"a lost disk's events that pass over a change", check.BadEvents, func(h *history) { h.readBeforeLoss(); h.events(1, h.changeAt(9, 50)) }},
+	{"a lost disk's events that hold a change", "", func(h *history) { h.readBeforeLoss(); h.events(1, h.changeAt(9, 40)) }},
 	{"a lost disk's events that seem to be all", check.BadEvents, func(h *history) { h.readBeforeLoss(); h.events(1) }},
 	{"a lost disk's events that go on after their end", check.BadEvents, func(h *history) {
 		h.readBeforeLoss()
-		h.events(1, h.eventAt(9, call.Changed, 40))
-		h.events(2, h.eventAt(9, call.Changed, 40))
+		h.events(1, h.changeAt(9, 40))
+		h.events(2, h.changeAt(9, 40))
 	}},
 	{"a Modify that names its path and stays where that no longer lies", check.Altered, func(h *history) {
 		h.get(h.on("p", "l"))
