@@ -113,3 +113,36 @@ func TestKnownIssueAClientsOnlySessionOutlastsItsExpiryAfterAFreeze(t *testing.T
 		t.Logf("expected to fail: Done closed %v after the expiry", late)
 	})
 }
+
+// keyed shows a reservation as made with links, and notes the keys that Reserves give.
+type keyed struct {
+	*keeper
+	keys []string
+}
+
+func (k *keyed) Reserve(ctx context.Context, r *v1.ReserveRequest) (*v1.ReserveResponse, error) {
+	answer, err := k.keeper.Reserve(ctx, r)
+	k.with(func() {
+		k.keys, k.held.Path, k.held.LinksKey = append(k.keys, r.LinksKey), "", new("7")
+	})
+	answer.Result = &v1.ReserveResponse_Admitted{Admitted: k.holds()}
+	return answer, err
+}
+
+func (k *keyed) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	return applyBatch(ctx, k, batch), nil
+}
+
+func TestASessionRegainsItsLinksByTheirKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := &keyed{keeper: new(keeper)}
+		startSession(t, k)
+		k.with(func() { k.lostDisk = true })
+		time.Sleep(sessionTTL)
+		k.with(func() {
+			if len(k.keys) != 2 || k.keys[1] != "7" {
+				t.Errorf("its Reserves gave the keys %q", k.keys)
+			}
+		})
+	})
+}

@@ -16,17 +16,22 @@ type terms struct {
 }
 
 func (t *terms) take(r *v1.Reservation) {
-	rerouted := r.Revision != t.Revision && (r.Path != t.Path || r.Path == "" && !slices.Equal(r.Links, t.Links))
+	rerouted := r.Revision != t.Revision && (r.Path != t.Path || r.Path == "" && !t.sameLinks(r))
 	if rerouted || r.Revision < t.routed {
 		t.routed = r.Revision
 	}
 	t.Reservation = r
 }
 
+// sameLinks goes by the names too, since an edge of an earlier release gives no key.
+func (t *terms) sameLinks(r *v1.Reservation) bool {
+	return r.GetLinksKey() == t.GetLinksKey() && slices.Equal(r.Links, t.Links)
+}
+
 // reserveAgain asks for the reservation as it last was, and not as it began.
 func (t terms) reserveAgain(ttl time.Duration) *v1.ReserveRequest {
 	r := &v1.ReserveRequest{Id: t.Id, Revision: t.Revision, Kbps: t.Kbps, Ttl: durationpb.New(ttl), Class: t.Class, Group: t.Group, Owner: t.Owner}
-	r.Path, r.Links = t.route()
+	r.Path, r.Links, r.LinksKey = t.route()
 	return r
 }
 
@@ -44,14 +49,14 @@ func (t terms) change(from *v1.Reservation, r *v1.ModifyRequest) *v1.ModifyReque
 		r.Group = &t.Group
 	}
 	if r.Path == "" && len(r.Links) == 0 && from.Revision < t.routed {
-		r.Path, r.Links = t.route()
+		r.Path, r.Links, r.LinksKey = t.route()
 	}
 	return r
 }
 
-func (t terms) route() (path string, links []string) {
+func (t terms) route() (path string, links []string, key string) {
 	if t.Path != "" {
-		return t.Path, nil
+		return t.Path, nil, ""
 	}
-	return "", t.Links
+	return "", t.Links, t.GetLinksKey()
 }

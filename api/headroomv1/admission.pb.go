@@ -184,7 +184,9 @@ type Reservation struct {
 	// It names these terms of this reservation. Only Reserve and Modify change it, and it rises
 	// with each change. So a lower one than the edge has shown before means that the edge has lost
 	// a change with its disk. Those of two reservations cannot be compared, even if they had one id.
-	Revision      uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Set if the route was given as links. It stands for those links, whatever they come to be called.
+	LinksKey      *string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3,oneof" json:"links_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Reservation) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Reservation) GetLinksKey() string {
+	if x != nil && x.LinksKey != nil {
+		return *x.LinksKey
+	}
+	return ""
 }
 
 // Rejection says that this request took nothing, and why. After REASON_CATCHING_UP an earlier
@@ -468,7 +477,10 @@ type ReserveRequest struct {
 	// After data_loss, the last revision that was seen of the lost reservation. It is then
 	// admitted as the same reservation, unless the edge knows that it has ended: that gives
 	// not_found. Otherwise leave this out.
-	Revision      uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Beside links that are asked for again, the links_key that came with them. It decides which
+	// links are meant, since their names may have passed to others.
+	LinksKey      string `protobuf:"bytes,12,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +590,13 @@ func (x *ReserveRequest) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *ReserveRequest) GetLinksKey() string {
+	if x != nil {
+		return x.LinksKey
+	}
+	return ""
 }
 
 type ReserveResponse struct {
@@ -963,7 +982,10 @@ type ModifyRequest struct {
 	// the same revision can be, so a late copy undoes nothing. At a later revision it changes
 	// nothing: it returns the reservation if that has terms which it asks for, and is aborted
 	// otherwise. Without a revision it changes whatever it finds.
-	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Beside links that are asked for again, the links_key that came with them. It decides which
+	// links are meant, since their names may have passed to others.
+	LinksKey      string `protobuf:"bytes,9,opt,name=links_key,json=linksKey,proto3" json:"links_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1074,13 @@ func (x *ModifyRequest) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *ModifyRequest) GetLinksKey() string {
+	if x != nil {
+		return x.LinksKey
+	}
+	return ""
 }
 
 type ModifyResponse struct {
@@ -1983,7 +2012,7 @@ var File_headroom_v1_admission_proto protoreflect.FileDescriptor
 
 const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb2\x02\n" +
+	"\x1bheadroom/v1/admission.proto\x12\vheadroom.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe2\x02\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -1997,7 +2026,10 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05owner\x18\t \x01(\tR\x05owner\x12\x1a\n" +
 	"\bstranded\x18\n" +
 	" \x01(\bR\bstranded\x12\x1a\n" +
-	"\brevision\x18\v \x01(\x04R\brevision\"\x9e\x01\n" +
+	"\brevision\x18\v \x01(\x04R\brevision\x12 \n" +
+	"\tlinks_key\x18\f \x01(\tH\x00R\blinksKey\x88\x01\x01B\f\n" +
+	"\n" +
+	"_links_key\"\x9e\x01\n" +
 	"\tRejection\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.headroom.v1.ReasonR\x06reason\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12:\n" +
@@ -2008,7 +2040,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05links\x18\x02 \x03(\tR\x05links\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12\x14\n" +
-	"\x05group\x18\x04 \x01(\tR\x05group\"\xc7\x02\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"\xe4\x02\n" +
 	"\x0eReserveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2021,7 +2053,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05owner\x18\t \x01(\tR\x05owner\x12-\n" +
 	"\x04wait\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
-	"\brevision\x18\v \x01(\x04R\brevision\"\xc3\x01\n" +
+	"\brevision\x18\v \x01(\x04R\brevision\x12\x1b\n" +
+	"\tlinks_key\x18\f \x01(\tR\blinksKey\"\xc3\x01\n" +
 	"\x0fReserveResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejected\x128\n" +
@@ -2042,7 +2075,7 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x0eExtendResponse\x126\n" +
 	"\badmitted\x18\x01 \x01(\v2\x18.headroom.v1.ReservationH\x00R\badmitted\x124\n" +
 	"\brejected\x18\x02 \x01(\v2\x16.headroom.v1.RejectionH\x00R\brejectedB\b\n" +
-	"\x06result\"\x8a\x02\n" +
+	"\x06result\"\xa7\x02\n" +
 	"\rModifyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
@@ -2051,7 +2084,8 @@ const file_headroom_v1_admission_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\tH\x01R\x05group\x88\x01\x01\x12-\n" +
 	"\aoptions\x18\x06 \x03(\v2\x13.headroom.v1.OptionR\aoptions\x12-\n" +
 	"\x04wait\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x1a\n" +
-	"\brevision\x18\b \x01(\x04R\brevisionB\a\n" +
+	"\brevision\x18\b \x01(\x04R\brevision\x12\x1b\n" +
+	"\tlinks_key\x18\t \x01(\tR\blinksKeyB\a\n" +
 	"\x05_kbpsB\b\n" +
 	"\x06_group\"\xb6\x01\n" +
 	"\x0eModifyResponse\x126\n" +
@@ -2258,6 +2292,7 @@ func file_headroom_v1_admission_proto_init() {
 	if File_headroom_v1_admission_proto != nil {
 		return
 	}
+	file_headroom_v1_admission_proto_msgTypes[0].OneofWrappers = []any{}
 	file_headroom_v1_admission_proto_msgTypes[4].OneofWrappers = []any{
 		(*ReserveResponse_Admitted)(nil),
 		(*ReserveResponse_Rejected)(nil),

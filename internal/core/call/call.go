@@ -2,6 +2,7 @@
 package call
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -60,6 +61,7 @@ type Request struct {
 	Options    []Option      // The best comes first.
 	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.
 	After      EventCursor
+	LinkIDs    []unit.LinkID // If set, these are the links that are meant by Links, whatever they are called by now.
 
 	// Revision, unless it is zero, names the reservation that is meant. Modify needs the current one, and
 	// Extend and Release any that it has had. With one, Reserve asks again for a reservation that the edge has lost.
@@ -82,6 +84,7 @@ func (r *Request) Clone() Request {
 	c := *r
 	c.ID, c.Path, c.Links = strings.Clone(r.ID), strings.Clone(r.Path), cloneAll(r.Links)
 	c.Class, c.Group, c.Owner, c.Options = strings.Clone(r.Class), strings.Clone(r.Group), strings.Clone(r.Owner), nil
+	c.LinkIDs = slices.Clone(r.LinkIDs)
 	for _, o := range r.Options {
 		c.Options = append(c.Options, Option{Path: strings.Clone(o.Path), Links: cloneAll(o.Links), Rate: o.Rate, Group: strings.Clone(o.Group)})
 	}
@@ -139,8 +142,9 @@ const (
 // Reservation is a live reservation as it now stands.
 type Reservation struct {
 	ID          string
-	Path        string   // Empty if the caller gave links.
-	Links       []string // The list is shared, and must not be modified.
+	Path        string        // Empty if the caller gave links.
+	Links       []string      // The list is shared, and must not be modified.
+	LinkIDs     []unit.LinkID // So is this one, which is set if the caller gave links.
 	Rate        unit.Kbps
 	Expires     unit.Time
 	Class       string // The last class if the request gave none, and empty if the plan has none.

@@ -39,7 +39,22 @@ func (n *routeNames) cost() (memory, record int) {
 func (n *routeNames) present(to *call.Reservation, text string, entry *book.Entry) {
 	to.ID, to.Group, to.Owner = book.Split(text, entry)
 	to.Path, to.Links, to.Class, to.Rate, to.Expires = n.path, n.linkNames, n.shownClass, entry.Rate, entry.Expires
-	to.Revision = entry.Revised()
+	to.Revision, to.LinkIDs = entry.Revised(), nil
+	if n.path == "" {
+		to.LinkIDs = n.links
+	}
+}
+
+// linksMeant returns the present names of the links that a request gives.
+func linksMeant(p *plan.Plan, r *call.Request) []string {
+	if len(r.LinkIDs) == 0 {
+		return r.Links
+	}
+	names := make([]string, len(r.LinkIDs))
+	for i, l := range r.LinkIDs {
+		names[i] = plannedName(p, l)
+	}
+	return names
 }
 
 // plannedName is empty for a link that the plan does not know, as after the plan's log was lost.

@@ -80,7 +80,7 @@ func (s *shown) show(r *call.Reservation) *shown {
 	m := &s.reservation
 	m.Id, m.Path, m.Links, m.Kbps, m.ExpiresAt = r.ID, r.Path, r.Links, uint32(r.Rate), &s.expiry
 	m.Class, m.Group, m.Owner, m.Unconfirmed, m.Stranded = r.Class, r.Group, r.Owner, r.Unconfirmed, r.Stranded
-	m.Revision = uint64(r.Revision)
+	m.Revision, m.LinksKey = uint64(r.Revision), linksKey(r.LinkIDs)
 	s.admitted.Admitted, s.result.Result, s.result.Outdated = m, &s.admitted, nil
 	return s
 }

@@ -72,7 +72,7 @@ func reserveRequest(m *v1.ReserveRequest) (call.Request, flaw) {
 		return r, `ttl is missing; give one such as "3600s"`
 	}
 	r.TTL = m.Ttl.AsDuration() // This saturates, so the edge sees a huge ttl as huge.
-	found := withChoices(&r, m.Options, m.Wait)
+	found := cmp.Or(withChoices(&r, m.Options, m.Wait), withLinksKey(&r, m.LinksKey))
 	return r, found
 }
 
@@ -115,7 +115,7 @@ func modifyRequest(m *v1.ModifyRequest) (call.Request, flaw) {
 		return r, "kbps must be above zero; leave it out to keep the rate"
 	}
 	r.LeaveGroup = m != nil && m.Group != nil && r.Group == ""
-	found := withChoices(&r, m.GetOptions(), m.GetWait())
+	found := cmp.Or(withChoices(&r, m.GetOptions(), m.GetWait()), withLinksKey(&r, m.GetLinksKey()))
 	return r, found
 }
 
