@@ -62,6 +62,8 @@ type Clock struct {
 	trusted bool
 	leapt   bool // Only a leap of the wall clock, on which no peer has spoken yet, withholds trust.
 
+	wallDisputed bool
+
 	alone   bool // The node is a cluster of one.
 	samples []sample
 	memo    Memo
@@ -200,5 +202,8 @@ func (c *Clock) View() view.Clock {
 // Disputed reports whether the clock is untrusted although peers have answered.
 func (c *Clock) Disputed() bool {
 	_, against := c.votes(c.wall)
-	return !c.trusted && (c.adopted || against > 0)
+	return !c.trusted && (c.adopted || against > 0 || c.wallDisputed)
 }
+
+// SetWallDisputed stands in for the replies of peers that this node cannot talk to because of its time. It withholds no trust.
+func (c *Clock) SetWallDisputed(disputed bool) { c.wallDisputed = disputed }

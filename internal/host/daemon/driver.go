@@ -103,6 +103,7 @@ func (d *driver) end() {
 		due = d.node.Flush()
 	}
 	d.identity.CorrectClock(d.node.WallBehind(d.now.Wall))
+	d.node.SetWallDisputed(d.identity.ClockDisputed())
 	if due != d.due && !d.closed {
 		d.due = due
 		d.timer.Reset(due.Sub(d.now.Mono))

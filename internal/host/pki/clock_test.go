@@ -16,3 +16,22 @@ func TestPeersAreJudgedByTheConfirmedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeLearnsFromACallThatItsClockIsOutsideTheCertificates(t *testing.T) {
+	ca := must(NewAuthority("ours"))
+	peer := identity(t, ca, 2, time.Hour)
+	for _, behind := range []time.Duration{400 * 24 * time.Hour, -400 * 24 * time.Hour} {
+		own := identity(t, ca, 1, time.Hour)
+		own.CorrectClock(behind)
+		if shake(t, peer.DialConfig(1), own.AcceptConfig()) || !own.ClockDisputed() {
+			t.Errorf("a clock that is off by %v is not disputed", behind)
+		}
+		if own.CorrectClock(0); own.ClockDisputed() {
+			t.Error("it is disputed once it is right")
+		}
+	}
+	expired := identity(t, ca, 1, -time.Hour)
+	if shake(t, peer.DialConfig(1), expired.AcceptConfig()) || expired.ClockDisputed() {
+		t.Error("a certificate that has really ended is blamed on the clock")
+	}
+}

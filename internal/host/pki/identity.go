@@ -30,7 +30,8 @@ type Identity struct {
 	trust atomic.Pointer[trust]
 	log   *slog.Logger
 
-	behind atomic.Int64 // This is the duration that CorrectClock was given.
+	behind   atomic.Int64                     // This is the duration that CorrectClock was given.
+	accepted atomic.Pointer[x509.Certificate] // See ClockDisputed.
 
 	// trusting orders the changes of trust. No file is read under it, because a plan must not wait for the disk.
 	trusting sync.Mutex
@@ -171,6 +172,7 @@ func (i *Identity) AcceptConfig() *tls.Config {
 	// The library's own check would go by a fixed set of authorities.
 	c.ClientAuth = tls.RequireAnyClientCert
 	c.VerifyConnection = func(state tls.ConnectionState) error {
+		i.noteAccepted(state.PeerCertificates[0])
 		return i.trust.Load().verify(state.PeerCertificates[0], i.now())
 	}
 	return c
