@@ -20,6 +20,9 @@ import (
 // Go looks at the network only when no goroutine can run, so a connection that always has more to read
 // would keep all the others unheard. It therefore waits for a turn after each slice. Whatever the edge has
 // no time for stays in the socket, and TCP slows its sender.
+//
+// Many connections that wake together would each take a slice before any answer could leave. So while the edge
+// is busy, they wait for a turn before their first slice too.
 type Conn struct {
 	net.Conn
 	listener *Listener
@@ -28,6 +31,7 @@ type Conn struct {
 
 	unread *bytes.Buffer // Nil when empty.
 	served int           // This many bytes were read since the last wait, for data or for a turn.
+	woken  bool          // The last read had to wait for data.
 	ended  error
 
 	working   atomic.Int32
@@ -51,8 +55,12 @@ func (c *Conn) Read(b []byte) (int, error) {
 			c.YieldTurn()
 			c.served = 0
 		}
+		c.woken = false
 		if err := c.raw.Read(c.attempt); err != nil {
 			return 0, err
+		}
+		if c.woken && c.listener.Busy() {
+			c.YieldTurn()
 		}
 	}
 	if c.unread == nil {
@@ -82,7 +90,7 @@ func (c *Conn) readSocket(fd uintptr) bool {
 		}
 	}
 	if c.dropIfEmpty(); c.unread == nil && c.ended == nil {
-		c.served = 0
+		c.served, c.woken = 0, true
 		return false
 	}
 	return true

@@ -33,6 +33,9 @@ const (
 // the one that has been idle longest. A connection is idle while the edge is doing no work for it, so
 // one that has sent only part of a request is idle too.
 type Listener struct {
+	// Busy reports that little room is left for more work. It may be set before the first Accept.
+	Busy func() bool
+
 	inner net.Listener
 	limit int
 	close func() error
@@ -52,7 +55,7 @@ type Listener struct {
 
 // Listen takes over a TCP listener.
 func Listen(inner net.Listener, maxConnections int, log *slog.Logger) (*Listener, error) {
-	l := &Listener{inner: inner, limit: maxConnections, open: map[*Conn]struct{}{}}
+	l := &Listener{Busy: func() bool { return false }, inner: inner, limit: maxConnections, open: map[*Conn]struct{}{}}
 	l.evictions.Log, l.waits.Log = log, log
 	parts := []io.Closer{inner}
 	l.close = sync.OnceValue(func() (err error) {

@@ -55,6 +55,7 @@ type Server struct {
 	limits     limits
 	operator   *operator.Service
 	background *background
+	busy       func() bool
 	http2      *rpc.Server
 	http1      *http1.Server
 	stopping   context.Context
@@ -85,7 +86,7 @@ func New(c Config) (*Server, error) {
 	admission := &admission{backend: c.Backend, guard: guard, calls: registry.Calls, stopping: s.stopping, maxStreams: limits.streams}
 	admission.background, admission.pages = background, make(chan struct{}, pagesAtOnce)
 	admission.streamLoad, admission.longestHold = semaphore.NewWeighted(maxStreamLoad), cmp.Or(c.longestHold, longestHold)
-	admission.waitsDropped.Log = c.Log
+	admission.waitsDropped.Log, s.busy = c.Log, admission.busy
 	health := &health{backend: c.Backend, stopping: s.stopping}
 	memory := &intake.Memory{Limit: limits.heldBytes, Refusals: intake.SparseLog{Log: c.Log}}
 	routes := routes{http.NewServeMux(), guard, memory, shortcuts{guard, map[string]shortcut{}}}
@@ -139,6 +140,7 @@ func (s *Server) Serve(l net.Listener) error {
 	if err != nil {
 		return err
 	}
+	p.listener.Busy = s.busy
 	var web sync.WaitGroup
 	web.Go(func() { _ = s.http1.Serve(p.http1) }) // It returns only when the port closes its listener.
 	p.run(s.stopping)
