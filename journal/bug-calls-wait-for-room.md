@@ -19,3 +19,4 @@ These were weighed and not built:
 **Test.** `TestACallAtTheLimitHoldsUpNothing` replaces the test of the queue, which asked for the opposite.
 
 **Cost.** `busy-core-refuses` is open again: with more than 2,048 unary calls under way at a busy core, some get `resource_exhausted`. A refusal takes nothing, and the Go client repeats the call.
+It has since been [fixed without a queue](bug-busy-core-refuses.md).

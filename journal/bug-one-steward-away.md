@@ -22,6 +22,10 @@ An admit needs its own steward and a backup's word, and does not wait for that b
 It could be made true by holding every admit until a backup has synced the run. That takes up to 1.5 s of admits from each such start, to gain an answer about ids that hold nothing. It would also still be wrong after `attest`,
 which exists to admit with no backup, and where a backup is put back along with the edge. So it was not built, and the guarantees were wrong to promise it. A caller that needs certainty releases the id, which now works.
 
+A second reader checked this, since a fix that only costs time would be worth its cost. The wait is not enough. Let the earlier run reach one backup, which syncs, and only the steward that is now away.
+Let that backup lose its disk, and the edge be put back. The other steward and both backups then hold just what they would after an ordinary restart. To rule that out, a start could admit nothing until both backups,
+or all of its stewards, had answered. One dead node would then stop every edge that restarts beside it, for the sake of an answer about ids that hold nothing.
+
 Both cases therefore still fail, on that one call.
 
 **Tests.** `internal/lab/sim/rig/steward_away_test.go`, and `TestAnEdgeWithAStewardAwayIsHealthy` in `internal/serve/server`.
