@@ -18,7 +18,6 @@ var open = []string{
 	"record/kb1-power-loss-ends-sessions",
 	"record/kh6-restart-while-cut-off",
 	"known/ka3-trusted-disk-goes-back",
-	"clients/busy-core-refuses",
 }
 
 func TestKnownIssuesStillShow(t *testing.T) {
