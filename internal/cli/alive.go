@@ -13,6 +13,7 @@ import (
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
+	"headroom/internal/host/peer"
 )
 
 // answersDirectly reports whether an edge that its peers cannot reach still runs. It knows of no address that has come since.
@@ -24,7 +25,7 @@ func (a *admin) answersDirectly(p *plan.Plan, name string) bool {
 	ctx, cancel := context.WithTimeout(a.cmd.Context(), probeTimeout)
 	defer cancel()
 	n := &p.Nodes[id]
-	addresses := append(plan.OtherAddresses(n.APIAddr, n.FormerAPIs), n.APIAddr)
+	addresses := append(peer.OtherAddresses(n.APIAddr, n.FormerAPIs), n.APIAddr)
 	found := make(chan bool, len(addresses))
 	for _, address := range addresses {
 		to := *a.to // Dialling may change it.
