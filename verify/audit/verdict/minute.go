@@ -117,6 +117,13 @@ func (j *judge) calm(during span) bool {
 	return !slices.ContainsFunc(j.Faults, func(f history.Fault) bool { return f.Overlaps(during.from-recovery, during.to) })
 }
 
+// mayLackRoom reports whether a fence may leave nothing of the link with room. That of a refounding holds all of it.
+func (j *judge) mayLackRoom(op *history.Op) bool {
+	return slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		return span{f.Start, j.fenceEnds(f) + recovery}.has(op.Sent) && (f.Kind == history.Refounded || j.crowdedByFences(f, "wide"))
+	})
+}
+
 // checkRenewalsInMinute wants an edge that refuses new ids to extend the live ones on the link with room.
 func (j *judge) checkRenewalsInMinute(s story) {
 	for _, op := range s {
@@ -124,7 +131,7 @@ func (j *judge) checkRenewalsInMinute(s story) {
 			return
 		}
 		during := span{op.Sent, op.Done}
-		if op.Call != history.Extend || j.refusesUntil([]string{op.Edge}, during) == 0 || !j.calm(during) || op.Sent > j.Length {
+		if op.Call != history.Extend || j.refusesUntil([]string{op.Edge}, during) == 0 || !j.calm(during) || j.mayLackRoom(op) || op.Sent > j.Length {
 			continue
 		}
 		switch op.Outcome {

@@ -74,6 +74,7 @@ var minuteCases = []example{
 	}},
 	{"renewed in the minute", right, func(s *script) { s.renewal(history.Live) }},
 	{"not renewed in the minute", FalseRejects, func(s *script) { s.renewal(history.Rejected) }},
+	{"not renewed beside a refounding's fence", right, func(s *script) { s.renewal(history.Rejected); s.event(history.Fault{Kind: history.Refounded}, 4) }},
 
 	{"a lost release reads as unconfirmed", right, func(s *script) { s.lostRelease(); s.show(4, history.Get, "a1", 60, 6).Got.Unconfirmed = true }},
 	{"its repeat is not answered", right, func(s *script) { s.lostRelease(); s.refuse(4, "a1", 60, history.Uncertain) }},
