@@ -7,13 +7,16 @@ The edge of a cluster of one also exited with 0, and lost all 60.
 
 **Cause.** The status spoke only of the node's own log, and only if it had backups at all. It said nothing of the copies that the node kept for others.
 
-**Fix.** Status 0 now means that the folder holds nothing that may be the last of its kind (`Node.Unbacked`). A keeper counts an edge as running for 10 s after a shipment from the run that the copy ends in, unless that shipment closes the log.
+**Fix.** Status 0 now means that the folder holds nothing that may be the last of its kind (`Node.Unbacked`). A keeper counts an edge as running for 10 s after a shipment in which it says that it runs and has read the copy.
 An idle edge sends one every 5 s. A copy of any other edge makes the stop exit with 4, and names that edge. A retired node exits with 0, since `retire` has waited for its copies.
 
 Asking the other backup whether it still has its copy would give 0 more often, but both could ask, hear yes and then be wiped. Marking only closed copies would miss an edge whose disk has died, and would need a new field on disk.
 
+**Two faults in the first build,** found by a model tester of the change. The daemon asked before it drained its API, and meanwhile went on confirming closes, so three nodes that were stopped within 100 ms still all gave 0 (`exit-0-is-decided-too-early.py`). It now asks last.
+And the keeper inferred "has read the copy" from the stream's run, which keeps a provisional name after a doubt, so that edge's backups gave 4 for ever (`backups-exit-4-after-a-power-loss.py`). The edge now says it outright.
+
 **Cost.** A cluster of one exits with 4 at every stop. So do the backups of a dead edge, most nodes of a cluster that is stopped whole, and a backup that is stopped within 5 s of its own start.
 An edge that died under 10 s ago still counts as running.
 
-**Tests.** `TestABackupThatStopsSaysIfItsEdgeIsNotRunning` and `TestTheEdgeOfAClusterOfOneSaysToKeepItsFolder` in `internal/lab/sim/rig`.
+**Tests.** `TestABackupThatConfirmsACloseWhileItStopsExitsWith4` in `verify/e2e`. `TestABackupThatStopsSaysIfItsEdgeIsNotRunning` and `TestTheEdgeOfAClusterOfOneSaysToKeepItsFolder` in `internal/lab/sim/rig`.
 `TestAnEdgeStopsCleanlyAfterItsLogsReaderHasGone` stops a cluster of one, and now demands 4 where it demanded 0.

@@ -14,6 +14,9 @@ That needs no memory for each release, so it also covers one from hours before t
 - A restored reservation that only passed its expiry may have had an extension that was lost. It gets a second [ending](endings.md) under the other half of its key, which marks it as overdue for the whole doubt. A later ending of the id outdates the mark.
 - If a run's proof was unconfirmed or disproved, a rival run may have admitted things at times that the log seems to cover. The record is then marked `Forked`, and every unknown id may be regained, as before.
 
+The first build had the line for an unconfirmed proof in the wrong branch, where it did nothing, and no test of it. A model tester of the change found that (`put-back-after-a-start-ends-sessions.py`):
+after a snapshot had booted and was then declared put back, 10 of 10 live sessions were told `not_found`. `TestALogWhoseProofWasNeverConfirmedMayHaveARival` in `recovery` shows it.
+
 After two losses in one doubt, the time is that of the first, unless a later incarnation has an ending for the id.
 
 | Option | Why not |

@@ -47,6 +47,13 @@ where a rejection within it would pass for proof that nothing is overbooked. The
 
 `rig/lost_releases_test.go` shows the bug and where no minute is paid. `kb3` needs a new id admitted within 15 s, so `verify/known/cases` has one in its place that repeats the Reserves through the whole minute.
 
+## What a tester of the change found
+
+- `fence end --keep-restored` made restored entries ordinary, so the repeat of a released one's Reserve was confirmed 8 s after its Release (`keep-restored-lifts-the-dead-minute.py`). The refusal now goes by whether the entry's revision is older than the incarnation.
+- Nothing showed the minute to an operator. `headroom status EDGE` now does.
+- The fifth release's Go client names no revision, so it cannot regain a lost session within the minute (`old-sessions-end-in-the-blind-minute.py`). Its Reserve is the very bytes of a delayed first one, so the edge cannot let one through and not the other.
+  A session that no backup had, with under a minute left, is lost until its caller is upgraded. We keep the fix, since the owner ranks a wrong answer above that cost.
+
 ## What is left
 
 - A restored reservation whose Release was lost reads as `unconfirmed`, and an Extend or a Reserve that names its revision carries it on. By the two histories above, refusing those drops live sessions.

@@ -1445,8 +1445,10 @@ type GetEdgeResponse struct {
 	UnreadBackups []string `protobuf:"bytes,51,rep,name=unread_backups,json=unreadBackups,proto3" json:"unread_backups,omitempty"`
 	// Its backups, if it admits nothing until one of them answers.
 	AwaitedBackups []string `protobuf:"bytes,80,rep,name=awaited_backups,json=awaitedBackups,proto3" json:"awaited_backups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while the edge admits no new ids, since it may have lost releases with its disk.
+	NoNewIdsUntil *timestamppb.Timestamp `protobuf:"bytes,81,opt,name=no_new_ids_until,json=noNewIdsUntil,proto3" json:"no_new_ids_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEdgeResponse) Reset() {
@@ -1692,6 +1694,13 @@ func (x *GetEdgeResponse) GetUnreadBackups() []string {
 func (x *GetEdgeResponse) GetAwaitedBackups() []string {
 	if x != nil {
 		return x.AwaitedBackups
+	}
+	return nil
+}
+
+func (x *GetEdgeResponse) GetNoNewIdsUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NoNewIdsUntil
 	}
 	return nil
 }
@@ -2170,7 +2179,7 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"returns_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\treturnsAt\x12\x18\n" +
 	"\aunknown\x18\x06 \x01(\bR\aunknown\" \n" +
 	"\x0eGetEdgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xb9\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xfe\n" +
 	"\n" +
 	"\x0fGetEdgeResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
@@ -2209,7 +2218,8 @@ const file_headroom_v1_status_proto_rawDesc = "" +
 	"\x0fsteward_machine\x18\x1b \x01(\bR\x0estewardMachine\x12*\n" +
 	"\x06fences\x182 \x03(\v2\x12.headroom.v1.FenceR\x06fences\x12%\n" +
 	"\x0eunread_backups\x183 \x03(\tR\runreadBackups\x12'\n" +
-	"\x0fawaited_backups\x18P \x03(\tR\x0eawaitedBackups\x1a9\n" +
+	"\x0fawaited_backups\x18P \x03(\tR\x0eawaitedBackups\x12C\n" +
+	"\x10no_new_ids_until\x18Q \x01(\v2\x1a.google.protobuf.TimestampR\rnoNewIdsUntil\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
@@ -2343,22 +2353,23 @@ var file_headroom_v1_status_proto_depIdxs = []int32{
 	23, // 29: headroom.v1.GetEdgeResponse.last_heard:type_name -> google.protobuf.Timestamp
 	23, // 30: headroom.v1.GetEdgeResponse.fenced_until:type_name -> google.protobuf.Timestamp
 	16, // 31: headroom.v1.GetEdgeResponse.fences:type_name -> headroom.v1.Fence
-	23, // 32: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
-	23, // 33: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
-	23, // 34: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
-	23, // 35: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
-	18, // 36: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
-	2,  // 37: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
-	10, // 38: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
-	14, // 39: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
-	3,  // 40: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
-	11, // 41: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
-	15, // 42: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
-	40, // [40:43] is the sub-list for method output_type
-	37, // [37:40] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 32: headroom.v1.GetEdgeResponse.no_new_ids_until:type_name -> google.protobuf.Timestamp
+	23, // 33: headroom.v1.Fence.last_heard:type_name -> google.protobuf.Timestamp
+	23, // 34: headroom.v1.Fence.until:type_name -> google.protobuf.Timestamp
+	23, // 35: headroom.v1.Fence.restored_to:type_name -> google.protobuf.Timestamp
+	23, // 36: headroom.v1.Share.horizon:type_name -> google.protobuf.Timestamp
+	18, // 37: headroom.v1.Share.limits:type_name -> headroom.v1.ClassShare
+	2,  // 38: headroom.v1.StatusService.GetCluster:input_type -> headroom.v1.GetClusterRequest
+	10, // 39: headroom.v1.StatusService.GetLink:input_type -> headroom.v1.GetLinkRequest
+	14, // 40: headroom.v1.StatusService.GetEdge:input_type -> headroom.v1.GetEdgeRequest
+	3,  // 41: headroom.v1.StatusService.GetCluster:output_type -> headroom.v1.GetClusterResponse
+	11, // 42: headroom.v1.StatusService.GetLink:output_type -> headroom.v1.GetLinkResponse
+	15, // 43: headroom.v1.StatusService.GetEdge:output_type -> headroom.v1.GetEdgeResponse
+	41, // [41:44] is the sub-list for method output_type
+	38, // [38:41] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_headroom_v1_status_proto_init() }

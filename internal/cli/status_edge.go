@@ -95,6 +95,9 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	if earlier {
 		command += " --every-fence"
 	}
+	if e.NoNewIdsUntil != nil {
+		fmt.Fprintf(w, "It admits no new ids until %s, since it may have lost releases with its disk. Renewals go on.\n", moment(e.NoNewIdsUntil))
+	}
 	if e.DoubtUntil != nil {
 		fmt.Fprintf(w, "It is in doubt. Until %s an unknown id may be one that was lost, unless '%s' ends that.\n", moment(e.DoubtUntil), command)
 	}

@@ -12,7 +12,7 @@ import (
 // noteOwner takes a shipment for a sign of life, unless it ends the log or comes from a run that has yet to read the copy.
 func (s *stored) noteOwner(now unit.Mono, m *wire.Ship) {
 	s.runsUntil = 0
-	if !m.Sync && m.Attempt.Run == s.end.Run {
+	if m.Fed {
 		s.runsUntil = now.Add(2 * idlePeriod)
 	}
 }

@@ -362,6 +362,7 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
 	s.env.Send(t.node, &wire.Ship{
 		Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
+		Fed: s.vouched && t.cleared && !s.finished,
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim

@@ -3,7 +3,9 @@ package edge
 import (
 	"slices"
 
+	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 // This file keeps a delayed Reserve from an id whose Release was lost with a disk.
@@ -13,6 +15,11 @@ var mayBeReleased = call.Answer{Outcome: call.Unavailable, Cause: "the edge cann
 
 // blindTo reports whether a Reserve may be a delayed one of that kind. One that names a revision carries a session on.
 func (e *Edge) blindTo(r *call.Request) bool { return r.Revision == 0 && e.recovery.Blind() > 0 }
+
+// predatesLoss reports whether an earlier incarnation set an entry's terms. An operator may have kept it since.
+func (e *Edge) predatesLoss(entry *book.Entry) bool {
+	return entry.Restored || entry.Revised().Passed() <= unit.Time(e.recovery.Head().Incarnation)
+}
 
 func (e *Edge) blindRejection(on *route) *call.Answer {
 	a := &call.Answer{Outcome: call.Rejected, Reason: call.CatchingUp, RetryAfter: e.recovery.Blind()}

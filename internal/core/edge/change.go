@@ -47,7 +47,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 	k, asked := book.KeyOf(r.ID), fingerprint(r)
 	entry, state := e.find(k)
 	if state == book.Live && repeatsReserve(r, asked, &entry) {
-		if entry.Restored && e.blindTo(r) {
+		if e.blindTo(r) && e.predatesLoss(&entry) {
 			return &mayBeReleased
 		}
 		return e.describe(r.ID, k, &entry)

@@ -58,7 +58,6 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 		}
 		r.Blinded = r.Blinded || f.mayLackRecords()
 	case f.Record == nil:
-		r.Forked = r.Forked || r.Unconfirmed
 		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
 	default:
@@ -165,6 +164,7 @@ func (m *Machine) beginIncarnation() {
 	if r.Stage != Restoring && len(r.Lineage) > 0 {
 		r.extend(Extent{Incarnation: m.Head().Incarnation, Reaches: m.reached})
 	}
+	r.Forked = r.Forked || r.Unconfirmed
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
 	r.Lost, r.LostAt, r.RanOut, r.OnTrust = true, 0, false, false
 	r.ForgotEnds, r.Bounded = false, false

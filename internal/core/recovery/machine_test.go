@@ -146,3 +146,14 @@ func TestDoubtLastsUntilAllThatWasLostHasExpired(t *testing.T) {
 		t.Errorf("after it the stage is %v", m.Stage())
 	}
 }
+
+func TestALogWhoseProofWasNeverConfirmedMayHaveARival(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		m, _ := start(Facts{Record: logged(Closed)}, 1)
+		m.Vouch()
+		m.CheckedIn(confirmed)
+		if m, _ = start(Facts{Record: new(m.Record())}, 2); m.Record().Forked == confirmed {
+			t.Errorf("with its proof confirmed: %v, it counts as forked: %v", confirmed, m.Record().Forked)
+		}
+	}
+}

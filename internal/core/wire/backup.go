@@ -17,6 +17,7 @@ type Ship struct {
 	Gap     bool      // The parts begin at a base, and the log has frames between Prev and that.
 	Confirm bool      // The backup sends a Receipt even if all is well.
 	Sync    bool      // The backup syncs the parts at once, and sends a Receipt when it has.
+	Fed     bool      // The edge runs, and needs nothing from the copy.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.

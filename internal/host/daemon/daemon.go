@@ -103,20 +103,24 @@ func Run(ctx context.Context, c Config) error {
 
 	// If the tether closed, the whole cluster is going, and there is nobody to hand over to.
 	log.Info("stopping")
-	var unbacked error
-	if running.Err() != nil {
-		d.closeRun((*node.Node).Stop)
-		if d.with(func(n *node.Node) { unbacked = n.Unbacked() }); unbacked != nil {
-			log.Warn("this folder must be kept", "cause", unbacked)
-		}
-	} else {
+	alone := running.Err() == nil
+	if alone {
 		d.closeRun((*node.Node).StopAlone)
+	} else {
+		d.closeRun((*node.Node).Stop)
 	}
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainPatience)
 	defer cancel()
 	_ = d.api.Shutdown(drain) // it fails only by cutting off a slow client
 	if err = d.shutDown(); ctx.Err() == nil {
 		err = errors.Join(context.Cause(running), err)
+	}
+	var unbacked error
+	if !alone { // Until now it could still confirm another edge's close.
+		d.with(func(n *node.Node) { unbacked = n.Unbacked() })
+	}
+	if unbacked != nil {
+		log.Warn("this folder must be kept", "cause", unbacked)
 	}
 	log.Info("stopped")
 	return cmp.Or(err, unbacked)

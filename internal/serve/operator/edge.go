@@ -60,6 +60,9 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 	if e.Clock.Measured {
 		out.ClockDriftPpm = new(int32(e.Clock.GainPPM))
 	}
+	if e.Blind > 0 {
+		out.NoNewIdsUntil = timestamp(e.Clock.Now.Add(e.Blind))
+	}
 	if e.DoubtUntil > e.Clock.Now {
 		out.DoubtUntil = timestamp(e.DoubtUntil)
 	}

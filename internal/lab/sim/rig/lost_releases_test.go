@@ -61,6 +61,7 @@ func TestAReleaseThatIsLostWithTheDiskKeepsItsIDDead(t *testing.T) {
 		"and no more":       func(*estranged) {},
 		"then a crash":      func(e *estranged) { e.Machines[e.id].Kill(); e.restart() },
 		"then a power loss": (*estranged).losePower,
+		"then a fence end":  func(e *estranged) { e.settle(); e.keepRestored(e.id) },
 		"then a clean move": func(e *estranged) { e.settle(); e.stop(e.id); e.Replace(e.id); e.restart() },
 	} {
 		t.Run(name, func(t *testing.T) {
