@@ -32,6 +32,6 @@ func resourceLimit(resource int) memlimit.Provider {
 	return func() (uint64, error) {
 		var l unix.Rlimit
 		err := unix.Getrlimit(resource, &l)
-		return l.Cur - min(mappedUnused, l.Cur/8*7), err
+		return l.Cur - min(mappedUnused+threadStacks(), l.Cur/8*7), err
 	}
 }
