@@ -350,6 +350,6 @@ func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
 	v.Leader, v.HasLeader = g.Leader()
 	v.WaitsFor = g.Awaited()
 	v.Needs, v.Holds = g.Needs()
-	v.Roster = g.RosterIndex()
+	v.Roster, v.Missed = g.RosterIndex(), n.reach.missed(id, v.Voters)
 	return v, true
 }

@@ -57,6 +57,16 @@ func (r *reach) missedBy(steward unit.StewardID, node unit.NodeID) int {
 	return r.missing[member{steward, node}]
 }
 
+// missed lists those of a steward's members that some edge cannot reach.
+func (r *reach) missed(steward unit.StewardID, members []unit.NodeID) (missed []unit.NodeID) {
+	for _, node := range members {
+		if r.missedBy(steward, node) > 0 {
+			missed = append(missed, node)
+		}
+	}
+	return missed
+}
+
 func (r *reach) idle() bool { return len(r.suspects) == 0 && len(r.complaints) == 0 }
 
 // rouse starts the timer, unless it is running.

@@ -113,6 +113,7 @@ type Steward struct {
 	HasLeader  bool
 	Voters     []unit.NodeID
 	Learners   []unit.NodeID
+	Missed     []unit.NodeID // A leader has heard that some edges cannot reach these voters.
 	Roster     uint64        // The entry with this index made those the members.
 	WaitsFor   []unit.NodeID // This replica takes no part until it has heard from enough of these members.
 	Needs      uint64        // This replica has heard that so many entries were committed,
