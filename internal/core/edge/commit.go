@@ -33,6 +33,9 @@ type state struct {
 	Plan     plan.Rank    `cbor:",omitzero"` // The newest that the log was written under. The log can outlast the disk that held that plan.
 
 	Witnessed witnesses `cbor:",omitempty"`
+
+	// CommonEvents is commonEnd as the run found it. It counts only until the run is confirmed.
+	CommonEvents uint64 `cbor:",omitempty"`
 }
 
 type loggedState struct {

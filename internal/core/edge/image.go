@@ -89,8 +89,8 @@ func (m *image) replay(f disk.Frame) error {
 
 // commonEnd is the first event that another run from the replayed log may have shown otherwise, or zero if that is not known.
 func (m *image) commonEnd() uint64 {
-	if m.replayed == nil || m.replayed.Unconfirmed {
-		return 0
+	if m.replayed == nil || !m.replayed.Confirmed() {
+		return m.state.CommonEvents
 	}
 	return m.history.next
 }

@@ -52,6 +52,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		return nil, fmt.Errorf("reservation log: %w", err)
 	}
 	migrated := e.migrateDoubt()
+	e.state.CommonEvents = e.commonEnd()
 	e.disk.memo = recall[clock.Memo](c.Boot, clockKey)
 	e.clock = clock.Resume(now, e.watermark, e.disk.memo, c.Rand)
 	marked := recall[unit.Mark](c.Boot, tipLog)
@@ -175,8 +176,9 @@ func (e *Edge) adopt(theirs *image) (own state) {
 	// Whatever the closed run saw expire must not be live here, since it may have returned that quota.
 	e.clock.NotBefore(theirs.watermark)
 	theirs.migrateDoubt()
+	theirs.state.CommonEvents = theirs.commonEnd()
 	own, theirs.state = theirs.state, e.state
-	theirs.state.Plan = own.Plan
+	theirs.state.Plan, theirs.state.CommonEvents = own.Plan, own.CommonEvents
 	e.image, e.records.image, e.orders = theirs, theirs, orderWork{}
 	e.watchReleases(false)
 	e.openAdmission()

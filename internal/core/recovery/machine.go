@@ -103,7 +103,7 @@ func (m *Machine) Known() bool {
 
 // Confirmed reports whether no other run that was Known can have followed the log that this one began with.
 // Such a run has reached a steward and a backup, or else every steward.
-func (m *Machine) Confirmed() bool { return !m.record.Unconfirmed || m.record.Backing == EveryBackup }
+func (m *Machine) Confirmed() bool { return m.record.Confirmed() }
 
 // Confirms reports whether no other run can have changed or ended a reservation since it was stamped.
 func (m *Machine) Confirms(s lineage.Stamp) bool { return m.Confirmed() || s.Of(m.Head().Run) }

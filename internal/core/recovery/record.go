@@ -63,6 +63,9 @@ const (
 	EveryBackup         // All have, and each remembered the edge from before.
 )
 
+// Confirmed is Machine.Confirmed for the run that wrote the record.
+func (r *Record) Confirmed() bool { return !r.Unconfirmed || r.Backing == EveryBackup }
+
 // Check refuses a record that this release cannot read.
 func (r *Record) Check() error {
 	if r.Format < 1 || r.Format > Format || len(r.Lineage) == 0 || r.Stage > Closed || r.Format > 1 && r.Stage == 0 {

@@ -41,7 +41,7 @@ var witnessBugs = []bug{
 	{"a copy that is not whole is believed", check.Lost, "TestACopyThatIsNotWholeEndsNothing",
 		"edge/histories.go", "if theirs.whole {", "if BUG || theirs.whole {"},
 	{"one steward confirms a log", check.Revived, "TestAReleaseThatOneStewardKnowsOfIsNotUndone",
-		"recovery/machine.go", "return !m.record.Unconfirmed ||", "return BUG && m.stage == CheckingIn || !m.record.Unconfirmed ||"},
+		"recovery/machine.go", "return m.record.Confirmed() }", "return BUG && m.stage == CheckingIn || m.record.Confirmed() }"},
 	{"one steward knows enough of a run", check.Revived, "TestARunThatOnlyOneStewardKnowsOfAcknowledgesNoRelease",
 		"recovery/machine.go", "&& m.record.Backing >= OneBackup", "&& (BUG || m.record.Backing >= OneBackup)"},
 	{"a steward that is new to an edge vouches for its log", check.Revived, "TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog",
