@@ -100,7 +100,7 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 // describeAdmission adds what only admission knows to a view whose accounts list every share.
 func (e *Edge) describeAdmission(v *view.Edge) {
 	v.Stranded, v.PlanUnsure, v.AdmitsInPart = e.router.stranded, !e.planCurrent(), e.admitsInPart()
-	v.PlanBehind = e.heardPlan.After(e.plan.Rank())
+	v.PlanBehind, v.PlanUnheard = e.heardPlan.After(e.plan.Rank()), e.heardPlan == plan.Rank{} && len(e.plan.Nodes[e.self].Peers) > 0
 	for i := range v.Accounts {
 		a := &v.Accounts[i]
 		all := a.Links

@@ -51,6 +51,7 @@ type Edge struct {
 	AdmitsInPart  bool // It is not Ready only because some stewards are away, and admits on the links of the others.
 	PlanUnsure    bool // It has yet to hear that its plan is the current one.
 	PlanBehind    bool // A peer has a later one.
+	PlanUnheard   bool // It has peers, and none has named its plan to this process.
 	FencesUnheard bool // Some steward has yet to tell this process what is fenced, so Fences may lack some.
 }
 

@@ -141,6 +141,7 @@ func (g *guard) check(ctx context.Context, path, authorization string) error {
 	}
 	early := token != "" && !g.planNews.heard()
 	believed := !early || g.planNews.believes(path)
+	mayBeNew := early || token != "" && g.planNews.mayLackTokens()
 	h := g.identify(token, need) // This comes last, since the news may have brought the token or revoked it.
 	var err error
 	switch {
@@ -150,7 +151,7 @@ func (g *guard) check(ctx context.Context, path, authorization string) error {
 		err = errUnsureToken
 	case h != &g.stranger:
 		err = operator.WrongRole(h.Token, need)
-	case early:
+	case mayBeNew:
 		err = api.ErrEarlyToken
 	case token != "":
 		err = errWrongToken

@@ -21,6 +21,7 @@ type planNews struct {
 	backend  Backend
 	patience time.Time // Until then, a peer may be about to speak.
 	known    atomic.Bool
+	complete atomic.Bool
 }
 
 // look also reports whether a peer has named a later plan.
@@ -38,6 +39,18 @@ func (n *planNews) look() (heard, behind bool) {
 func (n *planNews) heard() bool {
 	heard, _ := n.look()
 	return heard
+}
+
+// mayLackTokens reports whether a token that the plan lacks may have been added while the node was down. After a
+// mere crash the node goes on at once, so this can outlast heard, but only for as long as a peer may be about to speak.
+func (n *planNews) mayLackTokens() bool {
+	if !n.complete.Load() {
+		n.backend.Do(func(c Core) {
+			v := c.Edge()
+			n.complete.CompareAndSwap(false, !v.PlanUnsure && (!v.PlanUnheard || time.Now().After(n.patience)))
+		})
+	}
+	return !n.complete.Load()
 }
 
 // believes reports whether the plan's tokens count for a call. A node that nobody can tell is mended only through
