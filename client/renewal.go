@@ -135,21 +135,22 @@ func (s *Session) heldUntil(sent time.Time, ttl time.Duration, shown *v1.Reserva
 
 // extendedUntil is heldUntil for an Extend that has just been answered, which also tells the edge's time.
 func (s *Session) extendedUntil(sent time.Time, ttl time.Duration, shown *v1.Reservation) time.Time {
-	s.renewal.clock.observe(shown.ExpiresAt.AsTime().Add(-ttl), sent, time.Now())
+	s.renewal.clock.observe(shown.ExpiresAt.AsTime().Add(-ttl), sent, s.client.renewer.now())
 	return s.heldUntil(sent, ttl, shown)
 }
 
 func (s *Session) renewed(until time.Time) time.Duration {
 	r := &s.renewal
 	r.until, r.step, r.ttl = until, extend, s.ttl
-	r.expiry.Reset(time.Until(until))
-	return jitter(time.Until(until) / 3)
+	left := s.client.renewer.timeTo(until)
+	r.expiry.Reset(left)
+	return jitter(left / 3)
 }
 
 // afterFailure picks the next step. The reservation is still held until its expiry, so there is time to try again.
 func (s *Session) afterFailure(err error) time.Duration {
 	r := &s.renewal
-	left := time.Until(r.until)
+	left := s.client.renewer.timeTo(r.until)
 	rejected, _ := errors.AsType[*RejectedError](err)
 	cutOff := rejected != nil && rejected.Reason == v1.Reason_REASON_CUT_OFF
 	switch gain := r.ttl - left; {

@@ -35,12 +35,18 @@ type renewer struct {
 	edge  v1.AdmissionServiceClient
 	epoch time.Time
 
+	suspended func() time.Duration // Every time here is by now, which adds this.
+
 	mu      sync.Mutex
 	resting queue // By when each is due.
 	ready   queue // Those that are due, by when each expires.
 	refused queue // Those that the edge has turned away since it began to fail, by when it last did.
 	calls   int
 	alarm   *time.Timer
+
+	sessions       map[*Session]bool
+	watching       bool          // watchForWaking is going to run again.
+	timersAllowFor time.Duration // The machine had been suspended for at least so long when each timer was set.
 
 	clock      edgeClock // That of the session which is held longest,
 	clockUntil time.Time // and until when it is.
@@ -59,16 +65,22 @@ func newRenewer(edge v1.AdmissionServiceClient) *renewer {
 		resting: queue{key: byDue},
 		ready:   queue{key: func(r *renewal) time.Time { return r.until }},
 		refused: queue{key: byDue},
+
+		suspended: timeSuspended,
+		sessions:  map[*Session]bool{},
 	}
 }
 
 func (n *renewer) add(s *Session, until time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	s.renewal.expiry = time.AfterFunc(time.Until(until), func() { n.expire(s) })
+	s.renewal.expiry = time.AfterFunc(n.timeTo(until), func() { n.expire(s) })
 	n.rest(s, s.renewed(until))
 	n.learnClock(s)
 	n.send()
+	if n.sessions[s] = true; !n.watching {
+		n.watchForWaking()
+	}
 }
 
 func (n *renewer) remove(s *Session, cause error) {
@@ -103,7 +115,7 @@ func (n *renewer) modified(s *Session, replaces uint64, shown *v1.Reservation, e
 func (n *renewer) expire(s *Session) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !time.Now().Before(s.renewal.until) { // A renewal may have come while this waited for the lock.
+	if !n.now().Before(s.renewal.until) { // A renewal may have come while this waited for the lock.
 		s.lose(cmp.Or(n.failure, s.renewal.failure, errNoAnswer))
 	}
 }
@@ -115,13 +127,14 @@ func (s *Session) lose(why error) { s.finish(lost(why)) }
 func (s *Session) finish(cause error) {
 	s.end(cause)
 	s.renewal.expiry.Stop()
+	delete(s.client.renewer.sessions, s)
 	if q := s.renewal.queue; q != nil {
 		heap.Remove(q, s.renewal.index)
 	}
 }
 
 func (n *renewer) rest(s *Session, pause time.Duration) {
-	after := time.Since(n.epoch) + pause
+	after := n.now().Sub(n.epoch) + pause
 	if pause >= 2*renewalBeat {
 		after = after.Truncate(renewalBeat)
 	}
@@ -131,7 +144,7 @@ func (n *renewer) rest(s *Session, pause time.Duration) {
 
 // send starts as many calls as it may, and sets the alarm for the next that no answer will start.
 func (n *renewer) send() {
-	now, most := time.Now(), renewalCalls
+	now, most := n.now(), renewalCalls
 	for n.resting.Len() > 0 && !n.resting.first().After(now) {
 		heap.Push(&n.ready, heap.Pop(&n.resting))
 	}
@@ -165,10 +178,10 @@ func (n *renewer) line() *queue {
 
 func (n *renewer) wakeAt(at time.Time) {
 	if n.alarm != nil {
-		n.alarm.Reset(time.Until(at))
+		n.alarm.Reset(n.timeTo(at))
 		return
 	}
-	n.alarm = time.AfterFunc(time.Until(at), func() {
+	n.alarm = time.AfterFunc(n.timeTo(at), func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.send()
@@ -188,7 +201,7 @@ func (n *renewer) nextBatch() (sessions []*Session, _ *v1.BatchRequest) {
 func (n *renewer) call(sessions []*Session, batch *v1.BatchRequest) {
 	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
 	defer cancel()
-	sent := time.Now()
+	sent := n.now()
 	response, err := n.edge.Batch(ctx, batch)
 	if err == nil && len(response.Results) != len(sessions) {
 		err = fmt.Errorf("the edge sent %d results for %d operations", len(response.Results), len(sessions))
@@ -239,7 +252,7 @@ func (n *renewer) note(failure error) {
 		return
 	}
 	n.pause = min(max(2*n.pause, firstPause), lastPause)
-	n.resume = time.Now().Add(jitter(n.pause))
+	n.resume = n.now().Add(jitter(n.pause))
 }
 
 func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
@@ -270,7 +283,7 @@ func (n *renewer) learnClock(s *Session) {
 func (n *renewer) knownClock() edgeClock {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if time.Now().Before(n.clockUntil) {
+	if n.now().Before(n.clockUntil) {
 		return n.clock
 	}
 	return edgeClock{}

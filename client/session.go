@@ -27,7 +27,8 @@ var (
 // A client's sessions renew together, in batches, and those nearest their expiry go first.
 //
 // The reservation is held for as long as Done is open, unless somebody else releases it, which the next renewal finds.
-// Done closes no later than the expiry that the edge stated, whatever this machine's wall clock says.
+// Done closes no later than the expiry that the edge stated, whatever this machine's wall clock says. On Linux and macOS,
+// a machine that was suspended past the expiry finds that out within 100 ms of waking.
 type Session struct {
 	client *Client
 	ttl    time.Duration
@@ -44,6 +45,7 @@ type Session struct {
 // only this call. The error wraps ErrLost if the reservation was admitted, but may have expired already.
 func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (*Session, error) {
 	var tried attempts
+	suspended := c.renewer.suspended() // A suspension during the call may have come after the last attempt was sent.
 	answer, err := ask(ctx, c, &tried, c.Admission.Reserve, request)
 	if err != nil {
 		return nil, err
@@ -60,16 +62,16 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 		if tried.sent.Sub(reading) > clocksApart { // The edge may have been frozen, unless this machine's wall clock is fast.
 			s.renewal.clock = c.renewer.knownClock()
 		}
-		s.renewal.clock.observe(reading, tried.sent, time.Now())
-		until = s.heldUntil(tried.sent, s.ttl, r)
+		s.renewal.clock.observe(reading, tried.sent.Add(suspended), c.renewer.now())
+		until = s.heldUntil(tried.sent.Add(suspended), s.ttl, r)
 	}
-	if time.Until(until) <= min(left, s.ttl)/2 { // A slow answer leaves open when in the call the time began to run.
+	if c.renewer.timeTo(until) <= min(left, s.ttl)/2 { // A slow answer leaves open when in the call the time began to run.
 		if r, err = decide(ctx, c, &tried, c.Admission.Extend, s.extension(s.ttl)); err == nil {
 			s.see(r, 0)
-			until = s.extendedUntil(tried.sent, s.ttl, r)
+			until = s.extendedUntil(tried.sent.Add(suspended), s.ttl, r)
 		}
 	}
-	if time.Until(until) <= 0 {
+	if c.renewer.timeTo(until) <= 0 {
 		return nil, lost(cmp.Or(err, errNoAnswer))
 	}
 	s.ctx, s.end = context.WithCancelCause(context.WithoutCancel(ctx))

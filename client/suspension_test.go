@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+// suspendedFor starts a session, and lets some time pass for the edge that Go's clock and timers do not count.
+func suspendedFor(t *testing.T, k *keeper, d time.Duration, failure error) *client.Session {
+	t.Helper()
+	c := connectInBubble(t, k)
+	suspend := c.Suspendable()
+	suspend(time.Hour) // An earlier suspension changes nothing.
+	s, err := c.StartSession(t.Context(), &v1.ReserveRequest{Id: "r1", Path: "p", Kbps: 8000, Ttl: durationpb.New(sessionTTL)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Release(t.Context()) }) // It ends the session, whatever the edge says.
+	time.Sleep(sessionTTL / 20)
+	k.with(func() { k.skew, k.failure = d, failure })
+	suspend(d)
+	return s
+}
+
+func TestDoneClosesByTheExpiryThroughASuspension(t *testing.T) {
+	for _, d := range []time.Duration{sessionTTL / 2, 3 * sessionTTL} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			s := suspendedFor(t, new(keeper), d, errGateway)
+			woke := time.Since(began) + d
+			<-s.Done()
+			if closed := time.Since(began) + d; closed > max(sessionTTL, woke+100*time.Millisecond) || !errors.Is(s.Err(), client.ErrLost) {
+				t.Errorf("after a suspension of %v, Done closed at %v with %v", d, closed, s.Err())
+			}
+		})
+	}
+}
+
+func TestASessionRenewsAtOnceAfterASuspensionThatItCanOutlast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		s := suspendedFor(t, k, sessionTTL*8/10, nil)
+		first := k.holds().ExpiresAt.AsTime()
+		if time.Sleep(150 * time.Millisecond); !k.holds().ExpiresAt.AsTime().After(first) {
+			t.Error("it has not renewed")
+		}
+		if time.Sleep(3 * sessionTTL); s.Err() != nil {
+			t.Error(s.Err())
+		}
+	})
+}
