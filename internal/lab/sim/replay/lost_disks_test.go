@@ -30,15 +30,21 @@ func TestEdgesThatLostTheirDisksAdmitBesideTheirFencesAfterAMinute(t *testing.T)
 			continue
 		}
 		losses++
-		edge, first := lost.Edges[0], record.Never
+		edge, admitted, weighed := lost.Edges[0], record.Never, record.Never
 		start := rec.Events[i+slices.IndexFunc(rec.Events[i:], func(e record.Event) bool { return e.Action == record.Restart })].At
 		for _, r := range rec.Requests {
-			if rec.Network.Paths[r.Path].Edge == edge && r.Sent > start {
-				first = min(first, r.Admitted)
+			path := rec.Network.Paths[r.Path]
+			if path.Edge != edge || r.Sent < start {
+				continue
+			}
+			admitted = min(admitted, r.Admitted)
+			// Most of its paths cross a link that its fence fills. A refusal for the minute names a path's first link, and not that one.
+			if r.Sent > start+call.DeadTime && (r.First == call.OK || r.First == call.Rejected && r.Link != path.Links[0]) {
+				weighed = min(weighed, r.Sent)
 			}
 		}
-		if took := first - start; took < call.DeadTime || took > call.DeadTime+2*time.Second {
-			t.Errorf("%s first admitted %v after its start", lost.Target, took)
+		if admitted < start+call.DeadTime || admitted == record.Never || weighed > start+call.DeadTime+2*time.Second {
+			t.Errorf("%s started at %v, first looked for room at %v, and first admitted at %v", lost.Target, start, weighed, admitted)
 		}
 		if res.PerEdge[edge].False == 0 {
 			t.Errorf("what %s refused meanwhile is not among the false rejects", lost.Target)
