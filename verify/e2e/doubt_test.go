@@ -91,6 +91,7 @@ func (s *site) goBackUnheard(end workload.Action) {
 	s.admit(victim, 3)
 	s.do(end, victim)
 	image.putBack(s.t)
+	s.allowMinute(victim)
 }
 
 func (s *site) pressNorth() {
@@ -126,6 +127,7 @@ func TestALogWhoseTailReadsBackAsZeros(t *testing.T) {
 			clear(data[len(bytes.TrimRight(before[path], "\x00")):])
 			check(s.t, os.WriteFile(path, data, 0o600))
 		}
+		s.allowMinute(victim)
 		s.do(workload.Heal, victim)
 		s.restart(victim)
 		s.pressNorth()
@@ -140,6 +142,7 @@ func TestARegionGoesBackTogether(t *testing.T) {
 			s.admit(edge, 14)
 		}
 		s.do(end, north)
+		s.allowMinute(region...)
 	}
 	t.Run("to a snapshot", func(t *testing.T) {
 		inEachBoot(t, len(region), func(s *site, end workload.Action) {
@@ -201,7 +204,8 @@ func TestACloneStartsWhileItsOriginalGoesOn(t *testing.T) {
 				}
 				_, address := startEdgeWith(t, env, image.copy, "--peer-listen", "127.0.0.1:0")
 				s.clients["clone"] = connect(t, address, client.Options{})
-				s.admit("clone", 1)
+				s.allowMinute("clone")
+				eventually(t, func() error { _, err := s.askAs("clone", lostSession()); return err })
 				s.press("clone", rival)
 				check(t, original.Process.Signal(syscall.SIGCONT))
 				if admitted := s.press(victim); how == workload.Cut && admitted == 0 {

@@ -186,6 +186,8 @@ type cluster struct {
 	dir     string
 	names   []string
 	clients map[string]*client.Client
+
+	mayBeBlind []string
 }
 
 // failer fails its test with whatever is written to it.

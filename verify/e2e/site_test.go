@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
@@ -83,11 +81,14 @@ func siteOn(c *cluster) *site {
 // ask makes one try for one more viewer, and fails the test if that overbooks the link.
 func (s *site) ask(edge string) (*v1.ReserveResponse, error) {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), hung)
-	defer cancel()
+	return s.askAs(edge, 0)
+}
+
+func (s *site) askAs(edge string, revision uint64) (*v1.ReserveResponse, error) {
+	s.t.Helper()
 	s.asked++
 	id := fmt.Sprint("viewer-", s.asked)
-	answer, err := s.clients[edge].Admission.Reserve(ctx, &v1.ReserveRequest{Id: id, Path: "p", Kbps: viewerKbps, Ttl: durationpb.New(30 * time.Minute)})
+	answer, err := s.reserve(edge, &v1.ReserveRequest{Id: id, Kbps: viewerKbps, Revision: revision})
 	if answer.GetAdmitted() == nil {
 		return answer, errors.Join(err, fmt.Errorf("%s answered %v, with %d viewers on the link", edge, answer, len(s.viewers)))
 	}
@@ -106,18 +107,28 @@ func (s *site) admit(edge string, viewers int) {
 }
 
 // press asks edges for viewers until none has admitted one for a second, and returns how many they did.
+// An edge that refuses new ids is asked for lost sessions, and then all are pressed again once its minute is over.
 func (s *site) press(edges ...string) int {
 	s.t.Helper()
-	before := len(s.viewers)
+	before, refused := len(s.viewers), false
 	for last := time.Now(); time.Since(last) < time.Second; time.Sleep(5 * time.Millisecond) {
 		for _, edge := range edges {
-			if answer, err := s.ask(edge); err == nil {
-				last = time.Now()
-			} else if answer.GetRejected().GetRetryAfter().AsDuration() > time.Second && s.blindFor(edge) > 0 {
-				time.Sleep(s.blindFor(edge))
+			answer, err := s.ask(edge)
+			if answer.GetRejected().GetReason() == v1.Reason_REASON_CATCHING_UP && s.blindFor(edge) > 0 {
+				refused = true
+				_, err = s.askAs(edge, lostSession())
+			}
+			if err == nil {
 				last = time.Now()
 			}
 		}
+	}
+	if refused {
+		for _, edge := range edges {
+			s.outwait(edge)
+		}
+		time.Sleep(time.Second) // A minute's last second does not show.
+		s.press(edges...)
 	}
 	return len(s.viewers) - before
 }
