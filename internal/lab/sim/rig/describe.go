@@ -12,7 +12,7 @@ import (
 var (
 	opNames      = [...]string{"?", "reserve", "release", "extend", "modify", "get", "list", "list events"}
 	outcomeNames = [...]string{
-		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range",
+		"?", "ok", "rejected", "invalid", "exists", "ended", "frozen", "not found", "maybe lost", "unavailable", "overloaded", "out of range", "outdated",
 	}
 	reasonNames = [call.Reasons]string{"?", "is full", "has quota on its way", "is cut off", "is catching up", "has a suspect clock", "is down"}
 )
