@@ -173,5 +173,6 @@ func (q *quota) mayBeFenced(a *account) bool {
 func (q *quota) welcome(a *account) {
 	a.checkedIn, a.standing, a.hellos, a.renewAt, a.carriedFence = true, nil, 0, 0, 0
 	q.touchAll()
+	q.recovery.Judged()
 	q.recovery.CheckedIn(q.unchecked() == nil)
 }

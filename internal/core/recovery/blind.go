@@ -25,8 +25,11 @@ func (m *Machine) Blind() time.Duration {
 // MayLackReleases takes the news that a run which the log knows nothing of may have answered until this process began.
 func (m *Machine) MayLackReleases() { m.blindFrom(m.lastUnseen) }
 
-// FollowsAnswers reports whether the log that this run began with was that of a run which could answer.
+// FollowsAnswers reports whether the log that this run began with was that of a run which could answer, and has yet to be judged.
 func (m *Machine) FollowsAnswers() bool { return m.followsAnswers }
+
+// Judged takes the news that a steward has checked the run in. One that is new to the edge later on changes nothing of that.
+func (m *Machine) Judged() { m.followsAnswers = false }
 
 // blindFrom notes the last moment at which a run may have answered a Release that the log lacks.
 func (m *Machine) blindFrom(last unit.Mono) {

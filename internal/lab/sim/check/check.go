@@ -84,6 +84,8 @@ type edge struct {
 	switchedAt   unit.Time // lastSeen last changed then
 	forfeited    bool      // an operator has had its quota taken
 	stewardless  bool      // it has served with no steward to confirm its log
+
+	mayLackReleases bool // one of its excuses is more than a power loss
 }
 
 // process is what the checker knows of one running process.
@@ -169,6 +171,7 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 		c.Excuse(m.ID)
 	}
 	c.follow(p)
+	c.checkBlindness(p, &before)
 	p.incarnation.seen(c.world.Time())
 	p.age()
 	return p

@@ -156,7 +156,7 @@ func (r *reservation) releasedAtTwin() bool {
 // or a reboot that nothing can tell from those.
 func (c *Checker) Excuse(id unit.NodeID) {
 	e := c.edge(id)
-	e.excused, e.excusedAt, e.settled = true, c.world.Time(), false
+	e.excused, e.excusedAt, e.settled, e.mayLackReleases = true, c.world.Time(), false, true
 }
 
 // Excused reports whether Excuse has been called for an edge.

@@ -16,4 +16,8 @@ var copyBugs = []bug{
 		"backup/loan.go", "s.waiting, s.failing = nil, c.Unread", "c.Unread = c.Unread && !BUG; s.waiting, s.failing = nil, c.Unread"},
 	{"a Modify applies at any revision", check.Undone, byChaos,
 		"edge/revision.go", "stale := namesAnother(r, &old)", "stale := !BUG && namesAnother(r, &old)"},
+	{"a power loss costs the dead minute", check.NeedlessMinute, byChaos,
+		"recovery/blind.go", "return f.Record == nil ||", "return BUG || f.Record == nil ||"},
+	{"a clean stop costs the dead minute", check.NeedlessMinute, byChaos,
+		"recovery/machine.go", "m.stage, m.save = m.record.Stage, save", "if m.stage, m.save = m.record.Stage, save; BUG && f.Record != nil && m.verdict.Proof == SealedLog { m.record.Blinded = true }"},
 }

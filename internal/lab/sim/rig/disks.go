@@ -47,8 +47,10 @@ func (c *Cluster) LostPlan(m *world.Machine) {
 
 // LostMark excuses a machine that cannot resume its run, unless its log is closed, or its disk is trusted and has all that it shipped.
 func (c *Cluster) LostMark(m *world.Machine) {
-	if !c.Trusts(m) && !c.closed[m] || c.cutShort[m] {
+	if c.cutShort[m] {
 		c.Check.Excuse(m.ID)
+	} else if !c.Trusts(m) && !c.closed[m] {
+		c.Check.ExcusePowerLoss(m.ID)
 	}
 }
 

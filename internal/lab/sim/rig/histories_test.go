@@ -129,6 +129,7 @@ func TestACopyThatIsNotWholeEndsNothing(t *testing.T) {
 		}
 		s.Machines[edge].PowerOff()
 		s.Machines[edge].Disk.RollBack(old)
+		s.Check.Excuse(edge)
 		s.Net.Blocked = nil
 		s.Start(edge)
 		s.within(5*time.Second, "it is in doubt", s.inStage(edge, recovery.InDoubt))

@@ -1,0 +1,15 @@
+package rig_test
+
+import "testing"
+
+func TestARefoundingCostsAnEdgeThatHasCheckedInNoMinute(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.NoLostSessions = true
+		e.expectAdmits()
+		e.onlyWith(0)
+		e.stop(e.id)
+		e.restart()
+		e.refoundAll()
+		e.expectAdmits()
+	})
+}
