@@ -37,7 +37,7 @@ func TestARefoundingIsDatedByTheClustersClock(t *testing.T) {
 	for _, c := range []struct {
 		ahead, want time.Duration
 		confirmed   bool
-	}{{day, day, true}, {-day, -day, true}, {day, day, false}, {-day, 0, false}} {
+	}{{day, day, true}, {-day, -day, true}, {day, 0, false}, {-day, 0, false}} {
 		e, a := newScriptedEdge(t)
 		a.patience = 0
 		serveView(t, a, func() *v1.GetClusterResponse {

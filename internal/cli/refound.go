@@ -175,19 +175,15 @@ func (r *refounding) replace(lost unit.Generation) (*plan.Plan, error) {
 }
 
 // clusterAhead is the least correction that makes this machine's clock fit the cluster's. A generation is named for its date, and must outrank
-// those of histories that were undone. So a time that no peer has confirmed can only move it forward.
+// those of histories that were undone. A time that no peer has confirmed counts for nothing, since edges wait out a date that is too late.
 func (r *refounding) clusterAhead() (time.Duration, error) {
 	asked := time.Now()
 	cluster, err := r.getCluster()
-	if err != nil {
+	if err != nil || !cluster.TimeConfirmed {
 		return 0, err
 	}
 	gathered := cluster.GatheredAt.AsTime()
-	ahead := max(0, time.Until(gathered))
-	if cluster.TimeConfirmed {
-		ahead = min(ahead, gathered.Sub(asked))
-	}
-	return ahead, nil
+	return min(max(0, time.Until(gathered)), gathered.Sub(asked)), nil
 }
 
 // awaitLeader returns the steward once it has a leader, or as it is after the time for a few elections.
