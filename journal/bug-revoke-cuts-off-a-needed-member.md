@@ -11,3 +11,6 @@ It is what [bug-revocation-leaves-no-key.md](bug-revocation-leaves-no-key.md) le
 Refusing whenever the rest are no majority was the first idea. A cluster of one or two could then never revoke a key, so it is still allowed there while every member answers.
 
 **Cost.** Two surveys. A leaked key of a needed member stays valid until the absent ones are back, replaced or retired. A member that fails just after the survey can still leave the steward waiting for the new key.
+
+**A member that answers, but cannot save.** A model tester of this fix saw the command go ahead beside a member whose disk was frozen. Such a member is no part of a majority, so one that `status` shows with a stalled disk now counts as away.
+The same test has three cases for that. A disk that froze too recently to have been noticed is like a member that fails just after the survey.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -20,7 +21,8 @@ func newCertRevokeCommand() *cobra.Command {
 		Short: "Make every edge refuse all of one edge's keys so far, and give it a new one",
 		Long: `Revoke a leaked key, and write a new nodes/EDGE/node.pem in the cluster's folder. Until you have
 copied that to its machine the edge is cut off: it keeps its reservations, and admits from the
-quota that it has. It is refused while the first steward needs the edge because other members are away.
+quota that it has. It is refused while the first steward needs the edge because other members are away,
+or their disks are not saving.
 
 Callers do not check for revocation. To keep the key from passing for the edge with them too,
 replace the CA.`,
@@ -64,22 +66,27 @@ func (a *admin) revokeKeys(folder *nodedir.Cluster, edge string) error {
 	return nil
 }
 
-// checkArbiterCanSpare refuses to cut off a member that the Arbiter needs because others are away. It could not then finish this change, or make another.
+// checkArbiterCanSpare refuses to cut off a member that the Arbiter needs because others are away or cannot save. It could not then finish this change, or make another.
 // With every member there, a cluster of one or two has nothing to wait for.
 func (a *admin) checkArbiterCanSpare(edge string) error {
 	cluster, err := a.getCluster()
 	if err != nil {
 		return err
 	}
-	_, unreachable, err := a.getPlan(true)
+	_, unable, err := a.getPlan(true)
 	if err != nil {
 		return err
 	}
+	for _, n := range cluster.Edges {
+		if n.Health == v1.Health_HEALTH_DISK_STALLED {
+			unable = append(unable, n.Id)
+		}
+	}
 	arbiter := cluster.Stewards[plan.Arbiter]
-	away := slices.DeleteFunc(slices.Clone(arbiter.Voters), func(v string) bool { return v == edge || !slices.Contains(unreachable, v) })
+	away := slices.DeleteFunc(slices.Clone(arbiter.Voters), func(v string) bool { return v == edge || !slices.Contains(unable, v) })
 	if left := len(arbiter.Voters) - len(away) - 1; len(away) == 0 || 2*left > len(arbiter.Voters) || !slices.Contains(arbiter.Voters, edge) {
 		return nil
 	}
-	return fmt.Errorf("nothing is revoked: it would cut %s off, and steward %s, which orders all changes, has no majority without it while these members do not answer: %s; "+
+	return fmt.Errorf("nothing is revoked: it would cut %s off, and steward %s, which orders all changes, has no majority without it while these members do not answer or cannot save: %s; "+
 		"bring them back, or give them new folders or retire them if they are lost, and run this again", edge, arbiter.Id, someOf(away))
 }
