@@ -23,10 +23,10 @@ type Disowning struct {
 	Seating
 }
 
-// Doubt follows a set of voters, from when one of them left or was disowned.
+// Doubt follows a set of voters, from when it changed or one of them was disowned.
 type Doubt struct {
 	Believed []unit.NodeID // These have not been disowned.
-	Needed   int           // So many were a majority.
+	Needed   int           // So many share a member with every majority of the set.
 	Until    time.Duration // The doubt ends when the stopwatch reads this.
 }
 
@@ -44,7 +44,7 @@ func (l *Ledger) doubtsAt(stopwatch time.Duration) []Doubt {
 }
 
 func (l *Ledger) doubtOf(voters []unit.NodeID, lasts time.Duration) Doubt {
-	return Doubt{Believed: voters, Needed: len(voters)/2 + 1, Until: l.Stopwatch + lasts}
+	return Doubt{Believed: voters, Needed: (len(voters) + 1) / 2, Until: l.Stopwatch + lasts}
 }
 
 // implies reports whether d voids the ledger no later than other would, for as long as it lasts.
@@ -67,7 +67,7 @@ func (d *Doubt) strike(node unit.NodeID) bool {
 
 func (l *Ledger) seat(s *Seating) bool {
 	l.Doubts = l.doubtsAt(l.Stopwatch)
-	if !among(l.Voters, s.Voters) {
+	if len(l.Voters) > 0 && !slices.Equal(l.Voters, s.Voters) {
 		left := l.doubtOf(l.Voters, s.Lasts)
 		l.Doubts = append(slices.DeleteFunc(l.Doubts, func(d Doubt) bool { return left.implies(d) && d.Until <= left.Until }), left)
 	}
