@@ -201,7 +201,8 @@ func TestFormat1OpensWhole(t *testing.T) {
 			t.Errorf("wiped %v: the ledger reads %+v", wiped, books)
 		}
 		if wiped {
-			c.run(call.DeadTime) // Until then the edge cannot tell that the id was not released.
+			c.expect(t, kept, call.Unavailable) // For a minute the edge cannot tell that the id was not released.
+			c.run(call.DeadTime)
 		}
 		if r := c.expect(t, kept, call.OK); r.Rate != 9000 || r.Path != "" || r.Unconfirmed != wiped {
 			t.Errorf("wiped %v: a repeat of its Reserve gives %+v", wiped, r)

@@ -1,0 +1,20 @@
+# What the fixes cost one edge
+
+cadb773 and 13bad38 took turns on a quiet 32-core virtual machine (AMD EPYC, no TLS on the API, an untrusted disk), each with its own `benchmarks/edge`. The first run of each was a warm-up, and is in brackets. No run is left out.
+
+```sh
+CGO_ENABLED=0 go build -o bin/ ./cmd/headroom ./benchmarks/edge
+edge="bin/edge -binary $PWD/bin/headroom -core 3"
+$edge -clients 1 -transport grpc -rates 250,6000 -window 6s top
+$edge -clients 4 -live 200000 -rates 37500,62500 -window 4s top
+```
+
+| Reserves a second | cadb773: p99 in ms | 13bad38: p99 in ms | cadb773: MiB | 13bad38: MiB |
+| --- | --- | --- | --- | --- |
+| 250, unary | (1.58), 1.44, 1.54, 1.84, 1.29 | (1.70), 1.77, 1.34, 1.37, 1.48 | 42 to 44 | 43 to 45 |
+| 6,000, unary | (2.61), 1.85, 2.05, 2.19, 1.94 | (2.73), 2.56, 1.93, 2.06, 2.16 | 62 to 64 | 70 to 73 |
+| 37,500, streams | (2.88), 2.59, 2.35, 2.64, 2.64 | (2.77), 2.42, 2.53, 2.69, 2.50 | 127 to 134 | 120 to 143 |
+| 62,500, streams | (12.41), 3.12, 4.01, 3.36, 3.50 | (3.68), 4.22, 3.74, 3.57, 3.76 | 171 to 173 | 180 to 186 |
+
+Each median p99 lies within cadb773's range. The core is 1 to 3 points busier at 6,000 a second, and memory is up by 13% there, past the aim of 64 MiB. We expected the disk space that a growing log now claims early to show in the tail.
+It may: the worst second at 6,000 was 5.6 ms in one run, where cadb773's was at most 3.2. Four runs cannot tell. Trusted disks, which pay a second sync, were not run here.
