@@ -26,3 +26,20 @@ The original goes on committing entries that nobody heeds. So the checker no lon
 
 **What is left.** If the only member is itself an edge, the original's edge is never canvassed, and hears its own leader until any other node does. In a cluster of one there is no other node: see [what-nobody-can-notice.md](what-nobody-can-notice.md).
 A node answers before its bar is synced, so that a full disk cannot hold up the canvass. One that loses power within that sync forgets it.
+
+## A member was deposed by its own bar
+
+A model tester of this fix found it, with `attest-is-undone-by-own-bar.py`. The only steward machine lost power while an edge was dark, and was then moved. `attest all` succeeded, but there was no leader until a second one.
+
+**Cause.** The member took up the term of its bar only when its canvass ended. This one never did, but the edges that had answered kept their promises. Once moved it asks for no bar, so it led at its old term, met the bar, and recovered again.
+
+**Fix.** It enters the term as it first asks for it, as a candidate does. `TestAMovedLoneMemberIsNotDeposedByItsOwnBar` in the rig fails without that. The question need not wait for the save: a clean stop saves it, and after a crash the next canvass is outbid.
+Having the moved member learn the bars from the answers was weighed. It would miss one that only a dark node holds.
+
+## Draining nodes were not barred
+
+The same tester read that the canvass skips them. Such a node admits nothing, but an `apply` through the original could put it to use again. A lone member now asks them too, and waits a second for them.
+`TestALoneMemberBarsADrainingNodeButDoesNotNeedIt` fails without that. Waiting for good would make a dead node that is being removed stop the steward at each reboot.
+So a draining node that only the original reaches stays unbarred. To do harm, an operator must bring it back through the original, before any other node has heard from that.
+
+The checker's exception for an original also skipped the test of its stopwatch, which holds for any ledger. That test now comes first.

@@ -34,11 +34,17 @@ func (p *probe) uncanvassed() (nodes []unit.NodeID) {
 	}
 	answered := nodesOf(p.live)
 	for i := range h.plan.Nodes {
-		if node := unit.NodeID(i); node != h.Self && h.plan.Nodes[i].State == plan.Active && !p.canvass[node] && !slices.Contains(answered, node) {
+		if node := unit.NodeID(i); node != h.Self && p.calls(h.plan.Nodes[i].State) && !p.canvass[node] && !slices.Contains(answered, node) {
 			nodes = append(nodes, node)
 		}
 	}
 	return nodes
+}
+
+// calls reports whether the canvass waits for nodes in a state. One that is draining admits nothing, and may be dead,
+// so it is given only the time to take a bar, which it needs if it is put to use again.
+func (p *probe) calls(state plan.NodeState) bool {
+	return state == plan.Active || state == plan.Draining && p.bar != 0 && p.g.since(p.began) < waitForWitnesses
 }
 
 // foundedFirst reports whether this process founded the replica, and was running before that was

@@ -257,6 +257,7 @@ func (p *probe) pursue() {
 	if p == nil || g.state == Discarded || now < p.askAt { // The round may have ended, or given way to a second.
 		return
 	}
+	g.reachTerm(p.bar) // Nodes keep their promises even if this probe never ends.
 	p.asked, p.askedAt = true, now
 	p.askAt = now.Add(min(max(askEvery, g.since(p.began)/8), askAtLeast))
 	if lastCall := p.lastCall(); now < lastCall {

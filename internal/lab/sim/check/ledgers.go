@@ -39,6 +39,10 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 	}
 	p.applied[id] = at
 	v, _ := n.Steward(id, true)
+	// A reclaim waits for the wall clock too, so a fast stopwatch does no harm that the other rules could see.
+	if now := c.world.Now(); v.Stopwatch > now+now/driftShare {
+		c.Fail(FastStopwatch, "the stopwatch of s%d reads %v", id, v.Stopwatch)
+	}
 	s, sum := c.stewards[id], digest(&v)
 	// A lone member and its clone each commit alone, and the later term bars the other's last entries.
 	// An edge that heeded those would hold more than the books show.
@@ -55,10 +59,6 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 		c.Fail(LedgersDiffer, "n%d has another ledger of s%d at index %d than was shown before: %+v", p.edge.id, id, at.index, v)
 	}
 	s.digests[at] = sum
-	// A reclaim waits for the wall clock too, so a fast stopwatch does no harm that the other rules could see.
-	if now := c.world.Now(); v.Stopwatch > now+now/driftShare {
-		c.Fail(FastStopwatch, "the stopwatch of s%d reads %v", id, v.Stopwatch)
-	}
 	if at.after(s.at) {
 		if at.generation == s.at.generation {
 			c.compare(&s.view, &v)
