@@ -13,7 +13,30 @@ Model testers found it: `ka2-cluster-of-one` in ../shared/bugs/known.
 We had twice weighed fencing the whole link, and left it because no session could then renew. Refusing only what is new keeps the sessions.
 
 **Cost.** It is large. After a power loss on a disk that is not trusted, a cluster of one admits nothing new until `fence end --keep-restored`, or for `max_ttl + lease`. That includes sessions which lapsed while it was off.
-`trust_disk: true` or a second node avoids it.
+`trust_disk: true` avoids it, and so does a second node that was added before.
 
 **What has no fix.** A snapshot from after a clean stop, or of a trusted disk, proves itself, and no doubt begins (`TestKnownIssueAClusterOfOneThatIsPutBackToACleanStopGrantsTwice`). Covering those would put every start in doubt.
-A reservation that was lowered or moved since the snapshot is renewed on its old terms, and one that is restored may still be moved to another path.
+A reservation that was lowered or moved since the snapshot is renewed on its old terms.
+
+## Holes in the first fix
+
+A model tester of that fix found two, with `cluster-of-one-in-doubt-overbooks.py`.
+
+**A change of path** booked 1,200 Mbps of 1,000. The guard compared a restored reservation's rate, and not its links. We had listed that as having no fix, which was wrong. The same mistake let through a reservation that followed its path after an `apply`
+or a `link-down`, and one that left its group. The guard is now one of the reasons that bar a choice, which the mover asks too: on each link the choice may have no more than the reservation had, in the same group.
+`TestAClusterOfOneInDoubtLetsNoReservationTakeMoreOfAnyLink` in the rig fails without that.
+
+**Adding a second edge** lifted the guard at once, and booked 1,480 Mbps, since it goes by the present plan.
+
+| Option | Verdict |
+| --- | --- |
+| The log notes that the doubt began alone | It stops only the first edge. The second believes the same ledger, and is granted what that has forgotten. |
+| The ledger gives the fence an unknown amount | Renewals are charged afresh, so they would stop. |
+| **Refuse to add a node until the doubt ends** | Shipped. `TestAClusterOfOneGainsNoNodeWhileItIsInDoubt` in `operator` fails without it. |
+
+The tester also saw `status` show slack, "ok" and "ready" for such a node. Both of its forms now say that it admits nothing new, and name the command. `GetEdge` sets `no_new_ids_until`.
+`TestStatusSaysThatAClusterOfOneInDoubtAdmitsNothingNew` and `TestStatusSaysWhyAnEdgeAdmitsNoNewIds` show it.
+
+**Cost.** Until the doubt ends, no node can be added, and a reservation whose path has moved to other links is stranded and cannot be renewed.
+
+**What is left.** A snapshot whose plan already has a second node is not a cluster of one, even if that node has never run. Nor is growth refused when a refounding of `core-s1` brings back a newer plan from the cluster's folder.

@@ -1445,7 +1445,7 @@ type GetEdgeResponse struct {
 	UnreadBackups []string `protobuf:"bytes,51,rep,name=unread_backups,json=unreadBackups,proto3" json:"unread_backups,omitempty"`
 	// Its backups, if it admits nothing until one of them answers.
 	AwaitedBackups []string `protobuf:"bytes,80,rep,name=awaited_backups,json=awaitedBackups,proto3" json:"awaited_backups,omitempty"`
-	// Set while the edge admits no new ids, since it may have lost releases with its disk.
+	// Set while the edge admits no new ids, since it may have lost releases with its disk, or is a cluster of one in doubt.
 	NoNewIdsUntil *timestamppb.Timestamp `protobuf:"bytes,81,opt,name=no_new_ids_until,json=noNewIdsUntil,proto3" json:"no_new_ids_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -95,7 +95,12 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	if earlier {
 		command += " --every-fence"
 	}
-	if e.NoNewIdsUntil != nil {
+	switch {
+	case e.NoNewIdsUntil == nil:
+	case e.DoubtUntil != nil && len(e.Backups) == 0:
+		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. Renewals go on, but no raise or move. After a mere power loss, run '%s'.\n",
+			moment(e.NoNewIdsUntil), command)
+	default:
 		fmt.Fprintf(w, "It admits no new ids until %s, since it may have lost releases with its disk. Renewals go on.\n", moment(e.NoNewIdsUntil))
 	}
 	if e.DoubtUntil != nil {

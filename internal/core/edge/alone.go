@@ -1,16 +1,33 @@
 package edge
 
-// A cluster of one has no witness. When it starts in doubt, its steward's ledger may be as old as its own log, and the fence may
-// lack any grant since. So it takes on nothing new until the doubt ends. See journal/bug-cluster-of-one-is-put-back.md.
+import (
+	"bytes"
 
-// leaveRoomForTheForgotten finds such an edge's links full for any choice but one that carries a reservation on at no higher rate.
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
+)
+
+// A cluster of one has no witness. When it starts in doubt, its steward's ledger may be as old as its own log, and the fence may
+// lack any grant since. So it takes on nothing new until the doubt ends, and the operators' service adds no node to it meanwhile.
+// See journal/bug-cluster-of-one-is-put-back.md.
+
+// leaveRoomForTheForgotten has such an edge reject any choice but one that carries a reservation on, in its group, at no higher rate on any link.
 // A caller that still renews one has not released it, in any history.
-func (e *Edge) leaveRoomForTheForgotten(c *choice) {
-	carriesOn := c.sentHome || c.entry.Restored && c.rate <= c.entry.Rate
-	if carriesOn || len(e.plan.Nodes[e.self].Peers) > 0 || !e.recovery.Doubtful() {
-		return
+func (e *Edge) leaveRoomForTheForgotten(k book.Key, c *choice, old *book.Entry) *call.Answer {
+	if !e.plan.Alone(e.self) || !e.recovery.Doubtful() {
+		return nil
 	}
-	for i := range c.needs {
-		c.needs[i].unbounded = true
+	var held holding
+	if old.Rate != 0 {
+		_, group, _ := book.Split(e.book.Text(k), old)
+		if _, next, _ := book.Split(c.text, &c.entry); len(group) == 0 || bytes.Equal(group, next) {
+			held = holding{route: e.routeOf(old), rate: old.Rate}
+		}
 	}
+	for _, s := range c.route.shares {
+		if c.rate > held.rateOn(s) {
+			return s.rejection(call.CatchingUp, retryLater)
+		}
+	}
+	return nil
 }

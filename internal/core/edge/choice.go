@@ -142,7 +142,7 @@ func (e *Edge) choose(k book.Key, choices []choice, was *holding, old book.Entry
 		c := &choices[i]
 		if old.Rate != 0 && e.changesNothing(k, c, old) {
 			c.verdict, c.refusal = policy.Fits, nil
-		} else if c.refusal = e.barred(c, was, old); c.refusal == nil {
+		} else if c.refusal = e.barred(k, c, was, old); c.refusal == nil {
 			c.refusal = c.behindMoves(c.listNeeds(was))
 			if c.refusal == nil {
 				e.putRenewalsFirst(c)
@@ -195,7 +195,7 @@ func (e *Edge) sameTerms(k book.Key, c *choice, old *book.Entry) bool {
 
 // barred returns the answer to a choice that no amount of slack would let in, or nil. On every link a
 // reservation must use quota of the current epoch, and expire by the horizon.
-func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
+func (e *Edge) barred(k book.Key, c *choice, was *holding, old book.Entry) *call.Answer {
 	if !e.clock.Trusted() {
 		return e.untimely(c)
 	}
@@ -228,7 +228,7 @@ func (e *Edge) barred(c *choice, was *holding, old book.Entry) *call.Answer {
 	if old.Rate != 0 && !e.affords(c, &old) {
 		return e.outOfMemory()
 	}
-	return nil
+	return e.leaveRoomForTheForgotten(k, c, &old)
 }
 
 // outlasts reports whether the choice would hold quota for longer than the entry that it replaces does.

@@ -20,7 +20,6 @@ type need struct {
 	verdict   policy.Fit
 	contested bool      // as in policy.Request
 	renewals  unit.Kbps // what restored reservations may yet ask for, which goes first
-	unbounded bool      // forgotten reservations may take all the rest of the link
 }
 
 func (n *need) request(k book.Key) policy.Request {

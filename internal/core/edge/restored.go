@@ -107,7 +107,6 @@ func (t *restoredSums) toRenew(s *share) unit.Kbps {
 // putRenewalsFirst has a choice leave room for the restored reservations, unless it carries on one that is live. Each is
 // charged afresh when it is renewed, and a session that cannot renew is dropped. See journal/surviving-doubt.md.
 func (e *Edge) putRenewalsFirst(c *choice) {
-	e.leaveRoomForTheForgotten(c)
 	switch {
 	case c.entry.Restored:
 		e.restored.renewals++
@@ -125,5 +124,5 @@ func (n *need) behindRenewals(now unit.Mono) bool {
 	if s := n.share; n.renewals > 0 && n.more+n.renewals > n.spare {
 		return s.account.end.Silent(now) || s.gauge.PastPromise(s.taken()+n.more+n.renewals)
 	}
-	return n.unbounded
+	return false
 }

@@ -59,7 +59,7 @@ func (e *Edge) tryMove(m *move, k book.Key, old book.Entry) (moved bool) {
 			lacks = max(lacks, more)
 		}
 	}
-	switch refusal := e.barred(c, &was, old); {
+	switch refusal := e.barred(k, c, &was, old); {
 	case refusal == nil && lacks == 0:
 		e.put(k, c, &was, old, call.Moved)
 		m.movedAt = e.clock.Mono()

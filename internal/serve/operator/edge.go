@@ -63,6 +63,9 @@ func describeEdge(p *plan.Plan, e *view.Edge) *v1.GetEdgeResponse {
 	if e.Blind > 0 {
 		out.NoNewIdsUntil = timestamp(e.Clock.Now.Add(e.Blind))
 	}
+	if onlyRenews(p, e) {
+		out.NoNewIdsUntil = timestamp(max(e.DoubtUntil, e.Clock.Now.Add(e.Blind)))
+	}
 	if e.DoubtUntil > e.Clock.Now {
 		out.DoubtUntil = timestamp(e.DoubtUntil)
 	}

@@ -273,6 +273,9 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	case carries(current, next):
 		return nil
 	}
+	if err := s.vetGrowth(current, next); err != nil {
+		return err
+	}
 	if err := s.vetFeatures(ctx, current, next); err != nil {
 		return err
 	}

@@ -244,12 +244,13 @@ func doubtProblems(p *plan.Plan, edges []standing) []edgeProblem {
 	for _, id := range p.Unretired() {
 		named[p.Nodes[id].Name] = &edges[id]
 	}
+	alone := costOfBeingAlone(p, edges)
 	return []edgeProblem{{
 		has: func(e *v1.EdgeSummary) bool {
 			fenced := e.Fenced || e.Awaited && named[e.Id].InDoubt
 			return fenced && !named[e.Id].ordered && (e.Answers || e.LastHeard == nil && e.Health != v1.Health_HEALTH_SILENT)
 		},
-		text: "These edges started without proof that their disks are current", cost: "Their old quota is fenced.", critical: true,
+		text: "These edges started without proof that their disks are current", cost: "Their old quota is fenced." + alone, critical: true,
 		remedy: func(names []string) string {
 			flag, caveat := "", ""
 			switch {
@@ -277,7 +278,8 @@ func doubtProblems(p *plan.Plan, edges []standing) []edgeProblem {
 		has: func(e *v1.EdgeSummary) bool {
 			return named[e.Id].InDoubt && !e.Fenced && !e.Awaited && e.Health == v1.Health_HEALTH_FENCED
 		},
-		text: "These edges are in doubt, with nothing fenced", cost: "They answer data_loss for unknown ids, and every rejection reads CATCHING_UP.",
+		text: "These edges are in doubt, with nothing fenced", cost: "They answer data_loss for unknown ids, and every rejection reads CATCHING_UP." + alone,
+		critical: alone != "",
 		remedy: func(names []string) string {
 			return fmt.Sprintf("'headroom fence end %s --keep-restored' attests that nothing is in use but what the edge lists, and ends the doubt.", edgeTarget(names, "EDGE"))
 		},

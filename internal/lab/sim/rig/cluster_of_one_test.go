@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -31,5 +32,43 @@ func TestAClusterOfOneOnlyRenewsWhileItIsInDoubt(t *testing.T) {
 			}
 		})
 		s.obtain(5*time.Second, "an admit once the fence has ended", holder, fresh)
+	})
+}
+
+// The forgotten reservations may be on any link, so none that it has may come to take more of one, before or after its renewal.
+func TestAClusterOfOneInDoubtLetsNoReservationTakeMoreOfAnyLink(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 3, func(s *stage) {
+		var ids []string
+		for _, group := range []string{"", "", "", "news", "news"} {
+			r := s.request("home", 25*unit.Mbps, time.Hour)
+			r.Group = group
+			s.obtain(2*time.Second, "an admit", holder, r)
+			ids = append(ids, r.ID)
+		}
+		s.cutPower([]unit.NodeID{holder})
+		s.Start(holder)
+		s.within(5*time.Second, "it is ready", s.ready(holder))
+		refuses := func(what string, r call.Request) {
+			if s.Await(2*time.Second, 10*tick, func() bool { return s.ask(holder, r).Outcome != call.Rejected }) {
+				s.failf(check.Overbooked, "%s is not rejected", what)
+			}
+		}
+		refuses("a change of path", call.Request{Op: call.Modify, ID: ids[0], Path: "out"})
+		refuses("leaving a group", call.Request{Op: call.Modify, ID: ids[3], LeaveGroup: true})
+		s.obtain(time.Second, "a renewal in a group", holder, call.Request{Op: call.Extend, ID: ids[3], TTL: time.Hour})
+		refuses("leaving a group after a renewal", call.Request{Op: call.Modify, ID: ids[3], LeaveGroup: true})
+		s.obtain(time.Second, "a lower rate", holder, call.Request{Op: call.Modify, ID: ids[1], Rate: unit.Mbps})
+
+		s.changeAnyway(func(net *topology.Topology) { net.Edges[0].Paths[0].Links = []unit.LinkID{core} })
+		refuses("a renewal that follows its path", call.Request{Op: call.Extend, ID: ids[2], TTL: time.Hour})
+		if used := s.Share(holder, core).Used; used != 0 {
+			s.failf(check.Overbooked, "%d kbps have followed their path", used)
+		}
+		s.EndFences(holder, true, func(err error) {
+			if err != nil {
+				s.fatalf("%v", err)
+			}
+		})
+		s.within(10*time.Second, "all have moved once the fence has ended", func() bool { return s.Share(holder, core).Used == 76*unit.Mbps })
 	})
 }

@@ -1,0 +1,48 @@
+package operator
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+)
+
+// A cluster of one that is in doubt only renews, since its ledger may lack grants. See journal/bug-cluster-of-one-is-put-back.md.
+
+func onlyRenews(p *plan.Plan, e *view.Edge) bool {
+	return e.DoubtUntil > e.Clock.Now && p.Alone(e.Node)
+}
+
+// vetGrowth keeps such a cluster to its one node. Another would believe the ledger, and be granted what it has forgotten.
+func (s *Service) vetGrowth(current, next *plan.Plan) error {
+	if !current.Alone(s.node.Self()) {
+		return nil
+	}
+	var own view.Edge
+	s.node.Do(func(c Core) { own = c.Edge() })
+	if undated := own.Stage == recovery.Restoring.String(); !undated && !onlyRenews(current, &own) {
+		return nil
+	}
+	for i := range next.Nodes {
+		if n := &next.Nodes[i]; n.State == plan.Active && (i >= len(current.Nodes) || current.Nodes[i].State != plan.Active) {
+			name := nodeName(current, own.Node)
+			return status.Errorf(codes.FailedPrecondition, "%q cannot be added while %q, the only node, is in doubt, since its books may lack reservations; "+
+				"'headroom status %s' says when the doubt ends, and how to end it sooner", n.Name, name, topology.ShellWord(name))
+		}
+	}
+	return nil
+}
+
+// costOfBeingAlone is a sentence to add to the cost of a doubt, or nothing.
+func costOfBeingAlone(p *plan.Plan, edges []standing) string {
+	for i := range edges {
+		if edges[i].InDoubt && p.Nodes[i].State == plan.Active && p.Alone(unit.NodeID(i)) {
+			return " As a cluster of one, " + p.Nodes[i].Name + " admits nothing new until its doubt ends, and only renews."
+		}
+	}
+	return ""
+}
