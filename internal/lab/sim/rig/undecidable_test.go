@@ -101,7 +101,7 @@ func TestKnownIssueAThinLinkRejectsWhileItHasRoom(t *testing.T) {
 			}
 			return rejected
 		}
-		for began := s.Now(); time.Duration(s.Now()-began) < 15*time.Second; {
+		for began := s.Now(); s.Now()-began < 15*time.Second; {
 			round()
 		}
 		s.knownIssue(round() > 0, "after 15 s of steady demand, requests are rejected on an empty link")

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/config/placement"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/node"
@@ -178,8 +179,14 @@ func (c *cluster) expectListed(id unit.NodeID, unconfirmed bool) {
 		r.Cursor = a.Page.Next
 	}
 	for _, l := range c.listed[c.folders[id].Name()] {
+		var ids []unit.LinkID
+		for _, name := range l.Links {
+			if link, ok := placement.LinkNamed(c.node(id).Plan(), name); ok && l.Path == "" {
+				ids = append(ids, link)
+			}
+		}
 		want = append(want, fmt.Sprintf("%+v", call.Reservation{
-			ID: l.ID, Path: l.Path, Class: l.Class, Group: l.Group, Owner: l.Owner, Links: l.Links, Rate: l.Kbps,
+			ID: l.ID, Path: l.Path, Class: l.Class, Group: l.Group, Owner: l.Owner, Links: l.Links, LinkIDs: ids, Rate: l.Kbps,
 			Expires: unit.TimeOf(l.ExpiresAt), Unconfirmed: unconfirmed, Revision: call.Unrevised,
 		}))
 	}
