@@ -6,11 +6,16 @@ It is what [bug-revocation-leaves-no-key.md](bug-revocation-leaves-no-key.md) le
 
 **Cause.** The command never asked whether the steward that commits it could do without the node.
 
-**Fix.** It refuses while other members do not answer and the rest would be no majority. It names them, and says how to go on. `TestAKeyIsNotRevokedIfTheArbiterNeedsItsEdgeForMembersThatAreAway` in `cli` fails without that.
+**Fix.** It refuses while other members do not answer and the rest would be no majority. It names them, and says how to go on. `TestAKeyIsNotRevokedIfTheArbiterNeedsItsEdgeForMembersThatAreAway` in `operator` fails without that.
 
 Refusing whenever the rest are no majority was the first idea. A cluster of one or two could then never revoke a key, so it is still allowed there while every member answers.
 
-**Cost.** Two surveys. A leaked key of a needed member stays valid until the absent ones are back, replaced or retired. A member that fails just after the survey can still leave the steward waiting for the new key.
+**Cost.** A commit and a question to each member, which waits for up to 2 s. A leaked key of a needed member stays valid until the absent ones are back, replaced or retired. A member that fails just after that can still leave the steward waiting for the new key.
 
-**A member that answers, but cannot save.** A model tester of this fix saw the command go ahead beside a member whose disk was frozen. Such a member is no part of a majority, so one that `status` shows with a stalled disk now counts as away.
-The same test has three cases for that. A disk that froze too recently to have been noticed is like a member that fails just after the survey.
+## A member that answers, but cannot save
+
+A model tester of this fix saw the command go ahead beside a member whose disk was frozen. Such a member answers the command's survey, but is no part of a majority.
+
+Our first try counted the members that `status` shows with a stalled disk. Its unit test passed, but the real case failed twice in two runs: an idle node has nothing to write, and still showed as "ok" 10 s after the freeze.
+
+So the check has moved from the command to the leader. That commits an entry, which gives every member something to save, and asks each to answer once it has. The same test has three cases of a stalled disk.

@@ -2,11 +2,9 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
-	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -51,7 +49,7 @@ func (a *admin) revokeKeys(folder *nodedir.Cluster, edge string) error {
 		if old.Keys.RevocationsOf(id) > before {
 			return old, nil
 		}
-		return placement.RevokeKeys(old, id), a.checkArbiterCanSpare(edge)
+		return placement.RevokeKeys(old, id), nil
 	})
 	if err != nil {
 		return err
@@ -64,29 +62,4 @@ func (a *admin) revokeKeys(folder *nodedir.Cluster, edge string) error {
 	a.say("Copy %s to the machine of %s, which is cut off until then.\n", paths[0], edge)
 	a.reportStragglers("may still take the revoked key")
 	return nil
-}
-
-// checkArbiterCanSpare refuses to cut off a member that the Arbiter needs because others are away or cannot save. It could not then finish this change, or make another.
-// With every member there, a cluster of one or two has nothing to wait for.
-func (a *admin) checkArbiterCanSpare(edge string) error {
-	cluster, err := a.getCluster()
-	if err != nil {
-		return err
-	}
-	_, unable, err := a.getPlan(true)
-	if err != nil {
-		return err
-	}
-	for _, n := range cluster.Edges {
-		if n.Health == v1.Health_HEALTH_DISK_STALLED {
-			unable = append(unable, n.Id)
-		}
-	}
-	arbiter := cluster.Stewards[plan.Arbiter]
-	away := slices.DeleteFunc(slices.Clone(arbiter.Voters), func(v string) bool { return v == edge || !slices.Contains(unable, v) })
-	if left := len(arbiter.Voters) - len(away) - 1; len(away) == 0 || 2*left > len(arbiter.Voters) || !slices.Contains(arbiter.Voters, edge) {
-		return nil
-	}
-	return fmt.Errorf("nothing is revoked: it would cut %s off, and steward %s, which orders all changes, has no majority without it while these members do not answer or cannot save: %s; "+
-		"bring them back, or give them new folders or retire them if they are lost, and run this again", edge, arbiter.Id, someOf(away))
 }

@@ -68,10 +68,7 @@ func (s *Service) Attest(ctx context.Context, r *v1.AttestRequest) (*v1.AttestRe
 
 // attestOwnDisk confirms a put-back only once it is saved. A crash would lose it, and the next start would believe the disk.
 func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) (err error) {
-	var (
-		change string
-		saved  func() bool
-	)
+	var change string
 	s.node.Do(func(c Core) {
 		var due bool
 		switch due, err = s.attested.take(q.Topic, q.Basis.Disk); {
@@ -84,7 +81,6 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 			c.VouchForEdge()
 			change = "attest that this edge's disk has lost nothing"
 		}
-		saved = c.WatchSaves()
 	})
 	if change != "" {
 		s.logChange(author, change)
@@ -92,11 +88,7 @@ func (s *Service) attestOwnDisk(ctx context.Context, q question, author string) 
 	if err != nil || q.Topic != topicPutBack {
 		return err
 	}
-	done := await(ctx, func() (done bool) {
-		s.node.Do(func(Core) { done = saved() })
-		return done
-	})
-	if !done {
+	if !s.awaitSaves(ctx) {
 		return status.Error(codes.Unavailable, "its disk has not saved the declaration; give it again, or with --node-dir before the next start")
 	}
 	return nil

@@ -276,6 +276,9 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	if err := s.vetGrowth(current, next); err != nil {
 		return err
 	}
+	if err := s.vetRevocations(ctx, current, next); err != nil {
+		return err
+	}
 	if err := s.vetFeatures(ctx, current, next); err != nil {
 		return err
 	}

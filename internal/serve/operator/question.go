@@ -29,6 +29,7 @@ const (
 	topicSureBooks                  // The same, with the ledger.
 	topicLinkBasis                  // What was last declared of the links in Basis?
 	topicDiskBasis                  // Which process are you, and what have you been told of your disk?
+	topicSaved                      // Answer once your disk has all that you have done.
 	topicPropose                    // Commit Plan.
 	topicFound                      // Found what Plan refounds on you, with States.
 	topicEndFences                  // End your edge's fences.
@@ -152,6 +153,11 @@ func (s *Service) answer(ctx context.Context, q question) (reply, error) {
 		return s.ownLinkBasis(ctx, q)
 	case topicDiskBasis:
 		return reply{Basis: s.ownDiskBasis()}, nil
+	case topicSaved:
+		if !s.awaitSaves(ctx) {
+			return reply{}, status.Error(codes.Unavailable, "its disk is not saving")
+		}
+		return reply{}, nil
 	case topicEdge:
 		edge := s.edge()
 		return reply{Edge: &edge, Release: view.Release}, nil
