@@ -18,6 +18,8 @@ A model tester of the tests pointed out that the rig forgave a minute after any 
 
 A crash, a power loss, a clean stop and a move are none of them. Two planted bugs, a minute after a power loss and one after a clean stop, show that it catches each.
 
+A steward's "no account" that was meant for an earlier process, and delayed past a restart, also counts. It cost one seed a needless minute, which real connections rule out, since they end with the process.
+
 It does not check how long a minute that was due lasts, beyond the final wait of a seed, and one cause excuses an edge for the rest of that seed.
 
 The same sweep showed a gap in `needless-doubt`. An edge that is being removed can lose its trust between a power loss and its check-in, and is then rightly in doubt.

@@ -1,7 +1,7 @@
 # A slow disk set the pace of a refill, and of a steward
 
 Found by chaos with tiny limits, in which about one seed in 2,000 to 6,000 ended in `no-backup` or `stuck`. That failed `TestPromisesHoldWithTinyLimits` on about 7% of the commits that shift seeds.
-Each made steady progress, and [the first look](sweeping-the-fixes.md) blamed the tiny limits. They only made three rules show that bind the shipped build too, at a larger size.
+Each made steady progress, and [the first look](sweeping-the-fixes.md) blamed the tiny limits. They only made some rules show that bind the shipped build too, at a larger size.
 
 ## One slice in each sync
 
@@ -19,6 +19,13 @@ With that fixed, the tail was hardly shorter. A refill's window narrowed at ever
 It stayed at its least, and one compaction took 13 s. A queue delays every shipment, so the window now narrows only after eight slow trips running. It still widens only after a quick one.
 `TestJitterIsNotTakenForAQueue` shows it. The cost is that a line which becomes slower keeps its queue for seven more receipts.
 
+## A full keeper waited for two timers
+
+Once some seeds had long ids, one in about 10,000 missed the deadline again. A keeper that holds too much for its disk refuses frames. It then waited for its lazy sync, and its edge for the next poll, so each window took about a second.
+A keeper now syncs when it is half full, and the edge asks a full one again after 50 ms, for as long as its disk is saving. `TestAStreamThatFillsItsKeeperWaitsOnlyForTheDisk` fails without either.
+
+I had built the first half earlier and taken it out, because the real store already syncs at 256 KiB. That does hide it in the shipped build, but the wait for the poll was real on any disk that is slower than the line.
+
 ## Full entries waited for company
 
 A leader keeps two entries in flight, so that operations share the next. It did so also when the next was full, which capped a steward at two full entries for each commit, and let the backlog grow past that.
@@ -28,7 +35,6 @@ A full entry now goes at once, up to 16 in flight, which bounds the memory while
 
 - **A larger slice, in proportion to the wait.** A slice is turned into a count of records, so it would still have paid a sync for a stretch of cancelled tombstones.
 - **Beginning the compaction again for a backup that needs a base.** A backup that keeps falling behind would keep the log from ever being trimmed.
-- **A prompt sync when a keeper is half full.** The simulated keeper stalls for its lazy sync, but the real store already syncs at 256 KiB, so the code would have served only the test.
 - **Longer deadlines.** They would have excused the same slowness in the shipped build.
 
 ## Finding more of so rare a thing

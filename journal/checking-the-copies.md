@@ -20,7 +20,7 @@
 
 What has ended is for the checker to say, and not for a log, so a wrong tombstone excuses nothing. Five planted bugs show that each rule catches what it should, the rarest in about 200 seeds.
 
-It found [one bug](bug-erased-copy-is-vouched-for.md) at once.
+It found [one bug](bug-erased-copy-is-vouched-for.md) at once, and [another](bug-twin-cleared-before-the-merge-is-saved.md) in some 20,000 seeds.
 
 ### What it lets pass
 

@@ -161,7 +161,7 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 				part.Frame.Trim = false
 			}
 			whole = whole || part.Frame.Trim
-			part.Frame.Prompt = m.Sync
+			part.Frame.Prompt = m.Sync || k.halfFills(s, part.Frame)
 			k.write(s, extent{part.End, whole}, part.Frame)
 		}
 	}
@@ -177,6 +177,12 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 }
 
 func (k *Keeper) full(s *stored) bool { return s.unsavedBytes > maxUnsaved/len(k.copies) }
+
+// halfFills reports whether a frame takes a copy past half of what may wait for the disk. Its stream would soon stop for a lazy sync.
+func (k *Keeper) halfFills(s *stored, f disk.Frame) bool {
+	left := maxUnsaved/len(k.copies)/2 - s.unsavedBytes
+	return left >= 0 && left < headerSize+len(f.Data)
+}
 
 func (k *Keeper) receipt(s *stored, a wire.Attempt) *wire.Receipt {
 	return &wire.Receipt{Attempt: a, Has: s.end, Whole: s.whole, Synced: s.synced.end, SyncedWhole: s.synced.whole, Full: k.full(s)}

@@ -122,6 +122,9 @@ func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stoppe
 	unconfirmed := s.unconfirmed(t)
 	t.has, t.synced, t.full, t.stale = r.Has, extent{r.Synced, r.SyncedWhole}, r.Full, false
 	t.heardAt, t.askedAt, t.probe = now, unit.Never, firstProbe
+	if t.full && t.saving() { // It will have room after one sync.
+		t.askAt = min(t.askAt, now.Add(firstProbe))
+	}
 	if r.SentAt != 0 {
 		trip, bytes := now.Sub(r.SentAt), max(unconfirmed-s.unconfirmed(t), 0)
 		t.pace.confirm(trip, queueTime, bytes, unconfirmed)

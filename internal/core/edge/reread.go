@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"headroom/internal/core/backup"
@@ -25,6 +27,8 @@ func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
 	}
 	switch {
 	case r.intake != nil && r.intake.from == node, r.fetcher(node) != nil:
+	case !r.wants(node, has) && r.mayRestOnIntake(has):
+		r.intake.twins[node] = has
 	case !r.wants(node, has):
 		r.spend(node)
 		return false
@@ -35,6 +39,20 @@ func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
 	}
 	r.spent = slices.DeleteFunc(r.spent, func(n unit.NodeID) bool { return n == node })
 	return true
+}
+
+// mayRestOnIntake reports whether a copy may seem needless only because of another, which the log has yet to save.
+func (r *restorer) mayRestOnIntake(has unit.Mark) bool {
+	return r.intake != nil && has != unit.Mark{} && has.Incarnation != r.machine.Head().Incarnation
+}
+
+// releaseTwins judges those copies again, now that it has.
+func (r *restorer) releaseTwins(in *intake) {
+	for _, node := range slices.Sorted(maps.Keys(in.twins)) {
+		if !r.fetch(node, cmp.Or(r.shipper.End(node), in.twins[node])) {
+			r.shipper.Clear(node)
+		}
+	}
 }
 
 // outgrown reports whether a start's second read will find no close, because the copy has gone on past its end.

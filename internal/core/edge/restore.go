@@ -41,6 +41,8 @@ type intake struct {
 	merging bool          // The job is changing the book.
 	heir    *inheritance  // Set if the copy was closed, and its image has replaced this edge's.
 	savedAt unit.Position // This frame completes it. It is zero until that is written.
+
+	twins map[unit.NodeID]unit.Mark // These nodes must keep their copies until then too.
 }
 
 // inheritance is what becomes of the edge's own state once the log has restated a closed copy's book.
@@ -88,6 +90,7 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 	if in := r.intake; in != nil && in.savedAt != 0 && in.savedAt <= r.log.Synced() {
 		r.intake = nil
 		r.release(in.from)
+		r.releaseTwins(in)
 	}
 	var needless []unit.NodeID
 	r.fetchers = slices.DeleteFunc(r.fetchers, func(f *backup.Fetcher) bool {
@@ -101,7 +104,7 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 			r.shipper.Shelve(f.Node)
 			return false
 		default:
-			r.intake, r.taken = &intake{from: f.Node, unread: f.Frames}, append(r.taken, takenCopy{f.Node, f.Copy})
+			r.intake, r.taken = &intake{from: f.Node, unread: f.Frames, twins: map[unit.NodeID]unit.Mark{}}, append(r.taken, takenCopy{f.Node, f.Copy})
 			r.read(r.intake)
 		}
 		return true

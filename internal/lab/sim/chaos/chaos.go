@@ -14,6 +14,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
@@ -103,7 +104,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		BackupSync: world.Span{Min: time.Millisecond, Max: t.millis(50, 1000)},
 		Gather:     world.Span{Max: t.millis(0, 0, 1, 4)},
 		Noted:      func(*world.Machine) { t.noted = true },
-		Received:   t.heard,
+		Received:   t.received,
 		Trace:      trace,
 	})
 	t.Watch, t.Check.Blind = t.watch, t.blind
@@ -190,6 +191,15 @@ func (t *trial) watch(m *world.Machine) {
 			down = min(down, operatorWait) // Otherwise a fault would outlast the faults, while the cluster is being timed.
 		}
 		t.startAfter(m, down)
+	}
+}
+
+func (t *trial) received(m *world.Machine, from unit.NodeID, message wire.Message) {
+	t.heard(m, from, message)
+	for _, part := range wire.Parts(message) {
+		if s, ok := part.(*wire.Standing); ok && s.Epoch == 0 {
+			t.Check.ToldUnknown(m, s.Group.Steward)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/world"
 )
 
 // NeedlessMinute means that an edge refuses new ids as if it had lost releases, although nothing can have taken any.
@@ -45,11 +46,17 @@ func (c *Checker) checkBlindness(p *process, before *view.Edge) {
 	}
 }
 
+// ToldUnknown notes that a process has heard a steward say that it has no account for the edge, perhaps in answer to an earlier process.
+func (c *Checker) ToldUnknown(m *world.Machine, steward unit.StewardID) {
+	p := c.process(m)
+	p.strangers = append(p.strangers, steward)
+}
+
 // unknownToStewards reports whether a process is checking in, and none of its stewards had an account for the edge when it began.
 func (c *Checker) unknownToStewards(p *process, before *view.Edge) bool {
 	starting := before.Stage != "" && before.Stage != recovery.Serving.String() && before.Stage != recovery.InDoubt.String()
 	return starting && !slices.ContainsFunc(p.view.Accounts, func(a view.Account) bool {
 		opened, known := c.stewards[a.Steward].opened[p.edge.id]
-		return known && opened <= p.began
+		return known && opened <= p.began && !slices.Contains(p.strangers, a.Steward)
 	})
 }

@@ -98,6 +98,7 @@ type process struct {
 	view         view.Edge
 	began        unit.Time
 	applied      map[unit.StewardID]position
+	strangers    []unit.StewardID // see ToldUnknown
 	listing      *listing
 	answered     turn // the latest that has had an answer which rests on the log
 	life         *life

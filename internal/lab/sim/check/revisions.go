@@ -23,10 +23,11 @@ func (c *Checker) checkRevision(o *op, r *reservation, got *call.Reservation) {
 	}
 }
 
-// namesAnother reports whether a request may be about another reservation than the one that has its id.
+// namesAnother reports whether a request is about another reservation than the one that has its id.
 func (o *op) namesAnother() bool {
-	r := o.about
-	return o.Revision != 0 && slices.ContainsFunc(append(r.namesakes(), r), func(other *reservation) bool {
-		return other.claim != nil && !o.Revision.SameLife(other.claim.revision)
-	})
+	holder := o.about.claim
+	if holder == nil {
+		holder = o.about.inherited(o)
+	}
+	return o.Revision != 0 && holder != nil && !o.Revision.SameLife(holder.revision)
 }
