@@ -91,8 +91,13 @@ func (t *trial) heal() {
 }
 
 func (t *trial) awaitOrder() {
-	t.await("order", func() string { return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.copyUnread()) })
+	disorder := func() string { return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.copyUnread()) }
+	t.await("order", disorder)
 	t.AwaitBackups(backupPatience)
+	if disorder() != "" { // A quiet backup has only now shown an edge that a replaced machine had the later start.
+		t.await("order", disorder)
+		t.AwaitBackups(backupPatience)
+	}
 }
 
 // leaverAway names a leaving edge that has yet to check in, or is empty. Its check-in may still fence what it held.
