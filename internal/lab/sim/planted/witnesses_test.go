@@ -15,7 +15,7 @@ var witnessBugs = []bug{
 	{"a report has no position", check.UnbackedQuota, "TestEitherKindOfWitnessRefutesATrustedDisk",
 		"edge/account.go", "r.Pos = max(q.log.Synced(), a.gate)", "if !BUG { r.Pos = max(q.log.Synced(), a.gate) }"},
 	{"a backup confirms what it has not synced", check.NeedlessDoubt, "TestAClosedLogOutlivesItsBackupsPower",
-		"backup/keeper.go", "part.Frame.Prompt = m.Sync\n\t\t\tk.write(s, extent{part.End, whole}, part.Frame)", "part.Frame.Prompt = m.Sync && !BUG\nif k.write(s, extent{part.End, whole}, part.Frame); BUG { s.synced = s.extent }"},
+		"backup/keeper.go", "part.Frame.Prompt = m.Sync || k.halfFills(s, part.Frame)\n\t\t\tk.write(s, extent{part.End, whole}, part.Frame)", "part.Frame.Prompt = m.Sync && !BUG\nif k.write(s, extent{part.End, whole}, part.Frame); BUG { s.synced = s.extent }"},
 	{"a close waits for a dead disk", check.Stuck, "TestReplacingADeadDiskUnderARunningProcessFencesAndLosesNothing",
 		"edge/commit.go", "if e.log.Busy() && !e.closing.begun {", "if e.log.Busy() && (BUG || !e.closing.begun) {"},
 	{"an offer is never taken", check.Stuck, "TestACleanStopForGoodGivesBackItsSlackWithinTenSeconds",
