@@ -7,8 +7,10 @@ After 30,000 quick changes, the former holder's was two minutes ahead, and so lo
 Refusing changes that run far ahead was the other choice, but it would fail a caller that has done nothing wrong.
 
 **The successor was waiting to be regained.** The Release of an id that is not live ignored its revision, and left an ending for every holder of the id. The successor's regain then gave `not_found`, with 295 s left.
-If [the log has seen that revision end](bug-power-loss-revives-a-session.md), the Release now leaves only the kind of tombstone that a regain may pass. The mark of an overdue reservation names its holder, so the two can be told apart.
+The first fix spared the successor only if [the log had seen the named revision end](bug-power-loss-revives-a-session.md). A model tester of that change broke it with a former holder that had merely expired (`expired-holder-blocks-regain.py`).
+Working out which holder is the later one was the wrong question. Such a Release now leaves an ending for the reservation that it names, under the id and the revision's high bits, and a tombstone of the kind that a regain may pass.
+Regains and merges both look for that ending, so it also holds if the edge knows neither holder.
 
-**Left.** If both holders were in the lost records, the edge knows neither, and either one's Release ends the id.
+**Cost.** After that Release the id still reads as `data_loss`, where it read `not_found`. That is the truth, since another holder may be lost.
 
-**Tests.** `TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor` and `TestAFormerHoldersReleaseLetsItsSuccessorBeRegained`, in `internal/core/edge`.
+**Tests.** `TestAReleaseInDoubtEndsOnlyTheLostHolderThatItNames`, `TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor` and `TestAFormerHoldersReleaseLetsItsSuccessorBeRegained`, in `internal/core/edge`.

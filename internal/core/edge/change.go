@@ -143,8 +143,8 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 	if refusal := e.countUnknown(); refusal != nil {
 		return refusal
 	}
-	if _, state := e.book.Find(k); state == book.Unknown && e.namesFormerHolder(r, k) {
-		e.endID(overdueKey(k)) // That keeps a delayed Reserve out, and lets a later holder be regained.
+	if e.mayHaveAnotherHolder(r, k) {
+		e.endHolder(r, k)
 		return &done
 	}
 	e.recordEnd(k, &book.Entry{})

@@ -29,8 +29,8 @@ type endedID uint64
 
 func endedIDOf(k book.Key) endedID { return endedID(k[1]) }
 
-// overdueIDOf has an ending at the same stamp as an id's own, if that says only that one reservation's restored expiry has passed.
-func overdueIDOf(k book.Key, r call.Revision) endedID { return endedID(k[0] ^ r.Life()) }
+// holderIDOf is for an ending of just one of an id's reservations. At the same stamp as the id's own, it says only that a restored expiry has passed.
+func holderIDOf(k book.Key, r call.Revision) endedID { return endedID(k[0] ^ r.Life()) }
 
 type ending struct {
 	id endedID
@@ -67,11 +67,11 @@ func (t *endings) find(id endedID) (at lineage.Stamp, found bool) {
 	return at, found
 }
 
-// overdue reports whether the last that is known of an id is one reservation's expiry, which a lost extension may have moved.
-func (t *endings) overdue(k book.Key, r call.Revision) bool {
-	passed, found := t.find(overdueIDOf(k, r))
+// ofHolder reports whether one reservation has an ending of its own. It is overdue if that is an expiry, which a lost extension may have moved.
+func (t *endings) ofHolder(k book.Key, r call.Revision) (found, overdue bool) {
+	own, found := t.find(holderIDOf(k, r))
 	ended, _ := t.find(endedIDOf(k))
-	return found && passed == ended
+	return found, found && own == ended
 }
 
 // fits reports whether an id has an ending already, or may have one.
@@ -117,11 +117,13 @@ func (rec *recorder) recordEnding(end ending, c claim) {
 }
 
 // recordEnd is recordEnding for an id that this incarnation ends now. While a copy is to come, every end is kept.
-func (e *Edge) recordEnd(k book.Key, was *book.Entry) {
+func (e *Edge) recordEnd(k book.Key, was *book.Entry) { e.recordEndOf(endedIDOf(k), was) }
+
+func (e *Edge) recordEndOf(id endedID, was *book.Entry) {
 	if !e.recovery.TakesCopies() {
 		return
 	}
-	id, c := endedIDOf(k), endedAnew
+	c := endedAnew
 	if was.Rate == 0 {
 		c = endedUnknown
 	}

@@ -39,7 +39,7 @@ func (e *Edge) expire() unit.Mono {
 func (e *Edge) lapse(k book.Key, entry book.Entry) {
 	if entry.Restored { // A later change may yet turn up.
 		e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
-		e.records.recordEnding(ending{overdueIDOf(k, entry.Revised()), entry.Stamp}, endedSurely)
+		e.records.recordEnding(ending{holderIDOf(k, entry.Revised()), entry.Stamp}, endedSurely)
 	} else {
 		e.recordEnd(k, &entry)
 	}

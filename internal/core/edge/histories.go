@@ -81,6 +81,11 @@ func (m *merger) endedSince(history *image, id endedID, change lineage.Stamp) bo
 	return found && !m.before(at, change)
 }
 
+// hasEnded reports whether a history has ended an entry's id since its last change, or that reservation alone.
+func (m *merger) hasEnded(history *image, k book.Key, entry *book.Entry) bool {
+	return m.endedSince(history, endedIDOf(k), entry.Stamp) || m.endedSince(history, holderIDOf(k, entry.Revised()), entry.Stamp)
+}
+
 func (m *merger) before(a, b lineage.Stamp) bool {
 	return lineage.Before(m.both.Mark(a), m.both.Mark(b))
 }
@@ -107,7 +112,7 @@ func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
 	switch _, state := m.theirs.book.Find(k); {
 	case state == book.Live:
 		return false
-	case state == book.Dead && !m.before(m.theirEnd(), ours.Stamp), m.endedSince(m.theirs, endedIDOf(k), ours.Stamp):
+	case state == book.Dead && !m.before(m.theirEnd(), ours.Stamp), m.hasEnded(m.theirs, k, ours):
 		return true
 	}
 	return m.their.Reflects(ours.Stamp) || m.theirWord.Settles(m.both.Mark(ours.Stamp).Incarnation) || m.forfeited(m.e.routeOf(ours), ours.Stamp)
@@ -122,7 +127,7 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 		return
 	case state == book.Live && (!own.Restored || !m.before(own.Stamp, entry.Stamp)):
 		return
-	case state == book.Dead, m.endedSince(e.image, endedIDOf(k), entry.Stamp): // The tombstone is this incarnation's own.
+	case state == book.Dead, m.hasEnded(e.image, k, &entry): // The tombstone is this incarnation's own.
 		return
 	case e.recovery.Record().Word.Settles(m.both.Mark(entry.Stamp).Incarnation):
 		m.keepDead(k, e.deadUntil())

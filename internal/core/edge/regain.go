@@ -30,19 +30,26 @@ func (e *Edge) unregainable(r *call.Request, k book.Key, state book.State) *call
 	return nil
 }
 
-// sawEnd reports whether the log covers the time at which a revision was made. If the book lacks the reservation all the same, it has ended.
+// sawEnd reports whether a reservation that the book lacks has ended. It has if the log covers the time at which its revision was made.
 func (e *Edge) sawEnd(k book.Key, revision call.Revision) bool {
 	record := e.recovery.Record()
-	if record.Forked || e.endings.overdue(k, revision) {
-		return false
+	if found, overdue := e.endings.ofHolder(k, revision); found || record.Forked {
+		return found && !overdue
 	}
 	ender, found := e.enderOf(k)
 	return revision.Passed() <= record.ReachesForAll() || found && revision.Passed() <= record.Reaches(ender)
 }
 
-// namesFormerHolder reports whether a Release of an unknown id is about a reservation that ended before a loss, so that another may be lost.
-func (e *Edge) namesFormerHolder(r *call.Request, k book.Key) bool {
-	return r.Revision != 0 && e.rules().Absent == recovery.MaybeLost && !e.endedHere(k) && e.sawEnd(k, r.Revision)
+// mayHaveAnotherHolder reports whether a Release names one reservation of an id whose others the edge may have lost.
+func (e *Edge) mayHaveAnotherHolder(r *call.Request, k book.Key) bool {
+	_, state := e.book.Find(k)
+	return state == book.Unknown && r.Revision != 0 && e.rules().Absent == recovery.MaybeLost && !e.endedHere(k)
+}
+
+// endHolder ends only that one. Its tombstone keeps out a delayed first Reserve, and lets another be regained.
+func (e *Edge) endHolder(r *call.Request, k book.Key) {
+	e.recordEndOf(holderIDOf(k, r.Revision), &book.Entry{})
+	e.endID(overdueKey(k))
 }
 
 // endedHere reports whether this incarnation, which is in doubt, has ended an id that is not in the book.

@@ -110,3 +110,38 @@ func TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor(t *testing.T) {
 	c.must(0, naming(call.Release, former))
 	c.must(0, extending(later))
 }
+
+func TestAReleaseInDoubtEndsOnlyTheLostHolderThatItNames(t *testing.T) {
+	for name, settle := range map[string]time.Duration{"the backups have the former": time.Second, "they have neither": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			request := c.reserve("tv", 8*mbps, lasting(3*time.Second))
+			former := c.must(0, request)
+			c.Run(settle)
+			later := c.loseDiskAfter(func() call.Reservation {
+				c.Run(call.DeadTime + 10*time.Second)
+				request.TTL = 5 * time.Minute
+				return c.must(0, request)
+			})
+			c.Run(2 * time.Second)
+			c.must(0, naming(call.Release, former))
+			c.expectOutcome(regaining(former), call.NotFound)
+			c.Run(2 * call.DeadTime)
+			c.expectOutcome(regaining(former), call.NotFound)
+			c.must(0, regaining(later))
+		})
+	}
+}
+
+func TestALateCopyBringsBackNoHolderThatWasReleasedByItsRevision(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	released, kept := c.must(0, c.reserve("tv", 8*mbps)), c.must(0, c.reserve("tv", 8*mbps))
+	arrive := c.lateBackup(0)
+	c.must(0, naming(call.Release, released))
+	c.Run(2 * call.DeadTime)
+	arrive()
+	c.within(10*time.Second, "the copy is merged", func() bool { return c.ask(0, naming(call.Get, kept)).Outcome == call.OK })
+	c.Run(time.Second)
+	c.expectOutcome(extending(released), call.MaybeLost)
+	c.expectOutcome(regaining(released), call.NotFound)
+}
