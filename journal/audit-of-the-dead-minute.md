@@ -27,6 +27,9 @@ The revision works only while the doubt lasts, so from the fence's end to the mi
 
 No surviving node has those releases, so both are reported as `limit:lost-release`, with exit code 4. `limit:rejects-live` is still met, 43 times in that run of `trusted`.
 
+A run of `unknowns` also had two reads, of renewed reservations, that gave `unconfirmed` in the instant of a refounding. The guarantees have said so since ba76e8d, and the judge had not been told.
+It now allows that from the command until the edge must have heard of it, and at no other time.
+
 ## Elsewhere
 
 The helpers in `verify/e2e` waited out such a refusal after any event. Each test now names the edges that it has given cause, and any other fails it at once.

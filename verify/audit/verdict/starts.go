@@ -43,8 +43,11 @@ func (j *judge) checkRestored(s story, op *history.Op, k known) (why string) {
 		mayBeOrdinary := kept && end.Start < op.Done || slices.ContainsFunc(s, func(o *history.Op) bool {
 			return changes(o) && !precedes(op, o) && l.Began < o.Done && (o.Outcome == history.Uncertain || o.Outcome == history.Live && !o.Got.Unconfirmed)
 		})
-		// An edge that is catching up again may mark anything as unconfirmed.
-		restarted := slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+		// An edge that is catching up again may mark anything as unconfirmed. So may one that waits for a refounded steward's first answer.
+		catchingUp := slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
+			if f.Kind == history.Refounded {
+				return f.Start < op.Done && op.Sent < j.heardBy(f.Ended, op.Edge)
+			}
 			return f.Kills() && f.Hits(op.Edge) && l.Start < f.Start && f.Start < op.Done && !j.settled(op)
 		})
 		switch {
@@ -57,7 +60,7 @@ func (j *judge) checkRestored(s story, op *history.Op, k known) (why string) {
 		case !op.Got.Unconfirmed:
 		case op.Got.Expires > k.ceiling+rounding || !slices.Contains(k.terms, op.Got.Terms):
 			return "changed a restored reservation, and left it unconfirmed"
-		case !restarted && (kept && end.Ended < op.Sent || s.renewed(l.Fault) < op.Sent):
+		case !catchingUp && (kept && end.Ended < op.Sent || s.renewed(l.Fault) < op.Sent):
 			return "shows it unconfirmed after it became ordinary"
 		}
 		break

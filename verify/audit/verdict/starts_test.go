@@ -14,6 +14,15 @@ func (s *script) kept(lost float64) {
 	s.event(history.Fault{Kind: history.FenceKept, Edges: []string{"a"}}, 4)
 }
 
+// unconfirmedAgain has a renew what it restored, a steward refounded at 4 s, and a show it unconfirmed.
+func (s *script) unconfirmedAgain(when float64) {
+	s.Network.Links["wide"] = history.Link{Capacity: 200} // The renewal needs room beside the fence.
+	s.wiped()
+	s.show(3.7, history.Extend, "a1", 60, 9)
+	s.event(history.Fault{Kind: history.Refounded}, 4)
+	s.show(when, history.Get, "a1", 60, 9).Got.Unconfirmed = true
+}
+
 // crashedCutOff kills a inside a cut. It admits again so long after its restart.
 func (s *script) crashedCutOff(after float64) {
 	s.Edges[0].Horizons["wide"] = at(100)
@@ -74,6 +83,9 @@ func (s *script) lateRepeat(kbps history.Kbps) {
 }
 
 var startCases = []example{
+	{"unconfirmed until a refounded steward answers", right, func(s *script) { s.unconfirmedAgain(4.005) }},
+	{"unconfirmed before the refounding", WrongAnswer, func(s *script) { s.unconfirmedAgain(3.9) }},
+	{"unconfirmed long after it", WrongAnswer, func(s *script) { s.unconfirmedAgain(6.1) }},
 	{"reserved a minute after its last release", right, func(s *script) {
 		s.call(2, history.Release, "b1", history.Uncertain)
 		s.call(30, history.Release, "b1", history.Released)
