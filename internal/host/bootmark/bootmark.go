@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -103,9 +104,12 @@ func Open(cluster string, node unit.NodeID) (*Mark, disk.Boot, error) {
 	case err != nil:
 		return m, disk.Boot{}, err
 	}
-	marks, err := m.read()
+	marks, whole, err := m.read()
 	if err == nil {
 		err = m.rewrite()
+	}
+	if whole > 0 && (errors.Is(err, unix.ENOSPC) || errors.Is(err, io.ErrShortWrite)) {
+		err = m.carryOn(whole)
 	}
 	if err != nil {
 		clear(m.values) // This process has not heeded them, and so must not pass them on.
@@ -150,11 +154,12 @@ func discard(f *os.File) {
 	}
 }
 
-func (m *Mark) read() (map[disk.LogID][]byte, error) {
+// read returns this boot's values, and how many bytes of the file are whole.
+func (m *Mark) read() (map[disk.LogID][]byte, int, error) {
 	content, err := os.ReadFile(m.path)
 	rest, sameBoot := bytes.CutPrefix(content, m.header)
 	if !sameBoot {
-		return nil, unlessMissing(err)
+		return nil, 0, unlessMissing(err)
 	}
 	found := map[disk.LogID][]byte{}
 	for len(rest) >= recordOverhead {
@@ -173,7 +178,31 @@ func (m *Mark) read() (map[disk.LogID][]byte, error) {
 	if sameClock {
 		found[clockKey] = memo
 	}
-	return found, err
+	return found, len(content) - len(rest), err
+}
+
+// carryOn appends to the file of an earlier process. Unlike a new file, that takes no space.
+func (m *Mark) carryOn(whole int) error {
+	f, err := os.OpenFile(m.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	m.use(f, whole, m.content())
+	return f.Truncate(int64(whole))
+}
+
+func (m *Mark) use(f *os.File, size int, content []byte) {
+	discard(m.file)
+	m.file, m.size, m.limit = f, size, 2*len(content)+growth
+}
+
+// content is a file that holds only the latest values.
+func (m *Mark) content() []byte {
+	content := bytes.Clone(m.header)
+	for key, value := range m.values {
+		content = appendRecord(content, key, value)
+	}
+	return content
 }
 
 func appendRecord(b []byte, key disk.LogID, value []byte) []byte {
@@ -233,12 +262,9 @@ func (m *Mark) Restore() error {
 	return m.rewrite()
 }
 
-// rewrite replaces the file with one that holds only the latest values.
+// rewrite replaces the file with its shortest form.
 func (m *Mark) rewrite() error {
-	content := bytes.Clone(m.header)
-	for key, value := range m.values {
-		content = appendRecord(content, key, value)
-	}
+	content := m.content()
 	f, err := os.OpenFile(m.path+".new", os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -249,8 +275,7 @@ func (m *Mark) rewrite() error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	discard(m.file)
-	m.file, m.size, m.limit = f, len(content), 2*len(content)+growth
+	m.use(f, len(content), content)
 	return nil
 }
 
