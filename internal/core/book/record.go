@@ -36,6 +36,8 @@ const (
 // The usual sizes of records, apart from the text.
 const (
 	putBytes = 40
+	// PutExcess is by how much the record of a live entry may be longer than RecordBytes counts it.
+	PutExcess = 20
 	// EndBytes is that of a tombstone, and about that of the end of an entry which is Stated.
 	EndBytes = 25
 	// EventBytes is that of a restated event.

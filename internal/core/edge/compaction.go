@@ -44,6 +44,7 @@ type compaction struct {
 	unfinished int // So many compactions have begun since the last one ended.
 	logBytes   int // A restart would read this many bytes.
 	baseBytes  int // This many of them follow the latest base.
+	trimmedTo  int // The last trim left this many.
 }
 
 type phase uint8
@@ -76,7 +77,7 @@ func (s *compaction) count(f disk.Frame) {
 	s.logBytes += len(f.Data) + frameOverhead
 	s.baseBytes += len(f.Data) + frameOverhead
 	if f.Trim {
-		s.logBytes, s.unfinished = s.baseBytes, 0
+		s.logBytes, s.trimmedTo, s.unfinished = s.baseBytes, s.baseBytes, 0
 	}
 }
 
@@ -138,7 +139,7 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 // usualSlice is how many bytes are restated in a frame that is being written anyway.
 func (e *Edge) usualSlice() int {
 	room := e.log.Pending() + frameOverhead
-	if e.space.Full && e.compaction.hurried { // New records must take little of the space that it needs.
+	if e.compaction.hurried && e.spaceTight() { // New records must take little of the space that it needs.
 		return max(room, frameSlices*min(room, compactionSlice))
 	}
 	if live, dead := e.book.RecordBytes(); e.compaction.phase != restatingLive || dead > tombstoneShare*live {

@@ -29,7 +29,7 @@ func (e *Edge) expire() unit.Mono {
 			return unit.Never
 		case due > now:
 			return e.clock.At(due).Add(expiryGrain)
-		case e.records.overfull(), !turn.Lasts(): // The sync or the pacer wakes the edge.
+		case e.records.overfull(), e.compactionFirst(), !turn.Lasts(): // The sync or the pacer wakes the edge.
 			return unit.Never
 		}
 		e.book.Expire(now.Add(-allowance), e.lapse)

@@ -46,14 +46,16 @@ func (c *cluster) batch(edits ...func(*call.Request)) (ids []string) {
 }
 
 // askEach makes one request for each id, and returns how many succeed.
-func (c *cluster) askEach(ids []string, r call.Request) (count int) {
+func (c *cluster) askEach(ids []string, r call.Request) int { return c.countOutcome(ids, r, call.OK) }
+
+func (c *cluster) countOutcome(ids []string, r call.Request, want call.Outcome) (count int) {
 	for some := range slices.Chunk(ids, 100) {
 		requests := make([]call.Request, len(some))
 		for i, id := range some {
 			requests[i], requests[i].ID = r, id
 		}
 		for _, a := range c.askAll(0, requests...) {
-			if a.Outcome == call.OK {
+			if a.Outcome == want {
 				count++
 			}
 		}
@@ -105,8 +107,12 @@ func TestALoopOfCrashesDoesNotLengthenTheLog(t *testing.T) {
 			if n := c.askEach(live, call.Request{Op: call.Get}); n != len(live) {
 				t.Errorf("%d of %d reservations are left", n, len(live))
 			}
-			if n := c.askEach(released, call.Request{Op: call.Reserve, Path: "alt", Rate: 1, TTL: hour, Wait: time.Second}); n != 0 {
-				t.Errorf("%d released ids are admitted again within their minute", n)
+			dead := call.Ended
+			if name == "starts in doubt" {
+				dead = call.MaybeLost // An id that is live gives Exists, and a forgotten one is admitted.
+			}
+			if n := c.countOutcome(released, call.Request{Op: call.Reserve, Path: "alt", Rate: 1, TTL: hour, Wait: time.Second}, dead); n != len(released) {
+				t.Errorf("%d of %d released ids are dead within their minute", n, len(released))
 			}
 			if kept, _ := c.events(call.EventCursor{}); !slices.EqualFunc(kept, events, sameChange) {
 				t.Errorf("%d events are left of %d, or they differ", len(kept), len(events))
@@ -122,13 +128,13 @@ func sameChange(a, b call.Event) bool {
 // limitDisk gives the first edge's log a disk that can grow no more, and returns a check that the log has always fitted.
 func (c *cluster) limitDisk(size int) (check func()) {
 	open, most := c.Open, 0
-	first := c.node(0).Plan()
+	first := c.node(1).Plan()
 	c.Open = func(b world.Boot) (world.Process, error) {
 		if b.Self != 0 {
 			return open(b)
 		}
 		config := b.Config(first)
-		config.Space = func() disk.Space { return disk.Space{Spare: size - c.logBytes(), Full: true} }
+		config.Space = func() disk.Space { return disk.Space{Spare: size - c.logBytes()} }
 		return node.Open(config, writeWatcher{b.Env, func(f disk.Frame) { most = max(most, c.logBytes()+len(f.Data)) }}, b.Logs, b.Now)
 	}
 	c.Machines[0].Kill()

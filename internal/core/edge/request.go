@@ -133,7 +133,7 @@ func (e *Edge) screen(r *call.Request) *call.Answer {
 		return refusal
 	}
 	switch waiting := e.log.Waiting(); {
-	case (r.Op == call.Reserve || r.Op == call.Extend || r.Op == call.Modify) && e.Stalled():
+	case (r.Op == call.Reserve || r.Op == call.Extend || r.Op == call.Modify) && e.Stalled(), r.Op == call.Release && e.compactionFirst():
 		return &commitlog.NotSaving
 	case e.rules() == recovery.Rules{}:
 		return e.catchingUp()

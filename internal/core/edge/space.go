@@ -1,16 +1,14 @@
 package edge
 
 import (
-	"math"
-
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 )
 
 // Only a compaction frees space in the log, and it must write before it frees any. So the edge has its disk hold
-// enough ready for one. When the disk can give no more, the edge lives within what the log has: it compacts as soon as
-// the spare space is down to what that takes, and holds no more than fits twice. Old events give way before reservations do.
+// enough ready for one, and lives within what the disk can give: it compacts as soon as the spare space is down to
+// what that takes, and holds no more than fits twice. Old events give way before reservations do.
 
 // spaceMargin is for the notes of a base, and for the records that no estimate counts.
 const spaceMargin = 192 << 10
@@ -24,7 +22,7 @@ type space struct {
 }
 
 func (s *space) update() {
-	s.Space = disk.Space{Spare: math.MaxInt / 2}
+	s.Space = disk.Space{Spare: 1 << 50}
 	if s.ask != nil {
 		s.Space = s.ask()
 	}
@@ -33,13 +31,19 @@ func (s *space) update() {
 // padded is how much space to allow for restating so many bytes.
 func padded(bytes int) int { return bytes + bytes/4 + spaceMargin }
 
-// owed is how many bytes the edge must be able to write with no help from a trim: the tables, and for each
-// live entry the record of its end and its tombstone.
-func (e *Edge) owed() int { return e.worth() + 2*book.EndBytes*e.book.Live() }
+// owedToEnds is how many bytes it takes to end every live entry, and to restate its tombstone.
+func (e *Edge) owedToEnds() int { return 2 * book.EndBytes * e.book.Live() }
+
+// owed is how many bytes let the edge compact with no help from a trim, and keep no end waiting meanwhile.
+func (e *Edge) owed() int { return e.worth() + e.owedToEnds() }
+
+// baseCost is the most that restating the tables takes.
+func (e *Edge) baseCost() int { return e.worth() + book.PutExcess*e.book.Live() }
 
 // spaceWanted is how much the disk is to hold ready. It is enough for the edge to go on, and to grow a little, if the disk then fills.
+// Events get none: they never age, so an edge that had once been busy would hold that space for good.
 func (e *Edge) spaceWanted() int {
-	need := padded(e.owed() + e.history.records)
+	need := padded(e.owed())
 	return max(need-e.compaction.logBytes, 0) + need*3/2
 }
 
@@ -55,49 +59,60 @@ func (e *Edge) surplus() int {
 
 // eventRoom is how many bytes of events a compaction may restate.
 func (e *Edge) eventRoom() int {
-	if !e.space.Full {
-		return e.history.records
-	}
 	return min(max(e.surplus()*2/5, 0), e.history.records) // They too are padded, and must fit twice.
 }
 
 // fillsDisk reports whether requests that would lengthen a compaction must be refused.
-func (e *Edge) fillsDisk() bool { return e.space.Full && (e.surplus() < 0 || e.outOfSpace()) }
+func (e *Edge) fillsDisk() bool { return e.surplus() < 0 || e.downTo(e.owed()) }
 
 // takesTombstones reports whether ids that are not live may be released. They get a little more room than reservations.
-func (e *Edge) takesTombstones() bool {
-	return !e.space.Full || e.surplus() > -spaceMargin/2 && !e.outOfSpace()
-}
+func (e *Edge) takesTombstones() bool { return e.surplus() > -spaceMargin/2 && !e.downTo(e.owed()) }
+
+// trimAwaited reports whether a compaction has begun, and has yet to free any space.
+func (e *Edge) trimAwaited() bool { return e.compaction.phase != resting || e.unshipped.Frame.Trim }
 
 // restated is how many bytes a compaction has restated, until its trim has freed the space.
 func (e *Edge) restated() int {
-	if e.compaction.phase == resting && !e.unshipped.Frame.Trim {
+	if !e.trimAwaited() {
 		return 0
 	}
 	return e.compaction.restated
 }
 
-// outOfSpace reports whether what is spare must be kept for ends and for the compaction.
+// downTo reports whether no more is spare than what is left of a compaction that takes so many bytes in all.
+func (e *Edge) downTo(bytes int) bool { return e.spare() < max(bytes-e.restated(), 0)+spaceMargin/2 }
+
+// compactionFirst reports whether a compaction needs all that is spare, so that even ends must wait for it.
+func (e *Edge) compactionFirst() bool { return e.trimAwaited() && e.downTo(e.baseCost()) }
+
+// outOfSpace reports whether even renewals must leave what is spare alone. None is kept for a compaction that
+// is not going to begin, as on a disk that was too small when the edge came to it.
 func (e *Edge) outOfSpace() bool {
-	return e.space.Full && e.spare() < max(e.owed()-e.restated(), 0)+spaceMargin/2
+	return e.downTo(e.baseCost()) && (e.trimAwaited() || e.baseFits() && e.compactionGains() || e.downTo(e.owedToEnds()))
 }
+
+// compactionGains reports whether a compaction would free enough to be worth its writes. Just before one
+// ceases to fit, very little is enough.
+func (e *Edge) compactionGains() bool {
+	s, left := &e.compaction, e.worth()+e.eventRoom()
+	gain := s.logBytes - min(left, s.trimmedTo) // The estimate may be high.
+	return gain > left/8+spaceMargin/4 || s.logBytes-s.trimmedTo > spaceMargin/4 && e.downTo(e.baseCost())
+}
+
+// spaceTight reports whether a compaction must be sparing with what it and the records beside it write.
+func (e *Edge) spaceTight() bool { return e.spare() < 2*padded(e.owed()+e.history.records) }
 
 // pressed reports whether the log must be compacted at once for the sake of space.
 func (e *Edge) pressed() bool {
-	if !e.space.Full {
-		return false
-	}
-	s, events := &e.compaction, e.eventRoom()
-	left := e.worth() + events
-	return e.spare() < padded(e.owed()+events)-e.restated() && (s.phase != resting || s.logBytes > left+left/8+spaceMargin/4)
+	return e.spare() < padded(e.owed()+e.eventRoom())-e.restated() && (e.compaction.phase != resting || e.compactionGains())
 }
 
 // baseFits reports whether a compaction that began now could end. One that cannot would use up the space that lets reservations end.
-func (e *Edge) baseFits() bool { return !e.space.Full || e.spare() >= e.owed()+spaceMargin/4 }
+func (e *Edge) baseFits() bool { return e.spare() >= e.baseCost()+spaceMargin/4 }
 
 // eventSlice is how many bytes of events may be restated in a slice that has room for so many.
 func (e *Edge) eventSlice(room int) int {
-	if !e.space.Full {
+	if !e.spaceTight() {
 		return room
 	}
 	return min(room, compactionSlice)
@@ -106,5 +121,5 @@ func (e *Edge) eventSlice(room int) int {
 // eventsCut reports whether the compaction must end without the events that it has yet to restate.
 func (e *Edge) eventsCut() bool {
 	room := e.eventRoom()
-	return e.space.Full && e.compaction.events > e.history.first && (room < e.history.records && e.compaction.eventBytes >= room || e.spare() < spaceMargin/2)
+	return e.compaction.events > e.history.first && (room < e.history.records && e.compaction.eventBytes >= room || e.spare() < spaceMargin/2)
 }

@@ -48,6 +48,7 @@ func (e *Edge) View() view.Edge {
 		Saved: e.recovery.Head(), DiskStalled: e.Stalled() || e.fillsDisk(), Live: e.book.Live(), Restored: e.restored.count,
 		Admits: e.admits, Rejects: e.rejects, Admitted: e.admitted, Moved: e.quota.moved, Refills: e.quota.refills, Backups: e.shipper.View(now),
 	}
+	v.DiskCrowded = v.DiskStalled && !e.Stalled()
 	verdict := e.recovery.Verdict()
 	v.Stage, v.Proof, v.Start = e.recovery.Stage().String(), verdict.Proof.String(), verdict.Why
 	v.Blind = e.recovery.Blind()

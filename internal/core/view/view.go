@@ -34,7 +34,8 @@ type Edge struct {
 	Clock        Clock
 	Saved        unit.Mark // Its synced log ends here.
 	DiskStalled  bool
-	Live         int // It has this many reservations, the Restored among them.
+	DiskCrowded  bool // It is stalled only for new ids.
+	Live         int  // It has this many reservations, the Restored among them.
 	Restored     int
 	Stranded     int           // This many lie on a link that is down, or off their path.
 	DoubtUntil   unit.Time     // Until then, an unknown id may be one that was lost with a disk.

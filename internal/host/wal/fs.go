@@ -3,9 +3,11 @@ package wal
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 // fileSystem is all that the package asks of the machine. Tests use one that fails and loses power.
@@ -18,6 +20,7 @@ type fileSystem interface {
 	ReadFile(path string, into []byte) ([]byte, error) // It overwrites into, if that has room.
 	Rename(from, to string) error
 	RemoveAll(path string) error
+	Free(dir string) int // So many more bytes fit on its disk.
 }
 
 type file interface {
@@ -65,6 +68,17 @@ func (osFileSystem) List(dir string) ([]string, error) {
 		names[i] = e.Name()
 	}
 	return names, err
+}
+
+// unlimited is what is free on a disk that does not say. Its limit shows when a write fails.
+const unlimited = math.MaxInt >> 16
+
+func (osFileSystem) Free(dir string) int {
+	var s syscall.Statfs_t
+	if err := syscall.Statfs(dir, &s); err != nil || s.Blocks == 0 {
+		return unlimited
+	}
+	return int(min(s.Bavail, unlimited/uint64(s.Bsize))) * int(s.Bsize)
 }
 
 func (osFileSystem) SyncDir(dir string) error {

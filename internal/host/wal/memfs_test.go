@@ -166,6 +166,15 @@ func (m *memFS) ReadFile(path string, into []byte) ([]byte, error) {
 	return into, err
 }
 
+func (m *memFS) Free(string) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.space == 0 {
+		return unlimited
+	}
+	return m.space - m.root.bytes()
+}
+
 func (m *memFS) SyncDir(path string) error {
 	return m.look("syncdir", path, func(n *inode, failing bool) {
 		if !failing {

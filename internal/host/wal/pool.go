@@ -28,6 +28,8 @@ type pool struct {
 	dir  string
 	wake signal
 
+	leaves int // So many bytes of the disk are not for spares.
+
 	// For tend alone.
 	lastNumber uint64
 	dirMade    bool
@@ -39,6 +41,7 @@ type pool struct {
 	wanted  int        // The writer is waiting for this many bytes.
 	reserve int        // The log's owner wants this many spare.
 	left    int        // The writer's segments had room for this many at the last sync, or have been taken since.
+	free    int        // It could take so many more of the disk when it last looked.
 	failure error
 }
 
@@ -125,12 +128,13 @@ func (p *pool) tend(rest func()) (changed bool, err error) {
 		surplus.close()
 		err = errors.Join(p.fs.RemoveAll(surplus.path), p.fs.SyncDir(p.dir))
 	}
+	free := p.survey()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if made != nil {
 		p.spares = append(p.spares, made)
 	}
-	p.failure = err
+	p.free, p.failure = free, err
 	return err == nil && (made != nil || surplus != nil), err
 }
 
@@ -177,6 +181,9 @@ func (p *pool) grow(size int, rest func()) (*segment, error) {
 }
 
 func (p *pool) create(size int, rest func()) (*segment, error) {
+	if size = p.affordable(size); size == 0 {
+		return nil, syscall.ENOSPC
+	}
 	p.lastNumber++
 	return createSegment(p.fs, filepath.Join(p.dir, segmentName(p.lastNumber)), size, rest)
 }

@@ -1,6 +1,13 @@
 package wal
 
-import "headroom/internal/core/disk"
+import (
+	"path/filepath"
+
+	"headroom/internal/core/disk"
+)
+
+// leftToOthers is how much of the disk an edge's log does not take for its spares. The edge stalls if it cannot save a new plan.
+const leftToOthers = 1 << 20
 
 // Space says how much more a log can be given. It never waits for the disk.
 func (s *Store) Space(log disk.LogID) disk.Space {
@@ -18,7 +25,30 @@ func (s *segment) capacity() int { return usable(s.size - segmentOverhead - piec
 func (p *pool) space() disk.Space {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return disk.Space{Spare: p.left + capacityOf(p.spares), Full: p.failure != nil}
+	spare := p.left + capacityOf(p.spares)
+	if p.failure == nil {
+		// Callers can write faster than segments are made, so the end of the disk must be known before it is met.
+		spare += max(p.free-p.free/64-minSegment, 0)
+	}
+	return disk.Space{Spare: spare}
+}
+
+// survey returns how many bytes of the disk the pool may still take.
+func (p *pool) survey() int { return p.fs.Free(filepath.Dir(p.dir)) - p.leaves }
+
+// affordable cuts the size of a new segment down to that, which may be nothing. A writer that waits gets a small one
+// regardless, and so does a log that has less than it would leave.
+func (p *pool) affordable(size int) int {
+	if p.leaves == 0 {
+		return size
+	}
+	size = min(size, max(p.survey(), 0)/minSegment*minSegment)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.wanted > capacityOf(p.spares) || p.used+sizeOf(p.spares) < p.leaves {
+		return max(size, minSegment)
+	}
+	return size
 }
 
 func capacityOf(segments []*segment) (bytes int) {

@@ -13,32 +13,74 @@ func TestAllTheSpareSpaceOfAFullDiskCanBeWritten(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const reserve = 1 << 20
 			fs := newMemFS(1)
-			fs.space = reserve * 3 / 2
+			fs.space = leftToOthers + reserve*3/2
 			u := openAs(t, fs, "data")
 			defer u.Close()
 			u.Write(edgeLog, disk.Frame{Base: true, Reserve: reserve})
 			time.Sleep(time.Minute)
-			if space := u.Space(edgeLog); space.Full || space.Spare < reserve*7/8 {
-				t.Fatalf("a log that asks for %d bytes has %+v", reserve, space)
-			}
+			fs.limit(1) // Something else fills the disk.
 			u.Write(edgeLog, disk.Frame{Reserve: 2 * reserve})
 			time.Sleep(time.Minute)
 			u.await(2)
 			space := u.Space(edgeLog)
-			if !space.Full {
-				t.Fatalf("a log that asks for more than the disk has %+v", space)
+			if space.Spare < reserve*7/8 {
+				t.Fatalf("a log that asked for %d bytes in time has %+v", reserve, space)
 			}
-			frames := space.Spare / (size + piecesFor(size)*pieceOverhead)
-			for range frames {
-				u.Write(edgeLog, disk.Frame{Data: make([]byte, size)})
-			}
-			time.Sleep(time.Minute)
-			for len(u.saves) > 0 {
-				frames -= <-u.saves
-			}
-			if frames > 0 {
-				t.Fatalf("%d frames of %d bytes do not fit into %+v", frames, size, space)
-			}
+			u.useUp(t, space, size)
 		})
 	}
+}
+
+func (m *memFS) limit(space int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.space = space
+}
+
+// useUp writes as many frames of a size as the space should hold, and expects them to be saved.
+func (u *user) useUp(t *testing.T, space disk.Space, size int) {
+	t.Helper()
+	frames := space.Spare / (size + piecesFor(size)*pieceOverhead)
+	for range frames {
+		u.Write(edgeLog, disk.Frame{Data: make([]byte, size)})
+	}
+	time.Sleep(time.Minute)
+	for len(u.saves) > 0 {
+		frames -= <-u.saves
+	}
+	if frames > 0 {
+		t.Fatalf("%d frames of %d bytes do not fit into %+v", frames, size, space)
+	}
+}
+
+func TestALogKnowsTheEndOfItsDiskBeforeItHasMadeASegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 8 << 20
+		fs := newMemFS(1)
+		fs.space = leftToOthers + room
+		u := openAs(t, fs, "data")
+		defer u.Close()
+		space := u.Space(edgeLog)
+		if space.Spare < room*7/8 || space.Spare > room {
+			t.Fatalf("a new log that may take %d bytes has %+v", room, space)
+		}
+		u.useUp(t, space, 33<<10)
+	})
+}
+
+func TestAnEdgesReserveLeavesRoomForANewPlan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newMemFS(1)
+		fs.space = 8 << 20
+		u := openAs(t, fs, "data")
+		defer u.Close()
+		u.Write(edgeLog, disk.Frame{Base: true, Reserve: 2 * fs.space})
+		u.await(1)
+		time.Sleep(time.Minute)
+		u.Write(disk.LogID{Kind: disk.Plan}, disk.Frame{Base: true, Data: make([]byte, 300<<10)})
+		time.Sleep(time.Minute)
+		if len(u.saves) == 0 {
+			t.Fatalf("the plan is not saved: %v", u.Err())
+		}
+	})
 }

@@ -127,6 +127,10 @@ func parseName(name string) (disk.LogID, bool) {
 func (s *Store) dirOf(id disk.LogID) string { return filepath.Join(s.config.Dir, nameOf(id)) }
 
 func (s *Store) start(id disk.LogID, w *writer) {
+	if id.Kind == disk.Edge {
+		w.pool.leaves = leftToOthers
+		w.pool.free = w.pool.survey()
+	}
 	k := newWorker(id, w, s.config)
 	s.workers[id] = k
 	s.done.Go(k.run)

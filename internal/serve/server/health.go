@@ -54,7 +54,7 @@ func (h *health) problem() string {
 	var edge view.Edge
 	h.backend.Do(func(c Core) { edge = c.Edge() })
 	switch {
-	case edge.DiskStalled:
+	case edge.DiskStalled && !edge.DiskCrowded: // Callers must still reach a crowded edge, to renew and to make room.
 		return "the disk is not saving"
 	case !edge.Ready && !edge.AdmitsInPart:
 		return "not ready: it is waiting for " + edge.Waiting

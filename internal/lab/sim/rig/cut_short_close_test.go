@@ -13,9 +13,9 @@ import (
 )
 
 func TestAStopOnFullDisksCostsNothing(t *testing.T) {
-	for edges, trust := range map[int]plan.Trust{1: plan.TrustAlways, 3: plan.TrustNever} {
+	for _, edges := range []int{1, 3} {
 		t.Run(fmt.Sprint(edges, " edges"), func(t *testing.T) {
-			scriptOn(t, firstEdges(edges, trust), 3, func(s *stage) {
+			scriptOn(t, firstEdges(edges, plan.TrustNever), 3, func(s *stage) {
 				ids := s.viewers(0, 5)
 				for _, m := range s.Machines {
 					m.Disk.SetHealth(world.Full)

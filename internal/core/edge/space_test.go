@@ -1,0 +1,96 @@
+package edge_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/node"
+	"headroom/internal/lab/sim/world"
+)
+
+func TestAnEdgeThatHoldsLittleReservesLittleOfItsDisk(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	first, reserve := c.node(0).Plan(), 0
+	c.Open = func(b world.Boot) (world.Process, error) {
+		return node.Open(b.Config(first), writeWatcher{b.Env, func(f disk.Frame) { reserve = f.Reserve }}, b.Logs, b.Now)
+	}
+	c.Machines[0].Kill()
+	c.start(0)
+	c.ready(0)
+	for range 50 {
+		c.askEach(c.batch(), call.Request{Op: call.Release})
+	}
+	c.Run(call.DeadTime + 5*time.Second)
+	c.must(0, c.reserve("alt", 1))
+	if reserve == 0 || reserve > 1<<20 {
+		t.Fatalf("with one reservation, the edge has its disk hold %d bytes", reserve)
+	}
+}
+
+// tightBook is how many reservations the next tests hold. Each takes about 46 bytes to restate, and 50 more to end.
+const tightBook = 40_000
+
+// holdTightBook gives them to the first edge, and leaves no compaction under way.
+func (c *cluster) holdTightBook(ttl time.Duration) (ids []string) {
+	c.mustAll(tightBook, func(int) call.Request {
+		r := c.reserve("tv", 1, lasting(ttl), waiting)
+		ids = append(ids, r.ID)
+		return r
+	})
+	for c.compacting() {
+		c.askEach(ids[:100], call.Request{Op: call.Extend, TTL: ttl})
+	}
+	return ids
+}
+
+// An earlier release may leave such a disk.
+func TestAnEdgeWithRoomForACompactionAndLittleMoreGoesOnRenewing(t *testing.T) {
+	for _, each := range []int{80, 85} {
+		c := newCluster(t, network{edges: 3})
+		ids := c.holdTightBook(time.Minute)
+		fitted := c.limitDisk(c.logBytes() + each*tightBook)
+		for some := range slices.Chunk(slices.Repeat(ids, 2), 100) { // A compaction may need all of the space for a moment.
+			c.within(time.Second, "they are renewed", func() bool {
+				return c.askEach(some, call.Request{Op: call.Extend, TTL: time.Minute}) == len(some)
+			})
+		}
+		fitted()
+	}
+}
+
+func TestEndsLeaveACompactionTheSpaceThatItNeeds(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	ids := c.holdTightBook(20 * time.Second)
+	c.askEach(ids, call.Request{Op: call.Extend, TTL: 20 * time.Second}) // Now a compaction gains something.
+	c.Machines[0].Kill()
+	c.Run(25 * time.Second)
+	c.Sync = world.Span{Min: 20 * tick} // Each frame is then full of ends.
+	fitted := c.limitDisk(c.logBytes() + 68*tightBook)
+	c.Run(5 * time.Second)
+	fitted()
+	c.must(0, c.reserve("alt", 1))
+}
+
+func TestAnEdgeWithNoRoomToCompactRenewsWhileItsEndsFit(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	ids := c.holdTightBook(time.Minute)
+	fitted := c.limitDisk(c.logBytes() + 65*tightBook)
+	if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: time.Minute}); n < tightBook/8 {
+		t.Fatalf("%d reservations are renewed", n)
+	}
+	c.Run(2 * time.Minute)
+	fitted()
+	c.Run(time.Minute)
+	c.must(0, c.reserve("alt", 1))
+}
+
+func TestAnEdgeThatRefusesOnlyNewIDsSaysSo(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	c.fillDisk(c.limitDisk(3<<20), hour)
+	if v := c.node(0).Edge(); !v.DiskCrowded || !v.Ready {
+		t.Fatalf("the edge is crowded (%t), and waits for %q", v.DiskCrowded, v.Waiting)
+	}
+}
