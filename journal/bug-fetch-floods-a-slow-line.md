@@ -16,3 +16,14 @@ A model tester of the core saw such a fetch count as stuck, so that an edge whic
 
 Chunks now begin at 2 KiB, and a backup gets four times its last chunk's time on top of the two seconds, up to 18 s in all. That costs four more round trips for each copy, and a slow backup that dies is waited for longer.
 `TestAClosedLogIsInheritedOverAnyLineThatCarriesData` fails without it at 16, 64 and 256 kbit/s.
+
+## A queue that was not the fetch's own
+
+A model tester of the core found that this made a fetch crawl (`busy-line-starves-fetch.py`, `refills-starve-restore-again.py`). A chunk that took 250 ms longer than the quickest halved the next, whatever had delayed it.
+Behind a download's queue of 500 ms that meant 2 KiB for each round trip: 4 MB had not come over 10 Mbit/s after 500 s.
+
+The fetcher now looks at what the halving did. If the smaller chunk still took three quarters of the time, that time is the line's, and becomes the base from which chunks grow again. The base is at most two seconds, so that two fetches
+which share a thin line cannot drive each other up until they seem stuck. The two scripts took 16 s and 11 s, one run each. Putting the least chunk back to 32 KiB gave the tester 49 s and 7 s, but loses the thin lines again.
+Several chunks in flight were set aside, by reasoning: a poll could no longer show which one was lost.
+
+`TestAFetchKeepsItsPaceBehindOtherTrafficsQueue` fails without it. Behind a queue of over 2.25 s a fetch still crawls; the shipper takes such a backup for absent too.

@@ -28,20 +28,21 @@ type Fetcher struct {
 	Frames []disk.Frame
 	Done   bool
 
-	next     wire.Place
-	bytes    int
-	request  uint32
-	asked    bool // The chunk at next has been asked for.
-	askedAt  unit.Mono
-	pollAt   unit.Mono
-	heardAt  unit.Mono
-	quickest time.Duration
-	took     time.Duration // The last chunk did.
+	next    wire.Place
+	bytes   int
+	request uint32
+	asked   bool // The chunk at next has been asked for.
+	askedAt unit.Mono
+	pollAt  unit.Mono
+	heardAt unit.Mono
+	delay   time.Duration // A chunk of any size takes this long, for the distance and other traffic's queue.
+	shrunk  bool          // The last chunk was slow, so the next is smaller if it can be.
+	took    time.Duration // The last chunk did.
 }
 
 // NewFetcher starts a fetch.
 func NewFetcher(now unit.Mono, node unit.NodeID) *Fetcher {
-	return &Fetcher{Node: node, heardAt: now, bytes: leastChunk, quickest: absentAfter}
+	return &Fetcher{Node: node, heardAt: now, bytes: leastChunk, delay: absentAfter}
 }
 
 // Hear takes a backup's answer.
@@ -71,14 +72,22 @@ func (f *Fetcher) take(now unit.Mono, c *wire.Chunk) {
 	if last := len(f.Frames) - 1; c.Cut && last >= 0 {
 		f.next = wire.Place{Frame: last, Byte: len(f.Frames[last].Data)}
 	}
-	f.took = now.Sub(f.askedAt)
-	f.quickest = min(f.quickest, f.took)
-	if f.took < f.quickest+chunkTime {
-		f.bytes = min(2*f.bytes, chunkBytes)
-	} else {
-		f.bytes = max(f.bytes/2, leastChunk)
-	}
+	f.resize(now.Sub(f.askedAt))
 	f.Done, f.asked, f.heardAt = c.Last, false, now
+}
+
+// resize sizes the next chunk by the time that the last one took. If half the bytes were hardly quicker, their size is not the cause.
+func (f *Fetcher) resize(took time.Duration) {
+	if f.shrunk && took > f.took*3/4 {
+		f.delay = absentAfter
+	}
+	f.took, f.delay = took, min(f.delay, took)
+	f.shrunk = took >= f.delay+chunkTime
+	if f.shrunk {
+		f.bytes = max(f.bytes/2, leastChunk)
+	} else {
+		f.bytes = min(2*f.bytes, chunkBytes)
+	}
 }
 
 // Stuck reports whether the backup has stopped answering. The next chunk may be twice the last, and share its line with another.

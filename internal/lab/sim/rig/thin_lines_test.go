@@ -7,6 +7,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 func TestAClosedLogIsInheritedOverAnyLineThatCarriesData(t *testing.T) {
@@ -48,5 +49,28 @@ func TestATakeoverReadsOnlyOnceBesideAnOriginalThatOutrunsTheLine(t *testing.T) 
 		e.Replace(e.id)
 		e.Start(e.id)
 		e.within(time.Duration(2*copies/bytesPerSecond)*time.Second, "the original stops", func() bool { return !original.Up() })
+	})
+}
+
+func TestAFetchKeepsItsPaceBehindOtherTrafficsQueue(t *testing.T) {
+	const queue = 500 * time.Millisecond
+	inVillage(t, func(e *estranged) {
+		ids, chunks := e.audience(e.id, 4000), 0
+		e.settle()
+		e.stop(e.id)
+		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			if c, ok := m.(*wire.Chunk); ok && len(c.Frames) > 0 {
+				chunks++
+			}
+			if chunks <= 2*len(e.keepers) || to != e.id || m.Class() != wire.ClassBackup {
+				return false
+			}
+			e.After(queue, func() { e.Machines[to].Do(func() { e.Node(to).Receive(from, m) }) })
+			return true
+		}
+		e.Replace(e.id)
+		e.Start(e.id)
+		e.within(30*queue, "it is ready", e.ready(e.id))
+		e.expectOrdinary(e.id, ids)
 	})
 }
