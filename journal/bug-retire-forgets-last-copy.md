@@ -50,3 +50,17 @@ It counts only for a node that does not answer. Taking `fence end` of the keeper
 
 `TestNoSilenceGivesAKeeperUp` replaces the test of the minute, and fails on the old code after 60 s. `TestASilentKeeperWaitsOnlyForOwnersWithSomethingLive` is new.
 The cost is that a script which retires a dead node can now wait for up to `max_ttl + lease`, or for a doubt, where it waited for a minute.
+
+## A keeper that the plan has no record of
+
+A model tester of the operator's tools found both halves of that fallback wrong.
+
+- `retire-forgets-keeper-drained-by-old-release.py`: it asked every edge, but an edge lists as unread only the former backups that the plan names. So an owner on a new folder seemed to need nothing, and 0 of 20,000 reservations came back.
+  An edge in doubt now counts as lacking while the plan has no record of the keeper.
+- `retire-waits-for-a-stranger.py`: a node that had never been a backup looked the same, and waited for any dead edge. The plan could not tell the two apart, so a node that this release adds is now marked `Tracked`, and for it no record means no copy.
+
+Marking a node when it is drained was set aside: the fifth release may have moved a dead edge's backups off it before the upgrade. Asking whether a steward has ever heard of the node covers only one that never started.
+
+**Cost.** One more field for each node in the plan; without it, as after an older command, the careful rule holds. A silent node from the fifth release that is nobody's backup still waits for dead edges, and now for edges in doubt, or for `--disk-lost`.
+
+`TestAnOwnerInDoubtMayNeedAKeeperThatThePlanHasNoRecordOf` and `TestANodeThatWasNeverABackupWaitsForNoEdge` fail without the fix. `TestNoSilenceGivesAKeeperUp` had lost the unrecorded case, and now runs with both.

@@ -71,7 +71,7 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 		id, ok := known[e.ID]
 		if !ok {
 			id = len(d.next.Nodes)
-			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID, StewardMachine: machine})
+			d.next.Nodes = append(d.next.Nodes, plan.Node{Name: e.ID, StewardMachine: machine, Tracked: true})
 		}
 		n := &d.next.Nodes[id]
 		if n.StewardMachine != machine {

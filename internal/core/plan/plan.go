@@ -79,6 +79,9 @@ type Node struct {
 	// FormerBackups are those that have not retired, newest first. Each keeps its copy until the present ones have all that is in it.
 	FormerBackups []unit.NodeID `cbor:",omitempty" json:",omitempty"`
 
+	// Tracked means that every node whose backup this one has ever been names it. The fifth release kept no such record.
+	Tracked bool `cbor:",omitempty" json:",omitempty"`
+
 	// A steward machine keeps ledgers, has no paths and takes no requests. A node never changes its kind.
 	StewardMachine bool `cbor:",omitempty" json:",omitempty"`
 }

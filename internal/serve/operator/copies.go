@@ -50,22 +50,28 @@ func (s *Service) checkCopies(ctx context.Context, p *plan.Plan, node unit.NodeI
 	return nil
 }
 
+func keptOn(node unit.NodeID, owner plan.Node) bool {
+	return slices.Contains(owner.Backups, node) || slices.Contains(owner.FormerBackups, node)
+}
+
+// recorded reports whether the plan says whose backup a node was. The fifth release drained a node without noting that.
+func recorded(p *plan.Plan, node unit.NodeID) bool {
+	return p.Nodes[node].Tracked || slices.ContainsFunc(p.Nodes, func(owner plan.Node) bool { return keptOn(node, owner) })
+}
+
 // mayRelyOn lists the edges that may have something live in a copy on the leaving node. One that no steward holds anything for has not.
 func mayRelyOn(p *plan.Plan, leaving unit.NodeID, stewards []heard) []unit.NodeID {
-	keptThere := func(n plan.Node) bool {
-		return slices.Contains(n.Backups, leaving) || slices.Contains(n.FormerBackups, leaving)
-	}
-	recorded := slices.ContainsFunc(p.Nodes, keptThere) // The fifth release drained a node without noting whose backup it was.
+	known := recorded(p, leaving)
 	return slices.DeleteFunc(p.Unretired(), func(id unit.NodeID) bool {
 		holds := func(h heard) bool { return h.Books.HoldsFor(id) }
-		return id == leaving || recorded && !keptThere(p.Nodes[id]) || !slices.ContainsFunc(stewards, holds)
+		return id == leaving || known && !keptOn(leaving, p.Nodes[id]) || !slices.ContainsFunc(stewards, holds)
 	})
 }
 
 // unbacked finds one of some edges that does not say that one of its present backups has its whole log,
-// or that has lost its log and has yet to read the leaving node's copy.
+// or that has lost its log and has yet to read the leaving node's copy. An edge in doubt cannot say so of a node that the plan has no record of.
 func (s *Service) unbacked(ctx context.Context, p *plan.Plan, leaving unit.NodeID, owners []unit.NodeID) (owner unit.NodeID, found bool) {
-	lacking := make([]bool, len(p.Nodes))
+	lacking, known := make([]bool, len(p.Nodes)), recorded(p, leaving)
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(mostAsked)
 	for _, i := range owners {
@@ -75,7 +81,7 @@ func (s *Service) unbacked(ctx context.Context, p *plan.Plan, leaving unit.NodeI
 				lacking[i] = ctx.Err() == nil
 				return err
 			}
-			lacking[i] = e.Plan < p.Version || slices.Contains(e.Unread, leaving) ||
+			lacking[i] = e.Plan < p.Version || slices.Contains(e.Unread, leaving) || !known && e.DoubtUntil != 0 ||
 				len(e.Backups) > 0 && !slices.ContainsFunc(e.Backups, func(b view.Backup) bool { return b.CaughtUp })
 			return nil
 		})

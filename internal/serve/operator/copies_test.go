@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/placement"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -22,13 +24,35 @@ type retirement struct {
 	attest        func() error
 }
 
-func newRetirement(t *testing.T) retirement {
+// A history edits what the plan says of the keeper's past.
+type history func(p *plan.Plan, keeper, owner unit.NodeID)
+
+func onRecord(p *plan.Plan, keeper, owner unit.NodeID) {
+	p.Nodes[owner].FormerBackups = append(p.Nodes[owner].FormerBackups, keeper)
+}
+
+func neverABackup(p *plan.Plan, keeper, _ unit.NodeID) {
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		isKeeper := func(id unit.NodeID) bool { return id == keeper }
+		n.Backups, n.FormerBackups = slices.DeleteFunc(slices.Clone(n.Backups), isKeeper), slices.DeleteFunc(slices.Clone(n.FormerBackups), isKeeper)
+	}
+}
+
+func drainedByTheFifthRelease(p *plan.Plan, keeper, owner unit.NodeID) {
+	neverABackup(p, keeper, owner)
+	p.Nodes[keeper].Tracked = false
+}
+
+func newRetirement(t *testing.T) retirement { return retirementAfter(t, onRecord) }
+
+func retirementAfter(t *testing.T, past history) retirement {
 	t.Helper()
 	f, p := newFleet(t)
 	others := outsiders(p)
 	p = must(placement.Survey{}.Drain(p, others[1], 2))
 	p = must(placement.Survey{}.Drain(p, others[2], 3)) // A draining edge still needs its log.
-	p.Nodes[others[2]].FormerBackups = append(p.Nodes[others[2]].FormerBackups, others[1])
+	past(p, others[1], others[2])
 	for _, n := range f.nodes {
 		n.plan.Store(p)
 		n.edge = view.Edge{Plan: p.Version, Backups: []view.Backup{{CaughtUp: true}}}
@@ -72,9 +96,32 @@ func TestASilentKeeperIsRetiredAtOnceOnlyIfEveryLogIsElsewhere(t *testing.T) {
 	}
 }
 
-func TestNoSilenceGivesAKeeperUp(t *testing.T) {
+func TestAnOwnerInDoubtMayNeedAKeeperThatThePlanHasNoRecordOf(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRetirement(t)
+		r := retirementAfter(t, drainedByTheFifthRelease)
+		r.keeper.dead, r.owner.edge.DoubtUntil = true, 1
+		r.expect(codes.FailedPrecondition, "may keep the last copy")
+		r.owner.edge.DoubtUntil = 0
+		r.expect(codes.OK, "")
+	})
+}
+
+func TestANodeThatWasNeverABackupWaitsForNoEdge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := retirementAfter(t, neverABackup)
+		r.keeper.dead, r.owner.dead = true, true
+		r.expect(codes.OK, "")
+	})
+}
+
+func TestNoSilenceGivesAKeeperUp(t *testing.T) {
+	t.Run("on record", func(t *testing.T) { outwaitSilence(t, onRecord) })
+	t.Run("drained by the fifth release", func(t *testing.T) { outwaitSilence(t, drainedByTheFifthRelease) })
+}
+
+func outwaitSilence(t *testing.T, past history) {
+	synctest.Test(t, func(t *testing.T) {
+		r := retirementAfter(t, past)
 		r.keeper.edge.FormerCopies = []unit.NodeID{r.owner.id}
 		r.keeper.dead, r.owner.dead = true, true
 		r.expectWaitFor(5 * time.Minute)
