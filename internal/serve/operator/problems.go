@@ -24,8 +24,8 @@ func findProblems(c *v1.GetClusterResponse, doubts ...edgeProblem) (problems []*
 		if len(e.AwaitedBackups) > 0 && !e.StewardMachine && e.Health != v1.Health_HEALTH_DRAINING {
 			problems = append(problems, &v1.Problem{
 				Text: e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
-				Remedy: fmt.Sprintf("Power up or reconnect one of its backups: %s. Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned.",
-					placement.SomeOf(e.AwaitedBackups), attestTarget(c, topology.EdgePrefix, topology.TargetOf(e.Id))),
+				Remedy: fmt.Sprintf("%s Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned.",
+					reachBackups(c, e), attestTarget(c, topology.EdgePrefix, topology.TargetOf(e.Id))),
 				Critical: true,
 			})
 		}

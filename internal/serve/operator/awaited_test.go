@@ -1,0 +1,22 @@
+package operator
+
+import (
+	"strings"
+	"testing"
+
+	v1 "headroom/api/headroomv1"
+)
+
+func TestNobodyIsToldToPowerUpABackupThatRuns(t *testing.T) {
+	for health, want := range map[v1.Health]string{
+		v1.Health_HEALTH_OK:     "Its backups run: ",
+		v1.Health_HEALTH_SILENT: "Power up or reconnect one of its backups: c.",
+	} {
+		c := &v1.GetClusterResponse{Edges: []*v1.EdgeSummary{
+			{Id: "a", AwaitedBackups: []string{"b", "c"}}, {Id: "b", Health: v1.Health_HEALTH_OK}, {Id: "c", Health: health},
+		}}
+		if remedy := findProblems(c)[0].Remedy; !strings.HasPrefix(remedy, want) {
+			t.Errorf("with c %v, the advice is %q", health, remedy)
+		}
+	}
+}
