@@ -28,3 +28,25 @@ A model tester of the core saw a takeover at 8 Mbit/s, beside a busy original, n
 
 That read is there only to find a close. It is now dropped as soon as a receipt shows that the copy has gone on past its end, and the rest is read after the check-in as before. On real processes, with 40,000 reservations
 that are renewed without pause, the original now stops after 16 s, and had not after 90 s; one run of each. `TestATakeoverReadsOnlyOnceBesideAnOriginalThatOutrunsTheLine` fails without it.
+
+## Without that read, a takeover undid releases
+
+**Found by** a model tester of the core, with `takeover-serves-before-its-last-read.py`. The guess above was wrong: the second read was not only for a close. It also brought what the original wrote during the first.
+
+**How it showed.** Behind 2 Mbit/s, the replacement answered `data_loss` for 100 of 100 admits and renewed 100 of 100 released ids, all of which both backups had had for 15 s.
+A renewal makes a restored reservation an ordinary one, so the later merge could not end it.
+
+**Cause.** A run served by its book while it knew that a backup held more. Dropping the second read only widened that: it was already so for calls during the second read, and for any copy that comes late.
+
+**Fix** (`edge/behind.go`). While a backup that answers is known to hold more, and until that is merged, the edge answers `unavailable` to whatever rests on earlier incarnations: a Get, Extend, Modify or repeat
+of a restored or unknown id, a regain, and a List. Releases, new ids and this incarnation's own reservations go on. A backup that is away, or whose fetch is stuck, holds up nothing.
+
+The first version made callers wait for two whole reads (36 s in the script), since the first began while the old machine was still writing. For 10 s after the vouch, a further read of a copy that has grown now begins again.
+
+**Set aside, by reasoning.** Bringing the second read back leaves the hole for calls during it. Fetching only the rest of a copy would shorten the wait most, but needs the keeper to prove that no trim came between, and the edge to keep the frames that it has merged.
+
+**Cost.** Restored reservations cannot be renewed for one read of a copy: after a takeover from a machine that was still writing, and when a late copy holds more. The edge reads as ready meanwhile.
+
+**What is left.** What a backup holds is known only once it has answered. A process that restarts during that read can renew a restored id in the round trip before the first receipt, as it can with a backup away.
+
+**Tests.** `TestATakeoverRenewsNothingThatItsLastReadWillEnd` fails without the fix. `TestABackupThatAnswersButGivesNoCopyHoldsUpNoRenewal` guards the way out.

@@ -20,3 +20,15 @@ A known issue since [endings](endings.md) were designed, which `TestKnownIssueAn
 **Tests.** `rig/many_ends_test.go`, in which both fail without the fix.
 
 **What is left.** A backup that has been read, and is then put back to a snapshot with records that nobody else had, is a copy that the edge did not wait for.
+
+## A second loss forgot that ends were forgotten
+
+A model tester of the core (`second-loss-regains-forgotten-end.py`) cut the power again during such a doubt, and regained 50 of 50 released sessions. A new incarnation cleared `ForgotEnds`, and a merge did not take a copy's.
+
+The flag now passes to the next incarnation, from its own log or from any copy, unless the doubt in which it was set had ended. After that the extents show that those ids have ended. It is taken before the copy's reservations, and from a partial copy too.
+The cost is that no lost session can be regained in the second doubt either. `TestASessionDoesNotRegainAnIDWhoseEndIsForgotten` has a power loss and a lost disk, and both fail without the fix.
+
+## A backup that had been read was unread again after a restart
+
+The same tester saw new ids refused for a copy that had been merged, since its backup was down when the edge's process restarted. Who had been read was only in memory. It is now in the log (`Record.Read`), written after the merge is synced,
+and cleared by a new incarnation or when that backup shows more. `TestABackupThatWasReadStaysSoAcrossARestart` fails without it.

@@ -23,3 +23,19 @@ Set aside, by reasoning: failing the start, which stops that node's own edge for
 
 **Tests.** `wal/unread_start_test.go` and `rig/unreadable_copies_test.go`. `TestAFailedReadErasesNoCopy` had stopped failing any read when copies came to be read by windows, and now does so again.
 On real processes, with `strace` failing the first three reads as both backups start, cadb773 restores 0 of 1,000 reservations and this version all of them; one run of each.
+
+## An edge whose own disk had failed
+
+A model tester of the core (`dead-disk-discards-last-copy.py`) failed an edge's disk under its running process, and then its backups' reads for a moment. The edge let both copies go, and 0 of 1,000 reservations came back.
+"The edge's own log is the newer one" was assumed, and never checked.
+
+The edge now writes a frame once it finds that no backup can read, and waits until that is synced and the disk is not stalled or full. Asking only whether the disk is stalled would miss an idle edge, which has written nothing since its disk failed.
+It then lets one backup start afresh, and the other copies wait until that one is whole. So a disk that fails during the refill leaves the second copy. That costs a second, and one refill after the other.
+With a single backup, a disk that fails between that frame and the end of the refill still leaves no copy; only a second log beside the unreadable one would close that.
+
+`TestAnEdgeWhoseDiskHasFailedLetsNoUnreadableCopyGo` fails without it. The same tester saw that `TestAFailedReadErasesNoCopy` could again fail no read unnoticed; it now checks that one failed.
+
+## Advice to power up a backup that runs
+
+The same tester saw `status` advise that for a backup whose copy was unreadable. The edge now says whose disk fails to read, and the advice names only backups that are not known to run.
+`TestAStartSaysWhichBackupCannotRead` and `TestNobodyIsToldToPowerUpABackupThatRuns` fail without it.

@@ -31,7 +31,8 @@ func (r *restorer) unreadFormers() []unit.NodeID {
 }
 
 func (r *restorer) unspent(nodes []unit.NodeID) []unit.NodeID {
-	return slices.DeleteFunc(slices.Clone(nodes), func(node unit.NodeID) bool { return slices.Contains(r.spent, node) })
+	read := r.machine.Record().Read
+	return slices.DeleteFunc(slices.Clone(nodes), func(node unit.NodeID) bool { return slices.Contains(r.spent, node) || slices.Contains(read, node) })
 }
 
 // askFormers returns when to ask again.

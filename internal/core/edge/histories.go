@@ -176,7 +176,11 @@ func (m *merger) takeTombstone(k book.Key, until unit.Time) {
 func (m *merger) keepDead(k book.Key, until unit.Time) {
 	e := m.e
 	if _, state := e.book.Find(k); state != book.Live && (until == undated || until > e.clock.Earliest()) {
-		e.End(lapsedKey(k), until)
-		e.records.restateTombstone(lapsedKey(k), until)
+		lapsed := lapsedKey(k)
+		if k == overdueKey(k) { // Its holder may still regain it.
+			lapsed = k
+		}
+		e.End(lapsed, until)
+		e.records.restateTombstone(lapsed, until)
 	}
 }

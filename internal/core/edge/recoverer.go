@@ -21,6 +21,7 @@ type recoverable interface {
 	formerBackups() []unit.NodeID
 	planRank() plan.Rank
 	heardEveryFence() bool
+	Stalled() bool
 	advance(job *work.Job) (done bool)
 
 	// enterDoubt gives up the quota, and doubtJob hands the reservations over to its fence.
@@ -62,7 +63,7 @@ type recoverer struct {
 	formers  map[unit.NodeID]formerCopy
 	offersBy unit.Mono // Every former backup that runs has offered its copy by then. It is zero until a backup has answered.
 
-	unreadable map[unit.NodeID]unit.Position // These nodes cannot read their copies, which end by these frames.
+	unreadable map[unit.NodeID]unreadableCopy
 }
 
 // formerCopy is a former backup's copy that the edge needs nothing from.
@@ -73,8 +74,8 @@ type formerCopy struct {
 
 func newRecoverer(parts *runParts, marked unit.Mark) recoverer {
 	return recoverer{
-		runParts: parts, copies: restorer{runParts: parts, marked: marked, reads: map[unit.NodeID]int{}},
-		formers: map[unit.NodeID]formerCopy{}, unreadable: map[unit.NodeID]unit.Position{},
+		runParts: parts, copies: restorer{runParts: parts, marked: marked, reads: map[unit.NodeID]int{}, offered: map[unit.NodeID]offeredCopy{}},
+		formers: map[unit.NodeID]formerCopy{}, unreadable: map[unit.NodeID]unreadableCopy{},
 	}
 }
 

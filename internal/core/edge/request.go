@@ -74,6 +74,9 @@ func (e *Edge) decide(r *call.Request, patient bool) *call.Answer {
 	if refusal := e.screen(r); refusal != nil {
 		return refusal
 	}
+	if e.recoverer.copies.behind() && e.rules().Show && e.restsOnEarlierRuns(r) {
+		return &copyComing
+	}
 	switch r.Op {
 	case call.Reserve:
 		return e.reserve(r, patient)

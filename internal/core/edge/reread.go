@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"headroom/internal/core/backup"
 	"headroom/internal/core/unit"
@@ -13,8 +14,11 @@ import (
 // may add to the copy while it is read, so what counts is where the backup last said that it ends.
 
 // readsBeforeVouch is how often a start waits for one copy. The second read finds the close of a machine that stopped
-// during the first. One that writes on is stopped only by the check-in, so the rest of its log is read after that.
+// during the first. One that writes on is stopped only by the check-in, so the rest of its log is read after that (behind.go).
 const readsBeforeVouch = 2
+
+// stopsWithin is how long after the vouch such a machine is expected to write. If it goes on, each read is finished all the same.
+const stopsWithin = 10 * time.Second
 
 // fetch begins to restore a node's copy if it has anything to restore, and reports whether the copy is still needed.
 func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
@@ -38,6 +42,8 @@ func (r *restorer) fetch(node unit.NodeID, has unit.Mark) bool {
 		r.fetchers = append(r.fetchers, backup.NewFetcher(r.clock.Mono(), node))
 	}
 	r.spent = slices.DeleteFunc(r.spent, func(n unit.NodeID) bool { return n == node })
+	r.machine.NoteRead(node, false)
+	r.offered[node] = offeredCopy{has, r.clock.Mono(), r.offered[node].stalls}
 	return true
 }
 
@@ -55,9 +61,11 @@ func (r *restorer) releaseTwins(in *intake) {
 	}
 }
 
-// outgrown reports whether a start's second read will find no close, because the copy has gone on past its end.
+// outgrown reports whether a read is not worth finishing, because the copy has gone on past its end. A start's second read
+// will then find no close. One that begins while the check-in is stopping the old machine would need another after it.
 func (r *restorer) outgrown(f *backup.Fetcher, has unit.Mark) bool {
-	return r.starting() && r.reads[f.Node] > 0 && !f.Done && f.Copy.Run == has.Run && f.Copy.Pos < has.Pos
+	again := r.starting() || r.clock.Now() < r.machine.Record().VouchedAt.Add(stopsWithin)
+	return again && r.reads[f.Node] > 0 && !f.Done && f.Copy.Run == has.Run && f.Copy.Pos < has.Pos
 }
 
 // starting reports whether the run has yet to be vouched for.
@@ -72,5 +80,7 @@ func (r *restorer) release(node unit.NodeID) {
 		r.shipper.Clear(node)
 	case r.starting(): // Later there is no hurry, and the backup's next receipt begins the fetch.
 		r.fetch(node, end)
+	default:
+		r.offered[node] = offeredCopy{end: end, at: r.clock.Mono()}
 	}
 }

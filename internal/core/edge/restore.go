@@ -18,6 +18,7 @@ type restorer struct {
 	fetchers []*backup.Fetcher
 	intake   *intake
 	taken    []takenCopy
+	offered  map[unit.NodeID]offeredCopy
 	reads    map[unit.NodeID]int // Each node's copy has been read so often in this doubt.
 	spent    []unit.NodeID       // These backups have nothing more for this doubt.
 	askAt    unit.Mono           // The former backups that are not spent are asked for their copies then.
@@ -54,8 +55,11 @@ type inheritance struct {
 // busy reports whether a copy is on its way, which the run must not be vouched for without. One that waits
 // for an order does not count, since only a run with a proof has an order, and needs its stewards to carry that out.
 func (r *restorer) busy(now unit.Mono) bool {
-	coming := func(f *backup.Fetcher) bool { return !f.Stuck(now) && (!f.Done || !r.ordered()) }
-	return r.intake != nil || slices.ContainsFunc(r.fetchers, coming)
+	return r.intake != nil || slices.ContainsFunc(r.fetchers, func(f *backup.Fetcher) bool { return r.coming(now, f) })
+}
+
+func (r *restorer) coming(now unit.Mono, f *backup.Fetcher) bool {
+	return !f.Stuck(now) && (!f.Done || !r.ordered())
 }
 
 func (r *restorer) fetcher(node unit.NodeID) *backup.Fetcher {
@@ -70,6 +74,8 @@ func (r *restorer) wants(node unit.NodeID, end unit.Mark) bool {
 }
 
 func (r *restorer) spend(node unit.NodeID) {
+	delete(r.offered, node)
+	r.machine.NoteRead(node, true)
 	if !slices.Contains(r.spent, node) {
 		r.spent = append(r.spent, node)
 	}
@@ -78,6 +84,9 @@ func (r *restorer) spend(node unit.NodeID) {
 func (r *restorer) hear(from unit.NodeID, c *wire.Chunk) {
 	if f := r.fetcher(from); f != nil {
 		f.Hear(r.clock.Mono(), c)
+	}
+	if len(c.Frames) > 0 {
+		r.noteStall(from, false)
 	}
 }
 
@@ -97,7 +106,10 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 		switch {
 		case !f.Done || r.intake != nil || !r.clock.Trusted():
 			wake = min(wake, f.Flush(now, r.env))
-			return f.Stuck(now) && !slices.Contains(r.edge.backups(), f.Node)
+			if !f.Stuck(now) || slices.Contains(r.edge.backups(), f.Node) {
+				return false
+			}
+			r.noteStall(f.Node, true)
 		case !r.wants(f.Node, f.Copy):
 			needless = append(needless, f.Node)
 		case r.ordered():

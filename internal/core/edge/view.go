@@ -31,13 +31,21 @@ func (e *Edge) waiting() string {
 	case !e.clock.Trusted():
 		return "a peer to confirm its clock"
 	case stage == recovery.Restoring:
-		return "a backup to restore its reservations"
+		return "a backup to restore its reservations" + e.failingReads()
 	case stage == recovery.Unvouched:
-		return "a backup to confirm that its disk is current"
+		return "a backup to confirm that its disk is current" + e.failingReads()
 	case a != nil:
 		return fmt.Sprintf("steward %s to check it in", e.plan.Stewards[a.group.Steward].Name)
 	}
 	return ""
+}
+
+// failingReads names the backups that run and cannot read their copies, as the end of a sentence.
+func (e *Edge) failingReads() (text string) {
+	for _, node := range e.recoverer.unreadableBackups() {
+		text += fmt.Sprintf("; the disk of %s fails to read its copy", e.plan.Nodes[node].Name)
+	}
+	return text
 }
 
 // View describes the edge.

@@ -166,8 +166,8 @@ func (m *Machine) beginIncarnation() {
 	}
 	r.Forked = r.Forked || r.Unconfirmed
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
+	r.ForgotEnds, r.Bounded, r.Read = r.lacksEnds(), false, nil
 	r.Lost, r.LostAt, r.RanOut, r.OnTrust = true, 0, false, false
-	r.ForgotEnds, r.Bounded = false, false
 	m.beginRun(lineage.Undated(m.rand.Uint64()))
 	m.startedAt, m.vouchAt, m.attested = m.clock.Mono(), 0, false
 }
@@ -392,6 +392,19 @@ func (m *Machine) Wants(end unit.Mark) bool {
 	return m.TakesCopies() && !m.record.Lineage.Includes(end)
 }
 
+// NoteRead logs whether a backup has nothing more for this doubt, which it may not be there to say after a restart.
+func (m *Machine) NoteRead(node unit.NodeID, read bool) {
+	r := &m.record
+	if m.stage == Closed || m.stage == Superseded || !m.TakesCopies() || slices.Contains(r.Read, node) == read {
+		return
+	}
+	r.Read = slices.DeleteFunc(slices.Clone(r.Read), func(n unit.NodeID) bool { return n == node })
+	if read {
+		r.Read = append(r.Read, node)
+	}
+	m.save()
+}
+
 // newest reports whether a copy includes all that has been restored so far.
 func (m *Machine) newest(theirs *Record) bool { return theirs.Lineage.Includes(m.record.Basis) }
 
@@ -399,6 +412,7 @@ func (m *Machine) newest(theirs *Record) bool { return theirs.Lineage.Includes(m
 // hold whatever it lacks. The rest of its word makes an exception of its whole book, so that waits for Merged.
 func (m *Machine) Learn(theirs *Record) {
 	m.record.Lineage = m.record.Lineage.Absorb(theirs.Lineage.Unread())
+	m.record.ForgotEnds = m.record.ForgotEnds || theirs.lacksEnds()
 	m.TakeWord(lineage.Word{Forfeits: theirs.Word.Forfeits})
 }
 

@@ -40,7 +40,7 @@ type Record struct {
 	DoubtUntil unit.Time // All that the log may lack has expired by then.
 	RanOut     bool      `cbor:",omitempty"` // That time has passed for a run that every steward had checked in.
 	NoCopies   bool      `cbor:",omitempty"` // The first builds of format 4 wrote it in place of Word, for a doubt that had outlasted the tombstones of format 3.
-	ForgotEnds bool      `cbor:",omitempty"` // This incarnation has ended ids in doubt that it had no room to remember.
+	ForgotEnds bool      `cbor:",omitempty"` // Ids have ended in this doubt, or one that led to it, for which there was no room.
 	Bounded    bool      `cbor:",omitempty"` // DoubtUntil allows for every steward and plan that the earlier incarnations can have had.
 	Basis      unit.Mark // The restored reservations reflect this point of an earlier incarnation.
 	RestoredTo unit.Time `cbor:",omitempty"` // Format 3 wrote it in place of Extents.
@@ -51,7 +51,13 @@ type Record struct {
 	Extents []Extent     `cbor:",omitempty"` // They are kept for as long as the doubt lasts.
 	Forked  bool         `cbor:",omitempty"` // Some extent may lack a rival run, although that began before the time which it reaches.
 	Word    lineage.Word `cbor:",omitzero"`
+
+	Read []unit.NodeID `cbor:",omitempty"` // These backups have nothing more for this incarnation's doubt.
 }
+
+// lacksEnds reports whether ids that ended in a doubt without a trace could still pass for lost ones.
+// Once that doubt is over, the extent of its incarnation shows that they have ended.
+func (r *Record) lacksEnds() bool { return r.ForgotEnds && r.Lost && !r.RanOut }
 
 // Backing is how many of an edge's backups have synced a record of a run.
 type Backing uint8

@@ -33,7 +33,7 @@ var witnessBugs = []bug{
 	{"a late copy outranks this incarnation's release", check.Revived, "TestALateCopyDoesNotUndoARelease",
 		"edge/histories.go", "case state == book.Dead, m.endedSince(", "case !BUG && state == book.Dead, !BUG && m.endedSince("},
 	{"a copy's tombstones are believed", check.Lost, "TestATombstoneInACopyDoesNotDenyALaterAdmit",
-		"edge/histories.go", "e.End(lapsedKey(k), until)", "if BUG { e.End(k, until); return }\ne.End(lapsedKey(k), until)"},
+		"edge/histories.go", "e.End(lapsed, until)", "if BUG { e.End(k, until); return }\ne.End(lapsed, until)"},
 	{"an old disk's tombstones are believed", check.Lost, "TestATombstoneOnAnOldDiskDoesNotDenyALaterAdmit",
 		"edge/doubt.go", "doubtAll(end unit.Mark) {", "doubtAll(end unit.Mark) {\nif BUG { m.markRestored(); return }"},
 	{"the older terms win a merge", check.BadMerge, "TestTheIncarnationThatLastChangedAnIDDecidesIt",

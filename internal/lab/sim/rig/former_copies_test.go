@@ -101,6 +101,8 @@ type badReads struct {
 	s    *stage
 	m    *world.Machine
 	left int
+
+	failed *bool
 }
 
 func (e *badReads) ReadWindow(log disk.LogID, w disk.Window) {
@@ -108,15 +110,20 @@ func (e *badReads) ReadWindow(log disk.LogID, w disk.Window) {
 		e.Env.ReadWindow(log, w)
 		return
 	}
-	e.left--
+	e.left, *e.failed = e.left-1, true
 	e.s.After(tick, func() { e.m.Do(func() { e.m.Process.Loaded(log, disk.Contents{Damaged: true, Unread: true}) }) })
 }
 
 func TestAFailedReadErasesNoCopy(t *testing.T) {
 	failReads := func(s *stage) {
-		open := s.Open
+		open, failed := s.Open, false
+		s.t.Cleanup(func() {
+			if !failed {
+				s.t.Error("no read has failed, so the run shows nothing")
+			}
+		})
 		s.Open = func(b world.Boot) (world.Process, error) {
-			b.Env = &badReads{b.Env, s, s.Machines[b.Self], 3}
+			b.Env = &badReads{b.Env, s, s.Machines[b.Self], 3, &failed}
 			return open(b)
 		}
 	}

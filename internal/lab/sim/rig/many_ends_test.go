@@ -49,6 +49,16 @@ func TestALateCopyRevivesNothingHoweverManyIDsHaveEnded(t *testing.T) {
 }
 
 func TestASessionDoesNotRegainAnIDWhoseEndIsForgotten(t *testing.T) {
+	for name, then := range map[string]func(*estranged){
+		"in one doubt":       func(*estranged) {},
+		"after a power loss": (*estranged).losePower,
+		"after a lost disk":  func(e *estranged) { e.loseDisk(0) },
+	} {
+		t.Run(name, func(t *testing.T) { regainForgottenEnd(t, then) })
+	}
+}
+
+func regainForgottenEnd(t *testing.T, then func(*estranged)) {
 	inSmallVillage(t, func(e *estranged) {
 		e.losePower()
 		e.churnUntilRefused(2)
@@ -57,6 +67,8 @@ func TestASessionDoesNotRegainAnIDWhoseEndIsForgotten(t *testing.T) {
 		r.Revision = e.ask(e.id, r).Reservation.Revision
 		e.release(r.ID)
 		e.Run(2 * pastDead)
+		then(e)
+		e.settle()
 		if a := e.ask(e.id, r); a.Outcome == call.OK {
 			e.failf(check.Revived, "a released session is regained")
 		}

@@ -2,6 +2,7 @@ package rig_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,5 +128,34 @@ func TestTwoUnreadableCopiesOfASoundLogAreReplaced(t *testing.T) {
 		if len(bad.failing) > 0 {
 			e.failf(check.Stuck, "%v still have copies that cannot be read", bad.failing)
 		}
+	})
+}
+
+func TestAnEdgeWhoseDiskHasFailedLetsNoUnreadableCopyGo(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		ids := e.viewers(e.id, 3)
+		e.settle()
+		e.Machines[e.id].Disk.SetHealth(world.Full)
+		e.away = e.keepers
+		bad := e.spoil(e.keepers...)
+		e.withBoth()
+		e.Run(time.Minute)
+		bad.expectKept(e.keepers[0])
+		bad.expectKept(e.keepers[1])
+		delete(bad.failing, e.keepers[1])
+		e.loseDisk(1)
+		e.expectLive(e.id, ids)
+	})
+}
+
+func TestAStartSaysWhichBackupCannotRead(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.settle()
+		e.stop(e.id)
+		e.spoil(e.keepers...)
+		e.Start(e.id)
+		e.within(10*time.Second, "it names the disk", func() bool {
+			return strings.Contains(e.Check.Edge(e.id).Waiting, "the disk of "+e.Plan().Nodes[e.keepers[0]].Name+" fails to read")
+		})
 	})
 }

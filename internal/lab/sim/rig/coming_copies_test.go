@@ -1,0 +1,101 @@
+package rig_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+)
+
+// In these stories an edge in doubt serves while a backup that answers holds more than its book.
+
+func TestATakeoverRenewsNothingThatItsLastReadWillEnd(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		ids, original := e.audience(e.id, 1000), e.Machines[e.id]
+		late := e.request("out", 1, time.Hour)
+		e.settle()
+		e.narrow(20_000, func(_, to unit.NodeID) bool { return to == e.id })
+		slow := e.Net.Blocked
+		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return is[*wire.Chunk](m) && slow(from, to, m) }
+		e.Replace(e.id)
+		e.Start(e.id)
+		e.Run(2 * time.Second)
+		e.AskOn(original, call.Request{Op: call.Release, ID: ids[0]}, nil)
+		e.AskOn(original, late, nil)
+		var renew func()
+		renew = func() {
+			if original.Up() {
+				e.AskOn(original, call.Request{Op: call.Extend, ID: ids[1], TTL: eveningTTL}, nil)
+				e.After(200*time.Millisecond, renew)
+			}
+		}
+		renew()
+		e.within(time.Minute, "it is in doubt", e.inStage(e.id, recovery.InDoubt))
+		e.within(time.Minute, "it has the original's last admit", func() bool {
+			if e.ask(e.id, call.Request{Op: call.Extend, ID: ids[0], TTL: eveningTTL}).Outcome == call.OK {
+				e.failf(check.Revived, "a release that both backups have is undone")
+			}
+			a := e.ask(e.id, call.Request{Op: call.Get, ID: late.ID})
+			if a.Outcome == call.MaybeLost {
+				e.failf(check.Lost, "an admit that both backups have is called lost")
+			}
+			return a.Outcome == call.OK
+		})
+		e.expectEnded(ids[0])
+	})
+}
+
+func TestABackupThatAnswersButGivesNoCopyHoldsUpNoRenewal(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		kept := e.viewers(e.id, 1)
+		e.hideAdmits()
+		e.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == e.keepers[1] && is[*wire.Chunk](m) }
+		e.Run(10 * time.Second)
+		e.obtain(tick, "a renewal", e.id, call.Request{Op: call.Extend, ID: kept[0], TTL: time.Hour})
+	})
+}
+
+func TestABackupThatWasReadStaysSoAcrossARestart(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.hideAdmits()
+		e.withBoth()
+		e.onlyWith(0)
+		e.stop(e.id)
+		e.restart()
+		if v := e.Check.Edge(e.id); v.DoubtUntil == 0 || len(v.Unread) > 0 {
+			e.failf(check.Stuck, "it is in doubt until %v, and lists %v as unread", v.DoubtUntil, v.Unread)
+		}
+		e.losePower()
+		if unread := e.Check.Edge(e.id).Unread; len(unread) != 1 {
+			e.failf(check.Lost, "in a new doubt it lists %v as unread, with one backup away", unread)
+		}
+	})
+}
+
+func TestAFormerBackupThatGivesNoCopyHoldsUpNoAnswer(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		edge := s.outsider()
+		kept, last := s.viewers(edge, 1), s.Plan().Nodes[edge].Backups[0]
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return from == edge && to != last && ships(m) }
+		s.viewers(edge, 1)
+		s.Run(2 * time.Second)
+		s.wipe(edge)
+		s.dismissBackups(edge)
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == last && is[*wire.Chunk](m) }
+		s.Start(edge)
+		s.within(time.Minute, "it is in doubt", s.inStage(edge, recovery.InDoubt))
+		s.Run(10 * time.Second)
+		for range 20 {
+			if a := s.ask(edge, call.Request{Op: call.Get, ID: kept[0]}); a.Outcome != call.OK || !slices.Contains(s.Check.Edge(edge).Unread, last) {
+				s.failf(check.Stuck, "with %v unread, a restored reservation reads as %+v", s.Check.Edge(edge).Unread, a)
+			}
+			s.Run(300 * time.Millisecond)
+		}
+	})
+}
