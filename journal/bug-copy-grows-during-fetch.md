@@ -41,11 +41,12 @@ A renewal makes a restored reservation an ordinary one, so the later merge could
 **Fix** (`edge/behind.go`). While a backup that answers is known to hold more, and until that is merged, the edge answers `unavailable` to whatever rests on earlier incarnations: a Get, Extend, Modify or repeat
 of a restored or unknown id, a regain, and a List. Releases, new ids and this incarnation's own reservations go on. A backup that is away, or whose fetch is stuck, holds up nothing.
 
-The first version made callers wait for two whole reads (36 s in the script), since the first began while the old machine was still writing. For 10 s after the vouch, a further read of a copy that has grown now begins again.
+The first version made callers wait for up to 36 s in the script, which is two whole reads, since the first began while the old machine was still writing. For 10 s after the vouch, a further read of a copy that has grown now begins again: 26 s. One run each.
 
 **Set aside, by reasoning.** Bringing the second read back leaves the hole for calls during it. Fetching only the rest of a copy would shorten the wait most, but needs the keeper to prove that no trim came between, and the edge to keep the frames that it has merged.
 
-**Cost.** Restored reservations cannot be renewed for one read of a copy: after a takeover from a machine that was still writing, and when a late copy holds more. The edge reads as ready meanwhile.
+**Cost.** Restored reservations cannot be renewed for one read of a copy: after a takeover from a machine that was still writing, and when a late copy holds more. A start is not ready until that read is done:
+in the first version it was, and `TestAFetchEndsBesideABusyOriginal` rightly failed. A late copy leaves the edge ready, so that no probe takes it from the callers whom it can serve.
 
 **What is left.** What a backup holds is known only once it has answered. A process that restarts during that read can renew a restored id in the round trip before the first receipt, as it can with a backup away.
 

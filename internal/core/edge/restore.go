@@ -21,6 +21,7 @@ type restorer struct {
 	offered  map[unit.NodeID]offeredCopy
 	reads    map[unit.NodeID]int // Each node's copy has been read so often in this doubt.
 	spent    []unit.NodeID       // These backups have nothing more for this doubt.
+	level    bool                // The run has served with no copy on its way. A later one does not take its readiness back.
 	askAt    unit.Mono           // The former backups that are not spent are asked for their copies then.
 	ordered  func() bool         // An operator's order about the restored reservations stands, and must not meet any more of them.
 	marked   unit.Mark           // A run on this machine got this far in this boot.
@@ -95,6 +96,7 @@ func (r *restorer) abandon() { r.fetchers, r.intake = nil, nil }
 
 // flush drives the fetches, takes the finished copies in, and returns when to look again.
 func (r *restorer) flush(now unit.Mono) unit.Mono {
+	r.level = !r.starting() && (r.level || !r.behind())
 	wake := r.askFormers(now)
 	if in := r.intake; in != nil && in.savedAt != 0 && in.savedAt <= r.log.Synced() {
 		r.intake = nil

@@ -34,6 +34,8 @@ func (e *Edge) waiting() string {
 		return "a backup to restore its reservations" + e.failingReads()
 	case stage == recovery.Unvouched:
 		return "a backup to confirm that its disk is current" + e.failingReads()
+	case !e.recoverer.copies.level && e.recoverer.copies.behind():
+		return "a backup to give the rest of its copy"
 	case a != nil:
 		return fmt.Sprintf("steward %s to check it in", e.plan.Stewards[a.group.Steward].Name)
 	}
