@@ -40,6 +40,23 @@ func (c *edgeClock) observe(reading, sent, answered time.Time) {
 	*c = edgeClock{reading, earliest, latest}
 }
 
+// peersAnswerWithin is long enough for an edge that was frozen to hear the time from any peer that is in reach.
+const peersAnswerWithin = 2 * time.Second
+
+// steadyClock is an edge's clock since it last stood or leapt.
+type steadyClock struct {
+	edgeClock
+	since time.Time
+}
+
+// follow takes a reading as observe does, except that it starts afresh from one that disagrees with the earlier ones.
+func (c *steadyClock) follow(reading, sent, answered time.Time) {
+	if earliest, latest := c.when(reading); c.reading.IsZero() || sent.After(latest) || answered.Before(earliest) {
+		*c = steadyClock{since: answered}
+	}
+	c.observe(reading, sent, answered)
+}
+
 func earlier(a, b time.Time) time.Time {
 	if b.Before(a) {
 		return b

@@ -102,6 +102,35 @@ func TestANewSessionKnowsOfAFreezeFromItsClientsOthers(t *testing.T) {
 	})
 }
 
+func TestALongSessionBarsNoShortOnesAfterAFreezeOfTheWholeCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		c := connectInBubble(t, k)
+		start := func(id string, ttl time.Duration) (*client.Session, error) {
+			return c.StartSession(t.Context(), &v1.ReserveRequest{Id: id, Path: "p", Kbps: 8000, Ttl: durationpb.New(ttl)})
+		}
+		long, err := start("long", 1000*sessionTTL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = long.Release(t.Context()) }()
+		k.with(func() { k.held, k.skew = nil, -2*sessionTTL })
+		if _, err := start("first", sessionTTL); !errors.Is(err, client.ErrLost) {
+			t.Fatalf("while the edge may be about to leap past its expiry, a session gives %v", err)
+		}
+		time.Sleep(3 * time.Second)
+		k.with(func() { k.held = nil })
+		short, err := start("short", sessionTTL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(3 * sessionTTL); short.Err() != nil {
+			t.Error(short.Err())
+		}
+		_ = short.Release(t.Context())
+	})
+}
+
 // This is expected to fail: a frozen edge looks to a new client just as a sound one does to a client whose wall clock is fast.
 func TestKnownIssueAClientsOnlySessionOutlastsItsExpiryAfterAFreeze(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

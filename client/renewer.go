@@ -50,6 +50,7 @@ type renewer struct {
 
 	clock      edgeClock // That of the session which is held longest,
 	clockUntil time.Time // and until when it is.
+	admitsShow steadyClock
 
 	failure error // Why the last call failed as a whole, if it did.
 	answers bool  // The edge answered that call, so a full batch that it has not seen need not wait.
@@ -278,15 +279,19 @@ func (n *renewer) learnClock(s *Session) {
 	}
 }
 
-// knownClock is what a new session starts from if the edge seems to have been frozen. It counts for no longer
-// than some session goes by it, since this machine's stopwatch may have been slewed.
-func (n *renewer) knownClock() edgeClock {
+// firstClock is the clock of a new session, given the reading in its admit. If the edge seems to have been frozen, it starts
+// from what the other sessions know. That counts for no longer than one of them goes by it, since this machine's stopwatch
+// may have been slewed, and only until the edge has kept to its late time for so long that its peers must have it too.
+func (n *renewer) firstClock(reading, sent time.Time, seemsFrozen bool) (c edgeClock) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.now().Before(n.clockUntil) {
-		return n.clock
+	now := n.now()
+	n.admitsShow.follow(reading, sent, now)
+	if seemsFrozen && now.Before(n.clockUntil) && sent.Sub(n.admitsShow.since) < peersAnswerWithin {
+		c = n.clock
 	}
-	return edgeClock{}
+	c.observe(reading, sent, now)
+	return c
 }
 
 // queue is a heap of sessions, the earliest first.

@@ -59,10 +59,8 @@ func (c *Client) StartSession(ctx context.Context, request *v1.ReserveRequest) (
 	left := answer.ExpiresIn.AsDuration()
 	if left > 0 { // An edge of an earlier release does not say.
 		reading := r.ExpiresAt.AsTime().Add(-left)
-		if tried.sent.Sub(reading) > clocksApart { // The edge may have been frozen, unless this machine's wall clock is fast.
-			s.renewal.clock = c.renewer.knownClock()
-		}
-		s.renewal.clock.observe(reading, tried.sent.Add(suspended), c.renewer.now())
+		seemsFrozen := tried.sent.Sub(reading) > clocksApart // Or else this machine's wall clock is fast.
+		s.renewal.clock = c.renewer.firstClock(reading, tried.sent.Add(suspended), seemsFrozen)
 		until = s.heldUntil(tried.sent.Add(suspended), s.ttl, r)
 	}
 	if c.renewer.timeTo(until) <= min(left, s.ttl)/2 { // A slow answer leaves open when in the call the time began to run.
