@@ -26,3 +26,18 @@ The edge did break the old rule. After `apply` had rerouted a path, a Modify tha
 The edge can be cut off from its steward with that quota, fill to 40%, and lose its disk. The fence then leaves 32%. So the old bound at that fill asked for [the bug](bug-no-room-to-renew.md), and stays only at the other three.
 
 The replacement had a floor of 21% and no ceiling, so it passed the release's policy too. It now has the ceiling that the promise needs, a quota of 55%, and a floor of three quarters of the slack which that leaves. The edge holds 28.3 of those 35.
+
+## The old rule for a Modify forbade a promise
+
+**Found by** a model tester of the clients, with `own-terms-refused-after-reroute.py`.
+
+**How it showed.** `apply` moved a path to a full link. A stranded reservation's `Modify` that named the path got `LINK_FULL`, even for its present terms or lower ones, which the manual promises cannot be refused for lack of room.
+
+**Cause.** The edge had been bent to the release's rule above. That rule is older than the promise, and both cannot stand. The wrong guess was that an old check outranks the documents.
+
+**The fix.** The own path means "stay" on any stranded route if the rate is not raised (`route.meantBy`). A higher rate asks for the path's new links, as before. This replaces the cost that is named above.
+
+**The check** (`check/stay.go`) has that one exception. The answer reads stranded, this Modify names the path that the reservation may have had, the route is one on which it may have lain under that path, and the rate is no higher than it may have been.
+Unlike `leavesRoute`, it never takes the request's own choices for what the reservation had.
+
+**Tests.** `TestAModifyThatNamesItsPathKeepsItsTermsOnFormerLinksButGainsNothingThere` replaces the test that demanded the refusal. `TestHistoriesAreJudgedByName` has two histories that pass, and one that fails for each condition.

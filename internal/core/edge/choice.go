@@ -114,7 +114,7 @@ func (e *Edge) fillChoice(c *choice, id string, o *call.Option, d *defaults, may
 		return invalid("kbps is above the limit of %d", call.MaxRate)
 	case len(o.Group) > call.MaxGroupBytes:
 		return invalid("group has %d bytes, more than the limit of %d", len(o.Group), call.MaxGroupBytes)
-	case mayStay && c.route.meantBy(o): // Naming its own path asks for no move.
+	case mayStay && c.route.meantBy(o, d.entry.Rate): // Naming its own path asks for no move.
 	case c.route == nil || o.Path != "" || len(o.Links) > 0:
 		c.route, refusal = e.router.resolve(o, d.class, e.linkIDs, e.outsidePlan)
 		if refusal != nil {

@@ -68,14 +68,25 @@ func TestAModifyFromAnEarlierRevisionIsToldThatItChangedNothing(t *testing.T) {
 	}
 }
 
-func TestAModifyThatNamesItsPathIsNotLeftOnFormerLinks(t *testing.T) {
+func TestAModifyThatNamesItsPathKeepsItsTermsOnFormerLinksButGainsNothingThere(t *testing.T) {
 	c := newCluster(t, network{spare: "10Mbps", tv: "[main]"})
 	held := c.must(0, c.reserve("tv", 600*mbps))
 	c.apply(network{spare: "10Mbps", tv: "[spare]"})
 	c.Run(2 * time.Second)
-	rejected(t, c.ask(0, call.Request{Op: call.Modify, ID: held.ID, Path: "tv", Rate: 400 * mbps}), call.LinkFull, "spare", "")
-	if got := c.must(0, call.Request{Op: call.Modify, ID: held.ID, Rate: 400 * mbps}); !got.Stranded {
-		t.Fatalf("it is lowered to %+v", got)
+	rejected(t, c.ask(0, call.Request{Op: call.Modify, ID: held.ID, Path: "tv", Rate: 610 * mbps}), call.LinkFull, "spare", "")
+	for _, step := range []struct {
+		call.Request
+		want unit.Kbps
+	}{
+		{call.Request{Options: []call.Option{{Path: "tv", Rate: 610 * mbps}, {Path: "tv", Rate: 600 * mbps}}}, 600 * mbps},
+		{call.Request{Path: "tv"}, 600 * mbps},
+		{call.Request{Path: "tv", Rate: 500 * mbps}, 500 * mbps},
+		{call.Request{Rate: 400 * mbps}, 400 * mbps},
+	} {
+		step.Op, step.ID = call.Modify, held.ID
+		if got := c.must(0, step.Request); !got.Stranded || got.Rate != step.want {
+			t.Fatalf("%+v gives %+v", step.Request, got)
+		}
 	}
 }
 

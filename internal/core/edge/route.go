@@ -45,10 +45,10 @@ type route struct {
 // memory is about how many bytes a route takes, with its names.
 func (r *route) memory() int { return 544 + 72*len(r.links) + len(r.key) }
 
-// meantBy reports whether an option that names the path of a stranded route means that route. The answer to a Modify
-// which names a path is always on links that the plan gives that path, under their present names.
-func (r *route) meantBy(o *call.Option) bool {
-	return r != nil && r.astray && !r.former && !r.renamed && o.Path == r.path && len(o.Links) == 0
+// meantBy reports whether an option that names the path of a stranded route means that route, for a reservation with
+// some rate. It may always keep or lower that where it lies. More is had only on links that the plan gives the path, under their present names.
+func (r *route) meantBy(o *call.Option, held unit.Kbps) bool {
+	return r != nil && r.astray && o.Path == r.path && len(o.Links) == 0 && (o.Rate <= held || !r.former && !r.renamed)
 }
 
 func (r *route) crosses(s *share) bool { return slices.Contains(r.shares, s) }

@@ -122,6 +122,23 @@ func (h *history) loseModify(path string, links ...string) {
 	h.checker.Crashed(h.Machines[0])
 }
 
+// reroute shows the first admit on a path, which may be none. The paths p and q then lie on a second link, "x", and none on "y".
+func (h *history) reroute(path string) {
+	h.get(h.on(path, "l"))
+	h.rename(1, "l", "x", "y")
+	next, edge := *h.plan, plan.Node{Paths: []plan.Path{{Name: "p", Links: []unit.LinkID{1}}, {Name: "q", Links: []unit.LinkID{1}}}}
+	next.Version, next.Nodes = next.Version+1, []plan.Node{edge, edge}
+	h.plan = &next
+	h.checker.Stepped(h.Machines[0], h)
+}
+
+// restate has a Modify that names a path and a rate answered with both, on a link.
+func (h *history) restate(path string, rate unit.Kbps, link string, stranded bool) {
+	a := h.on(path, link)
+	a.Reservation.Rate, a.Reservation.Stranded = rate, stranded
+	h.call(0, call.Request{Op: call.Modify, ID: "r", Path: path, Rate: rate}, a)
+}
+
 // twoLinks gives the plan a second link, "x", on which edge 0 holds as much as on the first.
 func (h *history) twoLinks() {
 	h.rename(0, "l", "x")
@@ -593,6 +610,22 @@ var histories = []struct {
 		a := h.on("p", "l")
 		a.Reservation.Rate, a.Reservation.Stranded = 55, true
 		h.call(0, call.Request{Op: call.Modify, ID: "r", Path: "p", Rate: 55}, a)
+	}},
+	{"a Modify that names its rerouted path and keeps its rate where it lies", "", func(h *history) { h.reroute("p"); h.restate("p", 50, "l", true) }},
+	{"a Modify that names its rerouted path and is lowered where it lies", "", func(h *history) { h.reroute("p"); h.restate("p", 40, "l", true) }},
+	{"a Modify that stays on former links and is not stranded", check.Altered, func(h *history) { h.reroute("p"); h.restate("p", 40, "l", false) }},
+	{"a Modify that stays on former links at a higher rate", check.Altered, func(h *history) { h.reroute("p"); h.restate("p", 51, "l", true) }},
+	{"a Modify that names a path and stays on links of its own", check.Altered, func(h *history) { h.reroute(""); h.restate("p", 40, "l", true) }},
+	{"a Modify that names another path and stays on its own", check.Altered, func(h *history) {
+		h.reroute("p")
+		a := h.on("p", "l")
+		a.Reservation.Stranded = true
+		h.call(0, call.Request{Op: call.Modify, ID: "r", Path: "q"}, a)
+	}},
+	{"a Modify that stays where only an unanswered one with other links can have put it", check.Altered, func(h *history) {
+		h.reroute("p")
+		h.loseModify("", "y")
+		h.restate("p", 40, "y", true)
 	}},
 	{"frozen after a wait under one plan", check.EndedEarly, func(h *history) { h.checker.Answered(h.send(0, patientModify), &frozen) }},
 	{"frozen after a wait in which the link was taken away", "", func(h *history) {

@@ -129,7 +129,7 @@ func (o *op) namingPlans() []*plan.Plan {
 
 // mayKeepRoute is false for a Modify that was granted a route, whose answer has the names of the plan that decided it.
 func (o *op) mayKeepRoute(got *call.Reservation) bool {
-	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return to.routes == nil && o.fits(to, got) })
+	return o.Op != call.Modify || slices.ContainsFunc(o.choices, func(to choice) bool { return (to.routes == nil || o.mayStay(to, got)) && o.fits(to, got) })
 }
 
 // grants reports whether a request may be answered with a route under the names of a plan.
