@@ -20,3 +20,18 @@ The node has the same bytes and hears the same silence in both. So after those 2
 
 Allowing only `status` and `attest` there gains nothing, since a node that is attested believes its plan. Demanding a rescue token would close it, but a blackout would then need a file copied to every machine before `attest all`.
 `TestKnownIssueANodeThatReachesNobodyTakesItsDisksOperatorTokens` shows what is left.
+
+## The guard hid a full disk, a wrong clock and a missing backup
+
+**Found by** a model tester of the clients, with `full-disk-locks-out-status.py` and `token-guard-hides-the-reason.py`.
+
+**How it showed.** A running edge that had had no call with a token could not save an `apply`, and then refused its status and metrics, which are what names the disk. And off loopback, every slow start read as a doubt about the token.
+
+**Causes.** The guard learnt that the plan had been current only if a call came while it was. Its refusal had a fixed text.
+
+**The fix.** The edge itself remembers that its plan was current after a peer had spoken (`planConfirmed`). Without that last condition, an edge that goes on at once after a mere crash would never heed a peer's later plan.
+Polling from the server would have built the edge's whole view for as long as a doubt lasts. The refusal now gives what `/healthz` says, which is open to all, so a revoked token learns nothing by it. It takes one view where it took two.
+
+**Tests.** `TestAnEdgeThatCannotSaveALaterPlanIsStillSureOfItsOwn` and `TestAnEdgeThatIsUnsureOfATokenSaysWhatHoldsItBack`.
+
+**Cost.** An edge that *starts* behind, on a full disk, still refuses tokens, and names the disk. A Reserve at a start gets `unavailable` off loopback, where on loopback it gets `CATCHING_UP`.

@@ -25,7 +25,8 @@ type admission struct {
 	wroteAt unit.Mono // The last frame was written then.
 	listing uint64    // Random, and tells page tokens from those of an earlier book.
 
-	heardPlan plan.Rank // This is the newest that a peer has.
+	heardPlan     plan.Rank // This is the newest that a peer has.
+	planConfirmed bool      // At some time after a peer had named its plan to this process, the edge's was current.
 
 	commonEvents uint64 // Every run that began from this log has the events before this one.
 
@@ -81,6 +82,7 @@ func (e *Edge) openAdmission() {
 // work does admission's share of a Flush, and returns when there is more.
 func (e *Edge) work(now unit.Mono) unit.Mono {
 	wake := unit.Never
+	e.planConfirmed = e.planConfirmed || e.heardPlan != plan.Rank{} && e.planCurrent()
 	bound := e.router.sweep()
 	if len(e.undated) > 0 && e.clock.Trusted() {
 		e.pacer.Run(e.dateTombstone)
@@ -99,7 +101,7 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 
 // describeAdmission adds what only admission knows to a view whose accounts list every share.
 func (e *Edge) describeAdmission(v *view.Edge) {
-	v.Stranded, v.PlanUnsure, v.AdmitsInPart = e.router.stranded, !e.planCurrent(), e.admitsInPart()
+	v.Stranded, v.PlanUnsure, v.AdmitsInPart = e.router.stranded, !e.planConfirmed && !e.planCurrent(), e.admitsInPart()
 	v.PlanBehind, v.PlanUnheard = e.heardPlan.After(e.plan.Rank()), e.heardPlan == plan.Rank{} && len(e.plan.Nodes[e.self].Peers) > 0
 	for i := range v.Accounts {
 		a := &v.Accounts[i]

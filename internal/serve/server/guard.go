@@ -26,10 +26,17 @@ import (
 var (
 	errNoToken     = status.Error(codes.Unauthenticated, `this edge needs a token, such as the client token, as "Authorization: Bearer TOKEN"`)
 	errWrongToken  = status.Error(codes.Unauthenticated, "the token is not one of this cluster's, or it has been revoked")
-	errUnsureToken = status.Error(codes.Unavailable, "the edge has yet to hear that its plan is the current one, so it cannot know whether the token has been revoked")
 	errCrossOrigin = status.Error(codes.PermissionDenied, "web pages from other origins may not call this API")
 	errForeignHost = status.Error(codes.PermissionDenied, "this edge asks for no credentials, so it answers only to localhost or a loopback address")
 )
+
+// unsureOfToken leads with the edge's problem, if it has one, since that is what to mend. The health page tells it to anybody.
+func unsureOfToken(problem string) error {
+	if problem == "" {
+		return status.Error(codes.Unavailable, "the edge has yet to hear that its plan is the current one, so it cannot know whether the token has been revoked")
+	}
+	return status.Error(codes.Unavailable, "the edge cannot yet tell who may call it, and reports: "+problem)
+}
 
 // roleFor returns the role that a call needs, by the path of its URL. A method that is added to
 // AdmissionService needs the role reserve, and one added to AdminService the role admin, unless it is listed here.
@@ -139,16 +146,19 @@ func (g *guard) check(ctx context.Context, path, authorization string) error {
 	if g.allows(need, authorization) {
 		return nil
 	}
-	early := token != "" && !g.planNews.heard()
-	believed := !early || g.planNews.believes(path)
-	mayBeNew := early || token != "" && g.planNews.mayLackTokens()
+	var news planState
+	if token != "" {
+		news = g.planNews.look()
+	}
+	believed := g.planNews.believes(news, path)
+	mayBeNew := news.unsure || token != "" && g.planNews.mayLackTokens()
 	h := g.identify(token, need) // This comes last, since the news may have brought the token or revoked it.
 	var err error
 	switch {
 	case h.Role.Allows(need) && (believed || h == rescuer || g.stranger.Role.Allows(need)):
 		return nil
 	case h.Role.Allows(need):
-		err = errUnsureToken
+		err = unsureOfToken(news.problem)
 	case h != &g.stranger:
 		err = operator.WrongRole(h.Token, need)
 	case mayBeNew:

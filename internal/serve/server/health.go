@@ -53,6 +53,10 @@ func (h *health) problem() string {
 	}
 	var edge view.Edge
 	h.backend.Do(func(c Core) { edge = c.Edge() })
+	return problemOf(&edge)
+}
+
+func problemOf(edge *view.Edge) string {
 	switch {
 	case edge.DiskStalled && !edge.DiskCrowded: // Callers must still reach a crowded edge, to renew and to make room.
 		return "the disk is not saving"

@@ -24,25 +24,28 @@ type planNews struct {
 	complete atomic.Bool
 }
 
-// look also reports whether a peer has named a later plan.
-func (n *planNews) look() (heard, behind bool) {
-	if !n.known.Load() {
-		n.backend.Do(func(c Core) {
-			v := c.Edge()
-			behind = v.PlanBehind
-			n.known.CompareAndSwap(false, !v.PlanUnsure)
-		})
-	}
-	return n.known.Load(), behind
+// planState is zero once the node has heard that its plan is current.
+type planState struct {
+	unsure  bool
+	behind  bool   // A peer has named a later plan.
+	problem string // This keeps the edge from admitting, if anything does.
 }
 
-func (n *planNews) heard() bool {
-	heard, _ := n.look()
-	return heard
+func (n *planNews) look() (s planState) {
+	if !n.known.Load() {
+		n.backend.Do(func(c Core) {
+			if v := c.Edge(); v.PlanUnsure {
+				s = planState{true, v.PlanBehind, problemOf(&v)}
+			} else {
+				n.known.Store(true)
+			}
+		})
+	}
+	return s
 }
 
 // mayLackTokens reports whether a token that the plan lacks may have been added while the node was down. After a
-// mere crash the node goes on at once, so this can outlast heard, but only for as long as a peer may be about to speak.
+// mere crash the node goes on at once, so this can outlast being unsure, but only for as long as a peer may be about to speak.
 func (n *planNews) mayLackTokens() bool {
 	if !n.complete.Load() {
 		n.backend.Do(func(c Core) {
@@ -55,14 +58,13 @@ func (n *planNews) mayLackTokens() bool {
 
 // believes reports whether the plan's tokens count for a call. A node that nobody can tell is mended only through
 // operators' calls, so it takes those, as a node that is cut off does. See journal/bug-old-disk-takes-revoked-token.md.
-func (n *planNews) believes(path string) bool {
-	heard, behind := n.look()
-	return heard || !behind && !isForCallers(path) && time.Now().After(n.patience)
+func (n *planNews) believes(s planState, path string) bool {
+	return !s.unsure || !s.behind && !isForCallers(path) && time.Now().After(n.patience)
 }
 
 // await holds an operator's call back while a start is young, since most commands would not repeat it.
 func (n *planNews) await(ctx context.Context, path string) {
-	for !n.known.Load() && !isForCallers(path) && time.Now().Before(n.patience) && ctx.Err() == nil && !n.heard() {
+	for !n.known.Load() && !isForCallers(path) && time.Now().Before(n.patience) && ctx.Err() == nil && n.look().unsure {
 		time.Sleep(planPoll)
 	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +37,21 @@ func TestAnOldDiskTakesNoTokenBeforeItHasCaughtUp(t *testing.T) {
 	if status := ask(v1.AdmissionService_List_FullMethodName); status != http.StatusOK {
 		t.Errorf("once it has caught up, a caller gets status %d", status)
 	}
+}
+
+func TestAnEdgeThatIsUnsureOfATokenSaysWhatHoldsItBack(t *testing.T) {
+	f, _ := startUnsure(t, time.Nanosecond)
+	says := func(method, want string) {
+		t.Helper()
+		status, body := f.do(http.MethodPost, method, `{}`, "Authorization", "Bearer secret-admin")
+		if status != http.StatusServiceUnavailable || !strings.Contains(body, want) {
+			t.Errorf("%s gets status %d and %s", method, status, body)
+		}
+	}
+	f.node.locked(func() { f.node.edge.Ready, f.node.edge.Waiting = false, "a word from its backup e1" })
+	says(v1.AdmissionService_List_FullMethodName, "backup e1")
+	f.node.locked(func() { f.node.edge.PlanBehind, f.node.edge.DiskStalled = true, true })
+	says(v1.StatusService_GetEdge_FullMethodName, "disk is not saving")
 }
 
 func TestAnOperatorsCallWaitsForThePeersWordOnItsToken(t *testing.T) {
