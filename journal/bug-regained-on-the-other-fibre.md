@@ -18,3 +18,18 @@ So a plain rename at that moment no longer ends the session either, and an edge 
 **Tests.** `TestALostReservationIsRegainedOnItsOwnFibreAfterASwapOfNames`, `TestALinksKeyComesBackAsTheLinksThatItStoodFor` and `TestASessionRegainsItsLinksByTheirKey`.
 
 **Cost.** One field in three messages, and a few allocations for each answer about such a reservation. A caller that leaves the key out is as exposed as before.
+
+## The key passed to another fibre
+
+**Found by** a model tester of the clients, with `links-key-names-another-fibre.py`.
+
+**How it showed.** A link was removed and forgotten, and another was added. A Reserve with the first one's key was admitted on the second.
+
+**Cause.** The key had only the links' numbers, and a forgotten link's number is used again.
+
+**The fix.** The key also has each link's `Reuses`, and one that differs from the plan's is invalid. The count comes from the plan that the answer was decided under, since no link is forgotten while a reservation lies on it.
+An event outlasts its link, so a key is shown only if the plan's link has had the name that is shown. Keeping the count with each route would be exact, but needs a new format of the log.
+
+**Tests.** `TestALinksKeyDoesNotPassToTheLinkThatTakesItsNumber` and `TestAnOldEventHasNoKeyToTheLinkThatTookItsNumber`.
+
+**Cost.** A reservation shows no key while its edge's plan is too old to have its links. An event that is read after a new link has taken both the number *and* the name of its link shows the new link's key.

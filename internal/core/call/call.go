@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 )
 
@@ -61,7 +62,7 @@ type Request struct {
 	Options    []Option      // The best comes first.
 	Wait       time.Duration // The edge may repeat the request for this long while quota is on its way.
 	After      EventCursor
-	LinkIDs    []unit.LinkID // If set, these are the links that are meant by Links, whatever they are called by now.
+	LinksKey   []LinkRef // If set, these are the links that are meant by Links, whatever they are called by now.
 
 	// Revision, unless it is zero, names the reservation that is meant. Modify needs the current one, and
 	// Extend and Release any that it has had. With one, Reserve asks again for a reservation that the edge has lost.
@@ -84,7 +85,7 @@ func (r *Request) Clone() Request {
 	c := *r
 	c.ID, c.Path, c.Links = strings.Clone(r.ID), strings.Clone(r.Path), cloneAll(r.Links)
 	c.Class, c.Group, c.Owner, c.Options = strings.Clone(r.Class), strings.Clone(r.Group), strings.Clone(r.Owner), nil
-	c.LinkIDs = slices.Clone(r.LinkIDs)
+	c.LinksKey = slices.Clone(r.LinksKey)
 	for _, o := range r.Options {
 		c.Options = append(c.Options, Option{Path: strings.Clone(o.Path), Links: cloneAll(o.Links), Rate: o.Rate, Group: strings.Clone(o.Group)})
 	}
@@ -168,6 +169,13 @@ type Answer struct {
 	Left        time.Duration // The Reservation has this long to run.
 	Reservation Reservation   // It comes with OK for Reserve, Extend, Modify and Get.
 	Page        *Page         // It comes with OK for List and ListEvents.
+	Plan        *plan.Plan    // With OK, the answer was decided under this.
+}
+
+// LinkRef is a link for all time: its number, and how many links had that before it.
+type LinkRef struct {
+	ID     unit.LinkID
+	Reuses uint32
 }
 
 // Page is part of a listing of reservations or of events. A reservation that is live throughout a

@@ -49,7 +49,11 @@ type defaults struct {
 
 // listChoices returns the choices that a request gives, best first, or else the error to answer with.
 func (e *Edge) listChoices(r *call.Request, d *defaults) ([]choice, *call.Answer) {
-	own := call.Option{Path: r.Path, Links: linksMeant(e.plan, r), Rate: r.Rate, Group: r.Group}
+	links, refusal := e.linksMeant(r)
+	if refusal != nil {
+		return nil, refusal
+	}
+	own := call.Option{Path: r.Path, Links: links, Rate: r.Rate, Group: r.Group}
 	if len(r.Options) == 0 {
 		return e.choices[:1], e.fillChoice(&e.choices[0], r.ID, &own, d, true)
 	}

@@ -45,16 +45,18 @@ func (n *routeNames) present(to *call.Reservation, text string, entry *book.Entr
 	}
 }
 
-// linksMeant returns the present names of the links that a request gives.
-func linksMeant(p *plan.Plan, r *call.Request) []string {
-	if len(r.LinkIDs) == 0 {
-		return r.Links
+// linksMeant returns the present names of the links that a request gives, or else the error to answer with.
+func (e *Edge) linksMeant(r *call.Request) ([]string, *call.Answer) {
+	if len(r.LinksKey) == 0 {
+		return r.Links, nil
 	}
-	names := make([]string, len(r.LinkIDs))
-	for i, l := range r.LinkIDs {
-		names[i] = plannedName(p, l)
+	names := make([]string, len(r.LinksKey))
+	for i, l := range r.LinksKey {
+		if names[i] = plannedName(e.plan, l.ID); names[i] == "" || e.plan.Links[l.ID].Reuses != l.Reuses {
+			return nil, e.outsidePlan("linksKey stands for a link that the topology does not have")
+		}
 	}
-	return names
+	return names, nil
 }
 
 // plannedName is empty for a link that the plan does not know, as after the plan's log was lost.

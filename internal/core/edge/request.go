@@ -112,7 +112,9 @@ func (e *Edge) conclude(t call.Ticket, r *call.Request, a *call.Answer) {
 	if r.Op == call.Release && a.Outcome == call.OK {
 		e.noteRelease()
 	}
-	e.log.AnswerSaved(e.clock.Mono(), t, *a)
+	saved := *a
+	saved.Plan = e.plan
+	e.log.AnswerSaved(e.clock.Mono(), t, saved)
 }
 
 func (e *Edge) countRejection(r *call.Request, a *call.Answer) *call.Answer {

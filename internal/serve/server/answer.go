@@ -10,6 +10,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
 )
 
 // maxCauseBytes keeps an error that quotes a long path within gRPC's limit on headers.
@@ -74,18 +75,20 @@ type shown struct {
 }
 
 // show sets every field, so s may have shown another reservation before.
-func (s *shown) show(r *call.Reservation) *shown {
+func (s *shown) show(r *call.Reservation, p *plan.Plan) *shown {
 	expiry := r.Expires.Std()
 	s.expiry.Seconds, s.expiry.Nanos = expiry.Unix(), int32(expiry.Nanosecond())
 	m := &s.reservation
 	m.Id, m.Path, m.Links, m.Kbps, m.ExpiresAt = r.ID, r.Path, r.Links, uint32(r.Rate), &s.expiry
 	m.Class, m.Group, m.Owner, m.Unconfirmed, m.Stranded = r.Class, r.Group, r.Owner, r.Unconfirmed, r.Stranded
-	m.Revision, m.LinksKey = uint64(r.Revision), linksKey(r.LinkIDs)
+	m.Revision, m.LinksKey = uint64(r.Revision), linksKey(r, p)
 	s.admitted.Admitted, s.result.Result, s.result.Outdated = m, &s.admitted, nil
 	return s
 }
 
-func reservation(r *call.Reservation) *v1.Reservation { return &new(shown).show(r).reservation }
+func reservation(r *call.Reservation, p *plan.Plan) *v1.Reservation {
+	return &new(shown).show(r, p).reservation
+}
 
 func rejection(a *call.Answer) *v1.Rejection {
 	r := &v1.Rejection{Reason: reasons[a.Reason], Link: a.Link, Class: a.Class}
@@ -99,21 +102,21 @@ func reserveResponse(a *call.Answer) *v1.ReserveResponse {
 	if a.Outcome == call.Rejected {
 		return &v1.ReserveResponse{Result: &v1.ReserveResponse_Rejected{Rejected: rejection(a)}}
 	}
-	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reservation(&a.Reservation)}, ExpiresIn: durationpb.New(a.Left)}
+	return &v1.ReserveResponse{Result: &v1.ReserveResponse_Admitted{Admitted: reservation(&a.Reservation, a.Plan)}, ExpiresIn: durationpb.New(a.Left)}
 }
 
 func extendResponse(a *call.Answer) *v1.ExtendResponse {
 	if a.Outcome == call.Rejected {
 		return &v1.ExtendResponse{Result: &v1.ExtendResponse_Rejected{Rejected: rejection(a)}}
 	}
-	return &v1.ExtendResponse{Result: &v1.ExtendResponse_Admitted{Admitted: reservation(&a.Reservation)}}
+	return &v1.ExtendResponse{Result: &v1.ExtendResponse_Admitted{Admitted: reservation(&a.Reservation, a.Plan)}}
 }
 
 func modifyResponse(a *call.Answer) *v1.ModifyResponse {
 	if a.Outcome == call.Rejected {
 		return &v1.ModifyResponse{Result: &v1.ModifyResponse_Rejected{Rejected: rejection(a)}}
 	}
-	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation)}, Outdated: outdated(a)}
+	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: reservation(&a.Reservation, a.Plan)}, Outdated: outdated(a)}
 }
 
 // outdated is nil for false, so a caller who names no revision sees no new field in JSON.
@@ -127,13 +130,13 @@ func outdated(a *call.Answer) *bool {
 func releaseResponse(*call.Answer) *v1.ReleaseResponse { return released.GetReleased() }
 
 func getResponse(a *call.Answer) *v1.GetResponse {
-	return &v1.GetResponse{Reservation: reservation(&a.Reservation)}
+	return &v1.GetResponse{Reservation: reservation(&a.Reservation, a.Plan)}
 }
 
 func listResponse(a *call.Answer) *v1.ListResponse {
 	found := make([]*v1.Reservation, len(a.Page.Reservations))
 	for i := range found {
-		found[i] = reservation(&a.Page.Reservations[i])
+		found[i] = reservation(&a.Page.Reservations[i], a.Plan)
 	}
 	return &v1.ListResponse{Reservations: found, NextPageToken: pageToken(a.Page.Next), Incomplete: a.Page.Incomplete, EventCursor: a.Page.After.String()}
 }
@@ -142,7 +145,7 @@ func listEventsResponse(a *call.Answer) *v1.ListEventsResponse {
 	events := make([]*v1.Event, len(a.Page.Events))
 	for i := range events {
 		e := &a.Page.Events[i]
-		events[i] = &v1.Event{Kind: kinds[e.Kind], At: timestamppb.New(e.At.Std()), Reservation: reservation(&e.Reservation)}
+		events[i] = &v1.Event{Kind: kinds[e.Kind], At: timestamppb.New(e.At.Std()), Reservation: reservation(&e.Reservation, a.Plan)}
 	}
 	return &v1.ListEventsResponse{Events: events, Next: a.Page.After.String()}
 }
@@ -157,9 +160,9 @@ func (b *batch) result(op call.Op, a *call.Answer) *v1.Result {
 	case op == call.Release:
 		return released
 	case op == call.Get:
-		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation)}}
+		return &v1.Result{Result: &v1.Result_Reservation{Reservation: reservation(&a.Reservation, a.Plan)}}
 	}
-	result := &b.takeShown().show(&a.Reservation).result
+	result := &b.takeShown().show(&a.Reservation, a.Plan).result
 	result.Outdated = outdated(a)
 	return result
 }
