@@ -622,6 +622,12 @@ var histories = []struct {
 		a.Reservation.Stranded = true
 		h.call(0, call.Request{Op: call.Modify, ID: "r", Path: "q"}, a)
 	}},
+	{"a Modify that names its path and stays without it", check.Altered, func(h *history) {
+		h.reroute("p")
+		a := h.on("", "l")
+		a.Reservation.Stranded = true
+		h.call(0, call.Request{Op: call.Modify, ID: "r", Path: "p"}, a)
+	}},
 	{"a Modify that stays where only an unanswered one with other links can have put it", check.Altered, func(h *history) {
 		h.reroute("p")
 		h.loseModify("", "y")
