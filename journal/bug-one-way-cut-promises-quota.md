@@ -11,3 +11,13 @@
 **Test.** `TestAnEdgeThatHearsItsStewardButCannotSendIsCutOff`.
 
 **Cost.** When a cut heals, `CUT_OFF` can last one round trip longer.
+
+## The silence could outlast the cut
+
+**Found by** a model tester of the clients, by reading. It was not shown on real processes.
+
+**Cause.** A full statement that came between `Resync` and the edge's next report made that report routine. Only the answer to an urgent one ends the silence, so the edge read as cut off until it next had something urgent to say.
+
+**The fix.** An end that is still unheard keeps asking for an answer. `TestASilenceEndsAlthoughAFullMessageComesRightAfterAResync` shows it. It costs at most one full exchange for each cut.
+
+The same reader doubted the `Restart` for a new leader's statement. That is right as it is: a leader sends statements only to an edge that it has heard in its own term.

@@ -89,7 +89,7 @@ func (e *End) Receive(now unit.Mono, h Header) (fresh, answer bool) {
 	if answer {
 		e.answered(now, h.Ack)
 	}
-	e.resend = !e.whole && e.awaited == 0
+	e.resend = (!e.whole || e.unheard) && e.awaited == 0
 	return true, answer
 }
 
