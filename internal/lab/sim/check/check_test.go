@@ -132,11 +132,11 @@ func (h *history) reroute(path string) {
 	h.checker.Stepped(h.Machines[0], h)
 }
 
-// restate has a Modify that names a path and a rate answered with both, on a link.
-func (h *history) restate(path string, rate unit.Kbps, link string, stranded bool) {
-	a := h.on(path, link)
+// restate has a Modify that names the path p and a rate answered with both, on a link.
+func (h *history) restate(rate unit.Kbps, link string, stranded bool) {
+	a := h.on("p", link)
 	a.Reservation.Rate, a.Reservation.Stranded = rate, stranded
-	h.call(0, call.Request{Op: call.Modify, ID: "r", Path: path, Rate: rate}, a)
+	h.call(0, call.Request{Op: call.Modify, ID: "r", Path: "p", Rate: rate}, a)
 }
 
 // twoLinks gives the plan a second link, "x", on which edge 0 holds as much as on the first.
@@ -611,11 +611,11 @@ var histories = []struct {
 		a.Reservation.Rate, a.Reservation.Stranded = 55, true
 		h.call(0, call.Request{Op: call.Modify, ID: "r", Path: "p", Rate: 55}, a)
 	}},
-	{"a Modify that names its rerouted path and keeps its rate where it lies", "", func(h *history) { h.reroute("p"); h.restate("p", 50, "l", true) }},
-	{"a Modify that names its rerouted path and is lowered where it lies", "", func(h *history) { h.reroute("p"); h.restate("p", 40, "l", true) }},
-	{"a Modify that stays on former links and is not stranded", check.Altered, func(h *history) { h.reroute("p"); h.restate("p", 40, "l", false) }},
-	{"a Modify that stays on former links at a higher rate", check.Altered, func(h *history) { h.reroute("p"); h.restate("p", 51, "l", true) }},
-	{"a Modify that names a path and stays on links of its own", check.Altered, func(h *history) { h.reroute(""); h.restate("p", 40, "l", true) }},
+	{"a Modify that names its rerouted path and keeps its rate where it lies", "", func(h *history) { h.reroute("p"); h.restate(50, "l", true) }},
+	{"a Modify that names its rerouted path and is lowered where it lies", "", func(h *history) { h.reroute("p"); h.restate(40, "l", true) }},
+	{"a Modify that stays on former links and is not stranded", check.Altered, func(h *history) { h.reroute("p"); h.restate(40, "l", false) }},
+	{"a Modify that stays on former links at a higher rate", check.Altered, func(h *history) { h.reroute("p"); h.restate(51, "l", true) }},
+	{"a Modify that names a path and stays on links of its own", check.Altered, func(h *history) { h.reroute(""); h.restate(40, "l", true) }},
 	{"a Modify that names another path and stays on its own", check.Altered, func(h *history) {
 		h.reroute("p")
 		a := h.on("p", "l")
@@ -631,7 +631,7 @@ var histories = []struct {
 	{"a Modify that stays where only an unanswered one with other links can have put it", check.Altered, func(h *history) {
 		h.reroute("p")
 		h.loseModify("", "y")
-		h.restate("p", 40, "y", true)
+		h.restate(40, "y", true)
 	}},
 	{"frozen after a wait under one plan", check.EndedEarly, func(h *history) { h.checker.Answered(h.send(0, patientModify), &frozen) }},
 	{"frozen after a wait in which the link was taken away", "", func(h *history) {
