@@ -31,7 +31,7 @@ var witnessBugs = []bug{
 	{"a copy's ended ids are not restored", check.Revived, "TestAfterALostDiskRepeatsAreNotDeniedAndReleasedIDsStayDead",
 		"edge/histories.go", "takeTombstone(k book.Key, until unit.Time) {", "takeTombstone(k book.Key, until unit.Time) {\nif BUG { return }"},
 	{"a late copy outranks this incarnation's release", check.Revived, "TestALateCopyDoesNotUndoARelease",
-		"edge/histories.go", "case state == book.Dead, m.endedSince(", "case !BUG && state == book.Dead, !BUG && m.endedSince("},
+		"edge/histories.go", "case state == book.Dead, m.hasEnded(", "case !BUG && state == book.Dead, !BUG && m.hasEnded("},
 	{"a copy's tombstones are believed", check.Lost, "TestATombstoneInACopyDoesNotDenyALaterAdmit",
 		"edge/histories.go", "e.End(lapsed, until)", "if BUG { e.End(k, until); return }\ne.End(lapsed, until)"},
 	{"an old disk's tombstones are believed", check.Lost, "TestATombstoneOnAnOldDiskDoesNotDenyALaterAdmit",
