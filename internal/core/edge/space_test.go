@@ -87,6 +87,19 @@ func TestAnEdgeWithNoRoomToCompactRenewsWhileItsEndsFit(t *testing.T) {
 	c.must(0, c.reserve("alt", 1))
 }
 
+// This is expected to fail. Only an earlier release, or a move to a smaller disk, leaves so little room.
+func TestKnownIssueAnEdgeWithNoRoomToCompactStopsRenewing(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	ids := c.holdTightBook(hour)
+	c.limitDisk(c.logBytes() + 65*tightBook)
+	renew := call.Request{Op: call.Extend, TTL: hour}
+	c.askEach(ids, renew)
+	c.Run(10 * time.Second)
+	if refused := c.countOutcome(ids[:100], renew, call.Unavailable); refused < 100 {
+		t.Errorf("only %d of 100 renewals are refused, so this is no longer a known issue", refused)
+	}
+}
+
 func TestAnEdgeThatRefusesOnlyNewIDsSaysSo(t *testing.T) {
 	c := newCluster(t, network{edges: 3})
 	c.fillDisk(c.limitDisk(3<<20), hour)
