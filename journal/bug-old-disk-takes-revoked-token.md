@@ -35,3 +35,6 @@ Polling from the server would have built the edge's whole view for as long as a 
 **Tests.** `TestAnEdgeThatCannotSaveALaterPlanIsStillSureOfItsOwn` and `TestAnEdgeThatIsUnsureOfATokenSaysWhatHoldsItBack`.
 
 **Cost.** An edge that *starts* behind, on a full disk, still refuses tokens, and names the disk. A Reserve at a start gets `unavailable` off loopback, where on loopback it gets `CATCHING_UP`.
+
+In the first 2 s after a blackout, `headroom status` also failed, and advised that the edges might have moved. A call over gRPC cannot be held back at its headers, so that refusal is now `api.ErrJustStarted`,
+and a command that looks for an edge repeats it for up to 2 s. `TestACommandWaitsForEdgesThatHaveJustStarted` shows it.

@@ -156,6 +156,18 @@ func isFile(path string) bool {
 	return err == nil
 }
 
+// edgeOnceStarted waits out the moment for which an edge that has just started takes no token.
+func (c *connection) edgeOnceStarted(ctx context.Context) (*v1.GetEdgeResponse, error) {
+	const pause = 20 * time.Millisecond
+	for {
+		edge, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
+		if !errors.Is(err, api.ErrJustStarted) {
+			return edge, err
+		}
+		time.Sleep(pause)
+	}
+}
+
 func refusesToken(err error) bool {
 	return status.Code(err) == codes.Unauthenticated || errors.Is(err, api.ErrEarlyToken)
 }
@@ -167,7 +179,7 @@ func (t *target) dialWithSpare(name, address string) (*connection, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	if _, err := c.Status.GetEdge(ctx, &v1.GetEdgeRequest{}); !refusesToken(err) {
+	if _, err := c.edgeOnceStarted(ctx); !refusesToken(err) {
 		return c, nil // The command's own call explains any other failure.
 	}
 	_ = c.Close() // It has changed nothing.
@@ -294,7 +306,7 @@ func (t *target) probe(ctx context.Context, nodes []*plan.Node) (probed, error) 
 		}
 		go func() {
 			defer c.Close()
-			o.edge, o.err = c.Status.GetEdge(ctx, &v1.GetEdgeRequest{})
+			o.edge, o.err = c.edgeOnceStarted(ctx)
 			if refusesToken(o.err) { // The edge is up, and the command's own call may be one that the token is good for.
 				o.edge, o.refused, o.err = &v1.GetEdgeResponse{}, true, nil
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,32 @@ func (e startingEdge) GetEdge(ctx context.Context, _ *v1.GetEdgeRequest) (*v1.Ge
 		return nil, api.ErrEarlyToken
 	}
 	return &v1.GetEdgeResponse{}, nil
+}
+
+// youngEdge puts off its first calls.
+type youngEdge struct {
+	v1.UnimplementedStatusServiceServer
+	calls atomic.Int32
+}
+
+func (e *youngEdge) GetEdge(context.Context, *v1.GetEdgeRequest) (*v1.GetEdgeResponse, error) {
+	if e.calls.Add(1) <= 2 {
+		return nil, api.ErrJustStarted
+	}
+	return &v1.GetEdgeResponse{}, nil
+}
+
+func TestACommandWaitsForEdgesThatHaveJustStarted(t *testing.T) {
+	listener, server := sure(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")), grpc.NewServer()
+	v1.RegisterStatusServiceServer(server, new(youngEdge))
+	go func() { _ = server.Serve(listener) }() // It ends with the test.
+	defer server.Stop()
+
+	c := sure((&target{dir: t.TempDir()}).dial("e0", "http://"+listener.Addr().String()))
+	defer c.Close()
+	if _, err := c.edgeOnceStarted(t.Context()); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestTheAdminsTokenStandsInForARevokedOneAtAnEdgeThatIsStarting(t *testing.T) {

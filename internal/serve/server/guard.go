@@ -157,6 +157,8 @@ func (g *guard) check(ctx context.Context, path, authorization string) error {
 	switch {
 	case h.Role.Allows(need) && (believed || h == rescuer || g.stranger.Role.Allows(need)):
 		return nil
+	case h.Role.Allows(need) && news.yieldsInTime(path):
+		err = api.ErrJustStarted
 	case h.Role.Allows(need):
 		err = unsureOfToken(news.problem)
 	case h != &g.stranger:

@@ -59,8 +59,11 @@ func (n *planNews) mayLackTokens() bool {
 // believes reports whether the plan's tokens count for a call. A node that nobody can tell is mended only through
 // operators' calls, so it takes those, as a node that is cut off does. See journal/bug-old-disk-takes-revoked-token.md.
 func (n *planNews) believes(s planState, path string) bool {
-	return !s.unsure || !s.behind && !isForCallers(path) && time.Now().After(n.patience)
+	return !s.unsure || s.yieldsInTime(path) && time.Now().After(n.patience)
 }
+
+// yieldsInTime reports whether a call's token counts once the patience is over, even if no peer has spoken.
+func (s planState) yieldsInTime(path string) bool { return !s.behind && !isForCallers(path) }
 
 // await holds an operator's call back while a start is young, since most commands would not repeat it.
 func (n *planNews) await(ctx context.Context, path string) {
