@@ -52,6 +52,7 @@ It found [one bug](bug-erased-copy-is-vouched-for.md) at once, and [another](bug
 
 - A receipt that had been delayed for 9 s put an edge in doubt after the cluster was taken to be in order. Order is now demanded again once every delayed message has arrived.
 - A quiet backup showed a clone that it was superseded, while the backups were being waited for. Order is now demanded after that wait too.
+- A lone member's original took the lead back from its clone, made promises and lost power. The clone rightly would not lead without those, and showed that it lacked them, but the simulated operator did not refound the steward.
 - Ending a fence cleared the record of a release, and the copies were then asked for the released reservation.
 - The wait for order left out edges that are leaving. One checked in after it, which rightly fenced its quota for ten seconds while callers were being timed. It is now waited for.
 - The checker took the longest history of a steward for the true one. Between a lone member and its clone, the later term is. Whatever the edges hold must still be covered by that ledger.

@@ -181,8 +181,9 @@ func (t *trial) hasMajority(s unit.StewardID) bool {
 	holds := func(voters []unit.NodeID) bool {
 		intact := slices.DeleteFunc(slices.Clone(voters), func(id unit.NodeID) bool {
 			v, hosted := t.replica(id, s)
-			onTrial := slices.Contains(v.WaitsFor, id) // Its folder is a copy, which may be old.
-			return t.Machines[id].Up() && !hosted || onTrial || t.harmed[replica{s, id}].rolledBack
+			onTrial := slices.Contains(v.WaitsFor, id)                      // Its folder is a copy, which may be old.
+			outrun := t.loneCloned && len(voters) == 1 && v.Needs > v.Holds // Its original led later, and made promises that went with it.
+			return t.Machines[id].Up() && !hosted || onTrial || outrun || t.harmed[replica{s, id}].rolledBack
 		})
 		return 2*len(intact) > len(voters)
 	}

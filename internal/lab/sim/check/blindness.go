@@ -21,6 +21,9 @@ func (c *Checker) ExcusePowerLoss(id unit.NodeID) {
 	e.mayLackReleases = was
 }
 
+// Damaged notes that an edge's disk has lost something other than its log. That alone excuses no doubt, but it does a doubt's minute.
+func (c *Checker) Damaged(id unit.NodeID) { c.edge(id).mayLackReleases = true }
+
 // excuseDistrusted covers the edges that a plan stops trusting before they have checked in after a power loss.
 func (c *Checker) excuseDistrusted(next *plan.Plan) {
 	serving := func(p *process) bool { return p.at(recovery.Serving, recovery.InDoubt) }

@@ -40,6 +40,7 @@ func (c *Cluster) rebooted(m *world.Machine) {
 
 // LostPlan is LostMark for a machine that starts from its folder's plan, which may not trust the disk although a later one does.
 func (c *Cluster) LostPlan(m *world.Machine) {
+	c.Check.Damaged(m.ID)
 	if c.LostMark(m); !trusts(c.folders[m.ID], m) && !c.closed[m] {
 		c.Check.Excuse(m.ID)
 	}
