@@ -44,7 +44,9 @@ func (t *trial) takeSnapshot() *snapshot {
 
 // putSnapshotBack must be followed by a while in which the members hear each other and their stewards' edges.
 func (t *trial) putSnapshotBack(s *snapshot) bool {
-	if !t.mayPutBackTogether(s.machines, s.images, func(id unit.StewardID) bool { return t.remembersMore(id, s.held[id], s.nodes, s.plan) }) {
+	stays := func(id unit.NodeID) bool { return int(id) < len(s.plan.Nodes) && !slices.Contains(s.nodes, id) }
+	wholeFleet := !slices.ContainsFunc(t.Active(), stays) // None of them knows of a node that has been added since.
+	if wholeFleet || !t.mayPutBackTogether(s.machines, s.images, func(id unit.StewardID) bool { return t.remembersMore(id, s.held[id], s.nodes, s.plan) }) {
 		return false
 	}
 	t.Logf("FAULT the disks of %v are put back", s.nodes)
