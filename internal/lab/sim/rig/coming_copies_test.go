@@ -82,6 +82,7 @@ func TestAFormerBackupThatGivesNoCopyHoldsUpNoAnswer(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
 		edge := s.outsider()
 		kept, last := s.viewers(edge, 1), s.Plan().Nodes[edge].Backups[0]
+		s.Run(time.Second) // Both backups have that admit.
 		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return from == edge && to != last && ships(m) }
 		s.viewers(edge, 1)
 		s.Run(2 * time.Second)
