@@ -85,11 +85,7 @@ func (e *Edge) beginForfeit(now unit.Mono, a *account) unit.Mono {
 	}
 	f, _ := e.fencing.owedForfeit(a)
 	e.env.Note("an operator freed this edge's quota while it was dead, so its reservations on that steward's links end", "steward", e.plan.Stewards[a.group.Steward].Name)
-	word := lineage.Forfeit{Steward: a.group.Steward, Before: a.standing.ForfeitedUpTo, WholeRun: true}
-	if f.Epoch != earlierGeneration {
-		word.Before, word.WholeRun = e.recovery.Head(), false
-		word.Before.Pos++
-	}
+	word := e.forfeitWord(a, f)
 	e.recovery.TakeWord(lineage.Word{Forfeits: []lineage.Forfeit{word}})
 	record := e.recovery.Record()
 	runs := record.Lineage.Index()
@@ -111,6 +107,20 @@ func (e *Edge) beginForfeit(now unit.Mono, a *account) unit.Mono {
 		},
 	)
 	return now
+}
+
+// forfeitWord says which changes a forfeit ends. The steward's word may be old, and another incarnation may have checked in
+// since, so it covers the whole log only if that is of the incarnation whose quota was freed.
+func (e *Edge) forfeitWord(a *account, f forfeit) lineage.Forfeit {
+	word, head := lineage.Forfeit{Steward: a.group.Steward, Before: a.standing.Mark, WholeRun: true}, e.recovery.Head()
+	switch {
+	case f.Epoch == earlierGeneration:
+		word.Before = a.standing.ForfeitedUpTo
+	case word.Before.Run == 0, word.Before.Incarnation == head.Incarnation:
+		word.Before, word.WholeRun = head, false
+		word.Before.Pos++
+	}
+	return word
 }
 
 // EndFences gives some fences' quota back, less what the restored reservations need if they are kept.
