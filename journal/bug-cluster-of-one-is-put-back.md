@@ -39,4 +39,8 @@ The tester also saw `status` show slack, "ok" and "ready" for such a node. Both 
 
 **Cost.** Until the doubt ends, no node can be added, and a reservation whose path has moved to other links is stranded and cannot be renewed.
 
+**Forgotten terms.** A further model tester showed that a plain renewal could still overbook (`lone-edge-renews-forgotten-rate.py`): callers had lowered their rates since the snapshot, others had taken the room, and the old rates were renewed.
+An Extend that names a later revision than the restored one is now rejected, and a Go session then puts its change back. `TestAClusterOfOneInDoubtRenewsNoTermsThatItsCallerHasLeftBehind` shows it.
+One that names no revision is the same as after a power loss, so it is still renewed (`TestKnownIssueAClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp`).
+
 **What is left.** A snapshot whose plan already has a second node is not a cluster of one, even if that node has never run. Nor is growth refused when a refounding of `core-s1` brings back a newer plan from the cluster's folder.

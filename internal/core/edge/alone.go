@@ -31,3 +31,8 @@ func (e *Edge) leaveRoomForTheForgotten(k book.Key, c *choice, old *book.Entry) 
 	}
 	return nil
 }
+
+// renewsForgottenTerms reports whether an Extend shows that such an edge has lost a change. What that change gave up may be another's by now.
+func (e *Edge) renewsForgottenTerms(r *call.Request, old *book.Entry) bool {
+	return outlived(r, old) && e.plan.Alone(e.self) && e.recovery.Doubtful()
+}

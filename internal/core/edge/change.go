@@ -198,6 +198,9 @@ func (e *Edge) extend(r *call.Request) *call.Answer {
 	if !means(r, &old) {
 		return e.another(r, &old)
 	}
+	if e.renewsForgottenTerms(r, &old) {
+		return e.routeOf(&old).shares[0].rejection(call.CatchingUp, retryCatchingUp)
+	}
 	c, until := e.choiceFrom(k, old), r.Until
 	if r.TTL > 0 {
 		if refusal := e.untimely(c); refusal != nil {

@@ -72,3 +72,35 @@ func TestAClusterOfOneInDoubtLetsNoReservationTakeMoreOfAnyLink(t *testing.T) {
 		s.within(10*time.Second, "all have moved once the fence has ended", func() bool { return s.Share(holder, core).Used == 76*unit.Mbps })
 	})
 }
+
+func TestAClusterOfOneInDoubtRenewsNoTermsThatItsCallerHasLeftBehind(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 1, func(s *stage) {
+		id := s.viewers(holder, 1)[0]
+		restored := s.ask(holder, call.Request{Op: call.Get, ID: id}).Reservation.Revision
+		s.cutPower([]unit.NodeID{holder})
+		s.Start(holder)
+		s.within(5*time.Second, "it is ready", s.ready(holder))
+		renew := call.Request{Op: call.Extend, ID: id, TTL: time.Hour, Revision: restored.Next(s.Time())}
+		if s.Await(2*time.Second, 10*tick, func() bool { return s.ask(holder, renew).Outcome != call.Rejected }) {
+			s.failf(check.Overbooked, "a renewal that names a lost change is not rejected")
+		}
+		s.obtain(time.Second, "the lost lowering", holder, call.Request{Op: call.Modify, ID: id, Rate: unit.Mbps, Revision: restored})
+		s.obtain(time.Second, "a renewal after it", holder, renew)
+	})
+}
+
+// The caller names no revision, so the edge cannot tell that it had lowered its rate since the snapshot.
+func TestKnownIssueAClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp(t *testing.T) {
+	knownIssue(t, firstEdges(1, plan.TrustNever)(), func(s *stage) bool {
+		id := s.viewers(holder, 1)[0]
+		putBack := s.snapshot(holder)
+		s.obtain(time.Second, "a lower rate", holder, call.Request{Op: call.Modify, ID: id, Rate: unit.Mbps})
+		putBack()
+		s.Start(holder)
+		renewed := false
+		return s.Await(5*time.Second, 100*tick, func() bool {
+			s.Ask(holder, call.Request{Op: call.Extend, ID: id, TTL: time.Hour}, func(a *call.Answer) { renewed = renewed || a.Reservation.Rate > unit.Mbps })
+			return renewed
+		})
+	})
+}
