@@ -37,7 +37,8 @@ or a `link-down`, and one that left its group. The guard is now one of the reaso
 The tester also saw `status` show slack, "ok" and "ready" for such a node. Both of its forms now say that it admits nothing new, and name the command. `GetEdge` sets `no_new_ids_until`.
 `TestStatusSaysThatAClusterOfOneInDoubtAdmitsNothingNew` and `TestStatusSaysWhyAnEdgeAdmitsNoNewIds` show it.
 
-**Cost.** Until the doubt ends, no node can be added, and a reservation whose path has moved to other links is stranded and cannot be renewed.
+**Cost.** Until the doubt ends, no node can be added, and a reservation whose link goes down cannot move to its protection.
+At first `apply` could still reroute a path, and so stranded every session without asking (`lone-edge-apply-strands-unasked.py`, by a model tester of that change). It is now refused, like growth, and the same test covers it.
 
 **Forgotten terms.** A further model tester showed that a plain renewal could still overbook (`lone-edge-renews-forgotten-rate.py`): callers had lowered their rates since the snapshot, others had taken the room, and the old rates were renewed.
 An Extend that names a later revision than the restored one is now rejected, and a Go session then puts its change back. `TestAClusterOfOneInDoubtRenewsNoTermsThatItsCallerHasLeftBehind` shows it.

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"slices"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -17,8 +19,9 @@ func onlyRenews(p *plan.Plan, e *view.Edge) bool {
 	return e.DoubtUntil > e.Clock.Now && p.Alone(e.Node)
 }
 
-// vetGrowth keeps such a cluster to its one node. Another would believe the ledger, and be granted what it has forgotten.
-func (s *Service) vetGrowth(current, next *plan.Plan) error {
+// vetAlone keeps such a cluster to its one node, since another would believe the ledger and be granted what it has forgotten.
+// It also keeps its paths where they are, since no reservation could follow one.
+func (s *Service) vetAlone(current, next *plan.Plan) error {
 	if !current.Alone(s.node.Self()) {
 		return nil
 	}
@@ -27,11 +30,20 @@ func (s *Service) vetGrowth(current, next *plan.Plan) error {
 	if undated := own.Stage == recovery.Restoring.String(); !undated && !onlyRenews(current, &own) {
 		return nil
 	}
+	refusal := func(subject, change string) error {
+		name := nodeName(current, own.Node)
+		return status.Errorf(codes.FailedPrecondition, "%q cannot be %s while %q, the only node, is in doubt, since its books may lack reservations; "+
+			"'headroom status %s' says when the doubt ends, and how to end it sooner", subject, change, name, topology.ShellWord(name))
+	}
 	for i := range next.Nodes {
 		if n := &next.Nodes[i]; n.State == plan.Active && (i >= len(current.Nodes) || current.Nodes[i].State != plan.Active) {
-			name := nodeName(current, own.Node)
-			return status.Errorf(codes.FailedPrecondition, "%q cannot be added while %q, the only node, is in doubt, since its books may lack reservations; "+
-				"'headroom status %s' says when the doubt ends, and how to end it sooner", n.Name, name, topology.ShellWord(name))
+			return refusal(n.Name, "added")
+		}
+	}
+	before := current.Nodes[own.Node].Paths
+	for _, p := range next.Nodes[own.Node].Paths {
+		if i, ok := plan.FindPath(before, p.Name); ok && slices.ContainsFunc(p.Links, func(l unit.LinkID) bool { return !slices.Contains(before[i].Links, l) }) {
+			return refusal(p.Name, "rerouted")
 		}
 	}
 	return nil

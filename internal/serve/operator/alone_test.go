@@ -30,6 +30,7 @@ func clusterOfOne(doubt time.Duration) *fakeNode {
 }
 
 func TestAClusterOfOneGainsNoNodeWhileItIsInDoubt(t *testing.T) {
+	const rerouted = "max_ttl: 1h\nlinks: [{id: a, capacity: 1Gbps}, {id: b, capacity: 1Gbps}]\nedges: [{id: e0, paths: {p: [b], q: [a]}}]\n"
 	synctest.Test(t, func(t *testing.T) {
 		for _, c := range []struct {
 			file  string
@@ -39,6 +40,8 @@ func TestAClusterOfOneGainsNoNodeWhileItIsInDoubt(t *testing.T) {
 			{loneEdge + "  - {id: e1, paths: {p: [a]}}\n", time.Hour, codes.FailedPrecondition},
 			{loneEdge + "stewards: [{id: m0}]\n", time.Hour, codes.FailedPrecondition},
 			{loneEdge + "  - {id: e1, paths: {p: [a]}}\n", 0, codes.OK},
+			{rerouted, time.Hour, codes.FailedPrecondition},
+			{rerouted, 0, codes.OK},
 			{strings.Replace(loneEdge, "1Gbps", "2Gbps", 1), time.Hour, codes.OK},
 		} {
 			n := clusterOfOne(c.doubt)

@@ -273,7 +273,7 @@ func (s *Service) vet(ctx context.Context, current, next *plan.Plan, q question)
 	case carries(current, next):
 		return nil
 	}
-	if err := s.vetGrowth(current, next); err != nil {
+	if err := s.vetAlone(current, next); err != nil {
 		return err
 	}
 	if err := s.vetRevocations(ctx, current, next); err != nil {
