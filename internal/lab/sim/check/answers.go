@@ -36,7 +36,7 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 	case call.OK:
 		c.succeeded(o, a)
 	case call.NotFound, call.Ended:
-		if !o.namesAnother() {
+		if a.Outcome == call.Ended || !o.namesAnother() {
 			c.absent(o, r)
 		}
 	case call.Exists:

@@ -23,11 +23,11 @@ func (c *Checker) checkRevision(o *op, r *reservation, got *call.Reservation) {
 	}
 }
 
-// namesAnother reports whether a request is about another reservation than the one that has its id.
+// namesAnother reports whether a Modify is about another reservation than the one that has its id.
 func (o *op) namesAnother() bool {
 	holder := o.about.claim
 	if holder == nil {
 		holder = o.about.inherited(o)
 	}
-	return o.Revision != 0 && holder != nil && !o.Revision.SameLife(holder.revision)
+	return o.Op == call.Modify && o.Revision != 0 && holder != nil && !o.Revision.SameLife(holder.revision)
 }
