@@ -1,0 +1,17 @@
+package rig_test
+
+import "testing"
+
+// Every node can be reached, but the one that is not put back was down while the link was booked.
+func TestKnownIssueAMemberThatLagsVouchesForThoseThatArePutBack(t *testing.T) {
+	knownIssue(t, oneLinkWith(3), func(s *stage) bool {
+		lagging := s.Plan().Hosts()[0]
+		rest := s.Others(lagging)
+		putBack := s.snapshot(rest...)
+		s.stop(lagging)
+		s.bookMost()
+		putBack()
+		s.startAll(append(rest, lagging)...)
+		return s.admitsMost(rival)
+	})
+}
