@@ -51,3 +51,9 @@ in the first version it was, and `TestAFetchEndsBesideABusyOriginal` rightly fai
 **What is left.** What a backup holds is known only once it has answered. A process that restarts during that read can renew a restored id in the round trip before the first receipt, as it can with a backup away.
 
 **Tests.** `TestATakeoverRenewsNothingThatItsLastReadWillEnd` fails without the fix. `TestABackupThatAnswersButGivesNoCopyHoldsUpNoRenewal` guards the way out.
+
+## A crash during the last read
+
+A model tester of that change killed the replacement while it read (`restart-renews-before-last-read.py`). What the backups had offered was only in memory, so the next process answered before their first receipts, and renewed 100 of 100 released ids.
+A process that resumes a run in doubt now counts each backup that its log has not read as coming, until that backup answers or for 2 s (`mayHaveBeenBehind`). The cost is that restored ids give `unavailable` for those 2 s if such a backup is away.
+`TestATakeoverThatCrashesDuringItsLastReadRenewsNothingThatItWillEnd` shows it. That story takes 81 s where the one without a crash takes 50, so it has a limit of its own.

@@ -13,4 +13,7 @@ Regains and merges both look for that ending, so it also holds if the edge knows
 
 **Cost.** After that Release the id still reads as `data_loss`, where it read `not_found`. That is the truth, since another holder may be lost.
 
+**Still open.** A third tester found the same for a former holder that is restored and still live (`release-again-ends-lost-successor.py`), whose own first Release was lost. Its second ends the whole id, so the lost successor cannot be regained, and a late copy's entry for it is dropped.
+No fix was tried. It should end only that holder too, but the tombstone of a live entry is made again from its event at each replay, so that needs a new kind of record. `TestKnownIssueTheReleaseOfARestoredFormerHolderEndsItsLostSuccessor` shows it.
+
 **Tests.** `TestAReleaseInDoubtEndsOnlyTheLostHolderThatItNames`, `TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor` and `TestAFormerHoldersReleaseLetsItsSuccessorBeRegained`, in `internal/core/edge`.

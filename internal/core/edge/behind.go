@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"headroom/internal/core/book"
@@ -28,6 +29,9 @@ func (r *restorer) behind() bool {
 	if in := r.intake; in != nil && in.savedAt == 0 {
 		return true
 	}
+	if r.mayHaveBeenBehind() {
+		return true
+	}
 	for node, o := range r.offered {
 		now, f := r.clock.Mono(), r.fetcher(node)
 		if !o.stalls && r.wants(node, o.end) && (f == nil && now.Sub(o.at) < offerLasts || f != nil && r.coming(now, f)) {
@@ -35,6 +39,12 @@ func (r *restorer) behind() bool {
 		}
 	}
 	return false
+}
+
+// mayHaveBeenBehind reports whether a process that has just resumed its run has yet to hear from a backup that the last one had not read.
+func (r *restorer) mayHaveBeenBehind() bool {
+	unheard := func(node unit.NodeID) bool { _, heard := r.offered[node]; return !heard }
+	return r.machine.Resumed(offerLasts) && r.machine.Doubtful() && slices.ContainsFunc(r.unread(), unheard)
 }
 
 func (r *restorer) noteStall(node unit.NodeID, stalls bool) {

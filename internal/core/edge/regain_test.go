@@ -145,3 +145,20 @@ func TestALateCopyBringsBackNoHolderThatWasReleasedByItsRevision(t *testing.T) {
 	c.expectOutcome(extending(released), call.MaybeLost)
 	c.expectOutcome(regaining(released), call.NotFound)
 }
+
+// This is expected to fail. The Release of a live entry ends its id, and a restored one is live.
+func TestKnownIssueTheReleaseOfARestoredFormerHolderEndsItsLostSuccessor(t *testing.T) {
+	c := newCluster(t, network{})
+	request := c.reserve("tv", 8*mbps)
+	former := c.must(0, request)
+	c.Run(time.Second)
+	later := c.loseDiskAfter(func() call.Reservation {
+		c.release(0, former)
+		c.Run(2 * call.DeadTime)
+		return c.must(0, request)
+	})
+	c.must(0, naming(call.Release, former))
+	if a := c.ask(0, regaining(later)); a.Outcome != call.NotFound {
+		t.Errorf("the regain gives %+v, so this is no longer a known issue", a)
+	}
+}

@@ -79,6 +79,11 @@ func (m *Machine) Record() Record { return m.record }
 // Verdict returns why the run believes its log, or why it does not.
 func (m *Machine) Verdict() Verdict { return m.verdict }
 
+// Resumed reports whether this process took up a crashed one's run, less than some time ago.
+func (m *Machine) Resumed(within time.Duration) bool {
+	return m.verdict.Proof == SameBoot && m.clock.Mono().Sub(m.startedAt) < within
+}
+
 // Head returns the run and the position that its log has reached.
 func (m *Machine) Head() unit.Mark { return m.record.Lineage.Head() }
 

@@ -16,6 +16,18 @@ import (
 // In these stories an edge in doubt serves while a backup that answers holds more than its book.
 
 func TestATakeoverRenewsNothingThatItsLastReadWillEnd(t *testing.T) {
+	takeOverSlowly(t, time.Minute, func(*estranged) {})
+}
+
+func TestATakeoverThatCrashesDuringItsLastReadRenewsNothingThatItWillEnd(t *testing.T) {
+	takeOverSlowly(t, 2*time.Minute, func(e *estranged) { // The next process begins the read again.
+		e.Run(200 * time.Millisecond)
+		e.Machines[e.id].Kill()
+		e.Start(e.id)
+	})
+}
+
+func takeOverSlowly(t *testing.T, limit time.Duration, meanwhile func(*estranged)) {
 	inVillage(t, func(e *estranged) {
 		ids, original := e.audience(e.id, 1000), e.Machines[e.id]
 		late := e.request("out", 1, time.Hour)
@@ -37,7 +49,8 @@ func TestATakeoverRenewsNothingThatItsLastReadWillEnd(t *testing.T) {
 		}
 		renew()
 		e.within(time.Minute, "it is in doubt", e.inStage(e.id, recovery.InDoubt))
-		e.within(time.Minute, "it has the original's last admit", func() bool {
+		meanwhile(e)
+		e.within(limit, "it has the original's last admit", func() bool {
 			if e.ask(e.id, call.Request{Op: call.Extend, ID: ids[0], TTL: eveningTTL}).Outcome == call.OK {
 				e.failf(check.Revived, "a release that both backups have is undone")
 			}
