@@ -48,7 +48,7 @@ The first version made callers wait for up to 36 s in the script, which is two w
 **Cost.** Restored reservations cannot be renewed for one read of a copy: after a takeover from a machine that was still writing, and when a late copy holds more. A start is not ready until that read is done:
 in the first version it was, and `TestAFetchEndsBesideABusyOriginal` rightly failed. A late copy leaves the edge ready, so that no probe takes it from the callers whom it can serve.
 
-**What is left.** What a backup holds is known only once it has answered. A process that restarts during that read can renew a restored id in the round trip before the first receipt, as it can with a backup away.
+**What is left.** What a backup holds is known only once it has answered, so with a backup away a restored id can be renewed although that backup has its Release.
 
 **Tests.** `TestATakeoverRenewsNothingThatItsLastReadWillEnd` fails without the fix. `TestABackupThatAnswersButGivesNoCopyHoldsUpNoRenewal` guards the way out.
 
