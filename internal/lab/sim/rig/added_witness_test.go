@@ -1,0 +1,52 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+)
+
+// grantsTwiceBesideAnAddedEdge has a new edge book most of the link, and puts every other node back. No line is cut.
+// The snapshot is from before the booking, and knows of the new edge or does not.
+func (s *stage) grantsTwiceBesideAnAddedEdge(known bool) (admitted bool) {
+	old := s.Active()
+	putBack := s.snapshot(old...)
+	net := placement.Topology(s.Plan())
+	net.Edges = append(net.Edges, topology.Edge{ID: "added", Paths: net.Edges[holder].Paths})
+	next, _, err := placement.Change(s.Plan(), net, s.Time())
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	s.propose(next)
+	s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
+	added := s.Grow()[0].ID
+	s.Start(added)
+	s.within(10*time.Second, "the new edge serves", func() bool { return s.Disorder() == "" })
+	if s.Run(2 * time.Second); known {
+		putBack = s.snapshot(old...)
+	}
+	s.obtain(2*time.Second, "most of the link is booked", added, s.request("out", most, time.Hour))
+	putBack()
+	s.startAll(old...)
+	r := s.request("out", most, time.Hour)
+	return s.Await(10*time.Second, 10*time.Millisecond, func() bool {
+		s.Ask(rival, r, func(a *call.Answer) { admitted = admitted || a.Outcome == call.OK })
+		return admitted
+	})
+}
+
+func TestMembersThatArePutBackAskAnAddedEdgeThatTheyKnowOf(t *testing.T) {
+	forgetful(t, 3, func(s *stage) {
+		if s.grantsTwiceBesideAnAddedEdge(true) {
+			s.fatalf("the link is granted twice")
+		}
+	})
+}
+
+// The members ask only the edges of the plan that they have gone back to. The checker ends the story when they commit a second history.
+func TestKnownIssueMembersThatArePutBackToBeforeTheirOnlyWitnessWasAddedRewriteTheLedger(t *testing.T) {
+	knownIssue(t, oneLinkWith(3), func(s *stage) bool { return s.grantsTwiceBesideAnAddedEdge(false) })
+}
