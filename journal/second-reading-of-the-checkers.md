@@ -18,7 +18,7 @@ The verdicts rest on reading alone, except where a run is named. No mutation of 
 | Restraint or excuse | The fault | Test |
 | --- | --- | --- |
 | A witness must remember more than any member that is left. | A lagging member is believed, and the link is granted twice. | `TestKnownIssueAMemberThatLagsVouchesForThoseThatArePutBack`, written for this reading. |
-| A witness must be in the snapshot's plan, and one node of that plan must stay. | Members grant until an edge that was added since reaches them. | None of its own. The test of witnesses that are out of reach uses a cut. |
+| A witness must be in the snapshot's plan, and one node of that plan must stay. | Members grant until an edge that was added since reaches them. | `TestKnownIssueMembersThatArePutBackToBeforeTheirOnlyWitnessWasAddedRewriteTheLedger` |
 | After a lone member is cloned, no disk or power is lost and the plan stays. | A node that is wiped or added has no bar against the original. | None. |
 | The audit's `limit:lost-release` | A release that no backup had is undone. | `TestKnownIssueAReleaseThatNoBackupHadReadsAsUnconfirmed`, `TestKnownIssueAnOldImageThatNobodyHeardPastAdmitsAReleasedID` |
 
@@ -38,3 +38,13 @@ The verdicts rest on reading alone, except where a run is named. No mutation of 
 ## Not read
 
 The bodies of `custody.go`, `frames.go` and `lines.go`, the audit's traffic, trials and examples, the replaced scripts in `verify/known/cases`, and the replaced tests of the rig, `cli` and `operator`.
+
+## A further reader
+
+Another model read the same changes, and agreed with the above. It found these looser than they need be too, by reading. Only the last has been tightened.
+
+- `mayStay` can take the path from one earlier request and the rate from another.
+- `ledgers.go` clears every digest when a rival has a later term, including those of the history that both share.
+- The repeated wait for order accepts a loss of order from any cause, and begins its patience again.
+- The audit's `findMinutes` extends the minute for a fault that silences any node, related or not. Its `resumed` counts a refusal as recovery.
+- The rig's `knownIssue` took any violation but a panic for the bug. It now also fails on `stuck`, which proves nothing.

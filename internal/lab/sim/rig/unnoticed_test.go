@@ -90,7 +90,7 @@ func knownIssue(t *testing.T, net *topology.Topology, story func(s *stage) (brok
 	if v == nil && !broken {
 		t.Fatal("the promise is kept, so this is no longer a known issue")
 	}
-	if v != nil && v.Name == check.Panic {
+	if v != nil && (v.Name == check.Panic || v.Name == check.Stuck) {
 		t.Fatal(v)
 	}
 	t.Logf("expected to fail: %v", v)
