@@ -27,7 +27,8 @@ The refusal above looked only for a plain link of the old name. It now covers an
 
 That tester also wrote a random search over short histories of renames, removals and rollbacks, which showed a family of older files that were misread with no question. In each, a former name of a link in use goes to another link, which starts empty or gets a path that the first loses.
 `apply` now asks then (`placement/formernames.go`), unless the file has the rename's `was` and so is from after it. Refusing was tried first. It broke `second-rename-ignored`, whose operator calls each new circuit `next`, and that is plain use.
-Of 60,000 histories, 3,021 still end with a fibre on another's number if the operator answers yes, mostly rollbacks of a swap. Two of those have no question: both roll back a swap of two links that lie on one path, along with a removal (`TestKnownIssueAFileFromBeforeASwapAndARemovalIsMisreadUnasked`).
+Of 60,000 histories, 3,021 still end with a fibre on another's number if the operator answers yes, mostly rollbacks of a swap. Two of those had no question: both roll back a swap of two links that lie on one path, along with a removal.
+Neither link loses a path there, but the path crosses them in the opposite order, so that now counts too (`TestApplyAsksAboutAFileFromBeforeASwapOfTwoLinksOnOnePath`, which fails without it). The search was not run again.
 
 **Cost.** Two links of equal capacity swap back in two changes, by way of a third name. `TestAFibreKeepsItsNumberThroughRenames` expected that in one change, which was the guess itself. That row now takes two, and the one-step file must be refused.
 

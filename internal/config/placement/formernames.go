@@ -41,10 +41,14 @@ func returningNames(old, next *plan.Plan, t *topology.Topology) (hazards []strin
 	return hazards
 }
 
-// cedesPath reports whether a route leaves one link, and then crosses another.
+// cedesPath reports whether a route leaves one link and then crosses another, or crosses the two in the opposite order.
 func cedesPath(old, next *plan.Plan, left, crossed unit.LinkID) bool {
 	cedes := func(was, is []unit.LinkID) bool {
-		return slices.Contains(was, left) && !slices.Contains(is, left) && slices.Contains(is, crossed)
+		if !slices.Contains(was, left) || !slices.Contains(is, crossed) {
+			return false
+		}
+		leads := func(route []unit.LinkID) bool { return slices.Index(route, left) < slices.Index(route, crossed) }
+		return !slices.Contains(is, left) || slices.Contains(was, crossed) && leads(was) != leads(is)
 	}
 	return slices.ContainsFunc(old.Links[left].Sharers, func(edge unit.NodeID) bool {
 		before := old.Nodes[edge].Paths

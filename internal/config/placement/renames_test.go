@@ -129,14 +129,13 @@ func TestApplyAsksAboutAnOldFileWhoseNamesHaveAllGoneToOtherLinks(t *testing.T) 
 	}
 }
 
-// This is expected to fail. The file has no `was`, and each of its names is a link in service that keeps its paths.
-func TestKnownIssueAFileFromBeforeASwapAndARemovalIsMisreadUnasked(t *testing.T) {
+// The file has no `was`, and each of its names is a link in service that stays on its path, in the other's place.
+func TestApplyAsksAboutAFileFromBeforeASwapOfTwoLinksOnOnePath(t *testing.T) {
 	const first = "{id: a, capacity: 1G}, {id: b, capacity: 1G}, {id: d, capacity: 1G} | p: [a, d], q: [b]"
 	old := must(applyEach(t, first, "{id: a, capacity: 1G}, {id: d, capacity: 1G} | p: [a, d], q: [a]",
 		"{id: d, was: a, capacity: 1G}, {id: a, was: d, capacity: 1G} | p: [d, a], q: [d]"))(t)
 	topo := parseLinks(t, first)
-	next := change(t, old, topo)
-	if said := placement.Hazards(old, next, topo); next.Links[0].Name != "d" || len(said) > 0 {
-		t.Errorf("the first fibre is called %s, and it says %q, so this is no longer a known issue", next.Links[0].Name, said)
+	if said := strings.Join(placement.Hazards(old, change(t, old, topo), topo), " "); !strings.Contains(said, "d was once called a") {
+		t.Errorf("it says %q", said)
 	}
 }
