@@ -107,7 +107,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		Received:   t.received,
 		Trace:      trace,
 	})
-	t.Watch, t.Check.Blind = t.watch, t.blind
+	t.Watch, t.Check.Blind, t.LostSessions = t.watch, t.blind, true
 	t.custody = newCustody(t.Cluster, t.counts)
 	t.Auditor = t.custody
 	if t.uses(littleMemory) {

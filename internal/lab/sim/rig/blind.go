@@ -16,8 +16,8 @@ import (
 
 // lostSessions knows which ids an edge may have a record of.
 type lostSessions struct {
-	// NoLostSessions has every Reserve reach its edge as it was asked.
-	NoLostSessions bool
+	// LostSessions has a first Reserve name a revision in that minute. Otherwise each reaches its edge as it was asked.
+	LostSessions bool
 
 	requests map[string]int         // So many about each id have not been rejected.
 	reserves map[call.Ticket]string // These have yet to be answered.
@@ -37,7 +37,7 @@ func (c *Cluster) asLostSession(m *world.Machine, t call.Ticket, r *call.Request
 		return
 	}
 	c.requests[r.ID], c.reserves[t] = 1, r.ID
-	if !c.NoLostSessions && e.Blind > 0 && e.Stage == recovery.InDoubt.String() {
+	if c.LostSessions && e.Blind > 0 && e.Stage == recovery.InDoubt.String() {
 		r.Revision = call.FirstRevision(c.Time())
 	}
 }

@@ -144,6 +144,7 @@ func TestEndingTheLatestFenceLeavesAnEarlierOne(t *testing.T) {
 	for name, refound := range map[string]bool{"as they are": false, "after a refounding": true} {
 		t.Run(name, func(t *testing.T) {
 			evening(t, plan.TrustNever, func(s *stage) {
+				s.LostSessions = true
 				edge := s.outsider()
 				m, heal := s.Machines[edge], s.stock(edge, 40)
 				lost := s.viewers(edge, 10)
@@ -262,6 +263,7 @@ func TestWhatIsKeptShrinksOnlyByReleasesThatAreSynced(t *testing.T) {
 // An extension is lost with the disk, so the restored expiry is too soon. The word on a later fence does not make it right.
 func TestAnOrderDoesNotSpeakForTheReservationsOfAFenceThatStays(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
+		s.LostSessions = true
 		edge := s.outsider()
 		m, old := s.Machines[edge], s.request("out", unit.Mbps, time.Minute)
 		s.obtain(2*time.Second, "an admit", edge, old)

@@ -17,6 +17,7 @@ import (
 
 func TestALaterPowerLossDoesNotHideWhereTheRestoredLogEnds(t *testing.T) {
 	inVillage(t, func(e *estranged) {
+		e.LostSessions = true
 		e.viewers(e.id, 1)
 		e.settle()
 		lostFrom := e.Time()

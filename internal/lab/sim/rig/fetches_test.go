@@ -29,6 +29,7 @@ func (s *stage) startWithoutCopy(edge unit.NodeID) {
 
 func TestALateCopyDoesNotReviveAnIDThatWasReleasedWithoutTheTime(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
+		s.LostSessions = true
 		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Hour)
 		m := s.Machines[edge]
 		s.startWithoutCopy(edge)
@@ -52,6 +53,7 @@ func TestALateCopyDoesNotReviveAnIDThatWasReleasedWithoutTheTime(t *testing.T) {
 // The copy that the original has asked for becomes its clone's before it is sent.
 func TestALateCopyOfALaterIncarnationStopsTheEarlier(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
+		s.LostSessions = true
 		edge := s.outsider()
 		original := s.Machines[edge]
 		s.startWithoutCopy(edge)

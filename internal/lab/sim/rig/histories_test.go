@@ -304,6 +304,7 @@ func TestALateCopyDoesNotUndoARelease(t *testing.T) {
 // The first run is heard by all of its stewards and one backup. The second reaches only the other backup, and a steward that is new to the edge.
 func TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
+		s.LostSessions = true
 		edge := s.outsider()
 		backups, newcomer := s.Plan().Nodes[edge].Backups, s.Plan().Links[north].Steward
 		s.stop(edge)

@@ -219,6 +219,7 @@ func TestAReleaseInACopyThatIsNotWholeOverrulesAStaleCopy(t *testing.T) {
 
 func TestEndingTheLatestFenceLeavesTheCopyOfAnEarlierOneToCome(t *testing.T) {
 	inVillage(t, func(e *estranged) {
+		e.LostSessions = true
 		ids := e.hideAdmits()
 		own := e.viewers(e.id, 1)
 		e.losePower()

@@ -25,7 +25,6 @@ type lostReleases struct {
 }
 
 func (e *estranged) releaseUnheard() lostReleases {
-	e.NoLostSessions = true
 	early, late := e.request("out", unit.Mbps, time.Hour), e.request("out", unit.Mbps, time.Hour)
 	e.obtain(time.Second, "an admit", e.id, early)
 	e.settle()
@@ -102,7 +101,6 @@ func TestAnOldDiskThatPassesForAPowerLossKeepsReleasedIDsDeadOnceItIsFoundOut(t 
 
 func TestAPowerLossOrACleanMoveCostsNoMinute(t *testing.T) {
 	inVillage(t, func(e *estranged) {
-		e.NoLostSessions = true
 		e.expectAdmits()
 		e.settle()
 		e.stop(e.id)

@@ -19,6 +19,7 @@ func TestAMergeGivesTheSameBookInAnyOrder(t *testing.T) {
 	for first := range 2 {
 		t.Run(fmt.Sprint("backup ", first, " first"), func(t *testing.T) {
 			scriptOn(t, village, 12, func(s *stage) {
+				s.LostSessions = true
 				h := &forkedHistory{estranged: s.estrange(), answered: map[string]lastAnswer{}}
 				for range 4 {
 					h.live()

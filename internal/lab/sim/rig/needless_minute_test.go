@@ -4,7 +4,6 @@ import "testing"
 
 func TestARefoundingCostsAnEdgeThatHasCheckedInNoMinute(t *testing.T) {
 	inVillage(t, func(e *estranged) {
-		e.NoLostSessions = true
 		e.expectAdmits()
 		e.onlyWith(0)
 		e.stop(e.id)

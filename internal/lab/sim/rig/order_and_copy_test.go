@@ -16,6 +16,7 @@ func TestAnEdgeStartsAlthoughALateCopyWaitsForAnOrder(t *testing.T) {
 	for name, otherAway := range map[string]bool{"with both backups": false, "with the late backup alone": true} {
 		t.Run(name, func(t *testing.T) {
 			evening(t, plan.TrustNever, func(s *stage) {
+				s.LostSessions = true
 				edge := s.outsider()
 				m, backups := s.Machines[edge], s.Plan().Nodes[edge].Backups
 				self, other, late := []unit.NodeID{edge}, backups[:1], backups[1:]

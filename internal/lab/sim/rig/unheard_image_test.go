@@ -12,7 +12,6 @@ import (
 // The disk is the same as if the edge had been idle while it was cut off, and had then lost power.
 func TestKnownIssueAnOldImageThatNobodyHeardPastAdmitsAReleasedID(t *testing.T) {
 	knownIssue(t, eveningNetwork(plan.TrustNever)(), func(s *stage) bool {
-		s.NoLostSessions = true
 		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Hour)
 		heal, putBack := s.stock(edge, 10), s.snapshot(edge)
 		s.obtain(time.Second, "an admit", edge, r)
