@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "No backup has the log of {{ $labels.instance }}."
 
+      - alert: HeadroomBackupBehind
+        expr: headroom_backups_caught_up > 0 and headroom_backups_caught_up < headroom_backups
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup of {{ $labels.instance }} is not caught up."
+
       - alert: HeadroomOverloaded
         expr: rate(headroom_answers_total{outcome="overloaded"}[1m]) > 0
         for: 2m

@@ -120,6 +120,20 @@ tests:
           - exp_labels: {job: headroom, instance: a, severity: warning}
             exp_annotations: {summary: "No backup has the log of a."}
 
+  - name: "HeadroomBackupBehind: both of b's are caught up"
+    interval: 1m
+    input_series:
+      - {series: 'headroom_backups_caught_up{job="headroom", instance="a"}', values: 1x30}
+      - {series: 'headroom_backups{job="headroom", instance="a"}', values: 2x30}
+      - {series: 'headroom_backups_caught_up{job="headroom", instance="b"}', values: 2x30}
+      - {series: 'headroom_backups{job="headroom", instance="b"}', values: 2x30}
+    alert_rule_test:
+      - alertname: HeadroomBackupBehind
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: headroom, instance: a, severity: warning}
+            exp_annotations: {summary: "A backup of a is not caught up."}
+
   - name: "HeadroomOverloaded: b was overloaded once"
     interval: 15s
     input_series:

@@ -41,6 +41,7 @@ type Keeper struct {
 	lent     []*stored // These copies are being fetched.
 	offerAt  unit.Mono
 	rereadAt unit.Mono
+	space    func(disk.LogID) disk.Space
 	now      unit.Mono // It is the time of the last Flush.
 }
 
@@ -54,6 +55,7 @@ type stored struct {
 	unsavedBytes int
 	owed         *wire.Attempt // This stream waits to hear that the whole copy is synced.
 	runsUntil    unit.Mono     // Its edge counts as running, with a log of its own that has all of this, until then.
+	starvedAt    unit.Mono     // From then on it counts as stopped for want of room. It is zero while it has some.
 
 	unread, rereading bool // The disk has yet to give the copy's end, and has been asked again.
 }
@@ -96,15 +98,16 @@ func (k *Keeper) Former() (owners []unit.NodeID) {
 	return owners
 }
 
-// Discard erases a former or an unreadable copy that its edge no longer needs.
+// Discard erases a former, unreadable or stopped copy that its edge no longer needs.
 func (k *Keeper) Discard(owner unit.NodeID, m *wire.Discard) {
-	if s := k.copies[owner]; s != nil && (s.unread || !k.keeps(owner)) && s.end == m.Has {
+	if s := k.copies[owner]; s != nil && (s.unread || !k.keeps(owner) || k.mayRestart(s)) && s.end == m.Has {
 		k.erase(s)
 	}
 }
 
 func (k *Keeper) erase(s *stored) {
 	s.unread, s.synced.whole = false, false // The erasure is as good as synced, so no edge may count on what comes before it.
+	s.starvedAt = 0
 	for i := range s.unsaved {
 		s.unsaved[i].whole = false
 	}
@@ -173,10 +176,13 @@ func (k *Keeper) Store(owner unit.NodeID, m *wire.Ship) {
 		r := k.receipt(s, m.Attempt)
 		r.SentAt, r.Refused = m.SentAt, refused
 		k.env.Send(owner, r)
+		k.askForRoom(owner, s)
 	}
 }
 
-func (k *Keeper) full(s *stored) bool { return s.unsavedBytes > maxUnsaved/len(k.copies) }
+func (k *Keeper) full(s *stored) bool {
+	return s.unsavedBytes > maxUnsaved/len(k.copies) || s.starved(k.now)
+}
 
 // halfFills reports whether a frame takes a copy past half of what may wait for the disk. Its stream would soon stop for a lazy sync.
 func (k *Keeper) halfFills(s *stored, f disk.Frame) bool {
@@ -204,7 +210,7 @@ func (k *Keeper) Saved(log disk.LogID, frames int) {
 	for _, f := range s.unsaved[:frames] {
 		s.synced, s.unsavedBytes = f.extent, s.unsavedBytes-f.size
 	}
-	s.unsaved = s.unsaved[frames:]
+	s.unsaved, s.starvedAt = s.unsaved[frames:], 0
 	if s.owed != nil && len(s.unsaved) == 0 {
 		k.env.Send(unit.NodeID(log.N), k.receipt(s, *s.owed))
 		s.owed = nil

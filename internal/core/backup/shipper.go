@@ -64,6 +64,7 @@ type target struct {
 	synced      extent
 	savingSince unit.Mono // Its disk has had something to save, and saved nothing, since then.
 	heardAt     unit.Mono
+	lagsAt      unit.Mono // It counts as lagging from then on. It is zero while it keeps up.
 	pace        pace
 	backlog     backlog
 
@@ -297,6 +298,7 @@ func (s *Shipper) Flush(now unit.Mono) unit.Mono {
 		if s.feeds(t) && len(s.tail) > 0 {
 			wake = min(wake, s.ship(now, t))
 		}
+		s.noteLag(now, t)
 		if now >= t.askAt {
 			s.send(now, t, nil, true)
 		}
@@ -387,8 +389,7 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 // View describes the backups.
 func (s *Shipper) View(now unit.Mono) (backups []view.Backup) {
 	for _, t := range s.targets {
-		caughtUp := s.holds(t, 0) && !t.partial && t.next != 0 && t.taking(now) && t.saving() &&
-			s.bytesFrom(t.next) < shipBytes && s.unconfirmed(t) < widestWindow
+		caughtUp := s.keepsUp(now, t) && s.bytesFrom(t.next) < shipBytes && s.unconfirmed(t) < widestWindow
 		backups = append(backups, view.Backup{Node: t.node, Has: t.has, CaughtUp: caughtUp})
 	}
 	return backups

@@ -92,6 +92,8 @@ func (e *Edge) Receive(from unit.NodeID, m wire.Message) {
 		e.recoverer.hearFormerCopy(from, m)
 	case *wire.Unreadable:
 		e.recoverer.hearUnreadable(from)
+	case *wire.NoRoom:
+		e.recoverer.hearNoRoom(from, m, e.copyBytes())
 	case *wire.Chunk:
 		e.recoverer.hearChunk(from, m)
 	}

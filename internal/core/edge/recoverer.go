@@ -63,7 +63,8 @@ type recoverer struct {
 	formers  map[unit.NodeID]formerCopy
 	offersBy unit.Mono // Every former backup that runs has offered its copy by then. It is zero until a backup has answered.
 
-	unreadable map[unit.NodeID]unreadableCopy
+	unreadable map[unit.NodeID]uselessCopy
+	starved    map[unit.NodeID]starvedCopy
 }
 
 // formerCopy is a former backup's copy that the edge needs nothing from.
@@ -75,7 +76,7 @@ type formerCopy struct {
 func newRecoverer(parts *runParts, marked unit.Mark) recoverer {
 	return recoverer{
 		runParts: parts, copies: restorer{runParts: parts, marked: marked, reads: map[unit.NodeID]int{}, offered: map[unit.NodeID]offeredCopy{}},
-		formers: map[unit.NodeID]formerCopy{}, unreadable: map[unit.NodeID]unreadableCopy{},
+		formers: map[unit.NodeID]formerCopy{}, unreadable: map[unit.NodeID]uselessCopy{}, starved: map[unit.NodeID]starvedCopy{},
 	}
 }
 

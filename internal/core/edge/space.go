@@ -52,9 +52,13 @@ func (e *Edge) unwritten() int { return e.log.Pending() + len(e.unshipped.Frame.
 
 func (e *Edge) spare() int { return e.space.Spare - e.unwritten() }
 
-// surplus is what the log has of the disk, beyond what it takes to hold the reservations twice.
+// unclaimed is what is spare, less what the node's copies of other logs are likely to need. The edge plans
+// by that, but does not stall for it.
+func (e *Edge) unclaimed() int { return e.spare() - e.space.Claimed }
+
+// surplus is what the log has of the disk, beyond those claims and what it takes to hold the reservations twice.
 func (e *Edge) surplus() int {
-	return e.space.Spare + e.compaction.logBytes - len(e.unshipped.Frame.Data) - 2*padded(e.owed())
+	return e.space.Spare - e.space.Claimed + e.compaction.logBytes - len(e.unshipped.Frame.Data) - 2*padded(e.owed())
 }
 
 // eventRoom is how many bytes of events a compaction may restate.
@@ -100,11 +104,11 @@ func (e *Edge) compactionGains() bool {
 }
 
 // spaceTight reports whether a compaction must be sparing with what it and the records beside it write.
-func (e *Edge) spaceTight() bool { return e.spare() < 2*padded(e.owed()+e.history.records) }
+func (e *Edge) spaceTight() bool { return e.unclaimed() < 2*padded(e.owed()+e.history.records) }
 
 // pressed reports whether the log must be compacted at once for the sake of space.
 func (e *Edge) pressed() bool {
-	return e.spare() < padded(e.owed()+e.eventRoom())-e.restated() && (e.compaction.phase != resting || e.compactionGains())
+	return e.unclaimed() < padded(e.owed()+e.eventRoom())-e.restated() && (e.compaction.phase != resting || e.compactionGains())
 }
 
 // baseFits reports whether a compaction that began now could end. One that cannot would use up the space that lets reservations end.

@@ -93,7 +93,9 @@ func (e *Edge) View() view.Edge {
 
 // condition is what the edge says of itself to an account's steward.
 func (e *Edge) condition(a *account) *view.Condition {
+	unsaving, behind := e.shipper.Lagging(e.clock.Mono())
 	return &view.Condition{
+		BackupsUnsaving: unsaving, BackupsBehind: behind,
 		Release: view.Release, Features: plan.SupportedFeatures, Plan: e.plan.Rank(), Rejects: e.rejects, Refused: e.quota.refusals(a),
 		DiskStalled: e.Stalled() || e.fillsDisk(), ClockSuspect: !e.clock.Trusted(), DiskTrusted: distrust(e.plan, e.self) == "", InDoubt: e.recovery.Doubtful(),
 	}

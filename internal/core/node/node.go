@@ -41,7 +41,8 @@ type Config struct {
 	NoBootMark bool  // Env.Remember keeps nothing, so a crash of the process costs what a power loss does.
 	Memory     int64 // The process may use this many bytes. Zero means no limit.
 
-	Space func() disk.Space // It says what the edge's log has of the disk. Nil means no limit.
+	Space     func() disk.Space           // It says what the edge's log has of the disk. Nil means no limit.
+	CopySpace func(disk.LogID) disk.Space // It says the same of a copy.
 
 	SharedPlan bool // Many nodes share the memory of Plan, so none gains by encoding it or cutting it down at its start.
 
@@ -115,6 +116,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	if n.keeper, err = backup.NewKeeper(c.Self, p, e, logs); err != nil {
 		return nil, err
 	}
+	n.keeper.WatchSpace(c.CopySpace)
 	n.edge.WatchPlans(plans.Unsaved)
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine

@@ -28,6 +28,9 @@ type Condition struct {
 	InDoubt      bool          `cbor:"8,keyasint,omitempty"` // An unknown id may be one that was lost.
 	DiskTrusted  bool          `cbor:"7,keyasint,omitempty"` // A start after a power loss would believe the disk.
 	Plan         plan.Rank     `cbor:"20,keyasint"`          // The edge has saved this plan, and follows it.
+
+	BackupsUnsaving []unit.NodeID `cbor:"30,keyasint,omitempty"` // These answer, and their disks save nothing of the edge's log.
+	BackupsBehind   []unit.NodeID `cbor:"31,keyasint,omitempty"` // These have long failed to keep up for another reason.
 }
 
 // Refusal is the sum of the rates that an edge has refused on one link in the last minute.

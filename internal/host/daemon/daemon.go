@@ -172,6 +172,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		Memory:     memory,
 		PutBack:    putBack,
 		Space:      func() disk.Space { return store.Space(commitlog.ID) },
+		CopySpace:  store.Space,
 		Boot:       boot,
 		NoBootMark: !d.marked,
 		Planned:    ports.open,

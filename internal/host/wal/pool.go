@@ -28,11 +28,14 @@ type pool struct {
 	dir  string
 	wake signal
 
-	leaves int // So many bytes of the disk are not for spares.
+	neighbours *neighbours // It is nil for the logs that stay small.
+	leaves     int         // So many bytes of the disk are not for spares.
+	isCopy     bool
 
 	// For tend alone.
 	lastNumber uint64
 	dirMade    bool
+	wasStarved bool
 
 	mu      sync.Mutex
 	spares  []*segment // The oldest is first.
@@ -41,7 +44,8 @@ type pool struct {
 	wanted  int        // The writer is waiting for this many bytes.
 	reserve int        // The log's owner wants this many spare.
 	left    int        // The writer's segments had room for this many at the last sync, or have been taken since.
-	free    int        // It could take so many more of the disk when it last looked.
+	erasing bool       // The frame that the writer waits with frees all the rest.
+	outlook outlook
 	failure error
 }
 
@@ -52,6 +56,13 @@ func sizeOf(segments []*segment) (size int) {
 	return size
 }
 
+func (p *pool) owned() int { return p.used + sizeOf(p.spares) }
+
+func (p *pool) goal() int { return max(max(p.used+p.wanted, p.peak)*3/2, p.used+p.reserve) }
+
+// need is the part of the goal that no other log may take. An edge can compact in two thirds of its reserve.
+func (p *pool) need() int { return p.used + max(p.wanted*3/2, p.reserve*2/3) }
+
 // claim hands the writer the segments that it had before a restart.
 func (p *pool) claim(live []*segment) {
 	p.spares = slices.DeleteFunc(p.spares, func(s *segment) bool { return s.last != 0 })
@@ -59,7 +70,7 @@ func (p *pool) claim(live []*segment) {
 }
 
 // take returns empty segments with room for that many full pieces, or none.
-func (p *pool) take(pieces int) []*segment {
+func (p *pool) take(pieces int, erasing bool) []*segment {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	room := 0
@@ -74,8 +85,8 @@ func (p *pool) take(pieces int) []*segment {
 			return taken
 		}
 	}
-	if p.wanted != pieces*maxPiece {
-		p.wanted = pieces * maxPiece
+	if p.wanted != pieces*maxPiece || p.erasing != erasing {
+		p.wanted, p.erasing = pieces*maxPiece, erasing
 		p.wake.raise()
 	}
 	return nil
@@ -120,7 +131,7 @@ func (p *pool) pause() time.Duration {
 // tend makes or deletes one segment, if need be. It calls rest between the steps of a long job.
 func (p *pool) tend(rest func()) (changed bool, err error) {
 	var made *segment
-	size, surplus := p.review()
+	size, surplus := p.review(p.survey().most)
 	switch {
 	case size > 0:
 		made, err = p.grow(size, rest)
@@ -128,21 +139,34 @@ func (p *pool) tend(rest func()) (changed bool, err error) {
 		surplus.close()
 		err = errors.Join(p.fs.RemoveAll(surplus.path), p.fs.SyncDir(p.dir))
 	}
-	free := p.survey()
+	changed = err == nil && (made != nil || surplus != nil)
+	if turned := p.record(made, err); changed || turned {
+		p.neighbours.tell(p)
+	}
+	return changed, err
+}
+
+// record notes what tend has done, and reports whether the pool has begun or ceased to starve.
+func (p *pool) record(made *segment, err error) (turned bool) {
+	o := p.survey()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if made != nil {
 		p.spares = append(p.spares, made)
 	}
-	p.free, p.failure = free, err
-	return err == nil && (made != nil || surplus != nil), err
+	if p.outlook, p.failure = o, err; errors.Is(err, errClaimed) {
+		p.failure = nil
+	}
+	turned, p.wasStarved = p.wasStarved != p.starved(), p.starved()
+	return turned
 }
 
-// review returns the size of a segment to make, or takes out one to delete.
-func (p *pool) review() (size int, surplus *segment) {
+// review returns the size of a segment to make, or takes out one to delete. The pool owns no more than most, unless it needs to.
+func (p *pool) review(most int) (size int, surplus *segment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	goal := max(max(p.used+p.wanted, p.peak)*3/2, p.used+p.reserve)
+	most = max(most, p.need())
+	goal := min(p.goal(), most)
 	size = min((goal/8/minSegment+1)*minSegment, maxSegment)
 
 	// Large segments from a busier time are replaced, or the log could never shrink below two of them.
@@ -153,12 +177,12 @@ func (p *pool) review() (size int, surplus *segment) {
 			owned += s.size
 		}
 	}
-	if owned < goal {
+	if owned < goal || p.waits() {
 		return size, nil
 	}
 	// The margin keeps a log whose cycles vary from making and deleting segments in turn.
 	for i, s := range p.spares {
-		if outgrown(s) || p.peak > 0 && owned-s.size >= goal*4/3+2*minSegment {
+		if outgrown(s) || p.peak > 0 && owned-s.size >= goal*4/3+2*minSegment || p.wanted == 0 && owned-s.size >= most {
 			p.spares = slices.Delete(p.spares, i, i+1)
 			return 0, s
 		}
@@ -181,9 +205,11 @@ func (p *pool) grow(size int, rest func()) (*segment, error) {
 }
 
 func (p *pool) create(size int, rest func()) (*segment, error) {
-	if size = p.affordable(size); size == 0 {
-		return nil, syscall.ENOSPC
+	size, done, err := p.neighbours.allot(p, size)
+	if err != nil {
+		return nil, err
 	}
+	defer done()
 	p.lastNumber++
 	return createSegment(p.fs, filepath.Join(p.dir, segmentName(p.lastNumber)), size, rest)
 }

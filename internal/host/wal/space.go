@@ -1,18 +1,23 @@
 package wal
 
 import (
+	"errors"
 	"path/filepath"
+	"syscall"
 
 	"headroom/internal/core/disk"
 )
 
-// leftToOthers is how much of the disk an edge's log does not take for its spares. The edge stalls if it cannot save a new plan.
+// leftToOthers is how much of the disk an edge's log and the copies do not take for their spares. The edge stalls if it cannot save a new plan.
 const leftToOthers = 1 << 20
 
-// Space says how much more a log can be given. It never waits for the disk.
+// Space says how much more the edge's log or a copy can be given. It never waits for the disk.
 func (s *Store) Space(log disk.LogID) disk.Space {
-	if k := s.worker(log); k != nil {
-		return k.writer.pool.space()
+	if log.Kind == disk.Edge {
+		s.worker(log) // A log that has never been written to has no pool yet.
+	}
+	if p := s.neighbours.find(log); p != nil {
+		return p.space()
 	}
 	return disk.Space{}
 }
@@ -25,30 +30,55 @@ func (s *segment) capacity() int { return usable(s.size - segmentOverhead - piec
 func (p *pool) space() disk.Space {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	spare := p.left + capacityOf(p.spares)
+	space := disk.Space{Spare: p.left + capacityOf(p.spares), Starved: p.starved() && p.waits(), Held: p.owned() * 3 / 4}
 	if p.failure == nil {
 		// Callers can write faster than segments are made, so the end of the disk must be known before it is met.
-		spare += max(p.free-p.free/64-minSegment, 0)
+		free := max(p.outlook.free-p.outlook.free/64-minSegment, 0)
+		space.Spare, space.Claimed = space.Spare+free, min(p.outlook.claimed, free)
 	}
-	return disk.Space{Spare: spare}
+	return space
 }
 
-// survey returns how many bytes of the disk the pool may still take.
-func (p *pool) survey() int { return p.fs.Free(filepath.Dir(p.dir)) - p.leaves }
-
-// affordable cuts the size of a new segment down to that, which may be nothing. A writer that waits gets a small one
-// regardless, and so does a log that has less than it would leave.
-func (p *pool) affordable(size int) int {
-	if p.leaves == 0 {
-		return size
+// waits reports whether the writer cannot go on until a segment is made.
+func (p *pool) waits() bool {
+	room := 0
+	for _, s := range p.spares {
+		room += (s.size - segmentOverhead - pieceOverhead) / maxPiece * maxPiece
 	}
-	size = min(size, max(p.survey(), 0)/minSegment*minSegment)
+	return p.wanted > room
+}
+
+// starved reports whether the disk has no room for what the pool needs.
+func (p *pool) starved() bool {
+	return errors.Is(p.failure, syscall.ENOSPC) && (p.waits() || p.owned() < p.need())
+}
+
+func (p *pool) survey() outlook {
+	return p.neighbours.outlookOf(p, p.fs.Free(filepath.Dir(p.dir))-p.leaves)
+}
+
+var errClaimed = errors.New("the disk's free space is for other logs")
+
+// affordable cuts the size of a new segment down to what the pool may take. Some get a small one regardless: a log
+// that has less than it would leave, and a writer that waits, unless it is only going to lengthen a copy.
+func (p *pool) affordable(size, taken int) (int, error) {
+	o := p.survey()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.wanted > capacityOf(p.spares) || p.used+sizeOf(p.spares) < p.leaves {
-		return max(size, minSegment)
+	needed := p.need() - p.owned()
+	if p.waits() {
+		needed = max(needed, 1)
 	}
-	return size
+	size = min(size, o.free-taken, max(o.free-taken-o.claimed, needed+minSegment-1)) / minSegment * minSegment
+	switch {
+	case p.waits() && (!p.isCopy || p.erasing), p.owned() < p.leaves:
+		return max(size, minSegment), nil
+	case size > 0:
+		return size, nil
+	case o.free >= minSegment:
+		return 0, errClaimed
+	}
+	return 0, syscall.ENOSPC
 }
 
 func capacityOf(segments []*segment) (bytes int) {

@@ -42,6 +42,8 @@ type Store struct {
 	fs     fileSystem
 	done   sync.WaitGroup
 
+	neighbours neighbours
+
 	mu      sync.Mutex
 	workers map[disk.LogID]*worker
 	closed  bool
@@ -63,6 +65,7 @@ func open(c Config, fs fileSystem) (*Store, map[disk.LogID]disk.Contents, error)
 		return nil, nil, fmt.Errorf("opening logs: %w", err)
 	}
 	s := &Store{config: c, fs: fs, workers: map[disk.LogID]*worker{}}
+	s.neighbours.pools = map[disk.LogID]*pool{}
 	logs := map[disk.LogID]disk.Contents{}
 	writers := map[disk.LogID]*writer{}
 	var opening errgroup.Group // One log is read while another waits for the disk.
@@ -128,12 +131,19 @@ func (s *Store) dirOf(id disk.LogID) string { return filepath.Join(s.config.Dir,
 
 func (s *Store) start(id disk.LogID, w *writer) {
 	if id.Kind == disk.Edge {
-		w.pool.leaves = leftToOthers
-		w.pool.free = w.pool.survey()
+		s.neighbours.join(id, w.pool)
 	}
 	k := newWorker(id, w, s.config)
 	s.workers[id] = k
-	s.done.Go(k.run)
+	s.done.Go(func() {
+		if !k.awaitOpen() {
+			return
+		}
+		if id.Kind == disk.Backup { // One that could not be read gets its pool only now.
+			s.neighbours.join(id, k.writer.pool)
+		}
+		k.run()
+	})
 }
 
 // worker returns nil once the store is closed.

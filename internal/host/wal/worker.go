@@ -104,9 +104,6 @@ func (k *worker) err() error {
 }
 
 func (k *worker) run() {
-	if !k.awaitOpen() {
-		return
-	}
 	quit := make(chan struct{})
 	var stocker sync.WaitGroup
 	stocker.Go(func() { k.stock(quit) })

@@ -37,6 +37,7 @@ type writer struct {
 	unsaved      []disk.Frame
 	written      int // This many of the unsaved frames are in segments.
 	writtenBytes int
+	skipped      int // So many frames before the unsaved ones were dropped. They count as saved with the first of those.
 	progress
 	live  []*segment // The last is being filled.
 	dirty []*segment
@@ -64,9 +65,23 @@ func (w *writer) current() *segment { return w.live[len(w.live)-1] }
 func (w *writer) stage() error {
 	var err error
 	for room := true; room && err == nil && w.written < len(w.unsaved); {
-		room, err = w.writeFrame(w.unsaved[w.written])
+		if room, err = w.writeFrame(w.unsaved[w.written]); !room && err == nil {
+			room = w.skip()
+		}
 	}
 	return w.rewindOn(err)
+}
+
+func erases(f disk.Frame) bool { return f.Base && f.Trim }
+
+// skip drops the frames that wait for room, if a later one is going to erase them. It reports whether there were any.
+func (w *writer) skip() bool {
+	if w.written > 0 || !w.pool.isCopy {
+		return false
+	}
+	n := 1 + slices.IndexFunc(w.unsaved[1:], erases)
+	w.unsaved, w.skipped = slices.Delete(w.unsaved, 0, n), w.skipped+n
+	return n > 0
 }
 
 // write puts staged frames into their files, for a log whose sync can wait.
@@ -90,7 +105,7 @@ func (w *writer) writeFrame(f disk.Frame) (room bool, err error) {
 		here = w.current().room() / maxPiece
 	}
 	if !fits || w.suspect {
-		if fresh = w.pool.take(pieces - here); fresh == nil && !fits {
+		if fresh = w.pool.take(pieces-here, erases(f)); fresh == nil && !fits {
 			return false, nil
 		}
 		w.suspect = false
@@ -177,6 +192,7 @@ func (w *writer) sync() (int, error) {
 		w.live = slices.Delete(w.live, 0, freed)
 	}
 	w.commit()
+	frames, w.skipped = frames+w.skipped, 0
 	return frames, nil
 }
 

@@ -144,7 +144,7 @@ func describeCluster(p *plan.Plan, self unit.NodeID, stewards []heard, edges []s
 		}
 	}
 	out.Rejects = describeRejects(total)
-	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), doubtProblems(p, edges)...)
+	out.Problems = findProblems(withFaultsOfDraining(out, p, edges), append(doubtProblems(p, edges), backupProblems(p, edges)...)...)
 	out.Problems = append(out.Problems, missedProblems(p, stewards, silent)...)
 	return out
 }

@@ -1,0 +1,39 @@
+package backup
+
+import (
+	"cmp"
+	"time"
+
+	"headroom/internal/core/unit"
+)
+
+// lagAfter is how long a backup may fail to keep up before the cluster's status says so. An ordinary refill is quicker.
+const lagAfter = 10 * time.Second
+
+// keepsUp reports whether a backup has a whole copy, and saves what it is sent.
+func (s *Shipper) keepsUp(now unit.Mono, t *target) bool {
+	return s.holds(t, 0) && !t.partial && t.next != 0 && t.taking(now) && t.saving()
+}
+
+// noteLag counts a backup as lagging while it does not keep up, or is more than a tail behind.
+func (s *Shipper) noteLag(now unit.Mono, t *target) {
+	if !s.vouched || s.keepsUp(now, t) && s.unconfirmed(t) <= TailBytes {
+		t.lagsAt = 0
+	} else {
+		t.lagsAt = cmp.Or(t.lagsAt, now.Add(lagAfter))
+	}
+}
+
+// Lagging lists the backups that answer and whose disks save nothing, and the others that have long failed to keep up.
+func (s *Shipper) Lagging(now unit.Mono) (unsaving, behind []unit.NodeID) {
+	for _, t := range s.targets {
+		switch {
+		case t.lagsAt == 0:
+		case !t.absent(now) && !t.saving():
+			unsaving = append(unsaving, t.node)
+		case now >= t.lagsAt:
+			behind = append(behind, t.node)
+		}
+	}
+	return unsaving, behind
+}

@@ -1,0 +1,182 @@
+package edge_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/core/backup"
+	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
+	"headroom/internal/core/env"
+	"headroom/internal/core/node"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/view"
+	"headroom/internal/lab/sim/world"
+)
+
+var firstCopy = disk.LogID{Kind: disk.Backup}
+
+// copyDisk is a backup's disk that can be filled. It then saves nothing of the first edge's copy, until that is erased.
+type copyDisk struct {
+	env.Env
+	full     bool
+	room     int // A new copy would have so many bytes.
+	waiting  []disk.Frame
+	erasures int
+	erasedAt unit.Position // The copy that was last erased ended here.
+	erasing  func()
+}
+
+func (d *copyDisk) Write(log disk.LogID, f disk.Frame) {
+	if log != firstCopy || !d.full {
+		d.Env.Write(log, f)
+		return
+	}
+	d.waiting = append(d.waiting, f)
+	if end, _ := backup.EndOf(f); end != (unit.Mark{}) {
+		return
+	}
+	d.erasing()
+	was, _ := backup.EndOf(d.waiting[len(d.waiting)-2])
+	d.erasedAt = was.Pos
+	for _, f := range d.waiting {
+		d.Env.Write(log, f)
+	}
+	d.full, d.waiting, d.erasures = false, nil, d.erasures+1
+}
+
+// copyDisks gives such disks to the two backups of the first edge. The test fails if both are ever without a whole copy.
+func (c *cluster) copyDisks(room int) []*copyDisk {
+	disks, open, first := []*copyDisk{{room: room}, {room: room}}, c.Open, c.node(0).Plan()
+	c.Open = func(b world.Boot) (world.Process, error) {
+		if b.Self == 0 {
+			return open(b)
+		}
+		d, config := disks[b.Self-1], b.Config(first)
+		d.Env, d.erasing = b.Env, func() {
+			other := disks[2-b.Self]
+			frames := c.Machines[3-b.Self].Disk.Synced(firstCopy)
+			last := frames[len(frames)-1]
+			if end, _ := backup.EndOf(last); !backup.Whole(last) || end.Pos <= other.erasedAt {
+				c.t.Errorf("e%d erases the last whole copy", b.Self)
+			}
+		}
+		config.CopySpace = func(disk.LogID) disk.Space { return disk.Space{Starved: len(d.waiting) > 0, Held: d.room} }
+		return node.Open(config, d, b.Logs, b.Now)
+	}
+	for id := unit.NodeID(1); id <= 2; id++ {
+		c.Machines[id].Kill()
+		c.start(id)
+		c.ready(id)
+	}
+	c.within(10*time.Second, "the backups catch up", c.backedUp)
+	return disks
+}
+
+func (c *cluster) backedUp() bool {
+	return !slices.ContainsFunc(c.node(0).Edge().Backups, func(b view.Backup) bool { return !b.CaughtUp })
+}
+
+// condition is what the first edge last told its steward.
+func (c *cluster) condition() (said view.Condition) {
+	for _, m := range c.Machines {
+		if s, hosted := c.node(m.ID).Steward(c.node(0).Plan().Links[up].Steward, false); hosted && s.Leading {
+			said = s.Edges[slices.IndexFunc(s.Edges, func(e view.Standing) bool { return e.Node == 0 })].Condition
+		}
+	}
+	return said
+}
+
+func TestCopiesThatHaveFilledTheirDisksBeginAgain(t *testing.T) {
+	for _, filled := range []int{1, 2} {
+		c := newCluster(t, network{edges: 3})
+		disks := c.copyDisks(1 << 20)
+		for _, d := range disks[:filled] {
+			d.full = true
+		}
+		ids := c.batch(lasting(hour))
+		c.Run(10 * time.Second)
+		if !c.backedUp() || disks[0].erasures+disks[1].erasures != filled {
+			t.Fatalf("with %d full disks, the backups are %+v", filled, c.node(0).Edge().Backups)
+		}
+		c.Machines[1].PowerOff() // Only what they have synced counts.
+		c.Machines[2].PowerOff()
+		c.start(1)
+		c.start(2)
+		c.wipe(0)
+		if n := c.askEach(ids, call.Request{Op: call.Get}); n != len(ids) {
+			t.Errorf("with %d full disks, %d of %d reservations are restored", filled, n, len(ids))
+		}
+	}
+}
+
+func TestAStoppedCopyStaysAndIsReportedUntilANewOneWouldFit(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	disks := c.copyDisks(1 << 10)
+	disks[0].full, disks[1].full = true, true
+	c.batch(lasting(hour))
+	c.Run(time.Minute)
+	if said := c.condition(); disks[0].erasures+disks[1].erasures > 0 || len(said.BackupsUnsaving) != 2 {
+		t.Fatalf("the copies were erased %d and %d times, and the edge says %+v", disks[0].erasures, disks[1].erasures, said)
+	}
+	for _, d := range slices.Backward(disks) {
+		d.room = 1 << 20
+		c.within(5*time.Second, "the copy that fits begins again", func() bool { return d.erasures == 1 })
+	}
+	c.Run(time.Minute)
+	if said := c.condition(); !c.backedUp() || len(said.BackupsUnsaving)+len(said.BackupsBehind) > 0 {
+		t.Errorf("the edge says %+v", said)
+	}
+}
+
+func TestCopiesThatFitOnlyOnceDoNotTakeTurnsToBeginAgain(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	for range 20 {
+		c.batch(lasting(hour))
+	}
+	c.Run(time.Second)
+	disks := c.copyDisks(3 * c.logBytes())
+	disks[0].full, disks[1].full = true, true
+	c.batch(lasting(hour))
+	if c.Run(time.Minute); disks[0].erasures+disks[1].erasures != 1 {
+		t.Errorf("the copies were erased %d and %d times", disks[0].erasures, disks[1].erasures)
+	}
+}
+
+func TestAnEdgeWhoseDiskHasFailedLetsNoStoppedCopyGo(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	disks := c.copyDisks(1 << 20)
+	disks[0].full, disks[1].full = true, true
+	c.batch(lasting(hour))
+	c.Machines[0].Disk.SetHealth(world.Stalled)
+	if c.Run(time.Minute); disks[0].erasures+disks[1].erasures > 0 {
+		t.Error("a copy was erased")
+	}
+}
+
+func TestAnEdgeLeavesTheCopiesOnItsDiskTheirClaims(t *testing.T) {
+	const size, claimed = 9 << 20, 6 << 20
+	c := newCluster(t, network{edges: 3})
+	open, first, longest := c.Open, c.node(1).Plan(), 0
+	c.Open = func(b world.Boot) (world.Process, error) {
+		if b.Self != 0 {
+			return open(b)
+		}
+		config := b.Config(first)
+		config.Space = func() disk.Space { return disk.Space{Spare: size - c.logBytes(), Claimed: claimed} }
+		return node.Open(config, writeWatcher{b.Env, func(f disk.Frame) { longest = max(longest, c.logBytes()+len(f.Data)) }}, b.Logs, b.Now)
+	}
+	c.Machines[0].Kill()
+	c.start(0)
+	c.ready(0)
+	ids := c.fillDisk(func() {}, hour)
+	for range 10 {
+		if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: hour}); n != len(ids) {
+			t.Fatalf("%d of %d reservations are renewed", n, len(ids))
+		}
+	}
+	if longest > size-claimed {
+		t.Errorf("the log took %d bytes, where %d were left to it", longest, size-claimed)
+	}
+}

@@ -1,0 +1,136 @@
+package wal
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"headroom/internal/core/disk"
+)
+
+// The edge's log and the copies of other edges' logs share a disk, and each must write before it frees anything.
+// So each has a claim to the room that it is likely to need, or to an equal part if the disk has not that much.
+// No log takes another's claim for spares, and spares are given up to a log that cannot go on.
+
+// claimTimes is how many times its present length a log is likely to need. It may just have been compacted.
+const claimTimes = 4
+
+// neighbours are the pools of those logs.
+type neighbours struct {
+	mu    sync.Mutex
+	pools map[disk.LogID]*pool
+
+	allotting sync.Mutex
+	making    int // Segments of so many bytes are being made, and may not have taken their space yet.
+}
+
+// allot says how large a new segment of a pool may be, and keeps that space from the others until done is called.
+func (n *neighbours) allot(p *pool, size int) (allowed int, done func(), err error) {
+	if n == nil {
+		return size, func() {}, nil
+	}
+	n.allotting.Lock()
+	defer n.allotting.Unlock()
+	if allowed, err = p.affordable(size, n.making); err != nil {
+		return 0, nil, err
+	}
+	n.making += allowed
+	return allowed, func() {
+		n.allotting.Lock()
+		defer n.allotting.Unlock()
+		n.making -= allowed
+	}, nil
+}
+
+func (n *neighbours) join(id disk.LogID, p *pool) {
+	p.neighbours, p.leaves, p.isCopy = n, leftToOthers, id.Kind == disk.Backup
+	n.mu.Lock()
+	n.pools[id] = p
+	n.mu.Unlock()
+	o := p.survey()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.outlook = o
+}
+
+func (n *neighbours) find(id disk.LogID) *pool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.pools[id]
+}
+
+func (n *neighbours) all() []*pool {
+	if n == nil {
+		return nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Collect(maps.Values(n.pools))
+}
+
+// tell has the other pools look at the disk again.
+func (n *neighbours) tell(from *pool) {
+	for _, p := range n.all() {
+		if p != from {
+			p.wake.raise()
+		}
+	}
+}
+
+// outlook is what a pool found when it last looked at the disk.
+type outlook struct {
+	free    int // It could take so many more bytes.
+	claimed int // Other logs have a claim to so many of those.
+	most    int // It is to own no more than this beyond its needs, while another log cannot go on.
+}
+
+// holding is what one pool has and wants.
+type holding struct {
+	pool         *pool
+	owned, claim int
+	starved      bool
+}
+
+func (p *pool) holding() holding {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return holding{p, p.owned(), max(claimTimes*p.used, p.goal()), p.starved()}
+}
+
+// divide cuts the largest claims down to equal parts, so that all fit.
+func divide(holdings []holding, free int) {
+	room := free
+	for _, h := range holdings {
+		room += h.owned
+	}
+	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(a.claim, b.claim) })
+	for i := range holdings {
+		h := &holdings[i]
+		h.claim = min(h.claim, room/(len(holdings)-i))
+		room -= h.claim
+	}
+}
+
+// outlookOf judges a disk with so many bytes free for one of the pools.
+func (n *neighbours) outlookOf(p *pool, free int) outlook {
+	var holdings []holding
+	for _, each := range n.all() {
+		holdings = append(holdings, each.holding())
+	}
+	divide(holdings, free)
+	o := outlook{free: free, most: unlimited}
+	own := slices.IndexFunc(holdings, func(h holding) bool { return h.pool == p })
+	for i, h := range holdings {
+		if i == own {
+			continue
+		}
+		o.claimed += max(h.claim-h.owned, 0)
+		if h.starved && h.owned < h.claim {
+			o.most = 0
+		} else if h.starved {
+			o.most = min(o.most, holdings[own].claim)
+		}
+	}
+	return o
+}

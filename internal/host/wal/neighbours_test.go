@@ -1,0 +1,97 @@
+package wal
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"headroom/internal/core/disk"
+)
+
+// give writes so many bytes to a log, lets the store settle, and returns how many frames were written.
+func (u *user) give(log disk.LogID, bytes int) (frames int) {
+	const each = 32 << 10
+	for range bytes / each {
+		u.Write(log, disk.Frame{Data: make([]byte, each)})
+	}
+	time.Sleep(time.Minute)
+	return bytes / each
+}
+
+func (u *user) saved() (frames int) {
+	for len(u.saves) > 0 {
+		frames += <-u.saves
+	}
+	return frames
+}
+
+func onDiskOf(t *testing.T, space int, test func(*testing.T, *memFS, *user)) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newMemFS(1)
+		fs.space = leftToOthers + space
+		u := openAs(t, fs, "data")
+		defer u.Close()
+		test(t, fs, u)
+	})
+}
+
+func TestSparesAreGivenUpToACopyThatHasNoRoom(t *testing.T) {
+	for _, hoarder := range []disk.LogID{edgeLog, {Kind: disk.Backup, N: 8}} {
+		onDiskOf(t, 12<<20, func(t *testing.T, _ *memFS, u *user) {
+			u.give(hoarder, 8<<20)
+			u.Write(hoarder, disk.Frame{Base: true, Trim: true})
+			time.Sleep(time.Minute)
+			u.saved()
+			if given, saved := u.give(backupLog, 5<<20), u.saved(); saved != given {
+				t.Errorf("beside the spares of %s, a copy saved %d of %d frames", nameOf(hoarder), saved, given)
+			}
+		})
+	}
+}
+
+func TestACopyTakesNeitherTheRoomForACompactionNorThatForAPlan(t *testing.T) {
+	onDiskOf(t, 12<<20, func(t *testing.T, fs *memFS, u *user) {
+		const reserve = 3 << 20
+		u.Write(edgeLog, disk.Frame{Base: true, Reserve: reserve})
+		time.Sleep(time.Minute)
+		u.give(backupLog, 16<<20)
+		u.saved()
+		if space := u.Space(edgeLog); space.Spare < reserve*2/3*7/8 || fs.Free("") < leftToOthers*7/8 || !u.Space(backupLog).Starved {
+			t.Fatalf("the edge has %+v, the copy has %+v, and %d bytes are free", space, u.Space(backupLog), fs.Free(""))
+		}
+		u.useUp(t, u.Space(edgeLog), 5000)
+	})
+}
+
+func TestTheEdgeIsToldWhatTheCopiesAreLikelyToNeed(t *testing.T) {
+	onDiskOf(t, 12<<20, func(t *testing.T, _ *memFS, u *user) {
+		u.Write(edgeLog, disk.Frame{Base: true})
+		for _, log := range []disk.LogID{edgeLog, backupLog, {Kind: disk.Backup, N: 8}} {
+			u.give(log, 1<<20)
+		}
+		if space := u.Space(edgeLog); space.Spare-space.Claimed > 3<<20 || space.Spare-space.Claimed < 2<<20 {
+			t.Errorf("one of three logs of 1 MiB on a disk of 12 has %+v", space)
+		}
+	})
+}
+
+func TestACopyThatHasFilledItsDiskCanBeErasedAndWrittenAgain(t *testing.T) {
+	onDiskOf(t, 4<<20, func(t *testing.T, fs *memFS, u *user) {
+		given := u.give(backupLog, 8<<20)
+		space := u.Space(backupLog)
+		if !space.Starved || space.Held < 5<<19 {
+			t.Fatalf("the copy has %+v", space)
+		}
+		u.Write(backupLog, disk.Frame{Base: true, Trim: true})
+		again := u.give(backupLog, space.Held)
+		if saved := u.saved(); saved != given+1+again || u.Space(backupLog).Starved {
+			t.Fatalf("%d of %d frames are saved", saved, given+1+again)
+		}
+		u.mustClose(t)
+		reopened := openAs(t, fs, "data")
+		defer reopened.Close()
+		if c := reopened.logs[backupLog]; c.Damaged || len(c.Frames) != 1+again {
+			t.Errorf("the copy has %d frames of %d", len(c.Frames), 1+again)
+		}
+	})
+}
