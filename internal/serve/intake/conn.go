@@ -22,7 +22,7 @@ import (
 // no time for stays in the socket, and TCP slows its sender.
 //
 // Many connections that wake together would each take a slice before any answer could leave. So while the edge
-// is busy, they wait for a turn before their first slice too.
+// is busy, no slice is served without a turn, not even the rest of one that was begun before.
 type Conn struct {
 	net.Conn
 	listener *Listener
@@ -31,7 +31,7 @@ type Conn struct {
 
 	unread *bytes.Buffer // Nil when empty.
 	served int           // This many bytes were read since the last wait, for data or for a turn.
-	woken  bool          // The last read had to wait for data.
+	inTurn bool          // The bytes being served have waited for a turn.
 	ended  error
 
 	working   atomic.Int32
@@ -51,25 +51,31 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (c *Conn) Read(b []byte) (int, error) {
 	if c.unread == nil && c.ended == nil {
-		if c.served >= slice {
+		if c.inTurn = c.served >= slice; c.inTurn {
 			c.YieldTurn()
 			c.served = 0
 		}
-		c.woken = false
 		if err := c.raw.Read(c.attempt); err != nil {
 			return 0, err
-		}
-		if c.woken && c.listener.Busy() {
-			c.YieldTurn()
 		}
 	}
 	if c.unread == nil {
 		return 0, c.ended
 	}
+	c.GiveWay()
 	n, _ := c.unread.Read(b)
 	c.served += n
 	c.dropIfEmpty()
 	return n, nil
+}
+
+// GiveWay waits for a turn if the edge is busy and the present slice has had none. It counts as a read.
+// A layer that buffers, as TLS does, needs it wherever it hands bytes on.
+func (c *Conn) GiveWay() {
+	if !c.inTurn && c.listener.Busy() {
+		c.inTurn = true
+		c.YieldTurn()
+	}
 }
 
 // readSocket fills the buffer up to one slice. It reports false if the caller must wait for data.
@@ -90,7 +96,7 @@ func (c *Conn) readSocket(fd uintptr) bool {
 		}
 	}
 	if c.dropIfEmpty(); c.unread == nil && c.ended == nil {
-		c.served, c.woken = 0, true
+		c.served, c.inTurn = 0, false
 		return false
 	}
 	return true
@@ -109,7 +115,7 @@ func (c *Conn) dropIfEmpty() {
 func (c *Conn) AwaitTurn() { c.listener.calls.Wait() }
 
 // YieldTurn follows a whole slice of work, and returns once every other connection has been heard.
-func (c *Conn) YieldTurn() { c.listener.turns.Wait() }
+func (c *Conn) YieldTurn() { c.listener.awaitTurn() }
 
 // BeginWork keeps the connection from being closed to make room, until the matching EndWork.
 func (c *Conn) BeginWork() { c.working.Add(1) }

@@ -42,7 +42,10 @@ type Listener struct {
 
 	evictions, waits SparseLog
 
-	turns *socket.Slicer // These are for connections that have had their slice.
+	turnLock chan struct{} // This lock is granted in order, and guards naps.
+	naps     naps
+	turns    *socket.Slicer // These are for connections that have had their slice.
+
 	calls *socket.Slicer
 	// If new connections queued with the calls, each would wait for all of them once for every connection
 	// before it. That took seconds, just when clients open more because answers are late.
@@ -55,7 +58,7 @@ type Listener struct {
 
 // Listen takes over a TCP listener.
 func Listen(inner net.Listener, maxConnections int, log *slog.Logger) (*Listener, error) {
-	l := &Listener{Busy: func() bool { return false }, inner: inner, limit: maxConnections, open: map[*Conn]struct{}{}}
+	l := &Listener{Busy: func() bool { return false }, inner: inner, limit: maxConnections, turnLock: make(chan struct{}, 1), open: map[*Conn]struct{}{}}
 	l.evictions.Log, l.waits.Log = log, log
 	parts := []io.Closer{inner}
 	l.close = sync.OnceValue(func() (err error) {

@@ -31,7 +31,7 @@ const (
 
 var overloaded = call.Answer{Outcome: call.Overloaded, Cause: "the edge is overloaded; try again shortly"}
 
-// busy reports that only a few connections' slices would fit. A turn waits for no answer, so it holds up nothing behind a slow disk.
+// busy reports that only a few connections' slices would fit. Turns wait for answers only within a budget, so a slow disk holds up little.
 func (a *admission) busy() bool { return a.load.Load() >= maxLoad/4*3 }
 
 // refusal is the answer to a request that has a flaw, or finds no room beside so much load. Otherwise it is nil.

@@ -130,6 +130,7 @@ func (c *clientConn) keepsToHTTP2() (bool, error) {
 
 func (c *clientConn) Read(b []byte) (int, error) {
 	if len(c.unread) == 0 {
+		defer c.raw.GiveWay()
 		return c.Conn.Read(b)
 	}
 	n := copy(b, c.unread)

@@ -1,0 +1,40 @@
+package intake
+
+import "time"
+
+// A sync runs on a thread of its own. On a core that other programs want too, Linux may leave that thread waiting for as long as
+// this one has work, and a look at the network then finds no answer. Only a sleep is sure to let it run.
+//
+// A slow disk looks the same, and must not keep calls unread in their sockets. So the naps have a budget.
+const (
+	nap         = time.Millisecond
+	longestNaps = 50 * time.Millisecond // The budget never exceeds this.
+	workPerNap  = 3                     // It grows by one part for so many that are not spent napping.
+)
+
+// naps holds connections back while the edge is busy, for at most a quarter of the time. The zero value has its whole budget.
+type naps struct {
+	spent time.Duration // So much of the budget is missing.
+	last  time.Time     // That was so at this time.
+}
+
+func (n *naps) takeWhile(busy func() bool) {
+	for busy() {
+		began := time.Now()
+		n.spent, n.last = max(0, n.spent-began.Sub(n.last)/workPerNap), began
+		if n.spent >= longestNaps {
+			return
+		}
+		time.Sleep(nap)
+		n.last = time.Now()
+		n.spent += n.last.Sub(began)
+	}
+}
+
+// awaitTurn returns once every other connection has been heard, and the answers that were due have had their chance to leave.
+func (l *Listener) awaitTurn() {
+	l.turnLock <- struct{}{}
+	l.turns.Wait()
+	l.naps.takeWhile(l.Busy)
+	<-l.turnLock
+}
