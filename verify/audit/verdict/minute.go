@@ -30,9 +30,8 @@ func (j *judge) findMinutes() {
 		}
 		m, heard := minute{loss: l}, l.Ended
 		for _, f := range j.Faults {
-			hinders := f.Silences() || slices.Contains([]history.FaultKind{history.Degrade, history.StaleMajority, history.Refounded}, f.Kind)
-			if hinders && f.Start < heard+recovery {
-				heard = max(heard, f.Ended)
+			if f.Start < heard+recovery {
+				heard = max(heard, j.withholdsNews(f, l))
 			}
 		}
 		m.due = heard + staysDead
@@ -46,6 +45,32 @@ func (j *judge) findMinutes() {
 		}
 		j.minutes = append(j.minutes, m)
 	}
+}
+
+// stewardSize is how many members a steward has, in a cluster that has so many nodes.
+const stewardSize = 5
+
+// withholdsNews is until when a fault can keep the news of a loss from its edge. The news comes from the backups and
+// the stewards. A fault that spares the edge, its backups and every majority costs at most an election.
+func (j *judge) withholdsNews(f history.Fault, l loss) time.Duration {
+	hinders := func(o history.Fault) bool { return o.Silences() || o.Kind == history.Degrade }
+	if f.Kind == history.StaleMajority || f.Kind == history.Refounded {
+		return f.Ended
+	} else if !hinders(f) {
+		return 0
+	}
+	away := map[string]bool{l.edge: true} // It may be a member, and then has no vote yet.
+	for _, o := range j.Faults {
+		if hinders(o) && o.Overlaps(f.Start, f.Ended) {
+			for _, node := range o.Nodes() {
+				away[node] = true
+			}
+		}
+	}
+	if f.Hits(l.edge) || slices.ContainsFunc(l.backups, f.Hits) || 2*len(away) >= min(stewardSize, len(j.Network.Edges)) {
+		return f.Ended
+	}
+	return min(f.Ended, f.Began+refillLimit)
 }
 
 // unheard reports whether the edge was cut off from its snapshot until it was put back across a reboot. That passes for a power loss.
@@ -71,6 +96,20 @@ func (j *judge) refusesUntil(edges []string, during span) (last time.Duration) {
 	return last
 }
 
+// pastMinutes puts off a watch on the effects of f until none of the edges refuses new ids.
+// It reports false if another fault or a fence is about by then, or the record has ended.
+func (j *judge) pastMinutes(f history.Fault, edges []string, watched span) (span, bool) {
+	until := j.refusesUntil(edges, watched)
+	if until == 0 {
+		return watched, true
+	}
+	watched, ok := j.pastMinutes(f, edges, span{until, until + watched.to - watched.from})
+	return watched, ok && watched.from < j.Length && !slices.ContainsFunc(j.Faults, func(o history.Fault) bool {
+		o.Ended = j.fenceEnds(o)
+		return o.Start != f.Start && o.Overlaps(watched.from-recovery, watched.to)
+	})
+}
+
 // justOutOfMinute reports whether the edge of a call has only now begun to ask for quota again.
 func (j *judge) justOutOfMinute(op *history.Op) bool {
 	return slices.ContainsFunc(j.minutes, func(m minute) bool {
@@ -94,7 +133,7 @@ func (j *judge) checkAdmitAfterLoss(s story, op *history.Op, k known) (Name, str
 	case i < 0:
 		return "", ""
 	case !anew && !op.Got.Unconfirmed && j.carriedOn(s, s[i], op):
-		return LimitLostRelease, "shows what was kept or renewed after its release was lost"
+		return LimitLostRelease, "shows what was renewed after its release was lost"
 	case slices.ContainsFunc(j.losses, func(l loss) bool {
 		return l.edge == op.Edge && j.unheard(l) && j.snapshotBefore(l.Fault, l.edge) < s[i].Done && s[i].Sent < l.Began
 	}):
@@ -103,12 +142,10 @@ func (j *judge) checkAdmitAfterLoss(s story, op *history.Op, k known) (Name, str
 	return Revived, "was admitted within a minute of its release"
 }
 
-// carriedOn reports whether a caller or an operator may have made a restored reservation ordinary between two calls.
+// carriedOn reports whether a caller may have renewed the reservation after the loss that took its release, and before the call.
 func (j *judge) carriedOn(s story, release, op *history.Op) bool {
 	return slices.ContainsFunc(s, func(o *history.Op) bool {
-		return changes(o) && mayHaveApplied(o) && !precedes(o, release) && !precedes(op, o)
-	}) || slices.ContainsFunc(j.Faults, func(f history.Fault) bool {
-		return f.Kind == history.FenceKept && f.Hits(op.Edge) && release.Sent < f.Start && f.Start < op.Done
+		return changes(o) && mayHaveApplied(o) && j.between(release, o, losesDisk) && !precedes(op, o)
 	})
 }
 

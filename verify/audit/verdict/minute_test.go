@@ -55,6 +55,32 @@ func (s *script) renewal(outcome history.Outcome) {
 	op.Outcome, op.Link = outcome, "wide"
 }
 
+// delayed has some of five edges cut off until 7 s after a's repair. Edge a admits a new id a minute after that.
+func (s *script) delayed(edges ...string) {
+	s.Network.Edges = append(s.Network.Edges, history.Edge{ID: "d"}, history.Edge{ID: "e"})
+	s.refusing(62, 70.1)
+	s.Faults = append(s.Faults, history.Fault{Kind: history.Cut, Edges: edges, Start: at(2.5), Began: at(2.5), Ending: at(10), Ended: at(10)})
+}
+
+// crashedInMinute has a down for a second, after its doubt and before the end of its minute.
+func (s *script) crashedInMinute(answered, admitted float64) {
+	s.refusing(62.9, admitted)
+	s.Faults = append(s.Faults, history.Fault{Kind: history.Crash, Edges: []string{"a"}, Start: at(30), Began: at(30), Ending: at(31), Ended: at(31)})
+	s.refuseNew(answered, "a4")
+}
+
+// batonInMinute has the baton's leader killed while b refuses new ids, which it does until 62.9 s.
+func (s *script) batonInMinute(passed float64) {
+	s.Length = at(90)
+	s.Faults = append(s.Faults, history.Fault{Kind: history.DiskLoss, Edges: []string{"b"}, Start: at(2), Began: at(2), Ending: at(3), Ended: at(3)})
+	s.regain(3.5, "b-lost", 1, 4)
+	s.Faults = append(s.Faults, history.Fault{Kind: history.Crash, Edges: []string{"a"}, Start: at(30), Began: at(30), Ending: at(31), Ended: at(31)})
+	s.admit(31.5, "a2", 1, 32).First = true
+	s.refuseNew(62.9, "b-refused")
+	s.admit(63.1, "b-new", 1, 64).First = true
+	s.batons(1, 1.5, passed, 64.5, 65)
+}
+
 var minuteCases = []example{
 	{"new ids are refused for the minute", right, func(s *script) { s.refusing(62.9, 63.1) }},
 	{"a new id is admitted within it", Revived, func(s *script) { s.refusing(62, 62.9) }},
@@ -72,6 +98,16 @@ var minuteCases = []example{
 		s.refuseNew(3.1, "a2")
 		s.admit(63.1, "a3", 1, 64).First = true
 	}},
+	{"the news of the loss waits for the edge", right, func(s *script) { s.delayed("a") }},
+	{"it waits for a backup", right, func(s *script) { s.delayed("b") }},
+	{"it waits for a majority", right, func(s *script) { s.delayed("d", "e") }},
+	{"it waits for no other node", SlowRestart, func(s *script) { s.delayed("d") }},
+	{"it waits for any node of three", right, func(s *script) { s.delayed("c"); s.Network.Edges = s.Network.Edges[:3] }},
+	{"a restart in the minute answers, and admits after it", right, func(s *script) { s.crashedInMinute(31.9, 63.8) }},
+	{"it answers late", SlowRestart, func(s *script) { s.crashedInMinute(32.1, 63.8) }},
+	{"it answers, and admits late", SlowRestart, func(s *script) { s.crashedInMinute(31.9, 64) }},
+	{"a baton that waits for the minute is passed after it", right, func(s *script) { s.batonInMinute(63.8) }},
+	{"it is passed late", SlowRefill, func(s *script) { s.batonInMinute(64) }},
 	{"renewed in the minute", right, func(s *script) { s.renewal(history.Live) }},
 	{"not renewed in the minute", FalseRejects, func(s *script) { s.renewal(history.Rejected) }},
 	{"not renewed beside a refounding's fence", right, func(s *script) { s.renewal(history.Rejected); s.event(history.Fault{Kind: history.Refounded}, 4) }},
@@ -81,6 +117,17 @@ var minuteCases = []example{
 	{"its repeat is shown what was restored", Revived, func(s *script) { s.lostRelease(); s.repeat(4).Got.Unconfirmed = true }},
 	{"its repeat is shown an ordinary reservation", WrongAnswer, func(s *script) { s.lostRelease(); s.repeat(4) }},
 	{"its repeat is shown what was renewed", LimitLostRelease, func(s *script) { s.lostRelease(); s.show(3.9, history.Extend, "a1", 60, 6); s.repeat(4) }},
+	{"its repeat is shown what an operator kept", Revived, func(s *script) {
+		s.lostRelease()
+		s.event(history.Fault{Kind: history.FenceKept, Edges: []string{"a"}}, 4)
+		s.repeat(4.5)
+	}},
+	{"its repeat is shown what only the lost disk could have renewed", Revived, func(s *script) {
+		s.call(1.95, history.Release, "a1", history.Released)
+		s.call(1.96, history.Extend, "a1", history.Uncertain).Done = at(2.1)
+		s.replaced()
+		s.repeat(4)
+	}},
 	{"its repeat is admitted anew", Revived, func(s *script) { s.lostRelease(); s.admit(61, "a1", 60, 66) }},
 	{"its id is used after the minute", right, func(s *script) { s.lostRelease(); s.admit(63.1, "a1", 60, 68) }},
 	{"an unheard release is undone by an old disk", LimitLostRelease, func(s *script) { s.unheardRelease(1.4) }},

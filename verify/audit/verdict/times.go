@@ -174,20 +174,26 @@ func (j *judge) checkFault(f history.Fault) {
 
 // resumed is how long after the repair the last of a fault's edges first admitted on a path. Where
 // renewals come first and may need all the room, a renewal counts too. So does a lost session in the minute after a lost
-// disk. Once the doubt is over too, a later fault can be timed only by the refusal of a new id.
+// disk. Once the doubt is over, the edge can admit nothing for the rest of that minute. It is then timed twice: from the
+// repair to its first refusal, and from its last refusal to its first admit.
 func (j *judge) resumed(f history.Fault, path string) (slowest time.Duration) {
 	crowded := j.crowdedByFences(f, path)
 	for _, edge := range f.Edges {
-		first := j.Length
+		admitted, refused := j.Length, j.Length
 		for _, op := range j.byEdge[edge] {
 			renewal := crowded && changes(op) && !op.Got.Unconfirmed
-			admit := op.Outcome == history.Live && (op.First || op.Revision != 0 || renewal) && op.Got.Path == path
-			refusal := op.RefusedForLong() && j.refusedInMinute(op) && op.Asked.Path == path && j.undoubted(edge, op.Sent)
-			if (admit || refusal) && op.Sent > f.Ending {
-				first = min(first, op.Done)
+			switch {
+			case op.Sent <= f.Ending:
+			case op.Outcome == history.Live && (op.First || op.Revision != 0 || renewal) && op.Got.Path == path:
+				admitted = min(admitted, op.Done)
+			case op.RefusedForLong() && j.refusedInMinute(op) && op.Asked.Path == path && j.undoubted(edge, op.Sent):
+				refused = min(refused, op.Done)
 			}
 		}
-		slowest = max(slowest, first-f.Ending)
+		slowest = max(slowest, min(admitted, refused)-f.Ending)
+		if watched, ok := j.pastMinutes(f, []string{edge}, span{f.Ending, f.Ending + recovery}); ok && refused < admitted {
+			slowest = max(slowest, admitted-watched.from)
+		}
 	}
 	return slowest
 }
@@ -273,7 +279,7 @@ func (j *judge) checkTransfers() {
 }
 
 // checkRefills finds the longest wait for a baton that a fault should not stop: one between two
-// other edges whose steward lost its leader.
+// other edges whose steward lost its leader. If one of them refuses new ids, the baton is timed from its last refusal.
 func (j *judge) checkRefills(f history.Fault) {
 	for _, id := range slices.Sorted(maps.Keys(j.Network.Links)) {
 		ends, leader := j.Network.Links[id].Baton, ""
@@ -288,8 +294,8 @@ func (j *judge) checkRefills(f history.Fault) {
 		if len(f.Nodes()) != 1 || !f.Hits(leader) || slices.Contains(ends, leader) {
 			continue
 		}
-		watched := span{f.Began, f.Began + 2*refillLimit}
-		if j.refusesUntil(ends, watched) != 0 {
+		watched, ok := j.pastMinutes(f, ends, span{f.Began, f.Began + 2*refillLimit})
+		if !ok {
 			continue
 		}
 		longest, last := time.Duration(0), watched.from
@@ -298,7 +304,9 @@ func (j *judge) checkRefills(f history.Fault) {
 				longest, last = max(longest, at-last), at
 			}
 		}
-		j.Evidence[LeaderLosses]++
+		if watched.from == f.Began {
+			j.Evidence[LeaderLosses]++
+		}
 		limit := refillLimit
 		if f.Machines != nil {
 			limit = machineRefillLimit
