@@ -2,7 +2,7 @@
 """After the documented recovery from snapshots, the cluster's folder keeps the topology that was undone.
 `cert issue` then makes a disk that refuses the cluster's plan, and `apply` makes no folder for a new edge.
 CONTROL=1 makes the same changes before the snapshot, so that nothing is undone.
-It replaces operator/folder-keeps-undone-plan.py, and differs only in waiting for the minute in which the edges refuse new ids."""
+It replaces operator/folder-keeps-undone-plan.py, and waits for the minute in which the edges refuse new ids. The first disk must serve, and no command may refuse."""
 import sys; sys.path.insert(0, "../shared/bugs/operator")
 from rig import *
 
@@ -36,20 +36,17 @@ bad = []
 say("later, e2's disk is replaced as deploy.md says")
 kept = fill("e2", 10000, 5, path="p"); need(len(kept) == 5, "e2 admits nothing")
 stop("e2")
-if reissue("e2").returncode == 0:
-    start("e2")
-    if not ready("e2", seconds=15):
-        refused = [l.split("msg=")[1] for l in log("e2").splitlines() if "refused a plan" in l]
-        say("e2:", refused[-1:], "Get:", out(call("e2", "Get", id=kept[0])), "Reserve:", out(call("e2", "Reserve", id="x", kbps=1, ttl="60s", path="p")))
-        say("operating.md says to stop such an edge and replace its disk")
-        stop("e2"); reissue("e2"); start("e2")
-        if not ready("e2", seconds=10): bad.append("two disks from `cert issue` in a row refused the cluster's plan and never served")
+if reissue("e2").returncode: bad.append("cert issue refused")
 else:
-    say("cert issue refused")
+    start("e2")
+    if not ready("e2", seconds=15) or not within(10, lambda: all("reservation" in call("e2", "Get", id=id) for id in kept)):
+        say("e2:", [l.split("msg=")[1] for l in log("e2").splitlines() if "refused a plan" in l][-1:])
+        bad.append("the disk from `cert issue` does not serve what e2 had admitted")
 
 say("later, an edge is added")
 p = cli("apply", net("ABCDE", E + ["e3"]))
-if p.returncode == 0 and not os.path.isdir(PROD + "/nodes/e3"):
+if p.returncode: bad.append("apply refused to add e3")
+elif not os.path.isdir(PROD + "/nodes/e3"):
     again, issued = cli("apply", DIR + "/net.yaml"), cli("cert", "issue", "e3", home("e3"))
     if not os.path.isdir(PROD + "/nodes/e3"): bad.append("apply added e3 with exit 0 and made no folder (cert issue e3 exits %d)" % issued.returncode)
 finish(1 if bad else 0, "; ".join(bad) or "the replaced disk serves, and the new edge has a folder")
