@@ -124,6 +124,7 @@ const (
 	Overloaded          // resource_exhausted
 	OutOfRange          // out_of_range: the events after this cursor are no longer all kept
 	Outdated            // aborted: the Modify names another revision
+	Outcomes            // One more than the last outcome.
 )
 
 // Reason is why a request was rejected.
