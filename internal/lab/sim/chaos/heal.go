@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/check"
@@ -82,7 +83,7 @@ func (t *trial) heal() {
 	}
 	t.ServeRetries(retryPatience, t.DrawCallers(2+t.rand.IntN(5)))
 	t.FillEveryLink(patience)
-	t.await("every answer", func() string {
+	t.await(patience, "every answer", func() string {
 		if id, r, owed := t.Check.Unanswered(); owed {
 			return t.Plan().Nodes[id].Name + " has not answered for " + r.ID
 		}
@@ -90,14 +91,50 @@ func (t *trial) heal() {
 	})
 }
 
+// awaitOrder demands order, before and after the backups catch up, within one spell of patience. Stewards may change leaders
+// and members meanwhile. An edge may be upset only by a quiet backup, which shows that it is superseded or that its disk is old.
 func (t *trial) awaitOrder() {
 	disorder := func() string { return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.copyUnread()) }
-	t.await("order", disorder)
-	t.AwaitBackups(backupPatience)
-	if disorder() != "" { // A quiet backup has only now shown an edge that a replaced machine had the later start.
-		t.await("order", disorder)
+	for left := patience; t.Check.Violation() == nil; {
+		began := t.Now()
+		t.await(left, "order", disorder)
+		left -= t.Now() - began
+		before := t.incarnations()
 		t.AwaitBackups(backupPatience)
+		if upset := t.edgeUpset(); upset != "" && slices.Equal(before, t.incarnations()) {
+			t.Check.Fail(check.Stuck, "order has not lasted: %s", upset)
+		}
+		if disorder() == "" {
+			return
+		}
 	}
+}
+
+// edgeUpset names an edge that is not ready, or a link that is fenced, or is empty.
+func (t *trial) edgeUpset() string {
+	for _, id := range t.Active() {
+		if e := t.Check.Edge(id); !e.Ready {
+			return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
+		}
+	}
+	for id, l := range t.Plan().Links {
+		if t.Books(unit.LinkID(id)).Fenced > 0 {
+			return l.Name + " is fenced"
+		}
+	}
+	return t.leaverAway()
+}
+
+// incarnations names that of each node, or has zero for one that has stopped.
+func (t *trial) incarnations() (names []unit.IncarnationID) {
+	for _, m := range t.Machines {
+		if e := t.Check.View(m); e.Stage == recovery.Superseded.String() {
+			names = append(names, 0)
+		} else {
+			names = append(names, e.Saved.Incarnation)
+		}
+	}
+	return names
 }
 
 // leaverAway names a leaving edge that has yet to check in, or is empty. Its check-in may still fence what it held.
@@ -130,9 +167,9 @@ func (t *trial) mend(m *world.Machine) {
 	t.Start(m.ID)
 }
 
-func (t *trial) await(what string, lacking func() string) {
+func (t *trial) await(limit time.Duration, what string, lacking func() string) {
 	var last string
-	if !t.Await(patience, poll, func() bool { last = lacking(); return last == "" }) {
+	if !t.Await(limit, poll, func() bool { last = lacking(); return last == "" }) {
 		t.Check.Fail(check.Stuck, "%v after the faults ended, still waiting for %s: %s", patience, what, last)
 	}
 }

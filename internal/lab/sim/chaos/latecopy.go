@@ -91,7 +91,7 @@ func (t *trial) rejoin(id unit.NodeID) {
 
 func (t *trial) startAndAwait(id unit.NodeID) {
 	t.Start(id)
-	t.await("a start", func() string { return t.Status(id).GetWaiting() })
+	t.await(patience, "a start", func() string { return t.Status(id).GetWaiting() })
 }
 
 // answer waits for an edge to answer a request.

@@ -303,7 +303,7 @@ func (c *Checker) possible(o *op, r *reservation, shown *charge, got *call.Reser
 		}
 	}
 	granted := o.Op != call.Modify || slices.ContainsFunc(o.choices, func(ch choice) bool {
-		return o.fits(ch, got) && (ch.routes == nil || ch.allows(shown.route) || o.mayStay(ch, got) && c.mayHaveLain(o, ch.path, shown.route))
+		return o.fits(ch, got) && (ch.routes == nil || ch.allows(shown.route) || c.mayStayOn(o, ch, got, shown.route))
 	})
 	return rate && route && group && rest && granted
 }

@@ -85,7 +85,9 @@ type edge struct {
 	forfeited    bool      // an operator has had its quota taken
 	stewardless  bool      // it has served with no steward to confirm its log
 
-	mayLackReleases bool // one of its excuses is more than a power loss
+	damagedAt       unit.Time // it last had an excuse that is more than a power loss then
+	mayLackReleases bool      // it has yet to recover from that
+	onTrust         bool      // it has yet to serve after RestsOnTrust
 }
 
 // process is what the checker knows of one running process.

@@ -348,12 +348,14 @@ var (
 	frozen        = call.Answer{Outcome: call.Frozen, Waited: true}
 )
 
-// Each history begins with edge 0 admitting 50 kbps of its 60.
-var histories = []struct {
+// story is a history that begins with edge 0 admitting 50 kbps of its 60.
+type story struct {
 	name string
 	want check.Name // empty if the history is right
 	rest func(h *history)
-}{
+}
+
+var histories = []story{
 	{"a link filled exactly", "", func(h *history) { h.commit(50, 50); h.admit(1, 50) }},
 	{"one kbps more", check.Overbooked, func(h *history) { h.admit(1, 51) }},
 	{"quota credited twice", check.OverGranted, func(h *history) { h.believe(1, 80) }},
@@ -691,7 +693,9 @@ var histories = []struct {
 	{"in doubt with a sound disk", check.NeedlessDoubt, func(h *history) { h.call(1, call.Request{Op: call.Get, ID: "x"}, maybeLost) }},
 }
 
-func TestHistoriesAreJudgedByName(t *testing.T) {
+func TestHistoriesAreJudgedByName(t *testing.T) { judge(t, histories) }
+
+func judge(t *testing.T, histories []story) {
 	for _, c := range histories {
 		t.Run(c.name, func(t *testing.T) {
 			h := newHistory()

@@ -115,13 +115,13 @@ func (c *Checker) compareEvents(o *op, v *eventRecord) {
 }
 
 // compareFormerEvents holds what an earlier incarnation's events leave against what that had acknowledged before the last of them.
-// Its later events may be lost with its disk.
+// Its later events may be lost with its disk, but not with its power alone.
 func (c *Checker) compareFormerEvents(o *op, v *eventRecord) {
 	reach := v.shown[v.next-1].At
 	for _, r := range v.in.order {
 		got, live := v.live[r.id]
 		switch k := r.claim; {
-		case k == nil || r.changed == nil || *r.changed >= reach:
+		case k == nil || r.changed == nil || *r.changed >= reach && o.edge.damagedAt != 0:
 		case r.released && r.ended.Op == call.Release && live && !r.mayBe(call.Reserve, anyTurn):
 			c.Fail(BadEvents, "the earlier events of n%d lack the release of %s", o.edge.id, r.id)
 		case r.released || len(r.open) > 0 || reach.Add(Allowance) >= k.expires:

@@ -100,10 +100,11 @@ type reservation struct {
 
 	keepers []*incarnation // an operator has had these later incarnations take the claim over
 
-	touched  bool // this incarnation has admitted or released the id
-	renewed  bool // an Extend or a Modify may have made a restored one ordinary
-	reused   bool // the id was dead for so long that the edge may have forgotten it
-	tornDown bool // an operator has ended it without this incarnation's knowledge
+	touched    bool // this incarnation has admitted or released the id
+	renewed    bool // an Extend or a Modify may have made a restored one ordinary
+	reused     bool // the id was dead for so long that the edge may have forgotten it
+	tornDown   bool // an operator has ended it without this incarnation's knowledge
+	wasChanged bool // this incarnation may have changed it before that
 }
 
 func (r *reservation) mayBe(kind call.Op, before turn) bool {

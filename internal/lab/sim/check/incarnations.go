@@ -82,6 +82,7 @@ func (c *Checker) checkDoubt(p *process) {
 		e.excusedAt, e.switchedAt, e.settled = c.world.Time(), c.world.Time(), false
 	}
 	e.lastSeen = p.machine
+	e.onTrust = e.onTrust && (p.machine.Replaced() || !p.at(recovery.Serving, recovery.InDoubt))
 	e.stewardless = e.stewardless || p.at(recovery.Serving, recovery.InDoubt) && len(p.view.Accounts) == 0
 	switch {
 	case !e.excused && p.at(recovery.Restoring, recovery.InDoubt, recovery.Superseded):
@@ -155,8 +156,8 @@ func (r *reservation) releasedAtTwin() bool {
 // Excuse notes an event after which an edge may rightly be in doubt: a lost, old or cloned disk,
 // or a reboot that nothing can tell from those.
 func (c *Checker) Excuse(id unit.NodeID) {
-	e := c.edge(id)
-	e.excused, e.excusedAt, e.settled, e.mayLackReleases = true, c.world.Time(), false, true
+	c.ExcusePowerLoss(id)
+	c.Damaged(id)
 }
 
 // Excused reports whether Excuse has been called for an edge.
@@ -202,12 +203,22 @@ func (c *Checker) Attested(m *world.Machine, w Word) {
 }
 
 // changedLater reports whether a later incarnation, or one that ran beside this one, may have changed the id.
-func (r *reservation) changedLater() bool {
+func (r *reservation) changedLater() bool { return r.anyLater((*reservation).mayBeChanged) }
+
+// everChangedLater also counts changes that have since been torn down, since a log may still hold those.
+func (r *reservation) everChangedLater() bool { return r.anyLater((*reservation).everChanged) }
+
+func (r *reservation) anyLater(is func(*reservation) bool) bool {
 	return slices.ContainsFunc(r.namesakes(), func(other *reservation) bool {
-		later := other.in.number > r.in.number || other.in.overlaps(r.in)
-		return later && (other.touched || other.renewed || other.claim != nil || len(other.open) > 0)
+		return (other.in.number > r.in.number || other.in.overlaps(r.in)) && is(other)
 	})
 }
+
+func (r *reservation) mayBeChanged() bool {
+	return r.touched || r.renewed || r.claim != nil || len(r.open) > 0
+}
+
+func (r *reservation) everChanged() bool { return r.wasChanged || r.mayBeChanged() }
 
 func (c *Checker) shows(k *claim, got *call.Reservation) bool {
 	sameRoute := slices.Equal(k.names, got.Links) || sameLinks(k.route, c.linksNamed(c.plan, got.Links))
@@ -231,7 +242,7 @@ func (c *Checker) tearDown(r *reservation) {
 	if r.claim != nil {
 		c.count(r.in.edge, r.claim, charge{})
 	}
-	*r = reservation{id: r.id, in: r.in, tornDown: true}
+	*r = reservation{id: r.id, in: r.in, tornDown: true, wasChanged: r.everChanged()}
 }
 
 // dropKept stops counting an earlier incarnation's admit that has been kept, because the present

@@ -23,11 +23,11 @@ func (p position) after(q position) bool {
 
 // steward is the record of one steward.
 type steward struct {
-	at      position
-	view    view.Steward
-	shownBy *world.Machine
-	digests map[position]uint64
-	opened  map[unit.NodeID]unit.Time // when this generation first had each edge's account
+	showing  // the latest
+	shownBy  *world.Machine
+	branches map[*world.Machine]*branch
+	digests  map[position]uint64
+	opened   map[unit.NodeID]unit.Time // when this generation first had each edge's account
 }
 
 // readLedger compares a replica's ledger with the others', if it has moved.
@@ -44,21 +44,10 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 		c.Fail(FastStopwatch, "the stopwatch of s%d reads %v", id, v.Stopwatch)
 	}
 	s, sum := c.stewards[id], digest(&v)
-	// A lone member and its clone each commit alone, and the later term bars the other's last entries.
-	// An edge that heeded those would hold more than the books show.
-	if rivals := s.shownBy != nil && s.shownBy != p.machine && s.shownBy.ID == p.machine.ID; rivals && len(v.Voters) == 1 && v.Generation == s.view.Generation {
-		if !v.Leading || v.Term < s.view.Term {
-			return
-		}
-		if v.Term > s.view.Term {
-			clear(s.digests)
-			s.at, s.view = position{generation: at.generation}, v
-		}
+	if !c.followBranch(p.machine, s, showing{at, v}, sum) {
+		return
 	}
-	if known, ok := s.digests[at]; ok && known != sum {
-		c.Fail(LedgersDiffer, "n%d has another ledger of s%d at index %d than was shown before: %+v", p.edge.id, id, at.index, v)
-	}
-	s.digests[at] = sum
+	c.agree(p.machine, s.digests, showing{at, v}, sum)
 	if at.after(s.at) {
 		if at.generation == s.at.generation {
 			c.compare(&s.view, &v)
@@ -75,6 +64,14 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 		c.book(&v)
 		c.narrow(&v)
 	}
+}
+
+// agree adds a ledger to a history, which must have no other in that place.
+func (c *Checker) agree(m *world.Machine, digests map[position]uint64, now showing, sum uint64) {
+	if known, ok := digests[now.at]; ok && known != sum {
+		c.Fail(LedgersDiffer, "%v has another ledger of s%d at index %d than was shown before: %+v", m, now.view.Steward, now.at.index, now.view)
+	}
+	digests[now.at] = sum
 }
 
 // digest sums up the committed part of a ledger.

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/world"
 	"headroom/internal/serve/operator"
 )
 
@@ -142,7 +143,7 @@ func (c *Checker) adopt(p *plan.Plan) {
 	}
 	c.recountAll() // A path may have new links to move to.
 	for len(c.stewards) < len(p.Stewards) {
-		c.stewards = append(c.stewards, &steward{digests: map[position]uint64{}, opened: map[unit.NodeID]unit.Time{}})
+		c.stewards = append(c.stewards, &steward{branches: map[*world.Machine]*branch{}, digests: map[position]uint64{}, opened: map[unit.NodeID]unit.Time{}})
 	}
 }
 

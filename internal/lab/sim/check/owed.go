@@ -15,10 +15,9 @@ const (
 
 // Owed reports whether an edge has acknowledged a reservation that is certainly live, and that no other incarnation may have changed.
 func (c *Checker) Owed(edge unit.NodeID, id string) bool {
-	forgotten := func(r *reservation) bool { return r.tornDown } // Its record no longer says whether it was released.
 	return slices.ContainsFunc(c.edge(edge).incarnations, func(in *incarnation) bool {
 		r := in.ids[id]
 		return r != nil && r.claim != nil && r.ended == nil && !r.mayBe(call.Release, anyTurn) &&
-			c.world.Time().Add(Allowance) < r.claim.expires && !r.changedLater() && !slices.ContainsFunc(r.namesakes(), forgotten)
+			c.world.Time().Add(Allowance) < r.claim.expires && !r.everChangedLater()
 	})
 }

@@ -73,7 +73,7 @@ func (o *op) restoredAs(r *reservation) *reservation {
 		return nil
 	}
 	old := author.ids[r.id]
-	if old.changed == nil || *old.changed >= o.restoredTo || len(old.open) > 0 || old.changedLater() {
+	if old.changed == nil || *old.changed >= o.restoredTo || len(old.open) > 0 || old.everChangedLater() {
 		return nil
 	}
 	return old

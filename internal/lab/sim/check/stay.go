@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/call"
@@ -17,34 +18,66 @@ type earlierTerms struct {
 	since plan.Version
 }
 
-// earlierTerms lists what was last stated, and what each other request may have made of it. The request's own choices never count.
+// earlierTerms lists what was last stated, and what the other requests may have made of it in turn. The request's own choices never count.
 func (o *op) earlierTerms() (all []earlierTerms) {
 	r := o.about
 	if k := r.claim; k != nil {
 		all = append(all, earlierTerms{choice{routes: k.routes, path: k.path, rate: k.rate}, k.plan})
 	}
-	for _, change := range r.open {
-		if change.order > o.order || change == o || change.Op != call.Modify && (change.Op != call.Reserve || r.claim != nil) {
-			continue
+	others := slices.DeleteFunc(slices.Clone(r.open), func(change *op) bool { return change.order > o.order || change == o })
+	for {
+		known := len(all)
+		for _, change := range others {
+			for _, next := range change.outcomes(all, r.claim == nil) {
+				if !slices.ContainsFunc(all, next.same) {
+					all = append(all, next)
+				}
+			}
 		}
-		for _, ch := range change.choices {
-			all = append(all, earlierTerms{ch, change.takenUnder})
+		// A request that waits may be decided after those that follow it.
+		if len(all) == known || !slices.ContainsFunc(others, func(change *op) bool { return change.Wait > 0 }) {
+			return all
 		}
 	}
-	return all
 }
 
-// mayStay reports whether an answer is stranded, on the path that a choice names and that it may have had, at no higher a rate.
-func (o *op) mayStay(to choice, got *call.Reservation) bool {
-	earlier := o.earlierTerms()
-	return got.Stranded && to.path != "" && to.path == got.Path &&
-		slices.ContainsFunc(earlier, func(was earlierTerms) bool { return was.path == to.path }) &&
-		slices.ContainsFunc(earlier, func(was earlierTerms) bool { return was.rate >= got.Rate })
+func (t earlierTerms) same(other earlierTerms) bool {
+	return t.path == other.path && t.rate == other.rate && t.since == other.since && slices.EqualFunc(t.routes, other.routes, sameLinks)
 }
 
-// mayHaveLain reports whether a request may have found its reservation on a path and a route.
-func (c *Checker) mayHaveLain(o *op, path string, route []unit.LinkID) bool {
-	return slices.ContainsFunc(o.earlierTerms(), func(was earlierTerms) bool {
-		return was.path == path && (was.allows(route) || choice{routes: c.routesSince(o.edge, path, was.since)}.allows(route))
+// outcomes lists the terms that a request may make of some earlier ones. A Modify leaves alone what it does not name.
+func (o *op) outcomes(earlier []earlierTerms, mayAdmit bool) (made []earlierTerms) {
+	for _, ch := range o.choices {
+		if o.Op == call.Reserve {
+			if mayAdmit {
+				made = append(made, earlierTerms{ch, o.takenUnder})
+			}
+			continue
+		}
+		for _, terms := range earlier {
+			if ch.routes != nil {
+				terms.routes, terms.path, terms.since = ch.routes, ch.path, o.takenUnder
+			}
+			terms.rate = cmp.Or(ch.rate, terms.rate)
+			made = append(made, terms)
+		}
+	}
+	return made
+}
+
+// staysFrom lists the terms from which a choice may have left a reservation as a stranded answer has it: on the path that it names, at no higher a rate.
+func (o *op) staysFrom(to choice, got *call.Reservation) []earlierTerms {
+	if !got.Stranded || to.path == "" || to.path != got.Path {
+		return nil
+	}
+	return slices.DeleteFunc(o.earlierTerms(), func(was earlierTerms) bool { return was.path != to.path || was.rate < got.Rate })
+}
+
+func (o *op) mayStay(to choice, got *call.Reservation) bool { return len(o.staysFrom(to, got)) > 0 }
+
+// mayStayOn is mayStay for terms under which the reservation may have lain on a route.
+func (c *Checker) mayStayOn(o *op, to choice, got *call.Reservation, route []unit.LinkID) bool {
+	return slices.ContainsFunc(o.staysFrom(to, got), func(was earlierTerms) bool {
+		return was.allows(route) || choice{routes: c.routesSince(o.edge, to.path, was.since)}.allows(route)
 	})
 }

@@ -48,9 +48,13 @@ func (c *Cluster) LostPlan(m *world.Machine) {
 
 // LostMark excuses a machine that cannot resume its run, unless its log is closed, or its disk is trusted and has all that it shipped.
 func (c *Cluster) LostMark(m *world.Machine) {
-	if c.cutShort[m] {
+	switch {
+	case c.cutShort[m]:
 		c.Check.Excuse(m.ID)
-	} else if !c.Trusts(m) && !c.closed[m] {
+	case c.closed[m]:
+	case c.Trusts(m):
+		c.Check.RestsOnTrust(m.ID)
+	default:
 		c.Check.ExcusePowerLoss(m.ID)
 	}
 }

@@ -107,18 +107,21 @@ func TestSessionsRenewAfterATrustedDiskIsLost(t *testing.T) {
 }
 
 func TestSessionsRenewWhateverWasAskedForBefore(t *testing.T) {
-	for name, rate := range map[string]unit.Kbps{"refused": 900 * unit.Mbps, "admitted and released": 700 * unit.Mbps} {
-		t.Run(name, func(t *testing.T) {
-			scriptOn(t, withUplinks, 2, func(s *stage) {
-				open := s.openSessions(20)
-				large := s.request("out", rate, time.Second)
-				large.Wait = 500 * tick
-				s.ask(open.edge, large)
-				s.Run(3 * time.Second)
-				open.losePower()
-				open.renewAll()
+	for _, fill := range []int{20, 33, 44} {
+		free := unit.Gbps - unit.Kbps(fill)*sessionRate
+		for name, rate := range map[string]unit.Kbps{"like the rest": sessionRate, "refused": free + 100*unit.Mbps, "admitted and released": free - 100*unit.Mbps} {
+			t.Run(fmt.Sprint(name, " at ", fill), func(t *testing.T) {
+				scriptOn(t, withUplinks, 2, func(s *stage) {
+					open := s.openSessions(fill)
+					large := s.request("out", rate, time.Second)
+					large.Wait = 500 * tick
+					s.ask(open.edge, large)
+					s.Run(3 * time.Second)
+					open.losePower()
+					open.renewAll()
+				})
 			})
-		})
+		}
 	}
 }
 

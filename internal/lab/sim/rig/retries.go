@@ -51,6 +51,7 @@ func (c *Cluster) DrawCallers(count int) (callers []Caller) {
 // The cluster must be in order. It returns once no request is left that fits on empty links.
 func (c *Cluster) ServeRetries(limit time.Duration, callers []Caller) {
 	c.OutwaitBlindness(c.Active()...)
+	c.listAll()
 	k := &contest{Cluster: c, since: c.Now()}
 	for i := range callers {
 		k.enter(&callers[i])
@@ -68,6 +69,26 @@ func (c *Cluster) ServeRetries(limit time.Duration, callers []Caller) {
 	if i := slices.IndexFunc(k.pending, fitsNow); i >= 0 && stalled() {
 		c.Check.Fail(check.Stuck, "none of %d callers has been admitted for %v, although there is room for %+v", len(k.pending), limit, *k.pending[i])
 	}
+}
+
+// listAll has every edge show what it holds. Until then the checker does not count what came of a request whose answer was lost.
+func (c *Cluster) listAll() {
+	owed := 0
+	var list func(m *world.Machine, cursor uint64)
+	list = func(m *world.Machine, cursor uint64) {
+		owed++
+		c.AskOn(m, call.Request{Op: call.List, Limit: call.MaxPageSize, Cursor: cursor}, func(a *call.Answer) {
+			if owed--; a.Outcome == call.OK && a.Page.Next != 0 {
+				list(m, a.Page.Next)
+			}
+		})
+	}
+	for _, m := range c.Machines {
+		if m.Running() {
+			list(m, 0)
+		}
+	}
+	c.Await(time.Second, time.Millisecond, func() bool { return owed == 0 })
 }
 
 func (k *contest) fits(who *Caller, used func(unit.LinkID) unit.Kbps) bool {
