@@ -86,6 +86,13 @@ type machineState struct {
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, trace io.Writer) Outcome {
+	t := newTrial(seed, trace)
+	violation := t.Play(t.script)
+	t.tally()
+	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts, Meetings: &t.happenings.met}
+}
+
+func newTrial(seed uint64, trace io.Writer) *trial {
 	r := rand.New(rand.NewPCG(seed, 0x6368616f73))
 	t := &trial{
 		rand: r, counts: Counts{}, states: map[*world.Machine]*machineState{}, seen: map[string][]call.Revision{},
@@ -113,9 +120,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	if t.uses(littleMemory) {
 		t.Memory, t.Check.FewEvents = 256<<10, true
 	}
-	violation := t.Play(t.script)
-	t.tally()
-	return Outcome{Seed: seed, Violation: violation, Digest: t.Digest(), Counts: t.counts, Meetings: &t.happenings.met}
+	return t
 }
 
 func (t *trial) script() {

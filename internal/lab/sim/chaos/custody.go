@@ -36,7 +36,7 @@ type custodyOf struct {
 	copies    []*keptCopy
 	destroyed [][]disk.Frame // Faults have taken these copies.
 	backed    map[backing]bool
-	alone     bool // Some plan has given it no backups, so that its own disk is all that it is meant to have.
+	aloneTo   int // A plan gave it no backups when it had written so many frames, so its own disk is all that those are meant to have.
 }
 
 // part is what one stored frame of a copy truly is.
@@ -55,10 +55,11 @@ func (p *part) last() *frame {
 
 // keptCopy is one machine's copy, as its last sync left it.
 type keptCopy struct {
-	on      *world.Machine
-	frames  []disk.Frame
-	givenUp bool               // Its edge has let it go for being unreadable, and had its records on its own disk then.
-	reached map[unit.Mark]bool // It has been synced up to these points, and was whole at those that are true.
+	on        *world.Machine
+	frames    []disk.Frame
+	givenUpTo int                // Its edge let it go for being unreadable when it had written so many frames, and had its records on its own disk then.
+	starts    int                // Its machine had made so many when reached was begun.
+	reached   map[unit.Mark]bool // The present process has had it synced up to these points, and whole at those that are true.
 }
 
 // backing says that a node has synced a whole copy of an incarnation's log.
@@ -164,12 +165,16 @@ func (c *custody) Synced(m *world.Machine, log disk.LogID, held, added []disk.Fr
 	}
 	if dropped := len(held) + len(added) - len(k.frames); dropped > 0 {
 		c.dropped(edge, k, slices.Concat(held, added)[:dropped])
-		k.givenUp = false
+		k.givenUpTo = 0
 	}
 }
 
 // reach notes that a copy is synced up to a stored frame.
 func (e *custodyOf) reach(k *keptCopy, f disk.Frame) {
+	if k.starts != k.on.Starts { // A fault may have taken what an earlier process synced.
+		k.starts = k.on.Starts
+		clear(k.reached)
+	}
 	end, _ := backup.EndOf(f)
 	whole := e.part(f).whole
 	if k.reached[end] = k.reached[end] || whole; whole {
@@ -209,7 +214,7 @@ func (c *custody) dropped(edge unit.NodeID, k *keptCopy, frames []disk.Frame) {
 		c.counts[handedOn]++
 		over := e.part(lastOf(k.frames)).last()
 		erased := over == nil
-		if excused := erased && (e.alone || k.givenUp); !excused && !e.merged(r, over) && !c.copiedElsewhere(edge, r, k, erased) {
+		if excused := erased && r.in.number <= max(e.aloneTo, k.givenUpTo); !excused && !e.merged(r, over) && !c.copiedElsewhere(edge, r, k, erased) {
 			c.cluster.Check.Fail(check.CopyErased, "%v drops %s from its copy of n%d with %v to run, and that is neither merged nor in another whole copy",
 				k.on, id, edge, r.expires.Sub(c.cluster.Time()))
 		}
@@ -277,16 +282,22 @@ func (c *custody) givenUp(edge, keeper *world.Machine) {
 	e := c.of(edge.ID)
 	ids, theirs := c.live(e, keeper.Disk.Synced(copyLog(edge.ID)))
 	end := e.of(lastOf(edge.Disk.Synced(edgeLog)))
-	e.copyOn(keeper).givenUp = !slices.ContainsFunc(ids, func(id string) bool {
+	lacks := slices.ContainsFunc(ids, func(id string) bool {
 		logged := func(r record) bool { return r.reaches(theirs[id]) && end.follows(r.in) }
 		return c.cluster.Check.Owed(edge.ID, id) && !slices.ContainsFunc(e.synced[id], logged)
 	})
+	k := e.copyOn(keeper)
+	if k.givenUpTo = e.written; lacks {
+		k.givenUpTo = 0
+	}
 }
 
 // stepped holds an edge to what it shows of its backups.
 func (c *custody) stepped(m *world.Machine) {
 	e := c.of(m.ID)
-	e.alone = e.alone || len(rig.NodeOn(m).Plan().Nodes[m.ID].Backups) == 0
+	if len(rig.NodeOn(m).Plan().Nodes[m.ID].Backups) == 0 {
+		e.aloneTo = e.written
+	}
 	for _, b := range c.cluster.Check.View(m).Backups {
 		if b.CaughtUp && !e.backed[backing{b.Node, b.Has.Incarnation}] {
 			c.cluster.Check.Fail(check.FalseCopy, "%v shows n%d as caught up, which has never synced a whole copy of %+v", m, b.Node, b.Has)

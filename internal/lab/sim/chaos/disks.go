@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ type diskState struct {
 	losses int       // of its edge log
 	starts int
 	saved  unit.Mark
-	saves  map[unit.Mark]int // the order in which its edge log reached each mark
+	saves  map[unit.Mark]int // the number of the frame with which its edge log reached each mark
 
 	serves, servedBefore service // the last two incarnations that were ready
 
@@ -58,7 +59,7 @@ type image struct {
 	edge     []disk.Frame
 	backups  []unit.NodeID // by its plan, if that was the newest
 	losses   int           // how often its edge log had been lost
-	saves    int           // how many marks its edge log had reached
+	saves    int           // the number of the last frame of its edge log
 	lonely   bool          // the cluster had been down to one edge
 	attested bool          // an operator has since sworn that its replicas are gone
 }
@@ -91,7 +92,7 @@ func (t *trial) imageOf(m *world.Machine) *image {
 	n := t.nodes[m.ID]
 	im := &image{
 		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
-		losses: n.losses, saves: len(n.saves), lonely: t.lonely,
+		losses: n.losses, saves: t.custody.of(m.ID).numberAt(lastOf(m.Disk.Synced(edgeLog)), math.MaxUint64), lonely: t.lonely,
 	}
 	if n.plan == t.Plan().Rank() || t.Plan().Version == 1 {
 		im.backups = t.Plan().Nodes[m.ID].Backups
@@ -288,7 +289,7 @@ func (t *trial) watchDisk(m *world.Machine) {
 		t.counts[proofPrefix+e.Proof]++
 	}
 	if n.saved = e.Saved; n.saves[e.Saved] == 0 {
-		n.saves[e.Saved] = len(n.saves) + 1
+		n.saves[e.Saved] = t.custody.of(m.ID).numberAt(lastOf(m.Disk.Synced(edgeLog)), e.Saved.Pos)
 	}
 	if e.Ready && e.Saved.Incarnation != n.serves.name {
 		n.servedBefore, n.serves = n.serves, service{e.Saved.Incarnation, n.losses}

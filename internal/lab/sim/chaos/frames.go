@@ -75,6 +75,16 @@ func (w *writings) of(f disk.Frame) *frame {
 	return w.byData[&f.Data[0]]
 }
 
+// numberAt is the number of the last frame of a log that is not past a position, or zero if it has none.
+func (w *writings) numberAt(last disk.Frame, pos unit.Position) int {
+	for f := w.of(last); f != nil; f = f.parent {
+		if f.position() <= pos {
+			return f.number
+		}
+	}
+	return 0
+}
+
 // add takes a frame that is being written after another. The reader only lends its scratch space.
 func (w *writings) add(last, written disk.Frame, reader *book.Book) error {
 	end, parent := endOf(written.Data), w.of(last)

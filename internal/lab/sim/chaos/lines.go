@@ -23,7 +23,8 @@ func (t *trial) narrow(m *world.Machine, d time.Duration) {
 
 // copyOverNarrowLine takes the disk of an edge or of one of its backups, and narrows the line on which it is refilled.
 func (t *trial) copyOverNarrowLine() bool {
-	pair := append(t.backupsOf(t.target()), t.target())
+	edge := t.target()
+	pair := append(t.backupsOf(edge), edge)
 	m := pick(t.rand, pair...)
 	if !t.mayLoseDisks(m) {
 		return false

@@ -238,13 +238,17 @@ func TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt(t *testi
 		s.Run(2 * time.Second)
 		s.refoundAll()
 		s.within(5*time.Second, "every edge is ready", s.ready(s.Others()...))
-		s.OutwaitBlindness(1)
-		for range 20 {
-			if a := s.ask(1, onCore(s, most)); a.Outcome == call.OK {
-				s.fatalf("the same bandwidth is admitted again")
+		expectFenced := func(request func() call.Request) {
+			for range 20 {
+				if a := s.ask(1, request()); a.Outcome == call.OK {
+					s.fatalf("the same bandwidth is admitted again")
+				}
+				s.Run(100 * time.Millisecond)
 			}
-			s.Run(100 * time.Millisecond)
 		}
+		expectFenced(func() call.Request { return s.regaining(onCore(s, most)) })
+		s.OutwaitBlindness(1)
+		expectFenced(func() call.Request { return onCore(s, most) })
 		for _, id := range s.Others() {
 			s.keepRestored(id)
 		}

@@ -185,6 +185,9 @@ func TestARunThatOnlyOneStewardKnowsOfAcknowledgesNoRelease(t *testing.T) {
 		if a := s.ask(edge, call.Request{Op: call.Get, ID: id}); a.Outcome != call.OK || !a.Reservation.Unconfirmed {
 			s.fatalf("before one of its stewards has answered, it reads %+v", a)
 		}
+		s.Net.Blocked = nil
+		s.within(2*time.Second, "that steward shows it the other run", s.inStage(edge, recovery.InDoubt))
+		s.expectHeld(edge, []string{id})
 	})
 }
 
@@ -304,7 +307,6 @@ func TestALateCopyDoesNotUndoARelease(t *testing.T) {
 // The first run is heard by all of its stewards and one backup. The second reaches only the other backup, and a steward that is new to the edge.
 func TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
-		s.LostSessions = true
 		edge := s.outsider()
 		backups, newcomer := s.Plan().Nodes[edge].Backups, s.Plan().Links[north].Steward
 		s.stop(edge)
@@ -341,7 +343,6 @@ func TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog(t *testing.T) {
 		}
 
 		s.Net.Blocked = nil
-		s.within(5*time.Second, "it is ready", s.ready(edge))
-		s.obtain(time.Second, "an admit on the new path", edge, s.request("remote", unit.Mbps, time.Minute))
+		s.obtain(5*time.Second, "an admit on the new path", edge, s.regaining(s.request("remote", unit.Mbps, time.Minute)))
 	})
 }
