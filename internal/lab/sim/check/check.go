@@ -176,6 +176,9 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	c.follow(p)
 	c.checkBlindness(p, &before)
 	p.incarnation.seen(c.world.Time())
+	if p.at(recovery.Serving) {
+		p.incarnation.servedTo = p.edge.taken
+	}
 	p.age()
 	return p
 }

@@ -28,7 +28,8 @@ type incarnation struct {
 	order  []*reservation // the same, oldest first
 	kept   bool           // an operator has had its restored reservations made ordinary
 
-	first, last unit.Time // when a process was seen in it
+	first, last unit.Time   // when a process was seen in it
+	servedTo    call.Ticket // the edge's latest request when one was last seen serving
 }
 
 func (in *incarnation) seen(now unit.Time) { in.first, in.last = cmp.Or(in.first, now), now }
