@@ -1,50 +1,67 @@
 # A second reading of the checkers
 
-A model that wrote none of them read the changes since 9c54c04 to the checkers, the restraints on chaos and the waits. It had about four minutes.
-The verdicts rest on reading alone, except where a run is named. No mutation of the product was tried.
+Two models that wrote none of them read the changes since the fifth release to the simulator's checkers, its restraints and its waits. A third tightened what they found, and read the rest.
+Each test below was seen to fail with the checker as it was, unless its row says otherwise. The audit's rules have an entry of their own.
 
-## Looser than need be
+## What was looser than need be
 
-| Rule | What it lets pass | State |
+| Rule | What it let pass | How it stands | Test |
+| --- | --- | --- | --- |
+| `namesAnother` | `ended`, and any request with a revision. | It excuses only `not_found` to a Modify. | It has no history of its own. |
+| Rival ledgers | A lone member's rival was not read at all unless it led in the later term, and then every digest was cleared. | Their histories part when the original is replaced. Each is held to what they share, to its own entries, and to the rules for a step. Only the later term is booked. | `TestRivalsDifferOnlyAfterTheyPart` |
+| `excuseDistrusted` | Doubt at any edge that was not serving when its trust was withdrawn. | It needs a reboot with no closed log, and ends when the edge serves. | `TestAWithdrawnTrustExcusesOnlyAnEdgeThatRestsOnIt` |
+| `mayLackReleases` | After one lost disk, every later minute of that edge. | It is cleared once the doubt and the minute are over, and every steward and backup has caught up. A later start may show an old minute only until it knows the time. | `TestACauseExcusesTheMinuteOnlyWhileItLasts` |
+| `ToldUnknown` | "No account" counted for the life of the process. | It counts until the process has heard of an account. | The same. |
+| `mayStay` | The path of one earlier request with the rate of another. | Unanswered requests are applied in turn, and one outcome must have the path, the route and the rate. | `TestAModifyStaysOnlyOnTermsThatItHadTogether` |
+| The second wait for order | A loss of order from any cause, with a new spell of patience. | Both waits share one spell. An edge may cease to be ready, or a link be fenced, only if an incarnation has ended. | `TestAnEdgeMustStayInOrderWhileItsBackupsCatchUp` |
+| An earlier incarnation's events | They could stop anywhere, even after a mere power loss. | They must then hold all that a serving run acknowledged. After a lost disk they are still held only up to their last event, as the manual allows. | `TestAPowerLossTakesNoEvents` |
+| Room to renew for a sole sharer | After a first power loss it was tried only at a fill of 20%. | It is tried at 20, 33 and 44%, and the policy's ceiling at every whole percent, rising and falling. The product passed as it was. | `TestSessionsRenewWhateverWasAskedForBefore`, `TestASoleSharerLeavesRoomToRenewAtEveryFillUnderTheBound` |
+| `asLostSession` | Every story's first Reserves passed for lost sessions, so none could meet the minute by accident. | It is off unless asked for. Chaos asks, and so do the stories in which it had any effect. | The stories of the minute now run with the default. |
+| `knownIssue` | Any violation but a panic passed for the bug. | It also fails on `stuck`. | None. |
+
+Two first attempts asked for too much, and the product was right each time.
+
+- **No loss of order at all.** Two seeds of 1,000 failed. A steward was handing over its lead in one, and taking back a moved member in the other.
+- **Every event after a power loss.** A run that has yet to check in everywhere may share its events' numbers with another start from the same log. The edge ends the stream before them, and says `out_of_range`.
+
+## The checks of the copies
+
+| Rule | What it let pass | How it stands |
 | --- | --- | --- |
-| `namesAnother` | It was meant for `not_found` to a Modify, but also excused `ended`, and any request with a revision. | Tightened. The checker's histories and 300 seeds pass. |
-| `excuseDistrusted` | Doubt at any edge that is not serving when its trust is withdrawn, even if a closed log or a boot mark is its proof. | Open. The rig knows which proofs a machine has, so the excuse belongs there. |
-| `mayLackReleases` | It is never cleared, so after one lost disk every later minute of that edge is excused. | Open. The rule is new, so nothing that was checked is lost. |
-| `ToldUnknown` | "No account" counts for the whole life of the process, whatever the steward says later. | Open. It matters only while the process starts. |
-| The audit's `checkRefills` | A baton is not timed at all if one of its edges refuses new ids during the watch. | Open. It could be timed from the last refusal, as `checkRefounded` is. |
+| A receipt | Any point that the machine had ever synced, even before a wipe. | Only what the present process has had on its disk. |
+| An edge with no backups | Every later erasure of its copies. | Only of what it had written by then. |
+| An order to erase an unreadable copy | The next erasure, however much the copy had gained. | The same. |
+| `Owed` | A reservation was owed to no copy once any namesake had been torn down, even one that was only read. | Only if a later incarnation may have changed it. |
+| `copyOverNarrowLine` | It drew the edge twice, so it often struck one edge and the backups of another. | It draws once. |
+
+`TestCustodyForgetsItsExcuses` shows the first three, and `TestAnEndedFenceHidesOnlyWhatItsIncarnationChanged` the fourth. `frames.go` is sound.
+
+Two rules stay as they were, since an edge that is cut off cannot learn of a fault for any length of time. A copy that a fault has destroyed still justifies an erasure, and a backup may be shown as caught up if it has ever had a whole copy of that incarnation.
+
+## Tests that were replaced
+
+| Test | Verdict |
+| --- | --- |
+| `TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog` | It had gained a second. It has the release's 5 s again. |
+| `TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt` | It pressed the link only after the minute. It now does so before it too, with lost sessions. |
+| `TestARunThatOnlyOneStewardKnowsOfAcknowledgesNoRelease` | It demands `unconfirmed` where the release demanded the opposite, as the guarantees now say. It now also follows the reservation until the steward has answered. |
+| `TestACutOffEdgeKeepsAdmittingAndAHealEndsItsRejects` | A trusted disk is allowed twice the release's time, which is the stated cost of its second sync. An untrusted one is held to the old bound. |
+| The rig's other stories | They are as strict. Those that name a revision, or outwait the minute, do so to reach the step that they are about. |
+| `cli` and `operator` | They are as strict or stricter. The role `operate` may no longer refound. |
 
 ## Restraints and excuses that cover a fault of the product
 
-| Restraint or excuse | The fault | Test |
-| --- | --- | --- |
-| A witness must remember more than any member that is left. | A lagging member is believed, and the link is granted twice. | `TestKnownIssueAMemberThatLagsVouchesForThoseThatArePutBack`, written for this reading. |
-| A witness must be in the snapshot's plan, and one node of that plan must stay. | Members grant until an edge that was added since reaches them. | `TestKnownIssueMembersThatArePutBackToBeforeTheirOnlyWitnessWasAddedRewriteTheLedger` |
-| After a lone member is cloned, no disk or power is lost and the plan stays. | A node that is wiped or added has no bar against the original. | None. |
-| The audit's `limit:lost-release` | A release that no backup had is undone. | `TestKnownIssueAReleaseThatNoBackupHadReadsAsUnconfirmed`, `TestKnownIssueAnOldImageThatNobodyHeardPastAdmitsAReleasedID` |
+`internal/lab/sim/chaos/assumptions.go` states those that stand. At this reading, three concerned steward members that are put back or cloned: a member that lags, a witness that was added after the snapshot, and a lost disk after a lone member is cloned.
 
 ## Sound
 
-- **A stranded Modify** (`stay.go`). The old rule asked nothing of the rate or the route, and the new one holds both to what the reservation may have had. It drops only the demand that the path be the last choice.
-- **The later term between a lone member and its clone.** It needs two machines of one node and one voter, and the stopwatch is checked first.
 - **Refounding a clone that its original has outrun.** It needs the clone to show that it lacks entries. That costs a command, and no answer.
-- **The waits for order**: leaving edges, delayed messages, and order that is lost while the backups are awaited. Each adds a demand. The last two can give a run a second spell of patience.
+- **The waits for leaving edges and delayed messages.** Each adds a demand. A delayed message is a fault, so patience begins again after the last.
 - **The lull and `mendAwaitedCopies`.** They restrain only faults that are new.
 - **`cutShort` and `ExcusePowerLoss`** excuse less than before. **A damaged plan log** excuses the minute, and no doubt.
-- **Events of an earlier incarnation, revisions and `custody`'s two rules** are new demands.
-- **The dead minute in the rig, the audit and the e2e tests.** The waits match the promise, and links are pressed with lost sessions meanwhile. The audit also bounds the minute on both sides.
+- **Revisions and the two rules for copies** are new demands.
+- **The dead minute in the e2e tests.** The waits match the promise, and links are pressed with lost sessions meanwhile.
 - **`unconfirmed` after a refounding** is excused only until the edge must have heard of it.
-- **Planted bugs.** Two are caught under other names, and one by another test and name. Each is still demanded. That suite was not run.
+- **Planted bugs.** Two are caught under other names, and one by another test and name. Each is still demanded.
 
-## Not read
-
-The bodies of `custody.go`, `frames.go` and `lines.go`, the audit's traffic, trials and examples, the replaced scripts in `verify/known/cases`, and the replaced tests of the rig, `cli` and `operator`.
-
-## A further reader
-
-Another model read the same changes, and agreed with the above. It found these looser than they need be too, by reading. Only the last has been tightened.
-
-- `mayStay` can take the path from one earlier request and the rate from another.
-- `ledgers.go` clears every digest when a rival has a later term, including those of the history that both share.
-- The repeated wait for order accepts a loss of order from any cause, and begins its patience again.
-- The audit's `findMinutes` extends the minute for a fault that silences any node, related or not. Its `resumed` counts a refusal as recovery.
-- The rig's `knownIssue` took any violation but a panic for the bug. It now also fails on `stuck`, which proves nothing.
+Nobody has read the replaced scripts in `verify/known/cases` a second time.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -15,11 +14,10 @@ import (
 // Each story begins with an edge that has one backup, and ends with a lie or an erasure that an earlier event must not excuse.
 func TestCustodyForgetsItsExcuses(t *testing.T) {
 	admitAndErase := func(run *trial, edge, keeper *world.Machine) {
-		r := call.Request{Op: call.Reserve, ID: "r", Path: run.Plan().Nodes[edge.ID].Paths[0].Name, Rate: 1, TTL: run.Plan().MaxTTL, Wait: time.Second}
-		run.Ask(edge.ID, r, nil)
+		run.reserveLeast(edge, "r")
 		run.Await(5*time.Second, time.Millisecond, func() bool {
 			_, has := run.custody.live(run.custody.of(edge.ID), keeper.Disk.Synced(copyLog(edge.ID)))
-			return len(has) > 0 && run.Check.Owed(edge.ID, r.ID)
+			return len(has) > 0 && run.Check.Owed(edge.ID, "r")
 		})
 		held := keeper.Disk.Synced(copyLog(edge.ID))
 		keeper.Disk.Wipe()
@@ -49,17 +47,7 @@ func TestCustodyForgetsItsExcuses(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			run := newTrial(0, nil)
-			for seed := uint64(1); len(run.Plan().Nodes[0].Backups) != 1 || len(run.Plan().Nodes[0].Paths) == 0; seed++ {
-				run = newTrial(seed, nil)
-			}
-			run.first = run.Plan()
-			v := run.Play(func() {
-				run.enrol(run.Machines, 0)
-				run.awaitOrder()
-				c.story(run, run.Machines[0], run.backupsOf(run.Machines[0])[0])
-			})
-			if v == nil || v.Name != c.want {
+			if v := inOrder(c.story); v == nil || v.Name != c.want {
 				t.Errorf("got %v, want %s", v, c.want)
 			}
 		})

@@ -1,0 +1,52 @@
+package chaos
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+	"headroom/internal/lab/sim/world"
+)
+
+// inOrder plays a story on the first cluster whose first node is a trusted edge with one backup.
+func inOrder(story func(run *trial, edge, keeper *world.Machine)) *check.Violation {
+	for seed := uint64(0); ; seed++ {
+		run := newTrial(seed, nil)
+		run.first = run.Plan()
+		if n := run.first.Nodes[0]; len(n.Backups) != 1 || len(n.Paths) == 0 || n.TrustDisk != plan.TrustAlways {
+			continue
+		}
+		return run.Play(func() {
+			run.enrol(run.Machines, 0)
+			run.awaitOrder()
+			story(run, run.Machines[0], run.backupsOf(run.Machines[0])[0])
+		})
+	}
+}
+
+func (t *trial) reserveLeast(edge *world.Machine, id string) {
+	t.Ask(edge.ID, call.Request{Op: call.Reserve, ID: id, Path: t.Plan().Nodes[edge.ID].Paths[0].Name, Rate: 1, TTL: t.Plan().MaxTTL, Wait: time.Second}, nil)
+}
+
+func TestAnEdgeMustStayInOrderWhileItsBackupsCatchUp(t *testing.T) {
+	v := inOrder(func(run *trial, edge, _ *world.Machine) {
+		run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return m.Class() == wire.ClassBackup }
+		run.reserveLeast(edge, "r")
+		run.Run(time.Second)
+		run.After(time.Second, func() {
+			edge.PowerOff()
+			run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, is := m.(*wire.CheckIn); return is }
+			run.StartOn(edge)
+		})
+		run.After(20*time.Second, func() { run.Net.Blocked = nil })
+		run.awaitOrder()
+	})
+	if v == nil || !strings.Contains(v.Detail, "order has not lasted") {
+		t.Errorf("got %v", v)
+	}
+}
