@@ -128,6 +128,9 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 			return e.catchingUp()
 		}
 		return &done
+	case state == book.Live && entry.Restored && e.namesOneHolder(r):
+		e.endRestoredHolder(r, k, entry)
+		return &done
 	case state == book.Live:
 		kind := call.Released
 		if !entry.Restored && e.expired(entry) {

@@ -187,6 +187,8 @@ func (m *image) Note(tag byte, body []byte) error {
 		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))
 	case tag == noteUnconfirmed && len(body) == 8:
 		m.unconfirmed = unit.Time(binary.LittleEndian.Uint64(body))
+	case tag == noteOneHolder && len(body) == 16:
+		m.spareOthers(book.Key{binary.LittleEndian.Uint64(body), binary.LittleEndian.Uint64(body[8:])})
 	case tag == noteEndings && len(body)%endingBytes == 0:
 		m.endings.replayNote(body)
 	case (tag == noteListed || tag == noteUnlisted) && len(body)%routeMarkBytes == 0:

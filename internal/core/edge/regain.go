@@ -1,11 +1,11 @@
 package edge
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
-	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
 
@@ -43,13 +43,42 @@ func (e *Edge) sawEnd(k book.Key, revision call.Revision) bool {
 // mayHaveAnotherHolder reports whether a Release names one reservation of an id whose others the edge may have lost.
 func (e *Edge) mayHaveAnotherHolder(r *call.Request, k book.Key) bool {
 	_, state := e.book.Find(k)
-	return state == book.Unknown && r.Revision != 0 && e.rules().Absent == recovery.MaybeLost && !e.endedHere(k)
+	return state == book.Unknown && e.namesOneHolder(r) && !e.endedHere(k)
+}
+
+// namesOneHolder reports whether a Release must leave alone whatever other reservations of its id a doubt may hide.
+func (e *Edge) namesOneHolder(r *call.Request) bool {
+	return r.Revision != 0 && e.recovery.TakesCopies()
 }
 
 // endHolder ends only that one. Its tombstone keeps out a delayed first Reserve, and lets another be regained.
 func (e *Edge) endHolder(r *call.Request, k book.Key) {
 	e.recordEndOf(holderIDOf(k, r.Revision), &book.Entry{})
 	e.endID(overdueKey(k))
+}
+
+// endRestoredHolder is endHolder for an id that has a restored entry, which is the named reservation or an earlier one.
+// The id's own ending reaches only as far as that entry, so a late copy may still bring a later one.
+func (e *Edge) endRestoredHolder(r *call.Request, k book.Key, entry book.Entry) {
+	e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
+	e.recordEndOf(holderIDOf(k, entry.Revised()), &entry)
+	if !means(r, &entry) {
+		e.recordEndOf(holderIDOf(k, r.Revision), &entry)
+	}
+	e.end(k, entry, call.Released, e.deadUntil())
+	e.spareOthers(k)
+	e.records.note(noteOneHolder, binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, k[0]), k[1]))
+}
+
+// noteOneHolder holds the key of an id whose release, just before it, ended only one of its reservations.
+const noteOneHolder byte = 26
+
+// spareOthers turns an id's tombstone into the kind that a regain may pass.
+func (m *image) spareOthers(k book.Key) {
+	if until, dead := m.book.DeadUntil(k); dead {
+		m.book.Unend(k)
+		m.End(overdueKey(k), until)
+	}
 }
 
 // endedHere reports whether this incarnation, which is in doubt, has ended an id that is not in the book.

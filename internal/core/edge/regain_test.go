@@ -146,19 +146,79 @@ func TestALateCopyBringsBackNoHolderThatWasReleasedByItsRevision(t *testing.T) {
 	c.expectOutcome(regaining(released), call.NotFound)
 }
 
-// This is expected to fail. The Release of a live entry ends its id, and a restored one is live.
-func TestKnownIssueTheReleaseOfARestoredFormerHolderEndsItsLostSuccessor(t *testing.T) {
-	c := newCluster(t, network{})
-	request := c.reserve("tv", 8*mbps)
-	former := c.must(0, request)
+// reuseUnheard releases a reservation that the backups have, admits its id again, and loses both changes with the disk.
+func (c *cluster) reuseUnheard(request call.Request) (former, later call.Reservation) {
+	former = c.must(0, request)
 	c.Run(time.Second)
-	later := c.loseDiskAfter(func() call.Reservation {
+	return former, c.loseDiskAfter(func() call.Reservation {
 		c.release(0, former)
 		c.Run(2 * call.DeadTime)
 		return c.must(0, request)
 	})
-	c.must(0, naming(call.Release, former))
-	if a := c.ask(0, regaining(later)); a.Outcome != call.NotFound {
-		t.Errorf("the regain gives %+v, so this is no longer a known issue", a)
+}
+
+func TestTheReleaseOfARestoredFormerHolderLetsItsLostSuccessorBeRegained(t *testing.T) {
+	for name, then := range map[string]func(*cluster){
+		"at once":           func(*cluster) {},
+		"after its minute":  func(c *cluster) { c.Run(2 * call.DeadTime) },
+		"after a crash":     func(c *cluster) { c.Machines[0].Kill(); c.start(0); c.ready(0); c.Run(3 * time.Second) },
+		"after a reboot":    (*cluster).reboot,
+		"after a lost disk": func(c *cluster) { c.wipe(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{})
+			former, later := c.reuseUnheard(c.reserve("tv", 8*mbps))
+			c.must(0, naming(call.Release, former))
+			then(c)
+			c.expectOutcome(regaining(former), call.NotFound)
+			c.expectOutcome(extending(later), call.MaybeLost)
+			regained := c.must(0, regaining(later))
+			c.must(0, naming(call.Release, former))
+			c.expectStanding(regained)
+		})
 	}
+}
+
+func TestARestoredHolderThatIsReleasedByItsRevisionStaysDeadForAMinute(t *testing.T) {
+	c := newCluster(t, network{})
+	request := c.reserve("tv", 8*mbps)
+	former, _ := c.reuseUnheard(request)
+	c.Run(2 * call.DeadTime)
+	c.must(0, naming(call.Release, former))
+	c.reboot()
+	c.Run(call.DeadTime - 5*time.Second)
+	c.expectOutcome(request, call.MaybeLost)
+}
+
+func TestALostSuccessorsReleaseEndsItAndTheRestoredFormerHolder(t *testing.T) {
+	c := newCluster(t, network{})
+	former, later := c.reuseUnheard(c.reserve("tv", 8*mbps))
+	c.must(0, naming(call.Release, later))
+	c.expectOutcome(regaining(former), call.NotFound)
+	c.expectOutcome(regaining(later), call.NotFound)
+}
+
+func TestALateCopyBringsTheSuccessorOfARestoredHolderThatWasReleased(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	request, alone := c.reserve("tv", 8*mbps), c.must(0, c.reserve("tv", 8*mbps))
+	former := c.must(0, request)
+	c.Run(time.Second)
+	backups := c.node(0).Plan().Nodes[0].Backups
+	c.cutOff[backups[0]] = true
+	c.release(0, former)
+	c.Run(2 * call.DeadTime)
+	later := c.must(0, request)
+	c.must(0, extending(alone))
+	c.Run(time.Second)
+	c.Machines[0].PowerOff()
+	c.cutOff[backups[0]], c.cutOff[backups[1]] = false, true
+	c.wipe(0)
+	c.must(0, naming(call.Release, former))
+	c.must(0, naming(call.Release, alone))
+
+	c.cutOff[backups[1]] = false
+	c.within(10*time.Second, "the copy is merged", func() bool { return c.ask(0, naming(call.Get, later)).Outcome == call.OK })
+	c.Run(time.Second)
+	c.expectStanding(later)
+	c.expectOutcome(regaining(alone), call.NotFound)
 }
