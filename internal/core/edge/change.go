@@ -245,11 +245,7 @@ func (e *Edge) modify(r *call.Request, patient bool) *call.Answer {
 	if choices, refusal = e.order(r, k, choices, old); refusal != nil {
 		return refusal
 	}
-	answer := e.change(r, k, choices, old, patient)
-	if answer.Outcome == call.OK {
-		answer.Stale = namesAnother(r, &old)
-	}
-	return answer
+	return e.change(r, k, choices, old, patient)
 }
 
 // change replaces a live reservation with the first choice that fits, or leaves it as it is.

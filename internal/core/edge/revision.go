@@ -58,7 +58,7 @@ func admittedAs(r *call.Request, now unit.Time) call.Revision {
 	return call.FirstRevision(now)
 }
 
-// order returns the choices that a Modify is left with, or the answer that refuses it. One from an earlier revision is left with the entry as it is.
+// order returns the choices that a Modify is left with, or else its answer. One from an earlier revision changes nothing.
 func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Entry) ([]choice, *call.Answer) {
 	met := func() bool {
 		return slices.ContainsFunc(choices, func(c choice) bool { return e.sameTerms(k, &c, &old) })
@@ -75,8 +75,11 @@ func (e *Edge) order(r *call.Request, k book.Key, choices []choice, old book.Ent
 	case stale && !e.sameTerms(k, &choices[0], &old) && !cameLast(r, &old):
 		return nil, &outdated // Somebody else chose these terms, and nobody has weighed the better options.
 	case stale:
-		e.choiceFrom(k, old)
-		choices = e.choices[:1]
+		standing := e.describe(r.ID, k, &old)
+		if standing.Outcome == call.OK {
+			standing.Stale = true
+		}
+		return nil, standing
 	case changedBefore(r, &old) != 0 && met():
 		choices = thoseGiving(choices, changedBefore(r, &old))
 	}

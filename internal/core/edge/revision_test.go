@@ -175,3 +175,14 @@ func TestARepeatedReserveSaysHowLongIsLeft(t *testing.T) {
 		t.Errorf("%v is left", left)
 	}
 }
+
+func TestAnOutdatedModifyLeavesARestoredReservationAsItIs(t *testing.T) {
+	c := newCluster(t, network{})
+	first := c.must(0, c.reserve("tv", 8*mbps))
+	lowered := c.must(0, rated(first, 4*mbps))
+	c.wipe(0)
+	if a := c.ask(0, rated(first, 4*mbps)); a.Outcome != call.OK || !a.Stale || a.Reservation.Revision != lowered.Revision || !a.Reservation.Unconfirmed {
+		t.Errorf("a late copy is answered %+v after %+v", a, lowered)
+	}
+	c.must(0, rated(lowered, 2*mbps))
+}
