@@ -118,6 +118,9 @@ func (e *Edge) planCompaction(now unit.Mono) {
 	if e.unconfirmed != 0 {
 		e.records.setUnconfirmed(e.unconfirmed)
 	}
+	if e.redating {
+		e.records.setRedating(true)
+	}
 }
 
 // advanceCompaction restates a frame's share of the book, and reports whether that was the last.

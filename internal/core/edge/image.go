@@ -61,6 +61,7 @@ type image struct {
 	undated   []book.Key       // These tombstones wait for a trusted clock.
 
 	unconfirmed unit.Time // No peer has confirmed the time since the releases from then on. It is zero if there are none.
+	redating    bool      // The time has leapt, and some tombstones may still have their dates from before.
 
 	noted *notedRoutes // It is used only while a log is replayed.
 }
@@ -81,7 +82,7 @@ func (m *image) replay(f disk.Frame) error {
 		return errors.New("it does not begin with a state")
 	}
 	m.whole = m.whole || f.Trim
-	if len(m.undated) == 0 {
+	if len(m.undated) == 0 && !m.redating {
 		m.book.Forget(m.watermark, math.MaxInt)
 	}
 	return nil
@@ -187,6 +188,8 @@ func (m *image) Note(tag byte, body []byte) error {
 		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))
 	case tag == noteUnconfirmed && len(body) == 8:
 		m.unconfirmed = unit.Time(binary.LittleEndian.Uint64(body))
+	case tag == noteRedating && len(body) == 1:
+		m.redating = body[0] != 0
 	case tag == noteOneHolder && len(body) == 16:
 		m.spareOthers(book.Key{binary.LittleEndian.Uint64(body), binary.LittleEndian.Uint64(body[8:])})
 	case tag == noteEndings && len(body)%endingBytes == 0:

@@ -12,11 +12,14 @@ import (
 // After a freeze that stopped both clocks, an edge goes on by its old time until a peer answers. An id that ends
 // meanwhile is dated by that time, and would be forgotten as the time leaps. So a leap begins every id's minute afresh.
 
+// noteRedating holds 1 from a leap until every tombstone has its fresh date, and then 0.
+const noteRedating byte = 25
+
 // leap watches for that.
 type leap struct {
-	origin   unit.Time // This is the time less the monotonic reading. It is zero until the clock has been trusted.
-	redating bool
-	cursor   uint64
+	origin  unit.Time     // This is the time less the monotonic reading. It is zero until the clock has been trusted.
+	notedAt unit.Position // This frame tells of the last leap.
+	cursor  uint64
 
 	releasedAt  unit.Mono // The last release was acknowledged then.
 	confirmedAt unit.Mono // The log has been told of the peers' answers up to then.
@@ -24,20 +27,37 @@ type leap struct {
 
 func (e *Edge) origin() unit.Time { return e.clock.Now().Add(-time.Duration(e.clock.Mono())) }
 
-// outlastLeap does its share of dating the tombstones afresh, and reports whether any may be forgotten.
-func (e *Edge) outlastLeap() (mayForget bool) {
+// noticeLeap comes before anything stores the time, so that no start finds the new time without word of the leap.
+func (e *Edge) noticeLeap() {
 	l, origin := &e.leap, e.origin()
-	if l.origin != 0 && origin.Sub(l.origin) > clock.Accuracy {
-		l.redating, l.cursor = true, 0
+	if l.origin != 0 && origin.Sub(l.origin) > clock.Accuracy && e.book.Dead() > 0 {
+		e.records.setRedating(true)
+		l.notedAt, l.cursor = e.log.Latest(), 0
 	}
 	if l.origin != 0 || e.clock.Trusted() {
 		l.origin = origin
 	}
-	if l.redating && e.clock.Trusted() && !e.records.backlogged() {
-		l.redating = !e.pacer.Run(e.redatePiece)
+}
+
+// leapUnsaved reports whether a crash would leave a log that knows nothing of the last leap.
+func (e *Edge) leapUnsaved() bool { return e.leap.notedAt > e.log.Synced() }
+
+func (rec *recorder) setRedating(underWay bool) {
+	rec.redating = underWay
+	body := []byte{0}
+	if underWay {
+		body[0] = 1
+	}
+	rec.note(noteRedating, body)
+}
+
+// outlastLeap does its share of dating the tombstones afresh, and reports whether any may be forgotten.
+func (e *Edge) outlastLeap() (mayForget bool) {
+	if e.redating && e.clock.Trusted() && !e.records.backlogged() && e.pacer.Run(e.redatePiece) {
+		e.records.setRedating(false)
 	}
 	e.confirmReleases()
-	return !l.redating
+	return !e.redating
 }
 
 func (e *Edge) redatePiece() (done bool) {

@@ -90,8 +90,14 @@ func recall[T any](b disk.Boot, key disk.LogID) (value T) {
 	return value
 }
 
+// markClock leaves the time for the next process of this boot, but not a time that has leapt before the log says so.
 func (e *Edge) markClock() {
-	if memo := e.clock.Memo(); memo != e.disk.memo {
+	e.noticeLeap()
+	memo := e.clock.Memo()
+	if e.leapUnsaved() {
+		memo = clock.Memo{}
+	}
+	if memo != e.disk.memo {
 		e.disk.memo = memo
 		e.env.Remember(clockKey, wire.Marshal(memo))
 	}

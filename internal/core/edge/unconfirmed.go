@@ -34,7 +34,7 @@ func (e *Edge) noteRelease() {
 // confirmReleases logs that peers have answered since some releases, or all.
 func (e *Edge) confirmReleases() {
 	agreedAt := e.clock.AgreedAt()
-	if e.unconfirmed == 0 || agreedAt.Sub(e.leap.confirmedAt) < replyAge || !e.clock.Trusted() || e.leap.redating || len(e.undated) > 0 {
+	if e.unconfirmed == 0 || agreedAt.Sub(e.leap.confirmedAt) < replyAge || !e.clock.Trusted() || e.redating || len(e.undated) > 0 {
 		return
 	}
 	e.leap.confirmedAt = agreedAt
@@ -45,14 +45,14 @@ func (e *Edge) confirmReleases() {
 	}
 }
 
-// mayBeMisdated reports whether a tombstone may be that of an unconfirmed release.
+// mayBeMisdated reports whether a tombstone may be that of an unconfirmed release, or from before a leap.
 func (m *image) mayBeMisdated(until unit.Time) bool {
-	return m.unconfirmed != 0 && until >= m.unconfirmed.Add(call.DeadTime)
+	return m.redating || m.unconfirmed != 0 && until >= m.unconfirmed.Add(call.DeadTime)
 }
 
 // watchReleases takes over the unconfirmed releases of a log. Unless the clock goes on from the one that dated them, they lose their dates.
 func (e *Edge) watchReleases(sameClock bool) {
-	e.leap.releasedAt = e.clock.Mono()
+	e.leap.releasedAt, e.leap.cursor = e.clock.Mono(), 0
 	if sameClock {
 		e.leap.origin = e.origin()
 	}

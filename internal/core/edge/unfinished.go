@@ -56,7 +56,7 @@ func (e *Edge) sinceBase(frames []disk.Frame) *image {
 func (m *image) lackedBy(part *image) *remainder {
 	r := new(remainder)
 	dead := scanning(m.book.ScanDead, func(k book.Key, until unit.Time) {
-		forgotten := until != undated && until <= m.watermark
+		forgotten := until != undated && until <= m.watermark && !m.redating
 		if stated, isDead := part.book.DeadUntil(k); !forgotten && (!isDead || stated < until) {
 			r.keys = append(r.keys, k)
 		}
