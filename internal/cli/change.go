@@ -57,7 +57,18 @@ func (c *planChange) commit() (*plan.Plan, error) {
 		a.say("%s", c.diff)
 	}
 	a.result.Applied, a.result.Version = len(a.result.Changes) > 0, c.next.Version
+	if c.proposed && a.hasFolder() {
+		c.learnAuthor()
+	}
 	return c.next, a.record(c.next)
+}
+
+// learnAuthor completes the plan with what the cluster has added to it. A node whose folder has any other bytes
+// cannot take the next change, and waits some seconds to be sent the whole plan. A failure here costs no more than that.
+func (c *planChange) learnAuthor() {
+	if now, _, err := c.getPlan(false); err == nil && now.Rank() == c.next.Rank() {
+		c.next.Author = now.Author
+	}
 }
 
 func (c *planChange) attempt() error {
