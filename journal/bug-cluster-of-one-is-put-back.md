@@ -44,4 +44,9 @@ At first `apply` could still reroute a path, and so stranded every session witho
 An Extend that names a later revision than the restored one is now rejected, and a Go session then puts its change back. `TestAClusterOfOneInDoubtRenewsNoTermsThatItsCallerHasLeftBehind` shows it.
 One that names no revision is the same as after a power loss, so it is still renewed (`TestKnownIssueAClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp`).
 
+Refusing those too would close it, and drop every such session after each plain power loss, those of the fifth release's client included. We keep the sessions.
+
+**A draining node is no witness.** A model reading the code took it for a needless cost that a node whose only peers are draining counts as a cluster of one. But such a peer keeps no copy of its log, and leaves its stewards within seconds.
+With the guard lifted for that case, `TestADrainingNodeIsNoWitnessOfTheLastEdge` books 18 tenths of a link.
+
 **What is left.** A snapshot whose plan already has a second node is not a cluster of one, even if that node has never run. Nor is growth refused when a refounding of `core-s1` brings back a newer plan from the cluster's folder.

@@ -13,7 +13,15 @@ Regains and merges both look for that ending, so it also holds if the edge knows
 
 **Cost.** After that Release the id still reads as `data_loss`, where it read `not_found`. That is the truth, since another holder may be lost.
 
-**Still open.** A third tester found the same for a former holder that is restored and still live (`release-again-ends-lost-successor.py`), whose own first Release was lost. Its second ends the whole id, so the lost successor cannot be regained, and a late copy's entry for it is dropped.
-No fix was tried. It should end only that holder too, but the tombstone of a live entry is made again from its event at each replay, so that needs a new kind of record. `TestKnownIssueTheReleaseOfARestoredFormerHolderEndsItsLostSuccessor` shows it.
+**The former holder was restored.** A third model tester found the same for one whose own first Release was lost, and which is therefore live again. Its second Release ended the whole id, so the lost successor could not be regained, and a late copy's entry for it was dropped.
+It now ends only that holder, and the one that it names if that is a later one. The id's own ending is put at the entry's stamp, which shuts out earlier holders and no later one.
+A replay makes the tombstone again from the event, so a new note in the same frame turns it into the kind that a regain may pass. Having the replay infer that from the endings would save the note, but a holder's ending can also mean that it was overdue.
+Both kinds of Release had been narrow only once every steward had checked the run in. They now are from the start of the doubt.
+
+**Cost.** An id whose restored reservation is released by its revision reads as `data_loss` for the rest of the doubt, and takes two endings in place of one.
+If somebody else releases it so, a session that names no revision reserves it again after the minute, where it was told `not_found`.
+
+**What is left.** A Release with no revision ends whoever has the id, as it would with no loss. A former holder whose session *renews* the restored entry is confirmed, and then has the id: the edge cannot tell it from one that was never released.
 
 **Tests.** `TestAReleaseInDoubtEndsOnlyTheLostHolderThatItNames`, `TestAFormerHolderWhoseRevisionRanAheadReleasesNoSuccessor` and `TestAFormerHoldersReleaseLetsItsSuccessorBeRegained`, in `internal/core/edge`.
+For a restored one they are `TestTheReleaseOfARestoredFormerHolderLetsItsLostSuccessorBeRegained` and `TestALateCopyBringsTheSuccessorOfARestoredHolderThatWasReleased`, and on real processes `verify/known/cases/restored-holder-spares-its-successor.py`.

@@ -22,4 +22,12 @@ An id that was released in the last two seconds before a reboot, or while cut of
 
 `TestAnIDThatIsReleasedJustAfterAFreezeStaysDeadThoughTheEdgeEndsUnheard` fails without this, in all five of its ways. `TestAPowerLossDoesNotBeginTheMinuteOfAConfirmedReleaseAgain` guards the cost.
 
-One narrower gap is left, by reading. A crash in the milliseconds in which a leap's fresh dates are being written replays the rest against the new time.
+## If the edge ends as its time leaps
+
+A model reading the code found one more gap, and the simulator confirmed it for a kill, a power loss and a clean stop. A start after the leap, and before the last fresh date, replayed the old dates against the new time and forgot those ids.
+
+The log now notes the leap in the first frame that has the new time, and notes again when every tombstone has its date. Between the two a replay forgets nothing, a start dates them all again, and a merge dates those of the copy afresh.
+The boot mark could still carry the new time past a frame that was never written, so it holds no time until that frame is synced. A crash just then is like a reboot for the clock, which waits for a peer.
+
+Holding back every unconfirmed release at a replay would need no note, but an edge that had been cut off for hours would then start with all of its log's tombstones in memory.
+The cost is two small records for each leap. `TestAnEdgeThatEndsAsItsTimeLeapsShortensNoDeadMinute` fails without this, in all eight of its ways.

@@ -58,7 +58,13 @@ where a rejection within it would pass for proof that nothing is overbooked. The
 
 - A restored reservation whose Release was lost reads as `unconfirmed`, and an Extend or a Reserve that names its revision carries it on. By the two histories above, refusing those drops live sessions.
 - An old image of an untrusted disk, with nothing since that any other node heard of, passes for a power loss. Declare it with `put-back`.
-- A replaced machine that runs on, cut off, can release an id after the minute has begun.
+- A replaced machine that runs on, cut off, can release an id after the minute has begun, and the new one then admits it too soon. The new one hears the same as if the old had died and the id were new.
+  So it would have to refuse new ids for the whole doubt, or a cut-off edge refuse releases (`TestKnownIssueAReplacementAdmitsAnIDThatItsCutOffOriginalHasJustReleased`).
+- A lost session that names no revision waits for the minute. The fifth release's client tries every 2 s, so it survives if it has longer left than that.
+  We weighed letting a Reserve through once an Extend of its id has been told `data_loss`. But late copies of a released reservation's Extend and Reserve are the same two requests to the same disks,
+  and that release promised the dead minute too (`TestKnownIssueALostSessionThatNamesNoRevisionWaitsForTheMinute`).
+- An edge that first starts from a folder that `cert issue` made waits for the minute, although it has never run. Stewards and backups that have never heard of it do not show that: so would new stewards and wiped backups of an edge that was cut off.
+  Each backup would have to prove that it has been one, on one disk, since the edge was added, and that was not built. The folder that `init` or `apply` made pays nothing (`TestKnownIssueAnEdgeThatFirstStartsFromAnIssuedFolderWaitsForTheMinute`).
 
 ## What else it showed
 

@@ -16,7 +16,6 @@ import (
 // Late copies of a released reservation's Extend and Reserve are the same requests to the same disks.
 func TestKnownIssueALostSessionThatNamesNoRevisionWaitsForTheMinute(t *testing.T) {
 	inVillage(t, func(e *estranged) {
-		e.NoLostSessions = true
 		e.expectAdmits()
 		e.settle()
 		e.away = e.keepers
@@ -32,7 +31,6 @@ func TestKnownIssueALostSessionThatNamesNoRevisionWaitsForTheMinute(t *testing.T
 // The new machine hears the same as if the old one had died, and the id had never been used.
 func TestKnownIssueAReplacementAdmitsAnIDThatItsCutOffOriginalHasJustReleased(t *testing.T) {
 	knownIssue(t, eveningNetwork(plan.TrustNever)(), func(s *stage) bool {
-		s.NoLostSessions = true
 		edge, r := s.outsider(), s.request("out", unit.Mbps, time.Hour)
 		heal, original := s.stock(edge, 10), s.Machines[edge]
 		s.obtain(time.Second, "an admit", edge, r)
@@ -49,7 +47,6 @@ func TestKnownIssueAReplacementAdmitsAnIDThatItsCutOffOriginalHasJustReleased(t 
 
 func TestKnownIssueAnEdgeThatFirstStartsFromAnIssuedFolderWaitsForTheMinute(t *testing.T) {
 	evening(t, plan.TrustNever, func(s *stage) {
-		s.NoLostSessions = true
 		net := placement.Topology(s.Plan())
 		net.Edges = append(net.Edges, topology.Edge{ID: "added", Paths: net.Edges[holder].Paths})
 		next, _, err := placement.Change(s.Plan(), net, s.Time())
