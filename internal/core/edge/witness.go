@@ -86,6 +86,15 @@ func (list *witnesses) replayNote(body []byte) error {
 // Witnessed returns the last promise that a steward is known to have made this edge, or the zero Witness.
 func (e *Edge) Witnessed(g wire.Group) wire.Witness { return e.state.Witnessed.of(g).Last }
 
+// Behind reports whether a start has yet to hear from some backup, or to read a copy that holds more than its disk.
+func (e *Edge) Behind() bool {
+	if e.recovery.Stage().Rules().Show {
+		return false
+	}
+	_, unheard := e.recoverer.shipper.Cleared()
+	return unheard > 0 || e.recoverer.copies.busy(e.clock.Mono())
+}
+
 // RaiseBar remembers a bar if it is higher than the last for a steward, and returns the one in force.
 func (e *Edge) RaiseBar(g wire.Group, bar wire.Bar) wire.Bar {
 	if bar.Term > e.state.Witnessed.of(g).Bar.Term {

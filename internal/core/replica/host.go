@@ -7,6 +7,7 @@
 //   - state.go names a replica's states, and group.go routes inputs by them.
 //   - ready.go drives the Raft library, and store.go saves its state before anything rests on it.
 //   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
+//   - witnesses.go asks the edges what all the members may have, and summons.go lets an edge catch up before it answers.
 //   - founding.go tells a founder that is late from one that has lost its disk.
 //   - canvass.go finds a group that has left an old roster behind.
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
@@ -65,6 +66,8 @@ type Past struct {
 	// the groups ordered after that, since an earlier disk may have founded the others.
 	Born    unit.Time
 	Started unit.Time // This process began no later. It is zero until the clock is trusted.
+	// Behind means that the edge may yet learn from its backups of promises that its disk lacks.
+	Behind bool
 }
 
 // Config is what a Host needs from its node.
@@ -118,6 +121,7 @@ type Host struct {
 	slots   []*slot     // Sorted by steward.
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
 	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
+	summons summons
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.
@@ -129,6 +133,7 @@ type Host struct {
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
 	h := &Host{Config: c, plan: p, hosts: p.Hosts(), now: now, wake: unit.Never}
+	h.summons.until = now.Add(waitForWitnesses)
 	byNumber := func(a, b disk.LogID) int { return cmp.Compare(a.N, b.N) }
 	for _, id := range slices.SortedFunc(maps.Keys(logs), byNumber) {
 		if id.Kind != disk.Replica {
@@ -202,7 +207,7 @@ func (h *Host) Receive(from unit.NodeID, m wire.Message) {
 		int(r.Steward) >= len(h.plan.Stewards) || r.Generation != h.plan.Stewards[r.Steward].Generation {
 		return
 	}
-	if barred := h.barsEntries(routed); !barred {
+	if !h.barsEntries(routed) && !h.putsOff(routed) {
 		h.slot(r.Steward).receive(routed)
 	}
 }
@@ -242,7 +247,7 @@ func (h *Host) Opening() bool {
 // Flush runs timers, applies what is committed, and emits writes and messages.
 // It returns when it next has work to do.
 func (h *Host) Flush() unit.Mono {
-	h.wake = unit.Never
+	h.wake = h.answerSummons()
 	for _, s := range h.slots {
 		if s.group != nil {
 			h.wake = min(h.wake, s.group.flush())

@@ -184,7 +184,7 @@ func (p *probe) repliedGone(m *wire.RaftNotice) {
 	if m.Nonce == p.nonce {
 		p.outside.replied(from.Node())
 		p.canvass.replied(p.g.host, m)
-		p.witnesses.replied(from.Node())
+		p.witnessReplied(m)
 	}
 	p.learn(m.Settled)
 }
@@ -241,7 +241,7 @@ func (p *probe) unanswered() (ids []wire.ReplicaID) {
 			}
 		}
 	}
-	for _, node := range slices.Concat(p.outside.awaited(), p.uncanvassed(), p.witnesses.awaited(p.g.host.now)) {
+	for _, node := range slices.Concat(p.outside.awaited(), p.uncanvassed(), p.awaitedWitnesses()) {
 		ids = append(ids, anyReplicaOn(node))
 	}
 	return ids
@@ -268,8 +268,9 @@ func (p *probe) pursue() {
 			p.gone = append(p.gone, id) // It was an earlier replica in this same slot.
 			continue
 		}
+		recovering := g.state == Recovering && (id != anyReplicaOn(id.Node()) || p.letsCatchUp(id.Node()))
 		g.host.Env.Send(id.Node(), &wire.RaftProbe{
-			Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Bar: p.bar, Recovering: g.state == Recovering,
+			Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Bar: p.bar, Recovering: recovering,
 		})
 	}
 }
@@ -342,7 +343,7 @@ func (p *probe) judge() {
 	}
 	switch {
 	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
-	case needsWitnesses && p.awaitsWitnesses():
+	case needsWitnesses && p.awaitsWitnesses(), !following && !count.vouched && g.host.behind() && p.letsCatchUp(g.host.Self):
 	case conclusive && (count.allLive || p.jump != 0):
 		p.end(p.floor())
 	case !count.allAnswered && g.host.now < p.lastCall():

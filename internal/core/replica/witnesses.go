@@ -13,29 +13,48 @@ import (
 // committed when it was last promised anything, and every node adds that to its answer to a probe. It raises the vote floor like any other.
 // So a probe asks some edges too, unless the members that needed no recovery share one with every majority.
 //
+// The members' plan may have gone back too, and lack the very edge that knows. So the probe also asks a few other nodes,
+// fetches any later plan that an answer names, and then asks the edges that are new in it.
+//
 // It waits for them only briefly, since a blackout must end without those that stay dark. An edge that
 // it misses stops the steward with its first message. See journal/forgetful-stewards.md.
 
 const (
 	waitForWitnesses = time.Second // This leaves time for a handshake across the world.
 	mostWitnesses    = 64          // Any edge that has renewed its horizon since the disks' time will do, and each costs a handshake.
+	mostInformants   = 16          // Any node that has not gone back will do.
 )
 
 // witnesses is a probe's question to the steward's edges. The zero value has not been put.
 type witnesses struct {
 	silent []unit.NodeID
 	until  unit.Mono
+	under  *plan.Plan // The edges of this plan have been called.
 }
 
-func (w *witnesses) replied(node unit.NodeID) {
-	w.silent = slices.DeleteFunc(w.silent, func(n unit.NodeID) bool { return n == node })
+// witnessReplied notes an answer. A node with a later plan is awaited until that has arrived, or it falls silent.
+func (p *probe) witnessReplied(m *wire.RaftNotice) {
+	h, w, node := p.g.host, &p.witnesses, m.Route.From.Node()
+	switch i := slices.Index(w.silent, node); {
+	case i < 0:
+	case m.Plan.After(h.plan.Rank()):
+		w.until = h.now.Add(waitForWitnesses)
+		h.Env.Send(node, &wire.Ping{Plan: h.plan.Rank()})
+	default:
+		w.silent = slices.Delete(w.silent, i, i+1)
+	}
 }
 
-func (w *witnesses) awaited(now unit.Mono) []unit.NodeID {
-	if now >= w.until {
+// awaitedWitnesses leaves out the nodes of silent members, which have had their time.
+func (p *probe) awaitedWitnesses() []unit.NodeID {
+	if p.g.host.now >= p.witnesses.until {
 		return nil
 	}
-	return w.silent
+	return slices.DeleteFunc(slices.Clone(p.witnesses.silent), p.silentMember)
+}
+
+func (p *probe) silentMember(node unit.NodeID) bool {
+	return slices.ContainsFunc(p.g.roster.Voters, func(id wire.ReplicaID) bool { return id.Node() == node && id != p.g.id && !p.answered(id) })
 }
 
 // needsWitnesses reports whether the members' answers could set or lower the vote floor although all of them have forgotten the same.
@@ -51,32 +70,54 @@ func (p *probe) needsWitnesses(count answers) bool {
 
 // awaitsWitnesses reports whether some have yet to answer, or cannot be called because the plan does not list them.
 func (p *probe) awaitsWitnesses() bool {
-	return p.g.host.plan.Outline || len(p.witnesses.awaited(p.g.host.now)) > 0
+	return p.g.host.plan.Outline || len(p.awaitedWitnesses()) > 0
 }
 
-// callWitnesses puts the question, unless that has been done.
+// callWitnesses puts the question, and puts it again to the edges that a later plan has given the steward.
 func (p *probe) callWitnesses() {
-	if p.witnesses.until != 0 || p.g.host.plan.Outline {
+	h, w := p.g.host, &p.witnesses
+	if w.under == h.plan || h.plan.Outline {
 		return
 	}
-	h, asked := p.g.host, p.g.Voters() // A member answers for its node.
-	edges := slices.DeleteFunc(h.edgesOf(p.g.ID()), func(n unit.NodeID) bool { return n == h.Self || slices.Contains(asked, n) })
-	h.Rand.Shuffle(len(edges), func(i, j int) { edges[i], edges[j] = edges[j], edges[i] })
-	p.witnesses, p.askAt = witnesses{silent: edges[:min(len(edges), mostWitnesses)], until: h.now.Add(waitForWitnesses)}, h.now
+	first, called := w.under == nil, edgesOf(h.plan, p.g.ID())
+	if !first {
+		known := edgesOf(w.under, p.g.ID())
+		called = slices.DeleteFunc(called, func(n unit.NodeID) bool { _, old := slices.BinarySearch(known, n); return old })
+	}
+	h.Rand.Shuffle(len(called), func(i, j int) { called[i], called[j] = called[j], called[i] })
+	called = called[:min(len(called), mostWitnesses)]
+	if first && len(called) > 0 { // A member's own answer names no plan.
+		called = slices.Concat(called, p.g.Voters(), h.informants())
+	}
+	if w.under = h.plan; first || len(called) > 0 {
+		called = slices.Compact(slices.Sorted(slices.Values(append(called, p.awaitedWitnesses()...))))
+		w.silent = slices.DeleteFunc(called, func(n unit.NodeID) bool { return n == h.Self })
+		w.until, p.askAt = h.now.Add(waitForWitnesses), h.now
+	}
 }
 
-// edgesOf lists the nodes that may hold quota from a steward.
-func (h *Host) edgesOf(steward unit.StewardID) (edges []unit.NodeID) {
-	listed := make([]bool, len(h.plan.Nodes))
-	for i := range h.plan.Links {
-		if link := &h.plan.Links[i]; link.Steward == steward {
+// informants is an even sample of the other active nodes. It is the same for every steward, so that they share its handshakes.
+func (h *Host) informants() []unit.NodeID {
+	others := slices.DeleteFunc(h.plan.Unretired(), func(n unit.NodeID) bool { return n == h.Self || h.node(n).State != plan.Active })
+	sample := make([]unit.NodeID, min(len(others), mostInformants))
+	for i := range sample {
+		sample[i] = others[(int(h.Self)+i*len(others)/len(sample))%len(others)]
+	}
+	return sample
+}
+
+// edgesOf lists, in order, the nodes that may hold quota from a steward.
+func edgesOf(p *plan.Plan, steward unit.StewardID) (edges []unit.NodeID) {
+	listed := make([]bool, len(p.Nodes))
+	for i := range p.Links {
+		if link := &p.Links[i]; link.Steward == steward {
 			for _, node := range slices.Concat(link.Sharers, link.Former) {
 				listed[node] = true
 			}
 		}
 	}
 	for node, holds := range listed {
-		if holds && h.plan.Nodes[node].State != plan.Retired {
+		if holds && p.Nodes[node].State != plan.Retired {
 			edges = append(edges, unit.NodeID(node))
 		}
 	}

@@ -76,8 +76,11 @@ func (t *trial) putBackAmidFaults() bool {
 		}
 		t.lullUntil = t.Now() + lull
 		t.mendAll()
-		for id, index := range t.longestLogs(s.nodes...) { // A member that is left may have fallen behind, and would be believed.
-			s.held[id] = max(s.held[id], index)
+		all := t.longestLogs()
+		for id, index := range t.longestLogs(s.nodes...) {
+			if index < all[id] { // A member that is left has fallen behind, so the witness must be ahead of that too.
+				s.held[id] = max(s.held[id], index)
+			}
 		}
 		if t.putSnapshotBack(s) {
 			t.counts[backAmidFaults]++
@@ -118,11 +121,15 @@ func (t *trial) longestLogs(but ...unit.NodeID) map[unit.StewardID]uint64 {
 }
 
 // remembersMore reports whether an edge of a steward, other than some, is witness to an entry past an index.
-// The members can ask only the edges of the plan that they are put back to.
+// One that the members' old plan lacks counts if the steward had any edge then, and a node of that plan can tell them of the new one.
 func (t *trial) remembersMore(s unit.StewardID, index uint64, but []unit.NodeID, known *plan.Plan) bool {
+	informs := func(id unit.NodeID) bool {
+		return int(id) < len(known.Nodes) && known.Nodes[id].State == plan.Active && !slices.Contains(but, id) && t.Machines[id].Running() && t.nodes[id].plan == t.Plan().Rank()
+	}
+	told := slices.ContainsFunc(t.Active(), informs) && slices.ContainsFunc(t.Others(), func(id unit.NodeID) bool { return servesIn(known, s, id) })
 	group := wire.Group{Steward: s, Generation: t.Plan().Stewards[s].Generation}
 	return slices.ContainsFunc(t.Active(), func(id unit.NodeID) bool {
 		m := t.Machines[id]
-		return !slices.Contains(but, id) && t.serves(s, id) && servesIn(known, s, id) && m.Running() && rig.NodeOn(m).Witnessed(group).Entry.Index > index
+		return !slices.Contains(but, id) && t.serves(s, id) && (told || servesIn(known, s, id)) && m.Running() && rig.NodeOn(m).Witnessed(group).Entry.Index > index
 	})
 }

@@ -7,12 +7,13 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
-// grantsTwiceBesideAnAddedEdge has a new edge book most of the link, and puts every other node back. No line is cut.
+// grantsTwiceBesideAnAddedEdge has a new edge book most of the link, and puts some of the others back.
 // The snapshot is from before the booking, and knows of the new edge or does not.
-func (s *stage) grantsTwiceBesideAnAddedEdge(known bool) (admitted bool) {
-	old := s.Active()
+func (s *stage) grantsTwiceBesideAnAddedEdge(known bool, old []unit.NodeID, meanwhile func()) (admitted bool) {
 	putBack := s.snapshot(old...)
 	net := placement.Topology(s.Plan())
 	net.Edges = append(net.Edges, topology.Edge{ID: "added", Paths: net.Edges[holder].Paths})
@@ -30,6 +31,7 @@ func (s *stage) grantsTwiceBesideAnAddedEdge(known bool) (admitted bool) {
 	}
 	s.obtain(2*time.Second, "most of the link is booked", added, s.request("out", most, time.Hour))
 	putBack()
+	meanwhile()
 	s.startAll(old...)
 	r := s.request("out", most, time.Hour)
 	return s.Await(10*time.Second, 10*time.Millisecond, func() bool {
@@ -40,13 +42,38 @@ func (s *stage) grantsTwiceBesideAnAddedEdge(known bool) (admitted bool) {
 
 func TestMembersThatArePutBackAskAnAddedEdgeThatTheyKnowOf(t *testing.T) {
 	forgetful(t, 3, func(s *stage) {
-		if s.grantsTwiceBesideAnAddedEdge(true) {
+		if s.grantsTwiceBesideAnAddedEdge(true, s.Active(), func() {}) {
 			s.fatalf("the link is granted twice")
 		}
 	})
 }
 
-// The members ask only the edges of the plan that they have gone back to. The checker ends the story when they commit a second history.
+// The node that stays has been promised nothing since the snapshot, and so remembers only the later plan.
+func TestMembersThatArePutBackLearnOfAnAddedEdgeFromANodeThatStays(t *testing.T) {
+	t.Parallel()
+	const stays = rival + 1
+	for name, shares := range map[string]bool{"an edge of the steward": true, "another node": false} {
+		t.Run(name, func(t *testing.T) {
+			net := func() *topology.Topology {
+				net := oneLinkWith(3)
+				if !shares {
+					net.Edges[stays].Paths = nil
+				}
+				return net
+			}
+			scriptOn(t, net, 3, func(s *stage) {
+				slowPlan := func() {
+					s.delay(300*time.Millisecond, func(_, _ unit.NodeID, m wire.Message) bool { return is[*wire.NewPlan](m) })
+				}
+				if s.grantsTwiceBesideAnAddedEdge(false, s.Others(stays), slowPlan) {
+					s.fatalf("the link is granted twice")
+				}
+			})
+		})
+	}
+}
+
+// No node that the members know of has heard of the added edge, and it has yet to speak. The checker ends the story when they commit a second history.
 func TestKnownIssueMembersThatArePutBackToBeforeTheirOnlyWitnessWasAddedRewriteTheLedger(t *testing.T) {
-	knownIssue(t, oneLinkWith(3), func(s *stage) bool { return s.grantsTwiceBesideAnAddedEdge(false) })
+	knownIssue(t, oneLinkWith(3), func(s *stage) bool { return s.grantsTwiceBesideAnAddedEdge(false, s.Active(), func() {}) })
 }

@@ -2,7 +2,8 @@ package rig_test
 
 import "testing"
 
-// Every node can be reached, but the one that is not put back was down while the link was booked.
+// Every node can be reached, but the only one that is not put back was down while the link was booked.
+// All disks are then just as if the rest had lost power when it stopped.
 func TestKnownIssueAMemberThatLagsVouchesForThoseThatArePutBack(t *testing.T) {
 	knownIssue(t, oneLinkWith(3), func(s *stage) bool {
 		lagging := s.Plan().Hosts()[0]
