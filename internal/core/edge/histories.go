@@ -37,7 +37,9 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 	}
 	e.recovery.Learn(theirs.replayed)
 	e.hearLinkStates(theirs.links)
-	e.bearWitness(theirs.state.Witnessed...)
+	for _, w := range theirs.state.Witnessed { // A copy's bar may be an old one, and would pass for this disk's own.
+		e.bearWitness(witness{Group: w.Group, Last: w.Last})
+	}
 	if theirs.state.Plan.After(e.state.Plan) {
 		e.state.Plan = theirs.state.Plan
 		e.records.saveState()

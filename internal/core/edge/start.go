@@ -189,7 +189,9 @@ func (e *Edge) adopt(theirs *image) (own state) {
 }
 
 func (e *Edge) inherit(own state) {
+	heard := e.state.Witnessed // This process may have given a bar already.
 	e.state = own
+	e.bearWitness(heard...)
 	e.beginRun()
 	e.resetAccounts() // Every witness is judged afresh, against the inherited ancestry.
 }

@@ -24,9 +24,9 @@ func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
 	}
 }
 
-// fromLeader hands a steward's message to the edge, unless its term is barred. A void ledger's warning has no term.
+// fromLeader hands a steward's message to the edge, unless its term is or may be barred. A void ledger's warning has no term.
 func (n *Node) fromLeader(from unit.NodeID, name wire.Group, term unit.Term, m wire.Message) {
-	if barred := term != 0 && n.host.Bars(from, name, term); !barred {
+	if barred := term != 0 && (n.host.Bars(from, name, term) || n.host.Inquires(from, name, m)); !barred {
 		n.edge.Receive(from, m)
 	}
 }

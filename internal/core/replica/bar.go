@@ -35,6 +35,13 @@ func (p *probe) outbid(m *wire.RaftNotice) bool {
 	return true
 }
 
+// canvassAgain repeats the canvass once all have the bar. A node that was wiped after its answer may have asked some that lacked it.
+func (p *probe) canvassAgain() {
+	if p.bar != 0 && !p.barred && len(p.canvass) > 0 && p.tally().allAnswered && len(p.uncanvassed()) == 0 {
+		p.barred, p.canvass, p.nonce, p.askAt = true, canvass{}, p.g.host.Rand.Uint64(), p.g.host.now
+	}
+}
+
 // raiseBar gives the promise that a message asks for, if it can, and returns the one that is in force.
 func (s *slot) raiseBar(m wire.RaftMessage) wire.Bar {
 	var asked wire.Bar

@@ -13,7 +13,7 @@
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
 //   - declared.go brings the leader an operator's word that a disk was put back.
 //   - moved.go sees a steward through a planned move.
-//   - incarnation.go silences the original of a clone, and bar.go does where there is no other voter.
+//   - incarnation.go silences the original of a clone, and bar.go does where there is no other voter. inquiry.go spreads its bars.
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
 //   - order.go lets only one machine of a node found a refounded steward, and bid.go one that is added.
@@ -121,7 +121,9 @@ type Host struct {
 	slots   []*slot     // Sorted by steward.
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
 	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
-	summons summons
+
+	summons  summons
+	cameBack bool // The node has been draining in this process, and then active.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.
@@ -151,6 +153,9 @@ func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mo
 func (h *Host) SetPlan(p *plan.Plan) {
 	newer := p != h.plan
 	if newer {
+		if h.node(h.Self).State == plan.Draining && p.Nodes[h.Self].State == plan.Active {
+			h.comeBack()
+		}
 		h.plan, h.hosts = p, p.Hosts()
 	}
 	for _, s := range h.slots {

@@ -58,6 +58,7 @@ type probe struct {
 	cleared    map[wire.ReplicaID]bool // These speak for a moved replica. Each is true unless it was moved too.
 	outside    outsideWitnesses
 	canvass    canvass
+	barred     bool // Every node has taken the bar, and is being canvassed again.
 	witnesses  witnesses
 
 	term    unit.Term
@@ -334,6 +335,7 @@ func (p *probe) judge() {
 		p.judgeMove()
 		return
 	}
+	p.canvassAgain()
 	g, following, count := p.g, p.g.state != Recovering, p.tally()
 	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
 	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0

@@ -29,6 +29,7 @@ type slot struct {
 	group    *Group
 	dormant  *durable // This replica was found on disk, and waits for the plan to reach its generation, or for the answer to its bid.
 	bidding  bidding
+	inquiry  inquiry
 	lastVote wire.ReplicaID // The replica had voted for this one when it was started. As a rule, that is the last leader.
 
 	used       bool // The log holds a replica or a tombstone of this generation.
@@ -225,7 +226,10 @@ func (s *slot) receive(m wire.RaftMessage) {
 	if s.group != nil && s.group.id == r.To {
 		s.group.receive(m)
 	}
-	_, isNotice := m.(*wire.RaftNotice)
+	heard, isNotice := m.(*wire.RaftNotice)
+	if isNotice {
+		s.hearBar(heard)
+	}
 	mayYetFound := (s.bids() || s.unfounded(st) && s.host.Past.Born == Unborn) && r.To == wire.NewReplicaID(s.host.Self, founderNumber)
 	if isNotice || mayYetFound || s.group != nil && s.group.id == r.To {
 		return
@@ -248,6 +252,9 @@ func (s *slot) receive(m wire.RaftMessage) {
 func (s *slot) invited(m *wire.RaftInvite) {
 	h := s.host
 	if s.holdsData() && !s.group.removedBy(m.Settled) || s.fitness() == Unfit {
+		return
+	}
+	if h.inquires(m.Route.From.Node(), wire.Group{Steward: s.steward, Generation: s.generation}, len(m.Settled.Roster.Voters)) {
 		return
 	}
 	if s.bids() {

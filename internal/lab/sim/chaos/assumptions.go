@@ -48,7 +48,7 @@ func (t *trial) refuterOf(m *world.Machine, im *image, reboot bool) (by refuter,
 
 // mayReboot keeps the boot mark while it alone shows that a trusted disk is old.
 func (t *trial) mayReboot(m *world.Machine) bool {
-	return t.states[m].refuter != bootMark && !t.nodesBearWitness()
+	return t.states[m].refuter != bootMark && !t.mayLackBar(m)
 }
 
 // tipIsCurrent is false only before a run can admit, and for one sync after a plan has made a disk trusted.
@@ -126,12 +126,36 @@ func (t *trial) mayLull() bool {
 func (t *trial) settled() bool { return !t.proposed.After(t.Plan().Rank()) }
 
 // mayCloneAlone allows a steward's only member to be cloned if it is no edge. The other nodes then stand in for a
-// majority: each must be known to the clone, run on one machine, and keep its disk and its power until the faults end.
+// majority: each must be known to the clone, and run on one machine.
 func (t *trial) mayCloneAlone(m *world.Machine) bool {
 	return t.Plan().Nodes[m.ID].StewardMachine && len(t.Originals) == 0 && !t.lostData && t.settled() && t.nodes[m.ID].plan == t.Plan().Rank()
 }
 
-func (t *trial) nodesBearWitness() bool { return t.loneCloned && !t.calm }
+// loneOriginalRuns reports whether only the other nodes' bars keep the original of such a member from granting. No node may then
+// go back to an earlier bar, since it would heed the original if it reached no other.
+func (t *trial) loneOriginalRuns() bool {
+	return t.loneCloned && !t.calm && t.Originals[0].Booted()
+}
+
+// mayLackBar reports whether a power loss could take a machine back so.
+func (t *trial) mayLackBar(m *world.Machine) bool {
+	return t.loneOriginalRuns() && (!m.Running() || m.Disk.Unsynced(edgeLog) > 0)
+}
+
+// barsSurvive reports whether most of a plan's nodes would keep their bars, which those that are wiped or added must learn from them.
+func (t *trial) barsSurvive(p *plan.Plan, wiped ...unit.NodeID) bool {
+	lead := 0
+	for i := range p.Nodes {
+		switch id := unit.NodeID(i); {
+		case id == t.Originals[0].ID || p.Nodes[i].State != plan.Active:
+		case i < len(t.first.Nodes) && t.nodes[id].losses == 0 && !slices.Contains(wiped, id):
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead > 0
+}
 
 // mayVouchFor is what an operator attests of a node's replicas.
 func (t *trial) mayVouchFor(m *world.Machine) bool {
@@ -171,7 +195,12 @@ func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 // mayLoseDisks keeps all that true until a rolled-back node has noticed, or caught up.
 // If the Arbiter may have to be refounded, it leaves the newest plan on some node, as the operator attests.
 func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
-	if t.nodesBearWitness() || slices.ContainsFunc(lost, (*world.Machine).Replaced) {
+	return !t.loneOriginalRuns() && t.mayWipe(lost...)
+}
+
+// mayWipe is mayLoseDisks for disks of which nothing is left.
+func (t *trial) mayWipe(lost ...*world.Machine) bool {
+	if slices.ContainsFunc(lost, (*world.Machine).Replaced) {
 		return false
 	}
 	for r, h := range t.harmed {
@@ -194,7 +223,11 @@ func (t *trial) mayLoseDisks(lost ...*world.Machine) bool {
 // mayPropose keeps the backups and peers that those rules count on.
 func (t *trial) mayPropose(next *plan.Plan) bool {
 	refounds := len(next.Refounded(t.Plan())) > 0 // Only one machine of each founder takes that order.
-	return !t.nodesBearWitness() && (refounds || !t.outvotedByClones(next)) && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
+	silenced := refounds || !t.outvotedByClones(next)
+	if t.loneOriginalRuns() {
+		silenced = next.HasStewardMachines() && t.barsSurvive(next)
+	}
+	return silenced && !slices.ContainsFunc(t.nodes, func(n *machineState) bool { return n.refuter == backups || n.clockWrong() && lonely(next) })
 }
 
 // outvotedByClones reports whether the nodes that may be running twice could become a majority of a

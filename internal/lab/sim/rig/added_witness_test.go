@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
@@ -15,14 +14,7 @@ import (
 // The snapshot is from before the booking, and knows of the new edge or does not.
 func (s *stage) grantsTwiceBesideAnAddedEdge(known bool, old []unit.NodeID, meanwhile func()) (admitted bool) {
 	putBack := s.snapshot(old...)
-	net := placement.Topology(s.Plan())
-	net.Edges = append(net.Edges, topology.Edge{ID: "added", Paths: net.Edges[holder].Paths})
-	next, _, err := placement.Change(s.Plan(), net, s.Time())
-	if err != nil {
-		s.fatalf("%v", err)
-	}
-	s.propose(next)
-	s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
+	s.edit(addEdge)
 	added := s.Grow()[0].ID
 	s.Start(added)
 	s.within(10*time.Second, "the new edge serves", func() bool { return s.Disorder() == "" })

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"slices"
+
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
+
+// A node that is new, or whose disk was lost or put back, may lack a bar that the others have given. So each process asks some
+// of them for theirs, before it first heeds a steward machine that is the only voter.
+//
+// It waits only briefly for those that are dark, provided that some bar is known by then. Otherwise it needs most of them,
+// since a node that has heeded such a leader before always holds one. See journal/bug-new-node-heeds-the-original.md.
+
+// leastBar bars no leader. It shows that its holder has asked.
+var leastBar = wire.Bar{Term: 1}
+
+// inquiry is a node's question about one generation of a steward. The leader's repeated messages drive it.
+type inquiry struct {
+	generation unit.Generation
+	nonce      uint64 // It is zero until the question is put.
+	began      unit.Mono
+	answered   []unit.NodeID
+	over       bool
+}
+
+// comeBack has a node ask again that is put to use after draining, since a canvass may have gone on without it.
+func (h *Host) comeBack() {
+	h.cameBack = true
+	for _, s := range h.slots {
+		s.inquiry = inquiry{}
+	}
+}
+
+// Inquires reports whether this node must yet ignore a message from a steward's leader, and then asks the others about that leader.
+func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
+	if s, ok := m.(*wire.Standing); ok {
+		return h.inquires(leader, g, len(s.Voters))
+	}
+	return h.cameBack && h.inquires(leader, g, len(h.hosts)) // Any other run has been through a standing, and has its bar in the boot mark.
+}
+
+func (h *Host) inquires(leader unit.NodeID, g wire.Group, voters int) bool {
+	if voters != 1 || leader == h.Self || !h.node(leader).StewardMachine ||
+		int(g.Steward) >= len(h.plan.Stewards) || g.Generation != h.plan.Stewards[g.Steward].Generation {
+		return false
+	}
+	q := &h.slot(g.Steward).inquiry
+	if q.nonce == 0 || q.generation != g.Generation {
+		*q = inquiry{generation: g.Generation, nonce: h.Rand.Uint64() | 1, began: h.now}
+	}
+	if q.over {
+		return false
+	}
+	asked := slices.DeleteFunc(h.informants(), func(n unit.NodeID) bool { return n == leader })
+	silent := slices.DeleteFunc(slices.Clone(asked), func(n unit.NodeID) bool { return slices.Contains(q.answered, n) })
+	enough := h.bar(g, wire.Bar{}).Term != 0 || 2*len(silent) <= len(asked)
+	if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
+		q.over = true
+		h.bar(g, leastBar)
+		return false
+	}
+	for _, node := range silent {
+		route := wire.Route{Steward: g.Steward, Generation: g.Generation, From: anyReplicaOn(h.Self), To: anyReplicaOn(node)}
+		h.Env.Send(node, &wire.RaftProbe{Route: route, Nonce: q.nonce})
+	}
+	return true
+}
+
+// hearBar takes an answer to the inquiry.
+func (s *slot) hearBar(m *wire.RaftNotice) {
+	q, node := &s.inquiry, m.Route.From.Node()
+	if q.nonce != 0 && m.Nonce == q.nonce && !slices.Contains(q.answered, node) {
+		q.answered = append(q.answered, node)
+		s.host.bar(wire.Group{Steward: s.steward, Generation: s.generation}, m.Bar)
+	}
+}

@@ -1,0 +1,185 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/check"
+)
+
+// In these stories a steward's only member is cloned, and the original then reaches just one node, which lacks the clone's bar.
+
+// stopBackups keeps the holder from all backups but the steward machine, whose original has a copy from before the bar.
+func (s *stage) stopBackups(also func(from, to unit.NodeID, m wire.Message) bool) {
+	machine := s.Plan().Hosts()[0]
+	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return to == holder && from != machine && m.Class() == wire.ClassBackup || also(from, to, m)
+	}
+}
+
+func nothing(_, _ unit.NodeID, _ wire.Message) bool { return false }
+
+// cutOffWithTheOriginal leaves the holder no other node.
+func cutOffWithTheOriginal(from, to unit.NodeID, _ wire.Message) bool {
+	return to == holder && from <= rival+1 && from != holder
+}
+
+// loseTheBar has the holder start on a disk from before the bar, or on an empty one.
+func (s *stage) loseTheBar(wiped bool, blocked func(from, to unit.NodeID, m wire.Message) bool) {
+	s.Run(backupLimit)
+	putBack := s.snapshot(holder)
+	original := s.cloneLoneMember()
+	original.Pause()
+	s.Run(10 * tick)
+	if putBack(); wiped {
+		s.Machines[holder].Disk.Wipe()
+	}
+	s.stopBackups(blocked)
+	s.Start(holder)
+	original.Resume()
+}
+
+// bothGrant asks with a revision, as a lost session does, since an edge that has lost its disk refuses other new ids.
+func (s *stage) bothGrant(edge unit.NodeID) (admitted bool) {
+	s.obtain(2*time.Second, "the clone grants most of the link", rival, s.request("out", most, time.Hour))
+	r := s.request("out", most, time.Hour)
+	r.Revision = 1
+	return s.Await(10*time.Second, 100*time.Millisecond, func() bool {
+		s.Ask(edge, r, func(a *call.Answer) { admitted = admitted || a.Outcome == call.OK })
+		return admitted
+	})
+}
+
+func (s *stage) expectOneGrant(edge unit.NodeID) {
+	s.t.Helper()
+	if s.bothGrant(edge) {
+		s.failf(check.Overbooked, "the original has granted the link too")
+	}
+}
+
+func TestANodeThatHasLostItsBarLearnsItFromTheOthers(t *testing.T) {
+	t.Parallel()
+	for name, wiped := range map[string]bool{"wiped": true, "put back": false} {
+		t.Run(name, func(t *testing.T) {
+			forgetful(t, 1, func(s *stage) {
+				s.loseTheBar(wiped, nothing)
+				s.expectOneGrant(holder)
+			})
+		})
+	}
+}
+
+func TestAWipedNodeThatReachesOnlyTheOriginalWaits(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		s.loseTheBar(true, cutOffWithTheOriginal)
+		s.expectOneGrant(holder)
+	})
+}
+
+// To the holder and the original, this is a power loss while the other edges are dark.
+func TestKnownIssueANodeThatIsPutBackAndReachesOnlyTheOriginalOfALoneMemberHeedsIt(t *testing.T) {
+	knownIssue(t, oneLinkWith(1), func(s *stage) bool {
+		s.loseTheBar(false, cutOffWithTheOriginal)
+		return s.bothGrant(holder)
+	})
+}
+
+func addEdge(net *topology.Topology) {
+	net.Edges = append(net.Edges, topology.Edge{ID: "added", Paths: net.Edges[holder].Paths})
+}
+
+// edited is the plan that follows the present one after a change of its topology.
+func (s *stage) edited(change func(*topology.Topology)) *plan.Plan {
+	net := placement.Topology(s.Plan())
+	change(net)
+	next, _, err := placement.Change(s.Plan(), net, s.Time())
+	if err != nil {
+		s.fatalf("%v", err)
+	}
+	return next
+}
+
+// edit applies such a change, and waits for no node to follow it.
+func (s *stage) edit(change func(*topology.Topology)) {
+	next := s.edited(change)
+	s.propose(next)
+	s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
+}
+
+// The clone's canvass has gone on without the holder, which was draining and out of its reach.
+func TestANodeThatComesBackFromDrainingLearnsTheBarFromTheOthers(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		listed := placement.Topology(s.Plan()).Edges
+		s.edit(func(net *topology.Topology) { net.Edges = net.Edges[1:] })
+		s.Run(3 * time.Second)
+		id := s.Plan().Hosts()[0]
+		original := s.Machines[id]
+		image := original.Disk.Image()
+		original.Pause()
+		clone := s.Replace(id)
+		clone.Disk.RollBack(image)
+		clone.Shuns, original.Shuns = []unit.NodeID{holder}, s.Others(holder)
+		s.Start(id)
+		s.Run(3 * time.Second)
+		s.edit(func(net *topology.Topology) { net.Edges = listed })
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return (from == id || to == id) && m.Class() == wire.ClassBackup
+		}
+		original.Resume()
+		s.Run(5 * time.Second)
+		s.expectOneGrant(holder)
+	})
+}
+
+func TestANodeThatIsAddedLearnsTheBarFromTheOthers(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		original := s.cloneLoneMember()
+		original.Pause()
+		clone := s.Machines[original.ID]
+		s.Net.Blocked, clone.Shuns = nil, nil
+		s.edit(addEdge)
+		added := s.Grow()[0].ID
+		clone.Shuns, original.Shuns = []unit.NodeID{holder, added}, s.Others(holder, added)
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { // The original learns only the plan from the holder.
+			return from == holder && to == original.ID && !is[*wire.NewPlan](m) && !is[*wire.Pong](m)
+		}
+		original.Resume()
+		s.Run(5 * time.Second)
+		s.Start(added)
+		s.expectOneGrant(added)
+	})
+}
+
+// The holder answers the clone and is wiped, and asks the others before the clone has reached them.
+func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		id := s.Plan().Hosts()[0]
+		original := s.Machines[id]
+		image := original.Disk.Image()
+		original.Pause()
+		clone := s.Replace(id)
+		clone.Disk.RollBack(image)
+		clone.Shuns, original.Shuns = s.Others(holder), s.Others(holder)
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return m.Class() == wire.ClassBackup }
+		s.Start(id)
+		s.Run(500 * time.Millisecond)
+		clone.Shuns = s.Others()
+		s.snapshot(holder)()
+		s.Machines[holder].Disk.Wipe()
+		s.stopBackups(nothing)
+		s.Start(holder)
+		original.Resume()
+		s.within(10*time.Second, "the original serves the holder", func() bool { return s.Node(holder).Edge().Accounts[0].CheckedIn })
+		original.PowerOff()
+		clone.Shuns = nil
+		if s.Await(3*time.Second, tick, func() bool { _, _, led := s.Leader(plan.Arbiter); return led }) {
+			s.failf(check.Overbooked, "the clone leads without the original's last promise")
+		}
+	})
+}
