@@ -40,6 +40,6 @@ Having the moved member learn the bars from the answers was weighed. It would mi
 
 The same tester read that the canvass skips them. Such a node admits nothing, but an `apply` through the original could put it to use again. A lone member now asks them too, and waits a second for them.
 `TestALoneMemberBarsADrainingNodeButDoesNotNeedIt` fails without that. Waiting for good would make a dead node that is being removed stop the steward at each reboot.
-So a draining node that only the original reaches stays unbarred. To do harm, an operator must bring it back through the original, before any other node has heard from that.
+A draining node that the canvass misses [asks the others](bug-new-node-heeds-the-original.md) when it is put to use again.
 
 The checker's exception for an original also skipped the test of its stopwatch, which holds for any ledger. That test now comes first.

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -155,6 +156,23 @@ func (t *trial) barsSurvive(p *plan.Plan, wiped ...unit.NodeID) bool {
 		}
 	}
 	return lead > 0
+}
+
+// othersWitnessTheClone reports whether each steward of an edge has made another a promise since the clone began to lead it.
+// Otherwise that edge may be all that keeps one of the two machines from leading without the other's grants.
+func (t *trial) othersWitnessTheClone(edge unit.NodeID) bool {
+	clone := t.Originals[0].ID
+	for s := range unit.StewardID(len(t.Plan().Stewards)) {
+		v, _ := t.replica(clone, s)
+		witness := func(id unit.NodeID) bool {
+			m := t.Machines[id]
+			return m.Running() && rig.NodeOn(m).Witnessed(wire.Group{Steward: s, Generation: v.Generation}).Entry.Term == v.Term
+		}
+		if t.serves(s, edge) && (!v.Leading || !slices.ContainsFunc(t.Others(edge), witness)) {
+			return false
+		}
+	}
+	return true
 }
 
 // mayVouchFor is what an operator attests of a node's replicas.

@@ -35,7 +35,7 @@ func (t *trial) cloneLoneMember() bool {
 	}
 	t.giveNodeAway(old, t.imageOf(old), true)
 	t.loneCloned = true
-	t.later(t.spell(), t.wipeBarred)
+	t.later(t.between(0, 3*time.Second), t.wipeBarred)
 	t.startAfter(t.Machines[old.ID], t.moment())
 	t.goOn(old)
 	return true
@@ -44,7 +44,7 @@ func (t *trial) cloneLoneMember() bool {
 // wipeBarred has a node forget the bar that it gave such a clone.
 func (t *trial) wipeBarred() {
 	m := t.anyMachine()
-	if t.loneOriginalRuns() && m.ID != t.Originals[0].ID && t.barsSurvive(t.Plan(), m.ID) && t.mayWipe(m) {
+	if t.loneOriginalRuns() && m.ID != t.Originals[0].ID && t.barsSurvive(t.Plan(), m.ID) && t.othersWitnessTheClone(m.ID) && t.mayWipe(m) {
 		t.takeDown(m, t.moment())
 		t.wipeDisk(m)
 	}

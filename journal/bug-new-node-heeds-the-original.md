@@ -1,0 +1,35 @@
+# A node without a bar heeded the original of a cloned member
+
+A model reading the restraints on chaos found it, and it was confirmed in the simulator. It is a hole in the fix of [bug-lone-member-cloned.md](bug-lone-member-cloned.md).
+
+**How it showed.** The only steward machine was cloned, and the original ran on. An edge was then wiped, put back, added, or brought back from draining. It reached the original and took its grants: 10.4 Gbps of 10 were in edges' hands.
+
+**Cause.** A node learned of a bar only from the clone's one canvass, or by luck from a backup's copy.
+
+**Fix.** Before a process first heeds a steward machine that is the only voter, or joins it, it asks up to 16 other nodes for their bars (`replica/inquiry.go`). It asks again when it comes back from draining.
+It waits a second for those that are dark. If it then knows of no bar at all, as a new or wiped node that is cut off with the original does, it waits until most have answered.
+
+- Bars are no longer taken from copies, since the original's copy holds an old one that would pass for the disk's own.
+- The canvass has a second round. A node that was wiped after its answer may have asked nodes that the first had yet to reach.
+- A node that inherited a closed log dropped a bar that it had given meanwhile. It now keeps it. That was found by reading, and has no test.
+
+| Option | Verdict |
+| --- | --- |
+| Backups hand the bar over with their copies | One backup is enough for a start, and it may be the original. |
+| The leader asks the others before each new check-in | It cannot tell a wiped disk from a power loss, so a dead edge would stop every reboot. |
+| Every start waits for most of the others | One of two edges could not restart while the other is dead. |
+
+**Tests.** `rig/lost_bar_test.go`. Each of its five ordinary tests fails without its part of the fix. After a lone member is cloned, chaos now cuts power, wipes nodes and changes the plan.
+
+**Cost.** Only clusters with one steward machine pay. An edge checks in about 100 ms later, or a second later while a node that it asks is dark. A new or wiped edge gets no quota while most of the other edges are dark and none that answers holds a bar.
+Taking the dark ones out of the topology ends that. A lone member's start without proof takes one more round trip. No format changes.
+
+## What has no fix
+
+| Case | The harmless history | The harmful one |
+| --- | --- | --- |
+| A node goes back to an earlier bar, and reaches only the original for a second | It lost power, and the other nodes are dark. | It was put back, or lost power before its bar was synced, and is cut off with the original. |
+| Most nodes lose their bars, and reach none that has one | They were wiped, and there is no clone. | They were wiped after a canvass. |
+| The only edge that was promised anything since the copy is wiped with no backup | The copy is current. | It lacks that promise, as in [forgetful-stewards.md](forgetful-stewards.md). |
+
+`TestKnownIssueANodeThatIsPutBackAndReachesOnlyTheOriginalOfALoneMemberHeedsIt` shows the first. Chaos keeps clear of these three while the original's machine is on.
