@@ -44,3 +44,7 @@ An entry is still missed if only a copy has it and takes over a second to read, 
   which lifts the guard of [a cluster of one](bug-cluster-of-one-is-put-back.md). Keeping that guard would need the ledger to bar new grants to both edges while it lets renewals through, which was not tried. `TestKnownIssueAnEdgeThatIsPutBackBeforeItsOnlyPeerHasRunGrantsTwice` shows both.
 - **Growth by a refounding** adds nothing to that. It is not vetted, but needs `core-s1` to have no leader, and the new node's own start brings the same plan. After a declared put-back it is safe: `TestAClusterOfOneThatGrowsByARefoundingGrantsNothingThatItHasForgotten`.
 - **`status` and a wiped member.** On real processes it lists one as having lost its replica. Only a folder that is as `init` made it, and has reached no other member, reads as rebooted. It cannot tell that from a first founding.
+
+## A long step that the new timing showed
+
+`TestNoStepIsLongForTheNumberOfPathsAndLinks` then failed, since a replica applied a large plan in the very step in which its node's edge switched to it. The switch now waits for a step whose inputs have cost little.

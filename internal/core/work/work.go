@@ -177,10 +177,10 @@ func (t Turn) Lasts() bool {
 	return false
 }
 
-// Fresh reports whether the turn has taken nothing of the step's slice, so that a piece which is longer than a slice
-// may follow. After a refusal the node is woken, as it is by Lasts.
+// Fresh reports whether the turn has taken nothing of the step's slice, and the step's inputs have cost little, so that a piece which is
+// longer than a slice may follow. After a refusal the node is woken, as it is by Lasts.
 func (t Turn) Fresh() bool {
-	fresh := t.pacer.spent < t.end
+	fresh := t.pacer.spent < t.end && t.pacer.Step() < StepBudget/4
 	t.pacer.behind = t.pacer.behind || !fresh
 	return fresh
 }
