@@ -106,7 +106,6 @@ func New(address string, o Options) (*Client, error) {
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{}), grpc.MaxCallRecvMsgSize(64<<20)),
 		// With nothing kept, gRPC sends nothing again by itself. It would after REFUSED_STREAM, which HAProxy also says of a call that the edge has applied.
 		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
-		grpc.WithUnaryInterceptor(resendAfterGoAway),
 		// Fixed windows turn off gRPC's bandwidth probes, which double the cost of sparse calls.
 		grpc.WithStaticStreamWindowSize(1 << 20),
 		grpc.WithStaticConnWindowSize(4 << 20),
@@ -126,6 +125,7 @@ func New(address string, o Options) (*Client, error) {
 	} else {
 		dial = append(dial, nameProxy(u.Host)...)
 	}
+	dial = append(dial, grpc.WithChainUnaryInterceptor(resendAfterGoAway)) // It comes last, to see an error before any note is added.
 	connect := func() (*grpc.ClientConn, error) {
 		return grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), u.Port()), dial...)
 	}

@@ -1,18 +1,72 @@
 package client_test
 
 import (
+	"errors"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/grpc"
+
+	v1 "headroom/api/headroomv1"
 	"headroom/client"
 )
 
 // refusingProxy is set up before any test, because net/http reads the environment only once. Connections to
-// loopback never go through a proxy, so the other tests do not meet it.
-var refusingProxy = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+// loopback never go through a proxy, so the other tests do not meet it. It hands those for one address to tunnels.
+var refusingProxy = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	if r.Host != tunnelled {
+		w.WriteHeader(http.StatusForbidden)
+		return
+	}
+	if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+		_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
+		tunnels <- conn
+	}
+}))
+
+const tunnelled = "tunnelled.invalid:7101"
+
+var tunnels = make(chan net.Conn)
+
+// tunnelListener accepts the proxy's tunnels.
+type tunnelListener struct{ closed chan struct{} }
+
+func (l tunnelListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-tunnels:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l tunnelListener) Close() error   { close(l.closed); return nil }
+func (l tunnelListener) Addr() net.Addr { return refusingProxy.Listener.Addr() }
+
+func TestACallThatAGoAwayNeverTookIsSentAgainThroughAProxy(t *testing.T) {
+	s := grpc.NewServer(takesPings)
+	v1.RegisterAdmissionServiceServer(s, fullEdge{})
+	defer s.Stop()
+	go func() {
+		go turnAway(<-tunnels)
+		_ = s.Serve(tunnelListener{make(chan struct{})})
+	}()
+	c, err := client.New("http://"+tunnelled, client.Options{Patience: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	_, err = c.Reserve(t.Context(), &v1.ReserveRequest{Id: "r1"})
+	if _, rejected := errors.AsType[*client.RejectedError](err); !rejected {
+		t.Errorf("it gave %v", err)
+	}
+}
 
 func TestMain(m *testing.M) {
 	defer refusingProxy.Close()

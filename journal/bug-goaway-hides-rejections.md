@@ -11,3 +11,6 @@ We expected a GOAWAY only at a clean stop, but nginx sends one after every 1,000
 Turning the switch back on would apply batches twice again. A stream that opens just as the GOAWAY comes still fails with `Unavailable`, as one that is cut does.
 
 **Test.** `TestACallThatAGoAwayNeverTookIsSentAgainAndItsRejectionBelieved` in `client`.
+
+**It came back behind `HTTPS_PROXY`.** A model tester of the clients found that with `https-proxy-hides-rejections.py`: about 180 of 24,000. The option that names the proxy in errors replaced this one, since gRPC keeps only the last `WithUnaryInterceptor`.
+Both are now chained. `TestACallThatAGoAwayNeverTookIsSentAgainThroughAProxy` fails without that.

@@ -12,7 +12,7 @@
 That needs no memory for each release, so it also covers one from hours before the loss. There are two exceptions.
 
 - A restored reservation that only passed its expiry may have had an extension that was lost. It gets a second [ending](endings.md) under the other half of its key, which marks it as overdue for the whole doubt. A later ending of the id outdates the mark.
-- If a run's proof was unconfirmed or disproved, a rival run may have admitted things at times that the log seems to cover. The record is then marked `Forked`, and every unknown id may be regained, as before.
+- If a run's proof was unconfirmed or disproved, a rival run may have admitted things at times that the log seems to cover. The record is then marked `Forked`, and any unknown id may be regained whose revision is from after [the rival can have begun](bug-power-loss-in-a-restart.md).
 
 The first build had the line for an unconfirmed proof in the wrong branch, where it did nothing, and no test of it. A model tester of the change found that (`put-back-after-a-start-ends-sessions.py`):
 after a snapshot had booted and was then declared put back, 10 of 10 live sessions were told `not_found`. `TestALogWhoseProofWasNeverConfirmedMayHaveARival` in `recovery` shows it.
@@ -25,7 +25,7 @@ After two losses in one doubt, the time is that of the first, unless a later inc
 | Have the caller send the time of its last answer | It is exact too, but helps only callers that are changed, and adds a field to the API. |
 | Refuse on any ending of the id | An id that was released, used again and then lost has one too. |
 
-**Cost.** A restored reservation that expires in doubt takes two endings in place of one. A release that no surviving copy has can still be undone, as can any in a forked doubt.
+**Cost.** A restored reservation that expires in doubt takes two endings in place of one. A release that no surviving copy has can still be undone, as can some in a forked doubt.
 
 ## The former holder
 

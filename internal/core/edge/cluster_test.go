@@ -31,10 +31,11 @@ type network struct {
 	classes         string
 	tv              string // It replaces that path.
 	edges           int    // It defaults to usualEdges.
+	untrusted       bool
 }
 
 func (n network) parse(t testing.TB) *topology.Topology {
-	text := "max_ttl: 2h\ntrust_disk: true\n"
+	text := fmt.Sprintf("max_ttl: 2h\ntrust_disk: %t\n", !n.untrusted)
 	if n.classes != "" {
 		text += "classes: " + n.classes + "\n"
 	}

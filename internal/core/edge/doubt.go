@@ -26,8 +26,7 @@ func (e *Edge) doubtJob() work.Job {
 		}),
 		scanning(e.book.ScanDead, func(k book.Key, until unit.Time) {
 			if !isLapsedKey(k) { // A compaction that is under way restates neither of the two keys now.
-				e.doubtTombstone(k, until, e.recovery.Record().Basis)
-				e.records.restateTombstone(lapsedKey(k), until)
+				e.records.restateTombstone(e.doubtTombstone(k, until, e.recovery.Record().Basis), until)
 			}
 		}),
 		func() bool {
@@ -59,13 +58,18 @@ func (m *image) doubtAll(end unit.Mark) {
 }
 
 // doubtTombstone makes an ended id a lapsed one. It stays dead, but cannot be called so for
-// certain: an incarnation that lacked this image may have admitted it again.
-func (m *image) doubtTombstone(k book.Key, until unit.Time, end unit.Mark) {
+// certain: an incarnation that lacked this image may have admitted it again. It returns the tombstone's new key.
+func (m *image) doubtTombstone(k book.Key, until unit.Time, end unit.Mark) book.Key {
 	m.book.Unend(k)
+	if m.endings.unsure(k) {
+		m.End(overdueKey(k), until)
+		return overdueKey(k)
+	}
 	m.End(lapsedKey(k), until)
 	if id := endedIDOf(k); m.endings.fits(id, endedBefore) {
 		m.endings.put(ending{id, lineage.StampAt(end)})
 	}
+	return lapsedKey(k)
 }
 
 func (m *image) markRestored() {

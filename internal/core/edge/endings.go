@@ -15,7 +15,7 @@ import (
 // long as such a copy may be restored: it says at which point of the edge's history the id was not live. So it
 // overrules a change from before that point and no other, and callers may use the id again meanwhile.
 //
-// Only an edge in doubt needs endings. Any other has read all that came before it, and its ancestry says so.
+// Only an edge in doubt needs endings, or one whose proof may yet fail. Any other has read all that came before it, and its ancestry says so.
 
 // endings is the table of them. It only grows, until the doubt is over.
 type endings struct {
@@ -31,6 +31,9 @@ func endedIDOf(k book.Key) endedID { return endedID(k[1]) }
 
 // holderIDOf is for an ending of just one of an id's reservations. At the same stamp as the id's own, it says only that a restored expiry has passed.
 func holderIDOf(k book.Key, r call.Revision) endedID { return endedID(k[0] ^ r.Life()) }
+
+// unsureIDOf is for an ending that, at the same stamp as the id's own, says that the id's tombstone is that of an expiry which a rival run may have moved.
+func unsureIDOf(k book.Key) endedID { return endedID(^k[1]) }
 
 type ending struct {
 	id endedID
@@ -74,6 +77,13 @@ func (t *endings) ofHolder(k book.Key, r call.Revision) (found, overdue bool) {
 	return found, found && own == ended
 }
 
+// unsure reports whether an id's last end was an expiry in a run that was not confirmed.
+func (t *endings) unsure(k book.Key) bool {
+	at, found := t.find(unsureIDOf(k))
+	ended, _ := t.find(endedIDOf(k))
+	return found && at == ended
+}
+
 // fits reports whether an id has an ending already, or may have one.
 func (t *endings) fits(id endedID, c claim) bool {
 	_, found := t.places[id]
@@ -95,7 +105,11 @@ func (t *endings) put(end ending) {
 
 func (t *endings) forget() { *t = endings{room: t.room} }
 
+// replayNote takes some endings, or forgets them all if the note has none.
 func (t *endings) replayNote(body []byte) {
+	if len(body) == 0 {
+		t.forget()
+	}
 	for ; len(body) > 0; body = body[endingBytes:] {
 		t.put(ending{endedID(binary.LittleEndian.Uint64(body)), lineage.Stamp(binary.LittleEndian.Uint64(body[8:]))})
 	}
@@ -105,9 +119,21 @@ func (end ending) appendTo(body []byte) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body, uint64(end.id)), uint64(end.at))
 }
 
+func (rec *recorder) keepsEndings() bool {
+	return rec.recovery.TakesCopies() || rec.recovery.Unconfirmed()
+}
+
+// forgetSpentEndings logs that too, since ids end without one from then on.
+func (rec *recorder) forgetSpentEndings() {
+	if rec.endings.count() > 0 && !rec.keepsEndings() {
+		rec.endings.forget()
+		rec.note(noteEndings, nil)
+	}
+}
+
 // recordEnding keeps and logs an ending if its claim allows. It must be later than any that the id has.
 func (rec *recorder) recordEnding(end ending, c claim) {
-	if !rec.recovery.TakesCopies() || !rec.endings.fits(end.id, c) {
+	if !rec.keepsEndings() || !rec.endings.fits(end.id, c) {
 		return
 	}
 	rec.pacer.Spend(work.Lookup)
@@ -117,10 +143,15 @@ func (rec *recorder) recordEnding(end ending, c claim) {
 }
 
 // recordEnd is recordEnding for an id that this incarnation ends now. While a copy is to come, every end is kept.
-func (e *Edge) recordEnd(k book.Key, was *book.Entry) { e.recordEndOf(endedIDOf(k), was) }
+func (e *Edge) recordEnd(k book.Key, was *book.Entry) {
+	if e.recovery.Unconfirmed() && was.Rate != 0 && !was.Restored { // If a doubt follows, its revision alone could pass for a rival's.
+		e.records.recordEnding(ending{holderIDOf(k, was.Revised()), was.Stamp}, endedAnew)
+	}
+	e.recordEndOf(endedIDOf(k), was)
+}
 
 func (e *Edge) recordEndOf(id endedID, was *book.Entry) {
-	if !e.recovery.TakesCopies() {
+	if _, outdates := e.endings.find(id); !outdates && !e.recovery.TakesCopies() {
 		return
 	}
 	c := endedAnew

@@ -37,9 +37,12 @@ func (e *Edge) expire() unit.Mono {
 }
 
 func (e *Edge) lapse(k book.Key, entry book.Entry) {
-	if entry.Restored { // A later change may yet turn up.
+	if unsure := !entry.Restored && !e.recovery.Confirms(entry.Stamp); entry.Restored || unsure { // A later change may yet turn up.
 		e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
 		e.records.recordEnding(ending{holderIDOf(k, entry.Revised()), entry.Stamp}, endedSurely)
+		if unsure {
+			e.records.recordEnding(ending{unsureIDOf(k), entry.Stamp}, endedSurely)
+		}
 	} else {
 		e.recordEnd(k, &entry)
 	}

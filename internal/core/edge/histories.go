@@ -114,7 +114,7 @@ func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
 	switch _, state := m.theirs.book.Find(k); {
 	case state == book.Live:
 		return false
-	case state == book.Dead && !m.before(m.theirEnd(), ours.Stamp), m.hasEnded(m.theirs, k, ours):
+	case state == book.Dead && !m.theirs.endings.unsure(k) && !m.before(m.theirEnd(), ours.Stamp), m.hasEnded(m.theirs, k, ours):
 		return true
 	}
 	return m.their.Reflects(ours.Stamp) || m.theirWord.Settles(m.both.Mark(ours.Stamp).Incarnation) || m.forfeited(m.e.routeOf(ours), ours.Stamp)
@@ -162,6 +162,8 @@ func (m *merger) takeEnding(end ending, c claim) {
 func (m *merger) takeTombstone(k book.Key, until unit.Time) {
 	switch {
 	case isLapsedKey(k):
+	case m.theirs.endings.unsure(k):
+		k = overdueKey(k)
 	case m.theirs.whole:
 		m.takeEnding(ending{endedIDOf(k), m.theirEnd()}, endedBefore)
 	default:

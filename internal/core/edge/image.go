@@ -20,7 +20,7 @@ const (
 	noteLinkState                   // It holds a wire.LinkState.
 	noteTime                        // The events that follow happened at this time.
 	noteLinkName                    // A linkNameNote names a link in the routes that are noted after it.
-	noteEndings                     // It holds some endings.
+	noteEndings                     // It holds some endings, or none to say that all are forgotten.
 )
 
 // undated is the time of a tombstone that was made while the clock was not trusted.

@@ -33,8 +33,11 @@ func (e *Edge) unregainable(r *call.Request, k book.Key, state book.State) *call
 // sawEnd reports whether a reservation that the book lacks has ended. It has if the log covers the time at which its revision was made.
 func (e *Edge) sawEnd(k book.Key, revision call.Revision) bool {
 	record := e.recovery.Record()
-	if found, overdue := e.endings.ofHolder(k, revision); found || record.Forked {
-		return found && !overdue
+	if found, overdue := e.endings.ofHolder(k, revision); found {
+		return !overdue
+	}
+	if record.Forked {
+		return revision.Passed() <= min(record.Unrivalled, record.ReachesForAll())
 	}
 	ender, found := e.enderOf(k)
 	return revision.Passed() <= record.ReachesForAll() || found && revision.Passed() <= record.Reaches(ender)

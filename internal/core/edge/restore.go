@@ -49,8 +49,9 @@ type intake struct {
 
 // inheritance is what becomes of the edge's own state once the log has restated a closed copy's book.
 type inheritance struct {
-	record *recovery.Record
-	state  state
+	record  *recovery.Record
+	reaches unit.Time
+	state   state
 }
 
 // busy reports whether a copy is on its way, which the run must not be vouched for without. One that waits
@@ -175,7 +176,7 @@ func (r *restorer) choose(in *intake) {
 	case theirs.replayed == nil:
 		r.goOn(in)
 	case len(in.unread) == 0 && r.mayInherit(theirs):
-		in.heir = &inheritance{theirs.replayed, r.edge.adopt(theirs)}
+		in.heir = &inheritance{theirs.replayed, theirs.watermark, r.edge.adopt(theirs)}
 		r.env.Note("took over the log of a run that stopped cleanly", "backup", in.from, "reservations", theirs.book.Live())
 	default:
 		theirs.replayed.SettleOldDoubt(theirs.watermark)
@@ -216,7 +217,7 @@ func (r *restorer) compacted() {
 	if in == nil || in.heir == nil || in.savedAt != 0 {
 		return
 	}
-	r.machine.Inherit(in.heir.record)
+	r.machine.Inherit(in.heir.record, in.heir.reaches)
 	r.edge.inherit(in.heir.state)
 	r.fetchers, r.taken, in.savedAt = nil, nil, r.log.Latest()
 }

@@ -164,9 +164,7 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 		e.loseTrust()
 	}
 	e.recovery.Date(max(e.plan.MaxTTL, e.plan.EarlierReach(e.clock.Earliest()))) // It does nothing until the clock is trusted.
-	if e.endings.count() > 0 && !e.recovery.TakesCopies() {
-		e.endings.forget()
-	}
+	e.records.forgetSpentEndings()
 	e.advance(&e.orders.forfeit)
 	e.finishFenceEnd()
 	return e.recoverer.flush(now)

@@ -52,6 +52,9 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 	case m.verdict.Proof == SameBoot:
 	case m.verdict.Proof == NoProof:
 		born := r.Born
+		if f.PutBack {
+			r.rivalFrom(0)
+		}
 		m.beginIncarnation()
 		if f.OnlyUntrusted() {
 			r.Born = born
@@ -61,6 +64,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
 	default:
+		r.rivalFrom(f.Reached)
 		r.Stage, r.Unconfirmed = Unvouched, true
 		r.Sealed = true // Until the run is vouched for, its proof goes with the folder, whichever proof it was.
 		r.OnTrust = r.OnTrust || m.verdict.Proof == TrustedDisk
@@ -109,6 +113,9 @@ func (m *Machine) Known() bool {
 // Confirmed reports whether no other run that was Known can have followed the log that this one began with.
 // Such a run has reached a steward and a backup, or else every steward.
 func (m *Machine) Confirmed() bool { return m.record.Confirmed() }
+
+// Unconfirmed reports whether some steward has yet to confirm the run's proof.
+func (m *Machine) Unconfirmed() bool { return m.record.Unconfirmed }
 
 // Confirms reports whether no other run can have changed or ended a reservation since it was stamped.
 func (m *Machine) Confirms(s lineage.Stamp) bool { return m.Confirmed() || s.Of(m.Head().Run) }
@@ -169,7 +176,7 @@ func (m *Machine) beginIncarnation() {
 	if r.Stage != Restoring && len(r.Lineage) > 0 {
 		r.extend(Extent{Incarnation: m.Head().Incarnation, Reaches: m.reached})
 	}
-	r.Forked = r.Forked || r.Unconfirmed
+	r.Forked = r.mayHaveRival()
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
 	r.ForgotEnds, r.Bounded, r.Read = r.lacksEnds(), false, nil
 	r.Lost, r.LostAt, r.RanOut, r.OnTrust = true, 0, false, false
@@ -236,6 +243,9 @@ func (m *Machine) Disprove(why string) bool {
 	}
 	if m.stage.Rules().Release {
 		m.reached = m.clock.Now()
+	}
+	if !m.record.Unconfirmed || why == DeclaredPutBack { // A proof was confirmed wrongly, and it may have been any.
+		m.record.rivalFrom(0)
 	}
 	m.record.Forked = true
 	m.enter(Restoring)
@@ -432,7 +442,10 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 	for _, x := range theirs.migrated(false).Extents {
 		r.extend(x)
 	}
-	r.Forked = r.Forked || theirs.Forked || theirs.Unconfirmed
+	if theirs.mayHaveRival() {
+		r.rivalFrom(theirs.Unrivalled)
+		r.Forked = true
+	}
 	m.TakeWord(theirs.Word)
 }
 
@@ -441,11 +454,12 @@ func (m *Machine) MayInherit(theirs *Record, marked unit.Mark) bool {
 	return m.stage == Restoring && theirs.Stage == Closed && m.newest(theirs) && theirs.Lineage.Includes(marked)
 }
 
-// Inherit continues the incarnation of a closed copy, whose whole book the log now holds.
-func (m *Machine) Inherit(theirs *Record) {
+// Inherit continues the incarnation of a closed copy, whose whole book the log now holds, and which reaches a time.
+func (m *Machine) Inherit(theirs *Record, reaches unit.Time) {
 	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
 	born, pos := m.record.Born, m.Head().Pos
 	m.record = theirs.migrated(false)
+	m.record.rivalFrom(reaches)
 	m.record.Born, m.record.Unconfirmed = born, true
 	m.followsAnswers = true
 	m.beginRun(theirs.Lineage.Head().Incarnation)

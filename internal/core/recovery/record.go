@@ -52,7 +52,19 @@ type Record struct {
 	Forked  bool         `cbor:",omitempty"` // Some extent may lack a rival run, although that began before the time which it reaches.
 	Word    lineage.Word `cbor:",omitzero"`
 
+	// Unrivalled is a time before which no rival run can have begun, or zero. It counts only while the record is Forked or Unconfirmed.
+	Unrivalled unit.Time `cbor:",omitempty"`
+
 	Read []unit.NodeID `cbor:",omitempty"` // These backups have nothing more for this incarnation's doubt.
+}
+
+func (r *Record) mayHaveRival() bool { return r.Forked || r.Unconfirmed }
+
+// rivalFrom notes when a rival run may have begun. The caller goes on to set Forked or Unconfirmed.
+func (r *Record) rivalFrom(t unit.Time) {
+	if !r.mayHaveRival() || t < r.Unrivalled {
+		r.Unrivalled = t
+	}
 }
 
 // lacksEnds reports whether ids that ended in a doubt without a trace could still pass for lost ones.
