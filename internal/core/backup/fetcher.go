@@ -16,6 +16,8 @@ const (
 	// Chunks are sized to spend about this long on the line, so that a slow backup does not seem to be stuck.
 	chunkTime  = 250 * time.Millisecond
 	leastChunk = chunkBytes / 128
+
+	longestQueue = 4 * absentAfter // A chunk that takes longer still is made smaller, whatever has delayed it.
 )
 
 // Fetcher gets an edge's log back from one backup.
@@ -77,8 +79,15 @@ func (f *Fetcher) take(now unit.Mono, c *wire.Chunk) {
 }
 
 // resize sizes the next chunk by the time that the last one took. If half the bytes were hardly quicker, their size is not the cause.
+// A longer queue than absentAfter is believed only of the least chunk, and only while it lasts. Otherwise two fetches
+// that share a line could each take the other's chunks for its queue, and go on growing.
 func (f *Fetcher) resize(took time.Duration) {
-	if f.shrunk && took > f.took*3/4 {
+	switch {
+	case f.bytes == leastChunk && took > absentAfter:
+		f.delay = longestQueue
+	case f.shrunk && took > f.took*3/4:
+		f.delay = max(f.delay, absentAfter)
+	case f.delay > absentAfter && took < f.delay-chunkTime:
 		f.delay = absentAfter
 	}
 	f.took, f.delay = took, min(f.delay, took)

@@ -53,7 +53,12 @@ func TestATakeoverReadsOnlyOnceBesideAnOriginalThatOutrunsTheLine(t *testing.T) 
 }
 
 func TestAFetchKeepsItsPaceBehindOtherTrafficsQueue(t *testing.T) {
-	const queue = 500 * time.Millisecond
+	for _, queue := range []time.Duration{500 * time.Millisecond, 3 * time.Second, 6 * time.Second} {
+		t.Run(queue.String(), func(t *testing.T) { fetchBehind(t, queue) })
+	}
+}
+
+func fetchBehind(t *testing.T, queue time.Duration) {
 	inVillage(t, func(e *estranged) {
 		ids, chunks := e.audience(e.id, 4000), 0
 		e.settle()
