@@ -126,7 +126,10 @@ func sameChange(a, b call.Event) bool {
 }
 
 // limitDisk gives the first edge's log a disk that can grow no more, and returns a check that the log has always fitted.
-func (c *cluster) limitDisk(size int) (check func()) {
+func (c *cluster) limitDisk(size int) (check func()) { return c.watchDisk(&disk.Space{Spare: size}) }
+
+// watchDisk is limitDisk for a disk that has so much while the log is empty. The test may change that.
+func (c *cluster) watchDisk(empty *disk.Space) (check func()) {
 	open, most := c.Open, 0
 	first := c.node(1).Plan()
 	c.Open = func(b world.Boot) (world.Process, error) {
@@ -134,7 +137,7 @@ func (c *cluster) limitDisk(size int) (check func()) {
 			return open(b)
 		}
 		config := b.Config(first)
-		config.Space = func() disk.Space { return disk.Space{Spare: size - c.logBytes()} }
+		config.Space = func() disk.Space { return disk.Space{Spare: empty.Spare - c.logBytes(), Claimed: empty.Claimed} }
 		return node.Open(config, writeWatcher{b.Env, func(f disk.Frame) { most = max(most, c.logBytes()+len(f.Data)) }}, b.Logs, b.Now)
 	}
 	c.Machines[0].Kill()
@@ -142,7 +145,7 @@ func (c *cluster) limitDisk(size int) (check func()) {
 	c.ready(0)
 	return func() {
 		c.t.Helper()
-		if most > size {
+		if size := empty.Spare - empty.Claimed; most > size {
 			c.t.Fatalf("the log has needed %d bytes of a disk of %d, and so could never be written again", most, size)
 		}
 	}

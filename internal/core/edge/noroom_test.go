@@ -156,27 +156,13 @@ func TestAnEdgeWhoseDiskHasFailedLetsNoStoppedCopyGo(t *testing.T) {
 }
 
 func TestAnEdgeLeavesTheCopiesOnItsDiskTheirClaims(t *testing.T) {
-	const size, claimed = 9 << 20, 6 << 20
 	c := newCluster(t, network{edges: 3})
-	open, first, longest := c.Open, c.node(1).Plan(), 0
-	c.Open = func(b world.Boot) (world.Process, error) {
-		if b.Self != 0 {
-			return open(b)
-		}
-		config := b.Config(first)
-		config.Space = func() disk.Space { return disk.Space{Spare: size - c.logBytes(), Claimed: claimed} }
-		return node.Open(config, writeWatcher{b.Env, func(f disk.Frame) { longest = max(longest, c.logBytes()+len(f.Data)) }}, b.Logs, b.Now)
-	}
-	c.Machines[0].Kill()
-	c.start(0)
-	c.ready(0)
-	ids := c.fillDisk(func() {}, hour)
+	fitted := c.watchDisk(&disk.Space{Spare: 9 << 20, Claimed: 6 << 20})
+	ids := c.fillDisk(fitted, hour)
 	for range 10 {
 		if n := c.askEach(ids, call.Request{Op: call.Extend, TTL: hour}); n != len(ids) {
 			t.Fatalf("%d of %d reservations are renewed", n, len(ids))
 		}
 	}
-	if longest > size-claimed {
-		t.Errorf("the log took %d bytes, where %d were left to it", longest, size-claimed)
-	}
+	fitted()
 }

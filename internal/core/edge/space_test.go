@@ -107,3 +107,24 @@ func TestAnEdgeThatRefusesOnlyNewIDsSaysSo(t *testing.T) {
 		t.Fatalf("the edge is crowded (%t), and waits for %q", v.DiskCrowded, v.Waiting)
 	}
 }
+
+func TestReleasesLeaveACompactionTheSpaceThatItNeeds(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	ids := c.holdTightBook(hour)
+	space := disk.Space{Spare: 1 << 30}
+	fitted := c.watchDisk(&space)
+	c.within(time.Second, "no compaction is under way", func() bool { return !c.compacting() })
+	c.askEach(ids[:10_000], call.Request{Op: call.Extend, TTL: hour}) // Now a compaction gains something.
+	c.Sync = world.Span{Min: 20 * tick}                               // Each frame is then full of ends.
+	space.Spare = c.logBytes() + 68*tightBook
+	c.within(10*time.Second, "a compaction is nearly over", func() bool { return space.Spare-c.logBytes() < 30*tightBook })
+	releases := make([]call.Request, len(ids))
+	for i, id := range ids {
+		releases[i] = call.Request{Op: call.Release, ID: id}
+	}
+	c.within(5*time.Second, "they are released", func() bool {
+		return !slices.ContainsFunc(c.askAll(0, releases...), func(a call.Answer) bool { return a.Outcome != call.OK })
+	})
+	c.Run(time.Second)
+	fitted()
+}

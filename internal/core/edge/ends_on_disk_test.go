@@ -1,0 +1,38 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/recovery"
+)
+
+// An edge in doubt keeps a record of each id that has ended, so these fill its disk although nothing is live.
+func TestEndsThatFillADiskInDoubtLimitOnlyNewIDsAndGoWithTheDoubt(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	fitted := c.limitDisk(3 << 20)
+	c.wipe(0)
+	c.Run(call.DeadTime + 5*time.Second)
+	kept := c.must(0, c.reserve("alt", 1, lasting(2*hour), waiting))
+	fill := func() int {
+		defer c.Run(call.DeadTime + 5*time.Second)
+		return len(c.fillDisk(fitted, time.Second))
+	}
+	first := fill()
+	for rounds := 0; fill() > first/3; rounds++ {
+		if rounds == 100 {
+			t.Fatal("the disk does not fill")
+		}
+	}
+	c.must(0, call.Request{Op: call.Extend, ID: kept.ID, TTL: hour})
+	c.Machines[0].Do(func() {
+		if err := c.node(0).EndDoubt(recovery.FenceEnd{Start: c.node(0).Edge().Saved.Incarnation, KeepRestored: true}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	c.Run(call.DeadTime + 5*time.Second)
+	if n := fill(); n < first*2/3 {
+		t.Errorf("after the doubt, the disk is full with %d reservations, and at first it took %d", n, first)
+	}
+}
