@@ -40,3 +40,10 @@ In both cases the start still inherits the closed log if a backup has it.
 
 In `rig/cut_short_close_test.go`, `TestAStopOnFullDisksCostsNothing` and `TestAStartGoesOnFromAllThatACutShortCloseShipped` fail without the fix. The second is the history above.
 `TestAnOlderDiskIsNotCompletedFromTheBootMark` guards the other side.
+
+## The two remainders
+
+A close on a dead disk that refilled a wiped backup with 10 MB was tried in the simulator. The next start took the closed log from a backup, with all 150,000 reservations and no doubt. So the limit of 4 MiB costs a fence only if no backup has the close either.
+
+`TestKnownIssueACloseThatNoDiskHasIsLostAtAReboot` has no fix. In one history the edge stops cleanly, no disk or peer takes a byte of that, and the machine reboots. In the other its disk is cloned at its last sync, and the original runs on.
+The new process finds the same disk, the same peers and no boot mark in both, and in the second it must doubt.

@@ -26,4 +26,7 @@ The fetcher now looks at what the halving did. If the smaller chunk still took t
 which share a thin line cannot drive each other up until they seem stuck. The two scripts took 16 s and 11 s, one run each. Putting the least chunk back to 32 KiB gave the tester 49 s and 7 s, but loses the thin lines again.
 Several chunks in flight were set aside, by reasoning: a poll could no longer show which one was lost.
 
-`TestAFetchKeepsItsPaceBehindOtherTrafficsQueue` fails without it. Behind a queue of over 2.25 s a fetch still crawls; the shipper takes such a backup for absent too.
+`TestAFetchKeepsItsPaceBehindOtherTrafficsQueue` fails without it.
+
+Behind a queue of over 2.25 s a fetch still crawled. A base of up to 8 s is now believed, but only from a chunk of the least size, and only until a chunk comes sooner. The test's queues of 3 and 6 s fail without that.
+Behind a longer one a fetch still crawls, and the shipper takes a backup for absent from 2 s on.

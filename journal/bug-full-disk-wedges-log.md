@@ -104,3 +104,11 @@ Each was seen to fail with its rule taken out.
 
 A second reader found two tests weaker than they had been. `TestALoopOfCrashesDoesNotLengthenTheLog` took any refusal for a dead id, and so passed with no Release at all. It now expects the exact outcome.
 `TestAStopOnFullDisksCostsNothing` had come to trust the lone edge's disk, which needs no close. It distrusts it again.
+
+## Later readings
+
+- The rule that a Release waits for a compaction had no test. Without it, `TestReleasesLeaveACompactionTheSpaceThatItNeeds` has the log need 5.4 MB of a disk of 4.5.
+- The ends that an edge keeps in doubt do fill a small disk. They count among its tables, so they only lower how many new ids it takes, and go with the doubt: `TestEndsThatFillADiskInDoubtLimitOnlyNewIDsAndGoWithTheDoubt`.
+- By reading, something else that fills the disk just after a burst can still get there before the reserve is zeroed. The copies now [give up their spares](bug-full-disk-wedges-copies.md) then. Past those, the edge stalls until space is freed.
+- `TestKnownIssueAnEdgeWithNoRoomToCompactStopsRenewing` has no fix in this format. A log is freed only as a whole, at a trim, so the old tables and the new must lie on the disk together. Erasing the old first would leave a crash with no log of its own.
+  A log that is freed a segment at a time could do it, but that is a new format for the store, the copies and the replay, and was not tried.
