@@ -11,7 +11,8 @@ import (
 )
 
 const afterPutBack = `Next, 'headroom status' names the stewards that need 'headroom refound'. That brings back the changes
-that the cluster's folder knows of. Repeat any others that were made after the snapshot.`
+that the cluster's folder knows of. Repeat any others that were made after the snapshot, and every
+link-down and link-up since, which the folder does not keep.`
 
 func newPutBackCommand() *cobra.Command {
 	var (

@@ -32,7 +32,7 @@ func (n *Node) StopAlone() { n.duty.stopping, n.stopAt, n.alone = true, 0, true 
 // Stopped reports whether a clean stop has nothing more to wait for.
 func (n *Node) Stopped() bool { return n.edge.Closed() || n.alone && n.edge.Sealed() }
 
-// Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log, its own or another's.
+// Unbacked returns an edge.ErrUnbacked if a stop may leave this node's disk with the only copy of a log, its own or another's, or with a vote that a steward needs.
 func (n *Node) Unbacked() error {
 	if n.Plan().Nodes[n.self].State == plan.Retired { // Nothing of its own is live, and retiring has waited for its copies.
 		return nil
@@ -42,6 +42,9 @@ func (n *Node) Unbacked() error {
 	}
 	if owner, found := n.keeper.Orphan(n.clock.Mono()); found {
 		return fmt.Errorf("%w: it has a copy of the log of %s, which is not known to run, and that may be the last", edge.ErrUnbacked, n.Plan().Nodes[owner].Name)
+	}
+	if steward, found := n.host.Irreplaceable(); found {
+		return fmt.Errorf("%w: steward %s has no majority without it, so a new folder would need 'headroom refound', and edges may be fenced", edge.ErrUnbacked, n.Plan().Stewards[steward].Name)
 	}
 	return nil
 }

@@ -130,6 +130,16 @@ func (h *Host) OnTrial() (ids []unit.StewardID) {
 	return ids
 }
 
+// Irreplaceable returns a steward whose other voters are too few ever to rebuild this node's replica.
+func (h *Host) Irreplaceable() (_ unit.StewardID, found bool) {
+	for _, g := range h.groups {
+		if voters := g.roster.Voters; slices.Contains(voters, g.id) && len(voters)-1 < majority(len(voters)) {
+			return g.ID(), true
+		}
+	}
+	return 0, false
+}
+
 // Indispensable lists the stewards that have not shown a majority without this node, since Leave.
 // If its folder is moved, they may need an operator.
 func (h *Host) Indispensable() (ids []unit.StewardID) {

@@ -2,6 +2,7 @@ package rig_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,4 +49,17 @@ func TestTheEdgeOfAClusterOfOneSaysToKeepItsFolder(t *testing.T) {
 			s.fatalf("it says that a new folder will do")
 		}
 	})
+}
+
+func TestAMemberOfAStewardOfTwoSaysToKeepItsFolder(t *testing.T) {
+	for edges, keep := range map[int]bool{2: true, 3: false} {
+		t.Run(fmt.Sprint(edges, " edges"), func(t *testing.T) {
+			scriptOn(t, firstEdges(edges, plan.TrustNever), 1, func(s *stage) {
+				s.viewers(0, 1)
+				if s.Run(5 * time.Second); s.stopKeeps(0) != keep {
+					s.fatalf("the stop says to keep the folder: %v", !keep)
+				}
+			})
+		})
+	}
 }

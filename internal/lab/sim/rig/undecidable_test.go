@@ -107,3 +107,22 @@ func TestKnownIssueAThinLinkRejectsWhileItHasRoom(t *testing.T) {
 		s.knownIssue(round() > 0, "after 15 s of steady demand, requests are rejected on an empty link")
 	})
 }
+
+func TestKnownIssueAFleetThatIsPutBackForgetsALinkDown(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		all := s.Active()
+		putBack := s.snapshot(all...)
+		s.SetLinkDown(core, true)
+		s.Run(time.Second)
+		putBack()
+		for _, id := range all {
+			s.Machines[id].Disk.PutBack = true
+			s.Start(id)
+		}
+		s.Run(2 * time.Second)
+		s.refoundAll()
+		s.Run(maxTTL + lease + call.DeadTime)
+		r := s.request("out", unit.Mbps, time.Second)
+		s.knownIssue(s.Await(2*time.Second, tick, func() bool { return s.ask(holder, r).Outcome == call.OK }), "it admits on the link that was declared down")
+	})
+}
