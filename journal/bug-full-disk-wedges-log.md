@@ -107,7 +107,9 @@ A second reader found two tests weaker than they had been. `TestALoopOfCrashesDo
 
 ## Later readings
 
-- The rule that a Release waits for a compaction had no test. Without it, `TestReleasesLeaveACompactionTheSpaceThatItNeeds` has the log need 5.4 MB of a disk of 4.5.
+- The rule that a Release waits for a compaction had no test. Without it, `TestReleasesLeaveACompactionTheSpaceThatItNeeds` has the log need 6.5 MB of a disk of 5.8.
+- That test then found a fault in the rule. What is left of a compaction was its cost less what it had restated. Releases lowered the cost, and their entries still counted as restated, so the tombstones had no room and the log could be wedged.
+  Entries that have ended no longer count as restated. Without that the test fails in the same way.
 - The ends that an edge keeps in doubt do fill a small disk. They count among its tables, so they only lower how many new ids it takes, and go with the doubt: `TestEndsThatFillADiskInDoubtLimitOnlyNewIDsAndGoWithTheDoubt`.
 - By reading, something else that fills the disk just after a burst can still get there before the reserve is zeroed. The copies now [give up their spares](bug-full-disk-wedges-copies.md) then. Past those, the edge stalls until space is freed.
 - `TestKnownIssueAnEdgeWithNoRoomToCompactStopsRenewing` has no fix in this format. A log is freed only as a whole, at a trim, so the old tables and the new must lie on the disk together. Erasing the old first would leave a crash with no log of its own.

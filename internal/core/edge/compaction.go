@@ -40,6 +40,7 @@ type compaction struct {
 	remainder  *remainder // It is set while the compaction of an earlier process is being finished.
 	restated   int        // This one has restated so many bytes.
 	eventBytes int        // So many of them are events.
+	mostLive   int        // The live entries were worth so many bytes at most, at any of its slices.
 
 	unfinished int // So many compactions have begun since the last one ended.
 	logBytes   int // A restart would read this many bytes.
@@ -155,6 +156,7 @@ func (e *Edge) usualSlice() int {
 func (e *Edge) restateSlice(room int) (done bool) {
 	s := &e.compaction
 	live, dead := e.book.RecordBytes()
+	s.mostLive = max(s.mostLive, live)
 	defer func(before int) { s.restated += e.log.Pending() - before }(e.log.Pending())
 	if s.phase == restatingRemainder {
 		if done := e.records.restateRemainder(s.remainder, room); !done {

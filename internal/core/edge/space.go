@@ -75,12 +75,14 @@ func (e *Edge) takesTombstones() bool { return e.surplus() > -spaceMargin/2 && !
 // trimAwaited reports whether a compaction has begun, and has yet to free any space.
 func (e *Edge) trimAwaited() bool { return e.compaction.phase != resting || e.unshipped.Frame.Trim }
 
-// restated is how many bytes a compaction has restated, until its trim has freed the space.
+// restated is how many bytes a compaction has restated, until its trim has freed the space. Entries that have
+// ended meanwhile do not count: they are no longer part of its cost, and their tombstones are still to come.
 func (e *Edge) restated() int {
 	if !e.trimAwaited() {
 		return 0
 	}
-	return e.compaction.restated
+	live, _ := e.book.RecordBytes()
+	return max(e.compaction.restated-max(e.compaction.mostLive-live, 0), 0)
 }
 
 // downTo reports whether no more is spare than what is left of a compaction that takes so many bytes in all.

@@ -114,10 +114,10 @@ func TestReleasesLeaveACompactionTheSpaceThatItNeeds(t *testing.T) {
 	space := disk.Space{Spare: 1 << 30}
 	fitted := c.watchDisk(&space)
 	c.within(time.Second, "no compaction is under way", func() bool { return !c.compacting() })
-	c.askEach(ids[:10_000], call.Request{Op: call.Extend, TTL: hour}) // Now a compaction gains something.
-	c.Sync = world.Span{Min: 20 * tick}                               // Each frame is then full of ends.
-	space.Spare = c.logBytes() + 68*tightBook
-	c.within(10*time.Second, "a compaction is nearly over", func() bool { return space.Spare-c.logBytes() < 30*tightBook })
+	c.askEach(ids, call.Request{Op: call.Extend, TTL: hour}) // Now a compaction gains something.
+	c.Sync = world.Span{Min: 20 * tick}                      // Each frame is then full of ends.
+	space.Spare = c.logBytes() + 74*tightBook
+	c.within(10*time.Second, "a compaction is nearly over", func() bool { return space.Spare-c.logBytes() < 40*tightBook })
 	releases := make([]call.Request, len(ids))
 	for i, id := range ids {
 		releases[i] = call.Request{Op: call.Release, ID: id}
