@@ -121,7 +121,10 @@ func TestKnownIssueAFleetThatIsPutBackForgetsALinkDown(t *testing.T) {
 		}
 		s.Run(2 * time.Second)
 		s.refoundAll()
-		s.Run(maxTTL + lease + call.DeadTime)
+		for _, id := range all {
+			s.keepRestored(id)
+		}
+		s.Run(call.DeadTime)
 		r := s.request("out", unit.Mbps, time.Second)
 		s.knownIssue(s.Await(2*time.Second, tick, func() bool { return s.ask(holder, r).Outcome == call.OK }), "it admits on the link that was declared down")
 	})
