@@ -112,18 +112,11 @@ func Run(ctx context.Context, c Config) error {
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainPatience)
 	defer cancel()
 	_ = d.api.Shutdown(drain) // it fails only by cutting off a slow client
-	if err = d.shutDown(); ctx.Err() == nil {
-		err = errors.Join(context.Cause(running), err)
-	}
-	var unbacked error
+	end := ending{disk: d.shutDown(), asked: ctx.Err() != nil, cause: context.Cause(running)}
 	if !alone { // Until now it could still confirm another edge's close.
-		d.with(func(n *node.Node) { unbacked = n.Unbacked() })
+		d.with(func(n *node.Node) { end.unbacked = n.Unbacked() })
 	}
-	if unbacked != nil {
-		log.Warn("this folder must be kept", "cause", unbacked)
-	}
-	log.Info("stopped")
-	return cmp.Or(err, unbacked)
+	return end.report(log)
 }
 
 func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.Order, stop func(error), log *slog.Logger) (*driver, error) {
