@@ -30,7 +30,7 @@ The script now restores 100 of 100. Three such edges that admit until they are r
 
 A small disk admits less while its copies are large: about 33,000 reservations at each of three busy edges on 32 MiB. Each fresh start of a copy costs a compaction, and the edge has one copy fewer meanwhile. With a single backup it has none, so its own disk must last through the refill.
 
-A backup that cannot hold the edge's restated log, with its events, stays stopped until it has more space. So does one whose edge is in doubt, is on the fifth release, or has its other backup away. `status` says so.
+A backup that cannot hold the edge's restated log, with its events, stays stopped until it has more space. So does one whose edge is in doubt, is on the fifth release, or has its other backup away. `status` says so, and `TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk` shows what a lost disk then costs.
 
 ## Tests
 

@@ -9,7 +9,7 @@ Found by model testers: `proxy-cancel-ends-watch` and `nginx-cuts-streams` in ..
 | `events --follow` was silent for ever with a wrong CA. | A failed handshake is `Unavailable`. | A certificate that does not verify ends the watch. | `TestAWatchEndsAtACertificateThatDoesNotVerify` |
 | A BatchStream broke after 1 MiB. | nginx counts a stream as one body. | The manual gives `client_max_body_size 0`. | `TestCallsPassThroughRealProxies`, which sends 2 MiB |
 
-With `http-reuse always`, HAProxy puts different callers on one connection to the edge, which no client can prevent. The manual says to leave that off.
+With `http-reuse always`, HAProxy puts different callers on one connection to the edge, which no client can prevent. The manual says to leave that off, and `TestKnownIssueASlowWatcherStallsOthersOnAConnectionThatHAProxyShares` shows the stall. With `http-reuse safe` the same test sees none.
 
 I first looked for the words that Go's TLS puts round a failed check. The unit test passed and the case did not, since the commands check certificates by hand. The text of the X.509 error is common to both.
 

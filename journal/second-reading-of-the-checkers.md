@@ -64,4 +64,4 @@ Two rules stay as they were, since an edge that is cut off cannot learn of a fau
 - **`unconfirmed` after a refounding** is excused only until the edge must have heard of it.
 - **Planted bugs.** Two are caught under other names, and one by another test and name. Each is still demanded.
 
-Nobody has read the replaced scripts in `verify/known/cases` a second time.
+The replaced scripts in `verify/known/cases` have [their own second reading](second-reading-of-the-cases.md).

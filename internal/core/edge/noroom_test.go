@@ -166,3 +166,22 @@ func TestAnEdgeLeavesTheCopiesOnItsDiskTheirClaims(t *testing.T) {
 	}
 	fitted()
 }
+
+func TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	disks := c.copyDisks(1 << 10)
+	disks[0].full, disks[1].full = true, true
+	held := c.must(0, c.reserve("tv", mbps, lasting(hour)))
+	c.Run(time.Minute)
+	c.Machines[0].PowerOff()
+	for id := unit.NodeID(1); id <= 2; id++ { // Their memory has what their disks have not.
+		c.Machines[id].Kill()
+		*disks[id-1] = copyDisk{room: 1 << 20}
+		c.start(id)
+	}
+	c.wipe(0)
+	if a := c.ask(0, naming(call.Get, held)); a.Outcome != call.MaybeLost {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: an admit that is a minute old is unknown")
+}
