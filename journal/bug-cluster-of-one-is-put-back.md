@@ -44,7 +44,9 @@ At first `apply` could still reroute a path, and so stranded every session witho
 An Extend that names a later revision than the restored one is now rejected, and a Go session then puts its change back. `TestAClusterOfOneInDoubtRenewsNoTermsThatItsCallerHasLeftBehind` shows it.
 One that names no revision is the same as after a power loss, so it is still renewed (`TestKnownIssueAClusterOfOneThatIsPutBackRenewsARateThatWasGivenUp`).
 
-Refusing those too would close it, and drop every such session after each plain power loss, those of the fifth release's client included. We keep the sessions.
+We tried refusing those too. It is one line and closes the known issue, but `TestAClusterOfOneOnlyRenewsWhileItIsInDoubt` and `TestAClusterOfOneInDoubtLetsNoReservationTakeMoreOfAnyLink` then fail:
+every session of the fifth release's client is dropped after a plain power loss, where the guarantees promise renewals on a link under 45% full.
+The disk and the request are the same in both histories, so no rule keeps both promises. We undid it, since the new bug needs only a power loss, and the old one an undeclared put-back and a lowered rate.
 
 **A draining node is no witness.** A model reading the code took it for a needless cost that a node whose only peers are draining counts as a cluster of one. But such a peer keeps no copy of its log, and leaves its stewards within seconds.
 With the guard lifted for that case, `TestADrainingNodeIsNoWitnessOfTheLastEdge` books 18 tenths of a link.
