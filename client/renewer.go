@@ -104,12 +104,29 @@ func (n *renewer) modified(s *Session, replaces uint64, shown *v1.Reservation, e
 	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound
 	if err == nil {
 		unsure = shown.ExpiresAt.AsTime().Before(s.renewal.terms.ExpiresAt.AsTime())
-		s.see(shown, replaces)
+		latest := s.renewal.terms.Revision
+		if s.see(shown, replaces); unsure && s.renewal.terms.Revision != latest { // Otherwise a renewal has overtaken the answer.
+			n.shorten(s, shown.ExpiresAt.AsTime())
+		}
 	}
 	if unsure && s.renewal.queue == &n.resting {
 		heap.Remove(&n.resting, s.renewal.index)
 		n.rest(s, 0)
 		n.send()
+	}
+}
+
+// shorten has a session end by an expiry that the edge has stated, unless it renews first.
+func (n *renewer) shorten(s *Session, expiry time.Time) {
+	r := &s.renewal
+	stated, _ := r.clock.when(expiry)
+	if s.Err() != nil || !stated.Before(r.until) {
+		return
+	}
+	r.until = stated
+	r.expiry.Reset(n.timeTo(stated))
+	if r.queue != nil {
+		heap.Fix(r.queue, r.index)
 	}
 }
 

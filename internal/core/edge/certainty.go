@@ -44,7 +44,7 @@ func (e *Edge) fullyBacked() bool {
 // See journal/bug-one-steward-away.md.
 func (e *Edge) surelyEnded(k book.Key, state book.State) bool {
 	entry, _ := e.book.Find(k)
-	return state == book.Dead && e.fullyBacked() && !entry.Restored && !e.lapsed(k)
+	return state == book.Dead && e.fullyBacked() && !e.hasRestoredExpiry(k, &entry) && !e.lapsed(k)
 }
 
 // admitsInPart reports whether the edge admits on some links, and waits only for stewards that are away.

@@ -72,7 +72,7 @@ func (e *Edge) reserve(r *call.Request, patient bool) *call.Answer {
 		if refusal := e.unregainable(r, k, state); refusal != nil {
 			return refusal
 		}
-	case may.Absent == recovery.MaybeLost && (entry.Restored || e.lapsed(k)):
+	case may.Absent == recovery.MaybeLost && (e.hasRestoredExpiry(k, &entry) || e.lapsed(k)):
 		return &maybeLost // It has expired as far as a backup knew, but may have been extended.
 	case state == book.Dead, e.lapsed(k):
 		return &ended

@@ -81,6 +81,7 @@ func (e *Edge) put(k book.Key, c *choice, was *holding, old book.Entry, kind cal
 			}
 		}
 	}
+	e.noteCarried(k, &c.entry, &old)
 	e.store(k, c, was, old, kind)
 }
 

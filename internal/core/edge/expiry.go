@@ -6,6 +6,7 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/clock"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
@@ -37,16 +38,28 @@ func (e *Edge) expire() unit.Mono {
 }
 
 func (e *Edge) lapse(k book.Key, entry book.Entry) {
-	if unsure := !entry.Restored && !e.recovery.Confirms(entry.Stamp); entry.Restored || unsure { // A later change may yet turn up.
-		e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
-		e.records.recordEnding(ending{holderIDOf(k, entry.Revised()), entry.Stamp}, endedSurely)
-		if unsure {
-			e.records.recordEnding(ending{unsureIDOf(k), entry.Stamp}, endedSurely)
-		}
-	} else {
+	restored, carried := e.carriedFrom(k, &entry)
+	switch {
+	case carried:
+		e.recordOverdue(k, &entry, restored)
+	case entry.Restored:
+		e.recordOverdue(k, &entry, entry.Stamp)
+	case !e.recovery.Confirms(entry.Stamp):
+		e.recordOverdue(k, &entry, entry.Stamp)
+		e.records.recordEnding(ending{unsureIDOf(k), entry.Stamp}, endedSurely)
+	default:
 		e.recordEnd(k, &entry)
 	}
 	e.end(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
+	if carried {
+		e.allowRegain(k)
+	}
+}
+
+// recordOverdue ends an entry only as far as a stamp, since a later change may yet turn up.
+func (e *Edge) recordOverdue(k book.Key, entry *book.Entry, at lineage.Stamp) {
+	e.records.recordEnding(ending{endedIDOf(k), at}, endedSurely)
+	e.records.recordEnding(ending{holderIDOf(k, entry.Revised()), at}, endedSurely)
 }
 
 // caughtUpOnExpiry reports whether use is free of all that has expired. After a start it is not:

@@ -48,7 +48,7 @@ func (e *Edge) absent(k book.Key, state book.State) *call.Answer {
 		return e.catchingUp()
 	}
 	// A restored entry that has expired may have been extended in what was lost.
-	if entry, _ := e.book.Find(k); absence == recovery.MaybeLost && (entry.Restored || (state == book.Unknown || e.lapsed(k)) && !e.endedHere(k)) {
+	if entry, _ := e.book.Find(k); absence == recovery.MaybeLost && (e.hasRestoredExpiry(k, &entry) || (state == book.Unknown || e.lapsed(k)) && !e.endedHere(k)) {
 		return &maybeLost
 	}
 	return &notFound

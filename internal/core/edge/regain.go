@@ -69,11 +69,16 @@ func (e *Edge) endRestoredHolder(r *call.Request, k book.Key, entry book.Entry) 
 		e.recordEndOf(holderIDOf(k, r.Revision), &entry)
 	}
 	e.end(k, entry, call.Released, e.deadUntil())
+	e.allowRegain(k)
+}
+
+// allowRegain is spareOthers for an id that has just ended, and logs it.
+func (e *Edge) allowRegain(k book.Key) {
 	e.spareOthers(k)
 	e.records.note(noteOneHolder, binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, k[0]), k[1]))
 }
 
-// noteOneHolder holds the key of an id whose release, just before it, ended only one of its reservations.
+// noteOneHolder holds the key of an id whose end, just before it, was that of only one of its reservations, or of one that is overdue.
 const noteOneHolder byte = 26
 
 // spareOthers turns an id's tombstone into the kind that a regain may pass.

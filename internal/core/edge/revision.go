@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 )
 
@@ -36,7 +37,7 @@ func (e *Edge) another(r *call.Request, entry *book.Entry) *call.Answer {
 	switch {
 	case !e.recovery.Confirms(entry.Stamp):
 		return e.catchingUp()
-	case outlived(r, entry):
+	case outlived(r, entry), e.rules().Absent == recovery.MaybeLost && entry.Revised().Before(r.Revision): // A restored former holder may have been renewed.
 		return &maybeLost
 	}
 	return &reused
