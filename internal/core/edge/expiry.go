@@ -91,8 +91,7 @@ func (e *Edge) lapsed(k book.Key) bool { return e.endedBeforeLoss(k) || e.buried
 
 // endedBeforeLoss reports whether an earlier incarnation or an operator has ended an id lately.
 func (e *Edge) endedBeforeLoss(k book.Key) bool {
-	inFormat3 := book.Key{k[0], ^k[1]}
-	return e.buried(lapsedKey(k)) || e.buried(inFormat3)
+	return e.buried(lapsedKey(k)) || e.buried(twinKey(k))
 }
 
 // buried reports whether one of an id's lapsed keys has a tombstone.

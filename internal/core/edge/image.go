@@ -63,11 +63,12 @@ type image struct {
 	unconfirmed unit.Time // No peer has confirmed the time since the releases from then on. It is zero if there are none.
 	redating    bool      // The time has leapt, and some tombstones may still have their dates from before.
 
-	noted *notedRoutes // It is used only while a log is replayed.
+	noted   *notedRoutes // These two are used only while a log is replayed.
+	oldEnds oldEnds
 }
 
 func newImage() *image {
-	m := &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(), listed: listedRoutes{}}
+	m := &image{book: book.New(), routes: routeTable{byKey: map[string]*route{}}, history: newHistory(), listed: listedRoutes{}, oldEnds: oldEnds{}}
 	m.noted = newNotedRoutes(&m.routes)
 	return m
 }
@@ -164,6 +165,7 @@ func (m *image) bury(k book.Key, e book.Entry, v book.Event) {
 
 // End implements book.Reader.
 func (m *image) End(k book.Key, until unit.Time) {
+	m.countOldEnd(k)
 	m.book.End(k, until)
 	if until == undated {
 		m.undated = append(m.undated, k)

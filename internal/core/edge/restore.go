@@ -179,7 +179,7 @@ func (r *restorer) choose(in *intake) {
 		in.heir = &inheritance{theirs.replayed, theirs.watermark, r.edge.adopt(theirs)}
 		r.env.Note("took over the log of a run that stopped cleanly", "backup", in.from, "reservations", theirs.book.Live())
 	default:
-		theirs.replayed.SettleOldDoubt(theirs.watermark)
+		theirs.migrateDoubt()
 		in.job, in.merging = r.edge.mergeJob(theirs), true
 	}
 }

@@ -51,7 +51,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	if err != nil {
 		return nil, fmt.Errorf("reservation log: %w", err)
 	}
-	migrated := e.migrateDoubt()
+	migrated, endedEarlier := e.migrateDoubt()
 	e.state.CommonEvents = e.commonEnd()
 	e.disk.memo = recall[clock.Memo](c.Boot, clockKey)
 	e.clock = clock.Resume(now, e.watermark, e.disk.memo, c.Rand)
@@ -83,7 +83,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 		e.beginRun()
 	}
 	if migrated {
-		e.records.logEndings()
+		e.logMigration(endedEarlier)
 	}
 	e.watchReleases(e.clock.Trusted())
 	e.space.update()
