@@ -103,10 +103,16 @@ func (m *merger) forfeited(r *route, change lineage.Stamp) bool {
 	})
 }
 
-// weighOurs ends an entry of the book that the copy has seen end.
+// weighOurs ends an entry of the book that the copy has seen end. If the copy has an ending of that very reservation,
+// then it decides whether that one may be regained, and the copy's tombstones whether another may.
 func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
-	if entry.Restored && m.overruled(k, &entry) {
-		m.e.end(k, entry, call.Dropped, m.e.deadUntil())
+	if !entry.Restored || !m.overruled(k, &entry) {
+		return
+	}
+	ownEnding := m.endedSince(m.theirs, holderIDOf(k, entry.Revised()), entry.Stamp) && !m.forfeited(m.e.routeOf(&entry), entry.Stamp)
+	m.e.end(k, entry, call.Dropped, m.e.deadUntil())
+	if ownEnding {
+		m.e.allowRegain(lapsedKey(k))
 	}
 }
 

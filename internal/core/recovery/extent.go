@@ -7,7 +7,7 @@ import (
 	"headroom/internal/core/unit"
 )
 
-// maxExtents bounds them through a loop of reboots. A fence whose extent is forgotten reads as having none.
+// maxExtents bounds them through a loop of reboots. The earliest is never forgotten, and stands for those that are.
 const maxExtents = 256
 
 // Extent is how much the log holds of an earlier incarnation's records. An operator decides by it whether admits are missing.
@@ -23,7 +23,14 @@ func (r *Record) extend(news Extent) bool {
 	i := slices.IndexFunc(r.Extents, func(x Extent) bool { return x.Incarnation == news.Incarnation })
 	r.Extents = slices.Clone(r.Extents)
 	if i < 0 {
-		r.Extents = append(r.Extents[max(0, len(r.Extents)+1-maxExtents):], news)
+		if len(r.Extents) >= maxExtents {
+			oldest := 0
+			if r.Extents[0] == r.earliest() {
+				oldest = 1
+			}
+			r.Extents = slices.Delete(r.Extents, oldest, oldest+1)
+		}
+		r.Extents = append(r.Extents, news)
 		return true
 	}
 	x, was := &r.Extents[i], r.Extents[i]
@@ -44,15 +51,31 @@ func (r *Record) Reaches(fence unit.IncarnationID) (t unit.Time) {
 	return t
 }
 
-// ReachesForAll is Reaches for the earliest incarnation of which anything is known.
-func (r *Record) ReachesForAll() unit.Time {
-	var first Extent
-	for i, x := range r.Extents {
-		if i == 0 || lineage.Precedes(x.Incarnation, first.Incarnation) {
-			first = x
+// ReachesForAll is Reaches for the earliest incarnation that may have left something which the log lacks.
+func (r *Record) ReachesForAll() unit.Time { return r.earliest().Reaches }
+
+func (r *Record) earliest() (first Extent) {
+	found := false
+	for _, x := range r.Extents {
+		if r.DoubtFrom != 0 && lineage.Precedes(x.Incarnation, r.DoubtFrom) {
+			continue
+		}
+		if !found || lineage.Precedes(x.Incarnation, first.Incarnation) {
+			first, found = x, true
 		}
 	}
-	return first.Reaches
+	return first
+}
+
+// narrowDoubt takes what the record of a whole log says of the incarnations before its own. If it is not in doubt, it lacks nothing of them.
+func (r *Record) narrowDoubt(whole *Record) {
+	from := whole.DoubtFrom
+	if !whole.Lost || whole.RanOut {
+		from = whole.Lineage.Head().Incarnation
+	}
+	if lineage.Precedes(r.DoubtFrom, from) {
+		r.DoubtFrom = from
+	}
 }
 
 // Lacks lists the incarnations that are known to have written more than the log holds, and that no operator has settled.

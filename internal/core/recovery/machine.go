@@ -174,6 +174,7 @@ func (m *Machine) beginIncarnation() {
 		r.Basis = r.Lineage[i]
 	}
 	if r.Stage != Restoring && len(r.Lineage) > 0 {
+		r.narrowDoubt(r)
 		r.extend(Extent{Incarnation: m.Head().Incarnation, Reaches: m.reached})
 	}
 	r.Forked = r.mayHaveRival()
@@ -438,6 +439,7 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 		r.Basis = theirs.Lineage.Head()
 	}
 	r.Lineage = r.Lineage.Absorb(theirs.Lineage)
+	r.narrowDoubt(theirs)
 	r.extend(Extent{Incarnation: theirs.Lineage.Head().Incarnation, Reaches: reaches})
 	for _, x := range theirs.migrated(false).Extents {
 		r.extend(x)

@@ -52,6 +52,9 @@ type Record struct {
 	Forked  bool         `cbor:",omitempty"` // Some extent may lack a rival run, although that began before the time which it reaches.
 	Word    lineage.Word `cbor:",omitzero"`
 
+	// DoubtFrom is an incarnation whose own doubt had ended, or zero. An old copy may still bring extents of those before it.
+	DoubtFrom unit.IncarnationID `cbor:",omitempty"`
+
 	// Unrivalled is a time before which no rival run can have begun, or zero. It counts only while the record is Forked or Unconfirmed.
 	Unrivalled unit.Time `cbor:",omitempty"`
 
