@@ -28,6 +28,8 @@ type admission struct {
 	heardPlan     plan.Rank // This is the newest that a peer has.
 	planConfirmed bool      // At some time after a peer had named its plan to this process, the edge's was current.
 
+	unwitnessed bool // It is in doubt, and is the only voter of some steward.
+
 	commonEvents uint64 // Every run that began from this log has the events before this one.
 
 	usage   *usage.Table

@@ -11,10 +11,18 @@ import (
 // lack any grant since. So it takes on nothing new until the doubt ends, and the operators' service adds no node to it meanwhile.
 // See journal/bug-cluster-of-one-is-put-back.md.
 
+// InDoubt reports whether a reservation that the edge knows nothing of may still be live.
+func (e *Edge) InDoubt() bool { return e.recovery.Doubtful() }
+
+// SetUnwitnessed says whether the edge is still a cluster of one to some steward, whatever nodes the plan names.
+func (e *Edge) SetUnwitnessed(unwitnessed bool) { e.unwitnessed = unwitnessed }
+
+func (e *Edge) onlyRenews() bool { return (e.unwitnessed || e.plan.Alone(e.self)) && e.InDoubt() }
+
 // leaveRoomForTheForgotten has such an edge reject any choice but one that carries a reservation on, in its group, at no higher rate on any link.
 // A caller that still renews one has not released it, in any history.
 func (e *Edge) leaveRoomForTheForgotten(k book.Key, c *choice, old *book.Entry) *call.Answer {
-	if !e.plan.Alone(e.self) || !e.recovery.Doubtful() {
+	if !e.onlyRenews() {
 		return nil
 	}
 	var held holding
@@ -34,5 +42,5 @@ func (e *Edge) leaveRoomForTheForgotten(k book.Key, c *choice, old *book.Entry) 
 
 // renewsForgottenTerms reports whether an Extend shows that such an edge has lost a change. What that change gave up may be another's by now.
 func (e *Edge) renewsForgottenTerms(r *call.Request, old *book.Entry) bool {
-	return outlived(r, old) && e.plan.Alone(e.self) && e.recovery.Doubtful()
+	return outlived(r, old) && e.onlyRenews()
 }

@@ -11,6 +11,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/node"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/core/wire"
@@ -70,6 +71,7 @@ const threeClasses = "[{id: emergency}, {id: call, up_to: 98%}, {id: tv, up_to: 
 // cluster is the shipped nodes on simulated machines.
 type cluster struct {
 	*world.World
+	grown   *plan.Plan // It is in the folders of the nodes that were added.
 	t       testing.TB
 	memory  int64
 	cutOff  map[unit.NodeID]bool
@@ -92,6 +94,9 @@ func foundCluster(t testing.TB, network *topology.Topology, memory int64, seed u
 		Seed: seed, Sync: world.Span{Min: 400 * time.Microsecond, Max: 800 * time.Microsecond}, BackupSync: world.Span{Min: 20 * tick},
 		Open: func(b world.Boot) (world.Process, error) {
 			config := b.Config(first)
+			if int(b.Self) >= len(first.Nodes) {
+				config.Plan = c.grown
+			}
 			config.Memory = c.memory
 			return node.Open(config, planSaver{b.Env, c, b.Self}, b.Logs, b.Now)
 		},

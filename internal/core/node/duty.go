@@ -38,6 +38,14 @@ func (n *Node) updateDuty() {
 		n.host.SetFitness(fitness)
 	}
 	n.host.SetPast(n.past())
+	n.noteWitnesses()
+}
+
+func unwitnessed(g *replica.Group) bool { return stewardOf(g).Unwitnessed() }
+
+// noteWitnesses tells the edge whether some ledger may have gone back with it, unseen.
+func (n *Node) noteWitnesses() {
+	n.edge.SetUnwitnessed(slices.ContainsFunc(n.host.Groups(), unwitnessed))
 }
 
 // past is what the replicas may conclude about this disk and process.

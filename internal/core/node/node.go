@@ -121,7 +121,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
-	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p}
+	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p, Self: c.Self, InDoubt: n.edge.InDoubt}
 	n.duty.openedAt = now.Mono
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
 	outdated := n.edge.OutdatesMark(c.Boot)
@@ -133,9 +133,13 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		Witnessed:    n.edge.Witnessed,
 		RaiseBar:     n.edge.RaiseBar,
 		FirstState:   n.firstState,
+		StaysAlone:   unwitnessed,
 		MissedBy:     n.reach.missedBy,
 		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
 	}, p, logs, now.Mono)
+	if err == nil {
+		n.noteWitnesses()
+	}
 	return n, err
 }
 

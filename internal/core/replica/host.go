@@ -92,6 +92,8 @@ type Config struct {
 	RaiseBar func(wire.Group, wire.Bar) wire.Bar
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
 	FirstState func(unit.StewardID) []byte
+	// StaysAlone reports that a group's only voter must gain no other for now. Nil means never.
+	StaysAlone func(*Group) bool
 	// MissedBy is how many of a steward's edges cannot reach a member. Nil means none.
 	MissedBy   func(unit.StewardID, unit.NodeID) int
 	NewMachine func(g *Group) Machine // It returns an empty machine. All state comes through Apply and Restore.

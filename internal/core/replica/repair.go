@@ -60,6 +60,9 @@ func (r *repairer) repair() {
 	if !r.passOnDeclarations() {
 		return // Once such a member is removed, no later leader would hear of its declaration.
 	}
+	if g.host.StaysAlone != nil && g.host.StaysAlone(g) {
+		return
+	}
 	if r.disowned != 0 {
 		r.propose(pb.ConfChangeAddLearnerNode, r.disowned)
 		return

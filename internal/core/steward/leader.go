@@ -104,7 +104,9 @@ func (l *leader) doWithin(op ledger.Op, wait time.Duration) bool {
 
 // grant raises an edge's total on a link. The edge hears of it once it is committed.
 func (l *leader) grant(s *session, link unit.LinkID, total unit.Kbps) {
-	l.do(ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link, Total: total}})
+	if !l.withholds(s.node) {
+		l.do(ledger.Op{Grant: &ledger.Transfer{Caller: s.caller, Link: link, Total: total}})
+	}
 }
 
 // free is do for an operation that may change the fences, whose links are then dealt afresh.

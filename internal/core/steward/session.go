@@ -102,7 +102,7 @@ func (l *leader) refuseToConfirm(s *session, run unit.RunID) {
 }
 
 func (l *leader) checkIn(s *session, m *wire.CheckIn) {
-	if !l.site.Clock.Trusted() {
+	if !l.site.Clock.Trusted() || l.withholds(s.node) && l.site.otherEdge(s.node) { // One that is draining has quota to return.
 		return
 	}
 	a := l.ahead.Account(s.node)

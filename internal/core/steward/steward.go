@@ -38,6 +38,9 @@ type Site struct {
 	Clock *clock.Clock
 	Pacer *work.Pacer
 	Plan  *plan.Plan // The node's current plan.
+
+	Self    unit.NodeID
+	InDoubt func() bool // It says whether the node's own edge is in doubt. Nil means never.
 }
 
 // Steward is one replica's state machine.

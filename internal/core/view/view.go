@@ -50,6 +50,7 @@ type Edge struct {
 	Backups      []Backup
 
 	AdmitsInPart  bool // It is not Ready only because some stewards are away, and admits on the links of the others.
+	Unwitnessed   bool // It is in doubt, and no other node has joined one of its stewards.
 	PlanUnsure    bool // It has yet to hear that its plan is the current one.
 	PlanBehind    bool // A peer has a later one.
 	PlanUnheard   bool // It has peers, and none has named its plan to this process.

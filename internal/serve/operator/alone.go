@@ -16,17 +16,17 @@ import (
 // A cluster of one that is in doubt only renews, since its ledger may lack grants. See journal/bug-cluster-of-one-is-put-back.md.
 
 func onlyRenews(p *plan.Plan, e *view.Edge) bool {
-	return e.DoubtUntil > e.Clock.Now && p.Alone(e.Node)
+	return e.DoubtUntil > e.Clock.Now && (e.Unwitnessed || p.Alone(e.Node))
 }
 
 // vetAlone keeps such a cluster to its one node, since another would believe the ledger and be granted what it has forgotten.
 // It also keeps its paths where they are, since no reservation could follow one.
 func (s *Service) vetAlone(current, next *plan.Plan) error {
-	if !current.Alone(s.node.Self()) {
-		return nil
-	}
 	var own view.Edge
 	s.node.Do(func(c Core) { own = c.Edge() })
+	if !own.Unwitnessed && !current.Alone(s.node.Self()) {
+		return nil
+	}
 	if undated := own.Stage == recovery.Restoring.String(); !undated && !onlyRenews(current, &own) {
 		return nil
 	}
@@ -52,6 +52,9 @@ func (s *Service) vetAlone(current, next *plan.Plan) error {
 // costOfBeingAlone is a sentence to add to the cost of a doubt, or nothing.
 func costOfBeingAlone(p *plan.Plan, edges []standing) string {
 	for i := range edges {
+		if edges[i].unwitnessed && !p.Alone(unit.NodeID(i)) {
+			return " No other node had joined the stewards of " + p.Nodes[i].Name + ", so until its doubt ends it only renews, and they check in no other edge."
+		}
 		if edges[i].InDoubt && p.Nodes[i].State == plan.Active && p.Alone(unit.NodeID(i)) {
 			return " As a cluster of one, " + p.Nodes[i].Name + " admits nothing new until its doubt ends, and only renews."
 		}

@@ -39,6 +39,7 @@ type standing struct {
 	own   *view.Edge // Set if the edge answered.
 
 	fencesKnown, earlierFence bool // Only the edge can tell whether --keep-restored alone would leave a fence.
+	unwitnessed               bool // It is in doubt, and is the only voter of some steward.
 	unreadCopy, ordered       bool // It has a backup yet to read, and an order to end fences that is not carried out.
 }
 
@@ -149,6 +150,7 @@ func (s *Service) askDoubters(ctx context.Context, edges []standing) {
 
 func (s *standing) hearDoubt(e *view.Edge) {
 	s.InDoubt, s.fencesKnown = e.DoubtUntil > e.Clock.Now, !e.FencesUnheard
+	s.unwitnessed = e.Unwitnessed
 	s.unreadCopy, s.ordered = len(e.Unread) > 0, e.EndingFences && len(e.Fences) > 0
 	s.earlierFence = slices.ContainsFunc(e.Fences, func(f view.Fence) bool { return f.Earlier })
 }

@@ -5,29 +5,43 @@ import (
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/check"
 )
 
-// Every node that has ever run goes back. The second brings its plan when it starts, if the snapshot lacks that.
-func TestKnownIssueAnEdgeThatIsPutBackBeforeItsOnlyPeerHasRunGrantsTwice(t *testing.T) {
-	t.Parallel()
-	for name, known := range map[string]bool{"the snapshot names the peer": true, "the snapshot is older": false} {
-		t.Run(name, func(t *testing.T) {
-			knownIssue(t, firstEdges(1, plan.TrustNever)(), func(s *stage) bool {
-				putBack := s.snapshot(holder)
-				s.edit(addEdge)
-				added := s.Grow()[0].ID
-				if s.Run(time.Second); known {
-					putBack = s.snapshot(holder)
-				}
-				s.bookMost()
-				putBack()
-				s.startAll(holder, added)
-				return s.admitsMost(added)
-			})
+// The edge cannot tell this power loss from a put-back, and its peer has seen nothing. The checker would object to an old ledger at once.
+func TestAClusterOfOneGrowsOnlyOnceItsDoubtHasEnded(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 3, func(s *stage) {
+		kept := s.viewers(holder, 1)[0]
+		s.edit(addEdge)
+		added := s.Grow()[0].ID
+		s.cutPower([]unit.NodeID{holder})
+		s.startAll(holder, added)
+		small := func(edge unit.NodeID) func() bool {
+			r := s.request("out", unit.Mbps, time.Hour)
+			return func() bool { return s.ask(edge, r).Outcome == call.OK }
+		}
+		for range 2 {
+			s.within(5*time.Second, "it is ready", s.ready(holder))
+			if s.Await(3*time.Second, 100*tick, small(holder)) || s.Await(3*time.Second, 100*tick, small(added)) {
+				s.failf(check.Overbooked, "something new is admitted")
+			}
+			s.obtain(time.Second, "a renewal", holder, call.Request{Op: call.Extend, ID: kept, TTL: time.Hour})
+			s.Machines[holder].Crash(powerLoss)
+			s.Start(holder)
+		}
+		s.within(5*time.Second, "it is ready", s.ready(holder))
+		s.EndFences(holder, true, func(err error) {
+			if err != nil {
+				s.fatalf("%v", err)
+			}
 		})
-	}
+		s.within(10*time.Second, "the cluster has grown", func() bool { return s.Disorder() == "" })
+		s.within(5*time.Second, "the first edge admits", small(holder))
+		s.within(5*time.Second, "the second admits", small(added))
+	})
 }
 
 // The plan that a refounding carries is not vetted for growth. After a declared put-back it need not be,

@@ -1,0 +1,36 @@
+package steward
+
+import (
+	"slices"
+
+	"headroom/internal/core/ledger"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+)
+
+// An edge that is its steward's only voter has had no witness, even if the plan names other nodes by now. When it starts in doubt,
+// the ledger may lack grants that were made to it. Until the doubt ends, that edge only renews, no other gets anything, and the
+// group gains no member. So the state needs no record: it lasts through restarts, and no other leader can follow.
+// See journal/bug-cluster-of-one-is-put-back.md.
+
+// Unwitnessed reports whether the ledger is in that state. A steward that was refounded on one edge of many is not.
+func (s *Steward) Unwitnessed() bool { return s.site.unwitnessed(s.group, s.committed) }
+
+func (s *Site) unwitnessed(g Group, books *ledger.Ledger) bool {
+	if s.InDoubt == nil || !s.InDoubt() || s.Plan.Nodes[s.Self].StewardMachine || !slices.Equal(g.Voters(), []unit.NodeID{s.Self}) {
+		return false
+	}
+	return g.Generation() == 0 ||
+		!slices.ContainsFunc(books.Accounts, func(a *ledger.Account) bool { return s.otherEdge(a.Node) }) &&
+			!slices.ContainsFunc(books.Fences, func(f *ledger.Fence) bool { return s.otherEdge(f.Node) })
+}
+
+// otherEdge reports whether a node is another that may admit. One that only a newer plan knows is taken to be such.
+func (s *Site) otherEdge(node unit.NodeID) bool {
+	return node != s.Self && (int(node) >= len(s.Plan.Nodes) || s.Plan.Nodes[node].State == plan.Active)
+}
+
+// withholds reports whether an edge must be granted nothing.
+func (l *leader) withholds(node unit.NodeID) bool {
+	return node != l.site.Self && l.site.unwitnessed(l.group, l.ahead)
+}
