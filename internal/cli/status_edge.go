@@ -97,7 +97,7 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	}
 	switch {
 	case e.NoNewIdsUntil == nil:
-	case e.DoubtUntil != nil && len(e.Backups) == 0:
+	case e.DoubtUntil != nil && (len(e.Backups) == 0 || e.NoNewIdsUntil.AsTime().Equal(e.DoubtUntil.AsTime())):
 		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. Renewals go on, but no raise or move. After a mere power loss, run '%s'.\n",
 			moment(e.NoNewIdsUntil), command)
 	default:

@@ -174,5 +174,9 @@ func (q *quota) welcome(a *account) {
 	a.checkedIn, a.standing, a.hellos, a.renewAt, a.carriedFence = true, nil, 0, 0, 0
 	q.touchAll()
 	q.recovery.Judged()
-	q.recovery.CheckedIn(q.unchecked() == nil)
+	all := q.unchecked() == nil
+	if all {
+		q.edge.settleIn()
+	}
+	q.recovery.CheckedIn(all)
 }

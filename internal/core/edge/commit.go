@@ -33,6 +33,7 @@ type state struct {
 	Plan     plan.Rank    `cbor:",omitzero"` // The newest that the log was written under. The log can outlast the disk that held that plan.
 
 	Witnessed witnesses `cbor:",omitempty"`
+	Newcomer  bool      `cbor:",omitempty"` // The log began empty, and no run of it has been checked in by all of its stewards.
 
 	// CommonEvents is commonEnd as the run found it. It counts only until the run is confirmed.
 	CommonEvents uint64 `cbor:",omitempty"`

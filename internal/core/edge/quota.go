@@ -37,6 +37,7 @@ type quotaHolder interface {
 	caughtUpOnExpiry() bool
 	holdsExpired(by unit.Time) bool
 	loseTrust()
+	settleIn()
 	beginForfeit(now unit.Mono, a *account) unit.Mono
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/disk"
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/core/work"
@@ -92,7 +93,33 @@ func (e *Edge) Behind() bool {
 		return false
 	}
 	_, unheard := e.recoverer.shipper.Cleared()
-	return unheard > 0 || e.recoverer.copies.busy(e.clock.Mono())
+	return unheard > 0 || e.Reading()
+}
+
+// Unheard reports whether the start has yet to hear from any backup.
+func (e *Edge) Unheard() bool {
+	heard, _ := e.recoverer.shipper.Cleared()
+	return heard == 0
+}
+
+// Reading reports whether a copy that holds more than the disk is on its way.
+func (e *Edge) Reading() bool { return e.recoverer.copies.busy(e.clock.Mono()) }
+
+// BeginAsNewcomer notes that the log was empty, so that the node may lack bars which it has given.
+func (e *Edge) BeginAsNewcomer() {
+	e.state.Newcomer = true
+	e.records.saveState()
+}
+
+// Newcomer reports whether that is still so.
+func (e *Edge) Newcomer() bool { return e.state.Newcomer }
+
+// settleIn takes the news that every steward has checked the run in. That is logged with its stage.
+func (e *Edge) settleIn() { e.state.Newcomer = false }
+
+// HasPeersPlan reports whether a peer has named its plan, and none a later one than this edge's.
+func (e *Edge) HasPeersPlan() bool {
+	return e.heardPlan != plan.Rank{} && !e.heardPlan.After(e.plan.Rank())
 }
 
 // RaiseBar remembers a bar if it is higher than the last for a steward, and returns the one in force.

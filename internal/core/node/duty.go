@@ -54,5 +54,5 @@ func (n *Node) past() replica.Past {
 	if d.started == 0 && c.Trusted() {
 		d.started = c.Now().Add(c.Lag() + clock.Accuracy - c.Mono().Sub(d.openedAt))
 	}
-	return replica.Past{Born: cmp.Or(n.edge.Born(), replica.Unborn), Started: d.started, Behind: n.edge.Behind()}
+	return replica.Past{Born: cmp.Or(n.edge.Born(), replica.Unborn), Started: d.started, Behind: n.edge.Behind(), Unheard: n.edge.Unheard(), Reading: n.edge.Reading()}
 }

@@ -13,6 +13,7 @@ import (
 	"headroom/internal/core/backup"
 	"headroom/internal/core/call"
 	"headroom/internal/core/clock"
+	"headroom/internal/core/commitlog"
 	"headroom/internal/core/disk"
 	"headroom/internal/core/edge"
 	"headroom/internal/core/env"
@@ -113,6 +114,9 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	if n.edge, err = edge.Open(config, logs, now); err != nil {
 		return nil, err
 	}
+	if len(logs[commitlog.ID].Frames) == 0 {
+		n.edge.BeginAsNewcomer()
+	}
 	if n.keeper, err = backup.NewKeeper(c.Self, p, e, logs); err != nil {
 		return nil, err
 	}
@@ -132,6 +136,8 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		PutBack:      c.PutBack,
 		Witnessed:    n.edge.Witnessed,
 		RaiseBar:     n.edge.RaiseBar,
+		Newcomer:     n.edge.Newcomer,
+		HasPeersPlan: n.edge.HasPeersPlan,
 		FirstState:   n.firstState,
 		StaysAlone:   unwitnessed,
 		MissedBy:     n.reach.missedBy,
@@ -321,6 +327,9 @@ func (n *Node) ping(to unit.NodeID, p *wire.Ping) {
 // Edge describes this node's edge.
 func (n *Node) Edge() view.Edge {
 	v := n.edge.View()
+	if !v.Ready {
+		v.Waiting += n.awaitedBars()
+	}
 	if moved := n.host.OnTrial(); len(moved) > 0 && !v.Ready {
 		v.Waiting += fmt.Sprintf("; its folder was moved, so if steward %s has no majority without moved members, run 'headroom attest all'", n.Plan().Stewards[moved[0]].Name)
 	}

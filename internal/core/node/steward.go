@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"headroom/internal/core/call"
@@ -29,6 +31,20 @@ func (n *Node) fromLeader(from unit.NodeID, name wire.Group, term unit.Term, m w
 	if barred := term != 0 && (n.host.Bars(from, name, term) || n.host.Inquires(from, name, m)); !barred {
 		n.edge.Receive(from, m)
 	}
+}
+
+// awaitedBars says why the node ignores a steward's only member, as the end of a sentence, or nothing.
+func (n *Node) awaitedBars() string {
+	id, silent := n.host.Inquiring()
+	if len(silent) == 0 {
+		return ""
+	}
+	p, names := n.Plan(), make([]string, len(silent))
+	for i, node := range silent {
+		names[i] = p.Nodes[node].Name
+	}
+	return fmt.Sprintf("; steward %s has only one member, so other edges must first say that it is no replaced machine, and these have not answered: %s; "+
+		"start or reconnect them, or take them out of the topology", p.Stewards[id].Name, strings.Join(names, ", "))
 }
 
 // hearBid hands a founder's bid to the Arbiter if it leads here. A member passes it on to its leader, which the founder may not know.

@@ -206,6 +206,8 @@ func (g *Group) noticed(m *wire.RaftNotice) {
 	}
 	if m.Gone && g.probe != nil {
 		g.probe.repliedGone(m)
+	} else if g.probe != nil {
+		g.probe.putOff(m)
 	}
 }
 

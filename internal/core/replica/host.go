@@ -67,7 +67,9 @@ type Past struct {
 	Born    unit.Time
 	Started unit.Time // This process began no later. It is zero until the clock is trusted.
 	// Behind means that the edge may yet learn from its backups of promises that its disk lacks.
-	Behind bool
+	Behind  bool
+	Unheard bool // No backup has answered it.
+	Reading bool // A copy that holds more than the disk is on its way.
 }
 
 // Config is what a Host needs from its node.
@@ -90,6 +92,10 @@ type Config struct {
 	Witnessed func(wire.Group) wire.Witness
 	// RaiseBar has this node remember a bar if it is higher than the last, and returns the one in force. Nil remembers nothing.
 	RaiseBar func(wire.Group, wire.Bar) wire.Bar
+	// Newcomer reports that this node's disk began empty, and its edge has not been served since. Nil means that it has.
+	Newcomer func() bool
+	// HasPeersPlan reports that a peer has named its plan, and none a later one than this node's. Nil means so.
+	HasPeersPlan func() bool
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
 	FirstState func(unit.StewardID) []byte
 	// StaysAlone reports that a group's only voter must gain no other for now. Nil means never.
@@ -124,8 +130,8 @@ type Host struct {
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
 	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
 
-	summons  summons
-	cameBack bool // The node has been draining in this process, and then active.
+	summons    summons
+	askedAgain bool // A plan has made this process's inquiries void.
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.
@@ -137,7 +143,7 @@ type Host struct {
 // It fails only on a log written by a later version of the program.
 func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mono) (*Host, error) {
 	h := &Host{Config: c, plan: p, hosts: p.Hosts(), now: now, wake: unit.Never}
-	h.summons.until = now.Add(waitForWitnesses)
+	h.summons.began = now
 	byNumber := func(a, b disk.LogID) int { return cmp.Compare(a.N, b.N) }
 	for _, id := range slices.SortedFunc(maps.Keys(logs), byNumber) {
 		if id.Kind != disk.Replica {
@@ -155,8 +161,8 @@ func Open(c Config, p *plan.Plan, logs map[disk.LogID]disk.Contents, now unit.Mo
 func (h *Host) SetPlan(p *plan.Plan) {
 	newer := p != h.plan
 	if newer {
-		if h.node(h.Self).State == plan.Draining && p.Nodes[h.Self].State == plan.Active {
-			h.comeBack()
+		if h.outdatesInquiries(p) {
+			h.askAgain()
 		}
 		h.plan, h.hosts = p, p.Hosts()
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -10,8 +11,8 @@ import (
 // A node that is new, or whose disk was lost or put back, may lack a bar that the others have given. So each process asks some
 // of them for theirs, before it first heeds a steward machine that is the only voter.
 //
-// It waits only briefly for those that are dark, provided that some bar is known by then. Otherwise it needs most of them,
-// since a node that has heeded such a leader before always holds one. See journal/bug-new-node-heeds-the-original.md.
+// It waits only briefly for those that are dark, if some bar is known by then, or if its disk has served and so was there for every canvass.
+// Otherwise it needs most of them. Either way it first catches up with the plan, which says who they are. See journal/bug-new-node-heeds-the-original.md.
 
 // leastBar bars no leader. It shows that its holder has asked.
 var leastBar = wire.Bar{Term: 1}
@@ -22,12 +23,19 @@ type inquiry struct {
 	nonce      uint64 // It is zero until the question is put.
 	began      unit.Mono
 	answered   []unit.NodeID
+	silent     []unit.NodeID // These had not answered when it was last put.
 	over       bool
 }
 
-// comeBack has a node ask again that is put to use after draining, since a canvass may have gone on without it.
-func (h *Host) comeBack() {
-	h.cameBack = true
+// outdatesInquiries reports whether a plan puts this node to use after draining, so that a canvass may have gone on without it.
+// One that skips a version may do so unseen. It also reports whether there are new nodes to ask.
+func (h *Host) outdatesInquiries(next *plan.Plan) bool {
+	unseen := next.Version > h.plan.Version+1 || next.Rank().Arbiter != h.plan.Rank().Arbiter
+	return next.Nodes[h.Self].State == plan.Active && (h.node(h.Self).State == plan.Draining || unseen || len(next.Nodes) > len(h.plan.Nodes))
+}
+
+func (h *Host) askAgain() {
+	h.askedAgain = true
 	for _, s := range h.slots {
 		s.inquiry = inquiry{}
 	}
@@ -38,7 +46,7 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 	if s, ok := m.(*wire.Standing); ok {
 		return h.inquires(leader, g, len(s.Voters))
 	}
-	return h.cameBack && h.inquires(leader, g, len(h.hosts)) // Any other run has been through a standing, and has its bar in the boot mark.
+	return h.askedAgain && h.inquires(leader, g, len(h.hosts)) // Any other run has been through a standing, and has its bar in the boot mark.
 }
 
 func (h *Host) inquires(leader unit.NodeID, g wire.Group, voters int) bool {
@@ -55,17 +63,30 @@ func (h *Host) inquires(leader unit.NodeID, g wire.Group, voters int) bool {
 	}
 	asked := slices.DeleteFunc(h.informants(), func(n unit.NodeID) bool { return n == leader })
 	silent := slices.DeleteFunc(slices.Clone(asked), func(n unit.NodeID) bool { return slices.Contains(q.answered, n) })
-	enough := h.bar(g, wire.Bar{}).Term != 0 || 2*len(silent) <= len(asked)
-	if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
+	enough := h.bar(g, wire.Bar{}).Term != 0 || h.Newcomer == nil || !h.Newcomer() || 2*len(silent) <= len(asked)
+	if h.HasPeersPlan != nil && !h.HasPeersPlan() {
+		h.Env.Send(leader, &wire.Ping{Plan: h.plan.Rank()})
+	} else if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
 		q.over = true
 		h.bar(g, leastBar)
 		return false
 	}
+	q.silent = silent
 	for _, node := range silent {
 		route := wire.Route{Steward: g.Steward, Generation: g.Generation, From: anyReplicaOn(h.Self), To: anyReplicaOn(node)}
 		h.Env.Send(node, &wire.RaftProbe{Route: route, Nonce: q.nonce})
 	}
 	return true
+}
+
+// Inquiring returns a steward whose leader this node does not heed yet, and the nodes that have not answered about it, if there are any.
+func (h *Host) Inquiring() (unit.StewardID, []unit.NodeID) {
+	for _, s := range h.slots {
+		if q := &s.inquiry; !q.over && len(q.silent) > 0 && q.generation == h.plan.Stewards[s.steward].Generation {
+			return s.steward, q.silent
+		}
+	}
+	return 0, nil
 }
 
 // hearBar takes an answer to the inquiry.

@@ -269,7 +269,7 @@ func (p *probe) pursue() {
 			p.gone = append(p.gone, id) // It was an earlier replica in this same slot.
 			continue
 		}
-		recovering := g.state == Recovering && (id != anyReplicaOn(id.Node()) || p.letsCatchUp(id.Node()))
+		recovering := g.state == Recovering && (id != anyReplicaOn(id.Node()) || p.wantsEveryBackup(id.Node()))
 		g.host.Env.Send(id.Node(), &wire.RaftProbe{
 			Route: g.route(id), Incarnation: g.incarnation(), Nonce: p.nonce, Roster: g.roster.Index, Jump: p.jump, Bar: p.bar, Recovering: recovering,
 		})
@@ -345,7 +345,7 @@ func (p *probe) judge() {
 	}
 	switch {
 	case g.failsTrial(conclusive && !count.blocking), !p.outside.satisfied():
-	case needsWitnesses && p.awaitsWitnesses(), !following && !count.vouched && g.host.behind() && p.letsCatchUp(g.host.Self):
+	case needsWitnesses && p.awaitsWitnesses(), !following && !count.vouched && g.host.behind(p.wantsEveryBackup(g.host.Self)):
 	case conclusive && (count.allLive || p.jump != 0):
 		p.end(p.floor())
 	case !count.allAnswered && g.host.now < p.lastCall():

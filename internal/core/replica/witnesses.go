@@ -86,7 +86,8 @@ func (p *probe) callWitnesses() {
 	}
 	h.Rand.Shuffle(len(called), func(i, j int) { called[i], called[j] = called[j], called[i] })
 	called = called[:min(len(called), mostWitnesses)]
-	if first && len(called) > 0 { // A member's own answer names no plan.
+	outsider := func(n unit.NodeID) bool { return !slices.Contains(p.g.Voters(), n) }
+	if first && (len(called) > 0 || slices.ContainsFunc(h.informants(), outsider)) { // A member's own answer names no plan.
 		called = slices.Concat(called, p.g.Voters(), h.informants())
 	}
 	if w.under = h.plan; first || len(called) > 0 {

@@ -163,7 +163,7 @@ func (l *leader) hear(s *session, m *wire.Report) {
 		l.endFencesOf(s, a, m.EndFences)
 	}
 	term := l.horizon()
-	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 {
+	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 && !l.withholds(s.node) {
 		l.tick()
 		l.do(ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
 	}

@@ -30,7 +30,9 @@ func (s *Site) otherEdge(node unit.NodeID) bool {
 	return node != s.Self && (int(node) >= len(s.Plan.Nodes) || s.Plan.Nodes[node].State == plan.Active)
 }
 
-// withholds reports whether an edge must be granted nothing.
+// withholds reports whether an edge must get no more quota or time. That is also so of one that is draining, if this is
+// the only voter: it may be a clone's original, and the clone's canvass does not wait for such an edge.
 func (l *leader) withholds(node unit.NodeID) bool {
-	return node != l.site.Self && l.site.unwitnessed(l.group, l.ahead)
+	s := l.site
+	return node != s.Self && (s.unwitnessed(l.group, l.ahead) || !s.otherEdge(node) && len(l.group.Voters()) == 1)
 }

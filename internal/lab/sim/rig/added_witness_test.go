@@ -69,3 +69,30 @@ func TestMembersThatArePutBackLearnOfAnAddedEdgeFromANodeThatStays(t *testing.T)
 func TestKnownIssueMembersThatArePutBackToBeforeTheirOnlyWitnessWasAddedRewriteTheLedger(t *testing.T) {
 	knownIssue(t, oneLinkWith(3), func(s *stage) bool { return s.grantsTwiceBesideAnAddedEdge(false, s.Active(), func() {}) })
 }
+
+// The edges that know better answer questions, but their reports are late.
+func TestMembersWhoseOldPlanGaveThemNoEdgeAskOtherNodes(t *testing.T) {
+	unused := func() *topology.Topology {
+		net := oneLinkWith(3)
+		for i := range net.Edges {
+			net.Edges[i].Paths = nil
+		}
+		return net
+	}
+	scriptOn(t, unused, 3, func(s *stage) {
+		members := s.Plan().Hosts()
+		putBack := s.snapshot(members...)
+		s.stop(rival)
+		s.changeAnyway(func(net *topology.Topology) { net.Edges = oneLinkWith(3).Edges })
+		s.bookMost()
+		putBack()
+		planAt := s.Now() + 500*time.Millisecond
+		s.delay(5*time.Second, func(from, _ unit.NodeID, m wire.Message) bool {
+			return is[*wire.NewPlan](m) && s.Now() < planAt || from != rival && is[*wire.Report](m)
+		})
+		s.startAll(append(members, rival)...)
+		if s.admitsMost(rival) {
+			s.fatalf("the link is granted twice")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
@@ -45,9 +47,13 @@ func (s *stage) loseTheBar(wiped bool, blocked func(from, to unit.NodeID, m wire
 	original.Resume()
 }
 
-// bothGrant asks with a revision, as a lost session does, since an edge that has lost its disk refuses other new ids.
-func (s *stage) bothGrant(edge unit.NodeID) (admitted bool) {
+func (s *stage) bothGrant(edge unit.NodeID) bool {
 	s.obtain(2*time.Second, "the clone grants most of the link", rival, s.request("out", most, time.Hour))
+	return s.admitsALostSession(edge)
+}
+
+// admitsALostSession asks for most of the link with a revision, since an edge that has lost its disk refuses other new ids.
+func (s *stage) admitsALostSession(edge unit.NodeID) (admitted bool) {
 	r := s.request("out", most, time.Hour)
 	r.Revision = 1
 	return s.Await(10*time.Second, 100*time.Millisecond, func() bool {
@@ -181,5 +187,64 @@ func TestACanvassFindsANodeThatWasWipedAfterItAnswered(t *testing.T) {
 		if s.Await(3*time.Second, tick, func() bool { _, _, led := s.Leader(plan.Arbiter); return led }) {
 			s.failf(check.Overbooked, "the clone leads without the original's last promise")
 		}
+	})
+}
+
+// The holder gives the clone its bar while it waits for its backups, whose closed log has an earlier one.
+func TestANodeThatInheritsAClosedLogKeepsTheBarThatItHasJustGiven(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		id := s.Plan().Hosts()[0]
+		s.stop(holder)
+		s.Move(holder)
+		s.Machines[holder].Disk.Wipe()
+		s.Check.Excuse(holder)
+		s.Run(10 * time.Second)
+		original := s.Machines[id]
+		image := original.Disk.Image()
+		original.Pause()
+		clone := s.Replace(id)
+		clone.Disk.RollBack(image)
+		original.Shuns = s.Others(holder)
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return to == holder && m.Class() == wire.ClassBackup || from == id && to == holder && is[*wire.Standing](m)
+		}
+		s.startAll(holder, id)
+		s.within(10*time.Second, "the clone leads", func() bool { v, _ := s.Node(id).Steward(plan.Arbiter, false); return v.Leading })
+		clone.Shuns = []unit.NodeID{holder}
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return m.Class() != wire.ClassBackup && cutOffWithTheOriginal(from, to, m)
+		}
+		s.within(10*time.Second, "the holder inherits", func() bool { return s.Node(holder).Edge().Proof == recovery.SealedLog.String() })
+		original.Resume()
+		s.expectOneGrant(holder)
+	})
+}
+
+func TestANodeThatWaitsForTheOthersBarsSaysSo(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		s.loseTheBar(true, cutOffWithTheOriginal)
+		s.Run(5 * time.Second)
+		if waiting := s.Node(holder).Edge().Waiting; !strings.Contains(waiting, "edge-1, edge-2") {
+			s.fatalf("it is waiting for %s", waiting)
+		}
+	})
+}
+
+// To the two that were wiped and the original, there is no clone, and the third edge is dark.
+func TestKnownIssueMostNodesThatAreWipedAndReachOnlyTheOriginalOfALoneMemberHeedIt(t *testing.T) {
+	knownIssue(t, oneLinkWith(1), func(s *stage) bool {
+		const third = rival + 1
+		s.Run(backupLimit)
+		original := s.cloneLoneMember()
+		original.Pause()
+		for _, id := range []unit.NodeID{holder, third} {
+			s.snapshot(id)()
+			s.Machines[id].Disk.Wipe()
+		}
+		s.Machines[original.ID].Shuns, original.Shuns = []unit.NodeID{holder, third}, []unit.NodeID{rival}
+		s.Net.Blocked = func(from, to unit.NodeID, _ wire.Message) bool { return from == rival && (to == holder || to == third) }
+		s.startAll(holder, third)
+		original.Resume()
+		return s.bothGrant(holder)
 	})
 }

@@ -1,0 +1,72 @@
+package rig_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+	"headroom/internal/lab/sim/rig"
+)
+
+// In these stories a steward's only member is cloned, and the plan changes while the original still leads the Arbiter.
+
+// The original learns the plan from the holder before it meets that node's bar, and gives itself leave to found the steward.
+func TestTheOriginalOfALoneMemberDoesNotFoundAnAddedStewardToo(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		original := s.cloneLoneMember()
+		original.Pause()
+		clone := s.Machines[original.ID]
+		s.Net.Blocked, clone.Shuns = nil, nil
+		next := s.edited(func(net *topology.Topology) {
+			net.Links = append(net.Links, topology.Link{ID: "added", Capacity: capacity})
+			for i := range net.Edges {
+				net.Edges[i].Paths = []topology.Path{{Name: "out", Links: []unit.LinkID{1}}}
+			}
+		})
+		added := unit.StewardID(len(next.Stewards))
+		next.Links[1].Steward = added
+		next.Stewards = append(slices.Clone(next.Stewards), plan.Steward{Name: "added", Founders: next.Hosts(), FoundedAt: s.Time()})
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return from == clone.ID && to == holder && !is[*wire.RaftProbe](m)
+		}
+		s.propose(next)
+		s.expectLeader(added)
+		clone.Shuns = []unit.NodeID{holder}
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+			return is[*wire.Barred](m) || m.Class() == wire.ClassBackup
+		}
+		original.Resume()
+		s.Run(5 * time.Second)
+		if rig.NodeOn(original).Plan().Version != next.Version {
+			s.fatalf("the plan did not reach the original")
+		}
+		s.expectOneGrant(holder)
+	})
+}
+
+// To the original, every other node is dark, and an apply may be what mends that. Plans then spread by their versions alone.
+func TestKnownIssueTheOriginalOfALoneMemberTakesAppliesThatUndoTheClones(t *testing.T) {
+	knownIssue(t, oneLinkWith(1), func(s *stage) bool {
+		original := s.cloneLoneMember()
+		s.Net.Blocked, s.Machines[original.ID].Shuns, original.Shuns = nil, nil, s.Others()
+		s.edit(func(net *topology.Topology) { net.Links[core].Capacity = capacity / 2 })
+		for range 2 {
+			n := rig.NodeOn(original)
+			net := placement.Topology(n.Plan())
+			net.Lease += time.Minute
+			next, _, err := placement.Change(n.Plan(), net, s.Time())
+			if err != nil {
+				s.fatalf("%v", err)
+			}
+			original.Do(func() { _ = n.ProposePlan(next) })
+			s.Run(time.Second)
+		}
+		original.Shuns = nil
+		return s.admitsMost(rival)
+	})
+}
