@@ -51,4 +51,15 @@ The disk and the request are the same in both histories, so no rule keeps both p
 **A draining node is no witness.** A model reading the code took it for a needless cost that a node whose only peers are draining counts as a cluster of one. But such a peer keeps no copy of its log, and leaves its stewards within seconds.
 With the guard lifted for that case, `TestADrainingNodeIsNoWitnessOfTheLastEdge` books 18 tenths of a link.
 
-**What is left.** A snapshot whose plan already has a second node is not a cluster of one, even if that node has never run. Nor is growth refused when a refounding of `core-s1` brings back a newer plan from the cluster's folder.
+## A second node that has never run
+
+A model reading the code found it. The only edge was put back after an `apply` had added a second, and before that one first started. The plan, from the snapshot or from the new node, lifted the guard, and 14 tenths of a link were booked.
+
+**Cause.** The guard went by the plan. A node is a witness only once it has joined the steward.
+
+**Fix.** The guard also holds while the edge in doubt is some steward's only voter (`steward/unwitnessed.go`). That steward then takes no new member, checks in no other edge and grants to none.
+A mark in the ledger was weighed, and is not needed: a group that cannot grow keeps its leader, which sees its own edge's doubt. A steward that was refounded on one edge of many is exempt, since it fences them all.
+
+**Tests.** `TestANodeThatHasNeverRunIsNoWitnessOfTheFirstEdge` in `edge`, and `TestAClusterOfOneGrowsOnlyOnceItsDoubtHasEnded` in the rig. Both fail without the fix.
+
+**Cost.** If the first edge loses power on an untrusted disk between that `apply` and the second node's joining, neither admits anything new until `fence end --keep-restored`, or for `max_ttl + lease`. `status` says so.

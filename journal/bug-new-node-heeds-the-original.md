@@ -11,7 +11,7 @@ It waits a second for those that are dark. If it then knows of no bar at all, as
 
 - Bars are no longer taken from copies, since the original's copy holds an old one that would pass for the disk's own.
 - The canvass has a second round. A node that was wiped after its answer may have asked nodes that the first had yet to reach.
-- A node that inherited a closed log dropped a bar that it had given meanwhile. It now keeps it. That was found by reading, and has no test.
+- A node that inherited a closed log dropped a bar that it had given meanwhile. It now keeps it. `TestANodeThatInheritsAClosedLogKeepsTheBarThatItHasJustGiven` fails without that.
 
 | Option | Verdict |
 | --- | --- |
@@ -24,6 +24,26 @@ It waits a second for those that are dark. If it then knows of no bar at all, as
 **Cost.** Only clusters with one steward machine pay. An edge checks in about 100 ms later, or a second later while a node that it asks is dark. A new or wiped edge gets no quota while most of the other edges are dark and none that answers holds a bar.
 Taking the dark ones out of the topology ends that. A lone member's start without proof takes one more round trip. No format changes.
 
+## Holes in that fix
+
+A model tester found the first four on real processes. The last was found by reading. Each test is in the rig, and fails without its fix.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a refounding on the last machine, no edge was served while most nodes were dark (`refound-on-last-machine-serves-nobody.py`). | Having no bar was taken for having lost one. A new generation has none. | Only a log that began empty needs most of the others, and only until all of its stewards have checked it in. | `TestEdgesThatHaveServedHeedTheLastMachineAfterARefoundingWhileMostNodesAreDark` |
+| The same after an upgrade (`upgrade-with-dark-edges-serves-nobody.py`). | Nor has an earlier release's log, or one that served under many machines. | The same. | `TestAnEdgeThatHasServedUnderManyMachinesHeedsTheLastWhileTheOthersAreDark` |
+| A re-imaged edge booked 122% (`old-plan-skips-the-inquiry.py`). | It asked the nodes of its folder's plan, which were none. | An inquiry ends only once the node has its peers' plan, and begins again when a plan adds nodes. | `TestAWipedNodeAsksTheNodesOfTheLatestPlan` |
+| An edge that was drained and brought back while it was cut off booked 162% (`missed-draining-skips-the-inquiry.py`). | It never saw itself draining. | It asks again when its plan skips a version. Since it may reach the original first, a lone member gives a draining edge no quota and renews no horizon for it. | `TestANodeThatMissedItsOwnDrainingTakesNoGrantFromTheOriginal` |
+| The original and the clone both founded an added steward. | Each had leave from its own Arbiter, and a first founder skipped the canvass. | The only steward machine canvasses then too. | `TestTheOriginalOfALoneMemberDoesNotFoundAnAddedStewardToo` |
+
+`status` named only the steward while a node waited for the others. It now names them too (`TestANodeThatWaitsForTheOthersBarsSaysSo`).
+
+**Cost.** With one steward machine, an added steward leads only once every active node has answered, or after `attest`. After a plan that adds nodes, refills pause for a round trip, or a second while a node that is asked is dark.
+An edge's log has one more optional field.
+
+**An `apply` through the original** stays open. Cut off from all, it still orders plans, and they outrank the clone's once they are more. That undid a lowered capacity (`TestKnownIssueTheOriginalOfALoneMemberTakesAppliesThatUndoTheClones`).
+To the original, this is a lone machine whose edges are all dark or wrongly addressed, for which `apply` is the remedy. Refusing it there was weighed, and not built.
+
 ## What has no fix
 
 | Case | The harmless history | The harmful one |
@@ -32,4 +52,4 @@ Taking the dark ones out of the topology ends that. A lone member's start withou
 | Most nodes lose their bars, and reach none that has one | They were wiped, and there is no clone. | They were wiped after a canvass. |
 | The only edge that was promised anything since the copy is wiped with no backup | The copy is current. | It lacks that promise, as in [forgetful-stewards.md](forgetful-stewards.md). |
 
-`TestKnownIssueANodeThatIsPutBackAndReachesOnlyTheOriginalOfALoneMemberHeedsIt` shows the first. Chaos keeps clear of these three while the original's machine is on.
+`TestKnownIssueANodeThatIsPutBackAndReachesOnlyTheOriginalOfALoneMemberHeedsIt` shows the first, and `TestKnownIssueMostNodesThatAreWipedAndReachOnlyTheOriginalOfALoneMemberHeedIt` the second. Chaos keeps clear of these three while the original's machine is on.

@@ -8,9 +8,9 @@ A model reading the restraints on chaos found that two of them hid grants that w
 
 **Cause.** The edge answered the members' question from its old disk, a moment before it read the copy. A member's own edge was not asked again at all.
 
-**Fix.** A node that has just started puts that answer off until its backups have answered and their copies are read, for a second at most (`replica/summons.go`). Its own replicas wait likewise, and the members' nodes are asked like any other.
+**Fix.** A node that has just started puts that answer off until its backups have answered and their copies are read, for a second at most unless a copy is on its way (`replica/summons.go`). Its own replicas wait likewise, and the members' nodes are asked like any other.
 
-**Wrong guess.** Waiting for the first backup was not enough, since that one may have gone back too. Waiting for both always would slow a cold start beside a dead member, so a node is given no time if one of its backups is a member that is silent.
+**Wrong guess.** Waiting for the first backup was not enough, since that one may have gone back too. Waiting for both always would slow a cold start beside a dead member, so a node waits for just one if the other is a member that is silent.
 
 ## Members asked only the edges of their old plan
 
@@ -36,12 +36,24 @@ In the second the added edge stops the steward when it speaks. Holding every ele
 A member that lags may hold a committed entry that most of the others lack, which proves that one of them has gone back. It does not show how many. Stopping there was weighed and not built:
 one member that is put back, beside one that had been down, would then need a refounding, and with five members the proof is not always in one probe's hands.
 
-An entry is still missed if only a copy has it and takes over a second to read, or if the edge's other backup is a silent member. And members whose old plan gave the steward no edge ask nobody.
+## Three gaps in those fixes
+
+They had been named from reading. Each then granted a link twice, or rewrote the ledger, in a story of the rig.
+
+| Gap | Fix | Test, which fails without it |
+| --- | --- | --- |
+| The copy takes over a second to read. | A witness tells the members that it is reading, and is given up to 5 s. | `TestAnEdgeThatIsPutBackFinishesReadingASlowCopyBeforeItBearsWitness` |
+| The edge's other backup is a silent member, so it was given no time. | It waits for one backup, and reads that. Waiting for both broke the limit on a cold start beside a dead member. | `TestAnEdgeThatIsPutBackReadsOneBackupAlthoughTheOtherIsASilentMember` |
+| The old plan gave the steward no edge, so its members asked nobody. | They ask the other nodes. | `TestMembersWhoseOldPlanGaveThemNoEdgeAskOtherNodes` |
+
+**Cost.** After a blackout, an election waits up to 5 s for a witness that is reading a copy, and a second for one whose backups are both dark.
+
+**What is left.** An edge that hears no backup for a second is just as after a power loss beside dead backups (`TestKnownIssueAnEdgeThatIsPutBackAndHearsNoBackupForASecondBearsFalseWitness`).
+A copy that takes over 5 s is missed by choice, since one narrow line could otherwise keep a whole steward down after each blackout (`TestKnownIssueAnEdgeThatIsPutBackAndReadsACopyForOverFiveSecondsBearsFalseWitness`).
 
 ## Three more leads from reading
 
-- **A second node that has never run** is confirmed, and open. Its peer is put back, it starts, and both believe the old ledger. If the snapshot names it, the disks are just as after a power loss. If the snapshot is older, the node brings the plan with it,
-  which lifts the guard of [a cluster of one](bug-cluster-of-one-is-put-back.md). Keeping that guard would need the ledger to bar new grants to both edges while it lets renewals through, which was not tried. `TestKnownIssueAnEdgeThatIsPutBackBeforeItsOnlyPeerHasRunGrantsTwice` shows both.
+- **A second node that has never run** was confirmed, and is fixed in [a cluster of one](bug-cluster-of-one-is-put-back.md).
 - **Growth by a refounding** adds nothing to that. It is not vetted, but needs `core-s1` to have no leader, and the new node's own start brings the same plan. After a declared put-back it is safe: `TestAClusterOfOneThatGrowsByARefoundingGrantsNothingThatItHasForgotten`.
 - **`status` and a wiped member.** On real processes it lists one as having lost its replica. Only a folder that is as `init` made it, and has reached no other member, reads as rebooted. It cannot tell that from a first founding.
 

@@ -15,7 +15,7 @@ import (
 
 func TestEdgesThatHaveServedHeedTheLastMachineAfterARefoundingWhileMostNodesAreDark(t *testing.T) {
 	forgetful(t, 3, func(s *stage) {
-		lost := append(s.Plan().Hosts()[1:], rival+1)
+		lost := s.Others(holder, rival, s.Plan().Hosts()[0])
 		s.cutPower(lost)
 		s.refound(plan.Arbiter, lost...)
 		s.within(5*time.Second, "the holder is checked in", func() bool { return s.Node(holder).Edge().Accounts[0].CheckedIn })

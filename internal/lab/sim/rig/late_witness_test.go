@@ -86,7 +86,7 @@ func TestAnEdgeThatIsPutBackFinishesReadingASlowCopyBeforeItBearsWitness(t *test
 func TestAnEdgeThatIsPutBackReadsOneBackupAlthoughTheOtherIsASilentMember(t *testing.T) {
 	forgetful(t, 5, func(s *stage) {
 		s.cutPower(s.Plan().Nodes[holder].Backups[:1])
-		if s.grantsTwiceBesideLateCopies(darkBackups(500*time.Millisecond)) {
+		if s.grantsTwiceBesideLateCopies(darkBackups(500 * time.Millisecond)) {
 			s.failf(check.Overbooked, "the link is granted twice")
 		}
 	})
@@ -94,7 +94,7 @@ func TestAnEdgeThatIsPutBackReadsOneBackupAlthoughTheOtherIsASilentMember(t *tes
 
 // To the holder and the member, this is a power loss while the holder's backups are dark.
 func TestKnownIssueAnEdgeThatIsPutBackAndHearsNoBackupForASecondBearsFalseWitness(t *testing.T) {
-	knownIssue(t, oneLinkWith(1), func(s *stage) bool { return s.grantsTwiceBesideLateCopies(darkBackups(3*time.Second)) })
+	knownIssue(t, oneLinkWith(1), func(s *stage) bool { return s.grantsTwiceBesideLateCopies(darkBackups(3 * time.Second)) })
 }
 
 func TestKnownIssueAnEdgeThatIsPutBackAndReadsACopyForOverFiveSecondsBearsFalseWitness(t *testing.T) {
