@@ -12,12 +12,15 @@ import (
 
 func TestStatusSaysWhyAnEdgeAdmitsNoNewIds(t *testing.T) {
 	until := timestamppb.New(time.Now().Add(time.Hour))
-	for want, backups := range map[string][]*v1.Backup{
-		"After a mere power loss, run 'headroom fence end e0 --keep-restored'": nil,
-		"it may have lost releases": {{Edge: "e1"}},
+	minute, backups := timestamppb.New(time.Now().Add(time.Minute)), []*v1.Backup{{Edge: "e1"}}
+	for want, e := range map[string]*v1.GetEdgeResponse{
+		"After a mere power loss, run 'headroom fence end e0 --keep-restored'": {NoNewIdsUntil: until},
+		"no other node can say that its disk is current":                       {NoNewIdsUntil: until, Backups: backups},
+		"it may have lost releases":                                            {NoNewIdsUntil: minute, Backups: backups},
 	} {
 		var out strings.Builder
-		printRecovery(&out, &v1.GetEdgeResponse{Id: "e0", NoNewIdsUntil: until, DoubtUntil: until, Backups: backups})
+		e.Id, e.DoubtUntil = "e0", until
+		printRecovery(&out, e)
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("want %q in:\n%s", want, &out)
 		}

@@ -104,6 +104,11 @@ func (f *Fetcher) Stuck(now unit.Mono) bool {
 	return !f.Done && now.Sub(f.heardAt) > absentAfter+4*min(f.took, 2*absentAfter)
 }
 
+// MayBeQueued reports whether the next chunk may still be on a line that has carried earlier ones, however quick those were.
+func (f *Fetcher) MayBeQueued(now unit.Mono) bool {
+	return !f.Done && len(f.Frames) > 0 && now.Sub(f.heardAt) <= absentAfter+2*longestQueue
+}
+
 // Flush asks for the next chunk or polls when that is due, and returns when to call it again.
 func (f *Fetcher) Flush(now unit.Mono, e env.Env) unit.Mono {
 	if f.Done {
