@@ -8,6 +8,7 @@ import (
 	"headroom/internal/config/placement"
 	"headroom/internal/core/lineage"
 	"headroom/internal/core/plan"
+	"headroom/internal/core/steward"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -54,5 +55,34 @@ func TestFoundersThatLosePowerBeforeTheirFirstElectionKeepWhatTheyWereGiven(t *t
 			books := s.Check.Ledger(id)
 			return books.Generation > 0 && s.Books(north).Down && slices.Contains(books.Forfeits, forfeit)
 		})
+	})
+}
+
+func TestMostMembersKnowAConfirmedOrderAfterARestartWithNoLeader(t *testing.T) {
+	scriptOn(t, withMachines(1, 2, 3), 1, func(s *stage) {
+		s.Run(5 * time.Second)
+		id, leader := s.Plan().Links[core].Steward, s.leaderOf(core)
+		members := s.members(id)
+		var confirmed steward.Confirmation
+		s.SetLinkDown(core, true)
+		s.Machines[leader].Do(func() { confirmed, _ = s.Node(leader).Confirm(id) })
+		s.within(time.Second, "the order is confirmed", func() (done bool) {
+			s.Machines[leader].Do(func() { done, _ = confirmed() })
+			return done
+		})
+		s.Net.Blocked = func(_, _ unit.NodeID, _ wire.Message) bool { return true }
+		s.cutPower(members)
+		knowing := 0
+		for _, m := range members {
+			s.Start(m)
+			s.Run(100 * time.Millisecond)
+			if slices.ContainsFunc(s.Node(m).LinkStates(id), func(l wire.LinkState) bool { return l.Link == core && l.Down }) {
+				knowing++
+			}
+		}
+		if 2*knowing <= len(members) {
+			s.fatalf("%d of %d members could tell a refounding", knowing, len(members))
+		}
+		s.Net.Blocked = nil
 	})
 }
