@@ -7,3 +7,5 @@
 **Cause.** The command keeps its own compact copy of each reservation until it has sorted them, and that copy did not gain the new field. Its test compared whole messages, but none had a revision.
 
 **Fix.** The copy keeps the revision, for 8 bytes a row. `TestAListingInJSONIsOneListResponseSoonestFirst` in `internal/cli` now gives one.
+
+Another model tester found the same mistake with `linksKey` (`list-json-drops-links-key.py`), which left a script that restates a listed route open to [a rename](bug-regained-on-the-other-fibre.md). The copy now keeps it, and the same test fails without that.

@@ -35,12 +35,13 @@ type listed struct {
 
 type sharedTerms struct {
 	path, class, group    string
+	linksKey              string
 	links                 string // Separated by line breaks, which no name has.
 	unconfirmed, stranded bool
 }
 
 func (l *listing) add(r *v1.Reservation) {
-	key := sharedTerms{r.Path, r.Class, r.Group, strings.Join(r.Links, "\n"), r.Unconfirmed, r.Stranded}
+	key := sharedTerms{r.Path, r.Class, r.Group, r.GetLinksKey(), strings.Join(r.Links, "\n"), r.Unconfirmed, r.Stranded}
 	terms := l.shared[key]
 	if terms == nil {
 		if l.shared == nil {
@@ -69,11 +70,14 @@ func (l *listing) printJSON(out io.Writer, incomplete bool, eventCursor string) 
 	var text bytes.Buffer
 	for _, r := range l.rows {
 		text.Reset()
-		err := indentMessage(&text, "    ", &v1.Reservation{
+		shown := &v1.Reservation{
 			Id: r.id, Path: r.path, Links: strings.Split(r.links, "\n"), Kbps: r.kbps, ExpiresAt: timestamppb.New(r.expires.Std()),
 			Unconfirmed: r.unconfirmed, Class: r.class, Group: r.group, Owner: r.owner, Stranded: r.stranded, Revision: r.revision,
-		})
-		if err != nil {
+		}
+		if r.linksKey != "" {
+			shown.LinksKey = &r.linksKey
+		}
+		if err := indentMessage(&text, "    ", shown); err != nil {
 			return err
 		}
 		fmt.Fprint(w, separator, &text)

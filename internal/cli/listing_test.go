@@ -24,6 +24,7 @@ func reservationNumber(i int) *v1.Reservation {
 func TestAListingInJSONIsOneListResponseSoonestFirst(t *testing.T) {
 	odd := reservationNumber(1)
 	odd.Id, odd.Path, odd.Class, odd.Group, odd.Owner, odd.Stranded, odd.Unconfirmed = "a\"\n", "", "tv", "g", "o", true, true
+	odd.LinksKey = new("1r0.2r0.3r0")
 	for _, all := range [][]*v1.Reservation{nil, {reservationNumber(2), odd, reservationNumber(0)}} {
 		var l listing
 		for i := range all {
