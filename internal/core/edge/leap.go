@@ -23,6 +23,8 @@ type leap struct {
 
 	releasedAt  unit.Mono // The last release was acknowledged then.
 	confirmedAt unit.Mono // The log has been told of the peers' answers up to then.
+
+	steppedAt, readBy unit.Mono
 }
 
 func (e *Edge) origin() unit.Time { return e.clock.Now().Add(-time.Duration(e.clock.Mono())) }
@@ -57,7 +59,23 @@ func (e *Edge) outlastLeap() (mayForget bool) {
 		e.records.setRedating(false)
 	}
 	e.confirmReleases()
-	return !e.redating
+	return !e.mayHaveUnread() && !e.redating
+}
+
+// After a pause, a Reserve that came within its id's minute may still lie in a socket.
+const (
+	longestIdle = 2 * time.Second // A running edge takes a step sooner, to ping a peer or to tick its own steward.
+	readWithin  = 5 * time.Second
+)
+
+// mayHaveUnread reports whether the process has only just woken from a pause.
+func (e *Edge) mayHaveUnread() bool {
+	l, now := &e.leap, e.clock.Mono()
+	if l.steppedAt != 0 && now.Sub(l.steppedAt) > longestIdle {
+		l.readBy = now.Add(readWithin)
+	}
+	l.steppedAt = now
+	return now < l.readBy
 }
 
 func (e *Edge) redatePiece() (done bool) {
