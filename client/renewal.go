@@ -28,6 +28,7 @@ const (
 	reserveAgain      // The edge has lost the reservation.
 	putBack           // The edge has lost a Modify. The renewal counts only once the terms are back.
 	look              // An extend was refused, maybe for terms that a lost Modify had replaced.
+	shutOut           // The owner's Modify went unanswered. One that keeps the terms moves the revision, so that it cannot land later.
 )
 
 // renewal is where one session stands. The renewer's lock guards it.
@@ -46,6 +47,9 @@ type renewal struct {
 	named    uint64        // The latest revision when the last step was sent.
 	extended time.Time     // What until becomes after putBack.
 
+	open, shutting *v1.Reservation // A Modify from the first may still land. The last shutOut was for the second.
+	outdated       bool            // The step that is under way may show the reservation from before the owner's Modify.
+
 	queue *queue // Nil while a step is under way, and after the end.
 	index int
 }
@@ -56,6 +60,12 @@ func (s *Session) operation() *v1.Operation {
 	if r.named != r.terms.Revision { // The owner has set the terms meanwhile, so there may be nothing to mend.
 		r.step, r.named = extend, r.terms.Revision
 	}
+	switch r.outdated = false; {
+	case r.step == shutOut: // It went unanswered, and must not hold up the renewal.
+		r.step = extend
+	case r.step == extend && r.open != nil:
+		r.step, r.shutting = shutOut, r.open
+	}
 	noWait := new(durationpb.Duration) // The topology's would hold up the batch.
 	switch r.step {
 	case reserveAgain:
@@ -64,6 +74,8 @@ func (s *Session) operation() *v1.Operation {
 		return &v1.Operation{Call: &v1.Operation_Reserve{Reserve: request}}
 	case putBack:
 		return &v1.Operation{Call: &v1.Operation_Modify{Modify: r.terms.change(s.Reservation(), &v1.ModifyRequest{Wait: noWait})}}
+	case shutOut:
+		return &v1.Operation{Call: &v1.Operation_Modify{Modify: startingAt(r.open, &v1.ModifyRequest{Kbps: &r.open.Kbps, Wait: noWait})}}
 	case look:
 		return &v1.Operation{Call: &v1.Operation_Get{Get: &v1.GetRequest{Id: r.terms.Id}}}
 	}
@@ -78,6 +90,12 @@ func (s *Session) extension(ttl time.Duration) *v1.ExtendRequest {
 // settle takes the outcome of a step that was sent at some time, and says how long to wait before the next.
 func (s *Session) settle(sent time.Time, shown *v1.Reservation, err error) time.Duration {
 	r := &s.renewal
+	if r.step == shutOut { // Whatever the answer, the next extend shows which Modify came first.
+		if r.step = extend; r.open == r.shutting {
+			r.open = nil
+		}
+		return 0
+	}
 	if r.step == look && err == nil {
 		s.afterLook(shown)
 		return 0
@@ -122,7 +140,7 @@ func (s *Session) afterLook(shown *v1.Reservation) {
 // comes from a Modify that replaces the latest: an edge that has lost many quick changes may count on from below them.
 func (s *Session) see(shown *v1.Reservation, replaces uint64) {
 	if t := &s.renewal.terms; shown.Revision >= t.Revision || replaces == t.Revision {
-		t.take(shown)
+		t.Reservation = shown
 		s.shown.Store(shown)
 	}
 }

@@ -97,18 +97,23 @@ func (n *renewer) termsOf(s *Session) terms {
 }
 
 // modified takes the outcome of the owner's Modify. The session renews at once if it cannot be sure of the
-// terms, or if the edge has lost an extension.
-func (n *renewer) modified(s *Session, replaces uint64, shown *v1.Reservation, err error) {
+// terms, or if the edge has lost an extension. The last attempt started from one reservation, if that is known.
+func (n *renewer) modified(s *Session, replaces uint64, from, shown *v1.Reservation, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound
+	if MayHaveTakenEffect(err) && from.GetRevision() >= max(replaces, 1) { // A new revision must not hide a lost change.
+		s.renewal.open = from
+	}
 	if err == nil {
+		s.renewal.open = nil
 		unsure = shown.ExpiresAt.AsTime().Before(s.renewal.terms.ExpiresAt.AsTime())
 		latest := s.renewal.terms.Revision
 		if s.see(shown, replaces); unsure && s.renewal.terms.Revision != latest { // Otherwise a renewal has overtaken the answer.
 			n.shorten(s, shown.ExpiresAt.AsTime())
 		}
 	}
+	s.renewal.outdated = s.renewal.outdated || unsure
 	if unsure && s.renewal.queue == &n.resting {
 		heap.Remove(&n.resting, s.renewal.index)
 		n.rest(s, 0)
@@ -285,6 +290,9 @@ func (n *renewer) take(s *Session, sent time.Time, result *v1.Result) {
 	if status.Code(err) == codes.NotFound {
 		s.lose(err)
 		return
+	}
+	if s.renewal.outdated {
+		pause = 0
 	}
 	n.rest(s, pause)
 	n.learnClock(s)

@@ -88,7 +88,8 @@ func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
 func (s *Session) Err() error { return context.Cause(s.ctx) }
 
 // Modify changes the reservation, as Client.Modify does. The request's id may be left out. After an error
-// that leaves the outcome open, the session renews at once, and Reservation then shows what the edge holds.
+// that leaves the outcome open, the session shuts that attempt out unless it has landed, which moves the revision.
+// It then renews, and Reservation shows what the edge holds.
 func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Reservation, error) {
 	select {
 	case s.changing <- struct{}{}:
@@ -97,21 +98,30 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	latest := s.client.renewer.termsOf(s)
-	r, err := s.modify(ctx, latest, latest.Reservation, request)
+	from, r, err := s.modify(ctx, latest, latest.Reservation, request)
 	if status.Code(err) == codes.DataLoss && s.Err() == nil {
 		if r, err = s.client.Reserve(ctx, latest.reserveAgain(s.ttl)); err == nil {
-			r, err = s.modify(ctx, latest, r, request)
+			from, r, err = s.modify(ctx, latest, r, request)
 		}
 	}
-	s.client.renewer.modified(s, latest.Revision, r, err)
+	s.client.renewer.modified(s, latest.Revision, from, r, err)
 	return r, err
 }
 
-func (s *Session) modify(ctx context.Context, latest terms, from *v1.Reservation, request *v1.ModifyRequest) (*v1.Reservation, error) {
+// modify also returns the reservation that its last attempt started from, or nil if it has not seen that revision.
+func (s *Session) modify(ctx context.Context, latest terms, from *v1.Reservation, request *v1.ModifyRequest) (started, shown *v1.Reservation, err error) {
 	if request.GetRevision() != 0 {
-		return s.client.Modify(ctx, startingAt(&v1.Reservation{Id: from.Id, Revision: request.Revision}, request))
+		if request.Revision == from.Revision {
+			started = from
+		}
+		shown, err = s.client.Modify(ctx, startingAt(&v1.Reservation{Id: from.Id, Revision: request.Revision}, request))
+		return started, shown, err
 	}
-	return s.client.modifyFrom(ctx, from, func(from *v1.Reservation) *v1.ModifyRequest { return latest.change(from, request) })
+	shown, err = s.client.modifyFrom(ctx, from, func(from *v1.Reservation) *v1.ModifyRequest {
+		started = from
+		return latest.change(from, request)
+	})
+	return started, shown, err
 }
 
 // Release ends the session and its reservation. It may be repeated, and called after a loss. If it

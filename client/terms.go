@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -10,22 +9,11 @@ import (
 )
 
 // terms is the latest revision of a session's reservation, which it asks for again if the edge loses it.
-type terms struct {
-	*v1.Reservation
-	routed uint64 // The route has been the same since this revision, whatever its links are now called.
-}
+type terms struct{ *v1.Reservation }
 
-func (t *terms) take(r *v1.Reservation) {
-	rerouted := r.Revision != t.Revision && (r.Path != t.Path || r.Path == "" && !t.sameLinks(r))
-	if rerouted || r.Revision < t.routed {
-		t.routed = r.Revision
-	}
-	t.Reservation = r
-}
-
-// sameLinks goes by the names too, since an edge of an earlier release gives no key.
-func (t *terms) sameLinks(r *v1.Reservation) bool {
-	return r.GetLinksKey() == t.GetLinksKey() && slices.Equal(r.Links, t.Links)
+// sameRoute goes by the key, since links can be renamed.
+func (t terms) sameRoute(r *v1.Reservation) bool {
+	return r.Path == t.Path && r.GetLinksKey() == t.GetLinksKey()
 }
 
 // reserveAgain asks for the reservation as it last was, and not as it began.
@@ -48,7 +36,7 @@ func (t terms) change(from *v1.Reservation, r *v1.ModifyRequest) *v1.ModifyReque
 	if r.Group == nil {
 		r.Group = &t.Group
 	}
-	if r.Path == "" && len(r.Links) == 0 && from.Revision < t.routed {
+	if r.Path == "" && len(r.Links) == 0 && !t.sameRoute(from) {
 		r.Path, r.Links, r.LinksKey = t.route()
 	}
 	return r

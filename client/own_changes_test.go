@@ -1,0 +1,142 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	v1 "headroom/api/headroomv1"
+	"headroom/client"
+)
+
+// mover also takes a Modify's route. The key of its links is the first one's name.
+type mover struct{ *keeper }
+
+func (m mover) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	if _, err := m.keeper.Modify(ctx, r); err != nil {
+		return nil, err
+	}
+	m.with(func() {
+		if r.Path != "" {
+			m.held.Path, m.held.LinksKey = r.Path, nil
+		} else if len(r.Links) > 0 {
+			m.held.Path, m.held.LinksKey = "", &r.Links[0]
+		}
+	})
+	return &v1.ModifyResponse{Result: &v1.ModifyResponse_Admitted{Admitted: m.holds()}}, nil
+}
+
+func (m mover) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	return applyBatch(ctx, m, batch), nil
+}
+
+func TestASessionPutsBackItsRouteOverOneThatItNeverSaw(t *testing.T) {
+	for name, c := range map[string]struct{ own, others *v1.ModifyRequest }{
+		"paths":             {&v1.ModifyRequest{Path: "a"}, &v1.ModifyRequest{Id: "r1", Path: "b"}},
+		"links":             {&v1.ModifyRequest{Links: []string{"a"}}, &v1.ModifyRequest{Id: "r1", Links: []string{"b"}}},
+		"links over a path": {&v1.ModifyRequest{Links: []string{"a"}}, &v1.ModifyRequest{Id: "r1", Path: "b"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := mover{new(keeper)}
+			s := startSession(t, m)
+			mustModify(t, s.Modify, c.own)
+			_, _ = m.Modify(t.Context(), c.others)
+			restored := m.holds()
+			mustModify(t, s.Modify, c.own)
+			want := m.holds()
+			m.with(func() { m.held = restored })
+			time.Sleep(sessionTTL / 2)
+			if got := m.holds(); s.Err() != nil || got.Path != want.Path || got.GetLinksKey() != want.GetLinksKey() {
+				t.Errorf("%s: the edge holds %v, and the session has %v", name, got, s.Err())
+			}
+		})
+	}
+}
+
+// paused holds back each answer to a renewal or a Modify while its gate is shut.
+type paused struct {
+	*keeper
+	gate     chan struct{}
+	renewing chan struct{}
+}
+
+func (p paused) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	defer func() { <-p.gate }()
+	return p.keeper.Modify(ctx, r)
+}
+
+func (p paused) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	answer := applyBatch(ctx, p, batch)
+	select {
+	case p.renewing <- struct{}{}:
+	case <-p.gate:
+	}
+	<-p.gate
+	return answer, nil
+}
+
+func TestARenewalFromBeforeAnUnansweredModifyIsRepeatedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := paused{new(keeper), make(chan struct{}), make(chan struct{})}
+		s := startSession(t, p)
+		<-p.renewing
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := s.Modify(ctx, toRate(25000)); !client.MayHaveTakenEffect(err) {
+			t.Errorf("Modify gave %v", err)
+		}
+		close(p.gate)
+		if time.Sleep(time.Second); !proto.Equal(s.Reservation(), p.holds()) || p.holds().Kbps != 25000 {
+			t.Errorf("the session shows %v, and the edge holds %v", s.Reservation(), p.holds())
+		}
+	})
+}
+
+func TestAnUnansweredModifyCannotLandAfterTheSessionHasShownItsOutcome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		s := startSession(t, k)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		slow := toRate(25000)
+		slow.Wait = durationpb.New(2 * time.Second)
+		if _, err := s.Modify(ctx, slow); !client.MayHaveTakenEffect(err) {
+			t.Errorf("Modify gave %v", err)
+		}
+		if time.Sleep(3 * time.Second); !proto.Equal(s.Reservation(), k.holds()) {
+			t.Errorf("the session shows %v, and the edge holds %v", s.Reservation(), k.holds())
+		}
+	})
+}
+
+// deafToModify renews, and can never take a Modify.
+type deafToModify struct{ *keeper }
+
+func (deafToModify) Modify(context.Context, *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	return nil, errGateway
+}
+
+func (d deafToModify) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	if batch.Operations[0].GetModify() != nil {
+		return nil, errGateway
+	}
+	return applyBatch(ctx, d, batch), nil
+}
+
+func TestShuttingOutAModifyHoldsUpNoRenewal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := deafToModify{new(keeper)}
+		s := startSession(t, d)
+		_, _ = s.Modify(t.Context(), toRate(25000))
+		time.Sleep(3 * sessionTTL)
+		d.with(func() {
+			if s.Err() != nil || d.renewals > 20 {
+				t.Errorf("after %d renewals the session has %v", d.renewals, s.Err())
+			}
+		})
+	})
+}
