@@ -72,6 +72,8 @@ type Node struct {
 	stopAt  unit.Mono // A stopping node closes its run by then, whether or not it still leads.
 	copied  bool      // The folder is a copy, and its replicas are still on disk.
 
+	neededBy []unit.StewardID // When the run closed, these had shown no majority without this node.
+
 	inherited map[unit.StewardID]ledger.Inheritance // It lasts as the order to refound does, until the founding saves it.
 	spreading spreading
 	memory    int64

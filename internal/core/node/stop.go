@@ -43,8 +43,8 @@ func (n *Node) Unbacked() error {
 	if owner, found := n.keeper.Orphan(n.clock.Mono()); found {
 		return fmt.Errorf("%w: it has a copy of the log of %s, which is not known to run, and that may be the last", edge.ErrUnbacked, n.Plan().Nodes[owner].Name)
 	}
-	if steward, found := n.host.Irreplaceable(); found {
-		return fmt.Errorf("%w: steward %s has no majority without it, so a new folder would need 'headroom refound', and edges may be fenced", edge.ErrUnbacked, n.Plan().Stewards[steward].Name)
+	if len(n.neededBy) > 0 {
+		return fmt.Errorf("%w: steward %s has shown no majority without it, so a new folder would need 'headroom refound', and edges may be fenced", edge.ErrUnbacked, n.Plan().Stewards[n.neededBy[0]].Name)
 	}
 	return nil
 }
@@ -63,7 +63,8 @@ func (n *Node) stop() unit.Mono {
 	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && n.host.Replacing() {
 		return until
 	}
-	if !n.closing && !n.alone {
+	if !n.closing {
+		n.neededBy = n.host.Indispensable()
 		n.warnOfMove()
 	}
 	n.closing = true
@@ -76,7 +77,7 @@ func (n *Node) stop() unit.Mono {
 }
 
 func (n *Node) warnOfMove() {
-	if needing := n.host.Indispensable(); len(needing) > 0 {
-		n.env.Note("a steward has no majority without this node; if its folder is moved or copied, 'headroom attest all' must follow the next start", "steward", n.Plan().Stewards[needing[0]].Name)
+	if len(n.neededBy) > 0 && !n.alone {
+		n.env.Note("a steward has no majority without this node; if its folder is moved or copied, 'headroom attest all' must follow the next start", "steward", n.Plan().Stewards[n.neededBy[0]].Name)
 	}
 }

@@ -117,6 +117,11 @@ func (r *rollCall) hear(m *wire.RaftProbeReply) {
 	}
 }
 
+// shirks reports whether a probe may be a roll call, and this replica's vote is not to be counted on.
+func (g *Group) shirks(m *wire.RaftProbe) bool {
+	return !m.Recovering && g.slot.fitness() == Unfit && !g.moved()
+}
+
 // present reports whether a member has answered, and knows the same roster. Otherwise it would go by another majority.
 func (g *Group) present(id wire.ReplicaID) bool { return g.rollCall.answers[id] == g.roster.Index }
 
@@ -130,18 +135,8 @@ func (h *Host) OnTrial() (ids []unit.StewardID) {
 	return ids
 }
 
-// Irreplaceable returns a steward whose other voters are too few ever to rebuild this node's replica.
-func (h *Host) Irreplaceable() (_ unit.StewardID, found bool) {
-	for _, g := range h.groups {
-		if voters := g.roster.Voters; slices.Contains(voters, g.id) && len(voters)-1 < majority(len(voters)) {
-			return g.ID(), true
-		}
-	}
-	return 0, false
-}
-
 // Indispensable lists the stewards that have not shown a majority without this node, since Leave.
-// If its folder is moved, they may need an operator.
+// If its folder is moved or replaced, they may need an operator.
 func (h *Host) Indispensable() (ids []unit.StewardID) {
 	for _, g := range h.groups {
 		if g.indispensable() {

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/edge"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
 )
 
 // stopKeeps stops a node, and reports whether it says to keep its folder.
@@ -59,6 +60,31 @@ func TestAMemberOfAStewardOfTwoSaysToKeepItsFolder(t *testing.T) {
 				if s.Run(5 * time.Second); s.stopKeeps(0) != keep {
 					s.fatalf("the stop says to keep the folder: %v", !keep)
 				}
+			})
+		})
+	}
+}
+
+func TestAMemberOfAStewardOfThreeSaysToKeepItsFolderIfAnotherCannotVote(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*world.Machine)
+		keep  bool
+	}{
+		"the others are well":    {func(*world.Machine) {}, false},
+		"one is dead":            {(*world.Machine).PowerOff, true},
+		"one's disk has stalled": {func(m *world.Machine) { m.Disk.SetHealth(world.Stalled) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, withMachines(1, 2, 3), 1, func(s *stage) {
+				s.Run(5 * time.Second)
+				members := s.members(s.Plan().Links[core].Steward)
+				c.fault(s.Machines[members[0]])
+				s.refillOfCore(6*time.Second, 0)
+				s.Run(4 * time.Second)
+				if s.stopKeeps(members[1]) != c.keep {
+					s.fatalf("the stop says to keep the folder: %v", !c.keep)
+				}
+				s.Machines[members[0]].Disk.SetHealth(world.Healthy)
 			})
 		})
 	}
