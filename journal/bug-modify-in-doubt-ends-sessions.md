@@ -10,6 +10,8 @@ both got `not_found`, with ten minutes left of what had been acknowledged. Witho
 **Fix** (`edge/carried.go`). A change that keeps a restored expiry leaves an ending under the id and that expiry, with the restored stamp. Such an entry lapses as an overdue one, so it can be regained.
 An Extend moves the expiry, and the mark is then no longer found. Nor does it count once a late copy has shown a release. Endings are already logged, merged and forgotten with the doubt, so the format is the same.
 
+A model tester of the clients showed the same with an Extend that moves nothing (`short-extend-makes-stale-expiry-certain.py`). The fix covers it, as `TestAnExtendThatMovesNothingLeavesARestoredExpiryUncertain` shows.
+
 **In the Go client.** If the owner's own Modify stated an earlier expiry than the session knew, the session renewed at once, but kept its old deadline. If that renewal failed, `Done` stayed open past the stated expiry.
 The deadline now comes forward, unless a renewal has overtaken the answer.
 

@@ -24,7 +24,7 @@
 
 **Cost.** The log's state has one more optional number. A log without it is read as before.
 
-**What is left.** From reading: a stale copy of a run that was never confirmed still marks the doubt as forked from its own time, which has the same effect.
+A stale copy of a run that was never confirmed had the same effect, which was [fixed later](bug-a-log-speaks-for-too-much.md).
 
 ## A loop of reboots forgot the first loss
 

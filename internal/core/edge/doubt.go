@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/lineage"
+	"headroom/internal/core/recovery"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/work"
 )
@@ -14,6 +15,8 @@ import (
 // doubtJob makes every reservation Restored in a running edge, which answers nothing meanwhile. The log says so only
 // at the end, since a compaction may restate an entry as ordinary until then. A start before that is in doubt anyway.
 func (e *Edge) doubtJob() work.Job {
+	record := e.recovery.Record()
+	end := commonEndOf(&record)
 	return work.InOrder(
 		scanning(e.book.Scan, func(k book.Key, text []byte, entry book.Entry) {
 			if !entry.Restored {
@@ -26,7 +29,7 @@ func (e *Edge) doubtJob() work.Job {
 		}),
 		scanning(e.book.ScanDead, func(k book.Key, until unit.Time) {
 			if !isLapsedKey(k) { // A compaction that is under way restates neither of the two keys now.
-				e.records.restateTombstone(e.doubtTombstone(k, until, e.recovery.Record().Basis), until)
+				e.records.restateTombstone(e.doubtTombstone(k, until, end), until)
 			}
 		}),
 		func() bool {
@@ -44,9 +47,10 @@ func (e *Edge) noteDoubt(commonEvents uint64) {
 	e.compaction.wanted = true
 }
 
-// doubtAll is doubtJob for a start or a replay, when nothing has been counted yet. The book's history ends at the mark.
-func (m *image) doubtAll(end unit.Mark) {
+// doubtAll is doubtJob for a start or a replay, when nothing has been counted yet.
+func (m *image) doubtAll(record *recovery.Record) {
 	m.markRestored()
+	end := commonEndOf(record)
 	visit := func(k book.Key, until unit.Time) {
 		if !isLapsedKey(k) {
 			m.doubtTombstone(k, until, end)
@@ -57,17 +61,28 @@ func (m *image) doubtAll(end unit.Mark) {
 	}
 }
 
+// historyEnd is the point of an ancestry at which a book's tombstones hold.
+type historyEnd struct {
+	at   unit.Mark
+	runs lineage.Index
+}
+
+func commonEndOf(inDoubt *recovery.Record) historyEnd {
+	return historyEnd{inDoubt.CommonUpTo(inDoubt.Basis), inDoubt.Lineage.Index()}
+}
+
 // doubtTombstone makes an ended id a lapsed one. It stays dead, but cannot be called so for
 // certain: an incarnation that lacked this image may have admitted it again. It returns the tombstone's new key.
-func (m *image) doubtTombstone(k book.Key, until unit.Time, end unit.Mark) book.Key {
+func (m *image) doubtTombstone(k book.Key, until unit.Time, end historyEnd) book.Key {
 	m.book.Unend(k)
 	if m.endings.unsure(k) {
 		m.End(overdueKey(k), until)
 		return overdueKey(k)
 	}
 	m.End(lapsedKey(k), until)
-	if id := endedIDOf(k); m.endings.fits(id, endedBefore) {
-		m.endings.put(ending{id, lineage.StampAt(end)})
+	id := endedIDOf(k)
+	if at, found := m.endings.find(id); m.endings.fits(id, endedBefore) && (!found || lineage.Before(end.runs.Mark(at), end.at)) {
+		m.endings.put(ending{id, lineage.StampAt(end.at)})
 	}
 	return lapsedKey(k)
 }

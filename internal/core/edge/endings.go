@@ -37,8 +37,15 @@ func unsureIDOf(k book.Key) endedID { return endedID(^k[1]) }
 
 type ending struct {
 	id endedID
-	at lineage.Stamp
+	at lineage.Stamp // It may have the bit confirmedEnd.
 }
+
+// confirmedEnd is a bit that no stamp has. It says that a log which had the change at that stamp lacked the id, and not as an overdue one.
+const confirmedEnd lineage.Stamp = 1 << 63
+
+func (end ending) stamp() lineage.Stamp { return end.at &^ confirmedEnd }
+func (end ending) confirmed() bool      { return end.at&confirmedEnd != 0 }
+func (end ending) asConfirmed() ending  { return ending{end.id, end.at | confirmedEnd} }
 
 const (
 	endingBytes  = 16 // in a record
@@ -62,19 +69,24 @@ const (
 
 func (t *endings) count() int { return int(t.list.Len()) }
 
-func (t *endings) find(id endedID) (at lineage.Stamp, found bool) {
+func (t *endings) get(id endedID) (end ending, found bool) {
 	place, found := t.places[id]
 	if found {
-		at = t.list.At(place).at
+		end = *t.list.At(place)
 	}
-	return at, found
+	return end, found
+}
+
+func (t *endings) find(id endedID) (at lineage.Stamp, found bool) {
+	end, found := t.get(id)
+	return end.stamp(), found
 }
 
 // ofHolder reports whether one reservation has an ending of its own. It is overdue if that is an expiry, which a lost extension may have moved.
 func (t *endings) ofHolder(k book.Key, r call.Revision) (found, overdue bool) {
 	own, found := t.find(holderIDOf(k, r))
-	ended, _ := t.find(endedIDOf(k))
-	return found, found && own == ended
+	ended, _ := t.get(endedIDOf(k))
+	return found, found && own == ended.stamp() && !ended.confirmed()
 }
 
 // unsure reports whether an id's last end was an expiry in a run that was not confirmed.
@@ -131,7 +143,7 @@ func (rec *recorder) forgetSpentEndings() {
 	}
 }
 
-// recordEnding keeps and logs an ending if its claim allows. It must be later than any that the id has.
+// recordEnding keeps and logs an ending if its claim allows. It must be no earlier than any that the id has.
 func (rec *recorder) recordEnding(end ending, c claim) {
 	if !rec.keepsEndings() || !rec.endings.fits(end.id, c) {
 		return
@@ -151,14 +163,12 @@ func (e *Edge) recordEnd(k book.Key, was *book.Entry) {
 }
 
 func (e *Edge) recordEndOf(id endedID, was *book.Entry) {
-	if _, outdates := e.endings.find(id); !outdates && !e.recovery.TakesCopies() {
-		return
-	}
 	c := endedAnew
 	if was.Rate == 0 {
 		c = endedUnknown
 	}
 	switch {
+	case !e.recovery.TakesCopies(): // If its proof fails, the run's tombstones hold only as far as where it began.
 	case was.Restored, !e.endings.fits(id, c) && e.awaitsCopy():
 		c = endedSurely
 	case !e.endings.fits(id, c):

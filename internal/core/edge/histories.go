@@ -16,6 +16,7 @@ import (
 //   - Of two live entries, the one with the later stamp stands.
 //   - An entry has ended if the other history has the id ended at or after its stamp.
 //   - So has one that the other history lacks, if that reflects its stamp or has an operator's word about it.
+//   - That goes for one that is overdue too, unless the other history has it live or overdue as well.
 //
 // Everything that a merge takes keeps its stamp, so the book is the same in whichever order copies come, and however late.
 // No id depends on another, so requests may be decided between any two. See journal/ordered-histories.md.
@@ -25,13 +26,14 @@ type merger struct {
 
 	ours, their, both lineage.Index // A copy that is not whole reflects nothing, since any id may be missing from it.
 	theirWord         lineage.Word
-	unannounced       bool // An entry has been taken since the stream of events was last broken.
+	liveInTheirs      map[endedID]bool // Of the ids that the book has endings for, the copy has these live.
+	unannounced       bool             // An entry has been taken since the stream of events was last broken.
 }
 
 // mergeJob returns the work of a merge.
 func (e *Edge) mergeJob(theirs *image) work.Job {
 	own := e.recovery.Record().Lineage
-	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index()}
+	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index(), liveInTheirs: map[endedID]bool{}}
 	if theirs.whole {
 		m.their, m.theirWord = theirs.replayed.Lineage.Index(), theirs.replayed.Word
 	}
@@ -45,10 +47,13 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 		e.records.saveState()
 		e.router.rebind(e.plan, e.state.Plan)
 	}
+	var ourEndings work.Job
 	return work.InOrder(
 		scanning(e.book.Scan, m.weighOurs),
+		func() bool { ourEndings = work.Count(e.endings.count(), m.weighOurEnding); return true }, // Any later one may be of an entry that the copy brings.
 		m.announcing(scanning(theirs.book.Scan, m.weighTheirs)),
-		work.Count(theirs.endings.count(), func(i int) { m.takeEnding(*theirs.endings.list.At(uint32(i)), endedSurely) }),
+		func() bool { return ourEndings() },
+		work.Count(theirs.endings.count(), func(i int) { m.weighTheirEnding(*theirs.endings.list.At(uint32(i))) }),
 		scanning(theirs.book.ScanDead, m.takeTombstone),
 		func() bool { e.planMoves(); return true },
 	)
@@ -92,8 +97,10 @@ func (m *merger) before(a, b lineage.Stamp) bool {
 	return lineage.Before(m.both.Mark(a), m.both.Mark(b))
 }
 
-// theirEnd is the last point of the copy, at which all its tombstones hold.
-func (m *merger) theirEnd() lineage.Stamp { return lineage.StampAt(m.theirs.replayed.Lineage.Head()) }
+// theirEnd is the last point of the copy at which all its tombstones hold.
+func (m *merger) theirEnd() lineage.Stamp {
+	return lineage.StampAt(m.theirs.replayed.CommonUpTo(m.theirs.replayed.Lineage.Head()))
+}
 
 // forfeited reports whether an operator has freed the quota that a change was made from.
 func (m *merger) forfeited(r *route, change lineage.Stamp) bool {
@@ -103,15 +110,18 @@ func (m *merger) forfeited(r *route, change lineage.Stamp) bool {
 	})
 }
 
-// weighOurs ends an entry of the book that the copy has seen end. If the copy has an ending of that very reservation,
-// then it decides whether that one may be regained, and the copy's tombstones whether another may.
+// weighOurs ends an entry of the book that the copy has seen end. Unless only an operator's word ends it,
+// the entry leaves no bar to a regain, which is judged as if the copy had come first.
 func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
+	if end, found := m.theirs.endings.get(endedIDOf(k)); found { // Afterwards the book may lack the id for no other reason.
+		m.takeEnding(end, endedSurely)
+	}
 	if !entry.Restored || !m.overruled(k, &entry) {
 		return
 	}
-	ownEnding := m.endedSince(m.theirs, holderIDOf(k, entry.Revised()), entry.Stamp) && !m.forfeited(m.e.routeOf(&entry), entry.Stamp)
+	seenToEnd := (m.their.Reflects(entry.Stamp) || m.hasEnded(m.theirs, k, &entry)) && !m.forfeited(m.e.routeOf(&entry), entry.Stamp)
 	m.e.end(k, entry, call.Dropped, m.e.deadUntil())
-	if ownEnding {
+	if seenToEnd {
 		m.e.allowRegain(lapsedKey(k))
 	}
 }
@@ -129,6 +139,9 @@ func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
 // weighTheirs takes an entry of the copy, unless the book knows of a later change.
 func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 	e, theirRoute := m.e, m.theirs.routes.byNumber[entry.Route]
+	if _, found := e.endings.find(endedIDOf(k)); found {
+		m.liveInTheirs[endedIDOf(k)] = true
+	}
 	own, state := e.book.Find(k)
 	switch {
 	case m.ours.Reflects(entry.Stamp):
@@ -158,8 +171,35 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 	m.unannounced = true
 }
 
+// confirms reports whether a history that lacks an id has seen it end for certain, although an ending may call it only overdue.
+// An ending of its own speaks against that even from an earlier stamp, which is where a carried expiry leaves one.
+func confirms(history *image, runs lineage.Index, end ending) bool {
+	own, found := history.endings.get(end.id)
+	return runs.Reflects(end.stamp()) && (!found || own.confirmed())
+}
+
+func (m *merger) weighOurEnding(place int) {
+	m.e.pacer.Spend(work.Lookup)
+	if place >= m.e.endings.count() { // The doubt has ended.
+		return
+	}
+	if end := *m.e.endings.list.At(uint32(place)); !m.liveInTheirs[end.id] && confirms(m.theirs, m.their, end) {
+		m.takeEnding(end.asConfirmed(), endedSurely)
+	}
+}
+
+// weighTheirEnding relies on weighOurs to have taken those of the ids that the book had live.
+func (m *merger) weighTheirEnding(end ending) {
+	m.e.pacer.Spend(work.Lookup)
+	if confirms(m.e.image, m.ours, end) {
+		end = end.asConfirmed()
+	}
+	m.takeEnding(end, endedSurely)
+}
+
+// takeEnding keeps an ending if it says more than the book's.
 func (m *merger) takeEnding(end ending, c claim) {
-	if !m.endedSince(m.e.image, end.id, end.at) {
+	if own, _ := m.e.endings.get(end.id); !m.endedSince(m.e.image, end.id, end.stamp()) || end != own && end == own.asConfirmed() {
 		m.e.records.recordEnding(end, c)
 	}
 }

@@ -199,7 +199,7 @@ func (m *image) Note(tag byte, body []byte) error {
 	case (tag == noteListed || tag == noteUnlisted) && len(body)%routeMarkBytes == 0:
 		m.listed.replayNote(tag, body)
 	case tag == noteDoubt && m.replayed != nil:
-		m.doubtAll(m.replayed.Basis)
+		m.doubtAll(m.replayed)
 	case tag == noteKeep:
 		m.keepAll(m.nextStamp())
 	case tag == noteClear && len(body) == 8:

@@ -16,11 +16,11 @@ import (
 // Such a request is no delayed copy of the first, so an expiry that the edge is not sure of does not keep it out.
 func (e *Edge) unregainable(r *call.Request, k book.Key, state book.State) *call.Answer {
 	switch absence := e.absent(k, state); {
-	case absence.Outcome != call.MaybeLost, state == book.Dead, e.endedBeforeLoss(k):
+	case absence.Outcome != call.MaybeLost, state == book.Dead:
 		return absence
 	case e.sawEnd(k, r.Revision):
 		return &notFound
-	case e.mayHaveEnded(k):
+	case e.endedBeforeLoss(k), e.mayHaveEnded(k):
 		return absence
 	case e.crowded():
 		return e.outOfMemory()
@@ -36,11 +36,8 @@ func (e *Edge) sawEnd(k book.Key, revision call.Revision) bool {
 	if found, overdue := e.endings.ofHolder(k, revision); found {
 		return !overdue
 	}
-	if record.Forked {
-		return revision.Passed() <= min(record.Unrivalled, record.ReachesForAll())
-	}
 	ender, found := e.enderOf(k)
-	return revision.Passed() <= record.ReachesForAll() || found && revision.Passed() <= record.Reaches(ender)
+	return record.Covers(revision.Passed()) || found && record.CoversSince(ender, revision.Passed())
 }
 
 // mayHaveAnotherHolder reports whether a Release names one reservation of an id whose others the edge may have lost.

@@ -222,3 +222,13 @@ func TestALateCopyBringsTheSuccessorOfARestoredHolderThatWasReleased(t *testing.
 	c.expectStanding(later)
 	c.expectOutcome(regaining(alone), call.NotFound)
 }
+
+func TestAReleaseFromJustBeforeALossIsCertainToItsHolder(t *testing.T) {
+	c := newCluster(t, network{})
+	released := c.must(0, c.reserve("tv", 8*mbps))
+	c.Run(time.Second)
+	c.release(0, released)
+	c.Run(time.Second)
+	c.wipe(0)
+	c.expectOutcome(regaining(released), call.NotFound)
+}

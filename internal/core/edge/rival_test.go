@@ -19,8 +19,12 @@ func (c *cluster) stopCleanly() {
 
 // inheritStaleCopy has the first edge take over a closed copy, while the backup that has the later run is cut off.
 func (c *cluster) inheritStaleCopy(later func()) (arrive func()) {
-	backups := c.node(0).Plan().Nodes[0].Backups
 	c.Run(time.Second)
+	return c.inheritStaleCopyAtOnce(later)
+}
+
+func (c *cluster) inheritStaleCopyAtOnce(later func()) (arrive func()) {
+	backups := c.node(0).Plan().Nodes[0].Backups
 	c.stopCleanly()
 	c.cutOff[backups[0]] = true
 	c.start(0)

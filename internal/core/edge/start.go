@@ -77,7 +77,7 @@ func Open(c Config, logs map[disk.LogID]disk.Contents, now unit.Instant) (*Edge,
 	verdict := e.recovery.Verdict()
 	if verdict.Proof == recovery.NoProof {
 		e.enterDoubt()
-		e.doubtAll(e.recovery.Record().Basis)
+		e.doubtAll(new(e.recovery.Record()))
 		e.noteDoubt(e.commonEnd())
 	} else {
 		e.beginRun()

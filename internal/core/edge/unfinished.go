@@ -71,7 +71,7 @@ func (m *image) lackedBy(part *image) *remainder {
 	})
 	for place := range m.endings.list.Len() {
 		end := m.endings.list.At(place)
-		if at, found := part.endings.find(end.id); !found || at != end.at {
+		if stated, _ := part.endings.get(end.id); stated != *end {
 			r.endings = append(r.endings, place)
 		}
 	}

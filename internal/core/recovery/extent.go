@@ -18,6 +18,14 @@ type Extent struct {
 	Heard       unit.Mark // Some other node has heard of them up to here.
 }
 
+// ownExtent is what a whole log that reaches a time has of its own incarnation. Until its proof is confirmed, it may lack all that a rival did.
+func (r *Record) ownExtent(reaches unit.Time) Extent {
+	if r.Unconfirmed {
+		reaches = min(reaches, r.Unrivalled)
+	}
+	return Extent{Incarnation: r.Lineage.Head().Incarnation, Reaches: reaches}
+}
+
 // extend adds to what is known of an incarnation, and reports whether that was news.
 func (r *Record) extend(news Extent) bool {
 	i := slices.IndexFunc(r.Extents, func(x Extent) bool { return x.Incarnation == news.Incarnation })
@@ -53,6 +61,41 @@ func (r *Record) Reaches(fence unit.IncarnationID) (t unit.Time) {
 
 // ReachesForAll is Reaches for the earliest incarnation that may have left something which the log lacks.
 func (r *Record) ReachesForAll() unit.Time { return r.earliest().Reaches }
+
+// Covers reports whether the log has all that the edge did up to a time.
+func (r *Record) Covers(t unit.Time) bool {
+	first := r.earliest()
+	return t <= first.Reaches && r.CoversSince(first.Incarnation, t)
+}
+
+// CoversSince is Covers for what one incarnation and the later ones did. An original may have run on beside a later one.
+func (r *Record) CoversSince(first unit.IncarnationID, t unit.Time) bool {
+	lacks := func(x Extent) bool {
+		return lineage.Precedes(first, x.Incarnation) && !lineage.DatedAfter(x.Incarnation, t) && x.Reaches < t
+	}
+	return !r.belies(first) && t <= r.Reaches(first) && !slices.ContainsFunc(r.Extents, lacks)
+}
+
+func (r *Record) belies(incarnation unit.IncarnationID) bool {
+	return r.Belied != 0 && !lineage.Precedes(r.Belied, incarnation)
+}
+
+func (r *Record) belie(incarnation unit.IncarnationID) {
+	if incarnation != 0 && !r.belies(incarnation) {
+		r.Belied = incarnation
+	}
+}
+
+func (r *Record) migrateFork() {
+	r.Forked, r.Extents = false, slices.Clone(r.Extents)
+	for i, x := range r.Extents {
+		if r.Unrivalled == 0 {
+			r.belie(x.Incarnation)
+		} else {
+			r.Extents[i].Reaches = min(x.Reaches, r.Unrivalled)
+		}
+	}
+}
 
 func (r *Record) earliest() (first Extent) {
 	found := false

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/lineage"
+	"headroom/internal/core/unit"
 )
 
 func TestALoopOfLossesKeepsTheExtentOfTheFirst(t *testing.T) {
@@ -15,5 +16,24 @@ func TestALoopOfLossesKeepsTheExtentOfTheFirst(t *testing.T) {
 	}
 	if got := r.ReachesForAll(); got != origin || len(r.Extents) > maxExtents {
 		t.Errorf("%d extents claim %v more than the log has", len(r.Extents), got.Sub(origin))
+	}
+}
+
+func TestAnOriginalThatRanOnCoversNothingThatALaterIncarnationHasLost(t *testing.T) {
+	at := func(minutes int) unit.Time { return origin.Add(time.Duration(minutes) * time.Minute) }
+	r := Record{Extents: []Extent{{Incarnation: lineage.Dated(at(0)), Reaches: at(9)}, {Incarnation: lineage.Dated(at(2))}}}
+	if !r.Covers(at(1)) || r.Covers(at(3)) {
+		t.Errorf("%+v covers the first minute: %v, and the third: %v", r.Extents, r.Covers(at(1)), r.Covers(at(3)))
+	}
+}
+
+func TestAForkedRecordOfAnEarlierBuildCoversNoMoreThanItDid(t *testing.T) {
+	for _, unrivalled := range []unit.Time{0, origin.Add(time.Minute)} {
+		old := *logged(Serving)
+		old.Forked, old.Unrivalled, old.Extents = true, unrivalled, []Extent{{Incarnation: lineage.Dated(origin), Reaches: origin.Add(time.Hour)}}
+		r := old.migrated(false)
+		if r.Covers(origin.Add(time.Second)) != (unrivalled != 0) || r.Covers(origin.Add(2*time.Minute)) {
+			t.Errorf("%+v becomes %+v", old, r)
+		}
 	}
 }

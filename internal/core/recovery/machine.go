@@ -52,8 +52,8 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 	case m.verdict.Proof == SameBoot:
 	case m.verdict.Proof == NoProof:
 		born := r.Born
-		if f.PutBack {
-			r.rivalFrom(0)
+		if f.PutBack && r.Unconfirmed {
+			r.belie(m.Head().Incarnation)
 		}
 		m.beginIncarnation()
 		if f.OnlyUntrusted() {
@@ -64,7 +64,7 @@ func Start(f Facts, c *clock.Clock, rng *rand.Rand, save func()) *Machine {
 		r.Stage, r.Sealed, r.Unconfirmed, r.Born = Unvouched, true, true, ancient
 		m.beginRun(lineage.Undated(rng.Uint64()))
 	default:
-		r.rivalFrom(f.Reached)
+		r.mayPart(f.Reached)
 		r.Stage, r.Unconfirmed = Unvouched, true
 		r.Sealed = true // Until the run is vouched for, its proof goes with the folder, whichever proof it was.
 		r.OnTrust = r.OnTrust || m.verdict.Proof == TrustedDisk
@@ -175,9 +175,8 @@ func (m *Machine) beginIncarnation() {
 	}
 	if r.Stage != Restoring && len(r.Lineage) > 0 {
 		r.narrowDoubt(r)
-		r.extend(Extent{Incarnation: m.Head().Incarnation, Reaches: m.reached})
+		r.extend(r.ownExtent(m.reached))
 	}
-	r.Forked = r.mayHaveRival()
 	r.Stage, r.Sealed, r.Unconfirmed, r.Born, r.Vouched = Restoring, false, false, 0, 0
 	r.ForgotEnds, r.Bounded, r.Read = r.lacksEnds(), false, nil
 	r.Lost, r.LostAt, r.RanOut, r.OnTrust = true, 0, false, false
@@ -246,9 +245,8 @@ func (m *Machine) Disprove(why string) bool {
 		m.reached = m.clock.Now()
 	}
 	if !m.record.Unconfirmed || why == DeclaredPutBack { // A proof was confirmed wrongly, and it may have been any.
-		m.record.rivalFrom(0)
+		m.record.belie(m.Head().Incarnation)
 	}
-	m.record.Forked = true
 	m.enter(Restoring)
 	m.beginIncarnation()
 	m.verdict = Verdict{NoProof, why}
@@ -299,7 +297,7 @@ func (m *Machine) Vouch() {
 	r.VouchedAt = m.clock.Now().Add(m.clock.Lag())
 	if m.stage == Restoring {
 		m.beginRun(r.Lineage.Successor(m.clock.Now().Add(-m.clock.Lead())))
-		r.VouchedAt = unit.Time(m.Head().Incarnation)
+		r.VouchedAt, r.Parted = unit.Time(m.Head().Incarnation), unit.Mark{}
 	}
 	r.Sealed, r.Vouched = false, m.Head().Run
 	m.advance(Vouched)
@@ -309,7 +307,7 @@ func (m *Machine) Vouch() {
 func (m *Machine) CheckedIn(all bool) {
 	switch {
 	case all && m.stage.leadsTo(Serving):
-		m.record.Unconfirmed, m.record.OnTrust = false, false
+		m.record.Unconfirmed, m.record.OnTrust, m.record.Parted = false, false, unit.Mark{}
 		m.advance(Serving)
 	case m.stage == Vouched:
 		m.advance(CheckingIn)
@@ -342,7 +340,7 @@ func (m *Machine) Date(reach time.Duration) {
 			m.DoubtUntil(r.LostAt.Add(reach + clock.MaxLead))
 		}
 	case r.Lost || r.Extents != nil:
-		r.RanOut, r.Extents, r.Forked = r.Lost, nil, false
+		r.RanOut, r.Extents, r.Belied = r.Lost, nil, 0
 		m.save()
 	}
 }
@@ -440,14 +438,12 @@ func (m *Machine) Merged(theirs *Record, reaches unit.Time) {
 	}
 	r.Lineage = r.Lineage.Absorb(theirs.Lineage)
 	r.narrowDoubt(theirs)
-	r.extend(Extent{Incarnation: theirs.Lineage.Head().Incarnation, Reaches: reaches})
-	for _, x := range theirs.migrated(false).Extents {
+	r.extend(theirs.ownExtent(reaches))
+	earlier := theirs.migrated(false)
+	for _, x := range earlier.Extents {
 		r.extend(x)
 	}
-	if theirs.mayHaveRival() {
-		r.rivalFrom(theirs.Unrivalled)
-		r.Forked = true
-	}
+	r.belie(earlier.Belied)
 	m.TakeWord(theirs.Word)
 }
 
@@ -461,9 +457,9 @@ func (m *Machine) Inherit(theirs *Record, reaches unit.Time) {
 	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
 	born, pos := m.record.Born, m.Head().Pos
 	m.record = theirs.migrated(false)
-	m.record.rivalFrom(reaches)
+	m.record.mayPart(reaches)
 	m.record.Born, m.record.Unconfirmed = born, true
-	m.followsAnswers = true
+	m.followsAnswers, m.reached = true, reaches
 	m.beginRun(theirs.Lineage.Head().Incarnation)
 	m.Reach(pos)
 	m.verdict, m.vouchAt = Verdict{SealedLog, "a backup holds the log of a run that stopped cleanly"}, 0

@@ -149,11 +149,11 @@ func TestDoubtLastsUntilAllThatWasLostHasExpired(t *testing.T) {
 
 func TestALogWhoseProofWasNeverConfirmedMayHaveARival(t *testing.T) {
 	for _, confirmed := range []bool{false, true} {
-		m, _ := start(Facts{Record: logged(Closed)}, 1)
+		m, _ := start(Facts{Record: logged(Closed), Reached: origin}, 1)
 		m.Vouch()
 		m.CheckedIn(confirmed)
-		if m, _ = start(Facts{Record: new(m.Record())}, 2); m.Record().Forked == confirmed {
-			t.Errorf("with its proof confirmed: %v, it counts as forked: %v", confirmed, m.Record().Forked)
+		if m, _ = start(Facts{Record: new(m.Record()), Reached: origin.Add(time.Minute)}, 2); new(m.Record()).Covers(origin.Add(time.Second)) != confirmed {
+			t.Errorf("with its proof confirmed: %v, its extents are %+v", confirmed, m.Record().Extents)
 		}
 	}
 }

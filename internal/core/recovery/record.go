@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"fmt"
 
 	"headroom/internal/core/lineage"
@@ -49,26 +50,35 @@ type Record struct {
 	BlindUntil unit.Time `cbor:",omitempty"` // Their ids are dead until then at the latest.
 
 	Extents []Extent     `cbor:",omitempty"` // They are kept for as long as the doubt lasts.
-	Forked  bool         `cbor:",omitempty"` // Some extent may lack a rival run, although that began before the time which it reaches.
+	Forked  bool         `cbor:",omitempty"` // The first builds of format 4 wrote it in place of Belied, and of extents that stop at Unrivalled.
 	Word    lineage.Word `cbor:",omitzero"`
 
 	// DoubtFrom is an incarnation whose own doubt had ended, or zero. An old copy may still bring extents of those before it.
 	DoubtFrom unit.IncarnationID `cbor:",omitempty"`
 
-	// Unrivalled is a time before which no rival run can have begun, or zero. It counts only while the record is Forked or Unconfirmed.
+	// Belied is an incarnation in or before which a proof may have been confirmed wrongly, or zero. Their extents prove no end.
+	Belied unit.IncarnationID `cbor:",omitempty"`
+
+	// Unrivalled is a time before which no rival run can have begun, or zero. It counts only while the record is Unconfirmed.
 	Unrivalled unit.Time `cbor:",omitempty"`
+
+	// Parted is the point from which such a rival would have begun, or zero. If a doubt follows, it stays until that is vouched for.
+	Parted unit.Mark `cbor:",omitzero"`
 
 	Read []unit.NodeID `cbor:",omitempty"` // These backups have nothing more for this incarnation's doubt.
 }
 
-func (r *Record) mayHaveRival() bool { return r.Forked || r.Unconfirmed }
-
-// rivalFrom notes when a rival run may have begun. The caller goes on to set Forked or Unconfirmed.
-func (r *Record) rivalFrom(t unit.Time) {
-	if !r.mayHaveRival() || t < r.Unrivalled {
-		r.Unrivalled = t
+// mayPart notes that rival runs may begin from the log as it is, which reaches a time. The caller goes on to set Unconfirmed.
+func (r *Record) mayPart(reaches unit.Time) {
+	if !r.Unconfirmed || reaches < r.Unrivalled {
+		r.Unrivalled = reaches
 	}
+	r.Parted = r.CommonUpTo(r.Lineage.Head())
 }
+
+// CommonUpTo returns how much of a log that ends at a mark every rival run shares. An id that the log has dead
+// is known to have ended only by then: a rival may have outwaited its minute, at any later position.
+func (r *Record) CommonUpTo(end unit.Mark) unit.Mark { return cmp.Or(r.Parted, end) }
 
 // lacksEnds reports whether ids that ended in a doubt without a trace could still pass for lost ones.
 // Once that doubt is over, the extent of its incarnation shows that they have ended.
@@ -107,6 +117,9 @@ func (r Record) migrated(copied bool) Record {
 	}
 	if r.RestoredTo != 0 && r.Lost {
 		r.extend(Extent{Incarnation: r.Basis.Incarnation, Reaches: r.RestoredTo})
+	}
+	if r.Forked {
+		r.migrateFork()
 	}
 	r.Format, r.Settled, r.NoCopies, r.RestoredTo = Format, false, false, 0
 	if !first {

@@ -35,7 +35,7 @@ var witnessBugs = []bug{
 	{"a copy's tombstones are believed", check.Lost, "TestATombstoneInACopyDoesNotDenyALaterAdmit",
 		"edge/histories.go", "e.End(lapsed, until)", "if BUG { e.End(k, until); return }\ne.End(lapsed, until)"},
 	{"an old disk's tombstones are believed", check.Lost, "TestATombstoneOnAnOldDiskDoesNotDenyALaterAdmit",
-		"edge/doubt.go", "doubtAll(end unit.Mark) {", "doubtAll(end unit.Mark) {\nif BUG { m.markRestored(); return }"},
+		"edge/doubt.go", "doubtAll(record *recovery.Record) {", "doubtAll(record *recovery.Record) {\nif BUG { m.markRestored(); return }"},
 	{"the older terms win a merge", check.BadMerge, "TestTheIncarnationThatLastChangedAnIDDecidesIt",
 		"edge/histories.go", "(!own.Restored ||", "(BUG || !own.Restored ||"},
 	{"a copy that is not whole is believed", check.Lost, "TestACopyThatIsNotWholeEndsNothing",

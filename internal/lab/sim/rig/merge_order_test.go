@@ -3,6 +3,7 @@ package rig_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,11 +36,78 @@ func TestAMergeGivesTheSameBookInAnyOrder(t *testing.T) {
 	}
 }
 
+// The same history is played twice, and only the order of the last two copies differs. Every holder that an id has had then asks for it back.
+func TestAMergeGivesTheSameAnswersToRegainsInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			var answers [2][]string
+			for first := range answers {
+				s := stageOn(t, village(), seed)
+				if v := s.Play(func() { s.begin(); answers[first] = s.regainsAfterMerge(first) }); v != nil {
+					t.Fatal(v)
+				}
+			}
+			for i := range answers[0] {
+				if answers[0][i] != answers[1][i] {
+					t.Errorf("in one order %s, and in the other %s", answers[0][i], answers[1][i])
+				}
+			}
+		})
+	}
+}
+
+func (s *stage) regainsAfterMerge(first int) (answers []string) {
+	s.LostSessions = true
+	h := &forkedHistory{estranged: s.estrange(), answered: map[string]lastAnswer{}}
+	for range h.Rand.IntN(4) {
+		h.live()
+		h.fail()
+	}
+	h.live()
+	if h.Rand.IntN(2) == 0 { // One backup is left with a closed copy.
+		h.withBoth()
+		h.stop(h.id)
+		h.away = []unit.NodeID{h.keepers[h.Rand.IntN(2)]}
+		h.restart()
+	}
+	h.live()
+	gap := world.Span{Max: 2 * pastDead}.Draw(h.Rand)
+	h.loseDisk(first)
+	h.Run(gap)
+	h.withBoth()
+	h.Run(2 * pastDead) // A tombstone's minute may have begun when its copy came.
+	h.compare()
+	for _, r := range h.holders {
+		a := h.ask(h.id, call.Request{Op: call.Reserve, ID: r.ID, Revision: r.Revision, Path: "out", Rate: 1, TTL: time.Hour, Wait: time.Second / 2})
+		if r.released && a.Outcome == call.OK {
+			h.failf(check.Revived, "%+v was released, and is regained", r.Reservation)
+		}
+		answers = append(answers, fmt.Sprintf("%s at revision %d has outcome %d", r.ID, r.Revision, a.Outcome))
+	}
+	return answers
+}
+
 // forkedHistory makes random calls about a few ids, and remembers what it was told.
 type forkedHistory struct {
 	*estranged
 	answered    map[string]lastAnswer
 	incarnation int
+	holders     []formerAnswer // Each reservation that was ever shown is here once.
+}
+
+type formerAnswer struct {
+	call.Reservation
+	released bool
+}
+
+// holderOf returns the place of a reservation among the holders.
+func (h *forkedHistory) holderOf(r call.Reservation) *formerAnswer {
+	i := slices.IndexFunc(h.holders, func(f formerAnswer) bool { return f.ID == r.ID && f.Revision.SameLife(r.Revision) })
+	if i < 0 {
+		i, h.holders = len(h.holders), append(h.holders, formerAnswer{})
+	}
+	return &h.holders[i]
 }
 
 type lastAnswer struct {
@@ -79,8 +147,12 @@ func (h *forkedHistory) call() {
 	switch a := h.ask(h.id, r); {
 	case a.Outcome != call.OK:
 	case r.Op == call.Release:
+		if last, found := h.answered[r.ID]; found {
+			h.holderOf(last.Reservation).released = true
+		}
 		delete(h.answered, r.ID)
 	default:
+		*h.holderOf(a.Reservation) = formerAnswer{Reservation: a.Reservation}
 		h.answered[r.ID] = lastAnswer{a.Reservation, h.incarnation}
 	}
 }
