@@ -30,6 +30,14 @@ That tester also wrote a random search over short histories of renames, removals
 Of 60,000 histories, 3,021 still end with a fibre on another's number if the operator answers yes, mostly rollbacks of a swap. Two of those had no question: both roll back a swap of two links that lie on one path, along with a removal.
 Neither link loses a path there, but the path crosses them in the opposite order, so that now counts too (`TestApplyAsksAboutAFileFromBeforeASwapOfTwoLinksOnOnePath`, which fails without it). The search was not run again.
 
+**A fourth, and the rule for all.** A model tester swapped two names, renamed the paths, and applied the first file (`rollback-of-swap-unasked.py`): no question, and 1,800 Mbps on 1,000.
+Each earlier patch looked for a sign that the file was old, in paths of the same name, and took the lack of one for consent. The burden is now the other way round (`mayPredate`).
+If a file gives a route or a new capacity to a link that has another's former name, `apply` asks and names both readings, unless the file has the rename's `was`, or leaves the renamed link its capacity and every route.
+If that link has no route, the namesake must keep all of its own, and have one. So the current file, added or removed paths, and a change to one of the two links go through.
+Without the `was`, a change to both at once now asks, such as new names for the paths of both, or two new capacities. The question stays a question, for the reason above.
+An old file that equals the current one plus some paths cannot be told from that edit, since a plan does not keep former files. It takes rerouting the paths onto their old names after the swap.
+Five rows of `TestApplyAsksAboutASwappedNameUnlessTheFileShowsThatItIsCurrent` failed before.
+
 **Cost.** Two links of equal capacity swap back in two changes, by way of a third name. `TestAFibreKeepsItsNumberThroughRenames` expected that in one change, which was the guess itself. That row now takes two, and the one-step file must be refused.
 
 **A name from the middle.** At first a plan kept only a link's first and latest former names, so after three renames a file from between two of them read as a new, empty link on the same fibre. `apply` asked about it, but

@@ -11,8 +11,8 @@ import (
 
 func formerNames(l *plan.Link) []string { return append([]string{l.Was, l.FirstName}, l.Between...) }
 
-// returningNames finds the former names of links in use that a file gives to another, which starts empty or has a path that the
-// first one loses. That is also what a file from before the rename looks like. One that has the rename's `was` is from after it.
+// returningNames finds the former names of links in use that a file takes for another link. A file from before the rename means
+// the first link by that name, so this one must show that it is from after it: by the rename's `was`, or as mayPredate says.
 func returningNames(old, next *plan.Plan, t *topology.Topology) (hazards []string) {
 	inService, stated := map[string]unit.LinkID{}, map[string]string{}
 	for id, l := range next.Links {
@@ -25,36 +25,74 @@ func returningNames(old, next *plan.Plan, t *topology.Topology) (hazards []strin
 	}
 	for i, was := range old.Links {
 		id, is := unit.LinkID(i), next.Links[i]
-		if len(was.Holders()) == 0 || !sameLink(was, is) || is.Name == was.Name && stated[is.Name] == was.Was {
+		if len(was.Holders()) == 0 || was.Capacity == 0 && !sameLink(was, is) || is.Name == was.Name && stated[is.Name] == was.Was {
 			continue
 		}
 		formers := formerNames(&was)
 		returns := func(name string) bool {
 			other, ok := inService[name]
-			return ok && other != id && (!sameLink(next.Links[other], at(old.Links, int(other))) || cedesPath(old, next, id, other))
+			return ok && other != id && mayPredate(old, next, id, other)
 		}
 		if j := slices.IndexFunc(formers, returns); j >= 0 {
-			hazards = append(hazards, fmt.Sprintf("%s was once called %s, and this file takes %[2]s for another link. If the file is from before that rename, the fibre can be overbooked: give %[2]s `was: %[1]s` instead.",
-				was.Name, formers[j]))
+			hazards = append(hazards, fmt.Sprintf("%s was once called %s, and this file may mean by %[2]s either that link or another. It is taken for another. "+
+				"If the file is from before that rename, the fibre can be overbooked: give %[2]s `was: %[1]s` instead.", was.Name, formers[j]))
 		}
 	}
 	return hazards
 }
 
-// cedesPath reports whether a route leaves one link and then crosses another, or crosses the two in the opposite order.
-func cedesPath(old, next *plan.Plan, left, crossed unit.LinkID) bool {
-	cedes := func(was, is []unit.LinkID) bool {
-		if !slices.Contains(was, left) || !slices.Contains(is, crossed) {
+// mayPredate reports whether a change gives something to the link that has another's former name, with no sign that it means that one.
+// The only sign is that it leaves the renamed link all that it has. A link without paths cannot give that sign, so its namesake must.
+func mayPredate(old, next *plan.Plan, renamed, namesake unit.LinkID) bool {
+	if !sameLink(next.Links[namesake], at(old.Links, int(namesake))) {
+		return true
+	}
+	had, has := dutiesOf(old, namesake, renamed), dutiesOf(next, namesake, renamed)
+	if had.cover(has) {
+		return false
+	}
+	before, after := dutiesOf(old, renamed, namesake), dutiesOf(next, renamed, namesake)
+	if len(before.crossings) > 0 {
+		return !after.cover(before)
+	}
+	had.capacity = has.capacity
+	return len(had.crossings) == 0 || !has.cover(had) || before.capacity != after.capacity
+}
+
+// duties are what a plan puts on a link.
+type duties struct {
+	capacity  unit.Kbps
+	crossings map[crossing]bool
+}
+
+// crossing is a route's use of a link.
+type crossing struct {
+	edge       unit.NodeID
+	path       string
+	protects   bool
+	afterOther bool // The route has crossed the link that this one may be mistaken for.
+}
+
+func dutiesOf(p *plan.Plan, link, other unit.LinkID) duties {
+	d := duties{p.Links[link].Capacity, map[crossing]bool{}}
+	for _, edge := range p.Links[link].Sharers {
+		for _, path := range p.Nodes[edge].Paths {
+			for i, route := range [][]unit.LinkID{path.Links, path.Protect} {
+				if hop := slices.Index(route, link); hop >= 0 {
+					d.crossings[crossing{edge, path.Name, i > 0, slices.Contains(route[:hop], other)}] = true
+				}
+			}
+		}
+	}
+	return d
+}
+
+// cover reports whether d has the capacity and every crossing of others.
+func (d duties) cover(others duties) bool {
+	for c := range others.crossings {
+		if !d.crossings[c] {
 			return false
 		}
-		leads := func(route []unit.LinkID) bool { return slices.Index(route, left) < slices.Index(route, crossed) }
-		return !slices.Contains(is, left) || slices.Contains(was, crossed) && leads(was) != leads(is)
 	}
-	return slices.ContainsFunc(old.Links[left].Sharers, func(edge unit.NodeID) bool {
-		before := old.Nodes[edge].Paths
-		return slices.ContainsFunc(next.Nodes[edge].Paths, func(p plan.Path) bool {
-			i, ok := plan.FindPath(before, p.Name)
-			return ok && (cedes(before[i].Links, p.Links) || cedes(before[i].Protect, p.Protect))
-		})
-	})
+	return d.capacity == others.capacity
 }

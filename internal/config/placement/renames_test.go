@@ -139,3 +139,32 @@ func TestApplyAsksAboutAFileFromBeforeASwapOfTwoLinksOnOnePath(t *testing.T) {
 		t.Errorf("it says %q", said)
 	}
 }
+
+func TestApplyAsksAboutASwappedNameUnlessTheFileShowsThatItIsCurrent(t *testing.T) {
+	file := func(a, b int, paths string) string {
+		return fmt.Sprintf("{id: a, capacity: %dG}, {id: b, capacity: %dG} | %s", a, b, paths)
+	}
+	for name, c := range map[string]struct {
+		since, applied string // The first follows the swap.
+		asks           bool
+	}{
+		"the paths were renamed since":      {file(1, 1, "x: [b], y: [a]"), equal, true},
+		"one was renamed, and one removed":  {file(1, 1, "x: [b]"), equal, true},
+		"one agrees by chance":              {file(1, 1, "p: [a], x: [b]"), file(1, 1, "p: [a], r: [a]"), true},
+		"a path became the protection":      {file(1, 1, "p: {links: [b], protect: [a]}"), equal, true},
+		"only the capacities differ":        {file(2, 1, "p: [a], q: [b]"), file(1, 2, "p: [a], q: [b]"), true},
+		"no path crosses either any longer": {"{id: c, capacity: 1G}, " + file(1, 1, "x: [c]"), equal, true},
+		"the current file":                  {file(1, 1, "p: [b], q: [a]"), file(1, 1, "p: [b], q: [a]"), false},
+		"new paths":                         {file(1, 1, "p: [b], q: [a]"), file(1, 1, "p: [b], q: [a], r: [a], s: [b]"), false},
+		"a new path beside a spare":         {file(1, 1, "p: [b]"), file(1, 1, "p: [b], r: [b]"), false},
+		"a removed path":                    {file(1, 1, "p: [b], q: [a]"), file(1, 1, "p: [b]"), false},
+		"one renamed path":                  {file(1, 1, "p: [b], q: [a]"), file(1, 1, "x: [b], q: [a]"), false},
+		"one new capacity":                  {file(1, 1, "p: [b], q: [a]"), file(2, 1, "p: [b], q: [a]"), false},
+		"a new hop":                         {file(1, 1, "p: [b], q: [a]"), "{id: c, capacity: 1G}, " + file(1, 1, "p: [c, b], q: [c, a]"), false},
+	} {
+		old, topo := must(applyEach(t, equal, equalSwapped, c.since))(t), parseLinks(t, c.applied)
+		if said := strings.Join(placement.Hazards(old, change(t, old, topo), topo), " "); strings.Contains(said, "was once called") != c.asks {
+			t.Errorf("%s: it says %q", name, said)
+		}
+	}
+}
