@@ -25,6 +25,8 @@ const (
 	renewalBeat = 10 * time.Millisecond
 	// batchBytes leaves room for one more operation of any size, and for framing.
 	batchBytes = api.MaxMessageBytes / 2
+	// An edge that is short of memory drops large responses and refuses large requests, but serves a batch of leastBatch.
+	leastBatch = 8
 )
 
 var errNoAnswer = errors.New("the edge did not answer before the expiry")
@@ -42,6 +44,7 @@ type renewer struct {
 	ready   queue // Those that are due, by when each expires.
 	refused queue // Those that the edge has turned away since it began to fail, by when it last did.
 	calls   int
+	batch   int // The most sessions in one call. It halves when a call fails, and doubles when one is answered.
 	alarm   *time.Timer
 
 	sessions       map[*Session]bool
@@ -63,6 +66,7 @@ func newRenewer(edge v1.AdmissionServiceClient) *renewer {
 	return &renewer{
 		edge:    edge,
 		epoch:   time.Now(),
+		batch:   streamBatch,
 		resting: queue{key: byDue},
 		ready:   queue{key: func(r *renewal) time.Time { return r.until }},
 		refused: queue{key: byDue},
@@ -213,7 +217,7 @@ func (n *renewer) wakeAt(at time.Time) {
 
 func (n *renewer) nextBatch() (sessions []*Session, _ *v1.BatchRequest) {
 	batch := new(v1.BatchRequest)
-	for size := 0; n.line() != nil && len(sessions) < streamBatch && size < batchBytes; {
+	for size := 0; n.line() != nil && len(sessions) < n.batch && size < batchBytes; {
 		s := heap.Pop(n.line()).(*Session)
 		op := s.operation()
 		sessions, batch.Operations, size = append(sessions, s), append(batch.Operations, op), size+op.SizeVT()
@@ -234,7 +238,9 @@ func (n *renewer) call(sessions []*Session, batch *v1.BatchRequest) {
 	defer n.mu.Unlock()
 	n.calls--
 	if n.answers = err == nil; n.answers {
-		err = edgeFailure(batch, response)
+		n.batch, err = min(2*n.batch, streamBatch), edgeFailure(batch, response)
+	} else {
+		n.batch = max(n.batch/2, leastBatch)
 	}
 	n.note(err)
 	for i, s := range sessions {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -60,6 +61,7 @@ type crowded struct {
 	calls    int
 	down     bool
 	starting bool
+	cramped  bool   // It drops the response to a large batch.
 	refused  string // Ids that begin with this digit lie on a link that is down.
 }
 
@@ -107,7 +109,7 @@ func (e *crowded) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchR
 			e.free = time.Now()
 		}
 		e.free = e.free.Add(batchTime * time.Duration(len(batch.Operations)) / 256)
-		down, done = e.down, e.free
+		down, done = e.down || e.cramped && len(batch.Operations) > 30, e.free
 	})
 	if down {
 		return nil, status.Error(codes.Unavailable, "down")
@@ -162,4 +164,27 @@ func TestManySessionsShareOneBackoffAndTheMostUrgentGoFirst(t *testing.T) {
 			time.Sleep(time.Minute) // All sessions end.
 		})
 	}
+}
+
+func TestABacklogGetsThroughAnEdgeThatDropsLargeResponses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := &crowded{expiries: map[string]time.Time{}, cramped: true, down: true}
+		edge := connectInBubble(t, e)
+		var sessions []*client.Session
+		for i := range 500 {
+			s, err := edge.StartSession(t.Context(), &v1.ReserveRequest{Id: strconv.Itoa(i), Path: "p", Ttl: durationpb.New(12 * time.Second)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			sessions = append(sessions, s)
+		}
+		time.Sleep(5 * time.Second)
+		e.with(func() { e.down = false })
+		time.Sleep(30 * time.Second)
+		if held := slices.DeleteFunc(sessions, func(s *client.Session) bool { return s.Err() != nil }); len(held) < 500 {
+			t.Errorf("only %d sessions are left", len(held))
+		}
+		_ = edge.Close()
+		time.Sleep(time.Minute) // All sessions end.
+	})
 }

@@ -32,6 +32,7 @@ type Call struct {
 	stream *Stream    // Nil if the call is quick, or refused.
 
 	running bool // Its goroutine has not returned, even if the call has been cancelled.
+	placed  bool // It is running, and has one of the few places for streams. See Place.
 
 	requested bool   // The client has sent everything.
 	partial   []byte // This is what has come of a quick call's request.

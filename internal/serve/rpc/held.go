@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -37,6 +38,41 @@ func (o *output) hold(n int) {
 	}
 }
 
+// Place says that a call has one of a limited number of places for streams, until its handler returns. That number
+// bounds what they leave unread, which is one message each and what fills their connections. A slow reader may
+// keep that for ever, so it is left out of the count by which other callers are refused.
+func Place(ctx context.Context) {
+	if s, ok := ctx.Value(streamKey{}).(*Stream); ok {
+		s.call.conn.locked(func() { s.call.setPlaced(true) })
+	}
+}
+
+func (c *Call) setPlaced(placed bool) {
+	switch {
+	case placed == c.placed:
+		return
+	case placed:
+		c.conn.places++
+	default:
+		c.conn.places--
+	}
+	c.placed = placed
+	c.conn.countOutgoing(0)
+	c.recount()
+}
+
+// countOutgoing follows a change in the bytes that are unsent or being written, or in the number of places.
+func (o *output) countOutgoing(change int) {
+	const filled = 2 * (maxUnsentData + frameBytes) // One buffer is being written, and the next gathered.
+	o.outgoing += change
+	n := o.outgoing
+	if o.places > 0 {
+		n = max(0, n-filled)
+	}
+	o.hold(n - o.counted)
+	o.counted = n
+}
+
 // endStalled ends the calls that have waited for their client at each of the last few looks, so that
 // what they hold is not held for ever.
 func (c *conn) endStalled() {
@@ -56,7 +92,10 @@ func (c *conn) endStalled() {
 func (c *Call) recount() {
 	n := 0
 	if !c.gone {
-		n = callBytes + c.headBytes + len(c.partial) + c.queued
+		n = callBytes + c.headBytes + len(c.partial)
+		if !c.placed {
+			n += c.queued
+		}
 		if c.stream != nil && !c.bulk {
 			n += len(c.stream.unread())
 		}

@@ -212,3 +212,36 @@ func TestCancelledCallsCountUntilTheirGoroutinesReturn(t *testing.T) {
 		}
 	})
 }
+
+func TestStalledStreamsCostOtherCallersNothingWhileTheyHaveTheirPlaces(t *testing.T) {
+	for name, stalled := range map[string]func(*fixture) wire{
+		"the window is shut": (*fixture).hearing,
+		"the socket is full": func(f *fixture) wire {
+			w := greet(f.pipe(), nil, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30})
+			_ = w.WriteWindowUpdate(0, 1<<30)
+			return w
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, leave := roomy(t), make(chan struct{})
+			page := wrapperspb.String(strings.Repeat("x", maxUnsentData))
+			f.server.RegisterFeed("/t/Watch", func(s *Stream) error {
+				Place(s.Context())
+				defer func() { <-leave }()
+				return s.SendMsg(page)
+			})
+			for range 4 * testHeld / maxUnsentData {
+				stalled(f).call(1, "/t/Watch", hello)
+			}
+			synctest.Wait()
+			memory := f.server.config.Memory
+			if err := memory.CheckResponse(testMessageBytes); err != nil || memory.Held() > memory.Limit {
+				t.Errorf("%s: %d bytes are counted, and a response gets %v", name, memory.Held(), err)
+			}
+			close(leave)
+			if synctest.Wait(); memory.Held() < 3*testHeld {
+				t.Errorf("%s: once the places are free, only %d bytes are counted", name, memory.Held())
+			}
+		})
+	}
+}

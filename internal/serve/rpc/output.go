@@ -40,6 +40,10 @@ type output struct {
 	headers *hpack.Encoder
 	block   bytes.Buffer // where headers writes
 
+	outgoing int // So many bytes are unsent or being written,
+	counted  int // and this is their part of the holding.
+	places   int // So many calls are placed.
+
 	held   intake.Holding
 	unsent *bytes.Buffer
 	full   atomic.Bool
@@ -64,7 +68,7 @@ func (o *output) Write(frame []byte) (int, error) {
 		o.unsent = newBuffer()
 		o.work.Signal()
 	}
-	o.hold(len(frame))
+	o.countOutgoing(len(frame))
 	if size := o.unsent.Len() + len(frame); size > maxUnsent || size > intake.Grain && o.held.FarTooMuch() {
 		o.full.Store(true)
 	}
@@ -125,7 +129,7 @@ func (c *conn) write() {
 	defer c.cancel()
 	for lingering, written := false, 0; ; {
 		c.mu.Lock()
-		c.hold(-written)
+		c.countOutgoing(-written)
 		for c.unsent == nil && !c.closed {
 			if c.draining && len(c.calls) == 0 && !lingering {
 				lingering = true

@@ -48,6 +48,7 @@ func (s *Stream) run(handler Handler) {
 	}
 	call.conn.locked(func() {
 		call.running = false
+		call.setPlaced(false)
 		call.finish(err)
 		call.recount()
 	})

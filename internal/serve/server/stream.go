@@ -36,6 +36,7 @@ func (a *admission) openStream(ctx context.Context) (end func(), _ error) {
 		a.streams.Add(-1)
 		return nil, status.Errorf(codes.ResourceExhausted, "the edge has its limit of %d streams open", a.maxStreams)
 	}
+	rpc.Place(ctx)
 	conn := intake.FromContext(ctx)
 	conn.BeginWork()
 	return func() {
