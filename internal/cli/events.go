@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
@@ -47,7 +49,7 @@ With --json, each line is one answer of ListEvents, with its events and its curs
 			} else {
 				err = listEvents(cmd.Context(), edge, after, show)
 			}
-			if err == nil && !to.json && after != "" {
+			if (err == nil || status.Code(err) == codes.Unavailable) && !to.json && after != "" {
 				cmd.PrintErrf("Go on from here with --after %s\n", after)
 			}
 			return plainError(err)
@@ -61,15 +63,17 @@ With --json, each line is one answer of ListEvents, with its events and its curs
 }
 
 func listEvents(ctx context.Context, edge *connection, after string, show func(*v1.ListEventsResponse) error) error {
-	for {
+	for short := 0; ; {
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := edge.ListEvents(limited, after)
 		cancel()
 		if err != nil {
 			return err
 		}
-		// A busy edge always has a few more events, so a page that is not full is the last.
-		last := len(page.Events) < fullPage
+		if short++; len(page.Events) == fullPage {
+			short = 0
+		}
+		last := len(page.Events) == 0 || short == lastShortPage
 		after = page.Next
 		if err := show(page); err != nil || last {
 			return err
@@ -77,8 +81,14 @@ func listEvents(ctx context.Context, edge *connection, after string, show func(*
 	}
 }
 
-// fullPage is how many events the client asks for at a time.
-const fullPage = 1000
+const (
+	// fullPage is how many events the client asks for at a time.
+	fullPage = 1000
+	// Only an empty page says that the reader has caught up, but a busy edge always has a few more events. A page is also
+	// short where an edge that has just started holds events back, and at a break, after which the next call fails.
+	// So of this many short pages in a row, one has reached the present.
+	lastShortPage = 3
+)
 
 func watchEvents(ctx context.Context, edge *connection, after string, show func(*v1.ListEventsResponse) error) error {
 	for page, err := range edge.WatchEvents(ctx, after) {
