@@ -45,7 +45,7 @@ func (e *Edge) Submit(t call.Ticket, r *call.Request) (kept bool) {
 	if r.Follows && e.waits.keepBehind(t, r) {
 		return true
 	}
-	if r.Op == call.Reserve || r.Op == call.Modify {
+	if e.waits.endsWaitsFirst(r) {
 		e.waits.endWaits(r.ID)
 	}
 	patient := r.Wait > 0 && len(e.waits.kept) < maxKept

@@ -61,22 +61,36 @@ func (ws *waits) keep(t call.Ticket, r *call.Request, a *call.Answer) {
 // keepBehind makes a request wait for its sender's last one with its id, if there is any. Past maxKept, those
 // get their last decisions instead.
 func (ws *waits) keepBehind(t call.Ticket, r *call.Request) bool {
-	if ws.byID[r.ID] == 0 {
+	switch earlier := ws.lastBefore(r); {
+	case earlier == nil:
 		return false
+	case len(ws.kept) >= maxKept:
+		ws.endWaits(r.ID)
+		return false
+	default:
+		w := ws.addKept(t, r)
+		w.behind, w.retryAt = earlier, unit.Never
+		return true
+	}
+}
+
+// lastBefore returns the last request that waits with the same id and stream, or nil.
+func (ws *waits) lastBefore(r *call.Request) *keptRequest {
+	if ws.byID[r.ID] == 0 {
+		return nil
 	}
 	for _, earlier := range slices.Backward(ws.kept) {
-		switch {
-		case earlier.request.ID != r.ID, earlier.request.Stream != r.Stream:
-		case len(ws.kept) >= maxKept:
-			ws.endWaits(r.ID)
-			return false
-		default:
-			w := ws.addKept(t, r)
-			w.behind, w.retryAt = earlier, unit.Never
-			return true
+		if earlier.request.ID == r.ID && earlier.request.Stream == r.Stream {
+			return earlier
 		}
 	}
-	return false
+	return nil
+}
+
+// endsWaitsFirst reports whether what waits with a request's id is decided before it. A Release comes before the
+// waits that it ends, so that they take nothing, unless they are its own stream's, whose order is promised.
+func (ws *waits) endsWaitsFirst(r *call.Request) bool {
+	return r.Op == call.Reserve || r.Op == call.Modify || r.Op == call.Release && r.Stream != 0 && ws.lastBefore(r) != nil
 }
 
 func (ws *waits) addKept(t call.Ticket, r *call.Request) *keptRequest {

@@ -39,3 +39,21 @@ func TestARepeatThatWaitsTakesTheFirstAttemptsPlace(t *testing.T) {
 	}
 	c.uses(0, 0, 600*mbps, 0)
 }
+
+func TestAReleaseDoesNotOvertakeItsOwnStream(t *testing.T) {
+	c := newCluster(t, network{})
+	live := c.reserve("bare", mbps, waiting)
+	c.ask(0, live)
+	answers := c.askAll(0,
+		call.Request{Op: call.Modify, ID: live.ID, Rate: 600 * mbps, Wait: live.Wait, Stream: 1},
+		call.Request{Op: call.Get, ID: live.ID, Stream: 1, Follows: true},
+		call.Request{Op: call.Extend, ID: live.ID, TTL: hour, Stream: 1, Follows: true},
+		call.Request{Op: call.Release, ID: live.ID, Stream: 1})
+	for i, want := range []call.Outcome{call.Rejected, call.OK, call.OK, call.OK} {
+		if answers[i].Outcome != want {
+			t.Errorf("answer %d is %+v", i, answers[i])
+		}
+	}
+	c.Run(2 * time.Second)
+	c.uses(0, 0, 0, 0)
+}
