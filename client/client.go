@@ -181,8 +181,9 @@ func (c *Client) Release(ctx context.Context, id string) error {
 }
 
 func (c *Client) release(ctx context.Context, r *v1.ReleaseRequest) error {
-	_, err := retry(ctx, c, func() (*v1.ReleaseResponse, error) { return c.Admission.Release(ctx, r) })
-	return err
+	var tried attempts
+	_, err := retry(ctx, c, func() (*v1.ReleaseResponse, error) { return attempt(ctx, &tried, c.Admission.Release, r) })
+	return tried.failure(err)
 }
 
 // Get reads a live reservation. The error has codes.NotFound if the edge knows of none.

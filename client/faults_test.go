@@ -267,3 +267,24 @@ func TestRefusedSessionsDoNotStarveOneThatTheEdgeWouldRenew(t *testing.T) {
 		time.Sleep(time.Minute) // All sessions end.
 	})
 }
+
+func (e *edge) Release(ctx context.Context, r *v1.ReleaseRequest) (*v1.ReleaseResponse, error) {
+	_, err := e.Reserve(ctx, &v1.ReserveRequest{Id: r.Id})
+	return new(v1.ReleaseResponse), err
+}
+
+func TestALaterErrorDoesNotHideAnUnansweredAttempt(t *testing.T) {
+	for _, code := range []codes.Code{codes.Unauthenticated, codes.PermissionDenied, codes.InvalidArgument, codes.FailedPrecondition, codes.DataLoss, codes.AlreadyExists} {
+		last := status.Error(code, "no")
+		c := connect(t, &edge{script: []any{errGateway, last, errGateway, last, last}}, time.Hour)
+		_, reserved := c.Reserve(t.Context(), &v1.ReserveRequest{Id: "r1"})
+		for _, err := range []error{reserved, c.Release(t.Context(), "r1")} {
+			if status.Code(err) != code || client.MayHaveTakenEffect(err) != (code != codes.AlreadyExists) {
+				t.Errorf("%v after an unanswered attempt: got %v", code, err)
+			}
+		}
+		if _, err := c.Reserve(t.Context(), &v1.ReserveRequest{Id: "r1"}); client.MayHaveTakenEffect(err) {
+			t.Errorf("%v alone: got %v", code, err)
+		}
+	}
+}

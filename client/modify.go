@@ -59,9 +59,9 @@ func (c *Client) modifyFrom(ctx context.Context, from *v1.Reservation, change fu
 		}
 		switch now, err := c.Get(ctx, from.Id); {
 		case err != nil:
-			return nil, err
+			return nil, tried.failure(err)
 		case !call.Revision(now.Revision).SameLife(call.Revision(from.Revision)):
-			return nil, errReused
+			return nil, tried.failure(errReused)
 		case tried.unanswered != nil && now.Revision > from.Revision:
 			return nil, outcome
 		default:

@@ -29,8 +29,8 @@ func nameProxy(hostPort string) []grpc.DialOption {
 		return nil
 	}
 	annotate := func(err error) error {
-		if s := status.Convert(err); s.Code() == codes.Unavailable || s.Code() == codes.DeadlineExceeded {
-			return status.Error(s.Code(), s.Message()+note)
+		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
+			return remarkedError{err, note}
 		}
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"headroom/api"
 	v1 "headroom/api/headroomv1"
 	"headroom/client"
 )
@@ -101,5 +102,20 @@ func TestTokensAreReadAsFilesHoldThem(t *testing.T) {
 		if got, err := client.ParseToken(text); got != want || (err == nil) != (want != "") {
 			t.Errorf("%q: got %q, %v", text, got, err)
 		}
+	}
+}
+
+func TestAProxysNoteDoesNotHideTheEdgesError(t *testing.T) {
+	s := grpc.NewServer()
+	v1.RegisterAdmissionServiceServer(s, &edge{script: []any{api.ErrJustStarted}})
+	defer s.Stop()
+	go func() { _ = s.Serve(tunnelListener{make(chan struct{})}) }()
+	c, err := client.New("http://"+tunnelled, client.Options{Patience: -1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err = c.Reserve(t.Context(), &v1.ReserveRequest{Id: "r1"}); !errors.Is(err, api.ErrJustStarted) {
+		t.Errorf("it gave %v", err)
 	}
 }

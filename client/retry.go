@@ -51,7 +51,13 @@ type decision interface {
 }
 
 // MayHaveTakenEffect reports whether a call that failed with this error may have been applied, or may be yet.
-func MayHaveTakenEffect(err error) bool { return cutShort(err) || status.Code(err) == codes.Aborted }
+func MayHaveTakenEffect(err error) bool {
+	_, open := errors.AsType[openOutcomeError](err)
+	return open || cutShort(err) || status.Code(err) == codes.Aborted
+}
+
+// openOutcomeError is a call's last error, which says nothing of an earlier attempt that went unanswered.
+type openOutcomeError struct{ remarkedError }
 
 // cutShort reports whether an error may stand for an answer that never came. A proxy that loses its edge or tires of a
 // call ends it with any of these: gRPC reports a reset as Internal or Canceled, and HTTP status 500 as Unknown.
@@ -66,29 +72,46 @@ type attempts struct {
 	unanswered error     // One ended so after it was sent, and may still be on its way.
 }
 
+// failure is a call's error, given the last that it met. A refusal says that nothing was taken, which an attempt that is still
+// on its way could make untrue. So after one of those it becomes codes.Unavailable, and other errors leave the outcome open.
+func (tried *attempts) failure(last error) error {
+	if last == nil || tried.unanswered == nil {
+		return last
+	}
+	_, rejected := errors.AsType[*RejectedError](last)
+	switch code, earlier := status.Code(last), status.Convert(tried.unanswered).Message(); {
+	case rejected, code == codes.ResourceExhausted:
+		return status.Errorf(codes.Unavailable, "one attempt may yet take effect (%s), although the next was refused (%s)", earlier, status.Convert(last).Message())
+	case MayHaveTakenEffect(last), code == codes.AlreadyExists: // Another's reservation shuts the attempt out, and must not be released.
+		return last
+	default:
+		return openOutcomeError{remarkedError{last, fmt.Sprintf(" (an earlier attempt went unanswered, and may have taken effect: %s)", earlier)}}
+	}
+}
+
 type method[Q, A any] func(context.Context, Q, ...grpc.CallOption) (A, error)
 
-// ask repeats a request until it is admitted, or waiting cannot help. A refusal says that nothing was taken,
-// which an attempt that is still on its way could make untrue. So after one of those, the error is codes.Unavailable.
+// attempt sends a request once.
+func attempt[Q, A any](ctx context.Context, tried *attempts, call method[Q, A], request Q) (A, error) {
+	var reached peer.Peer
+	tried.sent = time.Now()
+	answer, err := call(ctx, request, grpc.Peer(&reached))
+	if cutShort(err) && reached.Addr != nil {
+		tried.unanswered = err
+	}
+	return answer, err
+}
+
+// ask repeats a request until it is admitted, or waiting cannot help.
 func ask[Q any, A decision](ctx context.Context, c *Client, tried *attempts, call method[Q, A], request Q) (A, error) {
 	answer, err := retry(ctx, c, func() (A, error) {
-		var reached peer.Peer
-		tried.sent = time.Now()
-		answer, err := call(ctx, request, grpc.Peer(&reached))
-		if cutShort(err) && reached.Addr != nil {
-			tried.unanswered = err
-		}
+		answer, err := attempt(ctx, tried, call, request)
 		if r := answer.GetRejected(); r != nil {
 			err = rejectedError(r)
 		}
 		return answer, err
 	})
-	_, rejected := errors.AsType[*RejectedError](err)
-	if tried.unanswered != nil && (rejected || status.Code(err) == codes.ResourceExhausted) {
-		err = status.Errorf(codes.Unavailable, "one attempt may yet take effect (%s), although the next was refused (%s)",
-			status.Convert(tried.unanswered).Message(), status.Convert(err).Message())
-	}
-	return answer, err
+	return answer, tried.failure(err)
 }
 
 // decide is ask for the reservation alone.
