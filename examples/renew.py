@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Holds one reservation for a while, by renewing it, and then releases it."""
-import argparse, datetime, http.client, json, queue, ssl, sys, threading, time, urllib.error, urllib.request
+import argparse, contextlib, datetime, http.client, json, queue, ssl, sys, threading, time, urllib.error, urllib.request
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("edge", help="the edge's URL, such as http://127.0.0.1:7101")
@@ -22,6 +22,23 @@ if args.credential:
 edge = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
 
 
+def now():
+    """Returns seconds on a clock that goes on while this machine is suspended, as the edge's does."""
+    clock = {"linux": "CLOCK_BOOTTIME", "darwin": "CLOCK_MONOTONIC"}.get(sys.platform)
+    return time.clock_gettime(getattr(time, clock)) if clock else time.monotonic()
+
+
+def slices_until(end):
+    """Yields short waits until the end, since a long one would not count a suspension."""
+    while (left := end - now()) > 0:
+        yield min(left, 0.1)
+
+
+def sleep_until(end):
+    for wait in slices_until(end):
+        time.sleep(wait)
+
+
 def post(method, fields):
     url = f"{args.edge}/headroom.v1.AdmissionService/{method}"
     request = urllib.request.Request(url, json.dumps({"id": args.id, **fields}).encode(), headers)
@@ -38,10 +55,10 @@ def call(method, by=float("inf"), **fields):
     """Returns the answer, in which an error is a "code", no later than by. Every call here is safe to repeat."""
     answers = queue.Queue()  # A socket's time-out bounds each read, and not the whole call.
     threading.Thread(target=lambda: answers.put(post(method, fields)), daemon=True).start()
-    try:
-        return answers.get(timeout=max(0, min(timeout, by - time.monotonic())))
-    except queue.Empty:
-        return {"code": "deadline_exceeded"}
+    for wait in slices_until(min(now() + timeout, by)):
+        with contextlib.suppress(queue.Empty):
+            return answers.get(timeout=wait)
+    return {"code": "deadline_exceeded"}
 
 
 def expiry(reservation):
@@ -50,23 +67,29 @@ def expiry(reservation):
     return datetime.datetime.fromisoformat(whole + "+00:00").timestamp() + float("0." + fraction)
 
 
+def terms(reservation):
+    """Returns what asks again for a reservation as it was last seen. An operator may have changed it."""
+    route = ["path"] if reservation.get("path") else ["links", "linksKey"]
+    return {field: reservation[field] for field in route + ["kbps", "group", "class", "owner"] if reservation.get(field)}
+
+
 class Holder:
     """Every ttl counts from before its request is sent, so that this clock runs out before the edge's does."""
     own, until = None, 0
 
     def reserve(self, **more):
-        sent = time.monotonic()
-        answer = call("Reserve", path=args.path, kbps=args.kbps, ttl=f"{args.ttl}s", wait="0.2s", **more)
+        sent = now()
+        answer = call("Reserve", ttl=f"{args.ttl}s", wait="0.2s", **more)
         if "admitted" in answer:  # If the id was live already, Reserve has not renewed it.
             self.own, self.until = answer["admitted"], sent + float(answer["expiresIn"].rstrip("s"))
         return answer
 
     def renew(self):
         # The revision keeps these calls from another reservation that has come to have the id.
-        sent, mine = time.monotonic(), {"revision": self.own["revision"], "by": self.until}
+        sent, mine = now(), {"revision": self.own["revision"], "by": self.until}
         answer = call("Extend", ttl=f"{args.ttl}s", **mine)
         if answer.get("code") == "data_loss":  # The edge has lost its disk.
-            return self.reserve(**mine)
+            return self.reserve(**terms(self.own), **mine)
         if "admitted" in answer:
             # An edge that was frozen grants less than the ttl. Two clocks may also drift apart by a thousandth.
             gained = (expiry(answer["admitted"]) - expiry(self.own)) * 1.001
@@ -75,17 +98,19 @@ class Holder:
 
     def hold(self, end):
         answer = {"admitted": self.own}
-        while (left := self.until - time.monotonic()) > timeout / 10 and answer.get("code") != "not_found":
+        while (left := self.until - now()) > timeout / 10 and answer.get("code") != "not_found":
             pause = (left if "admitted" in answer else min(left, timeout)) / 3
-            if time.monotonic() + pause >= end:
-                return time.sleep(max(0, end - time.monotonic()))
-            time.sleep(pause)
+            sleep_until(min(now() + pause, end))
+            if now() >= self.until:  # This machine was suspended.
+                break
+            if now() >= end:
+                return
             answer = self.renew()
         sys.exit(f"lost, so stop the traffic: {answer}")
 
 
-holder, end = Holder(), time.monotonic() + args.seconds
-first = holder.reserve()
+holder, end = Holder(), now() + args.seconds
+first = holder.reserve(path=args.path, kbps=args.kbps)
 if not holder.own:  # The id may be somebody else's, so it is not released. If the call took effect unanswered, that expires.
     sys.exit(f"not admitted: {first}")
 try:

@@ -43,6 +43,12 @@ func TestThePythonCallerRenewsAndReleases(t *testing.T) {
 // The example must give up, and its calls are returned.
 func runPythonAgainst(t *testing.T, answers ...string) []string {
 	t.Helper()
+	return runPythonAfter(t, "", answers...)
+}
+
+// runPythonAfter is runPythonAgainst with some Python that runs first.
+func runPythonAfter(t *testing.T, prelude string, answers ...string) []string {
+	t.Helper()
 	var mu sync.Mutex
 	var calls []string
 	edge := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -52,7 +58,8 @@ func runPythonAgainst(t *testing.T, answers ...string) []string {
 		calls = append(calls, path.Base(r.URL.Path)+" "+string(body))
 		_, _ = io.WriteString(w, append(answers, `{"code":"not_found"}`)[min(len(calls)-1, len(answers))])
 	}))
-	said, err := exec.CommandContext(t.Context(), needProgram(t, "python3"), "../../examples/renew.py", edge.URL, "tv1", "p", "--ttl", "3600", "--seconds", "60").CombinedOutput()
+	program := prelude + "\nimport runpy; runpy.run_path('../../examples/renew.py')"
+	said, err := exec.CommandContext(t.Context(), needProgram(t, "python3"), "-c", program, edge.URL, "tv1", "p", "--ttl", "3600", "--seconds", "60").CombinedOutput()
 	if edge.Close(); err == nil || strings.Contains(string(said), "Traceback") {
 		t.Errorf("it ended with %v: %s", err, said)
 	}
@@ -79,4 +86,27 @@ func TestThePythonCallerStopsByTheStatedExpiry(t *testing.T) {
 			t.Errorf("some of these calls could reach another's reservation: %q", calls)
 		}
 	}
+}
+
+func TestThePythonCallerRegainsTheTermsThatItLastSaw(t *testing.T) {
+	t.Parallel()
+	calls := runPythonAgainst(t,
+		`{"admitted":{"revision":"7","path":"p","kbps":8000,"expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"6s"}`,
+		`{"admitted":{"revision":"8","path":"q","kbps":500,"group":"g","expiresAt":"2030-05-01T12:00:01Z"}}`,
+		`{"code":"data_loss"}`)
+	for _, term := range []string{`"revision": "8"`, `"path": "q"`, `"kbps": 500`, `"group": "g"`} {
+		if len(calls) < 4 || !strings.Contains(calls[3], term) {
+			t.Errorf("the regain lacks %s: %q", term, calls)
+		}
+	}
+}
+
+// From the first sleep on, the clock that counts a suspension is two hours ahead. The monotonic one is not.
+func TestThePythonCallerCountsASuspension(t *testing.T) {
+	t.Parallel()
+	runPythonAfter(t, `
+import time
+read = time.clock_gettime
+def suspend(_): time.clock_gettime = lambda clock: read(clock) + 7200
+time.sleep = suspend`, `{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"3600s"}`)
 }
