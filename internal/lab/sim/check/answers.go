@@ -130,7 +130,7 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 	case call.Release:
 		c.Counts.Releases++
 		if !r.released {
-			r.released, r.changed = true, o.process.stamp()
+			r.released, r.changed, r.changedBy = true, o.process.stamp(), o.ticket
 		}
 		r.end(o)
 		return
@@ -354,7 +354,7 @@ func (c *Checker) record(o *op, r *reservation, routes [][]unit.LinkID, got *cal
 	}
 	k := r.claim
 	if got.Expires != k.expires || got.Rate != k.rate || got.Group != k.group {
-		r.changed = o.process.stamp()
+		r.changed, r.changedBy = o.process.stamp(), o.ticket
 	}
 	if got.Expires != k.expires {
 		c.world.After(got.Expires.Sub(c.world.Time()), func() { c.recount(r) })

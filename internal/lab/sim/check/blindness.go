@@ -31,8 +31,12 @@ func (c *Checker) RestsOnTrust(id unit.NodeID) { c.edge(id).onTrust = true }
 
 // excuseDistrusted covers the edges that a plan stops trusting before they have checked in after such a reboot.
 func (c *Checker) excuseDistrusted(next *plan.Plan) {
+	serving := func(p *process) bool { return p.at(recovery.Serving, recovery.InDoubt) }
 	for _, e := range c.edges {
-		if e.onTrust && int(e.id) < len(next.Nodes) && next.Nodes[e.id].TrustDisk != plan.TrustAlways {
+		if !e.onTrust || int(e.id) >= min(len(c.plan.Nodes), len(next.Nodes)) || slices.ContainsFunc(e.processes, serving) {
+			continue
+		}
+		if c.plan.Nodes[e.id].TrustDisk == plan.TrustAlways && next.Nodes[e.id].TrustDisk != plan.TrustAlways {
 			e.onTrust = false
 			c.ExcusePowerLoss(e.id)
 		}

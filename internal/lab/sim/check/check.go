@@ -176,8 +176,8 @@ func (c *Checker) observe(m *world.Machine, n Node) *process {
 	c.follow(p)
 	c.checkBlindness(p, &before)
 	p.incarnation.seen(c.world.Time())
-	if p.at(recovery.Serving) {
-		p.incarnation.servedTo = p.edge.taken
+	if p.confirmed() {
+		p.incarnation.confirmedTo = p.edge.taken
 	}
 	p.age()
 	return p

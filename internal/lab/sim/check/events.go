@@ -114,19 +114,14 @@ func (c *Checker) compareEvents(o *op, v *eventRecord) {
 	}
 }
 
-// served reports whether a process of the incarnation was serving when the reservation was last shown or ended, or has been since.
-func (r *reservation) served() bool {
-	return r.claim.ticket <= r.in.servedTo && (r.ended == nil || r.ended.ticket <= r.in.servedTo)
-}
-
 // compareFormerEvents holds what an earlier incarnation's events leave against what that had acknowledged before the last of them.
-// Its later events may be lost with its disk, but a power loss takes only those of a run that had yet to check in everywhere.
+// Its later events may be lost with its disk, but a power loss takes only those of a run that was never confirmed.
 func (c *Checker) compareFormerEvents(o *op, v *eventRecord) {
 	reach := v.shown[v.next-1].At
 	for _, r := range v.in.order {
 		got, live := v.live[r.id]
 		switch k := r.claim; {
-		case k == nil || r.changed == nil || *r.changed >= reach && (o.edge.damagedAt != 0 || !r.served()):
+		case k == nil || r.changed == nil || *r.changed >= reach && (o.edge.damagedAt != 0 || r.changedBy > v.in.confirmedTo):
 		case r.released && r.ended.Op == call.Release && live && !r.mayBe(call.Reserve, anyTurn):
 			c.Fail(BadEvents, "the earlier events of n%d lack the release of %s", o.edge.id, r.id)
 		case r.released || len(r.open) > 0 || reach.Add(Allowance) >= k.expires:

@@ -39,8 +39,23 @@ func (h *history) cloneLeader() (original, clone *world.Machine) {
 	return original, clone
 }
 
+// growClone has the clone lead, and then gain a second voter.
+func (h *history) growClone() (original *world.Machine) {
+	original, clone := h.cloneLeader()
+	h.lead(clone, 2, 4, 24)
+	h.lead(clone, 2, 6, 26)
+	h.ledger.Voters, h.ledger.Applied = []unit.NodeID{0, 1}, 7
+	h.checker.Stepped(clone, h)
+	return original
+}
+
 func TestRivalsDifferOnlyAfterTheyPart(t *testing.T) {
 	judge(t, []story{
+		{"a barred original after the clone has grown", "", func(h *history) { h.lead(h.growClone(), 1, 6, 36) }},
+		{"one that then rewrites its own entries", check.LedgersDiffer, func(h *history) { h.lead(h.growClone(), 1, 4, 14) }},
+		{"one that then replays another past", check.LedgersDiffer, func(h *history) { h.lead(h.growClone(), 1, 3, 13) }},
+		{"one that then grants too much", check.Unbalanced, func(h *history) { h.lead(h.growClone(), 1, 6, 41) }},
+		{"one that then leads in a later term", check.LedgersDiffer, func(h *history) { h.lead(h.growClone(), 3, 6, 36) }},
 		{"each with entries of its own", "", func(h *history) {
 			original, clone := h.cloneLeader()
 			h.lead(clone, 0, 3, 33)
@@ -91,6 +106,14 @@ func TestAWithdrawnTrustExcusesOnlyAnEdgeThatRestsOnIt(t *testing.T) {
 	judge(t, []story{
 		{"after a power loss", "", func(h *history) { h.distrust(func() { h.checker.RestsOnTrust(0) }) }},
 		{"with another proof", check.NeedlessDoubt, func(h *history) { h.distrust(func() {}) }},
+		{"while another of its machines serves", check.NeedlessDoubt, func(h *history) {
+			h.distrust(func() {
+				original := h.Machines[0]
+				h.Replace(original)
+				h.checker.RestsOnTrust(0)
+				h.checker.Stepped(original, h)
+			})
+		}},
 		{"after it has served again", check.NeedlessDoubt, func(h *history) {
 			h.distrust(func() { h.checker.RestsOnTrust(0); h.step(); h.checker.Crashed(h.Machines[0]) })
 		}},
@@ -147,18 +170,26 @@ func TestAModifyStaysOnlyOnTermsThatItHadTogether(t *testing.T) {
 }
 
 func TestAPowerLossTakesNoEvents(t *testing.T) {
-	readAcross := func(h *history, rate unit.Kbps) {
+	// The rate is lowered in one stage, and read in another.
+	readAcross := func(h *history, rate unit.Kbps, lowered, read recovery.Stage) {
 		h.events(0, h.event(call.Admitted, 50))
-		h.edge.Clock.Now = 5
+		h.checker.ExcusePowerLoss(0)
+		h.edge.Clock.Now, h.edge.Stage = 5, lowered.String()
 		h.call(0, call.Request{Op: call.Modify, ID: "r", Rate: 40}, shown(40, h.expires))
+		h.edge.Stage = read.String()
+		h.get(shown(40, h.expires))
+		h.edge.Stage = recovery.Serving.String()
 		h.checker.Crashed(h.Machines[0])
 		h.checker.ExcusePowerLoss(0)
 		h.edge.Saved.Incarnation++
 		h.events(1, h.changeAt(0, rate))
 	}
 	judge(t, []story{
-		{"all of them", "", func(h *history) { readAcross(h, 40) }},
-		{"events that stop early", check.BadEvents, func(h *history) { readAcross(h, 50) }},
+		{"all of them", "", func(h *history) { readAcross(h, 40, recovery.Serving, recovery.Serving) }},
+		{"events that stop early", check.BadEvents, func(h *history) { readAcross(h, 50, recovery.Serving, recovery.Serving) }},
+		{"before a change by an unconfirmed run", "", func(h *history) { readAcross(h, 50, recovery.CheckingIn, recovery.CheckingIn) }},
+		{"before a change in a doubt", check.BadEvents, func(h *history) { readAcross(h, 50, recovery.InDoubt, recovery.InDoubt) }},
+		{"before one that an unconfirmed run has only read", check.BadEvents, func(h *history) { readAcross(h, 50, recovery.Serving, recovery.CheckingIn) }},
 	})
 }
 
@@ -176,6 +207,7 @@ func TestAnEndedFenceHidesOnlyWhatItsIncarnationChanged(t *testing.T) {
 	read := func(h *history) { h.endSecondFence(call.Request{Op: call.Get, ID: "r"}, h.unconfirmed(50)) }
 	judge(t, []story{
 		{"a release", "", func(h *history) { h.endSecondFence(release, ok); h.get(maybeLost) }},
+		{"a release, and then other terms", check.BadMerge, func(h *history) { h.endSecondFence(release, ok); h.get(h.unconfirmed(40)) }},
 		{"a read", check.BadMerge, func(h *history) { read(h); h.get(maybeLost) }},
 		{"a read leaves it owed to the copies", "", func(h *history) {
 			if read(h); !h.checker.Owed(0, "r") {

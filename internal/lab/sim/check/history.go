@@ -92,7 +92,8 @@ type reservation struct {
 	terms *op   // a Reserve that was answered OK
 	open  []*op // changes that may or may not have been made
 
-	changed *unit.Time // when an answer first showed it as it is, by the process's own clock
+	changed   *unit.Time  // when an answer first showed it as it is, by the process's own clock
+	changedBy call.Ticket // that answer's request
 
 	ended    *op // the first request whose answer showed that it had ended
 	released bool
@@ -100,11 +101,12 @@ type reservation struct {
 
 	keepers []*incarnation // an operator has had these later incarnations take the claim over
 
-	touched    bool // this incarnation has admitted or released the id
-	renewed    bool // an Extend or a Modify may have made a restored one ordinary
-	reused     bool // the id was dead for so long that the edge may have forgotten it
-	tornDown   bool // an operator has ended it without this incarnation's knowledge
-	wasChanged bool // this incarnation may have changed it before that
+	touched      bool // this incarnation has admitted or released the id
+	renewed      bool // an Extend or a Modify may have made a restored one ordinary
+	reused       bool // the id was dead for so long that the edge may have forgotten it
+	tornDown     bool // an operator has ended it without this incarnation's knowledge
+	wasChanged   bool // this incarnation may have changed it before that
+	wasRewritten bool // and not only by a Release
 }
 
 func (r *reservation) mayBe(kind call.Op, before turn) bool {

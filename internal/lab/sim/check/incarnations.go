@@ -29,7 +29,7 @@ type incarnation struct {
 	kept   bool           // an operator has had its restored reservations made ordinary
 
 	first, last unit.Time   // when a process was seen in it
-	servedTo    call.Ticket // the edge's latest request when one was last seen serving
+	confirmedTo call.Ticket // the edge's latest request when one was last seen confirmed
 }
 
 func (in *incarnation) seen(now unit.Time) { in.first, in.last = cmp.Or(in.first, now), now }
@@ -60,6 +60,12 @@ func (p *process) at(stages ...recovery.Stage) bool {
 
 // unsure reports whether a witness may yet show the process that its disk is old.
 func (p *process) unsure() bool { return p.edge.excused && !p.at(recovery.Serving, recovery.InDoubt) }
+
+// confirmed reports whether no other start from the same log can number its events as this process does.
+// That is so once it has checked in everywhere, and from the first if it began an incarnation.
+func (p *process) confirmed() bool {
+	return p.at(recovery.Serving, recovery.InDoubt) || p.at(recovery.CheckingIn) && p.view.Proof == recovery.NoProof.String()
+}
 
 // lostItsWitness reports whether a new run had yet to check in at a steward that has not heard from
 // its edge since it was refounded. That steward cannot say whether another run has followed the log.
@@ -221,6 +227,11 @@ func (r *reservation) mayBeChanged() bool {
 
 func (r *reservation) everChanged() bool { return r.wasChanged || r.mayBeChanged() }
 
+// everRewritten is everChanged for changes that leave the id live, which a Release does not.
+func (r *reservation) everRewritten() bool {
+	return r.wasRewritten || r.renewed || r.reused || r.claim != nil || r.mayBe(call.Reserve, anyTurn)
+}
+
 func (c *Checker) shows(k *claim, got *call.Reservation) bool {
 	sameRoute := slices.Equal(k.names, got.Links) || sameLinks(k.route, c.linksNamed(c.plan, got.Links))
 	return sameRoute && k.rate == got.Rate && k.group == got.Group && c.sameClass(k.class, got.Class) && k.expires == got.Expires
@@ -243,7 +254,7 @@ func (c *Checker) tearDown(r *reservation) {
 	if r.claim != nil {
 		c.count(r.in.edge, r.claim, charge{})
 	}
-	*r = reservation{id: r.id, in: r.in, tornDown: true, wasChanged: r.everChanged()}
+	*r = reservation{id: r.id, in: r.in, tornDown: true, wasChanged: r.everChanged(), wasRewritten: r.everRewritten()}
 }
 
 // dropKept stops counting an earlier incarnation's admit that has been kept, because the present

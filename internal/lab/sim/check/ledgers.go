@@ -23,8 +23,8 @@ func (p position) after(q position) bool {
 
 // steward is the record of one steward.
 type steward struct {
-	showing  // the latest
-	shownBy  *world.Machine
+	showing                 // the latest
+	lone     *world.Machine // It was the last of this generation to show the latest with one voter.
 	branches map[*world.Machine]*branch
 	digests  map[position]uint64
 	opened   map[unit.NodeID]unit.Time // when this generation first had each edge's account
@@ -53,14 +53,16 @@ func (c *Checker) readLedger(p *process, n Node, id unit.StewardID) {
 			c.compare(&s.view, &v)
 		} else {
 			clear(s.opened)
-			c.refoundedAt = c.world.Time()
+			s.lone, c.refoundedAt = nil, c.world.Time()
 		}
 		for _, e := range v.Edges {
 			if _, known := s.opened[e.Node]; !known {
 				s.opened[e.Node] = c.world.Time()
 			}
 		}
-		s.at, s.view, s.shownBy = at, v, p.machine
+		if s.at, s.view = at, v; len(v.Voters) == 1 {
+			s.lone = p.machine
+		}
 		c.book(&v)
 		c.narrow(&v)
 	}

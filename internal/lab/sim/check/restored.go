@@ -67,13 +67,14 @@ func (e *edge) author(reaches unit.Time) (in *incarnation) {
 }
 
 // restoredAs returns the record that an id must have been restored from, or nil if the edge has not promised any.
-func (o *op) restoredAs(r *reservation) *reservation {
+// It has not if a later incarnation's record explains the answer. A log may hold that even after it has been torn down.
+func (o *op) restoredAs(r *reservation, explains func(*reservation) bool) *reservation {
 	author := o.edge.author(o.restoredTo)
 	if o.unsure || author == nil || author == r.in || author.ids[r.id] == nil {
 		return nil
 	}
 	old := author.ids[r.id]
-	if old.changed == nil || *old.changed >= o.restoredTo || len(old.open) > 0 || old.everChangedLater() {
+	if old.changed == nil || *old.changed >= o.restoredTo || len(old.open) > 0 || old.changedLater() || old.anyLater(explains) {
 		return nil
 	}
 	return old
@@ -81,7 +82,7 @@ func (o *op) restoredAs(r *reservation) *reservation {
 
 // checkRestored compares a restored reservation with the last word of the log that it is said to come from.
 func (c *Checker) checkRestored(o *op, r *reservation, got *call.Reservation) {
-	old := o.restoredAs(r)
+	old := o.restoredAs(r, (*reservation).everRewritten)
 	if old == nil {
 		return
 	}
@@ -97,7 +98,7 @@ func (c *Checker) checkRestored(o *op, r *reservation, got *call.Reservation) {
 
 // checkNotRestored fails if an id that the edge knows nothing of is live in the log that it is said to have restored.
 func (c *Checker) checkNotRestored(o *op, r *reservation) {
-	if old := o.restoredAs(r); old != nil && old.claim != nil && old.ended == nil && o.decided.Add(Allowance) < old.claim.expires {
+	if old := o.restoredAs(r, (*reservation).everChanged); old != nil && old.claim != nil && old.ended == nil && o.decided.Add(Allowance) < old.claim.expires {
 		c.Fail(BadMerge, "n%d has not restored %s, which was live at the end of its restored log", o.edge.id, r.id)
 	}
 }

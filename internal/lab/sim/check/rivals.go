@@ -2,7 +2,9 @@ package check
 
 import (
 	"maps"
+	"slices"
 
+	"headroom/internal/core/unit"
 	"headroom/internal/core/view"
 	"headroom/internal/lab/sim/world"
 )
@@ -32,14 +34,19 @@ func (s *steward) branchOf(m *world.Machine) *branch {
 }
 
 // rivals reports whether a ledger and the latest one come from two machines of a steward's only member.
+// They stay apart once the clone has gained voters, for as long as its original leads in no later term.
 func (s *steward) rivals(m *world.Machine, v *view.Steward) bool {
-	return s.shownBy != nil && s.shownBy != m && s.shownBy.ID == m.ID && len(v.Voters) == 1 && len(s.view.Voters) == 1 && v.Generation == s.view.Generation
+	if s.lone == nil || s.lone == m || s.lone.ID != m.ID || len(v.Voters) != 1 || v.Generation != s.view.Generation {
+		return false
+	}
+	leftAlone := m.Replaced() && slices.Equal(s.branchOf(m).shared.view.Voters, []unit.NodeID{m.ID})
+	return len(s.view.Voters) == 1 || leftAlone && (!v.Leading || v.Term < s.view.Term)
 }
 
-// fork is the last ledger that a machine must share with the one that showed the latest.
+// fork is the last ledger that a machine must share with the one that last showed the latest as a lone member.
 func (s *steward) fork(m *world.Machine) showing {
-	own, other := s.branchOf(m).shared, s.branchOf(s.shownBy).shared
-	if !s.shownBy.Replaced() || m.Replaced() && other.at.after(own.at) {
+	own, other := s.branchOf(m).shared, s.branchOf(s.lone).shared
+	if !s.lone.Replaced() || m.Replaced() && other.at.after(own.at) {
 		return own
 	}
 	return other

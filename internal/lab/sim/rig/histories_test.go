@@ -343,6 +343,9 @@ func TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog(t *testing.T) {
 		}
 
 		s.Net.Blocked = nil
-		s.obtain(5*time.Second, "an admit on the new path", edge, s.regaining(s.request("remote", unit.Mbps, time.Minute)))
+		lost := s.regaining(s.request("remote", unit.Mbps, time.Minute))
+		s.within(5*time.Second, "it is ready, and admits on the new path", func() bool {
+			return s.ready(edge)() && s.ask(edge, lost).Outcome == call.OK
+		})
 	})
 }

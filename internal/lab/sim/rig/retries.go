@@ -88,7 +88,9 @@ func (c *Cluster) listAll() {
 			list(m, 0)
 		}
 	}
-	c.Await(time.Second, time.Millisecond, func() bool { return owed == 0 })
+	if !c.Await(time.Second, time.Millisecond, func() bool { return owed == 0 }) {
+		c.Check.Fail(check.Stuck, "%d edges have not answered a List in a second", owed)
+	}
 }
 
 func (k *contest) fits(who *Caller, used func(unit.LinkID) unit.Kbps) bool {
