@@ -8,7 +8,6 @@ import (
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
-	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -117,10 +116,15 @@ const lull = 2 * time.Second
 
 // mayLull reports whether every fault that could keep an edge from answering can be held off for so long.
 func (t *trial) mayLull() bool {
+	return t.mayLullMachines() && !slices.ContainsFunc(t.Originals, (*world.Machine).Booted)
+}
+
+// mayLullMachines is mayLull for the nodes' present machines.
+func (t *trial) mayLullMachines() bool {
 	hindered := func(m *world.Machine) bool {
 		return m.Stopping() || m.Unplugged || len(m.Shuns) > 0 || t.nodes[m.ID].clockWrong()
 	}
-	return t.settled() && !slices.ContainsFunc(t.Machines, hindered) && !slices.ContainsFunc(t.Originals, (*world.Machine).Booted)
+	return t.settled() && !slices.ContainsFunc(t.Machines, hindered)
 }
 
 // settled reports whether no change of plan is under way.
@@ -132,8 +136,8 @@ func (t *trial) mayCloneAlone(m *world.Machine) bool {
 	return t.Plan().Nodes[m.ID].StewardMachine && len(t.Originals) == 0 && !t.lostData && t.settled() && t.nodes[m.ID].plan == t.Plan().Rank()
 }
 
-// loneOriginalRuns reports whether only the other nodes' bars keep the original of such a member from granting. No node may then
-// go back to an earlier bar, since it would heed the original if it reached no other.
+// loneOriginalRuns reports whether only the other nodes' bars keep the original of such a member from granting. A node that then
+// goes back to an earlier bar heeds the original if it reaches no other, so only mayForgetBar and mayPutBackBarred let disks be lost.
 func (t *trial) loneOriginalRuns() bool {
 	return t.loneCloned && !t.calm && t.Originals[0].Booted()
 }
@@ -158,21 +162,17 @@ func (t *trial) barsSurvive(p *plan.Plan, wiped ...unit.NodeID) bool {
 	return lead > 0
 }
 
-// othersWitnessTheClone reports whether each steward of an edge has made another a promise since the clone began to lead it.
-// Otherwise that edge may be all that keeps one of the two machines from leading without the other's grants.
-func (t *trial) othersWitnessTheClone(edge unit.NodeID) bool {
-	clone := t.Originals[0].ID
-	for s := range unit.StewardID(len(t.Plan().Stewards)) {
-		v, _ := t.replica(clone, s)
-		witness := func(id unit.NodeID) bool {
-			m := t.Machines[id]
-			return m.Running() && rig.NodeOn(m).Witnessed(wire.Group{Steward: s, Generation: v.Generation}).Entry.Term == v.Term
-		}
-		if t.serves(s, edge) && (!v.Leading || !slices.ContainsFunc(t.Others(edge), witness)) {
-			return false
-		}
+// mayPutBackBarred allows a node to go back to an earlier bar if a lull follows, in which it is sure to reach a node that has kept its own.
+func (t *trial) mayPutBackBarred(m *world.Machine) bool {
+	keepsBar := func(id unit.NodeID) bool {
+		return int(id) < len(t.first.Nodes) && t.Plan().Nodes[id].State == plan.Active && t.nodes[id].losses == 0 && t.Machines[id].Running()
 	}
-	return true
+	return t.mayForgetBar(m) && t.mayLullMachines() && !slices.Contains(t.Plan().Hosts(), m.ID) && slices.ContainsFunc(t.Others(m.ID, t.Originals[0].ID), keepsBar)
+}
+
+// mayForgetBar allows a node to lose its disk while the original of a lone member runs.
+func (t *trial) mayForgetBar(m *world.Machine) bool {
+	return t.loneOriginalRuns() && m.ID != t.Originals[0].ID && t.barsSurvive(t.Plan(), m.ID) && t.mayWipe(m)
 }
 
 // mayVouchFor is what an operator attests of a node's replicas.
@@ -202,7 +202,7 @@ func (t *trial) outvoted(s unit.StewardID, more ...*world.Machine) bool {
 func (t *trial) witnessed(id unit.NodeID, im *image) (some bool) {
 	for _, keeper := range im.backups {
 		has := t.BackedUp(id, keeper)
-		if (has != unit.Mark{} || im.Founder()) && t.nodes[id].saves[has] <= im.saves {
+		if (has != unit.Mark{} || im.Founder()) && t.custody.of(id).copiedTo(t.Machines[keeper].Disk.Synced(copyLog(id))) <= im.saves {
 			return false
 		}
 		some = some || has != unit.Mark{}

@@ -5,6 +5,7 @@
 package chaos
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -158,7 +159,7 @@ func (t *trial) script() {
 // enrol gives new machines their clocks' small errors, and starts them within a while.
 func (t *trial) enrol(machines []*world.Machine, within time.Duration) {
 	for _, m := range machines {
-		t.nodes = append(t.nodes, &machineState{diskState: diskState{saves: map[unit.Mark]int{}}})
+		t.nodes = append(t.nodes, new(machineState))
 		t.nodes[m.ID].asMade = t.imageOf(m)
 		t.states[m] = t.nodes[m.ID]
 		m.Clock.Skew = t.drawSkew()
@@ -219,6 +220,9 @@ func (t *trial) chance(p float64) bool { return t.rand.Float64() < p }
 
 // between draws a duration whose order of magnitude is even over a range.
 func (t *trial) between(least, most time.Duration) time.Duration {
+	if least <= 0 || most <= 0 {
+		panic(fmt.Sprintf("no order of magnitude lies between %v and %v", least, most))
+	}
 	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), t.rand.Float64()))
 }
 

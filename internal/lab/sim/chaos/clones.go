@@ -35,7 +35,10 @@ func (t *trial) cloneLoneMember() bool {
 	}
 	t.giveNodeAway(old, t.imageOf(old), true)
 	t.loneCloned = true
-	t.later(t.between(0, 3*time.Second), t.wipeBarred)
+	t.later(t.between(100*time.Millisecond, 3*time.Second), t.wipeBarred)
+	barred := t.anyMachine()
+	unbarred := t.imageOf(barred)
+	t.later(t.between(100*time.Millisecond, 3*time.Second), func() { t.putBackBarred(barred, unbarred) })
 	t.startAfter(t.Machines[old.ID], t.moment())
 	t.goOn(old)
 	return true
@@ -43,10 +46,19 @@ func (t *trial) cloneLoneMember() bool {
 
 // wipeBarred has a node forget the bar that it gave such a clone.
 func (t *trial) wipeBarred() {
-	m := t.anyMachine()
-	if t.loneOriginalRuns() && m.ID != t.Originals[0].ID && t.barsSurvive(t.Plan(), m.ID) && t.othersWitnessTheClone(m.ID) && t.mayWipe(m) {
+	if m := t.anyMachine(); t.mayForgetBar(m) {
 		t.takeDown(m, t.moment())
 		t.wipeDisk(m)
+		t.counts[barsWiped]++
+	}
+}
+
+// putBackBarred has a node go back to an image from before that bar.
+func (t *trial) putBackBarred(m *world.Machine, im *image) {
+	if t.mayPutBackBarred(m) && t.putBack(m, im, t.moment()) {
+		t.lullUntil = t.Now() + lull
+		t.mendAll()
+		t.counts[barsPutBack]++
 	}
 }
 

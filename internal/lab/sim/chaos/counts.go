@@ -27,6 +27,8 @@ const (
 	wholeCopies    = "whole copies checked"
 	handedOn       = "live records dropped from a copy and found elsewhere"
 	outdated       = "modifies from an earlier revision"
+	barsWiped      = "nodes wiped after a lone member's clone"
+	barsPutBack    = "nodes put back after a lone member's clone"
 	backAmidFaults = faultPrefix + "region put back among other faults"
 	regionBack     = faultPrefix + "region put back"
 	proofPrefix    = "starts with proof: "

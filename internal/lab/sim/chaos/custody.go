@@ -104,6 +104,16 @@ func lastOf(frames []disk.Frame) (f disk.Frame) {
 
 func copyLog(edge unit.NodeID) disk.LogID { return disk.LogID{Kind: disk.Backup, N: uint32(edge)} }
 
+// copiedTo is the number of the last of an edge's frames that a copy holds, or zero if it holds none.
+func (e *custodyOf) copiedTo(stored []disk.Frame) int {
+	for _, s := range slices.Backward(stored) {
+		if f := e.part(s).last(); f != nil {
+			return f.number
+		}
+	}
+	return 0
+}
+
 // Wrote implements world.Auditor.
 func (c *custody) Wrote(m *world.Machine, log disk.LogID, last, f disk.Frame) {
 	switch {

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -24,7 +23,6 @@ type diskState struct {
 	losses int       // of its edge log
 	starts int
 	saved  unit.Mark
-	saves  map[unit.Mark]int // the number of the frame with which its edge log reached each mark
 
 	serves, servedBefore service // the last two incarnations that were ready
 
@@ -92,7 +90,7 @@ func (t *trial) imageOf(m *world.Machine) *image {
 	n := t.nodes[m.ID]
 	im := &image{
 		Image: m.Disk.Image(), logs: m.Disk.Logs(), edge: m.Disk.Synced(edgeLog),
-		losses: n.losses, saves: t.custody.of(m.ID).numberAt(lastOf(m.Disk.Synced(edgeLog)), math.MaxUint64), lonely: t.lonely,
+		losses: n.losses, saves: t.custody.of(m.ID).numberOf(m.Disk.Synced(edgeLog)), lonely: t.lonely,
 	}
 	if n.plan == t.Plan().Rank() || t.Plan().Version == 1 {
 		im.backups = t.Plan().Nodes[m.ID].Backups
@@ -288,9 +286,7 @@ func (t *trial) watchDisk(m *world.Machine) {
 		n.starts = m.Starts
 		t.counts[proofPrefix+e.Proof]++
 	}
-	if n.saved = e.Saved; n.saves[e.Saved] == 0 {
-		n.saves[e.Saved] = t.custody.of(m.ID).numberAt(lastOf(m.Disk.Synced(edgeLog)), e.Saved.Pos)
-	}
+	n.saved = e.Saved
 	if e.Ready && e.Saved.Incarnation != n.serves.name {
 		n.servedBefore, n.serves = n.serves, service{e.Saved.Incarnation, n.losses}
 	}

@@ -75,14 +75,12 @@ func (w *writings) of(f disk.Frame) *frame {
 	return w.byData[&f.Data[0]]
 }
 
-// numberAt is the number of the last frame of a log that is not past a position, or zero if it has none.
-func (w *writings) numberAt(last disk.Frame, pos unit.Position) int {
-	for f := w.of(last); f != nil; f = f.parent {
-		if f.position() <= pos {
-			return f.number
-		}
+// numberOf is the number of the last frame of a log, or zero if that is empty.
+func (w *writings) numberOf(log []disk.Frame) int {
+	if len(log) == 0 {
+		return 0
 	}
-	return 0
+	return w.of(lastOf(log)).number
 }
 
 // add takes a frame that is being written after another. The reader only lends its scratch space.
