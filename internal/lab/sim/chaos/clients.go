@@ -115,7 +115,7 @@ func (t *trial) drawRequest(m *world.Machine) request {
 		old.Rate++
 		return old
 	}
-	if change.Op == call.Modify {
+	if change.Op == call.Modify || change.Op != call.Get && t.chance(0.5) {
 		change.Revision = t.drawRevision(old.ID)
 	}
 	return change

@@ -8,7 +8,7 @@ import (
 	"headroom/internal/lab/sim/world"
 )
 
-// This file has clients name revisions in their Modifys, some of which come late or twice.
+// This file has clients name revisions in their Modifys, Extends and Releases, some of which come late or twice.
 
 // drawRevision is usually the last that a client has seen of an id. An older one stands for a call that was delayed.
 func (t *trial) drawRevision(id string) call.Revision {

@@ -49,7 +49,7 @@ func (c *Checker) Answered(t call.Ticket, a *call.Answer) {
 		c.doubted(o, a)
 	}
 	// Unavailable is also what an edge says of a change that is waiting on a stalled disk.
-	if a.Outcome != call.Unavailable {
+	if a.Outcome != call.Unavailable && !o.endedNamed {
 		r.open = slices.DeleteFunc(r.open, func(other *op) bool { return other == o })
 	}
 	c.recount(r)
@@ -129,6 +129,9 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 	switch o.Op {
 	case call.Release:
 		c.Counts.Releases++
+		if o.endedNamed = o.mayMissHolder(); o.endedNamed || o.sparesHolder() {
+			return
+		}
 		if !r.released {
 			r.released, r.changed, r.changedBy = true, o.process.stamp(), o.ticket
 		}
@@ -136,6 +139,7 @@ func (c *Checker) succeeded(o *op, a *call.Answer) {
 		return
 	case call.Extend:
 		c.Counts.Extends++
+		c.checkExtended(o, &a.Reservation)
 	case call.Modify:
 		c.Counts.Modifies++
 	case call.Get:
@@ -202,6 +206,8 @@ func (c *Checker) present(o *op, r *reservation, got *call.Reservation) bool {
 		// It may come from an old disk, as the edge has said.
 	case r.ended != nil && r.ended.order < o.order:
 		c.Fail(Revived, "%s on n%d reads as live after request %.0f showed it ended", r.id, o.edge.id, r.ended.order)
+	case r.releasedByName(o, got):
+		c.Fail(Revived, "%s on n%d reads as live at revision %d after a Release that named it", r.id, o.edge.id, got.Revision)
 	case !got.Unconfirmed && o.at.Sub(got.Expires) > Allowance+o.blind:
 		c.Fail(Revived, "%s on n%d reads as live %v after its expiry", r.id, o.edge.id, o.at.Sub(got.Expires))
 	case got.Unconfirmed && (!known || r.claim == nil && (r.reused || len(r.namesakes()) > 0 && !r.mayBe(call.Reserve, anyTurn))):

@@ -36,6 +36,7 @@ type op struct {
 	takenUnder plan.Version  // that of its first plan, if it waits for another
 	restoredTo unit.Time     // the process said that its restored log reaches this time
 	refused    bool          // a later Reserve of its id has been told that no attempt holds anything
+	endedNamed bool          // see mayMissHolder
 	waited     bool          // it may have been decided under a later plan than its first
 	checkingIn bool          // some steward had yet to check the run in
 	down       []unit.LinkID // the links that the edge knew to be down

@@ -6,7 +6,7 @@ import (
 	"headroom/internal/core/call"
 )
 
-// Undone means that a Modify which named an earlier revision has changed a reservation.
+// Undone means that a request which named an earlier revision, or another reservation, has changed one.
 const Undone Name = "undone"
 
 // checkRevision fails if a reservation has changed since it was last shown, and only Modifys that it had already left behind can have done that.
@@ -23,11 +23,38 @@ func (c *Checker) checkRevision(o *op, r *reservation, got *call.Reservation) {
 	}
 }
 
-// namesAnother reports whether a Modify is about another reservation than the one that has its id.
+// namesAnother reports whether a request is about another reservation than the one that has its id.
 func (o *op) namesAnother() bool {
 	holder := o.about.claim
 	if holder == nil {
 		holder = o.about.inherited(o)
 	}
-	return o.Op == call.Modify && o.Revision != 0 && holder != nil && !o.Revision.SameLife(holder.revision)
+	return (o.Op == call.Modify || o.Op == call.Extend) && o.Revision != 0 && holder != nil && !o.Revision.SameLife(holder.revision)
+}
+
+// checkExtended fails if an Extend has renewed another reservation than it names.
+func (c *Checker) checkExtended(o *op, got *call.Reservation) {
+	if o.Revision != 0 && !o.Revision.SameLife(got.Revision) {
+		c.Fail(Undone, "an Extend of %s at revision %d on n%d renews %+v", o.ID, o.Revision, o.edge.id, *got)
+	}
+}
+
+// sparesHolder reports whether a Release names another reservation than the one that the edge has vouched for.
+func (o *op) sparesHolder() bool {
+	k := o.about.claim
+	return o.Revision != 0 && k != nil && k.first < o.order && !o.Revision.SameLife(k.revision)
+}
+
+// mayMissHolder reports whether a Release names a reservation while the id may have another, which no answer has shown.
+// Once acknowledged, it stays among the changes that may or may not have been made.
+func (o *op) mayMissHolder() bool {
+	r := o.about
+	return o.Op == call.Release && o.Revision != 0 && (r.claim == nil || r.claim.first > o.order) && !r.released
+}
+
+// releasedByName reports whether such a Release has named a reservation that a later request is shown.
+func (r *reservation) releasedByName(o *op, got *call.Reservation) bool {
+	return slices.ContainsFunc(r.open, func(release *op) bool {
+		return release.endedNamed && release.order < o.order && release.Revision.SameLife(got.Revision)
+	})
 }
