@@ -19,7 +19,8 @@ It waits a second for those that are dark. If it then knows of no bar at all, as
 | The leader asks the others before each new check-in | It cannot tell a wiped disk from a power loss, so a dead edge would stop every reboot. |
 | Every start waits for most of the others | One of two edges could not restart while the other is dead. |
 
-**Tests.** `rig/lost_bar_test.go`. Each of its five ordinary tests fails without its part of the fix. After a lone member is cloned, chaos now cuts power, wipes nodes and changes the plan.
+**Tests.** `rig/lost_bar_test.go`. Each of its five ordinary tests fails without its part of the fix. After a lone member is cloned, chaos cuts power, wipes a node, puts one back and changes the plan.
+At first it wiped none, as [a second reading](second-reading-of-the-checkers.md) found. `TestNodesLoseTheirBarsAfterALoneMemberIsCloned` now demands the wipe and the put-back.
 
 **Cost.** Only clusters with one steward machine pay. An edge checks in about 100 ms later, or a second later while a node that it asks is dark. A new or wiped edge gets no quota while most of the other edges are dark and none that answers holds a bar.
 Taking the dark ones out of the topology ends that. A lone member's start without proof takes one more round trip. No format changes.
@@ -52,4 +53,4 @@ To the original, this is a lone machine whose edges are all dark or wrongly addr
 | Most nodes lose their bars, and reach none that has one | They were wiped, and there is no clone. | They were wiped after a canvass. |
 | The only edge that was promised anything since the copy is wiped with no backup | The copy is current. | It lacks that promise, as in [forgetful-stewards.md](forgetful-stewards.md). |
 
-`TestKnownIssueANodeThatIsPutBackAndReachesOnlyTheOriginalOfALoneMemberHeedsIt` shows the first, and `TestKnownIssueMostNodesThatAreWipedAndReachOnlyTheOriginalOfALoneMemberHeedIt` the second. Chaos keeps clear of these three while the original's machine is on.
+`TestKnownIssueANodeThatIsPutBackAndReachesOnlyTheOriginalOfALoneMemberHeedsIt` shows the first, and `TestKnownIssueMostNodesThatAreWipedAndReachOnlyTheOriginalOfALoneMemberHeedIt` the second. Chaos keeps clear of those two while the original's machine is on.

@@ -14,5 +14,6 @@ Each shows its bug on cadb773, holds on b9110ae, and holds on both with `CONTROL
 | `old-max-ttl-outlives` | It reports a fence of 54.5 s, which is the replaced edge's documented minute. | As strict. The survivor gets 90% of the link in 5.3 s, and in 33.2 s on cadb773. |
 | `ka8` | It holds by accident. `apply` was seen to choose m1 in place of m8, which the case had cut off. | Stricter. It checks the founders. |
 
-The two that were tightened were run again in all four ways, with the same results. No second reader has checked those changes.
+The two that were tightened were run again in all four ways, with the same results. Another model has since read both changes, and found them at least as strict.
+It remarked that the issued-disk case now waits its 61 s before the disk is replaced, so a replacement within the fleet's own minute is no longer tried. An edge that never serves gives exit 2 there, where 1 would be apter.
 Neither form of `old-max-ttl-outlives` times the doubt after a power loss, which its first lines also name.

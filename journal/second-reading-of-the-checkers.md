@@ -1,20 +1,21 @@
 # A second reading of the checkers
 
 Two models that wrote none of them read the changes since the fifth release to the simulator's checkers, its restraints and its waits. A third tightened what they found, and read the rest.
+A fourth read those changes in turn, and a fifth mended [what that found](#the-reading-of-those-changes). Nobody else has read the fifth's work.
 Each test below was seen to fail with the checker as it was, unless its row says otherwise. The audit's rules have an entry of their own.
 
 ## What was looser than need be
 
 | Rule | What it let pass | How it stands | Test |
 | --- | --- | --- | --- |
-| `namesAnother` | `ended`, and any request with a revision. | It excuses only `not_found` to a Modify. | It has no history of its own. |
+| `namesAnother` | `ended`, and any request with a revision. | It excuses only `not_found` to a Modify or an Extend that names another reservation. | `TestARequestTouchesOnlyTheReservationThatItNames` |
 | Rival ledgers | A lone member's rival was not read at all unless it led in the later term, and then every digest was cleared. | Their histories part when the original is replaced. Each is held to what they share, to its own entries, and to the rules for a step. Only the later term is booked. | `TestRivalsDifferOnlyAfterTheyPart` |
-| `excuseDistrusted` | Doubt at any edge that was not serving when its trust was withdrawn. | It needs a reboot with no closed log, and ends when the edge serves. | `TestAWithdrawnTrustExcusesOnlyAnEdgeThatRestsOnIt` |
+| `excuseDistrusted` | Doubt at any edge that was not serving when its trust was withdrawn. | It needs a reboot with no closed log, the very plan that withdraws the trust, and no machine of the edge serving. | `TestAWithdrawnTrustExcusesOnlyAnEdgeThatRestsOnIt` |
 | `mayLackReleases` | After one lost disk, every later minute of that edge. | It is cleared once the doubt and the minute are over, and every steward and backup has caught up. A later start may show an old minute only until it knows the time. | `TestACauseExcusesTheMinuteOnlyWhileItLasts` |
 | `ToldUnknown` | "No account" counted for the life of the process. | It counts until the process has heard of an account. | The same. |
 | `mayStay` | The path of one earlier request with the rate of another. | Unanswered requests are applied in turn, and one outcome must have the path, the route and the rate. | `TestAModifyStaysOnlyOnTermsThatItHadTogether` |
 | The second wait for order | A loss of order from any cause, with a new spell of patience. | Both waits share one spell. An edge may cease to be ready, or a link be fenced, only if an incarnation has ended. | `TestAnEdgeMustStayInOrderWhileItsBackupsCatchUp` |
-| An earlier incarnation's events | They could stop anywhere, even after a mere power loss. | They must then hold all that a serving run acknowledged. After a lost disk they are still held only up to their last event, as the manual allows. | `TestAPowerLossTakesNoEvents` |
+| An earlier incarnation's events | They could stop anywhere, even after a mere power loss. | They must then hold all that a confirmed run acknowledged. After a lost disk they are still held only up to their last event, as the manual allows. | `TestAPowerLossTakesNoEvents` |
 | Room to renew for a sole sharer | After a first power loss it was tried only at a fill of 20%. | It is tried at 20, 33 and 44%, and the policy's ceiling at every whole percent, rising and falling. The product passed as it was. | `TestSessionsRenewWhateverWasAskedForBefore`, `TestASoleSharerLeavesRoomToRenewAtEveryFillUnderTheBound` |
 | `asLostSession` | Every story's first Reserves passed for lost sessions, so none could meet the minute by accident. | It is off unless asked for. Chaos asks, and so do the stories in which it had any effect. | The stories of the minute now run with the default. |
 | `knownIssue` | Any violation but a panic passed for the bug. | It also fails on `stuck`. | None. |
@@ -42,7 +43,7 @@ Two rules stay as they were, since an edge that is cut off cannot learn of a fau
 
 | Test | Verdict |
 | --- | --- |
-| `TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog` | It had gained a second. It has the release's 5 s again. |
+| `TestAStewardThatIsNewToAnEdgeDoesNotVouchForItsLog` | It had gained a second. It has the release's 5 s again, in which the edge must be ready and admit. |
 | `TestAFleetThatIsDeclaredPutBackIsFencedUntilAnOperatorEndsTheDoubt` | It pressed the link only after the minute. It now does so before it too, with lost sessions. |
 | `TestARunThatOnlyOneStewardKnowsOfAcknowledgesNoRelease` | It demands `unconfirmed` where the release demanded the opposite, as the guarantees now say. It now also follows the reservation until the steward has answered. |
 | `TestACutOffEdgeKeepsAdmittingAndAHealEndsItsRejects` | A trusted disk is allowed twice the release's time, which is the stated cost of its second sync. An untrusted one is held to the old bound. |
@@ -51,7 +52,26 @@ Two rules stay as they were, since an edge that is cut off cannot learn of a fau
 
 ## Restraints and excuses that cover a fault of the product
 
-`internal/lab/sim/chaos/assumptions.go` states those that stand. At this reading, three concerned steward members that are put back or cloned: a member that lags, a witness that was added after the snapshot, and a lost disk after a lone member is cloned.
+`internal/lab/sim/chaos/assumptions.go` states those that stand. Three concern steward members that are put back or cloned: a member that lags, a witness that was added after the snapshot, and nodes that lose their bars after a lone member is cloned.
+While that original runs, most nodes keep their disks. One may be wiped at any moment, and one may be put back before a lull in which it can reach another.
+That is still wider than the known issue: a put-back among other faults is not tried then, and nor is a corrupted log or a second clone.
+
+## The reading of those changes
+
+| Rule | What was wrong | How it stands | Test |
+| --- | --- | --- | --- |
+| The wipe after a lone member's clone | Its delay was drawn from zero on a scale of magnitudes, which gives no number. It came before the clone had started, and a new restraint refused all 439 that were counted. | The delay is 0.1 to 3 s, and the restraint is gone. `between` panics on such a bound, and had no other caller with one. | `TestNodesLoseTheirBarsAfterALoneMemberIsCloned`, `TestASpanFromZeroIsRefused` |
+| `loneOriginalRuns` | It forbade every put-back. | See above. | The first of those. |
+| Rival ledgers | A false alarm, at seed 1012942. Once the clone had a second voter, the barred original's own entries were held against it. | The fork stays, unless the original leads in a later term. | `TestRivalsDifferOnlyAfterTheyPart` |
+| Events after a power loss | All that was acknowledged in a doubt was excused, and so was an earlier change that an unconfirmed run had only read. | Only a change by a run that was never confirmed is. | `TestAPowerLossTakesNoEvents` |
+| `restoredAs` | A later incarnation's change excused any terms, even once it was torn down. | A log may still hold that change, so it is still an excuse. But a Release excuses only an id that is missing. | `TestAnEndedFenceHidesOnlyWhatItsIncarnationChanged` |
+| `excuseDistrusted` | It excused a clone whose original served, and any later plan. | It has both conditions again. | `TestAWithdrawnTrustExcusesOnlyAnEdgeThatRestsOnIt` |
+| `listAll` | It makes an unanswered Reserve count against the callers' room, rightly. But a List that never answered passed. | That is `stuck`. | None. |
+| `witnessed` | A copy whose mark its edge had never shown counted as empty, which refused about 3% of the witnesses unseen. | It reads the copy's own frames. | None of its own. |
+| Releases and Extends | Chaos never gave them a revision. | Half of them draw one. Each must touch the reservation that it names, and no other. | `TestARequestTouchesOnlyTheReservationThatItNames`, which is new with its rules |
+
+The checker cannot see that every backup has confirmed a run, so it takes that run for unconfirmed until it has checked in everywhere.
+A Release that names a revision, of an id that its incarnation has never shown, is held to ending only that reservation. In a doubt, the edge promises no more.
 
 ## Sound
 
