@@ -73,6 +73,14 @@ That is still wider than the known issue: a put-back among other faults is not t
 The checker cannot see that every backup has confirmed a run, so it takes that run for unconfirmed until it has checked in everywhere.
 A Release that names a revision, of an id that its incarnation has never shown, is held to ending only that reservation. In a doubt, the edge promises no more.
 
+5,500 fresh seeds then ran, 1,200 of them with one steward machine. Those made 598 clones, 199 wipes and 165 put-backs, and none of those faults broke a promise.
+Two other seeds failed. Neither is excused or fixed, and both causes are from reading their traces.
+
+| Seed | How it showed | Likely cause |
+| --- | --- | --- |
+| 33000570 | `unbacked-quota`. A restarted edge freed a reservation 8.5 ms before its true expiry. | Its time was 68 ms ahead, and that of the first peer to answer 108 ms, although both wall clocks were sound. `Clock.Lead` takes one of the two to be accurate. |
+| 34026783 | `stuck`. A draining edge ceased to be ready just after a restart of every node. | A lone member renews no horizon for it, so the new leader reclaimed its quota, and it had to check in again. |
+
 ## Sound
 
 - **Refounding a clone that its original has outrun.** It needs the clone to show that it lacks entries. That costs a command, and no answer.
