@@ -42,6 +42,9 @@ And an original that ran on beside its replacement made the log seem to cover wh
 ## Tests
 
 `TestAMergeGivesTheSameAnswersToRegainsInAnyOrder` in `lab/sim/rig` plays each random history twice, and compares what every holder is told. It fails for 10 of its 24 seeds without the fix.
+`TestNoMergeTellsALiveSessionThatItHasEnded` guards against the opposite error, with changes that reach no backup. Its first form failed in one seed of 120, with and without the fix:
+a stale copy brought a released reservation back, a caller renewed it, and after another loss the copy with the Release gave `not_found`. The story now releases such an id again,
+and not by revision: the checker takes that too for the end of the id, and calls a lost successor's rightful regain a revival.
 `core/edge/covered_test.go` has each story, and `core/recovery/extent_test.go` the original that ran on and the records of earlier builds.
 
 ## Cost

@@ -79,13 +79,75 @@ func (s *stage) regainsAfterMerge(first int) (answers []string) {
 	h.Run(2 * pastDead) // A tombstone's minute may have begun when its copy came.
 	h.compare()
 	for _, r := range h.holders {
-		a := h.ask(h.id, call.Request{Op: call.Reserve, ID: r.ID, Revision: r.Revision, Path: "out", Rate: 1, TTL: time.Hour, Wait: time.Second / 2})
+		a := h.ask(h.id, regainOf(r.Reservation))
 		if r.released && a.Outcome == call.OK {
 			h.failf(check.Revived, "%+v was released, and is regained", r.Reservation)
 		}
 		answers = append(answers, fmt.Sprintf("%s at revision %d has outcome %d", r.ID, r.Revision, a.Outcome))
 	}
 	return answers
+}
+
+// Here some changes reach no backup, and the copies come when they will.
+func TestNoMergeTellsALiveSessionThatItHasEnded(t *testing.T) {
+	scriptOn(t, village, 12, func(s *stage) {
+		s.LostSessions = true
+		h := &forkedHistory{estranged: s.estrange(), answered: map[string]lastAnswer{}}
+		for range 5 {
+			h.live()
+			if h.Rand.IntN(3) == 0 {
+				h.withBoth()
+				h.stop(h.id)
+				h.away = []unit.NodeID{h.keepers[h.Rand.IntN(2)]}
+				h.restart()
+			}
+			h.away = h.keepers
+			h.live()
+			h.Check.Excuse(h.id)
+			h.loseDisk(h.Rand.IntN(2))
+			if h.Rand.IntN(3) == 0 {
+				h.losePower()
+			}
+			h.Run(world.Span{Max: pastDead}.Draw(h.Rand))
+			if h.Rand.IntN(2) == 0 {
+				h.withBoth()
+			}
+			h.releaseAgain()
+			h.regainSome()
+		}
+	})
+}
+
+// releaseAgain keeps a reservation that a stale copy has brought back from being renewed, which would make it both released and live.
+func (h *forkedHistory) releaseAgain() {
+	for _, r := range h.holders {
+		if !r.released {
+			continue
+		}
+		if a := h.ask(h.id, call.Request{Op: call.Get, ID: r.ID}); a.Outcome == call.OK && a.Reservation.Revision.SameLife(r.Revision) {
+			h.release(r.ID)
+			delete(h.answered, r.ID)
+		}
+	}
+}
+
+func (h *forkedHistory) regainSome() {
+	for _, id := range slices.Sorted(maps.Keys(h.answered)) {
+		last := h.answered[id]
+		if last.Expires.Sub(h.Time()) < time.Second || h.Rand.IntN(2) == 0 {
+			continue
+		}
+		switch a := h.ask(h.id, regainOf(last.Reservation)); a.Outcome {
+		case call.OK:
+			h.answered[id] = lastAnswer{a.Reservation, h.incarnation}
+		case call.NotFound:
+			h.failf(check.Lost, "%+v is live, and its regain is answered %+v", last.Reservation, a)
+		}
+	}
+}
+
+func regainOf(r call.Reservation) call.Request {
+	return call.Request{Op: call.Reserve, ID: r.ID, Revision: r.Revision, Path: "out", Rate: 1, TTL: time.Hour, Wait: time.Second / 2}
 }
 
 // forkedHistory makes random calls about a few ids, and remembers what it was told.
