@@ -21,6 +21,7 @@ type history struct {
 	next   uint64
 	now    unit.Time      // The log gives this as the time of the next event.
 	former []formerStream // Oldest first.
+	open   bool           // This process began the stream's family at the latest event, and may add to it.
 
 	pages   []*eventPage // The first holds the event numbered first.
 	spare   *eventPage
@@ -30,11 +31,14 @@ type history struct {
 }
 
 // formerStream is a stream that has been broken. The events before the break are as true as they were, so its readers still get those.
+// It stands for its whole family: the streams that one process has begun one after another, and whose names differ only in memberBits.
+// A merge breaks the stream thousands of times, and so takes one place.
 type formerStream struct{ stream, end uint64 }
 
 const (
 	formerStreams = 16 // At most so many are kept.
 	streamBytes   = 16 // A noteHistory has so many for each stream.
+	memberBits    = 1<<32 - 1
 
 	eventsPerPage = 128
 	eventMemory   = 52 // An event takes this many bytes, apart from its text.
@@ -158,18 +162,42 @@ func (h *history) trim() {
 	}
 }
 
-// beginStream gives the events a new name. Those before end stay readable under the old one too.
-func (h *history) beginStream(stream, end uint64) {
-	// A stream with no events of its own must not push out one that has readers.
-	if last := len(h.former) - 1; end > h.first && (last < 0 || end > h.former[last].end) {
-		h.former = append(h.former[max(0, len(h.former)+1-formerStreams):], formerStream{h.stream, end})
+// beginStream gives the events a new name, made from a random one. Those before end stay readable under the old one too.
+// A family never outlives its process, since a lost or rival run may have shown other events under its names after that.
+func (h *history) beginStream(random, end uint64) {
+	switch i := h.familyOf(h.stream); {
+	case i >= 0:
+		h.former[i].end = max(h.former[i].end, end)
+	case end > h.first:
+		h.former = append(h.former, formerStream{h.stream, end})
+		h.forgetStream()
 	}
-	h.stream = stream
+	if h.open && end == h.next {
+		random = h.stream&^memberBits | random&memberBits
+	}
+	h.stream, h.open = random, end == h.next
 }
 
-// formerEnd returns where a former stream was broken, or zero if it is unknown.
+// forgetStream keeps the former streams within their number. One with no events of its own goes before the oldest.
+func (h *history) forgetStream() {
+	if len(h.former) <= formerStreams {
+		return
+	}
+	gone := len(h.former) - 1
+	for gone > 0 && h.former[gone].end > h.former[gone-1].end {
+		gone--
+	}
+	h.former = slices.Delete(h.former, gone, gone+1)
+}
+
+// familyOf returns the place of a stream's family among the former streams, or -1.
+func (h *history) familyOf(stream uint64) int {
+	return slices.IndexFunc(h.former, func(f formerStream) bool { return f.stream&^memberBits == stream&^memberBits })
+}
+
+// formerEnd returns where a former stream's family was last broken, or zero if it is unknown.
 func (h *history) formerEnd(stream uint64) uint64 {
-	if i := slices.IndexFunc(h.former, func(f formerStream) bool { return f.stream == stream }); i >= 0 {
+	if i := h.familyOf(stream); i >= 0 && stream != h.stream {
 		return h.former[i].end
 	}
 	return 0
@@ -195,7 +223,7 @@ func (h *history) replayNote(body []byte) {
 	if next := binary.LittleEndian.Uint64(body[8:]); next != h.next {
 		h.skipTo(next)
 	}
-	h.stream, h.former = binary.LittleEndian.Uint64(body), nil
+	h.stream, h.former, h.open = binary.LittleEndian.Uint64(body), nil, false
 	for f := range slices.Chunk(body[streamBytes:], streamBytes) {
 		h.former = append(h.former, formerStream{binary.LittleEndian.Uint64(f), binary.LittleEndian.Uint64(f[8:])})
 	}

@@ -127,6 +127,18 @@ func TestAReaderGetsTheEventsFromBeforeAPowerLoss(t *testing.T) {
 	})
 }
 
+func TestAReaderThatBeginsBetweenTwoPowerLossesGetsTheEarlierEvents(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.viewers(e.id, 3)
+		e.losePower()
+		cursor := e.ask(e.id, call.Request{Op: call.ListEvents, Limit: 1}).Page.After
+		e.losePower()
+		if a := e.ask(e.id, call.Request{Op: call.ListEvents, After: cursor}); a.Outcome != call.OK || len(a.Page.Events) < 2 {
+			e.failf(check.BadEvents, "2 admits were saved after the cursor, which gives %+v", a)
+		}
+	})
+}
+
 func TestATrustedDisksProofMovesWithItsFolder(t *testing.T) {
 	evening(t, plan.TrustAlways, func(s *stage) {
 		edge := s.outsider()
