@@ -11,10 +11,15 @@ import (
 
 // The edge's log and the copies of other edges' logs share a disk, and each must write before it frees anything.
 // So each has a claim to the room that it is likely to need, or to an equal part if the disk has not that much.
-// No log takes another's claim for spares, and spares are given up to a log that cannot go on.
+// No log takes another's claim for spares, and those beyond a claim are given up to a log that cannot go on.
+// What a log has written cannot be taken back, so half of an equal part is kept for each, however quiet it is.
 
 // claimTimes is how many times its present length a log is likely to need. It may just have been compacted.
 const claimTimes = 4
+
+// An edge plans as if its disk were smaller by one part in copiesMargin. A copy is longer than its log and cannot
+// wait for a compaction, so those on disks of the same size would otherwise stop.
+const copiesMargin = 4
 
 // neighbours are the pools of those logs.
 type neighbours struct {
@@ -82,6 +87,7 @@ func (n *neighbours) tell(from *pool) {
 type outlook struct {
 	free    int // It could take so many more bytes.
 	claimed int // Other logs have a claim to so many of those.
+	kept    int // So many of the claimed bytes are not even for a copy that waits.
 	most    int // It is to own no more than this beyond its needs, while another log cannot go on.
 }
 
@@ -98,39 +104,46 @@ func (p *pool) holding() holding {
 	return holding{p, p.owned(), max(claimTimes*p.used, p.goal()), p.starved()}
 }
 
-// divide cuts the largest claims down to equal parts, so that all fit.
-func divide(holdings []holding, free int) {
-	room := free
-	for _, h := range holdings {
-		room += h.owned
-	}
+// divide raises the smallest claims to the least that is kept for a log, and cuts the largest down to equal parts, so that all fit.
+func divide(holdings []holding, room int) (least int) {
+	least = room / max(2*len(holdings), 1)
 	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(a.claim, b.claim) })
 	for i := range holdings {
 		h := &holdings[i]
-		h.claim = min(h.claim, room/(len(holdings)-i))
+		h.claim = min(max(h.claim, least), room/(len(holdings)-i))
 		room -= h.claim
 	}
+	return least
 }
 
 // outlookOf judges a disk with so many bytes free for one of the pools.
 func (n *neighbours) outlookOf(p *pool, free int) outlook {
+	o := outlook{free: free - p.leaves, most: unlimited}
 	var holdings []holding
+	room := o.free
 	for _, each := range n.all() {
-		holdings = append(holdings, each.holding())
+		h := each.holding()
+		holdings, room = append(holdings, h), room+h.owned
 	}
-	divide(holdings, free)
-	o := outlook{free: free, most: unlimited}
+	if !p.isCopy && len(holdings) > 1 {
+		o.claimed = max(room, 0) / copiesMargin
+	}
+	least := divide(holdings, room-o.claimed)
 	own := slices.IndexFunc(holdings, func(h holding) bool { return h.pool == p })
+	// The logs leave some of the disk. If that is gone too, what they freed would go to the writer that took it, or to root's blocks.
+	passable := free >= minSegment
 	for i, h := range holdings {
 		if i == own {
 			continue
 		}
 		o.claimed += max(h.claim-h.owned, 0)
-		if h.starved && h.owned < h.claim {
-			o.most = 0
-		} else if h.starved {
-			o.most = min(o.most, holdings[own].claim)
+		o.kept += max(least-h.owned, 0)
+		if h.starved && passable {
+			o.most = holdings[own].claim
 		}
+	}
+	if own >= 0 { // Another log may have written more than its claim, so that the rest do not all fit.
+		o.claimed = max(min(o.claimed, o.free-max(holdings[own].claim-holdings[own].owned, 0)), o.kept)
 	}
 	return o
 }

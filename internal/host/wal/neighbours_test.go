@@ -49,6 +49,36 @@ func TestSparesAreGivenUpToACopyThatHasNoRoom(t *testing.T) {
 	}
 }
 
+func TestNoSparesAreGivenUpOnADiskThatSomethingElseHasFilled(t *testing.T) {
+	onDiskOf(t, 64<<20, func(t *testing.T, fs *memFS, u *user) {
+		const reserve = 6 << 20
+		u.Write(edgeLog, disk.Frame{Base: true, Reserve: reserve})
+		u.give(backupLog, 1<<20)
+		for range 10 {
+			fs.limit(fs.space - fs.Free(""))
+			u.give(backupLog, 1<<20)
+		}
+		if space := u.Space(edgeLog); space.Spare < reserve*7/8 || !u.Space(backupLog).Starved {
+			t.Errorf("the edge has %+v, and the copy has %+v", space, u.Space(backupLog))
+		}
+	})
+}
+
+func TestACopyLeavesQuietLogsHalfOfAnEqualPart(t *testing.T) {
+	other := disk.LogID{Kind: disk.Backup, N: 8}
+	for _, quiet := range []disk.LogID{edgeLog, other} {
+		onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
+			u.Write(edgeLog, disk.Frame{Base: true})
+			u.Write(other, disk.Frame{Base: true})
+			u.give(backupLog, 32<<20)
+			u.saved()
+			if given, saved := u.give(quiet, 3<<20), u.saved(); saved != given {
+				t.Errorf("beside a stopped copy, %s saved %d of %d frames", nameOf(quiet), saved, given)
+			}
+		})
+	}
+}
+
 func TestACopyTakesNeitherTheRoomForACompactionNorThatForAPlan(t *testing.T) {
 	onDiskOf(t, 12<<20, func(t *testing.T, fs *memFS, u *user) {
 		const reserve = 3 << 20
@@ -69,8 +99,46 @@ func TestTheEdgeIsToldWhatTheCopiesAreLikelyToNeed(t *testing.T) {
 		for _, log := range []disk.LogID{edgeLog, backupLog, {Kind: disk.Backup, N: 8}} {
 			u.give(log, 1<<20)
 		}
-		if space := u.Space(edgeLog); space.Spare-space.Claimed > 3<<20 || space.Spare-space.Claimed < 2<<20 {
+		if space := u.Space(edgeLog); space.Spare-space.Claimed > 2<<20 || space.Spare-space.Claimed < 1<<20 {
 			t.Errorf("one of three logs of 1 MiB on a disk of 12 has %+v", space)
+		}
+	})
+}
+
+func TestAnEdgePlansForLessThanItsCopyGetsOnAnEqualDisk(t *testing.T) {
+	logs := []disk.LogID{edgeLog, backupLog, {Kind: disk.Backup, N: 8}}
+	var planned, copied int
+	onDiskOf(t, 24<<20, func(_ *testing.T, _ *memFS, u *user) {
+		for _, log := range logs {
+			u.give(log, 32<<10)
+		}
+		u.Write(edgeLog, disk.Frame{Reserve: 48 << 20})
+		time.Sleep(time.Minute)
+		planned = u.Space(edgeLog).Spare - u.Space(edgeLog).Claimed
+	})
+	onDiskOf(t, 24<<20, func(_ *testing.T, _ *memFS, u *user) {
+		for _, log := range logs {
+			u.give(log, 32<<10)
+		}
+		u.saved()
+		u.give(backupLog, 32<<20)
+		copied = u.saved() * 32 << 10
+	})
+	if planned > copied*7/8 || planned < copied/2 {
+		t.Errorf("the edge plans for %d bytes, and a copy saves %d", planned, copied)
+	}
+}
+
+func TestAnEdgeGetsItsPartFromTheSparesOfACopy(t *testing.T) {
+	onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
+		u.Write(edgeLog, disk.Frame{Base: true})
+		u.give(disk.LogID{Kind: disk.Backup, N: 8}, 32<<10)
+		u.give(backupLog, 14<<20)
+		u.Write(backupLog, disk.Frame{Base: true, Trim: true})
+		u.Write(edgeLog, disk.Frame{Reserve: 48 << 20})
+		time.Sleep(time.Minute)
+		if space := u.Space(edgeLog); space.Spare-space.Claimed < 6<<20 {
+			t.Errorf("the edge has %+v", space)
 		}
 	})
 }

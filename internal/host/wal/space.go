@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"syscall"
 
@@ -31,7 +32,7 @@ func (p *pool) space() disk.Space {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	space := disk.Space{Spare: p.left + capacityOf(p.spares), Starved: p.starved() && p.waits(), Held: p.owned() * 3 / 4}
-	if p.failure == nil {
+	if p.failure == nil || errors.Is(p.failure, errKept) {
 		// Callers can write faster than segments are made, so the end of the disk must be known before it is met.
 		free := max(p.outlook.free-p.outlook.free/64-minSegment, 0)
 		space.Spare, space.Claimed = space.Spare+free, min(p.outlook.claimed, free)
@@ -54,29 +55,34 @@ func (p *pool) starved() bool {
 }
 
 func (p *pool) survey() outlook {
-	return p.neighbours.outlookOf(p, p.fs.Free(filepath.Dir(p.dir))-p.leaves)
+	return p.neighbours.outlookOf(p, p.fs.Free(filepath.Dir(p.dir)))
 }
 
-var errClaimed = errors.New("the disk's free space is for other logs")
+var (
+	errClaimed = errors.New("the disk's free space is for other logs")
+	errKept    = fmt.Errorf("%w, but for the least that is kept for other logs", syscall.ENOSPC)
+)
 
-// affordable cuts the size of a new segment down to what the pool may take. Some get a small one regardless: a log
-// that has less than it would leave, and a writer that waits, unless it is only going to lengthen a copy.
+// affordable cuts the size of a new segment down to what the pool may take. Some get a small one regardless: an edge's
+// log that has less than it would leave, and a writer that waits, unless it is only going to lengthen a copy.
 func (p *pool) affordable(size, taken int) (int, error) {
 	o := p.survey()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	needed := p.need() - p.owned()
-	if p.waits() {
-		needed = max(needed, 1)
+	room := o.free - taken - o.claimed
+	if p.isCopy && p.waits() { // Unlike an edge, it cannot plan to stay within its claim.
+		room = max(room, p.need()-p.owned()+minSegment-1, minSegment)
 	}
-	size = min(size, o.free-taken, max(o.free-taken-o.claimed, needed+minSegment-1)) / minSegment * minSegment
+	size = min(size, o.free-taken-o.kept, room) / minSegment * minSegment
 	switch {
-	case p.waits() && (!p.isCopy || p.erasing), p.owned() < p.leaves:
+	case p.waits() && (!p.isCopy || p.erasing), !p.isCopy && p.owned() < p.leaves:
 		return max(size, minSegment), nil
 	case size > 0:
 		return size, nil
-	case o.free >= minSegment:
+	case o.free-o.kept >= minSegment:
 		return 0, errClaimed
+	case o.free >= minSegment:
+		return 0, errKept
 	}
 	return 0, syscall.ENOSPC
 }
