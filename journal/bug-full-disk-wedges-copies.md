@@ -9,6 +9,8 @@ After a lost disk, none of 100 admits that were 5 s old came back. Releasing the
 
 ## Fix
 
+This fix [lost data](bug-stopped-copy-erased-too-soon.md), [wasted spares](bug-spares-given-to-nobody.md) and [left quiet logs too little](bug-copy-takes-a-quiet-logs-part.md). Those entries give the present rules and costs.
+
 1. **The logs share the disk** (`wal/neighbours.go`). The edge's log and each copy have a claim to four times their length, or to an equal part if the disk has not that much. None takes another's claim for spares, and spares are given up to a log that cannot go on.
    The edge always keeps two thirds of its reserve, in which it can compact. Copies now leave the disk's last MiB to the plan too.
 2. **The edge plans by what the copies leave** (`Space.Claimed`). It compacts sooner, restates fewer events and refuses new ids by that figure. It still stalls only for real want of space.
@@ -34,7 +36,7 @@ A backup that cannot hold the edge's restated log, with its events, stays stoppe
 
 ## Tests
 
-Each of the first two groups was seen to fail with its rule taken out.
+Each group was seen to fail with its rule taken out.
 
 - `wal/neighbours_test.go`: spares given up, the last MiB, the claims, and an erasure on a full disk.
 - `edge/noroom_test.go`: copies begin again one at a time, and not while they would not fit or the edge's disk has failed. The edge's log stays within what is left to it.

@@ -2,8 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"time"
 
 	"headroom/internal/core/disk"
@@ -55,17 +53,14 @@ func (s *Shipper) Feeds(node unit.NodeID, has unit.Mark) bool {
 	return t != nil && s.feeds(t) && t.has == has
 }
 
-// Poorest reports whether a backup's synced copy is worth least, leaving out the whole ones that are to stay. It goes
-// on being so from its erasure until it is whole again, so two backups are never chosen together.
-func (s *Shipper) Poorest(node unit.NodeID, stays func(unit.NodeID) bool) bool {
-	worth := func(t *target) unit.Position {
-		switch {
-		case !s.holds(t, 0):
-			return 0
-		case stays(t.node):
-			return math.MaxInt64
-		}
-		return t.synced.end.Pos
-	}
-	return len(s.targets) > 0 && slices.MinFunc(s.targets, func(a, b *target) int { return cmp.Compare(worth(a), worth(b)) }).node == node
+// Mirrors reports whether a backup's copy is whole and has got as far as this run, so that it has nothing but the log up to its end.
+func (s *Shipper) Mirrors(node unit.NodeID) bool {
+	t := s.target(node)
+	return t != nil && s.holds(t, 0) && t.synced.end.Run == s.run
+}
+
+// StillHolds reports whether a backup has said, after some time, that it has synced a whole copy up to a position, and has not fallen silent.
+func (s *Shipper) StillHolds(node unit.NodeID, pos unit.Position, after, now unit.Mono) bool {
+	t := s.target(node)
+	return t != nil && s.holds(t, pos) && t.heardAt > after && !t.absent(now)
 }

@@ -265,11 +265,8 @@ func (s *Shipper) Covers(pos unit.Position) bool {
 func (s *Shipper) Complete() bool { return s.Covers(s.last()) }
 
 // Secured is Complete for one backup at least.
-func (s *Shipper) Secured() bool { return s.Holds(s.last()) }
-
-// Holds is Covers for one backup at least.
-func (s *Shipper) Holds(pos unit.Position) bool {
-	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.holds(t, pos) })
+func (s *Shipper) Secured() bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool { return s.holds(t, s.last()) })
 }
 
 // Securing reports whether a backup that has answered since a time is on its way to a whole copy.

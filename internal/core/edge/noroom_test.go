@@ -24,8 +24,7 @@ type copyDisk struct {
 	room     int // A new copy would have so many bytes.
 	waiting  []disk.Frame
 	erasures int
-	erasedAt unit.Position // The copy that was last erased ended here.
-	erasing  func()
+	erasing  func(end unit.Position)
 }
 
 func (d *copyDisk) Write(log disk.LogID, f disk.Frame) {
@@ -37,16 +36,15 @@ func (d *copyDisk) Write(log disk.LogID, f disk.Frame) {
 	if end, _ := backup.EndOf(f); end != (unit.Mark{}) {
 		return
 	}
-	d.erasing()
 	was, _ := backup.EndOf(d.waiting[len(d.waiting)-2])
-	d.erasedAt = was.Pos
+	d.erasing(was.Pos)
 	for _, f := range d.waiting {
 		d.Env.Write(log, f)
 	}
 	d.full, d.waiting, d.erasures = false, nil, d.erasures+1
 }
 
-// copyDisks gives such disks to the two backups of the first edge. The test fails if both are ever without a whole copy.
+// copyDisks gives such disks to the two backups of the first edge. The test fails if a copy is erased before the other has synced all of it.
 func (c *cluster) copyDisks(room int) []*copyDisk {
 	disks, open, first := []*copyDisk{{room: room}, {room: room}}, c.Open, c.node(0).Plan()
 	c.Open = func(b world.Boot) (world.Process, error) {
@@ -54,12 +52,11 @@ func (c *cluster) copyDisks(room int) []*copyDisk {
 			return open(b)
 		}
 		d, config := disks[b.Self-1], b.Config(first)
-		d.Env, d.erasing = b.Env, func() {
-			other := disks[2-b.Self]
+		d.Env, d.erasing = b.Env, func(was unit.Position) {
 			frames := c.Machines[3-b.Self].Disk.Synced(firstCopy)
 			last := frames[len(frames)-1]
-			if end, _ := backup.EndOf(last); !backup.Whole(last) || end.Pos <= other.erasedAt {
-				c.t.Errorf("e%d erases the last whole copy", b.Self)
+			if end, _ := backup.EndOf(last); !backup.Whole(last) || end.Pos < was {
+				c.t.Errorf("e%d erases a copy that the other does not replace", b.Self)
 			}
 		}
 		config.CopySpace = func(disk.LogID) disk.Space { return disk.Space{Starved: len(d.waiting) > 0, Held: d.room} }
@@ -88,14 +85,22 @@ func (c *cluster) condition() (said view.Condition) {
 	return said
 }
 
+// stopInTurn fills one disk after the other, so that the second has synced all of the first's copy.
+func (c *cluster) stopInTurn(disks []*copyDisk) (ids []string) {
+	for _, d := range disks {
+		d.full = true
+		ids = append(ids, c.batch(lasting(hour))...)
+		c.Run(10 * time.Second)
+	}
+	return ids
+}
+
 func TestCopiesThatHaveFilledTheirDisksBeginAgain(t *testing.T) {
 	for _, filled := range []int{1, 2} {
 		c := newCluster(t, network{edges: 3})
-		disks := c.copyDisks(1 << 20)
-		for _, d := range disks[:filled] {
-			d.full = true
-		}
-		ids := c.batch(lasting(hour))
+		disks := c.copyDisks(1 << 10)
+		ids := c.stopInTurn(disks[:filled])
+		disks[0].room, disks[1].room = 1<<20, 1<<20
 		c.Run(10 * time.Second)
 		if !c.backedUp() || disks[0].erasures+disks[1].erasures != filled {
 			t.Fatalf("with %d full disks, the backups are %+v", filled, c.node(0).Edge().Backups)
@@ -114,13 +119,12 @@ func TestCopiesThatHaveFilledTheirDisksBeginAgain(t *testing.T) {
 func TestAStoppedCopyStaysAndIsReportedUntilANewOneWouldFit(t *testing.T) {
 	c := newCluster(t, network{edges: 3})
 	disks := c.copyDisks(1 << 10)
-	disks[0].full, disks[1].full = true, true
-	c.batch(lasting(hour))
+	c.stopInTurn(disks)
 	c.Run(time.Minute)
 	if said := c.condition(); disks[0].erasures+disks[1].erasures > 0 || len(said.BackupsUnsaving) != 2 {
 		t.Fatalf("the copies were erased %d and %d times, and the edge says %+v", disks[0].erasures, disks[1].erasures, said)
 	}
-	for _, d := range slices.Backward(disks) {
+	for _, d := range disks {
 		d.room = 1 << 20
 		c.within(5*time.Second, "the copy that fits begins again", func() bool { return d.erasures == 1 })
 	}
@@ -130,17 +134,44 @@ func TestAStoppedCopyStaysAndIsReportedUntilANewOneWouldFit(t *testing.T) {
 	}
 }
 
-func TestCopiesThatFitOnlyOnceDoNotTakeTurnsToBeginAgain(t *testing.T) {
+func TestAStoppedCopyStaysUnlessARunningBackupReplacesIt(t *testing.T) {
+	for name, stop := range map[string]func(*cluster, []*copyDisk){
+		"the other is older": func(c *cluster, disks []*copyDisk) { c.stopInTurn([]*copyDisk{disks[1], disks[0]}) },
+		"both stop together": func(c *cluster, disks []*copyDisk) {
+			disks[1].full = true
+			c.stopInTurn(disks[:1])
+		},
+		"the other has just died": func(c *cluster, disks []*copyDisk) {
+			c.stopInTurn(disks[:1])
+			c.Machines[2].PowerOff()
+		},
+		"the edge's disk has failed": func(c *cluster, disks []*copyDisk) {
+			c.stopInTurn(disks[:1])
+			c.Machines[0].Disk.SetHealth(world.Stalled)
+			c.Run(10 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{edges: 3})
+			disks := c.copyDisks(1 << 10)
+			stop(c, disks)
+			disks[0].room = 1 << 20
+			if c.Run(time.Minute); disks[0].erasures > 0 {
+				t.Error("the copy was erased")
+			}
+		})
+	}
+}
+
+func TestACopyThatFitsOnlyOnceDoesNotBeginAgain(t *testing.T) {
 	c := newCluster(t, network{edges: 3})
 	for range 20 {
 		c.batch(lasting(hour))
 	}
 	c.Run(time.Second)
 	disks := c.copyDisks(3 * c.logBytes())
-	disks[0].full, disks[1].full = true, true
-	c.batch(lasting(hour))
-	if c.Run(time.Minute); disks[0].erasures+disks[1].erasures != 1 {
-		t.Errorf("the copies were erased %d and %d times", disks[0].erasures, disks[1].erasures)
+	if c.stopInTurn(disks[:1]); disks[0].erasures > 0 {
+		t.Error("the copy was erased")
 	}
 }
 

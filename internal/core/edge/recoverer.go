@@ -63,7 +63,7 @@ type recoverer struct {
 	formers  map[unit.NodeID]formerCopy
 	offersBy unit.Mono // Every former backup that runs has offered its copy by then. It is zero until a backup has answered.
 
-	unreadable map[unit.NodeID]uselessCopy
+	unreadable map[unit.NodeID]unreadableCopy
 	starved    map[unit.NodeID]starvedCopy
 }
 
@@ -76,7 +76,7 @@ type formerCopy struct {
 func newRecoverer(parts *runParts, marked unit.Mark) recoverer {
 	return recoverer{
 		runParts: parts, copies: restorer{runParts: parts, marked: marked, reads: map[unit.NodeID]int{}, offered: map[unit.NodeID]offeredCopy{}},
-		formers: map[unit.NodeID]formerCopy{}, unreadable: map[unit.NodeID]uselessCopy{}, starved: map[unit.NodeID]starvedCopy{},
+		formers: map[unit.NodeID]formerCopy{}, unreadable: map[unit.NodeID]unreadableCopy{}, starved: map[unit.NodeID]starvedCopy{},
 	}
 }
 

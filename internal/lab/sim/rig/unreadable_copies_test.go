@@ -119,6 +119,19 @@ func TestAnUnreadableCopyIsKeptUntilTheOtherBackupHasAWholeOne(t *testing.T) {
 	})
 }
 
+func TestAnUnreadableCopyIsKeptBesideABackupThatHasJustDied(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		e.viewers(e.id, 3)
+		e.Run(time.Minute)
+		e.away = e.keepers[:1]
+		bad := e.spoil(e.keepers[0])
+		e.Run(time.Minute)
+		e.Machines[e.keepers[1]].PowerOff()
+		e.withBoth()
+		bad.expectKept(e.keepers[0])
+	})
+}
+
 func TestTwoUnreadableCopiesOfASoundLogAreReplaced(t *testing.T) {
 	inVillage(t, func(e *estranged) {
 		e.away = e.keepers
