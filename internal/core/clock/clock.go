@@ -166,8 +166,8 @@ func (c *Clock) Lead() time.Duration { return c.bound(1) }
 // Lag bounds how far a trusted Now may be behind the true time, leaving aside freezes.
 func (c *Clock) Lag() time.Duration { return c.bound(-1) }
 
-// bound is the clock's greatest error in one direction. Either this clock is accurate, or its
-// peers' are, and then it is off by no more than it is off from them.
+// bound is the clock's greatest error in one direction. It is off by no more than it is off
+// from a sound wall clock. Its peers' times count too, in case several wall clocks are wrong.
 func (c *Clock) bound(sign unit.Time) time.Duration {
 	own := c.now - unit.Time(c.mono)
 	most := MaxLead
@@ -191,7 +191,21 @@ func (c *Clock) bound(sign unit.Time) time.Duration {
 	}
 	// One peer may be wrong by any amount, but two that are sure of their time may be the right ones,
 	// as when the time server of this node's whole region is wrong.
-	return max(min(Accuracy+creep+off, most), Accuracy+second)
+	return max(min(Accuracy+creep+max(off, c.offWalls(sign, most)), most), Accuracy+second)
+}
+
+// offWalls is how far the time is past a sound wall clock in one direction, up to most.
+// One of any two is sound, so it goes by the second nearest.
+func (c *Clock) offWalls(sign unit.Time, most time.Duration) time.Duration {
+	own := c.now - unit.Time(c.mono)
+	first, second := time.Duration(sign*(own-c.wall)), most
+	for _, s := range c.samples {
+		if c.fresh(s) && s.wall != 0 {
+			apart := time.Duration(sign*(own-s.wall)) + s.margin
+			first, second = min(first, apart), min(second, max(first, apart))
+		}
+	}
+	return second
 }
 
 // View describes the clock.

@@ -34,7 +34,7 @@ func (b *bench) run(d time.Duration, connected bool) {
 		var pongs []wire.Pong
 		var from []unit.NodeID
 		b.Poll(func(to unit.NodeID, p *wire.Ping) {
-			pongs, from = append(pongs, wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: b.truth, Trusted: true}), append(from, to)
+			pongs, from = append(pongs, wire.Pong{Nonce: p.Nonce, Sent: p.Sent, Time: b.truth, Trusted: true, Wall: b.truth}), append(from, to)
 		})
 		for i := range pongs {
 			if connected {
@@ -331,6 +331,23 @@ func TestAPeersMendedClockDoesNotHideAFreeze(t *testing.T) {
 	b.sleep(900*time.Millisecond, 0)
 	b.answer(1, 0)
 	b.expect(t, false)
+}
+
+// The times of two nodes can both be off while every wall clock is right, if a wrong one has just been corrected.
+func TestBoundsCoverTimesThatAreOffTogether(t *testing.T) {
+	for _, off := range []time.Duration{90 * time.Millisecond, -90 * time.Millisecond} {
+		b := newBench(off)
+		pong := &wire.Pong{Nonce: b.nonce, Time: b.truth.Add(off), Trusted: true, Wall: b.truth}
+		b.Hear(1, pong)
+		b.reading.Wall = b.truth
+		b.Advance(b.reading)
+		if !b.Trusted() || b.Now() != b.truth.Add(off) {
+			t.Fatalf("trusted = %v, and the time is off by %v, want %v", b.Trusted(), b.Now().Sub(b.truth), off)
+		}
+		if b.Lead() < off || b.Lag() < -off {
+			t.Errorf("off by %v: lead = %v, lag = %v", off, b.Lead(), b.Lag())
+		}
+	}
 }
 
 func TestLagCoversAClockThatIsBehind(t *testing.T) {
