@@ -21,6 +21,8 @@ type recoverable interface {
 	formerBackups() []unit.NodeID
 	planRank() plan.Rank
 	heardEveryFence() bool
+	mayHaveClosed() bool
+	Newcomer() bool
 	Stalled() bool
 	advance(job *work.Job) (done bool)
 
@@ -61,7 +63,7 @@ type recoverer struct {
 	doubting work.Job // Nothing else goes on until it is done.
 	copies   restorer
 	formers  map[unit.NodeID]formerCopy
-	offersBy unit.Mono // Every former backup that runs has offered its copy by then. It is zero until a backup has answered.
+	waitFrom unit.Mono // The wait for a closed copy began then. It is zero until a backup has answered.
 
 	unreadable map[unit.NodeID]unreadableCopy
 	starved    map[unit.NodeID]starvedCopy
@@ -98,7 +100,7 @@ func (r *recoverer) hear(mark unit.Mark) (finding recovery.Finding, stands bool)
 func (r *recoverer) enterDoubt() {
 	r.edge.enterDoubt()
 	clear(r.copies.reads)
-	r.doubting, r.offersBy = r.edge.doubtJob(), 0
+	r.doubting, r.waitFrom = r.edge.doubtJob(), 0
 }
 
 func (r *recoverer) disprove(why string) {
@@ -186,10 +188,10 @@ func (r *recoverer) flush(now unit.Mono) unit.Mono {
 		return min(wake, at)
 	}
 	newIncarnation := r.machine.Stage() == recovery.Restoring
-	if newIncarnation && heard > 0 && !r.shipper.WitnessedWhole() { // A former backup may have a closed log, which only this stage inherits.
-		r.offersBy = cmp.Or(r.offersBy, now.Add(2*backup.OfferPeriod))
-		if now < r.offersBy {
-			return min(wake, r.offersBy)
+	if newIncarnation && heard > 0 {
+		r.waitFrom = cmp.Or(r.waitFrom, now)
+		if until := r.waitFrom.Add(r.closeWait()); now < until {
+			return min(wake, until)
 		}
 	}
 	r.machine.Vouch()

@@ -291,6 +291,9 @@ func (m *Machine) Attest() bool {
 	return m.attested
 }
 
+// Attested reports whether an operator has told the start to wait for no backup.
+func (m *Machine) Attested() bool { return m.attested }
+
 // Vouch lets the run check in. A new incarnation takes its date for a name.
 func (m *Machine) Vouch() {
 	r := &m.record
