@@ -2,10 +2,13 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -138,5 +141,102 @@ func TestShuttingOutAModifyHoldsUpNoRenewal(t *testing.T) {
 				t.Errorf("after %d renewals the session has %v", d.renewals, s.Err())
 			}
 		})
+	})
+}
+
+// holdsBack keeps the first Modify on its way, as a proxy can, and fails each for which fault gives an error.
+type holdsBack struct {
+	*keeper
+	first atomic.Pointer[v1.ModifyRequest]
+	fault func(*v1.ModifyRequest) error
+}
+
+func (h *holdsBack) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	h.first.CompareAndSwap(nil, r)
+	if err := h.fault(r); err != nil {
+		return nil, err
+	}
+	return h.keeper.Modify(ctx, r)
+}
+
+func (h *holdsBack) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	return applyBatch(ctx, h, batch), nil
+}
+
+func TestAShutOutThatFailsIsRepeatedSoon(t *testing.T) {
+	for _, failure := range []error{errGateway, status.Error(codes.ResourceExhausted, "busy")} {
+		synctest.Test(t, func(t *testing.T) {
+			var failed atomic.Bool
+			h := &holdsBack{keeper: new(keeper), fault: func(r *v1.ModifyRequest) error {
+				switch {
+				case r.GetKbps() == 25000:
+					return errGateway
+				case !failed.Swap(true):
+					return failure
+				}
+				return nil
+			}}
+			_, _ = startSession(t, h).Modify(t.Context(), toRate(25000))
+			time.Sleep(time.Second)
+			if _, err := h.keeper.Modify(t.Context(), h.first.Load()); status.Code(err) != codes.Aborted {
+				t.Errorf("after %v, the late Modify gave %v", failure, err)
+			}
+		})
+	}
+}
+
+func TestAShutOutThatIsNeedlessHidesNoLostChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mended atomic.Bool
+		h := &holdsBack{keeper: new(keeper), fault: func(*v1.ModifyRequest) error {
+			if mended.Load() {
+				return nil
+			}
+			return errGateway
+		}}
+		s := startSession(t, h)
+		restored := h.holds()
+		_, _ = s.Modify(t.Context(), toRate(25000))
+		_, _ = h.keeper.Modify(t.Context(), h.first.Load())
+		if time.Sleep(sessionTTL / 2); s.Reservation().Kbps != 25000 {
+			t.Fatalf("the session shows %v", s.Reservation())
+		}
+		h.with(func() { h.held = restored })
+		mended.Store(true)
+		if time.Sleep(sessionTTL / 2); h.holds().Kbps != 25000 {
+			t.Errorf("the edge holds %v, and the session has %v", h.holds(), s.Err())
+		}
+	})
+}
+
+// backForBatches comes back from an outage, and a renewal gets through before the owner's next attempt does.
+type backForBatches struct {
+	*keeper
+	at time.Time
+}
+
+func (b backForBatches) Modify(ctx context.Context, r *v1.ModifyRequest) (*v1.ModifyResponse, error) {
+	if time.Since(b.at) < time.Second {
+		return nil, errGateway
+	}
+	return b.keeper.Modify(ctx, r)
+}
+
+func (b backForBatches) Batch(ctx context.Context, batch *v1.BatchRequest) (*v1.BatchResponse, error) {
+	if time.Now().Before(b.at) {
+		return nil, errGateway
+	}
+	return applyBatch(ctx, b.keeper, batch), nil
+}
+
+func TestAShutOutDoesNotAbortTheOwnersNextModify(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startSession(t, backForBatches{new(keeper), time.Now().Add(1200 * time.Millisecond)})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := s.Modify(ctx, toRate(25000)); !client.MayHaveTakenEffect(err) {
+			t.Errorf("Modify gave %v", err)
+		}
+		mustModify(t, s.Modify, toRate(25000))
 	})
 }

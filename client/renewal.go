@@ -49,6 +49,8 @@ type renewal struct {
 
 	open, shutting *v1.Reservation // A Modify from the first may still land. The last shutOut was for the second.
 	outdated       bool            // The step that is under way may show the reservation from before the owner's Modify.
+	modifying      bool            // The owner's Modify is under way, and a shutOut would pass for somebody else's change.
+	shutPause      time.Duration   // How long to rest after the next renewal, if open is still set.
 
 	queue *queue // Nil while a step is under way, and after the end.
 	index int
@@ -61,9 +63,9 @@ func (s *Session) operation() *v1.Operation {
 		r.step, r.named = extend, r.terms.Revision
 	}
 	switch r.outdated = false; {
-	case r.step == shutOut: // It went unanswered, and must not hold up the renewal.
+	case r.step == shutOut: // Whatever came of it, the renewal is next, and shows which Modify came first.
 		r.step = extend
-	case r.step == extend && r.open != nil:
+	case r.step == extend && r.open != nil && !r.modifying:
 		r.step, r.shutting = shutOut, r.open
 	}
 	noWait := new(durationpb.Duration) // The topology's would hold up the batch.
@@ -90,8 +92,8 @@ func (s *Session) extension(ttl time.Duration) *v1.ExtendRequest {
 // settle takes the outcome of a step that was sent at some time, and says how long to wait before the next.
 func (s *Session) settle(sent time.Time, shown *v1.Reservation, err error) time.Duration {
 	r := &s.renewal
-	if r.step == shutOut { // Whatever the answer, the next extend shows which Modify came first.
-		if r.step = extend; r.open == r.shutting {
+	if r.step == shutOut {
+		if r.open == r.shutting && (err == nil || status.Code(err) == codes.Aborted) {
 			r.open = nil
 		}
 		return 0
@@ -143,6 +145,15 @@ func (s *Session) see(shown *v1.Reservation, replaces uint64) {
 		t.Reservation = shown
 		s.shown.Store(shown)
 	}
+	s.renewal.keepOpen(s.renewal.open)
+}
+
+// keepOpen notes that a Modify from a reservation may still land, unless the session has seen a later revision.
+// A shutOut would then do nothing, or hide the loss of that revision.
+func (r *renewal) keepOpen(from *v1.Reservation) {
+	if r.open = from; from.GetRevision() < r.terms.Revision {
+		r.open = nil
+	}
 }
 
 // heldUntil is the earliest that a reservation may expire, if the request that shows it asked for a ttl.
@@ -162,7 +173,12 @@ func (s *Session) renewed(until time.Time) time.Duration {
 	r.until, r.step, r.ttl = until, extend, s.ttl
 	left := s.client.renewer.timeTo(until)
 	r.expiry.Reset(left)
-	return jitter(left / 3)
+	pause := left / 3
+	if r.open != nil {
+		pause = min(pause, r.shutPause)
+		r.shutPause = 2*pause + time.Second
+	}
+	return jitter(pause)
 }
 
 // afterFailure picks the next step. The reservation is still held until its expiry, so there is time to try again.

@@ -100,14 +100,23 @@ func (n *renewer) termsOf(s *Session) terms {
 	return s.renewal.terms
 }
 
+// modifying returns the terms from which the owner's Modify starts.
+func (n *renewer) modifying(s *Session) terms {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s.renewal.modifying = true
+	return s.renewal.terms
+}
+
 // modified takes the outcome of the owner's Modify. The session renews at once if it cannot be sure of the
 // terms, or if the edge has lost an extension. The last attempt started from one reservation, if that is known.
 func (n *renewer) modified(s *Session, replaces uint64, from, shown *v1.Reservation, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound
+	s.renewal.modifying, s.renewal.shutPause = false, 0
+	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound || s.renewal.open != nil
 	if MayHaveTakenEffect(err) && from.GetRevision() >= max(replaces, 1) { // A new revision must not hide a lost change.
-		s.renewal.open = from
+		s.renewal.keepOpen(from)
 	}
 	if err == nil {
 		s.renewal.open = nil

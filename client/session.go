@@ -89,7 +89,7 @@ func (s *Session) Err() error { return context.Cause(s.ctx) }
 
 // Modify changes the reservation, as Client.Modify does. The request's id may be left out. After an error
 // that leaves the outcome open, the session shuts that attempt out unless it has landed, which moves the revision.
-// It then renews, and Reservation shows what the edge holds.
+// It then renews, and Reservation shows what the edge holds. A Modify that crosses that step can give Aborted.
 func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Reservation, error) {
 	select {
 	case s.changing <- struct{}{}:
@@ -97,7 +97,7 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
-	latest := s.client.renewer.termsOf(s)
+	latest := s.client.renewer.modifying(s)
 	from, r, err := s.modify(ctx, latest, latest.Reservation, request)
 	if status.Code(err) == codes.DataLoss && s.Err() == nil {
 		if r, err = s.client.Reserve(ctx, latest.reserveAgain(s.ttl)); err == nil {

@@ -106,6 +106,7 @@ class Holder:
             if now() >= end:
                 return
             answer = self.renew()
+        self.own = None  # A Release could hold up the exit.
         sys.exit(f"lost, so stop the traffic: {answer}")
 
 
@@ -116,4 +117,5 @@ if not holder.own:  # The id may be somebody else's, so it is not released. If t
 try:
     holder.hold(end)
 finally:
-    call("Release", revision=holder.own["revision"])  # If this fails, the reservation expires.
+    if holder.own:
+        call("Release", revision=holder.own["revision"])  # If this fails, the reservation expires.

@@ -110,3 +110,12 @@ read = time.clock_gettime
 def suspend(_): time.clock_gettime = lambda clock: read(clock) + 7200
 time.sleep = suspend`, `{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"3600s"}`)
 }
+
+// A Release to an edge that has stopped answering would hold up the exit, which is what stops the traffic.
+func TestThePythonCallerMakesNoCallOnceItsReservationIsLost(t *testing.T) {
+	t.Parallel()
+	calls := runPythonAgainst(t, `{"admitted":{"revision":"7","expiresAt":"2030-05-01T12:00:00Z"},"expiresIn":"2s"}`)
+	if slices.ContainsFunc(calls, func(c string) bool { return strings.HasPrefix(c, "Release") }) {
+		t.Errorf("it made the calls %q", calls)
+	}
+}
