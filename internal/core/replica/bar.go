@@ -3,6 +3,7 @@ package replica
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 )
@@ -39,6 +40,23 @@ func (p *probe) outbid(m *wire.RaftNotice) bool {
 func (p *probe) canvassAgain() {
 	if p.bar != 0 && !p.barred && len(p.canvass) > 0 && p.tally().allAnswered && len(p.uncanvassed()) == 0 {
 		p.barred, p.canvass, p.nonce, p.askAt = true, canvass{}, p.g.host.Rand.Uint64(), p.g.host.now
+	}
+}
+
+// foundedByLoneMachine reports whether a steward's only founder is a steward machine, whose clone and original may each lead the Arbiter.
+func (h *Host) foundedByLoneMachine(id unit.StewardID) bool {
+	st := &h.plan.Stewards[id]
+	return st.Generation == 0 && len(st.Founders) == 1 && h.node(st.Founders[0]).StewardMachine
+}
+
+// barAdded extends this node's bar for the Arbiter to such stewards, from the first that a plan has just added. Each begins in the term
+// of the Arbiter that gave it leave. So a barred original founds none that is heeded, and no canvass need wait for a dark node.
+func (h *Host) barAdded(first unit.StewardID) {
+	bar := h.bar(wire.Group{Steward: plan.Arbiter, Generation: h.plan.Rank().Arbiter}, wire.Bar{})
+	for id := first; int(id) < len(h.plan.Stewards); id++ {
+		if h.foundedByLoneMachine(id) {
+			h.bar(wire.Group{Steward: id}, bar)
+		}
 	}
 }
 

@@ -85,4 +85,7 @@ func (h *Host) Chosen(winner wire.Founder) {
 	d := s.dormant
 	s.dormant, d.recovery = nil, recoveryState{}
 	s.start(d, false)
+	if arbiter := h.Group(plan.Arbiter); arbiter != nil && h.foundedByLoneMachine(s.steward) {
+		s.group.reachTerm(arbiter.Term())
+	}
 }

@@ -48,13 +48,8 @@ func (p *probe) calls(state plan.NodeState) bool {
 }
 
 // foundedFirst reports whether this process founded the replica, and was running before that was
-// ordered. No other state of this disk can then have been part of the group, unless each had leave from an Arbiter of its own.
+// ordered. No other state of this disk can then have been part of the group, unless each had leave from an Arbiter of its own: see barAdded.
 func (s *slot) foundedFirst() bool {
-	started, st := s.host.Past.Started, &s.host.plan.Stewards[s.steward]
-	return s.founded && started != 0 && started < st.FoundedAt && !s.mayFoundTwice(st)
-}
-
-// mayFoundTwice reports whether this is the only steward machine, and founds an added steward. Its clone or original may lead the Arbiter too.
-func (s *slot) mayFoundTwice(st *plan.Steward) bool {
-	return s.added(st) && len(st.Founders) == 1 && s.host.node(s.host.Self).StewardMachine
+	started := s.host.Past.Started
+	return s.founded && started != 0 && started < s.host.plan.Stewards[s.steward].FoundedAt
 }

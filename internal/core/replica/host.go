@@ -164,7 +164,9 @@ func (h *Host) SetPlan(p *plan.Plan) {
 		if h.outdatesInquiries(p) {
 			h.askAgain()
 		}
+		known := unit.StewardID(len(h.plan.Stewards))
 		h.plan, h.hosts = p, p.Hosts()
+		h.barAdded(known)
 	}
 	for _, s := range h.slots {
 		if s.unburied && newer {

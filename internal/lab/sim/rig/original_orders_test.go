@@ -1,6 +1,7 @@
 package rig_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,23 @@ import (
 
 // In these stories a steward's only member is cloned, and the plan changes while the original still leads the Arbiter.
 
+// withAddedSteward is the next plan, with so many more edges, in which every path is over a link of a new steward.
+func (s *stage) withAddedSteward(edges int) (*plan.Plan, unit.StewardID) {
+	next := s.edited(func(net *topology.Topology) {
+		net.Links = append(net.Links, topology.Link{ID: "added", Capacity: capacity})
+		for i := range edges {
+			net.Edges = append(net.Edges, topology.Edge{ID: fmt.Sprint("added-", i)})
+		}
+		for i := range net.Edges {
+			net.Edges[i].Paths = []topology.Path{{Name: "out", Links: []unit.LinkID{1}}}
+		}
+	})
+	added := unit.StewardID(len(next.Stewards))
+	next.Links[1].Steward = added
+	next.Stewards = append(slices.Clone(next.Stewards), plan.Steward{Name: "added", Founders: next.Hosts(), FoundedAt: s.Time()})
+	return next, added
+}
+
 // The original learns the plan from the holder before it meets that node's bar, and gives itself leave to found the steward.
 func TestTheOriginalOfALoneMemberDoesNotFoundAnAddedStewardToo(t *testing.T) {
 	forgetful(t, 1, func(s *stage) {
@@ -22,15 +40,7 @@ func TestTheOriginalOfALoneMemberDoesNotFoundAnAddedStewardToo(t *testing.T) {
 		original.Pause()
 		clone := s.Machines[original.ID]
 		s.Net.Blocked, clone.Shuns = nil, nil
-		next := s.edited(func(net *topology.Topology) {
-			net.Links = append(net.Links, topology.Link{ID: "added", Capacity: capacity})
-			for i := range net.Edges {
-				net.Edges[i].Paths = []topology.Path{{Name: "out", Links: []unit.LinkID{1}}}
-			}
-		})
-		added := unit.StewardID(len(next.Stewards))
-		next.Links[1].Steward = added
-		next.Stewards = append(slices.Clone(next.Stewards), plan.Steward{Name: "added", Founders: next.Hosts(), FoundedAt: s.Time()})
+		next, added := s.withAddedSteward(0)
 		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
 			return from == clone.ID && to == holder && !is[*wire.RaftProbe](m)
 		}
