@@ -16,6 +16,7 @@ func TestStatusSaysWhyAnEdgeAdmitsNoNewIds(t *testing.T) {
 	for want, e := range map[string]*v1.GetEdgeResponse{
 		"After a mere power loss, run 'headroom fence end e0 --keep-restored'": {NoNewIdsUntil: until},
 		"no other node can say that its disk is current":                       {NoNewIdsUntil: until, Backups: backups},
+		"It admits nothing new until":                                          {NoNewIdsUntil: timestamppb.New(until.AsTime().Add(time.Second))}, // The dead minute outlasts the doubt.
 		"it may have lost releases":                                            {NoNewIdsUntil: minute, Backups: backups},
 	} {
 		var out strings.Builder
