@@ -34,7 +34,7 @@ A model tester found the first four on real processes. The last was found by rea
 | After a refounding on the last machine, no edge was served while most nodes were dark (`refound-on-last-machine-serves-nobody.py`). | Having no bar was taken for having lost one. A new generation has none. | Only a log that began empty needs most of the others, and only until all of its stewards have checked it in. | `TestEdgesThatHaveServedHeedTheLastMachineAfterARefoundingWhileMostNodesAreDark` |
 | The same after an upgrade (`upgrade-with-dark-edges-serves-nobody.py`). | Nor has an earlier release's log, or one that served under many machines. | The same. | `TestAnEdgeThatHasServedUnderManyMachinesHeedsTheLastWhileTheOthersAreDark` |
 | A re-imaged edge booked 122% (`old-plan-skips-the-inquiry.py`). | It asked the nodes of its folder's plan, which were none. | An inquiry ends only once the node has its peers' plan, and begins again when a plan adds nodes. | `TestAWipedNodeAsksTheNodesOfTheLatestPlan` |
-| An edge that was drained and brought back while it was cut off booked 162% (`missed-draining-skips-the-inquiry.py`). | It never saw itself draining. | It asks again when its plan skips a version. Since it may reach the original first, a lone member gives a draining edge no quota and renews no horizon for it. | `TestANodeThatMissedItsOwnDrainingTakesNoGrantFromTheOriginal` |
+| An edge that was drained and brought back while it was cut off booked 162% (`missed-draining-skips-the-inquiry.py`). | It never saw itself draining. | It asks again when its plan skips a version. Since it may reach the original first, a lone member gives a draining edge no quota and renews no horizon for what it holds. | `TestANodeThatMissedItsOwnDrainingTakesNoGrantFromTheOriginal` |
 | The original and the clone both founded an added steward. | Each had leave from its own Arbiter, and a first founder skipped the canvass. | [The Arbiter's bars hold for it too](bug-growth-with-one-machine-stops-renewals.md). | `TestTheOriginalOfALoneMemberDoesNotFoundAnAddedStewardToo` |
 
 `status` named only the steward while a node waited for the others. It now names them too (`TestANodeThatWaitsForTheOthersBarsSaysSo`).

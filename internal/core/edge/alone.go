@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
 )
 
 // A cluster of one has no witness. When it starts in doubt, its steward's ledger may be as old as its own log, and the fence may
@@ -13,6 +14,12 @@ import (
 
 // InDoubt reports whether a reservation that the edge knows nothing of may still be live.
 func (e *Edge) InDoubt() bool { return e.recovery.Doubtful() }
+
+// LostBefore reports whether the edge's latest start without proof is known to have been before a time.
+func (e *Edge) LostBefore(t unit.Time) bool {
+	at := e.recovery.Record().LostAt
+	return at != 0 && at < t
+}
 
 // SetUnwitnessed says whether the edge is still a cluster of one to some steward, whatever nodes the plan names.
 func (e *Edge) SetUnwitnessed(unwitnessed bool) { e.unwitnessed = unwitnessed }

@@ -188,6 +188,9 @@ func (e *Edge) adopt(theirs *image) (own state) {
 
 func (e *Edge) inherit(own state) {
 	heard := e.state.Witnessed // This process may have given a bar already.
+	if e.state.Newcomer {
+		own.becomeNewcomer()
+	}
 	e.state = own
 	e.bearWitness(heard...)
 	e.beginRun()

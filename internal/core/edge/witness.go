@@ -111,6 +111,14 @@ func (e *Edge) BeginAsNewcomer() {
 	e.records.saveState()
 }
 
+// becomeNewcomer is for a copy that an empty disk inherits. Its bars may be old ones, and would pass for that disk's own.
+func (s *state) becomeNewcomer() {
+	s.Newcomer = true
+	for i := range s.Witnessed {
+		s.Witnessed[i].Bar = wire.Bar{}
+	}
+}
+
 // Newcomer reports whether that is still so.
 func (e *Edge) Newcomer() bool { return e.state.Newcomer }
 

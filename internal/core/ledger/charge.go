@@ -63,6 +63,9 @@ func (c *Charge) amounts(of func(link unit.LinkID, held unit.Kbps) unit.Kbps) (l
 	return list
 }
 
+// Empty reports whether the charge holds nothing of any link.
+func (c *Charge) Empty() bool { return len(c.amounts(whole)) == 0 }
+
 func whole(_ unit.LinkID, held unit.Kbps) unit.Kbps { return held }
 
 // covers is how much of a link or a limit the charge's reservations may take. Whatever holds a

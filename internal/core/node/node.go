@@ -127,7 +127,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 	n.clock, n.pacer = n.edge.Clock(), n.edge.Pacer()
 	n.pacer.Dedicated = p.Nodes[c.Self].StewardMachine
 	n.clock.SetPeers(p.Nodes[c.Self].Peers)
-	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p, Self: c.Self, InDoubt: n.edge.InDoubt}
+	n.site = &steward.Site{Env: e, Clock: n.clock, Pacer: n.pacer, Plan: p, Self: c.Self, InDoubt: n.edge.InDoubt, LostBefore: n.edge.LostBefore}
 	n.duty.openedAt = now.Mono
 	n.defunct = p.Nodes[c.Self].State == plan.Retired
 	outdated := n.edge.OutdatesMark(c.Boot)

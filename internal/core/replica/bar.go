@@ -66,7 +66,10 @@ func (s *slot) raiseBar(m wire.RaftMessage) wire.Bar {
 	if probe, ok := m.(*wire.RaftProbe); ok {
 		asked = wire.Bar{Term: probe.Bar, For: probe.Incarnation}
 	}
-	return s.host.bar(wire.Group{Steward: s.steward, Generation: s.generation}, asked)
+	if bar := s.host.bar(wire.Group{Steward: s.steward, Generation: s.generation}, asked); bar.Term != 0 || s.host.newcomer() {
+		return bar
+	}
+	return leastBar
 }
 
 func (h *Host) bar(g wire.Group, asked wire.Bar) wire.Bar {

@@ -130,8 +130,7 @@ type Host struct {
 	groups  []*Group    // These are the replicas that hold data, sorted by steward.
 	ordered []unit.Time // This process was given the order for the refounded stewards with these FoundedAt.
 
-	summons    summons
-	askedAgain bool // A plan has made this process's inquiries void.
+	summons summons
 
 	// The host's clock leaves out the time for which the process was paused. What it did not
 	// hear meanwhile says nothing of its peers, and must not start elections or replacements.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
@@ -14,8 +15,11 @@ import (
 // It waits only briefly for those that are dark, if some bar is known by then, or if its disk has served and so was there for every canvass.
 // Otherwise it needs most of them. Either way it first catches up with the plan, which says who they are. See journal/bug-new-node-heeds-the-original.md.
 
-// leastBar bars no leader. It shows that its holder has asked.
+// leastBar bars no leader. It shows that its holder has asked, or has served and so need not.
 var leastBar = wire.Bar{Term: 1}
+
+// waitForStrangers is how long a wiped node waits whose plan names nobody to ask. Its peers in any later plan ping it by then.
+const waitForStrangers = 5 * time.Second
 
 // inquiry is a node's question about one generation of a steward. The leader's repeated messages drive it.
 type inquiry struct {
@@ -35,7 +39,6 @@ func (h *Host) outdatesInquiries(next *plan.Plan) bool {
 }
 
 func (h *Host) askAgain() {
-	h.askedAgain = true
 	for _, s := range h.slots {
 		s.inquiry = inquiry{}
 	}
@@ -43,14 +46,20 @@ func (h *Host) askAgain() {
 
 // Inquires reports whether this node must yet ignore a message from a steward's leader, and then asks the others about that leader.
 func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
-	if s, ok := m.(*wire.Standing); ok {
-		return h.inquires(leader, g, len(s.Voters))
+	switch m := m.(type) {
+	case *wire.Standing:
+		return len(m.Voters) == 1 && h.inquires(leader, g, m.Epoch != 0)
+	case *wire.Statement:
+		return m.Lone && h.inquires(leader, g, false)
 	}
-	return h.askedAgain && h.inquires(leader, g, len(h.hosts)) // Any other run has been through a standing, and has its bar in the boot mark.
+	return false
 }
 
-func (h *Host) inquires(leader unit.NodeID, g wire.Group, voters int) bool {
-	if voters != 1 || leader == h.Self || !h.node(leader).StewardMachine ||
+func (h *Host) newcomer() bool { return h.Newcomer != nil && h.Newcomer() }
+
+// inquires is Inquires for a leader that is the only voter, which may show that this node has run before.
+func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
+	if leader == h.Self || !h.node(leader).StewardMachine ||
 		int(g.Steward) >= len(h.plan.Stewards) || g.Generation != h.plan.Stewards[g.Steward].Generation {
 		return false
 	}
@@ -63,8 +72,9 @@ func (h *Host) inquires(leader unit.NodeID, g wire.Group, voters int) bool {
 	}
 	asked := slices.DeleteFunc(h.informants(), func(n unit.NodeID) bool { return n == leader })
 	silent := slices.DeleteFunc(slices.Clone(asked), func(n unit.NodeID) bool { return slices.Contains(q.answered, n) })
-	enough := h.bar(g, wire.Bar{}).Term != 0 || h.Newcomer == nil || !h.Newcomer() || 2*len(silent) <= len(asked)
-	if h.HasPeersPlan != nil && !h.HasPeersPlan() {
+	enough := h.bar(g, wire.Bar{}).Term != 0 || !h.newcomer() || 2*len(silent) <= len(asked)
+	listening := len(asked) == 0 && ranBefore && h.newcomer() && h.now.Sub(q.began) < waitForStrangers
+	if listening || h.HasPeersPlan != nil && !h.HasPeersPlan() {
 		h.Env.Send(leader, &wire.Ping{Plan: h.plan.Rank()})
 	} else if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
 		q.over = true

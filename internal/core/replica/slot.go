@@ -254,7 +254,7 @@ func (s *slot) invited(m *wire.RaftInvite) {
 	if s.holdsData() && !s.group.removedBy(m.Settled) || s.fitness() == Unfit {
 		return
 	}
-	if h.inquires(m.Route.From.Node(), wire.Group{Steward: s.steward, Generation: s.generation}, len(m.Settled.Roster.Voters)) {
+	if len(m.Settled.Roster.Voters) == 1 && h.inquires(m.Route.From.Node(), wire.Group{Steward: s.steward, Generation: s.generation}, false) {
 		return
 	}
 	if s.bids() {

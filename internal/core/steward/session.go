@@ -163,7 +163,7 @@ func (l *leader) hear(s *session, m *wire.Report) {
 		l.endFencesOf(s, a, m.EndFences)
 	}
 	term := l.horizon()
-	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 && !l.withholds(s.node) {
+	if m.Header.Urgent && l.site.Clock.Trusted() && term.Now.Add(term.Length).Sub(a.Deadline.Horizon) >= l.plan.Renewal()/2 && (!l.withholds(s.node) || a.Empty()) {
 		l.tick()
 		l.do(ledger.Op{Renew: &ledger.Renew{Caller: c, Term: term}})
 	}
@@ -231,7 +231,7 @@ func (l *leader) sendStatement(now unit.Mono, s *session, further bool) {
 	a := l.ahead.Account(s.node)
 	m := &wire.Statement{
 		Group: l.name, Term: l.term, Epoch: a.Epoch, Run: a.Mark.Run, Horizon: a.Deadline.Horizon,
-		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(), Witness: wire.Witness{Promise: l.ahead.Promised(s.node)},
+		Routine: s.routine && !s.news, NewestLimit: l.ahead.NewestLimit(), Witness: wire.Witness{Promise: l.ahead.Promised(s.node)}, Lone: l.lone(),
 	}
 	if further {
 		m.Header = s.end.NextPage(now)

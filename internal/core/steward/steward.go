@@ -39,8 +39,9 @@ type Site struct {
 	Pacer *work.Pacer
 	Plan  *plan.Plan // The node's current plan.
 
-	Self    unit.NodeID
-	InDoubt func() bool // It says whether the node's own edge is in doubt. Nil means never.
+	Self       unit.NodeID
+	InDoubt    func() bool          // It says whether the node's own edge is in doubt. Nil means never.
+	LostBefore func(unit.Time) bool // It says whether that edge last started in doubt before a time.
 }
 
 // Steward is one replica's state machine.

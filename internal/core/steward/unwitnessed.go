@@ -13,16 +13,16 @@ import (
 // group gains no member. So the state needs no record: it lasts through restarts, and no other leader can follow.
 // See journal/bug-cluster-of-one-is-put-back.md.
 
-// Unwitnessed reports whether the ledger is in that state. A steward that was refounded on one edge of many is not.
+// Unwitnessed reports whether the ledger is in that state. A steward that was refounded during the doubt, or on one edge of many, is not.
 func (s *Steward) Unwitnessed() bool { return s.site.unwitnessed(s.group, s.committed) }
 
 func (s *Site) unwitnessed(g Group, books *ledger.Ledger) bool {
 	if s.InDoubt == nil || !s.InDoubt() || s.Plan.Nodes[s.Self].StewardMachine || !slices.Equal(g.Voters(), []unit.NodeID{s.Self}) {
 		return false
 	}
-	return g.Generation() == 0 ||
+	return g.Generation() == 0 || !s.LostBefore(s.Plan.Stewards[g.ID()].FoundedAt) &&
 		!slices.ContainsFunc(books.Accounts, func(a *ledger.Account) bool { return s.otherEdge(a.Node) }) &&
-			!slices.ContainsFunc(books.Fences, func(f *ledger.Fence) bool { return s.otherEdge(f.Node) })
+		!slices.ContainsFunc(books.Fences, func(f *ledger.Fence) bool { return s.otherEdge(f.Node) })
 }
 
 // otherEdge reports whether a node is another that may admit. One that only a newer plan knows is taken to be such.
@@ -30,9 +30,11 @@ func (s *Site) otherEdge(node unit.NodeID) bool {
 	return node != s.Self && (int(node) >= len(s.Plan.Nodes) || s.Plan.Nodes[node].State == plan.Active)
 }
 
-// withholds reports whether an edge must get no more quota or time. That is also so of one that is draining, if this is
+// withholds reports whether an edge must get no more quota, nor more time for what it has. That is also so of one that is draining, if this is
 // the only voter: it may be a clone's original, and the clone's canvass does not wait for such an edge.
 func (l *leader) withholds(node unit.NodeID) bool {
 	s := l.site
-	return node != s.Self && (s.unwitnessed(l.group, l.ahead) || !s.otherEdge(node) && len(l.group.Voters()) == 1)
+	return node != s.Self && (s.unwitnessed(l.group, l.ahead) || !s.otherEdge(node) && l.lone())
 }
+
+func (l *leader) lone() bool { return len(l.group.Voters()) == 1 }

@@ -213,6 +213,7 @@ type Statement struct {
 	NewestLimit unit.LinkID
 
 	Witness Witness
+	Lone    bool // The leader is the only voter.
 }
 
 // StatementLine is a steward's news of one link.

@@ -76,3 +76,39 @@ func TestAClusterOfOneThatGrowsByARefoundingGrantsNothingThatItHasForgotten(t *t
 		}
 	})
 }
+
+func TestADoubtThatBeginsAfterARefoundingHasNoWitness(t *testing.T) {
+	scriptOn(t, firstEdges(1, plan.TrustNever), 3, func(s *stage) {
+		s.refoundAll()
+		s.cutPower([]unit.NodeID{holder})
+		s.Start(holder)
+		s.within(5*time.Second, "it is ready", s.ready(holder))
+		if !s.Node(holder).Edge().Unwitnessed {
+			s.fatalf("its ledger is believed")
+		}
+	})
+}
+
+// Once the rival's quota is freed, the ledger names no other edge. But it is younger than the holder's doubt, and so has forgotten nothing.
+func TestAStewardThatIsRefoundedOnAnEdgeInDoubtServesAReplacedOne(t *testing.T) {
+	scriptOn(t, firstEdges(2, plan.TrustNever), 3, func(s *stage) {
+		s.cutPower([]unit.NodeID{holder})
+		s.Start(holder)
+		s.within(10*time.Second, "the holder is ready", s.ready(holder))
+		s.snapshot(rival)()
+		s.Machines[rival].Disk.Wipe()
+		s.Run(5 * time.Second)
+		s.refoundAll(rival)
+		for id := range unit.StewardID(len(s.Plan().Stewards)) {
+			freed := false
+			s.within(time.Minute, "the rival's quota is freed", func() bool {
+				s.Machines[holder].Do(func() { freed = freed || s.Node(holder).Forfeit(id, rival, 0) == nil })
+				return freed
+			})
+		}
+		s.Run(time.Second)
+		s.Machines[holder].Kill()
+		s.startAll(holder, rival)
+		s.within(10*time.Second, "the rival is ready", s.ready(rival))
+	})
+}
