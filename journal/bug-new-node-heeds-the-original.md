@@ -43,7 +43,14 @@ A model tester found the first four on real processes. The last was found by rea
 An edge's log has one more optional field.
 
 **An `apply` through the original** stays open. Cut off from all, it still orders plans, and they outrank the clone's once they are more. That undid a lowered capacity (`TestKnownIssueTheOriginalOfALoneMemberTakesAppliesThatUndoTheClones`).
-To the original, this is a lone machine whose edges are all dark or wrongly addressed, for which `apply` is the remedy. Refusing it there was weighed, and not built.
+To the original, this is a lone machine whose edges are all dark or wrongly addressed, for which `apply` is the remedy.
+
+We tried having a lone machine order a plan only once a peer has answered it since the request. In the simulator the cut-off original then took none. We undid it for two reasons:
+
+- A lone machine whose edges are all dark took no `apply` either, so they could not be replaced or given new addresses.
+- An original that reached one edge still took them, if `core-s1` kept none of that edge's links. It is never told of its bar for that steward.
+
+Ranking plans by the term that ordered them would let the clone's win. That changes the rank in every ping and stored plan, and a node that has adopted the original's plan would have to go back from it. It was not tried.
 
 ## What has no fix
 
