@@ -104,13 +104,18 @@ func (e *Edge) rewrite(k book.Key, c *choice, was *holding, old book.Entry, kind
 
 // end frees what a live entry takes, and leaves its id dead until the given time.
 func (e *Edge) end(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
+	if entry.Restored && kind != call.Dropped && entry.Expires > e.recovery.Record().LostAt { // Its caller had the chance to renew it.
+		e.restored.unrenewed++
+	}
+	e.remove(k, entry, kind, until)
+}
+
+// remove is end, but concludes nothing about how many callers renew.
+func (e *Edge) remove(k book.Key, entry book.Entry, kind call.EventKind, until unit.Time) {
 	text, r := e.book.Text(k), e.routeOf(&entry)
 	was := e.holdingOf(text, &entry)
 	switch {
 	case entry.Restored:
-		if kind != call.Dropped && entry.Expires > e.recovery.Record().LostAt { // Its caller had the chance to renew it.
-			e.restored.unrenewed++
-		}
 	case !was.group.exists():
 		for _, s := range r.shares {
 			e.quota.vacate(s, entry.Rate)

@@ -26,14 +26,15 @@ type merger struct {
 
 	ours, their, both lineage.Index // A copy that is not whole reflects nothing, since any id may be missing from it.
 	theirWord         lineage.Word
-	liveInTheirs      map[endedID]bool // Of the ids that the book has endings for, the copy has these live.
-	unannounced       bool             // An entry has been taken since the stream of events was last broken.
+	liveInTheirs      map[endedID]bool            // Of the ids that the book has endings for, the copy has these live.
+	theirEnds         map[book.Key]call.EventKind // The copy's events end these entries of the book.
+	unannounced       bool                        // An entry has been taken since the stream of events was last broken.
 }
 
 // mergeJob returns the work of a merge.
 func (e *Edge) mergeJob(theirs *image) work.Job {
 	own := e.recovery.Record().Lineage
-	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index(), liveInTheirs: map[endedID]bool{}}
+	m := &merger{e: e, theirs: theirs, ours: own.Index(), both: slices.Concat(own, theirs.replayed.Lineage).Index(), liveInTheirs: map[endedID]bool{}, theirEnds: map[book.Key]call.EventKind{}}
 	if theirs.whole {
 		m.their, m.theirWord = theirs.replayed.Lineage.Index(), theirs.replayed.Word
 	}
@@ -49,6 +50,7 @@ func (e *Edge) mergeJob(theirs *image) work.Job {
 	}
 	var ourEndings work.Job
 	return work.InOrder(
+		m.readTheirEnds(),
 		scanning(e.book.Scan, m.weighOurs),
 		func() bool { ourEndings = work.Count(e.endings.count(), m.weighOurEnding); return true }, // Any later one may be of an entry that the copy brings.
 		m.announcing(scanning(theirs.book.Scan, m.weighTheirs)),
@@ -120,7 +122,7 @@ func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
 		return
 	}
 	seenToEnd := (m.their.Reflects(entry.Stamp) || m.hasEnded(m.theirs, k, &entry)) && !m.forfeited(m.e.routeOf(&entry), entry.Stamp)
-	m.e.end(k, entry, call.Dropped, m.e.deadUntil())
+	m.e.endLate(k, entry, m.kindOfEnd(k, &entry))
 	if seenToEnd {
 		m.e.allowRegain(lapsedKey(k))
 	}
@@ -133,7 +135,7 @@ func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
 	case state == book.Dead && !m.theirs.endings.unsure(k) && !m.before(m.theirEnd(), ours.Stamp), m.hasEnded(m.theirs, k, ours):
 		return true
 	}
-	return m.their.Reflects(ours.Stamp) || m.theirWord.Settles(m.both.Mark(ours.Stamp).Incarnation) || m.forfeited(m.e.routeOf(ours), ours.Stamp)
+	return m.their.Reflects(ours.Stamp) || m.underWord(ours)
 }
 
 // weighTheirs takes an entry of the copy, unless the book knows of a later change.

@@ -104,8 +104,8 @@ func (e *Edge) enderOf(k book.Key) (_ unit.IncarnationID, found bool) {
 	return 0, false
 }
 
-// evict ends a restored entry whose id a later reservation is regaining. Its own end was lost with the disk.
+// evict ends a restored entry whose id a later reservation is regaining. It has not expired, so its release was lost with the disk.
 func (e *Edge) evict(k book.Key, former book.Entry) {
 	e.recordEnd(k, &former)
-	e.end(k, former, call.Dropped, e.deadUntil())
+	e.endLate(k, former, call.Released)
 }
