@@ -45,7 +45,7 @@ And an original that ran on beside its replacement made the log seem to cover wh
 `TestNoMergeTellsALiveSessionThatItHasEnded` guards against the opposite error, with changes that reach no backup. Its first form failed in one seed of 120, with and without the fix:
 a stale copy brought a released reservation back, a caller renewed it, and after another loss the copy with the Release gave `not_found`. The story now releases such an id again,
 and not by revision: the checker takes that too for the end of the id, and calls a lost successor's rightful regain a revival.
-`core/edge/covered_test.go` has each story, and `core/recovery/extent_test.go` the original that ran on and the records of earlier builds.
+`core/edge/covered_test.go` has each story, and `core/recovery/extent_test.go` the original that ran on and the records of earlier builds. Those two fail with each part of their fix undone, as does `TestAnExtendThatMovesNothingLeavesARestoredExpiryUncertain` without the carried mark.
 
 ## Cost
 

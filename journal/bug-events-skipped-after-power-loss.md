@@ -21,3 +21,5 @@ A stream with no events of its own was not kept at all, although a reader that s
 It costs a reader some events from after its own break before the `out_of_range`, and another edge's cursor now passes for a former one about once in 250 million times. A reader that sleeps through over 16 starts in doubt still skips.
 
 Events that were only on a lost disk's copies are still lost, and so are any between the doubt and the reader's `List`, unless it reads with no cursor.
+
+`TestKnownIssueACursorFromOverSixteenDoubtsAgoGivesNoneOfItsSavedEvents` and `TestKnownIssueAListAfterADoubtLeadsPastTheEventsSinceThen` show the two skips. Neither is silent: the reader gets `out_of_range`, and reading with no cursor gives the events.

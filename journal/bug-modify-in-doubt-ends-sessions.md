@@ -19,3 +19,5 @@ The deadline now comes forward, unless a renewal has overtaken the answer.
 `TestALateCopysReleaseEndsAModifiedReservationAtItsRestoredExpiry` and `TestAModifyThatRenewalsOvertakeEndsNoSession` fail without the two exceptions.
 
 **Cost.** One more ending for each restored reservation that is modified. If it then runs out unextended, it reads as `data_loss` for the rest of the doubt.
+
+**What is left.** Another caller's Extend that moves the expiry by less than a lost one did makes it certain (`TestKnownIssueAnotherCallersShorterExtendHidesALostOne`). The edge cannot tell it from the holder's own renewal. Carrying the mark on would take an ending for every renewal in a doubt, and no renewed session could then expire for certain, so it was not built.

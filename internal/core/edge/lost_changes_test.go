@@ -38,3 +38,17 @@ func TestKnownIssueAnotherCallersModifyHidesALostOne(t *testing.T) {
 	}
 	t.Log("expected to fail: the renewal shows the old rate at a later revision")
 }
+
+// The edge cannot tell this Extend from the holder's own renewal, whose answer states the expiry that holds.
+func TestKnownIssueAnotherCallersShorterExtendHidesALostOne(t *testing.T) {
+	c := newCluster(t, network{})
+	first := c.must(0, c.reserve("tv", 8*mbps, lasting(20*time.Second)))
+	c.Run(time.Second)
+	held := c.loseDiskAfter(func() call.Reservation { return c.must(0, extending(first)) })
+	c.must(0, call.Request{Op: call.Extend, ID: held.ID, TTL: 30 * time.Second})
+	c.Run(40 * time.Second)
+	if a := c.ask(0, regaining(held)); a.Outcome != call.NotFound || held.Expires < c.Time() {
+		t.Fatalf("the holder is answered %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: it has ended for certain before the expiry that its holder was given")
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/call"
 	"headroom/internal/core/lineage"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/serve/operator"
@@ -41,6 +42,38 @@ func TestAForfeitOutlastsARefoundingAndEndsNothingLater(t *testing.T) {
 				if returned {
 					e.expectLive(e.id, later)
 				}
+			})
+		})
+	}
+}
+
+// Such a folder gives up its replica as it starts, since its original may still run.
+func TestKnownIssueASurvivorThatIsCopiedAfterACrashTellsARefoundingOfNoForfeit(t *testing.T) {
+	for name, copied := range map[string]bool{"on its own disk": false, "as a copy": true} {
+		t.Run(name, func(t *testing.T) {
+			inVillage(t, func(e *estranged) {
+				dropped := e.viewers(e.id, 3)
+				e.forfeit()
+				e.Run(time.Minute)
+				survivor := e.Machines[e.leaderOf(core)]
+				survivor.PowerOff()
+				if copied {
+					survivor.Disk.Restore(survivor.Disk.Image())
+					e.Check.Excuse(survivor.ID)
+				}
+				survivor.Unplugged = true // It learns nothing from the other members.
+				e.Start(survivor.ID)
+				e.Run(time.Second)
+				books, _ := e.Node(survivor.ID).Steward(e.Plan().Links[core].Steward, false)
+				survivor.Unplugged = false
+				e.Run(5 * time.Second)
+				e.refoundFrom(books.Forfeits)
+				e.restart()
+				if !copied {
+					e.expectEnded(dropped...)
+					return
+				}
+				e.knownIssue(e.ask(e.id, call.Request{Op: call.Get, ID: dropped[0]}).Outcome == call.OK, "a dropped reservation is back")
 			})
 		})
 	}
