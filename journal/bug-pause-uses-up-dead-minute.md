@@ -12,3 +12,6 @@ A fresh minute for every tombstone, as after a leap, would cost a record each an
 **Cost, and what is left.** After a pause an id can stay dead for 5 s longer. A pause of under 2 s at the very end of the minute still shortens it by that much, which comes under the known issue of a Reserve that is over a minute late.
 
 **Tests.** `TestAPauseUsesUpNoDeadMinuteBeforeWhatWaitedIsRead` in the rig fails without the fix. `TestAnIdleEdgeThatIsCutOffIsNotTakenForAPausedOne` guards the cost.
+
+**The same mistake elsewhere.** A model tester of this fix paused a replacement through the minute in which it refuses unknown ids (`pause-uses-up-blind-minute.py`), and a Reserve from 1.6 s after the lost Release was admitted.
+That minute now also lasts until what waited has been read (`blindFor`). `TestAPauseUsesUpNoMinuteAfterALostDiskBeforeWhatWaitedIsRead` fails without that, and the script holds.

@@ -14,7 +14,11 @@ Pairs alone are not enough. A release in doubt of such an id writes the same tim
 
 **Test.** `TestARestoredTombstoneBuriesNoLaterAdmitAfterTheUpgrade` in `lab/sim/upgrade`, on folders that cadb773 wrote. All five stories fail without the fix, and fail on the released id without the count.
 
-**What is left.** These are from reading, and have no test. Each needs an upgrade in the first ten minutes of a doubt, with a backup unread.
+**What is left.** The first is from reading, and has no test. Each needs an upgrade in the first ten minutes of a doubt, with a backup unread.
 
 - If the old release compacted its log after such a release, the log is the same as without it. The late copy's reservation then comes back as `unconfirmed`. That holds bandwidth which is fenced anyway, whereas the other guess can overbook.
 - The old log does not say which copy a pair came from. After two losses on the old release it counts as of the second, which can still bury the id. From a copy that was not whole it counts as too early, and an older copy can bring the id back.
+
+A model tester showed the burial after two losses on real processes, and `TestKnownIssueAnUpgradeAfterTwoLossesBuriesAReusedID` shows it on folders that cadb773 wrote. It has no fix.
+Those folders have one id that ended before the first loss and was admitted again, and one that was released between the losses. The late copy has both as live.
+The old log has the same for both: a pair of twins, with equal times and counts. Telling them apart by the tombstone's time was the last idea, but the old release gives all of them the end of its ten minutes.

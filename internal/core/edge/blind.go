@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
@@ -14,7 +15,15 @@ import (
 var mayBeReleased = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet whether this id was released just before it lost its disk; Get shows what it has restored"}
 
 // blindTo reports whether a Reserve may be a delayed one of that kind. One that names a revision carries a session on.
-func (e *Edge) blindTo(r *call.Request) bool { return r.Revision == 0 && e.recovery.Blind() > 0 }
+func (e *Edge) blindTo(r *call.Request) bool { return r.Revision == 0 && e.blindFor() > 0 }
+
+// blindFor returns for how long such a Reserve may still be read.
+func (e *Edge) blindFor() time.Duration {
+	if e.leap.wasBlind {
+		return max(e.recovery.Blind(), e.unreadFor())
+	}
+	return e.recovery.Blind()
+}
 
 // predatesLoss reports whether an earlier incarnation set an entry's terms. An operator may have kept it since.
 func (e *Edge) predatesLoss(entry *book.Entry) bool {
@@ -22,7 +31,7 @@ func (e *Edge) predatesLoss(entry *book.Entry) bool {
 }
 
 func (e *Edge) blindRejection(on *route) *call.Answer {
-	a := &call.Answer{Outcome: call.Rejected, Reason: call.CatchingUp, RetryAfter: e.recovery.Blind()}
+	a := &call.Answer{Outcome: call.Rejected, Reason: call.CatchingUp, RetryAfter: e.blindFor()}
 	if len(on.linkNames) > 0 {
 		a.Link = on.linkNames[0]
 	}

@@ -25,6 +25,7 @@ type leap struct {
 	confirmedAt unit.Mono // The log has been told of the peers' answers up to then.
 
 	steppedAt, readBy unit.Mono
+	wasBlind          bool // The edge was blind when it had last read everything, or has been since.
 }
 
 func (e *Edge) origin() unit.Time { return e.clock.Now().Add(-time.Duration(e.clock.Mono())) }
@@ -59,7 +60,7 @@ func (e *Edge) outlastLeap() (mayForget bool) {
 		e.records.setRedating(false)
 	}
 	e.confirmReleases()
-	return !e.mayHaveUnread() && !e.redating
+	return e.noteStep() == 0 && !e.redating
 }
 
 // After a pause, a Reserve that came within its id's minute may still lie in a socket.
@@ -68,14 +69,20 @@ const (
 	readWithin  = 5 * time.Second
 )
 
-// mayHaveUnread reports whether the process has only just woken from a pause.
-func (e *Edge) mayHaveUnread() bool {
+// unreadFor returns how much longer it may take to read what came during a pause.
+func (e *Edge) unreadFor() time.Duration {
 	l, now := &e.leap, e.clock.Mono()
 	if l.steppedAt != 0 && now.Sub(l.steppedAt) > longestIdle {
-		l.readBy = now.Add(readWithin)
+		return readWithin
 	}
-	l.steppedAt = now
-	return now < l.readBy
+	return max(0, l.readBy.Sub(now))
+}
+
+// noteStep is called in each step, and returns unreadFor.
+func (e *Edge) noteStep() time.Duration {
+	l, now, unread := &e.leap, e.clock.Mono(), e.unreadFor()
+	l.steppedAt, l.readBy, l.wasBlind = now, now.Add(unread), e.blindFor() > 0
+	return unread
 }
 
 func (e *Edge) redatePiece() (done bool) {

@@ -61,7 +61,7 @@ func (e *Edge) View() view.Edge {
 	v.DiskCrowded = v.DiskStalled && !e.Stalled()
 	verdict := e.recovery.Verdict()
 	v.Stage, v.Proof, v.Start = e.recovery.Stage().String(), verdict.Proof.String(), verdict.Why
-	v.Blind, v.Unwitnessed = e.recovery.Blind(), e.unwitnessed
+	v.Blind, v.Unwitnessed = e.blindFor(), e.unwitnessed
 	v.Saved.Pos, v.DiskTrustWhy = e.log.Synced(), distrust(e.plan, e.self)
 	v.DiskTrusted, v.EndingFences = v.DiskTrustWhy == "", e.state.Ending != nil
 	if record := e.recovery.Record(); e.recovery.Doubtful() {

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
 )
 
 // A real process reads what has waited in its sockets only after its first steps.
@@ -48,5 +49,23 @@ func TestAnIdleEdgeThatIsCutOffIsNotTakenForAPausedOne(t *testing.T) {
 			s.fatalf("the id is answered %+v", a)
 		}
 		heal()
+	})
+}
+
+func TestAPauseUsesUpNoMinuteAfterALostDiskBeforeWhatWaitedIsRead(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		l := e.releaseUnheard()
+		l.replaceAtOnce()
+		e.Machines[e.id].Pause()
+		e.Run(call.DeadTime + 3*time.Second)
+		e.Machines[e.id].Resume()
+		e.Run(time.Second)
+		for _, r := range l.reserves {
+			if a := e.ask(e.id, r); a.Outcome == call.OK {
+				e.failf(check.Revived, "%s is live again", r.ID)
+			}
+		}
+		e.Run(5 * time.Second)
+		e.expectAdmits()
 	})
 }

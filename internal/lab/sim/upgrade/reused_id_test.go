@@ -51,3 +51,25 @@ func TestARestoredTombstoneBuriesNoLaterAdmitAfterTheUpgrade(t *testing.T) {
 		})
 	}
 }
+
+// In cadb773-reused-id-two-losses, e0 restored a copy in which "reused" had ended and "released" was live. It released
+// the latter, and then lost power. Only the stopped e2 knows that "reused" was admitted again, and "kept" too.
+func TestKnownIssueAnUpgradeAfterTwoLossesBuriesAReusedID(t *testing.T) {
+	const late = 2
+	c := unpack(t, "cadb773-reused-id-two-losses")
+	for _, m := range c.Machines {
+		if m.ID != late {
+			check(t, m.Start())
+		}
+	}
+	c.Run(10 * time.Second)
+	check(t, c.Machines[late].Start())
+	c.Run(20 * time.Second)
+	c.expect(0, call.Request{Op: call.Get, ID: "kept"}, call.OK)
+	if c.ask(0, call.Request{Op: call.Get, ID: "released"}).Outcome == call.OK {
+		t.Error("the released id is live again")
+	}
+	if c.ask(0, call.Request{Op: call.Get, ID: "reused"}).Outcome == call.OK {
+		t.Error("the reused id is restored, so take this known issue out of the README")
+	}
+}
