@@ -38,6 +38,7 @@ type closing struct {
 	begun    bool // The run is on its way to a close record.
 	begunAt  unit.Mono
 	hasty    bool      // It waits for no backup.
+	told     bool      // The stewards have been told of a close that the disk has not saved.
 	sealedAt unit.Mono // The record was written then.
 	from     unit.Time // The true time was no earlier then.
 	until    unit.Time // The last reservation expires then.
@@ -123,6 +124,10 @@ func (e *Edge) hearClosed(from unit.NodeID, m wire.Message) {
 func (e *Edge) flushClosed(now unit.Mono) unit.Mono {
 	if !e.closing.begun {
 		return unit.Never
+	}
+	if e.logStalled() && e.log.Sealed() && !e.closing.told {
+		e.closing.told = true
+		e.quota.announceClose()
 	}
 	return min(e.shipper.Flush(now), e.quota.flushOffers(now), e.log.Watch(now))
 }

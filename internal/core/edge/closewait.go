@@ -13,10 +13,21 @@ import (
 // closedCopyWait has an end because nothing is renewed meanwhile, and the backup may be gone for good.
 const closedCopyWait = 30 * time.Second
 
+// announceClose stands in for the offers, which cannot leave while the disk saves nothing.
+func (q *quota) announceClose() {
+	for _, a := range q.accounts {
+		hello := q.hello(a)
+		hello.Closed = q.recovery.Head().Run
+		for _, voter := range a.voters {
+			q.env.Send(voter, hello)
+		}
+	}
+}
+
 // mayHaveClosed reports whether a steward says that the last run has closed, or none has answered.
 func (e *Edge) mayHaveClosed() bool {
 	heard := func(a *account) bool { return a.heard != nil }
-	closed := func(a *account) bool { return heard(a) && a.heard.Closed }
+	closed := func(a *account) bool { return heard(a) && (a.heard.Closed || a.heard.ClosedUnsaved) }
 	accounts := e.quota.accounts
 	return slices.ContainsFunc(accounts, closed) || len(accounts) > 0 && !slices.ContainsFunc(accounts, heard)
 }

@@ -34,9 +34,10 @@ func TestANewFolderWaitsForTheOnlyBackupThatHasItsClose(t *testing.T) {
 		old       world.Health
 		meanwhile func(*cluster)
 	}{
-		"a moment late":       {world.Healthy, func(*cluster) {}},
-		"much later":          {world.Healthy, func(c *cluster) { c.Run(25 * time.Second) }},
-		"the process crashes": {world.Healthy, func(c *cluster) { c.Run(2 * time.Second); c.Machines[0].Kill(); c.start(0) }},
+		"a moment late":           {world.Healthy, func(*cluster) {}},
+		"much later":              {world.Healthy, func(c *cluster) { c.Run(25 * time.Second) }},
+		"the old disk had failed": {world.Full, func(c *cluster) { c.Run(25 * time.Second) }},
+		"the process crashes":     {world.Healthy, func(c *cluster) { c.Run(2 * time.Second); c.Machines[0].Kill(); c.start(0) }},
 		"the stewards are late too": {world.Healthy, func(c *cluster) {
 			for _, m := range c.Machines[1:] {
 				c.cutOff[m.ID] = m.ID != c.node(0).Plan().Nodes[0].Backups[0]

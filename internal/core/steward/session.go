@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"slices"
 
 	"headroom/internal/core/exchange"
@@ -29,6 +30,7 @@ type session struct {
 	keeping       ledger.Caller // This run waits for what it keeps of a refounding's fence to fit.
 	ordering      bool          // Its last report had an order to end fences.
 	condition     view.Condition
+	closedUnsaved unit.RunID // This run has said that it has closed, without an offer.
 
 	listed  bool // The session is in leader.due.
 	news    bool // Some link has news for the edge.
@@ -64,7 +66,9 @@ func (l *leader) receive(from unit.NodeID, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Hello:
-		l.sendStanding(l.session(from))
+		s := l.session(from)
+		s.closedUnsaved = cmp.Or(m.Closed, s.closedUnsaved)
+		l.sendStanding(s)
 	case *wire.CheckIn:
 		l.checkIn(l.session(from), m)
 	case *wire.Report:
@@ -80,6 +84,7 @@ func (l *leader) standing(s *session) *wire.Standing {
 	m := &wire.Standing{Group: l.name, Term: l.term, Voters: append([]unit.NodeID(nil), l.group.Voters()...)}
 	if a := l.ahead.Account(s.node); a != nil {
 		m.Epoch, m.Mark, m.Open, m.Horizon = a.Epoch, a.Mark, a.Open, a.Deadline.Horizon
+		m.ClosedUnsaved = s.closedUnsaved == a.Mark.Run
 		if s.caller.Run == a.Mark.Run {
 			m.Heard = s.caller.Pos
 		}

@@ -31,6 +31,8 @@ type Witness struct {
 type Hello struct {
 	Group   Group
 	Promise Promise // The edge remembers this one.
+
+	Closed unit.RunID `cbor:",omitempty"` // This run has closed on a disk that saves nothing, and so can make no offer.
 }
 
 // Redirect tells an edge which node to try instead.
@@ -52,6 +54,8 @@ type Standing struct {
 	Closed    bool // The run has offered its slack.
 	Forfeited bool // An operator has freed the quota, so the edge must end its reservations.
 	Horizon   unit.Time
+
+	ClosedUnsaved bool `cbor:",omitempty"` // The run has told this leader of its close in a Hello.
 
 	// Void means that the ledger has been shown to have forgotten something, so what it granted may be another's. No other field is then set.
 	Void bool `cbor:",omitempty"`
