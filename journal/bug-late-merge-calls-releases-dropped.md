@@ -16,4 +16,4 @@ Get and Extend still give `data_loss`, since a lost admit may have used the id a
 
 **Cost.** A merge into a book with restored entries reads the copy's events once, in slices. Each such end logs up to two more small records.
 
-**What is left.** If the copy no longer has the event, no record says how the reservation ended. It reads as dropped if a `fence end` has covered it, as expired if it was due by the copy's end, and otherwise as released. The first two can be wrong.
+**What is left.** If the copy no longer has the event, no record says how the reservation ended. It reads as dropped if a `fence end` has covered it, as expired if it was due by the copy's end, and otherwise as released. The first two can be wrong (`TestKnownIssueAReleaseWhoseEventIsLostReadsAsDroppedAfterAFenceEnd`).

@@ -68,3 +68,16 @@ func TestAFormerHolderThatMakesWayForARegainReadsAsReleased(t *testing.T) {
 	c.must(0, regaining(later))
 	c.expectEnd(former, call.Released)
 }
+
+// The copy is the same as if the operator had dropped it.
+func TestKnownIssueAReleaseWhoseEventIsLostReadsAsDroppedAfterAFenceEnd(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	held := c.must(0, c.reserve("tv", mbps))
+	wipe := c.leaveABackupBehind()
+	c.release(0, held)
+	c.wipe(0)
+	c.endFences(0, false)
+	wipe()
+	c.expectEnd(held, call.Dropped)
+	t.Log("expected to fail: a released reservation reads as dropped")
+}
