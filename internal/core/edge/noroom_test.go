@@ -134,6 +134,17 @@ func TestAStoppedCopyStaysAndIsReportedUntilANewOneWouldFit(t *testing.T) {
 	}
 }
 
+func TestABackupThatHasLongBeenBehindIsReported(t *testing.T) {
+	c := newCluster(t, network{edges: 3})
+	c.cutOff[2] = true
+	c.Run(5 * time.Second)
+	c.batch(lasting(hour))
+	c.Run(time.Minute)
+	if said := c.condition(); !slices.Equal(said.BackupsBehind, []unit.NodeID{2}) {
+		t.Errorf("the edge says %+v", said)
+	}
+}
+
 func TestAStoppedCopyStaysUnlessARunningBackupReplacesIt(t *testing.T) {
 	for name, stop := range map[string]func(*cluster, []*copyDisk){
 		"the other is older": func(c *cluster, disks []*copyDisk) { c.stopInTurn([]*copyDisk{disks[1], disks[0]}) },
@@ -170,9 +181,12 @@ func TestACopyThatFitsOnlyOnceDoesNotBeginAgain(t *testing.T) {
 	}
 	c.Run(time.Second)
 	disks := c.copyDisks(3 * c.logBytes())
-	if c.stopInTurn(disks[:1]); disks[0].erasures > 0 {
-		t.Error("the copy was erased")
+	c.stopInTurn(disks[:1])
+	if c.Run(time.Minute); disks[0].erasures > 0 {
+		t.Fatal("the copy was erased")
 	}
+	disks[0].room *= 2
+	c.within(5*time.Second, "with twice the room, it begins again", func() bool { return disks[0].erasures == 1 })
 }
 
 func TestAnEdgeWhoseDiskHasFailedLetsNoStoppedCopyGo(t *testing.T) {
