@@ -1,7 +1,7 @@
 # A second reading of the checkers
 
 Two models that wrote none of them read the changes since the fifth release to the simulator's checkers, its restraints and its waits. A third tightened what they found, and read the rest.
-A fourth read those changes in turn, and a fifth mended [what that found](#the-reading-of-those-changes). Nobody else has read the fifth's work.
+A fourth read those changes in turn, and a fifth mended [what that found](#the-reading-of-those-changes). A sixth read [the fifth's work and the last changes](#the-last-reading).
 Each test below was seen to fail with the checker as it was, unless its row says otherwise. The audit's rules have an entry of their own.
 
 ## What was looser than need be
@@ -80,6 +80,29 @@ Two other seeds failed. Neither is excused or fixed, and both causes are from re
 | --- | --- | --- |
 | 33000570 | `unbacked-quota`. A restarted edge freed a reservation 8.5 ms before its true expiry. | Its time was 68 ms ahead, and that of the first peer to answer 108 ms, although both wall clocks were sound. `Clock.Lead` takes one of the two to be accurate. |
 | 34026783 | `stuck`. A draining edge ceased to be ready just after a restart of every node. | A lone member renews no horizon for it, so the new leader reclaimed its quota, and it had to check in again. That is [fixed since](bug-drained-edge-is-not-ready.md). |
+
+## The last reading
+
+A model that wrote none of them read these, and skimmed the other changes to existing tests, to chaos and to the audit since b9110ae. The skim found no other loosened limit, workload or seed.
+
+| Change | Verdict |
+| --- | --- |
+| acab635e | Every excuse is narrower, but for the fork that stays, which ends a false alarm. It was only read. |
+| fce2b73d | Chaos does more. Its new conditions restrain only the new put-back. It was only read. |
+| ae92ec22 | A request with no revision is judged as before. But a Release that names a revision, of an id that its incarnation has not shown, stays open in the checker. So `bad-merge` does not judge that id after a further loss. That is not mended. |
+| 5069d5b0 | It only adds a test. Its second Release keeps out a session that is both released and live, for which `not_found` is right. |
+| 2287c198 | The test of a rival fails both with the bound on the extent taken out, and with it always applied. The planted bug is the same. |
+| b6036f1f | The check at each erasure is stricter, and five planted bugs were caught. Copies that stop together need no longer begin again, which is that fix's stated cost. The test of a copy that fits only once watched for 10 s, and has its minute again. It also demands that more room helps. |
+| a3bba0e0 | One bound moved by 1 MiB for the new margin, and is as narrow. Two planted bugs were caught. |
+
+`TestStatusNamesTheCopiesThatAreNotUpToDate` fails with `backupProblems` left out, and with only the full backup left unnamed. The edge's report of that backup is tested too.
+The tests of stopped copies passed without its report of a backup that is merely behind, so `TestABackupThatHasLongBeenBehindIsReported` is new.
+
+**Seed 8812249** fails at ba05b306 and fce2b73d, as `stuck`: order has not lasted. An earlier reading had blamed the check of events, which plays no part.
+A fault delayed an edge's messages by 8.9 s just before the faults ended. Lines keep their order, so its later messages waited too. It seemed in order meanwhile, and then the stewards rightly reclaimed its quota, and it checked in again.
+
+So the rule took a fault for over while it was in force. An edge that such a fault still silences is now held to lasting order only from the end of its silence. It must be ready within the same spell of patience, and every other edge and link is judged as before.
+`TestOnlyTheEdgeThatAFaultStillSilencesMayCheckInAgain` shows that.
 
 ## Sound
 

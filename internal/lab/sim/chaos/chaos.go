@@ -83,6 +83,8 @@ type machineState struct {
 	skews  []pastSkew // what its wall clock was off by before each correction
 	diskState
 	clockState
+
+	silentUntil time.Duration // Its messages wait until then, behind one that is delayed for longer than its quota lasts.
 }
 
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.

@@ -99,9 +99,9 @@ func (t *trial) awaitOrder() {
 		began := t.Now()
 		t.await(left, "order", disorder)
 		left -= t.Now() - began
-		before := t.incarnations()
+		before, heard := t.incarnations(), t.unsilenced()
 		t.AwaitBackups(backupPatience)
-		if upset := t.edgeUpset(); upset != "" && slices.Equal(before, t.incarnations()) {
+		if upset := t.edgeUpset(heard); upset != "" && slices.Equal(before, t.incarnations()) {
 			t.Check.Fail(check.Stuck, "order has not lasted: %s", upset)
 		}
 		if disorder() == "" {
@@ -110,9 +110,14 @@ func (t *trial) awaitOrder() {
 	}
 }
 
-// edgeUpset names an edge that is not ready, or a link that is fenced, or is empty.
-func (t *trial) edgeUpset() string {
-	for _, id := range t.Active() {
+// unsilenced lists the nodes whose faults are over. One whose messages are still held up may yet lose its quota, although it seems in order.
+func (t *trial) unsilenced() []unit.NodeID {
+	return slices.DeleteFunc(t.Plan().Unretired(), func(id unit.NodeID) bool { return t.Now() < t.nodes[id].silentUntil })
+}
+
+// edgeUpset names one of the edges that is not ready, or a link that is fenced, or is empty.
+func (t *trial) edgeUpset(edges []unit.NodeID) string {
+	for _, id := range edges {
 		if e := t.Check.Edge(id); !e.Ready {
 			return fmt.Sprintf("n%d is not ready: %s", id, e.Waiting)
 		}
@@ -122,7 +127,7 @@ func (t *trial) edgeUpset() string {
 			return l.Name + " is fenced"
 		}
 	}
-	return t.leaverAway()
+	return ""
 }
 
 // incarnations names that of each node, or has zero for one that has stopped.

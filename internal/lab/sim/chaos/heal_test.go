@@ -33,8 +33,12 @@ func (t *trial) reserveLeast(edge *world.Machine, id string) {
 	t.Ask(edge.ID, call.Request{Op: call.Reserve, ID: id, Path: t.Plan().Nodes[edge.ID].Paths[0].Name, Rate: 1, TTL: t.Plan().MaxTTL, Wait: time.Second}, nil)
 }
 
-func TestAnEdgeMustStayInOrderWhileItsBackupsCatchUp(t *testing.T) {
-	v := inOrder(func(run *trial, edge, _ *world.Machine) {
+// upsetFor has an edge cease to be ready while its backup catches up. A fault still silences one of the two, if silent picks any.
+func upsetFor(d time.Duration, silent func(edge, keeper *world.Machine) *world.Machine) *check.Violation {
+	return inOrder(func(run *trial, edge, keeper *world.Machine) {
+		if silent != nil {
+			run.nodes[silent(edge, keeper).ID].silentUntil = run.Now() + 2*time.Second
+		}
 		run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return m.Class() == wire.ClassBackup }
 		run.reserveLeast(edge, "r")
 		run.Run(time.Second)
@@ -43,10 +47,27 @@ func TestAnEdgeMustStayInOrderWhileItsBackupsCatchUp(t *testing.T) {
 			run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, is := m.(*wire.CheckIn); return is }
 			run.StartOn(edge)
 		})
-		run.After(20*time.Second, func() { run.Net.Blocked = nil })
+		run.After(d, func() { run.Net.Blocked = nil })
 		run.awaitOrder()
 	})
-	if v == nil || !strings.Contains(v.Detail, "order has not lasted") {
+}
+
+func TestAnEdgeMustStayInOrderWhileItsBackupsCatchUp(t *testing.T) {
+	if v := upsetFor(20*time.Second, nil); v == nil || !strings.Contains(v.Detail, "order has not lasted") {
 		t.Errorf("got %v", v)
+	}
+}
+
+func TestOnlyTheEdgeThatAFaultStillSilencesMayCheckInAgain(t *testing.T) {
+	edge := func(m, _ *world.Machine) *world.Machine { return m }
+	keeper := func(_, m *world.Machine) *world.Machine { return m }
+	if v := upsetFor(20*time.Second, edge); v != nil {
+		t.Errorf("a silenced edge that comes back gives %v", v)
+	}
+	if v := upsetFor(2*patience, edge); v == nil || v.Name != check.Stuck {
+		t.Errorf("one that does not gives %v", v)
+	}
+	if v := upsetFor(20*time.Second, keeper); v == nil || !strings.Contains(v.Detail, "order has not lasted") {
+		t.Errorf("an edge beside a silenced node gives %v", v)
 	}
 }

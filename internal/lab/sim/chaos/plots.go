@@ -51,6 +51,9 @@ func (t *trial) outliveRun() bool {
 	}
 	lag := pick(t.rand, &m.Lag, &m.LagIn)
 	*lag = window + away + t.between(10*time.Millisecond, time.Second)
+	if sequel == 0 && t.Net.Ordered {
+		t.nodes[m.ID].silentUntil = t.Now() + window + *lag
+	}
 	t.Logf("n%d has its messages delayed by %v out and %v in", m.ID, m.Lag, m.LagIn)
 	t.After(window, func() { *lag = 0 })
 	t.later(window, func() {
