@@ -44,3 +44,6 @@ Five rows of `TestApplyAsksAboutASwappedNameUnlessTheFileShowsThatItIsCurrent` f
 `--yes` then allowed the fibre to be booked twice. A link now keeps every former name once (`Link.Between`), at a few bytes for each rename. Names that an earlier release has already dropped cannot come back.
 
 **Tests.** `TestApplyAsksAboutAFormerNameUnlessTheFileKnowsOfTheRename`, `TestAFileFromBetweenTwoRenamesMeansTheSameFibre`, `TestARenameIsMadeAlthoughOneLikeItWasMadeBefore` and `TestAFileWithTwoReadingsIsRefused`, in `internal/config/placement`.
+
+**A fifth.** A model tester swapped two names, swapped them back, doubled both capacities, renamed the paths, and applied the first swap's file (`rollback-after-swap-back-unasked.py`): no question, and 1,800 Mbps on 1,000.
+One of its capacities agreed by chance, which counted as a sign that its swap was already made. Now all must agree, or else a path. `TestOneCapacityThatAgreesByChanceDoesNotShowThatASwapIsMade` failed before.

@@ -73,6 +73,7 @@ type proposal struct {
 	drained   []unit.LinkID // These are true only of old.
 	down      []unit.LinkID
 	unheard   []unit.StewardID // Their links may be down too.
+	frozen    map[unit.LinkID]unit.Kbps
 }
 
 // derive returns old itself if it already describes the topology.
@@ -154,6 +155,9 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 	effect := ""
 	a.result.Hazards = append(a.result.Hazards, p.returningDown()...)
 	if dryRun || !yes && p.changesPaths() {
+		if p.frozen, err = a.frozenIn(p.old); err != nil {
+			return err
+		}
 		if a.result.WhatIf, err = a.rehearse(p); err != nil {
 			return err
 		}

@@ -58,6 +58,19 @@ func (p *proposal) returningDown() (hazards []string) {
 	return hazards
 }
 
+// frozenIn returns how much of each link is frozen, so that no reservation can move to it.
+func (a *admin) frozenIn(p *plan.Plan) (map[unit.LinkID]unit.Kbps, error) {
+	cluster, err := widestView(a.cmd.Context(), a.lines, &v1.GetClusterRequest{Fresh: true})
+	byName, frozen := map[string]unit.Kbps{}, map[unit.LinkID]unit.Kbps{}
+	for _, l := range cluster.GetLinks() {
+		byName[l.Id] = unit.Kbps(l.FrozenKbps)
+	}
+	for id := range p.Links {
+		frozen[unit.LinkID(id)] = byName[p.Links[id].Name]
+	}
+	return frozen, err
+}
+
 // rehearse asks every edge what it uses, and works out what would not fit under the next plan.
 func (a *admin) rehearse(p *proposal) (*whatIf, error) {
 	var mutex sync.Mutex
@@ -73,7 +86,7 @@ func (a *admin) rehearse(p *proposal) (*whatIf, error) {
 		}
 		return err
 	})
-	w := &whatIf{Outcome: rehearsal.Rehearse(p.next, uses, p.isDown)}
+	w := &whatIf{Outcome: rehearsal.Rehearse(p.next, uses, p.frozen, p.isDown)}
 	for _, id := range edges {
 		use, heard := uses[id]
 		w.weigh(p, id, use, heard)
@@ -99,7 +112,7 @@ func (w *whatIf) weigh(p *proposal, id unit.NodeID, use view.Uses, heard bool) {
 			continue
 		}
 		w.moves = true
-		for _, l := range path.Links {
+		for _, l := range slices.Concat(path.Links, path.Current(p.isDown)) {
 			if slices.Contains(p.unheard, p.next.Links[l].Steward) {
 				w.unsure = append(w.unsure, p.next.Links[l].Name)
 			}

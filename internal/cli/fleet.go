@@ -71,6 +71,10 @@ func (a *admin) edgesOf(target string) (*v1.GetClusterResponse, []*v1.EdgeSummar
 
 func selectEdges(cluster *v1.GetClusterResponse, target string) ([]*v1.EdgeSummary, error) {
 	region, isRegion := strings.CutPrefix(target, regionPrefix)
+	newer := func(s *v1.Steward) bool { return s.PlanVersion > cluster.PlanVersion }
+	if !isOneEdge(target) && slices.ContainsFunc(cluster.Stewards, newer) {
+		return nil, fmt.Errorf("%s has an old topology, and may not know every edge; try again, or give another with --edge", cluster.SeenFrom)
+	}
 	var edges []*v1.EdgeSummary
 	var regions []string
 	for _, e := range cluster.Edges {

@@ -140,11 +140,17 @@ func TestApplyAsksBeforeItMayStrandSessions(t *testing.T) {
 		change  func(*proposal)
 		warning string
 	}{
-		"a path is added":                {"p", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, ""},
-		"a removed path returns":         {"r", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, "would be stranded"},
-		"the edge does not answer":       {"", "{p: [b], q: [a]}", func(*proposal) {}, "did not answer"},
-		"a path may return to it":        {"", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, "did not answer"},
-		"the link may be down":           {"p", "{p: [b, a], q: [b]}", func(p *proposal) { p.unheard = []unit.StewardID{p.old.Links[1].Steward} }, "has no leader"},
+		"a path is added":          {"p", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, ""},
+		"a removed path returns":   {"r", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, "would be stranded"},
+		"the edge does not answer": {"", "{p: [b], q: [a]}", func(*proposal) {}, "did not answer"},
+		"a path may return to it":  {"", "{p: [a], q: [b], r: [b]}", func(*proposal) {}, "did not answer"},
+		"the link may be down":     {"p", "{p: [b, a], q: [b]}", func(p *proposal) { p.unheard = []unit.StewardID{p.old.Links[1].Steward} }, "has no leader"},
+		"its protection may be down": {"p", "{p: {links: [a], protect: [b]}}", func(p *proposal) {
+			p.down, p.next.Links[1].Steward, p.unheard = []unit.LinkID{0}, 7, []unit.StewardID{7}
+		}, "has no leader"},
+		"the link is frozen": {"p", "{p: [b]}", func(p *proposal) {
+			p.next.Links[1].Capacity, p.frozen = unit.Gbps, map[unit.LinkID]unit.Kbps{1: 995 * unit.Mbps}
+		}, "would be stranded"},
 		"a removed link comes back down": {"p", onA, func(p *proposal) { p.down, p.old.Links[1].Capacity = []unit.LinkID{1}, 0 }, "comes back down"},
 	} {
 		e, a := newScriptedEdge(t)
@@ -164,6 +170,15 @@ func TestApplyAsksBeforeItMayStrandSessions(t *testing.T) {
 		}
 		if text := strings.Join(hazards, " "); !strings.Contains(text, c.warning) || (text == "") != (c.warning == "") {
 			t.Errorf("%s: got %q", name, text)
+		}
+	}
+}
+
+func TestASetOfEdgesIsNotTakenFromAnOldPlan(t *testing.T) {
+	cluster := &v1.GetClusterResponse{SeenFrom: "e0", PlanVersion: 1, Stewards: []*v1.Steward{{PlanVersion: 2}}, Edges: []*v1.EdgeSummary{{Id: "e0", Region: "r"}}}
+	for target, refused := range map[string]bool{"all": true, "region:r": true, "e0": false} {
+		if _, err := selectEdges(cluster, target); (err != nil) != refused {
+			t.Errorf("%s gives %v", target, err)
 		}
 	}
 }

@@ -128,18 +128,19 @@ func (m *matching) madeRenames() (map[string]*topology.Link, error) {
 // swapsAgain tells a swap back from a repeat of the swap, which has the same `was` lines. The paths alone
 // cannot, since the two fibres may really be exchanged in them, so the capacities must agree.
 func (m *matching) swapsAgain(ring []*topology.Link) (bool, error) {
-	var pathsStay, pathsSwap, capacitiesStay, capacitiesSwap, used bool
+	var pathsStay, pathsSwap, capacitiesStay, capacitiesSwap, capacitiesChange, used bool
 	for _, l := range ring {
 		namesake, other := m.known[l.ID], m.known[l.Was]
 		used = used || len(m.old[namesake].Holders()) > 0
 		pathsStay = pathsStay || slices.Contains(m.places[l.ID], namesake)
 		pathsSwap = pathsSwap || slices.Contains(m.places[l.ID], other)
+		capacitiesChange = capacitiesChange || l.Capacity != m.old[namesake].Capacity
 		if m.old[namesake].Capacity != m.old[other].Capacity {
 			capacitiesStay = capacitiesStay || l.Capacity == m.old[namesake].Capacity
 			capacitiesSwap = capacitiesSwap || l.Capacity == m.old[other].Capacity
 		}
 	}
-	stay, swap := pathsStay || capacitiesStay || !used, pathsSwap || capacitiesSwap
+	stay, swap := pathsStay || capacitiesStay && !capacitiesChange || !used, pathsSwap || capacitiesSwap // One capacity may agree by chance.
 	switch {
 	case stay && !swap:
 		return false, nil

@@ -168,3 +168,13 @@ func TestApplyAsksAboutASwappedNameUnlessTheFileShowsThatItIsCurrent(t *testing.
 		}
 	}
 }
+
+func TestOneCapacityThatAgreesByChanceDoesNotShowThatASwapIsMade(t *testing.T) {
+	const swap = "{id: a, capacity: 2G, was: b}, {id: b, capacity: 1G, was: a} | p: [b], q: [a]"
+	_, err := applyEach(t, "{id: a, capacity: 1G}, {id: b, capacity: 2G} | p: [a], q: [b]", swap,
+		"{id: a, capacity: 1G, was: b}, {id: b, capacity: 2G, was: a} | p: [a], q: [b]",
+		"{id: a, capacity: 2G}, {id: b, capacity: 4G} | x: [a], y: [b]", swap)
+	if err == nil || !strings.Contains(err.Error(), "swapped names already") {
+		t.Errorf("the file of the first swap gives %v", err)
+	}
+}

@@ -52,7 +52,7 @@ type rehearsal struct {
 }
 
 // Rehearse moves what each edge uses to the links that its paths have in next, the most important class first.
-func Rehearse(next *plan.Plan, uses map[unit.NodeID]view.Uses, down func(unit.LinkID) bool) Outcome {
+func Rehearse(next *plan.Plan, uses map[unit.NodeID]view.Uses, frozen map[unit.LinkID]unit.Kbps, down func(unit.LinkID) bool) Outcome {
 	r := rehearsal{next: next, limits: map[unit.LinkID][]plan.Limit{}}
 	for _, l := range next.Limits {
 		r.limits[l.Link] = append(r.limits[l.Link], l)
@@ -61,6 +61,9 @@ func Rehearse(next *plan.Plan, uses map[unit.NodeID]view.Uses, down func(unit.Li
 		r.addEdge(&next.Nodes[id], uses[unit.NodeID(id)], down)
 	}
 	taken, wanted := load{}, load{}
+	for id, kbps := range frozen {
+		taken[id] = float64(kbps)
+	}
 	for _, f := range r.flows {
 		taken.add(f.from, 1)
 		wanted.add(f.to, 1)

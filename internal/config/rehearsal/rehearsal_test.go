@@ -70,7 +70,7 @@ func TestRehearsal(t *testing.T) {
 			Nodes:   []plan.Node{{Paths: story.paths}, {Paths: story.paths}},
 		}
 		next.DeriveLimits(&plan.Plan{})
-		got := Rehearse(next, map[unit.NodeID]view.Uses{0: story.uses, 1: story.uses}, func(l unit.LinkID) bool { return slices.Contains(story.down, l) })
+		got := Rehearse(next, map[unit.NodeID]view.Uses{0: story.uses, 1: story.uses}, nil, func(l unit.LinkID) bool { return slices.Contains(story.down, l) })
 		if fmt.Sprint(got) != story.want {
 			t.Errorf("%s: got %v, want %s", story.name, got, story.want)
 		}

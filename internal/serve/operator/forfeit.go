@@ -169,7 +169,7 @@ func (s *Service) forfeit(ctx context.Context, q question, author string) error 
 	err := s.actAsLeader(ctx, q.Steward, func(c Core) error {
 		books, _ := c.Steward(q.Steward, false)
 		if !books.Leading {
-			return s.noLeader(q.Steward)
+			return s.noLeader(s.node.Plan(), q.Steward)
 		}
 		a := accountIn(&books, seen.Node)
 		if err := a.checkAgainst(c.Plan(), seen); err != nil || !a.held {

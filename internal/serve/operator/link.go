@@ -132,7 +132,7 @@ func (s *Service) GetLink(ctx context.Context, r *v1.GetLinkRequest) (*v1.GetLin
 	if err != nil {
 		return nil, err
 	}
-	h, err := s.askLeader(ctx, question{Topic: topicLink, Steward: p.Links[id].Steward, Link: id})
+	h, err := s.askLeader(ctx, p, question{Topic: topicLink, Steward: p.Links[id].Steward, Link: id})
 	if err != nil {
 		return nil, err
 	}

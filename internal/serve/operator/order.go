@@ -66,7 +66,7 @@ func (s *Service) order(ctx context.Context, edge string, q question) error {
 
 // orderLeader puts a question to a steward's leader whose answer waits for a commit.
 func (s *Service) orderLeader(ctx context.Context, q question) (heard, error) {
-	h, err := s.askLeader(ctx, question{Topic: topicLeader, Steward: q.Steward})
+	h, err := s.askLeader(ctx, s.node.Plan(), question{Topic: topicLeader, Steward: q.Steward})
 	if err == nil {
 		h.reply, err = s.askPatiently(ctx, h.from, q)
 	}

@@ -58,6 +58,10 @@ func (s *Service) GetPlan(ctx context.Context, r *v1.GetPlanRequest) (*v1.GetPla
 			out.SupportedFeatures = uint32(h.Features)
 		}
 	}
+	if r.Survey { // This node's own plan may lack some nodes.
+		asked := func(id unit.NodeID) bool { return slices.ContainsFunc(all, func(h heard) bool { return h.from == id }) }
+		out.Unreachable = append(out.Unreachable, nodeNames(p, slices.DeleteFunc(p.Unretired(), asked))...)
+	}
 	if r.Drained {
 		s.describeBooks(ctx, p, out)
 	}
@@ -82,7 +86,7 @@ func (s *Service) SuggestAddresses(_ context.Context, r *v1.SuggestAddressesRequ
 // arbiter finds the leader that orders plans. Its steward may have no links, and so no sharers
 // to ask, once its founders are gone.
 func (s *Service) arbiter(ctx context.Context) (heard, error) {
-	h, err := s.askLeader(ctx, question{Topic: topicLeader, Steward: plan.Arbiter})
+	h, err := s.askLeader(ctx, s.node.Plan(), question{Topic: topicLeader, Steward: plan.Arbiter})
 	if err == nil {
 		return h, nil
 	}

@@ -212,7 +212,7 @@ func (s *Service) aboutStewardSurely(ctx context.Context, q question) (reply, er
 	}
 	r := s.aboutSteward(question{Topic: topicBooks, Steward: q.Steward})
 	if !r.Leading {
-		return reply{}, s.noLeader(q.Steward)
+		return reply{}, s.noLeader(s.node.Plan(), q.Steward)
 	}
 	r.Basis.Plan = &planBasis{r.Books.Generation, r.Books.Term, settled}
 	if q.Topic == topicSure {

@@ -30,12 +30,11 @@ type heard struct {
 	others []heard // If no leader was found, these nodes answered.
 }
 
-// askLeader puts q to whichever node leads q.Steward. It asks ever wider circles and follows
+// askLeader puts q to whichever node leads q.Steward of p, which may be newer than this node's plan. It asks ever wider circles and follows
 // their hints, so a known leader costs one question, and dead nodes cost little time.
-func (s *Service) askLeader(ctx context.Context, q question) (heard, error) {
+func (s *Service) askLeader(ctx context.Context, p *plan.Plan, q question) (heard, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	p := s.node.Plan()
 	replies := make(chan heard, len(p.Nodes))
 	asked, waiting := map[unit.NodeID]bool{}, 0
 	askAll := func(nodes []unit.NodeID) {
@@ -117,11 +116,10 @@ func (s *Service) askLeader(ctx context.Context, q question) (heard, error) {
 		case <-ctx.Done():
 		}
 	}
-	return heard{others: others}, s.noLeader(q.Steward)
+	return heard{others: others}, s.noLeader(p, q.Steward)
 }
 
-func (s *Service) noLeader(id unit.StewardID) error {
-	p := s.node.Plan()
+func (s *Service) noLeader(p *plan.Plan, id unit.StewardID) error {
 	return status.Errorf(codes.Unavailable, "steward %q has no leader that %q can reach", p.Stewards[id].Name, nodeName(p, s.node.Self()))
 }
 
@@ -177,7 +175,7 @@ func (s *Service) gather(ctx context.Context, p *plan.Plan) []heard {
 	var group sync.WaitGroup
 	for i := range all {
 		group.Go(func() {
-			h, err := s.askLeader(ctx, question{Topic: topicBooks, Steward: unit.StewardID(i)})
+			h, err := s.askLeader(ctx, p, question{Topic: topicBooks, Steward: unit.StewardID(i)})
 			h.err = err
 			all[i] = h
 		})
