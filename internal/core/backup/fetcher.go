@@ -99,14 +99,14 @@ func (f *Fetcher) resize(took time.Duration) {
 	}
 }
 
-// Stuck reports whether the backup has stopped answering. The next chunk may be twice the last, and share its line with another.
+// Stuck reports whether the backup has stopped answering. A line that has carried chunks may have slowed down
+// under the next, however quick those were, and all else that the backup says waits behind that chunk.
 func (f *Fetcher) Stuck(now unit.Mono) bool {
-	return !f.Done && now.Sub(f.heardAt) > absentAfter+4*min(f.took, 2*absentAfter)
-}
-
-// MayBeQueued reports whether the next chunk may still be on a line that has carried earlier ones, however quick those were.
-func (f *Fetcher) MayBeQueued(now unit.Mono) bool {
-	return !f.Done && len(f.Frames) > 0 && now.Sub(f.heardAt) <= absentAfter+2*longestQueue
+	patience := absentAfter
+	if len(f.Frames) > 0 {
+		patience += 2 * longestQueue
+	}
+	return !f.Done && now.Sub(f.heardAt) > patience
 }
 
 // Flush asks for the next chunk or polls when that is due, and returns when to call it again.

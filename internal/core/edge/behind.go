@@ -34,8 +34,7 @@ func (r *restorer) behind() bool {
 	}
 	for node, o := range r.offered {
 		now, f := r.clock.Mono(), r.fetcher(node)
-		offers := now.Sub(o.at) < offerLasts
-		if !o.stalls && r.wants(node, o.end) && (f == nil && offers || f != nil && (r.coming(now, f) || offers && f.MayBeQueued(now))) {
+		if !o.stalls && r.wants(node, o.end) && (f == nil && now.Sub(o.at) < offerLasts || f != nil && r.coming(now, f)) {
 			return true
 		}
 	}

@@ -75,6 +75,11 @@ func (r *restorer) wants(node unit.NodeID, end unit.Mark) bool {
 	return r.machine.Wants(end) && !slices.Contains(r.taken, takenCopy{node, end})
 }
 
+// overtaken reports whether other copies have given all that a fetch could, so that nothing need wait for its end.
+func (r *restorer) overtaken(f *backup.Fetcher) bool {
+	return !r.wants(f.Node, r.offered[f.Node].end) && !r.wants(f.Node, f.Copy)
+}
+
 func (r *restorer) spend(node unit.NodeID) {
 	delete(r.offered, node)
 	r.machine.NoteRead(node, true)
@@ -107,6 +112,8 @@ func (r *restorer) flush(now unit.Mono) unit.Mono {
 	var needless []unit.NodeID
 	r.fetchers = slices.DeleteFunc(r.fetchers, func(f *backup.Fetcher) bool {
 		switch {
+		case r.intake == nil && r.overtaken(f):
+			needless = append(needless, f.Node)
 		case !f.Done || r.intake != nil || !r.clock.Trusted():
 			wake = min(wake, f.Flush(now, r.env))
 			if !f.Stuck(now) || slices.Contains(r.edge.backups(), f.Node) {

@@ -78,7 +78,7 @@ type ChunkNote uint8
 
 // The notes.
 const (
-	ChunkComing ChunkNote = iota + 1 // The copy is being read from the disk.
+	ChunkComing ChunkNote = iota + 1 // The copy is being read from the disk. The transport also says so for each piece of a chunk.
 	ChunkSent                        // Whatever answer the request gets has been sent.
 )
 
@@ -93,6 +93,9 @@ type Chunk struct {
 	Note    ChunkNote
 	Request uint32 // The note is about this one.
 }
+
+// BeginsChunk reports whether some bytes are the start of an encoded Chunk.
+func BeginsChunk(b []byte) bool { return len(b) > 0 && kind(b[0]) == (*Chunk)(nil).kind() }
 
 func init() {
 	register[Ship]()

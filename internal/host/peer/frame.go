@@ -158,6 +158,11 @@ func (in *inbox) ready() bool {
 	return in.r.Buffered() >= headerBytes+int(binary.BigEndian.Uint16(header[1:]))
 }
 
+// midChunk reports whether the unfinished body is a chunk of a backup's copy.
+func (in *inbox) midChunk() bool {
+	return len(in.pieces) > 0 && kind(in.pieces[0]) == kindMessage && wire.BeginsChunk(in.pieces[1:])
+}
+
 func (in *inbox) peek(n int) ([]byte, error) {
 	if in.r == nil {
 		in.r = readers.Get().(*bufio.Reader) //nolint:forcetypeassert // New makes nothing else

@@ -264,6 +264,8 @@ func (l *link) read(c *conn) {
 			c.pulse.heard.Store(true)
 		}
 		switch {
+		case body == nil && err == nil && c.in.midChunk() && l.t.canReach(l.peer): // On a slow line the backup would seem silent.
+			c.batch = append(c.batch, &wire.Chunk{Note: wire.ChunkComing})
 		case body == nil, kind(body[0]) == kindAlive:
 		case kind(body[0]) == kindAsk: // It is no reason to prefer this connection.
 			c.signal(kindAlive)

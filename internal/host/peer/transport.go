@@ -44,7 +44,7 @@ type Config struct {
 // Handler takes what arrives. Its methods are called from many goroutines.
 type Handler interface {
 	// Receive takes the messages that arrived together. The slice is reused afterwards.
-	// Other nodes' messages may wait until it returns. The transport itself adds a wire.HungUp.
+	// Other nodes' messages may wait until it returns. The transport itself adds wire.HungUp and wire.ChunkComing.
 	Receive(from unit.NodeID, batch []wire.Message)
 
 	// ServePeer answers another node's Call.

@@ -170,8 +170,8 @@ func TestEveryPairTalksAtOnce(t *testing.T) {
 func TestLargeMessageAndCalls(t *testing.T) {
 	c := newCluster(t, 2)
 	data := bytes.Repeat([]byte("0123456789"), 1<<20)
-	c.nodes[0].Send(1, &wire.Chunk{Frames: []disk.Frame{{Data: data}}})
-	if got := next(t, c.nodes[1].arrivals).message.(*wire.Chunk); !bytes.Equal(got.Frames[0].Data, data) {
+	c.nodes[0].Send(1, &wire.Ship{Parts: []wire.Part{{Frame: disk.Frame{Data: data}}}})
+	if got := next(t, c.nodes[1].arrivals).message.(*wire.Ship); !bytes.Equal(got.Parts[0].Frame.Data, data) {
 		t.Error("a large message changed on the way")
 	}
 	if reply, err := c.nodes[1].Call(t.Context(), 0, []byte("abc")); string(reply) != "cba" {

@@ -1,0 +1,27 @@
+package peer
+
+import (
+	"testing"
+
+	"headroom/internal/core/disk"
+	"headroom/internal/core/wire"
+)
+
+func TestEachPieceOfAChunkSaysThatItIsComing(t *testing.T) {
+	const fullPieces = 5
+	c, frame := newCluster(t, 2), disk.Frame{Data: make([]byte, fullPieces*pieceBytes)}
+	from, to := c.nodes[0], c.nodes[1]
+	reach(t, from, 1, to)
+	from.Send(1, &wire.Ship{Parts: []wire.Part{{Frame: frame}}}) // Its pieces say nothing.
+	from.Send(1, &wire.Chunk{Frames: []disk.Frame{frame}, Last: true})
+	notes := 0
+	for whole := false; !whole; {
+		chunk, ok := next(t, to.arrivals).message.(*wire.Chunk)
+		if whole = ok && chunk.Last; ok && chunk.Note == wire.ChunkComing {
+			notes++
+		}
+	}
+	if notes != fullPieces {
+		t.Errorf("%d notes came before the last of %d pieces", notes, fullPieces+1)
+	}
+}
