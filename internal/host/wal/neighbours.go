@@ -96,24 +96,23 @@ type holding struct {
 	pool         *pool
 	owned, claim int
 	starved      bool
+	ended        bool
 }
 
 func (p *pool) holding() holding {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return holding{p, p.owned(), max(claimTimes*p.used, p.goal()), p.starved()}
+	return holding{p, p.owned(), max(claimTimes*p.used, p.goal()), p.starved(), p.ended}
 }
 
 // divide raises the smallest claims to the least that is kept for a log, and cuts the largest down to equal parts, so that all fit.
-func divide(holdings []holding, room int) (least int) {
-	least = room / max(2*len(holdings), 1)
+func divide(holdings []holding, room, least int) {
 	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(a.claim, b.claim) })
 	for i := range holdings {
 		h := &holdings[i]
 		h.claim = min(max(h.claim, least), room/(len(holdings)-i))
 		room -= h.claim
 	}
-	return least
 }
 
 // outlookOf judges a disk with so many bytes free for one of the pools.
@@ -122,13 +121,15 @@ func (n *neighbours) outlookOf(p *pool, free int) outlook {
 	var holdings []holding
 	room := o.free
 	for _, each := range n.all() {
-		h := each.holding()
-		holdings, room = append(holdings, h), room+h.owned
+		if h := each.holding(); !h.ended {
+			holdings, room = append(holdings, h), room+h.owned
+		}
 	}
 	if !p.isCopy && len(holdings) > 1 {
 		o.claimed = max(room, 0) / copiesMargin
 	}
-	least := divide(holdings, room-o.claimed)
+	least := room / max(2*len(holdings), 1)
+	divide(holdings, room-o.claimed, least)
 	own := slices.IndexFunc(holdings, func(h holding) bool { return h.pool == p })
 	// The logs leave some of the disk. If that is gone too, what they freed would go to the writer that took it, or to root's blocks.
 	passable := free >= minSegment
@@ -143,6 +144,7 @@ func (n *neighbours) outlookOf(p *pool, free int) outlook {
 		}
 	}
 	if own >= 0 { // Another log may have written more than its claim, so that the rest do not all fit.
+		o.kept = min(o.kept, max(o.free-max(least-holdings[own].owned, 0), 0))
 		o.claimed = max(min(o.claimed, o.free-max(holdings[own].claim-holdings[own].owned, 0)), o.kept)
 	}
 	return o

@@ -163,3 +163,76 @@ func TestACopyThatHasFilledItsDiskCanBeErasedAndWrittenAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeLeavesQuietCopiesWhatIsKeptForThem(t *testing.T) {
+	onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
+		quiet := u.besideStoppedCopy()
+		u.Write(edgeLog, disk.Frame{Reserve: 48 << 20})
+		time.Sleep(time.Minute)
+		u.saved()
+		for _, log := range quiet {
+			if given, saved := u.give(log, keptOfSix*13/16), u.saved(); saved != given {
+				t.Errorf("%s saved %d of %d frames", nameOf(log), saved, given)
+			}
+		}
+	})
+}
+
+func TestQuietCopiesDoNotKeepTheLastRoomFromEachOther(t *testing.T) {
+	onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
+		quiet := u.besideStoppedCopy()
+		u.give(edgeLog, 5<<20)
+		u.saved()
+		if given, saved := u.give(quiet[0], keptOfSix*3/4), u.saved(); saved != given {
+			t.Errorf("a quiet copy saved %d of %d frames", saved, given)
+		}
+	})
+}
+
+// keptOfSix is what is kept for each of six logs on a disk of 24 MiB.
+const keptOfSix = 2 << 20
+
+// besideStoppedCopy begins the edge's log and four quiet copies, and has a fifth copy take all that it can.
+func (u *user) besideStoppedCopy() (quiet []disk.LogID) {
+	u.Write(edgeLog, disk.Frame{Base: true})
+	for n := range uint32(4) {
+		quiet = append(quiet, disk.LogID{Kind: disk.Backup, N: 100 + n})
+		u.Write(quiet[n], disk.Frame{Base: true})
+	}
+	u.give(backupLog, 32<<20)
+	return quiet
+}
+
+func TestACopyThatIsErasedForGoodGivesUpItsSpace(t *testing.T) {
+	for _, length := range []int{8 << 20, 32 << 20} { // The longer one has stopped.
+		onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
+			for range length / 10_000 { // These leave room for the erasure at the end of a segment.
+				u.Write(backupLog, disk.Frame{Data: make([]byte, 10_000)})
+			}
+			time.Sleep(time.Minute)
+			u.Write(backupLog, disk.Frame{Base: true, Trim: true, Final: true})
+			time.Sleep(time.Minute)
+			if held := u.Space(backupLog).Held; held > maxSegment {
+				t.Errorf("after an erasure of %d bytes, the copy keeps %d", length, held)
+			}
+			u.saved()
+			if given, saved := u.give(disk.LogID{Kind: disk.Backup, N: 8}, 16<<20), u.saved(); saved != given {
+				t.Errorf("after an erasure of %d bytes, another copy saved %d of %d frames", length, saved, given)
+			}
+		})
+	}
+}
+
+func TestACopyThatWasErasedForGoodCanBeginAgain(t *testing.T) {
+	onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
+		u.give(backupLog, 1<<20)
+		u.Write(backupLog, disk.Frame{Base: true, Trim: true, Final: true})
+		time.Sleep(time.Minute)
+		u.give(backupLog, 32<<10)
+		u.give(disk.LogID{Kind: disk.Backup, N: 8}, 32<<20)
+		u.saved()
+		if given, saved := u.give(backupLog, 4<<20), u.saved(); saved != given {
+			t.Errorf("it saved %d of %d frames", saved, given)
+		}
+	})
+}

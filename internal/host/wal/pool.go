@@ -45,6 +45,7 @@ type pool struct {
 	reserve int        // The log's owner wants this many spare.
 	left    int        // The writer's segments had room for this many at the last sync, or have been taken since.
 	erasing bool       // The frame that the writer waits with frees all the rest.
+	ended   bool       // The log has saved a final frame, and needs no spares.
 	outlook outlook
 	failure error
 }
@@ -73,6 +74,7 @@ func (p *pool) claim(live []*segment) {
 func (p *pool) take(pieces int, erasing bool) []*segment {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.ended = false
 	room := 0
 	for i, s := range p.spares {
 		s.end, s.last = segmentOverhead, 0
@@ -90,6 +92,13 @@ func (p *pool) take(pieces int, erasing bool) []*segment {
 		p.wake.raise()
 	}
 	return nil
+}
+
+// stopWaiting is for a writer that has dropped the frame for which take had no room.
+func (p *pool) stopWaiting() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wanted = 0
 }
 
 // give takes segments back.
@@ -165,6 +174,9 @@ func (p *pool) record(made *segment, err error) (turned bool) {
 func (p *pool) review(most int) (size int, surplus *segment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.ended {
+		most = 0
+	}
 	most = max(most, p.need())
 	goal := min(p.goal(), most)
 	size = min((goal/8/minSegment+1)*minSegment, maxSegment)

@@ -94,11 +94,13 @@ func capacityOf(segments []*segment) (bytes int) {
 	return bytes
 }
 
-// leave notes how much room the writer's last segment has after a sync.
-func (p *pool) leave(room int) {
+// leave notes how much room the writer's last segment has after a sync, and whether its last frame was final.
+func (p *pool) leave(room int, ended bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.left = usable(room)
+	if p.left, p.ended = usable(room), ended; ended {
+		p.wake.raise()
+	}
 }
 
 // hold has the pool keep so many bytes spare.

@@ -47,6 +47,7 @@ type writer struct {
 	saved     progress
 	savedLive int
 	savedEnd  int
+	final     bool
 
 	index *index // It is nil unless a log is being read by windows.
 
@@ -81,6 +82,9 @@ func (w *writer) skip() bool {
 	}
 	n := 1 + slices.IndexFunc(w.unsaved[1:], erases)
 	w.unsaved, w.skipped = slices.Delete(w.unsaved, 0, n), w.skipped+n
+	if n > 0 {
+		w.pool.stopWaiting()
+	}
 	return n > 0
 }
 
@@ -179,6 +183,7 @@ func (w *writer) sync() (int, error) {
 		return 0, w.rewindOn(err)
 	}
 	frames, left, trimmed := w.written, w.savedLive-1, w.start > w.saved.start
+	w.final = w.unsaved[frames-1].Final
 	w.unsaved, w.lost = slices.Delete(w.unsaved, 0, frames), false
 	w.saved = w.progress
 	if left >= 0 && w.live[left] != w.current() {
@@ -202,7 +207,7 @@ func (w *writer) commit() {
 	w.written, w.writtenBytes, w.dirty = 0, 0, w.dirty[:0]
 	if len(w.live) > 0 {
 		w.savedEnd = w.current().end
-		w.pool.leave(w.current().room())
+		w.pool.leave(w.current().room(), w.final && len(w.unsaved) == 0)
 	}
 }
 
