@@ -11,4 +11,4 @@ A writer that drops its waiting frames stops waiting. A copy that is erased to b
 
 **Cost.** None is known. The erased log keeps its last segment, and after a restart it counts as a quiet log.
 
-**Tests.** `TestACopyThatIsErasedForGoodGivesUpItsSpace` and `TestOnlyAFormerCopyIsErasedForGood` fail without the fix. `TestACopyThatWasErasedForGoodCanBeginAgain` guards the way back. The script restores 100 of 100.
+**Tests.** `TestACopyThatIsErasedForGoodGivesUpItsSpace`, `TestAStoppedCopyThatIsErasedSharesItsSpares` and `TestOnlyAFormerCopyIsErasedForGood` fail without the fix. `TestACopyThatWasErasedForGoodCanBeginAgain` guards the way back. The script restores 100 of 100.
