@@ -11,3 +11,4 @@
 **Cost.** An edge whose disk is crowded with copies refuses new ids sooner: at 5,073 in the script, where it took all 8,000.
 
 **Tests.** `TestAnEdgeLeavesQuietCopiesWhatIsKeptForThem` and `TestQuietCopiesDoNotKeepTheLastRoomFromEachOther` each fail with their half taken out. The script restores 100 of 100.
+`TestNoCopyStopsShortOfItsKeptPartWhileRoomIsFree` checks the rule through 30 seeded stories of growth, erasure and new copies, and fails without the fix.

@@ -24,16 +24,3 @@ func TestACopyThatIsBeingErasedIsNotSaidToBeWhole(t *testing.T) {
 		p.keeper.Saved(copyLog, 1)
 	}
 }
-
-func TestOnlyAFormerCopyIsErasedForGood(t *testing.T) {
-	for _, backups := range [][]unit.NodeID{nil, {keeper}} {
-		p := newPair(t)
-		p.append(disk.Frame{Base: true, Trim: true})
-		p.run(OfferPeriod)
-		p.keeper.SetPlan(planWith(backups...))
-		p.keeper.erase(p.keeper.copies[owner])
-		if f := p.copied[len(p.copied)-1]; f.Final != (backups == nil) {
-			t.Errorf("with the backups %v, the erasure is %+v", backups, f)
-		}
-	}
-}

@@ -111,7 +111,7 @@ func (k *Keeper) erase(s *stored) {
 	for i := range s.unsaved {
 		s.unsaved[i].whole = false
 	}
-	k.write(s, extent{}, disk.Frame{Base: true, Trim: true, Final: !k.keeps(unit.NodeID(s.log.N))})
+	k.write(s, extent{}, disk.Frame{Base: true, Trim: true})
 }
 
 // Flush offers the former copies to their edges, frees the copies that nobody is fetching any more,

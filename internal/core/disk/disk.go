@@ -45,7 +45,6 @@ type Frame struct {
 	Data []byte
 
 	Prompt  bool `cbor:"-"` // A lazy log is synced at once after this frame.
-	Final   bool `cbor:"-"` // No frame is expected after this one, so the log needs no space until one comes.
 	Reserve int  `cbor:"-"` // From here on, the log is to have so much Space.Spare at least, as far as the disk allows.
 }
 

@@ -176,8 +176,7 @@ func open(folder *nodedir.Node, data *nodedir.Data, ports *ports, order tether.O
 		return nil, cmp.Or(ports.err, fmt.Errorf("%s: %w", data.LogDir(), err))
 	}
 	d.timer = time.AfterFunc(time.Hour, d.wake)
-	d.plan.Store(d.node.Plan())
-	d.transport.SetPlan(d.node.Plan())
+	d.setPlan(d.node.Plan())
 	opened := d.node.Edge()
 	d.mu.Unlock()
 	log.Info("opened", "plan", d.Plan().Version, "proof", opened.Proof, "because", opened.Start)

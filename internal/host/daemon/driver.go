@@ -109,8 +109,7 @@ func (d *driver) end() {
 		d.timer.Reset(due.Sub(d.now.Mono))
 	}
 	if p := d.node.Plan(); p != d.plan.Load() {
-		d.plan.Store(p)
-		d.transport.SetPlan(p)
+		d.setPlan(p)
 		signal(d.newPlan)
 		signal(d.newAddresses)
 	}
@@ -118,6 +117,12 @@ func (d *driver) end() {
 		d.stop(err)
 	}
 	d.unlock()
+}
+
+func (d *driver) setPlan(p *plan.Plan) {
+	d.plan.Store(p)
+	d.transport.SetPlan(p)
+	d.store.SetLayout(layoutOf(p, d.self))
 }
 
 func (d *driver) unlock() {

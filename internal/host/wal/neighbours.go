@@ -13,6 +13,7 @@ import (
 // So each has a claim to the room that it is likely to need, or to an equal part if the disk has not that much.
 // No log takes another's claim for spares, and those beyond a claim are given up to a log that cannot go on.
 // What a log has written cannot be taken back, so half of an equal part is kept for each, however quiet it is.
+// A former copy is not going to grow, so it has no claim and keeps no spares.
 
 // claimTimes is how many times its present length a log is likely to need. It may just have been compacted.
 const claimTimes = 4
@@ -23,8 +24,9 @@ const copiesMargin = 4
 
 // neighbours are the pools of those logs.
 type neighbours struct {
-	mu    sync.Mutex
-	pools map[disk.LogID]*pool
+	mu     sync.Mutex
+	pools  map[disk.LogID]*pool
+	layout *Layout // No copy counts as former until this is known.
 
 	allotting sync.Mutex
 	making    int // Segments of so many bytes are being made, and may not have taken their space yet.
@@ -93,20 +95,35 @@ type outlook struct {
 
 // holding is what one pool has and wants.
 type holding struct {
-	pool         *pool
-	owned, claim int
-	starved      bool
-	ended        bool
+	pool            *pool
+	owned, claim    int
+	starved, former bool
 }
 
-func (p *pool) holding() holding {
+func (p *pool) holding(former bool) holding {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return holding{p, p.owned(), max(claimTimes*p.used, p.goal()), p.starved(), p.ended}
+	return holding{p, p.owned(), max(claimTimes*p.used, p.goal()), p.starved(), former}
 }
 
+// lacks is how many more bytes the pool must take to own so many.
+func (h holding) lacks(bytes int) int { return max(bytes-h.owned, 0) }
+
+func (n *neighbours) holdings() (holdings []holding) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for id, p := range n.pools {
+		holdings = append(holdings, p.holding(n.layout.omits(id)))
+	}
+	return holdings
+}
+
+// leastOf is what is kept for each of so many logs.
+func leastOf(room, logs int) int { return room / max(2*logs, 1) }
+
 // divide raises the smallest claims to the least that is kept for a log, and cuts the largest down to equal parts, so that all fit.
-func divide(holdings []holding, room, least int) {
+func divide(holdings []holding, room int) {
+	least := leastOf(room, len(holdings))
 	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(a.claim, b.claim) })
 	for i := range holdings {
 		h := &holdings[i]
@@ -118,34 +135,40 @@ func divide(holdings []holding, room, least int) {
 // outlookOf judges a disk with so many bytes free for one of the pools.
 func (n *neighbours) outlookOf(p *pool, free int) outlook {
 	o := outlook{free: free - p.leaves, most: unlimited}
-	var holdings []holding
+	if n == nil {
+		return o
+	}
+	holdings := n.holdings()
+	// The logs leave some of the disk. If that is gone too, what they freed would go to the writer that took it, or to root's blocks.
+	yields := free >= minSegment && slices.ContainsFunc(holdings, func(h holding) bool { return h.starved && h.pool != p })
+	holdings = slices.DeleteFunc(holdings, func(h holding) bool { return h.former })
 	room := o.free
-	for _, each := range n.all() {
-		if h := each.holding(); !h.ended {
-			holdings, room = append(holdings, h), room+h.owned
-		}
+	for _, h := range holdings {
+		room += h.owned
 	}
 	if !p.isCopy && len(holdings) > 1 {
 		o.claimed = max(room, 0) / copiesMargin
 	}
-	least := room / max(2*len(holdings), 1)
-	divide(holdings, room-o.claimed, least)
-	own := slices.IndexFunc(holdings, func(h holding) bool { return h.pool == p })
-	// The logs leave some of the disk. If that is gone too, what they freed would go to the writer that took it, or to root's blocks.
-	passable := free >= minSegment
-	for i, h := range holdings {
-		if i == own {
+	divide(holdings, room-o.claimed)
+	least := leastOf(room, len(holdings))
+	var own holding
+	for _, h := range holdings {
+		if h.pool == p {
+			own = h
 			continue
 		}
-		o.claimed += max(h.claim-h.owned, 0)
-		o.kept += max(least-h.owned, 0)
-		if h.starved && passable {
-			o.most = holdings[own].claim
-		}
+		o.claimed += h.lacks(h.claim)
+		o.kept += h.lacks(least)
 	}
-	if own >= 0 { // Another log may have written more than its claim, so that the rest do not all fit.
-		o.kept = min(o.kept, max(o.free-max(least-holdings[own].owned, 0), 0))
-		o.claimed = max(min(o.claimed, o.free-max(holdings[own].claim-holdings[own].owned, 0)), o.kept)
+	if own.pool == nil { // It is a former copy.
+		o.most = 0
+		return o
 	}
+	if yields {
+		o.most = own.claim
+	}
+	// Another log may have written more than its claim, so that the rest do not all fit. If each put the others first, none would go on.
+	o.kept = max(min(o.kept, o.free-own.lacks(least)), 0)
+	o.claimed = max(min(o.claimed, o.free-own.lacks(own.claim)), o.kept)
 	return o
 }

@@ -203,6 +203,8 @@ func (u *user) besideStoppedCopy() (quiet []disk.LogID) {
 	return quiet
 }
 
+var otherCopy = disk.LogID{Kind: disk.Backup, N: 8}
+
 func TestACopyThatIsErasedForGoodGivesUpItsSpace(t *testing.T) {
 	for _, length := range []int{8 << 20, 32 << 20} { // The longer one has stopped.
 		onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
@@ -210,13 +212,14 @@ func TestACopyThatIsErasedForGoodGivesUpItsSpace(t *testing.T) {
 				u.Write(backupLog, disk.Frame{Data: make([]byte, 10_000)})
 			}
 			time.Sleep(time.Minute)
-			u.Write(backupLog, disk.Frame{Base: true, Trim: true, Final: true})
+			u.SetLayout(Layout{Copies: []disk.LogID{otherCopy}})
+			u.Write(backupLog, disk.Frame{Base: true, Trim: true})
 			time.Sleep(time.Minute)
 			if held := u.Space(backupLog).Held; held > maxSegment {
 				t.Errorf("after an erasure of %d bytes, the copy keeps %d", length, held)
 			}
 			u.saved()
-			if given, saved := u.give(disk.LogID{Kind: disk.Backup, N: 8}, 16<<20), u.saved(); saved != given {
+			if given, saved := u.give(otherCopy, 16<<20), u.saved(); saved != given {
 				t.Errorf("after an erasure of %d bytes, another copy saved %d of %d frames", length, saved, given)
 			}
 		})
@@ -226,10 +229,11 @@ func TestACopyThatIsErasedForGoodGivesUpItsSpace(t *testing.T) {
 func TestACopyThatWasErasedForGoodCanBeginAgain(t *testing.T) {
 	onDiskOf(t, 24<<20, func(t *testing.T, _ *memFS, u *user) {
 		u.give(backupLog, 1<<20)
-		u.Write(backupLog, disk.Frame{Base: true, Trim: true, Final: true})
+		u.SetLayout(Layout{Copies: []disk.LogID{otherCopy}})
+		u.Write(backupLog, disk.Frame{Base: true, Trim: true})
 		time.Sleep(time.Minute)
-		u.give(backupLog, 32<<10)
-		u.give(disk.LogID{Kind: disk.Backup, N: 8}, 32<<20)
+		u.keep([]disk.LogID{backupLog, otherCopy})
+		u.give(otherCopy, 32<<20)
 		u.saved()
 		if given, saved := u.give(backupLog, 4<<20), u.saved(); saved != given {
 			t.Errorf("it saved %d of %d frames", saved, given)

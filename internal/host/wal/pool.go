@@ -45,7 +45,6 @@ type pool struct {
 	reserve int        // The log's owner wants this many spare.
 	left    int        // The writer's segments had room for this many at the last sync, or have been taken since.
 	erasing bool       // The frame that the writer waits with frees all the rest.
-	ended   bool       // The log has saved a final frame, and needs no spares.
 	outlook outlook
 	failure error
 }
@@ -74,7 +73,6 @@ func (p *pool) claim(live []*segment) {
 func (p *pool) take(pieces int, erasing bool) []*segment {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.ended = false
 	room := 0
 	for i, s := range p.spares {
 		s.end, s.last = segmentOverhead, 0
@@ -94,11 +92,14 @@ func (p *pool) take(pieces int, erasing bool) []*segment {
 	return nil
 }
 
-// stopWaiting is for a writer that has dropped the frame for which take had no room.
-func (p *pool) stopWaiting() {
+// satisfy notes that the writer waits no longer, although it may have taken nothing.
+func (p *pool) satisfy() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.wanted = 0
+	if p.wanted > 0 {
+		p.wanted = 0
+		p.wake.raise()
+	}
 }
 
 // give takes segments back.
@@ -174,9 +175,6 @@ func (p *pool) record(made *segment, err error) (turned bool) {
 func (p *pool) review(most int) (size int, surplus *segment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.ended {
-		most = 0
-	}
 	most = max(most, p.need())
 	goal := min(p.goal(), most)
 	size = min((goal/8/minSegment+1)*minSegment, maxSegment)

@@ -94,13 +94,11 @@ func capacityOf(segments []*segment) (bytes int) {
 	return bytes
 }
 
-// leave notes how much room the writer's last segment has after a sync, and whether its last frame was final.
-func (p *pool) leave(room int, ended bool) {
+// leave notes how much room the writer's last segment has after a sync.
+func (p *pool) leave(room int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.left, p.ended = usable(room), ended; ended {
-		p.wake.raise()
-	}
+	p.left = usable(room)
 }
 
 // hold has the pool keep so many bytes spare.

@@ -47,7 +47,6 @@ type writer struct {
 	saved     progress
 	savedLive int
 	savedEnd  int
-	final     bool
 
 	index *index // It is nil unless a log is being read by windows.
 
@@ -82,9 +81,6 @@ func (w *writer) skip() bool {
 	}
 	n := 1 + slices.IndexFunc(w.unsaved[1:], erases)
 	w.unsaved, w.skipped = slices.Delete(w.unsaved, 0, n), w.skipped+n
-	if n > 0 {
-		w.pool.stopWaiting()
-	}
 	return n > 0
 }
 
@@ -183,7 +179,6 @@ func (w *writer) sync() (int, error) {
 		return 0, w.rewindOn(err)
 	}
 	frames, left, trimmed := w.written, w.savedLive-1, w.start > w.saved.start
-	w.final = w.unsaved[frames-1].Final
 	w.unsaved, w.lost = slices.Delete(w.unsaved, 0, frames), false
 	w.saved = w.progress
 	if left >= 0 && w.live[left] != w.current() {
@@ -197,6 +192,9 @@ func (w *writer) sync() (int, error) {
 		w.live = slices.Delete(w.live, 0, freed)
 	}
 	w.commit()
+	if len(w.unsaved) == 0 {
+		w.pool.satisfy()
+	}
 	frames, w.skipped = frames+w.skipped, 0
 	return frames, nil
 }
@@ -207,7 +205,7 @@ func (w *writer) commit() {
 	w.written, w.writtenBytes, w.dirty = 0, 0, w.dirty[:0]
 	if len(w.live) > 0 {
 		w.savedEnd = w.current().end
-		w.pool.leave(w.current().room(), w.final && len(w.unsaved) == 0)
+		w.pool.leave(w.current().room())
 	}
 }
 
