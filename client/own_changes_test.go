@@ -240,3 +240,28 @@ func TestAShutOutDoesNotAbortTheOwnersNextModify(t *testing.T) {
 		mustModify(t, s.Modify, toRate(25000))
 	})
 }
+
+func TestARepeatFromAnOlderRevisionLeavesTheOpenModifyToBeShutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var held atomic.Pointer[v1.ModifyRequest]
+		k := new(keeper)
+		s := startSession(t, &holdsBack{keeper: k, fault: func(r *v1.ModifyRequest) (err error) {
+			k.with(func() {
+				if r.Revision == k.held.Revision && held.CompareAndSwap(nil, r) {
+					k.failure = errGateway
+				}
+				err = k.failure
+			})
+			return err
+		}})
+		_, _ = k.Modify(t.Context(), &v1.ModifyRequest{Id: "r1"})
+		for range 2 {
+			_, _ = s.Modify(t.Context(), toRate(25000))
+		}
+		k.with(func() { k.failure = nil })
+		time.Sleep(2 * time.Second)
+		if _, err := k.Modify(t.Context(), held.Load()); status.Code(err) != codes.Aborted {
+			t.Errorf("the late Modify gave %v", err)
+		}
+	})
+}

@@ -115,7 +115,8 @@ func (n *renewer) modified(s *Session, replaces uint64, from, shown *v1.Reservat
 	defer n.mu.Unlock()
 	s.renewal.modifying, s.renewal.shutPause = false, 0
 	unsure := MayHaveTakenEffect(err) || status.Code(err) == codes.NotFound || s.renewal.open != nil
-	if MayHaveTakenEffect(err) && from.GetRevision() >= max(replaces, 1) { // A new revision must not hide a lost change.
+	// A new revision must not hide a lost change. Of two attempts, only that from the later revision can land.
+	if MayHaveTakenEffect(err) && from.GetRevision() >= max(replaces, s.renewal.open.GetRevision(), 1) {
 		s.renewal.keepOpen(from)
 	}
 	if err == nil {

@@ -12,3 +12,6 @@
 It passes on the old code, where the first bug hides the third. All three scripts hold.
 
 **Cost.** A few more renewals while shut-outs fail.
+
+**A fourth**, from a model tester of this fix (`retry-forgets-the-open-modify.py`). An owner's second call began from an older revision than its first had reached, and timed out too. The shut-out then named the older one, and the first attempt landed late.
+The session now keeps the later. `TestARepeatFromAnOlderRevisionLeavesTheOpenModifyToBeShutOut` failed before.

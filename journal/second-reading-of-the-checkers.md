@@ -102,7 +102,7 @@ The tests of stopped copies passed without its report of a backup that is merely
 A fault delayed an edge's messages by 8.9 s just before the faults ended. Lines keep their order, so its later messages waited too. It seemed in order meanwhile, and then the stewards rightly reclaimed its quota, and it checked in again.
 
 So the rule took a fault for over while it was in force. An edge that such a fault still silences is now held to lasting order only from the end of its silence. It must be ready within the same spell of patience, and every other edge and link is judged as before.
-`TestOnlyTheEdgeThatAFaultStillSilencesMayCheckInAgain` shows that.
+`TestOnlyTheEdgeThatAFaultStillSilencesMayCheckInAgain` shows that. Another model has read the change. It exempts only that edge, for one watch, and still judges the edges that are leaving.
 
 ## Sound
 

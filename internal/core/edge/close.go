@@ -17,8 +17,8 @@ import (
 //
 // A close record says that the log is complete, so nothing is written after it, and no backup can be
 // refilled after it. It waits a little for the backups' word, and for the refills that this calls for.
-// From the moment that a run begins to close, its
-// frames go to the backups without waiting for the disk, which may be dead.
+// That record and those refills go to the backups without waiting for the disk, which may be dead.
+// Nothing else does, since a copy that is ahead of the disk and not closed would disprove the next start.
 
 const (
 	hearPatience  = 500 * time.Millisecond // A close waits this long for a backup's word, or twice that if none has a whole copy.
@@ -61,7 +61,6 @@ func (e *Edge) Close() {
 	}
 	e.recoverer.copies.abandon()
 	e.trail.Insist(commitlog.ID)
-	e.ship()
 }
 
 // CloseAlone is Close for when the backups are stopping too.

@@ -80,7 +80,9 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 			e.seal(now)
 			return now
 		}
-		wake = min(wake, at)
+		if wake = min(wake, at); e.log.Busy() && !e.compactionNeeded(now) {
+			return wake
+		}
 	}
 	if due := min(e.ownFrameAt(now), e.witnessFrameAt()); !e.log.Due() && now < due {
 		return min(wake, due)
@@ -98,6 +100,7 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 }
 
 func (e *Edge) writeFrame(now unit.Mono, compacting bool) {
+	e.ship() // A closing run's last frame may not be saved yet.
 	base := e.compaction.base
 	e.compaction.base = false
 	trim := compacting && e.advanceCompaction(now)

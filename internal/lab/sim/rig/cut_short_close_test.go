@@ -111,3 +111,39 @@ func TestKnownIssueACloseThatNoDiskHasIsLostAtAReboot(t *testing.T) {
 		s.knownIssue(s.Status(0).GetProof() == "none", "the start after a clean stop is in doubt")
 	})
 }
+
+// losePowerInClose cuts a stop short while a write waits for the disk, and reports whether the next start is in doubt.
+func (e *estranged) losePowerInClose() bool {
+	m := e.Machines[e.id]
+	m.Disk.SetHealth(world.Full)
+	e.Ask(e.id, e.request("out", unit.Mbps, time.Minute), nil)
+	e.Run(20 * time.Millisecond)
+	m.Stop(nil)
+	e.Run(200 * time.Millisecond)
+	m.PowerOff()
+	m.Disk.SetHealth(world.Healthy)
+	e.away = nil
+	e.restart()
+	e.settle()
+	return e.Status(e.id).GetProof() == "none"
+}
+
+func TestAPowerLossWhileACloseWaitsForABackupFencesNoTrustedDisk(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		e := s.estrange()
+		e.viewers(e.id, 1)
+		e.settle()
+		if e.away = e.keepers[1:]; e.losePowerInClose() {
+			e.fatalf("the start is in doubt: %s", e.Check.Edge(e.id).Start)
+		}
+	})
+}
+
+func TestKnownIssueACloseThatOnlyOneBackupHasFencesATrustedDisk(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		e := s.estrange()
+		e.viewers(e.id, 1)
+		e.onlyWith(0)
+		e.knownIssue(e.losePowerInClose(), "the start is in doubt")
+	})
+}
