@@ -10,7 +10,11 @@ import (
 )
 
 func layoutOf(p *plan.Plan, self unit.NodeID) wal.Layout {
-	return wal.Layout{Copies: copiesAt(p, self)}
+	l := wal.Layout{Copies: copiesAt(p, self)}
+	for _, backup := range p.Nodes[self].Backups {
+		l.Crowd = max(l.Crowd, 1+len(copiesAt(p, backup)))
+	}
+	return l
 }
 
 func copiesAt(p *plan.Plan, keeper unit.NodeID) (copies []disk.LogID) {

@@ -116,3 +116,45 @@ func TestAFormerCopyKeepsAndSavesItsFrames(t *testing.T) {
 		}
 	})
 }
+
+func TestAllThatEdgesPlanForFitsABackupsEqualDisk(t *testing.T) {
+	onSharedDisks(t, func(t *testing.T, r *rand.Rand, fs *memFS, backup *user, copies []disk.LogID) {
+		backup.keep(copies)
+		for _, log := range copies {
+			equal := newMemFS(1)
+			equal.space = fs.space
+			edge := openAs(t, equal, "data")
+			theirs := copies[:r.IntN(len(copies)+1)]
+			edge.keep(theirs)
+			edge.SetLayout(Layout{Copies: theirs, Crowd: 1 + len(copies)})
+			planned := edge.plansFor()
+			edge.mustClose(t)
+			if r.IntN(4) == 0 {
+				backup.plansFor()
+			}
+			backup.saved()
+			if given, saved := backup.give(log, planned*9/8), backup.saved(); saved != given || planned < sharedRoom/2/(1+len(copies)) {
+				t.Fatalf("of %d edges, one plans for %d bytes, and its copy saves %d of %d frames", len(copies), planned, saved, given)
+			}
+		}
+	})
+}
+
+// plansFor has the edge's log take all that it can, and returns how much the edge would then write.
+func (u *user) plansFor() int {
+	u.Write(edgeLog, disk.Frame{Reserve: 2 * sharedRoom})
+	time.Sleep(time.Minute)
+	return u.Space(edgeLog).Spare - u.Space(edgeLog).Claimed
+}
+
+func TestKnownIssueALogThatHasGrownKeepsItsSizeWhenItsBackupsGetMoreLogs(t *testing.T) {
+	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
+		u.SetLayout(Layout{Crowd: 3})
+		u.plansFor()
+		u.SetLayout(Layout{Crowd: 6})
+		if planned := u.plansFor(); planned <= sharedRoom/6 {
+			t.Fatalf("the edge plans for %d bytes, so this is no longer a known issue", planned)
+		}
+		t.Log("expected to fail: the edge plans for more than an equal part of its backups' disks")
+	})
+}
