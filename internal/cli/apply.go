@@ -154,14 +154,15 @@ func (a *admin) apply(wanted *topology.Topology, dryRun, yes bool) error {
 	a.result.Hazards = append(placement.Hazards(p.old, p.next, wanted), loopbackHazards(p.old, p.next)...)
 	effect := ""
 	a.result.Hazards = append(a.result.Hazards, p.returningDown()...)
-	if dryRun || !yes && p.changesPaths() {
+	if dryRun || !yes && p.needsRehearsal() {
 		if p.frozen, err = a.frozenIn(p.old); err != nil {
 			return err
 		}
 		if a.result.WhatIf, err = a.rehearse(p); err != nil {
 			return err
 		}
-		effect, a.result.Hazards = a.result.WhatIf.String(), append(a.result.Hazards, a.result.WhatIf.hazards()...)
+		effect = a.result.WhatIf.String()
+		a.result.Hazards = slices.Concat(a.result.Hazards, a.result.WhatIf.hazards(), p.blindLimits(a.result.WhatIf.Unheard))
 	}
 	warning := strings.Join(append(a.result.Hazards, ""), "\n")
 	switch unsigned := a.checkSigner(p.old, p.next); {

@@ -42,9 +42,15 @@ func pathsBeyond(paths, others []plan.Path) []plan.Path {
 	})
 }
 
-// isDown reports whether a link of the next plan is down. One that has taken a forgotten link's number is not.
-func (p *proposal) isDown(l unit.LinkID) bool {
-	return slices.Contains(p.down, l) && int(l) < len(p.old.Links) && p.old.Links[l].Reuses == p.next.Links[l].Reuses
+// needsRehearsal reports whether a change could end sessions in a way that the plans alone do not show.
+func (p *proposal) needsRehearsal() bool { return p.changesPaths() || len(p.newlyLimited()) > 0 }
+
+// isDown reports whether a link of the next plan is down.
+func (p *proposal) isDown(l unit.LinkID) bool { return slices.Contains(p.down, l) && p.keepsBooks(l) }
+
+// keepsBooks reports whether a link of the next plan is one of the old plan's. One that has taken a forgotten link's number is not.
+func (p *proposal) keepsBooks(l unit.LinkID) bool {
+	return int(l) < len(p.old.Links) && p.old.Links[l].Reuses == p.next.Links[l].Reuses
 }
 
 // returningDown warns of the removed links that a change brings back as they were left, and so down.
