@@ -140,6 +140,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		RaiseBar:     n.edge.RaiseBar,
 		Newcomer:     n.edge.Newcomer,
 		HasPeersPlan: n.edge.HasPeersPlan,
+		UnsavedPlan:  plans.Unsaved,
 		FirstState:   n.firstState,
 		StaysAlone:   unwitnessed,
 		MissedBy:     n.reach.missedBy,

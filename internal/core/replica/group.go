@@ -204,10 +204,14 @@ func (g *Group) noticed(m *wire.RaftNotice) {
 		g.leadership.memberGone(m)
 		g.leadership.formerVoterGone(m)
 	}
-	if m.Gone && g.probe != nil {
+	switch {
+	case g.probe == nil:
+	case m.Gone:
 		g.probe.repliedGone(m)
-	} else if g.probe != nil {
+	case m.Route.From == anyReplicaOn(m.Route.From.Node()):
 		g.probe.putOff(m)
+	default:
+		g.probe.declinedBy(m)
 	}
 }
 

@@ -8,7 +8,7 @@
 //   - ready.go drives the Raft library, and store.go saves its state before anything rests on it.
 //   - probe.go recovers what an unproven disk may have forgotten, and outside.go what a whole region may.
 //   - witnesses.go asks the edges what all the members may have, and summons.go lets an edge catch up before it answers.
-//   - founding.go tells a founder that is late from one that has lost its disk.
+//   - founding.go tells a founder that is late from one that has lost its disk, and unfounded.go does without one that cannot save.
 //   - canvass.go finds a group that has left an old roster behind.
 //   - contradicted.go keeps a log that is known to be old, where no other could take its place.
 //   - declared.go brings the leader an operator's word that a disk was put back.
@@ -96,6 +96,8 @@ type Config struct {
 	Newcomer func() bool
 	// HasPeersPlan reports that a peer has named its plan, and none a later one than this node's. Nil means so.
 	HasPeersPlan func() bool
+	// UnsavedPlan reports whether a newer plan waits for the disk, and since when. Nil means that none does.
+	UnsavedPlan func() (since unit.Mono, unsaved bool)
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
 	FirstState func(unit.StewardID) []byte
 	// StaysAlone reports that a group's only voter must gain no other for now. Nil means never.
@@ -217,7 +219,7 @@ func (h *Host) Receive(from unit.NodeID, m wire.Message) {
 		return
 	}
 	r := routed.Routing()
-	if from == h.Self || r.From.Node() != from || r.To.Node() != h.Self || !plausible(routed) ||
+	if from == h.Self || r.From.Node() != from || r.To.Node() != h.Self || !plausible(routed) || h.declines(routed) ||
 		int(r.Steward) >= len(h.plan.Stewards) || r.Generation != h.plan.Stewards[r.Steward].Generation {
 		return
 	}

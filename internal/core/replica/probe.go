@@ -54,6 +54,7 @@ type probe struct {
 
 	live, gone []wire.ReplicaID        // These have answered, with their data or without.
 	recovered  []wire.ReplicaID        // These of the live ones were not recovering themselves.
+	unfounded  []wire.ReplicaID        // These founders cannot start, because their disks do not save.
 	down       []unit.NodeID           // These have hung up, and not spoken since.
 	cleared    map[wire.ReplicaID]bool // These speak for a moved replica. Each is true unless it was moved too.
 	outside    outsideWitnesses
@@ -338,7 +339,7 @@ func (p *probe) judge() {
 	p.canvassAgain()
 	g, following, count := p.g, p.g.state != Recovering, p.tally()
 	// Once everyone has answered there is nothing more to learn, even if some had lost their data.
-	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0
+	conclusive := count.blocking || count.allAnswered && len(p.uncanvassed()) == 0 || p.lacksOnlyUnfounded()
 	needsWitnesses := p.needsWitnesses(count)
 	if needsWitnesses && (count.allAnswered || g.host.now >= p.lastCall()) {
 		p.callWitnesses()

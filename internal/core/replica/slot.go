@@ -207,10 +207,14 @@ func (s *slot) write(f *frame) {
 // fitness is the node's, made worse if it is leaving or this log's disk has stalled.
 func (s *slot) fitness() Fitness {
 	h := s.host
-	if h.node(h.Self).State != plan.Active || s.saved < s.written && h.now.Sub(s.waitingSince) > stallAfter {
+	if h.node(h.Self).State != plan.Active || s.stalled() {
 		return Unfit
 	}
 	return h.fitness
+}
+
+func (s *slot) stalled() bool {
+	return s.saved < s.written && s.host.now.Sub(s.waitingSince) > stallAfter
 }
 
 func (s *slot) receive(m wire.RaftMessage) {

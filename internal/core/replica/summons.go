@@ -48,11 +48,15 @@ func (h *Host) putsOff(m wire.RaftMessage) bool {
 	s := &h.summons
 	s.probes = append(slices.DeleteFunc(s.probes, func(old wire.RaftProbe) bool { return old.Route == probe.Route }), *probe)
 	if h.Past.Reading {
-		back := probe.Route
-		back.From, back.To = back.To, back.From
-		h.Env.Send(back.To.Node(), &wire.RaftNotice{Route: back, Nonce: probe.Nonce})
+		h.sendBareNotice(probe)
 	}
 	return true
+}
+
+func (h *Host) sendBareNotice(probe *wire.RaftProbe) {
+	back := probe.Route
+	back.From, back.To = back.To, back.From
+	h.Env.Send(back.To.Node(), &wire.RaftNotice{Route: back, Nonce: probe.Nonce})
 }
 
 // putOff takes a witness's word that it is still reading a copy, which is a notice that says nothing else.

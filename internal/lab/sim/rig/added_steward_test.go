@@ -93,3 +93,48 @@ func TestFoundersFindAnArbiterThatHasLeftItsOwnFounders(t *testing.T) {
 		s.expectLeader(id)
 	})
 }
+
+func TestTwoFoundersStartAStewardWhileTheThirdCannotSave(t *testing.T) {
+	for name, savesPlan := range map[string]bool{"the plan": false, "its bid": true} {
+		t.Run(name, func(t *testing.T) {
+			evening(t, plan.TrustNever, func(s *stage) {
+				id, next, founders := s.addedSteward()
+				full := s.Machines[founders[2]]
+				s.propose(next)
+				if savesPlan && !s.Await(time.Second, 10*time.Microsecond, func() bool { return rig.NodeOn(full).Plan().Rank() == next.Rank() }) {
+					s.fatalf("the plan was not saved")
+				}
+				full.Disk.SetHealth(world.Full)
+				s.within(10*time.Second, "the steward has a leader", func() bool { _, v, led := s.Leader(id); return led && v.Applied > 0 })
+				if slices.Contains(rig.NodeOn(full).Hosted(), id) {
+					s.fatalf("the disk filled too late")
+				}
+				full.Disk.SetHealth(world.Healthy)
+				s.within(time.Minute, "the cluster is whole", func() bool { return s.Disorder() == "" })
+			})
+		})
+	}
+}
+
+// A founder that cannot save may yet start. So its word helps only those that are a majority without it.
+func TestOneFounderDoesNotRecoverOnTheWordOfTwoThatCannotSave(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		id, next, founders := s.addedSteward()
+		s.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool {
+			if probe, ok := m.(*wire.RaftProbe); ok && probe.Route.Steward == id && probe.Jump != 0 {
+				s.fatalf("it has heard enough for a second round")
+			}
+			return false
+		}
+		for _, node := range founders[1:] {
+			s.Machines[node].Disk.SetHealth(world.Full)
+		}
+		s.propose(next)
+		s.Run(10 * time.Second)
+		s.Net.Blocked = nil
+		for _, node := range founders[1:] {
+			s.Machines[node].Disk.SetHealth(world.Healthy)
+		}
+		s.expectLeader(id)
+	})
+}
