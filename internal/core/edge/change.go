@@ -127,7 +127,7 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 		if !e.recovery.Confirms(entry.Stamp) {
 			return e.catchingUp()
 		}
-		return &done
+		return e.releaseAnother(r, k)
 	case state == book.Live && entry.Restored && e.namesOneHolder(r):
 		e.endRestoredHolder(r, k, entry)
 		return &done
@@ -140,10 +140,7 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 		e.end(k, entry, kind, e.deadUntil())
 		return &done
 	}
-	if e.endsFull(k, allStops) {
-		return e.outOfEndings()
-	}
-	if refusal := e.countUnknown(); refusal != nil {
+	if refusal := e.refuseUnknownEnd(k); refusal != nil {
 		return refusal
 	}
 	if e.mayHaveAnotherHolder(r, k) {
@@ -153,6 +150,14 @@ func (e *Edge) release(r *call.Request) *call.Answer {
 	e.recordEnd(k, &book.Entry{})
 	e.endID(k) // Even an id that is dead already stays so for a minute from this answer.
 	return &done
+}
+
+// refuseUnknownEnd refuses the Release of something that the book lacks, if there is no room to remember it.
+func (e *Edge) refuseUnknownEnd(k book.Key) *call.Answer {
+	if e.endsFull(k, allStops) {
+		return e.outOfEndings()
+	}
+	return e.countUnknown()
 }
 
 // endID leaves a tombstone for an id that is not live.

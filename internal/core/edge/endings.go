@@ -159,10 +159,18 @@ func (e *Edge) recordEnd(k book.Key, was *book.Entry) {
 	if e.recovery.Unconfirmed() && was.Rate != 0 && !was.Restored { // If a doubt follows, its revision alone could pass for a rival's.
 		e.records.recordEnding(ending{holderIDOf(k, was.Revised()), was.Stamp}, endedAnew)
 	}
-	e.recordEndOf(endedIDOf(k), was)
+	end := ending{endedIDOf(k), e.recovery.Stamp()}
+	e.records.recordEnding(end.asConfirmed(), e.claimEnd(end.id, was)) // A holder's ending of the same frame must not read as overdue.
 }
 
-func (e *Edge) recordEndOf(id endedID, was *book.Entry) {
+// recordHoldersEnd is recordEnd for just one of an id's reservations.
+func (e *Edge) recordHoldersEnd(k book.Key, r call.Revision, was *book.Entry) {
+	id := holderIDOf(k, r)
+	e.records.recordEnding(ending{id, e.recovery.Stamp()}, e.claimEnd(id, was))
+}
+
+// claimEnd returns the claim of an end that this incarnation makes, and notes if that finds no room.
+func (e *Edge) claimEnd(id endedID, was *book.Entry) claim {
 	c := endedAnew
 	if was.Rate == 0 {
 		c = endedUnknown
@@ -174,7 +182,7 @@ func (e *Edge) recordEndOf(id endedID, was *book.Entry) {
 	case !e.endings.fits(id, c):
 		e.recovery.ForgetEnd()
 	}
-	e.records.recordEnding(ending{id, e.recovery.Stamp()}, c)
+	return c
 }
 
 func (e *Edge) awaitsCopy() bool { return len(e.recoverer.copies.unread()) > 0 }

@@ -92,7 +92,8 @@ func (m *merger) endedSince(history *image, id endedID, change lineage.Stamp) bo
 
 // hasEnded reports whether a history has ended an entry's id since its last change, or that reservation alone.
 func (m *merger) hasEnded(history *image, k book.Key, entry *book.Entry) bool {
-	return m.endedSince(history, endedIDOf(k), entry.Stamp) || m.endedSince(history, holderIDOf(k, entry.Revised()), entry.Stamp)
+	return m.endedSince(history, endedIDOf(k), entry.Stamp) || m.endedSince(history, holderIDOf(k, entry.Revised()), entry.Stamp) ||
+		m.endedSince(history, modifiedIDOf(k), entry.Stamp)
 }
 
 func (m *merger) before(a, b lineage.Stamp) bool {
@@ -115,9 +116,7 @@ func (m *merger) forfeited(r *route, change lineage.Stamp) bool {
 // weighOurs ends an entry of the book that the copy has seen end. Unless only an operator's word ends it,
 // the entry leaves no bar to a regain, which is judged as if the copy had come first.
 func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
-	if end, found := m.theirs.endings.get(endedIDOf(k)); found { // Afterwards the book may lack the id for no other reason.
-		m.takeEnding(end, endedSurely)
-	}
+	m.takeEndingOfLive(k, &entry)
 	if !entry.Restored || !m.overruled(k, &entry) {
 		return
 	}
@@ -125,6 +124,19 @@ func (m *merger) weighOurs(k book.Key, _ []byte, entry book.Entry) {
 	m.e.endLate(k, entry, m.kindOfEnd(k, &entry))
 	if seenToEnd {
 		m.e.allowRegain(lapsedKey(k))
+	}
+}
+
+// takeEndingOfLive takes what the copy knows of the end of an id that the book has live. Afterwards the book may lack it for no other reason.
+func (m *merger) takeEndingOfLive(k book.Key, ours *book.Entry) {
+	end, found := m.theirs.endings.get(endedIDOf(k))
+	theirs, state := m.theirs.book.Find(k)
+	if found && (state != book.Live || m.before(end.stamp(), theirs.Stamp)) { // Otherwise it would end the copy's own entry.
+		m.takeEnding(end, endedSurely)
+	}
+	restored, carried := m.e.carriedFrom(k, ours)
+	if due := (ending{endedIDOf(k), restored}); carried && state != book.Live && confirms(m.theirs, m.their, due) {
+		m.takeEnding(due.asConfirmed(), endedSurely)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
@@ -53,7 +54,7 @@ func (e *Edge) namesOneHolder(r *call.Request) bool {
 
 // endHolder ends only that one. Its tombstone keeps out a delayed first Reserve, and lets another be regained.
 func (e *Edge) endHolder(r *call.Request, k book.Key) {
-	e.recordEndOf(holderIDOf(k, r.Revision), &book.Entry{})
+	e.recordHoldersEnd(k, r.Revision, &book.Entry{})
 	e.endID(overdueKey(k))
 }
 
@@ -61,12 +62,26 @@ func (e *Edge) endHolder(r *call.Request, k book.Key) {
 // The id's own ending reaches only as far as that entry, so a late copy may still bring a later one.
 func (e *Edge) endRestoredHolder(r *call.Request, k book.Key, entry book.Entry) {
 	e.records.recordEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
-	e.recordEndOf(holderIDOf(k, entry.Revised()), &entry)
+	e.recordHoldersEnd(k, entry.Revised(), &entry)
 	if !means(r, &entry) {
-		e.recordEndOf(holderIDOf(k, r.Revision), &entry)
+		e.recordHoldersEnd(k, r.Revision, &entry)
 	}
 	e.end(k, entry, call.Released, e.deadUntil())
 	e.allowRegain(k)
+}
+
+// releaseAnother answers a Release that leaves an id's live entry alone. The one that it names may be a lost one, which must stay ended.
+// Its ending is at the start of the run, where no entry has a stamp, so the live one's lapse cannot make it read as overdue.
+func (e *Edge) releaseAnother(r *call.Request, k book.Key) *call.Answer {
+	id := holderIDOf(k, r.Revision)
+	if _, found := e.endings.find(id); found || !e.namesOneHolder(r) {
+		return &done
+	}
+	if refusal := e.refuseUnknownEnd(k); refusal != nil {
+		return refusal
+	}
+	e.records.recordEnding(ending{id, e.recovery.Stamp().Run()}, e.claimEnd(id, &book.Entry{}))
+	return &done
 }
 
 // allowRegain is spareOthers for an id that has just ended, and logs it.
@@ -106,6 +121,6 @@ func (e *Edge) enderOf(k book.Key) (_ unit.IncarnationID, found bool) {
 
 // evict ends a restored entry whose id a later reservation is regaining. It has not expired, so its release was lost with the disk.
 func (e *Edge) evict(k book.Key, former book.Entry) {
-	e.recordEnd(k, &former)
+	e.records.recordEnding(ending{endedIDOf(k), lineage.StampAt(e.recovery.Head())}, endedSurely) // It must come before the successor's stamp.
 	e.endLate(k, former, call.Released)
 }

@@ -206,8 +206,20 @@ func (h *forkedHistory) call() {
 	case call.Modify:
 		r.Rate = rate
 	}
-	switch a := h.ask(h.id, r); {
+	h.tell(r)
+}
+
+func (h *forkedHistory) tell(r call.Request) *call.Answer {
+	a := h.ask(h.id, r)
+	h.remember(r, a)
+	return a
+}
+
+func (h *forkedHistory) remember(r call.Request, a *call.Answer) {
+	switch {
 	case a.Outcome != call.OK:
+	case r.Op == call.Release && r.Revision != 0 && !r.Revision.SameLife(h.answered[r.ID].Revision):
+		h.holderOf(call.Reservation{ID: r.ID, Revision: r.Revision}).released = true
 	case r.Op == call.Release:
 		if last, found := h.answered[r.ID]; found {
 			h.holderOf(last.Reservation).released = true

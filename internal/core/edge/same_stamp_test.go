@@ -1,0 +1,120 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+)
+
+// These tests are of the stamps that endings get. See journal/bug-endings-at-the-wrong-stamp.md.
+
+// loseDiskWithALateCopy has the edge go on from a copy that lacks some calls. The other copy comes when it is told to.
+func (c *cluster) loseDiskWithALateCopy(calls func()) (arrive func()) {
+	backups := c.node(0).Plan().Nodes[0].Backups
+	c.Run(time.Second)
+	c.cutOff[backups[0]] = true
+	calls()
+	c.Run(time.Second)
+	c.Machines[0].PowerOff()
+	c.cutOff[backups[0]], c.cutOff[backups[1]] = false, true
+	c.wipe(0)
+	return func() {
+		clear(c.cutOff)
+		c.Run(10 * time.Second)
+	}
+}
+
+func (c *cluster) mustInOneFrame(requests ...call.Request) {
+	c.t.Helper()
+	for _, a := range c.askAll(0, requests...) {
+		if a.Outcome != call.OK {
+			c.t.Fatalf("a request is answered %+v", a)
+		}
+	}
+}
+
+func TestASuccessorThatRegainedItsIDOutlastsAStaleCopyOfTheFormerHolder(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	request := c.reserve("tv", 8*mbps)
+	former := c.must(0, request)
+	wipe := c.leaveABackupBehind()
+	later := c.must(0, regaining(c.loseDiskAfter(func() call.Reservation {
+		c.release(0, former)
+		c.Run(2 * call.DeadTime)
+		return c.must(0, request)
+	})))
+	wipe()
+	c.must(0, extending(later))
+}
+
+func TestTwoReleasesInOneFrameAreNoExpiry(t *testing.T) {
+	c := newCluster(t, network{edges: 12, untrusted: true})
+	held := c.must(0, c.reserve("tv", mbps))
+	c.reboot()
+	c.mustInOneFrame(naming(call.Release, held), call.Request{Op: call.Release, ID: held.ID})
+	c.reboot()
+	c.Run(2 * call.DeadTime)
+	c.expectOutcome(regaining(held), call.NotFound)
+}
+
+func TestALateCopyUndoesNoModifyOfAReservationThatHasLapsed(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	held := c.must(0, c.reserve("tv", 8*mbps, lasting(30*time.Second)))
+	arrive := c.loseDiskWithALateCopy(func() { c.must(0, extending(held)) })
+	c.must(0, rated(held, 2*mbps))
+	c.Run(30 * time.Second)
+	arrive()
+	c.expectOutcome(naming(call.Get, held), call.MaybeLost)
+	c.must(0, regaining(held))
+}
+
+func TestALostSuccessorStaysReleasedBesideAModifiedFormerHolder(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	request := c.reserve("tv", 8*mbps, lasting(100*time.Second))
+	former := c.must(0, request)
+	var later call.Reservation
+	arrive := c.loseDiskWithALateCopy(func() {
+		c.release(0, former)
+		c.Run(call.DeadTime + 5*time.Second)
+		request.TTL = hour
+		later = c.must(0, request)
+	})
+	c.must(0, rated(former, 2*mbps))
+	c.must(0, naming(call.Release, later))
+	c.expectOutcome(naming(call.Get, former), call.OK)
+	c.Run(2 * call.DeadTime)
+	c.expectOutcome(regaining(later), call.NotFound)
+	arrive()
+	c.expectOutcome(regaining(later), call.NotFound)
+}
+
+func TestALateCopysOldReleaseEndsAModifiedReservationAtItsRestoredExpiry(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	held := c.must(0, c.reserve("tv", 8*mbps, lasting(3*call.DeadTime)))
+	arrive := c.loseDiskWithALateCopy(func() {
+		c.release(0, held)
+		c.admitAndRelease()
+	})
+	c.must(0, rated(held, 2*mbps))
+	arrive()
+	c.Run(3 * call.DeadTime)
+	c.expectOutcome(regaining(held), call.NotFound)
+}
+
+func TestARepeatedReleaseInTheFrameOfASuccessorsRenewalIsNoExpiry(t *testing.T) {
+	c := newCluster(t, network{edges: 12, untrusted: true})
+	request := c.reserve("tv", mbps, lasting(time.Minute))
+	former := c.must(0, request)
+	c.release(0, former)
+	c.Run(2 * call.DeadTime)
+	c.must(0, request)
+	c.reboot()
+	renewal := call.Request{Op: call.Extend, ID: former.ID, TTL: time.Minute}
+	c.must(0, renewal)
+	c.Run(time.Second)
+	c.mustInOneFrame(naming(call.Release, former), renewal)
+	c.reboot()
+	c.Run(3 * call.DeadTime)
+	c.expectOutcome(regaining(former), call.NotFound)
+}
