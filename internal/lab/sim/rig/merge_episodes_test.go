@@ -112,15 +112,14 @@ func (h *forkedHistory) releaseInSharedFrames() {
 	h.forSome(func(id string) {
 		named := h.answered[id].Revision
 		first := [...]call.Request{{Op: call.Release, ID: id, Revision: named}, {Op: call.Extend, ID: id, Revision: named, TTL: time.Hour}}[h.Rand.IntN(2)]
-		for _, r := range []call.Request{first, {Op: call.Release, ID: id}} {
-			h.Ask(h.id, r, func(a *call.Answer) {
-				if r.Op == call.Release {
-					h.remember(r, a)
-				}
-			})
-		}
+		h.AskTogether(h.id, []call.Request{first, {Op: call.Release, ID: id}}, func(r call.Request, a *call.Answer) {
+			if r.Op == call.Release {
+				h.remember(r, a)
+			}
+		})
 	})
 	h.settle()
+	h.Run(world.Span{Max: 3 * pastDead}.Draw(h.Rand))
 	h.losePower()
 }
 
@@ -129,13 +128,14 @@ func TestAReleaseInTheFrameOfARenewalOutlastsAPowerLossDuringARestart(t *testing
 		edge, r := s.outsider(), s.request("home", unit.Mbps, time.Hour)
 		s.stop(edge)
 		s.startApartFrom(edge, core)
+		s.awaitAdmitsInPart(edge)
 		s.obtain(10*time.Second, "an admit", edge, r)
 		r.Revision = s.ask(edge, call.Request{Op: call.Get, ID: r.ID}).Reservation.Revision
-		for i := range 4 { // The first keep the disk busy.
-			s.Ask(edge, call.Request{Op: call.Modify, ID: r.ID, Rate: unit.Kbps(100 + i)}, func(*call.Answer) {})
-		}
-		s.Ask(edge, call.Request{Op: call.Extend, ID: r.ID, TTL: time.Hour}, func(*call.Answer) {})
-		s.obtain(time.Second, "its release", edge, call.Request{Op: call.Release, ID: r.ID})
+		s.AskTogether(edge, []call.Request{{Op: call.Extend, ID: r.ID, TTL: time.Hour}, {Op: call.Release, ID: r.ID}}, func(r call.Request, a *call.Answer) {
+			if a.Outcome != call.OK {
+				s.t.Errorf("%+v is answered %+v", r, a)
+			}
+		})
 		s.Run(2 * call.DeadTime)
 		s.Net.Blocked = nil
 		s.cutPower([]unit.NodeID{edge})

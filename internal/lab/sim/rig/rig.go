@@ -132,18 +132,30 @@ func (c *Cluster) Ask(id unit.NodeID, r call.Request, then func(*call.Answer)) {
 
 // AskOn is Ask for a client that talks to one machine, which may have been replaced.
 func (c *Cluster) AskOn(m *world.Machine, r call.Request, then func(*call.Answer)) {
+	m.Do(func() { c.submit(m, r, then) })
+}
+
+// AskTogether is Ask for requests that one step takes, as it does a batch. Their changes share a frame of the log.
+func (c *Cluster) AskTogether(id unit.NodeID, requests []call.Request, then func(call.Request, *call.Answer)) {
+	m := c.Machines[id]
 	m.Do(func() {
-		n := NodeOn(m)
-		t := c.Check.Submitted(m, n, r)
-		if c.Trace != nil {
-			c.Logf("%v takes #%d %s", m, t, describeRequest(&r))
+		for _, r := range requests {
+			c.submit(m, r, func(a *call.Answer) { then(r, a) })
 		}
-		if then != nil {
-			c.waiting[t] = then
-		}
-		c.asLostSession(m, t, &r)
-		n.Submit(t, &r)
 	})
+}
+
+func (c *Cluster) submit(m *world.Machine, r call.Request, then func(*call.Answer)) {
+	n := NodeOn(m)
+	t := c.Check.Submitted(m, n, r)
+	if c.Trace != nil {
+		c.Logf("%v takes #%d %s", m, t, describeRequest(&r))
+	}
+	if then != nil {
+		c.waiting[t] = then
+	}
+	c.asLostSession(m, t, &r)
+	n.Submit(t, &r)
 }
 
 func (c *Cluster) answered(m *world.Machine, t call.Ticket, a *call.Answer) {
