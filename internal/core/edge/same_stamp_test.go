@@ -118,3 +118,13 @@ func TestARepeatedReleaseInTheFrameOfASuccessorsRenewalIsNoExpiry(t *testing.T) 
 	c.Run(3 * call.DeadTime)
 	c.expectOutcome(regaining(former), call.NotFound)
 }
+
+func TestKnownIssueAModifiedFormerHolderHidesThatItsSuccessorWasLost(t *testing.T) {
+	c := newCluster(t, network{})
+	former, later := c.reuseUnheard(c.reserve("tv", 8*mbps))
+	c.must(0, rated(former, 2*mbps))
+	if a := c.ask(0, extending(later)); a.Outcome != call.NotFound {
+		t.Fatalf("the successor is answered %+v, so this is no longer a known issue", a)
+	}
+	t.Log("expected to fail: the successor is told that it has ended")
+}
