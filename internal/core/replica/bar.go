@@ -60,6 +60,14 @@ func (h *Host) barAdded(first unit.StewardID) {
 	}
 }
 
+// foundUnder begins such a steward in the Arbiter's term. If it was ordered before the Arbiter's canvass ended,
+// another copy of this machine may have founded it and been heeded, so it needs a canvass of its own.
+func (s *slot) foundUnder(arbiter *Group) {
+	s.founded = s.founded && s.steward >= arbiter.founding.unbarredBelow
+	s.group.reachTerm(arbiter.Term())
+	s.group.probe = newProbe(s.group, 0)
+}
+
 // raiseBar gives the promise that a message asks for, if it can, and returns the one that is in force.
 func (s *slot) raiseBar(m wire.RaftMessage) wire.Bar {
 	var asked wire.Bar

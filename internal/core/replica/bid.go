@@ -86,6 +86,6 @@ func (h *Host) Chosen(winner wire.Founder) {
 	s.dormant, d.recovery = nil, recoveryState{}
 	s.start(d, false)
 	if arbiter := h.Group(plan.Arbiter); arbiter != nil && h.foundedByLoneMachine(s.steward) {
-		s.group.reachTerm(arbiter.Term())
+		s.foundUnder(arbiter)
 	}
 }

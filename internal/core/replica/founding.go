@@ -1,6 +1,9 @@
 package replica
 
-import "headroom/internal/core/wire"
+import (
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
+)
 
 // A founder that has never held an entry, in a group that has committed some, may be a lost disk that was set up again
 // from init's files. It must then give up its id. But every founding has a founder that hears last, and the others need
@@ -14,6 +17,9 @@ import "headroom/internal/core/wire"
 type founding struct {
 	cofounders wire.Incarnations // These were known while the log was empty.
 	rumour     wire.EntryID      // This is the first entry that the empty replica heard was committed.
+
+	// unbarredBelow is how many stewards the plan had when the replica last recovered as the only voter. Its bar was extended to none of them.
+	unbarredBelow unit.StewardID
 }
 
 // empty reports whether this is a founder that has never held an entry.

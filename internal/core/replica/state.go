@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"headroom/internal/core/invariant"
+	"headroom/internal/core/unit"
 )
 
 // State is the part that a replica plays in its group.
@@ -45,5 +46,8 @@ func (g *Group) State() State { return g.state }
 
 func (g *Group) enter(next State) {
 	invariant.Check(slices.Contains(successors[g.state], next), "a replica moves only between the states that may follow one another")
+	if g.state == Recovering && len(g.roster.Voters) == 1 {
+		g.founding.unbarredBelow = unit.StewardID(len(g.host.plan.Stewards))
+	}
 	g.state = next
 }

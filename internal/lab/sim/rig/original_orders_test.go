@@ -80,3 +80,52 @@ func TestKnownIssueTheOriginalOfALoneMemberTakesAppliesThatUndoTheClones(t *test
 		return s.admitsMost(rival)
 	})
 }
+
+func pathOver(link unit.LinkID) []topology.Path {
+	return []topology.Path{{Name: "out", Links: []unit.LinkID{link}}}
+}
+
+// withLink is the next plan, after a change that may use a new link, which a new steward keeps.
+func (s *stage) withLink(change func(*topology.Topology, unit.LinkID)) *plan.Plan {
+	link := unit.LinkID(len(s.Plan().Links))
+	name := fmt.Sprint("added-", link)
+	next := s.edited(func(net *topology.Topology) {
+		net.Links = append(net.Links, topology.Link{ID: name, Capacity: capacity})
+		change(net, link)
+	})
+	next.Links[link].Steward = unit.StewardID(len(next.Stewards))
+	next.Stewards = append(slices.Clone(next.Stewards), plan.Steward{Name: name, Founders: next.Hosts(), FoundedAt: s.Time()})
+	return next
+}
+
+// The clone runs before the steward is ordered, but its Arbiter bars the original only after that has founded it.
+func TestACloneThatWasCutOffDoesNotFoundAnAddedStewardAgain(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		id := s.Plan().Hosts()[0]
+		original := s.Machines[id]
+		image := original.Disk.Image()
+		clone := s.Replace(id)
+		clone.Disk.RollBack(image)
+		clone.Shuns = s.Others()
+		s.Start(id)
+		s.Run(time.Second)
+		next := s.withLink(func(net *topology.Topology, link unit.LinkID) {
+			net.Edges = append(net.Edges, topology.Edge{ID: "early", Paths: pathOver(link)}, topology.Edge{ID: "late", Paths: pathOver(link)})
+		})
+		original.Do(func() { _ = rig.NodeOn(original).ProposePlan(next) })
+		s.within(5*time.Second, "the plan is taken", func() bool { return s.Plan().Version == next.Version })
+		grown := s.Grow()
+		early, late := grown[0].ID, grown[1].ID
+		clone.Shuns = s.Others()
+		s.Start(early)
+		s.obtain(10*time.Second, "the original grants most of the link", early, s.request("out", most, time.Hour))
+		original.PowerOff()
+		s.Net.Blocked = func(from, _ unit.NodeID, m wire.Message) bool { return from == early && m.Class() != wire.ClassRaft }
+		clone.Shuns = nil
+		s.Start(late)
+		s.expectLeader(plan.Arbiter)
+		if s.Run(5 * time.Second); s.admitsMost(late) {
+			s.fatalf("the clone has granted the link too")
+		}
+	})
+}
