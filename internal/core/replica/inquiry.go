@@ -28,6 +28,7 @@ type inquiry struct {
 	began      unit.Mono
 	answered   []unit.NodeID
 	silent     []unit.NodeID // These had not answered when it was last put.
+	searched   int           // So many questions have gone beyond the informants.
 	over       bool
 }
 
@@ -82,11 +83,24 @@ func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 		return false
 	}
 	q.silent = silent
+	if !enough && h.now.Sub(q.began) >= waitForWitnesses {
+		silent = slices.Concat(silent, q.search(h.otherActive(), append(asked, leader)))
+	}
 	for _, node := range silent {
 		route := wire.Route{Steward: g.Steward, Generation: g.Generation, From: anyReplicaOn(h.Self), To: anyReplicaOn(node)}
 		h.Env.Send(node, &wire.RaftProbe{Route: route, Nonce: q.nonce})
 	}
 	return true
+}
+
+// search returns the next few of the other nodes, since the sample may miss all that know the bar. The oldest are the likeliest, and come first.
+func (q *inquiry) search(nodes, but []unit.NodeID) (next []unit.NodeID) {
+	nodes = slices.DeleteFunc(nodes, func(n unit.NodeID) bool { return slices.Contains(but, n) })
+	for range min(len(nodes), mostInformants) {
+		next = append(next, nodes[q.searched%len(nodes)])
+		q.searched++
+	}
+	return next
 }
 
 // Inquiring returns a steward whose leader this node does not heed yet, and the nodes that have not answered about it, if there are any.
@@ -102,8 +116,11 @@ func (h *Host) Inquiring() (unit.StewardID, []unit.NodeID) {
 // hearBar takes an answer to the inquiry.
 func (s *slot) hearBar(m *wire.RaftNotice) {
 	q, node := &s.inquiry, m.Route.From.Node()
-	if q.nonce != 0 && m.Nonce == q.nonce && !slices.Contains(q.answered, node) {
-		q.answered = append(q.answered, node)
-		s.host.bar(wire.Group{Steward: s.steward, Generation: s.generation}, m.Bar)
+	if q.nonce == 0 || m.Nonce != q.nonce {
+		return
 	}
+	if !slices.Contains(q.answered, node) {
+		q.answered = append(q.answered, node)
+	}
+	s.host.bar(wire.Group{Steward: s.steward, Generation: s.generation}, m.Bar)
 }

@@ -97,9 +97,13 @@ func (p *probe) callWitnesses() {
 	}
 }
 
+func (h *Host) otherActive() []unit.NodeID {
+	return slices.DeleteFunc(h.plan.Unretired(), func(n unit.NodeID) bool { return n == h.Self || h.node(n).State != plan.Active })
+}
+
 // informants is an even sample of the other active nodes. It is the same for every steward, so that they share its handshakes.
 func (h *Host) informants() []unit.NodeID {
-	others := slices.DeleteFunc(h.plan.Unretired(), func(n unit.NodeID) bool { return n == h.Self || h.node(n).State != plan.Active })
+	others := h.otherActive()
 	sample := make([]unit.NodeID, min(len(others), mostInformants))
 	for i := range sample {
 		sample[i] = others[(int(h.Self)+i*len(others)/len(sample))%len(others)]

@@ -1,11 +1,14 @@
 package rig_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"headroom/internal/config/topology"
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 )
 
 func TestALoneMemberFoundsAnAddedStewardWhileNodesAreDark(t *testing.T) {
@@ -20,5 +23,21 @@ func TestALoneMemberFoundsAnAddedStewardWhileNodesAreDark(t *testing.T) {
 		first := s.Grow()[0].ID
 		s.Start(first)
 		s.within(5*time.Second, "the first new edge is ready", s.ready(first))
+	})
+}
+
+func TestANewEdgeFindsTheFewThatHaveServedAmongManyThatAreDark(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		s.edit(func(net *topology.Topology) {
+			for i := range 100 {
+				net.Edges = append(net.Edges, topology.Edge{ID: fmt.Sprint("added-", i), Paths: pathOver(core)})
+			}
+		})
+		first := s.Grow()[0].ID
+		s.startAll(append([]unit.NodeID{first}, s.Plan().Nodes[first].Backups...)...)
+		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+			return from > first && to == first && is[*wire.RaftNotice](m)
+		}
+		s.within(10*time.Second, "the first new edge is ready", s.ready(first))
 	})
 }
