@@ -231,6 +231,13 @@ func (q *quota) commonRenewal(a *account) unit.Mono {
 	return a.renewAt.Add(-time.Duration(at) % step)
 }
 
+// PutOff takes the news of a statement that the edge may not heed yet.
+func (e *Edge) PutOff(m *wire.Statement) {
+	if a := e.quota.account(m.Group); a != nil && m.Run == e.recovery.Head().Run {
+		a.end.PutOff(e.clock.Mono(), m.Header)
+	}
+}
+
 func (q *quota) hearStatement(from unit.NodeID, m *wire.Statement) {
 	a := q.account(m.Group)
 	if a == nil || m.Run != q.recovery.Head().Run || m.Epoch < a.epoch || m.Term < a.term {

@@ -141,6 +141,13 @@ func (e *End) Silent(now unit.Mono) bool {
 	return e.unheard || e.tries > 1 && now.Sub(e.since) >= silence
 }
 
+// PutOff notes a message that this side may not take yet. The other side is not silent, although the wait for its answer goes on.
+func (e *End) PutOff(now unit.Mono, h Header) {
+	if e.awaited != 0 && h.Ack >= e.awaited {
+		e.since = now
+	}
+}
+
 // Wake is when Overdue will next turn true.
 func (e *End) Wake() unit.Mono {
 	if e.awaited == 0 {

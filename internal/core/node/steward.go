@@ -28,7 +28,13 @@ func (n *Node) forSteward(from unit.NodeID, name wire.Group, m wire.Message) {
 
 // fromLeader hands a steward's message to the edge, unless its term is or may be barred. A void ledger's warning has no term.
 func (n *Node) fromLeader(from unit.NodeID, name wire.Group, term unit.Term, m wire.Message) {
-	if barred := term != 0 && (n.host.Bars(from, name, term) || n.host.Inquires(from, name, m)); !barred {
+	switch {
+	case term != 0 && n.host.Bars(from, name, term):
+	case term != 0 && n.host.Inquires(from, name, m):
+		if statement, ok := m.(*wire.Statement); ok {
+			n.edge.PutOff(statement)
+		}
+	default:
 		n.edge.Receive(from, m)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"headroom/internal/config/placement"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
@@ -217,5 +218,21 @@ func TestAReplacedEdgeTakesTheWordOfOneThatHasServedAfterARefounding(t *testing.
 		s.Run(3 * time.Second)
 		s.refound(plan.Arbiter, lost...)
 		s.within(10*time.Second, "the holder is ready", s.ready(holder))
+	})
+}
+
+func TestARestartedEdgeIsNotCutOffWhileItAsksADarkNode(t *testing.T) {
+	forgetful(t, 1, func(s *stage) {
+		s.cutPower([]unit.NodeID{rival})
+		s.Machines[holder].Kill()
+		s.Start(holder)
+		r := s.request("out", most, time.Hour)
+		s.within(5*time.Second, "it gets a refill", func() bool {
+			a := s.ask(holder, r)
+			if a.Reason == call.CutOff {
+				s.fatalf("it says that the steward does not answer")
+			}
+			return a.Outcome == call.OK
+		})
 	})
 }
