@@ -22,7 +22,7 @@ This was a regression of the last fix in [bug-cluster-of-one-is-put-back.md](bug
 
 **Cause.** A new generation has no bars. The newcomer asked the others before they had ended their own inquiries, heard of none, and so needed most nodes.
 
-**Fix.** A node that has served, and has no bar, answers with the least one. It goes by that word itself.
+**Fix.** A node that has served, and has no bar, answers with the least one. It goes by that word itself. That was [too wide](bug-later-edge-vouches-for-the-original.md) at first.
 
 **Test.** `TestAReplacedEdgeTakesTheWordOfOneThatHasServedAfterARefounding` fails without the fix.
 

@@ -35,6 +35,9 @@ type state struct {
 	Witnessed witnesses `cbor:",omitempty"`
 	Newcomer  bool      `cbor:",omitempty"` // The log began empty, and no run of it has been checked in by all of its stewards.
 
+	// Unmet lists the stewards that the plan had when that ended, and that did not check the edge in. It has asked nobody for their bars.
+	Unmet []wire.Group `cbor:",omitempty"`
+
 	// CommonEvents is commonEnd as the run found it. It counts only until the run is confirmed.
 	CommonEvents uint64 `cbor:",omitempty"`
 }

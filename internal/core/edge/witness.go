@@ -123,7 +123,20 @@ func (s *state) becomeNewcomer() {
 func (e *Edge) Newcomer() bool { return e.state.Newcomer }
 
 // settleIn takes the news that every steward has checked the run in. That is logged with its stage.
-func (e *Edge) settleIn() { e.state.Newcomer = false }
+func (e *Edge) settleIn() {
+	if !e.state.Newcomer {
+		return
+	}
+	e.state.Newcomer, e.state.Unmet = false, nil
+	for id := range e.plan.Stewards {
+		if g := (wire.Group{Steward: unit.StewardID(id), Generation: e.plan.Stewards[id].Generation}); e.quota.account(g) == nil {
+			e.state.Unmet = append(e.state.Unmet, g)
+		}
+	}
+}
+
+// Unmet reports whether a steward ran before this log had served, and had no part in that.
+func (e *Edge) Unmet(g wire.Group) bool { return slices.Contains(e.state.Unmet, g) }
 
 // HasPeersPlan reports whether a peer has named its plan, and none a later one than this edge's.
 func (e *Edge) HasPeersPlan() bool {

@@ -139,6 +139,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		Witnessed:    n.edge.Witnessed,
 		RaiseBar:     n.edge.RaiseBar,
 		Newcomer:     n.edge.Newcomer,
+		Unmet:        n.edge.Unmet,
 		HasPeersPlan: n.edge.HasPeersPlan,
 		UnsavedPlan:  plans.Unsaved,
 		FirstState:   n.firstState,

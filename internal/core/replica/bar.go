@@ -52,7 +52,7 @@ func (h *Host) foundedByLoneMachine(id unit.StewardID) bool {
 // barAdded extends this node's bar for the Arbiter to such stewards, from the first that a plan has just added. Each begins in the term
 // of the Arbiter that gave it leave. So a barred original founds none that is heeded, and no canvass need wait for a dark node.
 func (h *Host) barAdded(first unit.StewardID) {
-	bar := h.bar(wire.Group{Steward: plan.Arbiter, Generation: h.plan.Rank().Arbiter}, wire.Bar{})
+	bar := h.bar(h.arbiter(), wire.Bar{})
 	for id := first; int(id) < len(h.plan.Stewards); id++ {
 		if h.foundedByLoneMachine(id) {
 			h.bar(wire.Group{Steward: id}, bar)
@@ -74,10 +74,26 @@ func (s *slot) raiseBar(m wire.RaftMessage) wire.Bar {
 	if probe, ok := m.(*wire.RaftProbe); ok {
 		asked = wire.Bar{Term: probe.Bar, For: probe.Incarnation}
 	}
-	if bar := s.host.bar(wire.Group{Steward: s.steward, Generation: s.generation}, asked); bar.Term != 0 || s.host.newcomer() {
+	g := wire.Group{Steward: s.steward, Generation: s.generation}
+	s.host.bar(g, asked)
+	return s.host.knownBar(g)
+}
+
+// knownBar bars every leader that a finished canvass has. It is zero if there may have been one without this disk.
+func (h *Host) knownBar(g wire.Group) wire.Bar {
+	unmet := h.unmet(g) || h.foundedByLoneMachine(g.Steward) && h.unmet(h.arbiter())
+	if bar := h.bar(g, wire.Bar{}); bar.Term != 0 || h.newcomer() || unmet {
 		return bar
 	}
-	return leastBar
+	bar := leastBar
+	if h.Witnessed != nil { // A leader with other voters is heeded unasked, but its term is past any bar from before they joined.
+		bar.Term = max(bar.Term, h.Witnessed(g).Entry.Term)
+	}
+	return bar
+}
+
+func (h *Host) arbiter() wire.Group {
+	return wire.Group{Steward: plan.Arbiter, Generation: h.plan.Rank().Arbiter}
 }
 
 func (h *Host) bar(g wire.Group, asked wire.Bar) wire.Bar {

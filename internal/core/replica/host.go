@@ -94,6 +94,8 @@ type Config struct {
 	RaiseBar func(wire.Group, wire.Bar) wire.Bar
 	// Newcomer reports that this node's disk began empty, and its edge has not been served since. Nil means that it has.
 	Newcomer func() bool
+	// Unmet reports that a steward ran while this node was a newcomer, and did not serve it then. Nil means none.
+	Unmet func(wire.Group) bool
 	// HasPeersPlan reports that a peer has named its plan, and none a later one than this node's. Nil means so.
 	HasPeersPlan func() bool
 	// UnsavedPlan reports whether a newer plan waits for the disk, and since when. Nil means that none does.

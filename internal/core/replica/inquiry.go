@@ -12,7 +12,7 @@ import (
 // A node that is new, or whose disk was lost or put back, may lack a bar that the others have given. So each process asks some
 // of them for theirs, before it first heeds a steward machine that is the only voter.
 //
-// It waits only briefly for those that are dark, if some bar is known by then, or if its disk has served and so was there for every canvass.
+// It waits only briefly for those that are dark, if some bar is known by then, or if its disk was there for every canvass of that steward.
 // Otherwise it needs most of them. Either way it first catches up with the plan, which says who they are. See journal/bug-new-node-heeds-the-original.md.
 
 // leastBar bars no leader. It shows that its holder has asked, or has served and so need not.
@@ -26,6 +26,7 @@ type inquiry struct {
 	generation unit.Generation
 	nonce      uint64 // It is zero until the question is put.
 	began      unit.Mono
+	askAt      unit.Mono // It is not put again before then, however often the leader speaks.
 	answered   []unit.NodeID
 	silent     []unit.NodeID // These had not answered when it was last put.
 	searched   int           // So many questions have gone beyond the informants.
@@ -58,31 +59,46 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 
 func (h *Host) newcomer() bool { return h.Newcomer != nil && h.Newcomer() }
 
+func (h *Host) unmet(g wire.Group) bool { return h.Unmet != nil && h.Unmet(g) }
+
+func (h *Host) hasPeersPlan() bool { return h.HasPeersPlan == nil || h.HasPeersPlan() }
+
 // inquires is Inquires for a leader that is the only voter, which may show that this node has run before.
 func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	if leader == h.Self || !h.node(leader).StewardMachine ||
 		int(g.Steward) >= len(h.plan.Stewards) || g.Generation != h.plan.Stewards[g.Steward].Generation {
 		return false
 	}
+	if arbiter := h.arbiter(); g != arbiter && h.hasPeersPlan() && (h.newcomer() || h.unmet(arbiter)) {
+		h.inquire(leader, arbiter, ranBefore) // Nothing waits for this bar, but a later plan may extend it while most nodes are dark.
+	}
+	return h.inquire(leader, g, ranBefore)
+}
+
+// inquire takes an inquiry one step further, and reports whether it goes on.
+func (h *Host) inquire(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	q := &h.slot(g.Steward).inquiry
 	if q.nonce == 0 || q.generation != g.Generation {
-		*q = inquiry{generation: g.Generation, nonce: h.Rand.Uint64() | 1, began: h.now}
+		*q = inquiry{generation: g.Generation, nonce: h.Rand.Uint64() | 1, began: h.now, askAt: h.now}
 	}
 	if q.over {
 		return false
 	}
 	asked := slices.DeleteFunc(h.informants(), func(n unit.NodeID) bool { return n == leader })
 	silent := slices.DeleteFunc(slices.Clone(asked), func(n unit.NodeID) bool { return slices.Contains(q.answered, n) })
-	enough := h.bar(g, wire.Bar{}).Term != 0 || !h.newcomer() || 2*len(silent) <= len(asked)
+	enough := h.knownBar(g).Term != 0 || 2*len(silent) <= len(asked)
 	listening := len(asked) == 0 && ranBefore && h.newcomer() && h.now.Sub(q.began) < waitForStrangers
-	if listening || h.HasPeersPlan != nil && !h.HasPeersPlan() {
+	if listening || !h.hasPeersPlan() {
 		h.Env.Send(leader, &wire.Ping{Plan: h.plan.Rank()})
 	} else if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
 		q.over = true
-		h.bar(g, leastBar)
+		h.bar(g, wire.Bar{Term: max(h.knownBar(g).Term, leastBar.Term)})
 		return false
 	}
-	q.silent = silent
+	if q.silent = silent; h.now < q.askAt {
+		return true
+	}
+	q.askAt = h.now.Add(askEvery / 2)
 	if !enough && h.now.Sub(q.began) >= waitForWitnesses {
 		silent = slices.Concat(silent, q.search(h.otherActive(), append(asked, leader)))
 	}
@@ -105,7 +121,7 @@ func (q *inquiry) search(nodes, but []unit.NodeID) (next []unit.NodeID) {
 
 // Inquiring returns a steward whose leader this node does not heed yet, and the nodes that have not answered about it, if there are any.
 func (h *Host) Inquiring() (unit.StewardID, []unit.NodeID) {
-	for _, s := range h.slots {
+	for _, s := range slices.Backward(h.slots) { // The Arbiter's may hold nothing up.
 		if q := &s.inquiry; !q.over && len(q.silent) > 0 && q.generation == h.plan.Stewards[s.steward].Generation {
 			return s.steward, q.silent
 		}
