@@ -24,3 +24,6 @@ A run whose own disk has failed makes no offer, since that waits for a sync, and
 **Cost.** If the close is on no backup that runs, and one is dark, the start takes 30 s longer. A new folder that reaches one backup and no steward gives `unavailable` to reads for that long.
 
 **What is left.** A closed copy that comes later still is only merged (`TestKnownIssueAClosedCopyThatComesAfterTheWaitIsOnlyMerged`). So is one that is 250 ms late, if the stewards that have answered by then know of no close. That is so if none heard of it, or if the old disk had failed and each has changed its leader since.
+
+**Told only once.** A model tester failed the disk of an edge that led its own steward (`failed-leader-announces-close-to-nobody.py`). It announced its close during the handover, so the next leader never knew, and the new folder did not wait.
+It now says so twice a second until it ends. `TestACloseThatNoDiskSavesIsAnnouncedAgain` fails without that.

@@ -13,3 +13,6 @@
 **Tests.** `TestANodeWithAnOldPlanFindsTheLeaderOfANewSteward`, `TestASurveyByAnOldPlanNamesTheNodesThatItMissed` and `TestASetOfEdgesIsNotTakenFromAnOldPlan` fail without the fix. The scripts hold.
 
 **Cost.** A command on many edges that races an `apply` may have to be repeated.
+
+**Once more.** The [new count of frozen quota](bug-apply-strands-on-frozen-or-unheard-links.md) made the same mistake, as a model tester showed (`lagging-node-hides-frozen-quota.py`): it matched links by their names in a lagging node's plan.
+`apply` now refuses such a node's word if anything is frozen. `TestFrozenQuotaIsNotMatchedByTheNamesOfAnOldPlan` fails without that.

@@ -16,7 +16,13 @@ Asking the other backup whether it still has its copy would give 0 more often, b
 And the keeper inferred "has read the copy" from the stream's run, which keeps a provisional name after a doubt, so that edge's backups gave 4 for ever (`backups-exit-4-after-a-power-loss.py`). The edge now says it outright.
 
 **Cost.** A cluster of one exits with 4 at every stop. So do the backups of a dead edge, most nodes of a cluster that is stopped whole, and a backup that is stopped within 5 s of its own start.
-An edge that died under 10 s ago still counts as running.
+
+**The 10 s were a hole.** In a model tester's random walk an edge lost its disk, and both of its backups stopped with 0 within 3 s and were swapped. Its reservations were gone.
+A stopping keeper now asks each edge for a new shipment, and believes only that. A stop takes up to 2 s longer if one has just died. The row "it has just died" of the test below failed before.
 
 **Tests.** `TestABackupThatConfirmsACloseWhileItStopsExitsWith4` in `verify/e2e`. `TestABackupThatStopsSaysIfItsEdgeIsNotRunning` and `TestTheEdgeOfAClusterOfOneSaysToKeepItsFolder` in `internal/lab/sim/rig`.
 `TestAnEdgeStopsCleanlyAfterItsLogsReaderHasGone` stops a cluster of one, and now demands 4 where it demanded 0.
+
+**What that shook loose.** The extra messages moved a story by 4 ms, and `TestAPowerLossDuringARestartRevivesNothingThatWasAdmittedAndReleasedInIt` failed. It allows a Release 1 s, and had passed with 993 ms.
+With a steward away, a new run could admit at once, but release only after a backup's lazy sync. A run's first shipment to a backup that knew the edge now asks for a prompt one, and the test is unchanged.
+Asking that of every backup, as at a founding, is needless, and moved the timing of every story. Four other tests then failed, and only one was traced: its helper ignores a proposal that a leader of 4 ms may refuse.

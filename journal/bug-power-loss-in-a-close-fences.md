@@ -11,5 +11,5 @@
 **Test.** `TestAPowerLossWhileACloseWaitsForABackupFencesNoTrustedDisk` fails without the fix. The script holds. There is no cost.
 
 **What is left.** The first form of that test failed even with the fix, because its backup had been silent for so long that the close did not wait. The close then reached only the other backup, and the next start was in doubt.
-With the close on both backups it is not. The likely cause is that the start goes by the first backup to answer. To wait for all of them would delay every start beside a dead backup, and was not tried.
+With the close on both backups it is not. The start goes by the first backup to answer. To wait for all of them would delay every start beside a dead backup, and was not tried.
 `TestKnownIssueACloseThatOnlyOneBackupHasFencesATrustedDisk` shows it. Nothing is lost.

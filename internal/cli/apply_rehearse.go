@@ -67,6 +67,17 @@ func (p *proposal) returningDown() (hazards []string) {
 // frozenIn returns how much of each link is frozen, so that no reservation can move to it.
 func (a *admin) frozenIn(p *plan.Plan) (map[unit.LinkID]unit.Kbps, error) {
 	cluster, err := widestView(a.cmd.Context(), a.lines, &v1.GetClusterRequest{Fresh: true})
+	if err != nil {
+		return nil, err
+	}
+	return frozenByLink(p, cluster)
+}
+
+func frozenByLink(p *plan.Plan, cluster *v1.GetClusterResponse) (map[unit.LinkID]unit.Kbps, error) {
+	isFrozen := func(l *v1.Link) bool { return l.FrozenKbps > 0 }
+	if slices.ContainsFunc(cluster.GetLinks(), isFrozen) && plan.Version(cluster.PlanVersion) < p.Version { // Its names may be other links'.
+		return nil, hasOldTopology(cluster)
+	}
 	byName, frozen := map[string]unit.Kbps{}, map[unit.LinkID]unit.Kbps{}
 	for _, l := range cluster.GetLinks() {
 		byName[l.Id] = unit.Kbps(l.FrozenKbps)
@@ -74,7 +85,7 @@ func (a *admin) frozenIn(p *plan.Plan) (map[unit.LinkID]unit.Kbps, error) {
 	for id := range p.Links {
 		frozen[unit.LinkID(id)] = byName[p.Links[id].Name]
 	}
-	return frozen, err
+	return frozen, nil
 }
 
 // rehearse asks every edge what it uses, and works out what would not fit under the next plan.

@@ -69,11 +69,15 @@ func (a *admin) edgesOf(target string) (*v1.GetClusterResponse, []*v1.EdgeSummar
 	return cluster, edges, err
 }
 
+func hasOldTopology(cluster *v1.GetClusterResponse) error {
+	return fmt.Errorf("%s has an old topology; try again, or give another edge with --edge", cluster.SeenFrom)
+}
+
 func selectEdges(cluster *v1.GetClusterResponse, target string) ([]*v1.EdgeSummary, error) {
 	region, isRegion := strings.CutPrefix(target, regionPrefix)
 	newer := func(s *v1.Steward) bool { return s.PlanVersion > cluster.PlanVersion }
 	if !isOneEdge(target) && slices.ContainsFunc(cluster.Stewards, newer) {
-		return nil, fmt.Errorf("%s has an old topology, and may not know every edge; try again, or give another with --edge", cluster.SeenFrom)
+		return nil, hasOldTopology(cluster)
 	}
 	var edges []*v1.EdgeSummary
 	var regions []string

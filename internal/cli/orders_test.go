@@ -182,3 +182,10 @@ func TestASetOfEdgesIsNotTakenFromAnOldPlan(t *testing.T) {
 		}
 	}
 }
+
+func TestFrozenQuotaIsNotMatchedByTheNamesOfAnOldPlan(t *testing.T) {
+	cluster := &v1.GetClusterResponse{PlanVersion: 1, Links: []*v1.Link{{Id: "former", FrozenKbps: 1}}}
+	if frozen, err := frozenByLink(&plan.Plan{Version: 2}, cluster); err == nil {
+		t.Errorf("it takes %v for frozen", frozen)
+	}
+}

@@ -109,6 +109,11 @@ func (f *Fetcher) Stuck(now unit.Mono) bool {
 	return !f.Done && now.Sub(f.heardAt) > patience
 }
 
+// Discount leaves a pause of this process out of the backup's silence.
+func (f *Fetcher) Discount(now unit.Mono, pause time.Duration) {
+	f.heardAt = min(now, f.heardAt.Add(pause))
+}
+
 // Flush asks for the next chunk or polls when that is due, and returns when to call it again.
 func (f *Fetcher) Flush(now unit.Mono, e env.Env) unit.Mono {
 	if f.Done {

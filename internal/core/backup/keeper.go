@@ -55,6 +55,7 @@ type stored struct {
 	unsavedBytes int
 	owed         *wire.Attempt // This stream waits to hear that the whole copy is synced.
 	runsUntil    unit.Mono     // Its edge counts as running, with a log of its own that has all of this, until then.
+	called       bool          // Its edge has been asked whether it still runs.
 	starvedAt    unit.Mono     // From then on it counts as stopped for want of room. It is zero while it has some.
 
 	unread, rereading bool // The disk has yet to give the copy's end, and has been asked again.

@@ -11,10 +11,32 @@ import (
 
 // noteOwner takes a shipment for a sign of life, unless it ends the log or comes from a run that has yet to read the copy.
 func (s *stored) noteOwner(now unit.Mono, m *wire.Ship) {
-	s.runsUntil = 0
+	s.runsUntil, s.called = 0, false
 	if m.Fed {
 		s.runsUntil = now.Add(2 * idlePeriod)
 	}
+}
+
+// Leave begins a stop. From now on an edge counts as running only if it says so again, which each is asked to do.
+func (k *Keeper) Leave(now unit.Mono) {
+	for _, owner := range slices.Sorted(maps.Keys(k.copies)) {
+		if s := k.copies[owner]; now < s.runsUntil {
+			s.runsUntil, s.called = 0, k.keeps(owner)
+			r := k.receipt(s, wire.Attempt{})
+			r.Leaving = true
+			k.env.Send(owner, r)
+		}
+	}
+}
+
+// Calling reports whether an edge has yet to answer Leave.
+func (k *Keeper) Calling() bool {
+	for _, s := range k.copies {
+		if s.called {
+			return true
+		}
+	}
+	return false
 }
 
 // Orphan finds an edge whose copy this node keeps, and which is not known to run. Its disk may be gone, and the other copy too.

@@ -111,6 +111,9 @@ func (s *Shipper) target(node unit.NodeID) *target {
 // Hear takes a backup's receipt. If it returns true, the stream is stopped until Clear.
 func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stopped bool) {
 	t := s.target(from)
+	if t != nil && r.Leaving {
+		t.askAt = now
+	}
 	if t == nil || r.Attempt != (wire.Attempt{Run: s.run, N: t.attempt}) {
 		return false
 	}
@@ -362,8 +365,10 @@ func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 }
 
 func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool) {
+	// While a steward is away, a new run releases nothing until a backup has synced one of its frames.
+	begins := t.knew && len(parts) > 0 && parts[len(parts)-1].End.Run != t.sent.Run
 	s.env.Send(t.node, &wire.Ship{
-		Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished,
+		Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished || begins,
 		Fed: s.vouched && t.cleared && !s.finished,
 	})
 	for _, p := range parts {

@@ -33,12 +33,36 @@ func (r *restorer) behind() bool {
 		return true
 	}
 	for node, o := range r.offered {
-		now, f := r.clock.Mono(), r.fetcher(node)
+		now, f := r.clock.Mono().Add(-r.pause()), r.fetcher(node)
 		if !o.stalls && r.wants(node, o.end) && (f == nil && now.Sub(o.at) < offerLasts || f != nil && r.coming(now, f)) {
 			return true
 		}
 	}
 	return false
+}
+
+// pause returns how long the process has just been paused for, or zero. It could hear no backup meanwhile.
+func (r *restorer) pause() time.Duration {
+	if gap := r.clock.Mono().Sub(r.wokeAt); r.wokeAt != 0 && gap > longestIdle {
+		return gap
+	}
+	return 0
+}
+
+// discountPause is called in each step. It leaves a pause out of the backups' silences, and returns it.
+func (r *restorer) discountPause(now unit.Mono) time.Duration {
+	pause := r.pause()
+	if r.wokeAt = now; pause == 0 {
+		return 0
+	}
+	for _, f := range r.fetchers {
+		f.Discount(now, pause)
+	}
+	for node, o := range r.offered {
+		o.at = min(now, o.at.Add(pause))
+		r.offered[node] = o
+	}
+	return pause
 }
 
 // mayHaveBeenBehind reports whether a process that has just resumed its run has yet to hear from a backup that the last one had not read.

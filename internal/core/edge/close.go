@@ -38,7 +38,7 @@ type closing struct {
 	begun    bool // The run is on its way to a close record.
 	begunAt  unit.Mono
 	hasty    bool      // It waits for no backup.
-	told     bool      // The stewards have been told of a close that the disk has not saved.
+	tellAt   unit.Mono // The stewards are next told then of a close that the disk has not saved.
 	sealedAt unit.Mono // The record was written then.
 	from     unit.Time // The true time was no earlier then.
 	until    unit.Time // The last reservation expires then.
@@ -89,6 +89,7 @@ func (e *Edge) sealAt(now unit.Mono) unit.Mono {
 func (e *Edge) seal(now unit.Mono) {
 	e.recovery.Seal()
 	e.writeFrame(now, false)
+	e.ship()
 	e.log.Seal()
 	e.shipper.Finish()
 	e.closing.sealedAt, e.closing.from, e.closing.until = now, e.clock.Earliest(), e.clock.Now()
@@ -124,11 +125,7 @@ func (e *Edge) flushClosed(now unit.Mono) unit.Mono {
 	if !e.closing.begun {
 		return unit.Never
 	}
-	if e.logStalled() && e.log.Sealed() && !e.closing.told {
-		e.closing.told = true
-		e.quota.announceClose()
-	}
-	return min(e.shipper.Flush(now), e.quota.flushOffers(now), e.log.Watch(now))
+	return min(e.announceClose(now), e.shipper.Flush(now), e.quota.flushOffers(now), e.log.Watch(now))
 }
 
 // Sealed reports whether the run has written its last frame.

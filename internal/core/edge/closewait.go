@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"headroom/internal/core/backup"
+	"headroom/internal/core/unit"
 )
 
 // A stop needs only one backup to take its close, and a start inherits a closed copy only before it is vouched for. So a new
@@ -13,8 +14,22 @@ import (
 // closedCopyWait has an end because nothing is renewed meanwhile, and the backup may be gone for good.
 const closedCopyWait = 30 * time.Second
 
-// announceClose stands in for the offers, which cannot leave while the disk saves nothing.
-func (q *quota) announceClose() {
+const announcePeriod = 500 * time.Millisecond
+
+// announceClose stands in for the offers, which cannot leave while the disk saves nothing. It is repeated for
+// leaders that come later, and returns when to call it again.
+func (e *Edge) announceClose(now unit.Mono) unit.Mono {
+	if !e.logStalled() {
+		return unit.Never
+	}
+	if now >= e.closing.tellAt {
+		e.closing.tellAt = now.Add(announcePeriod)
+		e.quota.sayClosed()
+	}
+	return e.closing.tellAt
+}
+
+func (q *quota) sayClosed() {
 	for _, a := range q.accounts {
 		hello := q.hello(a)
 		hello.Closed = q.recovery.Head().Run

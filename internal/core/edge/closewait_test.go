@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/world"
 )
 
@@ -38,6 +40,12 @@ func TestANewFolderWaitsForTheOnlyBackupThatHasItsClose(t *testing.T) {
 		"much later":              {world.Healthy, func(c *cluster) { c.Run(25 * time.Second) }},
 		"the old disk had failed": {world.Full, func(c *cluster) { c.Run(25 * time.Second) }},
 		"the process crashes":     {world.Healthy, func(c *cluster) { c.Run(2 * time.Second); c.Machines[0].Kill(); c.start(0) }},
+		"the process is paused": {world.Healthy, func(c *cluster) {
+			c.Run(2 * time.Second)
+			c.Machines[0].Pause()
+			c.Run(35 * time.Second)
+			c.Machines[0].Resume()
+		}},
 		"the stewards are late too": {world.Healthy, func(c *cluster) {
 			for _, m := range c.Machines[1:] {
 				c.cutOff[m.ID] = m.ID != c.node(0).Plan().Nodes[0].Backups[0]
@@ -58,6 +66,23 @@ func TestANewFolderWaitsForTheOnlyBackupThatHasItsClose(t *testing.T) {
 				t.Errorf("it is %s, with %d fences and %d of 2 events", v.Stage, len(v.Fences), len(events))
 			}
 		})
+	}
+}
+
+func TestACloseThatNoDiskSavesIsAnnouncedAgain(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	c.must(0, c.reserve("tv", mbps))
+	c.cutOff[c.node(0).Plan().Nodes[0].Backups[0]] = true
+	blocked, times := c.Net.Blocked, map[time.Duration]bool{}
+	c.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		if hello, ok := m.(*wire.Hello); ok && hello.Closed != 0 {
+			times[c.Now().Truncate(time.Second)] = true
+		}
+		return blocked(from, to, m)
+	}
+	c.Machines[0].Disk.SetHealth(world.Full)
+	if c.stopCleanly(); len(times) < 3 {
+		t.Errorf("a new leader hears of the close only at %v", times)
 	}
 }
 

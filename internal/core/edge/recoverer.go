@@ -171,6 +171,9 @@ func (r *recoverer) hearChunk(from unit.NodeID, m *wire.Chunk) {
 
 // flush does what waits on the clock and the backups, and returns when to look again.
 func (r *recoverer) flush(now unit.Mono) unit.Mono {
+	if pause := r.copies.discountPause(now); r.waitFrom != 0 {
+		r.waitFrom = r.waitFrom.Add(pause)
+	}
 	r.machine.Back(r.backing())
 	if r.machine.Unbounded() && r.edge.heardEveryFence() {
 		r.machine.Bound()

@@ -25,6 +25,7 @@ type restorer struct {
 	askAt    unit.Mono           // The former backups that are not spent are asked for their copies then.
 	ordered  func() bool         // An operator's order about the restored reservations stands, and must not meet any more of them.
 	marked   unit.Mark           // A run on this machine got this far in this boot.
+	wokeAt   unit.Mono           // The process was last seen to run then.
 }
 
 // takenCopy is a copy that has been read. The lineage says so only of a whole one. Any other stands for no copy

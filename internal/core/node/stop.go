@@ -22,6 +22,7 @@ func (n *Node) Stop() {
 	if !n.duty.stopping {
 		n.duty.stopping, n.stopAt = true, n.clock.Mono().Add(handOverPatience)
 		n.host.Leave()
+		n.keeper.Leave(n.clock.Mono())
 	}
 }
 
@@ -57,7 +58,7 @@ func (n *Node) stop() unit.Mono {
 	if !n.duty.stopping {
 		return unit.Never
 	}
-	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared()) {
+	if n.clock.Mono() < n.stopAt && (!n.handedOver() || !n.host.Spared() || n.keeper.Calling()) {
 		return n.stopAt
 	}
 	if until := n.stopAt.Add(rejoinPatience); n.clock.Mono() < until && !n.closing && !n.alone && n.host.Replacing() {

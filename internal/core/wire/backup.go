@@ -46,6 +46,7 @@ type Receipt struct {
 	SyncedWhole bool // What is synced has all of it up to Synced.
 	Refused     bool
 	Full        bool // The backup takes no parts for now: its disk is behind, or its copy is being fetched.
+	Leaving     bool // The backup is stopping, and wants a Ship as a sign of life.
 }
 
 // FormerCopy is a former backup's word that it still has a copy, and where that ends.

@@ -113,7 +113,8 @@ func TestKnownIssueACloseThatNoDiskHasIsLostAtAReboot(t *testing.T) {
 }
 
 // losePowerInClose cuts a stop short while a write waits for the disk, and reports whether the next start is in doubt.
-func (e *estranged) losePowerInClose() bool {
+// Some backups answer that start late.
+func (e *estranged) losePowerInClose(late ...unit.NodeID) bool {
 	m := e.Machines[e.id]
 	m.Disk.SetHealth(world.Full)
 	e.Ask(e.id, e.request("out", unit.Mbps, time.Minute), nil)
@@ -122,9 +123,9 @@ func (e *estranged) losePowerInClose() bool {
 	e.Run(200 * time.Millisecond)
 	m.PowerOff()
 	m.Disk.SetHealth(world.Healthy)
-	e.away = nil
+	e.away = late
 	e.restart()
-	e.settle()
+	e.withBoth()
 	return e.Status(e.id).GetProof() == "none"
 }
 
@@ -144,6 +145,6 @@ func TestKnownIssueACloseThatOnlyOneBackupHasFencesATrustedDisk(t *testing.T) {
 		e := s.estrange()
 		e.viewers(e.id, 1)
 		e.onlyWith(0)
-		e.knownIssue(e.losePowerInClose(), "the start is in doubt")
+		e.knownIssue(e.losePowerInClose(e.keepers[0]), "the start is in doubt")
 	})
 }

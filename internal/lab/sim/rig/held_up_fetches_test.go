@@ -98,3 +98,26 @@ func (e *estranged) dipDuringRead(by time.Duration) *narrowLine {
 	}
 	return line
 }
+
+func TestAPauseDuringAReadUndoesNoRelease(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		ids := e.audience(e.id, 2000)
+		e.settle()
+		e.onlyWith(1)
+		e.release(ids[0])
+		e.settle()
+		e.wipe(e.id)
+		e.dipDuringRead(30 * time.Second)
+		e.Start(e.id)
+		e.Run(5 * time.Second)
+		e.Machines[e.id].Pause()
+		e.Run(20 * time.Second)
+		e.Machines[e.id].Resume()
+		for range 100 {
+			if e.Run(100 * time.Millisecond); e.ask(e.id, call.Request{Op: call.Extend, ID: ids[0], TTL: eveningTTL}).Outcome == call.OK {
+				e.fatalf("a release is undone while the copy that holds it is being read")
+			}
+		}
+		e.expectEnded(ids[0])
+	})
+}

@@ -27,6 +27,7 @@ func TestABackupThatStopsSaysIfItsEdgeIsNotRunning(t *testing.T) {
 		"the edge is idle":    {func(s *stage, _ unit.NodeID) { s.Run(time.Minute) }, false},
 		"it has stopped":      {(*stage).stop, true},
 		"it is dead":          {func(s *stage, id unit.NodeID) { s.Machines[id].PowerOff(); s.Run(15 * time.Second) }, true},
+		"it has just died":    {func(s *stage, id unit.NodeID) { s.Machines[id].PowerOff(); s.Run(time.Second) }, true},
 		"it has lost power":   {func(s *stage, id unit.NodeID) { s.Machines[id].PowerOff(); s.Start(id); s.Run(time.Minute) }, false},
 		"it has a new folder": {func(s *stage, id unit.NodeID) { s.swapDisk(id); s.awaitCaughtUp(id) }, false},
 	} {
