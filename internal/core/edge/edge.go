@@ -48,6 +48,7 @@ type Edge struct {
 	disk      diskTrust
 	recoverer recoverer
 	orders    orderWork
+	unsure    unsurePass
 	closing   closing
 	leap      leap
 

@@ -33,7 +33,10 @@ func endedIDOf(k book.Key) endedID { return endedID(k[1]) }
 func holderIDOf(k book.Key, r call.Revision) endedID { return endedID(k[0] ^ r.Life()) }
 
 // unsureIDOf is for an ending that, at the same stamp as the id's own, says that the id's tombstone is that of an expiry which a rival run may have moved.
-func unsureIDOf(k book.Key) endedID { return endedID(^k[1]) }
+func unsureIDOf(k book.Key) endedID { return endedIDOf(k).counterpart() }
+
+// counterpart leads from an id's own ending to that one, and back.
+func (id endedID) counterpart() endedID { return ^id }
 
 type ending struct {
 	id endedID

@@ -167,7 +167,9 @@ func (e *Edge) recover(now unit.Mono) unit.Mono {
 	e.records.forgetSpentEndings()
 	e.advance(&e.orders.forfeit)
 	e.finishFenceEnd()
-	return e.recoverer.flush(now)
+	wake := e.recoverer.flush(now)
+	e.confirmExpiries()
+	return wake
 }
 
 func (e *Edge) adopt(theirs *image) (own state) {
