@@ -17,3 +17,5 @@ A limit that is really new must count all quota that no edge can account for. `a
 **Cost.** Without `--yes`, an `apply` that starts a limit asks every edge for its use. It also stops for a silent edge that holds nothing, and for frozen quota that would fit. No format changes.
 
 **What is left.** An operator who confirms such a change can still lose the sessions.
+
+A model tester of this fix found that a steward with no leader hid its frozen quota from the question (`leaderless-steward-hides-frozen-limit.py`). `apply` now asks then too. `TestApplyAsksBeforeANewLimitOnALinkWhoseBooksItCannotRead` failed before.

@@ -9,6 +9,7 @@
 **Fix** (`edge/commit.go`). An unsynced frame goes to the backups only together with the close record, or with a refill that the close needs.
 
 **Test.** `TestAPowerLossWhileACloseWaitsForABackupFencesNoTrustedDisk` fails without the fix. The script holds. There is no cost.
+The first fix missed a frame that is begun during the close, as another model tester showed (`frame-after-sigterm-outruns-disk.py`). `TestAFrameThatIsBegunDuringACloseWaitsForTheDiskToo` failed with it.
 
 **What is left.** The first form of that test failed even with the fix, because its backup had been silent for so long that the close did not wait. The close then reached only the other backup, and the next start was in doubt.
 With the close on both backups it is not. The start goes by the first backup to answer. To wait for all of them would delay every start beside a dead backup, and was not tried.

@@ -26,13 +26,14 @@ func (p *proposal) blindLimits(unheard []string) []string {
 		silent[name] = true
 	}
 	for _, l := range p.newlyLimited() {
-		if p.frozen[l] > 0 || slices.ContainsFunc(p.old.Links[l].Holders(), func(id unit.NodeID) bool { return silent[p.old.Nodes[id].Name] }) {
+		mayBeFrozen := p.frozen[l] > 0 || slices.Contains(p.unheard, p.old.Links[l].Steward)
+		if mayBeFrozen || slices.ContainsFunc(p.old.Links[l].Holders(), func(id unit.NodeID) bool { return silent[p.old.Nodes[id].Name] }) {
 			names = append(names, p.next.Links[l].Name)
 		}
 	}
 	if len(names) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("It starts a new class limit on %s, where quota is frozen or an edge did not answer. "+
+	return []string{fmt.Sprintf("It starts a new class limit on %s, where quota may be frozen or an edge did not answer. "+
 		"All of that quota will count towards the limit, whatever its class, so sessions may find no room to renew, and end.", someOf(names))}
 }

@@ -44,3 +44,13 @@ func TestApplyAsksBeforeANewLimitCountsQuotaOfUnknownClass(t *testing.T) {
 		}
 	}
 }
+
+func TestApplyAsksBeforeANewLimitOnALinkWhoseBooksItCannotRead(t *testing.T) {
+	p := &proposal{
+		old:  placement.Found(parseTopology(t, oneEdge), "test"),
+		next: placement.Found(parseTopology(t, oneEdge+"classes: [{id: call}, {id: tv, up_to: 30%}]"), "test"),
+	}
+	if p.unheard = append(p.unheard, p.old.Links[0].Steward); len(p.blindLimits(nil)) == 0 {
+		t.Error("it asks nothing")
+	}
+}

@@ -77,13 +77,14 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 	}
 	e.planCompaction(now)
 	e.shipper.Hurry(e.compaction.hurried)
+	refills := e.closing.begun && e.compactionNeeded(now)
 	if e.closing.begun {
 		at := e.sealAt(now)
 		if now >= at {
 			e.seal(now)
 			return now
 		}
-		if wake = min(wake, at); e.log.Busy() && !e.compactionNeeded(now) {
+		if wake = min(wake, at); e.log.Busy() && !refills {
 			return wake
 		}
 	}
@@ -94,7 +95,9 @@ func (e *Edge) commit(now unit.Mono) unit.Mono {
 		return min(wake, at)
 	}
 	e.wroteAt = now
-	e.writeFrame(now, e.compaction.phase != resting)
+	if e.writeFrame(now, e.compaction.phase != resting); refills {
+		e.ship()
+	}
 	e.planCompaction(now)
 	if e.closing.begun {
 		return now
@@ -118,9 +121,6 @@ func (e *Edge) writeFrame(now unit.Mono, compacting bool) {
 	f := e.log.Write(now, base, trim)
 	e.compaction.count(f)
 	e.inFlight, e.unshipped = append(e.inFlight, head), wire.Part{End: head, Frame: f}
-	if e.closing.begun {
-		e.ship()
-	}
 }
 
 // markPosition notes in the boot mark how far a run that can admit has got. A later start of

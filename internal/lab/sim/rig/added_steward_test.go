@@ -138,3 +138,16 @@ func TestOneFounderDoesNotRecoverOnTheWordOfTwoThatCannotSave(t *testing.T) {
 		s.expectLeader(id)
 	})
 }
+
+func TestKnownIssueANewStewardOfThreeWaitsForAFounderThatHasJustDied(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		id, next, founders := s.addedSteward()
+		s.Machines[founders[2]].PowerOff()
+		s.propose(next)
+		s.Run(time.Minute)
+		_, _, led := s.Leader(id)
+		s.knownIssue(!led, "two founders of three have no leader")
+		s.Start(founders[2])
+		s.expectLeader(id)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"headroom/internal/core/call"
+	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
 	"headroom/internal/lab/sim/rig"
@@ -135,6 +136,28 @@ func TestAPowerLossWhileACloseWaitsForABackupFencesNoTrustedDisk(t *testing.T) {
 		e.viewers(e.id, 1)
 		e.settle()
 		if e.away = e.keepers[1:]; e.losePowerInClose() {
+			e.fatalf("the start is in doubt: %s", e.Check.Edge(e.id).Start)
+		}
+	})
+}
+
+func TestAFrameThatIsBegunDuringACloseWaitsForTheDiskToo(t *testing.T) {
+	evening(t, plan.TrustAlways, func(s *stage) {
+		e := s.estrange()
+		id, m := e.viewers(e.id, 1)[0], e.Machines[e.id]
+		e.settle()
+		quick := e.Sync
+		e.away, e.Sync = e.keepers[1:], world.Span{Min: 150 * time.Millisecond}
+		for range 2 { // The second waits for the first one's frame.
+			e.Ask(e.id, call.Request{Op: call.Extend, ID: id, TTL: eveningTTL}, nil)
+			e.Run(5 * time.Millisecond)
+		}
+		m.Stop(nil)
+		e.Run(425 * time.Millisecond) // A frame takes two syncs on a trusted disk.
+		m.Crash(func(disk.LogID, int) int { return 0 })
+		e.away, e.Sync = nil, quick
+		e.restart()
+		if e.settle(); e.Status(e.id).GetProof() == "none" {
 			e.fatalf("the start is in doubt: %s", e.Check.Edge(e.id).Start)
 		}
 	})
