@@ -15,7 +15,6 @@ That margin alone changed little, because the edge's reserve could pass the clai
 On real processes, one, two or three edges on 32 MiB each admitted until refused and then renewed ten times. No copy ran out of room in nine runs, and no renewal was refused. With a margin of an eighth, a disk stopped saving for a while in one run of six.
 
 **Cost.** On those disks one busy edge admits 38,000 reservations, where it admitted 76,000. Three admit about 24,000 each, where they admitted 32,000. Beside two quiet logs, a copy stops at two thirds of the disk.
-An edge [now plans for less](bug-uneven-regions-wedge-copies.md).
 
 **Tests.** Each was seen to fail with its rule taken out: `TestACopyLeavesQuietLogsHalfOfAnEqualPart`, `TestAnEdgePlansForLessThanItsCopyGetsOnAnEqualDisk` and `TestAnEdgeGetsItsPartFromTheSparesOfACopy`.
 `TestTheEdgeIsToldWhatTheCopiesAreLikelyToNeed` now expects the margin. In the script, the edge takes its 10,000.

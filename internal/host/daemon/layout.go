@@ -10,11 +10,7 @@ import (
 )
 
 func layoutOf(p *plan.Plan, self unit.NodeID) wal.Layout {
-	l := wal.Layout{Copies: copiesAt(p, self)}
-	for _, backup := range p.Nodes[self].Backups {
-		l.Crowd = max(l.Crowd, 1+len(copiesAt(p, backup)))
-	}
-	return l
+	return wal.Layout{Copies: copiesAt(p, self)}
 }
 
 func copiesAt(p *plan.Plan, keeper unit.NodeID) (copies []disk.LogID) {

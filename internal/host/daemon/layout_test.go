@@ -16,9 +16,8 @@ func TestTheLayoutOfADiskFollowsThePlan(t *testing.T) {
 		{Backups: []unit.NodeID{1, 4}}, {Backups: []unit.NodeID{1}, FormerBackups: []unit.NodeID{3}},
 	}}
 	for self, want := range map[unit.NodeID]wal.Layout{
-		0: {Crowd: 4},
-		2: {},
-		3: {Copies: []disk.LogID{{Kind: disk.Backup, N: 0}, {Kind: disk.Backup, N: 1}}, Crowd: 4},
+		0: {},
+		3: {Copies: []disk.LogID{{Kind: disk.Backup, N: 0}, {Kind: disk.Backup, N: 1}}},
 	} {
 		if got := layoutOf(p, self); !reflect.DeepEqual(got, want) {
 			t.Errorf("node %d has %+v", self, got)

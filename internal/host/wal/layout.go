@@ -9,7 +9,6 @@ import (
 // Layout is what the plan says of the logs that share disks.
 type Layout struct {
 	Copies []disk.LogID // The node is to keep these. Any other copy is a former one.
-	Crowd  int          // So many logs share the disk of the edge's most crowded backup.
 }
 
 // SetLayout has the logs share the disk by a new plan. It never waits for the disk, and drops no frame.
@@ -18,15 +17,6 @@ func (s *Store) SetLayout(l Layout) {
 	s.neighbours.layout = &l
 	s.neighbours.mu.Unlock()
 	s.neighbours.tell(nil)
-}
-
-func (n *neighbours) crowd() int {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.layout == nil {
-		return 0
-	}
-	return n.layout.Crowd
 }
 
 func (l *Layout) omits(id disk.LogID) bool {

@@ -11,7 +11,7 @@ import (
 
 // The edge's log and the copies of other edges' logs share a disk, and each must write before it frees anything.
 // So each has a claim to the room that it is likely to need, or to an equal part if the disk has not that much.
-// No log makes spares beyond an equal part, and those beyond a claim are given up to a log that cannot go on.
+// No log takes another's claim for spares, and those beyond a claim are given up to a log that cannot go on.
 // What a log has written cannot be taken back, so half of an equal part is kept for each, however quiet it is.
 // A former copy is not going to grow, so it has no claim and keeps no spares.
 
@@ -146,30 +146,29 @@ func (n *neighbours) outlookOf(p *pool, free int) outlook {
 	for _, h := range holdings {
 		room += h.owned
 	}
-	divide(holdings, room)
+	if !p.isCopy && len(holdings) > 1 {
+		o.claimed = max(room, 0) / copiesMargin
+	}
+	divide(holdings, room-o.claimed)
 	least := leastOf(room, len(holdings))
 	var own holding
 	for _, h := range holdings {
 		if h.pool == p {
 			own = h
-		} else {
-			o.kept += h.lacks(least)
+			continue
 		}
+		o.claimed += h.lacks(h.claim)
+		o.kept += h.lacks(least)
 	}
 	if own.pool == nil { // It is a former copy.
-		o.claimed, o.most = o.kept, 0
+		o.most = 0
 		return o
-	}
-	part := room / len(holdings)
-	// An edge cannot see how busy the other logs at its backups are, so it plans for no more than an equal part there.
-	if logs := max(len(holdings), n.crowd()); !p.isCopy && logs > 1 {
-		part = (room - room/copiesMargin) / logs
 	}
 	if yields {
 		o.most = own.claim
 	}
-	// Another log may have written more than its part, so that the rest do not all fit. If each put the others first, none would go on.
+	// Another log may have written more than its claim, so that the rest do not all fit. If each put the others first, none would go on.
 	o.kept = max(min(o.kept, o.free-own.lacks(least)), 0)
-	o.claimed = max(o.free-own.lacks(part), o.kept)
+	o.claimed = max(min(o.claimed, o.free-own.lacks(own.claim)), o.kept)
 	return o
 }

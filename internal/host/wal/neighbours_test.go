@@ -105,9 +105,6 @@ func TestTheEdgeIsToldWhatTheCopiesAreLikelyToNeed(t *testing.T) {
 	})
 }
 
-// plannedOfThree is what an edge plans for beside two copies, on a disk of 24 MiB.
-const plannedOfThree = 6 << 20
-
 func TestAnEdgePlansForLessThanItsCopyGetsOnAnEqualDisk(t *testing.T) {
 	logs := []disk.LogID{edgeLog, backupLog, {Kind: disk.Backup, N: 8}}
 	var planned, copied int
@@ -127,7 +124,7 @@ func TestAnEdgePlansForLessThanItsCopyGetsOnAnEqualDisk(t *testing.T) {
 		u.give(backupLog, 32<<20)
 		copied = u.saved() * 32 << 10
 	})
-	if planned > copied*7/8 || planned > plannedOfThree || planned < plannedOfThree*31/32 {
+	if planned > copied*7/8 || planned < copied/2 {
 		t.Errorf("the edge plans for %d bytes, and a copy saves %d", planned, copied)
 	}
 }
@@ -140,7 +137,7 @@ func TestAnEdgeGetsItsPartFromTheSparesOfACopy(t *testing.T) {
 		u.Write(backupLog, disk.Frame{Base: true, Trim: true})
 		u.Write(edgeLog, disk.Frame{Reserve: 48 << 20})
 		time.Sleep(time.Minute)
-		if space := u.Space(edgeLog); space.Spare-space.Claimed < plannedOfThree*31/32 {
+		if space := u.Space(edgeLog); space.Spare-space.Claimed < 6<<20 {
 			t.Errorf("the edge has %+v", space)
 		}
 	})

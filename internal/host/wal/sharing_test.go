@@ -117,44 +117,53 @@ func TestAFormerCopyKeepsAndSavesItsFrames(t *testing.T) {
 	})
 }
 
-func TestAllThatEdgesPlanForFitsABackupsEqualDisk(t *testing.T) {
-	onSharedDisks(t, func(t *testing.T, r *rand.Rand, fs *memFS, backup *user, copies []disk.LogID) {
-		backup.keep(copies)
-		for _, log := range copies {
-			equal := newMemFS(1)
-			equal.space = fs.space
-			edge := openAs(t, equal, "data")
-			theirs := copies[:r.IntN(len(copies)+1)]
-			edge.keep(theirs)
-			edge.SetLayout(Layout{Copies: theirs, Crowd: 1 + len(copies)})
-			planned := edge.plansFor()
-			edge.mustClose(t)
-			if r.IntN(4) == 0 {
-				backup.plansFor()
-			}
-			backup.saved()
-			if given, saved := backup.give(log, planned*9/8), backup.saved(); saved != given || planned < sharedRoom/2/(1+len(copies)) {
-				t.Fatalf("of %d edges, one plans for %d bytes, and its copy saves %d of %d frames", len(copies), planned, saved, given)
-			}
+var twoCopies = []disk.LogID{{Kind: disk.Backup, N: 0}, {Kind: disk.Backup, N: 1}}
+
+// planned is how much more the edge would write to its log.
+func (u *user) planned() int { return u.Space(edgeLog).Spare - u.Space(edgeLog).Claimed }
+
+// An edge drops the events that do not fit what it plans for, even those that an earlier release saved.
+func TestAnEdgePlansForTheRoomThatQuietCopiesLeave(t *testing.T) {
+	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
+		u.Write(edgeLog, disk.Frame{Base: true})
+		u.keep(twoCopies)
+		if planned := u.planned(); planned <= sharedRoom/3 {
+			t.Errorf("the edge plans for %d bytes of %d", planned, sharedRoom)
 		}
 	})
 }
 
-// plansFor has the edge's log take all that it can, and returns how much the edge would then write.
-func (u *user) plansFor() int {
-	u.Write(edgeLog, disk.Frame{Reserve: 2 * sharedRoom})
-	time.Sleep(time.Minute)
-	return u.Space(edgeLog).Spare - u.Space(edgeLog).Claimed
+func TestAnEdgeGetsAReserveBeyondAnEqualPartBesideQuietCopies(t *testing.T) {
+	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
+		const reserve = sharedRoom * 3 / 8
+		u.keep(twoCopies)
+		u.Write(edgeLog, disk.Frame{Base: true, Reserve: reserve})
+		time.Sleep(time.Minute)
+		if spares := u.spares(edgeLog); spares < reserve {
+			t.Errorf("the edge asks for %d bytes, and gets %d", reserve, spares)
+		}
+	})
 }
 
-func TestKnownIssueALogThatHasGrownKeepsItsSizeWhenItsBackupsGetMoreLogs(t *testing.T) {
-	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, u *user) {
-		u.SetLayout(Layout{Crowd: 3})
-		u.plansFor()
-		u.SetLayout(Layout{Crowd: 6})
-		if planned := u.plansFor(); planned <= sharedRoom/6 {
-			t.Fatalf("the edge plans for %d bytes, so this is no longer a known issue", planned)
+// Three edges of one region have the same backups, and the copies on their own disks are quiet.
+func TestKnownIssueEdgesPlanForMoreThanFitsACrowdedBackupsEqualDisk(t *testing.T) {
+	var planned int
+	onDiskOf(t, sharedRoom, func(_ *testing.T, _ *memFS, edge *user) {
+		edge.Write(edgeLog, disk.Frame{Base: true})
+		edge.keep(twoCopies)
+		planned = edge.planned()
+	})
+	onDiskOf(t, sharedRoom, func(t *testing.T, _ *memFS, backup *user) {
+		copies, given := append([]disk.LogID{{Kind: disk.Backup, N: 2}}, twoCopies...), 0
+		backup.Write(edgeLog, disk.Frame{Base: true})
+		backup.keep(copies)
+		backup.saved()
+		for _, log := range copies {
+			given += backup.give(log, planned)
 		}
-		t.Log("expected to fail: the edge plans for more than an equal part of its backups' disks")
+		if backup.saved() == given {
+			t.Fatal("the copies save all that their edges plan for, so this is no longer a known issue")
+		}
+		t.Log("expected to fail: a copy stops on a disk as large as its edge's")
 	})
 }
