@@ -128,3 +128,25 @@ func TestReleasesLeaveACompactionTheSpaceThatItNeeds(t *testing.T) {
 	c.Run(time.Second)
 	fitted()
 }
+
+// The backups pace its compaction, and nothing paces the callers. Its copies on disks of the same size can then stop.
+func TestKnownIssueALogOutgrowsItsPartUnderLargeBatches(t *testing.T) {
+	const size, part = 32 << 20, 10 << 20
+	c := startCluster(t, network{edges: 3}, 256<<20, 1)
+	c.watchDisk(&disk.Space{Spare: size, Claimed: size - part})
+	var renewals []call.Request
+	for len(renewals) < 1000 {
+		for _, id := range c.batch() {
+			renewals = append(renewals, call.Request{Op: call.Extend, ID: id, TTL: hour})
+		}
+	}
+	longest := 0
+	for some := range slices.Chunk(slices.Repeat(renewals, 40), 250) {
+		c.askAll(0, some...)
+		longest = max(longest, c.logBytes())
+	}
+	if longest <= part {
+		t.Fatalf("the log takes %d bytes at most, so this is no longer a known issue", longest)
+	}
+	t.Log("expected to fail: the log takes room that is for the copies")
+}
