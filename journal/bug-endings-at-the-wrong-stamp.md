@@ -8,7 +8,7 @@ A stamp names a frame of the log, so the changes of one frame share it. Yet [end
 | --- | --- | --- | --- |
 | `regained-successor-lost-in-merge.py` | 20 of 20 successors that had regained their ids were lost when a stale copy came first. | The former holder's end had the successor's stamp, and a merge took it before the entry. | It is one frame earlier. For older logs' sake, a merge also takes no ending early that would end the copy's own entry. |
 | `same-frame-release-is-regained.py`, `two-releases-cancel.py` | A released session was regained after a power loss. | The holder's ending and the id's had one stamp, which reads as overdue. | An end that the edge makes itself is marked as confirmed. |
-| `late-copy-undoes-modify.py` | A reservation that was modified in doubt and ran out came back with its older terms. | It lapsed only at its restored stamp. | One more ending holds the Modify's stamp. It overrules copies, and bars no regain. |
+| `late-copy-undoes-modify.py` | A reservation that was modified in doubt and ran out came back with its older terms. | It lapsed only at its restored stamp. | One more ending held the Modify's stamp. That lost data, and was [undone](bug-a-lapsed-entry-overruled-a-late-copy.md). |
 | `late-copy-undoes-successors-release.py` | A lost successor was released beside a modified former holder, and came back. | That Release recorded nothing. | In doubt it leaves an ending of the holder that it names. |
 | `carried-ignores-old-release.py` | A released reservation that a stale copy restored was modified, ran out and was regained. | The late copy had no ending for so old a release. | A whole copy that reflects the restored stamp and lacks the id confirms the end, as it already did after the lapse. |
 
@@ -23,12 +23,12 @@ A stamp names a frame of the log, so the changes of one frame share it. Yet [end
 
 ## Tests
 
-`core/edge/same_stamp_test.go` has a story for each row, and `TestAReleaseInTheFrameOfARenewalOutlastsAPowerLossDuringARestart` the one with a steward away. They fail without the fix.
-`TestMergesKeepEveryAnswerThroughEpisodesOfDoubt` in `lab/sim/rig` strings such stories together at random, and catches each of the first four rows.
+`core/edge/same_stamp_test.go` has a story for each row but the third, and `TestAReleaseInTheFrameOfARenewalOutlastsAPowerLossDuringARestart` the one with a steward away. They fail without the fix.
+`TestMergesKeepEveryAnswerThroughEpisodesOfDoubt` in `lab/sim/rig` strings such stories together at random, and caught each of the first four rows. It now leaves out the third.
 
 ## Cost
 
-One more ending for each modified restored reservation that lapses, and for each other holder that a Release names in doubt. Like the Release of an unknown id, that one can now be refused for lack of room. The format is the same.
+One more ending for each other holder that a Release names in doubt. Like the Release of an unknown id, that one can now be refused for lack of room. The format is the same.
 
 ## What is left
 

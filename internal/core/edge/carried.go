@@ -13,9 +13,6 @@ func carriedIDOf(k book.Key, entry *book.Entry) endedID {
 	return endedID(k[0] ^ k[1] ^ uint64(entry.Expires))
 }
 
-// modifiedIDOf is for an ending that holds the last change of a carried entry which has lapsed. It overrules a copy's earlier entry, and bars no regain.
-func modifiedIDOf(k book.Key) endedID { return endedID(k[0] + k[1]) }
-
 // noteCarried marks an entry that takes the place of a restored one, if it keeps that one's expiry.
 func (e *Edge) noteCarried(k book.Key, entry, old *book.Entry) {
 	if old.Restored && entry.Expires == old.Expires {

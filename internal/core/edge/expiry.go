@@ -42,7 +42,6 @@ func (e *Edge) lapse(k book.Key, entry book.Entry) {
 	switch {
 	case carried:
 		e.recordOverdue(k, &entry, restored)
-		e.records.recordEnding(ending{modifiedIDOf(k), entry.Stamp}, endedSurely)
 	case entry.Restored:
 		e.recordOverdue(k, &entry, entry.Stamp)
 	case !e.recovery.Confirms(entry.Stamp):

@@ -92,8 +92,7 @@ func (m *merger) endedSince(history *image, id endedID, change lineage.Stamp) bo
 
 // hasEnded reports whether a history has ended an entry's id since its last change, or that reservation alone.
 func (m *merger) hasEnded(history *image, k book.Key, entry *book.Entry) bool {
-	return m.endedSince(history, endedIDOf(k), entry.Stamp) || m.endedSince(history, holderIDOf(k, entry.Revised()), entry.Stamp) ||
-		m.endedSince(history, modifiedIDOf(k), entry.Stamp)
+	return m.endedSince(history, endedIDOf(k), entry.Stamp) || m.endedSince(history, holderIDOf(k, entry.Revised()), entry.Stamp)
 }
 
 func (m *merger) before(a, b lineage.Stamp) bool {

@@ -58,17 +58,6 @@ func TestTwoReleasesInOneFrameAreNoExpiry(t *testing.T) {
 	c.expectOutcome(regaining(held), call.NotFound)
 }
 
-func TestALateCopyUndoesNoModifyOfAReservationThatHasLapsed(t *testing.T) {
-	c := newCluster(t, network{edges: 12})
-	held := c.must(0, c.reserve("tv", 8*mbps, lasting(30*time.Second)))
-	arrive := c.loseDiskWithALateCopy(func() { c.must(0, extending(held)) })
-	c.must(0, rated(held, 2*mbps))
-	c.Run(30 * time.Second)
-	arrive()
-	c.expectOutcome(naming(call.Get, held), call.MaybeLost)
-	c.must(0, regaining(held))
-}
-
 func TestALostSuccessorStaysReleasedBesideAModifiedFormerHolder(t *testing.T) {
 	c := newCluster(t, network{edges: 12})
 	request := c.reserve("tv", 8*mbps, lasting(100*time.Second))

@@ -96,12 +96,22 @@ func (h *forkedHistory) regainOverFormerHolders() {
 func (h *forkedHistory) modifyStaleEntries() {
 	keeper := h.Rand.IntN(2)
 	h.onlyWith(keeper)
-	h.forSome(func(id string) { h.tell(call.Request{Op: call.Extend, ID: id, TTL: time.Hour}) })
+	outlasts := map[string]bool{} // The late copy has these live past their restored expiry, and nobody releases them.
+	h.forSome(func(id string) {
+		outlasts[id] = h.tell(call.Request{Op: call.Extend, ID: id, TTL: time.Hour}).Outcome == call.OK
+	})
 	successors := h.passOnSome()
-	h.loseDisk(1 - keeper)
-	h.forSome(func(id string) { h.tell(call.Request{Op: call.Modify, ID: id, Rate: 500, Wait: time.Second / 2}) })
 	for _, r := range successors {
-		if h.Rand.IntN(2) == 0 {
+		outlasts[r.ID] = h.Rand.IntN(2) == 0
+	}
+	h.loseDisk(1 - keeper)
+	h.forSome(func(id string) {
+		if !outlasts[id] { // For the others, see TestKnownIssueALateCopyUndoesTheModifyOfAReservationThatHasLapsed.
+			h.tell(call.Request{Op: call.Modify, ID: id, Rate: 500, Wait: time.Second / 2})
+		}
+	})
+	for _, r := range successors {
+		if !outlasts[r.ID] {
 			h.tell(call.Request{Op: call.Release, ID: r.ID, Revision: r.Revision})
 		}
 	}

@@ -1,0 +1,103 @@
+package edge_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+)
+
+// In these tests an entry lapses at a carried expiry before a later copy is read. See journal/bug-a-lapsed-entry-overruled-a-late-copy.md.
+
+// eachCarry runs a test with each kind of request that keeps a restored entry's expiry.
+func eachCarry(t *testing.T, test func(c *cluster, held call.Reservation, carry call.Request)) {
+	for name, carry := range map[string]func(call.Reservation) call.Request{
+		"a repeated Extend": func(r call.Reservation) call.Request {
+			return call.Request{Op: call.Extend, ID: r.ID, Revision: r.Revision, Until: r.Expires}
+		},
+		"a Modify": func(r call.Reservation) call.Request { return rated(r, 2*mbps) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{edges: 12})
+			held := c.must(0, c.reserve("tv", 8*mbps, lasting(2*call.DeadTime)))
+			test(c, held, carry(held))
+		})
+	}
+}
+
+func (c *cluster) expectRestoredAs(want call.Reservation) {
+	c.t.Helper()
+	if got := c.must(0, naming(call.Get, want)); got.Rate != want.Rate || got.Expires != want.Expires {
+		c.t.Fatalf("%+v is restored as %+v", want, got)
+	}
+}
+
+func TestALateCopysExtensionOutlastsACarriedExpiry(t *testing.T) {
+	eachCarry(t, func(c *cluster, held call.Reservation, carry call.Request) {
+		arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, extending(held)) })
+		c.must(0, carry)
+		c.Run(2 * call.DeadTime)
+		arrive()
+		c.expectRestoredAs(held)
+		c.endFences(0, true)
+		c.must(0, extending(held))
+	})
+}
+
+func TestALateCopysSuccessorOutlastsAFormerHoldersCarriedExpiry(t *testing.T) {
+	eachCarry(t, func(c *cluster, former call.Reservation, carry call.Request) {
+		var later call.Reservation
+		arrive := c.loseDiskWithALateCopy(func() {
+			c.release(0, former)
+			c.Run(call.DeadTime + 5*time.Second)
+			later = c.must(0, call.Request{Op: call.Reserve, ID: former.ID, Path: "tv", Rate: 5 * mbps, TTL: hour, Wait: time.Second})
+		})
+		c.must(0, carry)
+		c.Run(call.DeadTime)
+		arrive()
+		c.expectRestoredAs(later)
+	})
+}
+
+func TestACopyWithACarriedExpiryEndsNoExtensionThatWasRestoredFirst(t *testing.T) {
+	eachCarry(t, func(c *cluster, held call.Reservation, carry call.Request) {
+		backups := c.node(0).Plan().Nodes[0].Backups
+		arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, extending(held)) })
+		c.must(0, carry)
+		c.Run(2 * call.DeadTime)
+		c.Machines[0].PowerOff()
+		c.cutOff[backups[0]], c.cutOff[backups[1]] = true, false
+		c.wipe(0)
+		c.expectRestoredAs(held)
+		arrive()
+		c.expectRestoredAs(held)
+	})
+}
+
+func TestKnownIssueALateCopyUndoesTheModifyOfAReservationThatHasLapsed(t *testing.T) {
+	c := newCluster(t, network{edges: 12})
+	held := c.must(0, c.reserve("tv", 8*mbps, lasting(30*time.Second)))
+	arrive := c.loseDiskWithALateCopy(func() { c.must(0, extending(held)) })
+	c.must(0, rated(held, 2*mbps))
+	c.Run(30 * time.Second)
+	arrive()
+	if a := c.ask(0, naming(call.Get, held)); a.Outcome != call.OK || a.Reservation.Rate != held.Rate || !a.Reservation.Unconfirmed {
+		t.Fatalf("it reads as %+v, so this is no longer a known issue", a)
+	}
+	c.must(0, regaining(held))
+	t.Log("expected to fail: it is back, as unconfirmed, at the rate from before the Modify")
+}
+
+func TestKnownIssueACarriedExpiryThatHasNotPassedHidesALateCopysExtension(t *testing.T) {
+	eachCarry(t, func(c *cluster, held call.Reservation, carry call.Request) {
+		arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, extending(held)) })
+		c.must(0, carry)
+		arrive()
+		c.Run(2 * call.DeadTime)
+		if a := c.ask(0, extending(held)); a.Outcome != call.MaybeLost {
+			c.t.Fatalf("its renewal gives %+v, so this is no longer a known issue", a)
+		}
+		c.must(0, regaining(held))
+		c.t.Log("expected to fail: it lapses at the restored expiry, and must be regained")
+	})
+}
