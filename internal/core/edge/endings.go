@@ -169,8 +169,11 @@ func (e *Edge) recordEnd(k book.Key, was *book.Entry) {
 // recordHoldersEnd is recordEnd for just one of an id's reservations.
 func (e *Edge) recordHoldersEnd(k book.Key, r call.Revision, was *book.Entry) {
 	id := holderIDOf(k, r)
-	e.records.recordEnding(ending{id, e.recovery.Stamp()}, e.claimEnd(id, was))
+	e.records.recordEnding(ending{id, e.beforeSuccessor()}, e.claimEnd(id, was))
 }
+
+// beforeSuccessor is the stamp for a holder's end. It is the last frame's, since another holder may regain the id in this one.
+func (e *Edge) beforeSuccessor() lineage.Stamp { return lineage.StampAt(e.recovery.Head()) }
 
 // claimEnd returns the claim of an end that this incarnation makes, and notes if that finds no room.
 func (e *Edge) claimEnd(id endedID, was *book.Entry) claim {

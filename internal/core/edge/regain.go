@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
-	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
@@ -121,6 +120,6 @@ func (e *Edge) enderOf(k book.Key) (_ unit.IncarnationID, found bool) {
 
 // evict ends a restored entry whose id a later reservation is regaining. It has not expired, so its release was lost with the disk.
 func (e *Edge) evict(k book.Key, former book.Entry) {
-	e.records.recordEnding(ending{endedIDOf(k), lineage.StampAt(e.recovery.Head())}, endedSurely) // It must come before the successor's stamp.
+	e.records.recordEnding(ending{endedIDOf(k), e.beforeSuccessor()}, endedSurely)
 	e.endLate(k, former, call.Released)
 }

@@ -117,3 +117,23 @@ func TestKnownIssueAModifiedFormerHolderHidesThatItsSuccessorWasLost(t *testing.
 	}
 	t.Log("expected to fail: the successor is told that it has ended")
 }
+
+func TestAReleaseInTheFrameOfASuccessorsRegainIsNoExpiry(t *testing.T) {
+	c := newCluster(t, network{edges: 12, untrusted: true})
+	request := c.reserve("tv", mbps, lasting(hour))
+	former := c.must(0, request)
+	c.Run(time.Second)
+	regain := regaining(c.loseDiskAfter(func() call.Reservation {
+		c.release(0, former)
+		c.Run(2 * call.DeadTime)
+		return c.must(0, request)
+	}))
+	regain.TTL = 30 * time.Second
+	c.Run(2 * call.DeadTime)
+	c.must(0, c.reserve("tv", 16*mbps)) // It fetches the quota.
+	c.Run(time.Second)
+	c.mustInOneFrame(naming(call.Release, former), regain)
+	c.reboot()
+	c.Run(3 * call.DeadTime)
+	c.expectOutcome(regaining(former), call.NotFound)
+}
