@@ -11,7 +11,7 @@ The same happened with three members, if another was dead or had a failed disk.
 That became worse when [a failed disk stopped giving status 1](bug-failed-disk-hides-exit-status.md), which had kept such folders by accident.
 
 **Fix.** The status goes by the roll call that a stopping node already made for its warning: it is 4 unless each of its stewards has shown a majority without it.
-A member that is unfit to lead does not answer a roll call, since its disk may have stalled or it may be stopping too. A field in the answer would say so more plainly, but the fifth release could not read it.
+A member that is unfit to lead does not count in a roll call, since its disk may have stalled or it may be stopping too. At first it gave no answer at all, which [could leave a steward without a leader](bug-draining-member-keeps-a-vote-floor-up.md).
 
 **Cost.** Every stop in a cluster of two exits with 4, as does one beside a member of three that is only restarting. Members that are stopped together take up to 2 s longer. A disk that has failed unnoticed still counts.
 

@@ -118,8 +118,9 @@ func (r *rollCall) hear(m *wire.RaftProbeReply) {
 }
 
 // shirks reports whether a probe may be a roll call, and this replica's vote is not to be counted on.
+// It answers all the same, since a follower may need its log to lower a vote floor.
 func (g *Group) shirks(m *wire.RaftProbe) bool {
-	return !m.Recovering && g.slot.fitness() == Unfit && !g.moved()
+	return !m.Recovering && g.slot.fitness() == Unfit
 }
 
 // present reports whether a member has answered, and knows the same roster. Otherwise it would go by another majority.

@@ -105,7 +105,7 @@ func (g *Group) answerProbe(m *wire.RaftProbe) {
 	}
 	reply := &wire.RaftProbeReply{
 		Route: g.route(m.Route.From), Incarnation: g.incarnation(), Known: g.store.recovery.Incarnations, Cofounder: g.foundedWith(m),
-		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering, Settled: g.slot.testify(g.settled()),
+		Nonce: m.Nonce, Term: g.Term(), Led: g.election.led(), Recovered: g.state != Recovering && !g.shirks(m), Settled: g.slot.testify(g.settled()),
 	}
 	if g.votes() { // Otherwise the others could wait for ever on a log whose holder cannot campaign.
 		reply.Last, reply.Pending = g.store.log.last(), g.pendingRosters()

@@ -180,6 +180,22 @@ func TestAVoteFloorIsLoweredWhenTheLogThatItNamesIsLost(t *testing.T) {
 	c.awaitCommit(3 * time.Second)
 }
 
+// The three that are left all have to answer, and one of them is draining.
+func TestADrainingMemberHelpsToLowerAVoteFloor(t *testing.T) {
+	c := quiet(t)
+	c.tolerant = false
+	c.blocked = func(_, _ unit.NodeID, m wire.Message) bool { return isType(m, pb.MsgApp) }
+	c.nodes[0].handle(c.nodes[0].propose)
+	c.rollBack(c.nodes[2], len(c.nodes[2].frames), shipped) // It learns of an entry that only the leader has.
+	for _, n := range c.nodes[:2] {
+		n.wipe()
+		n.start()
+	}
+	c.changePlan(drain(3))
+	c.blocked, c.proposeEvery = nil, 20*ms
+	c.awaitCommit(5 * time.Second)
+}
+
 // Members that were replaced while they were down must not form a group of their own, even with
 // the help of one that was rolled back to their time.
 func TestFormerMembersDoNotFormAGroup(t *testing.T) {

@@ -154,7 +154,7 @@ type RaftProbeReply struct {
 	Term        unit.Term
 	Last        EntryID // This is the end of the sender's log, or zero unless it is a voter.
 	Led         bool    // The sender has a live leader.
-	Recovered   bool    // The sender is not itself waiting for the end of a recovery probe.
+	Recovered   bool    // The sender is not itself waiting for the end of a recovery probe. To a prober that is not recovering, it also says that its vote can be counted on.
 	Moved       bool    // The sender is on trial after a move, and its log counts as lost.
 	Cofounder   bool    // The sender knew the prober's incarnation before its own log held any entry.
 	Settled     Settled
