@@ -94,7 +94,9 @@ func (t *trial) heal() {
 // awaitOrder demands order, before and after the backups catch up, within one spell of patience. Stewards may change leaders
 // and members meanwhile. An edge may be upset only by a quiet backup, which shows that it is superseded or that its disk is old.
 func (t *trial) awaitOrder() {
-	disorder := func() string { return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.copyUnread()) }
+	disorder := func() string {
+		return cmp.Or(t.Disorder(), t.Weakness(), t.leaverAway(), t.copyUnread(), t.stopUnderWay())
+	}
 	for left := patience; t.Check.Violation() == nil; {
 		began := t.Now()
 		t.await(left, "order", disorder)
@@ -148,6 +150,14 @@ func (t *trial) leaverAway() string {
 		if e := t.Check.Edge(unit.NodeID(id)); n.State == plan.Draining && !e.Ready {
 			return fmt.Sprintf("n%d is leaving, and is not ready: %s", id, e.Waiting)
 		}
+	}
+	return ""
+}
+
+// stopUnderWay names a node that has been told to stop, or is empty. It serves for some seconds more, and then restarts.
+func (t *trial) stopUnderWay() string {
+	if id := slices.IndexFunc(t.Machines, (*world.Machine).Stopping); id >= 0 {
+		return fmt.Sprintf("n%d is still stopping", id)
 	}
 	return ""
 }

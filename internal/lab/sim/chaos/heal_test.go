@@ -71,3 +71,27 @@ func TestOnlyTheEdgeThatAFaultStillSilencesMayCheckInAgain(t *testing.T) {
 		t.Errorf("an edge beside a silenced node gives %v", v)
 	}
 }
+
+// stoppedLate begins a clean stop just before the wait for order. It ends while the edge's backup catches up, and the next run cannot check in for a while.
+func stoppedLate(d time.Duration) *check.Violation {
+	return inOrder(func(run *trial, edge, _ *world.Machine) {
+		run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { return m.Class() == wire.ClassBackup }
+		run.reserveLeast(edge, "r")
+		run.Run(time.Second)
+		edge.Stop(func() {
+			run.Net.Blocked = func(_, _ unit.NodeID, m wire.Message) bool { _, is := m.(*wire.CheckIn); return is }
+			run.StartOn(edge)
+		})
+		run.After(d, func() { run.Net.Blocked = nil })
+		run.awaitOrder()
+	})
+}
+
+func TestOrderBeginsOnlyOnceEveryStopIsOver(t *testing.T) {
+	if v := stoppedLate(20 * time.Second); v != nil {
+		t.Errorf("an edge that comes back gives %v", v)
+	}
+	if v := stoppedLate(2 * patience); v == nil || v.Name != check.Stuck {
+		t.Errorf("one that does not gives %v", v)
+	}
+}
