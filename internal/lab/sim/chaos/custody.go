@@ -118,7 +118,7 @@ func (e *custodyOf) copiedTo(stored []disk.Frame) int {
 func (c *custody) Wrote(m *world.Machine, log disk.LogID, last, f disk.Frame) {
 	switch {
 	case log == edgeLog:
-		if err := c.of(m.ID).add(last, f, c.reader); err != nil {
+		if err := c.of(m.ID).add(last, f, c.reader, func() []string { return c.cluster.Check.Releasing(m) }); err != nil {
 			c.cluster.Check.Fail(check.Panic, "%v writes a frame that cannot be read: %v", m, err)
 		}
 	case log.Kind == disk.Backup && len(f.Data) > 0:
@@ -232,8 +232,9 @@ func (c *custody) dropped(edge unit.NodeID, k *keptCopy, frames []disk.Frame) {
 }
 
 // merged reports whether a later log than a record's own has synced it. If the copy has been written over, it must be that writer's log.
+// One that has released the record's own change has nothing to merge, whatever a rival incarnation acknowledged beyond the copy's end.
 func (e *custodyOf) merged(r record, over *frame) bool {
-	return slices.ContainsFunc(e.synced[r.id], func(other record) bool {
+	return over.hasReleased(r) || slices.ContainsFunc(e.synced[r.id], func(other record) bool {
 		if over != nil {
 			return other.reaches(r) && other.in.follows(over)
 		}

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"headroom/internal/core/book"
+	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
@@ -49,6 +52,45 @@ func TestCustodyForgetsItsExcuses(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			if v := inOrder(c.story); v == nil || v.Name != c.want {
 				t.Errorf("got %v, want %s", v, c.want)
+			}
+		})
+	}
+}
+
+func TestOnlyACallersReleaseOfTheSameChangeStandsForAMerge(t *testing.T) {
+	put := func(stamp lineage.Stamp) []byte { return book.AppendPut(nil, "r", book.Entry{Rate: 1, Stamp: stamp}) }
+	end := func(id string, kind call.EventKind) []byte {
+		return book.AppendEndEvent(nil, book.KeyOf(id), book.Event{Kind: kind})
+	}
+	const copied lineage.Stamp = 2
+	release := end("r", call.Released)
+	for name, c := range map[string]struct {
+		want      bool
+		releasing string
+		log       [][]byte // A nil is a wipe.
+	}{
+		"a caller's release":              {true, "r", [][]byte{put(copied), release}},
+		"one that nobody asked for":       {false, "s", [][]byte{put(copied), release}},
+		"one of another id":               {false, "s", [][]byte{put(copied), end("s", call.Released)}},
+		"one of an earlier change":        {false, "r", [][]byte{put(copied - 1), release}},
+		"one before the change came back": {false, "r", [][]byte{put(copied), release, put(copied), end("s", call.Expired)}},
+		"one on another disk":             {false, "r", [][]byte{put(copied), release, nil, end("s", call.Expired)}},
+		"another kind of end":             {false, "r", [][]byte{put(copied), end("r", call.Dropped)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := &custodyOf{writings: newWritings()}
+			var last disk.Frame
+			for _, data := range c.log {
+				next := disk.Frame{Data: data}
+				if data != nil {
+					if err := e.add(last, next, book.New(), func() []string { return []string{c.releasing} }); err != nil {
+						t.Fatal(err)
+					}
+				}
+				last = next
+			}
+			if got := e.merged(record{id: "r", stamp: copied}, e.of(last)); got != c.want {
+				t.Errorf("got %v, want %v", got, c.want)
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"headroom/internal/core/book"
 	"headroom/internal/core/call"
 	"headroom/internal/core/disk"
+	"headroom/internal/core/lineage"
 	"headroom/internal/core/unit"
 )
 
@@ -20,6 +21,8 @@ type frame struct {
 	parent  *frame // It followed this one on its disk.
 	number  int    // Frames are numbered as they are written.
 	records []record
+
+	released []book.Key // It ends these at a caller's request.
 }
 
 // record is a reservation as some frame states it.
@@ -27,6 +30,7 @@ type record struct {
 	id       string
 	expires  unit.Time
 	revision call.Revision
+	stamp    lineage.Stamp
 	in       *frame
 }
 
@@ -54,6 +58,18 @@ func (f *frame) follows(earlier *frame) bool {
 		f = f.parent
 	}
 	return f == earlier
+}
+
+// hasReleased reports whether the log that ends with a frame held the very change in a record, and then took a caller's Release of its id.
+func (f *frame) hasReleased(r record) bool {
+	k, released := book.KeyOf(r.id), false
+	for ; f != nil; f = f.parent {
+		if slices.ContainsFunc(f.records, func(own record) bool { return own.id == r.id && own.stamp == r.stamp }) {
+			return released
+		}
+		released = released || slices.Contains(f.released, k)
+	}
+	return false
 }
 
 // writings are the frames of one edge.
@@ -84,7 +100,7 @@ func (w *writings) numberOf(log []disk.Frame) int {
 }
 
 // add takes a frame that is being written after another. The reader only lends its scratch space.
-func (w *writings) add(last, written disk.Frame, reader *book.Book) error {
+func (w *writings) add(last, written disk.Frame, reader *book.Book, releasing func() []string) error {
 	end, parent := endOf(written.Data), w.of(last)
 	twin := slices.IndexFunc(w.byEnd[end], func(f *frame) bool { return f.parent == parent && bytes.Equal(f.Data, written.Data) })
 	if twin >= 0 {
@@ -94,7 +110,11 @@ func (w *writings) add(last, written disk.Frame, reader *book.Book) error {
 	w.written++
 	f := &frame{Frame: written, parent: parent, number: w.written}
 	w.byData[&f.Data[0]], w.byEnd[end] = f, append(w.byEnd[end], f)
-	return reader.Replay(f.Data, f)
+	err := reader.Replay(f.Data, f)
+	f.released = slices.DeleteFunc(f.released, func(k book.Key) bool {
+		return !slices.ContainsFunc(releasing(), func(id string) bool { return book.KeyOf(id) == k })
+	})
+	return err
 }
 
 // split finds the frames that a stored part of a copy consists of. Where several fit, it prefers those that follow last.
@@ -115,22 +135,30 @@ func (w *writings) split(stored []byte, last *frame) (best []*frame) {
 // Put implements book.Reader.
 func (f *frame) Put(_ book.Key, text []byte, e book.Entry) error {
 	id := text[:len(text)-int(e.GroupLen)-int(e.OwnerLen)]
-	f.records = append(f.records, record{string(id), e.Expires, e.Revised(), f})
+	f.records = append(f.records, record{string(id), e.Expires, e.Revised(), e.Stamp, f})
 	return nil
 }
 
 // Event implements book.Reader.
 func (f *frame) Event(k book.Key, text []byte, e book.Entry, v book.Event) error {
-	if v.Number != 0 || v.Ends() {
-		return nil
+	switch {
+	case v.Number != 0:
+	case v.Ends():
+		f.EndEvent(k, v)
+	default:
+		return f.Put(k, text, e)
 	}
-	return f.Put(k, text, e)
+	return nil
 }
 
-// EndEvent implements book.Reader. What has ended is for the checker to say, and not for a log.
-func (*frame) EndEvent(book.Key, book.Event) {}
+// EndEvent implements book.Reader.
+func (f *frame) EndEvent(k book.Key, v book.Event) {
+	if v.Kind == call.Released {
+		f.released = append(f.released, k)
+	}
+}
 
-// End implements book.Reader.
+// End implements book.Reader. What has ended is for the checker to say, and not for a log.
 func (*frame) End(book.Key, unit.Time) {}
 
 // Note implements book.Reader.

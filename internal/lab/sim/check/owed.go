@@ -5,6 +5,7 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/world"
 )
 
 // What the copies of an edge's log must be.
@@ -20,4 +21,15 @@ func (c *Checker) Owed(edge unit.NodeID, id string) bool {
 		return r != nil && r.claim != nil && r.ended == nil && !r.mayBe(call.Release, anyTurn) &&
 			c.world.Time().Add(Allowance) < r.claim.expires && !r.everChangedLater()
 	})
+}
+
+// Releasing lists the ids of the Releases that a machine's process has taken and not yet answered.
+func (c *Checker) Releasing(m *world.Machine) (ids []string) {
+	p := c.process(m)
+	for _, r := range p.incarnation.order {
+		if slices.ContainsFunc(r.open, func(o *op) bool { return o.Op == call.Release && o.process == p && c.ops[o.ticket] != nil }) {
+			ids = append(ids, r.id)
+		}
+	}
+	return ids
 }
