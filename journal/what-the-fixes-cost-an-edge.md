@@ -18,3 +18,16 @@ $edge -clients 4 -live 200000 -rates 37500,62500 -window 4s top
 
 Each median p99 lies within cadb773's range. The core is 1 to 3 points busier at 6,000 a second, and memory is up by 13% there, past the aim of 64 MiB. We expected the disk space that a growing log now claims early to show in the tail.
 It may: the worst second at 6,000 was 5.6 ms in one run, where cadb773's was at most 3.2. Four runs cannot tell. Trusted disks, which pay a second sync, were not run here.
+
+## Again, at 376993c
+
+The method was the same.
+
+| Reserves a second | cadb773: p99 in ms | 376993c: p99 in ms | cadb773: MiB | 376993c: MiB |
+| --- | --- | --- | --- | --- |
+| 250, unary | (1.35), 1.32, 1.28, 1.53, 1.61 | (1.43), 1.49, 1.49, 1.54, 1.74 | 42 to 44 | 43 to 45 |
+| 6,000, unary | (2.05), 2.27, 2.21, 2.43, 1.85 | (2.16), 2.27, 2.14, 2.38, 2.40 | 62 to 67 | 70 to 72 |
+| 37,500, streams | (2.86), 2.17, 2.21, 2.73, 2.78 | (2.65), 2.53, 2.91, 2.67, 2.81 | 112 to 133 | 122 to 137 |
+| 62,500, streams | (8.77), 3.29, 2.94, 3.47, 8.64 | (3.42), 3.34, 4.48, 4.19, 4.77 | 172 to 179 | 182 to 186 |
+
+Each median p99 is higher, by 4% to 28%, although it lies within cadb773's range.
