@@ -19,8 +19,10 @@ A model tester found it on real processes (`later-edge-vouches-for-the-original.
 
 **A wrong guess.** We took it that some running edge always knows the bar for `core-s1`. That steward may keep no link, and growth then stopped a replaced edge.
 So such a node asks for that bar along with any other, without waiting for it (`TestAReplacedEdgeThatUsesNoLinkOfTheArbiterIsServedThroughGrowth`).
+A model tester of this fix showed the same for other stewards (`served-edges-no-longer-vouch.py`, `rerouted-edge-waits-for-dead-peer.py`): sessions lapsed long after a clean disk swap.
+With one steward machine the node now asks for each bar that it lacks. `TestAReplacedEdgeFollowsItsPathToAnotherStewardWhileItsPeerIsDead` fails without that.
 
 **Cost.** An edge's log has one more optional field, of a few bytes for each steward. An earlier release's log lacks it, and was there for every canvass that gave bars.
-With one steward machine, an edge that is given a link of an older steward waits like a new one, for a node that knows the bar or else for half of them.
+With one steward machine, an edge that is given a link of an older steward before it has that bar waits like a new one, for a node that knows the bar or else for half of them.
 
 **What is left.** By reading only: a node that missed a canvass while it was draining asks again only about the stewards that it hears from. Until then it names its old bars, as one that was [put back](bug-new-node-heeds-the-original.md) does.

@@ -11,6 +11,9 @@ import (
 
 // noteOwner takes a shipment for a sign of life, unless it ends the log or comes from a run that has yet to read the copy.
 func (s *stored) noteOwner(now unit.Mono, m *wire.Ship) {
+	if s.called && m.Fed && !m.Called { // It may have waited since before the call.
+		return
+	}
 	s.runsUntil, s.called = 0, false
 	if m.Fed {
 		s.runsUntil = now.Add(2 * idlePeriod)

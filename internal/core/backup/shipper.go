@@ -77,6 +77,7 @@ type target struct {
 
 	shipAt, askAt unit.Mono
 	askedAt       unit.Mono // The oldest unanswered request for a receipt left then. It is Never if there is none.
+	calledUntil   unit.Mono // Shipments answer a backup that is leaving until then.
 	probe         time.Duration
 }
 
@@ -112,7 +113,7 @@ func (s *Shipper) target(node unit.NodeID) *target {
 func (s *Shipper) Hear(now unit.Mono, from unit.NodeID, r *wire.Receipt) (stopped bool) {
 	t := s.target(from)
 	if t != nil && r.Leaving {
-		t.askAt = now
+		t.askAt, t.calledUntil = now, now.Add(absentAfter)
 	}
 	if t == nil || r.Attempt != (wire.Attempt{Run: s.run, N: t.attempt}) {
 		return false
@@ -369,7 +370,7 @@ func (s *Shipper) send(now unit.Mono, t *target, parts []wire.Part, confirm bool
 	begins := t.knew && len(parts) > 0 && parts[len(parts)-1].End.Run != t.sent.Run
 	s.env.Send(t.node, &wire.Ship{
 		Attempt: wire.Attempt{Run: s.run, N: t.attempt}, Prev: t.sent, Parts: parts, SentAt: now, Gap: t.gap, Confirm: confirm, Sync: s.finished || begins,
-		Fed: s.vouched && t.cleared && !s.finished,
+		Fed: s.vouched && t.cleared && !s.finished, Called: now < t.calledUntil,
 	})
 	for _, p := range parts {
 		t.sent, t.gap, t.partial = p.End, false, t.partial && !p.Frame.Trim

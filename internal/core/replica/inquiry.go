@@ -72,7 +72,18 @@ func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	if arbiter := h.arbiter(); g != arbiter && h.hasPeersPlan() && (h.newcomer() || h.unmet(arbiter)) {
 		h.inquire(leader, arbiter, ranBefore) // Nothing waits for this bar, but a later plan may extend it while most nodes are dark.
 	}
+	h.inquireAfterUnmet(leader, g, ranBefore)
 	return h.inquire(leader, g, ranBefore)
+}
+
+// inquireAfterUnmet asks for the bars of the lone machine's other stewards while some node can still give them. Nothing waits for these.
+func (h *Host) inquireAfterUnmet(leader unit.NodeID, but wire.Group, ranBefore bool) {
+	for id := range h.plan.Stewards {
+		g := wire.Group{Steward: unit.StewardID(id), Generation: h.plan.Stewards[id].Generation}
+		if g != but && h.hasPeersPlan() && h.unmet(g) && h.knownBar(g).Term == 0 && len(h.plan.Hosts()) == 1 {
+			h.inquire(leader, g, ranBefore)
+		}
+	}
 }
 
 // inquire takes an inquiry one step further, and reports whether it goes on.

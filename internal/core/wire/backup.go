@@ -18,6 +18,7 @@ type Ship struct {
 	Confirm bool      // The backup sends a Receipt even if all is well.
 	Sync    bool      // The backup syncs the parts at once, and sends a Receipt when it has.
 	Fed     bool      // The edge runs, and needs nothing from the copy.
+	Called  bool      // The edge has just heard that the backup is Leaving.
 }
 
 // Attempt lets an edge tell answers to its current stream from older ones.

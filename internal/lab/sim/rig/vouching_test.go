@@ -151,3 +151,26 @@ func TestAReplacedEdgeThatUsesNoLinkOfTheArbiterIsServedThroughGrowth(t *testing
 		})
 	})
 }
+
+func TestAReplacedEdgeFollowsItsPathToAnotherStewardWhileItsPeerIsDead(t *testing.T) {
+	apart := func() *topology.Topology {
+		net := onlyEdge()
+		first := unit.LinkID(len(net.Links))
+		net.Links = append(net.Links, topology.Link{ID: "east", Capacity: capacity}, topology.Link{ID: "west", Capacity: capacity})
+		net.Edges = []topology.Edge{
+			{ID: "eastern", Region: "east", Paths: []topology.Path{{Name: "p", Links: []unit.LinkID{first, core}}}},
+			{ID: "western", Region: "west", Paths: []topology.Path{{Name: "p", Links: []unit.LinkID{first + 1, core}}}},
+		}
+		return net
+	}
+	scriptOn(t, apart, 1, func(s *stage) {
+		s.Run(6 * time.Second)
+		s.swapDisk(0)
+		s.obtain(10*time.Second, "an admit", 0, s.request("p", unit.Mbps, time.Second))
+		s.Run(15 * time.Second)
+		s.Machines[1].PowerOff()
+		s.edit(func(net *topology.Topology) { net.Edges[0].Paths = net.Edges[1].Paths })
+		s.Run(time.Second)
+		s.obtain(10*time.Second, "an admit on the other uplink", 0, s.request("p", unit.Mbps, time.Second))
+	})
+}
