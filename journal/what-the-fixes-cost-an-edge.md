@@ -31,3 +31,10 @@ The method was the same.
 | 62,500, streams | (8.77), 3.29, 2.94, 3.47, 8.64 | (3.42), 3.34, 4.48, 4.19, 4.77 | 172 to 179 | 182 to 186 |
 
 Each median p99 is higher, by 4% to 28%, although it lies within cadb773's range.
+
+These are the false rejects a million in `headroom sim --scenario NAME --edges 400 --seed 11`. Links that are not thin had at most 2.0 of them, and 2.7 on cadb773.
+
+| Version | `evening` | `kickoff` | `backbone` | `rings` | `longtail` | `calls` |
+| --- | --- | --- | --- | --- | --- | --- |
+| cadb773 | 1,792 | 2,703 | 10,334 | 10,170 | 6,963 | 714 |
+| 376993c | 1,749 | 2,668 | 10,391 | 10,075 | 6,832 | 689 |
