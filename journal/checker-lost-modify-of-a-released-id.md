@@ -24,3 +24,5 @@ that was written while its process had a caller's Release of that id open. A log
 
 **Wrong guesses.** The Release was first taken for unanswered, since the trace of its answer names no id, and the Modify was taken to be in the copy.
 To let any earlier incarnation's Release end what is owed would have been shorter, but would pass a merge that drops a Modify which the copy does have.
+
+**Second reading.** Another model read the change, and planted no bugs. It lets one more case pass: a record whose very change a caller has released. No promise covers that record, so the old rule was wrong to demand it.

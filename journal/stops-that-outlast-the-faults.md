@@ -17,3 +17,5 @@ Seeds 41023843, 41029008, 41031842, 41033440 and 41033942 show the same.
 **Change.** Order now also demands that no node is stopping. The node must end, restart and be ready within the same spell of patience, and order must last from then on. No node is excused.
 
 **Test.** `TestOrderBeginsOnlyOnceEveryStopIsOver` fails without the change, and shows that an edge which does not come back is still caught. All nine seeds pass.
+
+**Second reading.** Another model read the change. It adds a demand within the same patience, and removes none.
