@@ -32,7 +32,4 @@ Two tests demanded the undone rule, and were changed:
 ## Cost, and what is left
 
 - A reservation that is modified in doubt and runs out comes back, as unconfirmed and on its older terms, if a late copy has an extension of it (`TestKnownIssueALateCopyUndoesTheModifyOfAReservationThatHasLapsed`).
-- If the copy comes while the carried entry is still live, that entry stands and the extension is dropped, with or without the ending. Its holder gets `data_loss` at the restored expiry, and can regain it while the doubt lasts
-  (`TestKnownIssueACarriedExpiryThatHasNotPassedHidesALateCopysExtension`). **That is still lost data.** With the copy read before the expiry, the first script gives 120% of the link and `not_found` after `--keep-restored`.
-
-Both need a merge that takes the terms from one history and the expiry from the other. It was not tried.
+- If the copy came while the carried entry was still live, that entry stood and the extension was dropped. That was [later fixed](bug-a-carried-expiry-hid-an-extension.md).
