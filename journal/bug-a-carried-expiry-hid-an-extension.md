@@ -29,7 +29,7 @@ They replace the known-issue test. The fourth shows that a former holder takes n
 
 Each extension that is taken costs one more ending. Like any entry that a merge takes, it has no event and breaks the stream.
 
-The extension is still dropped in these cases. The first two follow from the code, and were not run.
+The extension is still dropped in these cases. The first two follow from the code, and have not been shown. One story lowered `max_ttl` before the loss, and kept its extension.
 
 - The ordinary entry's quota is not known to last: its horizon is too short, as after `max_ttl` was lowered, or the edge uses more than its quota.
 - The ordinary entry has expired but is not yet freed, and the edge has not checked in.
