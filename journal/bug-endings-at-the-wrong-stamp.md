@@ -35,4 +35,4 @@ One more ending for each other holder that a Release names in doubt. Like the Re
 Once a restored former holder is modified, its lost successor's Extend gives `not_found` and not `data_loss`, since revisions no longer show which came first.
 `TestKnownIssueAModifiedFormerHolderHidesThatItsSuccessorWasLost` shows it. No fix was tried.
 
-**Second reading.** Another model read the change to `modifyStaleEntries`. It is a restraint, and weaker than the test was: it leaves out the ids that meet the known issue with a late extension. It should go when that does.
+**Second reading.** Another model read the change to `modifyStaleEntries`. It is a restraint, and weaker than the test was: it leaves out the ids that meet the two known issues with a late extension. It should go when they do.

@@ -13,7 +13,7 @@ import (
 // merger restores a backup's copy into the book. The two are histories of one edge that may have
 // parted, and for each id the later change decides:
 //
-//   - Of two live entries, the one with the later stamp stands. If it only carried its expiry over, it takes the other's extension.
+//   - Of two live entries, the one with the later stamp stands.
 //   - An entry has ended if the other history has the id ended at or after its stamp.
 //   - So has one that the other history lacks, if that reflects its stamp or has an operator's word about it.
 //   - That goes for one that is overdue too, unless the other history has it live or overdue as well.
@@ -157,10 +157,9 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 	}
 	own, state := e.book.Find(k)
 	switch {
-	case m.ours.Reflects(entry.Stamp), state == book.Live && (!own.Restored || !m.before(own.Stamp, entry.Stamp)):
-		if longer := own; state == book.Live && m.takeExtension(k, version{e.image, &longer}, version{m.theirs, &entry}) {
-			m.replace(k, slices.Clone(e.book.Text(k)), longer, own)
-		}
+	case m.ours.Reflects(entry.Stamp):
+		return
+	case state == book.Live && (!own.Restored || !m.before(own.Stamp, entry.Stamp)):
 		return
 	case state == book.Dead, m.hasEnded(e.image, k, &entry): // The tombstone is this incarnation's own.
 		return
@@ -176,21 +175,9 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 		return
 	}
 	entry.Route, entry.Restored = e.routes.file(e.router.restoredRoute(theirRoute)).number, true
-	if state != book.Live {
-		m.replace(k, text, entry, book.Entry{})
-		return
-	}
-	m.takeExtension(k, version{m.theirs, &entry}, version{e.image, &own})
-	m.replace(k, text, entry, own)
-}
-
-// replace puts an entry in place of old, which is zero if there is none. It makes no event, and changes no share's use.
-func (m *merger) replace(k book.Key, text []byte, entry, old book.Entry) {
-	e := m.e
 	e.enlist(text, &entry)
-	if old.Rate != 0 {
-		was := e.holdingOf(e.book.Text(k), &old)
-		e.delist(k, &was, &old)
+	if state == book.Live {
+		e.delist(k, &holding{}, &own)
 	}
 	e.book.PutBytes(k, text, entry)
 	e.records.restateEntry(text, entry)
