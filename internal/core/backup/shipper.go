@@ -43,6 +43,7 @@ type Shipper struct {
 
 	room    int           // The tail may be this much longer for a backup that is answering.
 	trimmed unit.Position // The last trim is in this frame.
+	floor   unit.Position // No stream begins at a base before this frame.
 
 	now      unit.Mono // It is the time of the last Flush.
 	hurrying bool
@@ -171,6 +172,9 @@ func (s *Shipper) Clear(node unit.NodeID) {
 		t.cleared = true
 	}
 }
+
+// SetFloor keeps a copy from being written over by a log that stops short of a frame. Zero lifts that.
+func (s *Shipper) SetFloor(pos unit.Position) { s.floor = pos }
 
 // End returns where a stopped stream would go on from, which is where the backup last said that its copy ends.
 // It is zero for a node that has not answered this run, or is no backup.
@@ -355,7 +359,7 @@ func (s *Shipper) resume(t *target) {
 func (s *Shipper) bestBase() (base unit.Position, trimmed bool) {
 	for _, p := range slices.Backward(s.tail) {
 		switch {
-		case !p.Frame.Base || p.End.Incarnation != s.incarnation:
+		case !p.Frame.Base || p.End.Incarnation != s.incarnation || p.End.Pos < s.floor:
 		case p.End.Pos <= s.trimmed:
 			return p.End.Pos, true
 		case base == 0:

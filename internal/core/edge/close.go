@@ -125,6 +125,9 @@ func (e *Edge) flushClosed(now unit.Mono) unit.Mono {
 	if !e.closing.begun {
 		return unit.Never
 	}
+	if !e.log.Busy() { // The disk has every merge.
+		e.shipper.SetFloor(0)
+	}
 	return min(e.announceClose(now), e.shipper.Flush(now), e.quota.flushOffers(now), e.log.Watch(now))
 }
 

@@ -99,7 +99,13 @@ func (r *restorer) hear(from unit.NodeID, c *wire.Chunk) {
 }
 
 // abandon gives up what is not done. A merge that stops halfway claims nothing, so the next start does it again.
-func (r *restorer) abandon() { r.fetchers, r.intake = nil, nil }
+// One that has ended may never be saved, so the copies may give way only to a book that is restated after it.
+func (r *restorer) abandon() {
+	if r.intake != nil {
+		r.shipper.SetFloor(r.log.Latest())
+	}
+	r.fetchers, r.intake = nil, nil
+}
 
 // flush drives the fetches, takes the finished copies in, and returns when to look again.
 func (r *restorer) flush(now unit.Mono) unit.Mono {

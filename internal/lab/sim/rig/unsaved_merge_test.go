@@ -1,9 +1,13 @@
 package rig_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"headroom/internal/core/call"
+	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/check"
 	"headroom/internal/lab/sim/world"
 )
@@ -31,4 +35,72 @@ func TestACopyOutlastsTheUnsavedMergeOfItsTwin(t *testing.T) {
 		e.AwaitBackups(backupLimit)
 		e.expectLive(e.id, ids)
 	})
+}
+
+// mergeUnsaved has the edge merge admits that only the second backup holds, on a disk that saves nothing.
+// The first backup is away from then on.
+func (e *estranged) mergeUnsaved() (ids []string) {
+	ids = e.hideAdmits()
+	e.OutwaitBlindness(e.id)
+	for range 1000 { // The new log takes more than one shipment.
+		e.ask(e.id, call.Request{Op: call.Release, ID: e.viewers(e.id, 1)[0]})
+	}
+	e.Machines[e.id].Disk.SetHealth(world.Full)
+	e.onlyWith(1)
+	return ids
+}
+
+func TestAStopThatIsCutShortKeepsACopyWhoseMergeIsUnsaved(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		ids, m := e.mergeUnsaved(), e.Machines[e.id]
+		blocked, trimmed := e.Net.Blocked, false
+		e.Net.Blocked = func(from, to unit.NodeID, message wire.Message) bool {
+			ship, ok := message.(*wire.Ship)
+			if !ok || from != e.id || to != e.keepers[1] {
+				return blocked(from, to, message)
+			}
+			lost := trimmed
+			trimmed = trimmed || slices.ContainsFunc(ship.Parts, func(p wire.Part) bool { return p.Frame.Trim })
+			return lost
+		}
+		m.Stop(nil)
+		e.within(5*time.Second, "the copy is written over", func() bool { return trimmed })
+		e.Run(time.Second)
+		m.PowerOff()
+		e.Net.Blocked, e.away = blocked, nil
+		e.Replace(e.id)
+		e.restart()
+		e.settle()
+		e.expectLive(e.id, ids)
+	})
+}
+
+func TestAStopHandsOnAnUnsavedMerge(t *testing.T) {
+	for name, meanwhile := range map[string]func(e *estranged){
+		"from a dead disk":       func(*estranged) {},
+		"from a disk that heals": func(e *estranged) { e.Machines[e.id].Disk.SetHealth(world.Healthy) },
+		"to a backup that answers after the close record": func(e *estranged) {
+			e.away = e.keepers
+			e.Run(100 * time.Millisecond)
+			e.Machines[e.id].Disk.SetHealth(world.Healthy)
+			e.Run(time.Second)
+			e.away = e.keepers[:1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inVillage(t, func(e *estranged) {
+				ids, process := e.mergeUnsaved(), e.Node(e.id)
+				e.Machines[e.id].Stop(nil)
+				e.within(5*time.Second, "it closes", func() bool { return e.Check.View(e.Machines[e.id]).Stage == "closed" })
+				meanwhile(e)
+				e.within(11*time.Second, "it stops", func() bool { return !e.Machines[e.id].Up() }) // A dead disk has it wait for the other backup.
+				if err := process.Unbacked(); err != nil {
+					e.fatalf("the stop says: %v", err)
+				}
+				e.Replace(e.id)
+				e.restart()
+				e.expectLive(e.id, ids)
+			})
+		})
+	}
 }
