@@ -173,7 +173,7 @@ func (m *Machine) beginIncarnation() {
 	if i := slices.IndexFunc(r.Lineage, func(run unit.Mark) bool { return run.Run == r.Vouched }); i >= 0 {
 		r.Basis = r.Lineage[i]
 	}
-	if r.Stage != Restoring && len(r.Lineage) > 0 {
+	if r.Stage != Restoring && m.HoldsAnswers() { // A first start that nobody vouched for left nothing, and must not pass for the earliest incarnation.
 		r.narrowDoubt(r)
 		r.extend(r.ownExtent(m.reached))
 	}
