@@ -26,6 +26,7 @@ The late founder still needs its bid to win, and then recovers or joins as any l
 
 **Cost.** Such a steward starts after about 2 s. The answer is a notice with no new field, which earlier releases ignore, so the fix needs all three founders upgraded.
 Until the third has joined it is a steward of two, so one lost disk needs `refound`, as a model tester showed (`late-founder-and-one-lost-disk.py`). A stop of either member then exits with 4.
+`TestKnownIssueAStewardThatAFounderHasYetToJoinSurvivesNoLostDisk` shows it. No fix was tried.
 
 **What is left.** A steward of three still waits for its third founder if that dies after `apply` has asked it and before it has answered the others, or if a sound founder restarts before it has recovered while the third disk is full.
 `TestKnownIssueANewStewardOfThreeWaitsForAFounderThatHasJustDied` shows the first. `apply` learns only of a disk that has already failed a write.

@@ -60,7 +60,8 @@ func (a *admin) attestIntact(target string, yes bool) error {
 You attest that each of their disks:
   - has lost nothing that it had synced, and was not put back to a snapshot or restored from a backup;
   - is not a copy whose original may run elsewhere.
-After a mere power loss, both are so. After a move, they are if the old folder is never started again. If either is untrue, links can be overbooked.`, someOf(waiting)))
+After a mere power loss, both are so. After a move, they are if the old folder is never started again. If either is untrue, links can be overbooked.
+An edge on a new folder waits no longer for a copy of its clean stop. It is then fenced, and its events are lost.`, someOf(waiting)))
 	if err != nil {
 		return err
 	}

@@ -27,3 +27,16 @@ func TestStatusSaysWhyAnEdgeAdmitsNoNewIds(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusSaysThatRenewalsGoOnOnlyOfAnEdgeThatIsReady(t *testing.T) {
+	until := timestamppb.New(time.Now().Add(time.Hour))
+	for _, doubt := range []*timestamppb.Timestamp{nil, until} {
+		for _, ready := range []bool{false, true} {
+			var out strings.Builder
+			printRecovery(&out, &v1.GetEdgeResponse{Id: "e0", Ready: ready, NoNewIdsUntil: until, DoubtUntil: doubt})
+			if strings.Contains(out.String(), "Renewals go on") != ready {
+				t.Errorf("it is %v that the edge is ready, and status says:\n%s", ready, &out)
+			}
+		}
+	}
+}

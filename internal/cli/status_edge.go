@@ -95,13 +95,17 @@ func printRecovery(w io.Writer, e *v1.GetEdgeResponse) {
 	if earlier {
 		command += " --every-fence"
 	}
+	renewals := "Renewals go on"
+	if !e.Ready {
+		renewals = "Once it is ready, renewals go on"
+	}
 	switch {
 	case e.NoNewIdsUntil == nil:
 	case e.DoubtUntil != nil && (len(e.Backups) == 0 || e.NoNewIdsUntil.AsTime().Equal(e.DoubtUntil.AsTime())):
-		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. Renewals go on, but no raise or move. After a mere power loss, run '%s'.\n",
-			moment(e.NoNewIdsUntil), command)
+		fmt.Fprintf(w, "It admits nothing new until %s, since no other node can say that its disk is current. %s, but no raise or move. After a mere power loss, run '%s'.\n",
+			moment(e.NoNewIdsUntil), renewals, command)
 	default:
-		fmt.Fprintf(w, "It admits no new ids until %s, since it may have lost releases with its disk. Renewals go on.\n", moment(e.NoNewIdsUntil))
+		fmt.Fprintf(w, "It admits no new ids until %s, since it may have lost releases with its disk. %s.\n", moment(e.NoNewIdsUntil), renewals)
 	}
 	if e.DoubtUntil != nil {
 		fmt.Fprintf(w, "It is in doubt. Until %s an unknown id may be one that was lost, unless '%s' ends that.\n", moment(e.DoubtUntil), command)

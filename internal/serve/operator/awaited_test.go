@@ -20,3 +20,10 @@ func TestNobodyIsToldToPowerUpABackupThatRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAdviceToAttestAnEdgeNamesItsCost(t *testing.T) {
+	c := &v1.GetClusterResponse{Edges: []*v1.EdgeSummary{{Id: "a", AwaitedBackups: []string{"b", "c"}}}}
+	if remedy := findProblems(c)[0].Remedy; !strings.Contains(remedy, "headroom attest a") || !strings.Contains(remedy, "is fenced") {
+		t.Errorf("the advice is %q", remedy)
+	}
+}

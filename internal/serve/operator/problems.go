@@ -24,7 +24,8 @@ func findProblems(c *v1.GetClusterResponse, doubts ...edgeProblem) (problems []*
 		if len(e.AwaitedBackups) > 0 && !e.StewardMachine && e.Health != v1.Health_HEALTH_DRAINING {
 			problems = append(problems, &v1.Problem{
 				Text: e.Id + " admits nothing, because it is waiting for " + e.Waiting + ".",
-				Remedy: fmt.Sprintf("%s Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned.",
+				Remedy: fmt.Sprintf("%s Otherwise 'headroom attest %s' attests that its disk lost nothing and was not cloned. "+
+					"A new folder then waits no longer for a copy of its clean stop, and is fenced.",
 					reachBackups(c, e), attestTarget(c, topology.EdgePrefix, topology.TargetOf(e.Id))),
 				Critical: true,
 			})

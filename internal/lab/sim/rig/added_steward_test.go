@@ -151,3 +151,20 @@ func TestKnownIssueANewStewardOfThreeWaitsForAFounderThatHasJustDied(t *testing.
 		s.expectLeader(id)
 	})
 }
+
+// Two members hold the log until the third has joined, and a steward of two survives the loss of neither disk.
+func TestKnownIssueAStewardThatAFounderHasYetToJoinSurvivesNoLostDisk(t *testing.T) {
+	evening(t, plan.TrustNever, func(s *stage) {
+		id, next, founders := s.addedSteward()
+		s.Machines[founders[2]].Disk.SetHealth(world.Full)
+		s.propose(next)
+		s.within(10*time.Second, "the steward has a leader", func() bool { _, v, led := s.Leader(id); return led && v.Applied > 0 })
+		s.wipe(founders[1])
+		s.Machines[founders[2]].Disk.SetHealth(world.Healthy)
+		s.Run(5 * time.Second)
+		s.Start(founders[1])
+		s.Run(time.Minute)
+		_, _, led := s.Leader(id)
+		s.knownIssue(!led, "one lost disk of three leaves a new steward with no leader")
+	})
+}
