@@ -15,5 +15,16 @@ The random load was not run again with this change, and no tester has tried to b
 
 **Cost.** None is known, and no format changes. The move and the clean restart in the record are not needed to show the bug.
 
-**What is left.** These follow from the code, and have no test. A doubt that an earlier build began keeps its empty extent until it ends.
-A first start that is vouched for before it is disproved, as by backups that remember nothing, still leaves one.
+## A first start that is vouched for before it is disproved
+
+**Found by** a model reading that fix, and confirmed in the simulator. One backup had been wiped and the other was late, so the start was vouched for, and kept its empty extent.
+The copy's own incarnation was a first start too. Neither precedes the other, so the one that was listed first counted, and the released session was regained.
+
+**Fix** (`displaces`, in `recovery/extent.go`). Of two such starts, one that was never confirmed, and of which no witness has heard more than the log holds, gives way to one that was confirmed.
+The rule is applied as the extents are read, so it also mends a doubt that an earlier build began.
+Dropping the extent at the disproof would not have been enough: the start has shipped its log by then, and a later loss brings the extent back with that copy.
+
+**Tests.** All four cases of `TestAFirstFolderThatAnEmptyBackupVouchesForRegainsOnlyWhatItLost` fail without the fix. `TestAFirstStartGivesWayOnlyToAnotherAndOnlyIfNothingOfItIsMissing` guards against ending a live session.
+It was not run on real processes. No format changes.
+
+A first start that every steward confirms before a late backup disproves it is a [proof that was confirmed wrongly](bug-a-log-speaks-for-too-much.md), and still voids the extents.

@@ -103,11 +103,20 @@ func (r *Record) earliest() (first Extent) {
 		if r.DoubtFrom != 0 && lineage.Precedes(x.Incarnation, r.DoubtFrom) {
 			continue
 		}
-		if !found || lineage.Precedes(x.Incarnation, first.Incarnation) {
+		if !found || r.displaces(x, first) {
 			first, found = x, true
 		}
 	}
 	return first
+}
+
+// displaces reports whether one extent counts as earlier than another. Two starts from a first folder have no order.
+// One that the log holds in full, and that was never confirmed, gives way to one that was.
+func (r *Record) displaces(x, first Extent) bool {
+	if lineage.Precedes(first.Incarnation, x.Incarnation) {
+		return false
+	}
+	return lineage.Precedes(x.Incarnation, first.Incarnation) || x.Reaches != 0 && first.Reaches == 0 && r.Lineage.Includes(first.Heard)
 }
 
 // narrowDoubt takes what the record of a whole log says of the incarnations before its own. If it is not in doubt, it lacks nothing of them.

@@ -37,3 +37,19 @@ func TestAForkedRecordOfAnEarlierBuildCoversNoMoreThanItDid(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstStartGivesWayOnlyToAnotherAndOnlyIfNothingOfItIsMissing(t *testing.T) {
+	whole, later := Extent{Incarnation: lineage.Undated(2)}, origin.Add(time.Hour)
+	unread := Extent{Incarnation: whole.Incarnation, Heard: unit.Mark{Incarnation: whole.Incarnation, Run: 1, Pos: 1}}
+	confirmed := Extent{Incarnation: lineage.Undated(4), Reaches: later}
+	for extents, want := range map[[2]Extent]bool{
+		{whole, confirmed}:  true,
+		{confirmed, whole}:  true,
+		{unread, confirmed}: false,
+		{whole, {Incarnation: lineage.Dated(origin), Reaches: later}}: false,
+	} {
+		if r := (Record{Extents: extents[:]}); r.Covers(origin) != want {
+			t.Errorf("%+v covers the start: %v", extents, !want)
+		}
+	}
+}
