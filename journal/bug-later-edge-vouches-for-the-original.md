@@ -25,4 +25,4 @@ With one steward machine the node now asks for each bar that it lacks. `TestARep
 **Cost.** An edge's log has one more optional field, of a few bytes for each steward. An earlier release's log lacks it, and was there for every canvass that gave bars.
 With one steward machine, an edge that is given a link of an older steward before it has that bar waits like a new one, for a node that knows the bar or else for half of them.
 
-**What is left.** By reading only: a node that missed a canvass while it was draining asks again only about the stewards that it hears from. Until then it names its old bars, as one that was [put back](bug-new-node-heeds-the-original.md) does.
+A node that missed a canvass while it was draining made [the same mistake](bug-returned-node-goes-by-old-bars.md).

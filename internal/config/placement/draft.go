@@ -77,6 +77,9 @@ func (d *draft) followNodes(t *topology.Topology, linkIDs []unit.LinkID) error {
 		if n.StewardMachine != machine {
 			return fmt.Errorf("%s %s cannot move between edges and stewards; give the new one another id, or retire the old one first", n.Kind(), n.Name)
 		}
+		if ok && d.old.Nodes[id].State == plan.Draining {
+			n.Returns++
+		}
 		n.State, n.Region = plan.Active, e.Region
 		moveNode(n, cmp.Or(e.Peer, n.PeerAddr), cmp.Or(e.API, n.APIAddr))
 		n.TrustDisk, n.Steward, n.Labels = cmp.Or(e.TrustDisk, t.TrustDisk), e.Steward, e.Labels

@@ -141,6 +141,7 @@ func (s *share) limits() []*share { return s.nest[min(1, len(s.nest)):] }
 
 // switchTo makes a plan the present one.
 func (e *Edge) switchTo(a *adoption) {
+	e.noteDraining(a.plan)
 	e.plan, e.quota.plan, e.records.plan = a.plan, a.plan, a.plan.Rank()
 	e.usage.Rerank()
 	e.restored.table.Rerank()

@@ -38,6 +38,9 @@ type state struct {
 	// Unmet lists the stewards that the plan had when that ended, and that did not check the edge in. It has asked nobody for their bars.
 	Unmet []wire.Group `cbor:",omitempty"`
 
+	// Missed lists the stewards that may have canvassed without this node while it was draining, and about which it has not asked since.
+	Missed []wire.Group `cbor:",omitempty"`
+
 	// CommonEvents is commonEnd as the run found it. It counts only until the run is confirmed.
 	CommonEvents uint64 `cbor:",omitempty"`
 }

@@ -138,6 +138,35 @@ func (e *Edge) settleIn() {
 // Unmet reports whether a steward ran before this log had served, and had no part in that.
 func (e *Edge) Unmet(g wire.Group) bool { return slices.Contains(e.state.Unmet, g) }
 
+func (e *Edge) drainsIn(p *plan.Plan) bool { return p.Nodes[e.self].State == plan.Draining }
+
+// noteDraining is called before the edge follows a plan. No canvass waits for a node that is draining, and an added steward gets the Arbiter's bar.
+func (e *Edge) noteDraining(next *plan.Plan) {
+	first := len(e.plan.Stewards)
+	switch {
+	case e.drainsIn(e.plan), e.drainsIn(next), next.Nodes[e.self].Returns != e.plan.Nodes[e.self].Returns:
+		first, e.state.Missed = 0, nil
+	case !e.Missed(wire.Group{Steward: plan.Arbiter, Generation: next.Rank().Arbiter}):
+		return
+	}
+	for id := first; id < len(next.Stewards); id++ {
+		e.state.Missed = append(e.state.Missed, wire.Group{Steward: unit.StewardID(id), Generation: next.Stewards[id].Generation})
+	}
+}
+
+// Missed reports whether the node is back from draining, and its bar for a steward may be out of date.
+func (e *Edge) Missed(g wire.Group) bool {
+	return slices.Contains(e.state.Missed, g) && !e.drainsIn(e.plan)
+}
+
+// CatchUp takes the news that the bar is up to date.
+func (e *Edge) CatchUp(g wire.Group) {
+	if e.Missed(g) && !e.log.Sealed() {
+		e.state.Missed = slices.DeleteFunc(e.state.Missed, func(missed wire.Group) bool { return missed == g })
+		e.records.saveState()
+	}
+}
+
 // HasPeersPlan reports whether a peer has named its plan, and none a later one than this edge's.
 func (e *Edge) HasPeersPlan() bool {
 	return e.heardPlan != plan.Rank{} && !e.heardPlan.After(e.plan.Rank())

@@ -140,6 +140,8 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		RaiseBar:     n.edge.RaiseBar,
 		Newcomer:     n.edge.Newcomer,
 		Unmet:        n.edge.Unmet,
+		Missed:       n.edge.Missed,
+		CatchUp:      n.edge.CatchUp,
 		HasPeersPlan: n.edge.HasPeersPlan,
 		UnsavedPlan:  plans.Unsaved,
 		FirstState:   n.firstState,

@@ -79,6 +79,9 @@ type Node struct {
 	// FormerBackups are those that have not retired, newest first. Each keeps its copy until the present ones have all that is in it.
 	FormerBackups []unit.NodeID `cbor:",omitempty" json:",omitempty"`
 
+	// Returns counts the times that it was put to use after draining, for the node itself, which may have missed those plans.
+	Returns int `cbor:",omitempty" json:",omitempty"`
+
 	// Tracked means that every node whose backup this one has ever been names it. The fifth release kept no such record.
 	Tracked bool `cbor:",omitempty" json:",omitempty"`
 

@@ -76,7 +76,11 @@ func (s *slot) raiseBar(m wire.RaftMessage) wire.Bar {
 	}
 	g := wire.Group{Steward: s.steward, Generation: s.generation}
 	s.host.bar(g, asked)
-	return s.host.knownBar(g)
+	bar := s.host.knownBar(g)
+	if asked.Term == 0 && s.host.missed(g) {
+		bar.For = maybeOutdated
+	}
+	return bar
 }
 
 // knownBar bars every leader that a finished canvass has. It is zero if there may have been one without this disk.

@@ -96,6 +96,9 @@ type Config struct {
 	Newcomer func() bool
 	// Unmet reports that a steward ran while this node was a newcomer, and did not serve it then. Nil means none.
 	Unmet func(wire.Group) bool
+	// Missed reports that this node's bar for a steward may be from before it was draining, until CatchUp is called. Nil means never.
+	Missed  func(wire.Group) bool
+	CatchUp func(wire.Group)
 	// HasPeersPlan reports that a peer has named its plan, and none a later one than this node's. Nil means so.
 	HasPeersPlan func() bool
 	// UnsavedPlan reports whether a newer plan waits for the disk, and since when. Nil means that none does.

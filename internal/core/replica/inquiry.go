@@ -18,6 +18,9 @@ import (
 // leastBar bars no leader. It shows that its holder has asked, or has served and so need not.
 var leastBar = wire.Bar{Term: 1}
 
+// maybeOutdated is no process's. An answer that gives it as a bar's owner says that a canvass may have set a higher bar.
+const maybeOutdated wire.Incarnation = maxCounter
+
 // waitForStrangers is how long a wiped node waits whose plan names nobody to ask. Its peers in any later plan ping it by then.
 const waitForStrangers = 5 * time.Second
 
@@ -30,6 +33,7 @@ type inquiry struct {
 	answered   []unit.NodeID
 	silent     []unit.NodeID // These had not answered when it was last put.
 	searched   int           // So many questions have gone beyond the informants.
+	least      unit.Term     // This is the highest of the bars that may be outdated.
 	over       bool
 }
 
@@ -52,6 +56,9 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 	case *wire.Standing:
 		return len(m.Voters) == 1 && h.inquires(leader, g, m.Epoch != 0)
 	case *wire.Statement:
+		if !m.Lone { // Its term is past any bar, and the edge is about to witness it.
+			h.catchUp(g)
+		}
 		return m.Lone && h.inquires(leader, g, false)
 	}
 	return false
@@ -60,6 +67,14 @@ func (h *Host) Inquires(leader unit.NodeID, g wire.Group, m wire.Message) bool {
 func (h *Host) newcomer() bool { return h.Newcomer != nil && h.Newcomer() }
 
 func (h *Host) unmet(g wire.Group) bool { return h.Unmet != nil && h.Unmet(g) }
+
+func (h *Host) missed(g wire.Group) bool { return h.Missed != nil && h.Missed(g) }
+
+func (h *Host) catchUp(g wire.Group) {
+	if h.missed(g) {
+		h.CatchUp(g)
+	}
+}
 
 func (h *Host) hasPeersPlan() bool { return h.HasPeersPlan == nil || h.HasPeersPlan() }
 
@@ -80,7 +95,7 @@ func (h *Host) inquires(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 func (h *Host) inquireAfterUnmet(leader unit.NodeID, but wire.Group, ranBefore bool) {
 	for id := range h.plan.Stewards {
 		g := wire.Group{Steward: unit.StewardID(id), Generation: h.plan.Stewards[id].Generation}
-		if g != but && h.hasPeersPlan() && h.unmet(g) && h.knownBar(g).Term == 0 && len(h.plan.Hosts()) == 1 {
+		if g != but && h.hasPeersPlan() && (h.missed(g) || h.unmet(g) && h.knownBar(g).Term == 0) && len(h.plan.Hosts()) == 1 {
 			h.inquire(leader, g, ranBefore)
 		}
 	}
@@ -97,13 +112,14 @@ func (h *Host) inquire(leader unit.NodeID, g wire.Group, ranBefore bool) bool {
 	}
 	asked := slices.DeleteFunc(h.informants(), func(n unit.NodeID) bool { return n == leader })
 	silent := slices.DeleteFunc(slices.Clone(asked), func(n unit.NodeID) bool { return slices.Contains(q.answered, n) })
-	enough := h.knownBar(g).Term != 0 || 2*len(silent) <= len(asked)
+	enough := h.knownBar(g).Term != 0 && !h.missed(g) || 2*len(silent) <= len(asked)
 	listening := len(asked) == 0 && ranBefore && h.newcomer() && h.now.Sub(q.began) < waitForStrangers
 	if listening || !h.hasPeersPlan() {
 		h.Env.Send(leader, &wire.Ping{Plan: h.plan.Rank()})
 	} else if len(silent) == 0 || enough && h.now.Sub(q.began) >= waitForWitnesses {
 		q.over = true
-		h.bar(g, wire.Bar{Term: max(h.knownBar(g).Term, leastBar.Term)})
+		h.bar(g, wire.Bar{Term: max(h.knownBar(g).Term, q.least, leastBar.Term)})
+		h.catchUp(g)
 		return false
 	}
 	if q.silent = silent; h.now < q.askAt {
@@ -149,5 +165,12 @@ func (s *slot) hearBar(m *wire.RaftNotice) {
 	if !slices.Contains(q.answered, node) {
 		q.answered = append(q.answered, node)
 	}
-	s.host.bar(wire.Group{Steward: s.steward, Generation: s.generation}, m.Bar)
+	if m.Bar.For == maybeOutdated && !q.over { // If this node took it now, it would pass for one that is known.
+		q.least = max(q.least, m.Bar.Term)
+		return
+	}
+	g := wire.Group{Steward: s.steward, Generation: s.generation}
+	if s.host.bar(g, m.Bar); m.Bar.Term != 0 {
+		s.host.catchUp(g)
+	}
 }
