@@ -53,6 +53,26 @@ func TestKnownIssueAHungBackupThatHoldsMoreHoldsUpAStartForAMinute(t *testing.T)
 	})
 }
 
+// Until the disk answers, no node can tell this story from that of the known issue.
+func TestADiskThatHangsForAWhileUndoesNoRelease(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		id := e.viewers(e.id, 1)[0]
+		e.settle()
+		e.onlyWith(1)
+		e.release(id)
+		e.settle()
+		e.startBesideHungBackup()
+		for range 50 {
+			if e.Run(time.Second); e.ask(e.id, call.Request{Op: call.Extend, ID: id, TTL: eveningTTL}).Outcome == call.OK {
+				e.fatalf("a release is undone while the copy that holds it is being read")
+			}
+		}
+		e.Net.Blocked = nil
+		e.within(5*time.Second, "it is ready", e.ready(e.id))
+		e.expectEnded(id)
+	})
+}
+
 func TestALineThatSlowsDownDuringAReadUndoesNoRelease(t *testing.T) {
 	for name, dismissed := range map[string]bool{"a present backup": false, "a former backup": true} {
 		t.Run(name, func(t *testing.T) {
