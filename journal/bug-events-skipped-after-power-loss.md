@@ -22,4 +22,4 @@ It costs a reader some events from after its own break before the `out_of_range`
 
 Events that were only on a lost disk's copies are still lost, and so are any between the doubt and the reader's `List`, unless it reads with no cursor.
 
-`TestKnownIssueACursorFromOverSixteenDoubtsAgoGivesNoneOfItsSavedEvents` and `TestKnownIssueAListAfterADoubtLeadsPastTheEventsSinceThen` show the two skips. Neither is silent: the reader gets `out_of_range`, and reading with no cursor gives the events.
+[A later fix](bug-list-leads-past-unread-events.md) ended the skip at `List`, and that after 16 doubts.

@@ -14,6 +14,7 @@ import (
 
 	v1 "headroom/api/headroomv1"
 	"headroom/internal/config/topology"
+	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/nodedir"
 )
@@ -49,6 +50,9 @@ With --json, each line is one answer of ListEvents, with its events and its curs
 			} else {
 				err = listEvents(cmd.Context(), edge, after, show)
 			}
+			if status.Code(err) == codes.OutOfRange {
+				return explainBreak(cmd.Context(), edge, after, err)
+			}
 			if (err == nil || status.Code(err) == codes.Unavailable) && !to.json && after != "" {
 				cmd.PrintErrf("Go on from here with --after %s\n", after)
 			}
@@ -62,6 +66,16 @@ With --json, each line is one answer of ListEvents, with its events and its curs
 	return cmd
 }
 
+// explainBreak says why a cursor is out of range, and where its reader goes on.
+func explainBreak(ctx context.Context, edge *connection, after string, refusal error) error {
+	why, _, _ := strings.Cut(status.Convert(refusal).Message(), "; ") // The rest is advice for callers of the API.
+	next, err := eventCursor(ctx, edge, after)
+	if err != nil {
+		return fmt.Errorf("%s, and the edge did not say where to go on; try again with --after %s: %w", why, after, plainError(err))
+	}
+	return fmt.Errorf("%s; 'headroom list --json' shows what is live, and the events go on with --after %s", why, next)
+}
+
 func listEvents(ctx context.Context, edge *connection, after string, show func(*v1.ListEventsResponse) error) error {
 	for short := 0; ; {
 		limited, cancel := context.WithTimeout(ctx, callTimeout)
@@ -73,20 +87,31 @@ func listEvents(ctx context.Context, edge *connection, after string, show func(*
 		if short++; len(page.Events) == fullPage {
 			short = 0
 		}
-		last := len(page.Events) == 0 || short == lastShortPage
+		empty := len(page.Events) == 0
 		after = page.Next
-		if err := show(page); err != nil || last {
+		if err := show(page); err != nil || empty {
 			return err
 		}
+		if short == lastShortPage {
+			if present, err := eventCursor(ctx, edge, ""); err != nil || sameStream(after, present) {
+				return err
+			}
+		}
 	}
+}
+
+func sameStream(cursor, other string) bool {
+	a, errA := call.ParseEventCursor(cursor)
+	b, errB := call.ParseEventCursor(other)
+	return errA == nil && errB == nil && a.Stream == b.Stream
 }
 
 const (
 	// fullPage is how many events the client asks for at a time.
 	fullPage = 1000
 	// Only an empty page says that the reader has caught up, but a busy edge always has a few more events. A page is also
-	// short where an edge that has just started holds events back, and at a break, after which the next call fails.
-	// So of this many short pages in a row, one has reached the present.
+	// short where an edge that has just started holds events back, and at each break, of which a merge makes many.
+	// So of this many short pages in a row one has reached the present, unless their stream has been broken.
 	lastShortPage = 3
 )
 

@@ -11,19 +11,26 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
-// pagedEdge gives pages of some sizes, and then finds the stream broken. A cursor's length is the number of its page.
+// pagedEdge gives pages of some sizes, and then finds the stream broken. Its cursors count pages.
 type pagedEdge struct {
 	v1.UnimplementedAdmissionServiceServer
-	sizes []int
+	sizes   []int
+	present uint64 // The pages are of stream 1.
+}
+
+func (e pagedEdge) List(context.Context, *v1.ListRequest) (*v1.ListResponse, error) {
+	return &v1.ListResponse{EventCursor: call.EventCursor{Stream: e.present}.String()}, nil
 }
 
 func (e pagedEdge) ListEvents(_ context.Context, r *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
-	if len(r.After) == len(e.sizes) {
+	page := sure(call.ParseEventCursor(r.After)).Next
+	if int(page) == len(e.sizes) {
 		return nil, status.Error(codes.OutOfRange, "broken")
 	}
-	return &v1.ListEventsResponse{Events: slices.Repeat([]*v1.Event{{}}, e.sizes[len(r.After)]), Next: r.After + "x"}, nil
+	return &v1.ListEventsResponse{Events: slices.Repeat([]*v1.Event{{}}, e.sizes[page]), Next: call.EventCursor{Stream: 1, Next: page + 1}.String()}, nil
 }
 
 func TestEventsEndWellOnlyAtThePresent(t *testing.T) {
@@ -35,10 +42,15 @@ func TestEventsEndWellOnlyAtThePresent(t *testing.T) {
 		"a busy edge":                  {[]int{5, fullPage, 5, 2, 1}, codes.OK},
 		"a break":                      {[]int{fullPage, 5}, codes.OutOfRange},
 		"a break after held-back ones": {[]int{5, 7}, codes.OutOfRange},
+		"the breaks of a merge":        {[]int{5, 2, 1, 3, 1}, codes.OutOfRange},
 	} {
 		t.Run(name, func(t *testing.T) {
 			listener, server := sure(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")), grpc.NewServer()
-			v1.RegisterAdmissionServiceServer(server, pagedEdge{sizes: test.sizes})
+			edge := pagedEdge{sizes: test.sizes, present: 1}
+			if test.want == codes.OutOfRange {
+				edge.present++
+			}
+			v1.RegisterAdmissionServiceServer(server, edge)
 			go func() { _ = server.Serve(listener) }() // It ends with the test.
 			defer server.Stop()
 			c := sure((&target{dir: t.TempDir()}).dial("e0", "http://"+listener.Addr().String()))

@@ -39,7 +39,7 @@ With --json, eventCursor is where 'headroom events --after' goes on from this li
 			stalled := time.AfterFunc(callTimeout, func() { cancel(errors.New("the edge did not answer in time")) })
 			defer stalled.Stop()
 
-			cursor, err := eventCursor(ctx, edge)
+			cursor, err := eventCursor(ctx, edge, "")
 			if err != nil {
 				return cmp.Or(context.Cause(ctx), plainError(err))
 			}
@@ -69,10 +69,10 @@ With --json, eventCursor is where 'headroom events --after' goes on from this li
 	return cmd
 }
 
-// eventCursor returns a cursor whose later events cover all that a listing begun now may miss.
-func eventCursor(ctx context.Context, edge *connection) (cursor string, _ error) {
+// eventCursor returns a cursor whose later events cover all that a listing begun now may miss, and all that follow another cursor if one is given.
+func eventCursor(ctx context.Context, edge *connection, after string) (cursor string, _ error) {
 	err := persist(ctx, probeTimeout, func() error {
-		page, err := edge.Admission.List(ctx, &v1.ListRequest{PageSize: 1})
+		page, err := edge.Admission.List(ctx, &v1.ListRequest{PageSize: 1, After: after})
 		cursor = page.GetEventCursor()
 		return err
 	}, codes.Unavailable, codes.ResourceExhausted)

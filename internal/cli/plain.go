@@ -38,8 +38,6 @@ func plainError(err error) error {
 		return fmt.Errorf("%s; give the cluster's %s or another token with that role, by --dir or --credential", s.Message(), nodedir.AdminFile)
 	case s.Code() == codes.Unauthenticated:
 		return fmt.Errorf("%s; give a valid one with --credential FILE, as 'headroom token add --out FILE' makes it", s.Message())
-	case s.Code() == codes.OutOfRange:
-		return fmt.Errorf("%s, which 'headroom list --json' shows as eventCursor", s.Message())
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "no application protocol"):
 		return errors.New("that is not an edge's api address; it may be its peer address")
 	case s.Code() == codes.Unavailable && strings.Contains(s.Message(), "does not look like a TLS handshake"):

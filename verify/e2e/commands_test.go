@@ -39,6 +39,11 @@ func TestAListingGivesTheCursorForTheEventsAfterIt(t *testing.T) {
 		t.Errorf("the events after the listing are %s", out)
 	}
 	fails(t, "'headroom list --json'", c.args("events --edge e2 --after", listed.EventCursor)...)
+
+	var start v1.ListResponse
+	check(t, protojson.Unmarshal([]byte(succeeds(t, c.args("list --json --edge e2")...)), &start))
+	c.admits("unread", "e2", "8Mbps")
+	fails(t, "go on with --after "+start.EventCursor, c.args("events --edge e2 --after", listed.EventCursor)...)
 }
 
 func TestACutOffEdgeIsFoundRunningWithoutTheClustersFolder(t *testing.T) {

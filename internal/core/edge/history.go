@@ -36,8 +36,8 @@ type history struct {
 type formerStream struct{ stream, end uint64 }
 
 const (
-	formerStreams = 16 // At most so many are kept.
-	streamBytes   = 16 // A noteHistory has so many for each stream.
+	formerStreams = 1024 // At most so many are kept.
+	streamBytes   = 16   // A noteHistory has so many for each stream.
 	memberBits    = 1<<32 - 1
 
 	eventsPerPage = 128
@@ -165,17 +165,22 @@ func (h *history) trim() {
 // beginStream gives the events a new name, made from a random one. Those before end stay readable under the old one too.
 // A family never outlives its process, since a lost or rival run may have shown other events under its names after that.
 func (h *history) beginStream(random, end uint64) {
-	switch i := h.familyOf(h.stream); {
-	case i >= 0:
-		h.former[i].end = max(h.former[i].end, end)
-	case end > h.first:
-		h.former = append(h.former, formerStream{h.stream, end})
-		h.forgetStream()
+	if end > h.first || h.familyOf(h.stream) >= 0 {
+		h.keepStream(formerStream{h.stream, end})
 	}
 	if h.open && end == h.next {
 		random = h.stream&^memberBits | random&memberBits
 	}
 	h.stream, h.open = random, end == h.next
+}
+
+func (h *history) keepStream(f formerStream) {
+	if i := h.familyOf(f.stream); i >= 0 {
+		h.former[i].end = max(h.former[i].end, f.end)
+		return
+	}
+	h.former = append(h.former, f)
+	h.forgetStream()
 }
 
 // forgetStream keeps the former streams within their number. One with no events of its own goes before the oldest.
@@ -203,9 +208,37 @@ func (h *history) formerEnd(stream uint64) uint64 {
 	return 0
 }
 
+// resume returns where a reader goes on, if it has read up to a cursor and now lists the reservations. Events from before a later
+// break get that break's stream. They may contradict the listing, so their reader has to list again after them.
+func (h *history) resume(read call.EventCursor) call.EventCursor {
+	next := h.first // Nothing says which events the reader of an unknown stream has had.
+	if end := h.formerEnd(read.Stream); end != 0 {
+		next = min(read.Next, end)
+	} else if read.Stream == h.stream && read.Next <= h.next {
+		next = read.Next
+	}
+	if read == (call.EventCursor{}) || next < h.first { // On a busy edge the oldest event would be gone by the end of each listing.
+		return call.EventCursor{Stream: h.stream, Next: h.next}
+	}
+	if i := slices.IndexFunc(h.former, func(f formerStream) bool { return next < f.end }); i >= 0 {
+		return call.EventCursor{Stream: h.former[i].stream, Next: next}
+	}
+	return call.EventCursor{Stream: h.stream, Next: next}
+}
+
 // note returns the body of a noteHistory, which says where the events stand, and then where the former streams end.
-func (h *history) note() (body []byte) {
-	for _, f := range slices.Concat([]formerStream{{h.stream, h.next}}, h.former) {
+func (h *history) note() []byte { return h.noteWith(h.former) }
+
+// breakNote returns the body of a noteBreak, which of the former streams has only the family of the one that was broken.
+func (h *history) breakNote(broken uint64) []byte {
+	if i := h.familyOf(broken); i >= 0 {
+		return h.noteWith(h.former[i : i+1])
+	}
+	return h.noteWith(nil)
+}
+
+func (h *history) noteWith(former []formerStream) (body []byte) {
+	for _, f := range slices.Concat([]formerStream{{h.stream, h.next}}, former) {
 		body = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(body, f.stream), f.end)
 	}
 	return body
@@ -219,12 +252,15 @@ func (h *history) skipTo(next uint64) {
 	*h = history{stream: h.stream, first: next, next: next, now: h.now, room: h.room}
 }
 
-func (h *history) replayNote(body []byte) {
+func (h *history) replayNote(tag byte, body []byte) {
+	if tag == noteHistory {
+		h.former = nil
+	}
 	if next := binary.LittleEndian.Uint64(body[8:]); next != h.next {
 		h.skipTo(next)
 	}
-	h.stream, h.former, h.open = binary.LittleEndian.Uint64(body), nil, false
+	h.stream, h.open = binary.LittleEndian.Uint64(body), false
 	for f := range slices.Chunk(body[streamBytes:], streamBytes) {
-		h.former = append(h.former, formerStream{binary.LittleEndian.Uint64(f), binary.LittleEndian.Uint64(f[8:])})
+		h.keepStream(formerStream{binary.LittleEndian.Uint64(f), binary.LittleEndian.Uint64(f[8:])})
 	}
 }

@@ -85,6 +85,9 @@ func TestTheStatedEventsAreKeptThroughCompactions(t *testing.T) {
 	if a := c.ask(0, call.Request{Op: call.ListEvents, After: start}); a.Outcome != call.OutOfRange {
 		t.Fatalf("a cursor that is too old is answered %+v", a.Outcome)
 	}
+	if events, breaks := c.follow(start); len(events) > 0 || breaks != 1 {
+		t.Fatalf("it reaches the present by %d listings and %d events", breaks, len(events))
+	}
 }
 
 func TestACursorFromALostDiskOrAnotherEdgeIsOutOfRange(t *testing.T) {

@@ -21,6 +21,7 @@ const (
 	noteTime                        // The events that follow happened at this time.
 	noteLinkName                    // A linkNameNote names a link in the routes that are noted after it.
 	noteEndings                     // It holds some endings, or none to say that all are forgotten.
+	noteBreak                       // It is a noteHistory that adds to the former streams.
 )
 
 // undated is the time of a tombstone that was made while the clock was not trusted.
@@ -184,8 +185,8 @@ func (m *image) Note(tag byte, body []byte) error {
 		err := wire.Unmarshal(body, &state)
 		m.links.take(state)
 		return err
-	case tag == noteHistory && len(body) > 0 && len(body)%streamBytes == 0:
-		m.history.replayNote(body)
+	case (tag == noteHistory || tag == noteBreak) && len(body) > 0 && len(body)%streamBytes == 0:
+		m.history.replayNote(tag, body)
 	case tag == noteTime && len(body) == 8:
 		m.history.now = unit.Time(binary.LittleEndian.Uint64(body))
 	case tag == noteUnconfirmed && len(body) == 8:

@@ -17,7 +17,7 @@ var (
 	planBehind = call.Answer{Outcome: call.Unavailable, Cause: "the edge cannot know yet: it is waiting for the cluster's current plan"}
 	maybeLost  = call.Answer{Outcome: call.MaybeLost, Cause: "this edge lost its disk, and the id may have been lost with it; its bandwidth stays held until it would have expired"}
 	tooOld     = call.Answer{Outcome: call.OutOfRange, Cause: "the edge no longer keeps the events after this cursor; List gives a cursor to start again from"}
-	elsewhere  = call.Answer{Outcome: call.OutOfRange, Cause: "this cursor is another edge's, or from before this edge started in doubt or dropped its restored reservations; List gives a cursor to start again from"}
+	elsewhere  = call.Answer{Outcome: call.OutOfRange, Cause: "this cursor is another edge's, or from before this edge started in doubt or dropped its restored reservations; pass it to List as after, which gives a cursor to go on from"}
 )
 
 // find looks a key up as clients are to see it: an expired entry is dead, although its
@@ -114,7 +114,7 @@ func (e *Edge) list(r *call.Request) *call.Answer {
 	limit, latest := cmp.Or(r.Limit, call.MaxPageSize), e.clock.Latest()
 	page := &call.Page{Incomplete: e.rules().Absent != recovery.NotFound || !e.clock.Trusted()}
 	if r.Cursor == 0 {
-		page.After = e.eventCursor(e.history.next)
+		page.After = e.history.resume(r.After)
 	}
 	var texts pageTexts
 	visit := func(_ book.Key, text []byte, entry book.Entry) {

@@ -50,8 +50,9 @@ func (rec *recorder) noteLinkState(state wire.LinkState) {
 // breakStream puts every cursor that has been given out of range, once it has reached the event numbered end.
 // It goes with any change to the reservations that events do not describe.
 func (rec *recorder) breakStream(end uint64) {
+	broken := rec.history.stream
 	rec.history.beginStream(rec.rand.Uint64()|1, end)
-	rec.note(noteHistory, rec.history.note())
+	rec.note(noteBreak, rec.history.breakNote(broken))
 }
 
 // logged returns the number that the log knows a route by, under these names. A route is noted when

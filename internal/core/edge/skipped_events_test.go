@@ -1,16 +1,33 @@
 package edge_test
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
 	"headroom/internal/core/call"
 )
 
-// In both stories the reader gets out_of_range, and the events are there for one that then reads with no cursor.
+// follow reads to the present, lists at each break, and counts those.
+func (c *cluster) follow(cursor call.EventCursor) (events []call.Event, breaks int) {
+	c.t.Helper()
+	for {
+		switch a := c.ask(0, call.Request{Op: call.ListEvents, After: cursor}); {
+		case a.Outcome == call.OutOfRange && breaks < 100:
+			cursor = c.ask(0, call.Request{Op: call.List, After: cursor}).Page.After
+			breaks++
+		case a.Outcome != call.OK:
+			c.t.Fatalf("the reader at %+v gets %+v", cursor, a)
+		case len(a.Page.Events) == 0:
+			return events, breaks
+		default:
+			events, cursor = append(events, a.Page.Events...), a.Page.After
+		}
+	}
+}
 
-func TestKnownIssueACursorFromOverSixteenDoubtsAgoGivesNoneOfItsSavedEvents(t *testing.T) {
-	const doubts = 17
+func TestAReaderThatSleepsThroughManyDoubtsGetsEachEventOnce(t *testing.T) {
+	const doubts = 40
 	c := newCluster(t, network{untrusted: true})
 	var held []call.Reservation
 	for range doubts {
@@ -20,28 +37,35 @@ func TestKnownIssueACursorFromOverSixteenDoubtsAgoGivesNoneOfItsSavedEvents(t *t
 	for _, r := range held {
 		c.release(0, r)
 		c.reboot()
-		c.Run(2 * time.Second)
+		c.Run(time.Second)
 	}
-	if all, _ := c.events(call.EventCursor{}); len(all) != 2*doubts {
-		t.Fatalf("the edge keeps %d events of %d", len(all), 2*doubts)
+	all, _ := c.events(call.EventCursor{})
+	if len(all) != 2*doubts || c.readToBreak(cursor) != cursor.Next+1 {
+		t.Fatalf("the edge keeps %d events, and %+v gives those before number %d", len(all), cursor, c.readToBreak(cursor))
 	}
-	if c.readToBreak(cursor) != cursor.Next {
-		t.Fatal("this is no longer a known issue")
+	if got, breaks := c.follow(cursor); !reflect.DeepEqual(got, all[doubts:]) || breaks != doubts {
+		t.Errorf("the reader is told of %d breaks, and gets %+v", breaks, got)
 	}
-	t.Log("expected to fail: the cursor is out of range before its stream's last event")
 }
 
-func TestKnownIssueAListAfterADoubtLeadsPastTheEventsSinceThen(t *testing.T) {
-	c := newCluster(t, network{untrusted: true})
-	held := c.must(0, c.reserve("tv", mbps))
-	_, cursor := c.events(call.EventCursor{})
-	c.reboot()
-	c.release(0, held)
-	if all, _ := c.events(call.EventCursor{}); len(all) != 2 {
-		t.Fatalf("the edge keeps %d events of 2", len(all))
+func TestAListAfterADoubtLeadsToTheEventsSinceThen(t *testing.T) {
+	for name, fault := range map[string]func(*cluster){
+		"a power loss": (*cluster).reboot,
+		"a lost disk":  func(c *cluster) { c.wipe(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, network{untrusted: true})
+			held := c.must(0, c.reserve("tv", mbps))
+			_, cursor := c.events(call.EventCursor{})
+			c.Run(time.Second)
+			fault(c)
+			c.release(0, held)
+			if got, breaks := c.follow(cursor); len(got) != 1 || got[0].Kind != call.Released || breaks == 0 {
+				t.Errorf("the reader is told of %d breaks, and gets %+v", breaks, got)
+			}
+			if got, _ := c.events(c.ask(0, call.Request{Op: call.List}).Page.After); len(got) > 0 {
+				t.Errorf("a new reader gets %+v from before its listing", got)
+			}
+		})
 	}
-	if after, _ := c.events(c.ask(0, call.Request{Op: call.List}).Page.After); c.readToBreak(cursor) != cursor.Next || len(after) > 0 {
-		t.Fatal("this is no longer a known issue")
-	}
-	t.Log("expected to fail: neither cursor gives the release")
 }

@@ -127,10 +127,15 @@ func paged(r *call.Request, pageSize uint32) flaw {
 	return sized(r)
 }
 
+const badCursor flaw = "after is not a cursor that ListEvents or List gave"
+
 func listRequest(m *v1.ListRequest) (call.Request, flaw) {
-	r := call.Request{Op: call.List, Owner: m.Owner}
+	after, err := call.ParseEventCursor(m.After)
+	r := call.Request{Op: call.List, Owner: m.Owner, After: after}
+	if err != nil {
+		return r, badCursor
+	}
 	if m.PageToken != "" {
-		var err error
 		if r.Cursor, err = strconv.ParseUint(m.PageToken, 16, 64); err != nil {
 			return r, "pageToken is not one that List gave"
 		}
@@ -143,7 +148,7 @@ func listEventsRequest(m *v1.ListEventsRequest) (call.Request, flaw) {
 	after, err := call.ParseEventCursor(m.After)
 	r := call.Request{Op: call.ListEvents, After: after}
 	if err != nil {
-		return r, "after is not a cursor that ListEvents or List gave"
+		return r, badCursor
 	}
 	found := paged(&r, m.PageSize)
 	return r, found
