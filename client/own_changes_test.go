@@ -265,3 +265,32 @@ func TestARepeatFromAnOlderRevisionLeavesTheOpenModifyToBeShutOut(t *testing.T) 
 		}
 	})
 }
+
+func TestAnUnansweredModifyFromAnUnseenRevisionIsShutOut(t *testing.T) {
+	for name, offsets := range map[string][]uint64{"alone": {0}, "before one from no revision": {0, 1000}, "after one": {1000, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			k := new(keeper)
+			s := startSession(t, &holdsBack{keeper: k, fault: func(r *v1.ModifyRequest) error {
+				if r.GetKbps() == 25000 {
+					return errGateway
+				}
+				return nil
+			}})
+			_, _ = k.Modify(t.Context(), &v1.ModifyRequest{Id: "r1", Kbps: new(uint32(12000))})
+			from := func(revision uint64) *v1.ModifyRequest {
+				return &v1.ModifyRequest{Id: "r1", Kbps: new(uint32(25000)), Revision: revision}
+			}
+			unseen := k.holds().Revision
+			for _, offset := range offsets {
+				_, _ = s.Modify(t.Context(), from(unseen+offset))
+			}
+			time.Sleep(time.Second)
+			if _, err := k.Modify(t.Context(), from(unseen)); status.Code(err) != codes.Aborted {
+				t.Errorf("%s: the late Modify gave %v", name, err)
+			}
+			if !proto.Equal(s.Reservation(), k.holds()) || k.holds().Kbps != 12000 {
+				t.Errorf("%s: the session shows %v, and the edge holds %v", name, s.Reservation(), k.holds())
+			}
+		})
+	}
+}

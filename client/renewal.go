@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -48,6 +49,7 @@ type renewal struct {
 	extended time.Time     // What until becomes after putBack.
 
 	open, shutting *v1.Reservation // A Modify from the first may still land. The last shutOut was for the second.
+	unseen         []uint64        // One from each of these revisions may too. A shutOut has to wait until a renewal shows their terms.
 	outdated       bool            // The step that is under way may show the reservation from before the owner's Modify.
 	modifying      bool            // The owner's Modify is under way, and a shutOut would pass for somebody else's change.
 	shutPause      time.Duration   // How long to rest after the next renewal, if open is still set.
@@ -154,6 +156,10 @@ func (r *renewal) keepOpen(from *v1.Reservation) {
 	if r.open = from; from.GetRevision() < r.terms.Revision {
 		r.open = nil
 	}
+	if r.open == nil && slices.Contains(r.unseen, r.terms.Revision) {
+		r.open = r.terms.Reservation
+	}
+	r.unseen = slices.DeleteFunc(r.unseen, func(revision uint64) bool { return revision <= r.terms.Revision })
 }
 
 // heldUntil is the earliest that a reservation may expire, if the request that shows it asked for a ttl.

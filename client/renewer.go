@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -109,8 +110,9 @@ func (n *renewer) modifying(s *Session) terms {
 }
 
 // modified takes the outcome of the owner's Modify. The session renews at once if it cannot be sure of the
-// terms, or if the edge has lost an extension. The last attempt started from one reservation, if that is known.
-func (n *renewer) modified(s *Session, replaces uint64, from, shown *v1.Reservation, err error) {
+// terms, or if the edge has lost an extension. The last attempt started from one reservation, if that is known,
+// and otherwise from the revision that the owner named.
+func (n *renewer) modified(s *Session, replaces, named uint64, from, shown *v1.Reservation, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s.renewal.modifying, s.renewal.shutPause = false, 0
@@ -118,6 +120,10 @@ func (n *renewer) modified(s *Session, replaces uint64, from, shown *v1.Reservat
 	// A new revision must not hide a lost change. Of two attempts, only that from the later revision can land.
 	if MayHaveTakenEffect(err) && from.GetRevision() >= max(replaces, s.renewal.open.GetRevision(), 1) {
 		s.renewal.keepOpen(from)
+	}
+	if MayHaveTakenEffect(err) && from == nil && !slices.Contains(s.renewal.unseen, named) {
+		s.renewal.unseen = append(s.renewal.unseen, named)
+		s.renewal.keepOpen(s.renewal.open)
 	}
 	if err == nil {
 		s.renewal.open = nil

@@ -104,7 +104,7 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 			from, r, err = s.modify(ctx, latest, r, request)
 		}
 	}
-	s.client.renewer.modified(s, latest.Revision, from, r, err)
+	s.client.renewer.modified(s, latest.Revision, request.GetRevision(), from, r, err)
 	return r, err
 }
 

@@ -9,7 +9,7 @@
 **Fix** (`client/renewal.go`). The session first sends a Modify that keeps the terms, at the revision which the unanswered one named. Only one of the two can take effect, and the renewal that follows shows which.
 A step that was under way is repeated at once. Looking again after the longest `wait` would be simpler, but would miss a Modify that a proxy holds.
 
-If that step goes unanswered too, the renewal goes first. It is left out where the attempt started from before a lost change, since a new revision would hide that loss, and where the owner named a revision that the session has not seen.
+If that step goes unanswered too, the renewal goes first. It is left out where the attempt started from before a lost change, since a new revision would hide that loss.
 
 **Cost.** A Modify that did not land leaves a `KIND_CHANGED` event and a new revision. An owner that repeats it with the old revision gets `aborted`.
 
