@@ -74,10 +74,10 @@ func (o *output) countOutgoing(change int) {
 }
 
 // endStalled ends the calls that have waited for their client at each of the last few looks, so that
-// what they hold is not held for ever.
+// what they hold is not held for ever. A stream may wait for its reader only until its handler returns.
 func (c *conn) endStalled() {
 	for _, call := range c.calls {
-		awaitsRequest, awaitsReader := !call.requested && !call.requests, call.pending != nil && !call.responses
+		awaitsRequest, awaitsReader := !call.requested && !call.requests, call.pending != nil && (!call.responses || call.finished)
 		if !awaitsRequest && !awaitsReader {
 			call.stalls = 0
 		} else if call.stalls++; call.stalls > stallLooks && call.pending != nil {

@@ -32,6 +32,10 @@ func roomy(t *testing.T) *fixture {
 		}
 		return s.SendMsg(page)
 	})
+	f.server.RegisterFeed("/t/OpenFeed", func(s *Stream) error {
+		defer func() { <-s.Context().Done() }()
+		return s.SendMsg(page)
+	})
 	return f
 }
 
@@ -109,10 +113,12 @@ func TestStalledCallsAreEndedButStreamsAreNot(t *testing.T) {
 		"an unfinished web request": {func(w wire) { w.open(1, "/echo", "content-type", "text/plain") }, "reset CANCEL"}, // Even its refusal is not read.,
 		"an unread response":        {func(w wire) { w.call(1, "/t/Page", hello) }, "reset CANCEL"},
 		"an unfinished feed":        {func(w wire) { w.open(1, "/t/Feed") }, "status 4"},
-		"an unread feed":            {func(w wire) { w.call(1, "/t/Feed", hello) }, "pong"},
+		"an unread feed":            {func(w wire) { w.call(1, "/t/OpenFeed", hello) }, "pong"},
+		"an unread end of a feed":   {func(w wire) { w.call(1, "/t/Feed", hello) }, "reset CANCEL"},
 		"a slow answer":             {func(w wire) { w.call(1, "/t/Hold", hello) }, "pong"},
 		"an idle stream":            {func(w wire) { w.open(1, "/t/Echo") }, "pong"},
-		"an unread stream":          {func(w wire) { w.call(1, "/t/Pages", hello) }, "pong"},
+		"an unread stream":          {func(w wire) { w.open(1, "/t/Echo"); w.send(1, hello) }, "pong"},
+		"an unread end of a stream": {func(w wire) { w.call(1, "/t/Pages", hello) }, "reset CANCEL"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := roomy(t).hearing()
