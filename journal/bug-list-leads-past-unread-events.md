@@ -19,3 +19,4 @@ Events from before a later break come under that break's stream, so their reader
 **Tests.** `TestAListAfterADoubtLeadsToTheEventsSinceThen` and `TestAReaderThatSleepsThroughManyDoubtsGetsEachEventOnce` fail without the fix. `TestAListingGivesTheCursorForTheEventsAfterIt` covers the field on real processes.
 
 **Cost.** One more field in `ListRequest`, and one more kind of note in the log. A reader that leaves `after` out still goes on from the present. One that slept through several breaks lists once for each.
+Like a reader with no cursor, it also gets the events of a run that was never confirmed.

@@ -6,7 +6,6 @@ import (
 
 	"headroom/internal/core/call"
 	"headroom/internal/core/unit"
-	"headroom/internal/core/wire"
 )
 
 // Each loss fences over half of what the earlier fences have left, however little is in use.
@@ -28,11 +27,7 @@ func TestKnownIssueNewEventsNeedMoreThanOneStewardAndOneBackup(t *testing.T) {
 		edge := s.outsider()
 		read := call.Request{Op: call.ListEvents, After: s.ask(edge, call.Request{Op: call.ListEvents}).Page.After}
 		s.stop(edge)
-		s.startApartFrom(edge, core)
-		apart, backup := s.Net.Blocked, s.Plan().Nodes[edge].Backups[0]
-		s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
-			return apart(from, to, m) || from == edge && to == backup && ships(m)
-		}
+		s.startBesideOneStewardAndBackup(edge)
 		s.obtain(5*time.Second, "an admit", edge, s.request("home", unit.Mbps, time.Hour))
 		s.Run(30 * time.Second)
 		s.knownIssue(s.ask(edge, read).Outcome == call.Unavailable, "the event of an acknowledged admit cannot be read")

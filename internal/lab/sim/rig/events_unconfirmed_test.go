@@ -56,3 +56,29 @@ func TestAReaderGetsTheSavedEventsAfterAPowerLossWithAStewardAway(t *testing.T) 
 		})
 	}
 }
+
+// Another start from the same log may have extended the reservation, and an expiry is its last event.
+func TestARunThatIsNotConfirmedShowsNoExpiryOfAnEarlierReservation(t *testing.T) {
+	scriptOn(t, separateStewards, 1, func(s *stage) {
+		edge, earlier := s.outsider(), s.request("home", unit.Mbps, 30*time.Second)
+		s.obtain(time.Second, "an admit", edge, earlier)
+		read := call.Request{Op: call.ListEvents, After: s.ask(edge, call.Request{Op: call.ListEvents}).Page.After}
+		s.stop(edge)
+		s.startBesideOneStewardAndBackup(edge)
+		s.Run(35 * time.Second)
+		s.obtain(5*time.Second, "an admit", edge, s.request("home", unit.Mbps, time.Hour))
+		for _, r := range []call.Request{{Op: call.Get, ID: earlier.ID}, read} {
+			if a := s.ask(edge, r); a.Outcome != call.Unavailable {
+				s.failf(check.BadEvents, "%v gives %v with %+v", r.Op, a.Outcome, a.Page)
+			}
+		}
+	})
+}
+
+func (s *stage) startBesideOneStewardAndBackup(edge unit.NodeID) {
+	s.startApartFrom(edge, core)
+	apart, backup := s.Net.Blocked, s.Plan().Nodes[edge].Backups[0]
+	s.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool {
+		return apart(from, to, m) || from == edge && to == backup && ships(m)
+	}
+}
