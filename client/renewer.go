@@ -102,11 +102,12 @@ func (n *renewer) termsOf(s *Session) terms {
 }
 
 // modifying returns the terms from which the owner's Modify starts.
-func (n *renewer) modifying(s *Session) terms {
+func (n *renewer) modifying(s *Session) (latest terms, start *v1.Reservation) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s.renewal.modifying = true
-	return s.renewal.terms
+	// From a revision before that of an open Modify, the edge could answer that the terms are met, and leave that one free to land.
+	return s.renewal.terms, cmp.Or(s.renewal.open, s.renewal.terms.Reservation)
 }
 
 // modified takes the outcome of the owner's Modify. The session renews at once if it cannot be sure of the
@@ -126,12 +127,12 @@ func (n *renewer) modified(s *Session, replaces, named uint64, from, shown *v1.R
 		s.renewal.keepOpen(s.renewal.open)
 	}
 	if err == nil {
-		s.renewal.open = nil
 		unsure = shown.ExpiresAt.AsTime().Before(s.renewal.terms.ExpiresAt.AsTime())
 		latest := s.renewal.terms.Revision
 		if s.see(shown, replaces); unsure && s.renewal.terms.Revision != latest { // Otherwise a renewal has overtaken the answer.
 			n.shorten(s, shown.ExpiresAt.AsTime())
 		}
+		unsure = unsure || s.renewal.open != nil
 	}
 	s.renewal.outdated = s.renewal.outdated || unsure
 	if unsure && s.renewal.queue == &n.resting {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	v1 "headroom/api/headroomv1"
+	"headroom/internal/core/call"
 )
 
 // The reasons why a session ends.
@@ -18,6 +19,8 @@ var (
 	ErrLost     = errors.New("the reservation is lost")
 	ErrReleased = errors.New("the session has released its reservation")
 )
+
+var errAnothers = status.Error(codes.NotFound, "the revision is not one of this session's reservation")
 
 // Session keeps one reservation live until Release. It renews the reservation for its ttl whenever
 // about a third of that has passed. If the edge has lost the reservation or a change to it with its
@@ -97,8 +100,8 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
-	latest := s.client.renewer.modifying(s)
-	from, r, err := s.modify(ctx, latest, latest.Reservation, request)
+	latest, start := s.client.renewer.modifying(s)
+	from, r, err := s.modify(ctx, latest, start, request)
 	if status.Code(err) == codes.DataLoss && s.Err() == nil {
 		if r, err = s.client.Reserve(ctx, latest.reserveAgain(s.ttl)); err == nil {
 			from, r, err = s.modify(ctx, latest, r, request)
@@ -111,6 +114,9 @@ func (s *Session) Modify(ctx context.Context, request *v1.ModifyRequest) (*v1.Re
 // modify also returns the reservation that its last attempt started from, or nil if it has not seen that revision.
 func (s *Session) modify(ctx context.Context, latest terms, from *v1.Reservation, request *v1.ModifyRequest) (started, shown *v1.Reservation, err error) {
 	if request.GetRevision() != 0 {
+		if !call.Revision(request.Revision).SameLife(call.Revision(from.Revision)) {
+			return nil, nil, errAnothers
+		}
 		if request.Revision == from.Revision {
 			started = from
 		}

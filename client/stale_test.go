@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	v1 "headroom/api/headroomv1"
@@ -102,6 +104,59 @@ func TestAModifyThatWentUnansweredStillTriesItsBetterOptions(t *testing.T) {
 		got, err := connectInBubble(t, c).Modify(t.Context(), &v1.ModifyRequest{Id: "r1", Options: []*v1.Option{{Kbps: 25000}, {Kbps: 2000}}})
 		if got.GetKbps() != 25000 {
 			t.Errorf("the caller has %v, %v", got, err)
+		}
+	})
+}
+
+// heldUp keeps the first Modify that is at the right revision on its way, and then takes no calls for a while.
+type heldUp struct {
+	*lenient
+	late *v1.ModifyRequest
+	back time.Time
+}
+
+func (h *heldUp) Modify(ctx context.Context, r *v1.ModifyRequest) (_ *v1.ModifyResponse, err error) {
+	h.with(func() {
+		if h.late == nil && r.Revision == h.held.Revision {
+			h.late, h.back = r, time.Now().Add(1500*time.Millisecond)
+		}
+		if time.Now().Before(h.back) {
+			err = errGateway
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h.lenient.Modify(ctx, r)
+}
+
+func (*heldUp) Batch(context.Context, *v1.BatchRequest) (*v1.BatchResponse, error) {
+	return nil, errGateway
+}
+
+func TestAHeldModifyDoesNotLandAfterALaterOneForTheTermsThatStand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &heldUp{lenient: &lenient{proxied: &proxied{keeper: new(keeper)}}}
+		s := startSession(t, h)
+		_, _ = h.keeper.Modify(t.Context(), toRate(2000))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = s.Modify(ctx, toRate(25000))
+		mustModify(t, s.Modify, toRate(2000))
+		if _, err := h.keeper.Modify(t.Context(), h.late); status.Code(err) != codes.Aborted {
+			t.Errorf("the late Modify gave %v", err)
+		}
+	})
+}
+
+func TestASessionModifiesNoLaterHolderWhoseRevisionItIsGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		s, request := startSession(t, k), toRate(2000)
+		request.Revision = 1 << 50
+		k.with(func() { k.held.Revision = request.Revision })
+		if _, err := s.Modify(t.Context(), request); status.Code(err) != codes.NotFound || k.holds().Kbps == 2000 {
+			t.Errorf("Modify gave %v, and the edge holds %v", err, k.holds())
 		}
 	})
 }
