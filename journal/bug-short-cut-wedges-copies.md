@@ -1,21 +1,34 @@
-# A short partition under large batches stops both copies on tight disks
+# A short partition under large batches stopped both copies on tight disks
 
 **Found by** a model tester, with `short-cut-wedges-copies.py`.
 
 **How it showed.** Three edges on 32 MiB each renewed 4,000 reservations in batches of 1,000, and were cut off for 6 s. Their logs grew from 6.1 to 8.2 MB and stayed so, and some renewals were refused.
 Both copies of one edge stopped, and its lost disk took 100 admits that were made long after the heal.
 
-**Cause.** Silent backups hold back a compaction's own frames (`edge/compaction.go`), and events get only 32 KiB of a caller's frame (`edge/space.go`). The callers outrun the compaction, the log takes segments past its part, and the edge then plans for all that it owns.
-That is not all of it, since copies also stopped beside logs that had kept to their parts. The likely reason, which was not checked, is that a copy that has missed frames needs room for a new base beside its old ones.
+## Causes and fixes
 
-**Not fixed.** These were tried. Each also lets events take all of a slice that their room allows.
+1. **A cut left many gaps in a copy.** Whenever the tail dropped an absent backup's next frame, its stream began again at a base, and sent a window of it. The connection delivered all these starts after the heal, and a copy frees nothing before a trim.
+   A build that printed them showed up to five gaps for one cut, and a copy of 9.7 MB for a log of under 6.1. A stream now begins at a base only for a backup that is not absent, or once the log is closed (`backup/shipper.go`).
+2. **Callers outran the compaction.** Silent backups hold back its own frames, and a caller's frame took at most 256 KiB of it, or 32 KiB of events.
+   Where space is tight, such a frame now restates eight times its size, up to 2 MiB, and events take all of that which their room allows (`edge/compaction.go`, `edge/space.go`).
+3. **A trim left up to a seventh of a copy's part dead,** since it frees only whole segments. A copy's new segments are now at most a thirty-second of an equal part, or 128 KiB (`wal/neighbours.go`). Nothing changes for parts of 128 MiB or more.
 
-| Attempt | Runs of the script that held | Why it was dropped |
-|---|---|---|
-| Nothing more | 0 of 1 | The copies still stop. |
-| A caller's frame restates eight times its size | 0 of 2, or 2 of 3 with a limit of 1 MiB | The logs kept to their parts and no renewal was refused, but the copies still stop. |
-| A compaction that is pressed for space ignores its backups' pace | 5 of 5, with no refusal | In the simulator the log still outgrew its part, with batches of 500. On a slow line, new admits would queue behind such a compaction, and a lost disk would take them. That cost was not measured. |
+| Build | Runs of the script that held |
+|---|---|
+| Larger slices of events alone | 0 of 1 |
+| The second fix, with a limit of 1 MiB | 4 of 6 |
+| The second and third | 3 of 5 |
+| All three | 5 of 5, with no refusal. In a sixth that printed, each gap was followed by a trim, and the longest copy at one was 7.3 MB. |
 
-The last is the most promising: it adds `e.pressed()` as an alternative to the check for congestion in `ownFrameAt`. The unchanged code also held in one run, though it refused renewals.
+**A wrong guess.** Letting a pressed compaction ignore its backups' pace held in 8 runs of 8, but copies still took up to 9.8 MB, and new admits would queue behind it on a slow line.
 
-**Test.** `TestKnownIssueALogOutgrowsItsPartUnderLargeBatches` shows the growth, which needs no partition in the simulator. `TestKnownIssueAdmitsThatNoBackupHasRoomForGoWithTheDisk` shows the loss.
+## Cost
+
+On a tight disk, a large batch's frame is longer during a compaction, so it takes longer to write and to reach the backups. That was not measured on a slow line.
+A backup whose receipts are lost, and that has missed frames, gets no more until it is heard.
+
+A copy still needs one more base for each refill that a further cut interrupts. It can then stop, as any copy without room does.
+
+## Tests
+
+Each was seen to fail without the fixes: `TestACutLeavesOneGapInACopy`, `TestALogKeepsToItsPartUnderLargeBatches` and `TestATrimLeavesACopyLittleThatIsDead`. The second replaces the test of the known issue.

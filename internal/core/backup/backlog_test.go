@@ -89,3 +89,48 @@ func TestARefillMakesNoLongQueueOnTheSlowerLine(t *testing.T) {
 		})
 	}
 }
+
+// heldLine keeps what is sent over it, as a connection does during a short cut.
+type heldLine struct {
+	env.Env
+	ships []*wire.Ship
+}
+
+func (l *heldLine) Send(_ unit.NodeID, m wire.Message) { l.ships = append(l.ships, m.(*wire.Ship)) }
+
+func TestACutLeavesOneGapInACopy(t *testing.T) {
+	const cutAt, healAt, frames, cycle, trimAt = 100, 2100, 2400, 50, 10
+	line := &heldLine{}
+	s, end := NewShipper(line), unit.Mark{Incarnation: 1, Run: 1}
+	s.Begin(end, []unit.NodeID{0})
+	s.Vouch(end.Incarnation)
+	s.SetRoom(TailBytes)
+	var now unit.Mono
+	var has unit.Mark
+	gaps := 0
+	for i := range frames {
+		now = now.Add(10 * time.Millisecond)
+		end.Pos++
+		size, compacting := 8<<10, i%cycle <= trimAt
+		if compacting {
+			size *= 9
+		}
+		s.Hurry(compacting)
+		s.Append(wire.Part{End: end, Frame: disk.Frame{Data: make([]byte, size), Base: i%cycle == 0, Trim: i%cycle == trimAt}})
+		for s.Flush(now); len(line.ships) > 0 && (i < cutAt || i >= healAt); line.ships = line.ships[1:] {
+			ship := line.ships[0]
+			if ship.Gap && len(ship.Parts) > 0 && i >= cutAt {
+				gaps++
+			}
+			for _, p := range ship.Parts {
+				has = p.End
+			}
+			if ship.Confirm && s.Hear(now, 0, &wire.Receipt{Attempt: ship.Attempt, Has: has}) {
+				s.Clear(0)
+			}
+		}
+	}
+	if gaps != 1 || has.Pos < frames-cycle {
+		t.Errorf("the copy has %d gaps, and ends at frame %d of %d", gaps, has.Pos, frames)
+	}
+}

@@ -343,13 +343,14 @@ func (s *Shipper) nextShipment(now unit.Mono, t *target) unit.Mono {
 }
 
 // resume finds where in the tail a backup's stream can go on: right after its copy's end,
-// or else at a base of the present incarnation.
+// or else at a base of the present incarnation. That waits for an absent backup to answer: it would get
+// only the start of one base after another, and would have to store them all until a trim.
 func (s *Shipper) resume(t *target) {
 	t.next = 0
 	i := s.index(t.sent.Pos)
 	if t.sent.Incarnation == s.incarnation && (i == -1 && t.sent == s.before || i >= 0 && i < len(s.tail) && t.sent == s.tail[i].End) {
 		t.next = t.sent.Pos + 1
-	} else if base, trimmed := s.bestBase(); base != 0 && (trimmed || !s.finished) {
+	} else if base, trimmed := s.bestBase(); base != 0 && (s.finished && trimmed || !s.finished && !t.absent(s.now)) {
 		t.next, t.partial, t.gap = base, true, true
 	}
 	t.start, t.backlog = t.next, backlog{behind: true}

@@ -12,6 +12,7 @@ const (
 	compactionSlice = 32 << 10         // A hurried compaction restates this many bytes at a time.
 	compactionRest  = time.Millisecond // It rests this long for each such slice.
 	frameSlices     = 8                // A frame that has waited for a slow disk takes up to so many.
+	longestSlice    = 2 << 20          // A caller's frame takes up to so many bytes, if space is tight.
 	frameOverhead   = 48
 	slackBytes      = 1 << 20 // A log is never compacted for less gain than this.
 
@@ -144,7 +145,7 @@ func (e *Edge) advanceCompaction(now unit.Mono) (done bool) {
 func (e *Edge) usualSlice() int {
 	room := e.log.Pending() + frameOverhead
 	if e.compaction.hurried && e.spaceTight() { // New records must take little of the space that it needs.
-		return max(room, frameSlices*min(room, compactionSlice))
+		return max(room, min(frameSlices*room, longestSlice))
 	}
 	if live, dead := e.book.RecordBytes(); e.compaction.phase != restatingLive || dead > tombstoneShare*live {
 		return room / tombstoneShare

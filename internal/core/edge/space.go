@@ -121,7 +121,8 @@ func (e *Edge) eventSlice(room int) int {
 	if !e.spaceTight() {
 		return room
 	}
-	return min(room, compactionSlice)
+	left := min(e.eventRoom()-e.compaction.eventBytes, e.spare()-spaceMargin/2)
+	return min(room, max(left, compactionSlice))
 }
 
 // eventsCut reports whether the compaction must end without the events that it has yet to restate.

@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -129,24 +130,28 @@ func TestReleasesLeaveACompactionTheSpaceThatItNeeds(t *testing.T) {
 	fitted()
 }
 
-// The backups pace its compaction, and nothing paces the callers. Its copies on disks of the same size can then stop.
-func TestKnownIssueALogOutgrowsItsPartUnderLargeBatches(t *testing.T) {
+// The backups pace a compaction's own frames, and nothing paces the callers.
+func TestALogKeepsToItsPartUnderLargeBatches(t *testing.T) {
 	const size, part = 32 << 20, 10 << 20
-	c := startCluster(t, network{edges: 3}, 256<<20, 1)
-	c.watchDisk(&disk.Space{Spare: size, Claimed: size - part})
-	var renewals []call.Request
-	for len(renewals) < 1000 {
-		for _, id := range c.batch() {
-			renewals = append(renewals, call.Request{Op: call.Extend, ID: id, TTL: hour})
+	for _, batch := range []int{250, 500, 1000} {
+		for _, cut := range []bool{false, true} {
+			t.Run(fmt.Sprintf("batches of %d, cut off %t", batch, cut), func(t *testing.T) {
+				c := startCluster(t, network{edges: 3}, 256<<20, 1)
+				fitted := c.watchDisk(&disk.Space{Spare: size, Claimed: size - part})
+				var renewals []call.Request
+				for len(renewals) < 1000 {
+					for _, id := range c.batch() {
+						renewals = append(renewals, call.Request{Op: call.Extend, ID: id, TTL: hour})
+					}
+				}
+				c.cutOff[0] = cut
+				for some := range slices.Chunk(slices.Repeat(renewals, 80), batch) {
+					if slices.ContainsFunc(c.askAll(0, some...), func(a call.Answer) bool { return a.Outcome != call.OK }) {
+						t.Fatal("a renewal is refused")
+					}
+				}
+				fitted()
+			})
 		}
 	}
-	longest := 0
-	for some := range slices.Chunk(slices.Repeat(renewals, 40), 250) {
-		c.askAll(0, some...)
-		longest = max(longest, c.logBytes())
-	}
-	if longest <= part {
-		t.Fatalf("the log takes %d bytes at most, so this is no longer a known issue", longest)
-	}
-	t.Log("expected to fail: the log takes room that is for the copies")
 }

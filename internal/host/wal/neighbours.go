@@ -22,6 +22,10 @@ const claimTimes = 4
 // wait for a compaction, so those on disks of the same size would otherwise stop.
 const copiesMargin = 4
 
+// An equal part holds at least so many of a copy's segments. A trim frees only whole ones, and a copy that has
+// missed frames needs all of its part, for a new base beside the two that it may have.
+const segmentsPerPart = 32
+
 // neighbours are the pools of those logs.
 type neighbours struct {
 	mu     sync.Mutex
@@ -91,6 +95,7 @@ type outlook struct {
 	claimed int // Other logs have a claim to so many of those.
 	kept    int // So many of the claimed bytes are not even for a copy that waits.
 	most    int // It is to own no more than this beyond its needs, while another log cannot go on.
+	segment int // A copy makes no larger segment.
 }
 
 // holding is what one pool has and wants.
@@ -151,6 +156,7 @@ func (n *neighbours) outlookOf(p *pool, free int) outlook {
 	}
 	divide(holdings, room-o.claimed)
 	least := leastOf(room, len(holdings))
+	o.segment = max(2*least/segmentsPerPart, 2*minSegment)
 	var own holding
 	for _, h := range holdings {
 		if h.pool == p {

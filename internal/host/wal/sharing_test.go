@@ -167,3 +167,21 @@ func TestKnownIssueEdgesPlanForMoreThanFitsACrowdedBackupsEqualDisk(t *testing.T
 		t.Log("expected to fail: a copy stops on a disk as large as its edge's")
 	})
 }
+
+func TestATrimLeavesACopyLittleThatIsDead(t *testing.T) {
+	onDiskOf(t, 2*sharedRoom, func(t *testing.T, _ *memFS, u *user) {
+		const part, base = 2 * sharedRoom / 3, 2 << 20
+		u.Write(edgeLog, disk.Frame{Base: true})
+		u.keep(twoCopies)
+		for range 10 {
+			u.give(twoCopies[0], base/2)
+			u.Write(twoCopies[0], disk.Frame{Base: true})
+			u.give(twoCopies[0], base)
+			u.Write(twoCopies[0], disk.Frame{Trim: true})
+			time.Sleep(time.Minute)
+			if dead := u.owns(twoCopies[0]) - u.spares(twoCopies[0]) - base; dead > part/16 {
+				t.Fatalf("a copy of %d bytes takes %d more", base, dead)
+			}
+		}
+	})
+}

@@ -70,6 +70,9 @@ func (p *pool) affordable(size, taken int) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	room := o.free - taken - o.claimed
+	if p.isCopy {
+		size = min(size, o.segment)
+	}
 	if p.isCopy && p.waits() { // Unlike an edge, it cannot plan to stay within its claim.
 		room = max(room, p.need()-p.owned()+minSegment-1, minSegment)
 	}
