@@ -1,6 +1,7 @@
 package edge_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,14 +11,29 @@ import (
 
 // An edge in doubt keeps a record of each id that has ended, so these fill its disk although nothing is live.
 func TestEndsThatFillADiskInDoubtLimitOnlyNewIDsAndGoWithTheDoubt(t *testing.T) {
-	c := newCluster(t, network{edges: 3})
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) { fillDiskWithEnds(t, seed+1) })
+	}
+}
+
+// fillDiskForGood is fillDisk, but goes on if the edge refuses only until a compaction has ended.
+func (c *cluster) fillDiskForGood(fitted func(), ttl time.Duration) (admitted int) {
+	for !c.node(0).Edge().DiskStalled {
+		admitted += len(c.fillDisk(fitted, ttl))
+		c.within(100*time.Millisecond, "the compaction ends", func() bool { return !c.compacting() })
+	}
+	return admitted
+}
+
+func fillDiskWithEnds(t *testing.T, seed uint64) {
+	c := startCluster(t, network{edges: 3}, 0, seed)
 	fitted := c.limitDisk(3 << 20)
 	c.wipe(0)
 	c.Run(call.DeadTime + 5*time.Second)
 	kept := c.must(0, c.reserve("alt", 1, lasting(2*hour), waiting))
 	fill := func() int {
 		defer c.Run(call.DeadTime + 5*time.Second)
-		return len(c.fillDisk(fitted, time.Second))
+		return c.fillDiskForGood(fitted, time.Second)
 	}
 	first := fill()
 	for rounds := 0; fill() > first/3; rounds++ {
@@ -32,7 +48,7 @@ func TestEndsThatFillADiskInDoubtLimitOnlyNewIDsAndGoWithTheDoubt(t *testing.T) 
 		}
 	})
 	c.Run(call.DeadTime + 5*time.Second)
-	if n := fill(); n < first*2/3 {
+	if n := fill(); n < first*9/10 {
 		t.Errorf("after the doubt, the disk is full with %d reservations, and at first it took %d", n, first)
 	}
 }
