@@ -16,4 +16,4 @@ A survivor may be behind: the edge may have heard, checked in and admitted since
 `TestAForfeitOutlastsARefoundingAndEndsNothingLater` plays both histories, and fails if the steward keeps the word to itself.
 If no replica that knew of the forfeit answers, nobody knows of it, and the reservations return as unconfirmed behind the refounding's fence. So they do if the forfeit was itself made after a refounding, before the edge's first check-in, since no run is then known.
 
-A survivor whose folder was copied after a crash counts as no replica, since it gives its own up as it starts (`TestKnownIssueASurvivorThatIsCopiedAfterACrashTellsARefoundingOfNoForfeit`). Its tombstone would have to keep the forfeits, from a replay of a log that it may not run. That was not built.
+A survivor that has given up its replica [keeps the forfeits in its tombstone](bug-discarded-replica-forgets-forfeits.md).

@@ -27,6 +27,43 @@ func (l *Ledger) Forfeits() []lineage.LastRun {
 	return list
 }
 
+// Remains returns a snapshot that holds only the forfeits of another and of the entries after it.
+// It is empty if there are none, or if the ledger cannot be read.
+func Remains(snapshot []byte, entries [][]byte) []byte {
+	l := New()
+	if len(snapshot) > 0 {
+		var err error
+		if l, err = Restore(snapshot); err != nil {
+			return nil
+		}
+	}
+	for _, entry := range entries {
+		ops, err := Decode(entry)
+		if err != nil {
+			return nil
+		}
+		for _, op := range ops {
+			l.Apply(op)
+		}
+	}
+	if forfeits := l.Forfeits(); len(forfeits) > 0 {
+		return Inheritance{Forfeits: forfeits}.Snapshot()
+	}
+	return nil
+}
+
+// ForfeitsIn lists the forfeits that Remains has kept.
+func ForfeitsIn(remains []byte) []lineage.LastRun {
+	if len(remains) == 0 {
+		return nil
+	}
+	l, err := Restore(remains)
+	if err != nil {
+		return nil
+	}
+	return l.Forfeits()
+}
+
 // BequestFor returns the run up to which an earlier generation had freed an edge's quota, or the zero Mark.
 func (l *Ledger) BequestFor(node unit.NodeID) unit.Mark {
 	if i := slices.IndexFunc(l.Bequests, func(b lineage.LastRun) bool { return b.Node == node }); i >= 0 {

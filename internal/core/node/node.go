@@ -145,6 +145,7 @@ func Open(c Config, e env.Env, logs map[disk.LogID]disk.Contents, now unit.Insta
 		HasPeersPlan: n.edge.HasPeersPlan,
 		UnsavedPlan:  plans.Unsaved,
 		FirstState:   n.firstState,
+		Remains:      ledger.Remains,
 		StaysAlone:   unwitnessed,
 		MissedBy:     n.reach.missedBy,
 		NewMachine:   func(g *replica.Group) replica.Machine { return steward.New(n.site, g) },
@@ -364,7 +365,7 @@ func (n *Node) Applied(id unit.StewardID) (unit.Generation, uint64) {
 func (n *Node) Steward(id unit.StewardID, holders bool) (view.Steward, bool) {
 	g := n.host.Group(id)
 	if g == nil {
-		return view.Steward{}, false
+		return view.Steward{Forfeits: ledger.ForfeitsIn(n.host.RemainsOf(id))}, false
 	}
 	v := stewardOf(g).View(holders)
 	v.Term, v.Voters, v.Learners = g.Term(), append(v.Voters, g.Voters()...), append(v.Learners, g.Learners()...)

@@ -17,7 +17,7 @@
 //   - election.go keeps the timers, because the library's cannot be seeded.
 //   - leader.go sends entries, handover.go chooses a better leader, and repair.go replaces and moves members.
 //   - order.go lets only one machine of a node found a refounded steward, and bid.go one that is added.
-//   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good.
+//   - slot.go founds, starts and discards replicas. One that is stale or empty gives up its id for good, and remains.go keeps a little of its state.
 package replica
 
 import (
@@ -105,6 +105,8 @@ type Config struct {
 	UnsavedPlan func() (since unit.Mono, unsaved bool)
 	// FirstState is the snapshot that a steward which is founded here begins with. Nil, or none, means an empty machine.
 	FirstState func(unit.StewardID) []byte
+	// Remains picks what a tombstone keeps of a machine, from a snapshot and the entries committed since. Nil keeps nothing.
+	Remains func(snapshot []byte, entries [][]byte) []byte
 	// StaysAlone reports that a group's only voter must gain no other for now. Nil means never.
 	StaysAlone func(*Group) bool
 	// MissedBy is how many of a steward's edges cannot reach a member. Nil means none.

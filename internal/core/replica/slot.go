@@ -39,6 +39,7 @@ type slot struct {
 	unburied   bool // The log is damaged, and has no tombstone yet.
 	generation unit.Generation
 	tombstone  wire.Settled // This is what a discarded replica last knew.
+	remains    []byte       // And this is what is kept of its machine.
 
 	knewAtClose wire.Incarnations // The replica that has arrived knew these before it was on trial.
 
@@ -61,6 +62,11 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 		return nil //nolint:nilerr // an unreadable replica is a lost one, and the node starts without it
 	}
 	s.used, s.generation = true, d.generation
+	if d.id == 0 {
+		s.remains = d.snapshot.State
+	} else {
+		s.dormant = d
+	}
 	switch {
 	case s.host.PutBack:
 		s.disown(settledIn(&d.snapshot))
@@ -70,7 +76,7 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 		if d.recovery.Suspicion == unsuspected {
 			s.knewAtClose = d.recovery.Incarnations
 		}
-		s.dormant, s.arrived, d.recovery.Suspicion = d, true, movedHere
+		s.arrived, d.recovery.Suspicion = true, movedHere
 	case s.host.Copied:
 		s.discard("its data folder is a copy", settledIn(&d.snapshot))
 	case s.host.Contradicted != nil && s.host.Contradicted(s.steward):
@@ -78,9 +84,7 @@ func (s *slot) recover(c disk.Contents, planLost bool) error {
 			s.discard(contradiction, settledIn(&d.snapshot))
 			break
 		}
-		s.dormant, d.recovery.Suspicion = d, contradicted
-	default:
-		s.dormant = d
+		d.recovery.Suspicion = contradicted
 	}
 	return nil
 }
@@ -114,6 +118,7 @@ func (s *slot) obey(st *plan.Steward) {
 			s.discard("the steward was refounded", wire.Settled{})
 		}
 		s.group, s.used, s.founded, s.putBack, s.generation, s.tombstone = nil, false, false, false, st.Generation, wire.Settled{}
+		s.remains = nil
 	}
 	switch {
 	case s.generation > st.Generation, s.bids():
@@ -183,12 +188,13 @@ func (s *slot) disown(last wire.Settled) {
 }
 
 func (s *slot) entomb(why string, last wire.Settled, declaration *recoveryState) {
+	s.salvage()
 	if s.group != nil {
 		s.group.follow()
 		s.group.enter(Discarded)
 	}
 	s.group, s.dormant, s.founded, s.tombstone, s.knewAtClose = nil, nil, false, last, nil
-	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster}}, Recovery: declaration})
+	s.write(&frame{Record: record{Generation: s.generation, Snapshot: &wire.RaftSnapshot{Last: last.Entry, Roster: last.Roster, State: s.remains}}, Recovery: declaration})
 	s.host.relist()
 	s.host.Env.Note("replica discarded", "steward", s.steward, "why", why)
 }

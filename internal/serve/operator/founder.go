@@ -45,11 +45,15 @@ func (s *Service) prepareRefoundings(ctx context.Context, current, next *plan.Pl
 	return nil
 }
 
-// surviving lists what the replicas that answer know of their links, and of forfeits. The ledger takes the latest for each.
+// surviving lists what the replicas that answer know of their links, and what they or their tombstones know of forfeits. The ledger takes the latest for each.
 func surviving(all []heard) (states []wire.LinkState, forfeits []lineage.LastRun) {
 	for _, h := range all {
-		if h.err == nil && h.Replica != nil {
-			states, forfeits = append(states, h.Replica.States...), append(forfeits, h.Replica.Forfeits...)
+		if h.err != nil {
+			continue
+		}
+		forfeits = append(forfeits, h.Forfeits...)
+		if h.Replica != nil {
+			states = append(states, h.Replica.States...)
 		}
 	}
 	return states, forfeits

@@ -76,7 +76,8 @@ type reply struct {
 	Edge     *view.Edge
 	Uses     view.Uses `cbor:",omitzero"`
 	Plan     *plan.Plan
-	Basis    basis `cbor:",omitzero"`
+	Basis    basis             `cbor:",omitzero"`
+	Forfeits []lineage.LastRun `cbor:",omitempty"` // The node's replica knows of these, or did when it was discarded.
 }
 
 // replica is what a member that does not lead says of itself.
@@ -84,10 +85,9 @@ type replica struct {
 	Generation   unit.Generation
 	Roster       uint64
 	Voters       []unit.NodeID
-	Waiting      bool              // It has rebooted, and takes no part until it has heard from more members.
-	Needs, Holds uint64            // As in view.Steward.
-	States       []wire.LinkState  `cbor:",omitempty"`
-	Forfeits     []lineage.LastRun `cbor:",omitempty"`
+	Waiting      bool             // It has rebooted, and takes no part until it has heard from more members.
+	Needs, Holds uint64           // As in view.Steward.
+	States       []wire.LinkState `cbor:",omitempty"`
 }
 
 // after reports whether r knows the members as of a later time than other does.
@@ -233,9 +233,9 @@ func (s *Service) aboutSteward(q question) reply {
 		books, hosted = c.Steward(q.Steward, q.Topic == topicLink)
 		states = c.LinkStates(q.Steward)
 	})
-	r.Leading, r.Ordered = hosted && books.Leading, books.Ordered
+	r.Leading, r.Ordered, r.Forfeits = hosted && books.Leading, books.Ordered, books.Forfeits
 	if hosted && !r.Leading {
-		r.Replica = &replica{books.Generation, books.Roster, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states, books.Forfeits}
+		r.Replica = &replica{books.Generation, books.Roster, slices.Clone(books.Voters), len(books.WaitsFor) > 0, books.Needs, books.Holds, states}
 	}
 	switch {
 	case r.Leading && q.Topic == topicBooks:

@@ -48,8 +48,16 @@ func TestAForfeitOutlastsARefoundingAndEndsNothingLater(t *testing.T) {
 }
 
 // Such a folder gives up its replica as it starts, since its original may still run.
-func TestKnownIssueASurvivorThatIsCopiedAfterACrashTellsARefoundingOfNoForfeit(t *testing.T) {
-	for name, copied := range map[string]bool{"on its own disk": false, "as a copy": true} {
+func TestASurvivorThatIsCopiedAfterACrashTellsARefoundingOfAForfeit(t *testing.T) {
+	for name, c := range map[string]struct {
+		copied, returned bool
+		starts           int
+	}{
+		"on its own disk":          {starts: 1},
+		"as a copy":                {copied: true, starts: 1},
+		"as a copy that restarts":  {copied: true, starts: 2},
+		"as a copy that is behind": {copied: true, returned: true, starts: 1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			inVillage(t, func(e *estranged) {
 				dropped := e.viewers(e.id, 3)
@@ -57,26 +65,50 @@ func TestKnownIssueASurvivorThatIsCopiedAfterACrashTellsARefoundingOfNoForfeit(t
 				e.Run(time.Minute)
 				survivor := e.Machines[e.leaderOf(core)]
 				survivor.PowerOff()
-				if copied {
+				var later []string
+				if c.returned {
+					e.restart()
+					later = e.viewers(e.id, 3)
+					e.Machines[e.id].PowerOff()
+				}
+				if c.copied {
 					survivor.Disk.Restore(survivor.Disk.Image())
 					e.Check.Excuse(survivor.ID)
 				}
 				survivor.Unplugged = true // It learns nothing from the other members.
-				e.Start(survivor.ID)
-				e.Run(time.Second)
+				for i := range c.starts {
+					if i > 0 {
+						survivor.Kill()
+					}
+					e.Start(survivor.ID)
+					e.Run(time.Second)
+				}
 				books, _ := e.Node(survivor.ID).Steward(e.Plan().Links[core].Steward, false)
+				if len(books.Forfeits) != 1 {
+					e.failf(check.Revived, "the survivor tells of the forfeits %v", books.Forfeits)
+				}
 				survivor.Unplugged = false
 				e.Run(5 * time.Second)
 				e.refoundFrom(books.Forfeits)
 				e.restart()
-				if !copied {
-					e.expectEnded(dropped...)
-					return
+				e.expectEnded(dropped...)
+				if c.returned {
+					e.expectLive(e.id, later)
 				}
-				e.knownIssue(e.ask(e.id, call.Request{Op: call.Get, ID: dropped[0]}).Outcome == call.OK, "a dropped reservation is back")
 			})
 		})
 	}
+}
+
+// No disk that answers differs from what it would be without the operator's order.
+func TestKnownIssueAForfeitThatNoSurvivorKnowsOfIsLostAtARefounding(t *testing.T) {
+	inVillage(t, func(e *estranged) {
+		dropped := e.viewers(e.id, 3)
+		e.forfeit()
+		e.refoundFrom(nil)
+		e.restart()
+		e.knownIssue(e.ask(e.id, call.Request{Op: call.Get, ID: dropped[0]}).Outcome == call.OK, "a dropped reservation is back")
+	})
 }
 
 // inSmallVillage gives each edge room for about a thousand ended ids.
