@@ -36,6 +36,8 @@ type Machine struct {
 	startedAt unit.Mono // The run began then, and no other incarnation is known to be later.
 	vouchAt   unit.Mono // The wait for more backups ends then. It is zero until one has answered.
 
+	unvouched []unit.RunID // This process has begun these runs since it was last vouched for, so they have answered nothing.
+
 	followsAnswers bool
 	lastUnseen     unit.Mono // A run whose releases the log may lack answered until then at the latest.
 }
@@ -164,6 +166,7 @@ func (m *Machine) beginRun(incarnation unit.IncarnationID) {
 	}
 	m.record.Backing = NoBackup
 	m.record.Lineage = m.record.Lineage.Begin(unit.Mark{Incarnation: incarnation, Run: m.record.Lineage.NewRun(m.rand.Uint64), Pos: pos})
+	m.unvouched = append(m.unvouched, m.Head().Run)
 }
 
 // beginIncarnation gives up the claim to the old quota. The incarnation has a provisional name,
@@ -303,6 +306,7 @@ func (m *Machine) Vouch() {
 		r.VouchedAt, r.Parted = unit.Time(m.Head().Incarnation), unit.Mark{}
 	}
 	r.Sealed, r.Vouched = false, m.Head().Run
+	m.unvouched = nil
 	m.advance(Vouched)
 }
 
@@ -458,15 +462,25 @@ func (m *Machine) MayInherit(theirs *Record, marked unit.Mark) bool {
 // Inherit continues the incarnation of a closed copy, whose whole book the log now holds, and which reaches a time.
 func (m *Machine) Inherit(theirs *Record, reaches unit.Time) {
 	invariant.Check(theirs.Stage == Closed, "only a closed log is inherited")
-	born, pos := m.record.Born, m.Head().Pos
+	born, pos, own := m.record.Born, m.Head().Pos, m.falseStarts()
 	m.record = theirs.migrated(false)
 	m.record.mayPart(reaches)
 	m.record.Born, m.record.Unconfirmed = born, true
 	m.followsAnswers, m.reached = true, reaches
 	m.beginRun(theirs.Lineage.Head().Incarnation)
+	m.record.Lineage = m.record.Lineage.Absorb(own)
 	m.Reach(pos)
 	m.verdict, m.vouchAt = Verdict{SealedLog, "a backup holds the log of a run that stopped cleanly"}, 0
 	m.advance(Unvouched)
+}
+
+// falseStarts returns the runs that this process began from a log which lacked the close. A backup that lacks it too
+// gets their frames, which must not pass for a rival's.
+func (m *Machine) falseStarts() lineage.Lineage {
+	if !m.followsAnswers {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(m.record.Lineage), func(run unit.Mark) bool { return !slices.Contains(m.unvouched, run.Run) })
 }
 
 // Close ends the run, and reports whether it has a close record to write. A run that was never

@@ -9,6 +9,7 @@ import (
 	"headroom/internal/core/disk"
 	"headroom/internal/core/plan"
 	"headroom/internal/core/unit"
+	"headroom/internal/core/wire"
 	"headroom/internal/lab/sim/rig"
 	"headroom/internal/lab/sim/world"
 )
@@ -163,11 +164,64 @@ func TestAFrameThatIsBegunDuringACloseWaitsForTheDiskToo(t *testing.T) {
 	})
 }
 
+func TestACloseThatOnlyOneBackupHasIsTakenOverIfThatOneAnswersInTime(t *testing.T) {
+	for name, trust := range map[string]plan.Trust{"trusted": plan.TrustAlways, "untrusted": plan.TrustNever} {
+		for _, viewers := range []int{1, 10_000} {
+			t.Run(fmt.Sprint(name, " with ", viewers), func(t *testing.T) {
+				evening(t, trust, func(s *stage) {
+					e := s.estrange()
+					ids := e.audience(e.id, viewers)
+					e.settle()
+					if e.onlyWith(0); e.losePowerInClose() {
+						e.fatalf("the start is in doubt: %s", e.Check.Edge(e.id).Start)
+					}
+					e.expectNoFence()
+					e.expectOrdinary(e.id, ids[:1])
+
+					later := e.viewers(e.id, 1)[0]
+					e.loseDisk(1)
+					for _, id := range []string{ids[0], later} {
+						e.obtain(time.Second, "the other backup restores it", e.id, call.Request{Op: call.Get, ID: id})
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestKnownIssueACloseThatOnlyOneBackupHasFencesATrustedDisk(t *testing.T) {
 	evening(t, plan.TrustAlways, func(s *stage) {
 		e := s.estrange()
 		e.viewers(e.id, 1)
 		e.onlyWith(0)
 		e.knownIssue(e.losePowerInClose(e.keepers[0]), "the start is in doubt")
+	})
+}
+
+// Every disk ends up as in the known issue, but here the last write was synced and answered before the disk was put back.
+func TestKnownIssueATrustedDiskThatIsPutBackForgetsUntilALateBackupAnswers(t *testing.T) {
+	net := village()
+	net.TrustDisk = plan.TrustAlways
+	knownIssue(t, net, func(s *stage) bool {
+		e := s.estrange()
+		e.viewers(e.id, 1)
+		e.onlyWith(0)
+		m, putBack := e.Machines[e.id], e.snapshot(e.id)
+		m.Disk.SetHealth(world.Full)
+		last, admitted := e.request("out", unit.Mbps, time.Hour), false
+		e.Ask(e.id, last, func(a *call.Answer) { admitted = a.Outcome == call.OK })
+		e.Run(20 * time.Millisecond)
+		m.Stop(nil)
+		e.Run(200 * time.Millisecond)
+
+		apart := e.Net.Blocked
+		e.Net.Blocked = func(from, to unit.NodeID, m wire.Message) bool { return from == e.id || apart(from, to, m) }
+		m.Disk.SetHealth(world.Healthy)
+		e.within(time.Second, "the admit is answered", func() bool { return admitted })
+		putBack()
+		e.Run(time.Second)
+		e.Net.Blocked, e.away = apart, e.keepers[:1]
+		e.Start(e.id)
+		return e.Await(5*time.Second, tick, e.ready(e.id)) && e.ask(e.id, call.Request{Op: call.Get, ID: last.ID}).Outcome == call.NotFound
 	})
 }
