@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"headroom/internal/config/placement"
+	"headroom/internal/config/topology"
 	"headroom/internal/core/unit"
 	"headroom/internal/host/bootmark"
 	"headroom/internal/host/nodedir"
@@ -83,7 +85,7 @@ func (c *Cluster) resolve(target string) ([]unit.NodeID, error) {
 	// The topology leaves out edges that have gone, so it numbers the others differently.
 	t := placement.Topology(c.folder.Plan)
 	ids, err := workload.Resolve(t, target)
-	if id, ok := c.folder.NodeNamed(target); err != nil && ok {
+	if id, ok := c.folder.NodeNamed(strings.TrimPrefix(target, topology.EdgePrefix)); err != nil && ok {
 		return []unit.NodeID{id}, nil // it is draining
 	}
 	for i, index := range ids {

@@ -138,13 +138,18 @@ func Resolve(t *topology.Topology, target string) ([]unit.NodeID, error) {
 		}
 		return matching(func(e topology.Edge) bool { return e.Region == regions[i] }), nil
 	}
-	if edges := matching(func(e topology.Edge) bool { return strings.EqualFold(e.ID, target) }); edges != nil {
+	if edges := matching(func(e topology.Edge) bool { return names(target, e.ID) }); edges != nil {
 		return edges, nil
 	}
 	if strings.EqualFold(target, All) {
 		return matching(func(topology.Edge) bool { return true }), nil
 	}
 	return nil, fmt.Errorf("unknown target %.70q; give the id of an edge or a steward machine, %sNAME or %s", target, RegionPrefix, All)
+}
+
+// names reports whether a target is a node's id, with or without the prefix that other commands take.
+func names(target, id string) bool {
+	return strings.EqualFold(target, id) || strings.EqualFold(target, topology.EdgePrefix+id)
 }
 
 // ResolveLink returns a link's id as the topology spells it. Letter case is ignored, unless two
