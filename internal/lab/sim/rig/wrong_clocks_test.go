@@ -1,0 +1,88 @@
+package rig_test
+
+import (
+	"testing"
+	"time"
+
+	"headroom/internal/core/call"
+	"headroom/internal/core/plan"
+	"headroom/internal/core/unit"
+	"headroom/internal/lab/sim/check"
+)
+
+// In these stories a clock is wrong, and too few sound ones can be heard to outvote it. All are expected to fail.
+
+// readAtHolder asks for a reservation, and leaves the answer to the checker.
+func (s *stage) readAtHolder(id string) {
+	s.Ask(holder, call.Request{Op: call.Get, ID: id}, nil)
+	s.Run(100 * time.Millisecond)
+}
+
+func TestKnownIssueTwoFastClocksOfThreeEndReservationsEarly(t *testing.T) {
+	knownBreach(t, firstEdges(3, plan.TrustNever), check.OverGranted, func(s *stage, two bool) {
+		booked := s.bookMost()
+		s.Run(5 * time.Second)
+		if s.Machines[holder].Clock.Step = 2 * time.Hour; two {
+			s.Machines[rival].Clock.Step = 2 * time.Hour
+		}
+		s.Run(time.Minute)
+		s.readAtHolder(booked.ID)
+	})
+}
+
+func TestKnownIssueAClusterOfOneThatBootsWithAFastClockEndsReservationsEarly(t *testing.T) {
+	knownBreach(t, firstEdges(1, plan.TrustAlways), check.OverGranted, func(s *stage, fast bool) {
+		booked, m := s.bookMost(), s.Machines[holder]
+		if m.PowerOff(); fast {
+			m.Clock.Step = 2 * time.Hour
+		}
+		s.Start(holder)
+		s.Run(time.Minute)
+		s.readAtHolder(booked.ID)
+	})
+}
+
+func TestKnownIssueAnExpiredIDReadsAsLiveAfterAFreezeOfBothClocks(t *testing.T) {
+	knownBreach(t, withOneMachine, check.Revived, func(s *stage, frozen bool) {
+		r := s.request("out", unit.Mbps, 10*time.Second)
+		s.obtain(time.Second, "an admit", holder, r)
+		if s.Isolate([]unit.NodeID{holder}); frozen {
+			s.freezeBothClocks(20*time.Second, s.Machines[holder])
+		} else {
+			s.Run(20 * time.Second)
+		}
+		s.readAtHolder(r.ID)
+	})
+}
+
+func TestKnownIssueATTLFallsShortAfterAFreezeOfBothClocks(t *testing.T) {
+	knownBreach(t, withOneMachine, check.Shortened, func(s *stage, frozen bool) {
+		if s.stock(holder, 1); frozen {
+			s.freezeBothClocks(20*time.Second, s.Machines[holder])
+		}
+		s.promise(s.admitsOn(s.Machines[holder], s.request("out", unit.Mbps, time.Minute)), refused, "its slack is not spent")
+	})
+}
+
+// The edge takes so slow a slew for the drift of its own stopwatch.
+func TestKnownIssueACutOffEdgeFollowsASlowSlewAndEndsIDsEarly(t *testing.T) {
+	knownBreach(t, withOneMachine, check.EndedEarly, func(s *stage, slewed bool) {
+		get := call.Request{Op: call.Get, ID: s.bookMost().ID}
+		expires := s.ask(holder, get).Reservation.Expires
+		if s.Isolate([]unit.NodeID{holder}); slewed {
+			s.Machines[holder].Clock.Slew(150)
+		}
+		s.Run(expires.Sub(s.Time()) - 400*time.Millisecond)
+		s.readAtHolder(get.ID)
+	})
+}
+
+func TestKnownIssueACutOffEdgeWhoseClockIsSteppedForwardAdmitsNothing(t *testing.T) {
+	knownBreach(t, withOneMachine, refused, func(s *stage, stepped bool) {
+		if s.stock(holder, 1); stepped {
+			s.Machines[holder].Clock.Step = time.Second
+		}
+		s.Run(time.Minute)
+		s.promise(s.ask(holder, s.request("out", unit.Mbps, time.Minute)).Reason != call.ClockSuspect, refused, "it gives CLOCK_SUSPECT a minute later")
+	})
+}
