@@ -45,6 +45,8 @@ type admission struct {
 
 	replayedTo unit.Time // An earlier run may have freed whatever expired by then.
 
+	extensions heldExtensions
+
 	restored *restoredSums
 	admits   uint64
 	rejects  view.Rejects
@@ -61,6 +63,7 @@ func (e *Edge) AnswersWait() bool { return e.log.Waiting() > 0 }
 func (e *Edge) openAdmission() {
 	e.replayedTo, e.listing = e.watermark, e.rand.Uint64()
 	e.noted, e.commonEvents = nil, e.commonEnd()
+	e.extensions = heldExtensions{}
 	e.book.CountIn(&e.pacer)
 	e.readers.pacer, e.readers.answer = &e.pacer, func(t call.Ticket, r *call.Request) { e.conclude(t, r, e.decide(r, false)) }
 	e.setBudget()
@@ -90,7 +93,7 @@ func (e *Edge) work(now unit.Mono) unit.Mono {
 		e.pacer.Run(e.dateTombstone)
 	}
 	if e.rules().Show { // Before that, a backup may know of a release or an extension.
-		wake = e.expire()
+		wake = min(e.expire(), e.retryExtensions(now))
 	}
 	if e.rules().Show && e.recovery.Confirmed() { // A move must not revive what another run has released.
 		wake = min(wake, e.mover.flush(now, bound))

@@ -13,14 +13,17 @@ func carriedIDOf(k book.Key, entry *book.Entry) endedID {
 	return endedID(k[0] ^ k[1] ^ uint64(entry.Expires))
 }
 
-// noteCarried marks an entry that takes the place of a restored one, if it keeps that one's expiry.
+// noteCarried marks an entry that takes the place of a restored one, if it keeps that one's expiry. An earlier mark stands.
 func (e *Edge) noteCarried(k book.Key, entry, old *book.Entry) {
-	if old.Restored && entry.Expires == old.Expires {
+	if !old.Restored || entry.Expires != old.Expires {
+		return
+	}
+	if _, marked := e.carriedFrom(k, old); !marked {
 		e.records.recordEnding(ending{carriedIDOf(k, old), old.Stamp}, endedSurely)
 	}
 }
 
-// carriedFrom returns the stamp with which an ordinary entry's expiry was restored, unless a late copy has shown an end since.
+// carriedFrom returns the stamp with which an entry's expiry was first restored, unless a late copy has shown an end since.
 func (e *Edge) carriedFrom(k book.Key, entry *book.Entry) (restored lineage.Stamp, carried bool) {
 	restored, carried = e.endings.find(carriedIDOf(k, entry))
 	endedSince := func(id endedID) bool {
@@ -31,7 +34,11 @@ func (e *Edge) carriedFrom(k book.Key, entry *book.Entry) (restored lineage.Stam
 		runs := e.recovery.Record().Lineage.Index()
 		return !lineage.Before(runs.Mark(at), runs.Mark(restored))
 	}
-	return restored, carried && !entry.Restored && !endedSince(endedIDOf(k)) && !endedSince(holderIDOf(k, entry.Revised()))
+	lapsedElsewhere := func() bool { // Another history has seen the same expiry pass, which is no end.
+		at, overdue := e.endings.overdueAt(k, entry.Revised())
+		return overdue && at == restored
+	}
+	return restored, carried && (lapsedElsewhere() || !endedSince(endedIDOf(k)) && !endedSince(holderIDOf(k, entry.Revised())))
 }
 
 // hasRestoredExpiry reports whether an entry's expiry is only the last that a copy knew of.

@@ -92,6 +92,13 @@ func (t *endings) ofHolder(k book.Key, r call.Revision) (found, overdue bool) {
 	return found, found && own == ended.stamp() && !ended.confirmed()
 }
 
+// overdueAt returns the stamp as far as which a reservation has ended, if it is only overdue.
+func (t *endings) overdueAt(k book.Key, r call.Revision) (at lineage.Stamp, overdue bool) {
+	at, _ = t.find(endedIDOf(k))
+	_, overdue = t.ofHolder(k, r)
+	return at, overdue
+}
+
 // unsure reports whether an id's last end was an expiry in a run that was not confirmed.
 func (t *endings) unsure(k book.Key) bool {
 	at, found := t.find(unsureIDOf(k))

@@ -51,7 +51,7 @@ func (e *Edge) lapse(k book.Key, entry book.Entry) {
 		e.recordEnd(k, &entry)
 	}
 	e.end(k, entry, call.Expired, entry.Expires.Add(clock.MaxLead+call.DeadTime))
-	if carried {
+	if carried && !entry.Restored {
 		e.allowRegain(k)
 	}
 }

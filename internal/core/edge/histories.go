@@ -13,7 +13,7 @@ import (
 // merger restores a backup's copy into the book. The two are histories of one edge that may have
 // parted, and for each id the later change decides:
 //
-//   - Of two live entries, the one with the later stamp stands.
+//   - Of two live entries, the one with the later stamp stands. If it only carried its expiry over, it takes the other's extension.
 //   - An entry has ended if the other history has the id ended at or after its stamp.
 //   - So has one that the other history lacks, if that reflects its stamp or has an operator's word about it.
 //   - That goes for one that is overdue too, unless the other history has it live or overdue as well.
@@ -134,7 +134,7 @@ func (m *merger) takeEndingOfLive(k book.Key, ours *book.Entry) {
 		m.takeEnding(end, endedSurely)
 	}
 	restored, carried := m.e.carriedFrom(k, ours)
-	if due := (ending{endedIDOf(k), restored}); carried && state != book.Live && confirms(m.theirs, m.their, due) {
+	if due := (ending{endedIDOf(k), restored}); carried && !ours.Restored && state != book.Live && confirms(m.theirs, m.their, due) {
 		m.takeEnding(due.asConfirmed(), endedSurely)
 	}
 }
@@ -146,27 +146,33 @@ func (m *merger) overruled(k book.Key, ours *book.Entry) bool {
 	case state == book.Dead && !m.theirs.endings.unsure(k) && !m.before(m.theirEnd(), ours.Stamp), m.hasEnded(m.theirs, k, ours):
 		return true
 	}
-	return m.their.Reflects(ours.Stamp) || m.underWord(ours)
+	return m.their.Reflects(ours.Stamp) && !m.lapsedWithout(m.theirs, k, m.e.versionOf(k, nil, *ours)) || m.underWord(ours)
 }
 
-// weighTheirs takes an entry of the copy, unless the book knows of a later change.
 func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
-	e, theirRoute := m.e, m.theirs.routes.byNumber[entry.Route]
-	if _, found := e.endings.find(endedIDOf(k)); found {
+	if _, found := m.e.endings.find(endedIDOf(k)); found {
 		m.liveInTheirs[endedIDOf(k)] = true
 	}
+	m.weigh(k, m.theirs.versionOf(k, text, entry))
+}
+
+// weigh takes another history's entry, unless the book knows of a later change.
+func (m *merger) weigh(k book.Key, theirs version) {
+	e, entry := m.e, theirs.Entry
 	own, state := e.book.Find(k)
+	known := m.ours.Reflects(entry.Stamp)
 	switch {
-	case m.ours.Reflects(entry.Stamp):
+	case state == book.Live && (!own.Restored || known || !m.before(own.Stamp, entry.Stamp)):
+		m.takeExtension(k, own, theirs)
 		return
-	case state == book.Live && (!own.Restored || !m.before(own.Stamp, entry.Stamp)):
+	case known && !m.lapsedWithout(e.image, k, theirs):
 		return
 	case state == book.Dead, m.hasEnded(e.image, k, &entry): // The tombstone is this incarnation's own.
 		return
 	case e.recovery.Record().Word.Settles(m.both.Mark(entry.Stamp).Incarnation):
 		m.keepDead(k, e.deadUntil())
 		return
-	case m.forfeited(theirRoute, entry.Stamp):
+	case m.forfeited(theirs.route, entry.Stamp):
 		if state == book.Live { // Its older terms were elsewhere, but it had moved onto the steward's links.
 			e.end(k, own, call.Dropped, e.deadUntil())
 		}
@@ -174,10 +180,25 @@ func (m *merger) weighTheirs(k book.Key, text []byte, entry book.Entry) {
 		m.takeEnding(ending{endedIDOf(k), entry.Stamp}, endedSurely)
 		return
 	}
-	entry.Route, entry.Restored = e.routes.file(e.router.restoredRoute(theirRoute)).number, true
+	entry.Route, entry.Restored = e.routes.file(e.router.restoredRoute(theirs.route)).number, true
+	if state != book.Live {
+		m.replace(k, theirs.text, entry, nil)
+		return
+	}
+	loser := e.versionOf(k, slices.Clone(e.book.Text(k)), own)
+	m.replace(k, theirs.text, entry, &own)
+	if theirs.carried {
+		m.takeEnding(ending{carriedIDOf(k, &entry), theirs.expirySet}, endedSurely)
+		m.takeExtension(k, entry, loser)
+	}
+}
+
+// replace puts a restored entry in place of another, if there is one. It makes no event.
+func (m *merger) replace(k book.Key, text []byte, entry book.Entry, old *book.Entry) {
+	e := m.e
 	e.enlist(text, &entry)
-	if state == book.Live {
-		e.delist(k, &holding{}, &own)
+	if old != nil {
+		e.delist(k, &holding{}, old)
 	}
 	e.book.PutBytes(k, text, entry)
 	e.records.restateEntry(text, entry)

@@ -87,17 +87,3 @@ func TestKnownIssueALateCopyUndoesTheModifyOfAReservationThatHasLapsed(t *testin
 	c.must(0, regaining(held))
 	t.Log("expected to fail: it is back, as unconfirmed, at the rate from before the Modify")
 }
-
-func TestKnownIssueACarriedExpiryThatHasNotPassedHidesALateCopysExtension(t *testing.T) {
-	eachCarry(t, func(c *cluster, held call.Reservation, carry call.Request) {
-		arrive := c.loseDiskWithALateCopy(func() { held = c.must(0, extending(held)) })
-		c.must(0, carry)
-		arrive()
-		c.Run(2 * call.DeadTime)
-		if a := c.ask(0, extending(held)); a.Outcome != call.MaybeLost {
-			c.t.Fatalf("its renewal gives %+v, so this is no longer a known issue", a)
-		}
-		c.must(0, regaining(held))
-		c.t.Log("expected to fail: it lapses at the restored expiry, and must be regained")
-	})
-}
